@@ -1,0 +1,21 @@
+cmake_minimum_required(VERSION 3.25)
+if(NOT DEFINED CMAKE_CXX_COMPILER AND NOT DEFINED ENV{CXX})
+  set(CMAKE_C_COMPILER clang-19)
+  set(CMAKE_CXX_COMPILER clang++-19)
+endif()
+project(handoff VERSION 0.1.0 LANGUAGES C CXX)
+
+include(cmake/compiler.cmake)
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+
+option(HANDOFF_BUILD_TESTS "Build the tests and the test-only daemons" ON)
+
+handoff_add_subdirectories(src)
+handoff_add_subdirectories(tools)
+if(HANDOFF_BUILD_TESTS)
+  find_package(GTest REQUIRED)
+  include(GoogleTest)
+  enable_testing()
+  handoff_add_subdirectories(tests)
+endif()

@@ -1,0 +1,42 @@
+# Adds every child of `parent` that has a CMakeLists.txt.
+function(handoff_add_subdirectories parent)
+  file(GLOB list_files CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
+  foreach(list_file ${list_files})
+    get_filename_component(directory ${list_file} DIRECTORY)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()
+
+# Static library of the current directory's .cc files, except main.cc. ARGN: libraries to link.
+function(handoff_add_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  add_library(${name} STATIC ${sources})
+  target_include_directories(${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
+  target_link_libraries(${name} PUBLIC ${ARGN})
+endfunction()
+
+# Builds main.cc into bin/<name>, and into test-bin/<name> with removable guards (common/guards.h).
+function(handoff_add_program name)
+  add_library(${name}-main OBJECT main.cc)
+  target_link_libraries(${name}-main PUBLIC ${ARGN})
+  add_executable(${name})
+  target_link_libraries(${name} PRIVATE ${name}-main handoff_production_guards)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+  install(TARGETS ${name})
+  if(HANDOFF_BUILD_TESTS)
+    add_executable(${name}-test-build)
+    target_link_libraries(${name}-test-build PRIVATE ${name}-main handoff_removable_guards)
+    set_target_properties(${name}-test-build PROPERTIES
+      OUTPUT_NAME ${name} RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+  endif()
+endfunction()
+
+# GoogleTest program of the current directory's .cc files. ARGN: libraries to link.
+function(handoff_add_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_executable(${name} ${sources})
+  target_link_libraries(${name} PRIVATE ${ARGN} handoff_removable_guards GTest::gmock GTest::gtest_main)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${name} TIMEOUT 900)
+endfunction()

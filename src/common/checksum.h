@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+namespace handoff {
+
+// Returns the standard CRC32C. To checksum a concatenation, pass the result for the preceding bytes.
+// Precondition: bytes.size() < 2 GiB.
+uint32_t compute_crc32c(std::span<const std::byte> bytes, uint32_t preceding_crc = 0);
+
+}  // namespace handoff

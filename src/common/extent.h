@@ -1,0 +1,21 @@
+#pragma once
+
+#include "common/sizes.h"
+
+namespace handoff {
+
+// The values are part of the wire and disk formats.
+enum class ExtentKind : uint8_t {
+  kUnallocated = 0,  // Never written: reads as the base image, or as zeros without one.
+  kData = 1,
+  kZero = 2,  // Discarded or zeroed: reads as zeros, also over a base image.
+};
+
+struct Extent {
+  ByteRange range;
+  ExtentKind kind = ExtentKind::kData;
+
+  friend bool operator==(const Extent&, const Extent&) = default;
+};
+
+}  // namespace handoff

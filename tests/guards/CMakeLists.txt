@@ -1,0 +1,2 @@
+add_library(handoff_removable_guards OBJECT removable_guards.cc)
+target_link_libraries(handoff_removable_guards PUBLIC handoff_common)
