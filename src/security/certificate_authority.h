@@ -1,0 +1,41 @@
+#pragma once
+
+// Creates X.509 certificates with EC P-256 keys. The functions block: do not call them on an event loop.
+
+#include <chrono>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+#include "io/network.h"
+
+namespace handoff::security {
+
+struct Credentials {
+  std::string certificate_pem;
+  std::string key_pem;
+};
+
+struct CertificateRequest {
+  // The name has 1 to 64 characters.
+  PeerIdentity identity;
+  // DNS names and IP addresses. gRPC, etcd and QEMU clients compare them with the server's address.
+  std::vector<std::string> alternative_names;
+  std::chrono::days validity{730};
+};
+
+// Returns a self-signed certificate authority that is valid for ten years.
+Result<Credentials> create_certificate_authority(const std::string& name);
+
+// The certificate is valid for both TLS servers and TLS clients.
+Result<Credentials> issue_certificate(const Credentials& authority, const CertificateRequest& request);
+
+// Writes the key with mode 0600. Never replaces a file: returns kAlreadyExists if either path exists.
+Result<> save_credentials(const Credentials& credentials, const std::string& certificate_path,
+                          const std::string& key_path);
+Result<Credentials> load_credentials(const std::string& certificate_path, const std::string& key_path);
+
+// Returns the contents of a PEM file, for libraries that take text instead of a path.
+Result<std::string> read_pem_file(const std::string& path);
+
+}  // namespace handoff::security
