@@ -40,3 +40,27 @@ function(handoff_add_test name)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${name} TIMEOUT 900)
 endfunction()
+
+# Compiles the current directory's .proto files into `target`. Import and include paths are relative to
+# src/. With the argument GRPC, service stubs are generated too.
+function(handoff_add_protobuf_sources target)
+  set(output_directory ${PROJECT_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${output_directory})
+  file(GLOB_RECURSE all_protos CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/*.proto)
+  file(GLOB protos RELATIVE ${PROJECT_SOURCE_DIR}/src *.proto)
+  foreach(proto ${protos})
+    string(REGEX REPLACE "\\.proto$" "" stem ${output_directory}/${proto})
+    set(outputs ${stem}.pb.cc ${stem}.pb.h)
+    set(arguments --cpp_out=${output_directory})
+    if(GRPC IN_LIST ARGN)
+      list(APPEND outputs ${stem}.grpc.pb.cc ${stem}.grpc.pb.h)
+      list(APPEND arguments --grpc_out=${output_directory}
+           --plugin=protoc-gen-grpc=$<TARGET_FILE:gRPC::grpc_cpp_plugin>)
+    endif()
+    add_custom_command(OUTPUT ${outputs} DEPENDS ${all_protos}
+      COMMAND protobuf::protoc -I${PROJECT_SOURCE_DIR}/src ${arguments} ${proto})
+    target_sources(${target} PRIVATE ${outputs})
+    set_source_files_properties(${outputs} PROPERTIES COMPILE_OPTIONS -w)
+  endforeach()
+  target_include_directories(${target} SYSTEM PUBLIC ${output_directory})
+endfunction()

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/clock.h"
+#include "common/result.h"
+#include "io/sync.h"
+#include "protocol/vm.pb.h"
+
+namespace handoff::hypervisor {
+
+struct DiskAttachment {
+  std::string disk_name;
+  uint64_t volume_id = 0;
+  uint64_t size = 0;
+  // 0 without a base image.
+  uint64_t base_size = 0;
+  std::string socket_path;
+  std::string export_name;
+};
+
+struct VmConfig {
+  wire::VmSpec spec;
+  std::vector<DiskAttachment> disks;
+};
+
+struct PrecopyOptions {
+  std::string destination_host;
+  // The destination's get_memory_address().
+  std::string memory_address;
+  // 0 means unlimited.
+  uint64_t max_bytes_per_second = 0;
+  Duration pause_deadline{};
+  Duration converge_timeout{};
+};
+
+// One copy of a VM on one host. Destruction kills it, unless detach() was called.
+//
+// A handoff calls precopy_memory, stop_for_switchover and send_final_memory on the source, and
+// load_state and resume on the destination. To abort, it cancels whichever call is pending on the
+// source, calls resume there, and destroys the destination's copy.
+class VirtualMachine {
+ public:
+  virtual ~VirtualMachine() = default;
+
+  // Runs during disk convergence. The guest must not stop before stop_for_switchover is called.
+  virtual Task<Result<>> precopy_memory(PrecopyOptions options) = 0;
+  // Sets stop_time as soon as the guest stops, to the start of its pause, which starts the pause
+  // deadline. Returns the state for load_state once the guest has no disk request in flight.
+  // kLimitExceeded means that memory does not converge.
+  virtual Task<Result<std::string>> stop_for_switchover(Future<TimePoint> stop_time) = 0;
+  // Runs during Release and Acquire, and returns when the destination has all guest memory.
+  virtual Task<Result<>> send_final_memory() = 0;
+
+  // Returns when the guest is ready to run. It must not run before resume.
+  virtual Task<Result<>> load_state(std::string state) = 0;
+  // Returns when the pause has ended. On a guest that is running, it only ends the memory transfer.
+  virtual Task<Result<>> resume() = 0;
+
+  // Of an incoming VM: where the source sends guest memory.
+  virtual std::string get_memory_address() const = 0;
+  // Returns the reason when the guest has shut down or its process has ended.
+  virtual Task<std::string> wait_for_exit() = 0;
+  // Returns a bounded amount of this copy's console output, from byte `offset`.
+  virtual Task<Result<std::string>> read_console(uint64_t offset) = 0;
+  // Lets the guest outlive this process, and returns the argument for Hypervisor::adopt_vm.
+  // Fails if the driver's guests cannot do that.
+  virtual Result<std::string> detach() = 0;
+};
+
+// A driver. Each shard of a host has its own instance, which outlives its VMs.
+class Hypervisor {
+ public:
+  virtual ~Hypervisor() = default;
+
+  virtual Task<Result<std::unique_ptr<VirtualMachine>>> boot_vm(VmConfig config) = 0;
+  virtual Task<Result<std::unique_ptr<VirtualMachine>>> create_incoming_vm(VmConfig config) = 0;
+  virtual Task<Result<std::unique_ptr<VirtualMachine>>> adopt_vm(VmConfig config,
+                                                                 std::string detached_state) = 0;
+};
+
+}  // namespace handoff::hypervisor

@@ -1,0 +1,25 @@
+#pragma once
+
+// The methods of handoff-host that the controller calls. Method IDs are part of the wire format.
+
+#include "protocol/host.pb.h"
+#include "rpc/method.h"
+
+namespace handoff::wire {
+
+inline constexpr rpc::Method<OpenGroupRequest, GroupStatus> kOpenGroup{200, "OpenGroup", {Role::kController}};
+inline constexpr rpc::Method<CloseGroupRequest, Empty> kCloseGroup{201, "CloseGroup", {Role::kController}};
+inline constexpr rpc::Method<UpdateLayoutRequest, Empty> kUpdateLayout{
+    202, "UpdateLayout", {Role::kController}};
+inline constexpr rpc::Method<StartMigrationRequest, MigrationStatus> kStartMigration{
+    203, "StartMigration", {Role::kController}};
+inline constexpr rpc::Method<GetMigrationRequest, MigrationStatus> kGetMigration{
+    204, "GetMigration", {Role::kController}};
+inline constexpr rpc::Method<CancelMigrationRequest, Empty> kCancelMigration{
+    205, "CancelMigration", {Role::kController}};
+inline constexpr rpc::Method<Empty, HostStatus> kGetHostStatus{
+    206, "GetHostStatus", {Role::kController, Role::kOperator}};
+inline constexpr rpc::Method<ReadConsoleRequest, ReadConsoleResponse> kReadConsole{
+    207, "ReadConsole", {Role::kController}};
+
+}  // namespace handoff::wire

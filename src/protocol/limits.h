@@ -1,0 +1,25 @@
+#pragma once
+
+// Constants on which hosts, storage servers and controllers must agree.
+
+#include "common/clock.h"
+#include "common/sizes.h"
+
+namespace handoff::wire {
+
+inline constexpr Duration kLeaseDuration = 3s;
+inline constexpr Duration kHeartbeatInterval = 500ms;
+// A holder stops serving this long before its lease ends, which covers a clock rate difference of 10%.
+inline constexpr Duration kLeaseDriftMargin = 300ms;
+inline constexpr Duration kReportInterval = 1s;
+
+inline constexpr uint64_t kMaxRecordPayloadSize = 1 * kMiB;
+inline constexpr uint64_t kMaxRecordExtentCount = 2048;
+inline constexpr uint64_t kMaxMetadataSize = 16 * kKiB;
+inline constexpr uint64_t kMaxReadSize = 4 * kMiB;
+
+inline constexpr uint64_t kSegmentAlignment = 4 * kMiB;
+inline constexpr int kMaxLogsPerDisk = 8;
+inline constexpr int kMaxDisksPerGroup = 16;
+
+}  // namespace handoff::wire

@@ -1,0 +1,88 @@
+#include "protocol/membership.h"
+
+#include <set>
+
+#include "protocol/extents.h"
+#include "protocol/limits.h"
+
+namespace handoff::wire {
+namespace {
+
+constexpr int kMaxMemberCount = 7;
+
+Result<> validate_servers(const google::protobuf::RepeatedPtrField<StorageServer>& servers) {
+  std::set<uint64_t> server_ids;
+  for (const StorageServer& server : servers) {
+    RETURN_IF_ERROR(validate_server(server));
+    if (!server_ids.insert(server.server_id()).second || servers.size() > kMaxMemberCount) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "a membership needs at most {} distinct servers: server_id={:x} count={}",
+                        kMaxMemberCount, server.server_id(), servers.size());
+    }
+  }
+  return {};
+}
+
+Result<> validate_volume(const VolumeLayout& volume) {
+  RETURN_IF_ERROR(validate_range({0, volume.size()}));
+  if (volume.segment_size() == 0 || volume.segment_size() % kSegmentAlignment != 0 || volume.logs().empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid volume layout: volume_id={} segment_size={} log_count={}", volume.volume_id(),
+                      volume.segment_size(), volume.logs_size());
+  }
+  for (const LogLayout& log : volume.logs()) {
+    RETURN_IF_ERROR(validate_membership(log.membership()));
+  }
+  return {};
+}
+
+}  // namespace
+
+std::vector<StorageServer> list_servers(const Membership& membership) {
+  std::vector<StorageServer> servers(membership.members().begin(), membership.members().end());
+  for (const StorageServer& server : membership.next_members()) {
+    if (std::ranges::find(servers, server.server_id(), &StorageServer::server_id) == servers.end()) {
+      servers.push_back(server);
+    }
+  }
+  return servers;
+}
+
+Endpoint get_log_endpoint(const StorageServer& server, uint64_t log_id) {
+  return {server.address(), log_id % server.shard_count(), {Role::kStorage, server.name()}};
+}
+
+Result<> validate_server(const StorageServer& server) {
+  if (server.server_id() == 0 || server.shard_count() == 0 || server.address().empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid storage server: server_id={:x} shard_count={} address={:?}",
+                      server.server_id(), server.shard_count(), server.address());
+  }
+  return {};
+}
+
+Result<> validate_membership(const Membership& membership) {
+  if (membership.members().empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "membership has no members: number={}",
+                      membership.number());
+  }
+  RETURN_IF_ERROR(validate_servers(membership.members()));
+  return validate_servers(membership.next_members());
+}
+
+Result<> validate_layout(const GroupLayout& layout) {
+  if (layout.disks().empty() || layout.disks_size() > kMaxDisksPerGroup) {
+    return make_error(ErrorCode::kInvalidArgument, "a group needs 1 to {} disks: group_id={} disk_count={}",
+                      kMaxDisksPerGroup, layout.group_id(), layout.disks_size());
+  }
+  RETURN_IF_ERROR(validate_membership(layout.ownership_log().membership()));
+  for (const DiskLayout& disk : layout.disks()) {
+    RETURN_IF_ERROR(validate_volume(disk.overlay()));
+    if (disk.has_base()) {
+      RETURN_IF_ERROR(validate_volume(disk.base()));
+    }
+  }
+  return {};
+}
+
+}  // namespace handoff::wire

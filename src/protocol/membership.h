@@ -1,0 +1,33 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "common/result.h"
+#include "io/network.h"
+#include "protocol/layout.pb.h"
+
+namespace handoff::wire {
+
+// Returns members and next_members without duplicates.
+std::vector<StorageServer> list_servers(const Membership& membership);
+
+// Returns whether the servers that satisfy predicate(const StorageServer&) form a quorum.
+template <typename Predicate>
+bool has_quorum(const Membership& membership, Predicate predicate) {
+  const auto has_majority = [&](const auto& servers) {
+    return 2 * std::count_if(servers.begin(), servers.end(), predicate) > servers.size();
+  };
+  return has_majority(membership.members()) &&
+         (membership.next_members().empty() || has_majority(membership.next_members()));
+}
+
+// Returns the shard of `server` that serves log_id. Precondition: `server` is valid.
+Endpoint get_log_endpoint(const StorageServer& server, uint64_t log_id);
+
+// These check messages from the network before other code relies on their fields.
+Result<> validate_server(const StorageServer& server);
+Result<> validate_membership(const Membership& membership);
+Result<> validate_layout(const GroupLayout& layout);
+
+}  // namespace handoff::wire

@@ -1,0 +1,15 @@
+#pragma once
+
+// The methods of handoff-controller that other daemons call. Method IDs are part of the wire format.
+
+#include "protocol/host.pb.h"
+#include "protocol/report.pb.h"
+#include "rpc/method.h"
+
+namespace handoff::wire {
+
+inline constexpr rpc::Method<HostStatus, Empty> kReportHost{400, "ReportHost", {Role::kHost}};
+inline constexpr rpc::Method<StorageStatus, StorageReportResponse> kReportStorage{
+    401, "ReportStorage", {Role::kStorage}};
+
+}  // namespace handoff::wire
