@@ -12,6 +12,9 @@ thread_local Executor* current_executor = nullptr;
 void Waiter::wake() {
   detail::ListHook::unlink();
   detail::TimerHook::unlink();
+  if (executor_->on_ready_ && executor_->ready_.empty()) {
+    executor_->on_ready_();
+  }
   executor_->ready_.push_back(*this);
 }
 

@@ -5,6 +5,7 @@
 #include <concepts>
 #include <coroutine>
 #include <cstddef>
+#include <functional>
 
 #include "common/clock.h"
 #include "io/task.h"
@@ -85,7 +86,9 @@ class Executor {
     Executor* previous_;
   };
 
-  explicit Executor(const Clock& clock) : clock_(clock) {}
+  // on_ready, if set, is called whenever the run queue becomes non-empty. It must not run tasks.
+  explicit Executor(const Clock& clock, std::function<void()> on_ready = {})
+      : clock_(clock), on_ready_(std::move(on_ready)) {}
 
   // Precondition: the calling thread has an Activation.
   static Executor& get_current();
@@ -102,6 +105,7 @@ class Executor {
   friend class Waiter;
 
   const Clock& clock_;
+  std::function<void()> on_ready_;
   detail::List<Waiter> ready_;
   boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>> timers_;
   detail::RootTask* running_root_ = nullptr;

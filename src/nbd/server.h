@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "io/block_device.h"
+#include "io/network.h"
+#include "io/sync.h"
+
+namespace handoff::nbd {
+
+struct ServerOptions {
+  // Further connections are closed as soon as they are accepted.
+  size_t max_connection_count = 4096;
+  Duration handshake_timeout = 30s;
+  // At either per-connection limit, the server stops reading requests until earlier ones are answered.
+  size_t max_in_flight_requests = 256;
+  uint64_t max_in_flight_bytes = 64 * kMiB;
+};
+
+// Serves named exports on one socket. It runs on one shard, and calls the devices on that shard.
+// Destruction closes every connection and cancels its requests.
+class Server {
+ public:
+  // Starts accepting connections on the current executor.
+  explicit Server(std::unique_ptr<Listener> listener, ServerOptions options = {});
+
+  // Fails with kAlreadyExists, or with kInvalidArgument if `name` exceeds 4096 bytes.
+  Result<> add_export(std::string name, std::shared_ptr<BlockDevice> device);
+  // Closes the export's connections and cancels their requests. Has no effect if `name` is unknown.
+  // Must not be called from inside an operation of the export's device.
+  void remove_export(const std::string& name);
+
+  size_t get_connection_count() const { return connection_count_; }
+
+ private:
+  struct Export {
+    std::shared_ptr<BlockDevice> device;
+    TaskScope connections;
+  };
+  struct Connection;
+
+  Task<> accept_connections();
+  Task<> negotiate_connection(std::unique_ptr<Connection> connection);
+
+  std::unique_ptr<Listener> listener_;
+  ServerOptions options_;
+  size_t connection_count_ = 0;
+  std::map<std::string, Export> exports_;
+  TaskScope scope_;
+};
+
+}  // namespace handoff::nbd
