@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/clock.h"
+#include "common/log.h"
+#include "security/tls_files.h"
+
+namespace handoff::daemon {
+
+// The options of every daemon. docs/daemon-options.md describes them.
+struct CommonOptions {
+  std::string name;                               // --name, required
+  std::string listen_address = "127.0.0.1:0";     // --listen
+  std::string advertise_address;                  // --advertise
+  std::vector<std::string> controller_addresses;  // --controller
+  std::string data_directory;                     // --data-dir, required; absolute
+  uint64_t shard_count = 1;                       // --shards
+  std::optional<security::TlsFiles> tls;          // --tls-ca, --tls-cert, --tls-key
+  std::string metrics_address;                    // --metrics-listen
+  LogLevel log_level = LogLevel::kInfo;           // --log-level
+  uint64_t link_bandwidth = 0;                    // --link-bandwidth; bytes per second, 0 is unlimited
+  Duration link_delay = 0s;                       // --link-delay; added to the bytes that are sent
+};
+
+}  // namespace handoff::daemon
