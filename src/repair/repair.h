@@ -1,0 +1,77 @@
+#pragma once
+
+// The controller's procedures on the replicas of one log. They keep no state: each may be cancelled,
+// repeated, or run concurrently by a deposed controller. A LogLayout must be one that was stored in etcd.
+// `pool` must outlive the tasks.
+
+#include <functional>
+#include <vector>
+
+#include "protocol/position.h"
+#include "protocol/storage.pb.h"
+#include "rpc/client_pool.h"
+
+namespace handoff::repair {
+
+// Creates the replicas. Succeeds once a quorum exists and the other servers have had 100 ms more to answer.
+// synchronize_log creates those that are missing.
+Task<Result<>> create_log(rpc::ClientPool& pool, wire::LogLayout log);
+
+// Deletes the log permanently on every server that answers. Succeeds if those form a quorum.
+Task<Result<>> delete_log(rpc::ClientPool& pool, wire::LogLayout log);
+
+// Removes one orphaned replica. excluding_membership_number is 0 if the log was deleted, and otherwise the
+// number of a stored membership that does not list `server`.
+Task<Result<>> remove_replica(rpc::ClientPool& pool, wire::StorageServer server, uint64_t log_id,
+                              uint64_t excluding_membership_number);
+
+// Stores `next` only if the stored membership's number is next.number() - 1.
+using StoreMembership = std::function<Task<Result<>>(wire::Membership next)>;
+
+// Replaces the member old_server_id, which may be down, and returns the final membership.
+// If new_server fails, the old members are restored under a higher number and the result is an error.
+// After any error the stored membership may be joint: call finish_replacement until it is not.
+Task<Result<wire::Membership>> replace_member(rpc::ClientPool& pool, wire::LogLayout log,
+                                              uint64_t old_server_id, wire::StorageServer new_server,
+                                              StoreMembership store_membership);
+
+// Ends the joint membership of `log`. Returns the stored successor: its members are next_members, or the old
+// members if the new server cannot catch up.
+Task<Result<wire::Membership>> finish_replacement(rpc::ClientPool& pool, wire::LogLayout log,
+                                                  StoreMembership store_membership);
+
+struct SynchronizationReport {
+  // The members that have the membership and everything that was committed before the call.
+  std::vector<uint64_t> current_server_ids;
+  // The other members.
+  std::vector<uint64_t> failed_server_ids;
+  // The replicas that had to copy from a peer.
+  size_t catch_up_count = 0;
+};
+
+// Creates missing replicas, sets the membership and makes lagging replicas catch up, whether or not the log
+// is attached. Fails if no quorum answers. On a healthy log it costs one probe per member.
+Task<Result<SynchronizationReport>> synchronize_log(rpc::ClientPool& pool, wire::LogLayout log);
+
+// Returns the replicas on all shards of `server`, learners included, in ascending log_id order.
+Task<Result<std::vector<wire::LogSummary>>> list_logs(rpc::ClientPool& pool, wire::StorageServer server);
+
+struct ReplicaDigest {
+  uint64_t server_id = 0;
+  // Covers the offset, kind and bytes of every allocated sector, and the metadata value.
+  uint64_t digest = 0;
+  uint64_t data_bytes = 0;
+};
+
+struct ReplicaComparison {
+  wire::Position position;
+  // One for each member.
+  std::vector<ReplicaDigest> replicas;
+  bool is_identical = false;
+};
+
+// Makes every member read all of its data, and compares the digests. Fails with kUnavailable if a member is
+// down, or if the members do not stay at one position because the log is being written.
+Task<Result<ReplicaComparison>> compare_replicas(rpc::ClientPool& pool, wire::LogLayout log);
+
+}  // namespace handoff::repair
