@@ -8,6 +8,9 @@
 
 namespace handoff::sim {
 
+// Always copies, as the kernel does: the owners of `buffers` may not outlive their process.
+Buffer copy_buffers(const BufferList& buffers);
+
 // The bytes of a sparse file. Copies share the data, which is immutable.
 class FileContents {
  public:
@@ -26,8 +29,10 @@ class FileContents {
  private:
   using ExtentMap = std::map<uint64_t, Buffer>;
 
+  // Returns the first extent that ends after `offset`.
+  ExtentMap::const_iterator find_extent(uint64_t offset) const;
   // Splits the extent that spans `offset`, and returns the first extent at or after `offset`.
-  ExtentMap::iterator split_extent(uint64_t offset);
+  ExtentMap::const_iterator split_extent(uint64_t offset);
 
   ExtentMap extents_;
   uint64_t size_ = 0;

@@ -72,6 +72,7 @@ class Node {
   }
 
   // SIGKILL: cancels the tasks, resets the connections and invalidates open files. Unsynced writes remain.
+  // A task of run() that ends the process of its own node continues.
   void kill();
   // Like kill, but peers receive nothing until the restart, and `mode` decides on unsynced disk state.
   void cut_power(PowerLossMode mode = PowerLossMode::kRandom);
@@ -85,6 +86,8 @@ class Node {
   bool has_power() const { return state_ != State::kPoweredOff; }
 
  private:
+  friend class Simulation;
+
   enum class State { kRunning, kKilled, kPoweredOff };
 
   template <typename T>
@@ -96,6 +99,8 @@ class Node {
   }
   void run_task(Task<> task, RunOptions options);
   void end_process(State new_state);
+  // Destroys everything that may refer to other nodes.
+  void shut_down();
 
   Scheduler& scheduler_;
   Topology& topology_;

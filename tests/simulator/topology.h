@@ -74,6 +74,7 @@ class Topology {
     TransferQueue queue;
   };
 
+  Scheduler& get_scheduler() { return scheduler_; }
   void add_node(Node& node);
   // Returns nullptr if no node has this name.
   Node* find_node(const std::string& name) const;

@@ -1,0 +1,1 @@
+handoff_add_library(handoff_simulator handoff_io GTest::gtest)
