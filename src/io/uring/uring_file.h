@@ -1,0 +1,14 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "io/file_system.h"
+#include "io/uring/ring.h"
+
+namespace handoff::uring {
+
+// `path` appears in error messages. `is_direct` says whether `descriptor` was opened with O_DIRECT.
+std::unique_ptr<File> make_file(Ring& ring, SharedDescriptor descriptor, std::string path, bool is_direct);
+
+}  // namespace handoff::uring

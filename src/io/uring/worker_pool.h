@@ -1,0 +1,33 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+namespace handoff::uring {
+
+// Runs blocking functions. It starts a thread only when all existing threads are busy.
+class WorkerPool {
+ public:
+  explicit WorkerPool(size_t max_thread_count) : max_thread_count_(max_thread_count) {}
+  // Runs the queued functions to completion.
+  ~WorkerPool();
+
+  void enqueue(std::function<void()> function);
+
+ private:
+  void run_worker();
+
+  const size_t max_thread_count_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::deque<std::function<void()>> queue_;
+  size_t idle_count_ = 0;
+  bool is_stopping_ = false;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace handoff::uring

@@ -1,0 +1,48 @@
+#include "security/tls_context.h"
+
+#include <openssl/ssl.h>
+
+#include "security/openssl_support.h"
+
+namespace handoff::security {
+namespace {
+
+Result<> load_files(SSL_CTX* context, const TlsFiles& files) {
+  SSL_CTX_set_default_passwd_cb(context, refuse_password_request);
+  if (SSL_CTX_load_verify_file(context, files.ca.c_str()) != 1) {
+    return make_openssl_error(ErrorCode::kInvalidArgument, "load TLS CA " + files.ca);
+  }
+  if (SSL_CTX_use_certificate_chain_file(context, files.certificate.c_str()) != 1) {
+    return make_openssl_error(ErrorCode::kInvalidArgument, "load TLS certificate " + files.certificate);
+  }
+  if (SSL_CTX_use_PrivateKey_file(context, files.key.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context) != 1) {
+    return make_openssl_error(ErrorCode::kInvalidArgument, "load TLS key " + files.key);
+  }
+  if (const auto identity = get_certificate_identity(*SSL_CTX_get0_certificate(context)); !identity) {
+    return make_error(ErrorCode::kInvalidArgument, "load TLS certificate {}: {}", files.certificate,
+                      identity.error().message);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<TlsContext> TlsContext::load(const TlsFiles& files) {
+  std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* context = owner.get();
+  if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
+      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1) {
+    return make_openssl_error(ErrorCode::kInternal, "create TLS 1.3 context");
+  }
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  // Without session resumption, every connection verifies both certificates.
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context, 0);
+  // Idle connections hold no record buffers, and the CA certificate, which the peer has, is not sent.
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  RETURN_IF_ERROR(load_files(context, files));
+  return TlsContext(std::move(owner));
+}
+
+}  // namespace handoff::security

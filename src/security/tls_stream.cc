@@ -1,0 +1,133 @@
+#include "security/tls_stream.h"
+
+#include <algorithm>
+
+#include "common/sizes.h"
+#include "security/peer_identity.h"
+#include "security/tls_session.h"
+
+namespace handoff::security {
+namespace {
+
+// A larger write is split, so that encryption overlaps with transmission and does not stall the shard.
+constexpr size_t kMaxBatchSize = 256 * kKiB;
+// The receive buffer starts small and doubles whenever a read fills it, up to kMaxBatchSize.
+constexpr size_t kInitialReceiveBufferSize = 4 * kKiB;
+
+// Shared with pending operations, which may outlive the Stream.
+struct Connection {
+  Connection(const TlsContext& context, TlsSide side, std::unique_ptr<Stream> stream)
+      : session(context, side), transport(std::move(stream)) {}
+
+  TlsSession session;
+  std::unique_ptr<Stream> transport;
+  Buffer receive_buffer = Buffer::allocate(kInitialReceiveBufferSize);
+  bool is_closed = false;
+};
+
+Task<Result<>> receive_ciphertext(Connection& connection) {
+  Buffer& buffer = connection.receive_buffer;
+  CO_ASSIGN_OR_RETURN(const size_t size, co_await connection.transport->read_some(buffer));
+  connection.session.set_input(buffer.slice(0, size));
+  if (size == buffer.size() && size < kMaxBatchSize) {
+    buffer = Buffer::allocate(2 * size);
+  }
+  co_return {};
+}
+
+Task<Result<>> send_ciphertext(Connection& connection) {
+  return connection.transport->write_all({connection.session.take_output()});
+}
+
+Task<Result<size_t>> read_plaintext(std::shared_ptr<Connection> connection, Buffer destination) {
+  while (!connection->is_closed) {
+    CO_ASSIGN_OR_RETURN(const size_t size, connection->session.decrypt(destination.as_span()));
+    if (size > 0) {
+      co_return size;
+    }
+    CO_RETURN_IF_ERROR(co_await receive_ciphertext(*connection));
+  }
+  co_return make_error(ErrorCode::kUnavailable, "TLS connection closed locally");
+}
+
+Task<Result<>> write_plaintext(std::shared_ptr<Connection> connection, BufferList buffers) {
+  size_t remaining_size = get_total_size(buffers);
+  std::vector<std::span<const std::byte>> batch;
+  batch.reserve(buffers.size());
+  size_t batch_size = 0;
+  for (const Buffer& buffer : buffers) {
+    for (std::span<const std::byte> bytes = buffer.as_span(); !bytes.empty();) {
+      const size_t size = std::min(bytes.size(), kMaxBatchSize - batch_size);
+      batch.push_back(bytes.first(size));
+      bytes = bytes.subspan(size);
+      batch_size += size;
+      if (batch_size == std::min(remaining_size, kMaxBatchSize)) {
+        CO_RETURN_IF_ERROR(connection->session.encrypt(batch));
+        CO_RETURN_IF_ERROR(co_await send_ciphertext(*connection));
+        remaining_size -= std::exchange(batch_size, 0);
+        batch.clear();
+      }
+    }
+  }
+  co_return {};
+}
+
+class TlsStream final : public Stream {
+ public:
+  TlsStream(std::shared_ptr<Connection> connection, PeerIdentity peer_identity)
+      : connection_(std::move(connection)), peer_identity_(std::move(peer_identity)) {}
+  ~TlsStream() override { close(); }
+
+  Task<Result<size_t>> read_some(Buffer destination) override {
+    return read_plaintext(connection_, std::move(destination));
+  }
+  Task<Result<>> write_all(BufferList buffers) override {
+    return write_plaintext(connection_, std::move(buffers));
+  }
+
+  // Sends no close_notify: every end of a Stream is an error, so a truncation is never taken for success.
+  void close() override {
+    connection_->is_closed = true;
+    connection_->transport->close();
+  }
+
+  std::optional<PeerIdentity> get_peer_identity() const override { return peer_identity_; }
+
+ private:
+  std::shared_ptr<Connection> connection_;
+  PeerIdentity peer_identity_;
+};
+
+Task<Result<std::unique_ptr<Stream>>> perform_handshake(TlsContext context, TlsSide side,
+                                                        std::unique_ptr<Stream> transport) {
+  auto connection = std::make_shared<Connection>(context, side, std::move(transport));
+  while (true) {
+    Result<bool> progress = connection->session.advance_handshake();
+    // After a failure the output is the alert that tells the peer the reason.
+    Result<> sent = co_await send_ciphertext(*connection);
+    CO_ASSIGN_OR_RETURN(const bool is_complete, std::move(progress));
+    CO_RETURN_IF_ERROR(std::move(sent));
+    if (is_complete) {
+      break;
+    }
+    CO_RETURN_IF_ERROR(co_await receive_ciphertext(*connection));
+  }
+  CO_ASSIGN_OR_RETURN(PeerIdentity peer_identity, connection->session.get_peer_identity());
+  co_return std::make_unique<TlsStream>(std::move(connection), std::move(peer_identity));
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Stream>>> connect_tls(TlsContext context, std::unique_ptr<Stream> transport,
+                                                  PeerIdentity expected_peer) {
+  CO_ASSIGN_OR_RETURN(auto stream,
+                      co_await perform_handshake(std::move(context), TlsSide::kClient, std::move(transport)));
+  CO_RETURN_IF_ERROR(check_peer_identity(*stream->get_peer_identity(), expected_peer));
+  co_return std::move(stream);
+}
+
+Task<Result<std::unique_ptr<Stream>>> accept_tls(TlsContext context, std::unique_ptr<Stream> transport) {
+  return perform_handshake(std::move(context), TlsSide::kServer, std::move(transport));
+}
+
+}  // namespace handoff::security

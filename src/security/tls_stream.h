@@ -1,0 +1,20 @@
+#pragma once
+
+// Mutual TLS over any Stream. The handshakes have no timeout of their own.
+
+#include <memory>
+
+#include "io/network.h"
+#include "security/tls_context.h"
+
+namespace handoff::security {
+
+// Returns kPermissionDenied unless the server's certificate is valid and matches `expected_peer`.
+// In TLS 1.3 the server verifies the client afterwards, so its rejection makes the first read fail.
+Task<Result<std::unique_ptr<Stream>>> connect_tls(TlsContext context, std::unique_ptr<Stream> transport,
+                                                  PeerIdentity expected_peer);
+
+// Accepts every valid certificate: the caller authorizes by Stream::get_peer_identity.
+Task<Result<std::unique_ptr<Stream>>> accept_tls(TlsContext context, std::unique_ptr<Stream> transport);
+
+}  // namespace handoff::security
