@@ -1,8 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <initializer_list>
-#include <limits>
 #include <memory>
 #include <optional>
 #include <string>
@@ -11,22 +9,9 @@
 #include <vector>
 
 #include "common/clock.h"
+#include "config/range.h"
 
 namespace handoff::config {
-
-// Inclusive bounds.
-template <typename T>
-struct Range {
-  T min = T{0};
-  T max = std::numeric_limits<T>::max();
-};
-
-template <>
-struct Range<Duration> {
-  Duration min = 0s;
-  // Ten years, so that adding a configured duration to a TimePoint cannot overflow.
-  Duration max = 3650 * 24h;
-};
 
 // As a default value: the key must be present.
 inline constexpr std::nullopt_t kRequired = std::nullopt;

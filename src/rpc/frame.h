@@ -39,11 +39,13 @@ struct Frame {
   Buffer payload;
 };
 
-// Validates the magic, version, checksum, kind, code and sizes.
+// Validates the magic, version, checksum, kind and sizes.
 Result<FrameHeader> parse_frame_header(std::span<const std::byte, kFrameHeaderSize> bytes);
 // Validates the message checksum. Precondition: body.size() == header.get_body_size().
 Result<Frame> parse_frame_body(const FrameHeader& header, const Buffer& body);
 Result<> parse_message(const Buffer& bytes, ProtobufMessage& message);
+// Precondition: the kind is kError. A code that this version does not know becomes kInternal.
+Error parse_error(const Frame& frame);
 
 // The encoders return the bytes of one frame, sharing the buffers of `payload`.
 Result<BufferList> encode_request(uint64_t call_id, uint16_t method_id, const ProtobufMessage& message,

@@ -17,7 +17,7 @@ struct ServerLimits {
   // Per connection. At either limit the server stops reading from it, so a handler that waits for a
   // later request of the same connection needs a deadline.
   size_t max_in_flight_request_count = 4096;
-  // The requests being handled plus the unsent replies.
+  // Applies separately to the requests being handled and to the unsent replies.
   uint64_t max_in_flight_bytes = 128 * kMiB;
 };
 

@@ -1,0 +1,2 @@
+handoff_add_library(handoff_config handoff_common)
+target_link_libraries(handoff_config PRIVATE tomlplusplus::tomlplusplus)
