@@ -1,0 +1,19 @@
+#pragma once
+
+#include "common/clock.h"
+#include "common/sizes.h"
+
+namespace handoff::cache {
+
+// Background writeback starts at 1/2 of a dirty limit, and writers are slowed from 3/4 of it.
+// The dirty limits count whole blocks.
+struct CacheOptions {
+  // Raised to 64 KiB if it is smaller.
+  uint64_t capacity_bytes = 1 * kGiB;
+  // For the whole host. Lowered to 3/4 of capacity_bytes if it is larger.
+  uint64_t max_dirty_bytes = UINT64_MAX;
+  uint64_t max_dirty_bytes_per_disk = 4 * kGiB;
+  Duration max_dirty_age = 30s;
+};
+
+}  // namespace handoff::cache

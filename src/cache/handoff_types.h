@@ -1,0 +1,27 @@
+#pragma once
+
+#include "common/buffer.h"
+#include "common/clock.h"
+#include "protocol/cache.pb.h"
+
+namespace handoff::cache {
+
+struct WritebackStatus {
+  // Both include writeback in flight. Each dirty block counts as one extent.
+  uint64_t dirty_bytes = 0;
+  uint64_t dirty_extent_count = 0;
+  double dirty_bytes_per_second = 0;
+  // Measured over the time in which writeback was active; 0 before the first commit.
+  double writeback_bytes_per_second = 0;
+  Duration estimated_flush_duration{};
+  bool is_converged = true;
+};
+
+struct OutgoingUpdate {
+  wire::CacheUpdate update;
+  BufferList payload;
+  // Another round would send more of the hot set.
+  bool has_more = false;
+};
+
+}  // namespace handoff::cache
