@@ -7,6 +7,7 @@
 #include "io/block_device.h"
 #include "io/network.h"
 #include "io/sync.h"
+#include "nbd/server_handshake.h"
 
 namespace handoff::nbd {
 
@@ -43,6 +44,9 @@ class Server {
 
   Task<> accept_connections();
   Task<> negotiate_connection(std::unique_ptr<Connection> connection);
+  Task<> serve_connection(std::unique_ptr<Connection> connection, BlockDevice& device,
+                          NegotiatedOptions negotiated);
+  ExportCatalog get_catalog() const;
 
   std::unique_ptr<Listener> listener_;
   ServerOptions options_;
