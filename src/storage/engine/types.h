@@ -1,0 +1,106 @@
+#pragma once
+
+// The value types of engine.h.
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/buffer.h"
+#include "common/extent.h"
+#include "protocol/position.h"
+
+namespace handoff::engine {
+
+struct EngineOptions {
+  // Holds the data log's segment files, and nothing else. Created if it is missing.
+  std::string directory;
+  // The limit for this shard's data log. With 0, only the file system's free space limits it.
+  uint64_t capacity_bytes = 0;
+  // A multiple of kBlockSize, at most 1 GiB. Segments start at 4 MiB and grow with the stored data.
+  uint64_t max_segment_size = 64 * kMiB;
+  // The number of changed extents that starts an index update. A multiple of it causes backpressure.
+  size_t checkpoint_extent_count = 16384;
+};
+
+struct RecordHeader {
+  wire::Position position;
+  // Sorted, disjoint data and zero extents.
+  std::vector<Extent> extents;
+  std::optional<std::string> metadata;
+
+  friend bool operator==(const RecordHeader&, const RecordHeader&) = default;
+};
+
+struct Record {
+  RecordHeader header;
+  // The concatenation of the data extents.
+  Buffer payload;
+};
+
+struct LogState {
+  std::string attributes;
+  wire::Position applied;
+  // The metadata value as of `applied`.
+  std::string metadata;
+  // tail[index] has the sequence applied.sequence + 1 + index.
+  std::deque<std::shared_ptr<const RecordHeader>> tail;
+
+  wire::Position get_last_position() const { return tail.empty() ? applied : tail.back()->position; }
+  // Returns the metadata value as of the last record.
+  const std::string& get_last_metadata() const;
+  // Returns null unless `sequence` is in the tail.
+  const RecordHeader* find_record(uint64_t sequence) const;
+  // Moves `applied` and `metadata` past the first tail record. Precondition: the tail is not empty.
+  void apply_first_record();
+};
+
+struct VersionedExtent {
+  ByteRange range;
+  ExtentKind kind = ExtentKind::kData;
+  // The sequence of the record that wrote the extent; 0 if it is unallocated.
+  uint64_t sequence = 0;
+
+  friend bool operator==(const VersionedExtent&, const VersionedExtent&) = default;
+};
+
+struct ExtentData {
+  // Sorted and disjoint.
+  std::vector<VersionedExtent> extents;
+  // The concatenation of the data extents.
+  BufferList payload;
+};
+
+struct ExportPage {
+  ExtentData data;
+  // Where the next page starts; kMaxDiskSize after the last page. Any page may be empty.
+  uint64_t next_offset = 0;
+};
+
+struct ScrubResult {
+  std::vector<VersionedExtent> corrupt_extents;
+  uint64_t verified_bytes = 0;
+  // The end of the verified prefix of the range.
+  uint64_t next_offset = 0;
+};
+
+struct EngineStatistics {
+  // The configured capacity, or less if the file system has less.
+  uint64_t capacity_bytes = 0;
+  // Includes garbage that is not yet collected.
+  uint64_t used_bytes = 0;
+  // Referenced data, as of the last checkpoint.
+  uint64_t live_bytes = 0;
+  uint64_t log_count = 0;
+  // The remaining fields are counters since the engine was opened.
+  uint64_t appended_bytes = 0;
+  uint64_t read_bytes = 0;
+  uint64_t device_written_bytes = 0;
+  uint64_t relocated_bytes = 0;
+  uint64_t checkpoint_count = 0;
+  uint64_t checksum_error_count = 0;
+};
+
+}  // namespace handoff::engine
