@@ -6,6 +6,7 @@
 
 #include "common/clock.h"
 #include "common/log.h"
+#include "daemon/option_set.h"
 #include "security/tls_files.h"
 
 namespace handoff::daemon {
@@ -24,5 +25,13 @@ struct CommonOptions {
   uint64_t link_bandwidth = 0;                    // --link-bandwidth; bytes per second, 0 is unlimited
   Duration link_delay = 0s;                       // --link-delay; added to the bytes that are sent
 };
+
+// `options` is valid only after finish_common_options.
+void declare_common_options(OptionSet& option_set, CommonOptions& options);
+// Checks the required options and the constraints between options.
+Result<> finish_common_options(CommonOptions& options);
+
+// Checks the syntax of a socket address, without resolving it.
+Result<> validate_address(const std::string& address);
 
 }  // namespace handoff::daemon

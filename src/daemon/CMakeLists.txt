@@ -1,0 +1,3 @@
+handoff_add_library(handoff_daemon handoff_config handoff_uring)
+target_link_libraries(handoff_daemon PRIVATE CLI11::CLI11 prometheus-cpp::core PkgConfig::httplib)
+set_source_files_properties(command_line.cc PROPERTIES COMPILE_DEFINITIONS HANDOFF_VERSION="${PROJECT_VERSION}")

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "daemon/shaped_link.h"
+#include "io/runtime.h"
+
+namespace handoff::daemon {
+
+// Routes the peer connections of `network` through `link`. Plain sockets are not shaped.
+// Both arguments must outlive it and its streams. Closing a stream discards its delayed bytes.
+class ShapedNetwork final : public Network {
+ public:
+  ShapedNetwork(Network& network, ShapedLink& link) : network_(network), link_(link) {}
+
+  Task<Result<std::unique_ptr<Stream>>> connect_to_peer(Endpoint endpoint) override;
+  Result<std::unique_ptr<Listener>> listen_for_peers(const std::string& address) override;
+  Task<Result<std::unique_ptr<Stream>>> connect(std::string address) override {
+    return network_.connect(std::move(address));
+  }
+  Result<std::unique_ptr<Listener>> listen(const std::string& address) override {
+    return network_.listen(address);
+  }
+
+ private:
+  Network& network_;
+  ShapedLink& link_;
+};
+
+// `runtime` with a ShapedNetwork.
+class ShapedRuntime final : public Runtime {
+ public:
+  ShapedRuntime(Runtime& runtime, ShapedLink& link)
+      : runtime_(runtime), network_(runtime.get_network(), link) {}
+
+  Network& get_network() override { return network_; }
+  FileSystem& get_file_system() override { return runtime_.get_file_system(); }
+  uint64_t generate_random() override { return runtime_.generate_random(); }
+  std::chrono::system_clock::time_point get_wall_time() override { return runtime_.get_wall_time(); }
+  void post(std::function<void()> function) override { runtime_.post(std::move(function)); }
+  Task<> run_blocking(std::function<void()> function) override {
+    return runtime_.run_blocking(std::move(function));
+  }
+
+ private:
+  Runtime& runtime_;
+  ShapedNetwork network_;
+};
+
+}  // namespace handoff::daemon
