@@ -21,5 +21,7 @@ inline constexpr rpc::Method<Empty, HostStatus> kGetHostStatus{
     206, "GetHostStatus", {Role::kController, Role::kOperator}};
 inline constexpr rpc::Method<ReadConsoleRequest, ReadConsoleResponse> kReadConsole{
     207, "ReadConsole", {Role::kController}};
+inline constexpr rpc::Method<DescribeGroupRequest, OpenGroupRequest> kDescribeGroup{
+    208, "DescribeGroup", {Role::kController}};
 
 }  // namespace handoff::wire
