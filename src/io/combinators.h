@@ -16,8 +16,11 @@ Task<Result<T>> run_with_timeout(Task<Result<T>> task, Duration timeout, std::st
   Condition finished;
   TaskScope scope;
   scope.spawn([&, owned = std::move(task)]() mutable -> Task<> {
-    result.emplace(co_await owned);
-    finished.notify_all();
+    Result<T> value = co_await owned;
+    if (!Executor::get_current().is_running_task_cancelled()) {
+      result.emplace(std::move(value));
+      finished.notify_all();
+    }
   });
   co_await finished.wait_until(get_time() + timeout);
   if (!result) {
@@ -36,7 +39,11 @@ Task<std::vector<T>> collect_results(std::vector<Task<T>> tasks) {
   TaskScope scope;
   for (size_t index = 0; index < tasks.size(); ++index) {
     scope.spawn([&, index, task = std::move(tasks[index])]() mutable -> Task<> {
-      slots[index].emplace(co_await task);
+      T value = co_await task;
+      if (Executor::get_current().is_running_task_cancelled()) {
+        co_return;
+      }
+      slots[index].emplace(std::move(value));
       if (--remaining_count == 0) {
         finished.notify_all();
       }

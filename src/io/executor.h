@@ -95,6 +95,8 @@ class Executor {
 
   TimePoint get_time() const { return clock_.get_time(); }
   bool has_ready_tasks() const { return !ready_.empty(); }
+  // True if the running task has cancelled its own scope, whose owner may then be destroyed.
+  bool is_running_task_cancelled() const { return running_root_ != nullptr && !running_root_->is_linked(); }
   // Returns kNoDeadline if no timer is pending.
   TimePoint get_next_deadline() const;
 

@@ -30,6 +30,8 @@ class Stream {
   virtual Task<Result<>> write_all(BufferList buffers) = 0;
   // Makes pending and later operations fail with kUnavailable.
   virtual void close() = 0;
+  // True if the peer is known to have closed the connection, even while received data is still unread.
+  virtual bool is_peer_closed() const { return false; }
   // Returns nullopt on a connection without TLS, which is possible only inside one machine.
   virtual std::optional<PeerIdentity> get_peer_identity() const { return std::nullopt; }
 };

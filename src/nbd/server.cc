@@ -27,12 +27,15 @@ struct Server::Connection {
 
   Server& server;
   Channel channel;
+  TaskScope scope;
 };
 
 Server::Server(std::unique_ptr<Listener> listener, ServerOptions options)
     : listener_(std::move(listener)), options_(options) {
   scope_.spawn(accept_connections());
 }
+
+Server::~Server() = default;
 
 Result<> Server::add_export(std::string name, std::shared_ptr<BlockDevice> device) {
   if (name.size() > kMaxStringSize) {
@@ -75,18 +78,26 @@ Task<> Server::negotiate_connection(std::unique_ptr<Connection> connection) {
   }
   // The export may have been removed or replaced while the last reply was sent.
   const auto entry = exports_.find(negotiated->export_name);
-  if (entry != exports_.end() && entry->second.device->get_size() == negotiated->export_size) {
-    auto& [device, connections] = entry->second;
-    connections.spawn(serve_connection(std::move(connection), *device, std::move(*negotiated)));
+  if (entry == exports_.end() || entry->second.device->get_size() != negotiated->export_size) {
+    co_return;
   }
+  // A session at its request limit does not read, so it may not have noticed that its client is gone.
+  // Its writes must not execute after those of the reconnected client.
+  ConnectionList& connections = entry->second.connections;
+  connections.remove_if([](const auto& other) { return other->channel.stream->is_peer_closed(); });
+  const auto position = connections.insert(connections.end(), std::move(connection));
+  (*position)->scope.spawn(serve_connection(entry->second, position, std::move(*negotiated)));
 }
 
-Task<> Server::serve_connection(std::unique_ptr<Connection> connection, BlockDevice& device,
+Task<> Server::serve_connection(Export& target, ConnectionList::iterator connection,
                                 NegotiatedOptions negotiated) {
-  ServerSession session(connection->channel, device, std::move(negotiated), options_);
-  if (const Result<> result = co_await session.serve_requests(); !result) {
+  const Result<> result =
+      co_await ServerSession((*connection)->channel, *target.device, std::move(negotiated), options_)
+          .serve_requests();
+  if (!result) {
     log_connection_error(result.error());
   }
+  target.connections.erase(connection);
 }
 
 ExportCatalog Server::get_catalog() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <memory>
 #include <string>
@@ -26,6 +27,7 @@ class Server {
  public:
   // Starts accepting connections on the current executor.
   explicit Server(std::unique_ptr<Listener> listener, ServerOptions options = {});
+  ~Server();
 
   // Fails with kAlreadyExists, or with kInvalidArgument if `name` exceeds 4096 bytes.
   Result<> add_export(std::string name, std::shared_ptr<BlockDevice> device);
@@ -36,16 +38,17 @@ class Server {
   size_t get_connection_count() const { return connection_count_; }
 
  private:
+  struct Connection;
+  using ConnectionList = std::list<std::unique_ptr<Connection>>;
+
   struct Export {
     std::shared_ptr<BlockDevice> device;
-    TaskScope connections;
+    ConnectionList connections;
   };
-  struct Connection;
 
   Task<> accept_connections();
   Task<> negotiate_connection(std::unique_ptr<Connection> connection);
-  Task<> serve_connection(std::unique_ptr<Connection> connection, BlockDevice& device,
-                          NegotiatedOptions negotiated);
+  Task<> serve_connection(Export& target, ConnectionList::iterator connection, NegotiatedOptions negotiated);
   ExportCatalog get_catalog() const;
 
   std::unique_ptr<Listener> listener_;

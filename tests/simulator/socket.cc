@@ -24,6 +24,7 @@ class SocketStream final : public Stream {
   }
   Task<Result<>> write_all(BufferList buffers) override { return socket_->write_all(std::move(buffers)); }
   void close() override { socket_->close(); }
+  bool is_peer_closed() const override { return socket_->is_peer_closed(); }
   std::optional<PeerIdentity> get_peer_identity() const override {
     return is_authenticated_ ? socket_->get_peer_node().get_options().identity : std::nullopt;
   }

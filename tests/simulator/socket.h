@@ -21,6 +21,7 @@ class Socket : public detail::ListHook {
   Socket(Topology& topology, Topology::Link& inbound_link)
       : topology_(topology), inbound_link_(inbound_link) {}
 
+  bool is_peer_closed() const { return has_input_ended_; }
   Node& get_peer_node() const { return *inbound_link_.source->node; }
 
   Task<Result<size_t>> read_some(Buffer destination);

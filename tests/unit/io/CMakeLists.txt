@@ -1,0 +1,1 @@
+handoff_add_test(io_test handoff_simulator)

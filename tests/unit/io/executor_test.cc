@@ -1,0 +1,79 @@
+#include <gmock/gmock.h>
+
+#include "common/scope_exit.h"
+#include "tests/simulator/simulation.h"
+
+namespace handoff {
+namespace {
+
+using testing::ElementsAre;
+
+class ExecutorTest : public testing::Test {
+ protected:
+  Task<> record_after(Duration delay, int value) {
+    co_await sleep_for(delay);
+    events.push_back(value);
+  }
+
+  sim::Simulation simulation;
+  std::vector<int> events;
+  TaskScope scope;
+};
+
+TEST_F(ExecutorTest, RunsTimersByDeadlineThenBySubmissionOrder) {
+  scope.spawn(record_after(2ms, 3));
+  scope.spawn(record_after(1ms, 1));
+  scope.spawn(record_after(1ms, 2));
+  simulation.run_for(1ms);
+  EXPECT_THAT(events, ElementsAre(1, 2));
+  simulation.run_for(1ms);
+  EXPECT_THAT(events, ElementsAre(1, 2, 3));
+  EXPECT_TRUE(scope.empty());
+}
+
+TEST_F(ExecutorTest, CancellationDestroysLocalsAndRemovesTimers) {
+  scope.spawn([&]() -> Task<> {
+    const ScopeExit record_exit([&] { events.push_back(1); });
+    co_await record_after(1s, 2);
+  });
+  simulation.run_for(1ms);
+  scope.cancel_all();
+  EXPECT_EQ(Executor::get_current().get_next_deadline(), kNoDeadline);
+  simulation.run_for(2s);
+  EXPECT_THAT(events, ElementsAre(1));
+}
+
+TEST_F(ExecutorTest, TaskCancelledBeforeItStartsReleasesItsCaptures) {
+  const auto value = std::make_shared<int>(1);
+  scope.spawn([&, value]() -> Task<> { co_await record_after(0s, *value); });
+  scope.cancel_all();
+  simulation.run_for(1s);
+  EXPECT_TRUE(events.empty());
+  EXPECT_EQ(value.use_count(), 1);
+}
+
+TEST_F(ExecutorTest, TaskThatDestroysItsScopeContinuesUntilItSuspends) {
+  auto owned_scope = std::make_unique<TaskScope>();
+  owned_scope->spawn([&]() -> Task<> {
+    owned_scope.reset();
+    events.push_back(1);
+    co_await record_after(0s, 2);
+  });
+  simulation.run_for(1s);
+  EXPECT_THAT(events, ElementsAre(1));
+}
+
+TEST_F(ExecutorTest, SynchronousCompletionsDoNotGrowTheStack) {
+  const auto get_one = []() -> Task<int> { co_return 1; };
+  const int total = simulation.run([&]() -> Task<int> {
+    int sum = 0;
+    for (int index = 0; index < 500'000; ++index) {
+      sum += co_await get_one();
+    }
+    co_return sum;
+  });
+  EXPECT_EQ(total, 500'000);
+}
+
+}  // namespace
+}  // namespace handoff

@@ -1,0 +1,1 @@
+handoff_add_test(nbd_test handoff_nbd handoff_simulator)

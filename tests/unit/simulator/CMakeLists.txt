@@ -1,0 +1,1 @@
+handoff_add_test(simulator_test handoff_simulator)
