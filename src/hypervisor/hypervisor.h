@@ -36,11 +36,17 @@ struct PrecopyOptions {
   Duration converge_timeout{};
 };
 
+struct VmExit {
+  // The guest powered itself off, so it must not be restarted.
+  bool is_guest_shutdown = false;
+  std::string reason;
+};
+
 // One copy of a VM on one host. Destruction kills it, unless detach() was called.
 //
 // A handoff calls precopy_memory, stop_for_switchover and send_final_memory on the source, and
-// load_state and resume on the destination. To abort, it cancels whichever call is pending on the
-// source, calls resume there, and destroys the destination's copy.
+// load_state, check_responsive and resume on the destination. To abort, it cancels whichever call is pending
+// on the source, calls resume there, and destroys the destination's copy.
 class VirtualMachine {
  public:
   virtual ~VirtualMachine() = default;
@@ -56,13 +62,15 @@ class VirtualMachine {
 
   // Returns when the guest is ready to run. It must not run before resume.
   virtual Task<Result<>> load_state(std::string state) = 0;
+  // Inside the pause, just before the point of no return: fails or hangs if resume would.
+  virtual Task<Result<>> check_responsive() = 0;
   // Returns when the pause has ended. On a guest that is running, it only ends the memory transfer.
   virtual Task<Result<>> resume() = 0;
 
   // Of an incoming VM: where the source sends guest memory.
   virtual std::string get_memory_address() const = 0;
-  // Returns the reason when the guest has shut down or its process has ended.
-  virtual Task<std::string> wait_for_exit() = 0;
+  // Returns when the guest has shut down or its process has ended.
+  virtual Task<VmExit> wait_for_exit() = 0;
   // Returns a bounded amount of this copy's console output, from byte `offset`.
   virtual Task<Result<std::string>> read_console(uint64_t offset) = 0;
   // Lets the guest outlive this process, and returns the argument for Hypervisor::adopt_vm.

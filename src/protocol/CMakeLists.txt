@@ -1,2 +1,2 @@
-handoff_add_library(handoff_protocol handoff_io protobuf::libprotobuf)
+handoff_add_library(handoff_protocol handoff_rpc protobuf::libprotobuf)
 handoff_add_protobuf_sources(handoff_protocol)
