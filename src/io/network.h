@@ -40,6 +40,7 @@ class Listener {
  public:
   virtual ~Listener() = default;
 
+  // Cancel a pending accept before destroying the listener.
   virtual Task<Result<std::unique_ptr<Stream>>> accept() = 0;
   // The bound address, with the assigned port if port 0 was requested.
   virtual std::string get_address() const = 0;

@@ -13,8 +13,7 @@ namespace handoff::uring {
 namespace {
 
 constexpr Duration kHandshakeTimeout = 10s;
-// Both limits apply to each shard's listener.
-constexpr size_t kMaxHandshakeCount = 1024;
+// Established connections that one shard has not accepted yet.
 constexpr size_t kMaxQueuedStreamCount = 1024;
 
 }  // namespace

@@ -13,6 +13,9 @@
 
 namespace handoff::uring {
 
+// The incomplete handshakes of one listener on one shard.
+inline constexpr size_t kMaxHandshakeCount = 1024;
+
 // Routes peer connections to shards and authenticates them. All shards of a group share one instance.
 class PeerTransport {
  public:

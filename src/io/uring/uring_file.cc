@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "common/sizes.h"
+#include "io/sync.h"
+#include "io/uring/event_loop.h"
 #include "io/uring/system_call.h"
 #include "io/uring/write_cursor.h"
 
@@ -17,8 +19,13 @@ struct OpenFile {
   SharedDescriptor descriptor;
   std::string path;
   bool is_direct;
+  bool is_syncing = false;
+  // The result of the last fdatasync: 0 or -errno.
+  int sync_result = 0;
+  // Shared by the callers that arrived after the current fdatasync was submitted.
+  std::optional<Future<int>> next_sync;
 };
-using SharedFile = std::shared_ptr<const OpenFile>;
+using SharedFile = std::shared_ptr<OpenFile>;
 
 Result<> check_result(int result, std::string_view operation, const OpenFile& file) {
   if (result < 0) {
@@ -59,11 +66,28 @@ Task<Result<>> write_range(SharedFile file, uint64_t offset, BufferList buffers)
   co_return {};
 }
 
+// Linux reports a writeback error to only one fdatasync call. If that call were cancelled or concurrent,
+// another would succeed although its data is lost. So calls run one at a time, and a failure is permanent.
+Task<> run_requested_syncs(SharedFile file) {
+  while (const std::optional<Future<int>> result = std::exchange(file->next_sync, std::nullopt)) {
+    if (file->sync_result == 0) {
+      file->sync_result = co_await file->ring.submit([file](io_uring_sqe* entry) {
+        io_uring_prep_fsync(entry, file->descriptor->get(), IORING_FSYNC_DATASYNC);
+      });
+    }
+    result->set_value(file->sync_result);
+  }
+  file->is_syncing = false;
+}
+
 Task<Result<>> sync_file(SharedFile file) {
-  const int result = co_await file->ring.submit([file](io_uring_sqe* entry) {
-    io_uring_prep_fsync(entry, file->descriptor->get(), IORING_FSYNC_DATASYNC);
-  });
-  co_return check_result(result, "fdatasync", *file);
+  if (!file->next_sync) {
+    file->next_sync.emplace();
+  }
+  if (!std::exchange(file->is_syncing, true)) {
+    EventLoop::get_current().get_background_scope().spawn(run_requested_syncs(file));
+  }
+  co_return check_result(co_await file->next_sync->wait(), "fdatasync", *file);
 }
 
 Task<Result<>> allocate_space(SharedFile file, uint64_t size) {
