@@ -14,3 +14,6 @@ the cache. fio's `nbd` engine, uniform random 4 KiB requests, three runs of 2 s 
 | Read, 8 connections at depth 16 | 267,000; 262,000; 242,000 | 1 core |
 | Write, 8 connections at depth 16 | 177,000; 186,000; 140,000 | 1 core |
 | Read, 1 connection at depth 1 | 13,300; 10,100; 11,600 | 0.4 core |
+
+In a fourth read run (235,000 per second), 90% of the server's CPU time was in the kernel and about 0.4 µs per
+request in user space. Pooling coroutine frames or reply headers could therefore gain at most 10%, and was not done.
