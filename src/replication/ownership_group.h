@@ -6,6 +6,10 @@
 
 namespace handoff::replication {
 
+class ReplicatedLog;
+struct LogTail;
+struct Poll;
+
 enum class InDoubtOutcome { kDestinationResumed, kReacquired, kLost };
 
 // One host's view of the disks of one VM; docs/protocol.md gives the rules. It starts without ownership,
@@ -38,7 +42,7 @@ class OwnershipGroup {
   // The following operations retry through storage failures: the caller sets the deadline.
 
   // Source: stops serving, waits for the appended records and commits the release record. Records that
-  // are appended after the task has started are not part of the release: they wait for an abort.
+  // are appended after the release record are not part of the release: they wait for an abort.
   Task<Result<wire::Release>> release(uint64_t migration_id, std::string destination_host);
   // Source that has not sent commit: serves again, at epoch + 2 if the release record was sent. Valid even
   // if release() was cancelled or never started. Fails only with kNotOwner.
@@ -62,10 +66,76 @@ class OwnershipGroup {
   // Returns the cause once another holder has displaced this one. A release or detach is not a loss.
   Task<Error> wait_until_lost();
 
-  // The recently measured time to commit a small record, for the slowest log.
+  // For admission. Both start a new measurement in the background if the last one is not recent.
+  // The time to commit a small record, for the slowest log.
   Duration get_commit_latency() const;
   // Whether a quorum of every log answered its most recent requests.
   bool is_quorum_reachable() const;
+
+ private:
+  enum class State {
+    kUnowned,
+    kAcquiring,
+    kPreparing,  // The PREPARED record was sent.
+    kPrepared,
+    kResuming,  // The RESUMED record was sent.
+    kOwned,
+    kDraining,   // A release or detach waits for the appended records.
+    kReleasing,  // The RELEASED or DETACHED record was sent.
+    kReleased,
+    kReacquiring,
+    kEnded,
+    kLost,
+  };
+
+  // ownership_group.cc: state, attach and detach.
+  bool has_ended() const { return state_ == State::kEnded || state_ == State::kLost; }
+  void set_state(State state);
+  Result<> check_state(std::string_view operation, std::initializer_list<State> expected_states) const;
+  void start_serving();
+  void end_ownership(State final_state, std::string_view cause);
+  std::string encode_record(wire::OwnershipState state, const wire::Release* release = nullptr) const;
+  Task<Result<>> run_acquisition(wire::OpenMode mode);
+  Task<Result<>> start_recovered_epoch(uint64_t epoch, LogTail ownership_tail);
+  Task<> wait_for_reacquisition();
+  Task<Result<>> drain_logs(std::string_view operation);
+  Task<> settle_logs();
+
+  // ownership_reacquisition.cc: everything that follows from another holder's promise or record.
+  uint64_t get_rejecting_epoch() const;
+  void schedule_rejection_check();
+  void check_rejections();
+  Task<> supersede_failed_takeover();
+  bool end_if_displaced(const Poll& poll);
+  void start_reacquisition(uint64_t epoch, uint64_t max_promised_epoch);
+  Task<> run_reacquisition(uint64_t epoch, uint64_t max_promised_epoch);
+
+  PoolContext& context_;
+  wire::GroupLayout layout_;
+  std::unique_ptr<ReplicatedLog> ownership_log_;
+  std::vector<std::unique_ptr<ReplicatedVolume>> disks_;
+  // One for each disk; null without a base image.
+  std::vector<std::shared_ptr<ReplicatedVolume>> images_;
+  std::vector<ReplicatedLog*> data_logs_;
+  // The ownership log, then the data logs.
+  std::vector<ReplicatedLog*> logs_;
+
+  State state_ = State::kUnowned;
+  // The epoch of the last ownership record that this group has sent.
+  uint64_t epoch_ = 0;
+  // The epoch of the newest ownership record that connect() found.
+  std::optional<uint64_t> connected_epoch_;
+  uint64_t incoming_migration_id_ = 0;
+  // Set from the release record until the abort's ownership record.
+  std::optional<uint64_t> outgoing_migration_id_;
+  bool has_destination_resumed_ = false;
+  Error end_error_{};
+  // Notified when the state changes or the lease is renewed.
+  Condition changed_;
+  Future<Error> loss_;
+  TaskScope reacquisition_;
+  TaskScope rejection_check_;
+  TaskScope takeover_timer_;
 };
 
 }  // namespace handoff::replication

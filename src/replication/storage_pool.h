@@ -1,23 +1,17 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 
 #include "io/runtime.h"
+#include "replication/pool_counters.h"
 #include "replication/volume_store.h"
 
 namespace handoff::replication {
 
-struct PoolCounters {
-  // Payload bytes, counted once and not per replica.
-  uint64_t committed_bytes = 0;
-  uint64_t read_bytes = 0;
-  uint64_t committed_record_count = 0;
-  uint64_t hedged_read_count = 0;
-  uint64_t catch_up_count = 0;
-  uint64_t request_count = 0;
-  uint64_t failed_request_count = 0;
-};
+class ReplicatedVolume;
+struct PoolContext;
 
 // One event-loop shard's client of all storage servers. Epochs and leases are granted to a pool. It must
 // outlive its groups and images.
@@ -31,6 +25,15 @@ class StoragePool {
   std::shared_ptr<VolumeStore> open_image(const wire::VolumeLayout& layout);
 
   const PoolCounters& get_counters() const;
+
+ private:
+  friend class OwnershipGroup;
+
+  std::shared_ptr<ReplicatedVolume> share_image(const wire::VolumeLayout& layout);
+
+  std::unique_ptr<PoolContext> context_;
+  // By volume ID and log count. All users of an image share the memberships that any of them learns.
+  std::map<std::pair<uint64_t, int>, std::weak_ptr<ReplicatedVolume>> images_;
 };
 
 }  // namespace handoff::replication

@@ -1,0 +1,1 @@
+handoff_add_library(handoff_replication handoff_protocol handoff_rpc)

@@ -1,0 +1,111 @@
+#include "replication/election.h"
+
+#include "common/guards.h"
+#include "io/combinators.h"
+#include "protocol/limits.h"
+#include "replication/recovery.h"
+
+namespace handoff::replication {
+namespace {
+
+constexpr int kMaxAttemptCount = 4;
+// Long enough for a competing attach to commit its record, so that the next probe names it as the owner.
+constexpr Duration kMinRetryDelay = 100ms;
+
+Task<Result<>> check_mode(ReplicaSet& replicas, const Poll& poll, wire::OpenMode mode) {
+  const wire::OwnershipRecord record = decode_ownership_record(*poll.find_most_advanced());
+  if (mode == wire::OPEN_MODE_TAKEOVER || record.state() == wire::OWNERSHIP_STATE_DETACHED) {
+    co_return {};
+  }
+  if (mode == wire::OPEN_MODE_ACQUIRE) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the disk is owned by host {} at epoch {}; detach it there or take it over",
+                         record.host_name(), record.epoch());
+  }
+  const VotePredicate is_expired = [&](const Vote& vote) {
+    const bool is_own_promise =
+        vote.state.holder().incarnation() == replicas.get_context().holder.incarnation() &&
+        vote.state.promised_epoch() > vote.state.last().epoch();
+    return (is_own_promise || vote.state.lease_remaining_ns() == 0) &&
+           vote.state.previous_leases_remaining_ns() == 0;
+  };
+  if (!(co_await probe_replicas(replicas, is_expired)).has_quorum(is_expired)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the disk is owned by host {} at epoch {}, and its lease has not expired",
+                         record.host_name(), record.epoch());
+  }
+  co_return {};
+}
+
+// The earlier holder needs a quorum for its lease, and that quorum shares a replica with the fenced one.
+Duration get_lease_wait(const Poll& poll) {
+  if (decode_ownership_record(*poll.find_most_advanced()).state() == wire::OWNERSHIP_STATE_DETACHED ||
+      !is_guard_enabled("lease_wait")) {
+    return 0s;
+  }
+  uint64_t remaining_ns = 0;
+  for (const Vote& vote : poll.votes) {
+    if (vote.is_accepted) {
+      remaining_ns = std::max(remaining_ns, vote.state.previous_leases_remaining_ns());
+    }
+  }
+  return Duration(std::min<uint64_t>(remaining_ns, wire::kLeaseDuration.count()));
+}
+
+bool is_election_in_progress(const Poll& poll) {
+  return poll.get_max_promised_epoch() > poll.find_most_advanced()->state.last().epoch();
+}
+
+}  // namespace
+
+wire::OwnershipRecord decode_ownership_record(const Vote& vote) {
+  wire::OwnershipRecord record;
+  if (!record.ParseFromString(vote.state.metadata())) {
+    record.Clear();
+    record.set_state(wire::OWNERSHIP_STATE_OWNED);
+  }
+  record.set_epoch(vote.state.last().epoch());
+  return record;
+}
+
+Task<Result<std::vector<Poll>>> probe_logs(std::span<ReplicatedLog* const> logs) {
+  std::vector<Task<Result<Poll>>> probes;
+  for (ReplicatedLog* log : logs) {
+    probes.push_back(probe_quorum(log->get_replicas()));
+  }
+  std::vector<Poll> polls;
+  for (Result<Poll>& poll : co_await collect_results(std::move(probes))) {
+    CO_ASSIGN_OR_RETURN(polls.emplace_back(), std::move(poll));
+  }
+  co_return std::move(polls);
+}
+
+Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::OpenMode mode) {
+  ReplicaSet& replicas = logs.front()->get_replicas();
+  uint64_t max_promised_epoch = 0;
+  for (int attempt_count = 1;; ++attempt_count) {
+    CO_ASSIGN_OR_RETURN(const auto polls, co_await probe_logs(logs));
+    CO_RETURN_IF_ERROR(co_await check_mode(replicas, polls.front(), mode));
+    for (const Poll& poll : polls) {
+      max_promised_epoch = std::max(max_promised_epoch, poll.get_max_promised_epoch());
+    }
+    const bool should_yield =
+        attempt_count == 1 && mode == wire::OPEN_MODE_ACQUIRE && is_election_in_progress(polls.front());
+    if (!should_yield) {
+      const uint64_t epoch = max_promised_epoch + kElectionEpochOffset;
+      Recovery recovery = co_await recover_log(replicas, epoch, max_promised_epoch);
+      if (recovery.tail) {
+        co_await sleep_for(get_lease_wait(recovery.poll));
+        co_return Election{epoch, std::move(*recovery.tail)};
+      }
+      if (attempt_count == kMaxAttemptCount) {
+        co_return Failure(recovery.tail.error());
+      }
+      max_promised_epoch = std::max(epoch, recovery.poll.get_max_promised_epoch());
+    }
+    const uint64_t jitter_ns = replicas.get_context().runtime.generate_random() % kMinRetryDelay.count();
+    co_await sleep_for(kMinRetryDelay + Duration(jitter_ns));
+  }
+}
+
+}  // namespace handoff::replication

@@ -1,0 +1,34 @@
+#pragma once
+
+// How a holder obtains an epoch that nobody gave to it. docs/protocol.md has the rules.
+
+#include <span>
+
+#include "protocol/host.pb.h"
+#include "protocol/ownership.pb.h"
+#include "replication/poll.h"
+#include "replication/replicated_log.h"
+
+namespace handoff::replication {
+
+// Offsets from the epoch of a release, and from the highest promised epoch.
+inline constexpr uint64_t kHandoffEpochOffset = 1;
+inline constexpr uint64_t kAbortEpochOffset = 2;
+inline constexpr uint64_t kElectionEpochOffset = 3;
+
+// An empty log is detached. A value that cannot be parsed counts as owned, which is the safe assumption.
+wire::OwnershipRecord decode_ownership_record(const Vote& vote);
+
+// Returns one poll with a quorum for each log, in the same order.
+Task<Result<std::vector<Poll>>> probe_logs(std::span<ReplicatedLog* const> logs);
+
+struct Election {
+  uint64_t epoch = 0;
+  LogTail ownership_tail;
+};
+
+// Returns once a quorum of the ownership log, logs[0], has promised a new epoch and all earlier leases have
+// expired. It appends nothing and does not fence the data logs.
+Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::OpenMode mode);
+
+}  // namespace handoff::replication

@@ -1,0 +1,165 @@
+#include "replication/log_leader.h"
+
+#include "common/guards.h"
+
+namespace handoff::replication {
+namespace {
+
+constexpr Duration kTimerInterval = 15ms;
+
+}  // namespace
+
+LogLeader::LogLeader(ReplicaSet& replicas, const LogObserver& observer, LogTail tail)
+    : replicas_(replicas), observer_(observer), window_(replicas.get_context().counters, std::move(tail)) {}
+
+void LogLeader::start_epoch(uint64_t epoch, Record record) {
+  senders_.clear();
+  replicas_.set_epoch(epoch);
+  epoch_start_sequence_ = window_.get_last_sequence() + 1;
+  update_senders();
+  append_record(std::move(record));
+}
+
+void LogLeader::append_record(Record record) {
+  window_.add_record(replicas_.get_epoch(), std::move(record));
+  send_requests();
+  start_timer();
+}
+
+void LogLeader::apply_membership() {
+  update_senders();
+  advance_commit();
+  send_requests();
+  if (!list_rejections().empty()) {
+    observer_.on_rejection();
+  }
+}
+
+void LogLeader::update_senders() {
+  std::vector<std::unique_ptr<ReplicaSender>> senders;
+  for (const auto& replica : replicas_.get_replicas()) {
+    const auto existing = std::ranges::find_if(
+        senders_, [&](const auto& sender) { return sender && &sender->get_replica() == replica.get(); });
+    senders.push_back(existing != senders_.end() ? std::move(*existing)
+                                                 : std::make_unique<ReplicaSender>(*this, replica));
+  }
+  senders_ = std::move(senders);
+}
+
+const ReplicaSender& LogLeader::get_sender(const Replica& replica) const {
+  return **std::ranges::find_if(senders_,
+                                [&](const auto& sender) { return &sender->get_replica() == &replica; });
+}
+
+void LogLeader::send_requests() {
+  for (const auto& sender : senders_) {
+    sender->send_requests();
+  }
+}
+
+void LogLeader::advance_commit() {
+  uint64_t sequence = window_.get_committed_sequence();
+  for (const auto& candidate : replicas_.get_replicas()) {
+    const uint64_t matched = candidate->matched_sequence;
+    if (matched > sequence && (replicas_.has_quorum([&](const Replica& replica) {
+          return replica.matched_sequence >= matched;
+        }) || !is_guard_enabled("commit_quorum"))) {
+      sequence = matched;
+    }
+  }
+  while (window_.get_committed_sequence() < sequence) {
+    const Record& record = window_.commit_next_record();
+    replicas_.raise_read_floor(wire::decode_position(record.header.position()));
+    if (get_channel(record.traffic_class) != kBulkChannel) {
+      latency_sample_time_ = get_time();
+      commit_latency_ = latency_sample_time_ - record.append_time;
+    }
+    if (observer_.on_commit) {
+      observer_.on_commit(record.header);
+    }
+    start_timer();
+  }
+  trim_window();
+}
+
+void LogLeader::trim_window() {
+  uint64_t unneeded_sequence = window_.get_committed_sequence();
+  for (const auto& sender : senders_) {
+    unneeded_sequence = std::min(unneeded_sequence, sender->get_unneeded_sequence());
+  }
+  window_.trim_records(unneeded_sequence);
+}
+
+void LogLeader::start_timer() {
+  if (timer_.empty()) {
+    timer_.spawn(run_timer());
+  }
+}
+
+// Ends after an interval without an append.
+Task<> LogLeader::run_timer() {
+  uint64_t last_sequence = 0;
+  while (std::exchange(last_sequence, window_.get_last_sequence()) != window_.get_last_sequence()) {
+    const uint64_t urgent_sequence = window_.get_last_urgent_sequence();
+    const uint64_t committed_sequence = window_.get_committed_sequence();
+    co_await sleep_for(kTimerInterval);
+    due_sequence_ = urgent_sequence;
+    for (const auto& replica : replicas_.get_replicas()) {
+      if (replica->matched_sequence < committed_sequence) {
+        replica->shard->check_health();
+      }
+    }
+    send_requests();
+  }
+  announce_commit();
+}
+
+void LogLeader::announce_commit() {
+  announcement_sequence_ = window_.get_committed_sequence();
+  send_requests();
+}
+
+const Record* LogLeader::find_last_uncommitted_record() const {
+  const uint64_t sequence = window_.get_last_sequence();
+  return sequence > window_.get_committed_sequence() ? &window_.get_record(sequence) : nullptr;
+}
+
+bool LogLeader::is_settled() const { return std::ranges::all_of(senders_, &ReplicaSender::is_settled); }
+
+bool LogLeader::has_lease() const {
+  const TimePoint now = get_time();
+  return replicas_.has_quorum(
+      [&](const Replica& replica) { return get_sender(replica).has_valid_lease(now); });
+}
+
+std::vector<wire::LogResponse> LogLeader::list_rejections() const {
+  std::vector<wire::LogResponse> rejections;
+  for (const auto& sender : senders_) {
+    if (sender->get_rejection()) {
+      rejections.push_back(*sender->get_rejection());
+    }
+  }
+  return rejections;
+}
+
+bool LogLeader::has_accepting_quorum() const {
+  return replicas_.has_quorum([&](const Replica& replica) { return !get_sender(replica).get_rejection(); });
+}
+
+int LogLeader::get_max_catch_up_round() const {
+  return (*std::ranges::max_element(senders_, {}, &ReplicaSender::get_catch_up_round))->get_catch_up_round();
+}
+
+Duration LogLeader::get_commit_latency() const {
+  const uint64_t sequence = window_.get_last_urgent_sequence();
+  if (sequence <= window_.get_committed_sequence()) {
+    return commit_latency_;
+  }
+  return std::max(commit_latency_, get_time() - window_.get_record(sequence).append_time);
+}
+
+bool LogLeader::has_latency_sample_since(TimePoint time) const {
+  return latency_sample_time_ > time || window_.get_last_urgent_sequence() > window_.get_committed_sequence();
+}
+
+}  // namespace handoff::replication

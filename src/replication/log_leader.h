@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+
+#include "replication/replica_sender.h"
+
+namespace handoff::replication {
+
+// The callbacks run inside the leader, so they must not change or destroy it.
+struct LogObserver {
+  // A replica refused the epoch, or a membership change may have made earlier refusals decisive.
+  std::function<void()> on_rejection;
+  // Optional. Called for each record in order, before its future's waiters run.
+  std::function<void(const wire::LogRecord&)> on_commit;
+  // If set, the leader maintains a lease on the log.
+  std::function<void()> on_lease_renewal;
+};
+
+// Replicates and commits the records of a log whose epoch this holder has been granted.
+class LogLeader {
+ public:
+  // The caller must call start_epoch next.
+  LogLeader(ReplicaSet& replicas, const LogObserver& observer, LogTail tail);
+
+  // Appends the first record of `epoch`. Precondition: no other holder has led the log since `tail` was read.
+  void start_epoch(uint64_t epoch, Record record);
+  void append_record(Record record);
+  void apply_membership();
+  void fail_uncommitted_records(const Error& error) { window_.fail_uncommitted_records(error); }
+
+  // Returns nullptr if all records have committed.
+  const Record* find_last_uncommitted_record() const;
+  // Tells the replicas the commit sequence now, instead of once the log is idle.
+  void announce_commit();
+  bool is_settled() const;
+
+  bool has_lease() const;
+  std::vector<wire::LogResponse> list_rejections() const;
+  bool has_accepting_quorum() const;
+  int get_max_catch_up_round() const;
+  // The latency of the last switchover or guest record, or its age if that is higher and it is uncommitted.
+  Duration get_commit_latency() const;
+  // Whether such a record is uncommitted, or committed after `time`.
+  bool has_latency_sample_since(TimePoint time) const;
+
+ private:
+  friend class ReplicaSender;
+
+  const ReplicaSender& get_sender(const Replica& replica) const;
+  void update_senders();
+  void send_requests();
+  void advance_commit();
+  void trim_window();
+  bool is_commit_overdue() const { return window_.get_committed_sequence() < due_sequence_; }
+  void start_timer();
+  Task<> run_timer();
+
+  ReplicaSet& replicas_;
+  const LogObserver& observer_;
+  RecordWindow window_;
+  uint64_t epoch_start_sequence_ = 0;
+  // The commit sequence that every replica must learn even if no further record follows.
+  uint64_t announcement_sequence_ = 0;
+  // The last switchover or guest record that is older than one timer interval.
+  uint64_t due_sequence_ = 0;
+  Duration commit_latency_ = 0s;
+  TimePoint latency_sample_time_ = TimePoint::min();
+  std::vector<std::unique_ptr<ReplicaSender>> senders_;
+  TaskScope timer_;
+};
+
+}  // namespace handoff::replication

@@ -1,0 +1,193 @@
+#include "replication/log_reader.h"
+
+#include "common/checksum.h"
+#include "common/guards.h"
+#include "protocol/extents.h"
+#include "replication/backoff.h"
+
+namespace handoff::replication {
+namespace {
+
+constexpr Duration kReadTimeout = 10s;
+constexpr Duration kHealthCheckInterval = 10ms;
+// A read is hedged after this multiple of the average latency, so that overload does not multiply the load.
+constexpr int kHedgeLatencyFactor = 4;
+constexpr Duration kHedgeDelayPerByte = 5ns;
+
+Result<VolumeContents> decode_contents(const wire::ReadRequest& request,
+                                       const rpc::Reply<wire::ReadResponse>& reply) {
+  const uint64_t request_end = request.offset() + request.length();
+  VolumeContents contents{{}, concatenate_buffers(reply.payload)};
+  ASSIGN_OR_RETURN(contents.extents, wire::decode_extents(reply.message.extents(), request_end));
+  uint64_t covered_end = request.offset();
+  for (const Extent& extent : contents.extents) {
+    covered_end += extent.range.length;
+  }
+  const bool is_contiguous = !contents.extents.empty() && contents.extents.back().range.end() == covered_end;
+  const bool is_complete =
+      covered_end == request_end && contents.data.size() == wire::get_payload_size(contents.extents);
+  if (!is_contiguous || !(is_complete || request.allocation_only()) ||
+      compute_crc32c(contents.data.as_span()) != reply.message.payload_crc32c()) {
+    return make_error(ErrorCode::kCorruption,
+                      "read response has invalid extents or checksum: log_id={} offset={} length={}",
+                      request.log_id(), request.offset(), request.length());
+  }
+  return contents;
+}
+
+class HedgedRead {
+ public:
+  HedgedRead(ReplicaSet& replicas, wire::ReadRequest request)
+      : replicas_(replicas),
+        context_(replicas.get_context()),
+        request_(std::move(request)),
+        channel_(get_channel(request_.traffic_class())),
+        // Mixed, so that the replica does not correlate with the log in a sequential scan.
+        rotation_((context_.holder.incarnation() + ++context_.read_count) * 0x9e3779b97f4a7c15 >> 32) {
+    request_.set_log_id(replicas.get_log_id());
+    if (is_guard_enabled("read_floor")) {
+      *request_.mutable_minimum() = wire::encode_position(replicas.get_read_floor());
+    }
+  }
+
+  Task<Result<VolumeContents>> run_attempts() {
+    while (!result_) {
+      CO_RETURN_IF_ERROR(replicas_.get_status());
+      if (std::ranges::all_of(attempts_, [&](const Attempt& attempt) { return check_overdue(attempt); })) {
+        start_next_attempt();
+      }
+      co_await attempt_ended_.wait_until(get_time() + kHealthCheckInterval);
+    }
+    co_return std::move(*result_);
+  }
+
+ private:
+  // The most recent request to one replica.
+  struct Attempt {
+    std::shared_ptr<Replica> replica;
+    TimePoint start_time;
+    // kNoDeadline while the request is pending.
+    TimePoint retry_time = kNoDeadline;
+    bool is_corrupt = false;
+  };
+
+  static void penalize_replica(Replica& replica) { replica.read_penalty_end = get_time() + 1s; }
+
+  Attempt* find_attempt(const Replica& replica) {
+    const auto attempt = std::ranges::find_if(
+        attempts_, [&](const Attempt& candidate) { return candidate.replica.get() == &replica; });
+    return attempt == attempts_.end() ? nullptr : &*attempt;
+  }
+
+  // Returns whether `attempt` has failed or is too slow to wait for.
+  bool check_overdue(const Attempt& attempt) {
+    if (attempt.retry_time != kNoDeadline) {
+      return true;
+    }
+    ShardClient& shard = *attempt.replica->shard;
+    shard.check_health();
+    const int64_t byte_count = request_.allocation_only() ? 0 : request_.length();
+    const Duration hedge_delay =
+        kHedgeLatencyFactor * context_.read_latencies[channel_] + byte_count * kHedgeDelayPerByte;
+    if (shard.is_responsive() && get_time() < attempt.start_time + hedge_delay) {
+      return false;
+    }
+    penalize_replica(*attempt.replica);
+    return true;
+  }
+
+  // Lower is better.
+  auto get_rank(const Replica& replica) {
+    const Attempt* attempt = find_attempt(replica);
+    return std::tuple(attempt ? attempt->retry_time : TimePoint::min(), !replica.shard->is_responsive(),
+                      replica.matched_sequence < request_.minimum().sequence(),
+                      get_time() < replica.read_penalty_end);
+  }
+
+  void start_next_attempt() {
+    const ReplicaList& candidates = replicas_.get_replicas();
+    std::shared_ptr<Replica> best;
+    for (size_t index = 0; index < candidates.size(); ++index) {
+      const auto& candidate = candidates[(rotation_ + index) % candidates.size()];
+      if (!best || get_rank(*candidate) < get_rank(*best)) {
+        best = candidate;
+      }
+    }
+    Attempt* attempt = find_attempt(*best);
+    if (attempt != nullptr && get_time() < attempt->retry_time) {
+      return;
+    }
+    if (std::ranges::count(attempts_, kNoDeadline, &Attempt::retry_time) > 0) {
+      ++context_.counters.hedged_read_count;
+    }
+    (attempt ? *attempt : attempts_.emplace_back()) = {best, get_time()};
+    requests_.spawn(run_attempt(std::move(best)));
+  }
+
+  Task<> run_attempt(std::shared_ptr<Replica> replica) {
+    Result<VolumeContents> contents = co_await read_replica(*replica);
+    Attempt& attempt = *find_attempt(*replica);
+    attempt_ended_.notify_all();
+    if (contents) {
+      Duration& latency = context_.read_latencies[channel_];
+      latency += (std::min<Duration>(get_time() - attempt.start_time, 4 * latency + 10ms) - latency) / 16;
+      context_.counters.read_bytes += contents->data.size();
+    } else {
+      penalize_replica(*replica);
+      attempt.retry_time = get_time() + backoff_.take_delay();
+      attempt.is_corrupt = contents.error().code == ErrorCode::kCorruption;
+    }
+    if (contents || is_deleted_ || are_all_replicas_corrupt()) {
+      result_.emplace(std::move(contents));
+      requests_.cancel_all();
+    }
+  }
+
+  bool are_all_replicas_corrupt() {
+    return std::ranges::all_of(replicas_.get_replicas(), [&](const auto& replica) {
+      const Attempt* attempt = find_attempt(*replica);
+      return attempt != nullptr && attempt->is_corrupt;
+    });
+  }
+
+  Task<Result<VolumeContents>> read_replica(Replica& replica) {
+    request_.set_epoch(replicas_.get_epoch());
+    CO_ASSIGN_OR_RETURN(const auto reply,
+                        co_await replica.shard->call(wire::kRead, request_, channel_, kReadTimeout));
+    if (reply.message.membership_number() > replicas_.get_membership().number()) {
+      wire::ProbeRequest probe;
+      probe.set_log_id(request_.log_id());
+      CO_ASSIGN_OR_RETURN(const auto probed, co_await replica.shard->call(wire::kProbe, std::move(probe)));
+      replicas_.adopt_membership(probed.message.state().membership());
+    }
+    const wire::LogStatus status = reply.message.status();
+    if (status == wire::LOG_STATUS_OK) {
+      co_return decode_contents(request_, reply);
+    }
+    is_deleted_ = status == wire::LOG_STATUS_DELETED;
+    co_return make_error(is_deleted_ ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
+                         "{} rejected a read: log_id={} status={}", replica.server.name(), request_.log_id(),
+                         wire::LogStatus_Name(status));
+  }
+
+  ReplicaSet& replicas_;
+  PoolContext& context_;
+  wire::ReadRequest request_;
+  Channel channel_;
+  uint64_t rotation_;
+  Backoff backoff_{1ms, 100ms};
+  std::vector<Attempt> attempts_;
+  bool is_deleted_ = false;
+  std::optional<Result<VolumeContents>> result_;
+  Condition attempt_ended_;
+  TaskScope requests_;
+};
+
+}  // namespace
+
+Task<Result<VolumeContents>> read_log(ReplicaSet& replicas, wire::ReadRequest request) {
+  HedgedRead read(replicas, std::move(request));
+  co_return co_await read.run_attempts();
+}
+
+}  // namespace handoff::replication

@@ -1,0 +1,96 @@
+#include "replication/pacing.h"
+
+#include "replication/backoff.h"
+
+namespace handoff::replication {
+namespace {
+
+// How long a replica that answers pings may withhold credit after a quorum has granted it.
+constexpr Duration kMaxMinorityDelay = 2s;
+
+struct Grant {
+  std::shared_ptr<Replica> replica;
+  CreditAccount& account;
+  bool is_granted = false;
+  bool is_pending = false;
+
+  bool is_awaited() const { return is_pending && account.is_pacing(); }
+};
+
+std::vector<Grant> create_grants(const ReplicaSet& replicas, const wire::CreditRequest& request) {
+  std::vector<Grant> grants;
+  for (const auto& replica : replicas.get_replicas()) {
+    ShardClient& shard = *replica->shard;
+    auto& account = replicas.get_context().credit_accounts.try_emplace(shard.get_key(), shard).first->second;
+    const bool is_granted = account.try_spend_in_advance(request);
+    grants.push_back({replica, account, is_granted, !is_granted && shard.is_reachable()});
+  }
+  return grants;
+}
+
+bool has_granting_quorum(const ReplicaSet& replicas, const std::vector<Grant>& grants) {
+  return replicas.has_quorum([&](const Replica& replica) {
+    return std::ranges::any_of(
+        grants, [&](const Grant& grant) { return grant.is_granted && grant.replica.get() == &replica; });
+  });
+}
+
+void check_pending_grants(const std::vector<Grant>& grants, TimePoint minority_deadline) {
+  for (const Grant& grant : grants) {
+    if (grant.is_awaited()) {
+      grant.replica->shard->check_health();
+      if (get_time() >= minority_deadline) {
+        grant.account.suspend_pacing();
+      }
+    }
+  }
+}
+
+}  // namespace
+
+Task<Result<>> check_free_space(ReplicaSet& replicas) {
+  for (size_t index = 0; index < replicas.get_replicas().size(); ++index) {
+    if (!replicas.get_replicas()[index]->shard->is_full()) {
+      continue;
+    }
+    const auto replica = replicas.get_replicas()[index];
+    co_await replica->shard->wait_for_health_check();
+    if (replica->shard->is_full() && replica->shard->is_responsive()) {
+      co_return make_error(ErrorCode::kNoSpace, "storage server {} is full: log_id={}",
+                           replica->server.name(), replicas.get_log_id());
+    }
+  }
+  co_return {};
+}
+
+Task<Result<>> acquire_bulk_credit(ReplicaSet& replicas, wire::CreditRequest request) {
+  *request.mutable_holder() = replicas.get_context().holder;
+  std::vector<Grant> grants = create_grants(replicas, request);
+  Condition answered;
+  TaskScope requests;
+  for (Grant& grant : grants) {
+    if (grant.is_pending) {
+      requests.spawn([&]() -> Task<> {
+        grant.is_granted = co_await grant.account.request_credit(request);
+        grant.is_pending = false;
+        answered.notify_all();
+      });
+    }
+  }
+  Backoff health_check_interval(10ms, 40ms);
+  TimePoint minority_deadline = kNoDeadline;
+  while (replicas.get_status() && std::ranges::any_of(grants, &Grant::is_pending)) {
+    if (has_granting_quorum(replicas, grants)) {
+      if (std::ranges::none_of(grants, &Grant::is_awaited)) {
+        break;
+      }
+      minority_deadline = std::min(minority_deadline, get_time() + kMaxMinorityDelay);
+    }
+    if (!co_await answered.wait_until(get_time() + health_check_interval.take_delay())) {
+      check_pending_grants(grants, minority_deadline);
+    }
+  }
+  co_return replicas.get_status();
+}
+
+}  // namespace handoff::replication

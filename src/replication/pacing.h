@@ -1,0 +1,13 @@
+#pragma once
+
+#include "replication/replica_set.h"
+
+namespace handoff::replication {
+
+// Fails with kNoSpace if a responsive replica has only reserved space left.
+Task<Result<>> check_free_space(ReplicaSet& replicas);
+
+// Waits for credit from a quorum and from every other healthy replica. Fails if the log is closed.
+Task<Result<>> acquire_bulk_credit(ReplicaSet& replicas, wire::CreditRequest request);
+
+}  // namespace handoff::replication

@@ -1,0 +1,161 @@
+#include "replication/poll.h"
+
+#include "replication/backoff.h"
+
+namespace handoff::replication {
+namespace {
+
+constexpr Duration kQuorumTimeout = 2s;
+
+bool has_matching_vote(const Poll& poll, const wire::StorageServer& server, const VotePredicate& predicate) {
+  return std::ranges::any_of(poll.votes, [&](const Vote& vote) {
+    return vote.replica->server.server_id() == server.server_id() && predicate(vote);
+  });
+}
+
+void add_reply(Poll& poll, ReplicaSet& replicas, const std::shared_ptr<Replica>& replica,
+               const Result<rpc::Reply<wire::LogResponse>>& reply) {
+  if (!reply) {
+    poll.failures += fmt::format("; {}: {}", replica->server.name(), reply.error().message);
+    return;
+  }
+  const wire::LogStatus status = reply->message.status();
+  replicas.adopt_membership(reply->message.state().membership());
+  poll.is_deleted |= status == wire::LOG_STATUS_DELETED;
+  if (status == wire::LOG_STATUS_OK || status == wire::LOG_STATUS_STALE_EPOCH) {
+    poll.votes.push_back({replica, status == wire::LOG_STATUS_OK, reply->message.state()});
+  }
+  if (status != wire::LOG_STATUS_OK) {
+    poll.failures += fmt::format("; {}: {}", replica->server.name(), wire::LogStatus_Name(status));
+  }
+}
+
+bool is_decided(const Poll& poll, const std::set<uint64_t>& pending_server_ids,
+                const VotePredicate& is_sufficient) {
+  if (pending_server_ids.empty() || poll.is_deleted || poll.has_quorum(is_sufficient)) {
+    return true;
+  }
+  return poll.has_quorum() && !wire::has_quorum(poll.membership, [&](const wire::StorageServer& server) {
+           return pending_server_ids.contains(server.server_id()) ||
+                  has_matching_vote(poll, server, is_sufficient);
+         });
+}
+
+template <typename Request>
+Task<Poll> poll_replicas(ReplicaSet& replicas, const rpc::Method<Request, wire::LogResponse>& method,
+                         Request request, VotePredicate is_sufficient) {
+  request.set_log_id(replicas.get_log_id());
+  while (true) {
+    Poll poll;
+    poll.log_id = replicas.get_log_id();
+    poll.membership = replicas.get_membership();
+    if constexpr (std::same_as<Request, wire::FenceRequest>) {
+      request.set_membership_number(poll.membership.number());
+    }
+    std::set<uint64_t> pending_server_ids;
+    Condition replied;
+    TaskScope calls;
+    for (const auto& replica : replicas.get_replicas()) {
+      pending_server_ids.insert(replica->server.server_id());
+      calls.spawn([&, replica]() -> Task<> {
+        add_reply(poll, replicas, replica, co_await replica->shard->call(method, request));
+        pending_server_ids.erase(replica->server.server_id());
+        replied.notify_all();
+      });
+    }
+    while (poll.membership.number() == replicas.get_membership().number()) {
+      if (is_decided(poll, pending_server_ids, is_sufficient)) {
+        co_return std::move(poll);
+      }
+      co_await replied.wait();
+    }
+  }
+}
+
+}  // namespace
+
+bool Poll::has_quorum() const {
+  return has_quorum([](const Vote&) { return true; });
+}
+
+bool Poll::has_quorum(const VotePredicate& predicate) const {
+  return wire::has_quorum(membership, [&](const wire::StorageServer& server) {
+    return has_matching_vote(*this, server, predicate);
+  });
+}
+
+bool Poll::is_superseded(uint64_t epoch) const {
+  const VotePredicate has_higher_promise = [&](const Vote& vote) {
+    return vote.state.promised_epoch() > epoch;
+  };
+  return !wire::has_quorum(membership, [&](const wire::StorageServer& server) {
+    return !has_matching_vote(*this, server, has_higher_promise);
+  });
+}
+
+uint64_t Poll::get_max_promised_epoch() const {
+  uint64_t epoch = 0;
+  for (const Vote& vote : votes) {
+    epoch = std::max(epoch, vote.state.promised_epoch());
+  }
+  return epoch;
+}
+
+wire::Position Poll::get_committed_position() const {
+  wire::Position position;
+  for (const Vote& vote : votes) {
+    if (vote.is_accepted) {
+      position = std::max(position, wire::decode_position(vote.state.committed()));
+    }
+  }
+  return position;
+}
+
+const Vote* Poll::find_most_advanced(bool must_be_accepted) const {
+  const Vote* best = nullptr;
+  for (const Vote& vote : votes) {
+    if ((vote.is_accepted || !must_be_accepted) &&
+        (best == nullptr || vote.get_last_position() > best->get_last_position())) {
+      best = &vote;
+    }
+  }
+  return best;
+}
+
+Failure Poll::make_quorum_error() const {
+  if (is_deleted) {
+    return make_error(ErrorCode::kNotFound, "the log was deleted: log_id={}", log_id);
+  }
+  return make_error(ErrorCode::kUnavailable, "no quorum of storage servers is available: log_id={}{}", log_id,
+                    failures);
+}
+
+Task<Poll> probe_replicas(ReplicaSet& replicas, VotePredicate is_sufficient) {
+  return poll_replicas(replicas, wire::kProbe, wire::ProbeRequest(), std::move(is_sufficient));
+}
+
+Task<Poll> fence_replicas(ReplicaSet& replicas, uint64_t epoch, uint64_t max_promised_epoch,
+                          VotePredicate is_sufficient) {
+  wire::FenceRequest request;
+  request.set_epoch(epoch);
+  request.set_max_promised_epoch(max_promised_epoch);
+  *request.mutable_holder() = replicas.get_context().holder;
+  return poll_replicas(replicas, wire::kFence, std::move(request), std::move(is_sufficient));
+}
+
+Task<Result<Poll>> probe_quorum(ReplicaSet& replicas) {
+  const TimePoint deadline = get_time() + kQuorumTimeout;
+  Backoff backoff(5ms, 200ms);
+  while (true) {
+    Poll poll = co_await probe_replicas(replicas);
+    if (poll.has_quorum() && !poll.is_deleted) {
+      co_return std::move(poll);
+    }
+    if (poll.is_deleted || get_time() >= deadline) {
+      co_return poll.make_quorum_error();
+    }
+    co_await backoff.wait_for_retry();
+  }
+}
+
+}  // namespace handoff::replication

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "replication/replica_set.h"
+
+namespace handoff::replication {
+
+struct Vote {
+  std::shared_ptr<Replica> replica;
+  // False if the replica rejected a fence.
+  bool is_accepted = false;
+  wire::ReplicaState state;
+
+  wire::Position get_last_position() const { return wire::decode_position(state.last()); }
+};
+
+using VotePredicate = std::function<bool(const Vote&)>;
+
+// The answers of a log's replicas to one probe or fence, all under one membership.
+struct Poll {
+  uint64_t log_id = 0;
+  wire::Membership membership;
+  std::vector<Vote> votes;
+  bool is_deleted = false;
+  // Why replicas did not vote, for error messages.
+  std::string failures;
+
+  // Whether a quorum voted, or voted and satisfies `predicate`.
+  bool has_quorum() const;
+  bool has_quorum(const VotePredicate& predicate) const;
+  // Whether every quorum contains a replica that has promised a higher epoch than `epoch`.
+  bool is_superseded(uint64_t epoch) const;
+  uint64_t get_max_promised_epoch() const;
+  wire::Position get_committed_position() const;
+  // Returns the vote with the highest last position, or nullptr if there is none.
+  const Vote* find_most_advanced(bool must_be_accepted = true) const;
+  // Explains the lack of an accepting quorum.
+  Failure make_quorum_error() const;
+};
+
+// Both return once a quorum has accepted (and satisfies `is_sufficient`), or once a quorum has voted and that
+// is impossible, or when all requests have ended. They adopt a newer membership and poll its replicas.
+Task<Poll> probe_replicas(ReplicaSet& replicas, VotePredicate is_sufficient = &Vote::is_accepted);
+Task<Poll> fence_replicas(ReplicaSet& replicas, uint64_t epoch, uint64_t max_promised_epoch,
+                          VotePredicate is_sufficient = &Vote::is_accepted);
+
+// Repeats the probe for a short time if no quorum answers.
+Task<Result<Poll>> probe_quorum(ReplicaSet& replicas);
+
+}  // namespace handoff::replication

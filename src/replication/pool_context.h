@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "replication/credit_account.h"
+#include "replication/lease.h"
+#include "replication/shard_client.h"
+
+namespace handoff::replication {
+
+// What the logs of one StoragePool share.
+struct PoolContext {
+  PoolContext(Runtime& shard_runtime, std::string host_name) : runtime(shard_runtime) {
+    holder.set_host_name(std::move(host_name));
+    holder.set_incarnation(runtime.generate_random() | 1);
+  }
+
+  Runtime& runtime;
+  wire::Holder holder;
+  PoolCounters counters;
+  // Moving averages over all servers.
+  std::array<Duration, kChannelCount> read_latencies{};
+  uint64_t read_count = 0;
+  // The groups that are acquiring or owning. Storage cannot distinguish two groups of one holder.
+  std::multiset<uint64_t> claimed_group_ids;
+  // Entries are never removed, because a witness must outlive the logs that produced it.
+  std::map<ShardClient::Key, std::shared_ptr<ShardClient>> shards;
+  std::map<ShardClient::Key, CreditAccount> credit_accounts;
+  HeartbeatSender heartbeats{holder};
+};
+
+}  // namespace handoff::replication

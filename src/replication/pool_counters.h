@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+
+namespace handoff::replication {
+
+struct PoolCounters {
+  // Payload bytes, counted once and not per replica.
+  uint64_t committed_bytes = 0;
+  uint64_t read_bytes = 0;
+  uint64_t committed_record_count = 0;
+  uint64_t hedged_read_count = 0;
+  uint64_t catch_up_count = 0;
+  uint64_t request_count = 0;
+  uint64_t failed_request_count = 0;
+  // A gauge: the size of the committed records that are kept for lagging replicas.
+  uint64_t retained_bytes = 0;
+};
+
+}  // namespace handoff::replication

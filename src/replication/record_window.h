@@ -1,0 +1,82 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <optional>
+
+#include "common/buffer.h"
+#include "common/result.h"
+#include "io/sync.h"
+#include "protocol/position.h"
+#include "protocol/storage.pb.h"
+#include "replication/pool_counters.h"
+
+namespace handoff::replication {
+
+struct Record {
+  wire::LogRecord header;
+  BufferList payload;
+  wire::TrafficClass traffic_class = wire::TRAFFIC_CLASS_SWITCHOVER;
+  TimePoint append_time;
+  Future<Result<>> completion;
+  // The sum of the memory sizes of this record and the earlier ones in its window.
+  uint64_t end_offset = 0;
+};
+
+uint32_t compute_payload_crc(const BufferList& payload);
+
+// The end of a log, from which a new epoch continues.
+struct LogTail {
+  // The predecessor of records[0].
+  wire::Position committed;
+  std::vector<Record> records;
+
+  wire::Position get_last_position() const {
+    return records.empty() ? committed : wire::decode_position(records.back().header.position());
+  }
+};
+
+// The leader's records in memory: all uncommitted ones, and a bounded suffix of the committed ones.
+class RecordWindow {
+ public:
+  RecordWindow(PoolCounters& counters, LogTail tail);
+  ~RecordWindow();
+  RecordWindow(const RecordWindow&) = delete;
+  RecordWindow& operator=(const RecordWindow&) = delete;
+
+  // The window holds the sequences in (base, last].
+  uint64_t get_base_sequence() const { return base_.sequence; }
+  uint64_t get_last_sequence() const { return base_.sequence + records_.size(); }
+  uint64_t get_committed_sequence() const { return committed_sequence_; }
+  const Record& get_record(uint64_t sequence) const { return records_[sequence - base_.sequence - 1]; }
+  // Precondition: `sequence` is in [base, last].
+  wire::Position get_position(uint64_t sequence) const;
+  bool contains_position(wire::Position position) const;
+  // Returns the memory size of the window's records in (from_sequence, to_sequence].
+  uint64_t get_size_between(uint64_t from_sequence, uint64_t to_sequence) const;
+
+  // Returns the most urgent class of the record at `sequence` and of those that wait behind it.
+  wire::TrafficClass get_inherited_class(uint64_t sequence) const;
+  // The last switchover or guest record, or 0.
+  uint64_t get_last_urgent_sequence() const;
+
+  // Gives `record` the next sequence.
+  void add_record(uint64_t epoch, Record record);
+  // Marks the first uncommitted record of the window as committed, and returns it.
+  const Record& commit_next_record();
+  void fail_uncommitted_records(const Error& error);
+  // Drops the committed records up to unneeded_sequence, and further ones while a size limit is exceeded.
+  void trim_records(uint64_t unneeded_sequence);
+
+ private:
+  uint64_t get_end_offset(uint64_t sequence) const;
+
+  PoolCounters& counters_;
+  wire::Position base_;
+  uint64_t base_offset_ = 0;
+  uint64_t committed_sequence_;
+  std::deque<Record> records_;
+  std::array<uint64_t, wire::TrafficClass_ARRAYSIZE> last_sequences_by_class_{};
+};
+
+}  // namespace handoff::replication

@@ -1,0 +1,93 @@
+#include "replication/recovery.h"
+
+#include "common/guards.h"
+#include "protocol/extents.h"
+
+namespace handoff::replication {
+namespace {
+
+Result<> add_tail_records(LogTail& tail, const rpc::Reply<wire::ReadTailResponse>& reply) {
+  const Buffer payload = concatenate_buffers(reply.payload);
+  uint64_t offset = 0;
+  for (const wire::LogRecord& header : reply.message.records()) {
+    ASSIGN_OR_RETURN(const auto extents, wire::decode_extents(header.extents()));
+    const uint64_t size = std::min(wire::get_payload_size(extents), payload.size() - offset);
+    const uint64_t expected_sequence = tail.get_last_position().sequence + 1;
+    Record& record = tail.records.emplace_back();
+    record.header = header;
+    record.payload = {payload.slice(offset, size)};
+    offset += size;
+    if (header.position().sequence() != expected_sequence ||
+        compute_payload_crc(record.payload) != header.payload_crc32c()) {
+      return make_error(ErrorCode::kCorruption, "invalid tail record: sequence={} expected_sequence={}",
+                        header.position().sequence(), expected_sequence);
+    }
+  }
+  return {};
+}
+
+// The uncommitted records are read into memory, so that the new epoch survives the loss of `source`.
+Task<Result<LogTail>> read_tail(const Poll& poll, const Vote& source) {
+  const wire::Position last = source.get_last_position();
+  LogTail tail{poll.get_committed_position(), {}};
+  if (!is_guard_enabled("tail_recovery")) {
+    co_return std::move(tail);
+  }
+  while (tail.get_last_position().sequence < last.sequence) {
+    wire::ReadTailRequest request;
+    request.set_log_id(poll.log_id);
+    request.set_epoch(source.state.promised_epoch());
+    request.set_first_sequence(tail.get_last_position().sequence + 1);
+    CO_ASSIGN_OR_RETURN(const auto reply,
+                        co_await source.replica->shard->call(wire::kReadTail, request, kGuestChannel));
+    const wire::Position previous = wire::decode_position(reply.message.previous());
+    const bool has_committed_since = previous.sequence >= request.first_sequence();
+    if (reply.message.status() != wire::LOG_STATUS_OK ||
+        (reply.message.records().empty() && !has_committed_since)) {
+      co_return make_error(ErrorCode::kUnavailable, "{} returned no tail: log_id={} sequence={} status={}",
+                           source.replica->server.name(), poll.log_id, request.first_sequence(),
+                           wire::LogStatus_Name(reply.message.status()));
+    }
+    if (has_committed_since) {
+      tail = {previous, {}};
+    }
+    if (previous != tail.get_last_position()) {
+      break;
+    }
+    CO_RETURN_IF_ERROR(add_tail_records(tail, reply));
+  }
+  // A catch-up can replace the tail of a fenced replica.
+  if (tail.get_last_position() != last) {
+    co_return make_error(ErrorCode::kUnavailable, "the tail on {} changed during recovery: log_id={}",
+                         source.replica->server.name(), poll.log_id);
+  }
+  co_return std::move(tail);
+}
+
+}  // namespace
+
+Task<Recovery> recover_log(ReplicaSet& replicas, uint64_t epoch, uint64_t max_promised_epoch) {
+  // Any fenced quorum is sufficient, so a replica that cannot return its tail is left out.
+  std::set<uint64_t> excluded_server_ids;
+  const auto is_usable = [&](const Vote& vote) {
+    return vote.is_accepted && !excluded_server_ids.contains(vote.replica->server.server_id());
+  };
+  std::optional<Error> tail_error;
+  while (true) {
+    Poll poll = co_await fence_replicas(replicas, epoch, max_promised_epoch, is_usable);
+    std::erase_if(poll.votes, [&](const Vote& vote) { return vote.is_accepted && !is_usable(vote); });
+    if (!poll.has_quorum(&Vote::is_accepted)) {
+      Failure failure = tail_error ? Failure(*tail_error) : poll.make_quorum_error();
+      co_return Recovery{std::move(poll), std::move(failure)};
+    }
+    const Vote& source = *poll.find_most_advanced();
+    Result<LogTail> tail = co_await read_tail(poll, source);
+    if (tail) {
+      co_return Recovery{std::move(poll), std::move(tail)};
+    }
+    tail_error = tail.error();
+    excluded_server_ids.insert(source.replica->server.server_id());
+  }
+}
+
+}  // namespace handoff::replication

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "replication/poll.h"
+#include "replication/record_window.h"
+
+namespace handoff::replication {
+
+struct Recovery {
+  // The accepted votes are those on which `tail` is based.
+  Poll poll;
+  // The tail of the most advanced fenced replica. An error unless a quorum accepted the fence.
+  Result<LogTail> tail;
+};
+
+// Fences the log and reads the records that a new epoch must copy. It appends nothing, so it may be repeated
+// with the same epoch until the holder starts that epoch.
+Task<Recovery> recover_log(ReplicaSet& replicas, uint64_t epoch, uint64_t max_promised_epoch);
+
+}  // namespace handoff::replication

@@ -1,0 +1,269 @@
+#include "replication/replica_sender.h"
+
+#include "replication/log_leader.h"
+
+namespace handoff::replication {
+namespace {
+
+constexpr Duration kAppendTimeout = 4s;
+// The transfer continues after a timeout, and the next request joins it.
+constexpr Duration kCatchUpTimeout = 10s;
+constexpr uint64_t kMaxBatchBytes = 1 * kMiB;
+constexpr uint64_t kMaxBatchRecordCount = 64;
+// Per channel.
+constexpr uint64_t kMaxPendingBytes = 16 * kMiB;
+constexpr size_t kMaxPendingRequestCount = 64;
+// A replica that lacks more committed bytes is lagging.
+constexpr uint64_t kMaxUrgentBacklogBytes = 256 * kKiB;
+
+}  // namespace
+
+ReplicaSender::ReplicaSender(LogLeader& leader, std::shared_ptr<Replica> replica)
+    : leader_(leader),
+      replicas_(leader.replicas_),
+      window_(leader.window_),
+      replica_(std::move(replica)),
+      sent_sequence_(window_.get_committed_sequence()) {
+  if (leader_.observer_.on_lease_renewal) {
+    lease_.emplace(replicas_.get_context().heartbeats, *replica_->shard, replicas_.get_log_id(),
+                   replicas_.get_epoch(), [this] {
+                     send_requests();
+                     leader_.observer_.on_lease_renewal();
+                   });
+  }
+}
+
+uint64_t ReplicaSender::get_unneeded_sequence() const {
+  return rejection_ || is_unreachable_ ? window_.get_last_sequence() : replica_->matched_sequence;
+}
+
+bool ReplicaSender::is_settled() const {
+  return rejection_ || !replica_->shard->is_responsive() ||
+         announced_sequence_ == window_.get_last_sequence();
+}
+
+bool ReplicaSender::has_pending_requests() const {
+  return std::ranges::any_of(loads_, [](const Load& load) { return load.request_count > 0; });
+}
+
+// The backlog of a lagging replica stays off the urgent connections unless a commit appears to need it.
+wire::TrafficClass ReplicaSender::get_traffic_class(uint64_t sequence) const {
+  const wire::TrafficClass inherited_class = window_.get_inherited_class(sequence);
+  const bool is_lagging = window_.get_size_between(replica_->matched_sequence,
+                                                   window_.get_committed_sequence()) > kMaxUrgentBacklogBytes;
+  return is_lagging && !leader_.is_commit_overdue() ? std::max(inherited_class, wire::TRAFFIC_CLASS_WRITEBACK)
+                                                    : inherited_class;
+}
+
+bool ReplicaSender::can_send(Channel channel) const {
+  if (!replica_->shard->is_responsive() && has_pending_requests()) {
+    return false;
+  }
+  // A request that overtakes its predecessor causes a resend, which only a more urgent one justifies.
+  for (size_t index = 0; index < channel; ++index) {
+    if (loads_[index].request_count > 0) {
+      return false;
+    }
+  }
+  return loads_[channel].request_count < kMaxPendingRequestCount &&
+         loads_[channel].byte_count < kMaxPendingBytes;
+}
+
+// An append without records raises the class of the pending ones, verifies the replica's log, announces the
+// commit sequence, or makes the lease renewable.
+bool ReplicaSender::needs_empty_append() const {
+  const bool is_unverified = replica_->matched_sequence < sent_sequence_;
+  if (has_pending_requests()) {
+    return is_unverified && get_traffic_class(sent_sequence_) < sent_class_;
+  }
+  return is_unverified || announced_sequence_ < leader_.announcement_sequence_ ||
+         (lease_ && !lease_->is_renewable());
+}
+
+void ReplicaSender::send_requests() {
+  if (is_paused_ || rejection_) {
+    return;
+  }
+  if (sent_sequence_ < window_.get_base_sequence()) {
+    if (has_pending_requests()) {
+      return;
+    }
+    sent_sequence_ = window_.get_last_sequence();
+  }
+  while (sent_sequence_ < window_.get_last_sequence()) {
+    const wire::TrafficClass traffic_class = get_traffic_class(sent_sequence_ + 1);
+    if (!can_send(get_channel(traffic_class))) {
+      return;
+    }
+    send_batch(traffic_class);
+  }
+  if (needs_empty_append()) {
+    send_batch(get_traffic_class(sent_sequence_));
+  }
+}
+
+void ReplicaSender::send_batch(wire::TrafficClass traffic_class) {
+  const uint64_t previous_sequence = sent_sequence_;
+  wire::AppendRequest request;
+  request.set_log_id(replicas_.get_log_id());
+  request.set_membership_number(replicas_.get_membership().number());
+  request.set_epoch(replicas_.get_epoch());
+  *request.mutable_holder() = replicas_.get_context().holder;
+  *request.mutable_previous() = wire::encode_position(window_.get_position(previous_sequence));
+  request.set_commit_sequence(window_.get_committed_sequence());
+  request.set_traffic_class(traffic_class);
+
+  BufferList payload;
+  const uint64_t max_sequence =
+      std::min(window_.get_last_sequence(), previous_sequence + kMaxBatchRecordCount);
+  while (sent_sequence_ < max_sequence &&
+         (request.records().empty() ||
+          (window_.get_size_between(previous_sequence, sent_sequence_ + 1) <= kMaxBatchBytes &&
+           get_traffic_class(sent_sequence_ + 1) == traffic_class))) {
+    const Record& record = window_.get_record(++sent_sequence_);
+    *request.add_records() = record.header;
+    payload.insert(payload.end(), record.payload.begin(), record.payload.end());
+  }
+  sent_class_ = traffic_class;
+
+  const Batch batch{.previous_sequence = previous_sequence,
+                    .last_sequence = sent_sequence_,
+                    .commit_sequence = std::min(request.commit_sequence(), sent_sequence_),
+                    .byte_count = window_.get_size_between(previous_sequence, sent_sequence_),
+                    .channel = get_channel(traffic_class),
+                    .lease_stamp = lease_ ? lease_->create_append_stamp() : ReplicaLease::AppendStamp()};
+  ++loads_[batch.channel].request_count;
+  loads_[batch.channel].byte_count += batch.byte_count;
+  tasks_.spawn(run_append(batch, std::move(request), std::move(payload)));
+}
+
+Task<> ReplicaSender::run_append(Batch batch, wire::AppendRequest request, BufferList payload) {
+  const auto reply = co_await replica_->shard->call(wire::kAppend, std::move(request), batch.channel,
+                                                    kAppendTimeout, std::move(payload));
+  --loads_[batch.channel].request_count;
+  loads_[batch.channel].byte_count -= batch.byte_count;
+  if (!reply) {
+    restart_after(wait_before_retry());
+  } else if (reply->message.status() == wire::LOG_STATUS_OK) {
+    handle_acceptance(batch);
+  } else {
+    handle_refusal(batch, reply->message);
+    // This must be the last statement, because it may destroy this object.
+    replicas_.adopt_membership(reply->message.state().membership());
+  }
+}
+
+void ReplicaSender::handle_acceptance(const Batch& batch) {
+  backoff_.reset_delay();
+  // Records of earlier epochs never count: a catch-up may still replace them.
+  if (batch.last_sequence >= leader_.epoch_start_sequence_) {
+    replica_->matched_sequence = std::max(replica_->matched_sequence, batch.last_sequence);
+  }
+  if (replica_->matched_sequence >= window_.get_base_sequence()) {
+    catch_up_round_ = 0;
+  }
+  announced_sequence_ = std::max(announced_sequence_, batch.commit_sequence);
+  if (lease_) {
+    lease_->record_accepted_append(batch.lease_stamp);
+    leader_.observer_.on_lease_renewal();
+  }
+  leader_.advance_commit();
+  send_requests();
+}
+
+void ReplicaSender::handle_refusal(const Batch& batch, const wire::LogResponse& response) {
+  switch (response.status()) {
+    case wire::LOG_STATUS_BEHIND:
+      handle_missing_predecessor(batch, response.state());
+      break;
+    case wire::LOG_STATUS_STALE_EPOCH:
+    case wire::LOG_STATUS_DELETED:
+      cancel_requests();
+      rejection_ = response;
+      catch_up_round_ = 0;
+      leader_.trim_window();
+      leader_.observer_.on_rejection();
+      break;
+    default:
+      restart_after(wait_before_retry());
+  }
+}
+
+void ReplicaSender::handle_missing_predecessor(const Batch& batch, const wire::ReplicaState& state) {
+  const wire::Position last = wire::decode_position(state.last());
+  // A divergent tail begins after the replica's committed position.
+  const uint64_t resume_sequence = window_.contains_position(last)
+                                       ? last.sequence
+                                       : std::max(state.committed().sequence(), window_.get_base_sequence());
+  if (resume_sequence <= last.sequence && resume_sequence < batch.previous_sequence) {
+    restart_from(resume_sequence);
+  } else {
+    restart_after(catch_up_from_peer());
+  }
+}
+
+// Requests that are still in a send queue are dropped.
+void ReplicaSender::cancel_requests() {
+  tasks_.cancel_all();
+  loads_ = {};
+}
+
+void ReplicaSender::restart_from(uint64_t sent_sequence) {
+  cancel_requests();
+  is_paused_ = false;
+  sent_sequence_ = sent_sequence;
+  send_requests();
+}
+
+// Afterwards the replica's position is unknown, so the first request carries no records.
+void ReplicaSender::restart_after(Task<> recovery_step) {
+  cancel_requests();
+  is_paused_ = true;
+  tasks_.spawn([this, step = std::move(recovery_step)]() mutable -> Task<> {
+    co_await step;
+    restart_from(window_.get_last_sequence());
+  });
+}
+
+Task<> ReplicaSender::wait_before_retry() {
+  co_await backoff_.wait_for_retry();
+  if (!replica_->shard->is_reachable()) {
+    is_unreachable_ = true;
+    leader_.trim_window();
+    co_await replica_->shard->wait_until_reachable();
+    is_unreachable_ = false;
+    backoff_.reset_delay();
+  }
+}
+
+const Replica* ReplicaSender::choose_catch_up_source() const {
+  const auto get_rank = [&](const std::shared_ptr<Replica>& peer) {
+    return std::tuple(peer != replica_ && peer->matched_sequence > 0, peer->shard->is_responsive(),
+                      peer->server.server_id() != failed_source_id_, peer->matched_sequence);
+  };
+  const auto& source = *std::ranges::max_element(replicas_.get_replicas(), {}, get_rank);
+  return std::get<0>(get_rank(source)) ? source.get() : nullptr;
+}
+
+Task<> ReplicaSender::catch_up_from_peer() {
+  if (const Replica* source = choose_catch_up_source()) {
+    wire::CatchUpRequest request;
+    request.set_log_id(replicas_.get_log_id());
+    *request.mutable_source() = source->server;
+    const wire::Position source_position{replicas_.get_epoch(), source->matched_sequence};
+    ++replicas_.get_context().counters.catch_up_count;
+    const auto reply =
+        co_await replica_->shard->call(wire::kCatchUp, request, kGuestChannel, kCatchUpTimeout);
+    if (reply && wire::decode_position(reply->message.state().last()) >= source_position &&
+        std::exchange(caught_up_sequence_, source_position.sequence) < source_position.sequence) {
+      ++catch_up_round_;
+      co_return;
+    }
+    if (reply || reply.error().code != ErrorCode::kTimeout) {
+      failed_source_id_ = request.source().server_id();
+    }
+  }
+  co_await wait_before_retry();
+}
+
+}  // namespace handoff::replication

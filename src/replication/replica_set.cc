@@ -1,0 +1,68 @@
+#include "replication/replica_set.h"
+
+namespace handoff::replication {
+namespace {
+
+std::shared_ptr<ShardClient> get_shard(PoolContext& context, const wire::StorageServer& server,
+                                       uint64_t log_id) {
+  const uint64_t shard_index = log_id % server.shard_count();
+  auto& shard = context.shards[{server.server_id(), shard_index}];
+  if (!shard) {
+    shard = std::make_shared<ShardClient>(context.runtime, context.counters, server, shard_index);
+  }
+  shard->update_address(server);
+  return shard;
+}
+
+}  // namespace
+
+ReplicaSet::ReplicaSet(PoolContext& context, const wire::LogLayout& layout,
+                       std::function<void()> on_membership_change)
+    : context_(context), log_id_(layout.log_id()), on_membership_change_(std::move(on_membership_change)) {
+  set_membership(layout.membership());
+}
+
+bool ReplicaSet::adopt_membership(const wire::Membership& membership) {
+  if (membership.number() <= membership_.number() || !wire::validate_membership(membership)) {
+    return false;
+  }
+  set_membership(membership);
+  on_membership_change_();
+  return true;
+}
+
+void ReplicaSet::update_layout(const wire::LogLayout& layout) {
+  if (layout.log_id() != log_id_) {
+    return;
+  }
+  adopt_membership(layout.membership());
+  for (const wire::StorageServer& server : wire::list_servers(layout.membership())) {
+    const auto replica = find_replica(server.server_id());
+    if (replica != replicas_.end() && wire::validate_server(server)) {
+      (*replica)->server.set_address(server.address());
+      (*replica)->shard->update_address(server);
+    }
+  }
+}
+
+ReplicaList::const_iterator ReplicaSet::find_replica(uint64_t server_id) const {
+  return std::ranges::find_if(replicas_,
+                              [&](const auto& replica) { return replica->server.server_id() == server_id; });
+}
+
+void ReplicaSet::set_membership(const wire::Membership& membership) {
+  ReplicaList replicas;
+  for (const wire::StorageServer& server : wire::list_servers(membership)) {
+    const auto existing = find_replica(server.server_id());
+    // If a membership was skipped, the server's replica may have been removed and created again.
+    const bool is_same_replica =
+        existing != replicas_.end() && membership.number() == membership_.number() + 1;
+    replicas.push_back(is_same_replica
+                           ? *existing
+                           : std::make_shared<Replica>(server, get_shard(context_, server, log_id_)));
+  }
+  membership_ = membership;
+  replicas_ = std::move(replicas);
+}
+
+}  // namespace handoff::replication

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "protocol/membership.h"
+#include "protocol/position.h"
+#include "replication/pool_context.h"
+
+namespace handoff::replication {
+
+// Operations share ownership of a replica, because a membership change may remove it at any time.
+struct Replica {
+  wire::StorageServer server;
+  std::shared_ptr<ShardClient> shard;
+  // The last record of this holder's current epoch that the replica has acknowledged, or 0.
+  uint64_t matched_sequence = 0;
+  // Until then, reads prefer other replicas.
+  TimePoint read_penalty_end = TimePoint::min();
+};
+
+using ReplicaList = std::vector<std::shared_ptr<Replica>>;
+
+// What one holder knows about one log: its membership, and what a read must include.
+class ReplicaSet {
+ public:
+  ReplicaSet(PoolContext& context, const wire::LogLayout& layout, std::function<void()> on_membership_change);
+
+  PoolContext& get_context() const { return context_; }
+  uint64_t get_log_id() const { return log_id_; }
+  const wire::Membership& get_membership() const { return membership_; }
+  const ReplicaList& get_replicas() const { return replicas_; }
+
+  // Adopts `membership` and returns true if it is valid and has a higher number.
+  bool adopt_membership(const wire::Membership& membership);
+  // Also adopts changed server addresses. Has no effect if `layout` describes another log.
+  void update_layout(const wire::LogLayout& layout);
+
+  // Returns whether the replicas that satisfy predicate(const Replica&) form a quorum.
+  template <typename Predicate>
+  bool has_quorum(Predicate predicate) const {
+    return wire::has_quorum(membership_, [&](const wire::StorageServer& server) {
+      return predicate(**find_replica(server.server_id()));
+    });
+  }
+
+  // The epoch of requests; 0 without ownership.
+  uint64_t get_epoch() const { return epoch_; }
+  void set_epoch(uint64_t epoch) { epoch_ = epoch; }
+  wire::Position get_read_floor() const { return read_floor_; }
+  void raise_read_floor(wire::Position committed) { read_floor_ = std::max(read_floor_, committed); }
+
+  // An error once the holder has stopped using the log. Operations that retry must check it.
+  const Result<>& get_status() const { return status_; }
+  void set_error(Error error) { status_ = Failure(std::move(error)); }
+
+ private:
+  ReplicaList::const_iterator find_replica(uint64_t server_id) const;
+  void set_membership(const wire::Membership& membership);
+
+  PoolContext& context_;
+  uint64_t log_id_;
+  std::function<void()> on_membership_change_;
+  wire::Membership membership_;
+  ReplicaList replicas_;
+  uint64_t epoch_ = 0;
+  wire::Position read_floor_;
+  Result<> status_;
+};
+
+}  // namespace handoff::replication

@@ -1,0 +1,134 @@
+#include "replication/replicated_log.h"
+
+#include "replication/pacing.h"
+#include "replication/recovery.h"
+
+namespace handoff::replication {
+namespace {
+
+constexpr int kFirstThrottledCatchUpRound = 2;
+// From 500 MB/s down to 15 MB/s.
+constexpr Duration kInitialThrottleDelayPerByte = 2ns;
+constexpr int kMaxThrottleDoublingCount = 5;
+
+Record create_metadata_record(std::optional<std::string> metadata) {
+  Record record;
+  if (metadata) {
+    record.header.set_metadata(std::move(*metadata));
+  }
+  return record;
+}
+
+}  // namespace
+
+ReplicatedLog::ReplicatedLog(PoolContext& context, const wire::LogLayout& layout, LogObserver observer)
+    : replicas_(context, layout,
+                [this] {
+                  if (leader_) {
+                    leader_->apply_membership();
+                  }
+                }),
+      observer_(std::move(observer)) {}
+
+Future<Result<>> ReplicatedLog::start_epoch(uint64_t epoch, std::optional<LogTail> tail,
+                                            std::optional<std::string> metadata) {
+  Record record = create_metadata_record(std::move(metadata));
+  Future<Result<>> completion = record.completion;
+  if (!replicas_.get_status()) {
+    completion.set_value(replicas_.get_status());
+    return completion;
+  }
+  if (tail) {
+    leader_ = std::make_unique<LogLeader>(replicas_, observer_, std::move(*tail));
+  }
+  leader_->start_epoch(epoch, std::move(record));
+  is_deferring_ = false;
+  for (Record& deferred : std::exchange(deferred_records_, {})) {
+    leader_->append_record(std::move(deferred));
+  }
+  return completion;
+}
+
+Task<Result<>> ReplicatedLog::recover_and_start_epoch(uint64_t epoch) {
+  Backoff backoff(1ms, 200ms);
+  while (true) {
+    CO_RETURN_IF_ERROR(replicas_.get_status());
+    Recovery recovery = co_await recover_log(replicas_, epoch, epoch);
+    if (recovery.tail) {
+      co_return co_await start_epoch(epoch, std::move(*recovery.tail)).wait();
+    }
+    if (recovery.poll.is_deleted) {
+      co_return recovery.poll.make_quorum_error();
+    }
+    if (recovery.poll.is_superseded(epoch)) {
+      co_return make_error(ErrorCode::kNotOwner,
+                           "another host has taken over: log_id={} epoch={} promised_epoch={}",
+                           replicas_.get_log_id(), epoch, recovery.poll.get_max_promised_epoch());
+    }
+    co_await backoff.wait_for_retry();
+  }
+}
+
+Future<Result<>> ReplicatedLog::append_record(Record record) {
+  Future<Result<>> completion = record.completion;
+  if (!replicas_.get_status()) {
+    completion.set_value(replicas_.get_status());
+  } else if (is_deferring_) {
+    deferred_records_.push_back(std::move(record));
+  } else {
+    leader_->append_record(std::move(record));
+  }
+  return completion;
+}
+
+Future<Result<>> ReplicatedLog::append_metadata(std::string metadata) {
+  return append_record(create_metadata_record(std::move(metadata)));
+}
+
+void ReplicatedLog::stop_leading(const Error& error) {
+  is_deferring_ = true;
+  if (leader_) {
+    leader_->fail_uncommitted_records(error);
+    leader_.reset();
+  }
+}
+
+void ReplicatedLog::close(const Error& error) {
+  stop_leading(error);
+  replicas_.set_error(error);
+  for (const Record& record : std::exchange(deferred_records_, {})) {
+    record.completion.set_value(Failure(error));
+  }
+}
+
+// A catch-up converges only if it copies faster than the log grows, so each unsuccessful round halves the
+// rate of bulk appends.
+TimePoint ReplicatedLog::reserve_catch_up_headroom(uint64_t byte_count) {
+  const int doubling_count =
+      std::min(leader_->get_max_catch_up_round() - kFirstThrottledCatchUpRound, kMaxThrottleDoublingCount);
+  const TimePoint start_time = std::max(next_bulk_time_, get_time());
+  next_bulk_time_ =
+      start_time + kInitialThrottleDelayPerByte * static_cast<int64_t>(byte_count << doubling_count);
+  return start_time;
+}
+
+Task<Result<>> ReplicatedLog::acquire_credit(uint64_t byte_count, uint64_t extent_count,
+                                             wire::TrafficClass traffic_class) {
+  CO_RETURN_IF_ERROR(replicas_.get_status());
+  if (byte_count > 0) {
+    CO_RETURN_IF_ERROR(co_await check_free_space(replicas_));
+  }
+  if (get_channel(traffic_class) != kBulkChannel) {
+    co_return {};
+  }
+  if (leader_ && leader_->get_max_catch_up_round() >= kFirstThrottledCatchUpRound) {
+    co_await sleep_until(reserve_catch_up_headroom(byte_count));
+  }
+  wire::CreditRequest request;
+  request.set_traffic_class(traffic_class);
+  request.set_byte_count(byte_count);
+  request.set_extent_count(extent_count);
+  co_return co_await acquire_bulk_credit(replicas_, std::move(request));
+}
+
+}  // namespace handoff::replication

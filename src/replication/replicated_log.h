@@ -1,0 +1,50 @@
+#pragma once
+
+#include <string>
+
+#include "replication/log_leader.h"
+
+namespace handoff::replication {
+
+// One holder's handle to a log, across the epochs in which it leads that log.
+class ReplicatedLog {
+ public:
+  ReplicatedLog(PoolContext& context, const wire::LogLayout& layout, LogObserver observer);
+
+  ReplicaSet& get_replicas() { return replicas_; }
+  // Returns nullptr unless this holder leads the log.
+  LogLeader* find_leader() { return leader_.get(); }
+
+  // Leads the log from `tail`, or from the current leader's records if there is no tail. The future is that
+  // of the epoch-start record, which deferred records follow.
+  Future<Result<>> start_epoch(uint64_t epoch, std::optional<LogTail> tail,
+                               std::optional<std::string> metadata = {});
+  // For a data log: recovers it and starts `epoch`, which the ownership log has granted. It retries until
+  // that succeeds, a higher epoch has superseded this one, or the log is closed or deleted.
+  Task<Result<>> recover_and_start_epoch(uint64_t epoch);
+
+  // Precondition of both: start_epoch was called.
+  Future<Result<>> append_record(Record record);
+  Future<Result<>> append_metadata(std::string metadata);
+  // Records that are appended from now on wait for the next start_epoch.
+  void defer_appends() { is_deferring_ = true; }
+  // Defers appends, sends nothing more, and fails the uncommitted records with `error`.
+  void stop_leading(const Error& error);
+  // Fails all pending and later operations with `error`.
+  void close(const Error& error);
+
+  // See VolumeStore::acquire_credit.
+  Task<Result<>> acquire_credit(uint64_t byte_count, uint64_t extent_count, wire::TrafficClass traffic_class);
+
+ private:
+  TimePoint reserve_catch_up_headroom(uint64_t byte_count);
+
+  ReplicaSet replicas_;
+  LogObserver observer_;
+  bool is_deferring_ = true;
+  std::vector<Record> deferred_records_;
+  TimePoint next_bulk_time_ = TimePoint::min();
+  std::unique_ptr<LogLeader> leader_;
+};
+
+}  // namespace handoff::replication

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "replication/change_tracker.h"
+#include "replication/replicated_log.h"
+#include "replication/volume_store.h"
+
+namespace handoff::replication {
+
+// Maps a volume's segments to its logs.
+class ReplicatedVolume final : public VolumeStore {
+ public:
+  // on_rejection is LogObserver::on_rejection of every log.
+  ReplicatedVolume(PoolContext& context, const wire::VolumeLayout& layout,
+                   const std::function<void()>& on_rejection = {});
+
+  const std::vector<std::unique_ptr<ReplicatedLog>>& get_logs() const { return logs_; }
+  std::vector<wire::Position> get_committed_positions() const;
+  // Adopts newer memberships and sealed positions.
+  void update_layout(const wire::VolumeLayout& layout);
+  // Precondition: `layout` describes this volume.
+  void copy_memberships_to(wire::VolumeLayout& layout) const;
+  // Until this call, appends fail with kNotOwner.
+  void enable_appends() { is_writable_ = true; }
+
+  const VolumeGeometry& get_geometry() const override { return geometry_; }
+  Task<Result<VolumeContents>> read(ByteRange range, wire::TrafficClass traffic_class) override;
+  Task<Result<std::vector<Extent>>> read_allocation(ByteRange range) override;
+  Task<Result<>> acquire_credit(size_t log_index, uint64_t byte_count, uint64_t extent_count,
+                                wire::TrafficClass traffic_class) override;
+  Future<Result<>> append(size_t log_index, std::vector<Extent> extents, BufferList data,
+                          wire::TrafficClass traffic_class) override;
+  wire::DiskDelta take_delta() override { return changes_.take_delta(get_committed_positions()); }
+  void stop_change_tracking() override { changes_ = {}; }
+  void raise_read_floor(size_t log_index, wire::Position floor) override;
+
+ private:
+  Task<Result<VolumeContents>> read_segment(ByteRange range, wire::TrafficClass traffic_class,
+                                            bool allocation_only);
+
+  VolumeGeometry geometry_;
+  bool is_writable_ = false;
+  ChangeTracker changes_;
+  std::vector<std::unique_ptr<ReplicatedLog>> logs_;
+};
+
+}  // namespace handoff::replication

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+
+#include "io/sync.h"
+#include "protocol/storage_methods.h"
+#include "replication/pool_counters.h"
+#include "rpc/client.h"
+
+namespace handoff::replication {
+
+// Each channel is a connection of its own, so that none queues behind another. In descending priority.
+enum Channel : uint8_t { kUrgentChannel, kGuestChannel, kBulkChannel, kChannelCount };
+
+Channel get_channel(wire::TrafficClass traffic_class);
+
+// For requests without bulk data.
+inline constexpr Duration kControlTimeout = 1s;
+
+// The connections to one shard of one storage server, its witness and its health.
+class ShardClient : public std::enable_shared_from_this<ShardClient> {
+ public:
+  // Server ID and shard index.
+  using Key = std::pair<uint64_t, uint64_t>;
+
+  ShardClient(Runtime& runtime, PoolCounters& counters, wire::StorageServer server, uint64_t shard_index);
+
+  // rpc::Client::call with the witness. A failure starts a health check.
+  template <typename Request, typename Response>
+  Task<Result<rpc::Reply<Response>>> call(const rpc::Method<Request, Response>& method, Request request,
+                                          Channel channel = kUrgentChannel,
+                                          Duration timeout = kControlTimeout, BufferList payload = {}) {
+    *request.mutable_witness() = witness_;
+    ++counters_.request_count;
+    auto reply = co_await clients_[channel]->call(method, std::move(request), timeout, std::move(payload));
+    if (reply) {
+      record_reply(reply->message.stamp());
+    } else {
+      record_failure();
+    }
+    co_return std::move(reply);
+  }
+
+  Key get_key() const { return {server_.server_id(), shard_index_}; }
+  // Adopts the address of `server` only if the current address is unreachable, since either may be outdated.
+  void update_address(const wire::StorageServer& server);
+  // Connects every channel in the background.
+  void open_connections();
+
+  // Pings the shard unless it has just replied. A silent shard is unresponsive about 20 ms later.
+  void check_health();
+  // Returns once the shard has replied to the health check or is unresponsive.
+  Task<> wait_for_health_check();
+  bool is_responsive() const { return health_ == Health::kResponsive; }
+  // False from a failed ping until the next reply.
+  bool is_reachable() const { return health_ != Health::kUnreachable; }
+  Task<> wait_until_reachable();
+  // As of the last reply.
+  bool is_full() const { return is_full_; }
+  Duration get_round_trip_time() const { return round_trip_time_; }
+
+ private:
+  enum class Health { kResponsive, kSilent, kUnreachable };
+
+  void create_clients();
+  void record_reply(const wire::ServerStamp& stamp);
+  void record_failure();
+  void set_health(Health health);
+  void start_health_check();
+  Task<Result<>> send_ping(Channel channel);
+  Task<> ping_until_reachable();
+  Task<Result<>> measure_round_trip();
+  Task<> detect_silence();
+
+  Runtime& runtime_;
+  PoolCounters& counters_;
+  wire::StorageServer server_;
+  uint64_t shard_index_;
+  wire::ServerWitness witness_;
+  std::array<std::optional<rpc::Client>, kChannelCount> clients_;
+  bool has_opened_connections_ = false;
+  bool is_full_ = false;
+  Health health_ = Health::kResponsive;
+  TimePoint last_reply_time_ = TimePoint::min();
+  Duration round_trip_time_ = 0s;
+  Condition health_updated_;
+  TaskScope connection_tasks_;
+  TaskScope health_check_;
+};
+
+}  // namespace handoff::replication

@@ -1,0 +1,30 @@
+#include "replication/storage_pool.h"
+
+#include "replication/replicated_volume.h"
+
+namespace handoff::replication {
+
+StoragePool::StoragePool(Runtime& runtime, std::string host_name)
+    : context_(std::make_unique<PoolContext>(runtime, std::move(host_name))) {}
+
+StoragePool::~StoragePool() = default;
+
+std::shared_ptr<VolumeStore> StoragePool::open_image(const wire::VolumeLayout& layout) {
+  return share_image(layout);
+}
+
+const PoolCounters& StoragePool::get_counters() const { return context_->counters; }
+
+std::shared_ptr<ReplicatedVolume> StoragePool::share_image(const wire::VolumeLayout& layout) {
+  auto& entry = images_[{layout.volume_id(), layout.logs_size()}];
+  if (auto image = entry.lock()) {
+    image->update_layout(layout);
+    return image;
+  }
+  auto image = std::make_shared<ReplicatedVolume>(*context_, layout);
+  entry = image;
+  std::erase_if(images_, [](const auto& candidate) { return candidate.second.expired(); });
+  return image;
+}
+
+}  // namespace handoff::replication
