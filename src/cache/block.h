@@ -13,6 +13,8 @@ namespace handoff::cache {
 // Bit i refers to sector i of a block.
 using SectorMask = uint8_t;
 
+constexpr uint64_t count_bytes(SectorMask sectors) { return std::popcount(sectors) * kSectorSize; }
+
 // The metadata of kBlockSize bytes of cache memory. A block is in at most one list: a free list, an
 // eviction queue if it is clean, or a writeback queue if it has dirty sectors.
 struct Block : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>> {

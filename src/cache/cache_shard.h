@@ -78,8 +78,11 @@ class CacheShard {
   Task<> free_retired_tables();
   BlockTable* find_largest_table() const;
   size_t get_largest_share() const;
-  bool evict_batch();
+  bool evict_batch(BlockList& output);
+  // Asks each other shard whose largest share is at least `share` to refill the reserve. Returns false if
+  // there is no such shard.
   bool request_reclaim_above(size_t share);
+  void handle_reclaim_request();
   void refill_reserve(size_t max_batch_count);
   void notify_pressure_listeners();
 

@@ -2,9 +2,13 @@
 
 #include "common/buffer.h"
 #include "common/clock.h"
+#include "common/sizes.h"
 #include "protocol/cache.pb.h"
 
 namespace handoff::cache {
+
+// The limit on the total length of CacheUpdate.base_offered.
+inline constexpr uint64_t kMaxBaseOfferSize = 64 * kMiB;
 
 struct WritebackStatus {
   // Both include writeback in flight. Each dirty block counts as one extent.
