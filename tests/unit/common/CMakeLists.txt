@@ -1,0 +1,1 @@
+handoff_add_test(common_test handoff_common)

@@ -1,0 +1,37 @@
+#include <gtest/gtest.h>
+
+#include "common/rate_estimator.h"
+#include "common/token_bucket.h"
+
+namespace handoff {
+namespace {
+
+constexpr TimePoint kStartTime(1h);
+
+TEST(TokenBucketTest, ReservationsBeyondTheCapacityWaitInOrder) {
+  TokenBucket bucket(1000, 100);
+  EXPECT_EQ(bucket.reserve_tokens(100, kStartTime), kStartTime);
+  EXPECT_EQ(bucket.reserve_tokens(500, kStartTime), kStartTime + 500ms);
+  EXPECT_EQ(bucket.reserve_tokens(500, kStartTime + 250ms), kStartTime + 1s);
+  bucket.set_rate(100, kStartTime + 500ms);
+  EXPECT_EQ(bucket.reserve_tokens(0, kStartTime + 500ms), kStartTime + 5500ms);
+}
+
+TEST(TokenBucketTest, IdleTimeAccumulatesOnlyTheCapacity) {
+  TokenBucket bucket(1000, 100);
+  EXPECT_FALSE(bucket.try_take_tokens(101, kStartTime));
+  EXPECT_TRUE(bucket.try_take_tokens(100, kStartTime));
+  EXPECT_FALSE(bucket.try_take_tokens(1, kStartTime));
+}
+
+TEST(RateEstimatorTest, ConvergesToASteadyRateAndDecays) {
+  RateEstimator estimator(1s);
+  for (int index = 0; index <= 10'000; ++index) {
+    estimator.record(2, kStartTime + index * 1ms);
+  }
+  EXPECT_NEAR(estimator.get_rate(kStartTime + 10s), 2000, 2);
+  EXPECT_NEAR(estimator.get_rate(kStartTime + 11s), 736, 2);
+}
+
+}  // namespace
+}  // namespace handoff

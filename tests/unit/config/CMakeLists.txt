@@ -1,0 +1,1 @@
+handoff_add_test(config_test handoff_config)

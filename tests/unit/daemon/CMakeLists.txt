@@ -1,0 +1,1 @@
+handoff_add_test(daemon_test handoff_daemon handoff_simulator PkgConfig::httplib)

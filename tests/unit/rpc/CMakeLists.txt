@@ -1,0 +1,1 @@
+handoff_add_test(rpc_test handoff_rpc handoff_simulator)
