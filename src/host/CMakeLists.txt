@@ -1,0 +1,3 @@
+handoff_add_library(handoff_host handoff_migration)
+handoff_add_protobuf_sources(handoff_host)
+handoff_add_program(handoff-host handoff_host handoff_daemon)

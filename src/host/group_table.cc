@@ -1,0 +1,67 @@
+#include "host/group_table.h"
+
+#include "protocol/membership.h"
+
+namespace handoff::host {
+namespace {
+
+// Without dirty data, giving up on unreachable storage only costs the next owner a takeover.
+constexpr Duration kCleanDetachTimeout = 5s;
+
+}  // namespace
+
+Result<HostedGroup*> GroupTable::find_group(uint64_t group_id) const {
+  const auto found = groups_.find(group_id);
+  if (found == groups_.end()) {
+    return make_error(ErrorCode::kNotFound, "the host does not have the group: group_id={}", group_id);
+  }
+  return found->second.get();
+}
+
+Result<HostedGroup*> GroupTable::add_group(const wire::GroupLayout& layout,
+                                           std::optional<uint64_t> attachment_id) {
+  RETURN_IF_ERROR(wire::validate_layout(layout));
+  const uint64_t group_id = layout.group_id();
+  if (is_stopping_) {
+    return make_error(ErrorCode::kFailedPrecondition, "the host is stopping");
+  }
+  if (groups_.contains(group_id)) {
+    return make_error(ErrorCode::kUnavailable, "the host still has the group: group_id={}", group_id);
+  }
+  auto group = std::make_unique<HostedGroup>(environment_, history_, layout,
+                                             attachment_id.value_or(environment_.runtime.generate_random()),
+                                             [this, group_id] { groups_.extract(group_id); });
+  return groups_.emplace(group_id, std::move(group)).first->second.get();
+}
+
+void GroupTable::add_status(wire::HostStatus& status) const {
+  for (const auto& [group_id, group] : groups_) {
+    *status.add_groups() = group->get_status();
+    if (group->get_outgoing() != nullptr) {
+      *status.add_migrations() = group->get_outgoing()->get_status();
+    }
+  }
+}
+
+Task<std::vector<SuspendedGroup>> GroupTable::suspend_groups() {
+  is_stopping_ = true;
+  std::vector<Future<std::optional<SuspendedGroup>>> results;
+  results.reserve(groups_.size());
+  for (const auto& [group_id, group] : groups_) {
+    results.push_back(group->request_suspend());
+  }
+  std::vector<SuspendedGroup> suspended_groups;
+  const TimePoint deadline = get_time() + kCleanDetachTimeout;
+  for (const auto& result : results) {
+    while (!result.is_ready() &&
+           (get_time() < deadline || environment_.cache_shard.get_stats().dirty_bytes() > 0)) {
+      co_await result.wait_until(get_time() + 1s);
+    }
+    if (auto suspended = result.is_ready() ? co_await result.wait() : std::nullopt) {
+      suspended_groups.push_back(std::move(*suspended));
+    }
+  }
+  co_return suspended_groups;
+}
+
+}  // namespace handoff::host

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "host/hosted_group.h"
+
+namespace handoff::host {
+
+// The groups of one shard. A HostedGroup pointer is valid only until the caller's next suspension.
+class GroupTable {
+ public:
+  explicit GroupTable(attachment::Environment environment) : environment_(std::move(environment)) {}
+
+  // Fails with kNotFound.
+  Result<HostedGroup*> find_group(uint64_t group_id) const;
+  // Fails if the group exists, `layout` is invalid or the host is stopping.
+  Result<HostedGroup*> add_group(const wire::GroupLayout& layout,
+                                 std::optional<uint64_t> attachment_id = std::nullopt);
+  MigrationHistory& get_history() { return history_; }
+
+  // Adds the groups and their migrations to `status`.
+  void add_status(wire::HostStatus& status) const;
+  // Refuses new groups, and suspends or closes the existing ones. It does not return while data is dirty.
+  Task<std::vector<SuspendedGroup>> suspend_groups();
+
+ private:
+  attachment::Environment environment_;
+  MigrationHistory history_;
+  bool is_stopping_ = false;
+  std::map<uint64_t, std::unique_ptr<HostedGroup>> groups_;
+};
+
+}  // namespace handoff::host

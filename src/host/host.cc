@@ -1,0 +1,184 @@
+#include "host/host.h"
+
+#include "common/log.h"
+#include "host/clean_stop_file.h"
+#include "host/control_requests.h"
+#include "host/handoff_requests.h"
+#include "host/host_metrics.h"
+#include "protocol/host_methods.h"
+#include "protocol/limits.h"
+#include "protocol/report_methods.h"
+
+namespace handoff::host {
+namespace {
+
+constexpr Duration kReportTimeout = 1s;
+constexpr Duration kReportRetryInterval = 250ms;
+
+template <typename Request>
+uint64_t get_group_id(const Request& request) {
+  if constexpr (requires { request.layout(); }) {
+    return request.layout().group_id();
+  } else {
+    return request.group_id();
+  }
+}
+
+template <typename Response>
+Task<Result<rpc::Reply<Response>>> wrap_in_reply(Task<Result<Response>> task) {
+  CO_ASSIGN_OR_RETURN(Response response, co_await task);
+  co_return rpc::Reply<Response>{std::move(response)};
+}
+
+}  // namespace
+
+Host::Host(const std::vector<Runtime*>& runtimes, HostOptions options)
+    : runtimes_(runtimes),
+      options_(std::move(options)),
+      cache_pool_(options_.cache, runtimes),
+      controller_(*runtimes[0], options_.controller_addresses),
+      shards_(runtimes) {
+  identity_.set_name(options_.name);
+  identity_.set_incarnation(runtimes[0]->generate_random());
+  identity_.mutable_labels()->insert(options_.labels.begin(), options_.labels.end());
+  identity_.set_vm_memory_capacity_bytes(options_.vm_memory_capacity_bytes);
+  identity_.set_max_vm_count(options_.max_vm_count);
+}
+
+Task<Result<>> Host::start(CleanStop clean_stop) {
+  CO_RETURN_IF_ERROR(co_await shards_.start(
+      [this, &clean_stop](size_t shard_index) { return create_shard(shard_index, clean_stop); }));
+  log_info("host started: name={} address={} incarnation={:x} suspended_group_count={}", options_.name,
+           identity_.address(), identity_.incarnation(), clean_stop.groups_size());
+  if (!options_.controller_addresses.empty()) {
+    reporter_.spawn(send_periodic_reports());
+  }
+  co_return {};
+}
+
+Task<Result<>> Host::suspend_groups() {
+  identity_.set_is_restarting(true);
+  std::ignore = co_await send_report();
+  const auto suspend_shard = [](HostShard& shard) -> Task<Result<std::vector<SuspendedGroup>>> {
+    co_return co_await shard.groups.suspend_groups();
+  };
+  CleanStop clean_stop;
+  for (auto& result : co_await collect_results(shards_.call_all(*runtimes_[0], suspend_shard))) {
+    CO_ASSIGN_OR_RETURN(const auto groups, std::move(result));
+    clean_stop.mutable_groups()->Add(groups.begin(), groups.end());
+  }
+  co_return co_await write_clean_stop(runtimes_[0]->get_file_system(), options_.data_directory,
+                                      std::move(clean_stop));
+}
+
+Task<Result<>> Host::stop_shards() {
+  reporter_.cancel_all();
+  return shards_.stop();
+}
+
+Task<MetricsSnapshot> Host::collect_metrics() {
+  const auto collect = [](HostShard& shard) -> Task<Result<MetricsSnapshot>> {
+    co_return collect_shard_metrics(shard);
+  };
+  MetricsSnapshot total;
+  for (const auto& snapshot : co_await collect_results(shards_.call_all(*runtimes_[0], collect))) {
+    total.merge(snapshot.value_or(MetricsSnapshot()));
+  }
+  co_return total;
+}
+
+Task<Result<std::unique_ptr<HostShard>>> Host::create_shard(size_t shard_index, const CleanStop& clean_stop) {
+  Runtime& runtime = *runtimes_[shard_index];
+  const auto is_local_group = [this, shard_index](uint64_t group_id) {
+    return get_shard_index(group_id) == shard_index;
+  };
+  const std::string socket_path = fmt::format("{}/nbd-{}.sock", options_.socket_directory, shard_index);
+  CO_ASSIGN_OR_RETURN(auto nbd_listener, runtime.get_network().listen("unix:" + socket_path));
+  auto shard = std::make_unique<HostShard>(runtime, shard_index, options_, cache_pool_, socket_path,
+                                           std::move(nbd_listener));
+
+  register_control_requests(shard->rpc_server, runtime);
+  register_handoff_requests(shard->rpc_server, shard->groups, is_local_group);
+  CO_ASSIGN_OR_RETURN(const std::string bound_address, shard->rpc_server.listen(options_.listen_address));
+  if (shard_index == 0) {
+    identity_.set_address(options_.advertise_address.empty() ? bound_address : options_.advertise_address);
+  }
+
+  for (const SuspendedGroup& suspended : clean_stop.groups()) {
+    if (is_local_group(get_group_id(suspended.definition()))) {
+      CO_ASSIGN_OR_RETURN(HostedGroup * group, shard->groups.add_group(suspended.definition().layout(),
+                                                                       suspended.attachment_id()));
+      group->open_suspended(suspended);
+    }
+  }
+  co_return std::move(shard);
+}
+
+void Host::register_control_requests(rpc::Server& server, Runtime& runtime) {
+  const auto route_by_group = [&]<typename Request, typename Response>(
+                                  const rpc::Method<Request, Response>& method,
+                                  Task<Result<Response>> (*execute)(GroupTable&, Request)) {
+    server.register_handler(method, [this, &runtime, execute](rpc::Call<Request> call) {
+      const size_t shard_index = get_shard_index(get_group_id(call.message));
+      return wrap_in_reply(
+          shards_.call(runtime, shard_index, [execute, request = std::move(call.message)](HostShard& shard) {
+            return execute(shard.groups, request);
+          }));
+    });
+  };
+  route_by_group(wire::kOpenGroup, open_group);
+  route_by_group(wire::kCloseGroup, close_group);
+  route_by_group(wire::kDescribeGroup, describe_group);
+  route_by_group(wire::kUpdateLayout, update_layout);
+  route_by_group(wire::kStartMigration, start_migration);
+  route_by_group(wire::kGetMigration, get_migration);
+  route_by_group(wire::kCancelMigration, cancel_migration);
+  route_by_group(wire::kReadConsole, read_console);
+  server.register_handler(wire::kGetHostStatus, [this, &runtime](const rpc::Call<wire::Empty>& /*call*/) {
+    return wrap_in_reply(shards_.call(runtime, 0, [this](HostShard& /*shard*/) { return collect_status(); }));
+  });
+}
+
+size_t Host::get_shard_index(uint64_t group_id) const {
+  return wire::get_group_shard_key(group_id) % shards_.size();
+}
+
+Task<Result<wire::HostStatus>> Host::collect_status() {
+  identity_.set_status_sequence(identity_.status_sequence() + 1);
+  wire::HostStatus total = identity_;
+  const auto collect = [](HostShard& shard) -> Task<Result<wire::HostStatus>> {
+    wire::HostStatus status;
+    shard.groups.add_status(status);
+    *status.mutable_cache() = shard.cache_shard.get_stats();
+    co_return status;
+  };
+  for (auto& result : co_await collect_results(shards_.call_all(*runtimes_[0], collect))) {
+    CO_ASSIGN_OR_RETURN(const wire::HostStatus status, std::move(result));
+    cache::add_stats(*total.mutable_cache(), status.cache());
+    total.mutable_groups()->MergeFrom(status.groups());
+    total.mutable_migrations()->MergeFrom(status.migrations());
+  }
+  // Read last: a status that lacks a suspended group must have this flag.
+  total.set_is_restarting(identity_.is_restarting());
+  co_return total;
+}
+
+Task<Result<>> Host::send_report() {
+  CO_ASSIGN_OR_RETURN(wire::HostStatus status, co_await collect_status());
+  CO_RETURN_IF_ERROR(co_await controller_.call(wire::kReportHost, std::move(status), kReportTimeout));
+  co_return {};
+}
+
+Task<> Host::send_periodic_reports() {
+  bool was_failing = false;
+  while (true) {
+    const Result<> sent = co_await send_report();
+    if (!sent && !was_failing) {
+      log_warning("no controller accepts reports: error={:?}", sent.error().message);
+    }
+    was_failing = !sent;
+    co_await sleep_for(sent ? wire::kReportInterval : kReportRetryInterval);
+  }
+}
+
+}  // namespace handoff::host

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "host/host_shard.h"
+#include "io/sharded.h"
+#include "protocol/controller_client.h"
+
+namespace handoff::host {
+
+// One incarnation of handoff-host. Its methods run on shard 0.
+class Host {
+ public:
+  Host(const std::vector<Runtime*>& runtimes, HostOptions options);
+
+  // Reopens the groups of `clean_stop`, starts serving, and reports to the controllers.
+  Task<Result<>> start(CleanStop clean_stop);
+  // Flushes and detaches every group, and records a clean stop. It does not return while data is dirty.
+  Task<Result<>> suspend_groups();
+  // With real threads, this must precede destruction, also if start failed.
+  Task<Result<>> stop_shards();
+
+  Task<MetricsSnapshot> collect_metrics();
+
+ private:
+  Task<Result<std::unique_ptr<HostShard>>> create_shard(size_t shard_index, const CleanStop& clean_stop);
+  void register_control_requests(rpc::Server& server, Runtime& runtime);
+  size_t get_shard_index(uint64_t group_id) const;
+  Task<Result<wire::HostStatus>> collect_status();
+  Task<Result<>> send_report();
+  Task<> send_periodic_reports();
+
+  std::vector<Runtime*> runtimes_;
+  HostOptions options_;
+  // The fields that do not come from the shards.
+  wire::HostStatus identity_;
+  cache::CachePool cache_pool_;
+  wire::ControllerClient controller_;
+  Sharded<HostShard> shards_;
+  TaskScope reporter_;
+};
+
+}  // namespace handoff::host

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "attachment/environment.h"
+#include "cache/cache_options.h"
+
+namespace handoff::host {
+
+struct HostOptions {
+  std::string name;
+  std::string listen_address;
+  // If empty, the bound address.
+  std::string advertise_address;
+  std::vector<std::string> controller_addresses;
+  // Both must exist.
+  std::string data_directory;
+  std::string socket_directory;
+  cache::CacheOptions cache;
+  std::map<std::string, std::string> labels;
+  // For placement. 0 means no limit.
+  uint64_t vm_memory_capacity_bytes = 0;
+  uint64_t max_vm_count = 0;
+  // Called once on each shard.
+  std::function<attachment::Hypervisors(Runtime& runtime, size_t shard_index)> create_hypervisors;
+};
+
+}  // namespace handoff::host

@@ -1,0 +1,281 @@
+#include "host/hosted_group.h"
+
+#include "common/log.h"
+#include "common/scope_exit.h"
+#include "io/combinators.h"
+#include "protocol/limits.h"
+
+namespace handoff::host {
+namespace {
+
+using attachment::AccessMode;
+
+constexpr Duration kAcquireTimeout = 15s;
+constexpr Duration kFlushRetryInterval = 500ms;
+
+}  // namespace
+
+HostedGroup::HostedGroup(const attachment::Environment& environment, MigrationHistory& history,
+                         const wire::GroupLayout& layout, uint64_t attachment_id,
+                         std::function<void()> destroy)
+    : runtime_(environment.runtime),
+      history_(history),
+      destroy_(std::move(destroy)),
+      group_id_(layout.group_id()),
+      attachment_(environment, layout, attachment_id) {}
+
+HostedGroup::~HostedGroup() {
+  opened_.set_value(make_error(ErrorCode::kUnavailable, "the host is stopping"));
+  suspended_.set_value(std::nullopt);
+  closed_.set_value({});
+}
+
+void HostedGroup::open_as_owner(wire::OpenGroupRequest request) {
+  life_cycle_.spawn(run_open(acquire_and_boot(std::move(request))));
+}
+
+void HostedGroup::open_suspended(SuspendedGroup suspended) {
+  life_cycle_.spawn(run_open(reacquire_and_adopt(std::move(suspended))));
+}
+
+void HostedGroup::open_as_incoming() {
+  has_incoming_clients_ = true;
+  state_ = wire::GROUP_STATE_INCOMING;
+  attachment_.get_access().set_mode(AccessMode::kIncoming);
+  opened_.set_value({});
+}
+
+void HostedGroup::receive_handoff(wire::PrepareRequest request) {
+  state_ = wire::GROUP_STATE_INCOMING;
+  attachment_.get_access().set_mode(AccessMode::kIncoming);
+  attachment_.get_ownership().update_layout(request.layout());
+  incoming_ = std::make_unique<migration::IncomingMigration>(runtime_, attachment_, std::move(request));
+  life_cycle_.spawn(run_incoming());
+}
+
+Result<> HostedGroup::start_handoff(wire::StartMigrationRequest request) {
+  if (state_ != wire::GROUP_STATE_OWNED || outgoing_ || is_close_requested_ || vm_exit_) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the group is not running here, or is already migrating: group_id={}", group_id_);
+  }
+  attachment_.get_ownership().update_layout(request.layout());
+  outgoing_ = std::make_unique<migration::OutgoingMigration>(runtime_, attachment_, std::move(request));
+  transition_requested_.notify_all();
+  return {};
+}
+
+Future<Result<>> HostedGroup::request_close() {
+  is_close_requested_ = true;
+  transition_requested_.notify_all();
+  const Error cause{ErrorCode::kCancelled,
+                    is_suspend_requested_ ? "the host is stopping" : "the disks were detached"};
+  if (outgoing_) {
+    outgoing_->cancel(cause.message);
+  } else if (incoming_) {
+    incoming_->request_abort(cause);
+  } else if (state_ == wire::GROUP_STATE_INCOMING) {
+    state_ = wire::GROUP_STATE_CLOSING;
+    life_cycle_.spawn([this, cause]() -> Task<> { co_return end_life_cycle(cause); });
+  }
+  return closed_;
+}
+
+Future<std::optional<SuspendedGroup>> HostedGroup::request_suspend() {
+  is_suspend_requested_ = !is_close_requested_;
+  request_close();
+  return suspended_;
+}
+
+wire::GroupStatus HostedGroup::get_status() const {
+  wire::GroupStatus status;
+  status.set_group_id(group_id_);
+  const bool is_switching =
+      (incoming_ && incoming_->has_started_acquiring()) || (outgoing_ && outgoing_->has_started_releasing());
+  status.set_state(is_switching ? wire::GROUP_STATE_SWITCHING : state_);
+  status.set_epoch(attachment_.get_ownership().get_epoch());
+  for (std::string& uri : attachment_.get_nbd_uris()) {
+    status.add_nbd_uris(std::move(uri));
+  }
+  status.set_is_vm_running(state_ == wire::GROUP_STATE_OWNED && attachment_.get_vm() != nullptr && !vm_exit_);
+  status.set_is_vm_powered_off(vm_exit_ && vm_exit_->is_guest_shutdown);
+  if (incoming_ || outgoing_) {
+    status.set_migration_id(incoming_ ? incoming_->get_id().migration_id() : outgoing_->get_id());
+  }
+  return status;
+}
+
+wire::OpenGroupRequest HostedGroup::get_definition() const {
+  wire::OpenGroupRequest definition;
+  *definition.mutable_layout() = attachment_.get_ownership().get_layout();
+  if (attachment_.get_vm_spec()) {
+    *definition.mutable_vm() = *attachment_.get_vm_spec();
+  }
+  return definition;
+}
+
+Future<Result<std::string>> HostedGroup::read_console(uint64_t offset) {
+  Future<Result<std::string>> output;
+  if (state_ == wire::GROUP_STATE_OWNED && attachment_.get_vm() != nullptr) {
+    vm_tasks_.spawn([this, output, offset]() -> Task<> {
+      output.set_value(co_await attachment_.get_vm()->read_console(offset));
+    });
+  } else {
+    output.set_value(
+        make_error(ErrorCode::kFailedPrecondition, "the group has no running VM: group_id={}", group_id_));
+  }
+  return output;
+}
+
+Task<Result<>> HostedGroup::acquire_and_boot(wire::OpenGroupRequest request) {
+  CO_RETURN_IF_ERROR(co_await acquire_ownership(request.mode()));
+  attachment_.get_access().set_mode(AccessMode::kOwner);
+  if (request.has_vm()) {
+    CO_RETURN_IF_ERROR(co_await attachment_.boot_vm(request.vm()));
+  }
+  co_return {};
+}
+
+Task<Result<>> HostedGroup::reacquire_and_adopt(SuspendedGroup suspended) {
+  // Adopted first, so that the VM is killed if its disks cannot be reacquired.
+  if (suspended.definition().has_vm()) {
+    CO_RETURN_IF_ERROR(
+        co_await attachment_.adopt_vm(suspended.definition().vm(), suspended.detached_vm_state()));
+  }
+  CO_RETURN_IF_ERROR(co_await acquire_ownership(wire::OPEN_MODE_ACQUIRE));
+  const uint64_t epoch = attachment_.get_ownership().get_epoch();
+  if (epoch != suspended.epoch() + wire::kRecoveryEpochIncrement) {
+    co_return make_error(ErrorCode::kStaleEpoch,
+                         "another epoch intervened during the restart: suspended_epoch={} epoch={}",
+                         suspended.epoch(), epoch);
+  }
+  attachment_.get_access().set_mode(AccessMode::kOwner);
+  co_return {};
+}
+
+Task<Result<>> HostedGroup::acquire_ownership(wire::OpenMode mode) {
+  CO_RETURN_IF_ERROR(co_await run_with_timeout(attachment_.get_ownership().acquire(mode), kAcquireTimeout,
+                                               "acquiring the disks"));
+  ownership_watch_.spawn(watch_ownership());
+  co_return {};
+}
+
+Task<> HostedGroup::run_open(Task<Result<>> open) {
+  const Result<> result = co_await open;
+  if (result) {
+    co_return co_await serve_as_owner();
+  }
+  const bool is_owner = !ownership_watch_.empty();
+  if (is_owner) {
+    std::ignore = co_await close_attachment();
+  }
+  end_life_cycle(result.error());
+}
+
+Task<> HostedGroup::run_incoming() {
+  ownership_watch_.spawn(watch_ownership());
+  const Result<> result = co_await incoming_->run();
+  incoming_.reset();
+  if (result) {
+    co_return co_await serve_as_owner();
+  }
+  end_incoming(result.error());
+}
+
+void HostedGroup::end_incoming(Error cause) {
+  if (!has_incoming_clients_ || is_close_requested_) {
+    return end_life_cycle(std::move(cause));
+  }
+  log_info("incoming handoff ended: group_id={} cause={:?}", group_id_, cause.message);
+  life_cycle_.cancel_all();
+  ownership_watch_.cancel_all();
+  incoming_.reset();
+  attachment_.reset_to_incoming();
+}
+
+Task<> HostedGroup::serve_as_owner() {
+  state_ = wire::GROUP_STATE_OWNED;
+  opened_.set_value({});
+  log_info("group owned: group_id={} epoch={}", group_id_, attachment_.get_ownership().get_epoch());
+  if (attachment_.get_vm() != nullptr) {
+    vm_tasks_.spawn(watch_vm());
+  }
+  while (outgoing_ || !is_close_requested_) {
+    if (!outgoing_) {
+      co_await transition_requested_.wait();
+      continue;
+    }
+    const wire::MigrationOutcome outcome = co_await outgoing_->run();
+    history_.add_outcome(std::exchange(outgoing_, nullptr)->get_status());
+    if (outcome == wire::MIGRATION_OUTCOME_COMPLETED || outcome == wire::MIGRATION_OUTCOME_FAILED) {
+      co_return end_life_cycle({ErrorCode::kNotOwner, "the disks were handed off"});
+    }
+  }
+  std::optional<SuspendedGroup> suspended = is_suspend_requested_ ? suspend_clients() : std::nullopt;
+  const Result<> closed = co_await close_attachment();
+  if (closed && suspended) {
+    suspended->set_epoch(attachment_.get_ownership().get_epoch());
+    suspended_.set_value(std::move(suspended));
+  }
+  closed_.set_value(closed);
+  end_life_cycle(closed ? Error{ErrorCode::kNotOwner, "the disks were detached"} : closed.error());
+}
+
+Task<> HostedGroup::watch_ownership() {
+  Error cause = co_await attachment_.get_ownership().wait_until_lost();
+  if (incoming_) {
+    co_return end_incoming(std::move(cause));
+  }
+  if (outgoing_) {
+    wire::MigrationStatus status = outgoing_->get_status();
+    status.set_outcome(wire::MIGRATION_OUTCOME_FAILED);
+    status.set_reason(cause.message);
+    history_.add_outcome(status);
+  }
+  closed_.set_value(Failure(cause));
+  end_life_cycle(std::move(cause));
+}
+
+Task<> HostedGroup::watch_vm() {
+  vm_exit_ = co_await attachment_.get_vm()->wait_for_exit();
+  log_info("VM exited: group_id={} vm={} reason={:?}", group_id_, attachment_.get_vm_spec()->name(),
+           vm_exit_->reason);
+  if (outgoing_) {
+    outgoing_->cancel("the VM exited: " + vm_exit_->reason);
+  }
+}
+
+Task<Result<>> HostedGroup::close_attachment() {
+  state_ = wire::GROUP_STATE_CLOSING;
+  vm_tasks_.cancel_all();
+  attachment_.destroy_vm();
+  attachment_.remove_exports();
+  // Dirty data is never dropped: only success or the loss of ownership ends this loop.
+  for (Result<> flushed; !(flushed = co_await attachment_.get_disks().flush());) {
+    close_obstacle_ = flushed.error().message;
+    co_await sleep_for(kFlushRetryInterval);
+  }
+  co_return co_await attachment_.get_ownership().detach();
+}
+
+std::optional<SuspendedGroup> HostedGroup::suspend_clients() {
+  SuspendedGroup suspended;
+  if (attachment_.get_vm() != nullptr) {
+    Result<std::string> state = attachment_.get_vm()->detach();
+    if (!state) {
+      return std::nullopt;
+    }
+    suspended.set_detached_vm_state(std::move(*state));
+  }
+  *suspended.mutable_definition() = get_definition();
+  suspended.set_attachment_id(attachment_.get_id());
+  return suspended;
+}
+
+void HostedGroup::end_life_cycle(Error cause) {
+  log_info("group removed: group_id={} epoch={} cause={:?}", group_id_,
+           attachment_.get_ownership().get_epoch(), cause.message);
+  opened_.set_value(Failure(std::move(cause)));
+  std::exchange(destroy_, nullptr)();
+}
+
+}  // namespace handoff::host

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "host/clean_stop.pb.h"
+#include "host/migration_history.h"
+#include "migration/incoming_migration.h"
+#include "migration/outgoing_migration.h"
+
+namespace handoff::host {
+
+// The life cycle of one group on this host: from an open or an incoming handoff, through ownership, to a
+// close, an outgoing handoff or the loss of ownership. One task performs the transitions in sequence;
+// the methods only request them. Returned futures get a value even if this object is destroyed.
+class HostedGroup {
+ public:
+  // `destroy` must destroy this object. It is called from the group's own task when its life cycle ends.
+  HostedGroup(const attachment::Environment& environment, MigrationHistory& history,
+              const wire::GroupLayout& layout, uint64_t attachment_id, std::function<void()> destroy);
+  ~HostedGroup();
+  HostedGroup(const HostedGroup&) = delete;
+  HostedGroup& operator=(const HostedGroup&) = delete;
+
+  // A new group needs exactly one of these three calls, or receive_handoff.
+  void open_as_owner(wire::OpenGroupRequest request);
+  void open_as_incoming();
+  void open_suspended(SuspendedGroup suspended);
+
+  // Precondition: the group is new or INCOMING, and has no incoming migration.
+  void receive_handoff(wire::PrepareRequest request);
+  Result<> start_handoff(wire::StartMigrationRequest request);
+  // Ends any handoff, stops the VM, flushes and detaches.
+  // The result is an error if ownership was lost first.
+  Future<Result<>> request_close();
+  // Like request_close, but leaves the VM running if its driver allows that.
+  // The value is nullopt if there is nothing for the next incarnation to reopen.
+  Future<std::optional<SuspendedGroup>> request_suspend();
+
+  Future<Result<>> get_open_result() const { return opened_; }
+  // Why a close has not finished.
+  const std::string& get_close_obstacle() const { return close_obstacle_; }
+
+  wire::GroupStatus get_status() const;
+  wire::OpenGroupRequest get_definition() const;
+  attachment::Attachment& get_attachment() { return attachment_; }
+  // Null without such a handoff in progress.
+  migration::IncomingMigration* get_incoming() const { return incoming_.get(); }
+  migration::OutgoingMigration* get_outgoing() const { return outgoing_.get(); }
+  Future<Result<std::string>> read_console(uint64_t offset);
+
+ private:
+  Task<Result<>> acquire_and_boot(wire::OpenGroupRequest request);
+  Task<Result<>> reacquire_and_adopt(SuspendedGroup suspended);
+  Task<Result<>> acquire_ownership(wire::OpenMode mode);
+  Task<> run_open(Task<Result<>> open);
+  Task<> run_incoming();
+  Task<> serve_as_owner();
+  Task<> watch_ownership();
+  Task<> watch_vm();
+  Task<Result<>> close_attachment();
+  std::optional<SuspendedGroup> suspend_clients();
+  // These may destroy this object: the caller must return without using any member.
+  void end_incoming(Error cause);
+  void end_life_cycle(Error cause);
+
+  Runtime& runtime_;
+  MigrationHistory& history_;
+  std::function<void()> destroy_;
+  uint64_t group_id_;
+  wire::GroupState state_ = wire::GROUP_STATE_OPENING;
+  // The incoming exports were requested by an operator, so they outlive a failed handoff.
+  bool has_incoming_clients_ = false;
+  bool is_close_requested_ = false;
+  bool is_suspend_requested_ = false;
+  std::optional<hypervisor::VmExit> vm_exit_;
+  std::string close_obstacle_ = "storage has not committed the remaining writes";
+  Condition transition_requested_;
+  Future<Result<>> opened_;
+  Future<std::optional<SuspendedGroup>> suspended_;
+  Future<Result<>> closed_;
+  attachment::Attachment attachment_;
+  std::unique_ptr<migration::IncomingMigration> incoming_;
+  std::unique_ptr<migration::OutgoingMigration> outgoing_;
+  // Calls on the VM, which must end before it is destroyed.
+  TaskScope vm_tasks_;
+  TaskScope ownership_watch_;
+  TaskScope life_cycle_;
+};
+
+}  // namespace handoff::host

@@ -1,0 +1,92 @@
+#include "common/names.h"
+#include "daemon/daemon.h"
+#include "host/clean_stop_file.h"
+#include "host/host.h"
+
+namespace handoff::host {
+namespace {
+
+Result<std::pair<std::string, std::string>> parse_label(const std::string& text) {
+  const size_t separator = text.find('=');
+  if (separator == std::string::npos) {
+    return make_error(ErrorCode::kInvalidArgument, "label {} is not KEY=VALUE", quote_text(text));
+  }
+  std::pair label(text.substr(0, separator), text.substr(separator + 1));
+  RETURN_IF_ERROR(validate_name("label key", label.first));
+  RETURN_IF_ERROR(validate_name("label value", label.second));
+  return label;
+}
+
+void declare_options(daemon::OptionSet& set, HostOptions& options, std::vector<std::string>& labels) {
+  set.add_size("cache-size", options.cache.capacity_bytes, "Memory for the cache of all disks",
+               {1 * kMiB, 16 * kTiB});
+  set.add_size("max-dirty", options.cache.max_dirty_bytes,
+               "Dirty data limit of the host; at most 3/4 of the cache", {64 * kKiB, UINT64_MAX});
+  set.add_size("max-dirty-per-disk", options.cache.max_dirty_bytes_per_disk, "Dirty data limit of one disk",
+               {64 * kKiB, 16 * kTiB});
+  set.add_duration("max-dirty-age", options.cache.max_dirty_age, "Age at which dirty data is written back",
+                   {1ms, 24h});
+  set.add_size("vm-memory", options.vm_memory_capacity_bytes,
+               "Memory that placement may assign to VMs; 0 is unlimited");
+  set.add_integer("max-vms", options.max_vm_count, "VMs that placement may assign; 0 is unlimited",
+                  {0, UINT32_MAX});
+  set.add_path("socket-dir", options.socket_directory,
+               "Directory for Unix sockets; defaults to the data directory");
+  set.add_strings("label", labels, "KEY=VALUE, for selecting hosts", [](const std::string& text) -> Result<> {
+    RETURN_IF_ERROR(parse_label(text));
+    return {};
+  });
+}
+
+Task<Result<>> serve_until_shutdown(daemon::Context& context, Host& host, CleanStop clean_stop) {
+  CO_RETURN_IF_ERROR(co_await host.start(std::move(clean_stop)));
+  context.set_metrics_collector([&host] { return host.collect_metrics(); });
+  co_await context.wait_for_shutdown();
+  co_return co_await host.suspend_groups();
+}
+
+Task<Result<>> run_host(daemon::Context& context, HostOptions options, std::vector<std::string> labels) {
+  const daemon::CommonOptions& common = context.get_options();
+  options.name = common.name;
+  options.listen_address = common.listen_address;
+  options.advertise_address = common.advertise_address;
+  options.controller_addresses = common.controller_addresses;
+  options.data_directory = common.data_directory;
+  if (options.socket_directory.empty()) {
+    options.socket_directory = common.data_directory;
+  }
+  for (const std::string& text : labels) {
+    options.labels.insert(*parse_label(text));
+  }
+  options.create_hypervisors = [](Runtime& /*runtime*/, size_t /*shard_index*/) {
+    return attachment::Hypervisors();
+  };
+
+  FileSystem& file_system = context.get_runtimes()[0]->get_file_system();
+  CO_RETURN_IF_ERROR(co_await file_system.create_directories(options.socket_directory));
+  CO_ASSIGN_OR_RETURN(CleanStop clean_stop, co_await take_clean_stop(file_system, options.data_directory));
+  Host host(context.get_runtimes(), std::move(options));
+  const Result<> served = co_await serve_until_shutdown(context, host, std::move(clean_stop));
+  CO_RETURN_IF_ERROR(co_await host.stop_shards());
+  co_return served;
+}
+
+}  // namespace
+}  // namespace handoff::host
+
+int main(int argc, char** argv) {
+  handoff::host::HostOptions options;
+  std::vector<std::string> labels;
+  handoff::daemon::Definition definition{
+      .program_name = "handoff-host",
+      .description = "Runs VMs, exports their disks over NBD through a writeback cache, and migrates them.",
+      .example =
+          "handoff-host --name host-0 --data-dir /var/lib/handoff/host --controller 127.0.0.1:7400 "
+          "--cache-size 8GiB",
+      .run = [&](handoff::daemon::Context& context) {
+        return handoff::host::run_host(context, options, labels);
+      }};
+  definition.defaults.shard_count = 2;
+  handoff::host::declare_options(definition.options, options, labels);
+  return handoff::daemon::run_daemon(argc, argv, definition);
+}

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "common/metrics.h"
+#include "io/sync.h"
+#include "protocol/host.pb.h"
+
+namespace handoff::host {
+
+// The outcomes of one shard's most recent outgoing migrations, which make their requests idempotent.
+class MigrationHistory {
+ public:
+  void add_outcome(const wire::MigrationStatus& status);
+  // Returns null if the migration has no recorded outcome.
+  const wire::MigrationStatus* find_outcome(uint64_t migration_id) const;
+  // `co_await` yields false if no outcome was added before `deadline`.
+  [[nodiscard]] Waiter wait_for_outcome(TimePoint deadline) { return outcome_added_.wait_until(deadline); }
+  void add_metrics(MetricsSnapshot& snapshot) const;
+
+ private:
+  std::map<uint64_t, wire::MigrationStatus> outcomes_;
+  std::deque<uint64_t> insertion_order_;
+  Condition outcome_added_;
+  std::map<wire::MigrationOutcome, uint64_t> outcome_counts_;
+  Histogram pauses_;
+};
+
+}  // namespace handoff::host

@@ -1,0 +1,78 @@
+#include "migration/admission.h"
+
+#include <algorithm>
+
+#include "common/units.h"
+
+namespace handoff::migration {
+namespace {
+
+constexpr Duration kPollInterval = 2ms;
+// Release, epoch start and resumed record.
+constexpr int kCommitCountPerPause = 3;
+// The budget starts here and grows by 1/kBudgetGrowthDivisor of the time waited, up to half of the pause
+// deadline: a short latency spike is waited out, and storage that is always slower still gets migrations.
+constexpr Duration kInitialPauseBudget = 20ms;
+constexpr int kBudgetGrowthDivisor = 20;
+
+std::string describe_writeback(const cache::WritebackStatus& status) {
+  return fmt::format("dirty={} dirty_rate={} writeback_rate={}", format_size(status.dirty_bytes),
+                     format_bandwidth(static_cast<uint64_t>(status.dirty_bytes_per_second)),
+                     format_bandwidth(static_cast<uint64_t>(status.writeback_bytes_per_second)));
+}
+
+}  // namespace
+
+Task<Result<>> Admission::wait_until_converged() {
+  uint64_t lowest_dirty_bytes = UINT64_MAX;
+  TimePoint deadline = kNoDeadline;
+  for (auto status = disks_.get_writeback_status(); !status.is_converged;
+       status = disks_.get_writeback_status()) {
+    if (status.dirty_bytes < lowest_dirty_bytes) {
+      lowest_dirty_bytes = status.dirty_bytes;
+      deadline = get_time() + timeout_;
+    } else if (get_time() >= deadline) {
+      co_return make_error(ErrorCode::kLimitExceeded, "writeback made no progress for {}: {}",
+                           format_duration(timeout_), describe_writeback(status));
+    }
+    wait_reason_ = "writing back: " + describe_writeback(status);
+    co_await sleep_for(std::clamp<Duration>(status.estimated_flush_duration / 4, kPollInterval, 50ms));
+  }
+  wait_reason_.clear();
+  co_return {};
+}
+
+Task<Result<>> Admission::wait_until_pause_fits() {
+  const TimePoint start_time = get_time();
+  while (true) {
+    const Duration waited = get_time() - start_time;
+    wait_reason_ = find_pause_obstacle(
+        std::min(kInitialPauseBudget + waited / kBudgetGrowthDivisor, pause_deadline_ / 2));
+    if (wait_reason_.empty()) {
+      co_return {};
+    }
+    if (waited >= timeout_) {
+      co_return make_error(ErrorCode::kLimitExceeded, "not admitted within {}: {}", format_duration(timeout_),
+                           wait_reason_);
+    }
+    co_await sleep_for(std::clamp<Duration>(waited / 20, kPollInterval, 50ms));
+  }
+}
+
+std::string Admission::find_pause_obstacle(Duration budget) {
+  replication::OwnershipGroup& ownership = disks_.get_ownership();
+  if (!ownership.can_serve() || !ownership.is_quorum_reachable()) {
+    return "a quorum of storage servers is unreachable";
+  }
+  const cache::WritebackStatus status = disks_.get_writeback_status();
+  const Duration commit_latency = ownership.get_commit_latency();
+  const Duration estimate = status.estimated_flush_duration + kCommitCountPerPause * commit_latency;
+  if (estimate > budget) {
+    return fmt::format("the pause would exceed its budget: estimate={} budget={} commit_latency={} {}",
+                       format_duration(estimate), format_duration(budget), format_duration(commit_latency),
+                       describe_writeback(status));
+  }
+  return "";
+}
+
+}  // namespace handoff::migration

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string>
+
+#include "attachment/disk_set.h"
+
+namespace handoff::migration {
+
+// Decides when a guest may be paused. Each wait fails with kLimitExceeded and the figures at its timeout.
+class Admission {
+ public:
+  Admission(attachment::DiskSet& disks, Duration pause_deadline, Duration timeout)
+      : disks_(disks), pause_deadline_(pause_deadline), timeout_(timeout) {}
+
+  // Waits until the dirty data fits a short final flush. The timeout restarts whenever it reaches a new low.
+  Task<Result<>> wait_until_converged();
+  // Waits until the pause, estimated from measured rates and latencies, fits the budget.
+  Task<Result<>> wait_until_pause_fits();
+
+  // The current obstacle with its figures, or an empty string.
+  const std::string& get_wait_reason() const { return wait_reason_; }
+
+ private:
+  std::string find_pause_obstacle(Duration budget);
+
+  attachment::DiskSet& disks_;
+  Duration pause_deadline_;
+  Duration timeout_;
+  std::string wait_reason_;
+};
+
+}  // namespace handoff::migration

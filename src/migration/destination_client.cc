@@ -1,0 +1,67 @@
+#include "migration/destination_client.h"
+
+#include "common/checksum.h"
+
+namespace handoff::migration {
+namespace {
+
+// Includes the start of a hypervisor process.
+constexpr Duration kPrepareTimeout = 15s;
+constexpr Duration kRequestTimeout = 3s;
+constexpr Duration kAbortTimeout = 500ms;
+
+}  // namespace
+
+DestinationClient::DestinationClient(Runtime& runtime, const wire::StartMigrationRequest& request)
+    : client_(runtime, {request.destination_address(),
+                        wire::get_group_shard_key(request.layout().group_id()),
+                        {Role::kHost, request.destination_host()}}) {
+  id_.set_migration_id(request.migration_id());
+  id_.set_group_id(request.layout().group_id());
+}
+
+template <typename Request, typename Response>
+Task<Result<Response>> DestinationClient::call_destination(const rpc::Method<Request, Response>& method,
+                                                           Request request, Duration timeout,
+                                                           BufferList payload) {
+  auto reply = co_await client_.call(method, std::move(request), timeout, std::move(payload));
+  if (!reply) {
+    co_return make_error(reply.error().code, "destination {}: {}", client_.get_endpoint().expected_peer.name,
+                         reply.error().message);
+  }
+  co_return std::move(reply->message);
+}
+
+Task<Result<std::string>> DestinationClient::prepare_handoff(wire::PrepareRequest request) {
+  request.set_migration_id(id_.migration_id());
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await call_destination(wire::kPrepareHandoff, std::move(request), kPrepareTimeout));
+  id_ = response.id();
+  co_return response.memory_address();
+}
+
+Task<Result<wire::CacheUpdateResult>> DestinationClient::update_cache(size_t disk_index,
+                                                                      cache::OutgoingUpdate update) {
+  wire::UpdateCacheRequest request;
+  *request.mutable_id() = id_;
+  request.set_disk_index(disk_index);
+  *request.mutable_update() = std::move(update.update);
+  request.set_payload_crc32c(compute_crc32c(update.payload));
+  return call_destination(wire::kUpdateCache, std::move(request), kRequestTimeout, std::move(update.payload));
+}
+
+Task<Result<>> DestinationClient::acquire_ownership(wire::AcquireRequest request, Duration timeout) {
+  *request.mutable_id() = id_;
+  CO_RETURN_IF_ERROR(co_await call_destination(wire::kAcquireHandoff, std::move(request), timeout));
+  co_return {};
+}
+
+Task<Result<wire::GroupStatus>> DestinationClient::commit_handoff() {
+  return call_destination(wire::kCommitHandoff, id_, kRequestTimeout);
+}
+
+Task<> DestinationClient::abort_handoff() {
+  std::ignore = co_await call_destination(wire::kAbortHandoff, id_, kAbortTimeout);
+}
+
+}  // namespace handoff::migration

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "attachment/attachment.h"
+#include "protocol/migration.pb.h"
+
+namespace handoff::migration {
+
+// The destination's side of one handoff attempt. The source's requests are idempotent: each triggers its
+// step at most once and returns that step's future, which gets a value even if this object is destroyed.
+class IncomingMigration {
+ public:
+  // Precondition: `attachment` is in incoming mode and has no VM.
+  IncomingMigration(Runtime& runtime, attachment::Attachment& attachment, wire::PrepareRequest request);
+  ~IncomingMigration();
+  IncomingMigration(const IncomingMigration&) = delete;
+  IncomingMigration& operator=(const IncomingMigration&) = delete;
+
+  // On success the attachment is the owner and its VM runs. On failure it must be reset or destroyed.
+  Task<Result<>> run();
+
+  const wire::HandoffId& get_id() const { return id_; }
+  bool has_started_acquiring() const { return acquire_requested_.is_ready(); }
+
+  Future<Result<wire::PrepareResponse>> get_prepare_result() const { return prepared_; }
+  Result<wire::CacheUpdateResult> update_cache(const wire::UpdateCacheRequest& request,
+                                               const Buffer& payload);
+  Future<Result<>> request_acquire(wire::AcquireRequest request);
+  Future<Result<>> request_commit();
+  // Gives up permanently, unless the commit has been accepted.
+  void request_abort(Error cause);
+
+ private:
+  Task<Result<>> run_until_commit();
+  Task<Result<wire::PrepareResponse>> prepare_attachment();
+  Task<Result<>> acquire_ownership(wire::AcquireRequest request);
+  Task<Result<>> resume_as_owner();
+  Task<> enforce_idle_timeout();
+  Task<> abort_on_vm_exit();
+  void fail_pending_requests(const Error& cause);
+
+  attachment::Attachment& attachment_;
+  wire::PrepareRequest request_;
+  wire::HandoffId id_;
+  TimePoint last_request_time_;
+  Future<Result<wire::PrepareResponse>> prepared_;
+  Future<wire::AcquireRequest> acquire_requested_;
+  Future<Result<>> acquired_;
+  Future<bool> commit_requested_;
+  // Set once: success means commit, and an error means that this destination gives up.
+  Future<Result<>> decision_;
+  Future<Result<>> resumed_;
+  // Everything that runs before the decision.
+  TaskScope steps_;
+};
+
+}  // namespace handoff::migration

@@ -1,0 +1,283 @@
+#include "migration/outgoing_migration.h"
+
+#include "common/guards.h"
+#include "common/log.h"
+#include "common/units.h"
+#include "io/combinators.h"
+
+namespace handoff::migration {
+namespace {
+
+constexpr Duration kDefaultPauseDeadline = 250ms;
+constexpr Duration kDefaultConvergeTimeout = 30s;
+constexpr Duration kMaxOptionDuration = 24h;
+// Added to the longest time for which a live source sends no request.
+constexpr Duration kIdleTimeoutMargin = 2s;
+constexpr Duration kCommitRetryInterval = 50ms;
+
+}  // namespace
+
+Result<> resolve_options(wire::MigrationOptions& options) {
+  const uint64_t longest =
+      std::max({options.pause_deadline_ns(), options.converge_timeout_ns(), options.hold_duration_ns()});
+  if (longest > static_cast<uint64_t>(kMaxOptionDuration.count())) {
+    return make_error(ErrorCode::kInvalidArgument, "a migration option exceeds {}: duration_ns={}",
+                      format_duration(kMaxOptionDuration), longest);
+  }
+  if (options.pause_deadline_ns() == 0) {
+    options.set_pause_deadline_ns(kDefaultPauseDeadline.count());
+  }
+  if (options.converge_timeout_ns() == 0) {
+    options.set_converge_timeout_ns(kDefaultConvergeTimeout.count());
+  }
+  return {};
+}
+
+OutgoingMigration::OutgoingMigration(Runtime& runtime, attachment::Attachment& attachment,
+                                     wire::StartMigrationRequest request)
+    : attachment_(attachment),
+      request_(std::move(request)),
+      destination_(runtime, request_),
+      cache_sender_(attachment.get_disks(), destination_, request_.options().max_bytes_per_second()),
+      admission_(attachment.get_disks(), Duration(request_.options().pause_deadline_ns()),
+                 Duration(request_.options().converge_timeout_ns())) {
+  status_.set_migration_id(request_.migration_id());
+  status_.set_group_id(request_.layout().group_id());
+  status_.set_dirty_bytes_at_start(attachment.get_disks().get_writeback_status().dirty_bytes);
+  status_.mutable_phase_durations_ns()->Resize(wire::MigrationPhase_ARRAYSIZE, 0);
+}
+
+Task<wire::MigrationOutcome> OutgoingMigration::run() {
+  spawn_step(run_until_commit());
+  spawn_step(enforce_pause_deadline());
+  Decision decision = co_await decision_.wait();
+  steps_.cancel_all();
+
+  if (decision.outcome == wire::MIGRATION_OUTCOME_COMPLETED) {
+    decision = co_await commit_handoff();
+  }
+  if (decision.outcome == wire::MIGRATION_OUTCOME_COMPLETED ||
+      decision.outcome == wire::MIGRATION_OUTCOME_FAILED) {
+    record_pause();
+  } else {
+    status_.set_reason("aborting: " + decision.reason);
+    if (const Result<> resumed = co_await resume_on_source(); !resumed) {
+      decision = {wire::MIGRATION_OUTCOME_FAILED,
+                  fmt::format("{}; the abort failed: {}", decision.reason, resumed.error().message)};
+    }
+    record_pause();
+    co_await destination_.abort_handoff();
+  }
+  record_phase_duration();
+  status_.set_outcome(decision.outcome);
+  status_.set_reason(decision.reason);
+  co_return decision.outcome;
+}
+
+void OutgoingMigration::cancel(std::string reason) {
+  decision_.set_value({wire::MIGRATION_OUTCOME_CANCELLED, std::move(reason)});
+}
+
+wire::MigrationStatus OutgoingMigration::get_status() const {
+  wire::MigrationStatus status = status_;
+  const cache::WritebackStatus writeback = attachment_.get_disks().get_writeback_status();
+  status.set_dirty_bytes(writeback.dirty_bytes);
+  status.set_dirty_bytes_per_second(static_cast<uint64_t>(writeback.dirty_bytes_per_second));
+  status.set_writeback_bytes_per_second(static_cast<uint64_t>(writeback.writeback_bytes_per_second));
+  if (!decision_.is_ready() && !admission_.get_wait_reason().empty()) {
+    status.set_reason(admission_.get_wait_reason());
+  }
+  return status;
+}
+
+// Runs `step` in the background. Its failure decides the abort.
+void OutgoingMigration::spawn_step(Task<Result<>> step, Future<bool> succeeded) {
+  steps_.spawn([this, step = std::move(step), succeeded]() mutable -> Task<> {
+    const Result<> result = co_await step;
+    if (result) {
+      succeeded.set_value(true);
+      co_return;
+    }
+    const bool is_refusal = result.error().code == ErrorCode::kLimitExceeded && !guest_stopped_.is_ready();
+    decision_.set_value({is_refusal ? wire::MIGRATION_OUTCOME_REFUSED : wire::MIGRATION_OUTCOME_ABORTED,
+                         result.error().message});
+  });
+}
+
+Task<Result<>> OutgoingMigration::run_until_commit() {
+  co_await enter_phase(wire::MIGRATION_PHASE_PREPARE);
+  CO_ASSIGN_OR_RETURN(std::string memory_address, co_await prepare_destination());
+
+  co_await enter_phase(wire::MIGRATION_PHASE_CONVERGE);
+  CO_RETURN_IF_ERROR(co_await converge_disks_and_memory(std::move(memory_address)));
+
+  co_await enter_phase(wire::MIGRATION_PHASE_ADMIT);
+  CO_RETURN_IF_ERROR(co_await admission_.wait_until_pause_fits());
+  CO_ASSIGN_OR_RETURN(std::string vm_state, co_await pause_guest());
+
+  CO_RETURN_IF_ERROR(co_await transfer_ownership(std::move(vm_state)));
+
+  co_await enter_phase(wire::MIGRATION_PHASE_COMMIT);
+  decision_.set_value({wire::MIGRATION_OUTCOME_COMPLETED, ""});
+  co_return {};
+}
+
+Task<Result<std::string>> OutgoingMigration::prepare_destination() {
+  wire::PrepareRequest request;
+  *request.mutable_layout() = attachment_.get_ownership().get_layout();
+  if (attachment_.get_vm_spec()) {
+    *request.mutable_vm() = *attachment_.get_vm_spec();
+  }
+  request.set_idle_timeout_ns(request_.options().pause_deadline_ns() + request_.options().hold_duration_ns() +
+                              kIdleTimeoutMargin.count());
+  return destination_.prepare_handoff(std::move(request));
+}
+
+Task<Result<>> OutgoingMigration::converge_disks_and_memory(std::string memory_address) {
+  const wire::MigrationOptions& options = request_.options();
+  for (const auto& disk : attachment_.get_disks().get_caches()) {
+    disk->start_convergence(options.max_bytes_per_second() / attachment_.get_disks().get_caches().size());
+  }
+  spawn_step(cache_sender_.send_rounds());
+  hypervisor::VirtualMachine* vm = attachment_.get_vm();
+  const Future<bool> memory_copied;
+  if (vm != nullptr) {
+    spawn_step(vm->precopy_memory({.destination_host = request_.destination_host(),
+                                   .memory_address = std::move(memory_address),
+                                   .max_bytes_per_second = options.max_bytes_per_second(),
+                                   .pause_deadline = Duration(options.pause_deadline_ns()),
+                                   .converge_timeout = Duration(options.converge_timeout_ns())}),
+               memory_copied);
+  }
+  CO_RETURN_IF_ERROR(co_await admission_.wait_until_converged());
+  if (vm != nullptr) {
+    status_.set_reason("copying guest memory");
+    co_await memory_copied.wait();
+  }
+  status_.set_reason("warming the destination's cache");
+  co_await cache_sender_.wait_until_warm();
+  co_return {};
+}
+
+Task<Result<std::string>> OutgoingMigration::pause_guest() {
+  if (attachment_.get_vm() == nullptr) {
+    guest_stopped_.set_value(get_time());
+    co_return "";
+  }
+  status_.set_reason("waiting for the hypervisor to copy memory and stop the guest");
+  co_return co_await attachment_.get_vm()->stop_for_switchover(guest_stopped_);
+}
+
+Task<Result<>> OutgoingMigration::transfer_ownership(std::string vm_state) {
+  co_await attachment_.get_access().quiesce_requests();
+  co_await enter_phase(wire::MIGRATION_PHASE_RELEASE);
+  hypervisor::VirtualMachine* vm = attachment_.get_vm();
+  const Future<bool> memory_sent;
+  if (vm != nullptr) {
+    spawn_step(vm->send_final_memory(), memory_sent);
+  }
+  if (is_guard_enabled("final_flush")) {
+    CO_RETURN_IF_ERROR(co_await attachment_.get_disks().flush_for_switchover());
+  }
+  wire::AcquireRequest request;
+  CO_ASSIGN_OR_RETURN(*request.mutable_release(),
+                      co_await attachment_.get_ownership().release(get_id(), request_.destination_host()));
+
+  co_await enter_phase(wire::MIGRATION_PHASE_ACQUIRE);
+  co_await cache_sender_.add_final_updates(request);
+  request.set_vm_state(std::move(vm_state));
+  CO_RETURN_IF_ERROR(co_await destination_.acquire_ownership(std::move(request), get_pause_timeout()));
+  if (vm != nullptr) {
+    co_await memory_sent.wait();
+  }
+  co_return {};
+}
+
+Task<Result<>> OutgoingMigration::enforce_pause_deadline() {
+  pause_start_time_ = co_await guest_stopped_.wait();
+  cache_sender_.stop_rounds();
+  for (const auto& disk : attachment_.get_disks().get_caches()) {
+    disk->stop_convergence();
+  }
+  co_await sleep_until(*pause_start_time_ + get_pause_timeout());
+  co_return make_error(ErrorCode::kTimeout, "the pause reached its deadline of {}",
+                       format_duration(get_pause_timeout()));
+}
+
+// From here on the destination may run the guest, so only its answer or storage can decide the outcome.
+Task<OutgoingMigration::Decision> OutgoingMigration::commit_handoff() {
+  const Future<Decision> resolution;
+  const Future<std::string> first_failure;
+  TaskScope scope;
+  scope.spawn([&]() -> Task<> {
+    Result<wire::GroupStatus> group = co_await destination_.commit_handoff();
+    while (!group) {
+      first_failure.set_value(group.error().message);
+      co_await sleep_for(kCommitRetryInterval);
+      group = co_await destination_.commit_handoff();
+    }
+    *status_.mutable_destination_group() = std::move(*group);
+    resolution.set_value({wire::MIGRATION_OUTCOME_COMPLETED, ""});
+  });
+  scope.spawn([&]() -> Task<> {
+    const auto failure =
+        co_await first_failure.wait_until(get_time() + Duration(request_.options().pause_deadline_ns()));
+    const std::string reason = "commit failed: " + failure.value_or("the destination did not answer");
+    status_.set_reason("consulting storage: " + reason);
+    switch (co_await attachment_.get_ownership().resolve_in_doubt()) {
+      case replication::InDoubtOutcome::kDestinationResumed:
+        co_return resolution.set_value({wire::MIGRATION_OUTCOME_COMPLETED, ""});
+      case replication::InDoubtOutcome::kReacquired:
+        co_return resolution.set_value({wire::MIGRATION_OUTCOME_ABORTED, reason});
+      case replication::InDoubtOutcome::kLost:
+        co_return resolution.set_value(
+            {wire::MIGRATION_OUTCOME_FAILED, reason + "; another host owns the disks"});
+    }
+  });
+  co_return co_await resolution.wait();
+}
+
+// The guest runs at once. Its requests wait in AccessControl until the group is reacquired.
+Task<Result<>> OutgoingMigration::resume_on_source() {
+  for (const auto& disk : attachment_.get_disks().get_caches()) {
+    disk->end_handoff();
+  }
+  attachment_.get_access().set_mode(attachment::AccessMode::kOwner);
+  std::vector<Task<Result<>>> tasks;
+  tasks.push_back(attachment_.get_ownership().abort_release());
+  if (attachment_.get_vm() != nullptr) {
+    tasks.push_back(attachment_.get_vm()->resume());
+  }
+  return run_all(std::move(tasks));
+}
+
+Task<> OutgoingMigration::enter_phase(wire::MigrationPhase phase) {
+  record_phase_duration();
+  status_.set_phase(phase);
+  status_.clear_reason();
+  log_debug("migration phase: migration_id={} epoch={} phase={}", get_id(),
+            attachment_.get_ownership().get_epoch(), wire::MigrationPhase_Name(phase));
+  if (phase == request_.options().hold_phase()) {
+    co_await sleep_for(Duration(request_.options().hold_duration_ns()));
+  }
+}
+
+void OutgoingMigration::record_phase_duration() {
+  const TimePoint now = get_time();
+  status_.set_phase_durations_ns(status_.phase(), (now - std::exchange(phase_start_time_, now)).count());
+}
+
+void OutgoingMigration::record_pause() {
+  if (pause_start_time_) {
+    status_.set_pause_ns((get_time() - *pause_start_time_).count());
+  }
+}
+
+// A rehearsal's hold inside the pause extends the deadline, so that the handoff continues after it.
+Duration OutgoingMigration::get_pause_timeout() const {
+  const wire::MigrationOptions& options = request_.options();
+  const bool is_hold_in_pause = options.hold_phase() >= wire::MIGRATION_PHASE_RELEASE;
+  return Duration(options.pause_deadline_ns() + (is_hold_in_pause ? options.hold_duration_ns() : 0));
+}
+
+}  // namespace handoff::migration

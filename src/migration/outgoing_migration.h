@@ -1,0 +1,64 @@
+#pragma once
+
+#include "attachment/attachment.h"
+#include "migration/admission.h"
+#include "migration/cache_sender.h"
+
+namespace handoff::migration {
+
+// Checks the options' ranges and replaces zero values by the defaults.
+Result<> resolve_options(wire::MigrationOptions& options);
+
+// The source's side of one handoff attempt, which coordinates the six phases of docs/handoff.md.
+class OutgoingMigration {
+ public:
+  // Preconditions: `attachment` is the owner, and request.options passed resolve_options.
+  OutgoingMigration(Runtime& runtime, attachment::Attachment& attachment,
+                    wire::StartMigrationRequest request);
+
+  // After COMPLETED or FAILED the caller must destroy the attachment. After any other outcome, the
+  // attachment is the owner and its VM runs.
+  Task<wire::MigrationOutcome> run();
+  // Has no effect once commit has been sent.
+  void cancel(std::string reason);
+
+  uint64_t get_id() const { return request_.migration_id(); }
+  bool has_started_releasing() const { return status_.phase() >= wire::MIGRATION_PHASE_RELEASE; }
+  wire::MigrationStatus get_status() const;
+
+ private:
+  struct Decision {
+    wire::MigrationOutcome outcome;
+    std::string reason;
+  };
+
+  void spawn_step(Task<Result<>> step, Future<bool> succeeded = {});
+  Task<Result<>> run_until_commit();
+  Task<Result<std::string>> prepare_destination();
+  Task<Result<>> converge_disks_and_memory(std::string memory_address);
+  Task<Result<std::string>> pause_guest();
+  Task<Result<>> transfer_ownership(std::string vm_state);
+  Task<Result<>> enforce_pause_deadline();
+  Task<Decision> commit_handoff();
+  Task<Result<>> resume_on_source();
+  Task<> enter_phase(wire::MigrationPhase phase);
+  void record_phase_duration();
+  void record_pause();
+  Duration get_pause_timeout() const;
+
+  attachment::Attachment& attachment_;
+  wire::StartMigrationRequest request_;
+  wire::MigrationStatus status_;
+  TimePoint phase_start_time_ = get_time();
+  std::optional<TimePoint> pause_start_time_;
+  Future<TimePoint> guest_stopped_;
+  // Set once: COMPLETED means commit, and every other outcome means abort.
+  Future<Decision> decision_;
+  DestinationClient destination_;
+  CacheSender cache_sender_;
+  Admission admission_;
+  // Everything that runs before the decision.
+  TaskScope steps_;
+};
+
+}  // namespace handoff::migration
