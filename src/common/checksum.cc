@@ -9,4 +9,12 @@ uint32_t compute_crc32c(std::span<const std::byte> bytes, uint32_t preceding_crc
   return ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~preceding_crc);
 }
 
+uint32_t compute_crc32c(const BufferList& buffers) {
+  uint32_t crc = 0;
+  for (const Buffer& buffer : buffers) {
+    crc = compute_crc32c(buffer.as_span(), crc);
+  }
+  return crc;
+}
+
 }  // namespace handoff

@@ -4,10 +4,13 @@
 #include <cstdint>
 #include <span>
 
+#include "common/buffer.h"
+
 namespace handoff {
 
 // Returns the standard CRC32C. To checksum a concatenation, pass the result for the preceding bytes.
 // Precondition: bytes.size() < 2 GiB.
 uint32_t compute_crc32c(std::span<const std::byte> bytes, uint32_t preceding_crc = 0);
+uint32_t compute_crc32c(const BufferList& buffers);
 
 }  // namespace handoff

@@ -3,7 +3,7 @@
 #include "common/log.h"
 #include "common/scope_exit.h"
 #include "io/combinators.h"
-#include "protocol/limits.h"
+#include "replication/election.h"
 
 namespace handoff::host {
 namespace {
@@ -143,7 +143,7 @@ Task<Result<>> HostedGroup::reacquire_and_adopt(SuspendedGroup suspended) {
   }
   CO_RETURN_IF_ERROR(co_await acquire_ownership(wire::OPEN_MODE_ACQUIRE));
   const uint64_t epoch = attachment_.get_ownership().get_epoch();
-  if (epoch != suspended.epoch() + wire::kRecoveryEpochIncrement) {
+  if (epoch != suspended.epoch() + replication::kElectionEpochOffset) {
     co_return make_error(ErrorCode::kStaleEpoch,
                          "another epoch intervened during the restart: suspended_epoch={} epoch={}",
                          suspended.epoch(), epoch);
@@ -177,6 +177,10 @@ Task<> HostedGroup::run_incoming() {
   incoming_.reset();
   if (result) {
     co_return co_await serve_as_owner();
+  }
+  if (attachment_.get_ownership().can_serve()) {
+    // The VM failed to resume after the point of no return. Detaching lets it restart without a lease wait.
+    std::ignore = co_await close_attachment();
   }
   end_incoming(result.error());
 }
