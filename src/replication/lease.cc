@@ -50,10 +50,9 @@ Task<> HeartbeatSender::send_heartbeat(ShardLeases& entry) {
     co_return;
   }
   const wire::HeartbeatResponse& response = reply->message;
-  std::set<uint64_t> changed_log_ids(response.changed_log_ids().begin(), response.changed_log_ids().end());
+  const std::set<uint64_t> changed_log_ids(response.changed_log_ids().begin(),
+                                           response.changed_log_ids().end());
   for (const wire::DroppedLease& dropped : request.dropped_leases()) {
-    // After a membership change, a new ReplicaLease can have the epoch of a dropped one.
-    changed_log_ids.insert(dropped.log_id());
     if (entry.dropped_epochs[dropped.log_id()] == dropped.epoch()) {
       entry.dropped_epochs.erase(dropped.log_id());
     }
@@ -71,12 +70,13 @@ ReplicaLease::ReplicaLease(HeartbeatSender& sender, ShardClient& shard, uint64_t
       epoch_(epoch),
       on_heartbeat_(std::move(on_heartbeat)) {}
 
-ReplicaLease::~ReplicaLease() {
+ReplicaLease::~ReplicaLease() { shard_leases_.leases.erase(registration_); }
+
+void ReplicaLease::report_dropped() {
   if (shard_leases_.dropped_epochs.size() < kMaxDroppedLeaseCount) {
     uint64_t& dropped_epoch = shard_leases_.dropped_epochs[registration_->first];
     dropped_epoch = std::max(dropped_epoch, epoch_);
   }
-  shard_leases_.leases.erase(registration_);
 }
 
 bool ReplicaLease::is_valid(TimePoint now) const {

@@ -35,7 +35,7 @@ class HeartbeatSender {
   TaskScope timer_;
 };
 
-// One ownership-log replica's contribution to the lease of one epoch. Destruction ends its renewal.
+// One ownership-log replica's contribution to the lease of one epoch.
 class ReplicaLease {
  public:
   // The conditions under which an append was sent.
@@ -57,6 +57,8 @@ class ReplicaLease {
 
   AppendStamp create_append_stamp() const { return {get_time(), change_count_}; }
   void record_accepted_append(AppendStamp stamp);
+  // Makes the next heartbeat end the renewal. Precondition: the holder never serves in this epoch again.
+  void report_dropped();
 
  private:
   friend class HeartbeatSender;

@@ -13,11 +13,17 @@ LogLeader::LogLeader(ReplicaSet& replicas, const LogObserver& observer, LogTail 
     : replicas_(replicas), observer_(observer), window_(replicas.get_context().counters, std::move(tail)) {}
 
 void LogLeader::start_epoch(uint64_t epoch, Record record) {
-  senders_.clear();
+  end_epoch();
   replicas_.set_epoch(epoch);
   epoch_start_sequence_ = window_.get_last_sequence() + 1;
   update_senders();
   append_record(std::move(record));
+}
+
+void LogLeader::end_epoch() {
+  for (const auto& sender : std::exchange(senders_, {})) {
+    sender->drop_lease();
+  }
 }
 
 void LogLeader::append_record(Record record) {
@@ -144,10 +150,6 @@ std::vector<wire::LogResponse> LogLeader::list_rejections() const {
 
 bool LogLeader::has_accepting_quorum() const {
   return replicas_.has_quorum([&](const Replica& replica) { return !get_sender(replica).get_rejection(); });
-}
-
-int LogLeader::get_max_catch_up_round() const {
-  return (*std::ranges::max_element(senders_, {}, &ReplicaSender::get_catch_up_round))->get_catch_up_round();
 }
 
 Duration LogLeader::get_commit_latency() const {

@@ -21,6 +21,7 @@ class LogLeader {
  public:
   // The caller must call start_epoch next.
   LogLeader(ReplicaSet& replicas, const LogObserver& observer, LogTail tail);
+  ~LogLeader() { end_epoch(); }
 
   // Appends the first record of `epoch`. Precondition: no other holder has led the log since `tail` was read.
   void start_epoch(uint64_t epoch, Record record);
@@ -37,7 +38,6 @@ class LogLeader {
   bool has_lease() const;
   std::vector<wire::LogResponse> list_rejections() const;
   bool has_accepting_quorum() const;
-  int get_max_catch_up_round() const;
   // The latency of the last switchover or guest record, or its age if that is higher and it is uncommitted.
   Duration get_commit_latency() const;
   // Whether such a record is uncommitted, or committed after `time`.
@@ -47,6 +47,7 @@ class LogLeader {
   friend class ReplicaSender;
 
   const ReplicaSender& get_sender(const Replica& replica) const;
+  void end_epoch();
   void update_senders();
   void send_requests();
   void advance_commit();

@@ -33,6 +33,13 @@ ReplicaSender::ReplicaSender(LogLeader& leader, std::shared_ptr<Replica> replica
   }
 }
 
+void ReplicaSender::drop_lease() {
+  if (lease_) {
+    lease_->report_dropped();
+    lease_.reset();
+  }
+}
+
 uint64_t ReplicaSender::get_unneeded_sequence() const {
   return rejection_ || is_unreachable_ ? window_.get_last_sequence() : replica_->matched_sequence;
 }
@@ -159,9 +166,6 @@ void ReplicaSender::handle_acceptance(const Batch& batch) {
   if (batch.last_sequence >= leader_.epoch_start_sequence_) {
     replica_->matched_sequence = std::max(replica_->matched_sequence, batch.last_sequence);
   }
-  if (replica_->matched_sequence >= window_.get_base_sequence()) {
-    catch_up_round_ = 0;
-  }
   announced_sequence_ = std::max(announced_sequence_, batch.commit_sequence);
   if (lease_) {
     lease_->record_accepted_append(batch.lease_stamp);
@@ -180,7 +184,6 @@ void ReplicaSender::handle_refusal(const Batch& batch, const wire::LogResponse& 
     case wire::LOG_STATUS_DELETED:
       cancel_requests();
       rejection_ = response;
-      catch_up_round_ = 0;
       leader_.trim_window();
       leader_.observer_.on_rejection();
       break;
@@ -254,9 +257,9 @@ Task<> ReplicaSender::catch_up_from_peer() {
     ++replicas_.get_context().counters.catch_up_count;
     const auto reply =
         co_await replica_->shard->call(wire::kCatchUp, request, kGuestChannel, kCatchUpTimeout);
+    // Only progress is retried without a delay.
     if (reply && wire::decode_position(reply->message.state().last()) >= source_position &&
         std::exchange(caught_up_sequence_, source_position.sequence) < source_position.sequence) {
-      ++catch_up_round_;
       co_return;
     }
     if (reply || reply.error().code != ErrorCode::kTimeout) {

@@ -23,11 +23,10 @@ class ReplicaSender {
   uint64_t get_unneeded_sequence() const;
   // Whether the replica has, or is not expected to receive soon, all records and the commit sequence.
   bool is_settled() const;
-  // The number of consecutive catch-ups after which the replica was still behind the window.
-  int get_catch_up_round() const { return is_unreachable_ ? 0 : catch_up_round_; }
 
   // Starts the requests that the replica needs and the limits allow.
   void send_requests();
+  void drop_lease();
 
  private:
   struct Load {
@@ -74,7 +73,6 @@ class ReplicaSender {
   // A retry delay or a catch-up is in progress.
   bool is_paused_ = false;
   bool is_unreachable_ = false;
-  int catch_up_round_ = 0;
   uint64_t caught_up_sequence_ = 0;
   uint64_t failed_source_id_ = 0;
   std::optional<wire::LogResponse> rejection_;

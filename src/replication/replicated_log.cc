@@ -6,11 +6,6 @@
 namespace handoff::replication {
 namespace {
 
-constexpr int kFirstThrottledCatchUpRound = 2;
-// From 500 MB/s down to 15 MB/s.
-constexpr Duration kInitialThrottleDelayPerByte = 2ns;
-constexpr int kMaxThrottleDoublingCount = 5;
-
 Record create_metadata_record(std::optional<std::string> metadata) {
   Record record;
   if (metadata) {
@@ -101,17 +96,6 @@ void ReplicatedLog::close(const Error& error) {
   }
 }
 
-// A catch-up converges only if it copies faster than the log grows, so each unsuccessful round halves the
-// rate of bulk appends.
-TimePoint ReplicatedLog::reserve_catch_up_headroom(uint64_t byte_count) {
-  const int doubling_count =
-      std::min(leader_->get_max_catch_up_round() - kFirstThrottledCatchUpRound, kMaxThrottleDoublingCount);
-  const TimePoint start_time = std::max(next_bulk_time_, get_time());
-  next_bulk_time_ =
-      start_time + kInitialThrottleDelayPerByte * static_cast<int64_t>(byte_count << doubling_count);
-  return start_time;
-}
-
 Task<Result<>> ReplicatedLog::acquire_credit(uint64_t byte_count, uint64_t extent_count,
                                              wire::TrafficClass traffic_class) {
   CO_RETURN_IF_ERROR(replicas_.get_status());
@@ -120,9 +104,6 @@ Task<Result<>> ReplicatedLog::acquire_credit(uint64_t byte_count, uint64_t exten
   }
   if (get_channel(traffic_class) != kBulkChannel) {
     co_return {};
-  }
-  if (leader_ && leader_->get_max_catch_up_round() >= kFirstThrottledCatchUpRound) {
-    co_await sleep_until(reserve_catch_up_headroom(byte_count));
   }
   wire::CreditRequest request;
   request.set_traffic_class(traffic_class);

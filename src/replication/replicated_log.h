@@ -37,13 +37,10 @@ class ReplicatedLog {
   Task<Result<>> acquire_credit(uint64_t byte_count, uint64_t extent_count, wire::TrafficClass traffic_class);
 
  private:
-  TimePoint reserve_catch_up_headroom(uint64_t byte_count);
-
   ReplicaSet replicas_;
   LogObserver observer_;
   bool is_deferring_ = true;
   std::vector<Record> deferred_records_;
-  TimePoint next_bulk_time_ = TimePoint::min();
   std::unique_ptr<LogLeader> leader_;
 };
 
