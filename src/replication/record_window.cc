@@ -1,6 +1,5 @@
 #include "replication/record_window.h"
 
-#include "common/checksum.h"
 #include "common/sizes.h"
 
 namespace handoff::replication {
@@ -13,14 +12,6 @@ constexpr uint64_t kRecordOverhead = 512;
 constexpr uint64_t kExtentOverhead = 64;
 
 }  // namespace
-
-uint32_t compute_payload_crc(const BufferList& payload) {
-  uint32_t crc = 0;
-  for (const Buffer& buffer : payload) {
-    crc = compute_crc32c(buffer.as_span(), crc);
-  }
-  return crc;
-}
 
 RecordWindow::RecordWindow(PoolCounters& counters, LogTail tail)
     : counters_(counters), base_(tail.committed), committed_sequence_(tail.committed.sequence) {

@@ -23,8 +23,6 @@ struct Record {
   uint64_t end_offset = 0;
 };
 
-uint32_t compute_payload_crc(const BufferList& payload);
-
 // The end of a log, from which a new epoch continues.
 struct LogTail {
   // The predecessor of records[0].

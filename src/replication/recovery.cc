@@ -1,5 +1,6 @@
 #include "replication/recovery.h"
 
+#include "common/checksum.h"
 #include "common/guards.h"
 #include "protocol/extents.h"
 
@@ -18,7 +19,7 @@ Result<> add_tail_records(LogTail& tail, const rpc::Reply<wire::ReadTailResponse
     record.payload = {payload.slice(offset, size)};
     offset += size;
     if (header.position().sequence() != expected_sequence ||
-        compute_payload_crc(record.payload) != header.payload_crc32c()) {
+        compute_crc32c(record.payload) != header.payload_crc32c()) {
       return make_error(ErrorCode::kCorruption, "invalid tail record: sequence={} expected_sequence={}",
                         header.position().sequence(), expected_sequence);
     }

@@ -1,5 +1,6 @@
 #include "replication/replicated_volume.h"
 
+#include "common/checksum.h"
 #include "common/log.h"
 #include "protocol/extents.h"
 #include "protocol/limits.h"
@@ -92,7 +93,7 @@ Future<Result<>> ReplicatedVolume::append(size_t log_index, std::vector<Extent> 
     return record.completion;
   }
   *record.header.mutable_extents() = wire::encode_extents(extents);
-  record.header.set_payload_crc32c(compute_payload_crc(data));
+  record.header.set_payload_crc32c(compute_crc32c(data));
   record.payload = std::move(data);
   record.traffic_class = traffic_class;
   return logs_[log_index]->append_record(std::move(record));
