@@ -112,6 +112,12 @@ size_t BaseLayer::evict_blocks(size_t count, BlockList& free_blocks) {
   return evicted_count;
 }
 
+size_t BaseLayer::get_share() const {
+  constexpr size_t kUnusedShareFactor = 32;
+  const size_t attachment_count = attachment_count_;
+  return attachment_count > 0 ? block_count_ / attachment_count : block_count_ * kUnusedShareFactor;
+}
+
 void BaseLayer::update_block_count(Stripe& stripe) {
   const size_t block_count = stripe.table.get_block_count();
   block_count_ += block_count - stripe.block_count.exchange(block_count);

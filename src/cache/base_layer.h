@@ -39,8 +39,9 @@ class BaseLayer {
 
   size_t evict_blocks(size_t count, BlockList& free_blocks);
   size_t get_block_count() const { return block_count_; }
-  // The block count for each attached disk.
-  size_t get_share() const { return block_count_ / std::max<size_t>(attachment_count_, 1); }
+  // The size that is compared with the disks' block counts to select what to evict: the block count for each
+  // attached disk. A layer that no disk uses has a small weight.
+  size_t get_share() const;
 
  private:
   static constexpr uint64_t kChunkSize = 256 * kKiB;

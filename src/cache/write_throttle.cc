@@ -7,6 +7,8 @@ namespace {
 
 constexpr TimePoint kImmediately = TimePoint::min();
 
+// The writeback rate before the first commit.
+constexpr double kAssumedBlocksPerSecond = 1024;
 // Multiples of the writeback rate. Pacing starts above 1, so that an underestimated rate corrects itself.
 constexpr double kInitialRateFactor = 2;
 constexpr double kRateFactorAtLimit = 0.25;
@@ -40,9 +42,9 @@ bool WriteThrottle::has_dirty_capacity(size_t block_count) const {
 }
 
 TimePoint WriteThrottle::get_paced_time(double rate_factor) const {
-  const double blocks_per_second = meter_.sustained.get_blocks_per_second() * rate_factor;
-  return blocks_per_second > 0 ? admission_time_ + compute_duration(charged_block_count_, blocks_per_second)
-                               : kImmediately;
+  const double measured_rate = meter_.sustained.get_blocks_per_second();
+  const double rate = measured_rate > 0 ? measured_rate : kAssumedBlocksPerSecond;
+  return admission_time_ + compute_duration(charged_block_count_, rate * rate_factor);
 }
 
 TimePoint WriteThrottle::get_limit_admission_time() const {
@@ -90,6 +92,7 @@ void WriteThrottle::admit_write(TimePoint now) {
 void WriteThrottle::start_convergence() {
   if (!convergence_) {
     convergence_ = {kInitialMaxDelay, get_time(), dirty_blocks_.get_backlog().block_count};
+    charged_block_count_ = 0;
   }
 }
 

@@ -1,0 +1,1 @@
+handoff_add_library(handoff_cache_test_support handoff_cache handoff_simulator)

@@ -1,0 +1,83 @@
+#include "tests/unit/cache/cache_fixture.h"
+
+namespace handoff::cache {
+namespace {
+
+class CacheMemoryTest : public CacheFixture {
+ protected:
+  static constexpr uint64_t kCapacity = 8 * kMiB;
+
+  CacheMemoryTest() {
+    volume.set_version({0, 1 * kGiB}, 1);
+    other_volume.set_version({0, 1 * kGiB}, 1);
+  }
+
+  void scan_disk(TestDisk& disk) {
+    for (uint64_t offset = 512 * kMiB; offset < 512 * kMiB + 4 * kCapacity; offset += 64 * kKiB) {
+      ASSERT_THAT(disk.read_versions({offset, 64 * kKiB}), has_version(1));
+      ASSERT_LE(small_host.get_stats().cached_bytes(), kCapacity);
+    }
+  }
+
+  // Reads `size` bytes in non-adjacent blocks and returns the number of storage reads.
+  static size_t count_misses(TestDisk& disk, uint64_t size) {
+    disk.store.reads.clear();
+    for (uint64_t index = 0; index < size / kBlockSize; ++index) {
+      EXPECT_THAT(disk.read_versions(get_block_range(index * 2)), has_version(1));
+    }
+    return disk.store.reads.size();
+  }
+
+  MemoryVolume empty_volume{volume.get_geometry()};
+  TestHost small_host = create_host({.capacity_bytes = kCapacity});
+};
+
+TEST_F(CacheMemoryTest, ScanDoesNotEvictRepeatedlyReadBlocks) {
+  TestDisk disk(small_host, volume);
+  count_misses(disk, 4 * kMiB);
+  count_misses(disk, 4 * kMiB);
+  scan_disk(disk);
+  simulation.run_for(10ms);
+  EXPECT_LE(count_misses(disk, 4 * kMiB), 10);
+}
+
+TEST_F(CacheMemoryTest, OneShardCanUseTheWholeCapacity) {
+  TestDisk disk(small_host, volume, nullptr, 1);
+  count_misses(disk, 7 * kMiB);
+  EXPECT_EQ(count_misses(disk, 7 * kMiB), 0);
+}
+
+TEST_F(CacheMemoryTest, DiskObtainsAndKeepsItsShareAgainstAScanOnAnyShard) {
+  for (const size_t shard_index : {0, 1}) {
+    TestDisk scanner(small_host, other_volume, nullptr, shard_index);
+    TestDisk disk(small_host, volume);
+    scan_disk(scanner);
+    count_misses(disk, 3 * kMiB);
+    scan_disk(scanner);
+    EXPECT_EQ(count_misses(disk, 3 * kMiB), 0) << "shard_index=" << shard_index;
+  }
+}
+
+TEST_F(CacheMemoryTest, UnusedBaseBlocksYieldMemoryToOverlayBlocks) {
+  EXPECT_THAT(TestDisk(small_host, empty_volume, base).read_versions({0, 8 * kMiB}),
+              has_version(kBaseVersion));
+  TestDisk disk(small_host, volume, nullptr, 1);
+  count_misses(disk, 7 * kMiB);
+  EXPECT_EQ(count_misses(disk, 7 * kMiB), 0);
+  EXPECT_GT(small_host.get_stats().base_evicted_bytes(), 6 * kMiB);
+}
+
+TEST_F(CacheMemoryTest, DestructionFreesOverlayStateAndKeepsBaseBlocks) {
+  for (int repetition = 0; repetition < 10; ++repetition) {
+    TestDisk disk(small_host, empty_volume, base, repetition % 2);
+    EXPECT_THAT(disk.read_versions({0, kMiB}), has_version(kBaseVersion));
+    ASSERT_OK(disk.write_version({0, 2 * kMiB}, 2));
+    EXPECT_THAT(disk.store.appends, testing::IsEmpty());
+  }
+  EXPECT_EQ(small_host.get_stats().dirty_bytes(), 0);
+  EXPECT_EQ(small_host.get_stats().cached_bytes(), kMiB);
+  EXPECT_EQ(small_host.get_stats().base_storage_read_bytes(), kMiB);
+}
+
+}  // namespace
+}  // namespace handoff::cache

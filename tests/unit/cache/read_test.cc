@@ -1,0 +1,118 @@
+#include "tests/unit/cache/cache_fixture.h"
+
+namespace handoff::cache {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+using CacheReadTest = CacheFixture;
+
+TEST_F(CacheReadTest, ReadsStorageOnceForRepeatedReads) {
+  volume.set_version(get_block_range(3), 1);
+  TestDisk disk(host, volume);
+  EXPECT_THAT(disk.read_versions(get_block_range(3)), has_version(1));
+  EXPECT_THAT(disk.read_versions(get_block_range(3)), has_version(1));
+  EXPECT_THAT(disk.store.reads, SizeIs(1));
+  EXPECT_EQ(host.get_stats().read_hit_count(), 1);
+  EXPECT_EQ(host.get_stats().read_miss_count(), 1);
+  EXPECT_EQ(host.get_stats().capacity_bytes(), 64 * kMiB);
+}
+
+TEST_F(CacheReadTest, SectorWriteNeedsNoReadAndLeavesSharedBaseBlockUnchanged) {
+  TestDisk writer(host, volume, base);
+  TestDisk other(host, other_volume, base);
+  EXPECT_THAT(other.read_versions(get_block_range(0)), has_version(kBaseVersion));
+  ASSERT_OK(writer.write_version({kSectorSize, kSectorSize}, 1, /*force_unit_access=*/true));
+  EXPECT_THAT(writer.store.reads, IsEmpty());
+  EXPECT_THAT(writer.read_versions({0, 3 * kSectorSize}), ElementsAre(kBaseVersion, 1, kBaseVersion));
+  EXPECT_THAT(other.read_versions(get_block_range(0)), has_version(kBaseVersion));
+  EXPECT_THAT(base->reads, SizeIs(1));
+}
+
+TEST_F(CacheReadTest, ReadsZerosPastTheEndOfTheBaseImage) {
+  TestDisk disk(host, volume, base);
+  EXPECT_THAT(disk.read_versions({8 * kMiB - kSectorSize, 2 * kSectorSize}), ElementsAre(kBaseVersion, 0));
+  EXPECT_THAT(disk.read_versions({9 * kMiB, kBlockSize}), has_version(0));
+}
+
+TEST_F(CacheReadTest, CloneReadsTheOverlayOnceForNearbyBaseBlocks) {
+  TestDisk disk(host, volume, base);
+  for (uint64_t index = 0; index < 10; ++index) {
+    EXPECT_THAT(disk.read_versions(get_block_range(index * 100)), has_version(kBaseVersion));
+    simulation.run_for(10ms);
+  }
+  EXPECT_THAT(disk.store.reads, SizeIs(1));
+}
+
+TEST_F(CacheReadTest, BaseMissesCoalesceAcrossShardsAndSurviveTheRequestingDisk) {
+  base->read_control.hold_completions();
+  auto requester = std::make_unique<TestDisk>(host, volume, base, 0);
+  requester->start_task(requester->read_versions_async(get_block_range(5)));
+  simulation.run_for(10ms);
+  const auto second_base = std::make_shared<MemoryVolumeStore>(image);
+  TestDisk waiter(host, other_volume, second_base, 1);
+  const auto read = waiter.start_task(waiter.read_versions_async(get_block_range(5)));
+  simulation.run_for(10ms);
+
+  requester.reset();
+  base->read_control.release_completions();
+  EXPECT_THAT(waiter.run_task(read.wait()), has_version(kBaseVersion));
+  EXPECT_THAT(base->reads, SizeIs(1));
+  EXPECT_THAT(second_base->reads, IsEmpty());
+}
+
+TEST_F(CacheReadTest, ImagesDoNotShareBlocks) {
+  other_volume.set_version(get_block_range(0), 7);
+  TestDisk first(host, volume, base);
+  TestDisk second(host, volume, std::make_shared<MemoryVolumeStore>(other_volume));
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    EXPECT_THAT(first.read_versions(get_block_range(0)), has_version(kBaseVersion));
+    EXPECT_THAT(second.read_versions(get_block_range(0)), has_version(7));
+  }
+}
+
+TEST_F(CacheReadTest, FillThatSpansWriteCommitAndEvictionIsNeitherJoinedNorInstalled) {
+  TestHost small_host = create_host({.capacity_bytes = 64 * kKiB});
+  volume.set_version(get_block_range(0), 1);
+  TestDisk disk(small_host, volume);
+  disk.store.read_control.hold_completions();
+  disk.start_task(disk.read_versions_async(get_block_range(0)));
+  simulation.run_for(10ms);
+  ASSERT_OK(disk.write_version(get_block_range(0), 2, /*force_unit_access=*/true));
+  ASSERT_OK(disk.write_version(get_block_range(100, 64), 3, /*force_unit_access=*/true));
+  const auto later_read = disk.start_task(disk.read_versions_async(get_block_range(0)));
+  simulation.run_for(10ms);
+  ASSERT_FALSE(later_read.is_ready()) << "block 0 was not evicted";
+
+  disk.store.read_control.release_completions();
+  EXPECT_THAT(disk.run_task(later_read.wait()), has_version(2));
+  EXPECT_THAT(disk.read_versions(get_block_range(0)), has_version(2));
+}
+
+TEST_F(CacheReadTest, SequentialReadsUseFewStorageReads) {
+  volume.set_version({0, 64 * kMiB}, 1);
+  TestDisk disk(host, volume);
+  for (uint64_t index = 0; index < 4096; ++index) {
+    ASSERT_THAT(disk.read_versions(get_block_range(index)), has_version(1));
+  }
+  EXPECT_LT(disk.store.reads.size(), 70);
+  EXPECT_LE(host.get_stats().storage_read_bytes(), 17 * kMiB);
+}
+
+TEST_F(CacheReadTest, BlockStatusCombinesDirtyDataStorageAndBaseImage) {
+  volume.set_version({10 * kMiB, kMiB}, 1);
+  TestDisk disk(host, volume, base);
+  disk.store.commit_control.hold_completions();
+  ASSERT_OK(disk.run_task(disk.disk.write_zeroes({4 * kMiB, kMiB}, false)));
+  ASSERT_OK(disk.write_version({9 * kMiB, kSectorSize}, 2));
+  ASSERT_OK_AND_ASSIGN(const auto extents, disk.run_task(disk.disk.get_block_status({4 * kMiB, 7 * kMiB})));
+  EXPECT_THAT(extents,
+              ElementsAre(Extent{{4 * kMiB, kMiB}, ExtentKind::kZero}, Extent{{5 * kMiB, 3 * kMiB}},
+                          Extent{{8 * kMiB, kMiB}, ExtentKind::kUnallocated}, Extent{{9 * kMiB, kSectorSize}},
+                          Extent{{9 * kMiB + kSectorSize, kMiB - kSectorSize}, ExtentKind::kUnallocated},
+                          Extent{{10 * kMiB, kMiB}}));
+}
+
+}  // namespace
+}  // namespace handoff::cache

@@ -1,0 +1,147 @@
+#include "tests/unit/cache/cache_fixture.h"
+
+namespace handoff::cache {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+using WritebackTest = CacheFixture;
+
+TEST_F(WritebackTest, FlushPacksScatteredBlocksIntoOneRecord) {
+  TestDisk disk(host, volume);
+  for (uint64_t index = 200; index > 0; --index) {
+    ASSERT_OK(disk.write_version(get_block_range(index * 3), index));
+  }
+  EXPECT_EQ(host.get_stats().dirty_bytes(), 200 * kBlockSize);
+  ASSERT_OK(disk.flush_disk());
+  ASSERT_THAT(disk.store.appends, SizeIs(1));
+  EXPECT_THAT(disk.store.appends[0].extents, SizeIs(200));
+  EXPECT_EQ(disk.store.appends[0].traffic_class, wire::TRAFFIC_CLASS_GUEST);
+  EXPECT_EQ(host.get_stats().dirty_bytes(), 0);
+}
+
+TEST_F(WritebackTest, WritesBackAtTheMaximumAgeAndThenHasNoTimer) {
+  TestDisk disk(host, volume);
+  ASSERT_OK(disk.write_version(get_block_range(0), 1));
+  simulation.run_for(29s);
+  ASSERT_OK(disk.write_version(get_block_range(0), 2));
+  EXPECT_THAT(disk.store.appends, IsEmpty());
+  simulation.run_for(2s);
+  EXPECT_EQ(volume.get_version(0), 2);
+  EXPECT_EQ(disk.store.appends.at(0).traffic_class, wire::TRAFFIC_CLASS_WRITEBACK);
+  EXPECT_EQ(node.get_executor().get_next_deadline(), kNoDeadline);
+}
+
+TEST_F(WritebackTest, BlockRewrittenDuringItsWritebackStaysDirty) {
+  TestDisk disk(host, volume);
+  ASSERT_OK(disk.write_version(get_block_range(0), 1));
+  disk.store.commit_control.hold_completions();
+  const auto flush = disk.start_task(disk.disk.flush());
+  simulation.run_for(10ms);
+  ASSERT_OK(disk.write_version(get_block_range(0), 2));
+  EXPECT_FALSE(flush.is_ready());
+  disk.store.commit_control.release_completions();
+  ASSERT_OK(disk.run_task(flush.wait()));
+  EXPECT_EQ(volume.get_version(0), 1);
+  EXPECT_THAT(disk.read_versions(get_block_range(0)), has_version(2));
+  ASSERT_OK(disk.flush_disk());
+  EXPECT_EQ(volume.get_version(0), 2);
+}
+
+TEST_F(WritebackTest, ForceUnitAccessCommitsOnlyItsRange) {
+  TestDisk disk(host, volume);
+  ASSERT_OK(disk.write_version(get_block_range(0), 1));
+  ASSERT_OK(disk.write_version(get_block_range(1), 2, /*force_unit_access=*/true));
+  EXPECT_EQ(volume.get_version(0), std::nullopt);
+  EXPECT_EQ(volume.get_version(kBlockSize), 2);
+}
+
+TEST_F(WritebackTest, LargeFlushHasABoundedWindowAndContinuesAsBulkTraffic) {
+  TestDisk disk(host, volume);
+  ASSERT_OK(disk.write_version({0, 20 * kMiB}, 1));
+  disk.store.commit_control.hold_completions();
+  const auto flush = disk.start_task(disk.disk.flush());
+  simulation.run_for(100ms);
+  EXPECT_THAT(disk.store.appends, SizeIs(8));
+  disk.store.commit_control.release_completions();
+  ASSERT_OK(disk.run_task(flush.wait()));
+  EXPECT_EQ(disk.store.appends.back().traffic_class, wire::TRAFFIC_CLASS_WRITEBACK);
+  EXPECT_EQ(volume.get_version(20 * kMiB - kSectorSize), 1);
+}
+
+TEST_F(WritebackTest, ZeroingTheLargestDiskIsOrderedAgainstWrites) {
+  MemoryVolume huge_volume({.volume_id = 9, .size = kMaxDiskSize, .segment_size = 32 * kGiB, .log_count = 8});
+  TestDisk disk(host, huge_volume, base);
+  disk.store.commit_control.hold_completions();
+  ASSERT_OK(disk.write_version({0, 2 * kSectorSize}, 1));
+  ASSERT_OK(disk.write_version({kMaxDiskSize - kBlockSize, kBlockSize}, 1));
+  ASSERT_OK(disk.run_task(disk.disk.write_zeroes({0, kMaxDiskSize}, false)));
+  ASSERT_OK(disk.write_version({kSectorSize, kSectorSize}, 2));
+  EXPECT_THAT(disk.read_versions({0, 3 * kSectorSize}), ElementsAre(0, 2, 0));
+  EXPECT_EQ(host.get_stats().cached_bytes(), kBlockSize);
+
+  disk.store.commit_control.release_completions();
+  ASSERT_OK(disk.flush_disk());
+  EXPECT_THAT(disk.store.appends, SizeIs(9));
+  EXPECT_THAT(TestDisk(host, huge_volume, base).read_versions({0, 3 * kSectorSize}), ElementsAre(0, 2, 0));
+  EXPECT_EQ(huge_volume.get_version(kMaxDiskSize - kSectorSize), 0);
+}
+
+TEST_F(WritebackTest, FullPoolFailsFlushesAndBlockedWritesAndKeepsDirtyData) {
+  TestHost small_host = create_host({.max_dirty_bytes = 16 * kBlockSize});
+  TestDisk disk(small_host, volume);
+  TestDisk other(small_host, other_volume, nullptr, 1);
+  disk.store.is_full = other.store.is_full = true;
+  ASSERT_OK(disk.write_version(get_block_range(0, 16), 1));
+  EXPECT_ERROR(disk.flush_disk(), ErrorCode::kNoSpace);
+  EXPECT_ERROR(disk.write_version(get_block_range(20), 2), ErrorCode::kNoSpace);
+  EXPECT_ERROR(other.write_version(get_block_range(20), 2), ErrorCode::kNoSpace);
+  EXPECT_OK(disk.run_task(disk.disk.write_zeroes(get_block_range(30), true)));
+  EXPECT_THAT(disk.read_versions(get_block_range(0, 16)), has_version(1));
+
+  disk.store.is_full = false;
+  simulation.run_for(1min);
+  EXPECT_EQ(small_host.get_stats().dirty_bytes(), 0);
+  EXPECT_THAT(TestDisk(host, volume).read_versions(get_block_range(0, 16)), has_version(1));
+}
+
+TEST_F(WritebackTest, FailedAppendFailsEveryLaterFlushAndWrite) {
+  TestDisk disk(host, volume);
+  ASSERT_OK(disk.write_version(get_block_range(0), 1));
+  disk.store.is_owner = false;
+  EXPECT_ERROR(disk.flush_disk(), ErrorCode::kNotOwner);
+  disk.store.is_owner = true;
+  EXPECT_ERROR(disk.flush_disk(), ErrorCode::kNotOwner);
+  EXPECT_ERROR(disk.write_version(get_block_range(1), 2), ErrorCode::kNotOwner);
+}
+
+TEST_F(WritebackTest, HostPressureWritesBackAnIdleDiskOnAnotherShard) {
+  TestHost small_host = create_host({.max_dirty_bytes = 8 * kMiB});
+  TestDisk idle(small_host, other_volume, nullptr, 1);
+  TestDisk busy(small_host, volume);
+  ASSERT_OK(idle.write_version({0, 3 * kMiB}, 1));
+  simulation.run_for(1s);
+  EXPECT_THAT(idle.store.appends, IsEmpty());
+  for (uint64_t offset = 0; offset < 32 * kMiB; offset += kMiB) {
+    ASSERT_OK(busy.write_version({offset, kMiB}, 2));
+    ASSERT_LE(small_host.get_stats().dirty_bytes(), 8 * kMiB);
+  }
+  EXPECT_EQ(idle.disk.get_writeback_status().dirty_bytes, 0);
+}
+
+TEST_F(WritebackTest, SwitchoverFlushDoesNotWaitForAPendingBulkCredit) {
+  TestDisk disk(host, volume);
+  disk.store.bulk_credit_control.hold_completions();
+  ASSERT_OK(disk.write_version(get_block_range(0), 1));
+  disk.disk.start_convergence(0);
+  simulation.run_for(10ms);
+  ASSERT_OK(disk.run_task(disk.disk.flush_for_switchover()));
+  disk.store.bulk_credit_control.release_completions();
+  simulation.run_for(10ms);
+  ASSERT_THAT(disk.store.appends, SizeIs(1));
+  EXPECT_EQ(disk.store.appends[0].traffic_class, wire::TRAFFIC_CLASS_SWITCHOVER);
+}
+
+}  // namespace
+}  // namespace handoff::cache
