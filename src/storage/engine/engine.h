@@ -46,7 +46,7 @@ class Engine {
 
   // These return null for an unknown log. A pointer stays valid as long as the engine.
   virtual const LogState* find_log(uint64_t log_id) const = 0;
-  // The state after the durable mutations, except that `applied` may move back in a crash.
+  // The state after the durable mutations and any advance_commit, which a crash may undo.
   virtual const LogState* find_durable_log(uint64_t log_id) const = 0;
   // Returns IDs above after_log_id in ascending order.
   virtual std::vector<uint64_t> list_logs(uint64_t after_log_id, size_t max_count) const = 0;
@@ -90,7 +90,7 @@ class Engine {
   // Returns the number of bytes that matched.
   virtual Task<Result<uint64_t>> repair(uint64_t log_id, ExtentData data) = 0;
 
-  // The number of completed syncs of the data log. It does not decrease in a crash.
+  // The number of syncs that made a mutation durable. Neither a restart nor background work changes it.
   virtual uint64_t get_durable_counter() const = 0;
   // Only reserved space is left: clients must start no new record that contains data.
   virtual bool is_full() const = 0;

@@ -1,0 +1,53 @@
+#include "storage/engine/admission.h"
+
+namespace handoff::engine {
+namespace {
+
+// Multiplied by the class's backlog factor.
+constexpr uint64_t kPendingBytesUnit = 8 * kMiB;
+
+}  // namespace
+
+bool Admission::has_capacity(wire::TrafficClass traffic_class) const {
+  if (traffic_class == wire::TRAFFIC_CLASS_SWITCHOVER) {
+    return true;
+  }
+  const bool is_guest = traffic_class == wire::TRAFFIC_CLASS_GUEST;
+  const size_t factor = is_guest ? kGuestBacklogFactor : kBulkBacklogFactor;
+  const uint64_t pending_bytes = core_.writer.get_pending_bytes();
+  if (pending_bytes >= factor * kPendingBytesUnit || !core_.is_index_backlog_below(factor) ||
+      !checkpointer_.is_replay_backlog_below(factor)) {
+    return false;
+  }
+  // Bulk traffic is throttled earlier, so that guests wait only if they alone outrun reclamation.
+  const uint64_t margin_bytes = core_.segments.get_reserve_bytes() / 2;
+  return !is_space_below(SpaceLevel::kThrottled, is_guest ? 0 : margin_bytes) ||
+         (pending_bytes <= margin_bytes / 2 && !collector_.is_behind_appends());
+}
+
+Task<Result<>> Admission::wait_for_capacity(wire::TrafficClass traffic_class) const {
+  return core_.wait_until([=, this] { return has_capacity(traffic_class); });
+}
+
+bool Admission::is_full() const { return is_space_below(SpaceLevel::kFull, 0); }
+
+Result<> Admission::admit_data(uint64_t data_size, SpaceLevel level) {
+  if (data_size > 0 && is_space_below(level, data_size)) {
+    return make_error(ErrorCode::kNoSpace, "storage is full: directory={} used_bytes={} capacity_bytes={}",
+                      core_.options.directory, core_.segments.get_used_bytes(),
+                      core_.segments.get_capacity_bytes());
+  }
+  core_.statistics.appended_bytes += data_size;
+  return {};
+}
+
+// The temporary copies of garbage collection do not count, as long as the reserve has room for them.
+bool Admission::is_space_below(SpaceLevel level, uint64_t added_bytes) const {
+  const uint64_t temporary_bytes =
+      std::min(collector_.get_duplicated_bytes(), core_.segments.get_reserve_bytes());
+  return core_.segments.is_space_below(level,
+                                       static_cast<int64_t>(core_.writer.get_pending_bytes() + added_bytes) -
+                                           static_cast<int64_t>(temporary_bytes));
+}
+
+}  // namespace handoff::engine

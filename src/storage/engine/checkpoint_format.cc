@@ -1,0 +1,235 @@
+#include "storage/engine/checkpoint_format.h"
+
+#include "storage/engine/index_format.h"
+#include "storage/engine/record_format.h"
+
+namespace handoff::engine {
+namespace {
+
+KeyType get_key_type(bool is_import) { return is_import ? KeyType::kImport : KeyType::kLog; }
+
+std::string encode_log(const StoredLog& log) {
+  format::LogValue value;
+  value.set_attributes(log.state.attributes);
+  *value.mutable_applied() = wire::encode_position(log.state.applied);
+  value.set_metadata(log.state.metadata);
+  for (size_t index = 0; index < log.state.tail.size(); ++index) {
+    format::TailRecord& record = *value.add_tail();
+    *record.mutable_record() = encode_record(*log.state.tail[index]);
+    encode_extent_value(log.tail_payloads[index], *record.mutable_payload());
+  }
+  value.mutable_map_ids()->Assign(log.map_ids.begin(), log.map_ids.end());
+  return value.SerializeAsString();
+}
+
+Result<StoredLog> decode_log(uint64_t id, const format::LogValue& value) {
+  if (value.map_ids().empty()) {
+    return make_error(ErrorCode::kCorruption, "stored log has no extent map: id={}", id);
+  }
+  StoredLog log{.state = {value.attributes(), wire::decode_position(value.applied()), value.metadata()},
+                .map_ids = {value.map_ids().begin(), value.map_ids().end()}};
+  for (const format::TailRecord& record : value.tail()) {
+    ASSIGN_OR_RETURN(StoredExtent payload,
+                     decode_extent_value(record.payload(), record.payload().sector_count() * kSectorSize));
+    RETURN_IF_ERROR(log.add_tail_record(record.record(), std::move(payload)));
+  }
+  return log;
+}
+
+std::string encode_root(const CheckpointInput& input, const ExtentMaps& deferred_extents) {
+  format::Checkpoint root;
+  root.set_format_version(kFormatVersion);
+  root.set_store_id(input.head.store_id);
+  root.set_batch_count(input.head.batch_count);
+  root.set_replay_address(input.head.address);
+  root.set_durable_counter(input.head.durable_counter);
+  root.set_last_map_id(input.last_map_id);
+  for (const auto& [map_id, map] : deferred_extents) {
+    for (const auto& [end_offset, extent] : map) {
+      format::DeferredExtent& deferred = *root.add_deferred_extents();
+      deferred.set_map_id(map_id);
+      deferred.set_end_offset(end_offset);
+      encode_extent_value(extent, *deferred.mutable_value());
+    }
+  }
+  return root.SerializeAsString();
+}
+
+Result<> decode_root(const format::Checkpoint& root, Checkpoint& checkpoint) {
+  if (root.format_version() != kFormatVersion) {
+    return make_error(ErrorCode::kFailedPrecondition, "unsupported storage format: version={} supported={}",
+                      root.format_version(), kFormatVersion);
+  }
+  checkpoint.head = {root.store_id(), root.batch_count(), root.replay_address(), root.durable_counter()};
+  checkpoint.last_map_id = root.last_map_id();
+  for (const format::DeferredExtent& deferred : root.deferred_extents()) {
+    ASSIGN_OR_RETURN(StoredExtent extent, decode_extent_value(deferred.value(), deferred.end_offset()));
+    checkpoint.deferred_extents[deferred.map_id()].assign(std::move(extent));
+  }
+  return {};
+}
+
+// Turns changes of extent maps into updates of the index entries and of the segments' byte counts.
+class IndexUpdater {
+ public:
+  IndexUpdater(const CheckpointInput& input, CheckpointUpdate& output) : input_(input), output_(output) {}
+
+  Result<> update_map(MapId map_id, const ExtentMap& changes) {
+    ExtentCursor cursor(*input_.view.snapshot, map_id, ReadMode::kBlocking);
+    old_keys_.clear();
+    new_entries_ = {};
+    for (const auto& [end_offset, change] : changes) {
+      ASSIGN_OR_RETURN(const uint64_t loaded_end, load_overlapping_entries(cursor, change));
+      new_entries_.assign(change.clip_to(0, loaded_end));
+      if (loaded_end < end_offset) {
+        output_.deferred_extents[map_id].assign(change.clip_to(loaded_end, end_offset));
+      }
+    }
+    emit_entries(map_id);
+    return {};
+  }
+
+  void update_segments() {
+    output_.indexed_bytes = *input_.indexed_bytes;
+    for (const auto& [segment_id, difference] : usage_differences_) {
+      format::SegmentValue value;
+      value.set_indexed_bytes(output_.indexed_bytes[segment_id] += difference);
+      KeyValueUpdate& update = output_.updates.emplace_back(encode_key(KeyType::kSegment, segment_id));
+      if (value.indexed_bytes() == 0) {
+        output_.indexed_bytes.erase(segment_id);
+      } else {
+        update.value = value.SerializeAsString();
+      }
+    }
+  }
+
+ private:
+  // Moves the entries that `change` overlaps to new_entries_. Returns the offset up to which it did so.
+  Result<uint64_t> load_overlapping_entries(ExtentCursor& cursor, const StoredExtent& change) {
+    uint64_t loaded_end = change.range.end();
+    bool is_first_entry = true;
+    RETURN_IF_ERROR(cursor.visit_extents(change.range, [&](const StoredExtent& entry) {
+      if (!std::exchange(is_first_entry, false) && change.kind != ExtentKind::kData &&
+          ++deleted_count_ > input_.max_deleted_count) {
+        loaded_end = entry.range.offset;
+        return false;
+      }
+      if (old_keys_.empty() || old_keys_.back() != entry.range.end()) {
+        old_keys_.push_back(entry.range.end());
+        count_usage(entry, -1);
+        new_entries_.assign(entry);
+      }
+      return true;
+    }));
+    return loaded_end;
+  }
+
+  void emit_entries(MapId map_id) {
+    auto old_key = old_keys_.begin();
+    const auto delete_keys_before = [&](uint64_t new_key) {
+      for (; old_key != old_keys_.end() && *old_key <= new_key; ++old_key) {
+        if (*old_key != new_key) {
+          output_.updates.push_back({encode_extent_key(map_id, *old_key)});
+        }
+      }
+    };
+    format::ExtentValue value;
+    for (const auto& [end_offset, entry] : new_entries_) {
+      if (entry.kind != ExtentKind::kUnallocated) {
+        delete_keys_before(end_offset);
+        count_usage(entry, 1);
+        encode_extent_value(entry, value);
+        output_.updates.push_back({encode_extent_key(map_id, end_offset), value.SerializeAsString()});
+      }
+    }
+    delete_keys_before(UINT64_MAX);
+  }
+
+  void count_usage(const StoredExtent& entry, int64_t sign) {
+    if (entry.kind == ExtentKind::kData) {
+      usage_differences_[get_segment_id(entry.address)] += sign * static_cast<int64_t>(entry.range.length);
+    }
+  }
+
+  const CheckpointInput& input_;
+  CheckpointUpdate& output_;
+  std::map<SegmentId, int64_t> usage_differences_;
+  size_t deleted_count_ = 0;
+  // The entries of the current map that are replaced, and their replacements.
+  std::vector<uint64_t> old_keys_;
+  ExtentMap new_entries_;
+};
+
+Result<> update_index(const CheckpointInput& input, CheckpointUpdate& output) {
+  IndexUpdater updater(input, output);
+  const ExtentMaps& deferred_maps = input.view.first_delta->maps;
+  const ExtentMaps& changed_maps = input.view.first_delta->next->maps;
+  for (auto [map_id, changes] : deferred_maps) {
+    if (const auto newer = changed_maps.find(map_id); newer != changed_maps.end()) {
+      for (const auto& [end_offset, extent] : newer->second) {
+        changes.assign(extent);
+      }
+    }
+    RETURN_IF_ERROR(updater.update_map(map_id, changes));
+  }
+  for (const auto& [map_id, changes] : changed_maps) {
+    if (!deferred_maps.contains(map_id)) {
+      RETURN_IF_ERROR(updater.update_map(map_id, changes));
+    }
+  }
+  updater.update_segments();
+  return {};
+}
+
+}  // namespace
+
+Result<Checkpoint> load_checkpoint(const KeyValueSnapshot& snapshot) {
+  Checkpoint checkpoint;
+  format::Checkpoint root;
+  RETURN_IF_ERROR(visit_messages(snapshot, KeyType::kCheckpoint, root,
+                                 [&](uint64_t /*id*/) { return decode_root(root, checkpoint); }));
+  format::LogValue log;
+  for (const bool is_import : {false, true}) {
+    RETURN_IF_ERROR(visit_messages(snapshot, get_key_type(is_import), log, [&](uint64_t id) -> Result<> {
+      const LogKey key{is_import, id};
+      ASSIGN_OR_RETURN(checkpoint.logs[key], decode_log(id, log));
+      return {};
+    }));
+  }
+  format::SegmentValue segment;
+  RETURN_IF_ERROR(visit_messages(snapshot, KeyType::kSegment, segment, [&](uint64_t id) -> Result<> {
+    checkpoint.indexed_bytes[id] = segment.indexed_bytes();
+    return {};
+  }));
+  return checkpoint;
+}
+
+SegmentUsage get_tail_usage(const std::map<LogKey, StoredLog>& logs) {
+  SegmentUsage usage;
+  for (const auto& [key, log] : logs) {
+    for (const StoredExtent& payload : log.tail_payloads) {
+      if (payload.range.length > 0) {
+        usage[get_segment_id(payload.address)] += payload.range.length;
+      }
+    }
+  }
+  return usage;
+}
+
+Result<CheckpointUpdate> compute_checkpoint_update(const CheckpointInput& input) {
+  CheckpointUpdate output;
+  RETURN_IF_ERROR(update_index(input, output));
+  for (const auto& [key, log] : input.changed_logs) {
+    output.updates.push_back({encode_key(get_key_type(key.is_import), key.id),
+                              log ? std::optional(encode_log(*log)) : std::nullopt});
+  }
+  output.updates.push_back(
+      {encode_key(KeyType::kCheckpoint, 0), encode_root(input, output.deferred_extents)});
+  output.live_bytes = output.indexed_bytes;
+  for (const auto& [segment_id, byte_count] : input.tail_bytes) {
+    output.live_bytes[segment_id] += byte_count;
+  }
+  return output;
+}
+
+}  // namespace handoff::engine

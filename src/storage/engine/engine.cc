@@ -1,0 +1,209 @@
+#include "storage/engine/engine.h"
+
+#include "storage/engine/extent_io.h"
+#include "storage/engine/log_import.h"
+#include "storage/engine/log_reader.h"
+#include "storage/engine/record_format.h"
+#include "storage/engine/recovery.h"
+
+namespace handoff::engine {
+namespace {
+
+Failure make_unknown_log_error(uint64_t log_id) {
+  return make_error(ErrorCode::kNotFound, "log is unknown or was dropped: log_id={}", log_id);
+}
+
+class LogStructuredEngine final : public Engine {
+ public:
+  LogStructuredEngine(Runtime& runtime, FileSystem& file_system, std::unique_ptr<KeyValueStore> index,
+                      EngineOptions options)
+      : core_(runtime, file_system, std::move(index), std::move(options)) {}
+
+  Task<Result<>> recover_state() {
+    CO_ASSIGN_OR_RETURN(SegmentUsage indexed_bytes, co_await recover_core(core_));
+    for (const auto& [key, log] : core_.catalog.get_logs()) {
+      logs_.try_emplace(key.id, core_, key.id, log.state);
+    }
+    checkpointer_.start_checkpointing(std::move(indexed_bytes));
+    collector_.start_collecting();
+    scope_.spawn(core_.supervise_task(merge_imported_maps(core_)));
+    // From the first checkpoint on, the index refers to a segment, so that a lost data log is detected.
+    co_return logs_.empty() ? co_await checkpointer_.force_checkpoint() : Result<>();
+  }
+
+  const LogState* find_log(uint64_t log_id) const override {
+    const auto entry = logs_.find(log_id);
+    return entry == logs_.end() ? nullptr : &entry->second.get_state();
+  }
+
+  const LogState* find_durable_log(uint64_t log_id) const override {
+    const StoredLog* log = core_.catalog.find_log({.id = log_id});
+    return log == nullptr ? nullptr : &log->state;
+  }
+
+  std::vector<uint64_t> list_logs(uint64_t after_log_id, size_t max_count) const override {
+    std::vector<uint64_t> log_ids;
+    for (auto entry = logs_.upper_bound(after_log_id); entry != logs_.end() && log_ids.size() < max_count;
+         ++entry) {
+      log_ids.push_back(entry->first);
+    }
+    return log_ids;
+  }
+
+  void set_attributes(uint64_t log_id, std::string attributes) override {
+    HANDOFF_CHECK(log_id != kBackgroundStreamId, "log_id={} is reserved", log_id);
+    logs_.try_emplace(log_id, core_, log_id).first->second.set_attributes(std::move(attributes));
+  }
+
+  Result<> append_record(uint64_t log_id, Record record, wire::TrafficClass traffic_class) override {
+    OpenLog& log = get_log(log_id);
+    RETURN_IF_ERROR(core_.status);
+    RETURN_IF_ERROR(validate_record(record, log.get_state().get_last_position().sequence + 1));
+    RETURN_IF_ERROR(admission_.admit_data(record.payload.size(), SpaceLevel::kExhausted));
+    log.append_record(std::move(record), traffic_class);
+    return {};
+  }
+
+  void truncate_tail(uint64_t log_id, uint64_t last_sequence) override {
+    get_log(log_id).truncate_tail(last_sequence);
+  }
+
+  void advance_commit(uint64_t log_id, uint64_t sequence) override {
+    get_log(log_id).advance_commit(sequence);
+    checkpointer_.notify_change();
+  }
+
+  void drop_data(uint64_t log_id) override { get_log(log_id).drop_data(); }
+
+  Task<Result<>> wait_until_durable(uint64_t log_id, wire::TrafficClass traffic_class) override {
+    return core_.writer.wait_until_durable(log_id, traffic_class);
+  }
+
+  bool has_capacity(wire::TrafficClass traffic_class) const override {
+    return admission_.has_capacity(traffic_class);
+  }
+
+  Task<Result<>> wait_for_capacity(wire::TrafficClass traffic_class) override {
+    return admission_.wait_for_capacity(traffic_class);
+  }
+
+  Task<Result<ExtentData>> read(uint64_t log_id, ByteRange range) override {
+    return access_log(log_id, read_range, range);
+  }
+
+  Task<Result<std::vector<Extent>>> read_allocation(uint64_t log_id, ByteRange range) override {
+    return access_log(log_id, read_range_allocation, range);
+  }
+
+  Task<Result<Record>> read_tail_record(uint64_t log_id, uint64_t sequence) override {
+    CO_ASSIGN_OR_RETURN(Record record, co_await access_log(log_id, read_stored_record, sequence, sequence));
+    const RecordHeader* current = find_log(log_id)->find_record(sequence);
+    if (current == nullptr || *current != record.header) {
+      co_return make_error(ErrorCode::kNotFound, "record has left the tail: log_id={} sequence={}", log_id,
+                           sequence);
+    }
+    co_return record;
+  }
+
+  Result<std::unique_ptr<Export>> begin_export(uint64_t log_id) override {
+    const StoredLog* log = core_.catalog.find_log({.id = log_id});
+    if (log == nullptr) {
+      return make_unknown_log_error(log_id);
+    }
+    return create_export(core_, *log);
+  }
+
+  Result<std::unique_ptr<Import>> begin_import(uint64_t log_id) override {
+    if (!logs_.contains(log_id)) {
+      return make_unknown_log_error(log_id);
+    }
+    return create_import(core_, admission_, get_log(log_id));
+  }
+
+  Task<Result<ScrubResult>> scrub(uint64_t log_id, ByteRange range) override {
+    return access_log(log_id, scrub_range, range);
+  }
+
+  Task<Result<uint64_t>> repair(uint64_t log_id, ExtentData data) override {
+    CO_ASSIGN_OR_RETURN(const uint64_t matched_bytes,
+                        co_await access_log(log_id, repair_extents, std::move(data)));
+    CO_RETURN_IF_ERROR(co_await checkpointer_.force_checkpoint());
+    co_return matched_bytes;
+  }
+
+  uint64_t get_durable_counter() const override { return core_.writer.get_head().durable_counter; }
+  bool is_full() const override { return admission_.is_full(); }
+
+  EngineStatistics get_statistics() const override {
+    EngineStatistics statistics = core_.statistics;
+    statistics.capacity_bytes = core_.segments.get_capacity_bytes();
+    statistics.used_bytes = core_.segments.get_used_bytes();
+    statistics.log_count = logs_.size();
+    return statistics;
+  }
+
+  const Result<>& get_status() const override { return core_.status; }
+
+  Task<Error> wait_for_fault() override {
+    co_return (co_await core_.wait_until([] { return false; })).error();
+  }
+
+ private:
+  OpenLog& get_log(uint64_t log_id) {
+    const auto entry = logs_.find(log_id);
+    HANDOFF_CHECK(entry != logs_.end(), "log_id={} is unknown", log_id);
+    return entry->second;
+  }
+
+  // Calls `function` with the log's durable state, once that includes the applied position and min_sequence.
+  template <typename T, typename Argument>
+  Task<Result<T>> access_log(uint64_t log_id, Task<Result<T>> (*function)(Core&, const StoredLog&, Argument),
+                             Argument argument, uint64_t min_sequence = 0) {
+    const auto entry = logs_.find(log_id);
+    if (entry == logs_.end()) {
+      co_return make_unknown_log_error(log_id);
+    }
+    OpenLog& log = entry->second;
+    const uint64_t drop_count = log.get_drop_count();
+    CO_ASSIGN_OR_RETURN(const StoredLog* stored_log, co_await log.wait_for_stored_log(std::max(
+                                                         min_sequence, log.get_state().applied.sequence)));
+    while (true) {
+      const uint64_t checkpoint_count = core_.statistics.checkpoint_count;
+      Result<T> result = co_await function(core_, *stored_log, argument);
+      if (log.get_drop_count() != drop_count) {
+        co_return make_unknown_log_error(log_id);
+      }
+      // kUnavailable means that a checkpoint released a segment after its data was overwritten or relocated.
+      if (result || result.error().code != ErrorCode::kUnavailable ||
+          core_.statistics.checkpoint_count == checkpoint_count) {
+        co_return std::move(result);
+      }
+    }
+  }
+
+  Core core_;
+  Checkpointer checkpointer_{core_};
+  GarbageCollector collector_{core_, checkpointer_};
+  Admission admission_{core_, checkpointer_, collector_};
+  std::map<uint64_t, OpenLog> logs_;
+  TaskScope scope_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Engine>>> open_engine(Runtime& runtime, FileSystem& file_system,
+                                                  std::unique_ptr<KeyValueStore> index,
+                                                  EngineOptions options) {
+  if (options.max_segment_size == 0 || options.max_segment_size % kBlockSize != 0 ||
+      options.max_segment_size > kGiB || options.checkpoint_extent_count == 0) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "invalid engine options: max_segment_size={} checkpoint_extent_count={}",
+                         options.max_segment_size, options.checkpoint_extent_count);
+  }
+  auto engine =
+      std::make_unique<LogStructuredEngine>(runtime, file_system, std::move(index), std::move(options));
+  CO_RETURN_IF_ERROR(co_await engine->recover_state());
+  co_return std::move(engine);
+}
+
+}  // namespace handoff::engine

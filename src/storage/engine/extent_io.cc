@@ -1,0 +1,131 @@
+#include "storage/engine/extent_io.h"
+
+#include "io/combinators.h"
+#include "protocol/extents.h"
+#include "storage/engine/record_format.h"
+
+namespace handoff::engine {
+namespace {
+
+constexpr size_t kMaxConcurrentReadCount = 32;
+// Reading a gap of this size is cheaper than a second request.
+constexpr uint64_t kMaxReadGap = 8 * kKiB;
+
+// Reads extents with one request for each group that is adjacent in the data log.
+class ExtentReader {
+ public:
+  ExtentReader(Core& core, std::span<const StoredExtent> extents)
+      : core_(core), extents_(extents), results_(extents.size()) {
+    for (size_t index = 0; index < extents.size(); ++index) {
+      if (extents[index].get_data_size() > 0) {
+        sorted_indexes_.push_back(index);
+      }
+    }
+    std::ranges::sort(sorted_indexes_, {}, [&](size_t index) { return extents[index].address; });
+  }
+
+  Task<std::vector<Result<Buffer>>> read_extents() {
+    std::vector<Task<Result<>>> readers;
+    while (readers.size() < std::min(kMaxConcurrentReadCount, sorted_indexes_.size())) {
+      readers.push_back(read_groups());
+    }
+    // The readers store their errors in results_.
+    std::ignore = co_await run_all(std::move(readers));
+    co_return std::move(results_);
+  }
+
+ private:
+  Task<Result<>> read_groups() {
+    while (started_count_ < sorted_indexes_.size()) {
+      const std::span<const size_t> remaining = std::span(sorted_indexes_).subspan(started_count_);
+      ByteRange group = extents_[remaining.front()].get_blocks();
+      size_t count = 1;
+      for (; count < remaining.size() && group.length < kMiB; ++count) {
+        const ByteRange next = extents_[remaining[count]].get_blocks();
+        if (next.offset > group.end() + kMaxReadGap) {
+          break;
+        }
+        group.length = std::max(group.end(), next.end()) - group.offset;
+      }
+      started_count_ += count;
+      const Result<Buffer> blocks = co_await core_.segments.read_blocks(group.offset, group.length);
+      for (const size_t index : remaining.first(count)) {
+        results_[index] = blocks ? extract_data(extents_[index], *blocks, group.offset) : blocks;
+      }
+    }
+    co_return {};
+  }
+
+  Result<Buffer> extract_data(const StoredExtent& extent, const Buffer& group, Address group_address) {
+    const ByteRange blocks = extent.get_blocks();
+    if (!verify_blocks(group.as_span().subspan(blocks.offset - group_address, blocks.length),
+                       {extent.checksums.data(), extent.checksums.size()})) {
+      ++core_.statistics.checksum_error_count;
+      return make_error(ErrorCode::kCorruption,
+                        "checksum mismatch: directory={} segment_id={} offset={} length={}",
+                        core_.options.directory, get_segment_id(blocks.offset),
+                        get_segment_offset(blocks.offset), blocks.length);
+    }
+    return group.slice(extent.address - group_address, extent.range.length);
+  }
+
+  Core& core_;
+  std::span<const StoredExtent> extents_;
+  std::vector<Result<Buffer>> results_;
+  // The data extents in address order.
+  std::vector<size_t> sorted_indexes_;
+  size_t started_count_ = 0;
+};
+
+}  // namespace
+
+Task<std::vector<Result<Buffer>>> read_each_extent(Core& core, std::span<const StoredExtent> extents) {
+  co_return co_await ExtentReader(core, extents).read_extents();
+}
+
+Task<Result<ExtentData>> read_extent_data(Core& core, std::span<const StoredExtent> extents) {
+  ExtentData data{.extents = {extents.begin(), extents.end()}};
+  for (Result<Buffer>& result : co_await read_each_extent(core, extents)) {
+    CO_ASSIGN_OR_RETURN(Buffer buffer, std::move(result));
+    core.statistics.read_bytes += buffer.size();
+    if (!buffer.empty()) {
+      data.payload.push_back(std::move(buffer));
+    }
+  }
+  CO_RETURN_IF_ERROR(core.status);
+  co_return data;
+}
+
+Task<Result<Record>> read_stored_record(Core& core, const StoredLog& log, uint64_t sequence) {
+  const RecordHeader* header = log.state.find_record(sequence);
+  if (header == nullptr) {
+    co_return make_error(ErrorCode::kNotFound, "record is not in the tail: sequence={} applied={} last={}",
+                         sequence, log.state.applied.sequence, log.state.get_last_position().sequence);
+  }
+  Record record{*header};
+  const StoredExtent payload = log.tail_payloads[sequence - log.state.applied.sequence - 1];
+  CO_ASSIGN_OR_RETURN(const ExtentData data, co_await read_extent_data(core, {&payload, 1}));
+  record.payload = concatenate_buffers(data.payload).slice(0, wire::get_payload_size(record.header.extents));
+  co_return record;
+}
+
+void submit_rewrite(Core& core, IndexView view, MapId map_id, ExtentData data,
+                    wire::TrafficClass traffic_class) {
+  if (data.extents.empty()) {
+    return;
+  }
+  format::Operation operation;
+  *operation.mutable_rewrite() = encode_versioned_extents(data.extents);
+  auto update_index = [&core, view = std::move(view), map_id, extents = std::move(data.extents)](
+                          const format::Operation& written, Address payload_address) {
+    for (const StoredExtent& extent : locate_extents(extents, locate_payload(written, payload_address))) {
+      for (StoredExtent& part : view.get_current_parts(map_id, extent)) {
+        core.index.assign_extent(map_id, std::move(part));
+      }
+    }
+  };
+  core.writer.submit_operation(kBackgroundStreamId, std::move(operation), data.payload, traffic_class,
+                               std::move(update_index));
+}
+
+}  // namespace handoff::engine

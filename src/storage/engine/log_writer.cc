@@ -1,0 +1,156 @@
+#include "storage/engine/log_writer.h"
+
+namespace handoff::engine {
+namespace {
+
+constexpr uint64_t kMinBatchTargetSize = 128 * kKiB;
+constexpr Duration kTargetTransferTime = 1ms;
+// Keeps a batch below IOV_MAX buffers.
+constexpr size_t kMaxBatchOperationCount = 1000;
+// One batch in this many starts with the oldest operation, so that no class starves.
+constexpr uint64_t kOldestFirstInterval = 4;
+// After this idle time an empty batch follows, which proves to recovery that its predecessor is not torn.
+constexpr Duration kSealDelay = 20ms;
+// The tag and length of an element of OperationList.
+constexpr uint64_t kMaxFramingSize = 6;
+
+}  // namespace
+
+Task<Result<>> LogWriter::start_writing(LogHead head) {
+  head_ = head;
+  CO_RETURN_IF_ERROR(co_await write_batch({}));
+  scope_.spawn(context_.supervise_task(write_batches()));
+  co_return {};
+}
+
+void LogWriter::submit_operation(uint64_t stream_id, format::Operation operation, const BufferList& payload,
+                                 wire::TrafficClass traffic_class, DurableCallback on_durable) {
+  if (!context_.status) {
+    return;
+  }
+  PendingStream& stream = pending_streams_.try_emplace(stream_id, PendingStream{last_ticket_}).first->second;
+  stream.last_ticket = ++last_ticket_;
+  QueuedWrite write{stream_id, last_ticket_, traffic_class, std::move(operation)};
+  write.payload = prepare_payload(payload, write.operation);
+  write.encoded_size = write.operation.ByteSizeLong() + kMaxFramingSize;
+  write.on_durable = std::move(on_durable);
+  pending_bytes_ += write.get_size();
+  queue_.push(std::move(write));
+  operation_submitted_.notify_all();
+}
+
+Task<Result<>> LogWriter::wait_until_durable(uint64_t stream_id, wire::TrafficClass traffic_class) {
+  queue_.raise_priority(stream_id, traffic_class);
+  const auto entry = pending_streams_.find(stream_id);
+  const uint64_t ticket = entry == pending_streams_.end() ? 0 : entry->second.last_ticket;
+  return context_.wait_until([=, this] {
+    const auto current = pending_streams_.find(stream_id);
+    return current == pending_streams_.end() || current->second.durable_ticket >= ticket;
+  });
+}
+
+Task<Result<>> LogWriter::write_batches() {
+  bool is_sealed = true;
+  while (true) {
+    if (queue_.empty()) {
+      co_await operation_submitted_.wait_until(is_sealed ? kNoDeadline : get_time() + kSealDelay);
+    }
+    is_sealed = queue_.empty();
+    CO_RETURN_IF_ERROR(context_.status);
+    CO_RETURN_IF_ERROR(co_await write_batch(collect_batch()));
+  }
+}
+
+LogWriter::Batch LogWriter::collect_batch() {
+  Batch batch;
+  uint64_t max_size = get_remaining_segment_bytes();
+  uint64_t target_size = target_size_;
+  while (!queue_.empty() && batch.get_size() < target_size && batch.writes.size() < kMaxBatchOperationCount) {
+    const bool is_oldest_first = batch.writes.empty() && head_.batch_count % kOldestFirstInterval == 0;
+    const QueuedWrite& next = is_oldest_first ? queue_.get_oldest() : queue_.get_most_urgent();
+    if (align_up(batch.prefix_size + next.get_size(), kBlockSize) + batch.payload_size > max_size) {
+      if (!batch.writes.empty()) {
+        break;
+      }
+      const Segment* next_segment = segments_.find_segment(get_segment_id(head_.address) + 1);
+      max_size = next_segment != nullptr ? next_segment->size : 0;
+    }
+    if (&next != &queue_.get_most_urgent()) {
+      target_size = std::min(target_size + next.get_size(), kMaxBatchTargetSize);
+    }
+    batch.prefix_size += next.encoded_size;
+    batch.payload_size += next.payload.size();
+    batch.writes.push_back(queue_.pop(next.stream_id));
+  }
+  return batch;
+}
+
+uint64_t LogWriter::get_remaining_segment_bytes() const {
+  const Segment* segment = segments_.find_segment(get_segment_id(head_.address));
+  return segment != nullptr ? segment->size - get_segment_offset(head_.address) : 0;
+}
+
+Task<Result<>> LogWriter::write_batch(Batch batch) {
+  LogHead start = head_;
+  if (batch.get_size() > get_remaining_segment_bytes()) {
+    if (get_segment_offset(start.address) > 0) {
+      start.address = make_address(get_segment_id(start.address) + 1, 0);
+    }
+    CO_RETURN_IF_ERROR(co_await segments_.wait_for_segment(get_segment_id(start.address), batch.get_size()));
+  }
+  format::OperationList list;
+  BufferList buffers(1);
+  for (QueuedWrite& write : batch.writes) {
+    *list.add_operations() = std::move(write.operation);
+    if (!write.payload.empty()) {
+      buffers.push_back(write.payload);
+    }
+  }
+  buffers.front() = encode_batch_prefix(start, list);
+  Address address = start.address + buffers.front().size();
+
+  const std::shared_ptr<File> file = segments_.find_segment(get_segment_id(start.address))->file;
+  const TimePoint start_time = get_time();
+  CO_RETURN_IF_ERROR(co_await file->write_at(get_segment_offset(start.address), std::move(buffers)));
+  CO_RETURN_IF_ERROR(co_await file->sync_data());
+  adapt_target_size(batch.get_size(), get_time() - start_time);
+
+  for (size_t index = 0; index < batch.writes.size(); ++index) {
+    const QueuedWrite& write = batch.writes[index];
+    write.on_durable(list.operations(static_cast<int>(index)), address);
+    complete_write(write);
+    address += write.payload.size();
+  }
+  head_.advance_past_batch(list, address);
+  segments_.set_head_address(address);
+  context_.statistics.device_written_bytes += address - start.address;
+  context_.progress.notify_all();
+  co_return {};
+}
+
+void LogWriter::complete_write(const QueuedWrite& write) {
+  pending_bytes_ -= write.get_size();
+  PendingStream& stream = pending_streams_.at(write.stream_id);
+  stream.durable_ticket = write.ticket;
+  if (stream.durable_ticket == stream.last_ticket) {
+    pending_streams_.erase(write.stream_id);
+  }
+}
+
+// Where a sync alone exceeds kTargetTransferTime, a transfer may take as long as a sync, so that at least
+// half of the device's time moves data.
+void LogWriter::adapt_target_size(uint64_t batch_size, Duration latency) {
+  if (batch_size < kMinBatchTargetSize * 3 / 2) {
+    base_latency_ += (latency - base_latency_) / (base_latency_ == 0s ? 1 : 8);
+  }
+  if (batch_size >= target_size_) {
+    const double transfer_seconds = to_seconds(std::max<Duration>(latency - base_latency_, 1us));
+    const double ideal_size =
+        batch_size * to_seconds(std::max(kTargetTransferTime, base_latency_)) / transfer_seconds;
+    const uint64_t step = target_size_ / 16;
+    target_size_ = std::clamp(ideal_size > target_size_ ? target_size_ + step : target_size_ - step,
+                              kMinBatchTargetSize, kMaxBatchTargetSize);
+  }
+}
+
+}  // namespace handoff::engine

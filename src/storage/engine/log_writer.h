@@ -1,0 +1,68 @@
+#pragma once
+
+#include "storage/engine/batch_format.h"
+#include "storage/engine/segment_pool.h"
+#include "storage/engine/write_queue.h"
+
+namespace handoff::engine {
+
+// The stream of garbage collection, repairs and import pages. Every other stream ID is a log ID.
+inline constexpr uint64_t kBackgroundStreamId = 0;
+// A batch exceeds this by at most one operation.
+inline constexpr uint64_t kMaxBatchTargetSize = 4 * kMiB;
+
+// Group commit. A batch is written only after its predecessor is durable, on which recovery relies.
+class LogWriter {
+ public:
+  LogWriter(Context& context, SegmentPool& segments) : context_(context), segments_(segments) {}
+
+  // Writes an empty batch at `head`, which replaces a torn one, and then starts the background task.
+  Task<Result<>> start_writing(LogHead head);
+
+  // One stream's operations become durable in submission order.
+  void submit_operation(uint64_t stream_id, format::Operation operation, const BufferList& payload,
+                        wire::TrafficClass traffic_class, DurableCallback on_durable);
+  // Waits for the stream's earlier operations, and raises them to traffic_class.
+  Task<Result<>> wait_until_durable(uint64_t stream_id, wire::TrafficClass traffic_class);
+
+  // The end of the batches whose callbacks have run.
+  const LogHead& get_head() const { return head_; }
+  uint64_t get_pending_bytes() const { return pending_bytes_; }
+
+ private:
+  struct Batch {
+    std::vector<QueuedWrite> writes;
+    uint64_t prefix_size = kBatchHeaderSize;
+    uint64_t payload_size = 0;
+
+    uint64_t get_size() const { return align_up(prefix_size, kBlockSize) + payload_size; }
+  };
+
+  // The tickets of a stream that has operations that are not durable.
+  struct PendingStream {
+    uint64_t durable_ticket = 0;
+    uint64_t last_ticket = 0;
+  };
+
+  Task<Result<>> write_batches();
+  Batch collect_batch();
+  uint64_t get_remaining_segment_bytes() const;
+  Task<Result<>> write_batch(Batch batch);
+  void complete_write(const QueuedWrite& write);
+  void adapt_target_size(uint64_t batch_size, Duration latency);
+
+  Context& context_;
+  SegmentPool& segments_;
+  LogHead head_;
+  WriteQueue queue_;
+  std::map<uint64_t, PendingStream> pending_streams_;
+  uint64_t last_ticket_ = 0;
+  uint64_t pending_bytes_ = 0;
+  uint64_t target_size_ = kMiB;
+  // The average latency of small batches: the cost of a sync without its transfer.
+  Duration base_latency_{};
+  Condition operation_submitted_;
+  TaskScope scope_;
+};
+
+}  // namespace handoff::engine

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "storage/engine/core.h"
+
+namespace handoff::engine {
+
+// One log as its caller sees it: the catalog's state and the mutations that are not yet durable.
+// The caller has validated the arguments of each mutation.
+class OpenLog {
+ public:
+  OpenLog(Core& core, uint64_t log_id, LogState state = {})
+      : core_(core), key_{.id = log_id}, state_(std::move(state)) {}
+
+  const LogState& get_state() const { return state_; }
+  uint64_t get_drop_count() const { return drop_count_; }
+
+  void set_attributes(std::string attributes);
+  void append_record(Record record, wire::TrafficClass traffic_class);
+  void truncate_tail(uint64_t last_sequence);
+  void advance_commit(uint64_t sequence);
+  void drop_data();
+  void install_import(uint64_t import_id, wire::Position applied, std::string metadata,
+                      std::vector<Record> tail);
+
+  // Waits until the catalog has the records up to `sequence`, and no truncation, drop or import is pending.
+  Task<Result<const StoredLog*>> wait_for_stored_log(uint64_t sequence);
+
+ private:
+  void submit_record(LogKey target, Record record, wire::TrafficClass traffic_class);
+  void submit_operation(LogKey target, format::Operation operation, Buffer payload = {},
+                        wire::TrafficClass traffic_class = wire::TRAFFIC_CLASS_WRITEBACK);
+  void propagate_commit();
+
+  Core& core_;
+  LogKey key_;
+  LogState state_;
+  uint64_t drop_count_ = 0;
+  // Operations that remove tail records and are not yet durable. Without any, the catalog's records are a
+  // prefix of state_'s.
+  size_t pending_removal_count_ = 0;
+};
+
+}  // namespace handoff::engine

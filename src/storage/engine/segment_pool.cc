@@ -1,0 +1,258 @@
+#include "storage/engine/segment_pool.h"
+
+#include <charconv>
+
+#include "io/combinators.h"
+#include "io/file_util.h"
+
+namespace handoff::engine {
+namespace {
+
+constexpr uint64_t kInitialSegmentSize = 4 * kMiB;
+// On a full file system, records without data alternate between these two.
+constexpr SegmentId kSpareSegmentCount = 2;
+constexpr size_t kMaxFreeFileCount = 16;
+constexpr size_t kMaxConcurrentOpenCount = 64;
+// For conditions without a notification: a full file system, and references to a file.
+constexpr Duration kPollInterval = 250ms;
+
+std::string get_file_name(SegmentId segment_id) { return fmt::format("{:010}.segment", segment_id); }
+
+}  // namespace
+
+Task<Result<>> SegmentPool::open_segments() {
+  const std::string& directory = context_.options.directory;
+  CO_RETURN_IF_ERROR(co_await create_directories_durably(context_.file_system, directory));
+  CO_ASSIGN_OR_RETURN(const auto names, co_await context_.file_system.list_directory(directory));
+  std::vector<Task<Result<>>> tasks;
+  for (const std::string& name : names) {
+    SegmentId segment_id = 0;
+    std::from_chars(name.data(), name.data() + name.size(), segment_id);
+    if (name == get_file_name(segment_id)) {
+      tasks.push_back(open_segment(segment_id, 0));
+    }
+    if (tasks.size() == kMaxConcurrentOpenCount) {
+      CO_RETURN_IF_ERROR(co_await run_all(std::exchange(tasks, {})));
+    }
+  }
+  co_return co_await run_all(std::move(tasks));
+}
+
+Task<Result<>> SegmentPool::start_maintenance(Address head_address) {
+  // A crash may have interrupted the preparation of an empty segment, so it is repeated.
+  std::erase_if(segments_, [&](const auto& entry) { return make_address(entry.first, 0) >= head_address; });
+  set_head_address(head_address);
+  CO_RETURN_IF_ERROR(co_await refresh_available_bytes());
+  scope_.spawn(context_.supervise_task(run_maintenance()));
+  co_return {};
+}
+
+const Segment* SegmentPool::find_segment(SegmentId segment_id) const {
+  const auto entry = segments_.find(segment_id);
+  return entry == segments_.end() ? nullptr : &entry->second;
+}
+
+Task<Result<>> SegmentPool::wait_for_segment(SegmentId segment_id, uint64_t size) {
+  required_address_ = make_address(segment_id, size);
+  const auto is_prepared = [=, this] {
+    const Segment* segment = find_segment(segment_id);
+    return segment != nullptr && segment->size >= size;
+  };
+  if (!is_prepared()) {
+    request_maintenance();
+  }
+  return context_.wait_until(is_prepared);
+}
+
+void SegmentPool::set_head_address(Address head_address) {
+  for (auto entry = segments_.lower_bound(get_segment_id(head_address_));
+       entry != segments_.end() && entry->first < get_segment_id(head_address); ++entry) {
+    sealed_bytes_ += entry->second.size;
+    request_maintenance();
+  }
+  head_address_ = head_address;
+}
+
+Task<Result<Buffer>> SegmentPool::read_blocks(Address address, uint64_t length) {
+  const SegmentId segment_id = get_segment_id(address);
+  const uint64_t offset = get_segment_offset(address);
+  Buffer blocks;
+  if (const Segment* segment = find_segment(segment_id); segment && offset + length <= segment->size) {
+    const std::shared_ptr<File> file = segment->file;
+    blocks = Buffer::allocate_aligned(length);
+    CO_ASSIGN_OR_RETURN(const size_t read_size, co_await file->read_at(offset, blocks));
+    blocks = blocks.slice(0, read_size);
+  }
+  if (!segments_.contains(segment_id)) {
+    co_return make_error(ErrorCode::kUnavailable, "segment has been reclaimed: path={}",
+                         get_path(segment_id));
+  }
+  if (blocks.size() < length) {
+    co_return make_error(ErrorCode::kCorruption, "segment is truncated: path={} offset={} length={}",
+                         get_path(segment_id), offset, length);
+  }
+  co_return blocks;
+}
+
+void SegmentPool::set_references(SegmentUsage live_bytes, SegmentId replay_segment_id) {
+  live_bytes_ = std::move(live_bytes);
+  replay_segment_id_ = replay_segment_id;
+  context_.statistics.live_bytes = 0;
+  for (const auto& [segment_id, byte_count] : live_bytes_) {
+    context_.statistics.live_bytes += byte_count;
+  }
+  release_segments();
+  request_maintenance();
+}
+
+uint64_t SegmentPool::get_capacity_bytes() const {
+  const uint64_t physical_bytes = get_used_bytes() + available_bytes_ + free_file_bytes_;
+  const uint64_t configured_bytes = context_.options.capacity_bytes;
+  return configured_bytes == 0 ? physical_bytes : std::min(physical_bytes, configured_bytes);
+}
+
+uint64_t SegmentPool::get_free_bytes() const {
+  return std::max(get_capacity_bytes(), get_used_bytes()) - get_used_bytes();
+}
+
+uint64_t SegmentPool::get_reserve_bytes() const {
+  const uint64_t reserve_bytes = std::max(2 * get_new_segment_size(), get_capacity_bytes() / 50);
+  const uint64_t configured_bytes = context_.options.capacity_bytes;
+  return configured_bytes == 0 ? reserve_bytes : std::min(reserve_bytes, configured_bytes / 16 + 1);
+}
+
+uint64_t SegmentPool::get_new_segment_size() const {
+  const uint64_t size = std::min(get_used_bytes() / 8, get_capacity_bytes() / 128);
+  return std::min(std::max(align_down(size, kMiB), kInitialSegmentSize), context_.options.max_segment_size);
+}
+
+bool SegmentPool::is_space_below(SpaceLevel level, int64_t pending_bytes) const {
+  return static_cast<int64_t>(get_free_bytes()) - pending_bytes <
+         static_cast<int64_t>(level) * static_cast<int64_t>(get_reserve_bytes());
+}
+
+std::string SegmentPool::get_path(SegmentId segment_id) const {
+  return context_.options.directory + "/" + get_file_name(segment_id);
+}
+
+// With a nonzero allocated_size, durably creates or extends the file.
+Task<Result<>> SegmentPool::open_segment(SegmentId segment_id, uint64_t allocated_size) {
+  const OpenOptions options{.create = allocated_size > 0, .direct = true};
+  CO_ASSIGN_OR_RETURN(auto file, co_await context_.file_system.open_file(get_path(segment_id), options));
+  if (allocated_size > 0) {
+    CO_RETURN_IF_ERROR(co_await file->allocate(allocated_size));
+    CO_RETURN_IF_ERROR(co_await file->sync_data());
+    CO_RETURN_IF_ERROR(co_await context_.file_system.sync_directory(context_.options.directory));
+  }
+  CO_ASSIGN_OR_RETURN(const uint64_t size, co_await file->get_size());
+  segments_[segment_id] = {std::move(file), align_down(size, kBlockSize)};
+  co_return {};
+}
+
+Task<Result<>> SegmentPool::run_maintenance() {
+  while (context_.status) {
+    is_maintenance_requested_ = false;
+    const bool has_retained_segment = release_segments();
+    const Result<> prepared = co_await prepare_segments();
+    if (!prepared && prepared.error().code != ErrorCode::kNoSpace) {
+      co_return prepared;
+    }
+    const bool has_excess_files = free_files_.size() > (prepared ? get_max_free_file_count() : 0);
+    if (has_excess_files) {
+      // One file at a time, so that the writer does not run out of prepared segments.
+      CO_RETURN_IF_ERROR(co_await delete_free_file());
+    }
+    CO_RETURN_IF_ERROR(co_await refresh_available_bytes());
+    context_.progress.notify_all();
+    if (!is_maintenance_requested_ && !has_excess_files) {
+      const bool should_poll = has_retained_segment || !prepared || is_space_below(SpaceLevel::kLow);
+      co_await maintenance_requested_.wait_until(should_poll ? get_time() + kPollInterval : kNoDeadline);
+    }
+  }
+  co_return {};
+}
+
+Task<Result<>> SegmentPool::prepare_segments() {
+  const SegmentId head_id = get_segment_id(head_address_);
+  for (SegmentId segment_id = head_id; segment_id <= head_id + kSpareSegmentCount; ++segment_id) {
+    const uint64_t min_size =
+        segment_id == get_segment_id(required_address_) ? get_segment_offset(required_address_) : kBlockSize;
+    const Segment* segment = find_segment(segment_id);
+    if (make_address(segment_id, 0) >= head_address_ && (segment == nullptr || segment->size < min_size)) {
+      CO_RETURN_IF_ERROR(co_await prepare_segment(segment_id, min_size));
+      context_.progress.notify_all();
+    }
+  }
+  co_return {};
+}
+
+// Prefers a recycled file, whose syncs are faster because they change no file system metadata.
+Task<Result<>> SegmentPool::prepare_segment(SegmentId segment_id, uint64_t min_size) {
+  if (!free_files_.empty()) {
+    CO_RETURN_IF_ERROR(co_await context_.file_system.rename_path(get_path(take_free_file().segment_id),
+                                                                 get_path(segment_id)));
+  }
+  const Result<> opened = co_await open_segment(segment_id, std::max(min_size, get_new_segment_size()));
+  if (opened || opened.error().code != ErrorCode::kNoSpace) {
+    co_return opened;
+  }
+  // A file that already exists is usable at its present size.
+  co_return co_await open_segment(
+      segment_id, std::max(min_size, std::min(kInitialSegmentSize, context_.options.max_segment_size)));
+}
+
+Task<Result<>> SegmentPool::delete_free_file() {
+  const FreeFile file = take_free_file();
+  available_bytes_ += file.size;
+  return context_.file_system.remove_file(get_path(file.segment_id));
+}
+
+Task<Result<>> SegmentPool::refresh_available_bytes() {
+  CO_ASSIGN_OR_RETURN(const SpaceUsage usage,
+                      co_await context_.file_system.get_space_usage(context_.options.directory));
+  available_bytes_ = usage.available_bytes;
+  co_return {};
+}
+
+SegmentPool::FreeFile SegmentPool::take_free_file() {
+  const FreeFile file = free_files_.back();
+  free_files_.pop_back();
+  free_file_bytes_ -= file.size;
+  return file;
+}
+
+size_t SegmentPool::get_max_free_file_count() const {
+  const bool is_file_system_low =
+      available_bytes_ < static_cast<uint64_t>(SpaceLevel::kLow) * get_reserve_bytes();
+  return is_file_system_low ? 0 : std::min(kMaxFreeFileCount, segments_.size() / 4);
+}
+
+bool SegmentPool::release_segments() {
+  bool has_retained_segment = false;
+  auto live = live_bytes_.begin();
+  for (auto entry = segments_.begin(); entry != segments_.end() && entry->first < replay_segment_id_;) {
+    const auto& [segment_id, segment] = *entry;
+    if (live != live_bytes_.end() && live->first <= segment_id) {
+      HANDOFF_CHECK(live->first == segment_id, "a released segment is referenced: segment_id={}",
+                    live->first);
+      ++live;
+      ++entry;
+    } else if (segment.file.use_count() > 1 && !is_space_below(SpaceLevel::kLow)) {
+      has_retained_segment = true;
+      ++entry;
+    } else {
+      free_files_.push_back({segment_id, segment.size});
+      free_file_bytes_ += segment.size;
+      sealed_bytes_ -= segment.size;
+      entry = segments_.erase(entry);
+    }
+  }
+  return has_retained_segment;
+}
+
+void SegmentPool::request_maintenance() {
+  is_maintenance_requested_ = true;
+  maintenance_requested_.notify_all();
+}
+
+}  // namespace handoff::engine

@@ -1,0 +1,1 @@
+handoff_add_test(engine_test handoff_engine handoff_test_index handoff_simulator handoff_uring)

@@ -1,0 +1,296 @@
+#include "tests/unit/engine/log_model.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "tests/simulator/assertions.h"
+
+namespace handoff::engine {
+namespace {
+
+constexpr uint64_t kSectorCount = 600;
+constexpr ByteRange kModelRange{0, kSectorCount* kSectorSize};
+
+bool are_states_equal(const LogState& left, const LogState& right) {
+  return left.attributes == right.attributes && left.applied == right.applied &&
+         left.metadata == right.metadata &&
+         std::ranges::equal(left.tail, right.tail, [](const auto& a, const auto& b) { return *a == *b; });
+}
+
+Buffer make_sector(uint64_t value) {
+  return Buffer::copy_from(
+      std::as_bytes(std::span<const uint64_t>(std::vector(kSectorSize / sizeof(value), value))));
+}
+
+uint64_t decode_sector(const Buffer& sector) {
+  uint64_t value = 0;
+  std::memcpy(&value, sector.data(), sizeof(value));
+  EXPECT_EQ(std::memcmp(sector.data(), sector.data() + sizeof(value), kSectorSize - sizeof(value)), 0);
+  return value;
+}
+
+}  // namespace
+
+LogModel::LogModel(uint64_t log_id, uint64_t seed, ModelCoverage& coverage)
+    : log_id_(log_id), random_(seed), coverage_(coverage), contents_{Sectors(kSectorCount)} {}
+
+Task<> LogModel::verify_recovered_state(Engine& engine) {
+  if (engine.find_log(log_id_) == nullptr) {
+    engine.set_attributes(log_id_, "");
+  }
+  const LogState& recovered = *engine.find_log(log_id_);
+  const auto match =
+      std::find_if(recoverable_states_.rbegin(), recoverable_states_.rend(), [&](LogState state) {
+        while (!state.tail.empty() && state.applied.sequence < recovered.applied.sequence) {
+          state.apply_first_record();
+        }
+        return are_states_equal(state, recovered);
+      });
+  CO_ASSERT_TRUE(match != recoverable_states_.rend());
+  CO_ASSERT_TRUE(std::ranges::count(applied_epochs_, recovered.applied.epoch) > 0);
+  coverage_.lost_mutation_count += match - recoverable_states_.rbegin();
+  state_ = recovered;
+  recoverable_states_ = {state_};
+  applied_epochs_.push_back(state_.applied.epoch);
+
+  CO_ASSERT_OK_AND_ASSIGN(const ExtentData data, co_await engine.read(log_id_, kModelRange));
+  Sectors sectors(kSectorCount);
+  apply_data(data, sectors);
+  CO_ASSERT_TRUE(sectors == contents_[state_.applied.epoch]);
+  co_await verify_tail(engine);
+}
+
+Task<> LogModel::run_mutations(Engine& engine) {
+  while (!testing::Test::HasFailure()) {
+    co_await apply_random_mutation(engine);
+    CO_ASSERT_TRUE(are_states_equal(state_, *engine.find_log(log_id_)));
+    if (generate_below(3) == 0) {
+      const uint64_t sequence = state_.applied.sequence + generate_below(state_.tail.size() + 3);
+      engine.advance_commit(log_id_, sequence);
+      advance_commit(sequence);
+    }
+    if (generate_below(6) == 0) {
+      CO_ASSERT_OK(co_await engine.wait_until_durable(log_id_, wire::TRAFFIC_CLASS_WRITEBACK));
+      CO_ASSERT_TRUE(are_states_equal(state_, *engine.find_durable_log(log_id_)));
+      recoverable_states_ = {recoverable_states_.back()};
+    } else if (generate_below(3) == 0) {
+      co_await sleep_for(generate_below(100) == 0 ? 30ms : generate_below(300) * 1us);
+    }
+  }
+}
+
+Task<> LogModel::run_reads(Engine& engine) {
+  while (true) {
+    co_await sleep_for(generate_below(1000) * 1us);
+    const ByteRange range = generate_range();
+    const size_t first_index = applied_epochs_.size() - 1;
+    const size_t initial_drop_count = drop_count_;
+    const auto was_dropped = [&](const auto& result) {
+      return !result && result.error().code == ErrorCode::kNotFound && drop_count_ != initial_drop_count;
+    };
+    const Result<ExtentData> data = co_await engine.read(log_id_, range);
+    if (was_dropped(data)) {
+      continue;
+    }
+    CO_ASSERT_OK(data);
+    uint64_t offset = range.offset;
+    for (const VersionedExtent& extent : data->extents) {
+      CO_ASSERT_TRUE(std::exchange(offset, extent.range.end()) == extent.range.offset);
+    }
+    CO_ASSERT_TRUE(offset == range.end());
+    CO_ASSERT_TRUE(
+        std::any_of(applied_epochs_.begin() + first_index, applied_epochs_.end(), [&](uint64_t epoch) {
+          Sectors sectors = contents_[epoch];
+          apply_data(*data, sectors);
+          return sectors == contents_[epoch];
+        }));
+    ++coverage_.read_count;
+    if (generate_below(20) == 0) {
+      const Result<uint64_t> repaired_bytes = co_await engine.repair(log_id_, *data);
+      CO_ASSERT_TRUE(repaired_bytes || was_dropped(repaired_bytes));
+      coverage_.repaired_bytes += repaired_bytes.value_or(0);
+    }
+  }
+}
+
+Task<> LogModel::run_exports(Engine& engine) {
+  while (!testing::Test::HasFailure()) {
+    co_await sleep_for(generate_below(20) * 1ms);
+    if (engine.find_durable_log(log_id_) != nullptr) {
+      co_await verify_export(engine);
+    }
+  }
+}
+
+void LogModel::apply_data(const ExtentData& data, Sectors& sectors) {
+  const Buffer payload = concatenate_buffers(data.payload);
+  size_t payload_offset = 0;
+  for (const VersionedExtent& extent : data.extents) {
+    for (uint64_t offset = extent.range.offset; offset < extent.range.end(); offset += kSectorSize) {
+      Sector& sector = sectors.at(offset / kSectorSize) = {extent.kind, extent.sequence};
+      if (extent.kind == ExtentKind::kData) {
+        sector.value = decode_sector(payload.slice(payload_offset, kSectorSize));
+        payload_offset += kSectorSize;
+      }
+    }
+  }
+  EXPECT_EQ(payload_offset, payload.size());
+}
+
+ByteRange LogModel::generate_range() {
+  const uint64_t first_index = generate_below(kSectorCount);
+  return {first_index * kSectorSize, (1 + generate_below(kSectorCount - first_index)) * kSectorSize};
+}
+
+ExtentData LogModel::generate_data(uint64_t sequence) {
+  ExtentData data;
+  for (uint64_t index = generate_below(kSectorCount + 50); index < kSectorCount;) {
+    const uint64_t count =
+        std::min(1 + generate_below(generate_below(25) == 0 ? 200 : 12), kSectorCount - index);
+    const ExtentKind kind = generate_below(count > 12 ? 2 : 6) == 0 ? ExtentKind::kZero : ExtentKind::kData;
+    data.extents.push_back({{index * kSectorSize, count * kSectorSize}, kind, sequence});
+    if (kind == ExtentKind::kData) {
+      std::generate_n(std::back_inserter(data.payload), count, [&] { return make_sector(random_()); });
+    }
+    index += count + (generate_below(4) == 0 ? 0 : generate_below(kSectorCount));
+  }
+  return data;
+}
+
+Record LogModel::generate_record(wire::Position previous) {
+  const wire::Position position{contents_.size(), previous.sequence + 1};
+  const ExtentData data = generate_data(position.sequence);
+  contents_.push_back(contents_[previous.epoch]);
+  apply_data(data, contents_.back());
+  Record record{{position}, concatenate_buffers(data.payload)};
+  for (const VersionedExtent& extent : data.extents) {
+    record.header.extents.push_back({extent.range, extent.kind});
+  }
+  if (generate_below(4) == 0) {
+    record.header.metadata = generate_below(4) == 0 ? "" : std::to_string(random_());
+  }
+  payloads_[position.epoch] = record.payload;
+  return record;
+}
+
+Task<> LogModel::apply_random_mutation(Engine& engine) {
+  const uint64_t choice = generate_below(400);
+  if (choice == 0) {
+    engine.drop_data(log_id_);
+    state_ = {.attributes = state_.attributes};
+    applied_epochs_.push_back(0);
+    ++drop_count_;
+  } else if (choice < 15) {
+    co_return co_await import_random_data(engine);
+  } else if (choice < 35) {
+    state_.attributes = std::to_string(random_()) + std::string(generate_below(6000), 'a');
+    engine.set_attributes(log_id_, state_.attributes);
+  } else if (choice < 60 && !state_.tail.empty()) {
+    state_.tail.resize(generate_below(state_.tail.size()));
+    engine.truncate_tail(log_id_, state_.get_last_position().sequence);
+  } else {
+    const auto traffic_class = static_cast<wire::TrafficClass>(generate_below(wire::TrafficClass_ARRAYSIZE));
+    CO_ASSERT_OK(co_await engine.wait_for_capacity(traffic_class));
+    const Record record = generate_record(state_.get_last_position());
+    const Result<> appended = engine.append_record(log_id_, record, traffic_class);
+    if (!appended) {
+      EXPECT_ERROR(appended, ErrorCode::kNoSpace);
+      co_return;
+    }
+    state_.tail.push_back(std::make_shared<RecordHeader>(record.header));
+  }
+  recoverable_states_.push_back(state_);
+  if (generate_below(30) == 0) {
+    co_await verify_tail(engine);
+  }
+}
+
+Task<> LogModel::import_random_data(Engine& engine) {
+  CO_ASSERT_OK_AND_ASSIGN(const auto import, engine.begin_import(log_id_));
+  const uint64_t sequence = state_.applied.sequence + 1 + generate_below(5);
+  Sectors sectors = contents_[state_.applied.epoch];
+  for (uint64_t page_sequence = state_.applied.sequence + 2; page_sequence <= sequence; ++page_sequence) {
+    const ExtentData page = generate_data(page_sequence);
+    apply_data(page, sectors);
+    if (const Result<> added = co_await import->add_page(page); !added) {
+      EXPECT_ERROR(added, ErrorCode::kNoSpace);
+      co_return;
+    }
+  }
+  if (generate_below(4) == 0) {
+    co_return;
+  }
+  LogState imported{state_.attributes, {contents_.size(), sequence}, std::to_string(random_())};
+  contents_.push_back(std::move(sectors));
+  std::vector<Record> tail(generate_below(4));
+  for (Record& record : tail) {
+    record = generate_record(imported.get_last_position());
+    imported.tail.push_back(std::make_shared<RecordHeader>(record.header));
+  }
+  if (const Result<> installed = import->install(imported.applied, imported.metadata, tail); !installed) {
+    EXPECT_ERROR(installed, ErrorCode::kNoSpace);
+    co_return;
+  }
+  state_ = imported;
+  applied_epochs_.push_back(state_.applied.epoch);
+  recoverable_states_.push_back(state_);
+  ++coverage_.install_count;
+}
+
+Task<> LogModel::verify_tail(Engine& engine) {
+  for (const auto& header : state_.tail) {
+    CO_ASSERT_OK_AND_ASSIGN(const Record record,
+                            co_await engine.read_tail_record(log_id_, header->position.sequence));
+    verify_record(record, *header);
+  }
+}
+
+Task<> LogModel::verify_export(Engine& engine) {
+  CO_ASSERT_OK_AND_ASSIGN(const auto snapshot, engine.begin_export(log_id_));
+  const LogState& state = snapshot->get_state();
+  const uint64_t after_sequence =
+      state.applied.sequence - std::min(state.applied.sequence, generate_below(100));
+  // Only a capacity limit lets the engine reclaim an export's segments.
+  const auto was_reclaimed = [&](const auto& result) {
+    return !result && result.error().code == ErrorCode::kUnavailable &&
+           engine.get_statistics().capacity_bytes <= 16 * kMiB;
+  };
+  co_await sleep_for(generate_below(40) * 1ms);
+  Sectors sectors(kSectorCount);
+  for (uint64_t offset = 0; offset < kMaxDiskSize;) {
+    const Result<ExportPage> page = co_await snapshot->read_page(after_sequence, offset);
+    if (was_reclaimed(page)) {
+      co_return;
+    }
+    CO_ASSERT_OK(page);
+    apply_data(page->data, sectors);
+    offset = page->next_offset;
+  }
+  Sectors expected = contents_[state.applied.epoch];
+  std::ranges::replace_if(
+      expected, [&](const Sector& sector) { return sector.sequence <= after_sequence; }, Sector());
+  CO_ASSERT_TRUE(sectors == expected);
+  for (const auto& header : state.tail) {
+    const Result<Record> record = co_await snapshot->read_tail_record(header->position.sequence);
+    if (!was_reclaimed(record)) {
+      CO_ASSERT_OK(record);
+      verify_record(*record, *header);
+    }
+  }
+  ++coverage_.export_count;
+}
+
+void LogModel::verify_record(const Record& record, const RecordHeader& expected_header) const {
+  ASSERT_TRUE(record.header == expected_header);
+  EXPECT_TRUE(record.payload.as_string_view() ==
+              payloads_.at(expected_header.position.epoch).as_string_view());
+}
+
+void LogModel::advance_commit(uint64_t sequence) {
+  while (!state_.tail.empty() && state_.applied.sequence < sequence) {
+    state_.apply_first_record();
+    applied_epochs_.push_back(state_.applied.epoch);
+  }
+}
+
+}  // namespace handoff::engine
