@@ -1,0 +1,84 @@
+#include "daemon/metrics_server.h"
+
+#include <gmock/gmock.h>
+#include <httplib.h>
+
+#include "daemon/prometheus_format.h"
+#include "tests/simulator/assertions.h"
+#include "tests/support/test_authority.h"
+
+namespace handoff::daemon {
+namespace {
+
+using testing::ContainsRegex;
+using testing::HasSubstr;
+
+Result<std::unique_ptr<MetricsServer>> start_server(
+    const std::string& address, const std::optional<security::TlsFiles>& tls = std::nullopt) {
+  return MetricsServer::start(
+      address, tls,
+      {.check_health = [] { return Result<>(); },
+       .collect_metrics = [] { return make_error(ErrorCode::kTimeout, "no response"); }});
+}
+
+int get_port(const MetricsServer& server) {
+  return std::stoi(server.get_address().substr(server.get_address().rfind(':') + 1));
+}
+
+// Returns 0 if there was no response.
+int get_status(const httplib::Result& response) { return response ? response->status : 0; }
+
+TEST(PrometheusFormatTest, SumsShardsEscapesLabelsAndScalesDurations) {
+  Histogram pauses;
+  pauses.record(250ms);
+  MetricsSnapshot shard;
+  shard.add_counter("reads_total", "Reads.", 3, {{"disk", "a\"\n"}});
+  shard.add_gauge("dirty_bytes", "Dirty bytes.", 5);
+  shard.add_duration_histogram("pause_seconds", "Pauses.", pauses);
+  MetricsSnapshot total = shard;
+  total.merge(shard);
+
+  const std::string text = format_prometheus_text(total);
+  EXPECT_THAT(text, HasSubstr(R"(reads_total{disk="a\"\n"} 6)"));
+  EXPECT_THAT(text, HasSubstr("# TYPE dirty_bytes gauge\ndirty_bytes 10\n"));
+  EXPECT_THAT(text, HasSubstr("pause_seconds_sum 0.5\n"));
+  EXPECT_THAT(text, ContainsRegex("le=\"0.134[0-9]*\"} 0\npause_seconds_bucket.le=\"0.268[0-9]*\"} 2\n"));
+}
+
+TEST(MetricsServerTest, AnswersEachRequestWithItsStatus) {
+  ASSERT_OK_AND_ASSIGN(const auto server, start_server("127.0.0.1:0"));
+  httplib::Client client("127.0.0.1", get_port(*server));
+  EXPECT_EQ(get_status(client.Get("/metrics")), 503);
+  EXPECT_EQ(get_status(client.Get("/")), 404);
+  EXPECT_EQ(get_status(client.Post("/healthz")), 405);
+  for (const char* range : {"bytes=900-", "bytes=-900", "bytes=0-1,900-999"}) {
+    EXPECT_NE(get_status(client.Get("/healthz", {{"Range", range}})), 0) << range;
+  }
+  EXPECT_EQ(get_status(client.Get("/healthz")), 200);
+}
+
+TEST(MetricsServerTest, RefusesAPortInUse) {
+  ASSERT_OK_AND_ASSIGN(const auto server, start_server("127.0.0.1:0"));
+  EXPECT_ERROR(start_server(server->get_address()), ErrorCode::kAlreadyExists);
+}
+
+TEST(MetricsServerTest, RequiresMutualTlsBeyondLoopback) {
+  EXPECT_ERROR(start_server("0.0.0.0:0"), ErrorCode::kInvalidArgument);
+
+  const test::TestAuthority authority;
+  const test::TestAuthority other_authority;
+  ASSERT_OK_AND_ASSIGN(const auto server,
+                       start_server("0.0.0.0:0", authority.issue_files({Role::kHost, "host-0"})));
+  const auto get_health_status = [&](const security::TlsFiles& files) {
+    httplib::SSLClient client("127.0.0.1", get_port(*server), files.certificate, files.key);
+    // The test certificate has no alternative name.
+    client.enable_server_certificate_verification(false);
+    return get_status(client.Get("/healthz"));
+  };
+  EXPECT_EQ(get_health_status({}), 0);
+  EXPECT_EQ(get_health_status(other_authority.issue_files({Role::kOperator, "scraper"})), 0);
+  EXPECT_EQ(get_health_status(authority.issue_files({Role::kOperator, "scraper"})), 200);
+}
+
+}  // namespace
+}  // namespace handoff::daemon
