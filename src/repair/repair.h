@@ -50,7 +50,8 @@ struct SynchronizationReport {
 };
 
 // Creates missing replicas, sets the membership and makes lagging replicas catch up, whether or not the log
-// is attached. Fails if no quorum answers. On a healthy log it costs one probe per member.
+// is attached. Fails if no quorum answers or the membership is joint. A healthy log costs one probe per
+// member.
 Task<Result<SynchronizationReport>> synchronize_log(rpc::ClientPool& pool, wire::LogLayout log);
 
 // Returns the replicas on all shards of `server`, learners included, in ascending log_id order.

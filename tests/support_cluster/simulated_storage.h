@@ -52,7 +52,8 @@ class SimulatedStorage {
   size_t get_server_index(const wire::StorageServer& server) const;
   bool is_serving(size_t server_index) const;
 
-  // Runs until the server is serving again.
+  // Both run until the server is serving.
+  void wait_until_serving(size_t server_index);
   void restart_server(size_t server_index);
   // Runs. Precondition: the server is serving.
   wire::StorageStatus get_status(size_t server_index);

@@ -1,0 +1,56 @@
+#include "repair/repair.h"
+#include "repair/replica_calls.h"
+
+namespace handoff::repair {
+namespace {
+
+constexpr Duration kGracePeriod = 100ms;
+
+}  // namespace
+
+Task<Result<>> create_log(rpc::ClientPool& pool, wire::LogLayout log) {
+  const ReplicaCaller caller(pool, log.log_id());
+  const auto create_replica = [&](const auto& server) {
+    return caller.create_replica(server, log.membership());
+  };
+  CO_RETURN_IF_ERROR(co_await call_quorum(log.membership(), create_replica, kGracePeriod));
+  co_return {};
+}
+
+Task<Result<>> delete_log(rpc::ClientPool& pool, wire::LogLayout log) {
+  const ReplicaCaller caller(pool, log.log_id());
+  const auto delete_replica = [&](const auto& server) { return caller.call(server, wire::kDeleteLog); };
+  CO_RETURN_IF_ERROR(co_await call_quorum(log.membership(), delete_replica, kGracePeriod));
+  co_return {};
+}
+
+Task<Result<>> remove_replica(rpc::ClientPool& pool, wire::StorageServer server, uint64_t log_id,
+                              uint64_t excluding_membership_number) {
+  const ReplicaCaller caller(pool, log_id);
+  wire::DeleteLogRequest request;
+  request.set_excluding_membership_number(excluding_membership_number);
+  co_return check_response(server, co_await caller.call(server, wire::kDeleteLog, request));
+}
+
+Task<Result<std::vector<wire::LogSummary>>> list_logs(rpc::ClientPool& pool, wire::StorageServer server) {
+  CO_RETURN_IF_ERROR(wire::validate_server(server));
+  std::vector<wire::LogSummary> logs;
+  for (uint32_t shard_index = 0; shard_index < server.shard_count(); ++shard_index) {
+    rpc::Client& client = pool.get_client(wire::get_log_endpoint(server, shard_index));
+    wire::ListLogsRequest request;
+    request.mutable_witness()->set_server_id(server.server_id());
+    while (true) {
+      CO_ASSIGN_OR_RETURN(const auto reply, co_await client.call(wire::kListLogs, request, kCallTimeout));
+      const auto& page = reply.message.logs();
+      if (page.empty()) {
+        break;
+      }
+      logs.insert(logs.end(), page.begin(), page.end());
+      request.set_after_log_id(logs.back().log_id());
+    }
+  }
+  std::ranges::sort(logs, {}, &wire::LogSummary::log_id);
+  co_return std::move(logs);
+}
+
+}  // namespace handoff::repair

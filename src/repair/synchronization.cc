@@ -1,0 +1,73 @@
+#include "common/log.h"
+#include "repair/repair.h"
+#include "repair/replica_calls.h"
+
+namespace handoff::repair {
+namespace {
+
+// Also the time that a replica gets to receive the records that are in flight, before it counts as lagging.
+constexpr Duration kGracePeriod = 250ms;
+
+// Fails if the replicas show that `log` is outdated, in which case no replica may be created.
+Result<> check_layout_is_current(const wire::LogLayout& log, const ReplicaReplies& replies) {
+  for (const ReplicaReply& reply : replies) {
+    if (reply.has_status(wire::LOG_STATUS_DELETED) ||
+        (reply.response && reply.response->state().membership().number() > log.membership().number())) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "log was deleted or reconfigured: log_id={} membership_number={} server={}",
+                        log.log_id(), log.membership().number(), reply.server.name());
+    }
+  }
+  return {};
+}
+
+// Returns whether the replica had to catch up.
+Task<Result<bool>> synchronize_replica(const ReplicaCaller& caller, const wire::Membership& membership,
+                                       const ReplicaReplies& replies, ReplicaReply reply) {
+  // A server_id never forgets a replica, so a member without one has never voted and may start empty.
+  if (reply.has_status(wire::LOG_STATUS_UNKNOWN_LOG) && !reply.response->has_state()) {
+    reply.response = co_await caller.create_replica(reply.server, membership);
+  }
+  if (reply.is_ok() &&
+      reply.response->state().membership().SerializeAsString() != membership.SerializeAsString()) {
+    reply.response = co_await caller.set_membership(reply.server, membership);
+  }
+  const wire::Position target = get_most_advanced_position(replies);
+  if (reply.is_ok() && reply.get_last_position() < target) {
+    co_await sleep_for(kGracePeriod);
+    reply.response = co_await caller.call(reply.server, wire::kProbe);
+  }
+  CO_RETURN_IF_ERROR(check_response(reply.server, reply.response));
+  if (reply.get_last_position() >= target) {
+    co_return false;
+  }
+  CO_RETURN_IF_ERROR(co_await caller.catch_up_replica(reply.server, replies));
+  co_return true;
+}
+
+}  // namespace
+
+Task<Result<SynchronizationReport>> synchronize_log(rpc::ClientPool& pool, wire::LogLayout log) {
+  if (!log.membership().next_members().empty()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "a replacement is unfinished: log_id={} membership_number={}", log.log_id(),
+                         log.membership().number());
+  }
+  const ReplicaCaller caller(pool, log.log_id());
+  CO_ASSIGN_OR_RETURN(const auto replies, co_await caller.probe_members(log.membership(), kGracePeriod));
+  CO_RETURN_IF_ERROR(check_layout_is_current(log, replies));
+  SynchronizationReport report;
+  for (const ReplicaReply& reply : replies) {
+    const Result<bool> has_copied = co_await synchronize_replica(caller, log.membership(), replies, reply);
+    if (has_copied) {
+      report.current_server_ids.push_back(reply.server.server_id());
+      report.catch_up_count += *has_copied ? 1 : 0;
+    } else {
+      log_debug("replica was not synchronized: log_id={} error={}", log.log_id(), has_copied.error().message);
+      report.failed_server_ids.push_back(reply.server.server_id());
+    }
+  }
+  co_return std::move(report);
+}
+
+}  // namespace handoff::repair

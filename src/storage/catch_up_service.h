@@ -1,0 +1,41 @@
+#pragma once
+
+#include "storage/catch_up_pass.h"
+#include "storage/replica_table.h"
+
+namespace handoff::storage {
+
+// The destination side of a catch-up. A transfer is a series of passes, each of which copies what was written
+// during the previous one. Short transfers have their own concurrency limit and take no credit, because a
+// paused guest may be waiting for one.
+class CatchUpService {
+ public:
+  CatchUpService(ShardContext& context, ReplicaTable& replicas) : context_(context), replicas_(replicas) {}
+
+  // Returns kTimeout while the transfer continues, and kUnavailable if it failed.
+  Task<Result<wire::LogResponse>> handle_catch_up(const wire::CatchUpRequest& request);
+
+ private:
+  struct Transfer {
+    uint64_t log_id;
+    wire::StorageServer source;
+    wire::TrafficClass traffic_class = wire::TRAFFIC_CLASS_REPAIR;
+    bool is_long = false;
+    Semaphore::Permit permit{};
+  };
+
+  Future<Result<>> get_or_start_transfer(const wire::CatchUpRequest& request);
+  Task<Result<>> run_transfer(Transfer transfer);
+  // Returns the cost of the pass, or nullopt if it was abandoned because it has to wait for a long transfer.
+  Task<Result<std::optional<uint64_t>>> run_pass(Transfer& transfer, CatchUpPass& pass);
+  Task<> acquire_long_permit(Transfer& transfer);
+
+  ShardContext& context_;
+  ReplicaTable& replicas_;
+  Semaphore short_transfer_limit_{32};
+  Semaphore long_transfer_limit_{4};
+  std::map<uint64_t, Future<Result<>>> transfers_;
+  TaskScope scope_;
+};
+
+}  // namespace handoff::storage

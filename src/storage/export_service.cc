@@ -1,0 +1,82 @@
+#include "storage/export_service.h"
+
+#include "protocol/extents.h"
+#include "storage/record_codec.h"
+
+namespace handoff::storage {
+namespace {
+
+constexpr size_t kMaxExportCount = 1024;
+constexpr Duration kIdleTimeout = 30s;
+
+}  // namespace
+
+Task<Result<wire::BeginExportResponse>> ExportService::handle_begin(const wire::BeginExportRequest& request) {
+  if (const wire::LogStatus status = replicas_.check_member(request.log_id());
+      status != wire::LOG_STATUS_OK) {
+    co_return make_error(ErrorCode::kNotFound, "no replica to export: log_id={} status={}", request.log_id(),
+                         wire::LogStatus_Name(status));
+  }
+  if (exports_.size() >= kMaxExportCount) {
+    co_return make_error(ErrorCode::kLimitExceeded, "too many exports: export_count={}", exports_.size());
+  }
+  CO_ASSIGN_OR_RETURN(auto snapshot, context_.engine.begin_export(request.log_id()));
+  const engine::LogState& state = snapshot->get_state();
+  wire::BeginExportResponse response;
+  response.set_export_id(context_.runtime.generate_random());
+  *response.mutable_committed() = wire::encode_position(state.applied);
+  *response.mutable_last() = wire::encode_position(state.get_last_position());
+  response.set_metadata(state.metadata);
+  exports_[response.export_id()] = {request.log_id(), std::move(snapshot), get_time() + kIdleTimeout};
+  if (expiry_scope_.empty()) {
+    expiry_scope_.spawn(expire_exports());
+  }
+  co_return std::move(response);
+}
+
+Task<Result<rpc::Reply<wire::ExtentPage>>> ExportService::handle_read_page(
+    const wire::ReadExportPageRequest& request) {
+  CO_RETURN_IF_ERROR(wire::validate_range({request.offset(), kSectorSize}));
+  CO_ASSIGN_OR_RETURN(const OpenExport source, get_export(request.export_id()));
+  auto result = co_await source.snapshot->read_page(request.after_sequence(), request.offset());
+  CO_ASSIGN_OR_RETURN(engine::ExportPage page,
+                      scrubber_.check_read(source.log_id, request.offset(), std::move(result)));
+  // The cost is known only now, so the credit delays the peer's next request.
+  const uint64_t cost = compute_cost(get_total_size(page.data.payload), page.data.extents.size());
+  CO_RETURN_IF_ERROR(co_await context_.credits.acquire_credit({}, request.traffic_class(), cost));
+  rpc::Reply<wire::ExtentPage> reply = encode_page(std::move(page.data));
+  reply.message.set_next_offset(page.next_offset);
+  co_return std::move(reply);
+}
+
+Task<Result<rpc::Reply<wire::ReadTailResponse>>> ExportService::handle_read_tail(
+    const wire::ReadExportTailRequest& request) {
+  CO_ASSIGN_OR_RETURN(const OpenExport source, get_export(request.export_id()));
+  co_return co_await encode_tail(
+      source.snapshot->get_state(), request.first_sequence(),
+      [&](uint64_t sequence) { return source.snapshot->read_tail_record(sequence); });
+}
+
+Task<Result<wire::EndExportResponse>> ExportService::handle_end(const wire::EndExportRequest& request) {
+  exports_.erase(request.export_id());
+  co_return wire::EndExportResponse();
+}
+
+Result<ExportService::OpenExport> ExportService::get_export(uint64_t export_id) {
+  const auto iterator = exports_.find(export_id);
+  if (iterator == exports_.end()) {
+    return make_error(ErrorCode::kNotFound, "export has ended: export_id={:x}", export_id);
+  }
+  iterator->second.expiry_time = get_time() + kIdleTimeout;
+  return iterator->second;
+}
+
+Task<> ExportService::expire_exports() {
+  while (!exports_.empty()) {
+    co_await sleep_for(kIdleTimeout);
+    std::erase_if(exports_,
+                  [now = get_time()](const auto& entry) { return entry.second.expiry_time <= now; });
+  }
+}
+
+}  // namespace handoff::storage

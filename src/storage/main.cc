@@ -1,0 +1,68 @@
+#include "common/names.h"
+#include "daemon/daemon.h"
+#include "storage/engine/rocksdb_store.h"
+#include "storage/server.h"
+
+namespace handoff::storage {
+namespace {
+
+constexpr uint64_t kMinShardCapacity = 64 * kMiB;
+
+Task<Result<>> run_server(daemon::Context& context, ServerOptions options) {
+  const daemon::CommonOptions& common = context.get_options();
+  if (!options.failure_domain.empty()) {
+    CO_RETURN_IF_ERROR(validate_name("failure domain", options.failure_domain));
+  }
+  if (options.capacity_bytes != 0 && options.capacity_bytes < common.shard_count * kMinShardCapacity) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "--capacity must be at least {} MiB per shard: capacity={} shards={}",
+                         kMinShardCapacity / kMiB, options.capacity_bytes, common.shard_count);
+  }
+  options.name = common.name;
+  options.data_directory = common.data_directory;
+  options.listen_address = common.listen_address;
+  options.advertise_address = common.advertise_address;
+  options.controller_addresses = common.controller_addresses;
+  options.open_index = engine::open_rocksdb_store;
+
+  Server server(context.get_runtimes(), std::move(options));
+  Result<> result = co_await server.start();
+  if (result) {
+    context.set_metrics_collector([&server] { return server.collect_metrics(); });
+    co_await context.wait_for_shutdown();
+  }
+  co_await server.stop();
+  co_return std::move(result);
+}
+
+void declare_options(daemon::OptionSet& set, ServerOptions& options) {
+  set.add_size("capacity", options.capacity_bytes,
+               "Size limit of the data log; 0 uses the file system's free space");
+  set.add_string("failure-domain", options.failure_domain,
+                 "A log's replicas are in distinct failure domains (default: --name)");
+  set.add_bandwidth("scrub-rate", options.scrub_bytes_per_second,
+                    "Read rate of the background checksum verification");
+  engine::DeviceLimits& limits = options.device_limits;
+  set.add_bandwidth("device-bandwidth", limits.bytes_per_second, "Emulated device bandwidth; 0 is unlimited");
+  set.add_integer("device-iops", limits.operations_per_second,
+                  "Emulated device operations per second; 0 is unlimited");
+  set.add_duration("sync-latency", limits.added_sync_latency, "Emulated latency added to each sync");
+}
+
+}  // namespace
+}  // namespace handoff::storage
+
+int main(int argc, char** argv) {
+  using namespace handoff;
+  storage::ServerOptions options;
+  daemon::Definition definition{
+      .program_name = "handoff-storage",
+      .description = "Stores disk replicas, and enforces their epochs and leases.",
+      .example =
+          "handoff-storage --name storage-0 --data-dir /var/lib/handoff/storage --listen 127.0.0.1:7000 "
+          "--controller 127.0.0.1:7400",
+      .defaults = {.shard_count = 2},
+      .run = [&options](daemon::Context& context) { return storage::run_server(context, options); }};
+  storage::declare_options(definition.options, options);
+  return daemon::run_daemon(argc, argv, definition);
+}

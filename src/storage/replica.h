@@ -1,0 +1,73 @@
+#pragma once
+
+#include "storage/shard_context.h"
+#include "storage/state.pb.h"
+
+namespace handoff::storage {
+
+// One log's replica, or its tombstone. The state includes mutations that are not yet durable, so a caller
+// must wait for the engine before it reports them.
+class Replica {
+ public:
+  Replica(ShardContext& context, uint64_t log_id, ReplicaAttributes attributes);
+
+  const ReplicaAttributes& get_attributes() const { return attributes_; }
+  uint64_t get_promised_epoch() const { return attributes_.promised_epoch(); }
+  uint64_t get_membership_number() const { return attributes_.membership().number(); }
+  bool is_held_by(const wire::Holder& holder) const;
+  bool is_tombstone() const { return !attributes_.has_membership(); }
+  bool is_deleted() const { return is_tombstone() && attributes_.excluding_membership_number() == 0; }
+  // False for a learner and a tombstone.
+  bool is_member() const { return is_member_; }
+
+  // A change of either value displaces the holder. Precondition: epoch >= get_promised_epoch().
+  void promise_epoch(uint64_t epoch, const wire::Holder& holder);
+  // Promises `epoch` without a holder, if it is above the promised epoch.
+  void raise_epoch(uint64_t epoch);
+  void set_membership(const wire::Membership& membership);
+  void convert_to_tombstone(uint64_t excluding_membership_number);
+
+  const engine::LogState& get_log() const { return *context_.engine.find_log(log_id_); }
+  // True also for every position below the committed one.
+  bool contains_position(wire::Position position) const;
+  // Makes a committed position readable. Returns false if the replica lacks it.
+  bool commit_position(wire::Position position);
+  // Skips repetitions, truncates the tail at a conflict and appends the rest. Returns false, without effect,
+  // if the replica lacks `previous`. Precondition: `records` passed decode_records.
+  Result<bool> merge_records(wire::Position previous, std::vector<engine::Record> records,
+                             wire::TrafficClass traffic_class);
+  // Waits until the engine has capacity. Calls return in call order: an urgent one releases earlier ones.
+  Task<> wait_for_admission(wire::TrafficClass traffic_class);
+
+  // Renews the holder's lease now and with each of its heartbeats.
+  Result<> start_lease();
+  // Stops those renewals for the rest of the promised epoch.
+  void drop_lease();
+  // Assumes that the holder and its predecessors have just renewed their leases.
+  void assume_full_lease();
+
+  // Precondition: the replica's creation is durable.
+  wire::ReplicaState get_durable_state() const;
+
+ private:
+  void store_attributes();
+  TimePoint get_lease_expiry_time() const;
+  void stop_renewals();
+  void report_change_to_holder();
+
+  ShardContext& context_;
+  uint64_t log_id_;
+  ReplicaAttributes attributes_;
+  bool is_member_;
+
+  bool is_renewing_ = false;
+  bool is_lease_dropped_ = false;
+  // While is_renewing_, the lease table may have a later time.
+  TimePoint lease_expiry_time_ = TimePoint::min();
+  TimePoint previous_leases_expiry_time_ = TimePoint::min();
+
+  size_t waiting_append_count_ = 0;
+  Condition admitted_;
+};
+
+}  // namespace handoff::storage

@@ -1,0 +1,76 @@
+#include "storage/replica_table.h"
+
+namespace handoff::storage {
+
+Result<> ReplicaTable::load_replicas() {
+  for (const uint64_t log_id : context_.engine.list_logs(0, std::numeric_limits<size_t>::max())) {
+    if (log_id == kFormatMarkerLogId) {
+      continue;
+    }
+    const engine::LogState& log = *context_.engine.find_log(log_id);
+    ReplicaAttributes attributes;
+    if (!attributes.ParseFromString(log.attributes) ||
+        (attributes.has_membership() && !wire::validate_membership(attributes.membership()))) {
+      return make_error(ErrorCode::kCorruption, "replica attributes are invalid: log_id={}", log_id);
+    }
+    Replica& replica = entries_.try_emplace(log_id, context_, log_id, std::move(attributes)).first->second;
+    // Only a replica that was never fenced or reconfigured is certain to know of no lease.
+    if (replica.get_promised_epoch() > 0 || replica.get_membership_number() > 1) {
+      replica.assume_full_lease();
+    }
+    if (replica.is_tombstone() && log.get_last_position().sequence > 0) {
+      context_.engine.drop_data(log_id);
+    }
+  }
+  return {};
+}
+
+Replica* ReplicaTable::find_entry(uint64_t log_id) {
+  const auto iterator = entries_.find(log_id);
+  return iterator == entries_.end() ? nullptr : &iterator->second;
+}
+
+Replica& ReplicaTable::get_or_add_entry(uint64_t log_id) {
+  return entries_.try_emplace(log_id, context_, log_id, ReplicaAttributes()).first->second;
+}
+
+wire::LogStatus ReplicaTable::check_replica(uint64_t log_id) {
+  const Replica* entry = find_entry(log_id);
+  if (entry != nullptr && entry->is_deleted()) {
+    return wire::LOG_STATUS_DELETED;
+  }
+  return entry == nullptr || entry->is_tombstone() ? wire::LOG_STATUS_UNKNOWN_LOG : wire::LOG_STATUS_OK;
+}
+
+wire::LogStatus ReplicaTable::check_member(uint64_t log_id) {
+  const wire::LogStatus status = check_replica(log_id);
+  return status == wire::LOG_STATUS_OK && !find_entry(log_id)->is_member() ? wire::LOG_STATUS_UNKNOWN_LOG
+                                                                           : status;
+}
+
+Task<Result<wire::LogResponse>> ReplicaTable::make_response(uint64_t log_id, wire::LogStatus status) {
+  wire::LogResponse response;
+  response.set_status(status);
+  if (const Replica* entry = find_entry(log_id)) {
+    const bool was_tombstone = entry->is_tombstone();
+    CO_RETURN_IF_ERROR(co_await wait_for_attributes(log_id));
+    if (wire::ReplicaState state = entry->get_durable_state(); !state.membership().members().empty()) {
+      *response.mutable_state() = std::move(state);
+    } else if (!was_tombstone) {
+      // The replica was removed during the wait, and must not be taken for an empty one.
+      response.set_status(wire::LOG_STATUS_UNKNOWN_LOG);
+    }
+  }
+  co_return std::move(response);
+}
+
+Task<Result<>> ReplicaTable::wait_for_attributes(uint64_t log_id) {
+  const engine::LogState* current = context_.engine.find_log(log_id);
+  const engine::LogState* durable = context_.engine.find_durable_log(log_id);
+  if (current == nullptr || (durable != nullptr && durable->attributes == current->attributes)) {
+    co_return {};
+  }
+  co_return co_await context_.engine.wait_until_durable(log_id, wire::TRAFFIC_CLASS_SWITCHOVER);
+}
+
+}  // namespace handoff::storage

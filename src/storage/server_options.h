@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/sizes.h"
+#include "storage/engine/key_value_store.h"
+#include "storage/engine/throttled_file_system.h"
+
+namespace handoff::storage {
+
+// docs/storage.md describes the corresponding flags.
+struct ServerOptions {
+  std::string name;
+  std::string data_directory;
+  std::string listen_address;
+  // Empty selects the bound address.
+  std::string advertise_address;
+  // Empty selects `name`.
+  std::string failure_domain;
+  std::vector<std::string> controller_addresses;
+  // For all shards together. With 0, only the file system limits the size.
+  uint64_t capacity_bytes = 0;
+  // For all shards together. 0 stops the periodic scrub; reads still verify and repair.
+  uint64_t scrub_bytes_per_second = 16 * kMiB;
+  engine::DeviceLimits device_limits;
+  engine::KeyValueStoreOpener open_index;
+};
+
+}  // namespace handoff::storage

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "protocol/membership.h"
+#include "rpc/client_pool.h"
+#include "storage/credit_scheduler.h"
+#include "storage/engine/engine.h"
+#include "storage/lease_table.h"
+
+namespace handoff::storage {
+
+// Since the shard started.
+struct ShardStatistics {
+  uint64_t stale_epoch_rejection_count = 0;
+  uint64_t catch_up_count = 0;
+  uint64_t catch_up_bytes = 0;
+  uint64_t scrubbed_bytes = 0;
+  uint64_t corrupt_range_count = 0;
+  uint64_t repaired_range_count = 0;
+  std::array<Histogram, wire::TrafficClass_ARRAYSIZE> append_latencies;
+};
+
+// What the components of one shard share.
+struct ShardContext {
+  Runtime& runtime;
+  engine::Engine& engine;
+  uint64_t server_id;
+  rpc::ClientPool peers{runtime};
+  LeaseTable leases{runtime};
+  CreditScheduler credits{};
+  ShardStatistics statistics{};
+
+  // Calls the shard of `peer` that serves log_id. Bulk classes have their own connection.
+  template <typename Request, typename Response>
+  Task<Result<rpc::Reply<Response>>> call_peer(const wire::StorageServer& peer, uint64_t log_id,
+                                               const rpc::Method<Request, Response>& method, Request request,
+                                               wire::TrafficClass traffic_class) {
+    const bool is_bulk = is_bulk_class(traffic_class);
+    request.mutable_witness()->set_server_id(peer.server_id());
+    return peers.get_client(wire::get_log_endpoint(peer, log_id), is_bulk ? 1 : 0)
+        .call(method, std::move(request), is_bulk ? 20s : 3s);
+  }
+};
+
+}  // namespace handoff::storage

@@ -1,0 +1,86 @@
+#include "storage/shard_report.h"
+
+namespace handoff::storage {
+namespace {
+
+constexpr std::array<const char*, wire::TrafficClass_ARRAYSIZE> kClassNames{
+    "switchover", "guest", "writeback", "repair", "prefetch"};
+
+void add_shard_metrics(MetricsSnapshot& metrics, const ShardReport& report) {
+  const auto add_counter = [&](std::string_view name, std::string_view help, uint64_t value) {
+    metrics.add_counter(fmt::format("handoff_storage_{}_total", name), help, static_cast<double>(value));
+  };
+  const auto add_gauge = [&](std::string_view name, std::string_view help, uint64_t value) {
+    metrics.add_gauge(fmt::format("handoff_storage_{}", name), help, static_cast<double>(value));
+  };
+  const ShardStatistics& statistics = report.statistics;
+  add_gauge("replicas", "Replicas, learners included.", report.replica_count);
+  add_gauge("used_bytes", "Size of the data log, garbage included.", report.engine.used_bytes);
+  add_gauge("live_bytes", "Referenced data at the last checkpoint.", report.engine.live_bytes);
+  add_gauge("lease_holders", "Lease table entries of all shards.", report.lease_holder_count);
+  add_gauge("waiting_credit_requests", "Credit requests not yet granted.", report.waiting_credit_count);
+  add_counter("appended_bytes", "Record payload accepted.", report.engine.appended_bytes);
+  add_counter("read_bytes", "Data read from the engine.", report.engine.read_bytes);
+  add_counter("device_written_bytes", "Bytes written to the data log.", report.engine.device_written_bytes);
+  add_counter("relocated_bytes", "Data moved by garbage collection.", report.engine.relocated_bytes);
+  add_counter("syncs", "Syncs of the data log.", report.durable_counter - report.recovered_counter);
+  add_counter("stale_epoch_rejections", "Requests answered with STALE_EPOCH.",
+              statistics.stale_epoch_rejection_count);
+  add_counter("catch_ups", "Snapshots installed from peers.", statistics.catch_up_count);
+  add_counter("catch_up_bytes", "Extent data copied from peers.", statistics.catch_up_bytes);
+  add_counter("scrubbed_bytes", "Data verified by the scrubber.", statistics.scrubbed_bytes);
+  add_counter("corrupt_ranges", "Ranges that failed their checksum.", statistics.corrupt_range_count);
+  add_counter("repaired_ranges", "Corrupt ranges restored from a peer.", statistics.repaired_range_count);
+  metrics.add_duration_histogram("handoff_storage_credit_wait_seconds", "Wait for bulk credit.",
+                                 report.credit_waits);
+  for (size_t index = 0; index < kClassNames.size(); ++index) {
+    metrics.add_duration_histogram("handoff_storage_append_seconds",
+                                   "Time from an append's arrival until it is durable.",
+                                   statistics.append_latencies[index], {{"class", kClassNames[index]}});
+  }
+}
+
+}  // namespace
+
+void add_shard_totals(wire::StorageStatus& status, std::span<const ShardReport> reports,
+                      uint64_t configured_capacity) {
+  uint64_t total_free_bytes = 0;
+  uint64_t shared_free_bytes = std::numeric_limits<uint64_t>::max();
+  for (const ShardReport& report : reports) {
+    const engine::EngineStatistics& engine = report.engine;
+    status.add_durable_counters(report.durable_counter);
+    status.set_log_count(status.log_count() + report.replica_count);
+    status.set_used_bytes(status.used_bytes() + engine.used_bytes);
+    status.set_read_bytes(status.read_bytes() + engine.read_bytes);
+    status.set_appended_bytes(status.appended_bytes() + engine.appended_bytes);
+    status.set_device_written_bytes(status.device_written_bytes() + engine.device_written_bytes);
+    status.set_stale_epoch_rejection_count(status.stale_epoch_rejection_count() +
+                                           report.statistics.stale_epoch_rejection_count);
+    status.set_corrupt_range_count(status.corrupt_range_count() + report.statistics.corrupt_range_count);
+    status.set_repaired_range_count(status.repaired_range_count() + report.statistics.repaired_range_count);
+
+    const uint64_t free_bytes = engine.capacity_bytes - std::min(engine.capacity_bytes, engine.used_bytes);
+    total_free_bytes += free_bytes;
+    // Where the file system is the limit, every shard reports the same free space.
+    if (configured_capacity == 0 || engine.capacity_bytes < configured_capacity / reports.size()) {
+      shared_free_bytes = std::min(shared_free_bytes, free_bytes);
+    }
+  }
+  status.set_capacity_bytes(status.used_bytes() + std::min(total_free_bytes, shared_free_bytes));
+}
+
+MetricsSnapshot build_metrics(const wire::StorageStatus& status, std::span<const ShardReport> reports) {
+  MetricsSnapshot metrics;
+  for (const ShardReport& report : reports) {
+    add_shard_metrics(metrics, report);
+  }
+  metrics.add_gauge("handoff_storage_capacity_bytes", "Limit of the data log.",
+                    static_cast<double>(status.capacity_bytes()));
+  metrics.add_gauge("handoff_storage_quarantined", "1 until a quarantined server has rejoined.",
+                    status.is_quarantined() ? 1 : 0);
+  metrics.add_gauge("handoff_storage_retained_identities", "Quarantined server IDs whose data is kept.",
+                    status.retained_server_ids_size());
+  return metrics;
+}
+
+}  // namespace handoff::storage

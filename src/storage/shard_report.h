@@ -1,0 +1,37 @@
+#pragma once
+
+#include <set>
+#include <span>
+
+#include "common/metrics.h"
+#include "protocol/report.pb.h"
+#include "storage/shard_context.h"
+
+namespace handoff::storage {
+
+// A peer's name and address.
+using PeerAddress = std::pair<std::string, std::string>;
+
+// A copy of one shard's figures, for use on shard 0.
+struct ShardReport {
+  uint64_t durable_counter = 0;
+  // The value of durable_counter when the shard started.
+  uint64_t recovered_counter = 0;
+  uint64_t replica_count = 0;
+  uint64_t lease_holder_count = 0;
+  uint64_t waiting_credit_count = 0;
+  Histogram credit_waits;
+  ShardStatistics statistics;
+  engine::EngineStatistics engine;
+  // The other servers in the replicas' memberships.
+  std::set<PeerAddress> peers;
+};
+
+// Sets the counters and sizes of `status`. configured_capacity is 0 if only the file system limits the size.
+void add_shard_totals(wire::StorageStatus& status, std::span<const ShardReport> reports,
+                      uint64_t configured_capacity);
+
+// `status` is the result of add_shard_totals for `reports`.
+MetricsSnapshot build_metrics(const wire::StorageStatus& status, std::span<const ShardReport> reports);
+
+}  // namespace handoff::storage

@@ -1,0 +1,1 @@
+handoff_add_library(handoff_test_cluster handoff_repair handoff_simulator handoff_storage handoff_test_index)
