@@ -68,7 +68,7 @@ Result<pid_t> start_child(const ChildSetup& setup, const Descriptor& error_write
   sigset_t previous_set;
   sigfillset(&full_set);
   pthread_sigmask(SIG_SETMASK, &full_set, &previous_set);
-  const pid_t pid = vfork();
+  const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions)
   if (pid == 0) {
     execute_program(setup, error_writer.get());
   }

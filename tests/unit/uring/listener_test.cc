@@ -111,6 +111,8 @@ TEST_F(ListenerTest, CancelledAcceptLosesNoConnection) {
 }
 
 TEST_F(ListenerTest, AcceptSurvivesDescriptorExhaustion) {
+  // UBSan needs a free descriptor to check a type for the first time, so the logger is initialized here.
+  log_warning("this test makes accept fail with EMFILE");
   rlimit original_limit{};
   ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original_limit), 0);
   const rlimit exhausted_limit{.rlim_cur = 0, .rlim_max = original_limit.rlim_max};
