@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include <system_error>
 
@@ -81,6 +82,11 @@ class SocketStream final : public Stream {
     if (!std::exchange(connection_->is_closed, true)) {
       shutdown(connection_->socket.descriptor->get(), SHUT_RDWR);
     }
+  }
+
+  bool is_peer_closed() const override {
+    pollfd entry{.fd = connection_->socket.descriptor->get()};
+    return poll(&entry, 1, 0) == 1 && (entry.revents & POLLHUP) != 0;
   }
 
  private:

@@ -111,13 +111,14 @@ TEST_F(ListenerTest, CancelledAcceptLosesNoConnection) {
 }
 
 TEST_F(ListenerTest, AcceptSurvivesDescriptorExhaustion) {
-  // UBSan needs a free descriptor to check a type for the first time, so the logger is initialized here.
-  log_warning("this test makes accept fail with EMFILE");
   rlimit original_limit{};
   ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original_limit), 0);
   const rlimit exhausted_limit{.rlim_cur = 0, .rlim_max = original_limit.rlim_max};
   run_task([&]() -> Task<> {
     CO_ASSERT_OK_AND_ASSIGN(const auto listener, get_network().listen(unix_address_));
+    // UBSan needs a free descriptor for its first check of a type, so use the listener and the logger now.
+    CO_ASSERT_OK(co_await check_connection(*listener, unix_address_));
+    log_warning("this test makes accept fail: error={}", std::generic_category().message(EMFILE));
     CO_ASSERT_OK_AND_ASSIGN(const auto client, co_await get_network().connect(unix_address_));
     CO_ASSERT_TRUE(setrlimit(RLIMIT_NOFILE, &exhausted_limit) == 0);
     TaskScope scope;

@@ -106,6 +106,19 @@ TEST_P(UringStreamTest, WriteToAClosedPeerFailsWithoutSigpipe) {
 
 using SocketStreamTest = ShardFixture;
 
+TEST_F(SocketStreamTest, DetectsAClosedUnixPeerDespiteUnreadData) {
+  run_task([&]() -> Task<> {
+    const std::string address = "unix:" + directory_.get_child_path("socket");
+    CO_ASSERT_OK_AND_ASSIGN(const auto listener, get_network().listen(address));
+    CO_ASSERT_OK_AND_ASSIGN(auto client, co_await get_network().connect(address));
+    CO_ASSERT_OK_AND_ASSIGN(const auto server, co_await listener->accept());
+    CO_ASSERT_OK(co_await client->write_all({Buffer::copy_from("unread")}));
+    EXPECT_FALSE(server->is_peer_closed());
+    client.reset();
+    EXPECT_TRUE(server->is_peer_closed());
+  });
+}
+
 // Sanitizers cannot see the kernel's writes, so this test observes the buffer's lifetime directly.
 TEST_F(SocketStreamTest, CancelledReadOwnsItsBufferUntilTheCompletion) {
   run_task([&]() -> Task<> {
