@@ -1,0 +1,27 @@
+#pragma once
+
+#include <grpcpp/channel.h>
+#include <grpcpp/security/credentials.h>
+
+#include <optional>
+
+#include "common/result.h"
+#include "common/sizes.h"
+#include "security/tls_files.h"
+
+namespace handoff::api {
+
+inline constexpr int kMaxMessageSize = 64 * kMiB;
+
+// The functions block: they read files and resolve host names.
+
+Result<grpc::SslCredentialsOptions> read_tls_files(const security::TlsFiles& files);
+
+// Fails unless `address` is a loopback or "unix:" address, the only ones that are allowed without TLS.
+Result<> check_local_address(const std::string& address);
+
+// Returns a channel that uses mutual TLS if `tls` is set, ignores HTTP proxies and reconnects quickly.
+Result<std::shared_ptr<grpc::Channel>> create_channel(const std::string& address,
+                                                      const std::optional<security::TlsFiles>& tls);
+
+}  // namespace handoff::api

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "common/metrics.h"
+#include "controller/handlers/api_router.h"
+#include "controller/metadata/metadata_writer.h"
+#include "controller/operations/options.h"
+#include "rpc/server.h"
+
+namespace handoff::controller {
+
+// One controller process: a standby, or the leader. It runs on one event loop.
+class Controller {
+ public:
+  Controller(Runtime& runtime, MetadataStore& store, ControllerOptions options);
+
+  // Accepts the reports of hosts and storage servers, and returns the bound address.
+  Result<std::string> listen(const std::string& address) { return server_.listen(address); }
+  // Starts to campaign for the leadership. advertised_address appears in the cluster status.
+  void start(std::string advertised_address);
+  // Ends the term and lets a standby take over at once.
+  Task<> stop();
+
+  // Runs one API call. Fails with kUnavailable unless this controller is the leader until the call ends.
+  Task<Result<>> handle_api_call(std::string method_name, std::shared_ptr<ApiStream> stream);
+
+  bool is_serving() const { return is_serving_; }
+  MetricsSnapshot collect_metrics() const;
+
+ private:
+  template <typename Function>
+  std::invoke_result_t<Function&, Term&> run_in_term(Function function);
+  Failure make_standby_error() const;
+  Task<> campaign_forever(std::string advertised_address);
+  Task<Result<>> lead_until_deposed();
+  Task<> serve_after_first_reports();
+
+  Runtime& runtime_;
+  MetadataStore& store_;
+  const ControllerOptions options_;
+  const ApiRouter router_;
+  std::optional<LeaderElection> election_;
+  // Not null while this controller is the leader.
+  Term* term_ = nullptr;
+  const MetadataWriter* writer_ = nullptr;
+  bool is_serving_ = false;
+  uint64_t term_count_ = 0;
+  TaskScope campaign_;
+  rpc::Server server_;
+};
+
+}  // namespace handoff::controller

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "controller/metadata/metadata_store.h"
+#include "io/runtime.h"
+#include "security/tls_files.h"
+
+namespace handoff::controller {
+
+// Returns a store that uses one of `endpoints` ("host:port") at a time, and the next one when a call fails.
+// It connects on first use. It also compacts etcd's history, which otherwise grows until etcd is full.
+Result<std::unique_ptr<MetadataStore>> connect_to_etcd(Runtime& runtime,
+                                                       const std::vector<std::string>& endpoints,
+                                                       const std::optional<security::TlsFiles>& tls);
+
+}  // namespace handoff::controller

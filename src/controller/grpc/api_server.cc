@@ -1,0 +1,197 @@
+#include "controller/grpc/api_server.h"
+
+#include <grpcpp/generic/async_generic_service.h>
+#include <grpcpp/impl/codegen/proto_utils.h>
+#include <grpcpp/security/server_credentials.h>
+#include <grpcpp/server.h>
+#include <grpcpp/server_builder.h>
+
+#include "api/channel.h"
+#include "api/status.h"
+#include "common/scope_exit.h"
+#include "controller/grpc/completion_poller.h"
+#include "security/peer_identity.h"
+
+namespace handoff::controller {
+namespace {
+
+using google::protobuf::Message;
+
+constexpr std::string_view kMethodPrefix = "/handoff.v1.Controller/";
+constexpr int kMaxRequestSize = 16 * kMiB;
+constexpr size_t kMaxCallCount = 32'768;
+constexpr size_t kPendingAcceptCount = 32;
+constexpr Duration kMessageTimeout = 2min;
+
+class GrpcCall : public ApiStream, public std::enable_shared_from_this<GrpcCall> {
+ public:
+  explicit GrpcCall(const CompletionPoller& poller) : poller_(poller) {}
+
+  Future<bool> accept(grpc::AsyncGenericService& service, grpc::ServerCompletionQueue& queue) {
+    return start_operation([&](void* tag) { service.RequestCall(&context_, &stream_, &queue, &queue, tag); });
+  }
+
+  const std::string& get_method() const { return context_.method(); }
+
+  // Returns the client's verified certificate, or an empty string.
+  std::string get_certificate() const {
+    const auto values = context_.auth_context()->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
+    return values.empty() ? "" : std::string(values[0].data(), values[0].size());
+  }
+
+  Task<Result<>> read_message(Message& message) override {
+    CO_RETURN_IF_ERROR(
+        co_await wait_for_client(start_operation([this](void* tag) { stream_.Read(&input_, tag); })));
+    if (!grpc::SerializationTraits<Message>::Deserialize(&input_, &message).ok()) {
+      co_return make_error(ErrorCode::kInvalidArgument, "the request is not a valid {}",
+                           message.GetTypeName());
+    }
+    co_return {};
+  }
+
+  Task<Result<>> write_message(const Message& message) override {
+    const grpc::Slice slice(message.SerializeAsString());
+    return wait_for_client(
+        start_operation([&](void* tag) { stream_.Write(grpc::ByteBuffer(&slice, 1), tag); }));
+  }
+
+  void finish(const grpc::Status& status) {
+    start_operation([&](void* tag) { stream_.Finish(status, tag); });
+  }
+
+ private:
+  Future<bool> start_operation(const std::function<void(void* tag)>& start) {
+    return poller_.start_operation(shared_from_this(), start);
+  }
+
+  Task<Result<>> wait_for_client(Future<bool> completion) {
+    const std::optional<bool> is_ok = co_await completion.wait_until(get_time() + kMessageTimeout);
+    if (!is_ok) {
+      context_.TryCancel();
+    }
+    if (!is_ok.value_or(false)) {
+      co_return make_error(ErrorCode::kCancelled, "the client {} the stream",
+                           is_ok ? "ended" : "stopped using");
+    }
+    co_return {};
+  }
+
+  const CompletionPoller& poller_;
+  grpc::GenericServerContext context_;
+  grpc::GenericServerAsyncReaderWriter stream_{&context_};
+  grpc::ByteBuffer input_;
+};
+
+Result<std::shared_ptr<grpc::ServerCredentials>> make_credentials(
+    const std::string& address, const std::optional<security::TlsFiles>& tls) {
+  if (!tls) {
+    RETURN_IF_ERROR(api::check_local_address(address));
+    return grpc::InsecureServerCredentials();
+  }
+  ASSIGN_OR_RETURN(const auto files, api::read_tls_files(*tls));
+  grpc::SslServerCredentialsOptions options(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
+  options.pem_root_certs = files.pem_root_certs;
+  options.pem_key_cert_pairs.push_back({files.pem_private_key, files.pem_cert_chain});
+  return grpc::SslServerCredentials(options);
+}
+
+class GrpcApiServer : public ApiServer {
+ public:
+  GrpcApiServer(ApiHandler handler, bool has_tls) : handler_(std::move(handler)), has_tls_(has_tls) {}
+
+  ~GrpcApiServer() override {
+    tasks_.cancel_all();
+    if (server_) {
+      server_->Shutdown(std::chrono::system_clock::now() + 100ms);
+    }
+  }
+
+  Result<> start(Runtime& runtime, const std::string& address,
+                 std::shared_ptr<grpc::ServerCredentials> credentials) {
+    grpc::ServerBuilder builder;
+    builder.AddListeningPort(address, std::move(credentials), &port_);
+    builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+    builder.SetMaxReceiveMessageSize(kMaxRequestSize);
+    builder.RegisterAsyncGenericService(&service_);
+    queue_ = builder.AddCompletionQueue();
+    server_ = builder.BuildAndStart();
+    poller_.emplace(runtime, *queue_);
+    if (!server_) {
+      return make_error(ErrorCode::kUnavailable, "cannot listen for API calls on {}", address);
+    }
+    for (size_t index = 0; index < kPendingAcceptCount; ++index) {
+      tasks_.spawn(accept_calls());
+    }
+    return {};
+  }
+
+  int get_port() const override { return port_; }
+
+ private:
+  Task<> accept_calls() {
+    while (true) {
+      auto call = std::make_shared<GrpcCall>(*poller_);
+      if (!co_await call->accept(service_, *queue_).wait()) {
+        co_return;
+      }
+      tasks_.spawn(serve_call(std::move(call)));
+    }
+  }
+
+  Task<> serve_call(std::shared_ptr<GrpcCall> call) {
+    Result<> result = make_error(ErrorCode::kUnavailable, "the controller is shutting down");
+    ++call_count_;
+    const ScopeExit finish_call([&] {
+      --call_count_;
+      call->finish(result ? grpc::Status::OK : api::encode_status(result.error()));
+    });
+    result = co_await run_handler(call);
+  }
+
+  Result<> check_is_operator(std::string certificate) {
+    if (certificate != last_operator_certificate_) {
+      ASSIGN_OR_RETURN(const PeerIdentity peer, security::parse_peer_identity(certificate));
+      RETURN_IF_ERROR(security::check_peer_identity(peer, {Role::kOperator}));
+      last_operator_certificate_ = std::move(certificate);
+    }
+    return {};
+  }
+
+  Task<Result<>> run_handler(std::shared_ptr<GrpcCall> call) {
+    if (has_tls_) {
+      CO_RETURN_IF_ERROR(check_is_operator(call->get_certificate()));
+    }
+    if (call_count_ > kMaxCallCount) {
+      co_return make_error(ErrorCode::kLimitExceeded, "more than {} API calls are in progress",
+                           kMaxCallCount);
+    }
+    const std::string& path = call->get_method();
+    co_return co_await handler_(path.substr(path.starts_with(kMethodPrefix) ? kMethodPrefix.size() : 0),
+                                call);
+  }
+
+  const ApiHandler handler_;
+  const bool has_tls_;
+  // Avoids parsing the same certificate for every call.
+  std::optional<std::string> last_operator_certificate_;
+  int port_ = 0;
+  size_t call_count_ = 0;
+  grpc::AsyncGenericService service_;
+  std::unique_ptr<grpc::ServerCompletionQueue> queue_;
+  std::unique_ptr<grpc::Server> server_;
+  std::optional<CompletionPoller> poller_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ApiServer>> start_api_server(Runtime& runtime, const std::string& address,
+                                                    const std::optional<security::TlsFiles>& tls,
+                                                    ApiHandler handler) {
+  ASSIGN_OR_RETURN(auto credentials, make_credentials(address, tls));
+  auto server = std::make_unique<GrpcApiServer>(std::move(handler), tls.has_value());
+  RETURN_IF_ERROR(server->start(runtime, address, std::move(credentials)));
+  return server;
+}
+
+}  // namespace handoff::controller

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "controller/handlers/api_stream.h"
+
+namespace handoff::controller {
+
+struct Term;
+
+// The methods of the service handoff.v1.Controller, independent of the transport.
+class ApiRouter {
+ public:
+  using StreamHandler = std::function<Task<Result<>>(Term&, ApiStream&)>;
+
+  ApiRouter();
+
+  // method_name is unqualified: "CreateDisk".
+  Task<Result<>> dispatch_call(Term& term, std::string method_name, ApiStream& stream) const;
+
+  void add_streaming_method(std::string name, StreamHandler handler);
+
+  // `handler` returns Result<Response> or Task<Result<Response>>. Its result is sent once everything that
+  // it may have read or written is durable.
+  template <typename Request, typename Return>
+  void add_method(std::string name, Return (*handler)(Term&, const Request&)) {
+    add_streaming_method(std::move(name), [handler](Term& term, ApiStream& stream) -> Task<Result<>> {
+      Request request;
+      CO_RETURN_IF_ERROR(co_await stream.read_message(request));
+      auto response = co_await make_task(handler(term, request));
+      co_await sync_inventory(term);
+      CO_ASSIGN_OR_RETURN(const auto message, std::move(response));
+      co_return co_await stream.write_message(message);
+    });
+  }
+
+ private:
+  template <typename T>
+  static Task<T> make_task(Task<T> task) {
+    return task;
+  }
+  template <typename T>
+  static Task<Result<T>> make_task(Result<T> result) {
+    co_return std::move(result);
+  }
+  static Task<> sync_inventory(Term& term);
+
+  std::map<std::string, StreamHandler> handlers_;
+};
+
+void add_cluster_methods(ApiRouter& router);
+void add_host_methods(ApiRouter& router);
+void add_storage_methods(ApiRouter& router);
+void add_image_methods(ApiRouter& router);
+void add_disk_methods(ApiRouter& router);
+void add_vm_methods(ApiRouter& router);
+void add_migration_methods(ApiRouter& router);
+void add_drain_methods(ApiRouter& router);
+void add_rollout_methods(ApiRouter& router);
+
+}  // namespace handoff::controller

@@ -1,0 +1,32 @@
+#include "controller/handlers/cluster_summary.h"
+#include "controller/handlers/handler_support.h"
+
+namespace handoff::controller {
+namespace {
+
+void add_members(v1::ClusterStatus& status, const char* role, const std::vector<StoreMember>& members) {
+  for (const StoreMember& member : members) {
+    v1::Node& node = *status.add_nodes();
+    node.set_name(member.name);
+    node.set_role(role);
+    node.set_state(member.is_up ? v1::NODE_STATE_UP : v1::NODE_STATE_DOWN);
+    node.set_address(member.address);
+    node.set_is_leader(member.is_leader);
+  }
+}
+
+Task<Result<v1::ClusterStatus>> get_cluster_status(Term& term, const wire::Empty& /*request*/) {
+  CO_ASSIGN_OR_RETURN(const auto etcd_members, co_await term.store.list_members());
+  CO_ASSIGN_OR_RETURN(const auto controllers, co_await term.election.list_controllers());
+  v1::ClusterStatus status;
+  add_members(status, "etcd", etcd_members);
+  add_members(status, "controller", controllers);
+  status.MergeFrom(summarize_cluster(term));
+  co_return status;
+}
+
+}  // namespace
+
+void add_cluster_methods(ApiRouter& router) { router.add_method("GetClusterStatus", get_cluster_status); }
+
+}  // namespace handoff::controller

@@ -1,0 +1,127 @@
+#include "controller/handlers/cluster_summary.h"
+
+#include <boost/algorithm/string/case_conv.hpp>
+
+#include "controller/operations/term.h"
+#include "controller/state/group_record.h"
+
+namespace handoff::controller {
+namespace {
+
+// "VM_STATE_RUNNING" becomes "running".
+std::string format_label(const std::string& enumerator) {
+  return boost::to_lower_copy(enumerator.substr(enumerator.rfind('_') + 1));
+}
+
+void add_node(v1::ClusterStatus& status, const char* role, const auto& descriptor, v1::NodeState state) {
+  v1::Node& node = *status.add_nodes();
+  node.set_name(descriptor.name());
+  node.set_role(role);
+  node.set_state(state);
+  node.set_address(descriptor.address());
+}
+
+void add_state_metrics(const Term& term, const v1::ClusterStatus& status, MetricsSnapshot& metrics) {
+  for (const char* role : {"storage", "host"}) {
+    for (int state = v1::NodeState_MIN; state <= v1::NodeState_MAX; ++state) {
+      const auto is_match = [&](const v1::Node& node) {
+        return node.role() == role && node.state() == state;
+      };
+      metrics.add_gauge("handoff_controller_nodes", "Hosts and storage servers by state.",
+                        std::count_if(status.nodes().begin(), status.nodes().end(), is_match),
+                        {{"role", role}, {"state", format_label(v1::NodeState_Name(state))}});
+    }
+  }
+  std::array<uint64_t, v1::VmState_ARRAYSIZE> vm_counts{};
+  for (const auto& [name, group] : term.inventory.vms) {
+    ++vm_counts.at(get_vm_state(term, *group));
+  }
+  for (int state = v1::VmState_MIN; state <= v1::VmState_MAX; ++state) {
+    metrics.add_gauge("handoff_controller_vms", "VMs by state.", vm_counts.at(state),
+                      {{"state", format_label(v1::VmState_Name(state))}});
+  }
+}
+
+void add_migration_metrics(const MigrationStatistics& statistics, MetricsSnapshot& metrics) {
+  metrics.add_gauge("handoff_controller_active_migrations", "Migrations without an outcome.",
+                    statistics.active_count);
+  for (int outcome = wire::MIGRATION_OUTCOME_COMPLETED; outcome <= wire::MigrationOutcome_MAX; ++outcome) {
+    const auto count = statistics.outcome_counts.find(static_cast<wire::MigrationOutcome>(outcome));
+    metrics.add_counter("handoff_controller_migrations_total", "Ended migrations by outcome.",
+                        count == statistics.outcome_counts.end() ? 0 : count->second,
+                        {{"outcome", format_label(wire::MigrationOutcome_Name(outcome))}});
+  }
+  metrics.add_duration_histogram("handoff_controller_migration_pause_seconds",
+                                 "Guest pauses, as the source hosts report them.", statistics.pauses);
+  metrics.add_duration_histogram("handoff_controller_migration_duration_seconds",
+                                 "Durations of completed migrations.", statistics.completed_durations);
+}
+
+}  // namespace
+
+v1::VmState get_vm_state(const Term& term, const Group& group) {
+  if (group.migration) {
+    return v1::VM_STATE_MIGRATING;
+  }
+  if (!group.record.should_run()) {
+    return is_attached(group.record) ? v1::VM_STATE_STOPPING : v1::VM_STATE_STOPPED;
+  }
+  if (!group.record.has_owner() || !group.record.opening_host().empty()) {
+    return v1::VM_STATE_STARTING;
+  }
+  const bool is_host_down =
+      term.inventory.hosts.at(group.record.owner().host())->state == v1::NODE_STATE_DOWN;
+  return is_host_down ? v1::VM_STATE_UNKNOWN : v1::VM_STATE_RUNNING;
+}
+
+v1::ClusterStatus summarize_cluster(const Term& term) {
+  const Inventory& inventory = term.inventory;
+  v1::ClusterStatus status;
+  for (const auto& [name, server] : inventory.list_visible_servers()) {
+    if (!server->record.is_superseded()) {
+      add_node(status, "storage", server->get_descriptor(), server->state);
+    }
+    if (server->is_up()) {
+      status.set_storage_capacity_bytes(status.storage_capacity_bytes() +
+                                        server->record.status().capacity_bytes());
+      status.set_storage_used_bytes(status.storage_used_bytes() + server->record.status().used_bytes());
+    }
+  }
+  for (const auto& [name, host] : inventory.hosts) {
+    add_node(status, "host", host->record, host->state);
+  }
+  for (const auto& [name, disk] : inventory.disks) {
+    status.set_provisioned_bytes(status.provisioned_bytes() + disk.record.volume().size());
+  }
+  *status.mutable_replica_health() = term.repair.compute_health();
+  status.set_vm_count(inventory.vms.size());
+  status.set_disk_count(inventory.disks.size());
+  status.set_image_count(
+      std::ranges::count_if(inventory.images, [](const auto& entry) { return entry.second.is_complete(); }));
+  status.set_active_migration_count(term.migrations.get_statistics().active_count);
+  return status;
+}
+
+void add_term_metrics(const Term& term, MetricsSnapshot& metrics) {
+  const v1::ClusterStatus status = summarize_cluster(term);
+  const v1::ReplicaHealth& health = status.replica_health();
+  const auto add_gauge = [&](const std::string& name, std::string_view help, uint64_t value) {
+    metrics.add_gauge("handoff_controller_" + name, help, value);
+  };
+  add_gauge("disks", "Disks.", status.disk_count());
+  add_gauge("provisioned_bytes", "The sum of the sizes of all disks.", status.provisioned_bytes());
+  add_gauge("storage_capacity_bytes", "Capacity of the storage servers that are up.",
+            status.storage_capacity_bytes());
+  add_gauge("storage_used_bytes", "Used space of the storage servers that are up.",
+            status.storage_used_bytes());
+  add_gauge("logs", "Replicated logs.", health.log_count());
+  add_gauge("degraded_logs", "Logs with a quorum, but with an unhealthy replica.",
+            health.degraded_log_count());
+  add_gauge("unavailable_logs", "Logs without a healthy quorum.", health.unavailable_log_count());
+  add_gauge("repairing_logs", "Logs with a queued or running repair.", health.repairing_log_count());
+  add_gauge("active_drains", "Drains that have not ended.", term.drains.get_active_count());
+  add_state_metrics(term, status, metrics);
+  add_migration_metrics(term.migrations.get_statistics(), metrics);
+}
+
+}  // namespace handoff::controller

@@ -1,0 +1,39 @@
+#include "controller/handlers/handler_support.h"
+
+namespace handoff::controller {
+
+Result<> check_limit(std::string_view field, uint64_t value, uint64_t max_value) {
+  if (value > max_value) {
+    return make_error(ErrorCode::kInvalidArgument, "{}={} exceeds the limit of {}", field, value, max_value);
+  }
+  return {};
+}
+
+Result<> validate_migration_options(const wire::MigrationOptions& options) {
+  constexpr Duration kMaxDuration = 24h;
+  RETURN_IF_ERROR(check_limit("pause_deadline_ns", options.pause_deadline_ns(), kMaxDuration.count()));
+  RETURN_IF_ERROR(check_limit("converge_timeout_ns", options.converge_timeout_ns(), kMaxDuration.count()));
+  return check_limit("hold_duration_ns", options.hold_duration_ns(), kMaxDuration.count());
+}
+
+Task<Result<GroupLock>> lock_standalone_disk(Term& term, std::string disk_name) {
+  CO_ASSIGN_OR_RETURN(const auto group, term.inventory.find_disk_group(disk_name));
+  if (group->record.has_vm()) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "disk {} belongs to vm {}{}", disk_name,
+                         group->get_name(),
+                         group->record.has_owner() ? " on host " + group->record.owner().host() : "");
+  }
+  co_return co_await term.groups.lock_group(group);
+}
+
+Task<Result<>> check_disk_is_detached(Term& term, Group& group) {
+  co_await term.groups.refresh_group(group);
+  if (!group.hosts.empty()) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "disk {} is attached to host {}; detach it first",
+                         group.get_name(),
+                         group.record.has_owner() ? group.record.owner().host() : *group.hosts.begin());
+  }
+  co_return {};
+}
+
+}  // namespace handoff::controller

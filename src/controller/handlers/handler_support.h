@@ -1,0 +1,50 @@
+#pragma once
+
+// What the files that implement API methods have in common.
+
+#include "api/controller.pb.h"
+#include "controller/handlers/api_router.h"
+#include "controller/operations/term.h"
+
+namespace handoff::controller {
+
+inline constexpr size_t kMaxPageSize = kMiB;
+inline constexpr Duration kMaxWaitDuration = 60s;
+
+// Fills one page of `list` from the entries of a map that follow last_key. add_entry(value) appends zero or
+// one message to the list and returns it, or nullptr.
+template <typename Map, typename List, typename AddEntry>
+void fill_page(const Map& entries, const typename Map::key_type& last_key, List& list, AddEntry add_entry) {
+  size_t size = 0;
+  for (auto entry = entries.upper_bound(last_key); entry != entries.end(); ++entry) {
+    const google::protobuf::Message* message = add_entry(entry->second);
+    size += message == nullptr ? 0 : message->ByteSizeLong();
+    if (size >= kMaxPageSize) {
+      list.set_next_page_token(fmt::format("{}", entry->first));
+      return;
+    }
+  }
+}
+
+inline TimePoint get_wait_deadline(const v1::OperationRequest& request) {
+  return get_time() + Duration(std::min<uint64_t>(request.wait_ns(), kMaxWaitDuration.count()));
+}
+
+// Fails with kInvalidArgument, naming `field`, if value exceeds max_value.
+Result<> check_limit(std::string_view field, uint64_t value, uint64_t max_value);
+Result<> validate_migration_options(const wire::MigrationOptions& options);
+
+// Fails if the request's optional `host` field names no host.
+Result<> check_host_filter(const Term& term, const auto& request) {
+  if (!request.host().empty()) {
+    RETURN_IF_ERROR(term.inventory.find_host(request.host()));
+  }
+  return {};
+}
+
+// Locks the group of a disk that belongs to no VM.
+Task<Result<GroupLock>> lock_standalone_disk(Term& term, std::string disk_name);
+// Fails, naming the host, if the standalone disk has an owner or an incoming export.
+Task<Result<>> check_disk_is_detached(Term& term, Group& group);
+
+}  // namespace handoff::controller

@@ -1,0 +1,85 @@
+#include "controller/handlers/handler_support.h"
+
+namespace handoff::controller {
+namespace {
+
+v1::Host describe_host(const Host& host) {
+  v1::Host description;
+  description.set_name(host.get_name());
+  description.set_address(host.record.address());
+  description.set_state(host.state);
+  description.set_is_cordoned(host.record.is_cordoned());
+  *description.mutable_labels() = host.record.labels();
+  description.set_incarnation(host.record.incarnation());
+  description.set_vm_count(host.load.vm_count);
+  description.set_max_vm_count(host.record.max_vm_count());
+  description.set_vm_memory_bytes(host.load.memory_bytes);
+  description.set_vm_memory_capacity_bytes(host.record.vm_memory_capacity_bytes());
+  description.set_disk_count(host.load.disk_count);
+  *description.mutable_cache() = host.cache;
+  return description;
+}
+
+Result<v1::HostList> list_hosts(Term& term, const v1::ListRequest& request) {
+  v1::HostList list;
+  fill_page(term.inventory.hosts, request.page_token(), list,
+            [&](const auto& host) { return &(*list.add_hosts() = describe_host(*host)); });
+  return list;
+}
+
+Task<Result<v1::Host>> get_host(Term& term, const v1::NameRequest& request) {
+  CO_ASSIGN_OR_RETURN(const auto host, term.inventory.find_host(request.name()));
+  const auto status = co_await term.host_client.fetch_status(request.name());
+  v1::Host description = describe_host(*host);
+  if (status) {
+    description.set_is_fresh(true);
+    *description.mutable_cache() = (*status)->cache();
+    description.set_is_safe_to_reboot(host->record.is_cordoned() && host->group_ids.empty() &&
+                                      (*status)->groups().empty());
+  }
+  if (description.is_safe_to_reboot()) {
+    co_await term.inventory.confirm_leadership();
+  }
+  co_return description;
+}
+
+template <bool kIsCordoned>
+Result<v1::Host> set_cordoned(Term& term, const v1::NameRequest& request) {
+  ASSIGN_OR_RETURN(const auto host, term.inventory.find_host(request.name()));
+  if (!kIsCordoned) {
+    RETURN_IF_ERROR(term.drains.check_not_draining(request.name()));
+  }
+  host->record.set_is_cordoned(kIsCordoned);
+  term.inventory.save_record(host->record);
+  term.inventory.placement_changed.notify_all();
+  return describe_host(*host);
+}
+
+Result<wire::Empty> delete_host(Term& term, const v1::NameRequest& request) {
+  ASSIGN_OR_RETURN(const auto host, term.inventory.find_host(request.name()));
+  RETURN_IF_ERROR(term.drains.check_not_draining(request.name()));
+  if (!host->is_timed_out) {
+    return make_error(ErrorCode::kFailedPrecondition, "host {} is not down; drain it and stop it first",
+                      request.name());
+  }
+  if (!host->group_ids.empty()) {
+    const Group& group = *term.inventory.groups.at(*host->group_ids.begin());
+    return make_error(ErrorCode::kFailedPrecondition, "{} {} is still recorded on host {}", group.get_kind(),
+                      group.get_name(), request.name());
+  }
+  term.inventory.erase_record(host->record);
+  term.inventory.hosts.erase(request.name());
+  return wire::Empty();
+}
+
+}  // namespace
+
+void add_host_methods(ApiRouter& router) {
+  router.add_method("ListHosts", list_hosts);
+  router.add_method("GetHost", get_host);
+  router.add_method("CordonHost", set_cordoned<true>);
+  router.add_method("UncordonHost", set_cordoned<false>);
+  router.add_method("DeleteHost", delete_host);
+}
+
+}  // namespace handoff::controller

@@ -1,0 +1,90 @@
+#include "common/names.h"
+#include "controller/handlers/handler_support.h"
+
+namespace handoff::controller {
+namespace {
+
+constexpr Duration kMaxLeaseDuration = 1h;
+constexpr size_t kMaxRolloutCount = 1000;
+
+v1::Rollout describe_rollout(const Rollout& rollout) {
+  v1::Rollout description = rollout.record;
+  description.set_lease_remaining_ns(std::max<Duration>(0s, rollout.lease_expiry_time - get_time()).count());
+  return description;
+}
+
+Result<> check_lease_has_expired(const Rollout& rollout) {
+  if (rollout.lease_expiry_time > get_time()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "rollout {} is being run by {}, whose lease ends in {:.1f} s", rollout.record.name(),
+                      quote_text(rollout.record.runner()),
+                      to_seconds(rollout.lease_expiry_time - get_time()));
+  }
+  return {};
+}
+
+Result<> check_update(const Rollout& current, const v1::Rollout& update) {
+  if (update.revision() != current.record.revision()) {
+    return make_error(ErrorCode::kStaleEpoch, "rollout {} has changed: revision={} expected_revision={}",
+                      update.name(), current.record.revision(), update.revision());
+  }
+  if (current.record.is_cancelled() && !update.is_cancelled()) {
+    return make_error(ErrorCode::kFailedPrecondition, "rollout {} is cancelled", update.name());
+  }
+  const bool has_new_runner = !update.runner().empty() && update.runner() != current.record.runner();
+  return has_new_runner ? check_lease_has_expired(current) : Result<>();
+}
+
+Result<v1::Rollout> put_rollout(Term& term, const v1::PutRolloutRequest& request) {
+  const v1::Rollout& update = request.rollout();
+  RETURN_IF_ERROR(validate_name("rollout", update.name()));
+  RETURN_IF_ERROR(check_message_size(update, kMiB));
+  RETURN_IF_ERROR(check_limit("lease_duration_ns", request.lease_duration_ns(), kMaxLeaseDuration.count()));
+  auto& rollouts = term.inventory.rollouts;
+  const bool is_new = !rollouts.contains(update.name());
+  RETURN_IF_ERROR(check_limit("rollout_count", rollouts.size() + (is_new ? 1 : 0), kMaxRolloutCount));
+  Rollout rollout = is_new ? Rollout{.lease_expiry_time = get_time()} : rollouts.at(update.name());
+  RETURN_IF_ERROR(check_update(rollout, update));
+
+  if (update.runner().empty()) {
+    rollout.lease_expiry_time = get_time();
+  } else if (request.lease_duration_ns() != 0) {
+    rollout.lease_expiry_time = get_time() + Duration(request.lease_duration_ns());
+  }
+  rollout.record = update;
+  rollout.record.set_revision(update.revision() + 1);
+  rollout.record = describe_rollout(rollout);
+  term.inventory.save_record(rollout.record);
+  return (rollouts[update.name()] = std::move(rollout)).record;
+}
+
+Result<v1::RolloutList> list_rollouts(Term& term, const v1::ListRequest& request) {
+  v1::RolloutList list;
+  fill_page(term.inventory.rollouts, request.page_token(), list,
+            [&](const Rollout& rollout) { return &(*list.add_rollouts() = describe_rollout(rollout)); });
+  return list;
+}
+
+Result<v1::Rollout> get_rollout(Term& term, const v1::NameRequest& request) {
+  ASSIGN_OR_RETURN(const Rollout* const rollout, term.inventory.find_rollout(request.name()));
+  return describe_rollout(*rollout);
+}
+
+Result<wire::Empty> delete_rollout(Term& term, const v1::NameRequest& request) {
+  ASSIGN_OR_RETURN(const Rollout* const rollout, term.inventory.find_rollout(request.name()));
+  RETURN_IF_ERROR(check_lease_has_expired(*rollout));
+  term.inventory.erase_record(rollout->record);
+  term.inventory.rollouts.erase(request.name());
+  return wire::Empty();
+}
+
+}  // namespace
+
+void add_rollout_methods(ApiRouter& router) {
+  router.add_method("PutRollout", put_rollout);
+  router.add_method("ListRollouts", list_rollouts);
+  router.add_method("GetRollout", get_rollout);
+  router.add_method("DeleteRollout", delete_rollout);
+}
+
+}  // namespace handoff::controller

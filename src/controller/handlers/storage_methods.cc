@@ -1,0 +1,197 @@
+#include "controller/handlers/handler_support.h"
+#include "controller/state/layouts.h"
+#include "repair/repair.h"
+
+namespace handoff::controller {
+namespace {
+
+constexpr int kMaxListedProblemCount = 20;
+constexpr size_t kMaxConcurrentComparisonCount = 16;
+// How long the reboot check waits for replicas that are catching up.
+constexpr Duration kCatchUpTimeout = 3s;
+constexpr Duration kCatchUpCheckInterval = 100ms;
+
+v1::StorageServer describe_server(const StorageServer& server) {
+  v1::StorageServer description;
+  description.set_name(server.get_name());
+  description.set_state(server.state);
+  description.set_is_decommissioning(server.record.is_decommissioning());
+  description.set_replica_count(server.log_ids.size());
+  *description.mutable_status() = server.record.status();
+  return description;
+}
+
+std::string describe_log(const Inventory& inventory, const stored::Log& log) {
+  if (const auto group = inventory.find_group(log.group_id())) {
+    return fmt::format("ownership log {} of {} {}", log.id(), (*group)->get_kind(), (*group)->get_name());
+  }
+  return fmt::format("log {} of {}", log.id(),
+                     log.has_image() ? "image " + log.image() : "disk " + log.disk());
+}
+
+Result<v1::StorageServerList> list_servers(Term& term, const v1::ListRequest& request) {
+  v1::StorageServerList list;
+  fill_page(term.inventory.list_visible_servers(), request.page_token(), list,
+            [&](const StorageServer* server) { return &(*list.add_servers() = describe_server(*server)); });
+  return list;
+}
+
+Result<v1::StorageServer> get_server(Term& term, const v1::NameRequest& request) {
+  ASSIGN_OR_RETURN(const StorageServer* const server, term.inventory.find_server(request.name()));
+  return describe_server(*server);
+}
+
+template <bool kIsDecommissioning>
+Result<v1::StorageServer> set_decommissioning(Term& term, const v1::NameRequest& request) {
+  ASSIGN_OR_RETURN(StorageServer* const server, term.inventory.find_server(request.name()));
+  const bool was_decommissioning = server->record.is_decommissioning();
+  server->record.set_is_decommissioning(kIsDecommissioning);
+  if (const auto servers = select_replica_set(term.inventory, term.context.runtime);
+      kIsDecommissioning && !servers) {
+    server->record.set_is_decommissioning(was_decommissioning);
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "cannot decommission storage server {}; add a server first: {}", request.name(),
+                      servers.error().message);
+  }
+  term.storage_registry.save_server(*server);
+  return describe_server(*server);
+}
+
+Result<wire::Empty> delete_server(Term& term, const v1::NameRequest& request) {
+  ASSIGN_OR_RETURN(StorageServer* const server, term.inventory.find_server(request.name()));
+  if (server->is_up() || !server->log_ids.empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "decommission and stop storage server {} first: is_up={} replica_count={}",
+                      request.name(), server->is_up(), server->log_ids.size());
+  }
+  server->record.set_is_superseded(true);
+  term.storage_registry.save_server(*server);
+  return wire::Empty();
+}
+
+Task<Result<v1::StorageRebootCheck>> check_reboot(Term& term, const v1::CheckStorageRebootRequest& request) {
+  std::set<uint64_t> rebooting_ids;
+  for (const std::string& name : request.names()) {
+    CO_ASSIGN_OR_RETURN(const StorageServer* const server, term.inventory.find_server(name));
+    rebooting_ids.insert(server->get_id());
+  }
+  if (rebooting_ids.empty()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "the check needs at least one storage server");
+  }
+  std::set<uint64_t> excluded_ids = co_await term.scanner.request_scan().wait();
+  excluded_ids.insert(rebooting_ids.begin(), rebooting_ids.end());
+  std::set<uint64_t> log_ids;
+  for (const uint64_t server_id : rebooting_ids) {
+    const std::set<uint64_t>& server_log_ids = term.inventory.servers.at(server_id).log_ids;
+    log_ids.insert(server_log_ids.begin(), server_log_ids.end());
+  }
+  const auto keeps_quorum = [&](uint64_t log_id) {
+    const auto log = term.logs.find_live_log(log_id);
+    return !log || term.repair.has_healthy_quorum(**log, excluded_ids);
+  };
+  const TimePoint deadline = get_time() + kCatchUpTimeout;
+  std::erase_if(log_ids, keeps_quorum);
+  while (get_time() < deadline &&
+         std::ranges::any_of(log_ids, std::bind_front(&StorageRepair::is_repairing, &term.repair))) {
+    co_await sleep_for(kCatchUpCheckInterval);
+    std::erase_if(log_ids, keeps_quorum);
+  }
+
+  v1::StorageRebootCheck check;
+  check.set_is_safe(log_ids.empty());
+  check.set_blocking_log_count(log_ids.size());
+  for (auto log_id = log_ids.begin();
+       log_id != log_ids.end() && check.reasons_size() < kMaxListedProblemCount; ++log_id) {
+    const Log& log = term.inventory.logs.at(*log_id);
+    std::string& reason = *check.add_reasons() =
+        describe_log(term.inventory, log.record) + " would lose its quorum:";
+    for (const uint64_t server_id : log.indexed_server_ids) {
+      const char* state = contains_value(log.lagging_server_ids, server_id) ? "lagging" : "current";
+      state = excluded_ids.contains(server_id) ? "unreachable" : state;
+      reason += fmt::format(" {}={}", term.inventory.servers.at(server_id).get_name(),
+                            rebooting_ids.contains(server_id) ? "rebooting" : state);
+    }
+  }
+  co_return check;
+}
+
+Result<v1::RebalancePlan> rebalance_storage(Term& term, const wire::Empty& /*request*/) {
+  v1::RebalancePlan plan;
+  plan.set_move_count(term.repair.start_rebalance());
+  return plan;
+}
+
+Result<std::vector<uint64_t>> list_logs_to_verify(Inventory& inventory,
+                                                  const v1::VerifyStorageRequest& request) {
+  std::vector<uint64_t> log_ids;
+  const auto add_volume = [&](const stored::Volume& volume) {
+    log_ids.insert(log_ids.end(), volume.log_ids().begin(), volume.log_ids().end());
+  };
+  if (!request.disk().empty()) {
+    ASSIGN_OR_RETURN(const Disk* const disk, inventory.find_disk(request.disk()));
+    add_volume(disk->record.volume());
+  }
+  if (!request.image().empty()) {
+    ASSIGN_OR_RETURN(const Image* const image, inventory.find_image(request.image()));
+    add_volume(image->record.volume());
+  }
+  if (log_ids.empty()) {
+    for (const auto& [log_id, log] : inventory.logs) {
+      log_ids.push_back(log_id);
+    }
+  }
+  return log_ids;
+}
+
+Task<> verify_log(Term& term, v1::StorageVerification& verification, uint64_t log_id) {
+  const auto log = term.logs.find_live_log(log_id);
+  if (!log || !(*log)->record.is_created()) {
+    co_return;
+  }
+  std::string problem = describe_log(term.inventory, (*log)->record) + ":";
+  const wire::LogLayout layout = build_log_layout(term.inventory, log_id);
+  co_await term.inventory.sync();
+  // The comparison reports any replica that this fails to update.
+  std::ignore = co_await repair::synchronize_log(term.clients, layout);
+  const auto comparison = co_await repair::compare_replicas(term.clients, layout);
+  verification.set_log_count(verification.log_count() + 1);
+  if (comparison && comparison->is_identical) {
+    co_return;
+  }
+  if (comparison) {
+    verification.set_mismatched_log_count(verification.mismatched_log_count() + 1);
+    for (const repair::ReplicaDigest& replica : comparison->replicas) {
+      problem += fmt::format(" digest[{}]={:x}", term.inventory.servers.at(replica.server_id).get_name(),
+                             replica.digest);
+    }
+  } else {
+    verification.set_unverified_log_count(verification.unverified_log_count() + 1);
+    problem += " " + comparison.error().message;
+  }
+  if (verification.problems_size() < kMaxListedProblemCount) {
+    verification.add_problems(sanitize_reason(problem));
+  }
+}
+
+Task<Result<v1::StorageVerification>> verify_storage(Term& term, const v1::VerifyStorageRequest& request) {
+  CO_ASSIGN_OR_RETURN(std::vector<uint64_t> log_ids, list_logs_to_verify(term.inventory, request));
+  v1::StorageVerification verification;
+  co_await run_for_each(std::move(log_ids), kMaxConcurrentComparisonCount,
+                        std::bind_front(verify_log, std::ref(term), std::ref(verification)));
+  co_return verification;
+}
+
+}  // namespace
+
+void add_storage_methods(ApiRouter& router) {
+  router.add_method("ListStorageServers", list_servers);
+  router.add_method("GetStorageServer", get_server);
+  router.add_method("DecommissionStorageServer", set_decommissioning<true>);
+  router.add_method("RecommissionStorageServer", set_decommissioning<false>);
+  router.add_method("DeleteStorageServer", delete_server);
+  router.add_method("CheckStorageReboot", check_reboot);
+  router.add_method("RebalanceStorage", rebalance_storage);
+  router.add_method("VerifyStorage", verify_storage);
+}
+
+}  // namespace handoff::controller

@@ -1,0 +1,185 @@
+#include "controller/handlers/cluster_summary.h"
+#include "controller/handlers/handler_support.h"
+#include "controller/state/group_record.h"
+
+namespace handoff::controller {
+namespace {
+
+constexpr uint64_t kMaxVcpuCount = 1024;
+constexpr uint64_t kMaxMemorySize = 16 * kTiB;
+
+v1::Vm describe_vm(const Term& term, const Group& group) {
+  const stored::Group& record = group.record;
+  v1::Vm description;
+  description.set_name(group.get_name());
+  description.set_state(get_vm_state(term, group));
+  description.set_host(get_attached_host(record));
+  *description.mutable_disks() = record.disks();
+  *description.mutable_spec() = record.vm();
+  description.set_epoch(record.epoch());
+  description.set_migration_id(group.migration ? group.migration->id() : 0);
+  description.set_restart_count(record.restart_count());
+  description.set_reason(group.reason);
+  description.set_create_time_ns(record.create_time_ns());
+  return description;
+}
+
+Result<stored::Group> make_vm_record(Term& term, const v1::CreateVmRequest& request) {
+  const wire::VmSpec& spec = request.spec();
+  stored::Group record;
+  record.set_id(term.context.generate_id());
+  *record.mutable_disks() = request.disks();
+  *record.mutable_vm() = spec;
+  record.set_should_run(!request.is_stopped());
+  record.set_preferred_host(request.host());
+  record.set_create_time_ns(term.context.get_wall_time_ns());
+  RETURN_IF_ERROR(term.groups.validate_new_group(record));
+  RETURN_IF_ERROR(check_limit("vcpu_count", spec.vcpu_count(), kMaxVcpuCount));
+  RETURN_IF_ERROR(check_limit("memory_bytes", spec.memory_bytes(), kMaxMemorySize));
+  if (spec.driver_case() == wire::VmSpec::DRIVER_NOT_SET) {
+    return make_error(ErrorCode::kInvalidArgument, "vm {} has no driver", spec.name());
+  }
+  RETURN_IF_ERROR(check_host_filter(term, request));
+  return record;
+}
+
+// Moves standalone disks into the group `record`.
+Task<Result<std::shared_ptr<Group>>> create_vm_group(Term& term, stored::Group record) {
+  std::vector<GroupLock> disk_groups;
+  // Locking in name order prevents a deadlock between two creations.
+  for (const std::string& disk_name : std::set(record.disks().begin(), record.disks().end())) {
+    CO_ASSIGN_OR_RETURN(GroupLock group, co_await lock_standalone_disk(term, disk_name));
+    CO_RETURN_IF_ERROR(co_await check_disk_is_detached(term, *group));
+    disk_groups.push_back(std::move(group));
+  }
+  for (const GroupLock& group : disk_groups) {
+    CO_RETURN_IF_ERROR(co_await term.authority.delete_ownership_log(*group));
+  }
+  co_return term.groups.merge_groups(std::move(record));
+}
+
+// After a failure the VM is stopped, unless a host may have started it. The reconciler then continues.
+Task<Result<>> start_locked_vm(Term& term, Group& group, std::string host_name) {
+  group.record.set_should_run(true);
+  group.record.set_needs_restart(false);
+  if (!host_name.empty()) {
+    group.record.set_preferred_host(host_name);
+  }
+  Result<> result = co_await term.groups.start_vm(group, host_name, kLeaseExpiryTimeout);
+  if (!result) {
+    group.record.set_should_run(is_attached(group.record));
+    group.reason = sanitize_reason(result.error().message);
+    term.inventory.save_group(group);
+    term.reconciler.request_reconciliation(group.get_id());
+  }
+  co_return result;
+}
+
+// After a failure the reconciler keeps trying to stop the VM.
+Task<Result<>> stop_locked_vm(Term& term, Group& group) {
+  group.record.set_should_run(false);
+  group.reason.clear();
+  term.inventory.save_group(group);
+  co_await term.groups.refresh_group(group);
+  Result<> result = co_await term.groups.detach_group(group);
+  if (!result) {
+    term.reconciler.request_reconciliation(group.get_id());
+  }
+  co_return result;
+}
+
+Task<Result<>> delete_stopped_vm(Term& term, Group& group) {
+  CO_RETURN_IF_ERROR(co_await term.authority.delete_ownership_log(group));
+  term.groups.split_group(group);
+  co_return {};
+}
+
+Task<Result<v1::Vm>> create_vm(Term& term, const v1::CreateVmRequest& request) {
+  CO_ASSIGN_OR_RETURN(stored::Group record, make_vm_record(term, request));
+  CO_ASSIGN_OR_RETURN(const GroupLock group,
+                      co_await term.groups.lock_group(co_await create_vm_group(term, std::move(record))));
+  if (!request.is_stopped()) {
+    Result<> start = co_await start_locked_vm(term, *group, request.host());
+    if (!start && (is_attached(group->record) || !co_await delete_stopped_vm(term, *group))) {
+      start.error().message += fmt::format("; vm {} was created nevertheless", group->get_name());
+    }
+    CO_RETURN_IF_ERROR(start);
+  }
+  co_return describe_vm(term, *group);
+}
+
+Result<v1::VmList> list_vms(Term& term, const v1::ListRequest& request) {
+  RETURN_IF_ERROR(check_host_filter(term, request));
+  v1::VmList list;
+  fill_page(term.inventory.vms, request.page_token(), list, [&](const auto& group) {
+    const bool is_match = request.host().empty() || get_attached_host(group->record) == request.host();
+    return is_match ? &(*list.add_vms() = describe_vm(term, *group)) : nullptr;
+  });
+  return list;
+}
+
+Result<v1::Vm> get_vm(Term& term, const v1::NameRequest& request) {
+  ASSIGN_OR_RETURN(const auto group, term.inventory.find_vm(request.name()));
+  return describe_vm(term, *group);
+}
+
+Task<Result<v1::Vm>> start_vm(Term& term, const v1::StartVmRequest& request) {
+  CO_RETURN_IF_ERROR(check_host_filter(term, request));
+  CO_ASSIGN_OR_RETURN(const GroupLock group,
+                      co_await term.groups.lock_group(term.inventory.find_vm(request.name())));
+  const auto owner_status = co_await term.groups.refresh_group(*group);
+  if (owner_status && has_guest_exited(*owner_status)) {
+    CO_RETURN_IF_ERROR(co_await term.groups.detach_group(*group));
+  }
+  const auto current_host = term.inventory.find_host(get_attached_host(group->record));
+  if (!current_host || (*current_host)->is_timed_out) {
+    CO_RETURN_IF_ERROR(co_await start_locked_vm(term, *group, request.host()));
+  } else if (request.host().empty() || request.host() == (*current_host)->get_name()) {
+    group->record.set_should_run(true);
+    term.inventory.save_group(*group);
+  } else {
+    co_return make_error(ErrorCode::kFailedPrecondition, "vm {} is already on host {}; migrate it instead",
+                         request.name(), (*current_host)->get_name());
+  }
+  co_return describe_vm(term, *group);
+}
+
+Task<Result<v1::Vm>> stop_vm(Term& term, const v1::NameRequest& request) {
+  CO_ASSIGN_OR_RETURN(const GroupLock group,
+                      co_await term.groups.lock_group(term.inventory.find_vm(request.name())));
+  CO_RETURN_IF_ERROR(co_await stop_locked_vm(term, *group));
+  co_return describe_vm(term, *group);
+}
+
+Task<Result<wire::Empty>> delete_vm(Term& term, const v1::NameRequest& request) {
+  CO_ASSIGN_OR_RETURN(const GroupLock group,
+                      co_await term.groups.lock_group(term.inventory.find_vm(request.name())));
+  CO_RETURN_IF_ERROR(co_await stop_locked_vm(term, *group));
+  CO_RETURN_IF_ERROR(co_await delete_stopped_vm(term, *group));
+  co_return wire::Empty();
+}
+
+Task<Result<wire::ReadConsoleResponse>> read_console(Term& term, const v1::ReadConsoleRequest& request) {
+  CO_ASSIGN_OR_RETURN(const auto group, term.inventory.find_vm(request.name()));
+  if (!group->record.has_owner()) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "vm {} is not running", request.name());
+  }
+  wire::ReadConsoleRequest host_request;
+  host_request.set_group_id(group->get_id());
+  host_request.set_offset(request.offset());
+  co_return co_await term.host_client.call(group->record.owner().host(), wire::kReadConsole, host_request);
+}
+
+}  // namespace
+
+void add_vm_methods(ApiRouter& router) {
+  router.add_method("CreateVm", create_vm);
+  router.add_method("ListVms", list_vms);
+  router.add_method("GetVm", get_vm);
+  router.add_method("StartVm", start_vm);
+  router.add_method("StopVm", stop_vm);
+  router.add_method("DeleteVm", delete_vm);
+  router.add_method("ReadConsole", read_console);
+}
+
+}  // namespace handoff::controller

@@ -1,0 +1,63 @@
+#include "controller/controller.h"
+#include "controller/etcd/etcd_store.h"
+#include "controller/grpc/api_server.h"
+#include "daemon/daemon.h"
+
+namespace handoff::controller {
+namespace {
+
+struct ProgramOptions {
+  std::string api_address = "127.0.0.1:7400";
+  std::vector<std::string> etcd_endpoints;
+  ControllerOptions controller;
+};
+
+Task<Result<>> run_controller(const ProgramOptions& options, daemon::Context& context) {
+  const daemon::CommonOptions& common = context.get_options();
+  Runtime& runtime = *context.get_runtimes().front();
+  CO_ASSIGN_OR_RETURN(const auto store, connect_to_etcd(runtime, options.etcd_endpoints, common.tls));
+  ControllerOptions controller_options = options.controller;
+  controller_options.name = common.name;
+  Controller controller(runtime, *store, controller_options);
+  CO_ASSIGN_OR_RETURN(const std::string address, controller.listen(common.listen_address));
+  CO_ASSIGN_OR_RETURN(const auto api_server,
+                      start_api_server(runtime, options.api_address, common.tls,
+                                       std::bind_front(&Controller::handle_api_call, &controller)));
+  controller.start(context.get_advertised_address(address));
+  context.set_metrics_collector(
+      [&controller]() -> Task<MetricsSnapshot> { co_return controller.collect_metrics(); });
+  log_info("controller started: name={} listen={} api_port={}", common.name, address, api_server->get_port());
+  co_await context.wait_for_shutdown();
+  co_await controller.stop();
+  co_return {};
+}
+
+}  // namespace
+}  // namespace handoff::controller
+
+int main(int argc, char** argv) {
+  using namespace handoff;
+  controller::ProgramOptions options;
+  daemon::Definition definition{
+      .program_name = "handoff-controller",
+      .description = "Keeps the inventory in etcd, places VMs and replicas, and runs drains and repairs.",
+      .example =
+          "handoff-controller --name controller-0 --data-dir /var/lib/handoff/controller "
+          "--listen 127.0.0.1:7401 --api-listen 127.0.0.1:7400 --etcd-endpoints 127.0.0.1:2379",
+      .run = std::bind_front(controller::run_controller, std::cref(options))};
+  daemon::OptionSet& flags = definition.options;
+  flags.add_string("api-listen", options.api_address, "Address of the gRPC API", daemon::validate_address);
+  flags.add_strings("etcd-endpoints", options.etcd_endpoints,
+                    "Client addresses (host:port) of the etcd members; required", daemon::validate_address);
+  flags.add_duration("node-timeout", options.controller.node_timeout,
+                     "A node that has not reported for this long is down, and its VMs are restarted",
+                     {2s, 24h});
+  flags.add_duration("host-restart-timeout", options.controller.host_restart_timeout,
+                     "The node timeout of a host that has announced a graceful restart", {2s, 24h});
+  flags.add_duration("storage-down-timeout", options.controller.storage_down_timeout,
+                     "Rebuild the replicas of a storage server that has not reported for this long",
+                     {2s, 365 * 24h});
+  flags.add_duration("replica-scan-interval", options.controller.replica_scan_interval,
+                     "Time between searches for missing and lagging replicas", {1s, 24h});
+  return daemon::run_daemon(argc, argv, definition);
+}

@@ -1,0 +1,99 @@
+#include "controller/metadata/leader_election.h"
+
+#include "common/log.h"
+#include "io/combinators.h"
+
+namespace handoff::controller {
+namespace {
+
+constexpr char kLeaderKey[] = "/handoff/leader";
+constexpr std::string_view kControllerPrefix = "/handoff/controllers/";
+constexpr Duration kRenewalInterval = 500ms;
+constexpr Duration kRetryInterval = 200ms;
+
+}  // namespace
+
+// Every transaction compares and advances commit_count, so a delayed duplicate has no effect.
+std::string LeaderElection::format_leader_value(uint64_t commit_count) const {
+  return fmt::format("{} {:x} {}", name_, lease_id_, commit_count);
+}
+
+Task<Result<>> LeaderElection::acquire_leadership(bool replaces_own_name) {
+  const TimePoint grant_time = get_time();
+  CO_ASSIGN_OR_RETURN(lease_id_, co_await store_.grant_lease(kLeaderLeaseDuration));
+  tasks_.spawn(renew_lease_periodically(grant_time + kLeaderLeaseDuration));
+
+  const std::string registration_key = std::string(kControllerPrefix) + name_;
+  Transaction registration{registration_key, std::nullopt, {{registration_key, address_, lease_id_}}};
+  // The second commit replaces the registration of an earlier lease.
+  CO_ASSIGN_OR_RETURN(registration.expected_value, co_await store_.commit(registration));
+  CO_RETURN_IF_ERROR(co_await store_.commit(registration));
+
+  Transaction campaign{kLeaderKey, std::nullopt, {{kLeaderKey, format_leader_value(0), lease_id_}}};
+  while (!loss_.is_ready()) {
+    CO_ASSIGN_OR_RETURN(const auto leader, co_await store_.commit(campaign));
+    if (leader == format_leader_value(0)) {
+      co_return {};
+    }
+    const bool is_earlier_process = replaces_own_name && leader && leader->starts_with(name_ + ' ');
+    campaign.expected_value = is_earlier_process ? leader : std::nullopt;
+    co_await sleep_for(is_earlier_process ? 0s : kRetryInterval);
+  }
+  co_return Failure(co_await loss_.wait());
+}
+
+Task<> LeaderElection::renew_lease_periodically(TimePoint expiry_time) {
+  while (true) {
+    co_await sleep_for(kRenewalInterval);
+    const TimePoint send_time = get_time();
+    const Result<> renewal =
+        co_await run_with_timeout(store_.renew_lease(lease_id_), expiry_time - send_time, "lease renewal");
+    if (renewal) {
+      expiry_time = send_time + kLeaderLeaseDuration;
+    } else if (renewal.error().code == ErrorCode::kNotFound || get_time() + kRenewalInterval >= expiry_time) {
+      loss_.set_value(renewal.error());
+      co_return;
+    }
+  }
+}
+
+Task<> LeaderElection::release_lease() {
+  tasks_.cancel_all();
+  if (lease_id_ != 0) {
+    // After a failure the lease expires by itself.
+    std::ignore = co_await run_with_timeout(store_.revoke_lease(lease_id_), 1s, "lease revocation");
+  }
+}
+
+Task<Result<>> LeaderElection::commit_as_leader(std::vector<Mutation> mutations) {
+  Transaction transaction{kLeaderKey, format_leader_value(commit_count_), std::move(mutations)};
+  const std::string next_value = format_leader_value(++commit_count_);
+  transaction.mutations.push_back({kLeaderKey, next_value, lease_id_});
+  const TimePoint deadline = get_time() + 2 * kLeaderLeaseDuration;
+  while (!loss_.is_ready()) {
+    const auto leader = co_await store_.commit(transaction);
+    if (leader && *leader == next_value) {
+      co_return {};
+    }
+    if (leader) {
+      loss_.set_value({ErrorCode::kNotOwner, "the leader key is now " + leader->value_or("absent")});
+    } else if (get_time() >= deadline) {
+      loss_.set_value(leader.error());
+    } else {
+      co_await sleep_for(kRetryInterval);
+    }
+  }
+  co_return Failure(co_await loss_.wait());
+}
+
+Task<Result<std::vector<StoreMember>>> LeaderElection::list_controllers() {
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await read_prefix(store_, std::string(kControllerPrefix)));
+  std::vector<StoreMember> controllers;
+  for (const Entry& entry : entries) {
+    const std::string name = entry.key.substr(kControllerPrefix.size());
+    controllers.push_back({.name = name, .address = entry.value, .is_up = true, .is_leader = name == name_});
+  }
+  co_return controllers;
+}
+
+}  // namespace handoff::controller

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "controller/metadata/metadata_store.h"
+#include "io/sync.h"
+
+namespace handoff::controller {
+
+inline constexpr Duration kLeaderLeaseDuration = 5s;
+
+// One controller's candidacy under one lease. Once the lease or the leadership is lost, it never returns:
+// use a new object.
+class LeaderElection {
+ public:
+  LeaderElection(MetadataStore& store, std::string name, std::string address)
+      : store_(store), name_(std::move(name)), address_(std::move(address)) {}
+
+  // Registers the controller and waits until it is the leader. If replaces_own_name is set, it deposes a
+  // leader of the same name at once, because that is an earlier process of this controller.
+  Task<Result<>> acquire_leadership(bool replaces_own_name);
+  Task<Error> wait_until_lost() const { return loss_.wait(); }
+  // Lets a standby take over without waiting for the lease to expire.
+  Task<> release_lease();
+
+  // Applies up to kMaxTransactionMutationCount - 1 mutations exactly once, and only while this controller
+  // is the leader. It retries until the leadership is lost. At most one call may be pending.
+  Task<Result<>> commit_as_leader(std::vector<Mutation> mutations);
+
+  // Returns the controllers that have a live lease. Precondition: this one is the leader.
+  Task<Result<std::vector<StoreMember>>> list_controllers();
+
+ private:
+  Task<> renew_lease_periodically(TimePoint expiry_time);
+  std::string format_leader_value(uint64_t commit_count) const;
+
+  MetadataStore& store_;
+  std::string name_;
+  std::string address_;
+  int64_t lease_id_ = 0;
+  uint64_t commit_count_ = 0;
+  Future<Error> loss_;
+  TaskScope tasks_;
+};
+
+}  // namespace handoff::controller

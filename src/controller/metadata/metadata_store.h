@@ -1,0 +1,68 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/clock.h"
+#include "common/result.h"
+#include "common/sizes.h"
+#include "io/task.h"
+
+namespace handoff::controller {
+
+// With its default settings, etcd accepts 128 operations and 1.5 MiB in one transaction.
+inline constexpr size_t kMaxTransactionMutationCount = 128;
+inline constexpr size_t kMaxTransactionSize = 1280 * kKiB;
+
+struct Entry {
+  std::string key;
+  std::string value;
+};
+
+struct Mutation {
+  std::string key;
+  // nullopt deletes the key.
+  std::optional<std::string> value;
+  // If not 0, the key is deleted when this lease ends.
+  int64_t lease_id = 0;
+};
+
+// Applies `mutations`, whose keys are distinct, only if guard_key has expected_value (nullopt: is absent).
+struct Transaction {
+  std::string guard_key;
+  std::optional<std::string> expected_value;
+  std::vector<Mutation> mutations;
+};
+
+struct StoreMember {
+  std::string name;
+  std::string address;
+  bool is_up = false;
+  bool is_leader = false;
+};
+
+// A linearizable key-value store with leases: etcd in production. Every call has a timeout. A call that
+// failed may have taken effect, or may still take effect later.
+class MetadataStore {
+ public:
+  virtual ~MetadataStore() = default;
+
+  virtual Task<Result<int64_t>> grant_lease(Duration duration) = 0;
+  // Fails with kNotFound if the lease has ended.
+  virtual Task<Result<>> renew_lease(int64_t lease_id) = 0;
+  virtual Task<Result<>> revoke_lease(int64_t lease_id) = 0;
+
+  // Returns the first entries of [first_key, end_key) in key order; none only if the range is empty.
+  virtual Task<Result<std::vector<Entry>>> read_page(std::string first_key, std::string end_key) = 0;
+  // Returns the value of guard_key afterwards, whether or not the mutations were applied.
+  virtual Task<Result<std::optional<std::string>>> commit(Transaction transaction) = 0;
+
+  virtual Task<Result<std::vector<StoreMember>>> list_members() = 0;
+};
+
+// Returns every entry whose key starts with `prefix`, reading one page at a time.
+// Precondition: `prefix` ends with '/'.
+Task<Result<std::vector<Entry>>> read_prefix(MetadataStore& store, std::string prefix);
+
+}  // namespace handoff::controller

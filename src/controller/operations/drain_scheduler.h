@@ -1,0 +1,58 @@
+#pragma once
+
+#include "controller/operations/host_drain.h"
+#include "controller/operations/host_registry.h"
+
+namespace handoff::controller {
+
+inline constexpr size_t kMaxFinishedDrainCount = 100;
+
+// Runs the active drains. Whenever a migration slot may have become free, it gives it to the draining host
+// that has the fewest migrations.
+class DrainScheduler {
+ public:
+  DrainScheduler(const Context& context, HostClient& host_client, const HostRegistry& host_registry,
+                 MigrationManager& migrations);
+
+  // Preconditions: request.hosts exist and are sorted, and the defaults are filled in.
+  Result<std::shared_ptr<Drain>> start_drain(const v1::DrainRequest& request);
+  // Cancels the drain's migrations. It then ends in `state`, unless every host is empty by then.
+  void stop_drain(Drain& drain, v1::DrainState state);
+  Task<> wait_for_end(std::shared_ptr<Drain> drain, TimePoint deadline);
+  // Precondition: the drain is not active.
+  void erase_drain(uint64_t drain_id);
+  void record_migration_end(const v1::Migration& migration);
+
+  v1::Drain describe_drain(const Drain& drain) const;
+  // Fails if an active drain has not finished with the host.
+  Result<> check_not_draining(const std::string& host_name) const;
+  size_t get_active_count() const { return active_drains_.size(); }
+
+ private:
+  struct ActiveDrain {
+    std::shared_ptr<Drain> drain;
+    PlacementPolicy policy;
+    TimePoint deadline = kNoDeadline;
+    uint64_t counted_base_read_bytes = 0;
+    // The hosts that are not finished.
+    std::map<std::string, HostDrain> hosts;
+  };
+
+  void activate_drain(const std::shared_ptr<Drain>& drain);
+  HostDrain* find_host_drain(const v1::Migration& migration);
+  Task<> schedule_forever();
+  void start_migrations(TimePoint& wake_time);
+  void update_drain(ActiveDrain& active);
+  void finish_drain(Drain& drain);
+
+  const Context& context_;
+  Inventory& inventory_;
+  HostClient& host_client_;
+  const HostRegistry& host_registry_;
+  MigrationManager& migrations_;
+  std::map<uint64_t, ActiveDrain> active_drains_;
+  Condition drain_ended_;
+  TaskScope tasks_;
+};
+
+}  // namespace handoff::controller

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "controller/operations/ownership_authority.h"
+
+namespace handoff::controller {
+
+// Exclusive access to a group that exists and has no migration in progress.
+class GroupLock {
+ public:
+  GroupLock(Inventory& inventory, std::shared_ptr<Group> group, Semaphore::Permit permit)
+      : inventory_(inventory), group_(std::move(group)), permit_(std::move(permit)) {}
+  GroupLock(GroupLock&&) = default;
+  ~GroupLock() { inventory_.placement_changed.notify_all(); }
+
+  Group& operator*() const { return *group_; }
+  Group* operator->() const { return group_.get(); }
+
+ private:
+  Inventory& inventory_;
+  std::shared_ptr<Group> group_;
+  Semaphore::Permit permit_;
+};
+
+// Opens and closes groups on hosts. Every method that takes a Group& requires its lock.
+class GroupManager {
+ public:
+  GroupManager(const Context& context, HostClient& host_client, OwnershipAuthority& authority)
+      : context_(context), inventory_(context.inventory), host_client_(host_client), authority_(authority) {}
+
+  // Passes on the error of `group`. Fails with kNotFound if the group is erased during the wait, and with
+  // kFailedPrecondition if it is migrating.
+  Task<Result<GroupLock>> lock_group(Result<std::shared_ptr<Group>> group);
+
+  // Updates the record from fresh statuses of the hosts that may have the group: the highest epoch wins.
+  // Returns the owner's status, if it answered. The group's migration may call this without the lock.
+  Task<std::optional<wire::GroupStatus>> refresh_group(Group& group);
+
+  // Checks the host and reserves its capacity before the first suspension.
+  Task<Result<wire::GroupStatus>> open_group(Group& group, std::string host_name, wire::OpenMode mode);
+  // Starts the VM unless a live owner has it. If host_name is empty, it prefers the VM's last host.
+  Task<Result<>> start_vm(Group& group, std::string host_name, Duration lease_timeout);
+
+  Task<Result<>> close_on_host(Group& group, std::string host_name);
+  // Ends the ownership, also that of a crashed host. Incoming exports remain.
+  Task<Result<>> detach_group(Group& group);
+
+  void add_standalone_group(const std::string& disk_name);
+  // Checks the disk list, and the name and size of the VM.
+  Result<> validate_new_group(const stored::Group& record) const;
+  // Replaces the standalone groups of record.disks by `record`. Fails unless their ownership logs are
+  // deleted.
+  Result<std::shared_ptr<Group>> merge_groups(stored::Group record);
+  // Replaces the group by one group for each disk. Precondition: its ownership log is deleted.
+  void split_group(Group& group);
+
+ private:
+  Task<Result<>> send_close(const Group& group, std::string host_name, Duration timeout);
+  Task<Result<wire::GroupStatus>> send_open(Group& group, std::string host_name, wire::OpenMode mode);
+  Result<std::string> select_start_host(const Group& group) const;
+
+  const Context& context_;
+  Inventory& inventory_;
+  HostClient& host_client_;
+  OwnershipAuthority& authority_;
+};
+
+}  // namespace handoff::controller

@@ -1,0 +1,220 @@
+#include "controller/operations/host_drain.h"
+
+#include "common/log.h"
+#include "controller/operations/drain_report.h"
+
+namespace handoff::controller {
+namespace {
+
+constexpr Duration kInitialBackoff = 250ms;
+constexpr uint32_t kMaxBackoffDoublingCount = 5;
+constexpr Duration kCapacityRetryInterval = 1s;
+// How long a VM waits for a destination, and a host for a blocker that may disappear by itself.
+constexpr Duration kBlockerTimeout = 15s;
+constexpr Duration kMinConfirmationInterval = 5ms;
+constexpr Duration kMaxConfirmationInterval = 500ms;
+constexpr int kMaxPauseCount = 50'000;
+
+void count_outcome(v1::MigrationCounts& counts, wire::MigrationOutcome outcome) {
+  switch (outcome) {
+    case wire::MIGRATION_OUTCOME_COMPLETED:
+      return counts.set_completed(counts.completed() + 1);
+    case wire::MIGRATION_OUTCOME_ABORTED:
+      return counts.set_aborted(counts.aborted() + 1);
+    case wire::MIGRATION_OUTCOME_REFUSED:
+      return counts.set_refused(counts.refused() + 1);
+    case wire::MIGRATION_OUTCOME_CANCELLED:
+      return counts.set_cancelled(counts.cancelled() + 1);
+    default:
+      return counts.set_failed(counts.failed() + 1);
+  }
+}
+
+}  // namespace
+
+HostDrain::HostDrain(const Context& context, HostClient& host_client, MigrationManager& migrations,
+                     Drain& drain, const PlacementPolicy& policy, const std::string& host_name)
+    : context_(context),
+      host_client_(host_client),
+      migrations_(migrations),
+      drain_(drain.record),
+      request_(drain.record.request()),
+      policy_(policy),
+      record_(drain.hosts.at(host_name)),
+      host_(context.inventory.hosts.at(host_name)) {
+  record_.mutable_status()->set_active_migration_count(0);
+}
+
+bool HostDrain::is_movable(const Group& group) const {
+  if (!group.record.should_run() || group.record.owner().host() != host_->get_name() || !host_->is_up()) {
+    return false;
+  }
+  const auto attempts = attempts_.find(group.get_name());
+  return attempts == attempts_.end() || !attempts->second.is_left_behind;
+}
+
+HostDrain::StartResult HostDrain::start_next_migration(TimePoint& wake_time) {
+  const TimePoint now = get_time();
+  // A placement examines every host, so its failure is reused for the VMs of the same size.
+  std::map<int64_t, Error> errors_by_memory;
+  for (const uint64_t group_id : host_->group_ids) {
+    Group& group = *context_.inventory.groups.at(group_id);
+    if (group.is_busy() || !group.record.opening_host().empty() || !is_movable(group)) {
+      continue;
+    }
+    VmAttempts& attempts = attempts_[group.get_name()];
+    if (attempts.retry_time <= now) {
+      if (!errors_by_memory.contains(group.demand.memory_bytes)) {
+        const Result<> start = start_migration(group, attempts);
+        if (start || start.error().code == ErrorCode::kLimitExceeded) {
+          attempts.capacity_deadline.reset();
+          return start ? StartResult::kStarted : StartResult::kDestinationsBusy;
+        }
+        errors_by_memory.emplace(group.demand.memory_bytes, start.error());
+      }
+      attempts.reason = errors_by_memory.at(group.demand.memory_bytes).message;
+      attempts.capacity_deadline = attempts.capacity_deadline.value_or(now + kBlockerTimeout);
+      attempts.is_left_behind = now >= *attempts.capacity_deadline;
+      attempts.retry_time = now + kCapacityRetryInterval;
+    }
+    wake_time = std::min(wake_time, attempts.retry_time);
+  }
+  return StartResult::kNothingToStart;
+}
+
+Result<> HostDrain::start_migration(Group& group, const VmAttempts& attempts) {
+  ASSIGN_OR_RETURN(const auto destination,
+                   select_host(context_.inventory, group.demand, policy_, attempts.failed_hosts));
+  wire::MigrationOptions options = request_.options();
+  if (request_.max_bytes_per_second() != 0) {
+    const uint64_t share_count = std::min<uint64_t>(request_.max_per_source(), host_->load.vm_count);
+    const uint64_t share = std::max<uint64_t>(1, request_.max_bytes_per_second() / share_count);
+    if (options.max_bytes_per_second() == 0 || options.max_bytes_per_second() > share) {
+      options.set_max_bytes_per_second(share);
+    }
+  }
+  v1::Migration prototype;
+  prototype.set_destination_host(destination->get_name());
+  prototype.set_drain_id(drain_.id());
+  prototype.set_attempt(attempts.count + 1);
+  ASSIGN_OR_RETURN(const auto migration, migrations_.start_migration(group, std::move(prototype), options));
+  track_migration(*migration);
+  return {};
+}
+
+void HostDrain::track_migration(const v1::Migration& migration) {
+  VmAttempts& attempts = attempts_[migration.vm()];
+  attempts.count = migration.attempt();
+  attempts.reason = migration.status().reason();
+  attempts.failed_hosts.insert(migration.destination_host());
+  // The drain does not retry a migration that the operator has cancelled.
+  attempts.is_left_behind = attempts.count >= request_.max_attempts() || migration.is_cancel_requested();
+  if (is_pending(migration)) {
+    migration_ids_.insert(migration.id());
+  } else {
+    migration_ids_.erase(migration.id());
+    attempts.retry_time =
+        get_time() + kInitialBackoff * (1 << std::min(attempts.count - 1, kMaxBackoffDoublingCount));
+  }
+  if (migration.status().outcome() == wire::MIGRATION_OUTCOME_COMPLETED) {
+    attempts_.erase(migration.vm());
+  }
+  record_.mutable_status()->set_active_migration_count(migration_ids_.size());
+}
+
+void HostDrain::record_end(const v1::Migration& migration) {
+  track_migration(migration);
+  count_outcome(*record_.mutable_migrations(), migration.status().outcome());
+  if (migration.status().pause_ns() > 0 && record_.pauses_ns_size() < kMaxPauseCount) {
+    record_.add_pauses_ns(migration.status().pause_ns());
+  }
+  context_.inventory.save_record(record_);
+  last_activity_time_ = get_time();
+}
+
+void HostDrain::cancel_migrations() {
+  for (const uint64_t migration_id : migration_ids_) {
+    migrations_.cancel_migration(*context_.inventory.migrations.at(migration_id));
+  }
+}
+
+void HostDrain::add_waiting_vms(v1::DrainHost& status) const {
+  for (const auto& [name, attempts] : attempts_) {
+    const auto group = attempts.reason.empty() ? nullptr : context_.inventory.find_vm(name).value_or(nullptr);
+    if (group && group->hosts.contains(host_->get_name())) {
+      add_blocker(status, group->get_kind(), name, attempts.reason);
+    }
+  }
+}
+
+bool HostDrain::has_pending_work() const {
+  const auto is_moving_or_movable = [this](uint64_t group_id) {
+    const Group& group = *context_.inventory.groups.at(group_id);
+    return group.migration || is_movable(group);
+  };
+  return !migration_ids_.empty() || (drain_.state() == v1::DRAIN_STATE_RUNNING &&
+                                     std::ranges::any_of(host_->group_ids, is_moving_or_movable));
+}
+
+void HostDrain::check_completion() {
+  if (has_pending_work()) {
+    last_activity_time_ = get_time();
+    confirmation_.cancel_all();
+  } else if (confirmation_.empty()) {
+    confirmation_.spawn(confirm_completion());
+  }
+}
+
+bool HostDrain::list_blockers(const Result<HostStatusPointer>& host_status, v1::DrainHost& status) const {
+  bool is_transient = !host_status;
+  if (!host_status) {
+    add_blocker(status, "host", host_->get_name(),
+                "cannot confirm that it is empty: " + host_status.error().message);
+  }
+  for (const uint64_t group_id : host_->group_ids) {
+    const Group& group = *context_.inventory.groups.at(group_id);
+    const auto attempts = group.record.has_vm() ? attempts_.find(group.get_name()) : attempts_.end();
+    const bool has_attempts = attempts != attempts_.end();
+    add_blocker(status, group.get_kind(), group.get_name(),
+                has_attempts && !attempts->second.reason.empty() ? attempts->second.reason
+                                                                 : describe_blocking_group(group, *host_));
+    is_transient |=
+        group.is_busy() || (group.record.has_vm() && !(has_attempts && attempts->second.is_left_behind));
+  }
+  for (const wire::GroupStatus& group :
+       (host_status ? **host_status : wire::HostStatus::default_instance()).groups()) {
+    if (!host_->group_ids.contains(group.group_id())) {
+      add_blocker(status, "host", host_->get_name(),
+                  fmt::format("the host still has group {} in the state {}", group.group_id(),
+                              wire::GroupState_Name(group.state())));
+      is_transient = true;
+    }
+  }
+  return is_transient;
+}
+
+Task<> HostDrain::confirm_completion() {
+  while (true) {
+    const auto host_status = co_await host_client_.fetch_status(host_->get_name());
+    v1::DrainHost status = record_.status();
+    const bool is_transient = list_blockers(host_status, status);
+    const Duration idle_duration = get_time() - last_activity_time_;
+    if (is_transient && idle_duration < kBlockerTimeout && drain_.state() == v1::DRAIN_STATE_RUNNING) {
+      co_await sleep_for(std::clamp(idle_duration, kMinConfirmationInterval, kMaxConfirmationInterval));
+      continue;
+    }
+    status.set_is_finished(true);
+    status.set_is_safe_to_reboot(status.blockers().empty());
+    status.set_remaining_vm_count(host_->load.vm_count);
+    status.set_dirty_bytes((host_status ? (*host_status)->cache() : host_->cache).dirty_bytes());
+    status.set_end_time_ns(context_.get_wall_time_ns());
+    log_info("host drain ended: drain_id={} host={} blocker_count={}", drain_.id(), status.name(),
+             status.blockers_size());
+    *record_.mutable_status() = std::move(status);
+    context_.inventory.save_record(record_);
+    context_.inventory.placement_changed.notify_all();
+    co_return;
+  }
+}
+
+}  // namespace handoff::controller

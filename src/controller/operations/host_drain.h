@@ -1,0 +1,68 @@
+#pragma once
+
+#include "controller/operations/migration_manager.h"
+#include "controller/state/host_placement.h"
+
+namespace handoff::controller {
+
+// One host's part of an active drain: chooses the next VM, retries, and decides when the host is finished.
+class HostDrain {
+ public:
+  enum class StartResult { kStarted, kNothingToStart, kDestinationsBusy };
+
+  // `drain` and `policy` must outlive this object.
+  HostDrain(const Context& context, HostClient& host_client, MigrationManager& migrations, Drain& drain,
+            const PlacementPolicy& policy, const std::string& host_name);
+
+  // Lowers wake_time to the end of a backoff that delays a VM.
+  StartResult start_next_migration(TimePoint& wake_time);
+  // If nothing is left to migrate, asks the host in the background whether it is empty.
+  void check_completion();
+  void cancel_migrations();
+
+  // Derives the retry state of a VM from its latest migration, which an earlier leader may have started.
+  void track_migration(const v1::Migration& migration);
+  void record_end(const v1::Migration& migration);
+
+  void add_waiting_vms(v1::DrainHost& status) const;
+  uint64_t get_drain_id() const { return drain_.id(); }
+  bool is_finished() const { return record_.status().is_finished(); }
+  bool has_free_slot() const { return migration_ids_.size() < request_.max_per_source(); }
+  // The host with the lowest value gets the next free destination: fewest migrations, then most VMs left.
+  std::pair<size_t, int64_t> get_scheduling_rank() const {
+    return {migration_ids_.size(), -host_->load.vm_count};
+  }
+
+ private:
+  struct VmAttempts {
+    uint32_t count = 0;
+    TimePoint retry_time{};
+    std::optional<TimePoint> capacity_deadline;
+    std::set<std::string> failed_hosts;
+    std::string reason;
+    bool is_left_behind = false;
+  };
+
+  bool is_movable(const Group& group) const;
+  Result<> start_migration(Group& group, const VmAttempts& attempts);
+  Task<> confirm_completion();
+  // Returns whether a blocker may disappear without an operator.
+  bool list_blockers(const Result<HostStatusPointer>& host_status, v1::DrainHost& status) const;
+  bool has_pending_work() const;
+
+  const Context& context_;
+  HostClient& host_client_;
+  MigrationManager& migrations_;
+  const v1::Drain& drain_;
+  const v1::DrainRequest& request_;
+  const PlacementPolicy& policy_;
+  stored::DrainHost& record_;
+  std::shared_ptr<Host> host_;
+  // The key is the VM's name.
+  std::map<std::string, VmAttempts> attempts_;
+  std::set<uint64_t> migration_ids_;
+  TimePoint last_activity_time_ = get_time();
+  TaskScope confirmation_;
+};
+
+}  // namespace handoff::controller

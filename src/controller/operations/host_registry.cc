@@ -1,0 +1,114 @@
+#include "controller/operations/host_registry.h"
+
+#include <google/protobuf/util/message_differencer.h>
+
+#include "common/log.h"
+#include "common/names.h"
+
+namespace handoff::controller {
+namespace {
+
+constexpr Duration kTimeoutCheckInterval = 250ms;
+
+stored::Host make_host_record(const wire::HostStatus& status) {
+  stored::Host record;
+  record.set_name(status.name());
+  record.set_address(status.address());
+  record.set_incarnation(status.incarnation());
+  *record.mutable_labels() = status.labels();
+  record.set_vm_memory_capacity_bytes(status.vm_memory_capacity_bytes());
+  record.set_max_vm_count(status.max_vm_count());
+  record.set_is_restarting(status.is_restarting());
+  return record;
+}
+
+}  // namespace
+
+HostRegistry::HostRegistry(const Context& context, HostClient& host_client, Reconciler& reconciler)
+    : context_(context), host_client_(host_client), reconciler_(reconciler) {
+  tasks_.spawn(detect_timeouts());
+}
+
+Task<Result<>> HostRegistry::handle_report(wire::HostStatus status) {
+  CO_RETURN_IF_ERROR(validate_name("host", status.name()));
+  CO_RETURN_IF_ERROR(check_message_size(make_host_record(status)));
+  CO_RETURN_IF_ERROR(co_await check_name_is_free(status));
+
+  std::shared_ptr<Host>& host = context_.inventory.hosts[status.name()];
+  ReportHistory& history = histories_[status.name()];
+  if (!host) {
+    host = std::make_shared<Host>();
+    history = {};
+  }
+  const bool is_same_incarnation = status.incarnation() == host->record.incarnation();
+  const bool is_outdated = is_same_incarnation ? status.status_sequence() < history.last_sequence
+                                               : status.incarnation() == history.previous_incarnation;
+  if (is_outdated && host->is_up()) {
+    co_return {};
+  }
+  if (!is_same_incarnation) {
+    history.previous_incarnation = host->record.incarnation();
+    host->cache.Clear();
+  }
+  update_host(*host, status, !history.last_sequence);
+  history.last_time = get_time();
+  history.last_sequence = status.status_sequence();
+  if (host->is_up()) {
+    reconciler_.compare_report(*host, status);
+  }
+  co_return {};
+}
+
+// Two live processes with one name would each appear to have lost the other's VMs.
+Task<Result<>> HostRegistry::check_name_is_free(const wire::HostStatus& status) {
+  const auto host = context_.inventory.find_host(status.name());
+  if (host && (*host)->is_up() && (*host)->record.address() != status.address()) {
+    const auto current = co_await host_client_.fetch_status(status.name());
+    if (current && (*current)->incarnation() != status.incarnation()) {
+      co_return make_error(ErrorCode::kAlreadyExists, "host {} is already running at {}", status.name(),
+                           (*current)->address());
+    }
+  }
+  co_return {};
+}
+
+void HostRegistry::update_host(Host& host, const wire::HostStatus& status, bool is_first_report) {
+  stored::Host record = make_host_record(status);
+  record.set_is_cordoned(host.record.is_cordoned());
+  if (!google::protobuf::util::MessageDifferencer::Equals(record, host.record)) {
+    host.record = std::move(record);
+    context_.inventory.save_record(host.record);
+  }
+  const uint64_t read_bytes = status.cache().base_storage_read_bytes();
+  if (!is_first_report && read_bytes > host.cache.base_storage_read_bytes()) {
+    base_read_bytes_ += read_bytes - host.cache.base_storage_read_bytes();
+  }
+  host.cache = status.cache();
+  host.is_timed_out = false;
+  const v1::NodeState state = status.is_restarting() ? v1::NODE_STATE_RESTARTING : v1::NODE_STATE_UP;
+  if (std::exchange(host.state, state) != state) {
+    log_info("host state changed: host={} state={}", host.get_name(), v1::NodeState_Name(state));
+    context_.inventory.placement_changed.notify_all();
+  }
+}
+
+Task<> HostRegistry::detect_timeouts() {
+  while (true) {
+    for (const auto& [name, host] : context_.inventory.hosts) {
+      const Duration timeout = host->record.is_restarting() ? context_.options.host_restart_timeout
+                                                            : context_.options.node_timeout;
+      if (!host->is_timed_out && get_time() > histories_[name].last_time + timeout) {
+        log_warning("host is down: host={} group_count={}", name, host->group_ids.size());
+        host->is_timed_out = true;
+        host->timed_out.notify_all();
+        host->state = v1::NODE_STATE_DOWN;
+        for (const uint64_t group_id : host->group_ids) {
+          reconciler_.request_reconciliation(group_id);
+        }
+      }
+    }
+    co_await sleep_for(kTimeoutCheckInterval);
+  }
+}
+
+}  // namespace handoff::controller

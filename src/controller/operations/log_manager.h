@@ -1,0 +1,45 @@
+#pragma once
+
+#include "controller/operations/layout_publisher.h"
+#include "repair/replica_calls.h"
+
+namespace handoff::controller {
+
+// The life cycle of logs. A log's record is durable before any replica exists, and remains until no replica
+// does, so a crash leaks nothing and a replica without a record is never deleted.
+class LogManager {
+ public:
+  LogManager(const Context& context, LayoutPublisher& layout_publisher);
+
+  // Adds a log with the `parent` field of `prototype`. It uses the servers of colocated_log_id if that is
+  // not 0 and they are all in service.
+  Result<uint64_t> allocate_log(stored::Log prototype, uint64_t colocated_log_id = 0);
+  Result<stored::Volume> allocate_volume(const stored::Log& prototype, uint64_t size, uint64_t segment_size,
+                                         uint64_t max_log_count);
+  // Creates the replicas of those logs that have none yet.
+  Task<Result<>> create_logs(std::vector<uint64_t> log_ids);
+
+  // Marks the log as deleted, if it exists. Its replicas are deleted in the background.
+  void delete_log(uint64_t log_id);
+  void delete_volume(const stored::Volume& volume);
+  // Like delete_log, but on success no host can use the log any more.
+  Task<Result<>> delete_log_at_quorum(uint64_t log_id);
+
+  // Returns the OK replies, at least a quorum. Fails with kNotFound if a server has deleted the log.
+  Task<Result<repair::ReplicaReplies>> probe_log(uint64_t log_id);
+  // Fails with kNotFound unless the log exists and is not marked as deleted.
+  Result<Log*> find_live_log(uint64_t log_id);
+  // Records `membership` and sends it to the hosts. Fails if it lists a server that has never reported.
+  Result<> set_membership(Log& log, const wire::Membership& membership);
+
+ private:
+  Task<Result<>> create_log(uint64_t log_id);
+  Task<Result<>> delete_replicas(uint64_t log_id);
+
+  const Context& context_;
+  Inventory& inventory_;
+  LayoutPublisher& layout_publisher_;
+  WorkQueue deletions_;
+};
+
+}  // namespace handoff::controller

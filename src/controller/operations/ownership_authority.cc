@@ -1,0 +1,148 @@
+#include "controller/operations/ownership_authority.h"
+
+#include "controller/state/group_record.h"
+#include "controller/state/layouts.h"
+#include "io/combinators.h"
+#include "replication/ownership_group.h"
+
+namespace handoff::controller {
+namespace {
+
+constexpr Duration kLeaseProbeInterval = 100ms;
+constexpr Duration kStorageTimeout = 30s;
+
+}  // namespace
+
+Task<Result<>> OwnershipAuthority::create_missing_logs(Group& group) {
+  std::vector<uint64_t> log_ids;
+  for (const std::string& disk_name : group.record.disks()) {
+    const auto& disk_log_ids = inventory_.disks.at(disk_name).record.volume().log_ids();
+    log_ids.insert(log_ids.end(), disk_log_ids.begin(), disk_log_ids.end());
+  }
+  if (!has_ownership_log(inventory_, group.record)) {
+    const auto batch = inventory_.begin_batch();
+    stored::Log prototype;
+    prototype.set_group_id(group.get_id());
+    // On the first data log's servers, so that a small VM depends on one replica set only.
+    CO_ASSIGN_OR_RETURN(const uint64_t log_id, logs_.allocate_log(prototype, log_ids.front()));
+    group.record.set_ownership_log_id(log_id);
+    inventory_.save_record(group.record);
+  }
+  log_ids.push_back(group.record.ownership_log_id());
+  co_return co_await logs_.create_logs(std::move(log_ids));
+}
+
+Task<Result<OwnershipAuthority::LeaseState>> OwnershipAuthority::probe_leases(Group& group) {
+  const uint64_t log_id = group.record.ownership_log_id();
+  if (!has_ownership_log(inventory_, group.record) || !inventory_.logs.at(log_id).record.is_created()) {
+    co_return LeaseState{.is_detached = true};
+  }
+  const auto replies = co_await logs_.probe_log(log_id);
+  if (!replies && replies.error().code == ErrorCode::kNotFound) {
+    CO_RETURN_IF_ERROR(co_await logs_.delete_log_at_quorum(log_id));
+    record_detachment(group.record);
+    group.record.set_should_run(false);
+    inventory_.save_group(group);
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the ownership log of {} {} was deleted by an interrupted command or after the etcd "
+                         "backup was made; repeat the command if no other VM uses the disks",
+                         group.get_kind(), group.get_name());
+  }
+  CO_RETURN_IF_ERROR(replies);
+
+  LeaseState leases;
+  std::vector<uint64_t> expired_server_ids;
+  for (const repair::ReplicaReply& reply : *replies) {
+    const wire::ReplicaState& state = reply.response->state();
+    leases.promised_epoch = std::max(leases.promised_epoch, state.promised_epoch());
+    if (reply.get_last_position() == repair::get_most_advanced_position(*replies)) {
+      wire::OwnershipRecord ownership;
+      leases.is_detached =
+          ownership.ParseFromString(state.metadata()) && ownership.state() == wire::OWNERSHIP_STATE_DETACHED;
+    }
+    if (state.previous_leases_remaining_ns() > 0) {
+      leases.holders.insert("");
+    }
+    if (state.lease_remaining_ns() > 0) {
+      leases.holders.insert(state.holder().host_name());
+    } else {
+      expired_server_ids.push_back(reply.server.server_id());
+    }
+  }
+  leases.is_expired_at_quorum = wire::has_quorum(
+      build_log_layout(inventory_, log_id).membership(), [&](const wire::StorageServer& server) {
+        return contains_value(expired_server_ids, server.server_id());
+      });
+  co_return leases;
+}
+
+// One heartbeat renews all leases of a holder, so a lease can stay live although its group is gone.
+Task<bool> OwnershipAuthority::have_holders_dropped(Group& group, const LeaseState& leases) {
+  for (const std::string& holder : leases.holders) {
+    if (holder == context_.options.name && !inventory_.hosts.contains(holder)) {
+      continue;
+    }
+    const auto status = co_await host_client_.fetch_status(holder);
+    if (!status || find_group_status(**status, group.get_id()) != nullptr) {
+      co_return false;
+    }
+  }
+  // The holder may have handed the group off after the first probe.
+  const auto later_leases = co_await probe_leases(group);
+  co_return later_leases && later_leases->promised_epoch == leases.promised_epoch;
+}
+
+Task<Result<wire::OpenMode>> OwnershipAuthority::select_open_mode(Group& group, Duration timeout) {
+  const TimePoint deadline = get_time() + timeout;
+  while (true) {
+    const bool is_last_probe = get_time() >= deadline;
+    CO_ASSIGN_OR_RETURN(const LeaseState leases, co_await probe_leases(group));
+    if (leases.is_detached) {
+      co_return wire::OPEN_MODE_ACQUIRE;
+    }
+    if (!leases.holders.empty() && co_await have_holders_dropped(group, leases)) {
+      co_return wire::OPEN_MODE_TAKEOVER;
+    }
+    if (leases.holders.empty() || (is_last_probe && leases.is_expired_at_quorum)) {
+      co_return wire::OPEN_MODE_TAKEOVER_IF_EXPIRED;
+    }
+    if (is_last_probe) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "{} {} is owned by host {}, whose storage lease is live", group.get_kind(),
+                           group.get_name(), sanitize_reason(*leases.holders.rbegin()));
+    }
+    co_await sleep_for(kLeaseProbeInterval);
+  }
+}
+
+Task<Result<std::unique_ptr<replication::OwnershipGroup>>> OwnershipAuthority::acquire_group(Group& group) {
+  CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await select_open_mode(group, kLeaseExpiryTimeout));
+  CO_RETURN_IF_ERROR(co_await create_missing_logs(group));
+  auto ownership = std::make_unique<replication::OwnershipGroup>(
+      context_.storage_pool, build_group_layout(inventory_, group.record));
+  co_await inventory_.sync();
+  CO_RETURN_IF_ERROR(co_await run_with_timeout(ownership->acquire(mode), kStorageTimeout, "log recovery"));
+  co_return std::move(ownership);
+}
+
+Task<Result<>> OwnershipAuthority::force_detachment(Group& group) {
+  CO_ASSIGN_OR_RETURN(const auto ownership, co_await acquire_group(group));
+  const uint64_t epoch = ownership->get_epoch();
+  CO_RETURN_IF_ERROR(co_await run_with_timeout(ownership->detach(), kStorageTimeout, "detachment"));
+  group.record.set_epoch(epoch);
+  record_detachment(group.record);
+  inventory_.save_group(group);
+  co_return {};
+}
+
+Task<Result<>> OwnershipAuthority::delete_ownership_log(Group& group) {
+  if (has_ownership_log(inventory_, group.record)) {
+    // Without this acquisition, a delayed command that has just fenced the ownership log could go on to use
+    // the same epoch on the data logs as the first owner of the next group.
+    CO_ASSIGN_OR_RETURN(const auto ownership, co_await acquire_group(group));
+    CO_RETURN_IF_ERROR(co_await logs_.delete_log_at_quorum(group.record.ownership_log_id()));
+  }
+  co_return {};
+}
+
+}  // namespace handoff::controller

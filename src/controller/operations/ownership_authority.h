@@ -1,0 +1,55 @@
+#pragma once
+
+#include "controller/operations/log_manager.h"
+#include "protocol/limits.h"
+
+namespace handoff::replication {
+class OwnershipGroup;
+}
+
+namespace handoff::controller {
+
+// Long enough for the lease of a holder that has just stopped renewing it to expire.
+inline constexpr Duration kLeaseExpiryTimeout = wire::kLeaseDuration + 1s;
+
+// Reads and ends a group's ownership directly on storage, which is the authority for it.
+// Precondition of every method: the caller holds the group's lock.
+class OwnershipAuthority {
+ public:
+  OwnershipAuthority(const Context& context, HostClient& host_client, LogManager& logs)
+      : context_(context), inventory_(context.inventory), host_client_(host_client), logs_(logs) {}
+
+  // Allocates and creates the logs that the group lacks.
+  Task<Result<>> create_missing_logs(Group& group);
+
+  // Returns the mode that acquires the group without displacing a live owner. Fails with
+  // kFailedPrecondition, naming the owner, if there still is one after `timeout`.
+  Task<Result<wire::OpenMode>> select_open_mode(Group& group, Duration timeout);
+
+  // Detaches the group in place of an owner that has crashed, which also recovers its logs.
+  Task<Result<>> force_detachment(Group& group);
+
+  // Deletes the ownership log, so that no delayed command can acquire the group once its disks belong to
+  // another one. Fails if the group has a live owner.
+  Task<Result<>> delete_ownership_log(Group& group);
+
+ private:
+  struct LeaseState {
+    bool is_detached = false;
+    bool is_expired_at_quorum = false;
+    uint64_t promised_epoch = 0;
+    // The host names of the live leases. An empty name stands for an unknown holder.
+    std::set<std::string> holders;
+  };
+
+  Task<Result<LeaseState>> probe_leases(Group& group);
+  Task<bool> have_holders_dropped(Group& group, const LeaseState& leases);
+  Task<Result<std::unique_ptr<replication::OwnershipGroup>>> acquire_group(Group& group);
+
+  const Context& context_;
+  Inventory& inventory_;
+  HostClient& host_client_;
+  LogManager& logs_;
+};
+
+}  // namespace handoff::controller

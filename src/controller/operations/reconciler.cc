@@ -1,0 +1,93 @@
+#include "controller/operations/reconciler.h"
+
+#include "controller/state/group_record.h"
+
+namespace handoff::controller {
+namespace {
+
+constexpr size_t kMaxConcurrentReconciliationCount = 1024;
+
+}  // namespace
+
+Reconciler::Reconciler(const Context& context, GroupManager& groups, GroupAdopter& adopter)
+    : inventory_(context.inventory),
+      groups_(groups),
+      adopter_(adopter),
+      reconciliations_("reconciliation", kMaxConcurrentReconciliationCount, 2s,
+                       std::bind_front(&Reconciler::reconcile_group, this)) {
+  for (const auto& [name, group] : inventory_.vms) {
+    if (group->record.should_run() != group->record.has_owner()) {
+      request_reconciliation(group->get_id());
+    }
+  }
+}
+
+void Reconciler::compare_report(const Host& host, const wire::HostStatus& status) {
+  std::set<uint64_t> unreported_group_ids = host.group_ids;
+  for (const wire::GroupStatus& reported : status.groups()) {
+    unreported_group_ids.erase(reported.group_id());
+    const auto group = inventory_.find_group(reported.group_id()).value_or(nullptr);
+    if (!group) {
+      adopter_.handle_unknown_group(host.get_name(), reported);
+    } else if (!group->is_busy() && (!is_recorded(group->record, host.get_name(), reported) ||
+                                     (group->record.has_vm() && has_guest_exited(reported)))) {
+      group->conflicting_hosts.insert(host.get_name());
+      request_reconciliation(group->get_id());
+    }
+  }
+  for (const uint64_t group_id : unreported_group_ids) {
+    if (!inventory_.groups.at(group_id)->is_busy()) {
+      request_reconciliation(group_id);
+    }
+  }
+}
+
+Task<Result<>> Reconciler::reconcile_group(uint64_t group_id) {
+  const auto lock = co_await groups_.lock_group(inventory_.find_group(group_id));
+  if (!lock) {
+    co_return {};  // The group is erased, or its migration will request another reconciliation.
+  }
+  Group& group = **lock;
+  if (!group.record.has_vm()) {
+    co_await groups_.refresh_group(group);
+    co_return {};
+  }
+  Result<> result = co_await reconcile_vm(group);
+  if (!result) {
+    group.reason = sanitize_reason(result.error().message);
+  }
+  co_return result;
+}
+
+Task<Result<>> Reconciler::reconcile_vm(Group& group) {
+  stored::Group& record = group.record;
+  const bool could_have_owner = is_attached(record) || record.is_abandoned() || record.has_unanswered_open();
+  const std::optional<wire::GroupStatus> owner_status = co_await groups_.refresh_group(group);
+  if (owner_status && !could_have_owner) {
+    // No command in the record explains the owner: the VM was started after an etcd backup was made.
+    record.set_should_run(true);
+    inventory_.save_record(record);
+  }
+  if (owner_status && has_guest_exited(*owner_status)) {
+    record.set_should_run(record.should_run() && !owner_status->is_vm_powered_off());
+    record.set_needs_restart(record.should_run());
+    inventory_.save_record(record);
+    group.reason =
+        owner_status->is_vm_powered_off() ? "the guest powered itself off" : "the guest's process ended";
+    CO_RETURN_IF_ERROR(co_await groups_.detach_group(group));
+  }
+  if (!record.should_run()) {
+    co_return co_await groups_.detach_group(group);
+  }
+  if (!record.opening_host().empty()) {
+    co_return make_error(ErrorCode::kUnavailable, "host {} is starting the VM", record.opening_host());
+  }
+  if (record.has_owner() && !inventory_.hosts.at(record.owner().host())->is_timed_out) {
+    group.reason.clear();
+    co_return {};
+  }
+  record.set_needs_restart(record.needs_restart() || record.has_owner() || record.is_abandoned());
+  co_return co_await groups_.start_vm(group, "", 0s);
+}
+
+}  // namespace handoff::controller

@@ -1,0 +1,120 @@
+#include "controller/operations/replica_scanner.h"
+
+#include "common/log.h"
+#include "repair/repair.h"
+
+namespace handoff::controller {
+namespace {
+
+constexpr size_t kMaxConcurrentListingCount = 16;
+
+}  // namespace
+
+ReplicaScanner::ReplicaScanner(const Context& context, LogManager& logs, StorageRepair& repair)
+    : context_(context), logs_(logs), repair_(repair) {
+  tasks_.spawn(scan_periodically());
+}
+
+Future<ReplicaScanner::ServerIds> ReplicaScanner::request_scan() {
+  scan_requested_.notify_all();
+  return requested_scan_ ? *requested_scan_ : requested_scan_.emplace();
+}
+
+Task<> ReplicaScanner::scan_periodically() {
+  while (true) {
+    if (!requested_scan_) {
+      co_await scan_requested_.wait_until(get_time() + context_.options.replica_scan_interval);
+    }
+    const Future<ServerIds> result =
+        std::exchange(requested_scan_, std::nullopt).value_or(Future<ServerIds>());
+    result.set_value(co_await scan_servers());
+  }
+}
+
+Task<ReplicaScanner::ServerIds> ReplicaScanner::scan_servers() {
+  for (const auto& [log_id, log] : context_.inventory.logs) {
+    if (log.record.is_created() && !log.record.is_deleted()) {
+      expectations_.emplace_hint(expectations_.end(), log_id, Expectation{log.record.membership_number()});
+    }
+  }
+  ServerIds unlisted_ids;
+  std::vector<uint64_t> up_ids;
+  for (const auto& [server_id, server] : context_.inventory.servers) {
+    unlisted_ids.insert(server_id);
+    if (server.is_up()) {
+      up_ids.push_back(server_id);
+    }
+  }
+  co_await run_for_each(up_ids, kMaxConcurrentListingCount,
+                        std::bind_front(&ReplicaScanner::collect_expectations, this));
+  co_await run_for_each(up_ids, kMaxConcurrentListingCount, [&](uint64_t server_id) -> Task<> {
+    const StorageServer& server = context_.inventory.servers.at(server_id);
+    if (const auto listing = co_await repair::list_logs(context_.clients, server.get_descriptor())) {
+      check_replicas(server, *listing);
+      unlisted_ids.erase(server_id);
+    }
+  });
+  expectations_.clear();
+  co_return unlisted_ids;
+}
+
+Task<> ReplicaScanner::collect_expectations(uint64_t server_id) {
+  const StorageServer& server = context_.inventory.servers.at(server_id);
+  const Listing listing =
+      (co_await repair::list_logs(context_.clients, server.get_descriptor())).value_or(Listing());
+  for (const wire::LogSummary& replica : listing) {
+    // A replica without a record may be newer than a restored etcd backup, so it is left alone.
+    const auto log = logs_.find_live_log(replica.log_id());
+    if (!log || !expectations_.contains(replica.log_id())) {
+      continue;
+    }
+    if (replica.membership_number() > (*log)->record.membership_number()) {
+      co_await adopt_membership(server, replica.log_id());
+    } else if (contains_value((*log)->record.nonmember_ids(), server_id)) {
+      repair_.request_repair(replica.log_id());
+    } else if (server.log_ids.contains(replica.log_id())) {
+      Expectation& expected = expectations_.at(replica.log_id());
+      const wire::Position last = wire::decode_position(replica.last());
+      expected.position = std::max({expected.position, wire::decode_position(replica.committed()),
+                                    std::min(last, expected.highest_last_position)});
+      expected.highest_last_position = std::max(last, expected.highest_last_position);
+    }
+  }
+}
+
+// Every membership is stored in etcd before a server sees it, so a newer one is from after a backup.
+Task<> ReplicaScanner::adopt_membership(const StorageServer& server, uint64_t log_id) {
+  const repair::ReplicaCaller caller(context_.clients, log_id);
+  const auto response = co_await caller.call(server.get_descriptor(), wire::kProbe);
+  const auto log = logs_.find_live_log(log_id);
+  if (!response || !log) {
+    co_return;
+  }
+  const wire::Membership& membership = response->state().membership();
+  if (membership.number() > (*log)->record.membership_number() && wire::validate_membership(membership) &&
+      logs_.set_membership(**log, membership)) {
+    log_warning("adopted a membership that etcd did not record: log_id={} number={}", log_id,
+                membership.number());
+    repair_.request_repair(log_id);
+  }
+}
+
+void ReplicaScanner::check_replicas(const StorageServer& server, const Listing& listing) {
+  for (const uint64_t log_id : server.log_ids) {
+    const auto expected = expectations_.find(log_id);
+    if (expected == expectations_.end()) {
+      continue;
+    }
+    const auto replica = std::ranges::lower_bound(listing, log_id, {}, &wire::LogSummary::log_id);
+    std::vector<uint64_t>& lagging_ids = context_.inventory.logs.at(log_id).lagging_server_ids;
+    std::erase(lagging_ids, server.get_id());
+    if (replica == listing.end() || replica->log_id() != log_id ||
+        replica->membership_number() < expected->second.membership_number ||
+        wire::decode_position(replica->last()) < expected->second.position) {
+      lagging_ids.push_back(server.get_id());
+      repair_.request_repair(log_id);
+    }
+  }
+}
+
+}  // namespace handoff::controller

@@ -1,0 +1,192 @@
+#include "controller/operations/storage_repair.h"
+
+#include "common/log.h"
+#include "controller/state/layouts.h"
+#include "repair/repair.h"
+
+namespace handoff::controller {
+namespace {
+
+// Storage servers pace the transfers themselves, in the repair traffic class.
+constexpr size_t kMaxConcurrentRepairCount = 64;
+
+}  // namespace
+
+StorageRepair::StorageRepair(const Context& context, LogManager& logs)
+    : context_(context),
+      inventory_(context.inventory),
+      logs_(logs),
+      repairs_("log repair", kMaxConcurrentRepairCount, 30s,
+               std::bind_front(&StorageRepair::repair_log, this)) {
+  for (const auto& [log_id, log] : inventory_.logs) {
+    if (!log.record.next_member_ids().empty() || !log.record.nonmember_ids().empty()) {
+      request_repair(log_id);
+    }
+  }
+}
+
+size_t StorageRepair::start_rebalance() {
+  planned_moves_ = plan_rebalance(inventory_, context_.runtime);
+  for (const auto& [log_id, move] : planned_moves_) {
+    request_repair(log_id);
+  }
+  return planned_moves_.size();
+}
+
+bool StorageRepair::is_healthy_replica(const Log& log, uint64_t server_id) const {
+  return inventory_.servers.at(server_id).is_up() && !contains_value(log.lagging_server_ids, server_id);
+}
+
+bool StorageRepair::has_healthy_quorum(const Log& log, const std::set<uint64_t>& excluded_server_ids) const {
+  return wire::has_quorum(build_log_layout(inventory_, log.record.id()).membership(),
+                          [&](const auto& server) {
+                            return is_healthy_replica(log, server.server_id()) &&
+                                   !excluded_server_ids.contains(server.server_id());
+                          });
+}
+
+v1::ReplicaHealth StorageRepair::compute_health() const {
+  v1::ReplicaHealth health;
+  health.set_repairing_log_count(repairs_.size());
+  for (const auto& [log_id, log] : inventory_.logs) {
+    if (log.record.is_deleted()) {
+      continue;
+    }
+    health.set_log_count(health.log_count() + 1);
+    if (std::ranges::all_of(log.indexed_server_ids,
+                            [&](uint64_t id) { return is_healthy_replica(log, id); })) {
+      continue;
+    }
+    if (has_healthy_quorum(log, {})) {
+      health.set_degraded_log_count(health.degraded_log_count() + 1);
+    } else {
+      health.set_unavailable_log_count(health.unavailable_log_count() + 1);
+    }
+  }
+  return health;
+}
+
+Task<Result<>> StorageRepair::repair_log(uint64_t log_id) {
+  Result<> result = co_await run_repair_steps(log_id);
+  if (!logs_.find_live_log(log_id)) {
+    planned_moves_.erase(log_id);
+    co_return {};
+  }
+  co_return result;
+}
+
+Task<Result<>> StorageRepair::run_repair_steps(uint64_t log_id) {
+  CO_RETURN_IF_ERROR(co_await logs_.create_logs({log_id}));
+  CO_ASSIGN_OR_RETURN(const wire::LogLayout layout, co_await get_durable_layout(log_id));
+  if (!layout.membership().next_members().empty()) {
+    CO_RETURN_IF_ERROR(co_await repair::finish_replacement(
+        context_.clients, layout, std::bind_front(&StorageRepair::store_membership, this, log_id)));
+  }
+  Result<> result = co_await synchronize_replicas(log_id);
+  if (result) {
+    result = co_await remove_nonmember_replicas(log_id);
+  }
+  // A member that cannot catch up must not prevent the replacement of another.
+  CO_RETURN_IF_ERROR(co_await move_replica(log_id));
+  co_return result;
+}
+
+Task<Result<wire::LogLayout>> StorageRepair::get_durable_layout(uint64_t log_id) {
+  CO_RETURN_IF_ERROR(logs_.find_live_log(log_id));
+  wire::LogLayout layout = build_log_layout(inventory_, log_id);
+  co_await inventory_.sync();
+  co_return layout;
+}
+
+// The comparison is in memory: only the leader writes, and every transaction is fenced on its leadership.
+Task<Result<>> StorageRepair::store_membership(uint64_t log_id, wire::Membership membership) {
+  CO_ASSIGN_OR_RETURN(Log* const log, logs_.find_live_log(log_id));
+  if (membership.number() != log->record.membership_number() + 1) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "membership changed: log_id={} number={} next_number={}", log_id,
+                         log->record.membership_number(), membership.number());
+  }
+  CO_RETURN_IF_ERROR(logs_.set_membership(*log, membership));
+  co_await inventory_.sync();
+  co_return {};
+}
+
+Task<Result<>> StorageRepair::synchronize_replicas(uint64_t log_id) {
+  CO_ASSIGN_OR_RETURN(const wire::LogLayout layout, co_await get_durable_layout(log_id));
+  CO_ASSIGN_OR_RETURN(const auto report, co_await repair::synchronize_log(context_.clients, layout));
+  CO_ASSIGN_OR_RETURN(Log* const log, logs_.find_live_log(log_id));
+  log->lagging_server_ids = report.failed_server_ids;
+  for (const uint64_t server_id : report.failed_server_ids) {
+    if (const StorageServer& server = inventory_.servers.at(server_id); server.is_up()) {
+      co_return make_error(ErrorCode::kUnavailable, "the replica on {} did not catch up", server.get_name());
+    }
+  }
+  co_return {};
+}
+
+Result<std::optional<ReplicaMove>> StorageRepair::take_next_move(const stored::Log& log) {
+  const auto planned_move = planned_moves_.extract(log.id());
+  // A member that is not up goes first, because replacing it restores redundancy.
+  for (const bool is_up : {false, true}) {
+    for (const uint64_t server_id : log.member_ids()) {
+      const StorageServer& server = inventory_.servers.at(server_id);
+      if (server.needs_replacement && server.is_up() == is_up) {
+        ASSIGN_OR_RETURN(const uint64_t new_server_id,
+                         select_replacement(inventory_, context_.runtime, log, server_id));
+        return ReplicaMove{server_id, new_server_id};
+      }
+    }
+  }
+  if (planned_move && is_valid_move(inventory_, log, planned_move.mapped())) {
+    return planned_move.mapped();
+  }
+  return std::nullopt;
+}
+
+Task<Result<>> StorageRepair::move_replica(uint64_t log_id) {
+  CO_ASSIGN_OR_RETURN(Log* const log, logs_.find_live_log(log_id));
+  CO_ASSIGN_OR_RETURN(const std::optional<ReplicaMove> move, take_next_move(log->record));
+  if (!move) {
+    co_return {};
+  }
+  if (!contains_value(log->record.nonmember_ids(), move->destination_server_id)) {
+    log->record.add_nonmember_ids(move->destination_server_id);
+    inventory_.save_record(log->record);
+  }
+  StorageServer& destination = inventory_.servers.at(move->destination_server_id);
+  ++destination.learner_count;
+  const ScopeExit remove_learner([&destination] { --destination.learner_count; });
+  CO_ASSIGN_OR_RETURN(const wire::LogLayout layout, co_await get_durable_layout(log_id));
+  CO_RETURN_IF_ERROR(co_await repair::replace_member(
+      context_.clients, layout, move->source_server_id, destination.get_descriptor(),
+      std::bind_front(&StorageRepair::store_membership, this, log_id)));
+  log_info("replica moved: log_id={} source={} destination={}", log_id,
+           inventory_.servers.at(move->source_server_id).get_name(), destination.get_name());
+  request_repair(log_id);
+  co_return {};
+}
+
+// A replica on a server that is down is left for the scan that follows the server's return.
+Task<Result<>> StorageRepair::remove_nonmember_replicas(uint64_t log_id) {
+  CO_ASSIGN_OR_RETURN(Log * log, logs_.find_live_log(log_id));
+  const stored::Log record = log->record;
+  google::protobuf::RepeatedField<uint64_t> remaining_ids;
+  for (const uint64_t server_id : record.nonmember_ids()) {
+    const StorageServer& server = inventory_.servers.at(server_id);
+    if (server.is_up()) {
+      CO_RETURN_IF_ERROR(co_await repair::remove_replica(context_.clients, server.get_descriptor(), log_id,
+                                                         record.membership_number()));
+    } else if (!server.record.status().is_quarantined()) {
+      remaining_ids.Add(server_id);
+    }
+  }
+  CO_ASSIGN_OR_RETURN(log, logs_.find_live_log(log_id));
+  if (remaining_ids.size() < record.nonmember_ids_size() &&
+      log->record.membership_number() == record.membership_number()) {
+    *log->record.mutable_nonmember_ids() = std::move(remaining_ids);
+    inventory_.save_record(log->record);
+  }
+  co_return {};
+}
+
+}  // namespace handoff::controller

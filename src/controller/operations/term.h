@@ -1,0 +1,49 @@
+#pragma once
+
+#include "controller/operations/drain_scheduler.h"
+#include "controller/operations/image_manager.h"
+#include "controller/operations/storage_registry.h"
+
+namespace handoff::controller {
+
+// The components that run while this controller is the leader. Destroying the term cancels all of their
+// work, and the next leader continues from etcd.
+struct Term {
+  // Precondition: loaded_inventory has been loaded.
+  Term(Runtime& runtime, const ControllerOptions& options, MetadataStore& metadata_store,
+       LeaderElection& won_election, Inventory& loaded_inventory)
+      : store(metadata_store),
+        election(won_election),
+        inventory(loaded_inventory),
+        clients(runtime),
+        storage_pool(runtime, options.name),
+        context{runtime, options, inventory, clients, storage_pool} {}
+
+  MetadataStore& store;
+  LeaderElection& election;
+  Inventory& inventory;
+  rpc::ClientPool clients;
+  replication::StoragePool storage_pool;
+  const Context context;
+
+  HostClient host_client{context};
+  LayoutPublisher layout_publisher{context, host_client};
+  LogManager logs{context, layout_publisher};
+  ImageManager images{context, logs};
+  StorageRepair repair{context, logs};
+  ReplicaScanner scanner{context, logs, repair};
+  StorageRegistry storage_registry{context, layout_publisher, repair, scanner};
+  OwnershipAuthority authority{context, host_client, logs};
+  GroupManager groups{context, host_client, authority};
+  GroupAdopter adopter{context, host_client, logs, groups};
+  Reconciler reconciler{context, groups, adopter};
+  HostRegistry host_registry{context, host_client, reconciler};
+  MigrationManager migrations{
+      context, host_client, groups, reconciler,
+      [this](const v1::Migration& migration) { drains.record_migration_end(migration); }};
+  DrainScheduler drains{context, host_client, host_registry, migrations};
+  // Owns the handlers of API calls and reports.
+  std::shared_ptr<TaskScope> calls = std::make_shared<TaskScope>();
+};
+
+}  // namespace handoff::controller

@@ -1,0 +1,2 @@
+handoff_add_library(handoff_controller_state handoff_api handoff_controller_metadata)
+handoff_add_protobuf_sources(handoff_controller_state)

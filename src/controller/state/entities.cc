@@ -1,0 +1,27 @@
+#include "controller/state/entities.h"
+
+namespace handoff::controller {
+
+void HostLoad::add_demand(const Demand& demand, int sign) {
+  vm_count += sign * demand.vm_count;
+  disk_count += sign * demand.disk_count;
+  memory_bytes += sign * demand.memory_bytes;
+  for (const uint64_t image_id : demand.image_ids) {
+    clone_counts[image_id] += sign;
+    if (clone_counts[image_id] == 0) {
+      clone_counts.erase(image_id);
+    }
+  }
+}
+
+std::vector<uint64_t> list_member_ids(const stored::Log& log) {
+  std::vector<uint64_t> server_ids(log.member_ids().begin(), log.member_ids().end());
+  for (const uint64_t server_id : log.next_member_ids()) {
+    if (!contains_value(server_ids, server_id)) {
+      server_ids.push_back(server_id);
+    }
+  }
+  return server_ids;
+}
+
+}  // namespace handoff::controller

@@ -1,0 +1,139 @@
+#pragma once
+
+// The objects of the inventory. Each has its stored `record`; the other members are derived or volatile.
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "api/node.pb.h"
+#include "api/rollout.pb.h"
+#include "controller/state/records.pb.h"
+#include "io/sync.h"
+
+namespace handoff::controller {
+
+// What a group needs from a host.
+struct Demand {
+  int64_t vm_count = 0;
+  int64_t disk_count = 0;
+  int64_t memory_bytes = 0;
+  std::vector<uint64_t> image_ids;
+};
+
+struct HostLoad {
+  int64_t vm_count = 0;
+  int64_t disk_count = 0;
+  int64_t memory_bytes = 0;
+  // The key is the volume ID of a base image.
+  std::map<uint64_t, int64_t> clone_counts;
+
+  // A `sign` of -1 removes the demand.
+  void add_demand(const Demand& demand, int sign = 1);
+};
+
+struct Host {
+  stored::Host record;
+  v1::NodeState state = v1::NODE_STATE_DOWN;
+  // The host has stopped reporting. A new leader starts with the state DOWN, but without this flag.
+  bool is_timed_out = false;
+  Condition timed_out;
+  wire::CacheStats cache;
+  // The groups that the host has or is about to receive, and the sum of their demands.
+  std::set<uint64_t> group_ids;
+  HostLoad load;
+  uint32_t incoming_migration_count = 0;
+
+  const std::string& get_name() const { return record.name(); }
+  bool is_up() const { return state == v1::NODE_STATE_UP; }
+};
+
+struct StorageServer {
+  stored::StorageServer record;
+  v1::NodeState state = v1::NODE_STATE_DOWN;
+  // Its replicas must move to other servers.
+  bool needs_replacement = false;
+  // The logs that are not deleted and whose membership lists the server.
+  std::set<uint64_t> log_ids;
+  // Replicas that are being moved to the server.
+  size_t learner_count = 0;
+
+  const wire::StorageServer& get_descriptor() const { return record.status().server(); }
+  uint64_t get_id() const { return get_descriptor().server_id(); }
+  const std::string& get_name() const { return get_descriptor().name(); }
+  bool is_retired() const { return record.is_superseded() || record.status().is_quarantined(); }
+  bool is_up() const { return state == v1::NODE_STATE_UP; }
+};
+
+struct Log {
+  stored::Log record;
+  // The members whose replica is missing or behind.
+  std::vector<uint64_t> lagging_server_ids;
+  // The servers whose log_ids contain this log.
+  std::vector<uint64_t> indexed_server_ids;
+};
+
+struct Image {
+  stored::Image record;
+  std::set<std::string> clone_names;
+
+  bool is_complete() const { return !record.volume().sealed_positions().empty(); }
+};
+
+struct Disk {
+  stored::Disk record;
+  uint64_t group_id = 0;
+};
+
+struct Group {
+  stored::Group record;
+  // Held by the operation that commands hosts about the group. A migration does not hold it.
+  Semaphore mutex{1};
+  bool is_erased = false;
+  // The migration without an outcome. While there is one, only its task changes the owner.
+  std::shared_ptr<v1::Migration> migration;
+  // Hosts whose reports disagree with the record.
+  std::set<std::string> conflicting_hosts;
+  // Why the VM does not run, and the hosts that failed to start it.
+  std::string reason;
+  std::set<std::string> failed_hosts;
+  // The hosts whose group_ids and load include this group.
+  std::set<std::string> hosts;
+  Demand demand;
+
+  uint64_t get_id() const { return record.id(); }
+  bool is_locked() const { return mutex.get_available_count() == 0; }
+  bool is_busy() const { return is_locked() || migration; }
+  // "vm" or "disk", and the name of the VM or of the standalone disk.
+  std::string get_kind() const { return record.has_vm() ? "vm" : "disk"; }
+  const std::string& get_name() const { return record.has_vm() ? record.vm().name() : record.disks(0); }
+};
+
+struct Drain {
+  // Without the fields that are derived from `hosts`.
+  v1::Drain record;
+  std::map<std::string, stored::DrainHost> hosts;
+
+  // A drain that is cancelled or timed out is active until its migrations have ended.
+  bool is_active() const { return record.end_time_ns() == 0; }
+};
+
+struct Rollout {
+  // lease_remaining_ns is the value at the last write.
+  v1::Rollout record;
+  TimePoint lease_expiry_time;
+};
+
+// Returns member_ids and next_member_ids without duplicates.
+std::vector<uint64_t> list_member_ids(const stored::Log& log);
+
+inline bool is_pending(const v1::Migration& migration) {
+  return migration.status().outcome() == wire::MIGRATION_OUTCOME_PENDING;
+}
+
+template <typename Range, typename Value>
+bool contains_value(const Range& range, const Value& value) {
+  return std::find(range.begin(), range.end(), value) != range.end();
+}
+
+}  // namespace handoff::controller

@@ -1,0 +1,78 @@
+#include "controller/state/group_record.h"
+
+#include <algorithm>
+
+namespace handoff::controller {
+namespace {
+
+stored::Export make_export(const std::string& host, const wire::GroupStatus& status) {
+  stored::Export entry;
+  entry.set_host(host);
+  *entry.mutable_nbd_uris() = status.nbd_uris();
+  return entry;
+}
+
+void erase_incoming(stored::Group& group, const std::string& host) {
+  auto& incoming = *group.mutable_incoming();
+  incoming.erase(std::remove_if(incoming.begin(), incoming.end(),
+                                [&](const stored::Export& entry) { return entry.host() == host; }),
+                 incoming.end());
+}
+
+}  // namespace
+
+void record_owner(stored::Group& group, const std::string& host, const wire::GroupStatus& status) {
+  erase_incoming(group, host);
+  *group.mutable_owner() = make_export(host, status);
+  group.set_epoch(status.epoch());
+  group.set_last_host(host);
+  group.set_preferred_host(host);
+  group.set_is_abandoned(false);
+  if (group.opening_host() == host) {
+    group.clear_opening_host();
+    group.set_restart_count(group.restart_count() + (group.needs_restart() ? 1 : 0));
+    group.set_needs_restart(false);
+  }
+}
+
+void record_incoming(stored::Group& group, const std::string& host, const wire::GroupStatus& status) {
+  record_absence(group, host);
+  *group.add_incoming() = make_export(host, status);
+}
+
+void record_absence(stored::Group& group, const std::string& host) {
+  erase_incoming(group, host);
+  if (group.opening_host() == host) {
+    group.clear_opening_host();
+    group.set_has_unanswered_open(true);
+  }
+  if (group.owner().host() == host) {
+    group.clear_owner();
+    group.set_is_abandoned(true);
+  }
+}
+
+void record_detachment(stored::Group& group) {
+  group.clear_owner();
+  group.set_is_abandoned(false);
+}
+
+bool is_recorded(const stored::Group& group, const std::string& host, const wire::GroupStatus& status) {
+  const auto is_equal = [&](const stored::Export& entry) {
+    return entry.host() == host && std::equal(entry.nbd_uris().begin(), entry.nbd_uris().end(),
+                                              status.nbd_uris().begin(), status.nbd_uris().end());
+  };
+  switch (status.state()) {
+    case wire::GROUP_STATE_OWNED:
+      return is_equal(group.owner()) && status.epoch() == group.epoch() && group.opening_host() != host;
+    case wire::GROUP_STATE_INCOMING:
+      // The exports that a migration opens belong to the migration.
+      return group.has_vm() || status.migration_id() != 0 ||
+             (std::any_of(group.incoming().begin(), group.incoming().end(), is_equal) &&
+              group.opening_host() != host);
+    default:
+      return true;
+  }
+}
+
+}  // namespace handoff::controller

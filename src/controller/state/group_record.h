@@ -1,0 +1,33 @@
+#pragma once
+
+// The transitions of a group's stored ownership.
+
+#include "controller/state/records.pb.h"
+
+namespace handoff::controller {
+
+// `host` owns the group, with the epoch and the exports of `status`.
+void record_owner(stored::Group& group, const std::string& host, const wire::GroupStatus& status);
+void record_incoming(stored::Group& group, const std::string& host, const wire::GroupStatus& status);
+// `host` does not have the group, and has not said that it detached it.
+void record_absence(stored::Group& group, const std::string& host);
+// Storage records the group as detached.
+void record_detachment(stored::Group& group);
+
+// Whether the record already contains what `host` reports in `status`.
+bool is_recorded(const stored::Group& group, const std::string& host, const wire::GroupStatus& status);
+
+// Whether a host owns the group or may be acquiring it.
+inline bool is_attached(const stored::Group& group) {
+  return group.has_owner() || !group.opening_host().empty();
+}
+inline const std::string& get_attached_host(const stored::Group& group) {
+  return group.has_owner() ? group.owner().host() : group.opening_host();
+}
+
+// Precondition: the group is a VM.
+inline bool has_guest_exited(const wire::GroupStatus& status) {
+  return status.state() == wire::GROUP_STATE_OWNED && status.migration_id() == 0 && !status.is_vm_running();
+}
+
+}  // namespace handoff::controller

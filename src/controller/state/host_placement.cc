@@ -1,0 +1,102 @@
+#include "controller/state/host_placement.h"
+
+#include "common/units.h"
+
+namespace handoff::controller {
+namespace {
+
+// Scores are in units of VMs. journal/vm-placement.md has the measurements behind the bonus.
+constexpr double kImageAffinityBonus = 2.5;
+constexpr double kFullMemoryScore = 64;
+
+bool has_capacity(const Host& host, const Demand& demand) {
+  const auto is_within_limit = [](int64_t value, uint64_t limit) {
+    return limit == 0 || std::cmp_less_equal(value, limit);
+  };
+  return demand.vm_count == 0 ||
+         (is_within_limit(host.load.vm_count + demand.vm_count, host.record.max_vm_count()) &&
+          is_within_limit(host.load.memory_bytes + demand.memory_bytes,
+                          host.record.vm_memory_capacity_bytes()));
+}
+
+double compute_score(const Host& host, const Demand& demand) {
+  const double capacity = host.record.vm_memory_capacity_bytes();
+  const double memory_score = capacity == 0 ? 0 : kFullMemoryScore * host.load.memory_bytes / capacity;
+  double score = std::max<double>(host.load.vm_count, memory_score);
+  for (const uint64_t image_id : demand.image_ids) {
+    if (host.load.clone_counts.contains(image_id)) {
+      score -= kImageAffinityBonus / demand.image_ids.size();
+    }
+  }
+  return score;
+}
+
+// The lowest rank wins.
+struct HostRank {
+  bool has_failed;
+  bool is_not_preferred;
+  bool is_at_migration_limit;
+  double score;
+
+  auto operator<=>(const HostRank&) const = default;
+};
+
+}  // namespace
+
+bool PlacementPolicy::accepts_host(const Host& host) const {
+  return host.is_up() && !host.record.is_cordoned() && !excluded_hosts.contains(host.get_name()) &&
+         (allowed_hosts.empty() || allowed_hosts.contains(host.get_name()));
+}
+
+Result<> check_destination(const Host& host, const Demand& demand) {
+  if (!host.is_up()) {
+    return make_error(ErrorCode::kFailedPrecondition, "host {} is {}", host.get_name(),
+                      host.state == v1::NODE_STATE_RESTARTING ? "restarting" : "down");
+  }
+  if (host.record.is_cordoned()) {
+    return make_error(ErrorCode::kFailedPrecondition, "host {} is cordoned", host.get_name());
+  }
+  if (!has_capacity(host, demand)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "host {} has no capacity for a VM with {} of memory: vm_count={} max_vm_count={} "
+                      "vm_memory={} vm_memory_capacity={}",
+                      host.get_name(), format_size(demand.memory_bytes), host.load.vm_count,
+                      host.record.max_vm_count(), format_size(host.load.memory_bytes),
+                      format_size(host.record.vm_memory_capacity_bytes()));
+  }
+  return {};
+}
+
+Result<std::shared_ptr<Host>> select_host(const Inventory& inventory, const Demand& demand,
+                                          const PlacementPolicy& policy,
+                                          const std::set<std::string>& failed_hosts) {
+  std::shared_ptr<Host> best_host;
+  HostRank best_rank{};
+  size_t candidate_count = 0;
+  for (const auto& [name, host] : inventory.hosts) {
+    if (!policy.accepts_host(*host)) {
+      continue;
+    }
+    ++candidate_count;
+    const uint32_t limit = policy.max_incoming_migration_count;
+    const HostRank rank{failed_hosts.contains(name), !policy.preferred_hosts.contains(name),
+                        limit != 0 && host->incoming_migration_count >= limit, compute_score(*host, demand)};
+    if (has_capacity(*host, demand) && (!best_host || rank < best_rank)) {
+      best_host = host;
+      best_rank = rank;
+    }
+  }
+  if (!best_host) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "no destination host has capacity for a VM with {} of memory: {} of {} hosts are up, "
+                      "uncordoned and allowed",
+                      format_size(demand.memory_bytes), candidate_count, inventory.hosts.size());
+  }
+  if (best_rank.is_at_migration_limit) {
+    return make_error(ErrorCode::kLimitExceeded, "every destination host has {} incoming migrations",
+                      policy.max_incoming_migration_count);
+  }
+  return best_host;
+}
+
+}  // namespace handoff::controller

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "controller/state/inventory.h"
+
+namespace handoff::controller {
+
+struct PlacementPolicy {
+  // If not empty, no other host is considered.
+  std::set<std::string> allowed_hosts;
+  std::set<std::string> preferred_hosts;
+  std::set<std::string> excluded_hosts;
+  // 0 means no limit.
+  uint32_t max_incoming_migration_count = 0;
+
+  // Whether the host is up, not cordoned, and permitted by this policy.
+  bool accepts_host(const Host& host) const;
+};
+
+// Fails, naming the cause, unless the host is up, is not cordoned and has capacity for `demand`.
+Result<> check_destination(const Host& host, const Demand& demand);
+
+// Returns the least loaded host with capacity; one that already has the base images counts as less loaded.
+// Hosts in failed_hosts are used only if no other has capacity, and then preferred hosts come first.
+// Fails with kLimitExceeded if the best hosts are all at max_incoming_migration_count, and with
+// kFailedPrecondition if no host has capacity. It takes time proportional to the number of hosts.
+Result<std::shared_ptr<Host>> select_host(const Inventory& inventory, const Demand& demand,
+                                          const PlacementPolicy& policy = {},
+                                          const std::set<std::string>& failed_hosts = {});
+
+}  // namespace handoff::controller

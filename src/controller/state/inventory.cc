@@ -1,0 +1,179 @@
+#include "controller/state/inventory.h"
+
+#include "common/log.h"
+#include "common/names.h"
+
+namespace handoff::controller {
+namespace {
+
+Failure make_not_found_error(std::string_view kind, const std::string& name) {
+  return make_error(ErrorCode::kNotFound, "{} {} does not exist", kind, quote_text(name));
+}
+
+Failure make_not_found_error(std::string_view kind, uint64_t id) {
+  return make_error(ErrorCode::kNotFound, "{} {} does not exist", kind, id);
+}
+
+template <typename Key, typename Value>
+Result<std::shared_ptr<Value>> find_shared(const std::map<Key, std::shared_ptr<Value>>& values,
+                                           std::string_view kind, const Key& key) {
+  const auto entry = values.find(key);
+  if (entry == values.end()) {
+    return make_not_found_error(kind, key);
+  }
+  return entry->second;
+}
+
+template <typename Value>
+Result<Value*> find_value(std::map<std::string, Value>& values, std::string_view kind,
+                          const std::string& name) {
+  const auto entry = values.find(name);
+  if (entry == values.end()) {
+    return make_not_found_error(kind, name);
+  }
+  return &entry->second;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<Host>> Inventory::find_host(const std::string& name) const {
+  return find_shared(hosts, "host", name);
+}
+
+Result<StorageServer*> Inventory::find_server(const std::string& name) {
+  for (auto& [server_id, server] : servers) {
+    if (server.get_name() == name && !server.record.is_superseded()) {
+      return &server;
+    }
+  }
+  return make_not_found_error("storage server", name);
+}
+
+Result<Image*> Inventory::find_image(const std::string& name) {
+  ASSIGN_OR_RETURN(Image* const image, find_value(images, "image", name));
+  if (!image->is_complete()) {
+    return make_not_found_error("image", name);
+  }
+  return image;
+}
+
+Result<Disk*> Inventory::find_disk(const std::string& name) { return find_value(disks, "disk", name); }
+
+Result<std::shared_ptr<Group>> Inventory::find_group(uint64_t id) const {
+  return find_shared(groups, "group", id);
+}
+
+Result<std::shared_ptr<Group>> Inventory::find_disk_group(const std::string& disk_name) {
+  ASSIGN_OR_RETURN(const Disk* const disk, find_disk(disk_name));
+  return groups.at(disk->group_id);
+}
+
+Result<std::shared_ptr<Group>> Inventory::find_vm(const std::string& name) const {
+  return find_shared(vms, "vm", name);
+}
+
+Result<std::shared_ptr<v1::Migration>> Inventory::find_migration(uint64_t id) const {
+  return find_shared(migrations, "migration", id);
+}
+
+Result<std::shared_ptr<Drain>> Inventory::find_drain(uint64_t id) const {
+  return find_shared(drains, "drain", id);
+}
+
+Result<Rollout*> Inventory::find_rollout(const std::string& name) {
+  return find_value(rollouts, "rollout", name);
+}
+
+std::map<std::string, const StorageServer*> Inventory::list_visible_servers() const {
+  std::map<std::string, const StorageServer*> visible_servers;
+  for (const auto& [server_id, server] : servers) {
+    if (!server.record.is_superseded()) {
+      visible_servers[server.get_name()] = &server;
+    } else if (!server.log_ids.empty()) {
+      visible_servers[fmt::format("{} {}", server.get_name(), server_id)] = &server;
+    }
+  }
+  return visible_servers;
+}
+
+void Inventory::save_log(Log& log) {
+  index_log(log);
+  save_record(log.record);
+}
+
+void Inventory::index_log(Log& log) {
+  for (const uint64_t server_id : log.indexed_server_ids) {
+    servers.at(server_id).log_ids.erase(log.record.id());
+  }
+  log.indexed_server_ids = log.record.is_deleted() ? std::vector<uint64_t>() : list_member_ids(log.record);
+  for (const uint64_t server_id : log.indexed_server_ids) {
+    servers.at(server_id).log_ids.insert(log.record.id());
+  }
+}
+
+void Inventory::add_disk(stored::Disk record) {
+  save_record(record);
+  const Result<> insertion = insert_record(std::move(record));
+  HANDOFF_CHECK(insertion, "{}", insertion.error().message);
+}
+
+void Inventory::erase_disk(const std::string& name) {
+  const auto node = disks.extract(name);
+  const stored::Disk& record = node.mapped().record;
+  erase_record(record);
+  if (!record.base_image().empty()) {
+    images.at(record.base_image()).clone_names.erase(record.name());
+  }
+}
+
+std::shared_ptr<Group> Inventory::add_group(stored::Group record) {
+  const uint64_t group_id = record.id();
+  save_record(record);
+  const Result<> insertion = insert_record(std::move(record));
+  HANDOFF_CHECK(insertion, "{}", insertion.error().message);
+  return groups.at(group_id);
+}
+
+void Inventory::save_group(Group& group) {
+  index_group(group);
+  save_record(group.record);
+}
+
+void Inventory::erase_group(Group& group) {
+  const auto node = groups.extract(group.get_id());
+  group.is_erased = true;
+  set_group_hosts(group, {});
+  erase_record(group.record);
+  if (group.record.has_vm()) {
+    vms.erase(group.get_name());
+  }
+}
+
+void Inventory::index_group(Group& group) {
+  std::set<std::string> host_names{group.record.owner().host(), group.record.opening_host()};
+  for (const stored::Export& incoming : group.record.incoming()) {
+    host_names.insert(incoming.host());
+  }
+  if (group.migration) {
+    host_names.insert({group.migration->source_host(), group.migration->destination_host()});
+  }
+  std::erase_if(host_names, [this](const std::string& name) { return !hosts.contains(name); });
+  set_group_hosts(group, std::move(host_names));
+}
+
+void Inventory::set_group_hosts(Group& group, std::set<std::string> host_names) {
+  for (const std::string& name : group.hosts) {
+    Host& host = *hosts.at(name);
+    host.group_ids.erase(group.get_id());
+    host.load.add_demand(group.demand, -1);
+  }
+  group.hosts = std::move(host_names);
+  for (const std::string& name : group.hosts) {
+    Host& host = *hosts.at(name);
+    host.group_ids.insert(group.get_id());
+    host.load.add_demand(group.demand);
+  }
+  placement_changed.notify_all();
+}
+
+}  // namespace handoff::controller

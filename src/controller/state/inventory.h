@@ -1,0 +1,94 @@
+#pragma once
+
+#include "controller/metadata/metadata_writer.h"
+#include "controller/state/entities.h"
+#include "controller/state/record_keys.h"
+
+namespace handoff::controller {
+
+inline constexpr uint32_t kFormatVersion = 1;
+
+// The leader's copy of everything in etcd, with indexes. Code changes a record in place and then calls its
+// save method, which updates the indexes and queues the write. It awaits sync() before it tells another
+// process about the change. An object may be erased during any suspension, unless a group's lock protects it.
+class Inventory {
+ public:
+  explicit Inventory(MetadataWriter& writer) : writer_(writer) {}
+
+  Task<Result<>> load_records(MetadataStore& store);
+  Task<> sync() { return writer_.sync(); }
+  // Commits a transaction, which proves that no other controller had taken over before this call.
+  Task<> confirm_leadership() {
+    save_record(cluster);
+    return sync();
+  }
+  auto begin_batch() { return writer_.begin_batch(); }
+
+  // These fail with kNotFound. find_image ignores an image whose import is incomplete.
+  Result<std::shared_ptr<Host>> find_host(const std::string& name) const;
+  Result<StorageServer*> find_server(const std::string& name);
+  Result<Image*> find_image(const std::string& name);
+  Result<Disk*> find_disk(const std::string& name);
+  Result<std::shared_ptr<Group>> find_group(uint64_t id) const;
+  Result<std::shared_ptr<Group>> find_disk_group(const std::string& disk_name);
+  Result<std::shared_ptr<Group>> find_vm(const std::string& name) const;
+  Result<std::shared_ptr<v1::Migration>> find_migration(uint64_t id) const;
+  Result<std::shared_ptr<Drain>> find_drain(uint64_t id) const;
+  Result<Rollout*> find_rollout(const std::string& name);
+
+  // Sorted by name. A superseded ID is included, as "<name> <ID>", only while it still has replicas.
+  std::map<std::string, const StorageServer*> list_visible_servers() const;
+
+  // For the records that no index covers.
+  void save_record(const auto& record) { writer_.write({format_key(record), record.SerializeAsString()}); }
+  void erase_record(const auto& record) { writer_.write({format_key(record), std::nullopt}); }
+
+  void save_log(Log& log);
+  // Precondition: the base image exists.
+  void add_disk(stored::Disk record);
+  void erase_disk(const std::string& name);
+  // Precondition: the disks exist, and belong to no other group.
+  std::shared_ptr<Group> add_group(stored::Group record);
+  void save_group(Group& group);
+  void erase_group(Group& group);
+  // Updates Group::hosts after a change of Group::migration.
+  void index_group(Group& group);
+
+  stored::Cluster cluster;
+  std::map<std::string, std::shared_ptr<Host>> hosts;
+  std::map<uint64_t, StorageServer> servers;
+  std::map<uint64_t, Log> logs;
+  std::map<std::string, Image> images;
+  std::map<std::string, Disk> disks;
+  std::map<uint64_t, std::shared_ptr<Group>> groups;
+  std::map<std::string, std::shared_ptr<Group>> vms;
+  std::map<uint64_t, std::shared_ptr<v1::Migration>> migrations;
+  std::map<uint64_t, std::shared_ptr<Drain>> drains;
+  std::map<std::string, Rollout> rollouts;
+
+  // Notified when a group is saved or unlocked, and when a host becomes available.
+  Condition placement_changed;
+
+ private:
+  template <typename Record>
+  Task<Result<>> load_kind(MetadataStore& store);
+  Result<> insert_record(stored::Cluster record);
+  Result<> insert_record(stored::Host record);
+  Result<> insert_record(stored::StorageServer record);
+  Result<> insert_record(stored::Log record);
+  Result<> insert_record(stored::Image record);
+  Result<> insert_record(stored::Disk record);
+  Result<> insert_record(stored::Group record);
+  Result<> insert_record(v1::Migration record);
+  Result<> insert_record(v1::Drain record);
+  Result<> insert_record(stored::DrainHost record);
+  Result<> insert_record(v1::Rollout record);
+  Result<> check_logs_exist(const stored::Volume& volume) const;
+
+  void index_log(Log& log);
+  void set_group_hosts(Group& group, std::set<std::string> host_names);
+
+  MetadataWriter& writer_;
+};
+
+}  // namespace handoff::controller

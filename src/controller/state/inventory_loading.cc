@@ -1,0 +1,160 @@
+// Builds the inventory and its indexes from stored records.
+
+#include "controller/state/inventory.h"
+
+namespace handoff::controller {
+
+template <typename Record>
+Task<Result<>> Inventory::load_kind(MetadataStore& store) {
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await read_prefix(store, format_key_prefix<Record>()));
+  for (const Entry& entry : entries) {
+    Record record;
+    if (!record.ParseFromString(entry.value) || format_key(record) != entry.key) {
+      co_return make_error(ErrorCode::kCorruption, "malformed record in etcd: key={}", entry.key);
+    }
+    if (const Result<> insertion = insert_record(std::move(record)); !insertion) {
+      co_return make_error(ErrorCode::kCorruption, "unusable record in etcd: key={}: {}", entry.key,
+                           insertion.error().message);
+    }
+  }
+  co_return {};
+}
+
+// Each kind refers only to the kinds before it.
+Task<Result<>> Inventory::load_records(MetadataStore& store) {
+  for (const auto load : {&Inventory::load_kind<stored::Cluster>, &Inventory::load_kind<stored::Host>,
+                          &Inventory::load_kind<stored::StorageServer>, &Inventory::load_kind<stored::Log>,
+                          &Inventory::load_kind<stored::Image>, &Inventory::load_kind<stored::Disk>,
+                          &Inventory::load_kind<stored::Group>, &Inventory::load_kind<v1::Migration>,
+                          &Inventory::load_kind<v1::Drain>, &Inventory::load_kind<stored::DrainHost>,
+                          &Inventory::load_kind<v1::Rollout>}) {
+    CO_RETURN_IF_ERROR(co_await (this->*load)(store));
+  }
+  if (cluster.format_version() == 0) {
+    cluster.set_format_version(kFormatVersion);
+    save_record(cluster);
+  }
+  co_return {};
+}
+
+Result<> Inventory::insert_record(stored::Cluster record) {
+  if (record.format_version() != kFormatVersion) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "format_version={}, but this controller supports only {}", record.format_version(),
+                      kFormatVersion);
+  }
+  cluster = std::move(record);
+  return {};
+}
+
+Result<> Inventory::insert_record(stored::Host record) {
+  auto& host = hosts[record.name()] = std::make_shared<Host>();
+  host->record = std::move(record);
+  return {};
+}
+
+Result<> Inventory::insert_record(stored::StorageServer record) {
+  servers[record.status().server().server_id()].record.Swap(&record);
+  return {};
+}
+
+Result<> Inventory::insert_record(stored::Log record) {
+  for (const auto* server_ids : {&record.member_ids(), &record.next_member_ids(), &record.nonmember_ids()}) {
+    for (const uint64_t server_id : *server_ids) {
+      if (!servers.contains(server_id)) {
+        return make_error(ErrorCode::kNotFound, "server_id={:x} does not exist", server_id);
+      }
+    }
+  }
+  Log& log = logs[record.id()];
+  log.record = std::move(record);
+  index_log(log);
+  return {};
+}
+
+Result<> Inventory::check_logs_exist(const stored::Volume& volume) const {
+  for (const uint64_t log_id : volume.log_ids()) {
+    if (!logs.contains(log_id)) {
+      return make_error(ErrorCode::kNotFound, "log_id={} does not exist", log_id);
+    }
+  }
+  return {};
+}
+
+Result<> Inventory::insert_record(stored::Image record) {
+  RETURN_IF_ERROR(check_logs_exist(record.volume()));
+  images[record.name()].record.Swap(&record);
+  return {};
+}
+
+Result<> Inventory::insert_record(stored::Disk record) {
+  RETURN_IF_ERROR(check_logs_exist(record.volume()));
+  if (!record.base_image().empty()) {
+    ASSIGN_OR_RETURN(Image* const image, find_image(record.base_image()));
+    image->clone_names.insert(record.name());
+  }
+  disks[record.name()].record.Swap(&record);
+  return {};
+}
+
+Result<> Inventory::insert_record(stored::Group record) {
+  const auto group = std::make_shared<Group>();
+  group->demand = {.vm_count = record.has_vm() ? 1 : 0,
+                   .disk_count = record.disks_size(),
+                   .memory_bytes = static_cast<int64_t>(record.vm().memory_bytes())};
+  for (const std::string& disk_name : record.disks()) {
+    ASSIGN_OR_RETURN(Disk* const disk, find_disk(disk_name));
+    disk->group_id = record.id();
+    if (!disk->record.base_image().empty()) {
+      group->demand.image_ids.push_back(images.at(disk->record.base_image()).record.volume().id());
+    }
+  }
+  group->record = std::move(record);
+  groups[group->get_id()] = group;
+  if (group->record.has_vm()) {
+    vms[group->get_name()] = group;
+  }
+  index_group(*group);
+  return {};
+}
+
+Result<> Inventory::insert_record(v1::Migration record) {
+  const auto migration = std::make_shared<v1::Migration>(std::move(record));
+  migrations[migration->id()] = migration;
+  if (!is_pending(*migration)) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const auto group,
+                   migration->vm().empty() ? find_disk_group(migration->disk()) : find_vm(migration->vm()));
+  RETURN_IF_ERROR(find_host(migration->source_host()));
+  RETURN_IF_ERROR(find_host(migration->destination_host()));
+  group->migration = migration;
+  index_group(*group);
+  return {};
+}
+
+Result<> Inventory::insert_record(v1::Drain record) {
+  auto& drain = drains[record.id()] = std::make_shared<Drain>();
+  drain->record = std::move(record);
+  return {};
+}
+
+// A drain is erased before its hosts, in more than one transaction.
+Result<> Inventory::insert_record(stored::DrainHost record) {
+  if (const auto drain = find_drain(record.drain_id())) {
+    (*drain)->hosts[record.status().name()].Swap(&record);
+  } else {
+    erase_record(record);
+  }
+  return {};
+}
+
+// A new leader assumes that the lease was renewed just before the failover.
+Result<> Inventory::insert_record(v1::Rollout record) {
+  Rollout& rollout = rollouts[record.name()];
+  rollout.lease_expiry_time = get_time() + Duration(record.lease_remaining_ns());
+  rollout.record = std::move(record);
+  return {};
+}
+
+}  // namespace handoff::controller

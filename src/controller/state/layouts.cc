@@ -1,0 +1,60 @@
+#include "controller/state/layouts.h"
+
+namespace handoff::controller {
+
+wire::LogLayout build_log_layout(const Inventory& inventory, uint64_t log_id) {
+  const stored::Log& log = inventory.logs.at(log_id).record;
+  wire::LogLayout layout;
+  layout.set_log_id(log_id);
+  wire::Membership& membership = *layout.mutable_membership();
+  membership.set_number(log.membership_number());
+  for (const uint64_t server_id : log.member_ids()) {
+    *membership.add_members() = inventory.servers.at(server_id).get_descriptor();
+  }
+  for (const uint64_t server_id : log.next_member_ids()) {
+    *membership.add_next_members() = inventory.servers.at(server_id).get_descriptor();
+  }
+  return layout;
+}
+
+wire::VolumeLayout build_volume_layout(const Inventory& inventory, const stored::Volume& volume) {
+  wire::VolumeLayout layout;
+  layout.set_volume_id(volume.id());
+  layout.set_size(volume.size());
+  layout.set_segment_size(volume.segment_size());
+  for (const uint64_t log_id : volume.log_ids()) {
+    *layout.add_logs() = build_log_layout(inventory, log_id);
+  }
+  *layout.mutable_sealed_positions() = volume.sealed_positions();
+  return layout;
+}
+
+wire::DiskLayout build_disk_layout(const Inventory& inventory, const stored::Disk& disk) {
+  wire::DiskLayout layout;
+  layout.set_name(disk.name());
+  *layout.mutable_overlay() = build_volume_layout(inventory, disk.volume());
+  if (!disk.base_image().empty()) {
+    *layout.mutable_base() =
+        build_volume_layout(inventory, inventory.images.at(disk.base_image()).record.volume());
+  }
+  return layout;
+}
+
+bool has_ownership_log(const Inventory& inventory, const stored::Group& group) {
+  const auto log = inventory.logs.find(group.ownership_log_id());
+  return log != inventory.logs.end() && !log->second.record.is_deleted();
+}
+
+wire::GroupLayout build_group_layout(const Inventory& inventory, const stored::Group& group) {
+  wire::GroupLayout layout;
+  layout.set_group_id(group.id());
+  if (has_ownership_log(inventory, group)) {
+    *layout.mutable_ownership_log() = build_log_layout(inventory, group.ownership_log_id());
+  }
+  for (const std::string& disk_name : group.disks()) {
+    *layout.add_disks() = build_disk_layout(inventory, inventory.disks.at(disk_name).record);
+  }
+  return layout;
+}
+
+}  // namespace handoff::controller

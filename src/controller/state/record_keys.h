@@ -1,0 +1,63 @@
+#pragma once
+
+// The etcd key of each record is /handoff/<kind>/<ID>. Every name has passed validate_name.
+
+#include <fmt/core.h>
+
+#include "api/rollout.pb.h"
+#include "controller/state/records.pb.h"
+
+namespace handoff::controller {
+
+template <typename Record>
+inline constexpr std::nullptr_t kRecordKind = nullptr;
+template <>
+inline constexpr std::string_view kRecordKind<stored::Cluster> = "cluster";
+template <>
+inline constexpr std::string_view kRecordKind<stored::Host> = "hosts";
+template <>
+inline constexpr std::string_view kRecordKind<stored::StorageServer> = "servers";
+template <>
+inline constexpr std::string_view kRecordKind<stored::Log> = "logs";
+template <>
+inline constexpr std::string_view kRecordKind<stored::Image> = "images";
+template <>
+inline constexpr std::string_view kRecordKind<stored::Disk> = "disks";
+template <>
+inline constexpr std::string_view kRecordKind<stored::Group> = "groups";
+template <>
+inline constexpr std::string_view kRecordKind<v1::Migration> = "migrations";
+template <>
+inline constexpr std::string_view kRecordKind<v1::Drain> = "drains";
+template <>
+inline constexpr std::string_view kRecordKind<stored::DrainHost> = "drain-hosts";
+template <>
+inline constexpr std::string_view kRecordKind<v1::Rollout> = "rollouts";
+
+inline std::string format_record_id(const stored::Cluster& /*record*/) { return "state"; }
+inline std::string format_record_id(const stored::StorageServer& record) {
+  return std::to_string(record.status().server().server_id());
+}
+inline std::string format_record_id(const stored::DrainHost& record) {
+  return fmt::format("{}/{}", record.drain_id(), record.status().name());
+}
+template <typename Record>
+std::string format_record_id(const Record& record) {
+  if constexpr (requires { record.id(); }) {
+    return std::to_string(record.id());
+  } else {
+    return record.name();
+  }
+}
+
+template <typename Record>
+std::string format_key_prefix() {
+  return fmt::format("/handoff/{}/", kRecordKind<Record>);
+}
+
+template <typename Record>
+std::string format_key(const Record& record) {
+  return format_key_prefix<Record>() + format_record_id(record);
+}
+
+}  // namespace handoff::controller
