@@ -195,6 +195,7 @@ Task<Result<>> OwnershipGroup::run_acquisition(wire::OpenMode mode) {
     open_connections(*log);
   }
   CO_ASSIGN_OR_RETURN(Election election, co_await win_election(logs_, mode));
+  previous_epoch_ = election.ownership_tail.get_last_position().epoch;
   co_return co_await start_recovered_epoch(election.epoch, std::move(election.ownership_tail));
 }
 

@@ -28,6 +28,8 @@ class OwnershipGroup {
   void update_layout(const wire::GroupLayout& layout);
   // 0 before the first acquisition.
   uint64_t get_epoch() const;
+  // After acquire(): the epoch of the previous owner. Failed acquisitions in between do not count.
+  uint64_t get_previous_epoch() const { return previous_epoch_; }
   // One position per log. After the last append has committed, these are an image's sealed_positions.
   std::vector<wire::Position> get_committed_positions(size_t disk_index) const;
 
@@ -123,6 +125,7 @@ class OwnershipGroup {
   State state_ = State::kUnowned;
   // The epoch of the last ownership record that this group has sent.
   uint64_t epoch_ = 0;
+  uint64_t previous_epoch_ = 0;
   // The epoch of the newest ownership record that connect() found.
   std::optional<uint64_t> connected_epoch_;
   uint64_t incoming_migration_id_ = 0;

@@ -68,7 +68,7 @@ bool ReplicaSender::can_send(Channel channel) const {
   }
   // A request that overtakes its predecessor causes a resend, which only a more urgent one justifies.
   for (size_t index = 0; index < channel; ++index) {
-    if (loads_[index].request_count > 0) {
+    if (loads_[index].byte_count > 0) {
       return false;
     }
   }
