@@ -88,19 +88,22 @@ Task<Result<>> CatchUpPass::fetch_page(wire::TrafficClass traffic_class, engine:
                          next_offset_, reply.message.next_offset());
   }
   next_offset_ = reply.message.next_offset();
+  cost_ += compute_page_cost(page);
   co_return {};
 }
 
 Task<Result<>> CatchUpPass::stage_page(wire::TrafficClass traffic_class, engine::ExtentData page) {
-  const uint64_t byte_count = get_total_size(page.payload);
-  const uint64_t cost = compute_cost(byte_count, page.extents.size());
-  cost_ += cost;
   if (page.extents.empty()) {
     co_return {};
   }
+  const uint64_t cost = compute_page_cost(page);
   CO_RETURN_IF_ERROR(co_await context_.credits.acquire_credit(source_.name(), traffic_class, cost));
+  Semaphore::Permit permit;
+  if (is_bulk_class(traffic_class)) {
+    permit = co_await context_.page_write_mutex.acquire();
+  }
   const auto operation = context_.credits.track_operation(wire::TRAFFIC_CLASS_REPAIR, cost);
-  context_.statistics.catch_up_bytes += byte_count;
+  context_.statistics.catch_up_bytes += get_total_size(page.payload);
   co_return co_await run_with_timeout(import_->add_page(std::move(page)), kDeviceTimeout, "staging a page");
 }
 

@@ -3,6 +3,7 @@
 namespace handoff::storage {
 namespace {
 
+constexpr uint64_t kUnpacedCost = 512 * kKiB;
 constexpr uint64_t kShortPassCost = 4 * kMiB;
 constexpr int kMaxPassCount = 16;
 constexpr Duration kMaxResponseDelay = 30s;
@@ -65,8 +66,9 @@ Task<Result<>> CatchUpService::run_transfer(Transfer transfer) {
 }
 
 Task<Result<std::optional<uint64_t>>> CatchUpService::run_pass(Transfer& transfer, CatchUpPass& pass) {
-  CO_ASSIGN_OR_RETURN(const bool is_complete,
-                      co_await pass.copy_pages(wire::TRAFFIC_CLASS_GUEST, kShortPassCost));
+  CO_RETURN_IF_ERROR(co_await pass.copy_pages(wire::TRAFFIC_CLASS_GUEST, kUnpacedCost));
+  const wire::TrafficClass short_class = std::min(transfer.traffic_class, wire::TRAFFIC_CLASS_WRITEBACK);
+  CO_ASSIGN_OR_RETURN(const bool is_complete, co_await pass.copy_pages(short_class, kShortPassCost));
   if (!is_complete) {
     if (!transfer.is_long && long_transfer_limit_.get_available_count() == 0) {
       co_return std::nullopt;

@@ -6,8 +6,8 @@
 namespace handoff::storage {
 
 // The destination side of a catch-up. A transfer is a series of passes, each of which copies what was written
-// during the previous one. Short transfers have their own concurrency limit and take no credit, because a
-// paused guest may be waiting for one.
+// during the previous one. A paused guest may be waiting for a short transfer, so those have their own
+// concurrency limit, and the first page of a pass takes no credit.
 class CatchUpService {
  public:
   CatchUpService(ShardContext& context, ReplicaTable& replicas) : context_(context), replicas_(replicas) {}

@@ -38,11 +38,16 @@ Task<Result<rpc::Reply<wire::ExtentPage>>> ExportService::handle_read_page(
     const wire::ReadExportPageRequest& request) {
   CO_RETURN_IF_ERROR(wire::validate_range({request.offset(), kSectorSize}));
   CO_ASSIGN_OR_RETURN(const OpenExport source, get_export(request.export_id()));
+  Semaphore::Permit permit;
+  if (is_bulk_class(request.traffic_class())) {
+    permit = co_await context_.page_read_mutex.acquire();
+  }
   auto result = co_await source.snapshot->read_page(request.after_sequence(), request.offset());
+  permit.reset();
   CO_ASSIGN_OR_RETURN(engine::ExportPage page,
                       scrubber_.check_read(source.log_id, request.offset(), std::move(result)));
   // The cost is known only now, so the credit delays the peer's next request.
-  const uint64_t cost = compute_cost(get_total_size(page.data.payload), page.data.extents.size());
+  const uint64_t cost = compute_page_cost(page.data);
   CO_RETURN_IF_ERROR(co_await context_.credits.acquire_credit({}, request.traffic_class(), cost));
   rpc::Reply<wire::ExtentPage> reply = encode_page(std::move(page.data));
   reply.message.set_next_offset(page.next_offset);

@@ -123,7 +123,10 @@ Task<> Replica::wait_for_admission(wire::TrafficClass traffic_class) {
 Result<> Replica::start_lease() {
   RETURN_IF_ERROR(context_.leases.renew_lease(attributes_.holder()));
   lease_expiry_time_ = get_time() + wire::kLeaseDuration;
-  is_renewing_ = !is_lease_dropped_;
+  is_renewing_ = true;
+  if (is_lease_dropped_) {
+    report_change_to_holder();
+  }
   return {};
 }
 

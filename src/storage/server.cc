@@ -33,11 +33,13 @@ Task<Result<>> ignore_timeout(Task<Result<>> task, Duration timeout) {
 }  // namespace
 
 Server::Server(const std::vector<Runtime*>& runtimes, ServerOptions options)
-    : runtime_(*runtimes.front()),
+    : runtimes_(runtimes),
+      runtime_(*runtimes.front()),
       options_(std::move(options)),
       directory_(runtime_.get_file_system(), options_.data_directory),
       controller_(runtime_, options_.controller_addresses),
-      shards_(runtimes, options_),
+      throttle_(options_.device_limits),
+      shards_(runtimes),
       bound_address_(options_.listen_address) {}
 
 Task<Result<>> Server::start() {
@@ -53,15 +55,15 @@ Task<> Server::stop() {
   is_serving_ = false;
   scope_.cancel_all();
   deletion_scope_.cancel_all();
-  co_await shards_.shut_down();
+  co_await close_shards();
 }
 
 Task<wire::StorageStatus> Server::collect_status() {
-  co_return build_status((co_await shards_.collect_reports()).value_or(std::vector<ShardReport>()));
+  co_return build_status((co_await collect_reports()).value_or(std::vector<ShardReport>()));
 }
 
 Task<MetricsSnapshot> Server::collect_metrics() {
-  const auto reports = (co_await shards_.collect_reports()).value_or(std::vector<ShardReport>());
+  const auto reports = (co_await collect_reports()).value_or(std::vector<ShardReport>());
   co_return build_metrics(build_status(reports), reports);
 }
 
@@ -72,30 +74,53 @@ Task<Result<>> Server::open_data_directory() {
     stored = ServerIdentity();
     stored->set_format_version(kFormatVersion);
     stored->set_server_id(std::max<uint64_t>(runtime_.generate_random(), 1));
-    stored->set_shard_count(shards_.get_shard_count());
+    stored->set_shard_count(shards_.size());
   }
   CO_ASSIGN_OR_RETURN(const ServerIdentity identity, std::move(stored));
-  if (identity.shard_count() != shards_.get_shard_count()) {
+  if (identity.shard_count() != shards_.size()) {
     co_return make_error(ErrorCode::kFailedPrecondition, "{} was formatted with --shards {}, not {}",
-                         options_.data_directory, identity.shard_count(), shards_.get_shard_count());
+                         options_.data_directory, identity.shard_count(), shards_.size());
   }
   if (!is_new) {
     // A corrupt recovery quarantines this ID.
     identity_.set_server_id(identity.server_id());
   }
-  CO_RETURN_IF_ERROR(co_await shards_.open_shards(identity, directory_, is_new));
+  CO_RETURN_IF_ERROR(co_await open_shards(identity, is_new));
   if (is_new) {
     CO_RETURN_IF_ERROR(co_await directory_.write_identity(identity));
   }
   CO_ASSIGN_OR_RETURN(retained_server_ids_, co_await directory_.list_quarantined_ids());
   std::erase(retained_server_ids_, identity.server_id());
-  CO_ASSIGN_OR_RETURN(bound_address_, co_await shards_.listen(bound_address_));
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    const auto listen = [address = bound_address_](Shard& shard) -> Task<Result<std::string>> {
+      co_return shard.listen(address);
+    };
+    CO_ASSIGN_OR_RETURN(bound_address_, co_await shards_.call(runtime_, index, listen));
+  }
   identity_.set_server_id(identity.server_id());
   identity_.set_name(options_.name);
   identity_.set_address(options_.advertise_address.empty() ? bound_address_ : options_.advertise_address);
   identity_.set_shard_count(identity.shard_count());
   is_quarantined_ = false;
   co_return {};
+}
+
+Task<Result<>> Server::open_shards(const ServerIdentity& identity, bool is_new) {
+  return shards_.start([this, identity, is_new](size_t index) {
+    return Shard::open(*runtimes_[index], throttle_, options_,
+                       {identity, index, directory_.get_shard_path(identity.server_id(), index), is_new});
+  });
+}
+
+Task<> Server::close_shards() { std::ignore = co_await shards_.stop(); }
+
+Task<Result<std::vector<ShardReport>>> Server::collect_reports() {
+  const auto make_report = [](Shard& shard) -> Task<Result<ShardReport>> { co_return shard.make_report(); };
+  std::vector<ShardReport> reports(shards_.size());
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    CO_ASSIGN_OR_RETURN(reports[index], co_await shards_.call(runtime_, index, make_report));
+  }
+  co_return std::move(reports);
 }
 
 Task<> Server::supervise_shards(Result<> status) {
@@ -110,7 +135,7 @@ Task<> Server::supervise_shards(Result<> status) {
       next_rejoin_time = get_time() + kMinRejoinInterval;
       if (status = co_await open_data_directory(); !status) {
         log_error("cannot rejoin: error={}", status.error().message);
-        co_await shards_.close_shards();
+        co_await close_shards();
       }
     } while (!status && status.error().code != ErrorCode::kCorruption);
   }
@@ -123,14 +148,15 @@ Task<Result<>> Server::serve_until_failure() {
   checks.push_back(report_to_peers(exchange, std::numeric_limits<size_t>::max()));
   CO_RETURN_IF_ERROR(co_await run_all(std::move(checks)));
 
-  CO_RETURN_IF_ERROR(co_await shards_.start_serving());
   is_serving_ = true;
   log_info("serving: name={} server_id={:016x} address={}", identity_.name(), identity_.server_id(),
            identity_.address());
   const Future<Error> failure;
   TaskScope scope;
-  for (size_t index = 0; index < shards_.get_shard_count(); ++index) {
-    scope.spawn([&, index]() -> Task<> { failure.set_value(co_await shards_.wait_for_failure(index)); });
+  for (Task<Result<>>& call : shards_.call_all(runtime_, std::mem_fn(&Shard::serve_until_failure))) {
+    scope.spawn([failure, owned_call = std::move(call)]() mutable -> Task<> {
+      failure.set_value((co_await owned_call).error());
+    });
   }
   scope.spawn(repeat_report([&] { return report_to_controller(exchange); }, failure));
   scope.spawn(repeat_report([&] { return report_to_peers(exchange, kPeerCountPerReport); }, failure));
@@ -138,7 +164,7 @@ Task<Result<>> Server::serve_until_failure() {
 }
 
 Task<Result<>> Server::report_to_controller(WitnessExchange& exchange) {
-  CO_ASSIGN_OR_RETURN(const auto reports, co_await shards_.collect_reports());
+  CO_ASSIGN_OR_RETURN(const auto reports, co_await collect_reports());
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await exchange.report_to_controller(build_status(reports), reports));
   const auto releasable = std::ranges::find_first_of(retained_server_ids_, response.releasable_server_ids());
@@ -149,7 +175,7 @@ Task<Result<>> Server::report_to_controller(WitnessExchange& exchange) {
 }
 
 Task<Result<>> Server::report_to_peers(WitnessExchange& exchange, size_t max_peer_count) {
-  CO_ASSIGN_OR_RETURN(const auto reports, co_await shards_.collect_reports());
+  CO_ASSIGN_OR_RETURN(const auto reports, co_await collect_reports());
   co_return co_await exchange.report_to_peers(identity_, reports, max_peer_count);
 }
 
@@ -158,7 +184,7 @@ Task<> Server::quarantine_identity(Error cause) {
             cause.message);
   is_serving_ = false;
   is_quarantined_ = true;
-  co_await shards_.close_shards();
+  co_await close_shards();
   while (true) {
     const Result<> stored = co_await directory_.quarantine_identity(identity_.server_id());
     // If this report is skipped or lost, the controller learns the same from retained_server_ids.

@@ -1,6 +1,8 @@
 #pragma once
 
-#include "storage/shard_set.h"
+#include "io/sharded.h"
+#include "storage/data_directory.h"
+#include "storage/shard.h"
 #include "storage/witness_exchange.h"
 
 namespace handoff::storage {
@@ -23,6 +25,10 @@ class Server {
 
  private:
   Task<Result<>> open_data_directory();
+  Task<Result<>> open_shards(const ServerIdentity& identity, bool is_new);
+  Task<> close_shards();
+  // Fails while the shards are closed.
+  Task<Result<std::vector<ShardReport>>> collect_reports();
   // Alternates between serving and rejoining. It starts with a quarantine if `status` is an error.
   Task<> supervise_shards(Result<> status);
   // Returns only an error: the cause of a quarantine.
@@ -33,11 +39,13 @@ class Server {
   Task<> delete_retained_data(uint64_t server_id);
   wire::StorageStatus build_status(std::span<const ShardReport> reports) const;
 
+  std::vector<Runtime*> runtimes_;
   Runtime& runtime_;
   ServerOptions options_;
   DataDirectory directory_;
   wire::ControllerClient controller_;
-  ShardSet shards_;
+  engine::DeviceThrottle throttle_;
+  Sharded<Shard> shards_;
   std::string bound_address_;
   wire::StorageServer identity_;
   std::vector<uint64_t> retained_server_ids_;

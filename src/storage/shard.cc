@@ -70,6 +70,11 @@ Shard::Shard(Runtime& runtime, ShardLocation location, std::unique_ptr<FileSyste
   scope_.spawn([this]() -> Task<> { failure_.set_value(co_await engine_->wait_for_fault()); });
 }
 
+Task<Result<>> Shard::serve_until_failure() {
+  serving_.set_value(true);
+  co_return Failure(co_await failure_.wait());
+}
+
 ShardReport Shard::make_report() const {
   ShardReport report{.durable_counter = engine_->get_durable_counter(),
                      .recovered_counter = recovered_counter_,

@@ -28,11 +28,10 @@ class Shard {
   static Task<Result<std::unique_ptr<Shard>>> open(Runtime& runtime, engine::DeviceThrottle& throttle,
                                                    ServerOptions options, ShardLocation location);
 
-  // Returns the bound address. Requests other than RecordCounters wait until start_serving.
+  // Returns the bound address. Requests other than RecordCounters wait for serve_until_failure.
   Result<std::string> listen(const std::string& address) { return server_.listen(address); }
-  void start_serving() { serving_.set_value(true); }
-  // Set at the engine fault or witnessed rollback from which on the shard refuses every request.
-  Future<Error> get_failure() const { return failure_; }
+  // Returns only an error: the engine fault or witnessed rollback after which it refuses every request.
+  Task<Result<>> serve_until_failure();
   ShardReport make_report() const;
 
  private:

@@ -8,6 +8,10 @@
 
 namespace handoff::storage {
 
+inline uint64_t compute_page_cost(const engine::ExtentData& page) {
+  return compute_cost(get_total_size(page.payload), page.extents.size());
+}
+
 // Since the shard started.
 struct ShardStatistics {
   uint64_t stale_epoch_rejection_count = 0;
@@ -28,6 +32,9 @@ struct ShardContext {
   LeaseTable leases{runtime};
   CreditScheduler credits{};
   ShardStatistics statistics{};
+  // Paced catch-ups keep one page in the device queue in each direction, which bounds the delay of the rest.
+  Semaphore page_read_mutex{1};
+  Semaphore page_write_mutex{1};
 
   // Calls the shard of `peer` that serves log_id. Bulk classes have their own connection.
   template <typename Request, typename Response>

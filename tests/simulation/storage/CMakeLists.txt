@@ -1,0 +1,1 @@
+handoff_add_test(storage_simulation_test handoff_test_cluster)

@@ -1,0 +1,128 @@
+#include "repair/repair.h"
+#include "tests/simulation/storage/test_host.h"
+
+namespace handoff::storage {
+namespace {
+
+class CatchUpTest : public StorageTest {
+ protected:
+  CatchUpTest() : StorageTest({.device_bytes_per_second = 100 * kMiB}) {}
+
+  // Makes server 2 copy from server 0.
+  auto start_catch_up(TestHost& host) {
+    wire::CatchUpRequest request;
+    *request.mutable_source() = storage.get_server(0);
+    return host.start_call(2, wire::kCatchUp, request);
+  }
+
+  void spawn_synchronization(const wire::LogLayout& layout) {
+    admin.spawn(
+        [this, layout](Runtime&) -> Task<> { std::ignore = co_await repair::synchronize_log(pool, layout); });
+  }
+
+  // Runs until server 2 has written byte_count more bytes.
+  void wait_for_transfer(uint64_t byte_count) {
+    const sim::DiskStatistics& statistics = storage.get_node(2).get_disk().get_statistics();
+    const uint64_t expected_bytes = statistics.written_bytes + byte_count;
+    ASSERT_TRUE(simulation.run_until([&] { return statistics.written_bytes >= expected_bytes; }, 10s));
+  }
+};
+
+TEST_F(CatchUpTest, CopiesExtentsDiscardsAndTailOfUnattachedLog) {
+  const TestWrite discard{.previous = {3, 2}, .seed = 0, .range = {kSectorSize, kMiB}};
+  write_records({0, 1, 2}, 2);
+  first_host.replicate_record({0, 1}, discard);
+  const TestWrite last = write_records({0, 1}, 10, discard.get_position());
+
+  ASSERT_OK_AND_ASSIGN(const auto report, admin.run(repair::synchronize_log(pool, log)));
+  EXPECT_EQ(report.catch_up_count, 1U);
+  EXPECT_EQ(report.current_server_ids.size(), 3U);
+  storage.get_node(2).cut_power();
+  restart_server(2);
+  EXPECT_TRUE(first_host.check_data(2, last));
+  EXPECT_TRUE(first_host.check_data(2, discard));
+  EXPECT_TRUE(check_replicas_are_identical());
+}
+
+TEST_F(CatchUpTest, PartialTransferIsInvisibleAndDoesNotSurvivePowerLoss) {
+  const TestWrite last = write_records({0, 1}, 24);
+  spawn_synchronization(log);
+  wait_for_transfer(8 * kMiB);
+  EXPECT_TRUE(first_host.check_data(2, {.seed = 0}, wire::Position()));
+  EXPECT_EQ(first_host.append_record(2, {.previous = last.get_position()}), wire::LOG_STATUS_BEHIND);
+
+  storage.get_node(2).cut_power();
+  simulation.run_for(1min);
+  restart_server(2);
+  EXPECT_TRUE(first_host.check_data(2, {.seed = 0}, wire::Position()));
+  EXPECT_OK(admin.run(repair::synchronize_log(pool, log)));
+  EXPECT_TRUE(check_replicas_are_identical());
+}
+
+TEST_F(CatchUpTest, IgnoresLongerLogOfEarlierEpoch) {
+  const TestWrite newer{.epoch = 6, .seed = 9};
+  first_host.replicate_record({0}, {});
+  first_host.replicate_record({0}, {.previous = {3, 1}});
+  second_host.replicate_record({1, 2}, newer);
+  EXPECT_OK(first_host.node.run(start_catch_up(first_host)));
+  EXPECT_EQ(get_state(2).promised_epoch(), 6U);
+  EXPECT_TRUE(second_host.check_data(2, newer));
+}
+
+TEST_F(CatchUpTest, CopiedRecordsFenceEarlierEpochs) {
+  const TestWrite newer{.epoch = 6, .seed = 9};
+  first_host.replicate_record({2}, {});
+  second_host.replicate_record({0, 1}, newer);
+  EXPECT_OK(second_host.node.run(start_catch_up(second_host)));
+  EXPECT_EQ(first_host.append_record(2, {}), wire::LOG_STATUS_STALE_EPOCH);
+  EXPECT_TRUE(second_host.check_data(2, newer));
+}
+
+TEST_F(CatchUpTest, ConvergesUnderContinuousWrites) {
+  wire::Position last = write_records({0, 1}, 40).get_position();
+  first_host.node.spawn([&](Runtime&) -> Task<> {
+    for (TimePoint next_time = get_time();; next_time += 10ms) {
+      co_await sleep_until(next_time);
+      const TestWrite write{.previous = last,
+                            .seed = last.sequence,
+                            .range = {last.sequence * 7 % 200 * 256 * kKiB, 256 * kKiB},
+                            .commit_sequence = last.sequence};
+      CO_ASSERT_OK(co_await first_host.start_append(0, write));
+      last = write.get_position();
+    }
+  });
+  ASSERT_OK_AND_ASSIGN(const auto reply, second_host.node.run(start_catch_up(second_host)));
+  EXPECT_GT(last.sequence, 80U);
+  EXPECT_LE(last.sequence - reply.message.state().last().sequence(), 16U);
+
+  first_host.node.kill();
+  simulation.run_for(1s);
+  EXPECT_OK(admin.run(repair::synchronize_log(pool, log)));
+  EXPECT_TRUE(check_replicas_are_identical());
+}
+
+TEST_F(CatchUpTest, ShortTransferDoesNotWaitForLongOnes) {
+  std::vector<wire::LogLayout> large_logs;
+  for (int index = 0; index < 12; ++index) {
+    first_host.log = large_logs.emplace_back(storage.create_log({0, 1, 2}));
+    write_records({0, 1}, 12);
+  }
+  second_host.replicate_record({0, 1}, {});
+  second_host.replicate_record({0, 1}, {.previous = {3, 1}, .commit_sequence = 1});
+  for (const wire::LogLayout& large_log : large_logs) {
+    spawn_synchronization(large_log);
+  }
+  wait_for_transfer(64 * kMiB);
+
+  const Duration start_time = simulation.get_elapsed_time();
+  ASSERT_OK_AND_ASSIGN(const auto reply, second_host.node.run(start_catch_up(second_host)));
+  EXPECT_EQ(reply.message.state().last().sequence(), 2U);
+  EXPECT_LT(to_milliseconds(simulation.get_elapsed_time() - start_time), 100);
+  simulation.run_for(10s);
+  for (const wire::LogLayout& large_log : large_logs) {
+    EXPECT_EQ(storage.probe_replica(2, large_log.log_id()).value().state().last().sequence(), 12U);
+  }
+}
+
+}  // namespace
+}  // namespace handoff::storage

@@ -1,0 +1,177 @@
+#include <deque>
+#include <numeric>
+
+#include "common/histogram.h"
+#include "io/combinators.h"
+#include "tests/simulation/storage/test_host.h"
+
+namespace handoff::storage {
+namespace {
+
+constexpr size_t kReplicaCount = 3;
+constexpr Duration kWarmUpDuration = 500ms;
+constexpr Duration kMeasurementDuration = 2s;
+
+struct StormOptions {
+  size_t host_count = 40;
+  size_t server_count = 3;
+  uint64_t device_bytes_per_second = 200 * kMiB;
+  uint64_t record_size = 256 * kKiB;
+  // Applies to the last hosts. The others send writeback.
+  std::vector<wire::TrafficClass> other_classes{};
+  bool uses_credits = true;
+};
+
+// Hosts that write back as fast as credit allows, and one host that measures urgent appends.
+class FlushStorm {
+ public:
+  explicit FlushStorm(StormOptions options)
+      : options_(std::move(options)),
+        storage_(simulation_, {.server_count = options_.server_count,
+                               .device_bytes_per_second = options_.device_bytes_per_second}) {
+    std::vector<wire::TrafficClass> classes(options_.host_count - options_.other_classes.size(),
+                                            wire::TRAFFIC_CLASS_WRITEBACK);
+    classes.insert(classes.end(), options_.other_classes.begin(), options_.other_classes.end());
+    for (size_t index = 0; index <= options_.host_count; ++index) {
+      hosts_.emplace_back(simulation_, storage_, fmt::format("host-{}", index)).log = storage_.create_log();
+    }
+    host_bytes.resize(options_.host_count);
+    for (size_t index = 0; index < options_.host_count; ++index) {
+      hosts_[index].node.spawn([this, index, traffic_class = classes[index]](Runtime&) {
+        return write_bulk(index, traffic_class);
+      });
+    }
+    hosts_.back().node.spawn([this](Runtime&) { return write_urgent(hosts_.back()); });
+    simulation_.run_for(kWarmUpDuration);
+    std::ranges::fill(host_bytes, 0);
+    bulk_latencies = {};
+    max_onset_latency = Duration(std::exchange(urgent_latencies, {}).get_max());
+    simulation_.run_for(kMeasurementDuration);
+    fmt::print(
+        "utilization={:.3f} min_share={:.2f} urgent_p99_ms={:.1f} bulk_p99_ms={:.1f} onset_ms={:.1f}\n",
+        get_utilization(), get_min_share(), get_p99_milliseconds(urgent_latencies),
+        get_p99_milliseconds(bulk_latencies), to_milliseconds(max_onset_latency));
+  }
+
+  static double get_p99_milliseconds(const Histogram& histogram) {
+    return to_milliseconds(histogram.get_duration_quantile(0.99));
+  }
+  double get_total_bytes() const { return std::accumulate(host_bytes.begin(), host_bytes.end(), 0.0); }
+  // Counts only the payload of bulk records.
+  double get_utilization() const {
+    return get_total_bytes() * kReplicaCount / to_seconds(kMeasurementDuration) /
+           static_cast<double>(options_.device_bytes_per_second * options_.server_count);
+  }
+  // The slowest host's throughput over the mean.
+  double get_min_share() const {
+    return std::ranges::min(host_bytes) * static_cast<double>(host_bytes.size()) / get_total_bytes();
+  }
+
+  std::vector<double> host_bytes;
+  // Of urgent appends during the warm-up, while the batch size and the grant rate adapt.
+  Duration max_onset_latency;
+  Histogram urgent_latencies;
+  // From sending a record until all replicas have it: the wait of a release for its predecessors.
+  Histogram bulk_latencies;
+
+ private:
+  template <typename Request, typename Response>
+  Task<> call_replicas(TestHost& host, const rpc::Method<Request, Response>& method, Request request,
+                       BufferList payload = {}) {
+    std::vector<Task<Result<rpc::Reply<Response>>>> calls;
+    for (const wire::StorageServer& server : host.log.membership().members()) {
+      calls.push_back(host.start_call(storage_.get_server_index(server), method, request, payload));
+    }
+    for (const auto& reply : co_await collect_results(std::move(calls))) {
+      CO_ASSERT_OK(reply);
+      if constexpr (std::is_same_v<Response, wire::LogResponse>) {
+        EXPECT_EQ(reply->message.status(), wire::LOG_STATUS_OK);
+      }
+    }
+  }
+
+  Task<> write_bulk(size_t host_index, wire::TrafficClass traffic_class) {
+    TestHost& host = hosts_[host_index];
+    const TestWrite write{
+        .seed = host_index + 1, .range = {0, options_.record_size}, .traffic_class = traffic_class};
+    const BufferList payload{write.get_data()};
+    wire::AppendRequest append = TestHost::make_append(write);
+    wire::CreditRequest credit;
+    credit.set_traffic_class(traffic_class);
+    credit.set_byte_count(options_.record_size);
+    credit.set_extent_count(1);
+    Semaphore window(4 * kMiB);
+    TaskScope scope;
+    while (true) {
+      Semaphore::Permit permit = co_await window.acquire(options_.record_size);
+      if (options_.uses_credits) {
+        co_await call_replicas(host, wire::kRequestCredit, credit);
+      }
+      scope.spawn([&, request = append, owned_permit = std::move(permit)]() -> Task<> {
+        const TimePoint start_time = get_time();
+        co_await call_replicas(host, wire::kAppend, request, payload);
+        bulk_latencies.record(get_time() - start_time);
+        host_bytes[host_index] += static_cast<double>(options_.record_size);
+        append.set_commit_sequence(request.records(0).position().sequence());
+      });
+      wire::LogRecord& record = *append.mutable_records(0);
+      *append.mutable_previous() = record.position();
+      record.mutable_extents()->set_offsets(0, record.position().sequence() * options_.record_size);
+      record.mutable_position()->set_sequence(record.position().sequence() + 1);
+    }
+  }
+
+  Task<> write_urgent(TestHost& host) {
+    for (TestWrite write;; write.previous = write.get_position()) {
+      co_await sleep_for(10ms);
+      write.commit_sequence = write.previous.sequence;
+      write.traffic_class =
+          write.commit_sequence % 2 == 0 ? wire::TRAFFIC_CLASS_GUEST : wire::TRAFFIC_CLASS_SWITCHOVER;
+      const TimePoint start_time = get_time();
+      co_await call_replicas(host, wire::kAppend, TestHost::make_append(write),
+                             BufferList(1, write.get_data()));
+      urgent_latencies.record(get_time() - start_time);
+    }
+  }
+
+  StormOptions options_;
+  sim::Simulation simulation_;
+  sim::SimulatedStorage storage_;
+  std::deque<TestHost> hosts_;
+};
+
+TEST(FlushStormTest, FillsDeviceFairlyWithoutDelayingUrgentAppends) {
+  const FlushStorm storm({});
+  EXPECT_GE(storm.get_utilization(), 0.85);
+  EXPECT_GE(storm.get_min_share(), 0.85);
+  EXPECT_LT(FlushStorm::get_p99_milliseconds(storm.urgent_latencies), 10);
+  EXPECT_LT(to_milliseconds(storm.max_onset_latency), 25);
+  EXPECT_LT(FlushStorm::get_p99_milliseconds(storm.bulk_latencies), 100);
+}
+
+TEST(FlushStormTest, WithoutCreditsBulkRecordsQueueOnTheServers) {
+  const FlushStorm storm({.uses_credits = false});
+  EXPECT_GT(FlushStorm::get_p99_milliseconds(storm.bulk_latencies), 500);
+}
+
+TEST(FlushStormTest, OverlappingReplicaSetsDoNotBlockEachOther) {
+  const FlushStorm storm({.server_count = 5, .device_bytes_per_second = 100 * kMiB, .record_size = kMiB});
+  EXPECT_GE(storm.get_utilization(), 0.85);
+  EXPECT_GE(storm.get_min_share(), 0.7);
+}
+
+TEST(FlushStormTest, WritebackStarvesNeitherRepairNorPrefetch) {
+  const FlushStorm storm({.other_classes = {wire::TRAFFIC_CLASS_REPAIR, wire::TRAFFIC_CLASS_WRITEBACK,
+                                            wire::TRAFFIC_CLASS_PREFETCH}});
+  // Both are on the same shard, which has half of the device.
+  EXPECT_NEAR(storm.host_bytes[37] / storm.get_total_bytes(), 0.5 * 4 / 21, 0.03);
+  EXPECT_NEAR(storm.host_bytes[39] / storm.get_total_bytes(), 0.5 * 1 / 21, 0.01);
+}
+
+TEST(FlushStormTest, CreditsDoNotSlowASingleHost) {
+  const double unpaced_utilization = FlushStorm({.host_count = 1, .uses_credits = false}).get_utilization();
+  EXPECT_GE(FlushStorm({.host_count = 1}).get_utilization(), 0.99 * unpaced_utilization);
+}
+
+}  // namespace
+}  // namespace handoff::storage

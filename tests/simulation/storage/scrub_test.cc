@@ -1,0 +1,67 @@
+#include "repair/repair.h"
+#include "storage/scrubber.h"
+#include "tests/simulation/storage/test_host.h"
+
+namespace handoff::storage {
+namespace {
+
+constexpr TestWrite kWrite{.seed = 7, .range = {0, 64 * kKiB}};
+
+class ScrubTest : public StorageTest {
+ protected:
+  void write_and_corrupt(const std::vector<size_t>& corrupt_indexes) {
+    first_host.replicate_record({0, 1, 2}, kWrite);
+    write_records({0, 1, 2}, 2, kWrite.get_position());
+    simulation.run_for(20s);
+    for (const size_t index : corrupt_indexes) {
+      ASSERT_GT(storage.get_node(index).get_disk().corrupt_pattern(
+                    kWrite.get_data().as_string_view().substr(9000, 32)),
+                0U);
+    }
+  }
+};
+
+TEST_F(ScrubTest, CorruptDataIsAnErrorUntilRepairedFromIntactPeer) {
+  write_and_corrupt({0, 1});
+  EXPECT_ERROR(first_host.try_call(0, wire::kRead, TestHost::make_read({3, 1}, kWrite.range)),
+               ErrorCode::kCorruption);
+  simulation.run_for(1s);
+  EXPECT_TRUE(first_host.check_data(0, kWrite));
+  EXPECT_TRUE(first_host.check_data(1, kWrite));
+}
+
+TEST_F(ScrubTest, BackgroundScrubRepairsDataThatNobodyReads) {
+  write_and_corrupt({2});
+  simulation.run_for(Scrubber::kFirstPassDelay);
+  EXPECT_EQ(storage.get_status(2).repaired_range_count(), 1U);
+  EXPECT_TRUE(first_host.check_data(2, kWrite));
+}
+
+TEST_F(ScrubTest, BackgroundScrubObeysItsRate) {
+  write_records({0}, 24);
+  simulation.run_for(Scrubber::kFirstPassDelay - simulation.get_elapsed_time());
+  const sim::DiskStatistics& statistics = storage.get_node(0).get_disk().get_statistics();
+  const uint64_t initial_bytes = statistics.read_bytes;
+  // The log's shard has half of the server's 8 MiB/s.
+  simulation.run_for(3s);
+  EXPECT_NEAR(static_cast<double>(statistics.read_bytes - initial_bytes) / kMiB, 12, 1.5);
+}
+
+TEST_F(ScrubTest, ComparisonFindsDifferentBytesAtEqualPositions) {
+  first_host.replicate_record({0, 1}, {.seed = 1});
+  first_host.replicate_record({2}, {.seed = 2});
+  ASSERT_OK_AND_ASSIGN(const auto comparison, admin.run(repair::compare_replicas(pool, log)));
+  EXPECT_FALSE(comparison.is_identical);
+  EXPECT_EQ(comparison.replicas[0].digest, comparison.replicas[1].digest);
+  EXPECT_EQ(comparison.replicas[2].data_bytes, kBlockSize);
+}
+
+TEST_F(ScrubTest, ComparisonCommitsNoRecordThatALaterEpochMayDiscard) {
+  first_host.replicate_record({0, 1}, {});
+  second_host.fence_replica(1, 6);
+  ASSERT_OK_AND_ASSIGN(const auto comparison, admin.run(repair::compare_replicas(pool, log)));
+  EXPECT_EQ(comparison.position, wire::Position());
+}
+
+}  // namespace
+}  // namespace handoff::storage

@@ -1,0 +1,90 @@
+// The server on real threads, sockets and files. tests/simulation/storage covers the protocol.
+
+#include "storage/server.h"
+
+#include <fstream>
+
+#include "io/uring/shard_group.h"
+#include "repair/repair.h"
+#include "repair/replica_calls.h"
+#include "storage/engine/rocksdb_store.h"
+#include "tests/simulator/assertions.h"
+#include "tests/support/temporary_directory.h"
+
+namespace handoff::storage {
+namespace {
+
+class ServerTest : public testing::Test {
+ protected:
+  using Body = std::function<Task<>(Server&, rpc::ClientPool&)>;
+
+  // Returns the result of the start. Runs `body` if it succeeded.
+  Result<> run_server(size_t shard_count, const Body& body) {
+    const auto group = ShardGroup::start({.shard_count = shard_count}).value();
+    return group->run_and_wait(0, [&]() -> Task<Result<>> {
+      Server server(group->get_runtimes(), {.name = "storage-0",
+                                            .data_directory = directory.get_path(),
+                                            .listen_address = "127.0.0.1:0",
+                                            .open_index = engine::open_rocksdb_store});
+      rpc::ClientPool pool(group->get_runtime(0));
+      Result<> result = co_await server.start();
+      if (result) {
+        co_await body(server, pool);
+      }
+      co_await server.stop();
+      co_return std::move(result);
+    });
+  }
+
+  static Task<> create_logs(Server& server, rpc::ClientPool& pool) {
+    wire::LogLayout log;
+    log.mutable_membership()->set_number(1);
+    *log.mutable_membership()->add_members() = server.get_identity();
+    for (const uint64_t log_id : {1, 2}) {
+      log.set_log_id(log_id);
+      CO_ASSERT_OK(co_await repair::create_log(pool, log));
+    }
+  }
+
+  test::TemporaryDirectory directory;
+};
+
+TEST_F(ServerTest, KeepsItsLogsAndRefusesAnotherShardCount) {
+  ASSERT_OK(run_server(2, create_logs));
+  EXPECT_ERROR(run_server(3, create_logs), ErrorCode::kFailedPrecondition);
+  EXPECT_OK(run_server(2, [](Server& server, rpc::ClientPool& pool) -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const auto logs, co_await repair::list_logs(pool, server.get_identity()));
+    EXPECT_EQ(logs.size(), 2U);
+  }));
+}
+
+TEST_F(ServerTest, RefusesNewerFormatVersion) {
+  std::ofstream(directory.get_child_path("identity")) << "format_version: 2\nnew_field: 1\n";
+  EXPECT_ERROR(run_server(2, create_logs), ErrorCode::kFailedPrecondition);
+}
+
+TEST_F(ServerTest, RejoinsEmptyOnTheSameAddressAfterQuarantine) {
+  EXPECT_OK(run_server(2, [](Server& server, rpc::ClientPool& pool) -> Task<> {
+    co_await create_logs(server, pool);
+    const wire::StorageServer original = server.get_identity();
+    wire::ListLogsRequest request;
+    request.mutable_witness()->set_server_id(original.server_id());
+    request.mutable_witness()->set_durable_counter(1000);
+    EXPECT_FALSE(
+        co_await pool.get_client(wire::get_log_endpoint(original, 1)).call(wire::kListLogs, request, 60s));
+
+    for (const TimePoint deadline = get_time() + 60s;; co_await sleep_for(10ms)) {
+      CO_ASSERT_TRUE(get_time() < deadline);
+      const wire::StorageServer current = server.get_identity();
+      if (const auto logs = co_await repair::list_logs(pool, current);
+          logs && current.server_id() != original.server_id()) {
+        EXPECT_TRUE(logs->empty());
+        EXPECT_EQ(current.address(), original.address());
+        co_return;
+      }
+    }
+  }));
+}
+
+}  // namespace
+}  // namespace handoff::storage
