@@ -138,6 +138,13 @@ Result<Duration> parse_duration(std::string_view text) {
 }
 
 Result<uint64_t> parse_bandwidth(std::string_view text) {
+  // "Gb/s" conventionally means bits, but a case-insensitive reading would yield bytes.
+  for (const std::string_view unit : {"Kb/s", "Mb/s", "Gb/s", "Tb/s"}) {
+    if (text.find(unit) != std::string_view::npos) {
+      return make_error(ErrorCode::kInvalidArgument, "ambiguous bandwidth {0}: write {1}bit/s or {1}iB/s",
+                        quote_text(text), unit.front());
+    }
+  }
   return parse_quantity(text, {"bandwidth", "200MiB/s or 25Gbit/s", find_bandwidth_multiplier});
 }
 

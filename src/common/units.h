@@ -17,7 +17,7 @@ Result<uint64_t> parse_size(std::string_view text);
 // "0", "250ms", "1.5s", "2m". Units: ns, us, ms, s, m or min, h, d.
 Result<Duration> parse_duration(std::string_view text);
 // Returns bytes per second. A size with an optional "/s" ("200MiB/s"), or bits with a decimal prefix,
-// as links are rated ("25Gbit/s", "25Gbps").
+// as links are rated ("25Gbit/s", "25Gbps"). "25Gb/s" is rejected as ambiguous.
 Result<uint64_t> parse_bandwidth(std::string_view text);
 
 // The results have at most two decimals and can be parsed: "1.5GiB", "250ms", "200MiB/s".

@@ -1,7 +1,5 @@
 #include "rpc/frame.h"
 
-#include <google/protobuf/message_lite.h>
-
 #include <boost/endian/arithmetic.hpp>
 #include <cstring>
 

@@ -2,15 +2,13 @@
 
 // The frame codec, without I/O. docs/wire-format.md has the byte layout.
 
+#include <google/protobuf/message_lite.h>
+
 #include <cstdint>
 #include <span>
 
 #include "common/buffer.h"
 #include "common/result.h"
-
-namespace google::protobuf {
-class MessageLite;
-}
 
 namespace handoff::rpc {
 

@@ -39,6 +39,7 @@ TEST(UnitsTest, ParsesBytesAsBinaryAndBitsAsDecimal) {
   EXPECT_EQ(parse_bandwidth("200m").value(), 200 * kMiB);
   EXPECT_EQ(parse_bandwidth("25Gbit/s").value(), 3'125'000'000);
   EXPECT_EQ(parse_bandwidth("2.5 GBPS").value(), 312'500'000);
+  EXPECT_ERROR(parse_bandwidth("25Gb/s"), ErrorCode::kInvalidArgument);
   EXPECT_ERROR(parse_bandwidth("200MiB/h"), ErrorCode::kInvalidArgument);
 }
 

@@ -54,6 +54,7 @@ TEST(MetricsServerTest, AnswersEachRequestWithItsStatus) {
   for (const char* range : {"bytes=900-", "bytes=-900", "bytes=0-1,900-999"}) {
     EXPECT_NE(get_status(client.Get("/healthz", {{"Range", range}})), 0) << range;
   }
+  EXPECT_NE(get_status(client.Get("/healthz", {{"Range", "bytes=0-" + std::string(8150, '1')}})), 0);
   EXPECT_EQ(get_status(client.Get("/healthz")), 200);
 }
 
