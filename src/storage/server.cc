@@ -91,10 +91,11 @@ Task<Result<>> Server::open_data_directory() {
   }
   CO_ASSIGN_OR_RETURN(retained_server_ids_, co_await directory_.list_quarantined_ids());
   std::erase(retained_server_ids_, identity.server_id());
+  // All shards pass the same address, also if its port is 0.
+  const auto listen = [address = bound_address_](Shard& shard) -> Task<Result<std::string>> {
+    co_return shard.listen(address);
+  };
   for (size_t index = 0; index < shards_.size(); ++index) {
-    const auto listen = [address = bound_address_](Shard& shard) -> Task<Result<std::string>> {
-      co_return shard.listen(address);
-    };
     CO_ASSIGN_OR_RETURN(bound_address_, co_await shards_.call(runtime_, index, listen));
   }
   identity_.set_server_id(identity.server_id());
