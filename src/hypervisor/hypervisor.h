@@ -24,6 +24,8 @@ struct DiskAttachment {
 struct VmConfig {
   wire::VmSpec spec;
   std::vector<DiskAttachment> disks;
+  // For boot_vm: the ownership epoch, which is higher at every later boot on any of the disks.
+  uint64_t epoch = 0;
 };
 
 struct PrecopyOptions {
