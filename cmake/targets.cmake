@@ -16,6 +16,9 @@ function(handoff_add_library name)
   target_link_libraries(${name} PUBLIC ${ARGN})
 endfunction()
 
+# Everything in bin/.
+add_custom_target(programs)
+
 # Builds main.cc into bin/<name>, and into test-bin/<name> with removable guards (common/guards.h).
 function(handoff_add_program name)
   add_library(${name}-main OBJECT main.cc)
@@ -24,6 +27,7 @@ function(handoff_add_program name)
   target_link_libraries(${name} PRIVATE ${name}-main handoff_production_guards)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
   install(TARGETS ${name})
+  add_dependencies(programs ${name})
   if(HANDOFF_BUILD_TESTS)
     add_executable(${name}-test-build)
     target_link_libraries(${name}-test-build PRIVATE ${name}-main handoff_removable_guards)
