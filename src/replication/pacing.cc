@@ -5,6 +5,7 @@
 namespace handoff::replication {
 namespace {
 
+constexpr Duration kPollInterval = 8ms;
 // How long a replica that answers pings may withhold credit after a quorum has granted it.
 constexpr Duration kMaxMinorityDelay = 2s;
 
@@ -77,7 +78,9 @@ Task<Result<>> acquire_bulk_credit(ReplicaSet& replicas, wire::CreditRequest req
       });
     }
   }
-  Backoff health_check_interval(10ms, 40ms);
+  // Pings become less frequent, because in a flush storm every host waits for credit from every shard.
+  Backoff ping_interval(kPollInterval, 4 * kPollInterval);
+  TimePoint next_check_time = get_time() + kPollInterval;
   TimePoint minority_deadline = kNoDeadline;
   while (replicas.get_status() && std::ranges::any_of(grants, &Grant::is_pending)) {
     if (has_granting_quorum(replicas, grants)) {
@@ -86,8 +89,10 @@ Task<Result<>> acquire_bulk_credit(ReplicaSet& replicas, wire::CreditRequest req
       }
       minority_deadline = std::min(minority_deadline, get_time() + kMaxMinorityDelay);
     }
-    if (!co_await answered.wait_until(get_time() + health_check_interval.take_delay())) {
+    co_await answered.wait_until(get_time() + kPollInterval);
+    if (get_time() >= next_check_time) {
       check_pending_grants(grants, minority_deadline);
+      next_check_time = get_time() + ping_interval.take_delay();
     }
   }
   co_return replicas.get_status();

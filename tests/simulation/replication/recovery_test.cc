@@ -1,0 +1,203 @@
+#include "tests/simulation/replication/replication_cluster.h"
+
+namespace handoff::replication {
+namespace {
+
+using testing::HasSubstr;
+
+class RecoveryTest : public AttachedGroupTest {
+ protected:
+  // The owner crashes after version 2 of block 0 has reached only server 0.
+  void leave_unacknowledged_tail() {
+    partition_servers(first, {1, 2});
+    for (int count = 0; count < 3; ++count) {
+      first.start_write(0, 2);
+    }
+    simulation.run_for(10ms);
+    crash_host(first);
+    ASSERT_GT(get_replica_state(0, get_data_log()).last().sequence(),
+              get_replica_state(1, get_data_log()).last().sequence());
+  }
+
+  // The owner crashes after version 2 of block 0 has committed on servers 0 and 1, which do not know that.
+  void leave_acknowledged_tail() {
+    partition_servers(first, {2});
+    ASSERT_OK(first.write_block(0, 2));
+    crash_host(first);
+  }
+
+  void crash_host(Host& host) {
+    host.restart_process();
+    heal_and_drop_traffic(host);
+  }
+
+  uint64_t take_over_and_read(Host& host, size_t unreachable_server_index) {
+    partition_servers(host, {unreachable_server_index});
+    EXPECT_OK(acquire_group(host, wire::OPEN_MODE_TAKEOVER));
+    return host.read_block(0).value();
+  }
+};
+
+TEST_F(RecoveryTest, AttachRefusalNamesTheOwner) {
+  const Result<> result = acquire_group(second);
+
+  EXPECT_ERROR(result, ErrorCode::kFailedPrecondition);
+  EXPECT_THAT(result.error().message, HasSubstr("host-1"));
+  EXPECT_OK(first.write_block(0, 2));
+}
+
+TEST_F(RecoveryTest, AttachAfterDetachWaitsForNoLease) {
+  first.start_write(0, 2);
+  ASSERT_OK(first.run(first.group->detach()));
+  EXPECT_ERROR(first.write_block(0, 3), ErrorCode::kNotOwner);
+
+  EXPECT_LT(measure_time([&] { EXPECT_OK(acquire_group(second)); }), 10ms);
+  EXPECT_EQ(second.group->get_previous_epoch(), first.group->get_epoch());
+  EXPECT_EQ(second.read_block(0).value(), 2);
+}
+
+TEST_F(RecoveryTest, RefusesSecondGroupOfOneHolder) {
+  auto duplicate = first.node.call([&] { return OwnershipGroup(*first.pool, layout); });
+  EXPECT_ERROR(first.run(duplicate.acquire(wire::OPEN_MODE_TAKEOVER)), ErrorCode::kFailedPrecondition);
+}
+
+TEST_F(RecoveryTest, ErrorWithoutQuorumNamesTheServers) {
+  storage.get_node(1).kill();
+  storage.get_node(2).freeze();
+  second.open_group(layout);
+  const Result<> result = second.run(second.group->connect());
+
+  EXPECT_ERROR(result, ErrorCode::kUnavailable);
+  EXPECT_THAT(result.error().message, testing::AllOf(HasSubstr("storage-1"), HasSubstr("storage-2")));
+  EXPECT_ERROR(acquire_group(second, wire::OPEN_MODE_TAKEOVER), ErrorCode::kUnavailable);
+}
+
+TEST_F(RecoveryTest, KeepsAcknowledgedRecordThatOneSurvivorHas) {
+  leave_acknowledged_tail();
+  EXPECT_EQ(take_over_and_read(second, 0), 2);
+}
+
+TEST_F(RecoveryTest, LosesAcknowledgedRecordWithoutTailRecovery) {
+  leave_acknowledged_tail();
+  const ScopedGuardRemoval removal("tail_recovery");
+  EXPECT_EQ(take_over_and_read(second, 0), 1);
+}
+
+TEST_F(RecoveryTest, AdoptedUnacknowledgedTailSurvivesNextRecovery) {
+  leave_unacknowledged_tail();
+  ASSERT_EQ(take_over_and_read(second, 2), 2);
+  crash_host(second);
+
+  EXPECT_EQ(take_over_and_read(third, 0), 2);
+}
+
+TEST_F(RecoveryTest, DiscardedTailDoesNotReturnInNextRecovery) {
+  leave_unacknowledged_tail();
+  ASSERT_EQ(take_over_and_read(second, 0), 1);
+  crash_host(second);
+
+  EXPECT_EQ(take_over_and_read(third, 2), 1);
+  simulation.get_topology().heal_partitions();
+  expect_identical_replicas();
+}
+
+TEST_F(RecoveryTest, TakesOverDeadHostWithinFiveSecondsDespiteFrozenServer) {
+  first.restart_process();
+  storage.get_node(1).freeze();
+
+  EXPECT_LT(measure_time([&] { EXPECT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER)); }), 3100ms);
+  EXPECT_OK(second.write_block(0, 2, 5ms));
+}
+
+TEST_F(RecoveryTest, RejectsDelayedWriteOfFormerOwner) {
+  simulation.get_topology().isolate_node(first.node);
+  const auto stale_commit = first.start_write(0, 2);
+  ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
+  ASSERT_OK(second.write_block(0, 3));
+  simulation.get_topology().heal_partitions();
+
+  EXPECT_ERROR(first.run(stale_commit.wait()), ErrorCode::kNotOwner);
+  EXPECT_EQ(second.read_block(0).value(), 3);
+  expect_identical_replicas();
+}
+
+TEST_F(RecoveryTest, OwnerRegainsReplicaThatFailedTakeoverFenced) {
+  const uint64_t failed_epoch = first.group->get_epoch() + 3;
+  fence_replica(0, failed_epoch);
+  for (uint64_t version = 2; version < 700; ++version) {
+    ASSERT_OK(first.run(first.group->wait_until_serving(), 10ms));
+    ASSERT_OK(first.write_block(0, version, 10ms));
+    simulation.run_for(10ms);
+  }
+  EXPECT_GT(first.group->get_epoch(), failed_epoch);
+
+  storage.get_node(1).kill();
+  EXPECT_FALSE(simulation.run_until([&] { return !first.can_serve(); }, 10s));
+}
+
+TEST_F(RecoveryTest, OwnerRegainsFencedReplicaThatItNeedsForQuorum) {
+  storage.get_node(1).kill();
+  fence_replica(0, first.group->get_epoch() + 3);
+  ASSERT_TRUE(simulation.run_until([&] { return !first.can_serve(); }, 3s));
+
+  EXPECT_OK(first.run(first.group->wait_until_serving(), 5s));
+  EXPECT_OK(first.write_block(0, 2));
+}
+
+TEST_F(RecoveryTest, DeletionEndsOwnership) {
+  ASSERT_OK(
+      storage.get_admin_node().run(repair::delete_log(storage.get_admin_pool(), layout.ownership_log())));
+  EXPECT_THAT(first.node.run(first.group->wait_until_lost(), {.timeout = 1s}).message, HasSubstr("deleted"));
+}
+
+TEST_F(RecoveryTest, OwnerFollowsMembershipChangesWithoutLosingItsLease) {
+  for (wire::LogLayout* log : list_logs()) {
+    ASSERT_OK(storage.get_admin_node().run(replace_server(*log, 2, 3)));
+    ASSERT_OK(first.write_block(0, 2, 10ms));
+    ASSERT_OK(first.write_block(kBlocksPerSegment, 2, 10ms));
+  }
+  expect_identical_replicas();
+  EXPECT_EQ(first.group->get_layout().SerializeAsString(), layout.SerializeAsString());
+  storage.get_node(2).kill();
+  storage.get_node(0).kill();
+
+  EXPECT_FALSE(simulation.run_until([&] { return !first.can_serve(); }, 5s));
+  EXPECT_OK(first.write_block(0, 3, 10ms));
+}
+
+TEST_F(RecoveryTest, QuorumOfReplacedMembershipCommitsNothing) {
+  simulation.get_topology().isolate_node(first.node);
+  simulation.get_topology().isolate_node(storage.get_node(2));
+  for (wire::LogLayout* log : list_logs()) {
+    ASSERT_OK(storage.get_admin_node().run(replace_server(*log, 2, 3)));
+  }
+  simulation.get_topology().heal_partitions();
+  // Servers 0 and 2 are a majority of the old members, and servers 1 and 3 of the new ones.
+  partition_servers(first, {1, 3});
+  partition_servers(second, {0, 2});
+  ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
+
+  EXPECT_FALSE(first.can_serve());
+  EXPECT_FALSE(first.write_block(0, 2, 2s));
+  EXPECT_EQ(second.read_block(0).value(), 1);
+}
+
+TEST(ElectionTest, ConcurrentAttachesYieldOneOwner) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    ReplicationCluster cluster(seed);
+    int owner_count = 0;
+    for (Host* host : {&cluster.first, &cluster.second, &cluster.third}) {
+      host->open_group(cluster.layout);
+      host->node.spawn([&, host](Runtime&) -> Task<> {
+        const Result<> result = co_await host->group->acquire(wire::OPEN_MODE_ACQUIRE);
+        owner_count += result ? 1 : 0;
+      });
+    }
+    cluster.simulation.run_for(10s);
+    EXPECT_EQ(owner_count, 1) << "seed=" << seed;
+    EXPECT_EQ(cluster.first.can_serve() + cluster.second.can_serve() + cluster.third.can_serve(), 1);
+  }
+}
+
+}  // namespace
+}  // namespace handoff::replication

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "io/combinators.h"
+#include "protocol/limits.h"
+#include "repair/repair.h"
+#include "replication/ownership_group.h"
+#include "tests/guards/removable_guards.h"
+#include "tests/simulator/assertions.h"
+#include "tests/support_cluster/simulated_storage.h"
+
+namespace handoff::replication {
+
+// Every 8 bytes of a written block contain its version. An unwritten block has version 0.
+Future<Result<>> append_blocks(VolumeStore& disk, uint64_t block_index, uint64_t version,
+                               wire::TrafficClass traffic_class = wire::TRAFFIC_CLASS_GUEST,
+                               uint64_t block_count = 1);
+Task<Result<uint64_t>> read_version(VolumeStore& disk, uint64_t block_index);
+
+// Stores memberships in `log` instead of etcd.
+repair::StoreMembership create_membership_store(wire::LogLayout& log);
+
+inline constexpr uint64_t kBlocksPerSegment = 4 * kMiB / kBlockSize;
+inline constexpr uint64_t kBlocksPerRecord = wire::kMaxRecordPayloadSize / kBlockSize;
+inline constexpr uint64_t kMigrationId = 7;
+
+// A node with one pool and one group. Its methods run the simulation.
+struct Host {
+  explicit Host(sim::Node& host_node) : node(host_node) { restart_process(); }
+
+  // Discards all state in memory.
+  void restart_process();
+  void open_group(const wire::GroupLayout& layout);
+  bool can_serve();
+  Future<Result<>> start_write(uint64_t block_index, uint64_t version);
+  Result<> write_block(uint64_t block_index, uint64_t version, Duration timeout = 30s);
+  Result<uint64_t> read_block(uint64_t block_index, Duration timeout = 30s);
+  // Overwrites the first segment repeatedly with paced 1 MiB records, 8 at a time.
+  Task<Result<>> write_back(uint64_t record_count);
+
+  template <typename T>
+  Result<T> run(Task<Result<T>> task, Duration timeout = 60s) {
+    return node.run(run_with_timeout(std::move(task), timeout, "the test operation"));
+  }
+
+  sim::Node& node;
+  std::unique_ptr<StoragePool> pool;
+  std::unique_ptr<OwnershipGroup> group;
+};
+
+// Storage servers, three hosts, and a group of one disk with two data logs. All logs are on servers 0 to 2.
+struct ReplicationCluster {
+  explicit ReplicationCluster(uint64_t seed = 1, sim::SimulatedStorageOptions options = {.server_count = 4});
+
+  wire::GroupLayout create_group();
+  // Opens a new group on `host` and acquires it.
+  Result<> acquire_group(Host& host, wire::OpenMode mode = wire::OPEN_MODE_ACQUIRE);
+  // The steps of a handoff up to the release, up to PREPARED, and up to RESUMED.
+  Result<wire::Release> release_group(Host& source, Host& destination);
+  Result<> prepare_handoff(Host& source, Host& destination);
+  Result<> complete_handoff(Host& source, Host& destination);
+
+  void partition_servers(Host& host, const std::vector<size_t>& server_indexes);
+  // An idle connection to a server that lost power would otherwise fail on its next use.
+  void reset_connections(sim::Node& client);
+  // Ends all partitions. What `host` sent into them is lost.
+  void heal_and_drop_traffic(Host& host);
+  // Leaves a promise of `epoch` on one replica of the ownership log, as a takeover that crashed does.
+  void fence_replica(size_t server_index, uint64_t epoch);
+  // Updates `log` as etcd would be updated.
+  Task<Result<wire::Membership>> replace_server(wire::LogLayout& log, size_t old_index, size_t new_index);
+
+  std::vector<wire::LogLayout*> list_logs();
+  wire::ReplicaState get_replica_state(size_t server_index, const wire::LogLayout& log);
+  const wire::LogLayout& get_data_log() const { return layout.disks(0).overlay().logs(0); }
+  void expect_identical_replicas();
+
+  template <typename Function>
+  Duration measure_time(Function function) {
+    const Duration start_time = simulation.get_elapsed_time();
+    function();
+    return simulation.get_elapsed_time() - start_time;
+  }
+
+  sim::Simulation simulation;
+  sim::SimulatedStorage storage;
+  wire::GroupLayout layout = create_group();
+  Host first{simulation.add_node("host-1")};
+  Host second{simulation.add_node("host-2")};
+  Host third{simulation.add_node("host-3")};
+};
+
+// The group starts attached to `first`, and block 0 has version 1 on every replica.
+class AttachedGroupTest : public testing::Test, protected ReplicationCluster {
+ protected:
+  void SetUp() override;
+};
+
+}  // namespace handoff::replication
