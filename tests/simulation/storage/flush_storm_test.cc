@@ -16,6 +16,7 @@ struct StormOptions {
   size_t host_count = 40;
   size_t server_count = 3;
   uint64_t device_bytes_per_second = 200 * kMiB;
+  Duration sync_latency = 200us;
   uint64_t record_size = 256 * kKiB;
   // Applies to the last hosts. The others send writeback.
   std::vector<wire::TrafficClass> other_classes{};
@@ -28,7 +29,8 @@ class FlushStorm {
   explicit FlushStorm(StormOptions options)
       : options_(std::move(options)),
         storage_(simulation_, {.server_count = options_.server_count,
-                               .device_bytes_per_second = options_.device_bytes_per_second}) {
+                               .device_bytes_per_second = options_.device_bytes_per_second,
+                               .disk = {.sync_latency = options_.sync_latency}}) {
     std::vector<wire::TrafficClass> classes(options_.host_count - options_.other_classes.size(),
                                             wire::TRAFFIC_CLASS_WRITEBACK);
     classes.insert(classes.end(), options_.other_classes.begin(), options_.other_classes.end());
@@ -166,6 +168,12 @@ TEST(FlushStormTest, WritebackStarvesNeitherRepairNorPrefetch) {
   // Both are on the same shard, which has half of the device.
   EXPECT_NEAR(storm.host_bytes[37] / storm.get_total_bytes(), 0.5 * 4 / 21, 0.03);
   EXPECT_NEAR(storm.host_bytes[39] / storm.get_total_bytes(), 0.5 * 1 / 21, 0.01);
+}
+
+TEST(FlushStormTest, SlowSyncIsNotMistakenForCongestion) {
+  const double unpaced_utilization =
+      FlushStorm({.host_count = 8, .sync_latency = 10ms, .uses_credits = false}).get_utilization();
+  EXPECT_GE(FlushStorm({.host_count = 8, .sync_latency = 10ms}).get_utilization(), 0.9 * unpaced_utilization);
 }
 
 TEST(FlushStormTest, CreditsDoNotSlowASingleHost) {
