@@ -19,6 +19,7 @@ namespace {
 struct ChildSetup {
   const SubprocessOptions& options;
   std::vector<char*> arguments;
+  std::vector<char*> environment;
   pid_t parent_pid;
   int input_descriptor;
   int output_descriptor;
@@ -55,7 +56,7 @@ bool set_child_descriptors(const ChildSetup& setup) {
 [[noreturn, gnu::noinline]] void execute_program(const ChildSetup& setup, int error_descriptor) {
   reset_signals();
   if (set_child_lifetime(setup) && set_child_descriptors(setup)) {
-    execvp(setup.arguments.front(), setup.arguments.data());
+    execvpe(setup.arguments.front(), setup.arguments.data(), setup.environment.data());
   }
   const int error_number = errno;
   std::ignore = write(error_descriptor, &error_number, sizeof(error_number));
@@ -78,9 +79,6 @@ Result<pid_t> start_child(const ChildSetup& setup, const Descriptor& error_write
 }
 
 Result<std::vector<char*>> make_argument_vector(const std::vector<std::string>& arguments) {
-  if (arguments.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "arguments must contain the program");
-  }
   std::vector<char*> pointers;
   for (const std::string& argument : arguments) {
     if (argument.find('\0') != std::string::npos) {
@@ -92,9 +90,27 @@ Result<std::vector<char*>> make_argument_vector(const std::vector<std::string>& 
   return pointers;
 }
 
+std::vector<std::string> make_environment(const std::map<std::string, std::string>& overrides) {
+  std::vector<std::string> entries;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    if (std::string text = *entry; !overrides.contains(text.substr(0, text.find('=')))) {
+      entries.push_back(std::move(text));
+    }
+  }
+  for (const auto& [name, value] : overrides) {
+    entries.push_back(fmt::format("{}={}", name, value));
+  }
+  return entries;
+}
+
 }  // namespace
 
 Result<pid_t> spawn_process(const SubprocessOptions& options) {
+  if (options.arguments.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "arguments must contain the program");
+  }
+  const std::vector<std::string> environment_entries = make_environment(options.environment);
+  ASSIGN_OR_RETURN(auto environment, make_argument_vector(environment_entries));
   ASSIGN_OR_RETURN(auto arguments, make_argument_vector(options.arguments));
   const std::string& program = options.arguments.front();
   const Descriptor input(open("/dev/null", O_RDONLY | O_CLOEXEC));
@@ -107,7 +123,8 @@ Result<pid_t> spawn_process(const SubprocessOptions& options) {
   std::array<int, 2> error_pipe{};
   RETURN_IF_ERROR(check_system_call(pipe2(error_pipe.data(), O_CLOEXEC), "create pipe for", program));
   const Descriptor error_reader(error_pipe[0]);
-  const ChildSetup setup{options, std::move(arguments), getpid(), input.get(), output.get()};
+  const ChildSetup setup{options,  std::move(arguments), std::move(environment),
+                         getpid(), input.get(),          output.get()};
   ASSIGN_OR_RETURN(const pid_t pid, start_child(setup, Descriptor(error_pipe[1])));
 
   int error_number = 0;

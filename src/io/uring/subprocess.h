@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -23,6 +24,8 @@ struct SubprocessOptions {
   // If true, the child gets SIGKILL when its Subprocess is destroyed or this process ends.
   // If false, it runs in a new session and outlives both.
   bool die_with_parent = true;
+  // Added to the environment of this process, replacing variables with the same names.
+  std::map<std::string, std::string> environment;
 };
 
 // Identifies a process even after its PID has been reused, until the machine restarts.
