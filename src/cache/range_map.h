@@ -44,7 +44,7 @@ class RangeMap {
       entry = entries_.erase(entry);
     }
     if (entry != entries_.end()) {
-      entry->second.offset = std::max(entry->second.offset, range.end());
+      entry->second.offset = std::max<uint64_t>(entry->second.offset, range.end());
     }
   }
 
@@ -102,7 +102,8 @@ class RangeMap {
 
  private:
   struct Entry {
-    uint64_t offset = 0;
+    // A one-byte value shares this word.
+    uint64_t offset : 56 = 0;
     [[no_unique_address]] Value value;
   };
 

@@ -67,15 +67,19 @@ void measure_layer(std::string_view layer) {
   sim::Simulation simulation;
   MemoryVolume volume(kGeometry);
   MemoryVolume image(kGeometry);
-  (layer == "base" ? image : volume).set_version({0, kDataSize}, 1);
+  // In the fragmented case, a hole follows each block, so each block has an allocation map entry.
+  const uint64_t stride = layer == "fragmented" ? 2 : 1;
+  constexpr uint64_t kBlockCount = kDataSize / kBlockSize;
+  for (uint64_t index = 0; index < kBlockCount; ++index) {
+    (layer == "base" ? image : volume).set_version(get_block_range(index * stride), 1);
+  }
   const auto base = std::make_shared<MemoryVolumeStore>(image);
   const size_t initial_heap_size = get_heap_size();
   TestHost host(simulation.get_default_node(), {.capacity_bytes = 4 * kDataSize});
-  auto disk = std::make_unique<TestDisk>(host, volume, base);
-  constexpr uint64_t kBlockCount = kDataSize / kBlockSize;
+  auto disk = std::make_unique<TestDisk>(host, volume, layer == "base" ? base : nullptr);
   for (uint64_t index = 0; index < kBlockCount; ++index) {
     // An odd multiplier permutes the blocks.
-    disk->read_versions(get_block_range(index * 162013 % kBlockCount));
+    disk->read_versions(get_block_range(index * 162013 % kBlockCount * stride, stride));
   }
   disk->store.reads = std::vector<ByteRange>();
   base->reads = std::vector<ByteRange>();
@@ -88,7 +92,9 @@ void measure_layer(std::string_view layer) {
       fmt::print("{} {}: size_mib={} ns={:.0f}\n", layer, name, size / kMiB, nanoseconds / kOperationCount);
     }
   };
-  measure_operation("hit", read_random_blocks);
+  if (stride == 1) {
+    measure_operation("hit", read_random_blocks);
+  }
   if (layer == "overlay") {
     measure_operation("write", write_random_blocks);
     fmt::print("close disk: us={:.0f}\n", measure_nanoseconds([&] { disk.reset(); }) / 1000);
@@ -161,6 +167,7 @@ int main() {
   handoff::cache::measure_copy_cost();
   handoff::cache::measure_layer("overlay");
   handoff::cache::measure_layer("base");
+  handoff::cache::measure_layer("fragmented");
   for (const double zipf_exponent : {0.8, 1.0}) {
     for (const double scan_fraction : {0.0, 0.5, 0.9}) {
       handoff::cache::compare_with_lru(zipf_exponent, scan_fraction);
