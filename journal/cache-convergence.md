@@ -1,0 +1,39 @@
+# Slowing a guest that outruns writeback
+
+## Problem
+
+The pause is short only if little is dirty when it starts. A guest that writes faster than its share of storage
+must be slowed, without a stall over 100 ms. All figures are simulated (`tests/unit/cache/throttle_test.cc`):
+a closed-loop writer, an initial backlog of 2 s of storage bandwidth, and a 1 ms commit.
+
+## Options
+
+**A falling dirty limit** blocks writers until a commit frees space. At 1 MiB/s, commits of 128 KiB records are
+125 ms apart, so the stall follows from the record size. Not built.
+
+**Pacing** spaces writes at a multiple of the measured writeback rate, whenever commits arrive. In the same
+case the longest write takes 7.9 ms. The rate is measured over the time in which writeback is active, so an
+idle period does not lower it. Rewriting a dirty block is not charged.
+
+The multiple above the target trades guest throughput for drain time. Each cell is the time to converge and the
+longest write:
+
+| Write size x depth, storage rate | 0.25 | 0.5 (chosen) | 0.75 | Throughput once converged, at 0.5 |
+|---|---|---|---|---|
+| 4 KiB x 1, 16 MiB/s | 2.8 s, 4 ms | 4.2 s, 2 ms | 8.4 s, 1 ms | 83% of the storage rate |
+| 4 KiB x 32, 16 MiB/s | 2.8 s, 41 ms | 4.2 s, 24 ms | 8.4 s, 19 ms | 83% |
+| 4 KiB x 1, 1 MiB/s | 2.8 s, 16 ms | 4.3 s, 8 ms | 9.0 s, 5 ms | 98% |
+| 128 KiB x 4, 16 MiB/s | 3.6 s, 80 ms | 4.2 s, 69 ms | 8.4 s, 47 ms | 84% |
+| 1 MiB x 1, 32 MiB/s | 3.6 s, 80 ms | 4.2 s, 68 ms | 8.3 s, 46 ms | 91% |
+| 1 MiB x 4, 16 MiB/s | 11.7 s, 640 ms | 13.2 s, 527 ms | 21.7 s, 351 ms | 92% |
+
+With 0.5, the fastest guest keeps half of its share and takes twice as long as an idle one.
+
+The last row cannot meet 100 ms under any policy: 4 MiB outstanding at 16 MiB/s is 250 ms. With a fixed 80 ms
+limit on the delay it had not converged after 120 s, so the limit doubles after each second without progress.
+
+## Wrong guesses
+
+- The first version did not pace until a rate had been measured. The writer filled the cache before the first
+  commit, and rows 2 to 5 took 12-53 s. Pacing now assumes 4 MiB/s until then.
+- The last write before convergence was charged at the convergence rate, which delayed a slow writer by 80 ms.
