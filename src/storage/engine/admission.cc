@@ -20,13 +20,20 @@ bool Admission::has_capacity(wire::TrafficClass traffic_class) const {
     return false;
   }
   // Bulk traffic is throttled earlier, so that guests wait only if they alone outrun reclamation.
-  const uint64_t margin_bytes = core_.segments.get_reserve_bytes() / 2;
-  return !is_space_below(SpaceLevel::kThrottled, is_guest ? 0 : margin_bytes) ||
-         (pending_bytes <= margin_bytes / 2 && !collector_.is_behind_appends());
+  const uint64_t reserve_bytes = core_.segments.get_reserve_bytes();
+  const uint64_t target_free_bytes =
+      static_cast<uint64_t>(SpaceLevel::kThrottled) * reserve_bytes + (is_guest ? 0 : reserve_bytes / 2);
+  return core_.segments.get_free_bytes() >= target_free_bytes + pending_bytes ||
+         (pending_bytes <= reserve_bytes / 4 && !collector_.is_behind_appends(target_free_bytes));
 }
 
-Task<Result<>> Admission::wait_for_capacity(wire::TrafficClass traffic_class) const {
-  return core_.wait_until([=, this] { return has_capacity(traffic_class); });
+Task<Result<>> Admission::wait_for_capacity(wire::TrafficClass traffic_class) {
+  Semaphore& queue =
+      wait_queues_
+          .try_emplace(std::clamp(traffic_class, wire::TrafficClass_MIN, wire::TRAFFIC_CLASS_WRITEBACK), 1)
+          .first->second;
+  const Semaphore::Permit permit = co_await queue.acquire();
+  co_return co_await core_.wait_until([=, this] { return has_capacity(traffic_class); });
 }
 
 bool Admission::is_full() const { return is_space_below(SpaceLevel::kFull, 0); }

@@ -11,7 +11,8 @@ class Admission {
       : core_(core), checkpointer_(checkpointer), collector_(collector) {}
 
   bool has_capacity(wire::TrafficClass traffic_class) const;
-  Task<Result<>> wait_for_capacity(wire::TrafficClass traffic_class) const;
+  // Waiters with the same limits proceed in arrival order.
+  Task<Result<>> wait_for_capacity(wire::TrafficClass traffic_class);
   bool is_full() const;
   // Returns kNoSpace if data_size bytes would leave less free space than `level`. Otherwise counts them as
   // appended.
@@ -23,6 +24,7 @@ class Admission {
   Core& core_;
   const Checkpointer& checkpointer_;
   const GarbageCollector& collector_;
+  std::map<wire::TrafficClass, Semaphore> wait_queues_;
 };
 
 }  // namespace handoff::engine

@@ -67,10 +67,12 @@ Task<Result<>> Checkpointer::write_checkpoint() {
     CO_ASSIGN_OR_RETURN(
         update, co_await run_on_worker(core_.runtime, [input] { return compute_checkpoint_update(*input); }));
     const Result<> written = co_await core_.store->write_batch(std::move(update.updates));
-    if (written || written.error().code != ErrorCode::kNoSpace) {
+    is_out_of_space_ = !written && written.error().code == ErrorCode::kNoSpace;
+    if (!is_out_of_space_) {
       CO_RETURN_IF_ERROR(written);
       break;
     }
+    core_.segments.release_index_reserve();
     co_await sleep_for(kNoSpaceRetryInterval);
   }
   core_.index.finish_checkpoint(core_.store->get_snapshot(), std::move(update.deferred_extents));

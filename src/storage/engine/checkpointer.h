@@ -20,6 +20,9 @@ class Checkpointer {
   // True while a replay would read less than `factor` checkpoint intervals of the data log.
   bool is_replay_backlog_below(size_t factor) const { return is_log_growth_below(durable_mark_, factor); }
 
+  // True while a checkpoint waits for space in the file system.
+  bool is_out_of_space() const { return is_out_of_space_; }
+
  private:
   // The size of the data log at the start of a checkpoint.
   struct LogMark {
@@ -39,6 +42,7 @@ class Checkpointer {
   LogMark durable_mark_;
   uint64_t started_count_ = 0;
   bool is_forced_ = false;
+  bool is_out_of_space_ = false;
   TimePoint first_change_time_ = kNoDeadline;
   // The time until which the background task waits; the minimum while it does not.
   TimePoint wait_deadline_ = TimePoint::min();

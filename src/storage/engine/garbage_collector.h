@@ -16,8 +16,8 @@ class GarbageCollector {
 
   // The size of the current pass's copies, whose originals are not yet released.
   uint64_t get_duplicated_bytes() const { return pass_ ? pass_->relocated_bytes : 0; }
-  // True if appends are ahead of the space that is being reclaimed. False if nothing can be reclaimed.
-  bool is_behind_appends() const;
+  // True if appends must wait so that target_free_bytes stay free. False if nothing can be reclaimed.
+  bool is_behind_appends(uint64_t target_free_bytes) const;
 
  private:
   struct Pass {
@@ -27,6 +27,8 @@ class GarbageCollector {
     uint64_t initial_free_bytes = 0;
     uint64_t initial_appended_bytes = 0;
     uint64_t relocated_bytes = 0;
+    // The share of the logs that have been scanned.
+    double scanned_fraction = 0;
   };
 
   Task<Result<>> run_passes();
@@ -34,9 +36,10 @@ class GarbageCollector {
   Task<Result<>> relocate_victims();
   Task<Result<>> relocate_tail(LogKey key);
   Task<Result<>> relocate_map(MapId map_id);
-  Task<ExtentData> read_intact_extents(std::vector<StoredExtent> extents);
+  Task<Result<>> relocate_extents(IndexView view, MapId map_id, std::vector<StoredExtent> extents);
+  Task<ExtentData> read_intact_extents(std::span<const StoredExtent> extents);
   Task<Result<>> limit_relocation_rate(uint64_t submitted_bytes);
-  bool is_out_of_space() const;
+  bool is_pass_finished() const;
   uint64_t get_page_size() const;
   wire::TrafficClass get_traffic_class() const;
 

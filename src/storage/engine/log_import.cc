@@ -22,20 +22,20 @@ class LogImport final : public Import {
     }
   }
 
-  Task<Result<>> add_page(ExtentData page) override {
+  Task<Result<>> add_page(ExtentData page, wire::TrafficClass traffic_class) override {
     HANDOFF_CHECK(!is_installed_, "import_id={} is already installed", import_id_);
     ++incomplete_page_count_;
     const uint64_t data_size = get_total_size(page.payload);
     CO_RETURN_IF_ERROR(validate_payload(page.extents, data_size));
     if (!page.extents.empty()) {
-      CO_RETURN_IF_ERROR(co_await admission_.wait_for_capacity(wire::TRAFFIC_CLASS_REPAIR));
+      CO_RETURN_IF_ERROR(co_await admission_.wait_for_capacity(traffic_class));
       CO_RETURN_IF_ERROR(admission_.admit_data(data_size, SpaceLevel::kFull));
       format::Operation operation;
       *operation.mutable_stage() = encode_versioned_extents(page.extents);
       submit_operation(std::move(operation), page.payload);
       has_staged_extents_ = true;
       CO_RETURN_IF_ERROR(
-          co_await core_.writer.wait_until_durable(kBackgroundStreamId, wire::TRAFFIC_CLASS_REPAIR));
+          co_await core_.writer.wait_until_durable(kBackgroundStreamId, traffic_class));
     }
     --incomplete_page_count_;
     co_return {};

@@ -65,9 +65,15 @@ LogWriter::Batch LogWriter::collect_batch() {
   Batch batch;
   uint64_t max_size = get_remaining_segment_bytes();
   uint64_t target_size = target_size_;
+  const bool was_bulk_postponed = std::exchange(is_bulk_postponed_, false);
   while (!queue_.empty() && batch.get_size() < target_size && batch.writes.size() < kMaxBatchOperationCount) {
     const bool is_oldest_first = batch.writes.empty() && head_.batch_count % kOldestFirstInterval == 0;
     const QueuedWrite& next = is_oldest_first ? queue_.get_oldest() : queue_.get_most_urgent();
+    if (!was_bulk_postponed && next.traffic_class > wire::TRAFFIC_CLASS_GUEST && !batch.writes.empty() &&
+        batch.writes.front().traffic_class == wire::TRAFFIC_CLASS_SWITCHOVER) {
+      is_bulk_postponed_ = true;
+      break;
+    }
     if (align_up(batch.prefix_size + next.get_size(), kBlockSize) + batch.payload_size > max_size) {
       if (!batch.writes.empty()) {
         break;
@@ -147,9 +153,8 @@ void LogWriter::adapt_target_size(uint64_t batch_size, Duration latency) {
     const double transfer_seconds = to_seconds(std::max<Duration>(latency - base_latency_, 1us));
     const double ideal_size =
         batch_size * to_seconds(std::max(kTargetTransferTime, base_latency_)) / transfer_seconds;
-    const uint64_t step = target_size_ / 16;
-    target_size_ = std::clamp(ideal_size > target_size_ ? target_size_ + step : target_size_ - step,
-                              kMinBatchTargetSize, kMaxBatchTargetSize);
+    const uint64_t next_size = std::clamp(ideal_size, target_size_ * 0.5, target_size_ * 1.125);
+    target_size_ = std::clamp(next_size, kMinBatchTargetSize, kMaxBatchTargetSize);
   }
 }
 

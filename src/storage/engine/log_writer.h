@@ -58,9 +58,11 @@ class LogWriter {
   std::map<uint64_t, PendingStream> pending_streams_;
   uint64_t last_ticket_ = 0;
   uint64_t pending_bytes_ = 0;
-  uint64_t target_size_ = kMiB;
+  uint64_t target_size_ = 256 * kKiB;
   // The average latency of small batches: the cost of a sync without its transfer.
   Duration base_latency_{};
+  // A switchover does not share its batch with bulk data, unless the previous batch also left that out.
+  bool is_bulk_postponed_ = false;
   Condition operation_submitted_;
   TaskScope scope_;
 };

@@ -152,14 +152,12 @@ Task<Result<LogHead>> create_checkpoint(Core& core) {
   co_return input.head;
 }
 
-Result<> check_segments_exist(const Core& core, const SegmentUsage& min_sizes) {
-  for (const auto& [segment_id, min_size] : min_sizes) {
-    const Segment* segment = core.segments.find_segment(segment_id);
-    if ((segment != nullptr ? segment->size : 0) < min_size) {
-      return make_error(ErrorCode::kCorruption,
-                        "a segment is missing or truncated: directory={} segment_id={}",
-                        core.options.directory, segment_id);
-    }
+// Checks that the segment of end_address reaches up to that address.
+Result<> check_segment(const Core& core, Address end_address) {
+  const Segment* segment = core.segments.find_segment(get_segment_id(end_address));
+  if ((segment != nullptr ? segment->size : 0) < get_segment_offset(end_address)) {
+    return make_error(ErrorCode::kCorruption, "a segment is missing or truncated: directory={} segment_id={}",
+                      core.options.directory, get_segment_id(end_address));
   }
   return {};
 }
@@ -176,13 +174,15 @@ Task<Result<SegmentUsage>> recover_core(Core& core) {
   if (!checkpoint.head) {
     CO_ASSIGN_OR_RETURN(checkpoint.head, co_await create_checkpoint(core));
   }
-  CO_RETURN_IF_ERROR(check_segments_exist(core, checkpoint.indexed_bytes));
-  CO_RETURN_IF_ERROR(check_segments_exist(core, get_tail_usage(checkpoint.logs)));
+  for (const SegmentUsage& usage : {checkpoint.indexed_bytes, get_tail_usage(checkpoint.logs)}) {
+    for (const auto& [segment_id, byte_count] : usage) {
+      CO_RETURN_IF_ERROR(check_segment(core, make_address(segment_id, kBlockSize)));
+    }
+  }
   core.catalog.restore_logs(std::move(checkpoint.logs), checkpoint.last_map_id);
 
   CO_ASSIGN_OR_RETURN(const LogHead head, co_await LogReplay(core, *checkpoint.head).replay_batches());
-  CO_RETURN_IF_ERROR(
-      check_segments_exist(core, {{get_segment_id(head.address), get_segment_offset(head.address)}}));
+  CO_RETURN_IF_ERROR(check_segment(core, head.address));
   core.catalog.discard_imports();
   CO_RETURN_IF_ERROR(co_await core.segments.start_maintenance(head.address));
   CO_RETURN_IF_ERROR(co_await core.writer.start_writing(head));

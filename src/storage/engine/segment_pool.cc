@@ -18,6 +18,10 @@ constexpr Duration kPollInterval = 250ms;
 
 std::string get_file_name(SegmentId segment_id) { return fmt::format("{:010}.segment", segment_id); }
 
+Result<> ignore_error(const Result<>& result, ErrorCode code) {
+  return !result && result.error().code == code ? Result<>() : result;
+}
+
 }  // namespace
 
 Task<Result<>> SegmentPool::open_segments() {
@@ -97,11 +101,17 @@ Task<Result<Buffer>> SegmentPool::read_blocks(Address address, uint64_t length) 
 void SegmentPool::set_references(SegmentUsage live_bytes, SegmentId replay_segment_id) {
   live_bytes_ = std::move(live_bytes);
   replay_segment_id_ = replay_segment_id;
+  should_release_index_reserve_ = false;
   context_.statistics.live_bytes = 0;
   for (const auto& [segment_id, byte_count] : live_bytes_) {
     context_.statistics.live_bytes += byte_count;
   }
   release_segments();
+  request_maintenance();
+}
+
+void SegmentPool::release_index_reserve() {
+  should_release_index_reserve_ = true;
   request_maintenance();
 }
 
@@ -154,10 +164,11 @@ Task<Result<>> SegmentPool::run_maintenance() {
     is_maintenance_requested_ = false;
     const bool has_retained_segment = release_segments();
     const Result<> prepared = co_await prepare_segments();
-    if (!prepared && prepared.error().code != ErrorCode::kNoSpace) {
-      co_return prepared;
-    }
-    const bool has_excess_files = free_files_.size() > (prepared ? get_max_free_file_count() : 0);
+    CO_RETURN_IF_ERROR(ignore_error(prepared, ErrorCode::kNoSpace));
+    CO_RETURN_IF_ERROR(ignore_error(co_await update_index_reserve(), ErrorCode::kNoSpace));
+    const size_t max_free_file_count =
+        !prepared || is_file_system_low() ? 0 : std::min(kMaxFreeFileCount, segments_.size() / 4);
+    const bool has_excess_files = free_files_.size() > max_free_file_count;
     if (has_excess_files) {
       // One file at a time, so that the writer does not run out of prepared segments.
       CO_RETURN_IF_ERROR(co_await delete_free_file());
@@ -174,7 +185,10 @@ Task<Result<>> SegmentPool::run_maintenance() {
 
 Task<Result<>> SegmentPool::prepare_segments() {
   const SegmentId head_id = get_segment_id(head_address_);
-  for (SegmentId segment_id = head_id; segment_id <= head_id + kSpareSegmentCount; ++segment_id) {
+  // Spare segments must not take the space that was released for a checkpoint.
+  const SegmentId last_id =
+      should_release_index_reserve_ ? get_segment_id(required_address_) : head_id + kSpareSegmentCount;
+  for (SegmentId segment_id = head_id; segment_id <= last_id; ++segment_id) {
     const uint64_t min_size =
         segment_id == get_segment_id(required_address_) ? get_segment_offset(required_address_) : kBlockSize;
     const Segment* segment = find_segment(segment_id);
@@ -196,9 +210,23 @@ Task<Result<>> SegmentPool::prepare_segment(SegmentId segment_id, uint64_t min_s
   if (opened || opened.error().code != ErrorCode::kNoSpace) {
     co_return opened;
   }
-  // A file that already exists is usable at its present size.
+
   co_return co_await open_segment(
       segment_id, std::max(min_size, std::min(kInitialSegmentSize, context_.options.max_segment_size)));
+}
+
+Task<Result<>> SegmentPool::update_index_reserve() {
+  const std::string path = context_.options.directory + "/index-reserve";
+  if (should_release_index_reserve_) {
+    index_reserve_bytes_ = 0;
+    co_return ignore_error(co_await context_.file_system.remove_file(path), ErrorCode::kNotFound);
+  }
+  if (const uint64_t size = get_new_segment_size() / 2; size > index_reserve_bytes_ && !is_file_system_low()) {
+    CO_ASSIGN_OR_RETURN(const auto file, co_await context_.file_system.open_file(path, {.create = true}));
+    CO_RETURN_IF_ERROR(co_await file->allocate(size));
+    index_reserve_bytes_ = size;
+  }
+  co_return {};
 }
 
 Task<Result<>> SegmentPool::delete_free_file() {
@@ -221,10 +249,8 @@ SegmentPool::FreeFile SegmentPool::take_free_file() {
   return file;
 }
 
-size_t SegmentPool::get_max_free_file_count() const {
-  const bool is_file_system_low =
-      available_bytes_ < static_cast<uint64_t>(SpaceLevel::kLow) * get_reserve_bytes();
-  return is_file_system_low ? 0 : std::min(kMaxFreeFileCount, segments_.size() / 4);
+bool SegmentPool::is_file_system_low() const {
+  return available_bytes_ < static_cast<uint64_t>(SpaceLevel::kLow) * get_reserve_bytes();
 }
 
 bool SegmentPool::release_segments() {

@@ -50,6 +50,9 @@ class SegmentPool {
   // True if a checkpoint would let more segments be examined for reclamation.
   bool has_uncheckpointed_segments() const { return get_segment_id(head_address_) > replay_segment_id_; }
 
+  // Deletes a file that only holds space, so that a checkpoint can release segments on a full file system.
+  void release_index_reserve();
+
   uint64_t get_used_bytes() const { return sealed_bytes_ + get_segment_offset(head_address_); }
   uint64_t get_free_bytes() const;
   uint64_t get_capacity_bytes() const;
@@ -69,10 +72,11 @@ class SegmentPool {
   Task<Result<>> run_maintenance();
   Task<Result<>> prepare_segments();
   Task<Result<>> prepare_segment(SegmentId segment_id, uint64_t min_size);
+  Task<Result<>> update_index_reserve();
   Task<Result<>> delete_free_file();
   Task<Result<>> refresh_available_bytes();
   FreeFile take_free_file();
-  size_t get_max_free_file_count() const;
+  bool is_file_system_low() const;
   // Returns true if a reference to a file kept an unreferenced segment.
   bool release_segments();
   void request_maintenance();
@@ -90,6 +94,8 @@ class SegmentPool {
   uint64_t free_file_bytes_ = 0;
   // The file system's free space.
   uint64_t available_bytes_ = 0;
+  uint64_t index_reserve_bytes_ = 0;
+  bool should_release_index_reserve_ = false;
   bool is_maintenance_requested_ = false;
   Condition maintenance_requested_;
   TaskScope scope_;

@@ -5,6 +5,9 @@
 namespace handoff::engine {
 namespace {
 
+// Idle time that later transfers may use, so that syncs and late timers do not lower the average rate.
+constexpr Duration kMaxBurstTime = 2ms;
+
 Duration get_service_time(uint64_t count, uint64_t count_per_second) {
   return count_per_second == 0 ? 0s : Duration(static_cast<int64_t>(1e9 * count / count_per_second));
 }
@@ -102,9 +105,10 @@ TimePoint DeviceThrottle::reserve_transfer(TimePoint now, uint64_t byte_count) {
     return now;
   }
   TimePoint busy_until = busy_until_;
-  while (!busy_until_.compare_exchange_weak(busy_until, std::max(busy_until, now) + service_time)) {
+  while (!busy_until_.compare_exchange_weak(busy_until,
+                                            std::max(busy_until, now - kMaxBurstTime) + service_time)) {
   }
-  return std::max(busy_until, now) + service_time;
+  return std::max(busy_until, now - kMaxBurstTime) + service_time;
 }
 
 std::unique_ptr<FileSystem> create_throttled_file_system(FileSystem& file_system, DeviceThrottle& throttle) {

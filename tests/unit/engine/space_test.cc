@@ -1,0 +1,117 @@
+#include <random>
+
+#include "tests/unit/engine/engine_fixture.h"
+
+namespace handoff::engine {
+namespace {
+
+constexpr uint64_t kCapacity = 32 * kMiB;
+constexpr uint64_t kWriteSize = 60 * kKiB;
+
+// The parameter selects the limit: the file system's size if true, otherwise capacity_bytes.
+class EngineSpaceTest : public EngineFixture, public testing::WithParamInterface<bool> {
+ protected:
+  EngineSpaceTest() {
+    options.max_segment_size = 256 * kKiB;
+    (GetParam() ? disk.get_options().capacity_bytes : options.capacity_bytes) = kCapacity;
+  }
+
+  static ByteRange get_range(uint64_t index) { return {index * kWriteSize, kWriteSize}; }
+};
+
+TEST_P(EngineSpaceTest, FullPoolAcceptsEverythingExceptDataAndRecoversAfterADelete) {
+  uint64_t write_count = 0;
+  for (; !engine->is_full(); ++write_count) {
+    ASSERT_OK(write_data(get_range(write_count), write_count));
+  }
+  EXPECT_GT(write_count * kWriteSize, 0.85 * kCapacity);
+  const uint64_t write_count_when_full = write_count;
+  while (write_data(get_range(write_count), write_count)) {
+    ++write_count;
+  }
+  EXPECT_GE(write_count, write_count_when_full + 4);
+  EXPECT_ERROR(write_data(get_range(write_count), 0), ErrorCode::kNoSpace);
+
+  for (int index = 0; index < 2000; ++index) {
+    engine->set_attributes(kOtherLogId, std::to_string(index));
+    ASSERT_OK(wait_until_durable(kOtherLogId));
+  }
+  ASSERT_OK(restart_engine());
+  EXPECT_TRUE(engine->is_full());
+  for (uint64_t index = 0; index < write_count; ++index) {
+    ASSERT_TRUE(has_data(get_range(index), index));
+  }
+
+  engine->drop_data(kLogId);
+  simulation.run_for(1s);
+  EXPECT_FALSE(engine->is_full());
+  EXPECT_LT(disk.get_used_bytes(), 2 * kMiB);
+  EXPECT_OK(write_data(get_range(0), 1));
+}
+
+TEST_P(EngineSpaceTest, DiscardsOnAFullPoolAreReclaimed) {
+  uint64_t write_count = 0;
+  while (write_data(get_range(write_count), write_count)) {
+    ++write_count;
+  }
+  for (uint64_t index = 0; index < write_count; index += 2) {
+    ASSERT_OK(node.run(commit_extent(*engine, kLogId, {get_range(index), ExtentKind::kZero})));
+  }
+  simulation.run_for(1s);
+  EXPECT_FALSE(engine->is_full());
+  for (uint64_t index = 1; index < write_count; index += 2) {
+    ASSERT_TRUE(has_data(get_range(index), index));
+  }
+}
+
+TEST_P(EngineSpaceTest, OverwritesNeverFillAMostlyLivePool) {
+  std::vector<uint64_t> seeds(kCapacity * 2 / 3 / kWriteSize);
+  std::mt19937_64 random(1);
+  for (uint64_t seed = 0; seed < 8 * seeds.size(); ++seed) {
+    const uint64_t index = seed < seeds.size() ? seed : random() % seeds.size();
+    ASSERT_OK(write_data(get_range(index), seeds[index] = seed));
+    ASSERT_FALSE(engine->is_full()) << seed;
+  }
+  const EngineStatistics statistics = engine->get_statistics();
+  EXPECT_GT(statistics.relocated_bytes, 0);
+  EXPECT_LT(statistics.device_written_bytes, 3 * statistics.appended_bytes);
+  for (uint64_t index = 0; index < seeds.size(); ++index) {
+    ASSERT_TRUE(has_data(get_range(index), seeds[index]));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Limits, EngineSpaceTest, testing::Bool());
+
+// Another program takes all free space, and then the engine writes until it refuses.
+class EngineFullFileSystemTest : public EngineFixture {
+ protected:
+  void SetUp() override {
+    EngineFixture::SetUp();
+    for (uint64_t index = 0; write_data({index * kMiB, kMiB}, index); ++index) {
+      if (index == 40) {
+        disk.get_options().capacity_bytes = disk.get_used_bytes();
+      }
+    }
+    simulation.run_for(10s);
+    ASSERT_TRUE(engine->is_full());
+    engine->set_attributes(kLogId, "fenced");
+    ASSERT_OK(wait_until_durable());
+  }
+};
+
+TEST_F(EngineFullFileSystemTest, RestartsAndContinuesWhenSpaceReturns) {
+  ASSERT_OK(restart_engine());
+  EXPECT_TRUE(has_data({0, kMiB}, 0));
+  disk.get_options().capacity_bytes = kGiB;
+  simulation.run_for(1s);
+  EXPECT_OK(write_data({0, kMiB}, 1));
+}
+
+TEST_F(EngineFullFileSystemTest, DeleteFreesSpace) {
+  engine->drop_data(kLogId);
+  simulation.run_for(2s);
+  EXPECT_FALSE(engine->is_full());
+}
+
+}  // namespace
+}  // namespace handoff::engine
