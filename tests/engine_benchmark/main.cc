@@ -47,7 +47,7 @@ class Benchmark {
     });
     co_await run_phase("1 MiB read", 8, 0, [this](uint64_t) { return read_blocks(kBlocksPerRecord); });
     co_await run_phase("4 KiB write", 1, 0, [this](uint64_t) { return write_scattered(1); });
-    co_await run_phase("scattered write", kLogCount, 0,
+    co_await run_phase("scattered write", kLogCount, 2 * data_size_ / kMiB,
                        [this](uint64_t) { return write_scattered(kBlocksPerRecord / 4); });
     co_await close_shard();
   }

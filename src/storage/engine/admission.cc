@@ -50,11 +50,10 @@ Result<> Admission::admit_data(uint64_t data_size, SpaceLevel level) {
 
 // The temporary copies of garbage collection do not count, as long as the reserve has room for them.
 bool Admission::is_space_below(SpaceLevel level, uint64_t added_bytes) const {
-  const uint64_t temporary_bytes =
-      std::min(collector_.get_duplicated_bytes(), core_.segments.get_reserve_bytes());
-  return core_.segments.is_space_below(level,
-                                       static_cast<int64_t>(core_.writer.get_pending_bytes() + added_bytes) -
-                                           static_cast<int64_t>(temporary_bytes));
+  const auto temporary_bytes =
+      std::clamp<int64_t>(collector_.get_duplicated_bytes(), 0, core_.segments.get_reserve_bytes());
+  return core_.segments.is_space_below(
+      level, static_cast<int64_t>(core_.writer.get_pending_bytes() + added_bytes) - temporary_bytes);
 }
 
 }  // namespace handoff::engine

@@ -63,7 +63,7 @@ Buffer align_payload(const BufferList& payload) {
 
 void LogHead::advance_past_batch(const format::OperationList& list, Address end_address) {
   const auto is_mutation = [](const format::Operation& operation) {
-    return !operation.has_rewrite() && !operation.is_import();
+    return !operation.has_rewrite() && operation.import_id() == 0;
   };
   ++batch_count;
   address = end_address;

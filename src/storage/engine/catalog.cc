@@ -16,6 +16,15 @@ Result<> validate_payload_location(std::span<const VersionedExtent> extents, con
 
 }  // namespace
 
+format::Operation make_operation(LogKey target) {
+  format::Operation operation;
+  operation.set_log_id(target.log_id);
+  operation.set_import_id(target.import_id);
+  return operation;
+}
+
+LogKey get_target(const format::Operation& operation) { return {operation.import_id(), operation.log_id()}; }
+
 Result<> StoredLog::add_tail_record(const format::Record& record, StoredExtent payload) {
   ASSIGN_OR_RETURN(RecordHeader header, decode_record(record));
   RETURN_IF_ERROR(validate_payload_location(get_versioned_extents(header), payload));
@@ -38,12 +47,12 @@ Result<> Catalog::apply_operation(const format::Operation& operation, Address pa
   if (operation.has_rewrite()) {
     return {};
   }
-  const LogKey key{operation.is_import(), operation.target_id()};
+  const LogKey key = get_target(operation);
   StoredLog& log = get_or_create_log(key);
   advance_commit(key, operation.commit_sequence());
   const uint64_t next_sequence = log.state.get_last_position().sequence + 1;
   if (operation.has_append() &&
-      (key.is_import || operation.append().position().sequence() == next_sequence)) {
+      (key.is_import() || operation.append().position().sequence() == next_sequence)) {
     return log.add_tail_record(operation.append(), locate_payload(operation, payload_address));
   }
   if (operation.has_stage()) {
@@ -54,12 +63,12 @@ Result<> Catalog::apply_operation(const format::Operation& operation, Address pa
   } else if (operation.has_truncate_after() && log.state.find_record(operation.truncate_after() + 1)) {
     log.state.tail.resize(operation.truncate_after() - log.state.applied.sequence);
     log.tail_payloads.resize(log.state.tail.size());
-  } else if (operation.has_install() && !key.is_import) {
+  } else if (operation.install().import_id() != 0 && !key.is_import()) {
     install_import(key, operation.install());
   } else if (operation.has_drop()) {
     drop_data(key);
   } else {
-    return make_error(ErrorCode::kCorruption, "operation is not applicable: target_id={} change={}", key.id,
+    return make_error(ErrorCode::kCorruption, "operation is not applicable: log_id={} change={}", key.log_id,
                       static_cast<int>(operation.change_case()));
   }
   return {};
@@ -80,7 +89,7 @@ void Catalog::advance_commit(LogKey key, uint64_t sequence) {
 }
 
 void Catalog::discard_imports() {
-  while (!logs_.empty() && logs_.rbegin()->first.is_import) {
+  while (!logs_.empty() && logs_.rbegin()->first.is_import()) {
     drop_data(logs_.rbegin()->first);
   }
 }
@@ -125,6 +134,7 @@ StoredLog& Catalog::get_or_create_log(LogKey key) {
   changed_logs_.insert(key);
   StoredLog& log = logs_[key];
   if (log.map_ids.empty()) {
+    log.log_id = key.log_id;
     log.map_ids.push_back(++last_map_id_);
   }
   return log;
@@ -150,7 +160,7 @@ void Catalog::assign_extents(const StoredLog& log, std::span<const VersionedExte
 }
 
 void Catalog::install_import(LogKey key, const format::Install& install) {
-  const LogKey import_key{.is_import = true, .id = install.import_id()};
+  const LogKey import_key{install.import_id(), key.log_id};
   StoredLog staged = std::move(get_or_create_log(import_key));
   logs_.erase(import_key);
   StoredLog& log = logs_.at(key);
@@ -173,10 +183,12 @@ void Catalog::drop_data(LogKey key) {
     index_.clear_range(map_id, kWholeDisk);
   }
   layered_logs_.erase(key);
-  if (key.is_import) {
+  if (key.is_import()) {
     logs_.erase(key);
   } else {
-    log = {.state = {.attributes = std::move(log.state.attributes)}, .map_ids = {++last_map_id_}};
+    log = {.log_id = key.log_id,
+           .state = {.attributes = std::move(log.state.attributes)},
+           .map_ids = {++last_map_id_}};
   }
 }
 

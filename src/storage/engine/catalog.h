@@ -9,13 +9,20 @@ namespace handoff::engine {
 
 // Names a log, or an import, which is staged like a log of its own.
 struct LogKey {
-  bool is_import = false;
-  uint64_t id = 0;
+  // 0 for the log itself.
+  uint64_t import_id = 0;
+  uint64_t log_id = 0;
+
+  bool is_import() const { return import_id != 0; }
 
   friend auto operator<=>(const LogKey&, const LogKey&) = default;
 };
 
+format::Operation make_operation(LogKey target);
+LogKey get_target(const format::Operation& operation);
+
 struct StoredLog {
+  uint64_t log_id = 0;
   LogState state;
   // The location of the padded payload of each record of state.tail.
   std::deque<StoredExtent> tail_payloads;

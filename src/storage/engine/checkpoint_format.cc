@@ -6,10 +6,14 @@
 namespace handoff::engine {
 namespace {
 
-KeyType get_key_type(bool is_import) { return is_import ? KeyType::kImport : KeyType::kLog; }
+std::string encode_log_key(LogKey key) {
+  return key.is_import() ? encode_key(KeyType::kImport, key.import_id)
+                         : encode_key(KeyType::kLog, key.log_id);
+}
 
 std::string encode_log(const StoredLog& log) {
   format::LogValue value;
+  value.set_log_id(log.log_id);
   value.set_attributes(log.state.attributes);
   *value.mutable_applied() = wire::encode_position(log.state.applied);
   value.set_metadata(log.state.metadata);
@@ -22,11 +26,12 @@ std::string encode_log(const StoredLog& log) {
   return value.SerializeAsString();
 }
 
-Result<StoredLog> decode_log(uint64_t id, const format::LogValue& value) {
+Result<StoredLog> decode_log(const format::LogValue& value) {
   if (value.map_ids().empty()) {
-    return make_error(ErrorCode::kCorruption, "stored log has no extent map: id={}", id);
+    return make_error(ErrorCode::kCorruption, "stored log has no extent map: log_id={}", value.log_id());
   }
-  StoredLog log{.state = {value.attributes(), wire::decode_position(value.applied()), value.metadata()},
+  StoredLog log{.log_id = value.log_id(),
+                .state = {value.attributes(), wire::decode_position(value.applied()), value.metadata()},
                 .map_ids = {value.map_ids().begin(), value.map_ids().end()}};
   for (const format::TailRecord& record : value.tail()) {
     ASSIGN_OR_RETURN(StoredExtent payload,
@@ -189,10 +194,10 @@ Result<Checkpoint> load_checkpoint(const KeyValueSnapshot& snapshot) {
   RETURN_IF_ERROR(visit_messages(snapshot, KeyType::kCheckpoint, root,
                                  [&](uint64_t /*id*/) { return decode_root(root, checkpoint); }));
   format::LogValue log;
-  for (const bool is_import : {false, true}) {
-    RETURN_IF_ERROR(visit_messages(snapshot, get_key_type(is_import), log, [&](uint64_t id) -> Result<> {
-      const LogKey key{is_import, id};
-      ASSIGN_OR_RETURN(checkpoint.logs[key], decode_log(id, log));
+  for (const KeyType type : {KeyType::kLog, KeyType::kImport}) {
+    RETURN_IF_ERROR(visit_messages(snapshot, type, log, [&](uint64_t id) -> Result<> {
+      const LogKey key{type == KeyType::kImport ? id : 0, log.log_id()};
+      ASSIGN_OR_RETURN(checkpoint.logs[key], decode_log(log));
       return {};
     }));
   }
@@ -220,8 +225,7 @@ Result<CheckpointUpdate> compute_checkpoint_update(const CheckpointInput& input)
   CheckpointUpdate output;
   RETURN_IF_ERROR(update_index(input, output));
   for (const auto& [key, log] : input.changed_logs) {
-    output.updates.push_back({encode_key(get_key_type(key.is_import), key.id),
-                              log ? std::optional(encode_log(*log)) : std::nullopt});
+    output.updates.push_back({encode_log_key(key), log ? std::optional(encode_log(*log)) : std::nullopt});
   }
   output.updates.push_back(
       {encode_key(KeyType::kCheckpoint, 0), encode_root(input, output.deferred_extents)});

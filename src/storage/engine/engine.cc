@@ -22,7 +22,7 @@ class LogStructuredEngine final : public Engine {
   Task<Result<>> recover_state() {
     CO_ASSIGN_OR_RETURN(SegmentUsage indexed_bytes, co_await recover_core(core_));
     for (const auto& [key, log] : core_.catalog.get_logs()) {
-      logs_.try_emplace(key.id, core_, key.id, log.state);
+      logs_.try_emplace(key.log_id, core_, key.log_id, log.state);
     }
     checkpointer_.start_checkpointing(std::move(indexed_bytes));
     collector_.start_collecting();
@@ -37,7 +37,7 @@ class LogStructuredEngine final : public Engine {
   }
 
   const LogState* find_durable_log(uint64_t log_id) const override {
-    const StoredLog* log = core_.catalog.find_log({.id = log_id});
+    const StoredLog* log = core_.catalog.find_log({.log_id = log_id});
     return log == nullptr ? nullptr : &log->state;
   }
 
@@ -106,7 +106,7 @@ class LogStructuredEngine final : public Engine {
   }
 
   Result<std::unique_ptr<Export>> begin_export(uint64_t log_id) override {
-    const StoredLog* log = core_.catalog.find_log({.id = log_id});
+    const StoredLog* log = core_.catalog.find_log({.log_id = log_id});
     if (log == nullptr) {
       return make_unknown_log_error(log_id);
     }

@@ -28,7 +28,8 @@ class Import {
   virtual ~Import() = default;
 
   // Stages one page of an Export. Calls may overlap. Returns kNoSpace while the engine is full.
-  virtual Task<Result<>> add_page(ExtentData page, wire::TrafficClass traffic_class = wire::TRAFFIC_CLASS_REPAIR) = 0;
+  virtual Task<Result<>> add_page(ExtentData page,
+                                  wire::TrafficClass traffic_class = wire::TRAFFIC_CLASS_REPAIR) = 0;
   // A mutation that is atomic across a crash: overlays the staged extents on the log's applied data, and
   // replaces its position, metadata value and tail. Returns kFailedPrecondition if an add_page has not
   // succeeded, if the log was dropped after begin_import, or if it has applied more than `applied`.

@@ -7,7 +7,7 @@ namespace {
 
 // A range up to this size has so few entries that the event loop looks them up, if they are cached.
 constexpr uint64_t kMaxInlineScanLength = 256 * kKiB;
-// Bounds of the entries that one scan of a layer examines and its filter rejects.
+// Bounds of the entries that one scan of a layer rejects because of min_sequence.
 constexpr size_t kMaxRejectedStoreCount = 32768;
 constexpr size_t kMaxRejectedDeltaCount = 1024;
 
@@ -47,7 +47,7 @@ struct ScannedMaps {
 };
 
 bool is_selected(const ScanQuery& query, const StoredExtent& extent) {
-  return !query.filter || query.filter(extent);
+  return extent.sequence >= query.min_sequence;
 }
 
 template <typename Visitor>
@@ -59,13 +59,15 @@ void visit_deltas(const IndexView& view, MapId map_id, Visitor visitor) {
   }
 }
 
-void apply_deltas(const IndexView& view, MapId map_id, ByteRange range, ExtentMap& destination) {
-  visit_deltas(view, map_id, [&](const ExtentMap& changes) {
-    changes.visit_extents(range, [&](const StoredExtent& extent) {
-      destination.assign(extent);
-      return true;
-    });
+void copy_extents(const ExtentMap& source, ByteRange range, ExtentMap& destination) {
+  source.visit_extents(range, [&](const StoredExtent& extent) {
+    destination.assign(extent);
+    return true;
   });
+}
+
+void apply_deltas(const IndexView& view, MapId map_id, ByteRange range, ExtentMap& destination) {
+  visit_deltas(view, map_id, [&](const ExtentMap& changes) { copy_extents(changes, range, destination); });
 }
 
 Result<ScannedMaps> scan_store(const KeyValueSnapshot& snapshot, const ScanQuery& query, ReadMode mode) {
@@ -130,6 +132,28 @@ ScanResult select_extents(const ExtentMap& map, const ScanQuery& query, ByteRang
   return result;
 }
 
+bool is_stored_at(const StoredExtent& extent, ByteRange addresses) {
+  return extent.kind == ExtentKind::kData && extent.address - addresses.offset < addresses.length;
+}
+
+Result<ExtentMaps> find_entries_at(const KeyValueSnapshot& snapshot, const ExtentMaps& ranges,
+                                   ByteRange addresses) {
+  ExtentMaps found;
+  for (const auto& [map_id, map_ranges] : ranges) {
+    ExtentCursor cursor(snapshot, map_id, ReadMode::kBlocking);
+    ExtentMap& map = found[map_id];
+    for (const auto& [end_offset, candidate] : map_ranges) {
+      RETURN_IF_ERROR(cursor.visit_extents(candidate.range, [&](const StoredExtent& extent) {
+        if (is_stored_at(extent, addresses)) {
+          map.assign(extent);
+        }
+        return true;
+      }));
+    }
+  }
+  return found;
+}
+
 }  // namespace
 
 IndexView IndexView::copy_maps(std::span<const MapId> map_ids) const {
@@ -167,6 +191,24 @@ Task<Result<ScanResult>> scan_extents(Context& context, IndexView view, ScanQuer
   CO_ASSIGN_OR_RETURN(ScannedMaps maps, std::move(scanned));
   const ExtentMap merged = merge_layers(view, query, maps);
   co_return select_extents(merged, query, maps.range);
+}
+
+Task<Result<ExtentMaps>> find_extents_at(Context& context, IndexView view, ExtentMaps ranges,
+                                         ByteRange addresses) {
+  const auto shared_ranges = std::make_shared<const ExtentMaps>(std::move(ranges));
+  const auto find_entries = [=, snapshot = view.snapshot] {
+    return find_entries_at(*snapshot, *shared_ranges, addresses);
+  };
+  CO_ASSIGN_OR_RETURN(ExtentMaps found, co_await run_on_worker(context.runtime, find_entries));
+  for (auto& [map_id, map] : found) {
+    visit_deltas(view, map_id, [&](const ExtentMap& changes) {
+      for (const auto& [end_offset, candidate] : shared_ranges->at(map_id)) {
+        copy_extents(changes, candidate.range, map);
+      }
+    });
+    map.erase_if([&](const StoredExtent& extent) { return !is_stored_at(extent, addresses); });
+  }
+  co_return found;
 }
 
 void ExtentIndex::assign_extent(MapId map_id, StoredExtent extent) {

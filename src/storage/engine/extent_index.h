@@ -23,8 +23,8 @@ struct ScanQuery {
   size_t max_extent_count = wire::kMaxRecordExtentCount;
   // A multiple of kSectorSize.
   uint64_t max_data_size = wire::kMaxRecordPayloadSize;
-  // If set, selects the extents to return. It may run on a worker thread.
-  std::function<bool(const StoredExtent&)> filter;
+  // Extents with a lower sequence are left out.
+  uint64_t min_sequence = 0;
 };
 
 struct ScanResult {
@@ -48,6 +48,11 @@ struct IndexView {
 
 // Returns the view's contents at the time when the task completes.
 Task<Result<ScanResult>> scan_extents(Context& context, IndexView view, ScanQuery query);
+
+// Returns the view's data extents whose address is in `addresses`, at the time when the task completes.
+// Precondition: each of them lies inside its map's extents in `ranges`.
+Task<Result<ExtentMaps>> find_extents_at(Context& context, IndexView view, ExtentMaps ranges,
+                                         ByteRange addresses);
 
 // The extent maps of all logs. A change is a blind write to memory; a checkpoint moves it to the store.
 class ExtentIndex {

@@ -9,7 +9,7 @@ namespace {
 
 constexpr size_t kMaxConcurrentReadCount = 32;
 // Reading a gap of this size is cheaper than a second request.
-constexpr uint64_t kMaxReadGap = 8 * kKiB;
+constexpr uint64_t kMaxReadGap = 16 * kKiB;
 
 // Reads extents with one request for each group that is adjacent in the data log.
 class ExtentReader {
@@ -109,12 +109,12 @@ Task<Result<Record>> read_stored_record(Core& core, const StoredLog& log, uint64
   co_return record;
 }
 
-void submit_rewrite(Core& core, IndexView view, MapId map_id, ExtentData data,
+void submit_rewrite(Core& core, IndexView view, LogKey owner, MapId map_id, ExtentData data,
                     wire::TrafficClass traffic_class) {
   if (data.extents.empty()) {
     return;
   }
-  format::Operation operation;
+  format::Operation operation = make_operation(owner);
   *operation.mutable_rewrite() = encode_versioned_extents(data.extents);
   auto update_index = [&core, view = std::move(view), map_id, extents = std::move(data.extents)](
                           const format::Operation& written, Address payload_address) {

@@ -17,7 +17,7 @@ Task<Result<Record>> read_stored_record(Core& core, const StoredLog& log, uint64
 
 // Submits a new copy of data extents that a scan of `view` returned, on the background stream. Once it is
 // durable, the index points to it wherever the version has not changed.
-void submit_rewrite(Core& core, IndexView view, MapId map_id, ExtentData data,
+void submit_rewrite(Core& core, IndexView view, LogKey owner, MapId map_id, ExtentData data,
                     wire::TrafficClass traffic_class);
 
 }  // namespace handoff::engine

@@ -61,6 +61,11 @@ class ExtentMap {
     }
   }
 
+  template <typename Predicate>
+  void erase_if(Predicate predicate) {
+    std::erase_if(extents_, [&](const auto& entry) { return predicate(entry.second); });
+  }
+
   size_t size() const { return extents_.size(); }
   // The key is the extent's end offset.
   auto begin() const { return extents_.begin(); }

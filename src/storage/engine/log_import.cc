@@ -11,38 +11,37 @@ class LogImport final : public Import {
       : core_(core),
         admission_(admission),
         log_(log),
-        import_id_(core.runtime.generate_random()),
+        key_{core.runtime.generate_random() | 1, log.get_log_id()},
         initial_drop_count_(log.get_drop_count()) {}
 
   ~LogImport() override {
     if (has_staged_extents_ && !is_installed_) {
-      format::Operation operation;
+      format::Operation operation = make_operation(key_);
       operation.set_drop(true);
       submit_operation(std::move(operation), {});
     }
   }
 
   Task<Result<>> add_page(ExtentData page, wire::TrafficClass traffic_class) override {
-    HANDOFF_CHECK(!is_installed_, "import_id={} is already installed", import_id_);
+    HANDOFF_CHECK(!is_installed_, "import_id={} is already installed", key_.import_id);
     ++incomplete_page_count_;
     const uint64_t data_size = get_total_size(page.payload);
     CO_RETURN_IF_ERROR(validate_payload(page.extents, data_size));
     if (!page.extents.empty()) {
       CO_RETURN_IF_ERROR(co_await admission_.wait_for_capacity(traffic_class));
       CO_RETURN_IF_ERROR(admission_.admit_data(data_size, SpaceLevel::kFull));
-      format::Operation operation;
+      format::Operation operation = make_operation(key_);
       *operation.mutable_stage() = encode_versioned_extents(page.extents);
       submit_operation(std::move(operation), page.payload);
       has_staged_extents_ = true;
-      CO_RETURN_IF_ERROR(
-          co_await core_.writer.wait_until_durable(kBackgroundStreamId, traffic_class));
+      CO_RETURN_IF_ERROR(co_await core_.writer.wait_until_durable(kBackgroundStreamId, traffic_class));
     }
     --incomplete_page_count_;
     co_return {};
   }
 
   Result<> install(wire::Position applied, std::string metadata, std::vector<Record> tail) override {
-    HANDOFF_CHECK(!is_installed_, "import_id={} is already installed", import_id_);
+    HANDOFF_CHECK(!is_installed_, "import_id={} is already installed", key_.import_id);
     const bool was_dropped = log_.get_drop_count() != initial_drop_count_;
     const uint64_t local_sequence = log_.get_state().applied.sequence;
     if (incomplete_page_count_ > 0 || was_dropped || local_sequence > applied.sequence) {
@@ -58,15 +57,13 @@ class LogImport final : public Import {
       data_size += record.payload.size();
     }
     RETURN_IF_ERROR(admission_.admit_data(data_size, SpaceLevel::kExhausted));
-    log_.install_import(import_id_, applied, std::move(metadata), std::move(tail));
+    log_.install_import(key_.import_id, applied, std::move(metadata), std::move(tail));
     is_installed_ = true;
     return {};
   }
 
  private:
   void submit_operation(format::Operation operation, const BufferList& payload) {
-    operation.set_target_id(import_id_);
-    operation.set_is_import(true);
     core_.writer.submit_operation(
         kBackgroundStreamId, std::move(operation), payload, wire::TRAFFIC_CLASS_REPAIR,
         [&core = core_](const format::Operation& written, Address payload_address) {
@@ -77,7 +74,7 @@ class LogImport final : public Import {
   Core& core_;
   Admission& admission_;
   OpenLog& log_;
-  uint64_t import_id_;
+  LogKey key_;
   uint64_t initial_drop_count_;
   size_t incomplete_page_count_ = 0;
   bool has_staged_extents_ = false;

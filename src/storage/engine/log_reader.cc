@@ -92,10 +92,9 @@ class LogExport final : public Export {
   const LogState& get_state() const override { return log_.state; }
 
   Task<Result<ExportPage>> read_page(uint64_t after_sequence, uint64_t offset) override {
-    const ScanQuery query{
-        .map_ids = log_.map_ids,
-        .range = {offset, kMaxDiskSize - offset},
-        .filter = [=](const StoredExtent& extent) { return extent.sequence > after_sequence; }};
+    const ScanQuery query{.map_ids = log_.map_ids,
+                          .range = {offset, kMaxDiskSize - offset},
+                          .min_sequence = after_sequence + 1};
     CO_RETURN_IF_ERROR(wire::validate_range(query.range));
     if (after_sequence >= log_.state.applied.sequence) {
       co_return ExportPage{.next_offset = kMaxDiskSize};
@@ -179,7 +178,8 @@ Task<Result<uint64_t>> repair_extents(Core& core, const StoredLog& log, ExtentDa
     offset = scan.end_offset;
     ExtentData matched = match_versions(scan.extents, peer_extents, payload);
     matched_bytes += get_total_size(matched.payload);
-    submit_rewrite(core, std::move(view), map_id, std::move(matched), wire::TRAFFIC_CLASS_REPAIR);
+    submit_rewrite(core, std::move(view), {.log_id = log.log_id}, map_id, std::move(matched),
+                   wire::TRAFFIC_CLASS_REPAIR);
   }
   CO_RETURN_IF_ERROR(
       co_await core.writer.wait_until_durable(kBackgroundStreamId, wire::TRAFFIC_CLASS_REPAIR));

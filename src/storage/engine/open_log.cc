@@ -12,9 +12,9 @@ bool is_tail_removal(const format::Operation& operation) {
 }  // namespace
 
 void OpenLog::set_attributes(std::string attributes) {
-  format::Operation operation;
+  format::Operation operation = make_operation(key_);
   operation.set_attributes(attributes);
-  submit_operation(key_, std::move(operation));
+  submit_operation(std::move(operation));
   state_.attributes = std::move(attributes);
 }
 
@@ -23,12 +23,12 @@ void OpenLog::append_record(Record record, wire::TrafficClass traffic_class) {
 }
 
 void OpenLog::truncate_tail(uint64_t last_sequence) {
-  HANDOFF_CHECK(last_sequence >= state_.applied.sequence, "log_id={} last_sequence={} applied={}", key_.id,
-                last_sequence, state_.applied.sequence);
+  HANDOFF_CHECK(last_sequence >= state_.applied.sequence, "log_id={} last_sequence={} applied={}",
+                key_.log_id, last_sequence, state_.applied.sequence);
   if (last_sequence < state_.get_last_position().sequence) {
-    format::Operation operation;
+    format::Operation operation = make_operation(key_);
     operation.set_truncate_after(last_sequence);
-    submit_operation(key_, std::move(operation));
+    submit_operation(std::move(operation));
     state_.tail.resize(last_sequence - state_.applied.sequence);
   }
 }
@@ -41,9 +41,9 @@ void OpenLog::advance_commit(uint64_t sequence) {
 }
 
 void OpenLog::drop_data() {
-  format::Operation operation;
+  format::Operation operation = make_operation(key_);
   operation.set_drop(true);
-  submit_operation(key_, std::move(operation));
+  submit_operation(std::move(operation));
   state_ = {.attributes = std::move(state_.attributes)};
   ++drop_count_;
 }
@@ -52,14 +52,14 @@ void OpenLog::install_import(uint64_t import_id, wire::Position applied, std::st
                              std::vector<Record> tail) {
   state_.tail.clear();
   for (Record& record : tail) {
-    submit_record({.is_import = true, .id = import_id}, std::move(record), wire::TRAFFIC_CLASS_REPAIR);
+    submit_record({import_id, key_.log_id}, std::move(record), wire::TRAFFIC_CLASS_REPAIR);
   }
-  format::Operation operation;
+  format::Operation operation = make_operation(key_);
   format::Install& install = *operation.mutable_install();
   install.set_import_id(import_id);
   *install.mutable_applied() = wire::encode_position(applied);
   install.set_metadata(metadata);
-  submit_operation(key_, std::move(operation));
+  submit_operation(std::move(operation));
   state_.applied = applied;
   state_.metadata = std::move(metadata);
 }
@@ -73,25 +73,23 @@ Task<Result<const StoredLog*>> OpenLog::wait_for_stored_log(uint64_t sequence) {
         log->state.get_last_position().sequence >= sequence) {
       co_return log;
     }
-    CO_RETURN_IF_ERROR(co_await core_.writer.wait_until_durable(key_.id, wire::TRAFFIC_CLASS_GUEST));
+    CO_RETURN_IF_ERROR(co_await core_.writer.wait_until_durable(key_.log_id, wire::TRAFFIC_CLASS_GUEST));
   }
 }
 
 void OpenLog::submit_record(LogKey target, Record record, wire::TrafficClass traffic_class) {
-  format::Operation operation;
+  format::Operation operation = make_operation(target);
   *operation.mutable_append() = encode_record(record.header);
-  submit_operation(target, std::move(operation), std::move(record.payload), traffic_class);
+  submit_operation(std::move(operation), std::move(record.payload), traffic_class);
   state_.tail.push_back(std::make_shared<const RecordHeader>(std::move(record.header)));
 }
 
-void OpenLog::submit_operation(LogKey target, format::Operation operation, Buffer payload,
+void OpenLog::submit_operation(format::Operation operation, Buffer payload,
                                wire::TrafficClass traffic_class) {
-  operation.set_target_id(target.id);
-  operation.set_is_import(target.is_import);
-  operation.set_commit_sequence(target.is_import ? 0 : state_.applied.sequence);
+  operation.set_commit_sequence(get_target(operation).is_import() ? 0 : state_.applied.sequence);
   pending_removal_count_ += is_tail_removal(operation) ? 1 : 0;
   core_.writer.submit_operation(
-      key_.id, std::move(operation), {std::move(payload)}, traffic_class,
+      key_.log_id, std::move(operation), {std::move(payload)}, traffic_class,
       [this](const format::Operation& written, Address payload_address) {
         core_.fault_on_error(core_.catalog.apply_operation(written, payload_address));
         pending_removal_count_ -= is_tail_removal(written) ? 1 : 0;

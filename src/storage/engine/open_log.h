@@ -9,8 +9,9 @@ namespace handoff::engine {
 class OpenLog {
  public:
   OpenLog(Core& core, uint64_t log_id, LogState state = {})
-      : core_(core), key_{.id = log_id}, state_(std::move(state)) {}
+      : core_(core), key_{.log_id = log_id}, state_(std::move(state)) {}
 
+  uint64_t get_log_id() const { return key_.log_id; }
   const LogState& get_state() const { return state_; }
   uint64_t get_drop_count() const { return drop_count_; }
 
@@ -27,7 +28,7 @@ class OpenLog {
 
  private:
   void submit_record(LogKey target, Record record, wire::TrafficClass traffic_class);
-  void submit_operation(LogKey target, format::Operation operation, Buffer payload = {},
+  void submit_operation(format::Operation operation, Buffer payload = {},
                         wire::TrafficClass traffic_class = wire::TRAFFIC_CLASS_WRITEBACK);
   void propagate_commit();
 

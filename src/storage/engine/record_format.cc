@@ -43,17 +43,21 @@ format::VersionedExtents encode_versioned_extents(std::span<const VersionedExten
 }
 
 Result<std::vector<VersionedExtent>> decode_versioned_extents(const format::VersionedExtents& encoded) {
-  ASSIGN_OR_RETURN(const std::vector<Extent> extents, wire::decode_extents(encoded.extents()));
-  if (std::ssize(extents) != encoded.sequences_size()) {
-    return make_error(ErrorCode::kCorruption, "extent arrays differ in size: extents={} sequences={}",
-                      extents.size(), encoded.sequences_size());
+  const wire::ExtentList& list = encoded.extents();
+  const int count = encoded.sequences_size();
+  if (list.offsets_size() != count || list.lengths_size() != count || list.kinds_size() != count) {
+    return make_error(ErrorCode::kCorruption, "extent arrays differ in size: sequence_count={}", count);
   }
-  std::vector<VersionedExtent> versioned;
-  versioned.reserve(extents.size());
-  for (const Extent& extent : extents) {
-    versioned.push_back({extent.range, extent.kind, encoded.sequences(static_cast<int>(versioned.size()))});
+  std::vector<VersionedExtent> extents;
+  extents.reserve(count);
+  for (int index = 0; index < count; ++index) {
+    const bool is_data = list.kinds(index) == static_cast<uint32_t>(ExtentKind::kData);
+    extents.push_back({{list.offsets(index), list.lengths(index)},
+                       is_data ? ExtentKind::kData : ExtentKind::kZero,
+                       encoded.sequences(index)});
+    RETURN_IF_ERROR(wire::validate_range(extents.back().range));
   }
-  return versioned;
+  return extents;
 }
 
 void encode_extent_value(const StoredExtent& extent, format::ExtentValue& value) {

@@ -15,6 +15,7 @@ Result<RecordHeader> decode_record(const format::Record& record);
 // Returns the record's extents with its sequence.
 std::vector<VersionedExtent> get_versioned_extents(const RecordHeader& header);
 
+// Data and zero extents in any order.
 format::VersionedExtents encode_versioned_extents(std::span<const VersionedExtent> extents);
 Result<std::vector<VersionedExtent>> decode_versioned_extents(const format::VersionedExtents& encoded);
 

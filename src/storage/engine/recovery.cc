@@ -1,5 +1,6 @@
 #include "storage/engine/recovery.h"
 
+#include "storage/engine/batch_reader.h"
 #include "storage/engine/checkpoint_format.h"
 
 namespace handoff::engine {
@@ -7,13 +8,6 @@ namespace {
 
 // Larger than any batch, so that it contains the successor of an unreadable one.
 constexpr uint64_t kSearchWindowSize = 2 * kMaxBatchTargetSize;
-
-struct StoredBatch {
-  BatchHeader header;
-  format::OperationList list;
-
-  Address get_end_address() const { return header.address + header.get_size(); }
-};
 
 // Applies the batches after a checkpoint. Only the last batch can be torn: the header of a later batch
 // proves that a batch was durable.
@@ -53,28 +47,11 @@ class LogReplay {
   }
 
  private:
-  // Returns the bytes that the segment has from `address` on.
-  uint64_t get_remaining_size(Address address) const {
-    const Segment* segment = core_.segments.find_segment(get_segment_id(address));
-    return segment != nullptr ? segment->size - std::min(segment->size, get_segment_offset(address)) : 0;
-  }
-
   Task<Result<std::optional<StoredBatch>>> find_batch(Address previous_end, uint64_t number) {
     for (const Address address : {previous_end, make_address(get_segment_id(previous_end) + 1, 0)}) {
-      if (get_remaining_size(address) == 0) {
-        continue;
-      }
-      CO_ASSIGN_OR_RETURN(Buffer prefix, co_await core_.segments.read_blocks(address, kBlockSize));
-      const std::optional<BatchHeader> header =
-          decode_batch_header(prefix.as_span(), head_.store_id, address);
-      if (!header || header->number != number) {
-        continue;
-      }
-      if (header->get_prefix_size() > prefix.size()) {
-        CO_ASSIGN_OR_RETURN(prefix, co_await core_.segments.read_blocks(address, header->get_prefix_size()));
-      }
-      if (std::optional<format::OperationList> list = decode_operation_list(*header, prefix.as_span())) {
-        co_return StoredBatch{*header, std::move(*list)};
+      CO_ASSIGN_OR_RETURN(std::optional<StoredBatch> batch, co_await reader_.read_batch(address));
+      if (batch && batch->header.number == number) {
+        co_return batch;
       }
     }
     co_return std::nullopt;
@@ -86,18 +63,11 @@ class LogReplay {
     const auto& segments = core_.segments.get_segments();
     for (auto entry = segments.lower_bound(get_segment_id(end_address)); entry != segments.end(); ++entry) {
       const Address address = std::max(end_address, make_address(entry->first, 0));
-      const bool can_have_next_batch = entry->first <= get_segment_id(end_address) + 1;
-      const uint64_t size =
-          std::min(can_have_next_batch ? kSearchWindowSize : kBlockSize, get_remaining_size(address));
-      if (size == 0) {
-        continue;
-      }
-      CO_ASSIGN_OR_RETURN(const Buffer window, co_await core_.segments.read_blocks(address, size));
-      for (uint64_t offset = 0; offset < size; offset += kBlockSize) {
-        if (const auto header =
-                decode_batch_header(window.as_span().subspan(offset), head_.store_id, address + offset)) {
-          highest_number = std::max(highest_number, header->number);
-        }
+      const uint64_t size = entry->first <= get_segment_id(end_address) + 1 ? kSearchWindowSize : kBlockSize;
+      CO_ASSIGN_OR_RETURN(const std::vector<BatchHeader> headers,
+                          co_await reader_.find_headers(address, size));
+      for (const BatchHeader& header : headers) {
+        highest_number = std::max(highest_number, header.number);
       }
     }
     co_return highest_number;
@@ -136,6 +106,7 @@ class LogReplay {
 
   Core& core_;
   LogHead head_;
+  BatchReader reader_{core_.segments, head_.store_id};
 };
 
 // The checkpoint is created before the first segment, so segments without one have lost their index.

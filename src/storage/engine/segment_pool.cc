@@ -116,9 +116,9 @@ void SegmentPool::release_index_reserve() {
 }
 
 uint64_t SegmentPool::get_capacity_bytes() const {
-  const uint64_t physical_bytes = get_used_bytes() + available_bytes_ + free_file_bytes_;
   const uint64_t configured_bytes = context_.options.capacity_bytes;
-  return configured_bytes == 0 ? physical_bytes : std::min(physical_bytes, configured_bytes);
+  return configured_bytes == 0 ? physical_capacity_bytes_
+                               : std::min(physical_capacity_bytes_, configured_bytes);
 }
 
 uint64_t SegmentPool::get_free_bytes() const {
@@ -171,7 +171,7 @@ Task<Result<>> SegmentPool::run_maintenance() {
     const bool has_excess_files = free_files_.size() > max_free_file_count;
     if (has_excess_files) {
       // One file at a time, so that the writer does not run out of prepared segments.
-      CO_RETURN_IF_ERROR(co_await delete_free_file());
+      CO_RETURN_IF_ERROR(co_await context_.file_system.remove_file(take_free_path()));
     }
     CO_RETURN_IF_ERROR(co_await refresh_available_bytes());
     context_.progress.notify_all();
@@ -203,8 +203,7 @@ Task<Result<>> SegmentPool::prepare_segments() {
 // Prefers a recycled file, whose syncs are faster because they change no file system metadata.
 Task<Result<>> SegmentPool::prepare_segment(SegmentId segment_id, uint64_t min_size) {
   if (!free_files_.empty()) {
-    CO_RETURN_IF_ERROR(co_await context_.file_system.rename_path(get_path(take_free_file().segment_id),
-                                                                 get_path(segment_id)));
+    CO_RETURN_IF_ERROR(co_await context_.file_system.rename_path(take_free_path(), get_path(segment_id)));
   }
   const Result<> opened = co_await open_segment(segment_id, std::max(min_size, get_new_segment_size()));
   if (opened || opened.error().code != ErrorCode::kNoSpace) {
@@ -221,7 +220,8 @@ Task<Result<>> SegmentPool::update_index_reserve() {
     index_reserve_bytes_ = 0;
     co_return ignore_error(co_await context_.file_system.remove_file(path), ErrorCode::kNotFound);
   }
-  if (const uint64_t size = get_new_segment_size() / 2; size > index_reserve_bytes_ && !is_file_system_low()) {
+  if (const uint64_t size = get_new_segment_size() / 2;
+      size > index_reserve_bytes_ && !is_file_system_low()) {
     CO_ASSIGN_OR_RETURN(const auto file, co_await context_.file_system.open_file(path, {.create = true}));
     CO_RETURN_IF_ERROR(co_await file->allocate(size));
     index_reserve_bytes_ = size;
@@ -229,24 +229,26 @@ Task<Result<>> SegmentPool::update_index_reserve() {
   co_return {};
 }
 
-Task<Result<>> SegmentPool::delete_free_file() {
-  const FreeFile file = take_free_file();
-  available_bytes_ += file.size;
-  return context_.file_system.remove_file(get_path(file.segment_id));
-}
-
 Task<Result<>> SegmentPool::refresh_available_bytes() {
   CO_ASSIGN_OR_RETURN(const SpaceUsage usage,
                       co_await context_.file_system.get_space_usage(context_.options.directory));
   available_bytes_ = usage.available_bytes;
+  uint64_t total_bytes = available_bytes_ + sealed_bytes_;
+  for (auto entry = segments_.lower_bound(get_segment_id(head_address_)); entry != segments_.end(); ++entry) {
+    total_bytes += entry->second.size;
+  }
+  for (const FreeFile& file : free_files_) {
+    total_bytes += file.size;
+  }
+  physical_capacity_bytes_ =
+      total_bytes - std::min(total_bytes, (kSpareSegmentCount + 1) * get_new_segment_size());
   co_return {};
 }
 
-SegmentPool::FreeFile SegmentPool::take_free_file() {
+std::string SegmentPool::take_free_path() {
   const FreeFile file = free_files_.back();
   free_files_.pop_back();
-  free_file_bytes_ -= file.size;
-  return file;
+  return get_path(file.segment_id);
 }
 
 bool SegmentPool::is_file_system_low() const {
@@ -268,7 +270,6 @@ bool SegmentPool::release_segments() {
       ++entry;
     } else {
       free_files_.push_back({segment_id, segment.size});
-      free_file_bytes_ += segment.size;
       sealed_bytes_ -= segment.size;
       entry = segments_.erase(entry);
     }

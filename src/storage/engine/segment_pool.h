@@ -73,9 +73,8 @@ class SegmentPool {
   Task<Result<>> prepare_segments();
   Task<Result<>> prepare_segment(SegmentId segment_id, uint64_t min_size);
   Task<Result<>> update_index_reserve();
-  Task<Result<>> delete_free_file();
   Task<Result<>> refresh_available_bytes();
-  FreeFile take_free_file();
+  std::string take_free_path();
   bool is_file_system_low() const;
   // Returns true if a reference to a file kept an unreferenced segment.
   bool release_segments();
@@ -91,7 +90,8 @@ class SegmentPool {
   Address required_address_ = 0;
   // The total size of the segments before the head's.
   uint64_t sealed_bytes_ = 0;
-  uint64_t free_file_bytes_ = 0;
+  // What the file system allows, less the space of the segments that are prepared in advance.
+  uint64_t physical_capacity_bytes_ = 0;
   // The file system's free space.
   uint64_t available_bytes_ = 0;
   uint64_t index_reserve_bytes_ = 0;
