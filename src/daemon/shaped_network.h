@@ -1,7 +1,7 @@
 #pragma once
 
 #include "daemon/shaped_link.h"
-#include "io/runtime.h"
+#include "io/forwarding_runtime.h"
 
 namespace handoff::daemon {
 
@@ -26,22 +26,14 @@ class ShapedNetwork final : public Network {
 };
 
 // `runtime` with a ShapedNetwork.
-class ShapedRuntime final : public Runtime {
+class ShapedRuntime final : public ForwardingRuntime {
  public:
   ShapedRuntime(Runtime& runtime, ShapedLink& link)
-      : runtime_(runtime), network_(runtime.get_network(), link) {}
+      : ForwardingRuntime(runtime), network_(runtime.get_network(), link) {}
 
   Network& get_network() override { return network_; }
-  FileSystem& get_file_system() override { return runtime_.get_file_system(); }
-  uint64_t generate_random() override { return runtime_.generate_random(); }
-  std::chrono::system_clock::time_point get_wall_time() override { return runtime_.get_wall_time(); }
-  void post(std::function<void()> function) override { runtime_.post(std::move(function)); }
-  Task<> run_blocking(std::function<void()> function) override {
-    return runtime_.run_blocking(std::move(function));
-  }
 
  private:
-  Runtime& runtime_;
   ShapedNetwork network_;
 };
 

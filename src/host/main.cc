@@ -1,6 +1,7 @@
 #include "common/names.h"
 #include "daemon/daemon.h"
 #include "host/clean_stop_file.h"
+#include "host/drivers/drivers.h"
 #include "host/host.h"
 
 namespace handoff::host {
@@ -45,7 +46,8 @@ Task<Result<>> serve_until_shutdown(daemon::Context& context, Host& host, CleanS
   co_return co_await host.suspend_groups();
 }
 
-Task<Result<>> run_host(daemon::Context& context, HostOptions options, std::vector<std::string> labels) {
+Task<Result<>> run_host(daemon::Context& context, HostOptions options, DriverOptions driver_options,
+                        std::vector<std::string> labels) {
   const daemon::CommonOptions& common = context.get_options();
   options.name = common.name;
   options.listen_address = common.listen_address;
@@ -58,9 +60,8 @@ Task<Result<>> run_host(daemon::Context& context, HostOptions options, std::vect
   for (const std::string& text : labels) {
     options.labels.insert(*parse_label(text));
   }
-  options.create_hypervisors = [](Runtime& /*runtime*/, size_t /*shard_index*/) {
-    return attachment::Hypervisors();
-  };
+  Drivers drivers(context.get_runtimes(), options, driver_options);
+  options.create_hypervisors = std::bind_front(&Drivers::create_hypervisors, &drivers);
 
   FileSystem& file_system = context.get_runtimes()[0]->get_file_system();
   CO_RETURN_IF_ERROR(co_await file_system.create_directories(options.socket_directory));
@@ -76,6 +77,7 @@ Task<Result<>> run_host(daemon::Context& context, HostOptions options, std::vect
 
 int main(int argc, char** argv) {
   handoff::host::HostOptions options;
+  handoff::host::DriverOptions driver_options;
   std::vector<std::string> labels;
   handoff::daemon::Definition definition{
       .program_name = "handoff-host",
@@ -84,9 +86,10 @@ int main(int argc, char** argv) {
           "handoff-host --name host-0 --data-dir /var/lib/handoff/host --controller 127.0.0.1:7400 "
           "--cache-size 8GiB",
       .run = [&](handoff::daemon::Context& context) {
-        return handoff::host::run_host(context, options, labels);
+        return handoff::host::run_host(context, options, driver_options, labels);
       }};
   definition.defaults.shard_count = 2;
   handoff::host::declare_options(definition.options, options, labels);
+  handoff::host::declare_driver_options(definition.options, driver_options);
   return handoff::daemon::run_daemon(argc, argv, definition);
 }

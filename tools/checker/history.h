@@ -33,7 +33,7 @@ class History {
   const std::vector<std::string>& get_load_errors() const { return load_errors_; }
 
  private:
-  void add_path(const std::string& path);
+  void find_files(const std::string& path, std::set<std::string>& file_paths);
   void add_file(const std::string& path);
 
   std::map<uint64_t, RecordedBoot> boots_;

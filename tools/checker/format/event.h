@@ -21,6 +21,9 @@ struct HistoryFileHeader {
   uint64_t is_truncated = 0;
 };
 
+// Applies to recorded times and durations. The sum of two valid ones does not overflow.
+constexpr bool is_time_valid(int64_t nanoseconds) { return nanoseconds >= 0 && nanoseconds <= INT64_MAX / 2; }
+
 struct DiskInfo {
   std::string name;
   uint64_t volume_id = 0;
@@ -63,7 +66,7 @@ enum class EventKind : uint8_t {
   kSubmit = 1,    // The request takes the next counter value.
   kComplete = 2,  // A request whose connection closed has neither kComplete nor kFail.
   kFail = 3,
-  kDrop = 4,  // Arrivals were dropped because the backlog was full.
+  kDrop = 4,  // Arrivals were dropped from a full backlog, or at exit.
   kStop = 5,
   kPauseEnd = 6,  // The read and the write issued at resume have completed.
   kExit = 7,

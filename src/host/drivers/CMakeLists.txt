@@ -1,0 +1,1 @@
+handoff_add_library(handoff_host_drivers handoff_host handoff_daemon handoff_workload_driver)

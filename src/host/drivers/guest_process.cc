@@ -1,0 +1,69 @@
+#include "host/drivers/guest_process.h"
+
+#include <filesystem>
+
+#include "common/log.h"
+#include "io/combinators.h"
+#include "io/cross_shard.h"
+
+namespace handoff::host {
+namespace {
+
+constexpr Duration kStartTimeout = 30s;
+constexpr Duration kConnectRetryInterval = 5ms;
+
+std::string get_default_program_path() {
+  std::error_code error;
+  return std::filesystem::read_symlink("/proc/self/exe", error).replace_filename("handoff-guest");
+}
+
+}  // namespace
+
+GuestProcess::GuestProcess(std::vector<Runtime*> runtimes, const HostOptions& host,
+                           const GuestProcessOptions& options)
+    : runtimes_(std::move(runtimes)) {
+  command_.output_path = host.data_directory + "/guest.log";
+  std::vector<std::string>& arguments = command_.arguments;
+  arguments = {options.program_path.empty() ? get_default_program_path() : options.program_path, "serve",
+               "--host-name=" + host.name};
+  for (size_t shard_index = 0; shard_index < runtimes_.size(); ++shard_index) {
+    addresses_.push_back(fmt::format("unix:{}/guest-{}.sock", host.socket_directory, shard_index));
+    arguments.push_back("--listen=" + addresses_.back());
+  }
+  if (!options.history_directory.empty()) {
+    arguments.push_back("--history-dir=" + options.history_directory);
+    arguments.push_back(fmt::format("--history-limit={}", options.history_limit_bytes));
+  }
+}
+
+Task<Result<>> GuestProcess::ensure_running(size_t calling_shard_index) {
+  return run_on_shard(*runtimes_[calling_shard_index], *runtimes_[0], tasks_, [this] {
+    return run_with_timeout(start_and_connect(), kStartTimeout, "the start of handoff-guest");
+  });
+}
+
+Task<Result<>> GuestProcess::start_and_connect() {
+  for (bool has_started = false;; co_await sleep_for(kConnectRetryInterval)) {
+    if (!process_ && std::exchange(has_started, true)) {
+      co_return make_error(ErrorCode::kInternal, "handoff-guest exited during its start: log={}",
+                           command_.output_path);
+    }
+    if (!process_) {
+      CO_ASSIGN_OR_RETURN(process_, Subprocess::start(command_));
+      tasks_->spawn(watch_process());
+    }
+    // The process listens on its addresses in order.
+    if (co_await runtimes_[0]->get_network().connect(addresses_.back())) {
+      co_return {};
+    }
+  }
+}
+
+Task<> GuestProcess::watch_process() {
+  const ExitStatus status = (co_await process_->wait_for_exit()).value_or(ExitStatus());
+  log_warning("handoff-guest exited: exit_code={} signal_number={} log={}", status.exit_code.value_or(-1),
+              status.signal_number.value_or(0), command_.output_path);
+  process_.reset();
+}
+
+}  // namespace handoff::host

@@ -1,0 +1,1 @@
+handoff_add_test(checker_test handoff_measurement handoff_guest)

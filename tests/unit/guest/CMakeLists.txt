@@ -1,0 +1,1 @@
+handoff_add_test(guest_test handoff_guest handoff_measurement handoff_simulator)

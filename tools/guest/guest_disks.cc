@@ -1,0 +1,70 @@
+#include "tools/guest/guest_disks.h"
+
+#include "nbd/client.h"
+
+namespace handoff::guest {
+namespace {
+
+using checker::Operation;
+
+// The NBD client closes its stream when the connection fails.
+class ObservedStream final : public Stream {
+ public:
+  ObservedStream(std::unique_ptr<Stream> stream, std::function<void()> on_close)
+      : stream_(std::move(stream)), on_close_(std::move(on_close)) {}
+
+  Task<Result<size_t>> read_some(Buffer destination) override {
+    return stream_->read_some(std::move(destination));
+  }
+  Task<Result<>> write_all(BufferList buffers) override { return stream_->write_all(std::move(buffers)); }
+  void close() override {
+    stream_->close();
+    on_close_();
+  }
+
+ private:
+  std::unique_ptr<Stream> stream_;
+  std::function<void()> on_close_;
+};
+
+}  // namespace
+
+Task<Result<>> GuestDisks::connect_disk(Network& network, wire::GuestDisk disk,
+                                        std::function<void()> on_close) {
+  CO_ASSIGN_OR_RETURN(auto stream, co_await network.connect("unix:" + disk.socket_path()));
+  stream = std::make_unique<ObservedStream>(std::move(stream), std::move(on_close));
+  CO_ASSIGN_OR_RETURN(auto device, co_await nbd::open_export(std::move(stream), disk.export_name()));
+  if (device->get_size() != disk.size()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "wrong export size: disk={} size={} expected_size={}", disk.name(),
+                         device->get_size(), disk.size());
+  }
+  disks_.push_back({disk.volume_id(), std::move(device)});
+  co_return {};
+}
+
+Task<Result<std::vector<checker::SectorRun>>> GuestDisks::execute_request(checker::Request request,
+                                                                          uint64_t boot_id,
+                                                                          uint64_t counter) {
+  const auto& [volume_id, device] = disks_[request.disk_index];
+  const ByteRange range{request.first_sector * kSectorSize, request.sector_count * kSectorSize};
+  std::vector<checker::SectorRun> runs;
+  if (request.operation == Operation::kRead) {
+    CO_ASSIGN_OR_RETURN(const BufferList data, co_await device->read(range));
+    runs = checker::decode_sectors(concatenate_buffers(data).as_span(), request.first_sector);
+    for (checker::SectorRun& run : runs) {
+      checker::toggle_run_encoding(run, volume_id, boot_id);
+    }
+  } else if (request.operation == Operation::kWrite) {
+    Buffer data = Buffer::allocate(range.length);
+    checker::fill_sectors(data.as_span(), {volume_id, request.first_sector, boot_id, counter});
+    CO_RETURN_IF_ERROR(co_await device->write(range.offset, std::move(data), request.is_fua));
+  } else if (request.operation == Operation::kDiscard) {
+    CO_RETURN_IF_ERROR(co_await device->write_zeroes(range, request.is_fua));
+  } else {
+    CO_RETURN_IF_ERROR(co_await device->flush());
+  }
+  co_return std::move(runs);
+}
+
+}  // namespace handoff::guest
