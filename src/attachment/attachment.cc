@@ -64,7 +64,8 @@ Task<Result<>> Attachment::create_vm(wire::VmSpec spec, Factory create) {
                          spec.name());
   }
   vm_spec_ = spec;
-  CO_ASSIGN_OR_RETURN(vm_, co_await create(*driver->second, VmConfig{std::move(spec), exports_}));
+  CO_ASSIGN_OR_RETURN(vm_, co_await create(*driver->second,
+                                           VmConfig{std::move(spec), exports_, get_ownership().get_epoch()}));
   co_return {};
 }
 

@@ -3,7 +3,6 @@
 #include "common/log.h"
 #include "common/scope_exit.h"
 #include "io/combinators.h"
-#include "replication/election.h"
 
 namespace handoff::host {
 namespace {
@@ -142,11 +141,11 @@ Task<Result<>> HostedGroup::reacquire_and_adopt(SuspendedGroup suspended) {
         co_await attachment_.adopt_vm(suspended.definition().vm(), suspended.detached_vm_state()));
   }
   CO_RETURN_IF_ERROR(co_await acquire_ownership(wire::OPEN_MODE_ACQUIRE));
-  const uint64_t epoch = attachment_.get_ownership().get_epoch();
-  if (epoch != suspended.epoch() + replication::kElectionEpochOffset) {
+  const uint64_t previous_epoch = attachment_.get_ownership().get_previous_epoch();
+  if (previous_epoch != suspended.epoch()) {
     co_return make_error(ErrorCode::kStaleEpoch,
-                         "another epoch intervened during the restart: suspended_epoch={} epoch={}",
-                         suspended.epoch(), epoch);
+                         "another epoch intervened during the restart: suspended_epoch={} previous_epoch={}",
+                         suspended.epoch(), previous_epoch);
   }
   attachment_.get_access().set_mode(AccessMode::kOwner);
   co_return {};
