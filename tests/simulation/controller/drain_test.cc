@@ -1,0 +1,189 @@
+#include "tests/simulation/controller/controller_test.h"
+
+namespace handoff::sim {
+namespace {
+
+using enum ErrorCode;
+using testing::HasSubstr;
+
+class DrainTest : public ControllerTest {
+ protected:
+  DrainTest() : ControllerTest({.host_count = 5, .max_vm_count = 12}) {}
+
+  std::vector<uint32_t> list_vm_counts() {
+    std::vector<uint32_t> counts;
+    const auto list = call<v1::HostList>("ListHosts");
+    std::transform(list.hosts().begin(), list.hosts().end(), std::back_inserter(counts), std::mem_fn(&v1::Host::vm_count));
+    return counts;
+  }
+};
+
+TEST_F(DrainTest, SpreadsTheVmsOfSelectedHostsWithoutIdleTime) {
+  create_vms("host-0", 12);
+  create_vms("host-1", 12);
+  const v1::Drain drain = run_drain("selector { key: 'rack' value: '0' } max_per_source: 3");
+  ASSERT_EQ(drain.state(), v1::DRAIN_STATE_COMPLETED) << drain.DebugString();
+  EXPECT_EQ(drain.migrations().completed(), 24);
+  EXPECT_EQ(drain.pause().count(), 24);
+  EXPECT_GT(Duration(drain.elapsed_ns()), 4 * guests.precopy_duration);
+  EXPECT_LT(Duration(drain.elapsed_ns()), 5 * guests.precopy_duration);
+  EXPECT_THAT(list_vm_counts(), testing::ElementsAre(0, 0, 8, 8, 8));
+  EXPECT_TRUE(get_host("host-0").is_safe_to_reboot());
+  call("UncordonHost", "name: 'host-0'");
+  EXPECT_FALSE(get_host("host-0").is_safe_to_reboot());
+
+  const MetricsSnapshot metrics = controllers.get_controller(*controllers.find_leader()).collect_metrics();
+  EXPECT_EQ(metrics.get_families().at("handoff_controller_migrations_total").samples.at({{"outcome", "completed"}}).value, 24);
+}
+
+TEST_F(DrainTest, SharesScarceDestinationSlotsBetweenSources) {
+  create_vms("host-0", 6);
+  create_vms("host-1", 6);
+  call("StartDrain", "hosts: ['host-0', 'host-1'] allowed_destinations: 'host-4' max_per_destination: 2");
+  for (int round = 0; round < 5; ++round) {
+    simulation.run_for(round == 0 ? 50ms : 105ms);
+    const auto drain = call<v1::Drain>("GetDrain", "id: 1");
+    EXPECT_EQ(drain.hosts(0).active_migration_count(), 1);
+    EXPECT_EQ(drain.hosts(1).active_migration_count(), 1);
+  }
+  EXPECT_EQ(wait_for_drain(1).state(), v1::DRAIN_STATE_COMPLETED);
+  EXPECT_THAT(list_vm_counts(), testing::ElementsAre(0, 0, 0, 0, 12));
+}
+
+TEST_F(DrainTest, FillsPreferredDestinationsFirstAndSkipsCordonedAndDownHosts) {
+  create_vms("host-0", 12);
+  create_vms("host-4", 2);
+  call("CordonHost", "name: 'host-1'");
+  hosts[2].node->kill();
+  simulation.run_for(6s);
+  EXPECT_EQ(run_drain("hosts: 'host-0' preferred_destinations: 'host-4'").state(), v1::DRAIN_STATE_COMPLETED);
+  EXPECT_THAT(list_vm_counts(), testing::ElementsAre(0, 0, 0, 2, 12));
+}
+
+TEST_F(DrainTest, PrefersAHostThatHasTheBaseImage) {
+  import_image("base");
+  create_vms("host-0", 2, "base");
+  create_vms("host-3", 1, "base");
+  run_drain("hosts: 'host-0'");
+  EXPECT_THAT(list_vm_counts(), testing::ElementsAre(0, 0, 0, 3, 0));
+}
+
+TEST_F(DrainTest, RetriesOnAnotherDestination) {
+  create_vms("host-0", 8);
+  guests.broken_host = "host-1";
+  const v1::Drain drain = run_drain("hosts: 'host-0'");
+  EXPECT_EQ(drain.state(), v1::DRAIN_STATE_COMPLETED);
+  EXPECT_EQ(drain.migrations().aborted() + drain.migrations().refused(), 2);
+}
+
+TEST_F(DrainTest, StopsSendingVmsToADestinationThatFails) {
+  create_vms("host-0", 12);
+  guests.broken_host = "host-1";
+  const v1::Drain drain = run_drain("hosts: 'host-0' max_per_source: 1");
+  EXPECT_EQ(drain.state(), v1::DRAIN_STATE_COMPLETED);
+  EXPECT_LE(drain.migrations().aborted() + drain.migrations().refused(), 2);
+}
+
+TEST_F(DrainTest, ReportsWhatItCannotMove) {
+  create_vm("vm", "host-0");
+  call("CreateDisk", "name: 'd' size: 4096");
+  call("AttachDisk", "name: 'd' host: 'host-1'");
+  guests.broken_host = "host-4";
+  const v1::Drain drain = run_drain("hosts: ['host-0', 'host-1', 'host-2'] allowed_destinations: 'host-4' max_attempts: 3");
+  ASSERT_EQ(drain.state(), v1::DRAIN_STATE_INCOMPLETE);
+  EXPECT_EQ(drain.remaining_vm_count(), 1);
+  EXPECT_EQ(drain.migrations().aborted() + drain.migrations().refused(), 3);
+  EXPECT_THAT(drain.hosts(0).blockers().at(0).reason(), HasSubstr("injected"));
+  EXPECT_EQ(drain.hosts(1).blockers().at(0).name(), "d");
+  EXPECT_FALSE(get_host("host-1").is_safe_to_reboot());
+  EXPECT_TRUE(drain.hosts(2).is_safe_to_reboot());
+}
+
+TEST_F(DrainTest, DryRunPredictsMissingCapacityAndChangesNothing) {
+  create_vms("host-0", 8);
+  create_vms("host-1", 7);
+  const std::string request = "hosts: 'host-0' allowed_destinations: 'host-1'";
+  const auto plan = call<v1::DrainPlan>("PlanDrain", request);
+  EXPECT_FALSE(plan.is_feasible());
+  EXPECT_EQ(plan.free_vm_count(), 5);
+  EXPECT_EQ(plan.moves_size(), 5);
+  EXPECT_FALSE(get_host("host-0").is_cordoned());
+  EXPECT_THAT(list_vm_counts(), testing::ElementsAre(8, 7, 0, 0, 0));
+
+  const v1::Drain drain = run_drain(request);
+  EXPECT_EQ(drain.state(), v1::DRAIN_STATE_INCOMPLETE);
+  EXPECT_EQ(drain.remaining_vm_count(), 3);
+  EXPECT_THAT(drain.hosts(0).blockers().at(0).reason(), HasSubstr("capacity"));
+}
+
+TEST_F(DrainTest, FrozenHostDelaysNoOtherAndIsNotSafeToReboot) {
+  create_vms("host-0", 8);
+  create_vms("host-1", 8);
+  hosts[0].node->freeze();
+  const v1::Drain drain = run_drain("hosts: ['host-0', 'host-1']");
+  EXPECT_EQ(drain.state(), v1::DRAIN_STATE_INCOMPLETE);
+  EXPECT_FALSE(drain.hosts(0).is_safe_to_reboot());
+  EXPECT_TRUE(drain.hosts(1).is_safe_to_reboot());
+  EXPECT_LT(Duration(drain.hosts(1).end_time_ns() - drain.start_time_ns()), 200ms);
+}
+
+TEST_F(DrainTest, AlsoMovesAVmThatWasArrivingAtTheStart) {
+  create_vm("vm", "host-1");
+  call("MigrateVm", "name: 'vm' destination_host: 'host-0'");
+  const v1::Drain drain = run_drain("hosts: 'host-0'");
+  EXPECT_EQ(drain.state(), v1::DRAIN_STATE_COMPLETED);
+  EXPECT_EQ(drain.migrations().completed(), 1);
+}
+
+TEST_F(DrainTest, ContinuesOnTheStandbyAfterTheLeaderDies) {
+  create_vms("host-0", 10);
+  call("StartDrain", "hosts: 'host-0' max_per_source: 2");
+  simulation.run_for(250ms);
+  EXPECT_EQ(call<v1::Drain>("StartDrain", "hosts: 'host-0'").id(), 1);
+  EXPECT_TRUE(is_refused("StartDrain", "hosts: ['host-0', 'host-1']", kFailedPrecondition, "drain 1"));
+  EXPECT_TRUE(is_refused("UncordonHost", "name: 'host-0'", kFailedPrecondition, "drain 1"));
+  controllers.get_node(*controllers.find_leader()).cut_power();
+  const v1::Drain drain = wait_for_drain(1);
+  EXPECT_EQ(drain.state(), v1::DRAIN_STATE_COMPLETED);
+  EXPECT_EQ(drain.migrations().completed(), 10);
+}
+
+TEST_F(DrainTest, StaysCancelledAfterAFailover) {
+  create_vms("host-0", 4);
+  guests.precopy_duration = 10s;
+  call("StartDrain", "hosts: 'host-0' max_per_source: 2");
+  call("CancelDrain", "id: 1");
+  restart_leader();
+  simulation.run_for(30s);
+  const v1::Drain drain = wait_for_drain(1);
+  EXPECT_EQ(drain.state(), v1::DRAIN_STATE_CANCELLED);
+  EXPECT_EQ(drain.migrations().cancelled(), 2);
+  EXPECT_EQ(get_host("host-0").vm_count(), 4);
+  EXPECT_TRUE(get_host("host-0").is_cordoned());
+  call("DeleteDrain", "id: 1");
+  EXPECT_TRUE(call<v1::DrainList>("ListDrains").drains().empty());
+}
+
+TEST_F(DrainTest, EndsAtItsTimeout) {
+  create_vms("host-0", 4);
+  const v1::Drain drain = run_drain("hosts: 'host-0' max_per_source: 1 timeout_ns: 150000000");
+  EXPECT_EQ(drain.state(), v1::DRAIN_STATE_TIMED_OUT);
+  EXPECT_EQ(drain.remaining_vm_count(), 3);
+}
+
+TEST_F(DrainTest, RolloutRecordEnforcesRevisionLeaseAndCancellation) {
+  const auto format_request = [](const std::string& fields) {
+    return "rollout { name: 'r' " + fields + " } lease_duration_ns: 10000000000";
+  };
+  EXPECT_EQ(call<v1::Rollout>("PutRollout", format_request("runner: 'a'")).revision(), 1);
+  restart_leader();
+  EXPECT_TRUE(is_refused("PutRollout", format_request("runner: 'a'"), kStaleEpoch, "revision=1"));
+  EXPECT_TRUE(is_refused("PutRollout", format_request("revision: 1 runner: 'b'"), kFailedPrecondition, "lease"));
+  EXPECT_TRUE(is_refused("DeleteRollout", "name: 'r'", kFailedPrecondition, "lease"));
+  simulation.run_for(10s);
+  call("PutRollout", format_request("revision: 1 runner: 'b' is_cancelled: true"));
+  EXPECT_TRUE(is_refused("PutRollout", format_request("revision: 2 runner: 'b'"), kFailedPrecondition, "cancelled"));
+}
+
+}  // namespace
+}  // namespace handoff::sim

@@ -1,0 +1,193 @@
+#include "tests/simulation/controller/controller_test.h"
+
+namespace handoff::sim {
+namespace {
+
+using enum ErrorCode;
+
+// Five servers, and twelve attached disks with one block each.
+class StorageMaintenanceTest : public ControllerTest {
+ protected:
+  StorageMaintenanceTest() : ControllerTest({.server_count = 5}) {}
+
+  void create_disks() {
+    for (int index = 0; index < 12; ++index) {
+      call("CreateDisk", fmt::format("name: 'd{}' size: 1048576", index));
+      attachments.push_back(call<v1::Attachment>("AttachDisk", fmt::format("name: 'd{}' host: 'host-0'", index)));
+    }
+    write_disks('a');
+  }
+  void write_disks(char value) {
+    block.assign(4096, value);
+    for (const v1::Attachment& attachment : attachments) {
+      ASSERT_OK(write_disk(attachment, 0, block));
+    }
+  }
+  v1::ReplicaHealth get_health() { return call<v1::ClusterStatus>("GetClusterStatus").replica_health(); }
+  v1::StorageServer get_server(size_t index) {
+    return call<v1::StorageServer>("GetStorageServer", fmt::format("name: 'storage-{}'", index));
+  }
+  bool is_safe_to_reboot(const std::string& names) {
+    return call<v1::StorageRebootCheck>("CheckStorageReboot", "names: " + names).is_safe();
+  }
+  void expect_full_redundancy() {
+    ASSERT_TRUE(wait_until([&] {
+      const v1::ReplicaHealth health = get_health();
+      return health.degraded_log_count() + health.unavailable_log_count() + health.repairing_log_count() == 0;
+    })) << get_health().DebugString();
+    const auto verification = call<v1::StorageVerification>("VerifyStorage");
+    EXPECT_GE(verification.log_count(), 24);
+    EXPECT_THAT(verification.problems(), testing::IsEmpty());
+    for (size_t index = 0; index < attachments.size(); ++index) {
+      EXPECT_EQ(export_volume(fmt::format("disk: 'd{}'", index)), (Chunks{{0, block}}));
+    }
+  }
+
+  std::vector<v1::Attachment> attachments;
+  std::string block;
+};
+
+TEST_F(StorageMaintenanceTest, CatchesUpDetachedDisksWhenAServerReturns) {
+  create_disks();
+  storage.get_node(0).kill();
+  write_disks('b');
+  for (size_t index = 0; index < attachments.size(); ++index) {
+    call("DetachDisk", fmt::format("name: 'd{}'", index));
+  }
+  simulation.run_for(10s);
+  EXPECT_EQ(get_health().degraded_log_count(), get_server(0).replica_count());
+  EXPECT_TRUE(is_safe_to_reboot("'storage-0'"));
+  EXPECT_FALSE(is_safe_to_reboot("'storage-1'"));
+
+  storage.restart_server(0);
+  EXPECT_TRUE(wait_until([&] { return is_safe_to_reboot("'storage-1'"); }, 5s));
+  EXPECT_FALSE(is_safe_to_reboot("['storage-0', 'storage-1']"));
+  expect_full_redundancy();
+}
+
+TEST_F(StorageMaintenanceTest, ReplacesADownServerOnlyAfterTheTimeout) {
+  create_disks();
+  const uint64_t replica_count = get_server(0).replica_count();
+  storage.get_node(0).kill();
+  simulation.run_for(9min);
+  EXPECT_EQ(get_server(0).replica_count(), replica_count);
+  simulation.run_for(1min);
+  expect_full_redundancy();
+  EXPECT_EQ(get_server(0).replica_count(), 0);
+  storage.restart_server(0);
+  EXPECT_TRUE(wait_until([&] { return count_replicas(0) == 0; }));
+}
+
+TEST_F(StorageMaintenanceTest, RebuildsAServerThatReturnsEmpty) {
+  create_disks();
+  const uint64_t old_server_id = get_server(0).status().server().server_id();
+  storage.get_node(0).kill();
+  storage.get_node(0).get_disk().wipe();
+  storage.restart_server(0);
+  ASSERT_TRUE(wait_until([&] { return get_server(0).status().server().server_id() != old_server_id; }));
+  write_disks('b');
+  expect_full_redundancy();
+  EXPECT_EQ(call<v1::StorageServerList>("ListStorageServers").servers_size(), 5);
+}
+
+TEST_F(StorageMaintenanceTest, DecommissionsThroughRepeatedControllerCrashes) {
+  create_disks();
+  call("DecommissionStorageServer", "name: 'storage-0'");
+  call("DecommissionStorageServer", "name: 'storage-1'");
+  EXPECT_TRUE(is_refused("DecommissionStorageServer", "name: 'storage-2'", kFailedPrecondition, "add a server"));
+  for (Duration delay = 1ms; delay < 8ms; delay += 1ms) {
+    simulation.run_for(delay);
+    std::ranges::for_each(controllers.get_nodes(), &Node::restart);
+  }
+  write_disks('b');
+  expect_full_redundancy();
+  EXPECT_EQ(count_replicas(0) + count_replicas(1), 0);
+  EXPECT_TRUE(is_refused("DeleteStorageServer", "name: 'storage-0'", kFailedPrecondition, "is_up=true"));
+
+  storage.get_node(0).kill();
+  storage.get_node(1).kill();
+  storage.get_node(2).kill();
+  simulation.run_for(6s);
+  write_disks('c');
+  call("DeleteStorageServer", "name: 'storage-0'");
+  EXPECT_EQ(call<v1::StorageServerList>("ListStorageServers").servers_size(), 4);
+}
+
+TEST_F(StorageMaintenanceTest, RebalancesOntoAnEmptyServer) {
+  call("DecommissionStorageServer", "name: 'storage-4'");
+  create_disks();
+  call("RecommissionStorageServer", "name: 'storage-4'");
+  EXPECT_GE(call<v1::RebalancePlan>("RebalanceStorage").move_count(), 14);
+  write_disks('b');
+  expect_full_redundancy();
+  for (size_t index = 0; index < 5; ++index) {
+    EXPECT_THAT(count_replicas(index), testing::AnyOf(14, 15));
+  }
+  EXPECT_EQ(call<v1::RebalancePlan>("RebalanceStorage").move_count(), 0);
+}
+
+TEST_F(StorageMaintenanceTest, RestoredBackupAdoptsNewerMemberships) {
+  create_disks();
+  const auto backup = controllers.get_store().create_backup();
+  call("DecommissionStorageServer", "name: 'storage-0'");
+  call("DecommissionStorageServer", "name: 'storage-1'");
+  expect_full_redundancy();
+  restore_backup(backup);
+  write_disks('b');
+  EXPECT_TRUE(wait_until([&] { return get_server(0).replica_count() + get_server(1).replica_count() == 0; }));
+  expect_full_redundancy();
+}
+
+TEST_F(StorageMaintenanceTest, RestoredBackupKeepsEveryVmAndAllData) {
+  create_vm("moved", "host-0");
+  create_vm("started", "host-0");
+  call("StopVm", "name: 'started'");
+  call("CreateDisk", "name: 'old' size: 4096");
+  call("AttachDisk", "name: 'old' host: 'host-0'");
+  const auto backup = controllers.get_store().create_backup();
+
+  const uint64_t migration_id = call<v1::Migration>("MigrateVm", "name: 'moved'").id();
+  call("StartVm", "name: 'started'");
+  call("DetachDisk", "name: 'old'");
+  call("CreateVm", "spec { name: 'regrouped' workload {} } disks: 'old'");
+  const Chunks base_data{{0, std::string(512, 'b')}};
+  import_image("base", kMiB, base_data);
+  create_vm("created", "host-2", "base");
+  call("CreateDisk", "name: 'detached' size: 4096");
+  simulation.run_for(1s);
+  const auto count_all_replicas = [&] {
+    return count_replicas(0) + count_replicas(1) + count_replicas(2) + count_replicas(3) + count_replicas(4);
+  };
+  const size_t replica_count = count_all_replicas();
+
+  restore_backup(backup);
+  simulation.run_for(70s);
+  restart_leader();
+  for (const char* name : {"moved", "started", "regrouped", "created"}) {
+    EXPECT_TRUE(is_running_as_recorded(name)) << name;
+    EXPECT_EQ(guests.boot_counts[name], name == std::string("started") ? 2 : 1);
+  }
+  EXPECT_EQ(count_all_replicas(), replica_count);
+  EXPECT_EQ(export_volume("disk: 'created'"), base_data);
+  EXPECT_GT(call<v1::Migration>("MigrateVm", "name: 'moved'").id(), migration_id);
+  EXPECT_EQ(run_drain("hosts: ['host-0', 'host-1', 'host-2']").state(), v1::DRAIN_STATE_COMPLETED);
+}
+
+TEST_F(StorageMaintenanceTest, BackupFromDuringAnImportKeepsTheFinishedImage) {
+  MemoryMetadataStore::Backup backup;
+  simulation.get_default_node().spawn([&](Runtime&) -> Task<> {
+    while (!backup.contains("/handoff/images/base")) {
+      co_await sleep_for(100us);
+      backup = controllers.get_store().create_backup();
+    }
+  });
+  const Chunks data{{5 * kMiB, std::string(512, 'b')}};
+  import_image("base", 9 * kMiB, data);
+  simulation.run_for(1s);
+  restore_backup(backup);
+  ASSERT_TRUE(wait_until([&] { return try_call("GetImage", "name: 'base'").has_value(); }));
+  EXPECT_EQ(export_volume("image: 'base'"), data);
+}
+
+}  // namespace
+}  // namespace handoff::sim

@@ -1,0 +1,1 @@
+handoff_add_library(handoff_test_controller handoff_controller handoff_simulator)
