@@ -54,7 +54,8 @@ Task<Result<>> MemoryMetadataStore::revoke_lease(int64_t lease_id) {
   co_return {};
 }
 
-Task<Result<std::vector<controller::Entry>>> MemoryMetadataStore::read_page(std::string first_key, std::string end_key) {
+Task<Result<std::vector<controller::Entry>>> MemoryMetadataStore::read_page(std::string first_key,
+                                                                            std::string end_key) {
   CO_RETURN_IF_ERROR(co_await deliver_request());
   std::vector<controller::Entry> entries;
   for (auto entry = values_.lower_bound(first_key);
@@ -69,7 +70,8 @@ std::optional<std::string> MemoryMetadataStore::find_value(const std::string& ke
   return entry == values_.end() ? std::nullopt : std::optional(entry->second.text);
 }
 
-std::optional<std::string> MemoryMetadataStore::apply_transaction(const controller::Transaction& transaction) {
+std::optional<std::string> MemoryMetadataStore::apply_transaction(
+    const controller::Transaction& transaction) {
   if (find_value(transaction.guard_key) == transaction.expected_value) {
     std::set<std::string> keys;
     size_t size = 0;
@@ -82,8 +84,8 @@ std::optional<std::string> MemoryMetadataStore::apply_transaction(const controll
         values_.erase(mutation.key);
       }
     }
-    HANDOFF_CHECK(keys.size() <= 128 && size <= 1536 * kKiB, "transaction exceeds etcd's limits: count={} size={}",
-                  keys.size(), size);
+    HANDOFF_CHECK(keys.size() <= 128 && size <= 1536 * kKiB,
+                  "transaction exceeds etcd's limits: count={} size={}", keys.size(), size);
     written_bytes_ += size;
   }
   return find_value(transaction.guard_key);

@@ -28,14 +28,16 @@ std::string format_address(const Node& node) { return node.get_name() + ":7401";
 
 }  // namespace
 
-SimulatedControllers::SimulatedControllers(Simulation& simulation, size_t controller_count, bool has_identities,
-                                           const controller::ControllerOptions& options)
+SimulatedControllers::SimulatedControllers(Simulation& simulation, size_t controller_count,
+                                           bool has_identities, const controller::ControllerOptions& options)
     : store_(simulation) {
   for (size_t index = 0; index < controller_count; ++index) {
     const PeerIdentity identity{Role::kController, fmt::format("controller-{}", index)};
     Instance& instance = instances_.emplace_back();
-    instance.node = &simulation.add_node(identity.name, {.identity = has_identities ? std::optional(identity) : std::nullopt});
-    instance.node->start_process([this, &instance, options](Runtime&) { return run_controller(instance, options); });
+    instance.node = &simulation.add_node(
+        identity.name, {.identity = has_identities ? std::optional(identity) : std::nullopt});
+    instance.node->start_process(
+        [this, &instance, options](Runtime&) { return run_controller(instance, options); });
   }
 }
 
@@ -86,8 +88,9 @@ Task<Result<SimulatedControllers::Messages>> SimulatedControllers::call_controll
   stream->requests = std::move(requests);
   const Future<Result<>> result;
   // Ends the call when the controller's process drops the task.
-  std::shared_ptr<void> connection(
-      nullptr, [result](void*) { result.set_value(make_error(ErrorCode::kUnavailable, "the controller is not running")); });
+  std::shared_ptr<void> connection(nullptr, [result](void*) {
+    result.set_value(make_error(ErrorCode::kUnavailable, "the controller is not running"));
+  });
   if (instance.controller != nullptr) {
     instance.node->spawn([&instance, method_name, stream, result, connection](Runtime&) -> Task<> {
       result.set_value(co_await instance.controller->handle_api_call(method_name, stream));
@@ -98,7 +101,8 @@ Task<Result<SimulatedControllers::Messages>> SimulatedControllers::call_controll
   co_return std::move(stream->responses);
 }
 
-Task<Result<SimulatedControllers::Messages>> SimulatedControllers::call_leader(std::string method_name, Messages requests) {
+Task<Result<SimulatedControllers::Messages>> SimulatedControllers::call_leader(std::string method_name,
+                                                                               Messages requests) {
   while (!find_leader()) {
     co_await sleep_for(10ms);
   }

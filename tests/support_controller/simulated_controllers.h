@@ -37,7 +37,8 @@ class SimulatedControllers {
 
   template <typename Response, typename Request>
   Task<Result<Response>> call_unary(std::string method_name, Request request) {
-    CO_ASSIGN_OR_RETURN(const Messages responses, co_await call_leader(method_name, {request.SerializeAsString()}));
+    CO_ASSIGN_OR_RETURN(const Messages responses,
+                        co_await call_leader(method_name, {request.SerializeAsString()}));
     Response response;
     response.ParseFromString(responses.at(0));
     co_return response;

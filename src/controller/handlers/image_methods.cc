@@ -1,5 +1,6 @@
 #include "controller/handlers/handler_support.h"
 #include "controller/operations/volume_export.h"
+#include "controller/state/group_record.h"
 #include "controller/state/layouts.h"
 
 namespace handoff::controller {
@@ -92,7 +93,7 @@ Task<Result<wire::DiskLayout>> prepare_export(Term& term, const v1::ExportVolume
   Result<> result = co_await find_committed_positions(term.context, term.logs, *layout.mutable_overlay());
   if (!result && result.error().code == ErrorCode::kFailedPrecondition) {
     const auto group = co_await term.groups.lock_group(term.inventory.find_disk_group(request.disk()));
-    if (group && (*group)->hosts.empty()) {
+    if (group && !is_attached((*group)->record)) {
       CO_RETURN_IF_ERROR(co_await term.authority.force_detachment(**group));
       result = co_await find_committed_positions(term.context, term.logs, *layout.mutable_overlay());
     }

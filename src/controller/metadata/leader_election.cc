@@ -46,8 +46,8 @@ Task<> LeaderElection::renew_lease_periodically(TimePoint expiry_time) {
   while (true) {
     co_await sleep_for(kRenewalInterval);
     const TimePoint send_time = get_time();
-    const Result<> renewal =
-        co_await run_with_timeout(store_.renew_lease(lease_id_), expiry_time - send_time, "lease renewal");
+    const Result<> renewal = co_await run_with_timeout(
+        store_.renew_lease(lease_id_), std::max<Duration>(0s, expiry_time - send_time), "lease renewal");
     if (renewal) {
       expiry_time = send_time + kLeaderLeaseDuration;
     } else if (renewal.error().code == ErrorCode::kNotFound || get_time() + kRenewalInterval >= expiry_time) {

@@ -52,8 +52,7 @@ Task<std::optional<wire::GroupStatus>> GroupManager::refresh_group(Group& group)
     const auto& host_status = host_statuses[index++];
     const wire::GroupStatus* status =
         host_status ? find_group_status(**host_status, group.get_id()) : nullptr;
-    if (!host_status) {
-      const auto host = inventory_.find_host(host_name);
+    if (const auto host = inventory_.find_host(host_name); !host || !host_status) {
       if (host && (*host)->is_timed_out && host_name != group.record.owner().host()) {
         record_absence(group.record, host_name);
       }
@@ -139,7 +138,7 @@ Task<Result<wire::GroupStatus>> GroupManager::open_group(Group& group, std::stri
 
 Result<std::string> GroupManager::select_start_host(const Group& group) const {
   const PlacementPolicy policy{.preferred_hosts = {group.record.preferred_host()}};
-  ASSIGN_OR_RETURN(const auto host, select_host(inventory_, group.demand, policy, group.failed_hosts));
+  ASSIGN_OR_RETURN(const auto host, select_host(inventory_, group.demand, policy, group.failure_counts));
   return host->get_name();
 }
 
@@ -149,10 +148,10 @@ Task<Result<>> GroupManager::start_vm(Group& group, std::string host_name, Durat
     CO_ASSIGN_OR_RETURN(host_name, select_start_host(group));
   }
   if (const auto status = co_await open_group(group, host_name, mode); !status) {
-    group.failed_hosts.insert(host_name);
+    ++group.failure_counts[host_name];
     co_return Failure(status.error());
   }
-  group.failed_hosts.clear();
+  group.failure_counts.clear();
   group.reason.clear();
   co_return {};
 }

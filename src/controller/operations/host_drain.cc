@@ -84,7 +84,7 @@ HostDrain::StartResult HostDrain::start_next_migration(TimePoint& wake_time) {
 
 Result<> HostDrain::start_migration(Group& group, const VmAttempts& attempts) {
   ASSIGN_OR_RETURN(const auto destination,
-                   select_host(context_.inventory, group.demand, policy_, attempts.failed_hosts));
+                   select_host(context_.inventory, group.demand, policy_, attempts.failure_counts));
   wire::MigrationOptions options = request_.options();
   if (request_.max_bytes_per_second() != 0) {
     const uint64_t share_count = std::min<uint64_t>(request_.max_per_source(), host_->load.vm_count);
@@ -106,13 +106,13 @@ void HostDrain::track_migration(const v1::Migration& migration) {
   VmAttempts& attempts = attempts_[migration.vm()];
   attempts.count = migration.attempt();
   attempts.reason = migration.status().reason();
-  attempts.failed_hosts.insert(migration.destination_host());
   // The drain does not retry a migration that the operator has cancelled.
   attempts.is_left_behind = attempts.count >= request_.max_attempts() || migration.is_cancel_requested();
   if (is_pending(migration)) {
     migration_ids_.insert(migration.id());
   } else {
     migration_ids_.erase(migration.id());
+    ++attempts.failure_counts[migration.destination_host()];
     attempts.retry_time =
         get_time() + kInitialBackoff * (1 << std::min(attempts.count - 1, kMaxBackoffDoublingCount));
   }

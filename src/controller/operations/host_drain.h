@@ -38,7 +38,7 @@ class HostDrain {
     uint32_t count = 0;
     TimePoint retry_time{};
     std::optional<TimePoint> capacity_deadline;
-    std::set<std::string> failed_hosts;
+    std::map<std::string, int> failure_counts;
     std::string reason;
     bool is_left_behind = false;
   };

@@ -43,7 +43,7 @@ Task<Result<>> HostRegistry::handle_report(wire::HostStatus status) {
   const bool is_same_incarnation = status.incarnation() == host->record.incarnation();
   const bool is_outdated = is_same_incarnation ? status.status_sequence() < history.last_sequence
                                                : status.incarnation() == history.previous_incarnation;
-  if (is_outdated && host->is_up()) {
+  if (is_outdated && host->state != v1::NODE_STATE_DOWN) {
     co_return {};
   }
   if (!is_same_incarnation) {

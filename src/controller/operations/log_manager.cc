@@ -113,6 +113,10 @@ Task<Result<>> LogManager::delete_log_at_quorum(uint64_t log_id) {
   while (find_live_log(log_id) &&
          inventory_.logs.at(log_id).record.membership_number() != layout.membership().number()) {
     layout = build_log_layout(inventory_, log_id);
+    stored::Log& record = inventory_.logs.at(log_id).record;
+    record.set_is_deletion_started(true);
+    inventory_.save_record(record);
+    co_await inventory_.sync();
     CO_RETURN_IF_ERROR(co_await repair::delete_log(context_.clients, layout));
   }
   delete_log(log_id);

@@ -11,6 +11,7 @@ namespace {
 // The source answers at once when there is an outcome, so this delays only the progress figures.
 constexpr Duration kProgressInterval = 500ms;
 constexpr Duration kRetryInterval = 200ms;
+constexpr Duration kDestinationBackoff = 5s;
 // For a source that reports but does not answer.
 constexpr Duration kSourceTimeout = 30s;
 
@@ -261,6 +262,9 @@ void MigrationManager::finish_migration(Group& group, wire::MigrationStatus stat
     statistics_.completed_durations.record(Duration(migration->end_time_ns() - migration->start_time_ns()));
     *migration->mutable_nbd_uris() = group.record.owner().nbd_uris();
     migration->set_epoch(group.record.epoch());
+  }
+  if (status.phase() == wire::MIGRATION_PHASE_PREPARE && !migration->is_cancel_requested()) {
+    destination.backoff_end_time = get_time() + kDestinationBackoff;
   }
   if (!is_completed || destination.is_timed_out) {
     reconciler_.request_reconciliation(group.get_id());

@@ -34,6 +34,9 @@ Task<Result<>> OwnershipAuthority::create_missing_logs(Group& group) {
 
 Task<Result<OwnershipAuthority::LeaseState>> OwnershipAuthority::probe_leases(Group& group) {
   const uint64_t log_id = group.record.ownership_log_id();
+  if (const auto log = logs_.find_live_log(log_id); log && (*log)->record.is_deletion_started()) {
+    CO_RETURN_IF_ERROR(co_await logs_.delete_log_at_quorum(log_id));
+  }
   if (!has_ownership_log(inventory_, group.record) || !inventory_.logs.at(log_id).record.is_created()) {
     co_return LeaseState{.is_detached = true};
   }
@@ -44,7 +47,7 @@ Task<Result<OwnershipAuthority::LeaseState>> OwnershipAuthority::probe_leases(Gr
     group.record.set_should_run(false);
     inventory_.save_group(group);
     co_return make_error(ErrorCode::kFailedPrecondition,
-                         "the ownership log of {} {} was deleted by an interrupted command or after the etcd "
+                         "the ownership log of {} {} was deleted after the etcd "
                          "backup was made; repeat the command if no other VM uses the disks",
                          group.get_kind(), group.get_name());
   }

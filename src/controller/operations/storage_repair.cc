@@ -76,6 +76,9 @@ Task<Result<>> StorageRepair::repair_log(uint64_t log_id) {
 }
 
 Task<Result<>> StorageRepair::run_repair_steps(uint64_t log_id) {
+  if (const auto log = logs_.find_live_log(log_id); log && (*log)->record.is_deletion_started()) {
+    co_return co_await logs_.delete_log_at_quorum(log_id);
+  }
   CO_RETURN_IF_ERROR(co_await logs_.create_logs({log_id}));
   CO_ASSIGN_OR_RETURN(const wire::LogLayout layout, co_await get_durable_layout(log_id));
   if (!layout.membership().next_members().empty()) {

@@ -43,6 +43,9 @@ struct Host {
   std::set<uint64_t> group_ids;
   HostLoad load;
   uint32_t incoming_migration_count = 0;
+  // The host recently failed to prepare a migration. It would otherwise stay the emptiest, and attract every
+  // VM.
+  TimePoint backoff_end_time = TimePoint::min();
 
   const std::string& get_name() const { return record.name(); }
   bool is_up() const { return state == v1::NODE_STATE_UP; }
@@ -94,9 +97,9 @@ struct Group {
   std::shared_ptr<v1::Migration> migration;
   // Hosts whose reports disagree with the record.
   std::set<std::string> conflicting_hosts;
-  // Why the VM does not run, and the hosts that failed to start it.
+  // Why the VM does not run, and how often each host has failed to start it.
   std::string reason;
-  std::set<std::string> failed_hosts;
+  std::map<std::string, int> failure_counts;
   // The hosts whose group_ids and load include this group.
   std::set<std::string> hosts;
   Demand demand;

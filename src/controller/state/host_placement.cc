@@ -33,7 +33,8 @@ double compute_score(const Host& host, const Demand& demand) {
 
 // The lowest rank wins.
 struct HostRank {
-  bool has_failed;
+  int failure_count;
+  bool is_in_backoff;
   bool is_not_preferred;
   bool is_at_migration_limit;
   double score;
@@ -69,17 +70,20 @@ Result<> check_destination(const Host& host, const Demand& demand) {
 
 Result<std::shared_ptr<Host>> select_host(const Inventory& inventory, const Demand& demand,
                                           const PlacementPolicy& policy,
-                                          const std::set<std::string>& failed_hosts) {
+                                          const std::map<std::string, int>& failure_counts) {
   std::shared_ptr<Host> best_host;
   HostRank best_rank{};
   size_t candidate_count = 0;
+  const TimePoint now = get_time();
   for (const auto& [name, host] : inventory.hosts) {
     if (!policy.accepts_host(*host)) {
       continue;
     }
     ++candidate_count;
     const uint32_t limit = policy.max_incoming_migration_count;
-    const HostRank rank{failed_hosts.contains(name), !policy.preferred_hosts.contains(name),
+    const auto failures = failure_counts.find(name);
+    const HostRank rank{failures == failure_counts.end() ? 0 : failures->second, now < host->backoff_end_time,
+                        !policy.preferred_hosts.contains(name),
                         limit != 0 && host->incoming_migration_count >= limit, compute_score(*host, demand)};
     if (has_capacity(*host, demand) && (!best_host || rank < best_rank)) {
       best_host = host;

@@ -20,11 +20,11 @@ struct PlacementPolicy {
 Result<> check_destination(const Host& host, const Demand& demand);
 
 // Returns the least loaded host with capacity; one that already has the base images counts as less loaded.
-// Hosts in failed_hosts are used only if no other has capacity, and then preferred hosts come first.
+// Before the load, it compares failure_counts (by host name), the hosts' backoff, and preferred_hosts.
 // Fails with kLimitExceeded if the best hosts are all at max_incoming_migration_count, and with
 // kFailedPrecondition if no host has capacity. It takes time proportional to the number of hosts.
 Result<std::shared_ptr<Host>> select_host(const Inventory& inventory, const Demand& demand,
                                           const PlacementPolicy& policy = {},
-                                          const std::set<std::string>& failed_hosts = {});
+                                          const std::map<std::string, int>& failure_counts = {});
 
 }  // namespace handoff::controller

@@ -30,6 +30,11 @@ Task<Result<>> Inventory::load_records(MetadataStore& store) {
                           &Inventory::load_kind<v1::Rollout>}) {
     CO_RETURN_IF_ERROR(co_await (this->*load)(store));
   }
+  for (const auto& [name, disk] : disks) {
+    if (disk.group_id == 0) {
+      co_return make_error(ErrorCode::kCorruption, "etcd has no group for disk {}", name);
+    }
+  }
   if (cluster.format_version() == 0) {
     cluster.set_format_version(kFormatVersion);
     save_record(cluster);
@@ -98,6 +103,9 @@ Result<> Inventory::insert_record(stored::Disk record) {
 }
 
 Result<> Inventory::insert_record(stored::Group record) {
+  if (record.has_owner()) {
+    RETURN_IF_ERROR(find_host(record.owner().host()));
+  }
   const auto group = std::make_shared<Group>();
   group->demand = {.vm_count = record.has_vm() ? 1 : 0,
                    .disk_count = record.disks_size(),

@@ -54,7 +54,8 @@ Task<> ControllerTest::run_host(size_t host_index, uint64_t max_vm_count) {
                                                      .max_vm_count = max_vm_count,
                                                      .create_hypervisors = create_hypervisors});
   process.instance = &instance;
-  require_success(co_await instance.start(require_success(co_await host::take_clean_stop(file_system, "/host"))));
+  require_success(
+      co_await instance.start(require_success(co_await host::take_clean_stop(file_system, "/host"))));
   co_await sleep_until(kNoDeadline);
 }
 
@@ -63,7 +64,8 @@ std::string ControllerTest::encode_request(const std::string& method_name, const
   HANDOFF_CHECK(method != nullptr, "unknown method: method_name={}", method_name);
   const std::unique_ptr<google::protobuf::Message> request(
       google::protobuf::MessageFactory::generated_factory()->GetPrototype(method->input_type())->New());
-  HANDOFF_CHECK(google::protobuf::TextFormat::ParseFromString(text, request.get()), "invalid request: {}", text);
+  HANDOFF_CHECK(google::protobuf::TextFormat::ParseFromString(text, request.get()), "invalid request: {}",
+                text);
   return request->SerializeAsString();
 }
 
@@ -72,8 +74,9 @@ void ControllerTest::start_call(const std::string& method_name, const std::strin
       [=, this](Runtime&) -> Task<> { std::ignore = co_await call_async(method_name, request_text); });
 }
 
-testing::AssertionResult ControllerTest::is_refused(const std::string& method_name, const std::string& request_text,
-                                                    ErrorCode expected_code, const std::string& expected_text) {
+testing::AssertionResult ControllerTest::is_refused(const std::string& method_name,
+                                                    const std::string& request_text, ErrorCode expected_code,
+                                                    const std::string& expected_text) {
   const auto result = try_call(method_name, request_text);
   if (!result && result.error().message.find(expected_text) == std::string::npos) {
     return testing::AssertionFailure() << "unexpected message: " << result.error().message;
@@ -104,18 +107,22 @@ void ControllerTest::restore_backup(const MemoryMetadataStore::Backup& backup) {
   }
 }
 
-Task<Result<v1::Vm>> ControllerTest::create_vm_async(std::string name, std::string host_name, std::string base_image) {
-  CO_RETURN_IF_ERROR(
-      co_await call_async("CreateDisk", fmt::format("name: '{}' size: {} base_image: '{}'", name, kGiB, base_image)));
+Task<Result<v1::Vm>> ControllerTest::create_vm_async(std::string name, std::string host_name,
+                                                     std::string base_image) {
+  CO_RETURN_IF_ERROR(co_await call_async(
+      "CreateDisk", fmt::format("name: '{}' size: {} base_image: '{}'", name, kGiB, base_image)));
   co_return co_await call_async<v1::Vm>(
-      "CreateVm", fmt::format("spec {{ name: '{0}' workload {{}} }} disks: '{0}' host: '{1}'", name, host_name));
+      "CreateVm",
+      fmt::format("spec {{ name: '{0}' workload {{}} }} disks: '{0}' host: '{1}'", name, host_name));
 }
 
-v1::Vm ControllerTest::create_vm(const std::string& name, const std::string& host_name, const std::string& base_image) {
+v1::Vm ControllerTest::create_vm(const std::string& name, const std::string& host_name,
+                                 const std::string& base_image) {
   return get_value(simulation.run(create_vm_async(name, host_name, base_image)));
 }
 
-void ControllerTest::create_vms(const std::string& host_name, size_t vm_count, const std::string& base_image) {
+void ControllerTest::create_vms(const std::string& host_name, size_t vm_count,
+                                const std::string& base_image) {
   for (size_t index = 0; index < vm_count; ++index) {
     create_vm(fmt::format("{}.{}", host_name, index), host_name, base_image);
   }
@@ -135,7 +142,8 @@ v1::Drain ControllerTest::run_drain(const std::string& request_text) {
   return wait_for_drain(call<v1::Drain>("StartDrain", request_text).id());
 }
 
-SimulatedControllers::Messages ControllerTest::encode_import(const std::string& name, uint64_t size, const Chunks& chunks) {
+SimulatedControllers::Messages ControllerTest::encode_import(const std::string& name, uint64_t size,
+                                                             const Chunks& chunks) {
   SimulatedControllers::Messages requests{
       encode_request("ImportImage", fmt::format("header {{ name: '{}' size: {} }}", name, size))};
   for (const auto& [offset, data] : chunks) {
@@ -155,24 +163,30 @@ void ControllerTest::import_image(const std::string& name, uint64_t size, const 
 ControllerTest::Chunks ControllerTest::export_volume(const std::string& request_text) {
   Chunks chunks;
   const std::string request = encode_request("ExportVolume", request_text);
-  for (const std::string& message : get_value(simulation.run(controllers.call_leader("ExportVolume", {request})))) {
+  for (const std::string& message :
+       get_value(simulation.run(controllers.call_leader("ExportVolume", {request})))) {
     v1::DataChunk chunk;
     chunk.ParseFromString(message);
-    const bool is_adjacent = !chunks.empty() && chunks.rbegin()->first + chunks.rbegin()->second.size() == chunk.offset();
+    const bool is_adjacent =
+        !chunks.empty() && chunks.rbegin()->first + chunks.rbegin()->second.size() == chunk.offset();
     (is_adjacent ? chunks.rbegin()->second : chunks[chunk.offset()]) += chunk.data();
   }
   return chunks;
 }
 
-Result<> ControllerTest::write_disk(const v1::Attachment& attachment, uint64_t offset, const std::string& data) {
+Result<> ControllerTest::write_disk(const v1::Attachment& attachment, uint64_t offset,
+                                    const std::string& data) {
   return simulation.get_topology().find_node(attachment.host())->run([&](Runtime& runtime) -> Task<Result<>> {
-    CO_ASSIGN_OR_RETURN(const auto device, co_await nbd::connect_to_uri(runtime.get_network(), attachment.nbd_uri()));
+    CO_ASSIGN_OR_RETURN(const auto device,
+                        co_await nbd::connect_to_uri(runtime.get_network(), attachment.nbd_uri()));
     co_return co_await device->write(offset, Buffer::copy_from(data), true);
   });
 }
 
 size_t ControllerTest::count_replicas(size_t server_index) {
-  return get_value(storage.get_admin_node().run(repair::list_logs(storage.get_admin_pool(), storage.get_server(server_index)))).size();
+  return get_value(storage.get_admin_node().run(
+                       repair::list_logs(storage.get_admin_pool(), storage.get_server(server_index))))
+      .size();
 }
 
 }  // namespace handoff::sim

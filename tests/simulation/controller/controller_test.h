@@ -74,7 +74,8 @@ class ControllerTest : public testing::Test {
 
   // The key of `chunks` is the offset.
   using Chunks = std::map<uint64_t, std::string>;
-  static SimulatedControllers::Messages encode_import(const std::string& name, uint64_t size, const Chunks& chunks);
+  static SimulatedControllers::Messages encode_import(const std::string& name, uint64_t size,
+                                                      const Chunks& chunks);
   void import_image(const std::string& name, uint64_t size = kMiB, const Chunks& chunks = {});
   Chunks export_volume(const std::string& request_text);
   // Writes through NBD with FUA.

@@ -13,7 +13,8 @@ class DrainTest : public ControllerTest {
   std::vector<uint32_t> list_vm_counts() {
     std::vector<uint32_t> counts;
     const auto list = call<v1::HostList>("ListHosts");
-    std::transform(list.hosts().begin(), list.hosts().end(), std::back_inserter(counts), std::mem_fn(&v1::Host::vm_count));
+    std::transform(list.hosts().begin(), list.hosts().end(), std::back_inserter(counts),
+                   std::mem_fn(&v1::Host::vm_count));
     return counts;
   }
 };
@@ -33,7 +34,11 @@ TEST_F(DrainTest, SpreadsTheVmsOfSelectedHostsWithoutIdleTime) {
   EXPECT_FALSE(get_host("host-0").is_safe_to_reboot());
 
   const MetricsSnapshot metrics = controllers.get_controller(*controllers.find_leader()).collect_metrics();
-  EXPECT_EQ(metrics.get_families().at("handoff_controller_migrations_total").samples.at({{"outcome", "completed"}}).value, 24);
+  EXPECT_EQ(metrics.get_families()
+                .at("handoff_controller_migrations_total")
+                .samples.at({{"outcome", "completed"}})
+                .value,
+            24);
 }
 
 TEST_F(DrainTest, SharesScarceDestinationSlotsBetweenSources) {
@@ -89,7 +94,8 @@ TEST_F(DrainTest, ReportsWhatItCannotMove) {
   call("CreateDisk", "name: 'd' size: 4096");
   call("AttachDisk", "name: 'd' host: 'host-1'");
   guests.broken_host = "host-4";
-  const v1::Drain drain = run_drain("hosts: ['host-0', 'host-1', 'host-2'] allowed_destinations: 'host-4' max_attempts: 3");
+  const v1::Drain drain =
+      run_drain("hosts: ['host-0', 'host-1', 'host-2'] allowed_destinations: 'host-4' max_attempts: 3");
   ASSERT_EQ(drain.state(), v1::DRAIN_STATE_INCOMPLETE);
   EXPECT_EQ(drain.remaining_vm_count(), 1);
   EXPECT_EQ(drain.migrations().aborted() + drain.migrations().refused(), 3);
@@ -178,11 +184,13 @@ TEST_F(DrainTest, RolloutRecordEnforcesRevisionLeaseAndCancellation) {
   EXPECT_EQ(call<v1::Rollout>("PutRollout", format_request("runner: 'a'")).revision(), 1);
   restart_leader();
   EXPECT_TRUE(is_refused("PutRollout", format_request("runner: 'a'"), kStaleEpoch, "revision=1"));
-  EXPECT_TRUE(is_refused("PutRollout", format_request("revision: 1 runner: 'b'"), kFailedPrecondition, "lease"));
+  EXPECT_TRUE(
+      is_refused("PutRollout", format_request("revision: 1 runner: 'b'"), kFailedPrecondition, "lease"));
   EXPECT_TRUE(is_refused("DeleteRollout", "name: 'r'", kFailedPrecondition, "lease"));
   simulation.run_for(10s);
   call("PutRollout", format_request("revision: 1 runner: 'b' is_cancelled: true"));
-  EXPECT_TRUE(is_refused("PutRollout", format_request("revision: 2 runner: 'b'"), kFailedPrecondition, "cancelled"));
+  EXPECT_TRUE(
+      is_refused("PutRollout", format_request("revision: 2 runner: 'b'"), kFailedPrecondition, "cancelled"));
 }
 
 }  // namespace

@@ -32,7 +32,9 @@ class IdleVm : public VirtualMachine {
   }
   std::string get_memory_address() const override { return ""; }
   Task<hypervisor::VmExit> wait_for_exit() override { return guest_.exit.wait(); }
-  Task<Result<std::string>> read_console(uint64_t offset) override { co_return ("console of " + name_).substr(offset); }
+  Task<Result<std::string>> read_console(uint64_t offset) override {
+    co_return ("console of " + name_).substr(offset);
+  }
   Result<std::string> detach() override { return name_; }
 
  private:
@@ -50,7 +52,8 @@ class IdleVm : public VirtualMachine {
 
 class IdleHypervisor : public hypervisor::Hypervisor {
  public:
-  IdleHypervisor(GuestTable& guests, std::string host_name) : guests_(guests), host_name_(std::move(host_name)) {}
+  IdleHypervisor(GuestTable& guests, std::string host_name)
+      : guests_(guests), host_name_(std::move(host_name)) {}
 
   Task<VmResult> boot_vm(VmConfig config) override {
     CO_ASSIGN_OR_RETURN(auto vm, co_await adopt_vm(config, ""));

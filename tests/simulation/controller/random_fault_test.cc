@@ -1,5 +1,6 @@
-#include "tests/simulation/controller/controller_test.h"
 #include <random>
+
+#include "tests/simulation/controller/controller_test.h"
 
 namespace handoff::sim {
 namespace {
@@ -11,7 +12,8 @@ constexpr size_t kVmCount = 8;
 // Issues overlapping commands while nodes fail, and then requires the records to converge with reality.
 class RandomFaultTest : public testing::WithParamInterface<uint64_t>, public ControllerTest {
  protected:
-  RandomFaultTest() : ControllerTest({.host_count = kHostCount, .server_count = kServerCount, .seed = GetParam()}) {}
+  RandomFaultTest()
+      : ControllerTest({.host_count = kHostCount, .server_count = kServerCount, .seed = GetParam()}) {}
 
   size_t draw_index(size_t count) { return random_() % count; }
 
@@ -78,7 +80,10 @@ class RandomFaultTest : public testing::WithParamInterface<uint64_t>, public Con
   void end_faults() {
     simulation.get_topology().heal_partitions();
     for (Node* node : list_nodes()) {
-      node->is_running() ? node->thaw() : node->restart();
+      node->thaw();
+      if (!node->is_running()) {
+        node->restart();
+      }
     }
   }
 
@@ -120,7 +125,8 @@ TEST_P(RandomFaultTest, ConvergesWithoutLosingDataOrLeakingReplicas) {
     call("DeleteDisk", request);
   }
   std::ignore = try_call("DeleteDisk", "name: 'extra'");
-  EXPECT_EQ(run_drain("hosts: ['host-0', 'host-1', 'host-2', 'host-3', 'host-4']").state(), v1::DRAIN_STATE_COMPLETED);
+  const v1::Drain drain = run_drain("hosts: ['host-0', 'host-1', 'host-2', 'host-3', 'host-4']");
+  EXPECT_EQ(drain.state(), v1::DRAIN_STATE_COMPLETED) << drain.DebugString();
   for (size_t index = 0; index < kServerCount; ++index) {
     EXPECT_TRUE(wait_until([&] { return count_replicas(index) == 0; })) << index;
   }

@@ -13,7 +13,8 @@ class StorageMaintenanceTest : public ControllerTest {
   void create_disks() {
     for (int index = 0; index < 12; ++index) {
       call("CreateDisk", fmt::format("name: 'd{}' size: 1048576", index));
-      attachments.push_back(call<v1::Attachment>("AttachDisk", fmt::format("name: 'd{}' host: 'host-0'", index)));
+      attachments.push_back(
+          call<v1::Attachment>("AttachDisk", fmt::format("name: 'd{}' host: 'host-0'", index)));
     }
     write_disks('a');
   }
@@ -94,7 +95,8 @@ TEST_F(StorageMaintenanceTest, DecommissionsThroughRepeatedControllerCrashes) {
   create_disks();
   call("DecommissionStorageServer", "name: 'storage-0'");
   call("DecommissionStorageServer", "name: 'storage-1'");
-  EXPECT_TRUE(is_refused("DecommissionStorageServer", "name: 'storage-2'", kFailedPrecondition, "add a server"));
+  EXPECT_TRUE(
+      is_refused("DecommissionStorageServer", "name: 'storage-2'", kFailedPrecondition, "add a server"));
   for (Duration delay = 1ms; delay < 8ms; delay += 1ms) {
     simulation.run_for(delay);
     std::ranges::for_each(controllers.get_nodes(), &Node::restart);

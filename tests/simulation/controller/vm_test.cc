@@ -1,6 +1,6 @@
-#include "tests/simulation/controller/controller_test.h"
 #include "protocol/host_methods.h"
 #include "protocol/report_methods.h"
+#include "tests/simulation/controller/controller_test.h"
 
 namespace handoff::sim {
 namespace {
@@ -15,7 +15,8 @@ TEST_F(VmTest, RoutesEveryMethodOfTheService) {
     EXPECT_FALSE(is_refused(name, "", kInvalidArgument, "unknown method")) << name;
   }
   EXPECT_ERROR(simulation.run(controllers.call_leader("Missing", {""})), kInvalidArgument);
-  EXPECT_ERROR(simulation.run(controllers.call_controller(1 - *controllers.find_leader(), "ListVms", {""})), kUnavailable);
+  EXPECT_ERROR(simulation.run(controllers.call_controller(1 - *controllers.find_leader(), "ListVms", {""})),
+               kUnavailable);
 }
 
 TEST_F(VmTest, RejectsReportsUnderAnotherName) {
@@ -69,6 +70,17 @@ TEST_F(VmTest, DelayedCommandCannotAcquireThePreviousGroupOfADisk) {
   rpc::Client& client = storage.get_admin_pool().get_client({"host-1:7100", 0, {Role::kHost}});
   EXPECT_FALSE(storage.get_admin_node().run(client.call(wire::kOpenGroup, delayed, 2min)));
   EXPECT_OK(write_disk(call<v1::Disk>("GetDisk", "name: 'd'").owner(), 0, std::string(512, 'x')));
+}
+
+TEST_F(VmTest, ListsInPages) {
+  for (const char* name : {"a", "b", "c"}) {
+    call("PutRollout",
+         fmt::format("rollout {{ name: '{}' command: '{}' }}", name, std::string(600 * kKiB, 'x')));
+  }
+  EXPECT_EQ(call<v1::RolloutList>("ListRollouts").next_page_token(), "b");
+  const auto last_page = call<v1::RolloutList>("ListRollouts", "page_token: 'b'");
+  EXPECT_EQ(last_page.rollouts_size(), 1);
+  EXPECT_EQ(last_page.next_page_token(), "");
 }
 
 TEST_F(VmTest, RefusedCreationLeavesNoVm) {
@@ -142,7 +154,8 @@ TEST_F(VmTest, RestartsACrashedGuestButNotOneThatPoweredOff) {
 TEST_F(VmTest, IgnoresAReportThatIsOlderThanACommand) {
   const Endpoint leader{controllers.get_addresses()[*controllers.find_leader()], 0, {Role::kController}};
   rpc::Client& host_client = storage.get_admin_pool().get_client({"host-0:7100", 0, {Role::kHost}});
-  const auto old_status = get_value(storage.get_admin_node().run(host_client.call(wire::kGetHostStatus, {}, 1s)));
+  const auto old_status =
+      get_value(storage.get_admin_node().run(host_client.call(wire::kGetHostStatus, {}, 1s)));
   const uint64_t epoch = create_vm("vm", "host-0").epoch();
   hosts[0].node->run([&](Runtime& runtime) -> Task<> {
     rpc::Client client(runtime, leader);
@@ -167,7 +180,8 @@ TEST_F(VmTest, RecordsTheOwnerWheneverTheControllerCrashesDuringAMigration) {
   for (const v1::Migration& migration : history.migrations()) {
     outcomes.insert(migration.status().outcome());
   }
-  EXPECT_THAT(outcomes, testing::ElementsAre(wire::MIGRATION_OUTCOME_COMPLETED, wire::MIGRATION_OUTCOME_CANCELLED));
+  EXPECT_THAT(outcomes,
+              testing::ElementsAre(wire::MIGRATION_OUTCOME_COMPLETED, wire::MIGRATION_OUTCOME_CANCELLED));
   EXPECT_EQ(guests.boot_counts["vm"], 1);
 }
 
@@ -175,10 +189,12 @@ TEST_F(VmTest, CancelsAMigration) {
   create_vm("vm", "host-0");
   guests.precopy_duration = 20s;
   const std::string id = fmt::format("id: {} ", call<v1::Migration>("MigrateVm", "name: 'vm'").id());
-  EXPECT_EQ(call<v1::Migration>("GetMigration", id + "wait_ns: 100000000").status().phase(), wire::MIGRATION_PHASE_CONVERGE);
+  EXPECT_EQ(call<v1::Migration>("GetMigration", id + "wait_ns: 100000000").status().phase(),
+            wire::MIGRATION_PHASE_CONVERGE);
   EXPECT_TRUE(is_refused("StopVm", "name: 'vm'", kFailedPrecondition, "migrating"));
   EXPECT_TRUE(is_refused("DeleteMigration", id, kFailedPrecondition, "not ended"));
-  EXPECT_EQ(call<v1::Migration>("CancelMigration", id + "wait_ns: 100000000").status().outcome(), wire::MIGRATION_OUTCOME_CANCELLED);
+  EXPECT_EQ(call<v1::Migration>("CancelMigration", id + "wait_ns: 100000000").status().outcome(),
+            wire::MIGRATION_OUTCOME_CANCELLED);
   EXPECT_EQ(get_vm("vm").host(), "host-0");
   call("DeleteMigration", id);
   EXPECT_TRUE(call<v1::MigrationList>("ListMigrations").migrations().empty());

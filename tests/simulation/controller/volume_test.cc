@@ -24,7 +24,8 @@ TEST_F(VolumeTest, RejectsInvalidDisks) {
   EXPECT_TRUE(is_refused("CreateDisk", "name: 'e'", kInvalidArgument, "size=0"));
   EXPECT_TRUE(is_refused("CreateDisk", "name: 'e' size: 513", kInvalidArgument, "size=513"));
   EXPECT_TRUE(is_refused("CreateDisk", "name: 'e' size: 17592186044928", kInvalidArgument, "16TiB"));
-  EXPECT_TRUE(is_refused("CreateDisk", "name: 'e' size: 512 base_image: 'base'", kInvalidArgument, "smaller"));
+  EXPECT_TRUE(
+      is_refused("CreateDisk", "name: 'e' size: 512 base_image: 'base'", kInvalidArgument, "smaller"));
   EXPECT_TRUE(is_refused("CreateDisk", "name: 'e' base_image: 'missing'", kNotFound, "missing"));
   EXPECT_EQ(call<v1::DiskList>("ListDisks").disks_size(), 1);
 }
@@ -50,7 +51,8 @@ TEST_F(VolumeTest, ExportsCloneOverItsBaseImage) {
   EXPECT_EQ(export_volume("disk: 'd'"), (Chunks{{4 * kMiB - 4096, merged}, {9 * kMiB, last_sector}}));
   EXPECT_EQ(export_volume("disk: 'd' ranges { length: 512 } ranges { offset: 4194304 length: 512 }"),
             (Chunks{{4 * kMiB, block.substr(0, 512)}}));
-  EXPECT_TRUE(is_refused("ExportVolume", "disk: 'd' ranges { offset: 1 length: 512 }", kInvalidArgument, "offset=1"));
+  EXPECT_TRUE(
+      is_refused("ExportVolume", "disk: 'd' ranges { offset: 1 length: 512 }", kInvalidArgument, "offset=1"));
 }
 
 TEST_F(VolumeTest, ExportIncludesRecordsThatOnlyOneReachableReplicaHas) {
@@ -81,8 +83,10 @@ TEST_F(VolumeTest, FailedImportLeavesNothing) {
   auto truncated = encode_import("base", kMiB, {{0, block}});
   truncated.pop_back();
   EXPECT_ERROR(simulation.run(controllers.call_leader("ImportImage", truncated)), kCancelled);
-  for (const Chunks& chunks : {Chunks{{kMiB, block}}, Chunks{{0, block}, {512, block}}, Chunks{{0, "short"}}}) {
-    EXPECT_ERROR(simulation.run(controllers.call_leader("ImportImage", encode_import("base", kMiB, chunks))), kInvalidArgument);
+  for (const Chunks& chunks :
+       {Chunks{{kMiB, block}}, Chunks{{0, block}, {512, block}}, Chunks{{0, "short"}}}) {
+    EXPECT_ERROR(simulation.run(controllers.call_leader("ImportImage", encode_import("base", kMiB, chunks))),
+                 kInvalidArgument);
   }
   EXPECT_TRUE(call<v1::ImageList>("ListImages").images().empty());
   EXPECT_TRUE(wait_until([&] { return has_no_replicas(); }));
@@ -93,7 +97,8 @@ TEST_F(VolumeTest, ImportIsAtomicWheneverTheControllerCrashes) {
   for (Duration delay = 0ms; delay < 20ms; delay += 500us) {
     call("ListImages");
     simulation.get_default_node().spawn([&](Runtime&) -> Task<> {
-      std::ignore = co_await controllers.call_leader("ImportImage", encode_import("base", 9 * kMiB, {{0, block}}));
+      std::ignore =
+          co_await controllers.call_leader("ImportImage", encode_import("base", 9 * kMiB, {{0, block}}));
     });
     simulation.run_for(delay);
     restart_leader();
@@ -111,7 +116,8 @@ TEST_F(VolumeTest, ImportIsAtomicWheneverTheControllerCrashes) {
 TEST_F(VolumeTest, TransfersDiskToItsIncomingExport) {
   const v1::Attachment source = create_attached_disk();
   EXPECT_TRUE(is_refused("AttachDisk", "name: 'd' host: 'host-1'", kFailedPrecondition, "host-0"));
-  const auto incoming = call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-1' mode: ATTACH_MODE_INCOMING");
+  const auto incoming =
+      call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-1' mode: ATTACH_MODE_INCOMING");
   EXPECT_FALSE(write_disk(incoming, 0, block));
 
   const auto migration = call<v1::Migration>("TransferDisk", "name: 'd' destination_host: 'host-1'");
@@ -128,7 +134,8 @@ TEST_F(VolumeTest, TakesOverFromFrozenOwnerWithinFiveSeconds) {
   const v1::Attachment source = create_attached_disk();
   hosts[0].node->freeze();
   const Duration start_time = simulation.get_elapsed_time();
-  const auto attachment = call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-1' mode: ATTACH_MODE_TAKEOVER");
+  const auto attachment =
+      call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-1' mode: ATTACH_MODE_TAKEOVER");
   EXPECT_LT(simulation.get_elapsed_time() - start_time, 5s);
   EXPECT_GT(attachment.epoch(), source.epoch());
   hosts[0].node->thaw();

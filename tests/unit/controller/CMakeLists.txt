@@ -1,0 +1,1 @@
+handoff_add_test(controller_test handoff_test_controller)

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "controller/state/inventory.h"
+#include "tests/simulator/assertions.h"
+#include "tests/support_controller/memory_metadata_store.h"
+
+namespace handoff::controller {
+
+// An elected leader named "a" with an empty inventory.
+class LeaderFixture : public testing::Test {
+ protected:
+  LeaderFixture() { EXPECT_OK(simulation.run(election.acquire_leadership(false))); }
+
+  sim::Simulation simulation;
+  sim::MemoryMetadataStore store{simulation};
+  LeaderElection election{store, "a", "a:1"};
+  MetadataWriter writer{election};
+  Inventory inventory{writer};
+};
+
+}  // namespace handoff::controller

@@ -1,0 +1,84 @@
+#include <gmock/gmock.h>
+
+#include "io/combinators.h"
+#include "tests/unit/controller/leader_fixture.h"
+
+namespace handoff::controller {
+namespace {
+
+using MetadataTest = LeaderFixture;
+
+TEST_F(MetadataTest, StandbyLeadsOnlyAfterTheLeaderReleasesItsLease) {
+  LeaderElection waiting(store, "b", "b:1");
+  EXPECT_ERROR(simulation.run(run_with_timeout(waiting.acquire_leadership(true), 60s, "campaign")),
+               ErrorCode::kTimeout);
+  EXPECT_EQ(simulation.run(election.list_controllers())->size(), 2);
+  simulation.run(election.release_lease());
+  LeaderElection successor(store, "c", "c:1");
+  EXPECT_OK(simulation.run(run_with_timeout(successor.acquire_leadership(false), 100ms, "campaign")));
+}
+
+TEST_F(MetadataTest, DeposedLeaderWritesNothing) {
+  LeaderElection restarted(store, "a", "a:2");
+  ASSERT_OK(simulation.run(restarted.acquire_leadership(true)));
+  EXPECT_ERROR(simulation.run(election.commit_as_leader({{"key", "value"}})), ErrorCode::kNotOwner);
+  EXPECT_THAT(store.create_backup(), testing::IsEmpty());
+}
+
+TEST_F(MetadataTest, LeaderStepsDownBeforeItsLeaseExpires) {
+  store.is_available = false;
+  simulation.run(election.wait_until_lost());
+  EXPECT_LE(simulation.get_elapsed_time(), kLeaderLeaseDuration + store.delay);
+}
+
+TEST_F(MetadataTest, DelayedDuplicateDoesNotOverwriteALaterTransaction) {
+  store.lost_response_count = 2;
+  ASSERT_OK(simulation.run(election.commit_as_leader({{"key", "old"}})));
+  ASSERT_OK(simulation.run(election.commit_as_leader({{"key", "new"}})));
+  store.replay_lost_transactions();
+  EXPECT_EQ(store.create_backup().at("key"), "new");
+}
+
+TEST_F(MetadataTest, GroupsBatchesIntoFewTransactionsWithoutSplittingOne) {
+  for (int batch_index = 0; batch_index < 120; ++batch_index) {
+    const auto batch = writer.begin_batch();
+    for (int index = 0; index < 10; ++index) {
+      writer.write({fmt::format("{}/{}", batch_index, index), "value"});
+    }
+  }
+  ASSERT_TRUE(simulation.run_until([&] {
+    const size_t key_count = store.create_backup().size();
+    EXPECT_EQ(key_count % 10, 0);
+    return key_count == 1200;
+  }));
+  simulation.run(writer.sync());
+  EXPECT_EQ(writer.get_transaction_count(), 10);
+}
+
+TEST_F(MetadataTest, KeepsTransactionsWithinTheSizeLimit) {
+  for (const char* key : {"a", "a", "b", "c"}) {
+    writer.write({key, std::string(600 * kKiB, 'x')});
+  }
+  simulation.run(writer.sync());
+  EXPECT_EQ(writer.get_transaction_count(), 2);
+}
+
+TEST_F(MetadataTest, RefusesToLoadAnotherFormatVersionOrADamagedRecord) {
+  stored::Cluster cluster;
+  cluster.set_format_version(kFormatVersion + 1);
+  stored::Disk disk;
+  disk.set_name("d");
+  disk.mutable_volume()->add_log_ids(7);
+  for (const auto& [key, value, expected_text] :
+       {std::tuple(format_key(cluster), cluster.SerializeAsString(), "format_version=2"),
+        std::tuple(format_key(disk), disk.SerializeAsString(), "log_id=7"),
+        std::tuple(format_key(disk), std::string("\xff"), "malformed")}) {
+    store.restore_backup({{key, value}});
+    const Result<> result = simulation.run(inventory.load_records(store));
+    ASSERT_FALSE(result);
+    EXPECT_THAT(result.error().message, testing::HasSubstr(expected_text));
+  }
+}
+
+}  // namespace
+}  // namespace handoff::controller
