@@ -30,6 +30,8 @@ struct StartOptions {
   // are added to the stored options, and an empty value removes one. They apply to the nodes that start
   // from now on, and are discarded if this start fails.
   std::map<std::string, DaemonOptions> daemon_options;
+  // By node name: variables that are added to its environment, for this start only.
+  std::map<std::string, std::map<std::string, std::string>> environment;
   Duration timeout = 2min;
   // Polled while waiting. An error makes the start fail.
   std::function<Result<>()> check_cancellation = [] { return Result<>(); };
@@ -58,6 +60,7 @@ class LocalCluster {
   Result<std::vector<std::string>> stop_nodes(Duration timeout = 1min) const;
 
   // Starts one node unless it runs, and waits until it serves. It does not wait for the controller.
+  // Starts are serialized, so use start_nodes if etcd needs several members for a quorum.
   Result<> start_node(const std::string& name, const StartOptions& options = {}) const;
   // Sends SIGTERM, and SIGKILL after `timeout`; only SIGKILL if that is 0. Waits until the process has
   // ended. Succeeds if the node is down.

@@ -37,6 +37,11 @@ struct Error {
   std::string message;
 };
 
+// True if the same request may succeed later. The failed one may have been executed.
+inline bool is_transient(const Error& error) {
+  return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout;
+}
+
 // A value or an operating error. Programmer errors use HANDOFF_CHECK.
 template <typename T = void>
 class [[nodiscard]] Result : public tl::expected<T, Error> {

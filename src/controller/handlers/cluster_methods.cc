@@ -25,8 +25,13 @@ Task<Result<v1::ClusterStatus>> get_cluster_status(Term& term, const wire::Empty
   co_return status;
 }
 
+Result<wire::Empty> check_leader(Term& /*term*/, const wire::Empty& /*request*/) { return wire::Empty(); }
+
 }  // namespace
 
-void add_cluster_methods(ApiRouter& router) { router.add_method("GetClusterStatus", get_cluster_status); }
+void add_cluster_methods(ApiRouter& router) {
+  router.add_method("CheckLeader", check_leader);
+  router.add_method("GetClusterStatus", get_cluster_status);
+}
 
 }  // namespace handoff::controller

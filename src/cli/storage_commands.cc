@@ -1,0 +1,85 @@
+#include "cli/standard_commands.h"
+
+namespace handoff::cli {
+namespace {
+
+Result<Output> check_reboot(Invocation& invocation) {
+  v1::CheckStorageRebootRequest request;
+  const std::vector<std::string>& names = invocation.get_strings("NAME");
+  request.mutable_names()->Assign(names.begin(), names.end());
+  ASSIGN_OR_RETURN(const v1::StorageRebootCheck check, invocation.call(client::kCheckStorageReboot, request));
+  Output output(check);
+  if (!check.is_safe()) {
+    output.set_error({ErrorCode::kFailedPrecondition,
+                      fmt::format("not safe to reboot: {} logs would have no current quorum",
+                                  check.blocking_log_count())});
+  }
+  return output;
+}
+
+Result<Output> rebalance_storage(Invocation& invocation) {
+  ASSIGN_OR_RETURN(const v1::RebalancePlan plan, invocation.call(client::kRebalanceStorage));
+  return Output(plan);
+}
+
+Result<Output> verify_storage(Invocation& invocation) {
+  v1::VerifyStorageRequest request;
+  request.set_disk(invocation.get_string("--disk"));
+  request.set_image(invocation.get_string("--image"));
+  ASSIGN_OR_RETURN(const v1::StorageVerification verification,
+                   invocation.call(client::kVerifyStorage, request));
+  Output output(verification);
+  if (verification.mismatched_log_count() > 0) {
+    output.set_error({ErrorCode::kCorruption,
+                      fmt::format("the replicas of {} logs differ", verification.mismatched_log_count())});
+  } else if (verification.unverified_log_count() > 0) {
+    output.set_error({ErrorCode::kUnavailable,
+                      fmt::format("{} logs could not be compared", verification.unverified_log_count())});
+  }
+  return output;
+}
+
+}  // namespace
+
+CommandGroup make_storage_commands() {
+  const ObjectKind server{"storage server", "storage-0"};
+  const Columns columns{{"NAME", "name"},
+                        {"STATE", "state"},
+                        {"DECOMMISSIONING", "is_decommissioning"},
+                        {"DOMAIN", "failure_domain"},
+                        {"REPLICAS", "replica_count"},
+                        {"USED", "used_bytes"},
+                        {"CAPACITY", "capacity_bytes"},
+                        {"ADDRESS", "address"}};
+  return {
+      "storage",
+      "Storage servers and their replicas",
+      {
+          make_list_command("List storage servers", client::kListStorageServers, columns),
+          server.make_command("show", "Show a storage server", client::kGetStorageServer),
+          {.verb = "check-reboot",
+           .help = "Exit with 0 only if every log keeps a current quorum without these servers",
+           .parameters = {{"NAME", kNameType, "Servers that would be down at the same time",
+                           Arity::kOneOrMore}},
+           .examples = {"storage-0"},
+           .run = check_reboot},
+          server.make_command("decommission", "Start to move every replica off a server",
+                              client::kDecommissionStorageServer),
+          server.make_command("recommission", "Let a decommissioned server receive replicas again",
+                              client::kRecommissionStorageServer),
+          {.verb = "rebalance",
+           .help = "Start to move replicas from the fullest servers to the emptiest",
+           .examples = {""},
+           .run = rebalance_storage,
+           .notes = "'handoff cluster status' shows the moves as replica_health.repairing_log_count."},
+          {.verb = "verify",
+           .help = "Compare replicas byte for byte; exit with 0 only if all were compared and match",
+           .parameters = {{"--disk", kNameType, "Only this disk"}, {"--image", kNameType, "Only this image"}},
+           .examples = {"", "--disk web-root"},
+           .run = verify_storage},
+          server.make_delete_command("Remove a server that is down and empty from the inventory",
+                                     client::kDeleteStorageServer),
+      }};
+}
+
+}  // namespace handoff::cli

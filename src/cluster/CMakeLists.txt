@@ -1,0 +1,3 @@
+handoff_add_library(handoff_cluster handoff_client)
+handoff_add_protobuf_sources(handoff_cluster)
+target_link_libraries(handoff_cluster PRIVATE PkgConfig::httplib)

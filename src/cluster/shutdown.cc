@@ -1,0 +1,119 @@
+#include "cluster/shutdown.h"
+
+#include <charconv>
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <set>
+
+#include "cluster/private_directory.h"
+#include "common/units.h"
+
+namespace handoff::cluster {
+namespace {
+
+using uring::ProcessHandle;
+
+constexpr Duration kKillTimeout = 1min;
+
+Result<> signal_nodes(const std::vector<const NodeRecord*>& nodes, int signal_number) {
+  for (const NodeRecord* node : nodes) {
+    ASSIGN_OR_RETURN(const auto process, find_process(*node));
+    if (process) {
+      RETURN_IF_ERROR(process->send_signal(signal_number));
+    }
+  }
+  return {};
+}
+
+Result<> kill_process(const ProcessHandle& process) {
+  RETURN_IF_ERROR(process.send_signal(SIGKILL));
+  if (!process.has_exited(kKillTimeout)) {
+    return make_error(ErrorCode::kTimeout, "pid={} still runs {} after SIGKILL", process.get_identity().pid,
+                      format_duration(kKillTimeout));
+  }
+  return {};
+}
+
+bool has_environment_entry(const std::filesystem::path& process_directory, std::string_view expected_entry) {
+  std::ifstream environment(process_directory / "environ");
+  for (std::string entry; std::getline(environment, entry, '\0');) {
+    if (entry == expected_entry) {
+      return true;
+    }
+  }
+  return false;
+}
+
+Result<> kill_cluster_processes(const std::string& cluster_id, const std::set<pid_t>& excluded_pids) {
+  const std::string marker = fmt::format("{}={}", kClusterIdVariable, cluster_id);
+  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+    const std::string name = entry.path().filename();
+    pid_t pid = 0;
+    std::from_chars(name.data(), name.data() + name.size(), pid);
+    // Opened before the check, so that a process that reuses the PID afterwards gets no signal.
+    const Result<ProcessHandle> process = ProcessHandle::open(pid);
+    if (process && !excluded_pids.contains(pid) && has_environment_entry(entry.path(), marker)) {
+      RETURN_IF_ERROR(kill_process(*process));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> terminate_nodes(const std::vector<const NodeRecord*>& nodes,
+                                                 Duration timeout) {
+  const TimePoint deadline = TimePoint::clock::now() + timeout;
+  RETURN_IF_ERROR(signal_nodes(nodes, timeout > 0s ? SIGTERM : SIGKILL));
+  RETURN_IF_ERROR(signal_nodes(nodes, SIGCONT));
+  std::vector<std::string> killed_names;
+  for (const NodeRecord* node : nodes) {
+    ASSIGN_OR_RETURN(const auto process, find_process(*node));
+    if (!process) {
+      continue;
+    }
+    if (!process->has_exited(deadline - TimePoint::clock::now())) {
+      killed_names.push_back(node->name());
+      RETURN_IF_ERROR(kill_process(*process));
+    }
+    std::ignore = process->reap_child();
+  }
+  return killed_names;
+}
+
+Result<> clean_up_after_hosts(const ClusterState& state) {
+  std::set<pid_t> node_pids;
+  for (const NodeRecord& node : state.record.nodes()) {
+    ASSIGN_OR_RETURN(const auto process, find_process(node));
+    if (process && get_role(node) == NodeRole::kHost) {
+      return {};
+    }
+    if (process) {
+      node_pids.insert(node.pid());
+    }
+  }
+  RETURN_IF_ERROR(kill_cluster_processes(state.record.cluster_id(), node_pids));
+  if (check_directory_owner(get_runtime_directory())) {
+    // Hosts replace stale sockets.
+    std::error_code ignored;
+    std::filesystem::remove_all(state.get_socket_directory(), ignored);
+  }
+  return {};
+}
+
+Result<std::vector<std::string>> stop_all_nodes(const ClusterState& state, Duration timeout) {
+  // A frozen node would delay those that are stopped before it: hosts need storage to flush.
+  for (const NodeRole role : kNodeRoles) {
+    RETURN_IF_ERROR(signal_nodes(state.list_nodes(role), SIGCONT));
+  }
+  std::vector<std::string> killed_names;
+  for (const NodeRole role : {NodeRole::kHost, NodeRole::kController, NodeRole::kStorage, NodeRole::kEtcd}) {
+    ASSIGN_OR_RETURN(const auto names, terminate_nodes(state.list_nodes(role), timeout));
+    killed_names.insert(killed_names.end(), names.begin(), names.end());
+  }
+  RETURN_IF_ERROR(clean_up_after_hosts(state));
+  return killed_names;
+}
+
+}  // namespace handoff::cluster
