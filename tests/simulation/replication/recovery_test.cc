@@ -15,8 +15,8 @@ class RecoveryTest : public AttachedGroupTest {
     }
     simulation.run_for(10ms);
     crash_host(first);
-    ASSERT_GT(get_replica_state(0, get_data_log()).last().sequence(),
-              get_replica_state(1, get_data_log()).last().sequence());
+    ASSERT_EQ(get_last_sequence(0), get_last_sequence(1) + 3);
+    ASSERT_EQ(get_last_sequence(1), get_last_sequence(2));
   }
 
   // The owner crashes after version 2 of block 0 has committed on servers 0 and 1, which do not know that.
@@ -24,11 +24,11 @@ class RecoveryTest : public AttachedGroupTest {
     partition_servers(first, {2});
     ASSERT_OK(first.write_block(0, 2));
     crash_host(first);
+    ASSERT_EQ(get_last_sequence(1), get_last_sequence(2) + 1);
   }
 
-  void crash_host(Host& host) {
-    host.restart_process();
-    heal_and_drop_traffic(host);
+  uint64_t get_last_sequence(size_t server_index) {
+    return get_replica_state(server_index, get_data_log()).last().sequence();
   }
 
   uint64_t take_over_and_read(Host& host, size_t unreachable_server_index) {

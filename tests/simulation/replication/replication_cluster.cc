@@ -131,6 +131,13 @@ void ReplicationCluster::heal_and_drop_traffic(Host& host) {
   simulation.get_topology().heal_partitions();
 }
 
+void ReplicationCluster::crash_host(Host& host) {
+  // In this order, because the sockets of a killed process may still deliver what they hold.
+  heal_and_drop_traffic(host);
+  host.restart_process();
+  simulation.run_for(10ms);
+}
+
 void ReplicationCluster::fence_replica(size_t server_index, uint64_t epoch) {
   const wire::StorageServer server = storage.get_server(server_index);
   wire::FenceRequest request;

@@ -66,6 +66,8 @@ struct ReplicationCluster {
   void reset_connections(sim::Node& client);
   // Ends all partitions. What `host` sent into them is lost.
   void heal_and_drop_traffic(Host& host);
+  // The same, and `host` restarts without a group.
+  void crash_host(Host& host);
   // Leaves a promise of `epoch` on one replica of the ownership log, as a takeover that crashed does.
   void fence_replica(size_t server_index, uint64_t epoch);
   // Updates `log` as etcd would be updated.
