@@ -54,12 +54,18 @@ The first version of that test also passed, but did not detect the removal of `l
 60 s of seeds. Its owners were never idle, so a rejected write revealed each takeover, and faults at random times almost never
 fell between two steps that are 0.4 ms apart. It now has idle periods and partitions at the steps of a handoff.
 
+Running the directed tests under 40 other seeds found one defect. In 2 of 800 races of three attaches, two succeeded: after a
+split vote, a retry saw the winner's promise but not yet its record, and fenced it. The lease wait kept that safe, but an attach
+had acted as a takeover. It used to yield to a promise without a record only on its first attempt, and now yields to every new one.
+
 ## Known limits
 
 These cost availability, not safety.
 
 - A takeover that fences a quorum and then dies ends the owner's ownership. So does a membership change that copies a failed
   takeover's promise to a quorum within the 5 s.
+- An attach whose probe saw a leftover minority promise can still displace a competitor that wins between that probe and its
+  fence. It then waits for the competitor's lease.
 - A destination does not reacquire. With a failed takeover's promise on one replica and another replica down, its `RESUMED`
   record waits for that server.
 - A source in doubt gives up on seeing a `RESUMED` record on any replica. If the destination crashed before that record

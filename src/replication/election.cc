@@ -8,7 +8,7 @@
 namespace handoff::replication {
 namespace {
 
-constexpr int kMaxAttemptCount = 4;
+constexpr int kMaxAttemptCount = 5;
 // Long enough for a competing attach to commit its record, so that the next probe names it as the owner.
 constexpr Duration kMinRetryDelay = 100ms;
 
@@ -52,8 +52,10 @@ Duration get_lease_wait(const Poll& poll) {
   return Duration(std::min<uint64_t>(remaining_ns, wire::kLeaseDuration.count()));
 }
 
-bool is_election_in_progress(const Poll& poll) {
-  return poll.get_max_promised_epoch() > poll.find_most_advanced()->state.last().epoch();
+// A promise without a record counts as abandoned if the previous attempt had already observed it.
+bool is_election_in_progress(const Poll& poll, uint64_t observed_epoch) {
+  return poll.get_max_promised_epoch() >
+         std::max(observed_epoch, poll.find_most_advanced()->state.last().epoch());
 }
 
 }  // namespace
@@ -82,30 +84,30 @@ Task<Result<std::vector<Poll>>> probe_logs(std::span<ReplicatedLog* const> logs)
 
 Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::OpenMode mode) {
   ReplicaSet& replicas = logs.front()->get_replicas();
-  uint64_t max_promised_epoch = 0;
-  for (int attempt_count = 1;; ++attempt_count) {
+  uint64_t observed_epoch = 0;
+  Failure failure = make_error(ErrorCode::kFailedPrecondition,
+                               "another host is acquiring the disk: log_id={}", replicas.get_log_id());
+  for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
     CO_ASSIGN_OR_RETURN(const auto polls, co_await probe_logs(logs));
     CO_RETURN_IF_ERROR(co_await check_mode(replicas, polls.front(), mode));
-    for (const Poll& poll : polls) {
-      max_promised_epoch = std::max(max_promised_epoch, poll.get_max_promised_epoch());
-    }
     const bool should_yield =
-        attempt_count == 1 && mode == wire::OPEN_MODE_ACQUIRE && is_election_in_progress(polls.front());
+        mode != wire::OPEN_MODE_TAKEOVER && is_election_in_progress(polls.front(), observed_epoch);
+    observed_epoch =
+        std::ranges::max_element(polls, {}, &Poll::get_max_promised_epoch)->get_max_promised_epoch();
     if (!should_yield) {
-      const uint64_t epoch = max_promised_epoch + kElectionEpochOffset;
-      Recovery recovery = co_await recover_log(replicas, epoch, max_promised_epoch);
+      const uint64_t epoch = observed_epoch + kElectionEpochOffset;
+      Recovery recovery = co_await recover_log(replicas, epoch, observed_epoch);
       if (recovery.tail) {
         co_await sleep_for(get_lease_wait(recovery.poll));
         co_return Election{epoch, std::move(*recovery.tail)};
       }
-      if (attempt_count == kMaxAttemptCount) {
-        co_return Failure(recovery.tail.error());
-      }
-      max_promised_epoch = std::max(epoch, recovery.poll.get_max_promised_epoch());
+      failure = Failure(recovery.tail.error());
+      observed_epoch = epoch;
     }
     const uint64_t jitter_ns = replicas.get_context().runtime.generate_random() % kMinRetryDelay.count();
     co_await sleep_for(kMinRetryDelay + Duration(jitter_ns));
   }
+  co_return failure;
 }
 
 }  // namespace handoff::replication

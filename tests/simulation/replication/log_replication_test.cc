@@ -177,7 +177,8 @@ TEST_F(LogReplicationTest, NeverReadsFromLaggingReplica) {
   ASSERT_OK(first.write_block(0, 2));
   partition_servers(second, {2});
   ASSERT_OK(complete_handoff(first, second));
-  crash_host(first);
+  heal_and_drop_traffic(first);
+  first.restart_process();
   partition_servers(second, {0, 1});
   simulation.get_topology().partition_nodes({&storage.get_node(2)},
                                             {&storage.get_node(0), &storage.get_node(1)});

@@ -199,5 +199,20 @@ TEST(ElectionTest, ConcurrentAttachesYieldOneOwner) {
   }
 }
 
+TEST(ElectionTest, AttachYieldsToEveryNewPromise) {
+  ReplicationCluster cluster;
+  cluster.partition_servers(cluster.first, {2});
+  cluster.fence_replica(0, 3);
+  cluster.first.open_group(cluster.layout);
+  cluster.first.node.spawn(
+      [&](Runtime&) -> Task<> { EXPECT_OK(co_await cluster.first.group->acquire(wire::OPEN_MODE_ACQUIRE)); });
+  cluster.simulation.run_for(90ms);
+  cluster.fence_replica(0, 6);
+
+  // The second attempt starts within 200 ms, and the third after that.
+  EXPECT_FALSE(cluster.simulation.run_until([&] { return cluster.first.group->get_epoch() > 0; }, 109ms));
+  EXPECT_TRUE(cluster.simulation.run_until([&] { return cluster.first.can_serve(); }, 250ms));
+}
+
 }  // namespace
 }  // namespace handoff::replication
