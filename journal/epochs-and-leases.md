@@ -41,14 +41,14 @@ recover twice in one epoch, and could put two different records at one position.
 `tests/simulation/replication/random_fault_test.cc` runs three hosts against four storage servers with kills, power loss, freezes,
 one-way partitions, resets, clock drift, membership changes and cancellation. After every event it checks that at most one host
 can serve. It checks every read for freshness, and progress and identical replicas after the faults end. Seeds 1 to 1,200 gave no
-violation.
+violation in 23,039 handoffs, 34,782 aborts, 4,683 reacquisitions by a source in doubt and 6,658 attaches or takeovers.
 
 | Removed guard | First seed with a violation |
 |---|---|
-| `commit_quorum`, `lease_wait`, `read_floor`, `tail_recovery` | 1 |
-| `lease_change_check` | 2 |
-| `resumed_record` | 12 |
-| `lease_check` | 13 |
+| `lease_wait`, `read_floor`, `tail_recovery` | 1 |
+| `lease_change_check` | 4 |
+| `commit_quorum` | 8 |
+| `lease_check`, `resumed_record` | 9 |
 
 The first version of that test also passed, but did not detect the removal of `lease_change_check` or `resumed_record` in 40 to
 60 s of seeds. Its owners were never idle, so a rejected write revealed each takeover, and faults at random times almost never
