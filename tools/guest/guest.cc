@@ -22,6 +22,8 @@ constexpr Duration kMaxGuestTime = std::chrono::years(30);
 
 int64_t get_nanoseconds() { return get_time().time_since_epoch().count(); }
 
+uint32_t hash_name(const std::string& name) { return compute_crc32c(std::as_bytes(std::span(name))); }
+
 bool have_write_conflict(const Request& first, const Request& second) {
   return first.is_mutation() && second.is_mutation() && first.disk_index == second.disk_index &&
          first.first_sector < second.get_end_sector() && second.first_sector < first.get_end_sector();
@@ -142,7 +144,7 @@ void Guest::initialize_state() {
   state_.set_boot_id(runtime.generate_random() | 1);
   state_.set_boot_epoch(config_.boot_epoch());
   const uint64_t seed = config_.spec().has_seed() ? config_.spec().seed() : runtime.generate_random();
-  state_.set_seed(hash_words(seed, compute_crc32c(std::as_bytes(std::span(config_.vm_name())))));
+  state_.set_seed(hash_words(seed, hash_name(config_.vm_name())));
   // The bursts of different VMs are out of phase.
   const Duration guest_time(state_.seed() % load_curve_.get_period().count());
   state_.set_guest_time_ns(guest_time.count());
@@ -228,8 +230,7 @@ TimePoint Guest::submit_arrivals() {
   }
   while (config_.spec().requests_per_second() > 0 &&
          in_flight_requests_.size() < config_.spec().queue_depth()) {
-    const TimePoint scheduled_time =
-        guest_time_origin_ + load_curve_.get_guest_time(state_.next_arrival_load());
+    const TimePoint scheduled_time = get_next_arrival_time();
     const Duration delay = get_time() - scheduled_time;
     if (delay < 0s) {
       return scheduled_time;
@@ -246,6 +247,16 @@ TimePoint Guest::submit_arrivals() {
     advance_arrival();
   }
   return kNoDeadline;
+}
+
+TimePoint Guest::get_next_arrival_time() const {
+  const TimePoint time = guest_time_origin_ + load_curve_.get_guest_time(state_.next_arrival_load());
+  if (config_.spec().arrival_tick_ns() == 0) {
+    return time;
+  }
+  // The ticks of different hosts are out of phase.
+  const uint64_t shifted_ns = time.time_since_epoch().count() + hash_name(environment_.host_name);
+  return time + Duration(align_up(shifted_ns, config_.spec().arrival_tick_ns()) - shifted_ns);
 }
 
 double Guest::get_backlog_count() const {

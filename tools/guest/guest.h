@@ -60,6 +60,7 @@ class Guest {
   void submit_initial_dirty_writes();
   TimePoint submit_flushes();
   TimePoint submit_arrivals();
+  TimePoint get_next_arrival_time() const;
   double get_backlog_count() const;
   void drop_arrivals(double count);
   void advance_arrival();

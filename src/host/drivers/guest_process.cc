@@ -27,8 +27,8 @@ GuestProcess::GuestProcess(std::vector<Runtime*> runtimes, const HostOptions& ho
   arguments = {options.program_path.empty() ? get_default_program_path() : options.program_path, "serve",
                "--host-name=" + host.name};
   for (size_t shard_index = 0; shard_index < runtimes_.size(); ++shard_index) {
-    addresses_.push_back(fmt::format("unix:{}/guest-{}.sock", host.socket_directory, shard_index));
-    arguments.push_back("--listen=" + addresses_.back());
+    socket_paths_.push_back(fmt::format("{}/guest-{}.sock", host.socket_directory, shard_index));
+    arguments.push_back("--listen=" + get_address(shard_index));
   }
   if (!options.history_directory.empty()) {
     arguments.push_back("--history-dir=" + options.history_directory);
@@ -49,14 +49,25 @@ Task<Result<>> GuestProcess::start_and_connect() {
                            command_.output_path);
     }
     if (!process_) {
-      CO_ASSIGN_OR_RETURN(process_, Subprocess::start(command_));
-      tasks_->spawn(watch_process());
+      CO_RETURN_IF_ERROR(start_process());
     }
     // The process listens on its addresses in order.
-    if (co_await runtimes_[0]->get_network().connect(addresses_.back())) {
+    if (co_await runtimes_[0]->get_network().connect(get_address(runtimes_.size() - 1))) {
       co_return {};
     }
   }
+}
+
+Result<> GuestProcess::start_process() {
+  // The kernel tears down an io_uring asynchronously, so the sockets of a dead process may still be
+  // listening.
+  for (const std::string& path : socket_paths_) {
+    std::error_code error;
+    std::filesystem::remove(path, error);
+  }
+  ASSIGN_OR_RETURN(process_, Subprocess::start(command_));
+  tasks_->spawn(watch_process());
+  return {};
 }
 
 Task<> GuestProcess::watch_process() {

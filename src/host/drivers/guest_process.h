@@ -20,16 +20,17 @@ class GuestProcess {
  public:
   GuestProcess(std::vector<Runtime*> runtimes, const HostOptions& host, const GuestProcessOptions& options);
 
-  const std::string& get_address(size_t shard_index) const { return addresses_[shard_index]; }
+  std::string get_address(size_t shard_index) const { return "unix:" + socket_paths_[shard_index]; }
   // Starts the process unless it is running, and returns when it accepts connections.
   Task<Result<>> ensure_running(size_t calling_shard_index);
 
  private:
   Task<Result<>> start_and_connect();
+  Result<> start_process();
   Task<> watch_process();
 
   const std::vector<Runtime*> runtimes_;
-  std::vector<std::string> addresses_;
+  std::vector<std::string> socket_paths_;
   SubprocessOptions command_;
   std::unique_ptr<Subprocess> process_;
   const std::shared_ptr<TaskScope> tasks_ = std::make_shared<TaskScope>();

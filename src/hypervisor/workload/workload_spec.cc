@@ -82,6 +82,7 @@ Result<> validate_timing(const wire::WorkloadSpec& spec) {
     RETURN_IF_ERROR(check_range("burst_duration_ns", spec.burst_duration_ns(), 0, spec.burst_period_ns()));
   }
   RETURN_IF_ERROR(check_range("queue_depth", spec.queue_depth(), 1, 256));
+  RETURN_IF_ERROR(check_range("arrival_tick_ns", spec.arrival_tick_ns(), 0, Duration(1s).count()));
   RETURN_IF_ERROR(check_range("flush_interval_ns", spec.flush_interval_ns(), 0, kMaxDurationNs));
   return check_range("precopy_duration_ns", spec.precopy_duration_ns(), 0, kMaxDurationNs);
 }

@@ -7,6 +7,7 @@
 #include "tests/simulator/memory_block_device.h"
 #include "tests/simulator/simulation.h"
 #include "tests/support/require_success.h"
+#include "tools/checker/boot_trace.h"
 #include "tools/checker/checker.h"
 #include "tools/checker/measurement/measurement.h"
 #include "tools/guest/guest_service.h"
@@ -257,6 +258,21 @@ TEST_F(GuestTest, OverloadKeepsOfferedLoadAndBoundsBacklog) {
   EXPECT_NEAR(result.offered_request_count, 40960, 400);
   EXPECT_LT(result.completed_request_count, 5000);
   EXPECT_NEAR(to_seconds(Duration(result.read_latency.get_max())), 1, 0.05);
+}
+
+TEST_F(GuestTest, ArrivalTickBatchesRequestsAtSameRate) {
+  add_disk();
+  spec_.set_requests_per_second(200);
+  spec_.set_read_share(1);
+  spec_.set_arrival_tick_ns(Duration(20ms).count());
+  boot_vm();
+  simulation_.run_for(10s);
+  const checker::History history = get_history();
+  const checker::BootTrace trace = decode_boot(history.get_boots().begin()->second);
+  ASSERT_NEAR(trace.requests.size(), 2000, 200);
+  for (const checker::TracedRequest& request : trace.requests) {
+    ASSERT_EQ(Duration(request.submit_time - trace.requests[0].submit_time) % 20ms, 0s);
+  }
 }
 
 TEST_F(GuestTest, IdleGuestExitsWhenExportIsRemoved) {

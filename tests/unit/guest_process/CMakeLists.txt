@@ -1,0 +1,2 @@
+handoff_add_test(guest_process_test handoff_host_drivers handoff_simulator nlohmann_json::nlohmann_json)
+add_dependencies(guest_process_test handoff-guest-test-build handoff-checker-test-build)
