@@ -5,6 +5,20 @@
 
 namespace handoff::engine {
 
+// A private copy of one log, for an export. Garbage collection relocates its data like that of the catalog.
+struct LogSnapshot {
+  struct RetainedSegment {
+    std::shared_ptr<File> file;
+    // The copies that were written there for this snapshot.
+    uint64_t copied_bytes = 0;
+  };
+
+  ExtentIndex index;
+  Catalog catalog{index};
+  // The segments to which the snapshot may refer.
+  std::map<SegmentId, RetainedSegment> segments;
+};
+
 // The components on which reads, checkpoints, garbage collection and transfers operate.
 struct Core : Context {
   Core(Runtime& runtime, FileSystem& file_system, std::unique_ptr<KeyValueStore> store, EngineOptions options)
@@ -20,6 +34,7 @@ struct Core : Context {
   Catalog catalog{index};
   SegmentPool segments{*this};
   LogWriter writer{*this, segments};
+  std::vector<std::shared_ptr<LogSnapshot>> snapshots;
 };
 
 // Factors for is_index_backlog_below. Bulk traffic stops first, so that it delays nothing else.

@@ -167,18 +167,12 @@ class LogStructuredEngine final : public Engine {
     const uint64_t drop_count = log.get_drop_count();
     CO_ASSIGN_OR_RETURN(const StoredLog* stored_log, co_await log.wait_for_stored_log(std::max(
                                                          min_sequence, log.get_state().applied.sequence)));
-    while (true) {
-      const uint64_t checkpoint_count = core_.statistics.checkpoint_count;
-      Result<T> result = co_await function(core_, *stored_log, argument);
-      if (log.get_drop_count() != drop_count) {
-        co_return make_unknown_log_error(log_id);
-      }
-      // kUnavailable means that a checkpoint released a segment after its data was overwritten or relocated.
-      if (result || result.error().code != ErrorCode::kUnavailable ||
-          core_.statistics.checkpoint_count == checkpoint_count) {
-        co_return std::move(result);
-      }
+    Result<T> result =
+        co_await retry_if_relocated(core_, [&] { return function(core_, *stored_log, argument); });
+    if (log.get_drop_count() != drop_count) {
+      co_return make_unknown_log_error(log_id);
     }
+    co_return std::move(result);
   }
 
   Core core_;

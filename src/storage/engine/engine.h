@@ -7,7 +7,7 @@
 
 namespace handoff::engine {
 
-// A snapshot of one log's durable state. It delays the reuse of space; if the pool needs that space,
+// A snapshot of one log's durable state. It keeps overwritten data; if that fills the pool,
 // reads fail with kUnavailable. Calls may overlap and be repeated. It must not outlive its engine.
 class Export {
  public:

@@ -156,12 +156,12 @@ Result<ExtentMaps> find_entries_at(const KeyValueSnapshot& snapshot, const Exten
 
 }  // namespace
 
-IndexView IndexView::copy_maps(std::span<const MapId> map_ids) const {
-  IndexView copy{snapshot, std::make_shared<IndexDelta>()};
+ExtentMaps IndexView::copy_changes(std::span<const MapId> map_ids) const {
+  ExtentMaps changes;
   for (const MapId map_id : map_ids) {
-    apply_deltas(*this, map_id, kWholeDisk, copy.first_delta->maps[map_id]);
+    apply_deltas(*this, map_id, kWholeDisk, changes[map_id]);
   }
-  return copy;
+  return changes;
 }
 
 std::vector<StoredExtent> IndexView::get_current_parts(MapId map_id, const StoredExtent& extent) const {

@@ -39,8 +39,8 @@ struct IndexView {
   std::shared_ptr<const KeyValueSnapshot> snapshot;
   std::shared_ptr<IndexDelta> first_delta;
 
-  // Returns a view of the present contents of these maps, which later changes do not affect.
-  IndexView copy_maps(std::span<const MapId> map_ids) const;
+  // Returns the changes of these maps that `snapshot` lacks.
+  ExtentMaps copy_changes(std::span<const MapId> map_ids) const;
   // Returns the parts of `extent` whose version is current. Precondition: it was current at some time
   // during this view's lifetime.
   std::vector<StoredExtent> get_current_parts(MapId map_id, const StoredExtent& extent) const;

@@ -15,9 +15,18 @@ Task<Result<ExtentData>> read_extent_data(Core& core, std::span<const StoredExte
 // Returns kNotFound unless `sequence` is in the tail. `log` is not used after the first suspension.
 Task<Result<Record>> read_stored_record(Core& core, const StoredLog& log, uint64_t sequence);
 
+// A log of the engine's catalog, or of a snapshot.
+struct RewriteTarget {
+  std::shared_ptr<LogSnapshot> snapshot;
+  LogKey key;
+};
+
 // Submits a new copy of data extents that a scan of `view` returned, on the background stream. Once it is
 // durable, the index points to it wherever the version has not changed.
-void submit_rewrite(Core& core, IndexView view, LogKey owner, MapId map_id, ExtentData data,
-                    wire::TrafficClass traffic_class);
+void rewrite_extents(Core& core, const RewriteTarget& target, IndexView view, MapId map_id,
+                     const ExtentData& data, wire::TrafficClass traffic_class);
+// The same for the tail record whose payload is at old_address.
+void rewrite_tail_record(Core& core, const RewriteTarget& target, Address old_address, const ExtentData& data,
+                         wire::TrafficClass traffic_class);
 
 }  // namespace handoff::engine

@@ -10,6 +10,8 @@ constexpr size_t kMaxVictimCount = 16;
 // The share of the reclaimed space that throttled appends get. The rest makes the free space grow.
 constexpr double kAdvanceFraction = 0.75;
 constexpr Duration kRetryInterval = 10s;
+// A snapshot's relocated extents are in memory. Beyond this count it loses data, and its export fails.
+constexpr size_t kMaxSnapshotExtentCount = 1 << 20;
 
 }  // namespace
 
@@ -52,6 +54,12 @@ Task<Result<>> GarbageCollector::run_passes() {
       CO_ASSIGN_OR_RETURN(was_useful, co_await run_pass());
     }
     pass_.reset();
+    if (core_.segments.is_space_below(SpaceLevel::kFull)) {
+      // An export can be repeated, so it must not keep the pool full.
+      for (const std::shared_ptr<LogSnapshot>& snapshot : core_.snapshots) {
+        snapshot->segments.clear();
+      }
+    }
     examined_checkpoint_count_ = core_.statistics.checkpoint_count;
     core_.progress.notify_all();
   }
@@ -60,10 +68,12 @@ Task<Result<>> GarbageCollector::run_passes() {
 // Returns true if the pass freed space, or found a segment to skip.
 Task<Result<bool>> GarbageCollector::run_pass() {
   const uint64_t initial_used_bytes = core_.segments.get_used_bytes();
-  for (const Victim& victim : pass_->victims) {
-    CO_RETURN_IF_ERROR(co_await relocator_.relocate_segment(victim.segment_id));
+  CO_RETURN_IF_ERROR(co_await relocate_victims(nullptr));
+  if (core_.segments.is_space_below(SpaceLevel::kLow)) {
+    for (const std::shared_ptr<LogSnapshot>& snapshot : std::vector(core_.snapshots)) {
+      CO_RETURN_IF_ERROR(co_await relocate_victims(snapshot));
+    }
   }
-  CO_RETURN_IF_ERROR(co_await relocator_.wait_until_durable());
   CO_RETURN_IF_ERROR(co_await checkpointer_.force_checkpoint());
 
   const uint64_t appended_bytes = core_.statistics.appended_bytes - pass_->initial_statistics.appended_bytes;
@@ -78,13 +88,46 @@ Task<Result<bool>> GarbageCollector::run_pass() {
   co_return was_useful;
 }
 
+Task<Result<>> GarbageCollector::relocate_victims(std::shared_ptr<LogSnapshot> snapshot) {
+  SegmentRelocator relocator(core_, snapshot);
+  for (const Victim& victim : pass_->victims) {
+    if (snapshot ? snapshot->segments.contains(victim.segment_id) &&
+                       snapshot->index.get_changed_count() < kMaxSnapshotExtentCount
+                 : core_.segments.get_live_bytes().contains(victim.segment_id)) {
+      CO_RETURN_IF_ERROR(co_await relocator.relocate_segment(victim.segment_id));
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await relocator.wait_until_durable());
+  if (snapshot) {
+    for (const Victim& victim : pass_->victims) {
+      snapshot->segments.erase(victim.segment_id);
+    }
+  }
+  co_return {};
+}
+
+// On low space this includes the segments that snapshots retain, whose byte counts are lower bounds.
+SegmentUsage GarbageCollector::get_referenced_bytes() const {
+  SegmentUsage usage = core_.segments.get_live_bytes();
+  if (core_.segments.is_space_below(SpaceLevel::kLow)) {
+    for (const std::shared_ptr<LogSnapshot>& snapshot : core_.snapshots) {
+      for (const auto& [segment_id, segment] : snapshot->segments) {
+        if (core_.segments.find_segment(segment_id) != nullptr) {
+          usage[segment_id] += std::max(segment.copied_bytes, kSectorSize);
+        }
+      }
+    }
+  }
+  return usage;
+}
+
 // Returns the segments that are worth relocating, the best first.
 std::vector<GarbageCollector::Victim> GarbageCollector::find_victims() const {
   const SegmentPool& segments = core_.segments;
   const bool is_space_low = segments.is_space_below(SpaceLevel::kLow);
   std::vector<Victim> victims;
   uint64_t garbage_bytes = 0;
-  for (const auto& [segment_id, live_bytes] : segments.get_live_bytes()) {
+  for (const auto& [segment_id, live_bytes] : get_referenced_bytes()) {
     const auto retry = retry_times_.find(segment_id);
     if (segment_id >= segments.get_replay_segment_id() ||
         (retry != retry_times_.end() && retry->second > get_time())) {

@@ -38,13 +38,14 @@ class GarbageCollector {
 
   Task<Result<>> run_passes();
   Task<Result<bool>> run_pass();
+  Task<Result<>> relocate_victims(std::shared_ptr<LogSnapshot> snapshot);
+  SegmentUsage get_referenced_bytes() const;
   std::vector<Victim> find_victims() const;
   std::optional<Pass> plan_pass() const;
   uint64_t get_relocated_bytes() const;
 
   Core& core_;
   Checkpointer& checkpointer_;
-  SegmentRelocator relocator_{core_};
   std::optional<Pass> pass_;
   uint64_t examined_checkpoint_count_ = 0;
   // When to try again the segments that a pass could not empty, for example because of corrupt data.

@@ -79,40 +79,50 @@ ExtentData match_versions(std::span<const StoredExtent> local_extents, const Ext
 
 class LogExport final : public Export {
  public:
-  LogExport(Core& core, const StoredLog& log)
-      : core_(core), log_(log), view_(core.index.get_view().copy_maps(log.map_ids)) {
+  LogExport(Core& core, const StoredLog& log) : core_(core) {
+    const IndexView& view = core.index.get_view();
+    snapshot_->index.finish_checkpoint(view.snapshot, view.copy_changes(log.map_ids));
+    snapshot_->catalog.restore_logs({{{.log_id = log.log_id}, log}}, 0);
     for (const auto& [segment_id, segment] : core.segments.get_segments()) {
       if (segment_id >= core.segments.get_replay_segment_id() ||
           core.segments.get_live_bytes().contains(segment_id)) {
-        retained_files_.push_back(segment.file);
+        snapshot_->segments[segment_id].file = segment.file;
       }
     }
+    core.snapshots.push_back(snapshot_);
   }
 
-  const LogState& get_state() const override { return log_.state; }
+  ~LogExport() override { std::erase(core_.snapshots, snapshot_); }
+
+  const LogState& get_state() const override { return get_log().state; }
 
   Task<Result<ExportPage>> read_page(uint64_t after_sequence, uint64_t offset) override {
-    const ScanQuery query{.map_ids = log_.map_ids,
+    return retry_if_relocated(core_, [=, this] { return try_read_page(after_sequence, offset); });
+  }
+
+  Task<Result<Record>> read_tail_record(uint64_t sequence) override {
+    return retry_if_relocated(core_, [=, this] { return read_stored_record(core_, get_log(), sequence); });
+  }
+
+ private:
+  const StoredLog& get_log() const { return snapshot_->catalog.get_logs().begin()->second; }
+
+  Task<Result<ExportPage>> try_read_page(uint64_t after_sequence, uint64_t offset) {
+    const ScanQuery query{.map_ids = get_log().map_ids,
                           .range = {offset, kMaxDiskSize - offset},
                           .min_sequence = after_sequence + 1};
     CO_RETURN_IF_ERROR(wire::validate_range(query.range));
-    if (after_sequence >= log_.state.applied.sequence) {
+    if (after_sequence >= get_state().applied.sequence) {
       co_return ExportPage{.next_offset = kMaxDiskSize};
     }
-    CO_ASSIGN_OR_RETURN(const ScanResult scan, co_await scan_extents(core_, view_, query));
+    CO_ASSIGN_OR_RETURN(const ScanResult scan,
+                        co_await scan_extents(core_, snapshot_->index.get_view(), query));
     CO_ASSIGN_OR_RETURN(ExtentData data, co_await read_extent_data(core_, scan.extents));
     co_return ExportPage{std::move(data), scan.end_offset};
   }
 
-  Task<Result<Record>> read_tail_record(uint64_t sequence) override {
-    return read_stored_record(core_, log_, sequence);
-  }
-
- private:
   Core& core_;
-  StoredLog log_;
-  IndexView view_;
-  std::vector<std::shared_ptr<File>> retained_files_;
+  std::shared_ptr<LogSnapshot> snapshot_ = std::make_shared<LogSnapshot>();
 };
 
 }  // namespace
@@ -178,8 +188,8 @@ Task<Result<uint64_t>> repair_extents(Core& core, const StoredLog& log, ExtentDa
     offset = scan.end_offset;
     ExtentData matched = match_versions(scan.extents, peer_extents, payload);
     matched_bytes += get_total_size(matched.payload);
-    submit_rewrite(core, std::move(view), {.log_id = log.log_id}, map_id, std::move(matched),
-                   wire::TRAFFIC_CLASS_REPAIR);
+    rewrite_extents(core, {.key = {.log_id = log.log_id}}, std::move(view), map_id, matched,
+                    wire::TRAFFIC_CLASS_REPAIR);
   }
   CO_RETURN_IF_ERROR(
       co_await core.writer.wait_until_durable(kBackgroundStreamId, wire::TRAFFIC_CLASS_REPAIR));

@@ -96,7 +96,8 @@ Result<uint64_t> validate_extents(std::span<const VersionedExtent> extents) {
   uint64_t previous_end = 0;
   for (const VersionedExtent& extent : extents) {
     RETURN_IF_ERROR(wire::validate_range(extent.range));
-    if (extent.range.offset < previous_end || extent.kind == ExtentKind::kUnallocated) {
+    if (extent.range.offset < previous_end ||
+        (extent.kind != ExtentKind::kData && extent.kind != ExtentKind::kZero)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "extent is unsorted, overlapping or unallocated: offset={}", extent.range.offset);
     }

@@ -265,12 +265,13 @@ bool SegmentPool::release_segments() {
                     live->first);
       ++live;
       ++entry;
-    } else if (segment.file.use_count() > 1 && !is_space_below(SpaceLevel::kLow)) {
+    } else if (segment.file.use_count() > 1 && !is_space_below(SpaceLevel::kExhausted)) {
       has_retained_segment = true;
       ++entry;
     } else {
       free_files_.push_back({segment_id, segment.size});
       sealed_bytes_ -= segment.size;
+      ++released_count_;
       entry = segments_.erase(entry);
     }
   }

@@ -6,7 +6,7 @@
 namespace handoff::engine {
 
 struct Segment {
-  // Another reference to the file delays the segment's reuse, unless space is short.
+  // Another reference to the file delays the segment's reuse, unless the space is exhausted.
   std::shared_ptr<File> file;
   uint64_t size = 0;
 };
@@ -46,6 +46,7 @@ class SegmentPool {
   // Adopts the references of a durable checkpoint. It also needs every segment from replay_segment_id on.
   void set_references(SegmentUsage live_bytes, SegmentId replay_segment_id);
   const SegmentUsage& get_live_bytes() const { return live_bytes_; }
+  uint64_t get_released_count() const { return released_count_; }
   SegmentId get_replay_segment_id() const { return replay_segment_id_; }
   // True if a checkpoint would let more segments be examined for reclamation.
   bool has_uncheckpointed_segments() const { return get_segment_id(head_address_) > replay_segment_id_; }
@@ -85,6 +86,7 @@ class SegmentPool {
   std::vector<FreeFile> free_files_;
   SegmentUsage live_bytes_;
   SegmentId replay_segment_id_ = 0;
+  uint64_t released_count_ = 0;
   Address head_address_ = 0;
   // The end of the last batch for which the writer has waited.
   Address required_address_ = 0;

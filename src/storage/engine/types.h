@@ -15,7 +15,7 @@
 namespace handoff::engine {
 
 struct EngineOptions {
-  // Holds the data log's segment files, and nothing else. Created if it is missing.
+  // Holds the data log's files, and nothing else. Created if it is missing.
   std::string directory;
   // The limit for this shard's data log. With 0, only the file system's free space limits it.
   uint64_t capacity_bytes = 0;
