@@ -153,9 +153,11 @@ std::vector<GarbageCollector::Victim> GarbageCollector::find_victims() const {
 std::optional<GarbageCollector::Pass> GarbageCollector::plan_pass() const {
   const SegmentPool& segments = core_.segments;
   Pass pass{.initial_free_bytes = segments.get_free_bytes(), .initial_statistics = core_.statistics};
+  // Some of the garbage may be in use by a snapshot, so appends must not get much of it in advance.
+  const uint64_t max_garbage_bytes = segments.get_reserve_bytes() / (core_.snapshots.empty() ? 1 : 4);
   for (const Victim& victim : find_victims()) {
     if (!pass.victims.empty() && (pass.live_bytes + victim.live_bytes > pass.initial_free_bytes / 4 ||
-                                  pass.garbage_bytes >= segments.get_reserve_bytes())) {
+                                  pass.garbage_bytes >= max_garbage_bytes)) {
       break;
     }
     pass.victims.push_back(victim);

@@ -147,7 +147,7 @@ void LogWriter::complete_write(const QueuedWrite& write) {
 // half of the device's time moves data.
 void LogWriter::adapt_target_size(uint64_t batch_size, Duration latency) {
   if (batch_size < kMinBatchTargetSize * 3 / 2) {
-    base_latency_ += (latency - base_latency_) / (base_latency_ == 0s ? 1 : 8);
+    base_latency_ = base_latency_ == 0s ? latency : std::min(latency, base_latency_ + base_latency_ / 64);
   }
   if (batch_size >= target_size_) {
     const double transfer_seconds = to_seconds(std::max<Duration>(latency - base_latency_, 1us));

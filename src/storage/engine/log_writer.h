@@ -59,7 +59,7 @@ class LogWriter {
   uint64_t last_ticket_ = 0;
   uint64_t pending_bytes_ = 0;
   uint64_t target_size_ = 256 * kKiB;
-  // The average latency of small batches: the cost of a sync without its transfer.
+  // A slowly rising minimum of the latency of small batches: a sync without transfer or queueing.
   Duration base_latency_{};
   // A switchover does not share its batch with bulk data, unless the previous batch also left that out.
   bool is_bulk_postponed_ = false;
