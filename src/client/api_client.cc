@@ -47,6 +47,8 @@ Result<> invoke_method(const std::shared_ptr<grpc::Channel>& channel, std::strin
 }
 
 Result<> probe_leader(const std::shared_ptr<grpc::Channel>& channel, Duration timeout) {
+  // A call on a failed channel returns at once, and gRPC advances a reconnection only while a thread waits.
+  channel->WaitForConnected(gpr_time_from_nanos(kProbeInterval.count(), GPR_TIMESPAN));
   wire::Empty response;
   return invoke_method(channel, "CheckLeader", timeout, wire::Empty(), response);
 }
@@ -68,10 +70,10 @@ Result<std::shared_ptr<grpc::Channel>> ApiClient::find_leader() const {
   std::vector<std::string> failures(channels_.size());
   Duration probe_timeout = kInitialProbeTimeout;
   for (size_t attempt = 0; attempt < channels_.size() || TimePoint::clock::now() < deadline; ++attempt) {
+    const size_t index = (first_index + attempt) % channels_.size();
     if (attempt >= channels_.size()) {
       std::this_thread::sleep_for(kProbeInterval);
     }
-    const size_t index = (first_index + attempt) % channels_.size();
     const Result<> probe = probe_leader(channels_[index], std::clamp(deadline - TimePoint::clock::now(),
                                                                      kInitialProbeTimeout, probe_timeout));
     if (probe) {

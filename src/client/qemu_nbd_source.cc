@@ -82,25 +82,28 @@ class QemuNbdSource final : public ImageSource {
         server_, Subprocess::start({.arguments = {"qemu-nbd", "--read-only", "--socket", socket_path, image},
                                     .output_path = log_path,
                                     .inherited_descriptors = {descriptor}}));
+    const Result<> connected = co_await connect_to_server(socket_path);
+    if (connected) {
+      co_return {};
+    }
+    CO_ASSIGN_OR_RETURN(const Buffer log,
+                        co_await read_file(shards_->get_runtime(0).get_file_system(), log_path));
+    co_return make_error(
+        ErrorCode::kInvalidArgument, "cannot decode the {} image: {}", format,
+        log.empty() ? connected.error().message : boost::trim_copy(std::string(log.as_string_view())));
+  }
+
+  Task<Result<>> connect_to_server(std::string socket_path) {
     CO_ASSIGN_OR_RETURN(const auto process, uring::ProcessHandle::open(server_->get_identity()));
     while (!process.has_exited()) {
-      if (co_await connect_to_server(socket_path)) {
+      if (auto stream = co_await shards_->get_runtime(0).get_network().connect("unix:" + socket_path)) {
+        CO_ASSIGN_OR_RETURN(device_, co_await nbd::open_export(std::move(*stream), "", kRequestTimeout));
+        size_ = device_->get_size();
         co_return {};
       }
       co_await sleep_for(kConnectRetryInterval);
     }
-    CO_ASSIGN_OR_RETURN(const Buffer log,
-                        co_await read_file(shards_->get_runtime(0).get_file_system(), log_path));
-    co_return make_error(ErrorCode::kInvalidArgument, "not a valid {} image: {}", format,
-                         boost::trim_copy(std::string(log.as_string_view())));
-  }
-
-  Task<Result<>> connect_to_server(std::string socket_path) {
-    CO_ASSIGN_OR_RETURN(auto stream,
-                        co_await shards_->get_runtime(0).get_network().connect("unix:" + socket_path));
-    CO_ASSIGN_OR_RETURN(device_, co_await nbd::open_export(std::move(stream), "", kRequestTimeout));
-    size_ = device_->get_size();
-    co_return {};
+    co_return make_error(ErrorCode::kUnavailable, "qemu-nbd exited");
   }
 
   const std::unique_ptr<ShardGroup> shards_;

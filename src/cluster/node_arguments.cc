@@ -73,11 +73,7 @@ DaemonOptions make_default_options(const ClusterState& state, NodeRole role) {
   if (role != NodeRole::kEtcd) {
     return {{"controller", join_nodes(state, NodeRole::kController, &Node::listen_address)}};
   }
-  DaemonOptions options{{"logger", "zap"},
-                        {"log-level", "warn"},
-                        {"enable-grpc-gateway", "false"},
-                        {"auto-compaction-mode", "revision"},
-                        {"auto-compaction-retention", "1000"}};
+  DaemonOptions options{{"logger", "zap"}, {"log-level", "warn"}, {"enable-grpc-gateway", "false"}};
   // A single member waits for one election timeout at each start, and cannot lose an election.
   if (state.list_nodes(NodeRole::kEtcd).size() == 1) {
     options.insert({{"heartbeat-interval", "20"}, {"election-timeout", "100"}});

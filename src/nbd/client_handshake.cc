@@ -57,12 +57,14 @@ Task<Result<uint64_t>> run_client_handshake(Channel& channel, std::string export
   const BufferList go_request{name, encode_fields(info_count, BigEndian16(kInfoBlockSize))};
   CO_ASSIGN_OR_RETURN(const ExportInfo info,
                       co_await negotiate_option(channel, kOptionGo, go_request, export_name));
-  constexpr uint16_t kRequiredFlags =
-      kExportHasFlags | kExportSendFlush | kExportSendFua | kExportSendWriteZeroes | kExportSendDontFragment;
-  if ((info.flags & kRequiredFlags) != kRequiredFlags) {
+  constexpr uint16_t kWriteFlags = kExportSendFlush | kExportSendFua | kExportSendWriteZeroes;
+  const bool is_read_only = (info.flags & kExportReadOnly) != 0;
+  const uint16_t required_flags =
+      kExportHasFlags | kExportSendDontFragment | (is_read_only ? 0 : kWriteFlags);
+  if ((info.flags & required_flags) != required_flags) {
     co_return make_error(ErrorCode::kProtocolError,
                          "NBD export lacks a feature: export_name={} flags={:#x} required_flags={:#x}",
-                         export_name, info.flags.value(), kRequiredFlags);
+                         export_name, info.flags.value(), required_flags);
   }
   co_return info.size.value();
 }

@@ -53,6 +53,7 @@ enum InfoType : uint16_t { kInfoExport = 0, kInfoBlockSize = 3 };
 
 enum ExportFlag : uint16_t {
   kExportHasFlags = 1 << 0,
+  kExportReadOnly = 1 << 1,
   kExportSendFlush = 1 << 2,
   kExportSendFua = 1 << 3,
   kExportSendTrim = 1 << 5,

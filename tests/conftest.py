@@ -1,0 +1,50 @@
+"""Fixtures for the tests that run real processes."""
+
+import contextlib
+import itertools
+import shutil
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness.cluster import Cluster  # noqa: E402
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    """Adds the nodes' log tails to the report of a failed test."""
+    report = (yield).get_result()
+    if report.failed:
+        for cluster in getattr(item, "clusters", []):
+            report.sections.append((f"logs in {cluster.directory}", cluster.format_log_tails()))
+
+
+@pytest.fixture
+def make_cluster(request, tmp_path):
+    """A factory of clusters that are not yet started. They are destroyed after the test."""
+    request.node.clusters = []
+    indexes = itertools.count()
+    with contextlib.ExitStack() as cleanup:
+        def add_cluster(directory=None, **cluster_options):
+            cluster = Cluster(directory or tmp_path / f"cluster-{next(indexes)}", **cluster_options)
+            request.node.clusters.append(cluster)
+            cleanup.callback(cluster.destroy)
+            return cluster
+
+        yield add_cluster
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    """A running cluster with 3 hosts and 3 storage servers."""
+    return make_cluster().start("--hosts", 3)
+
+
+@pytest.fixture
+def scratch_directory(tmp_path):
+    """A directory for large files. Unlike tmp_path, it is deleted after the test."""
+    directory = tmp_path / "scratch"
+    directory.mkdir()
+    yield directory
+    shutil.rmtree(directory)

@@ -1,0 +1,1 @@
+"""Runs the built programs and local clusters for the pytest tests."""

@@ -1,0 +1,99 @@
+"""A local cluster that is driven through the handoff program."""
+
+import contextlib
+import json
+import os
+import re
+import shutil
+import signal
+from pathlib import Path
+
+from harness.polling import wait_until
+from harness.programs import Cli, get_program_path, run_program
+
+LOG_TAIL_LINE_COUNT = 25
+
+
+class Cluster(Cli):
+    def __init__(self, directory, program_directory="bin"):
+        self.directory = Path(directory)
+        self.config_path = self.directory / "config.toml"
+        self.state_path = self.directory / "cluster.state"
+        self.history_directory = self.directory / "history"
+        super().__init__(self.config_path, program_directory)
+
+    def start(self, *arguments, **run_options):
+        """Runs `cluster up`, which also restarts the nodes that are down. They inherit `environment`."""
+        self.run_json("cluster", "up", "--dir", self.directory,
+                      "--host-option", f"history-dir={self.history_directory}", *arguments, **run_options)
+        return self
+
+    def stop(self, *arguments):
+        return self.run_json("cluster", "down", "--dir", self.directory, *arguments)
+
+    def destroy(self):
+        """Kills every process, and deletes everything except the logs."""
+        if self.state_path.exists():
+            self.stop("--timeout", 0)
+            self.state_path.unlink()
+            shutil.rmtree(self.directory / "data", ignore_errors=True)
+            shutil.rmtree(self.history_directory, ignore_errors=True)
+
+    def get_nodes(self):
+        """Returns the nodes of `cluster status` by name."""
+        return {node["name"]: node for node in self.run_json("cluster", "status")["nodes"]}
+
+    def signal_nodes(self, signal_number, *names):
+        """Returns the PIDs."""
+        nodes = self.get_nodes()
+        pids = {nodes[name]["pid"] for name in names}
+        for pid in pids:
+            os.kill(pid, signal_number)
+        return pids
+
+    def kill_nodes(self, *names, signal_number=signal.SIGKILL):
+        pids = self.signal_nodes(signal_number, *names)
+        wait_until(lambda: not pids & self.list_pids(), f"{names} have exited")
+
+    def list_pids(self):
+        """Returns the PIDs of the nodes and of their descendants."""
+        cluster_id = re.search(r'cluster_id: "(\w+)"', self.state_path.read_text())[1]
+        pids = set()
+        for path in Path("/proc").iterdir():
+            with contextlib.suppress(OSError):
+                if f"HANDOFF_LOCAL_CLUSTER={cluster_id}".encode() in (path / "environ").read_bytes():
+                    pids.add(int(path.name))
+        return pids
+
+    def attach_new_disk(self, name, host="host-0", size="64M", base=None):
+        self.run_json("disk", "create", name, "--size", size, *(["--base", base] if base else []))
+        return self.run_json("disk", "attach", name, "--host", host)
+
+    def create_workload_vm(self, name, host="host-0", disk_count=1, **settings):
+        """Also creates the disks <name>-0 and so on. `settings` are those of --workload."""
+        disks = [f"{name}-{index}" for index in range(disk_count)]
+        for disk in disks:
+            self.run_json("disk", "create", disk, "--size", "1G")
+        return self.run_json("vm", "create", name, "--host", host, "--disk", *disks, "--driver", "workload",
+                             *(f"--workload={key}={value}" for key, value in settings.items()))
+
+    def read_workload_status(self, name):
+        return dict(re.findall(r"(\w+)=(\S+)", self.run_json("vm", "console", name)["output"]))
+
+    def wait_for_requests(self, name, request_count=20):
+        """Waits until a workload VM has made request_count more requests."""
+        expected_count = int(self.read_workload_status(name)["requests"]) + request_count
+        wait_until(lambda: int(self.read_workload_status(name)["requests"]) >= expected_count,
+                   f"{name} has made {expected_count} requests")
+
+    def check_history(self, *arguments):
+        """Asserts that handoff-checker finds no violation, and returns its report. Stop the VMs first."""
+        checker = get_program_path("handoff-checker")
+        return json.loads(run_program(checker, "--json", self.history_directory, *arguments).stdout)
+
+    def format_log_tails(self):
+        lines = []
+        for path in sorted(self.directory.glob("logs/*.log")):
+            lines.append(f"--- {path.name}")
+            lines += path.read_text(errors="replace").splitlines()[-LOG_TAIL_LINE_COUNT:]
+        return "\n".join(lines)
