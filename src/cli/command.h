@@ -28,6 +28,7 @@ struct CommandGroup {
 std::vector<CommandGroup> make_command_groups();
 
 // One file defines each.
+CommandGroup make_bench_commands();
 CommandGroup make_cert_commands();
 CommandGroup make_cluster_commands();
 CommandGroup make_completion_commands();

@@ -1,0 +1,2 @@
+handoff_add_subdirectories(.)
+handoff_add_library(handoff_bench handoff_bench_faults handoff_bench_report)

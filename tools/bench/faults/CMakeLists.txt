@@ -1,0 +1,1 @@
+handoff_add_library(handoff_bench_faults handoff_bench_run)

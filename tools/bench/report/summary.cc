@@ -1,0 +1,112 @@
+#include "common/units.h"
+#include "tools/bench/report/sections.h"
+
+namespace handoff::bench {
+namespace {
+
+// In a template, {path} stands for that field of the result, with the unit that its keys imply.
+constexpr std::pair<std::string_view, std::string_view> kRows[] = {
+    {"Scenario", "{scenario}, seed {seed}"},
+    {"Fleet", "{fleet.hosts} hosts, {fleet.storage_servers} storage servers, {fleet.vms} VMs"},
+    {"Guest pause", "p50 {pause_ms.p50}, p99 {pause_ms.p99}, max {pause_ms.max} ({pause_ms.count} pauses)"},
+    {"  Host-side bound", "p50 {host_pause_ms.p50}, p99 {host_pause_ms.p99}, max {host_pause_ms.max}"},
+    {"  Phases, p50",
+     "release {phase_ms.release.p50}, acquire {phase_ms.acquire.p50}, commit {phase_ms.commit.p50}"},
+    {"  Phases, p99",
+     "release {phase_ms.release.p99}, acquire {phase_ms.acquire.p99}, commit {phase_ms.commit.p99}"},
+    {"Migrations",
+     "{migrations.completed} completed, {migrations.aborted} aborted, {migrations.refused} refused, "
+     "{migrations.cancelled} cancelled, {migrations.failed} failed"},
+    {"",
+     "{attempts_per_vm.mean} attempts per VM, {vms_left_behind} VMs left behind, {migrations_per_hour} per "
+     "hour"},
+    {"Drain time", "{drain_seconds} for {dirty_bytes_at_start} dirty; floor {drain_floor_seconds}"},
+    {"Migrating guests",
+     "longest stall {migrating_guests.longest_stall_ms}, completed/offered load "
+     "{migrating_guests.throughput_ratio}"},
+    {"  Read p99",
+     "{migrating_guests.read_p99_ms.before} before, {migrating_guests.read_p99_ms.after_resume} after "
+     "resume"},
+    {"Bystander read p99", "{bystanders.read_p99_ms.before} before, {bystanders.read_p99_ms.during} during"},
+    {"Bystander flush p99",
+     "{bystanders.flush_p99_ms.before} before, {bystanders.flush_p99_ms.during} during"},
+    {"Cache hit ratio",
+     "{cache.hit_ratio.before} before, {cache.hit_ratio.after_resume} on destinations after resume"},
+    {"Base images", "{base_refetch_bytes} read from storage, {cache.base_evicted_bytes} evicted"},
+    {"Storage reads",
+     "{storage.read_bytes_per_second.before} before, {storage.read_bytes_per_second.during} during"},
+    {"Storage writes",
+     "amplification {storage.write_amplification}, {storage.stale_epoch_rejections} stale-epoch rejections"},
+    {"Checked",
+     "{checks.checked_read_count} reads, {checks.audited_bytes} on {checks.audited_disk_count} disks, the "
+     "replicas of {checks.compared_log_count} logs"},
+    {"VMs", "{vms_stuck} stuck, {vms_running_twice} running twice, {vm_restart_count} restarts"},
+};
+constexpr std::string_view kUsageTemplate =
+    "peak {peak_process_memory_bytes} and {peak_process_descriptors} descriptors per process; CPU "
+    "{cpu_seconds}";
+constexpr std::string_view kDeliveryTemplate =
+    "{delayed_bytes} delivered late, {replayed_bytes} of it replayed; {stale_epoch_rejections} stale-epoch "
+    "rejections";
+
+std::string format_field(const Json& value, const std::string& path) {
+  if (!value.is_number()) {
+    return value.is_null() ? "n/a" : value.get<std::string>();
+  }
+  const auto contains = [&](std::string_view part) { return path.find(part) != std::string::npos; };
+  if (contains("bytes")) {
+    return contains("per_second") ? format_bandwidth(value.get<uint64_t>())
+                                  : format_size(value.get<uint64_t>());
+  }
+  if (value.is_number_integer()) {
+    return value.dump();
+  }
+  const double number = value.get<double>();
+  if (contains("_ms") || contains("_seconds")) {
+    return fmt::format("{:.2f} {}", number, contains("_ms") ? "ms" : "s");
+  }
+  return fmt::format("{:.{}f}", number, number < 100 ? 3 : 0);
+}
+
+std::string format_row(std::string_view label, std::string_view text_template, const Json& object) {
+  std::string row = fmt::format("{:<21}", label);
+  for (size_t start = text_template.find('{'); start != std::string_view::npos;
+       start = text_template.find('{')) {
+    const size_t end = text_template.find('}');
+    const std::string path(text_template.substr(start + 1, end - start - 1));
+    row.append(text_template.substr(0, start)).append(format_field(*find_field(object, path), path));
+    text_template.remove_prefix(end + 1);
+  }
+  return row.append(text_template) + "\n";
+}
+
+}  // namespace
+
+std::string format_summary(const Json& result) {
+  std::string text;
+  for (const auto& [label, text_template] : kRows) {
+    text += format_row(label, text_template, result);
+  }
+  for (const auto& [role, usage] : result["resources"].items()) {
+    text += usage["cpu_seconds"].is_null() ? "" : format_row("Usage: " + role, kUsageTemplate, usage);
+  }
+  for (const auto& [index, fault] : result["faults"].items()) {
+    const char* text_template =
+        fault["phase"].is_null() ? "{kind}, fired {fired_count}x" : "{kind} at {phase}, fired {fired_count}x";
+    text += format_row("Fault " + index, text_template, fault);
+    text += fault["delayed_bytes"].is_null() ? "" : format_row("", kDeliveryTemplate, fault);
+  }
+  for (const auto& [label, key] :
+       {std::pair("Note", "notes"), {"Violation", "violations"}, {"Error", "errors"}}) {
+    for (const Json& line : result[key]) {
+      text += format_row(label, "{line}", {{"line", line}});
+    }
+  }
+  const bool is_checked = !result["violation_count"].is_null();
+  return text + format_row("Result",
+                           is_checked ? "{verdict}: {violation_count} violations"
+                                      : "{verdict}: violations were NOT CHECKED",
+                           result);
+}
+
+}  // namespace handoff::bench

@@ -1,0 +1,105 @@
+#include "tools/bench/report/sections.h"
+
+namespace handoff::bench {
+namespace {
+
+constexpr size_t kMaxExampleCount = checker::ViolationList::kMaxExamplesPerKind;
+
+struct Violations {
+  std::map<std::string, uint64_t> counts;
+  std::vector<std::string> examples;
+  uint64_t total_count = 0;
+
+  void add_violations(const std::string& kind, uint64_t count, const std::vector<std::string>& details = {}) {
+    if (count == 0) {
+      return;
+    }
+    counts[kind] += count;
+    total_count += count;
+    for (size_t index = 0; index < std::min(details.size(), kMaxExampleCount); ++index) {
+      examples.push_back(fmt::format("{}: {}", kind, details[index]));
+    }
+  }
+};
+
+Violations collect_violations(const Evidence& evidence) {
+  Violations violations;
+  if (evidence.audit) {
+    for (const auto& [kind, count] : evidence.audit->violations.get_counts()) {
+      violations.add_violations(std::string(get_violation_name(kind)), count);
+    }
+    for (const checker::Violation& violation : evidence.audit->violations.get_examples()) {
+      violations.examples.push_back(format_violation(violation));
+    }
+  }
+  const RunRecord& record = evidence.record;
+  std::vector<std::string> stuck_vms;
+  for (const auto& [name, cause] : record.stuck_vms()) {
+    stuck_vms.push_back(fmt::format("vm={} {}", name, cause));
+  }
+  const auto& hosts = record.hosts_with_duplicate_vms();
+  const auto& problems = record.replicas().problems();
+  violations.add_violations("stuck_vm", stuck_vms.size(), stuck_vms);
+  violations.add_violations("duplicate_vm", hosts.size(), {hosts.begin(), hosts.end()});
+  violations.add_violations("replica_mismatch", record.replicas().mismatched_log_count(),
+                            {problems.begin(), problems.end()});
+  return violations;
+}
+
+Json describe_checks(const Evidence& evidence) {
+  const bool is_audited = evidence.audit.has_value();
+  const AuditReport audit = evidence.audit.value_or(AuditReport());
+  const RunRecord& record = evidence.record;
+  return {{"request_count", make_figure(is_audited, audit.request_count)},
+          {"checked_read_count", make_figure(is_audited, audit.checked_read_count)},
+          {"audited_disk_count", make_figure(is_audited, audit.audited_disk_count)},
+          {"audited_bytes", make_figure(is_audited, audit.audited_bytes)},
+          {"compared_log_count", make_figure(record.has_replicas(), record.replicas().log_count())}};
+}
+
+// A figure that is null fails its expectation, unless `bench check` has yet to compute it.
+void check_expectations(const Evidence& evidence, const Json& result, std::vector<std::string>& errors) {
+  for (const Expectation& expectation : evidence.scenario.expectations) {
+    const Json& value = *find_field(result, expectation.path);
+    if (value.is_null() && evidence.audit) {
+      errors.push_back(fmt::format("expectation failed: {} was not measured", expectation.path));
+    } else if (value.is_number() && expectation.min && value < *expectation.min) {
+      errors.push_back(fmt::format("expectation failed: {}={} is below min={}", expectation.path,
+                                   value.dump(), *expectation.min));
+    } else if (value.is_number() && expectation.max && value > *expectation.max) {
+      errors.push_back(fmt::format("expectation failed: {}={} is above max={}", expectation.path,
+                                   value.dump(), *expectation.max));
+    }
+  }
+}
+
+}  // namespace
+
+void add_verdict(const Evidence& evidence, Json& result) {
+  const RunRecord& record = evidence.record;
+  Violations violations = collect_violations(evidence);
+  const bool is_checked = evidence.audit && !evidence.audit->error && record.has_replicas();
+  result["violation_count"] = make_figure(is_checked || violations.total_count > 0, violations.total_count);
+  result["violation_counts"] = violations.counts;
+  result["violations"] = violations.examples;
+  result["vms_stuck"] =
+      make_figure(record.are_vms_stopped() || !record.stuck_vms().empty(), record.stuck_vms().size());
+  const std::string two_copies(get_violation_name(checker::ViolationKind::kTwoCopiesServed));
+  result["vms_running_twice"] =
+      make_figure(is_checked, violations.counts[two_copies] + violations.counts["duplicate_vm"]);
+  result["vm_restart_count"] = make_figure(record.are_vms_stopped(), record.vm_restart_count());
+  result["checks"] = describe_checks(evidence);
+
+  std::vector<std::string> errors(record.errors().begin(), record.errors().end());
+  if (evidence.audit && evidence.audit->error) {
+    errors.push_back(evidence.audit->error->message);
+  }
+  if (record.are_vms_stopped()) {
+    check_expectations(evidence, result, errors);
+  }
+  result["errors"] = errors;
+  const bool has_failed = violations.total_count > 0 || !errors.empty();
+  result["verdict"] = has_failed ? "failed" : (is_checked ? "passed" : "unchecked");
+}
+
+}  // namespace handoff::bench

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "tools/bench/run/run_context.h"
+#include "tools/checker/checker.h"
+
+namespace handoff::bench {
+
+struct AuditReport {
+  checker::ViolationList violations;
+  uint64_t request_count = 0;
+  uint64_t checked_read_count = 0;
+  uint64_t audited_disk_count = 0;
+  uint64_t audited_bytes = 0;
+  // Why some disks could not be read from storage.
+  std::optional<Error> error;
+};
+
+// Checks the history, then reads every written sector from storage and checks it too. A VM of the plan
+// without a history is a violation. Precondition: the VMs were stopped before `history` was loaded.
+AuditReport audit_run(RunContext& context, const checker::History& history);
+
+}  // namespace handoff::bench

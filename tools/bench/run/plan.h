@@ -1,0 +1,34 @@
+#pragma once
+
+#include "tools/bench/scenario/scenario.h"
+
+namespace handoff::bench {
+
+struct PlannedImage {
+  std::string name;
+  uint64_t size = 0;
+  // The argument of checker::fill_base_image. Never 0.
+  uint64_t image_id = 0;
+};
+
+struct PlannedVm {
+  std::string name;
+  size_t class_index = 0;
+  size_t host_index = 0;
+  std::vector<std::string> disk_names;
+  // The base image of the first disk.
+  std::optional<size_t> image_index;
+};
+
+// The resources of a run.
+struct Plan {
+  uint64_t seed = 0;
+  std::string name_prefix;
+  std::vector<PlannedImage> images;
+  std::vector<PlannedVm> vms;
+};
+
+// Depends only on its arguments.
+Plan make_plan(const Scenario& scenario, uint64_t seed, const std::string& name_prefix);
+
+}  // namespace handoff::bench

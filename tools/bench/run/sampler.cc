@@ -1,0 +1,156 @@
+#include "tools/bench/run/sampler.h"
+
+#include <condition_variable>
+
+#include "tools/bench/run/process_table.h"
+
+namespace handoff::bench {
+namespace {
+
+using google::protobuf::Message;
+
+constexpr std::array kCacheGauges{"cached_bytes", "dirty_bytes"};
+constexpr std::array kCacheCounters{"storage_read_bytes", "storage_write_bytes", "base_storage_read_bytes",
+                                    "base_evicted_bytes", "read_hit_count",      "read_miss_count",
+                                    "guest_read_bytes",   "guest_write_bytes",   "invalidated_bytes",
+                                    "warmed_bytes"};
+constexpr std::array kStorageCounters{"read_bytes", "device_written_bytes", "stale_epoch_rejection_count"};
+
+// Adds current - previous to `total`, for each of the uint64 fields.
+void add_increases(Message& total, const Message& current, const Message& previous,
+                   std::span<const char* const> field_names) {
+  const google::protobuf::Reflection& reflection = *total.GetReflection();
+  for (const char* name : field_names) {
+    const auto* field = total.GetDescriptor()->FindFieldByName(name);
+    const uint64_t value = reflection.GetUInt64(current, field);
+    const uint64_t increase = value - std::min(value, reflection.GetUInt64(previous, field));
+    reflection.SetUInt64(&total, field, reflection.GetUInt64(total, field) + increase);
+  }
+}
+
+struct RoleTotals {
+  uint64_t memory_bytes = 0;
+  double cpu_seconds = 0;
+};
+
+}  // namespace
+
+Sampler::Sampler(RunContext& context) : context_(context) {
+  take_sample();
+  thread_ = std::jthread(std::bind_front(&Sampler::run_until_stopped, this));
+}
+
+void Sampler::run_until_stopped(const std::stop_token& stop_token) {
+  std::condition_variable_any stop_requested;
+  std::unique_lock lock(mutex_);
+  do {
+    stop_requested.wait_for(lock, stop_token, wire::kReportInterval, [] { return false; });
+    if (context_.cancellation.check_cancelled()) {
+      take_sample();
+    }
+  } while (!stop_token.stop_requested());
+}
+
+uint64_t Sampler::count_stale_epoch_rejections() {
+  const std::lock_guard lock(mutex_);
+  take_sample();
+  return stale_epoch_rejection_count_;
+}
+
+// Calls fail while the control plane is down. The next sample then has the increases of that time.
+void Sampler::take_sample() {
+  if (context_.testbed.get_local_cluster()) {
+    std::ignore = sample_processes();
+  }
+  if (Sample sample; sample_hosts(sample)) {
+    std::ignore = sample_storage(sample);
+    sample.set_time_ns(get_wall_time_ns());
+    stale_epoch_rejection_count_ += sample.storage().stale_epoch_rejection_count();
+    *context_.record.lock()->add_samples() = std::move(sample);
+  }
+}
+
+Result<> Sampler::sample_hosts(Sample& sample) {
+  ASSIGN_OR_RETURN(const v1::HostList list, context_.client.list_all(client::kListHosts));
+  for (const std::string& name : context_.host_names) {
+    const auto host = std::ranges::lower_bound(list.hosts(), name, {}, &v1::Host::name);
+    wire::CacheStats increases;
+    if (host != list.hosts().end() && host->name() == name && host->state() == v1::NODE_STATE_UP) {
+      v1::Host& previous = hosts_.try_emplace(name, *host).first->second;
+      if (previous.incarnation() != host->incarnation()) {
+        previous.clear_cache();
+      }
+      add_increases(increases, host->cache(), previous.cache(), kCacheCounters);
+      add_increases(*sample.mutable_cache(), increases, wire::CacheStats(), kCacheCounters);
+      add_increases(*sample.mutable_cache(), host->cache(), wire::CacheStats(), kCacheGauges);
+      previous = *host;
+    }
+    sample.add_host_hit_counts(increases.read_hit_count());
+    sample.add_host_miss_counts(increases.read_miss_count());
+  }
+  return {};
+}
+
+Result<> Sampler::sample_storage(Sample& sample) {
+  ASSIGN_OR_RETURN(const v1::StorageServerList list, context_.client.list_all(client::kListStorageServers));
+  for (const v1::StorageServer& server : list.servers()) {
+    if (server.state() != v1::NODE_STATE_UP) {
+      continue;
+    }
+    const wire::StorageStatus& status = server.status();
+    wire::StorageStatus& previous = servers_.try_emplace(server.name(), status).first->second;
+    // A report does not identify its process, so only a decrease shows a restart.
+    if (status.device_written_bytes() < previous.device_written_bytes() ||
+        status.read_bytes() < previous.read_bytes()) {
+      previous.Clear();
+    }
+    add_increases(*sample.mutable_storage(), status, previous, kStorageCounters);
+    previous = status;
+  }
+  return {};
+}
+
+Result<> Sampler::sample_processes() {
+  ASSIGN_OR_RETURN(const std::vector<cluster::Node> nodes,
+                   context_.testbed.get_local_cluster()->list_nodes());
+  std::map<pid_t, std::string> node_roles;
+  for (const cluster::Node& node : nodes) {
+    if (node.pid) {
+      node_roles[*node.pid] = get_role_name(node.role);
+    }
+  }
+  const Duration interval = TimePoint::clock::now() - process_sample_time_;
+  process_sample_time_ += interval;
+  const bool is_first_sample = cpu_seconds_.empty();
+  auto previous_cpu_seconds = std::exchange(cpu_seconds_, {});
+  auto role_usage = context_.record.lock()->role_usage();
+  std::map<std::string, RoleTotals> totals;
+  for (const ProcessEntry& process : list_processes()) {
+    if (!node_roles.contains(process.pid) && !node_roles.contains(process.parent_pid)) {
+      continue;
+    }
+    const std::string role = node_roles.contains(process.pid) ? node_roles[process.pid] : "guest";
+    const ProcessUsage current = read_process_usage(process.pid);
+    RoleUsage& usage = role_usage[role];
+    usage.set_peak_process_memory_bytes(
+        std::max(usage.peak_process_memory_bytes(), current.peak_memory_bytes));
+    usage.set_peak_process_descriptor_count(
+        std::max(usage.peak_process_descriptor_count(), current.descriptor_count));
+    totals[role].memory_bytes += current.memory_bytes;
+    totals[role].cpu_seconds +=
+        is_first_sample ? 0 : std::max(0.0, process.cpu_seconds - previous_cpu_seconds[process.pid]);
+    cpu_seconds_[process.pid] = process.cpu_seconds;
+  }
+  for (const auto& [role, total] : totals) {
+    RoleUsage& usage = role_usage[role];
+    usage.set_peak_total_memory_bytes(std::max(usage.peak_total_memory_bytes(), total.memory_bytes));
+    usage.set_cpu_seconds(usage.cpu_seconds() + total.cpu_seconds);
+    // CPU times have a resolution of 10 ms, which is too coarse for a shorter interval.
+    usage.set_peak_cpu_cores(std::max(
+        usage.peak_cpu_cores(), total.cpu_seconds / to_seconds(std::max(interval, wire::kReportInterval))));
+  }
+  context_.record.lock()->mutable_role_usage()->swap(role_usage);
+  return {};
+}
+
+}  // namespace handoff::bench

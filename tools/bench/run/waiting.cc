@@ -1,0 +1,76 @@
+#include "tools/bench/run/waiting.h"
+
+#include <mutex>
+#include <thread>
+
+#include "common/units.h"
+
+namespace handoff::bench {
+namespace {
+
+constexpr Duration kInterruptCheckInterval = 20ms;
+constexpr Duration kMinRetryDelay = 10ms;
+constexpr Duration kMaxRetryDelay = 250ms;
+
+}  // namespace
+
+int64_t get_wall_time_ns() { return Duration(std::chrono::system_clock::now().time_since_epoch()).count(); }
+
+Result<> Cancellation::check_cancelled() const {
+  RETURN_IF_ERROR(check_interrupt_());
+  return is_aborted_ ? make_error(ErrorCode::kCancelled, "the run was aborted") : Result<>();
+}
+
+Result<> Cancellation::sleep_until(TimePoint deadline) const {
+  while (true) {
+    RETURN_IF_ERROR(check_cancelled());
+    const TimePoint now = TimePoint::clock::now();
+    if (now >= deadline) {
+      return {};
+    }
+    std::this_thread::sleep_for(std::min(deadline - now, kInterruptCheckInterval));
+  }
+}
+
+Result<> Cancellation::wait_until(Duration timeout, const Step& attempt) const {
+  const TimePoint deadline = TimePoint::clock::now() + timeout;
+  RETURN_IF_ERROR(check_cancelled());
+  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    const Result<> result = attempt();
+    if (result) {
+      return {};
+    }
+    if (TimePoint::clock::now() >= deadline) {
+      return make_error(ErrorCode::kTimeout, "timed out after {}: {}", format_duration(timeout),
+                        result.error().message);
+    }
+    RETURN_IF_ERROR(sleep_for(delay));
+  }
+}
+
+Result<> run_concurrently(size_t count, size_t thread_count,
+                          const std::function<Result<>(size_t)>& function) {
+  std::atomic<size_t> next_index = 0;
+  std::mutex mutex;
+  Result<> first_failure;
+  const auto run_worker = [&] {
+    for (size_t index = next_index++; index < count; index = next_index++) {
+      if (Result<> result = function(index); !result) {
+        next_index = count;
+        const std::lock_guard lock(mutex);
+        if (first_failure || (first_failure.error().code == ErrorCode::kCancelled &&
+                              result.error().code != ErrorCode::kCancelled)) {
+          first_failure = std::move(result);
+        }
+      }
+    }
+  };
+  std::vector<std::jthread> threads;
+  while (threads.size() < std::min(count, thread_count)) {
+    threads.emplace_back(run_worker);
+  }
+  threads.clear();
+  return first_failure;
+}
+
+}  // namespace handoff::bench

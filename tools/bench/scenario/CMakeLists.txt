@@ -1,0 +1,1 @@
+handoff_add_library(handoff_bench_scenario handoff_config handoff_cluster handoff_workload_driver)

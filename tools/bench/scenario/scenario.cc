@@ -1,0 +1,22 @@
+#include "tools/bench/scenario/scenario.h"
+
+namespace handoff::bench {
+
+std::vector<std::string> Fleet::list_node_names(cluster::NodeRole role) const {
+  std::vector<std::string> names(node_counts.at(role));
+  for (size_t index = 0; index < names.size(); ++index) {
+    names[index] = fmt::format("{}-{}", cluster::get_role_name(role), index);
+  }
+  return names;
+}
+
+bool Fault::affects_network() const {
+  return kind == FaultKind::kPowerLoss || kind == FaultKind::kPartition || kind == FaultKind::kSlow ||
+         kind == FaultKind::kDelayedDelivery;
+}
+
+bool Fault::kills_targets() const {
+  return kind == FaultKind::kKill || kind == FaultKind::kPowerLoss || kind == FaultKind::kWipe;
+}
+
+}  // namespace handoff::bench
