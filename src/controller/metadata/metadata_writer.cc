@@ -1,7 +1,5 @@
 #include "controller/metadata/metadata_writer.h"
 
-#include <map>
-
 #include "common/log.h"
 
 namespace handoff::controller {
@@ -16,9 +14,8 @@ void MetadataWriter::write(Mutation mutation) {
 }
 
 Task<> MetadataWriter::sync() {
-  const uint64_t required_batch_count = submitted_batch_count_;
-  while (durable_batch_count_ < required_batch_count) {
-    co_await committed_.wait();
+  if (durable_batch_count_ < submitted_batch_count_) {
+    co_await sync_waiters_[submitted_batch_count_].wait();
   }
 }
 
@@ -62,7 +59,9 @@ Task<> MetadataWriter::commit_batches() {
       ++transaction_count_;
     }
     durable_batch_count_ = taken_batch_count;
-    committed_.notify_all();
+    while (!sync_waiters_.empty() && sync_waiters_.begin()->first <= durable_batch_count_) {
+      sync_waiters_.extract(sync_waiters_.begin()).mapped().notify_all();
+    }
   }
 }
 

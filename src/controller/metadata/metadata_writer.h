@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "common/scope_exit.h"
 #include "controller/metadata/leader_election.h"
@@ -42,7 +43,8 @@ class MetadataWriter {
   uint64_t durable_batch_count_ = 0;
   uint64_t transaction_count_ = 0;
   Condition submitted_;
-  Condition committed_;
+  // The key is the batch count that the callers of sync() wait for.
+  std::map<uint64_t, Condition> sync_waiters_;
   TaskScope tasks_;
 };
 

@@ -1,11 +1,22 @@
 #include "controller/operations/reconciler.h"
 
+#include <boost/container_hash/hash.hpp>
+
 #include "controller/state/group_record.h"
 
 namespace handoff::controller {
 namespace {
 
 constexpr size_t kMaxConcurrentReconciliationCount = 1024;
+
+size_t compute_report_hash(const wire::HostStatus& status) {
+  size_t hash = status.incarnation();
+  for (const wire::GroupStatus& group : status.groups()) {
+    boost::hash_combine(hash, std::tuple(group.group_id(), group.state(), group.epoch(),
+                                         group.is_vm_running(), group.migration_id()));
+  }
+  return hash;
+}
 
 }  // namespace
 
@@ -22,23 +33,36 @@ Reconciler::Reconciler(const Context& context, GroupManager& groups, GroupAdopte
   }
 }
 
-void Reconciler::compare_report(const Host& host, const wire::HostStatus& status) {
+void Reconciler::compare_report(Host& host, const wire::HostStatus& status) {
+  const size_t report_hash = compute_report_hash(status);
+  if (report_hash == host.matching_report_hash) {
+    return;
+  }
   std::set<uint64_t> unreported_group_ids = host.group_ids;
+  bool is_matching = true;
   for (const wire::GroupStatus& reported : status.groups()) {
-    unreported_group_ids.erase(reported.group_id());
+    is_matching &= unreported_group_ids.erase(reported.group_id()) == 1;
     const auto group = inventory_.find_group(reported.group_id()).value_or(nullptr);
     if (!group) {
       adopter_.handle_unknown_group(host.get_name(), reported);
-    } else if (!group->is_busy() && (!is_recorded(group->record, host.get_name(), reported) ||
-                                     (group->record.has_vm() && has_guest_exited(reported)))) {
-      group->conflicting_hosts.insert(host.get_name());
-      request_reconciliation(group->get_id());
+    } else if (!is_recorded(group->record, host.get_name(), reported) ||
+               (group->record.has_vm() && has_guest_exited(reported))) {
+      is_matching = false;
+      handle_conflict(*group, host);
     }
   }
   for (const uint64_t group_id : unreported_group_ids) {
-    if (!inventory_.groups.at(group_id)->is_busy()) {
-      request_reconciliation(group_id);
-    }
+    is_matching = false;
+    handle_conflict(*inventory_.groups.at(group_id), host);
+  }
+  host.matching_report_hash = is_matching ? std::optional(report_hash) : std::nullopt;
+}
+
+// A command or migration in progress explains a difference. If it remains, a later report shows it again.
+void Reconciler::handle_conflict(Group& group, const Host& host) {
+  if (!group.is_busy()) {
+    group.conflicting_hosts.insert(host.get_name());
+    request_reconciliation(group.get_id());
   }
 }
 

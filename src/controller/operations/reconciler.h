@@ -13,10 +13,11 @@ class Reconciler {
   Reconciler(const Context& context, GroupManager& groups, GroupAdopter& adopter);
 
   // Takes time proportional to the number of groups on `host`.
-  void compare_report(const Host& host, const wire::HostStatus& status);
+  void compare_report(Host& host, const wire::HostStatus& status);
   void request_reconciliation(uint64_t group_id) { reconciliations_.enqueue(group_id); }
 
  private:
+  void handle_conflict(Group& group, const Host& host);
   Task<Result<>> reconcile_group(uint64_t group_id);
   Task<Result<>> reconcile_vm(Group& group);
 

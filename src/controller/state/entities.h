@@ -42,6 +42,8 @@ struct Host {
   // The groups that the host has or is about to receive, and the sum of their demands.
   std::set<uint64_t> group_ids;
   HostLoad load;
+  // Of the last report that agreed with the records, unless one of those groups has changed since.
+  std::optional<size_t> matching_report_hash;
   uint32_t incoming_migration_count = 0;
   // The host recently failed to prepare a migration. It would otherwise stay the emptiest, and attract every
   // VM.

@@ -164,12 +164,14 @@ void Inventory::index_group(Group& group) {
 void Inventory::set_group_hosts(Group& group, std::set<std::string> host_names) {
   for (const std::string& name : group.hosts) {
     Host& host = *hosts.at(name);
+    host.matching_report_hash.reset();
     host.group_ids.erase(group.get_id());
     host.load.add_demand(group.demand, -1);
   }
   group.hosts = std::move(host_names);
   for (const std::string& name : group.hosts) {
     Host& host = *hosts.at(name);
+    host.matching_report_hash.reset();
     host.group_ids.insert(group.get_id());
     host.load.add_demand(group.demand);
   }
