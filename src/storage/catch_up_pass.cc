@@ -104,7 +104,8 @@ Task<Result<>> CatchUpPass::stage_page(wire::TrafficClass traffic_class, engine:
   }
   const auto operation = context_.credits.track_operation(wire::TRAFFIC_CLASS_REPAIR, cost);
   context_.statistics.catch_up_bytes += get_total_size(page.payload);
-  co_return co_await run_with_timeout(import_->add_page(std::move(page)), kDeviceTimeout, "staging a page");
+  co_return co_await run_with_timeout(import_->add_page(std::move(page), traffic_class), kDeviceTimeout,
+                                      "staging a page");
 }
 
 Task<Result<std::vector<engine::Record>>> CatchUpPass::fetch_tail() {

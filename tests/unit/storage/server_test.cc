@@ -5,8 +5,9 @@
 #include <fstream>
 
 #include "io/uring/shard_group.h"
+#include "protocol/membership.h"
+#include "protocol/storage_methods.h"
 #include "repair/repair.h"
-#include "repair/replica_calls.h"
 #include "storage/engine/rocksdb_store.h"
 #include "tests/simulator/assertions.h"
 #include "tests/support/temporary_directory.h"
@@ -75,11 +76,10 @@ TEST_F(ServerTest, RejoinsEmptyOnTheSameAddressAfterQuarantine) {
 
     for (const TimePoint deadline = get_time() + 60s;; co_await sleep_for(10ms)) {
       CO_ASSERT_TRUE(get_time() < deadline);
-      const wire::StorageServer current = server.get_identity();
-      if (const auto logs = co_await repair::list_logs(pool, current);
-          logs && current.server_id() != original.server_id()) {
+      const bool has_new_id = server.get_identity().server_id() != original.server_id();
+      if (const auto logs = co_await repair::list_logs(pool, server.get_identity()); logs && has_new_id) {
         EXPECT_TRUE(logs->empty());
-        EXPECT_EQ(current.address(), original.address());
+        EXPECT_EQ(server.get_identity().address(), original.address());
         co_return;
       }
     }
