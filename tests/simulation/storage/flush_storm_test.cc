@@ -147,7 +147,7 @@ TEST(FlushStormTest, FillsDeviceFairlyWithoutDelayingUrgentAppends) {
   EXPECT_GE(storm.get_utilization(), 0.85);
   EXPECT_GE(storm.get_min_share(), 0.85);
   EXPECT_LT(FlushStorm::get_p99_milliseconds(storm.urgent_latencies), 10);
-  EXPECT_LT(to_milliseconds(storm.max_onset_latency), 25);
+  EXPECT_LT(to_milliseconds(storm.max_onset_latency), 10);
   EXPECT_LT(FlushStorm::get_p99_milliseconds(storm.bulk_latencies), 100);
 }
 
