@@ -68,6 +68,11 @@ void History::add_log(std::string_view log, const std::string& log_name, bool is
   }
 }
 
+void History::retain_vms_with_prefix(std::string_view prefix) {
+  std::erase_if(boots_,
+                [&](const auto& entry) { return !entry.second.front().info.vm_name.starts_with(prefix); });
+}
+
 std::set<std::string> History::get_vm_names() const {
   std::set<std::string> names;
   for (const auto& [boot_id, boot] : boots_) {

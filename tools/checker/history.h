@@ -26,6 +26,8 @@ class History {
 
   // Adds a log without a file header, such as guest::MemoryHistorySink::get_log().
   void add_log(std::string_view log, const std::string& log_name = "memory", bool is_truncated = false);
+  // Removes the boots of all other VMs. Load errors remain.
+  void retain_vms_with_prefix(std::string_view prefix);
 
   // The key is the boot ID.
   const std::map<uint64_t, RecordedBoot>& get_boots() const { return boots_; }

@@ -239,6 +239,13 @@ TEST_F(CheckerTest, ReportsUnrecordedWrite) {
   EXPECT_THAT(find_violations(), ElementsAre(kIncompleteHistory));
 }
 
+TEST_F(CheckerTest, SelectsVmsByPrefix) {
+  boot_vm("run-vm");
+  History history = get_history();
+  history.retain_vms_with_prefix("run-");
+  EXPECT_THAT(history.get_vm_names(), ElementsAre("run-vm"));
+}
+
 TEST_F(CheckerTest, RejectsEmptyAndCutOffHistories) {
   EXPECT_THAT(get_kinds(check_history(History()).violations), ElementsAre(kIncompleteHistory));
   vm_.write_sectors(0);
