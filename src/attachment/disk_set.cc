@@ -23,6 +23,7 @@ cache::WritebackStatus DiskSet::get_writeback_status() const {
     total.writeback_bytes_per_second += status.writeback_bytes_per_second;
     total.estimated_flush_duration += status.estimated_flush_duration;
     total.is_converged = total.is_converged && status.is_converged;
+    total.obstacle = status.obstacle.empty() ? total.obstacle : status.obstacle;
   }
   return total;
 }

@@ -65,7 +65,9 @@ void CachedDisk::start_convergence(uint64_t max_bytes_per_second) {
 void CachedDisk::stop_convergence() { components_->writer.stop_convergence(); }
 
 WritebackStatus CachedDisk::get_writeback_status() const {
-  return components_->writer.get_writeback_status();
+  WritebackStatus status = components_->writer.get_writeback_status();
+  status.obstacle = components_->writeback.get_obstacle();
+  return status;
 }
 
 Task<Result<>> CachedDisk::flush_for_switchover() {

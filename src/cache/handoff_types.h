@@ -19,6 +19,8 @@ struct WritebackStatus {
   double writeback_bytes_per_second = 0;
   Duration estimated_flush_duration{};
   bool is_converged = true;
+  // Why storage refuses the dirty data, or an empty string.
+  std::string obstacle;
 };
 
 struct OutgoingUpdate {

@@ -145,9 +145,17 @@ Task<Result<>> Writeback::prepare_append(size_t log_index, Backlog amount, wire:
     co_await progressed_.wait();
   }
   CO_RETURN_IF_ERROR(status_);
-  CO_RETURN_IF_ERROR(
-      co_await store_.acquire_credit(log_index, amount.byte_count, amount.block_count, traffic_class));
-  co_return status_;
+  const Result<> credit =
+      co_await store_.acquire_credit(log_index, amount.byte_count, amount.block_count, traffic_class);
+  if (amount.byte_count > 0) {
+    last_data_credit_ = credit;
+  }
+  co_return credit ? status_ : credit;
+}
+
+std::string Writeback::get_obstacle() const {
+  const bool is_dirty = dirty_blocks_.get_backlog().block_count > 0;
+  return is_dirty && !last_data_credit_ ? last_data_credit_.error().message : "";
 }
 
 void Writeback::append_blocks(size_t log_index, std::vector<Block*> blocks,

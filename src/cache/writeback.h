@@ -33,6 +33,8 @@ class Writeback {
   Duration estimate_latency() const;
   // An error once an append has failed.
   const Result<>& get_status() const { return status_; }
+  // Why storage refused the latest data record, while data is dirty. Otherwise an empty string.
+  std::string get_obstacle() const;
   // Notified after each commit or failure.
   Condition& get_progress_condition() { return progressed_; }
   // `listener` is called before the record's blocks become clean.
@@ -74,6 +76,7 @@ class Writeback {
   std::vector<Log> logs_;
   WritebackMeter meter_;
   Result<> status_;
+  Result<> last_data_credit_;
   bool is_draining_ = false;
   std::optional<TokenBucket> rate_limit_;
   std::function<void(const Record&)> commit_listener_;

@@ -89,6 +89,9 @@ Task<Result<wire::GroupStatus>> open_group(GroupTable& table, wire::OpenGroupReq
 }
 
 Task<Result<wire::Empty>> close_group(GroupTable& table, wire::CloseGroupRequest request) {
+  if (const auto group = table.find_group(request.group_id()); group && request.discard_if_full()) {
+    (*group)->allow_discard_if_full();
+  }
   CO_RETURN_IF_ERROR(co_await close_if_present(table, request.group_id()));
   co_return wire::Empty();
 }

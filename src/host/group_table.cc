@@ -3,12 +3,6 @@
 #include "protocol/membership.h"
 
 namespace handoff::host {
-namespace {
-
-// Without dirty data, giving up on unreachable storage only costs the next owner a takeover.
-constexpr Duration kCleanDetachTimeout = 5s;
-
-}  // namespace
 
 Result<HostedGroup*> GroupTable::find_group(uint64_t group_id) const {
   const auto found = groups_.find(group_id);
@@ -51,13 +45,8 @@ Task<std::vector<SuspendedGroup>> GroupTable::suspend_groups() {
     results.push_back(group->request_suspend());
   }
   std::vector<SuspendedGroup> suspended_groups;
-  const TimePoint deadline = get_time() + kCleanDetachTimeout;
   for (const auto& result : results) {
-    while (!result.is_ready() &&
-           (get_time() < deadline || environment_.cache_shard.get_stats().dirty_bytes() > 0)) {
-      co_await result.wait_until(get_time() + 1s);
-    }
-    if (auto suspended = result.is_ready() ? co_await result.wait() : std::nullopt) {
+    if (auto suspended = co_await result.wait()) {
       suspended_groups.push_back(std::move(*suspended));
     }
   }

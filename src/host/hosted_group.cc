@@ -10,6 +10,7 @@ namespace {
 using attachment::AccessMode;
 
 constexpr Duration kAcquireTimeout = 15s;
+constexpr Duration kSuspendDetachTimeout = 5s;
 constexpr Duration kFlushRetryInterval = 500ms;
 
 }  // namespace
@@ -82,6 +83,10 @@ Future<Result<>> HostedGroup::request_close() {
 Future<std::optional<SuspendedGroup>> HostedGroup::request_suspend() {
   is_suspend_requested_ = !is_close_requested_;
   request_close();
+  if (is_reacquiring_ && is_suspend_requested_) {
+    life_cycle_.cancel_all();
+    life_cycle_.spawn(suspend_attachment());
+  }
   return suspended_;
 }
 
@@ -126,8 +131,9 @@ Future<Result<std::string>> HostedGroup::read_console(uint64_t offset) {
 }
 
 Task<Result<>> HostedGroup::acquire_and_boot(wire::OpenGroupRequest request) {
-  CO_RETURN_IF_ERROR(co_await acquire_ownership(request.mode()));
-  attachment_.get_access().set_mode(AccessMode::kOwner);
+  CO_RETURN_IF_ERROR(co_await run_with_timeout(attachment_.get_ownership().acquire(request.mode()),
+                                               kAcquireTimeout, "acquiring the disks"));
+  start_serving();
   if (request.has_vm()) {
     CO_RETURN_IF_ERROR(co_await attachment_.boot_vm(request.vm()));
   }
@@ -140,22 +146,17 @@ Task<Result<>> HostedGroup::reacquire_and_adopt(SuspendedGroup suspended) {
     CO_RETURN_IF_ERROR(
         co_await attachment_.adopt_vm(suspended.definition().vm(), suspended.detached_vm_state()));
   }
-  CO_RETURN_IF_ERROR(co_await acquire_ownership(wire::OPEN_MODE_ACQUIRE));
-  const uint64_t previous_epoch = attachment_.get_ownership().get_previous_epoch();
-  if (previous_epoch != suspended.epoch()) {
-    co_return make_error(ErrorCode::kStaleEpoch,
-                         "another epoch intervened during the restart: suspended_epoch={} previous_epoch={}",
-                         suspended.epoch(), previous_epoch);
-  }
-  attachment_.get_access().set_mode(AccessMode::kOwner);
+  is_reacquiring_ = true;
+  const Result<> reacquired = co_await attachment_.get_ownership().reacquire_after_restart(suspended.epoch());
+  is_reacquiring_ = false;
+  CO_RETURN_IF_ERROR(reacquired);
+  start_serving();
   co_return {};
 }
 
-Task<Result<>> HostedGroup::acquire_ownership(wire::OpenMode mode) {
-  CO_RETURN_IF_ERROR(co_await run_with_timeout(attachment_.get_ownership().acquire(mode), kAcquireTimeout,
-                                               "acquiring the disks"));
+void HostedGroup::start_serving() {
   ownership_watch_.spawn(watch_ownership());
-  co_return {};
+  attachment_.get_access().set_mode(AccessMode::kOwner);
 }
 
 Task<> HostedGroup::run_open(Task<Result<>> open) {
@@ -213,12 +214,10 @@ Task<> HostedGroup::serve_as_owner() {
       co_return end_life_cycle({ErrorCode::kNotOwner, "the disks were handed off"});
     }
   }
-  std::optional<SuspendedGroup> suspended = is_suspend_requested_ ? suspend_clients() : std::nullopt;
-  const Result<> closed = co_await close_attachment();
-  if (closed && suspended) {
-    suspended->set_epoch(attachment_.get_ownership().get_epoch());
-    suspended_.set_value(std::move(suspended));
+  if (is_suspend_requested_) {
+    co_return co_await suspend_attachment();
   }
+  const Result<> closed = co_await close_attachment();
   closed_.set_value(closed);
   end_life_cycle(closed ? Error{ErrorCode::kNotOwner, "the disks were detached"} : closed.error());
 }
@@ -247,17 +246,39 @@ Task<> HostedGroup::watch_vm() {
   }
 }
 
-Task<Result<>> HostedGroup::close_attachment() {
+Task<> HostedGroup::stop_clients_and_flush() {
   state_ = wire::GROUP_STATE_CLOSING;
   vm_tasks_.cancel_all();
   attachment_.destroy_vm();
   attachment_.remove_exports();
-  // Dirty data is never dropped: only success or the loss of ownership ends this loop.
   for (Result<> flushed; !(flushed = co_await attachment_.get_disks().flush());) {
+    if (should_discard_if_full_ && flushed.error().code == ErrorCode::kNoSpace) {
+      log_warning("discarding the unflushed writes of a deleted VM: group_id={} dirty_bytes={} cause={:?}",
+                  group_id_, attachment_.get_disks().get_writeback_status().dirty_bytes,
+                  flushed.error().message);
+      break;
+    }
     close_obstacle_ = flushed.error().message;
     co_await sleep_for(kFlushRetryInterval);
   }
+}
+
+Task<Result<>> HostedGroup::close_attachment() {
+  co_await stop_clients_and_flush();
   co_return co_await attachment_.get_ownership().detach();
+}
+
+Task<> HostedGroup::suspend_attachment() {
+  std::optional<SuspendedGroup> suspended = suspend_clients();
+  co_await stop_clients_and_flush();
+  // The detachment only spares another host the takeover, so unreachable storage does not prevent the stop.
+  std::ignore =
+      co_await run_with_timeout(attachment_.get_ownership().detach(), kSuspendDetachTimeout, "detach");
+  if (suspended) {
+    suspended->set_epoch(attachment_.get_ownership().get_epoch());
+  }
+  suspended_.set_value(std::move(suspended));
+  end_life_cycle({ErrorCode::kUnavailable, "the host is stopping"});
 }
 
 std::optional<SuspendedGroup> HostedGroup::suspend_clients() {

@@ -34,6 +34,8 @@ class HostedGroup {
   // Ends any handoff, stops the VM, flushes and detaches.
   // The result is an error if ownership was lost first.
   Future<Result<>> request_close();
+  // Lets a close drop the unflushed writes that a full pool refuses. Otherwise dirty data is never dropped.
+  void allow_discard_if_full() { should_discard_if_full_ = true; }
   // Like request_close, but leaves the VM running if its driver allows that.
   // The value is nullopt if there is nothing for the next incarnation to reopen.
   Future<std::optional<SuspendedGroup>> request_suspend();
@@ -53,13 +55,15 @@ class HostedGroup {
  private:
   Task<Result<>> acquire_and_boot(wire::OpenGroupRequest request);
   Task<Result<>> reacquire_and_adopt(SuspendedGroup suspended);
-  Task<Result<>> acquire_ownership(wire::OpenMode mode);
+  void start_serving();
   Task<> run_open(Task<Result<>> open);
   Task<> run_incoming();
   Task<> serve_as_owner();
   Task<> watch_ownership();
   Task<> watch_vm();
+  Task<> stop_clients_and_flush();
   Task<Result<>> close_attachment();
+  Task<> suspend_attachment();
   std::optional<SuspendedGroup> suspend_clients();
   // These may destroy this object: the caller must return without using any member.
   void end_incoming(Error cause);
@@ -74,6 +78,9 @@ class HostedGroup {
   bool has_incoming_clients_ = false;
   bool is_close_requested_ = false;
   bool is_suspend_requested_ = false;
+  bool should_discard_if_full_ = false;
+  // A suspended group waits for storage, and has served no request yet.
+  bool is_reacquiring_ = false;
   std::optional<hypervisor::VmExit> vm_exit_;
   std::string close_obstacle_ = "storage has not committed the remaining writes";
   Condition transition_requested_;

@@ -16,9 +16,10 @@ constexpr Duration kInitialPauseBudget = 20ms;
 constexpr int kBudgetGrowthDivisor = 20;
 
 std::string describe_writeback(const cache::WritebackStatus& status) {
-  return fmt::format("dirty={} dirty_rate={} writeback_rate={}", format_size(status.dirty_bytes),
+  return fmt::format("dirty={} dirty_rate={} writeback_rate={}{}", format_size(status.dirty_bytes),
                      format_bandwidth(static_cast<uint64_t>(status.dirty_bytes_per_second)),
-                     format_bandwidth(static_cast<uint64_t>(status.writeback_bytes_per_second)));
+                     format_bandwidth(static_cast<uint64_t>(status.writeback_bytes_per_second)),
+                     status.obstacle.empty() ? "" : ": " + status.obstacle);
 }
 
 }  // namespace
@@ -47,7 +48,7 @@ Task<Result<>> Admission::wait_until_pause_fits() {
   while (true) {
     const Duration waited = get_time() - start_time;
     wait_reason_ = find_pause_obstacle(
-        std::min(kInitialPauseBudget + waited / kBudgetGrowthDivisor, pause_deadline_ / 2));
+        std::min(kInitialPauseBudget + waited / kBudgetGrowthDivisor, pause_deadline_ / 2), start_time);
     if (wait_reason_.empty()) {
       co_return {};
     }
@@ -59,12 +60,15 @@ Task<Result<>> Admission::wait_until_pause_fits() {
   }
 }
 
-std::string Admission::find_pause_obstacle(Duration budget) {
+std::string Admission::find_pause_obstacle(Duration budget, TimePoint start_time) {
   replication::OwnershipGroup& ownership = disks_.get_ownership();
   if (!ownership.can_serve() || !ownership.is_quorum_reachable()) {
     return "a quorum of storage servers is unreachable";
   }
   const cache::WritebackStatus status = disks_.get_writeback_status();
+  if (!status.obstacle.empty()) {
+    return "the final flush would fail: " + describe_writeback(status);
+  }
   const Duration commit_latency = ownership.get_commit_latency();
   const Duration estimate = status.estimated_flush_duration + kCommitCountPerPause * commit_latency;
   if (estimate > budget) {
@@ -72,7 +76,7 @@ std::string Admission::find_pause_obstacle(Duration budget) {
                        format_duration(estimate), format_duration(budget), format_duration(commit_latency),
                        describe_writeback(status));
   }
-  return "";
+  return ownership.is_commit_latency_recent(start_time) ? "" : "measuring the commit latency";
 }
 
 }  // namespace handoff::migration

@@ -21,7 +21,7 @@ class Admission {
   const std::string& get_wait_reason() const { return wait_reason_; }
 
  private:
-  std::string find_pause_obstacle(Duration budget);
+  std::string find_pause_obstacle(Duration budget, TimePoint start_time);
 
   attachment::DiskSet& disks_;
   Duration pause_deadline_;

@@ -160,8 +160,4 @@ Duration LogLeader::get_commit_latency() const {
   return std::max(commit_latency_, get_time() - window_.get_record(sequence).append_time);
 }
 
-bool LogLeader::has_latency_sample_since(TimePoint time) const {
-  return latency_sample_time_ > time || window_.get_last_urgent_sequence() > window_.get_committed_sequence();
-}
-
 }  // namespace handoff::replication

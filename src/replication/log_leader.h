@@ -40,8 +40,11 @@ class LogLeader {
   bool has_accepting_quorum() const;
   // The latency of the last switchover or guest record, or its age if that is higher and it is uncommitted.
   Duration get_commit_latency() const;
-  // Whether such a record is uncommitted, or committed after `time`.
-  bool has_latency_sample_since(TimePoint time) const;
+  // Whether such a record committed after `time`.
+  bool has_latency_sample_since(TimePoint time) const { return latency_sample_time_ > time; }
+  bool has_pending_latency_sample() const {
+    return window_.get_last_urgent_sequence() > window_.get_committed_sequence();
+  }
 
  private:
   friend class ReplicaSender;

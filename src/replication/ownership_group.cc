@@ -195,7 +195,6 @@ Task<Result<>> OwnershipGroup::run_acquisition(wire::OpenMode mode) {
     open_connections(*log);
   }
   CO_ASSIGN_OR_RETURN(Election election, co_await win_election(logs_, mode));
-  previous_epoch_ = election.ownership_tail.get_last_position().epoch;
   co_return co_await start_recovered_epoch(election.epoch, std::move(election.ownership_tail));
 }
 
@@ -290,7 +289,8 @@ Duration OwnershipGroup::get_commit_latency() const {
   for (ReplicatedLog* log : logs_) {
     if (const LogLeader* leader = log->find_leader()) {
       latency = std::max(latency, leader->get_commit_latency());
-      if (state_ == State::kOwned && !leader->has_latency_sample_since(get_time() - kMaxLatencySampleAge)) {
+      if (state_ == State::kOwned && !leader->has_pending_latency_sample() &&
+          !leader->has_latency_sample_since(get_time() - kMaxLatencySampleAge)) {
         Record record;
         record.traffic_class =
             log == ownership_log_.get() ? wire::TRAFFIC_CLASS_SWITCHOVER : wire::TRAFFIC_CLASS_GUEST;
@@ -299,6 +299,13 @@ Duration OwnershipGroup::get_commit_latency() const {
     }
   }
   return latency;
+}
+
+bool OwnershipGroup::is_commit_latency_recent(TimePoint time) const {
+  return std::ranges::all_of(logs_, [time](ReplicatedLog* log) {
+    return log->find_leader() != nullptr &&
+           log->find_leader()->has_latency_sample_since(time - kMaxLatencySampleAge);
+  });
 }
 
 bool OwnershipGroup::is_quorum_reachable() const {

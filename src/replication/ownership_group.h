@@ -28,8 +28,6 @@ class OwnershipGroup {
   void update_layout(const wire::GroupLayout& layout);
   // 0 before the first acquisition.
   uint64_t get_epoch() const;
-  // After acquire(): the epoch of the previous owner. Failed acquisitions in between do not count.
-  uint64_t get_previous_epoch() const { return previous_epoch_; }
   // One position per log. After the last append has committed, these are an image's sealed_positions.
   std::vector<wire::Position> get_committed_positions(size_t disk_index) const;
 
@@ -42,6 +40,10 @@ class OwnershipGroup {
   Task<Result<>> detach();
 
   // The following operations retry through storage failures: the caller sets the deadline.
+
+  // Continues the ownership of an earlier process of this host, which has ended, whether or not it detached.
+  // Fails with kNotOwner, and appends nothing, if the log has a record that is later than last_epoch.
+  Task<Result<>> reacquire_after_restart(uint64_t last_epoch);
 
   // Source: stops serving, waits for the appended records and commits the release record. Records that
   // are appended after the release record are not part of the release: they wait for an abort.
@@ -68,9 +70,11 @@ class OwnershipGroup {
   // Returns the cause once another holder has displaced this one. A release or detach is not a loss.
   Task<Error> wait_until_lost();
 
-  // For admission. Both start a new measurement in the background if the last one is not recent.
-  // The time to commit a small record, for the slowest log.
+  // For admission. The first and the last start a new measurement in the background if the last one is not
+  // recent. The time to commit a small record, for the slowest log.
   Duration get_commit_latency() const;
+  // Whether every log's measurement ended shortly before `time`, or after it.
+  bool is_commit_latency_recent(TimePoint time) const;
   // Whether a quorum of every log answered its most recent requests.
   bool is_quorum_reachable() const;
 
@@ -125,7 +129,6 @@ class OwnershipGroup {
   State state_ = State::kUnowned;
   // The epoch of the last ownership record that this group has sent.
   uint64_t epoch_ = 0;
-  uint64_t previous_epoch_ = 0;
   // The epoch of the newest ownership record that connect() found.
   std::optional<uint64_t> connected_epoch_;
   uint64_t incoming_migration_id_ = 0;

@@ -116,6 +116,23 @@ bool OwnershipGroup::end_if_displaced(const Poll& poll) {
   return true;
 }
 
+Task<Result<>> OwnershipGroup::reacquire_after_restart(uint64_t last_epoch) {
+  CO_RETURN_IF_ERROR(check_state("reacquire", {State::kUnowned}));
+  epoch_ = last_epoch;
+  set_state(State::kAcquiring);
+  for (Backoff backoff(1ms, 200ms); state_ == State::kAcquiring;) {
+    const Poll poll = co_await probe_replicas(ownership_log_->get_replicas());
+    if (!end_if_displaced(poll) && poll.has_quorum()) {
+      const uint64_t promised_epoch = std::max(last_epoch, poll.get_max_promised_epoch());
+      start_reacquisition(promised_epoch + kElectionEpochOffset, promised_epoch);
+    } else {
+      co_await backoff.wait_for_retry();
+    }
+  }
+  co_await wait_for_reacquisition();
+  co_return check_state("reacquire", {State::kOwned});
+}
+
 // The task belongs to the group, so that cancelling a caller never repeats the recovery of a started epoch.
 void OwnershipGroup::start_reacquisition(uint64_t epoch, uint64_t max_promised_epoch) {
   set_state(State::kReacquiring);

@@ -76,12 +76,12 @@ Task<Result<>> start_locked_vm(Term& term, Group& group, std::string host_name) 
 }
 
 // After a failure the reconciler keeps trying to stop the VM.
-Task<Result<>> stop_locked_vm(Term& term, Group& group) {
+Task<Result<>> stop_locked_vm(Term& term, Group& group, bool discard_if_full = false) {
   group.record.set_should_run(false);
   group.reason.clear();
   term.inventory.save_group(group);
   co_await term.groups.refresh_group(group);
-  Result<> result = co_await term.groups.detach_group(group);
+  Result<> result = co_await term.groups.detach_group(group, discard_if_full);
   if (!result) {
     term.reconciler.request_reconciliation(group.get_id());
   }
@@ -154,7 +154,7 @@ Task<Result<v1::Vm>> stop_vm(Term& term, const v1::NameRequest& request) {
 Task<Result<wire::Empty>> delete_vm(Term& term, const v1::NameRequest& request) {
   CO_ASSIGN_OR_RETURN(const GroupLock group,
                       co_await term.groups.lock_group(term.inventory.find_vm(request.name())));
-  CO_RETURN_IF_ERROR(co_await stop_locked_vm(term, *group));
+  CO_RETURN_IF_ERROR(co_await stop_locked_vm(term, *group, /*discard_if_full=*/true));
   CO_RETURN_IF_ERROR(co_await delete_stopped_vm(term, *group));
   co_return wire::Empty();
 }

@@ -156,9 +156,11 @@ Task<Result<>> GroupManager::start_vm(Group& group, std::string host_name, Durat
   co_return {};
 }
 
-Task<Result<>> GroupManager::send_close(const Group& group, std::string host_name, Duration timeout) {
+Task<Result<>> GroupManager::send_close(const Group& group, std::string host_name, Duration timeout,
+                                        bool discard_if_full) {
   wire::CloseGroupRequest request;
   request.set_group_id(group.get_id());
+  request.set_discard_if_full(discard_if_full);
   co_await inventory_.sync();
   const TimePoint deadline = get_time() + timeout;
   while (true) {
@@ -172,8 +174,8 @@ Task<Result<>> GroupManager::send_close(const Group& group, std::string host_nam
   }
 }
 
-Task<Result<>> GroupManager::close_on_host(Group& group, std::string host_name) {
-  CO_RETURN_IF_ERROR(co_await send_close(group, host_name, kCloseTimeout));
+Task<Result<>> GroupManager::close_on_host(Group& group, std::string host_name, bool discard_if_full) {
+  CO_RETURN_IF_ERROR(co_await send_close(group, host_name, kCloseTimeout, discard_if_full));
   if (group.record.owner().host() == host_name) {
     record_detachment(group.record);
   }
@@ -182,11 +184,11 @@ Task<Result<>> GroupManager::close_on_host(Group& group, std::string host_name) 
   co_return {};
 }
 
-Task<Result<>> GroupManager::detach_group(Group& group) {
+Task<Result<>> GroupManager::detach_group(Group& group, bool discard_if_full) {
   for (const std::string& host_name : {group.record.opening_host(), group.record.owner().host()}) {
     const auto host = inventory_.find_host(host_name);
     if (host && !(*host)->is_timed_out) {
-      CO_RETURN_IF_ERROR(co_await close_on_host(group, host_name));
+      CO_RETURN_IF_ERROR(co_await close_on_host(group, host_name, discard_if_full));
     }
   }
   if (group.record.has_owner() || group.record.is_abandoned()) {

@@ -40,9 +40,9 @@ class GroupManager {
   // Starts the VM unless a live owner has it. If host_name is empty, it prefers the VM's last host.
   Task<Result<>> start_vm(Group& group, std::string host_name, Duration lease_timeout);
 
-  Task<Result<>> close_on_host(Group& group, std::string host_name);
+  Task<Result<>> close_on_host(Group& group, std::string host_name, bool discard_if_full = false);
   // Ends the ownership, also that of a crashed host. Incoming exports remain.
-  Task<Result<>> detach_group(Group& group);
+  Task<Result<>> detach_group(Group& group, bool discard_if_full = false);
 
   void add_standalone_group(const std::string& disk_name);
   // Checks the disk list, and the name and size of the VM.
@@ -54,7 +54,8 @@ class GroupManager {
   void split_group(Group& group);
 
  private:
-  Task<Result<>> send_close(const Group& group, std::string host_name, Duration timeout);
+  Task<Result<>> send_close(const Group& group, std::string host_name, Duration timeout,
+                            bool discard_if_full = false);
   Task<Result<wire::GroupStatus>> send_open(Group& group, std::string host_name, wire::OpenMode mode);
   Result<std::string> select_start_host(const Group& group) const;
 

@@ -266,7 +266,8 @@ void MigrationManager::finish_migration(Group& group, wire::MigrationStatus stat
   if (status.phase() == wire::MIGRATION_PHASE_PREPARE && !migration->is_cancel_requested()) {
     destination.backoff_end_time = get_time() + kDestinationBackoff;
   }
-  if (!is_completed || destination.is_timed_out) {
+  // Without an owner, no host's report would ever mention the group.
+  if (!is_completed || destination.is_timed_out || !group.record.has_owner()) {
     reconciler_.request_reconciliation(group.get_id());
   }
   record_progress(*migration, std::move(status));

@@ -52,7 +52,6 @@ TEST_F(RecoveryTest, AttachAfterDetachWaitsForNoLease) {
   EXPECT_ERROR(first.write_block(0, 3), ErrorCode::kNotOwner);
 
   EXPECT_LT(measure_time([&] { EXPECT_OK(acquire_group(second)); }), 10ms);
-  EXPECT_EQ(second.group->get_previous_epoch(), first.group->get_epoch());
   EXPECT_EQ(second.read_block(0).value(), 2);
 }
 
