@@ -49,6 +49,7 @@ class Disk final : public FileSystem {
 
   // The next sync_data fails with kIoError. As on Linux, its writes stay readable but never become durable.
   void fail_next_sync() { should_fail_next_sync_ = true; }
+  bool is_sync_failure_pending() const { return should_fail_next_sync_; }
   // While set, every operation fails with kIoError.
   void set_failed(bool is_failed) { is_failed_ = is_failed; }
   // While set, no operation completes.

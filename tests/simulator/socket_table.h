@@ -20,6 +20,7 @@ class SocketTable {
   Result<std::unique_ptr<Listener>> add_listener(const ListenerKey& key, std::string address);
   std::string allocate_port() { return std::to_string(next_port_++); }
   void add_socket(Socket& socket) { sockets_.push_back(socket); }
+  size_t get_socket_count() const { return sockets_.size(); }
   bool has_listener(const ListenerKey& key) const;
   // Queues `socket` for Listener::accept. Precondition: has_listener(key).
   void enqueue_connection(const ListenerKey& key, std::shared_ptr<Socket> socket);

@@ -1,0 +1,115 @@
+#include "tests/fault_simulation/random_run.h"
+
+#include "common/log.h"
+#include "protocol/enum_names.h"
+#include "tests/support_fleet/recovery_check.h"
+
+namespace handoff::sim {
+namespace {
+
+// A pause is too short for uniformly timed faults to hit it often.
+constexpr double kShareOfFaultsInPause = 0.6;
+constexpr int kRoundTripsPerPause = 6;
+
+class RandomRun {
+ public:
+  explicit RandomRun(const RunConfig& config) : config_(config), fleet_(config.fleet) {}
+
+  RunReport run() {
+    fleet_.simulation.get_topology().set_default_link_options(config_.link);
+    for (const GuestOptions& options : config_.vms) {
+      fleet_.create_vm(random_.generate_below(fleet_.hosts.size()), options);
+    }
+    run_faults_and_migrations();
+    log_info("faults ended: time={:.6f}", to_seconds(random_.get_elapsed_time()));
+    report_.verdict =
+        check_recovery(fleet_, may_restart_vms_ ? VmRestarts::kAllowed : VmRestarts::kForbidden);
+    for (const auto& [name, vm] : fleet_.vms) {
+      report_.counts["guests.boots"] += vm.get_boot_count();
+      report_.counts["guests.requests"] += vm.completed_request_count;
+    }
+    report_.trace_hash = fleet_.simulation.get_trace_hash();
+    return report_;
+  }
+
+ private:
+  void run_faults_and_migrations() {
+    TaskScope tasks;
+    fleet_.get_operator_node().call([&] {
+      tasks.spawn(inject_faults());
+      for (const auto& [name, vm] : fleet_.vms) {
+        tasks.spawn(migrate_repeatedly(vm));
+      }
+    });
+    const Duration end_time = random_.get_elapsed_time() + config_.duration;
+    while (fleet_.get_verdict() && random_.get_elapsed_time() < end_time) {
+      fleet_.simulation.run_for(100ms);
+    }
+  }
+
+  Task<> migrate_repeatedly(const VmOracle& vm) {
+    while (true) {
+      // A migration that directly follows another one races with the cleanup of that one.
+      const bool is_immediate = random_.generate_bool(0.3);
+      co_await sleep_for(is_immediate ? 0s : random_.generate_duration(config_.max_migration_interval));
+      const std::string& destination = context_.select_element(fleet_.hosts).get_name();
+      if (const auto migration = co_await fleet_.migrate_vm(vm, destination, generate_migration_options())) {
+        ++report_.counts["migrations.all"];
+        ++report_.counts["migrations." + wire::get_enum_name(migration->status().outcome())];
+      }
+    }
+  }
+
+  wire::MigrationOptions generate_migration_options() {
+    wire::MigrationOptions options;
+    options.set_converge_timeout_ns(context_.generate_fault_duration().count());
+    if (random_.generate_bool(0.1)) {
+      options.set_pause_deadline_ns((2 * get_typical_pause() + random_.generate_duration(20ms)).count());
+    }
+    if (random_.generate_bool(0.1)) {
+      options.set_hold_phase(
+          static_cast<wire::MigrationPhase>(random_.generate_below(wire::MigrationPhase_ARRAYSIZE)));
+      options.set_hold_duration_ns(random_.generate_duration(100ms).count());
+    }
+    if (random_.generate_bool(0.05)) {
+      options.set_max_bytes_per_second(2 * kMiB);
+    }
+    return options;
+  }
+
+  Task<> inject_faults() {
+    Semaphore fault_slots(config_.max_concurrent_fault_count);
+    TaskScope faults;
+    while (true) {
+      co_await sleep_for(random_.generate_duration(config_.max_fault_interval));
+      const FaultKind& kind = context_.select_element(config_.fault_kinds);
+      Semaphore::Permit permit = co_await fault_slots.acquire(kind.is_exclusive ? UINT64_MAX : 1);
+      if (random_.generate_bool(kShareOfFaultsInPause)) {
+        co_await context_.select_vm().guest_stopped.wait_until(get_time() + config_.max_migration_interval);
+        co_await sleep_for(random_.generate_duration(get_typical_pause()));
+      }
+      ++report_.counts["faults.all"];
+      ++report_.counts[fmt::format("faults.{}", kind.name)];
+      may_restart_vms_ = may_restart_vms_ || kind.may_restart_vms;
+      faults.spawn([this, &kind, permit = std::move(permit)] { return kind.inject(context_); });
+    }
+  }
+
+  Duration get_typical_pause() const {
+    return kRoundTripsPerPause *
+           (2 * config_.link.delay + config_.link.jitter + config_.fleet.storage.disk.sync_latency + 100us);
+  }
+
+  const RunConfig& config_;
+  Fleet fleet_;
+  FaultContext context_{fleet_};
+  Scheduler& random_ = context_.random;
+  bool may_restart_vms_ = false;
+  RunReport report_;
+};
+
+}  // namespace
+
+RunReport run_random_faults(const RunConfig& config) { return RandomRun(config).run(); }
+
+}  // namespace handoff::sim

@@ -1,0 +1,1 @@
+handoff_add_test(fleet_simulation_test handoff_fault_simulation)

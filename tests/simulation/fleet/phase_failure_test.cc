@@ -1,0 +1,286 @@
+// P4 for a failure of each participant in each phase of a handoff.
+
+#include "protocol/enum_names.h"
+#include "protocol/limits.h"
+#include "tests/simulation/fleet/test_fleet.h"
+
+namespace handoff::sim {
+namespace {
+
+using testing::Combine;
+using testing::Values;
+
+constexpr Duration kHoldDuration = 20ms;
+constexpr Duration kMaxAbortedPause = kHoldDuration + 300ms;
+// Longer than the lease and every timeout of a handoff.
+constexpr Duration kOutageDuration = 20s;
+constexpr GuestOptions kGuest{
+    .disk_count = 2, .logs_per_disk = 2, .region_size = 128 * kKiB, .max_request_interval = 100ms};
+
+const auto kPhases =
+    Values(wire::MIGRATION_PHASE_PREPARE, wire::MIGRATION_PHASE_CONVERGE, wire::MIGRATION_PHASE_ADMIT,
+           wire::MIGRATION_PHASE_RELEASE, wire::MIGRATION_PHASE_ACQUIRE, wire::MIGRATION_PHASE_COMMIT);
+const auto kFailures = Values("kill", "freeze", "partition");
+
+class HandoffTest : public testing::Test, protected TestFleet {
+ protected:
+  explicit HandoffTest(const FleetConfig& config = {}) : TestFleet(config) { simulation.run_for(1s); }
+
+  void TearDown() override { EXPECT_OK(check_recovery(*this, restarts)); }
+
+  void fail_node(Node& node, std::string_view failure) {
+    if (failure == "kill") {
+      node.kill();
+    } else if (failure == "freeze") {
+      node.freeze();
+    } else {
+      topology.isolate_node(node);
+    }
+  }
+
+  VmOracle& vm = create_vm(0, kGuest);
+  VmRestarts restarts = VmRestarts::kForbidden;
+};
+
+class PhaseFailureTest : public HandoffTest,
+                         public testing::WithParamInterface<std::tuple<wire::MigrationPhase, const char*>> {
+ protected:
+  wire::MigrationPhase phase = std::get<0>(GetParam());
+  std::string_view failure = std::get<1>(GetParam());
+  uint64_t migration_id = hold_migration(vm, phase, kHoldDuration);
+};
+
+TEST_P(PhaseFailureTest, SourceFailureRestartsTheVmOnOneOtherHost) {
+  restarts = VmRestarts::kAllowed;
+  fail_node(source.get_node(), failure);
+
+  EXPECT_THAT(finish_migration(migration_id), HasOutcome(wire::MIGRATION_OUTCOME_FAILED));
+  ASSERT_TRUE(wait_until([&] { return vm.get_boot_count() == 2; }, 10s));
+  EXPECT_NE(is_served_on(vm, destination), is_served_on(vm, hosts[2]));
+}
+
+TEST_P(PhaseFailureTest, DestinationFailureLeavesTheVmRunningOnTheSource) {
+  fail_node(destination.get_node(), failure);
+
+  const wire::MigrationStatus status = finish_migration(migration_id);
+  EXPECT_THAT(status, HasOutcome(wire::MIGRATION_OUTCOME_ABORTED));
+  EXPECT_TRUE(is_served_on(vm, source));
+  const Duration lease_wait = phase == wire::MIGRATION_PHASE_COMMIT ? wire::kLeaseDuration : 0s;
+  EXPECT_LT(status.pause_ns(), (kMaxAbortedPause + lease_wait).count());
+}
+
+TEST_P(PhaseFailureTest, StorageQuorumFailureCompletesNoHandoffAndKeepsTheVm) {
+  fail_node(storage.get_node(0), failure);
+  fail_node(storage.get_node(1), failure);
+  simulation.run_for(kOutageDuration);
+
+  for (const Guest* guest : vm.guests) {
+    const bool is_source = guest->get_host_name() == source.get_name();
+    EXPECT_EQ(guest->is_running(), is_source && phase != wire::MIGRATION_PHASE_COMMIT);
+  }
+}
+
+TEST_P(PhaseFailureTest, OneServerFailureDelaysTheHandoffByLessThan100Ms) {
+  fail_node(storage.get_node(0), failure);
+
+  const wire::MigrationStatus status = finish_migration(migration_id);
+  EXPECT_THAT(status, HasOutcome(wire::MIGRATION_OUTCOME_COMPLETED));
+  EXPECT_LT(status.pause_ns(), Duration(100ms).count());
+  EXPECT_TRUE(is_served_on(vm, destination));
+}
+
+TEST_P(PhaseFailureTest, HandoffCompletesWithoutControllersAndEtcd) {
+  for (Node* controller : controllers.get_nodes()) {
+    fail_node(*controller, failure);
+  }
+  controllers.get_store().is_available = false;
+  simulation.run_for(kOutageDuration);
+
+  EXPECT_TRUE(is_served_on(vm, destination));
+  end_faults();
+  EXPECT_THAT(finish_migration(migration_id), HasOutcome(wire::MIGRATION_OUTCOME_COMPLETED));
+}
+
+INSTANTIATE_TEST_SUITE_P(, PhaseFailureTest, Combine(kPhases, kFailures), [](const auto& parameter) {
+  return wire::get_enum_name(std::get<0>(parameter.param)) + "_" + std::get<1>(parameter.param);
+});
+
+class PhaseTest : public HandoffTest, public testing::WithParamInterface<wire::MigrationPhase> {
+ protected:
+  static constexpr Duration kRebuildTimeout = 10s;
+
+  void wipe_server() {
+    storage.get_node(0).kill();
+    storage.get_node(0).get_disk().wipe();
+    storage.restart_server(0);
+  }
+
+  // While this holds, the wiped server cannot copy any data.
+  void partition_wiped_server() {
+    topology.partition_nodes({&storage.get_node(0)}, {&storage.get_node(1), &storage.get_node(2)});
+  }
+
+  bool has_rebuild_started() { return storage.get_status(0).log_count() > 0; }
+
+  bool has_rebuild_ended() {
+    const auto health = get_value(run(call_api<v1::ClusterStatus>("GetClusterStatus"))).replica_health();
+    return has_rebuild_started() && health.degraded_log_count() + health.repairing_log_count() == 0;
+  }
+
+  void expect_completion_from_phase(uint64_t migration_id) {
+    ASSERT_EQ(fetch_status(source).migrations_size(), 1);
+    EXPECT_EQ(fetch_status(source).migrations(0).phase(), GetParam());
+    EXPECT_THAT(finish_migration(migration_id), HasOutcome(wire::MIGRATION_OUTCOME_COMPLETED));
+  }
+
+  void expect_rebuilt_server_in_quorum() {
+    ASSERT_TRUE(wait_until([&] { return has_rebuild_ended(); }, 60s));
+    storage.get_node(1).kill();
+    simulation.run_for(2 * wire::kLeaseDuration);
+    EXPECT_TRUE(is_served_on(vm, destination));
+  }
+};
+
+TEST_P(PhaseTest, CancellationLeavesTheVmRunningOnTheSource) {
+  const uint64_t migration_id = hold_migration(vm, GetParam(), kHoldDuration);
+  ASSERT_OK(run(call_with_id("CancelMigration", migration_id)));
+
+  const wire::MigrationStatus status = finish_migration(migration_id);
+  EXPECT_THAT(status, HasOutcome(wire::MIGRATION_OUTCOME_CANCELLED));
+  EXPECT_LT(status.pause_ns(), kHoldDuration.count());
+  EXPECT_TRUE(is_served_on(vm, source));
+  EXPECT_TRUE(wait_until([&] { return fetch_status(destination).groups().empty(); }, 100ms));
+}
+
+TEST_P(PhaseTest, CrashOfTheIncomingGuestAbortsTheHandoff) {
+  const uint64_t migration_id = hold_migration(vm, GetParam(), kHoldDuration);
+  ASSERT_TRUE(simulation.run_until([&] { return vm.guests.size() == 2; }));
+  vm.guests.back()->crash();
+
+  const wire::MigrationStatus status = finish_migration(migration_id);
+  EXPECT_THAT(status, HasOutcome(wire::MIGRATION_OUTCOME_ABORTED));
+  EXPECT_LT(status.pause_ns(), kMaxAbortedPause.count());
+}
+
+TEST_P(PhaseTest, GracefulRestartOfTheSourceKeepsTheVmThere) {
+  hold_migration(vm, GetParam(), kHoldDuration);
+  stop_gracefully(source);
+  source.get_node().restart();
+
+  EXPECT_TRUE(is_served_on(vm, source));
+}
+
+TEST_P(PhaseTest, GracefulStopOfTheDestinationAbortsTheHandoff) {
+  const uint64_t migration_id = hold_migration(vm, GetParam(), kHoldDuration);
+  stop_gracefully(destination);
+
+  const wire::MigrationStatus status = finish_migration(migration_id);
+  EXPECT_THAT(status, HasOutcome(wire::MIGRATION_OUTCOME_ABORTED));
+  EXPECT_LT(status.pause_ns(), kMaxAbortedPause.count());
+}
+
+TEST_P(PhaseTest, HandoffCompletesIfARebuildStarts) {
+  const uint64_t migration_id = hold_migration(vm, GetParam(), kRebuildTimeout);
+  partition_wiped_server();
+  wipe_server();
+  ASSERT_TRUE(wait_until([&] { return has_rebuild_started(); }, kRebuildTimeout));
+
+  expect_completion_from_phase(migration_id);
+  EXPECT_FALSE(has_rebuild_ended());
+  topology.heal_partitions();
+  expect_rebuilt_server_in_quorum();
+}
+
+TEST_P(PhaseTest, HandoffCompletesIfARebuildEnds) {
+  partition_wiped_server();
+  wipe_server();
+  ASSERT_TRUE(wait_until([&] { return has_rebuild_started(); }, kRebuildTimeout));
+  const uint64_t migration_id = hold_migration(vm, GetParam(), kRebuildTimeout);
+  EXPECT_FALSE(has_rebuild_ended());
+  topology.heal_partitions();
+  ASSERT_TRUE(wait_until([&] { return has_rebuild_ended(); }, kRebuildTimeout));
+
+  expect_completion_from_phase(migration_id);
+  expect_rebuilt_server_in_quorum();
+}
+
+INSTANTIATE_TEST_SUITE_P(, PhaseTest, kPhases,
+                         [](const auto& parameter) { return wire::get_enum_name(parameter.param); });
+
+TEST_F(HandoffTest, LostCommitAbortsAndItsLateDeliveryResumesNothing) {
+  const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration);
+  topology.block_link(source.get_node(), destination.get_node());
+
+  EXPECT_THAT(finish_migration(migration_id), HasOutcome(wire::MIGRATION_OUTCOME_ABORTED));
+  topology.heal_partitions();
+  simulation.run_for(1s);
+  EXPECT_TRUE(is_served_on(vm, source));
+  EXPECT_EQ(vm.guests.size(), 1);
+}
+
+TEST_F(HandoffTest, LostCommitReplyIsResolvedAsCompletedByStorage) {
+  const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration);
+  topology.block_link(destination.get_node(), source.get_node());
+
+  EXPECT_THAT(finish_migration(migration_id), HasOutcome(wire::MIGRATION_OUTCOME_COMPLETED));
+  EXPECT_TRUE(is_served_on(vm, destination));
+  EXPECT_EQ(vm.guests.size(), 1);
+}
+
+TEST_F(HandoffTest, DestinationThatCannotStoreItsResumedRecordNeverRuns) {
+  const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration);
+  topology.partition_nodes({&destination.get_node()}, storage.get_nodes());
+
+  EXPECT_THAT(finish_migration(migration_id), HasOutcome(wire::MIGRATION_OUTCOME_ABORTED));
+  EXPECT_TRUE(is_served_on(vm, source));
+}
+
+TEST_F(HandoffTest, VmSurvivesACrashOfTheSourceAfterCommitArrived) {
+  hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration);
+  topology.partition_nodes({&destination.get_node()}, storage.get_nodes());
+  simulation.run_for(2 * kHoldDuration);
+  source.get_node().kill();
+  topology.heal_partitions();
+  simulation.run_for(kOutageDuration);
+
+  EXPECT_TRUE(is_served_on(vm, destination));
+}
+
+TEST_F(HandoffTest, VmRestartsIfTheDestinationCrashesBeforeItsCommitReplyArrives) {
+  restarts = VmRestarts::kAllowed;
+  const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration);
+  topology.block_link(destination.get_node(), source.get_node());
+  ASSERT_TRUE(simulation.run_until([&] { return vm.guests.back()->is_running(); }));
+  destination.get_node().cut_power();
+  destination.get_node().restart();
+
+  EXPECT_THAT(finish_migration(migration_id), HasOutcome(wire::MIGRATION_OUTCOME_COMPLETED));
+  EXPECT_TRUE(wait_until([&] { return vm.get_boot_count() == 2; }, 5s));
+}
+
+TEST_F(HandoffTest, ReplayedHandoffAndWritesChangeNothingAfterAStorageRestart) {
+  std::vector<Node*> peers = storage.get_nodes();
+  peers.push_back(&destination.get_node());
+  for (Node* peer : peers) {
+    topology.record_connections(source.get_node(), *peer);
+    topology.reset_connections(source.get_node(), *peer);
+  }
+  for (const SimulatedHost* host : {&destination, &hosts[2]}) {
+    simulation.run_for(2s);
+    ASSERT_THAT(migrate_to(vm, *host), HasOutcome(wire::MIGRATION_OUTCOME_COMPLETED));
+  }
+  for (size_t index = 0; index < storage.get_server_count(); ++index) {
+    storage.restart_server(index);
+  }
+  for (Node* peer : peers) {
+    EXPECT_GT(topology.replay_connections(source.get_node(), *peer), 0);
+  }
+  simulation.run_for(1s);
+
+  EXPECT_GT(storage.get_status(0).stale_epoch_rejection_count(), 0);
+  EXPECT_TRUE(is_served_on(vm, hosts[2]));
+  EXPECT_THAT(migrate_to(vm, destination), HasOutcome(wire::MIGRATION_OUTCOME_COMPLETED));
+}
+
+}  // namespace
+}  // namespace handoff::sim

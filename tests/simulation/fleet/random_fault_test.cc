@@ -1,0 +1,82 @@
+// The quick set of test-bin/fault_simulation, and the evidence that it can fail.
+
+#include "tests/fault_simulation/random_run.h"
+#include "tests/guards/removable_guards.h"
+#include "tests/simulator/assertions.h"
+
+namespace handoff::sim {
+namespace {
+
+constexpr uint64_t kQuickSeedCount = 32;
+
+class FleetFaultTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(FleetFaultTest, KeepsEveryPromiseAndRecovers) {
+  RunReport report = run_random_faults(generate_run_config(GetParam()));
+  EXPECT_OK(report.verdict);
+  EXPECT_GT(report.counts["faults.all"], 0);
+  EXPECT_GT(report.counts["guests.requests"], 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(QuickSet, FleetFaultTest, testing::Range<uint64_t>(1, kQuickSeedCount + 1),
+                         testing::PrintToStringParamName());
+
+TEST(FleetReplayTest, SeedDeterminesTheTraceWithEveryFaultKind) {
+  const auto run_seed = [](uint64_t seed) {
+    RunConfig config = generate_run_config(seed);
+    config.fault_kinds = list_fault_kinds();
+    config.max_concurrent_fault_count = 4;
+    config.max_fault_interval = 200ms;
+    return run_random_faults(config);
+  };
+  const RunReport first = run_seed(1);
+  const RunReport other = run_seed(2);
+  const RunReport replay = run_seed(1);
+
+  EXPECT_EQ(replay.trace_hash, first.trace_hash);
+  EXPECT_EQ(replay.counts, first.counts);
+  EXPECT_NE(other.trace_hash, first.trace_hash);
+}
+
+// A guard, and the faults that make it necessary.
+struct Mutation {
+  std::string guard_name;
+  std::set<std::string_view> fault_names;
+
+  friend void PrintTo(const Mutation& mutation, std::ostream* output) { *output << mutation.guard_name; }
+};
+
+class FleetMutationTest : public testing::TestWithParam<Mutation> {};
+
+TEST_P(FleetMutationTest, OracleDetectsTheRemovedGuard) {
+  constexpr uint64_t kMaxSeedCount = 400;
+  const ScopedGuardRemoval removal(GetParam().guard_name);
+  for (uint64_t seed = 1; seed <= kMaxSeedCount; ++seed) {
+    RunConfig config = generate_run_config(seed);
+    config.fault_kinds = list_fault_kinds();
+    std::erase_if(config.fault_kinds,
+                  [](const FaultKind& kind) { return !GetParam().fault_names.contains(kind.name); });
+    config.max_concurrent_fault_count = 3;
+    const Result<> verdict = run_random_faults(config).verdict;
+    if (!verdict && verdict.error().code == ErrorCode::kCorruption) {
+      fmt::print("guard={} seed={} {}\n", GetParam().guard_name, seed, verdict.error().message);
+      return;
+    }
+  }
+  FAIL() << "no seed caused a violation";
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    , FleetMutationTest,
+    testing::Values(Mutation{"revalidation", {"cancel"}}, Mutation{"final_flush", {"cancel"}},
+                    Mutation{"read_floor", {"delay"}},
+                    Mutation{"commit_quorum", {"partition", "wipe", "host_kill"}},
+                    Mutation{"tail_recovery", {"host_kill"}}, Mutation{"lease_check", {"isolation"}},
+                    Mutation{"lease_wait", {"takeover"}}, Mutation{"lease_change_check", {"takeover"}},
+                    Mutation{"resumed_record", {"partition"}},
+                    Mutation{"reacquisition_check", {"connection_reset", "partition"}},
+                    Mutation{"epoch_check", {"isolation", "request_duplication"}}),
+    testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace handoff::sim
