@@ -11,6 +11,10 @@ struct FaultContext {
     return *std::next(std::begin(range), random.generate_below(std::size(range)));
   }
   Node& select_node(const std::vector<Node*>& nodes) { return *select_element(nodes); }
+  Node& select_host() {
+    return preferred_host != nullptr && random.generate_bool(0.5) ? *preferred_host
+                                                                  : select_node(fleet.get_host_nodes());
+  }
   VmOracle& select_vm() { return select_element(fleet.vms).second; }
   // From a fraction of a round trip to beyond the lease and the timeouts of a handoff.
   Duration generate_fault_duration() {
@@ -23,6 +27,8 @@ struct FaultContext {
   Fleet& fleet;
   Scheduler& random = fleet.simulation.get_scheduler();
   Topology& topology = fleet.simulation.get_topology();
+  // The host whose handoff step triggered the latest fault.
+  Node* preferred_host = nullptr;
   // The promises cover the loss of one server's data, so no other is damaged until these have been replaced.
   std::vector<wire::StorageServer> damaged_identities;
   Semaphore damage_mutex{1};

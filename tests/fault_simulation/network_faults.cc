@@ -17,9 +17,8 @@ struct NodePair {
 // Half of the ends are hosts, because their links carry the handoff.
 NodePair select_link(FaultContext& context) {
   const auto select_end = [&]() -> Node& {
-    Fleet& fleet = context.fleet;
-    return context.select_node(context.random.generate_bool(0.5) ? fleet.get_host_nodes()
-                                                                 : fleet.get_all_nodes());
+    return context.random.generate_bool(0.5) ? context.select_host()
+                                             : context.select_node(context.fleet.get_all_nodes());
   };
   while (true) {
     if (const NodePair link{select_end(), select_end()}; &link.source != &link.destination) {
@@ -46,17 +45,32 @@ Task<> isolate_node(FaultContext& context) {
   context.topology.reconnect_node(node);
 }
 
-Task<> partition_nodes(FaultContext& context) {
-  std::vector<Node*> sides[2];
+Task<> separate_nodes(FaultContext& context, std::vector<Node*> nodes) {
+  std::vector<Node*> other_nodes = context.fleet.get_all_nodes();
   std::string description = "partition of";
-  for (Node* node : context.fleet.get_all_nodes()) {
-    const size_t side_index = context.random.generate_below(2);
-    sides[side_index].push_back(node);
-    description += side_index == 0 ? " " + node->get_name() : "";
+  for (Node* node : nodes) {
+    std::erase(other_nodes, node);
+    description += " " + node->get_name();
   }
-  context.topology.partition_nodes(sides[0], sides[1]);
+  context.topology.partition_nodes(nodes, other_nodes);
   co_await context.hold_fault(description);
-  context.topology.heal_partitions();
+  for (Node* node : nodes) {
+    for (Node* other_node : other_nodes) {
+      context.topology.unblock_link(*node, *other_node);
+      context.topology.unblock_link(*other_node, *node);
+    }
+  }
+}
+
+Task<> separate_random_nodes(FaultContext& context) {
+  std::vector<Node*> nodes = context.fleet.get_all_nodes();
+  std::erase_if(nodes, [&](const Node*) { return context.random.generate_bool(0.5); });
+  return separate_nodes(context, std::move(nodes));
+}
+
+Task<> separate_host_with_one_server(FaultContext& context) {
+  return separate_nodes(context,
+                        {&context.select_host(), &context.select_node(context.fleet.storage.get_nodes())});
 }
 
 Task<> degrade_link(FaultContext& context, LinkOptions options, std::string_view fault_name) {
@@ -91,7 +105,7 @@ Task<> replay_connections(FaultContext& context, Node& client) {
 }
 
 Task<> replay_host_requests(FaultContext& context) {
-  return replay_connections(context, context.select_node(context.fleet.get_host_nodes()));
+  return replay_connections(context, context.select_host());
 }
 
 Task<> replay_controller_commands(FaultContext& context) {
@@ -104,7 +118,8 @@ std::vector<FaultKind> list_network_faults() {
   return {
       {.name = "one_way_partition", .inject = block_one_direction, .may_restart_vms = true},
       {.name = "isolation", .inject = isolate_node, .may_restart_vms = true},
-      {.name = "partition", .inject = partition_nodes, .may_restart_vms = true},
+      {.name = "partition", .inject = separate_random_nodes, .may_restart_vms = true},
+      {.name = "minority_partition", .inject = separate_host_with_one_server, .may_restart_vms = true},
       {.name = "delay", .inject = delay_segments},
       {.name = "loss", .inject = lose_segments},
       {.name = "connection_reset", .inject = reset_connections},

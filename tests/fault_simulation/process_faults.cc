@@ -12,7 +12,7 @@ constexpr Duration kMaxClockStep = 48h;
 Node& select_node(FaultContext& context, Role role) {
   Fleet& fleet = context.fleet;
   if (role == Role::kHost) {
-    return context.select_node(fleet.get_host_nodes());
+    return context.select_host();
   }
   return context.select_node(role == Role::kStorage ? fleet.storage.get_nodes()
                                                     : fleet.controllers.get_nodes());

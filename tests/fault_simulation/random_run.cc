@@ -7,9 +7,9 @@
 namespace handoff::sim {
 namespace {
 
-// A pause is too short for uniformly timed faults to hit it often.
-constexpr double kShareOfFaultsInPause = 0.6;
-constexpr int kRoundTripsPerPause = 6;
+// A handoff is too short for uniformly timed faults to hit it often.
+constexpr double kShareOfFaultsInHandoff = 0.6;
+constexpr uint64_t kStepsPerHandoff = 6;
 
 class RandomRun {
  public:
@@ -64,7 +64,7 @@ class RandomRun {
     wire::MigrationOptions options;
     options.set_converge_timeout_ns(context_.generate_fault_duration().count());
     if (random_.generate_bool(0.1)) {
-      options.set_pause_deadline_ns((2 * get_typical_pause() + random_.generate_duration(20ms)).count());
+      options.set_pause_deadline_ns((10 * get_commit_latency() + random_.generate_duration(20ms)).count());
     }
     if (random_.generate_bool(0.1)) {
       options.set_hold_phase(
@@ -84,9 +84,8 @@ class RandomRun {
       co_await sleep_for(random_.generate_duration(config_.max_fault_interval));
       const FaultKind& kind = context_.select_element(config_.fault_kinds);
       Semaphore::Permit permit = co_await fault_slots.acquire(kind.is_exclusive ? UINT64_MAX : 1);
-      if (random_.generate_bool(kShareOfFaultsInPause)) {
-        co_await context_.select_vm().guest_stopped.wait_until(get_time() + config_.max_migration_interval);
-        co_await sleep_for(random_.generate_duration(get_typical_pause()));
+      if (random_.generate_bool(kShareOfFaultsInHandoff)) {
+        co_await wait_for_handoff_step();
       }
       ++report_.counts["faults.all"];
       ++report_.counts[fmt::format("faults.{}", kind.name)];
@@ -95,9 +94,20 @@ class RandomRun {
     }
   }
 
-  Duration get_typical_pause() const {
-    return kRoundTripsPerPause *
-           (2 * config_.link.delay + config_.link.jitter + config_.fleet.storage.disk.sync_latency + 100us);
+  Task<> wait_for_handoff_step() {
+    VmOracle& vm = context_.select_vm();
+    const TimePoint deadline = get_time() + 2 * config_.max_migration_interval;
+    for (uint64_t step_count = 1 + random_.generate_below(kStepsPerHandoff); step_count > 0; --step_count) {
+      co_await vm.step_started.wait_until(deadline);
+    }
+    context_.preferred_host = vm.last_step_node;
+    if (random_.generate_bool(0.5)) {
+      co_await sleep_for(random_.generate_duration(2 * get_commit_latency()));
+    }
+  }
+
+  Duration get_commit_latency() const {
+    return 2 * config_.link.delay + config_.link.jitter + config_.fleet.storage.disk.sync_latency + 100us;
   }
 
   const RunConfig& config_;

@@ -39,7 +39,6 @@ class SimulatedVm final : public VirtualMachine {
 
   Task<Result<std::string>> stop_for_switchover(Future<TimePoint> stop_time) override {
     stop_time.set_value(get_time());
-    guest_->get_vm().guest_stopped.notify_all();
     const ExecutionId saved = co_await guest_->save_state();
     CO_RETURN_IF_ERROR(co_await run_step("stop_for_switchover"));
     co_return fmt::format("{} {}", saved.boot_epoch, saved.resume_count);
@@ -58,7 +57,7 @@ class SimulatedVm final : public VirtualMachine {
 
   Task<Result<>> resume() override {
     guest_->resume();
-    co_await sleep_for(scheduler_.generate_duration(kMaxStepDuration));
+    co_await announce_and_delay_step();
     co_return {};
   }
 
@@ -72,8 +71,14 @@ class SimulatedVm final : public VirtualMachine {
   }
 
  private:
-  Task<Result<>> run_step(std::string_view step_name) {
+  Task<> announce_and_delay_step() {
+    guest_->get_vm().last_step_node = &node_;
+    guest_->get_vm().step_started.notify_all();
     co_await sleep_for(scheduler_.generate_duration(kMaxStepDuration));
+  }
+
+  Task<Result<>> run_step(std::string_view step_name) {
+    co_await announce_and_delay_step();
     if (scheduler_.generate_bool(guest_->get_vm().options.step_failure_probability)) {
       co_return make_error(ErrorCode::kIoError, "injected hypervisor failure: step={}", step_name);
     }

@@ -9,6 +9,7 @@
 namespace handoff::sim {
 
 class Guest;
+class Node;
 
 // The controller's segment size: a disk has one log for each segment.
 inline constexpr uint64_t kDiskSegmentSize = 32 * kGiB;
@@ -74,8 +75,9 @@ class VmOracle {
   Duration max_request_latency{};
   // The final check then starts the VM instead of expecting the controller to do so.
   bool is_stopped_by_operator = false;
-  // Notified when a guest stops for a switchover.
-  Condition guest_stopped;
+  // Notified when a hypervisor starts a step of a handoff, on last_step_node.
+  Condition step_started;
+  Node* last_step_node = nullptr;
 
  private:
   // The key is the epoch of a boot.

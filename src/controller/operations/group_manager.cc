@@ -164,8 +164,7 @@ Task<Result<>> GroupManager::send_close(const Group& group, std::string host_nam
   co_await inventory_.sync();
   const TimePoint deadline = get_time() + timeout;
   while (true) {
-    const auto response =
-        co_await host_client_.call(host_name, wire::kCloseGroup, request, deadline - get_time());
+    const auto response = co_await host_client_.call(host_name, wire::kCloseGroup, request, timeout);
     // The host answers kTimeout while it is still writing back.
     if (response || response.error().code != ErrorCode::kTimeout || get_time() >= deadline) {
       CO_RETURN_IF_ERROR(response);

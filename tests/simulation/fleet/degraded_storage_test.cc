@@ -185,7 +185,8 @@ TEST(DegradedStorageTest, VmWithDirtyDataCanBeDeletedFromAFullPool) {
   DiskClient filler = fleet.connect(
       TestFleet::get_value(fleet.run(fleet.call_with_name<v1::Disk>("GetDisk", disk_name))).owner());
   ASSERT_OK(filler.write_blocks(fill_pool(fleet, filler), 'a', 3 * kMiB / kBlockSize));
-  EXPECT_ERROR(fleet.run(fleet.call_with_name("StopVm", vm.name)), ErrorCode::kTimeout);
+  EXPECT_THAT(check_success(fleet.run(fleet.call_with_name("StopVm", vm.name))).message(),
+              HasSubstr("is full"));
   EXPECT_GT(fleet.fetch_status(fleet.source).cache().dirty_bytes(), 0);
 
   EXPECT_OK(fleet.run(fleet.call_with_name("DeleteVm", vm.name)));

@@ -57,6 +57,7 @@ TEST_P(FleetMutationTest, OracleDetectsTheRemovedGuard) {
     std::erase_if(config.fault_kinds,
                   [](const FaultKind& kind) { return !GetParam().fault_names.contains(kind.name); });
     config.max_concurrent_fault_count = 3;
+    config.duration = 20s;
     const Result<> verdict = run_random_faults(config).verdict;
     if (!verdict && verdict.error().code == ErrorCode::kCorruption) {
       fmt::print("guard={} seed={} {}\n", GetParam().guard_name, seed, verdict.error().message);
@@ -69,12 +70,10 @@ TEST_P(FleetMutationTest, OracleDetectsTheRemovedGuard) {
 INSTANTIATE_TEST_SUITE_P(
     , FleetMutationTest,
     testing::Values(Mutation{"revalidation", {"cancel"}}, Mutation{"final_flush", {"cancel"}},
-                    Mutation{"read_floor", {"delay"}},
-                    Mutation{"commit_quorum", {"partition", "wipe", "host_kill"}},
+                    Mutation{"read_floor", {"delay"}}, Mutation{"commit_quorum", {"minority_partition"}},
                     Mutation{"tail_recovery", {"host_kill"}}, Mutation{"lease_check", {"isolation"}},
                     Mutation{"lease_wait", {"takeover"}}, Mutation{"lease_change_check", {"takeover"}},
-                    Mutation{"resumed_record", {"partition"}},
-                    Mutation{"reacquisition_check", {"connection_reset", "partition"}},
+                    Mutation{"resumed_record", {"host_power_loss", "isolation"}}, Mutation{"reacquisition_check", {"host_power_loss"}},
                     Mutation{"epoch_check", {"isolation", "request_duplication"}}),
     testing::PrintToStringParamName());
 
