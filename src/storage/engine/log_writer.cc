@@ -118,8 +118,9 @@ Task<Result<>> LogWriter::write_batch(Batch batch) {
   const std::shared_ptr<File> file = segments_.find_segment(get_segment_id(start.address))->file;
   const TimePoint start_time = get_time();
   CO_RETURN_IF_ERROR(co_await file->write_at(get_segment_offset(start.address), std::move(buffers)));
+  const TimePoint sync_start_time = get_time();
   CO_RETURN_IF_ERROR(co_await file->sync_data());
-  adapt_target_size(batch.get_size(), get_time() - start_time);
+  adapt_target_size(batch, get_time() - start_time, get_time() - sync_start_time);
 
   for (size_t index = 0; index < batch.writes.size(); ++index) {
     const QueuedWrite& write = batch.writes[index];
@@ -145,9 +146,13 @@ void LogWriter::complete_write(const QueuedWrite& write) {
 
 // Where a sync alone exceeds kTargetTransferTime, a transfer may take as long as a sync, so that at least
 // half of the device's time moves data.
-void LogWriter::adapt_target_size(uint64_t batch_size, Duration latency) {
+void LogWriter::adapt_target_size(const Batch& batch, Duration latency, Duration sync_latency) {
+  const uint64_t batch_size = batch.get_size();
   if (batch_size < kMinBatchTargetSize * 3 / 2) {
     base_latency_ = base_latency_ == 0s ? latency : std::min(latency, base_latency_ + base_latency_ / 64);
+  } else if (batch.writes.size() == 1) {
+    // Large records may leave no small batch to show that syncs have become slower.
+    base_latency_ = std::clamp(sync_latency, base_latency_, base_latency_ + base_latency_ / 16);
   }
   if (batch_size >= target_size_) {
     const double transfer_seconds = to_seconds(std::max<Duration>(latency - base_latency_, 1us));

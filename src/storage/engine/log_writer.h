@@ -49,7 +49,7 @@ class LogWriter {
   uint64_t get_remaining_segment_bytes() const;
   Task<Result<>> write_batch(Batch batch);
   void complete_write(const QueuedWrite& write);
-  void adapt_target_size(uint64_t batch_size, Duration latency);
+  void adapt_target_size(const Batch& batch, Duration latency, Duration sync_latency);
 
   Context& context_;
   SegmentPool& segments_;

@@ -93,6 +93,24 @@ TEST_F(EngineTest, UrgentRecordAndItsPredecessorPassOtherLogsBulkRecords) {
   EXPECT_LT(engine->find_durable_log(kOtherLogId)->tail.size(), 25);
 }
 
+TEST_F(EngineTest, BatchesGrowWhenSyncsBecomeSlow) {
+  disk.get_options().sync_latency = 10ms;
+  const auto append_records = [&] {
+    const uint64_t durable_counter = engine->get_durable_counter();
+    const Record record = make_next_record(*engine, kLogId, {{0, 256 * kKiB}});
+    for (uint64_t sequence = 1; sequence <= 200; ++sequence) {
+      EXPECT_OK(
+          engine->append_record(kLogId, {{{1, sequence}, record.header.extents}, record.payload}, kBulk));
+    }
+    engine->drop_data(kLogId);
+    EXPECT_OK(wait_until_durable());
+    return engine->get_durable_counter() - durable_counter;
+  };
+  append_records();
+  append_records();
+  EXPECT_LT(append_records(), 50);
+}
+
 TEST_F(EngineTest, LowestClassDoesNotStarve) {
   disk.get_options().bytes_per_second = kGiB;
   ASSERT_OK(engine->append_record(kLogId, make_next_record(*engine, kLogId, {kBlock}),
