@@ -75,8 +75,9 @@ Result<Json> judge_run(RunContext& context, const std::vector<std::string>& hist
   RETURN_IF_ERROR(client::write_file_atomically(get_record_path(directory), record.SerializeAsString()));
   checker::History history;
   std::optional<AuditReport> audit;
-  if (record.are_vms_stopped() && !history_paths.empty()) {
+  if (record.warmup_end_time_ns() != 0 && !history_paths.empty()) {
     history = checker::History::load_files(history_paths);
+    history.retain_vms_with_prefix(record.name_prefix());
     audit = audit_run(context, history);
   }
   Json result = make_result({context.scenario, record, history, std::move(audit)});
@@ -90,7 +91,8 @@ Result<Json> run_on_own_cluster(const Scenario& scenario, uint64_t seed, const s
   options.print_line(fmt::format("starting {} hosts and {} storage servers in {}",
                                  scenario.fleet.get_host_count(),
                                  scenario.fleet.node_counts.at(cluster::NodeRole::kStorage), directory));
-  ASSIGN_OR_RETURN(const auto testbed, Testbed::start(scenario, directory, options.check_interrupt));
+  ASSIGN_OR_RETURN(const auto testbed, Testbed::start(scenario, directory, options.output_directory.empty(),
+                                                      options.check_interrupt));
   const Plan plan = make_plan(scenario, seed, "");
   RunContext context{scenario,
                      plan,

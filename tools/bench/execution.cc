@@ -60,13 +60,15 @@ Result<> run_load(RunContext& context, Sampler& sampler) {
   }
   const std::array schedules{schedule_moves(context), schedule_faults(scenario, fault_runners),
                              schedule_boots(context)};
-  RETURN_IF_ERROR(run_concurrently(schedules.size(), schedules.size(), [&](size_t index) {
+  Result<> result = run_concurrently(schedules.size(), schedules.size(), [&](size_t index) {
     return run_schedule(schedules[index], origin, context.cancellation);
-  }));
-
-  context.report_progress("continuing the load for {}", format_duration(scenario.cooldown_duration));
-  RETURN_IF_ERROR(context.cancellation.sleep_for(scenario.cooldown_duration));
+  });
+  if (result) {
+    context.report_progress("continuing the load for {}", format_duration(scenario.cooldown_duration));
+    result = context.cancellation.sleep_for(scenario.cooldown_duration);
+  }
   context.record.lock()->set_load_end_time_ns(get_wall_time_ns());
+  RETURN_IF_ERROR(result);
   for (FaultRunner& runner : fault_runners) {
     RETURN_IF_ERROR(runner.restart_remaining_nodes());
   }

@@ -168,8 +168,10 @@ Result<> FaultRunner::deliver_held_data(Injection& injection, FaultEvent& event)
     context_.report_progress("{}: restarting the peers", label_);
     RETURN_IF_ERROR(injection.restart_peers());
   }
-  // Rejections that precede the delivery must not be attributed to it.
-  RETURN_IF_ERROR(context_.cancellation.sleep_for(kReportDelay));
+  // The reports must include the takeover's own rejections, and the restarted counters.
+  if (fault_.waits_for_takeover || fault_.should_restart_peers) {
+    RETURN_IF_ERROR(context_.cancellation.sleep_for(kReportDelay));
+  }
   const uint64_t earlier_rejection_count = sampler_.count_stale_epoch_rejections();
   const DeliveryCounters earlier = context_.testbed.get_network().get_counters();
   RETURN_IF_ERROR(injection.revert_fault());

@@ -71,7 +71,7 @@ void add_drain_figures(const Evidence& evidence, Json& result) {
     left_behind_count += wave.drain().remaining_vm_count();
     waves.push_back(describe_wave(evidence, wave));
   }
-  result["vms_left_behind"] = left_behind_count;
+  result["vms_left_behind"] = make_figure(evidence.record.are_vms_stopped(), left_behind_count);
   add_period_figures(evidence, list_drain_periods(evidence.record), result);
   result["waves"] = std::move(waves);
 }

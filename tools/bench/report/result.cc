@@ -86,6 +86,12 @@ Json make_result(const Evidence& evidence) {
   }
   result["notes"] = list_notes(evidence);
   add_verdict(evidence, result);
+  // The long lists go last, so that the figures fit on the first pages.
+  for (const char* key : {"waves", "time_series", "pause_list", "migration_list"}) {
+    Json list = std::move(result[key]);
+    result.erase(key);
+    result[key] = std::move(list);
+  }
   return result;
 }
 

@@ -68,16 +68,20 @@ std::string format_field(const Json& value, const std::string& path) {
   return fmt::format("{:.{}f}", number, number < 100 ? 3 : 0);
 }
 
+// Returns nothing if every field is null.
 std::string format_row(std::string_view label, std::string_view text_template, const Json& object) {
   std::string row = fmt::format("{:<21}", label);
+  bool has_value = false;
   for (size_t start = text_template.find('{'); start != std::string_view::npos;
        start = text_template.find('{')) {
     const size_t end = text_template.find('}');
     const std::string path(text_template.substr(start + 1, end - start - 1));
-    row.append(text_template.substr(0, start)).append(format_field(*find_field(object, path), path));
+    const Json& value = *find_field(object, path);
+    has_value |= !value.is_null();
+    row.append(text_template.substr(0, start)).append(format_field(value, path));
     text_template.remove_prefix(end + 1);
   }
-  return row.append(text_template) + "\n";
+  return has_value ? row.append(text_template) + "\n" : "";
 }
 
 }  // namespace
@@ -88,13 +92,13 @@ std::string format_summary(const Json& result) {
     text += format_row(label, text_template, result);
   }
   for (const auto& [role, usage] : result["resources"].items()) {
-    text += usage["cpu_seconds"].is_null() ? "" : format_row("Usage: " + role, kUsageTemplate, usage);
+    text += format_row("Usage: " + role, kUsageTemplate, usage);
   }
   for (const auto& [index, fault] : result["faults"].items()) {
     const char* text_template =
         fault["phase"].is_null() ? "{kind}, fired {fired_count}x" : "{kind} at {phase}, fired {fired_count}x";
     text += format_row("Fault " + index, text_template, fault);
-    text += fault["delayed_bytes"].is_null() ? "" : format_row("", kDeliveryTemplate, fault);
+    text += format_row("", kDeliveryTemplate, fault);
   }
   for (const auto& [label, key] :
        {std::pair("Note", "notes"), {"Violation", "violations"}, {"Error", "errors"}}) {

@@ -87,7 +87,7 @@ Result<> audit_disk(RunContext& context, const checker::DiskAudit& audit,
   return {};
 }
 
-checker::CheckReport check_planned_vms(const RunContext& context, const checker::History& history) {
+checker::CheckOptions make_check_options(const RunContext& context) {
   checker::CheckOptions options{.allow_io_errors = context.scenario.allows_io_errors};
   for (const PlannedVm& vm : context.plan.vms) {
     for (const std::string& disk_name : vm.disk_names) {
@@ -95,26 +95,36 @@ checker::CheckReport check_planned_vms(const RunContext& context, const checker:
       options.fresh_disks[disk_name] = is_clone ? context.plan.images[*vm.image_index].image_id : 0;
     }
   }
-  checker::CheckReport report = checker::check_history(history, options);
+  return options;
+}
+
+checker::ViolationList find_unrecorded_vms(const RunContext& context, const checker::History& history) {
+  checker::ViolationList violations;
   const std::set<std::string> recorded_names = history.get_vm_names();
   for (const PlannedVm& vm : context.plan.vms) {
     if (!recorded_names.contains(vm.name)) {
-      report.violations.add_violation({.kind = checker::ViolationKind::kIncompleteHistory,
-                                       .vm_name = vm.name,
-                                       .detail = "no history file has this VM"});
+      violations.add_violation({.kind = checker::ViolationKind::kIncompleteHistory,
+                                .vm_name = vm.name,
+                                .detail = "no history file has this VM"});
     }
   }
-  return report;
+  return violations;
 }
 
 }  // namespace
 
 AuditReport audit_run(RunContext& context, const checker::History& history) {
   context.report_progress("checking the guests' history");
-  const checker::CheckReport check = check_planned_vms(context, history);
-  context.report_progress("auditing {} disks", check.audits.size());
+  const checker::CheckReport check = checker::check_history(history, make_check_options(context));
   Synchronized<AuditReport> report;
   *report.lock() = {check.violations, check.request_count, check.checked_read_count};
+  if (!context.record.lock()->are_vms_stopped()) {
+    report.lock()->error = {ErrorCode::kFailedPrecondition,
+                            "the disks were not audited, because the run ended early"};
+    return *report.lock();
+  }
+  report.lock()->violations.merge(find_unrecorded_vms(context, history));
+  context.report_progress("auditing {} disks", check.audits.size());
   const Result<> audited = run_concurrently(check.audits.size(), kAuditThreadCount, [&](size_t index) {
     const checker::DiskAudit& audit = check.audits[index];
     return add_error_context(audit_disk(context, audit, report), "audit disk " + audit.get_disk().name);

@@ -16,7 +16,7 @@ struct AuditReport {
 };
 
 // Checks the history, then reads every written sector from storage and checks it too. A VM of the plan
-// without a history is a violation. Precondition: the VMs were stopped before `history` was loaded.
+// without a history is a violation. If the run ended before it stopped the VMs, it checks only the history.
 AuditReport audit_run(RunContext& context, const checker::History& history);
 
 }  // namespace handoff::bench

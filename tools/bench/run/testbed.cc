@@ -28,7 +28,7 @@ std::string select_runtime_parent() {
 }  // namespace
 
 Result<std::unique_ptr<Testbed>> Testbed::start(const Scenario& scenario, const std::string& directory,
-                                                const Step& check_interrupt) {
+                                                bool is_temporary, const Step& check_interrupt) {
   const Fleet& fleet = scenario.fleet;
   std::unique_ptr<Testbed> testbed(new Testbed());
   ASSIGN_OR_RETURN(testbed->runtime_directory_, WorkDirectory::create(select_runtime_parent()));
@@ -37,6 +37,12 @@ Result<std::unique_ptr<Testbed>> Testbed::start(const Scenario& scenario, const 
       fleet.node_counts.at(NodeRole::kStorage), fleet.get_host_count(), fleet.use_tls};
   ASSIGN_OR_RETURN(const auto local_cluster, cluster::LocalCluster::configure(directory, spec));
   RETURN_IF_ERROR(testbed->create_client(local_cluster.get_config_path()));
+  std::vector temporary_directories{testbed->runtime_directory_->get_path()};
+  if (is_temporary) {
+    temporary_directories.push_back(local_cluster.get_directory());
+  }
+  ASSIGN_OR_RETURN(testbed->watchdog_,
+                   CleanupWatchdog::start(local_cluster.get_directory(), temporary_directories));
 
   testbed->wall_clocks_ = std::make_unique<WallClocks>(testbed->runtime_directory_->get_path());
   for (const Fault& fault : scenario.faults) {

@@ -2,6 +2,7 @@
 
 #include "client/api_client.h"
 #include "tools/bench/network/fault_network.h"
+#include "tools/bench/run/cleanup_watchdog.h"
 #include "tools/bench/run/waiting.h"
 #include "tools/bench/run/wall_clocks.h"
 #include "tools/bench/run/work_directory.h"
@@ -12,9 +13,10 @@ namespace handoff::bench {
 // The cluster on which a scenario runs.
 class Testbed {
  public:
-  // Starts a local cluster in `directory`, which the destructor stops.
+  // Starts a local cluster in `directory`, which the destructor stops. If this process dies first, a watchdog
+  // stops the cluster, and removes the directory if it `is_temporary`.
   static Result<std::unique_ptr<Testbed>> start(const Scenario& scenario, const std::string& directory,
-                                                const Step& check_interrupt);
+                                                bool is_temporary, const Step& check_interrupt);
   // Uses a running cluster.
   static Result<std::unique_ptr<Testbed>> connect(const std::string& config_path);
   ~Testbed();
@@ -46,6 +48,7 @@ class Testbed {
   Result<> prepare_wall_clocks(const Fault& fault, const Fleet& fleet);
 
   std::unique_ptr<WorkDirectory> runtime_directory_;
+  std::unique_ptr<CleanupWatchdog> watchdog_;
   std::optional<cluster::LocalCluster> local_cluster_;
   std::unique_ptr<FaultNetwork> network_;
   std::unique_ptr<WallClocks> wall_clocks_;

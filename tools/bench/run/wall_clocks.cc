@@ -14,7 +14,7 @@ Result<std::map<std::string, std::string>> WallClocks::prepare_environment(const
   RETURN_IF_ERROR(add_offset(node_name, 0s));
   return std::map<std::string, std::string>{{"LD_PRELOAD", HANDOFF_FAKETIME_LIBRARY},
                                             {"FAKETIME_TIMESTAMP_FILE", get_offset_path(node_name)},
-                                            {"FAKETIME_CACHE_DURATION", "0"},
+                                            {"FAKETIME_NO_CACHE", "1"},
                                             {"FAKETIME_DONT_FAKE_MONOTONIC", "1"},
                                             {"FAKETIME_FORCE_MONOTONIC_FIX", "0"},
                                             {"FAKETIME_SKIP_CMDS", "handoff-guest"},

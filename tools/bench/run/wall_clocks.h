@@ -9,8 +9,8 @@
 
 namespace handoff::bench {
 
-// Steps the wall clocks of single daemons with libfaketime, which rereads a file for each node every
-// second. Monotonic clocks and the guests' clocks are not affected. Thread-safe.
+// Steps the wall clocks of single daemons with libfaketime, which reads each node's offset from a
+// file. Monotonic clocks and the guests' clocks are not affected. Thread-safe.
 class WallClocks {
  public:
   explicit WallClocks(std::string directory) : directory_(std::move(directory)) {}

@@ -92,8 +92,7 @@ void parse_network_keys(const config::Table& table, const Fleet& fleet, Fault& f
   fault.direction = table.get_enum<Direction>(
       "direction",
       {{"both", Direction::kBoth}, {"outbound", Direction::kOutbound}, {"inbound", Direction::kInbound}},
-      fault.kind == FaultKind::kPartition || fault.kind == FaultKind::kSlow ? Direction::kBoth
-                                                                            : Direction::kOutbound);
+      is_delayed ? Direction::kOutbound : Direction::kBoth);
   if (fault.kind == FaultKind::kSlow) {
     fault.bandwidth = table.get_bandwidth("bandwidth", 0);
     fault.latency = table.get_duration("latency", fault.bandwidth == 0 ? 50ms : 0ms, {0s, 1min});

@@ -55,6 +55,7 @@ void parse_request_timing(const config::Table& table, wire::WorkloadSpec& spec) 
   spec.set_burst_factor(table.get_number("burst_factor", spec.burst_factor(), {1, 1000}));
   spec.set_burst_duration_ns(parse_nanoseconds(table, "burst_duration", spec.burst_duration_ns()));
   spec.set_burst_period_ns(parse_nanoseconds(table, "burst_period", spec.burst_period_ns()));
+  spec.set_arrival_tick_ns(table.get_duration("arrival_tick", 0s, {0s, 1s}).count());
   spec.set_queue_depth(table.get_integer("queue_depth", spec.queue_depth(), {1, 256}));
   const bool never_flushes = table.is_string("flush_interval") &&
                              strcasecmp(table.get_string("flush_interval").c_str(), "never") == 0;
