@@ -2,6 +2,7 @@
 
 #include "client/api_client.h"
 #include "cluster/local_cluster.h"
+#include "cluster/private_directory.h"
 #include "protocol/enum_names.h"
 
 namespace handoff::cli {
@@ -81,7 +82,7 @@ Result<Output> get_cluster_status(client::ClientConfig config) {
                   {"STATE", "state"},
                   {"LEADER", "is_leader"},
                   {"ADDRESS", "address"}};
-  if (config.local_cluster_directory.empty()) {
+  if (!cluster::is_existing_path(config.local_cluster_directory)) {
     ASSIGN_OR_RETURN(const v1::ClusterStatus status, query_controller(config, std::nullopt));
     return Output(status).set_columns("nodes", columns);
   }

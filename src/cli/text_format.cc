@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/erase.hpp>
 #include <nlohmann/json.hpp>
 
 #include "common/units.h"
@@ -53,7 +54,9 @@ void append_fields(const std::string& path, const Json& value, Rows& rows) {
       append_fields(fmt::format("{}.{}", path, key), member, rows);
     }
   } else if (std::string text = format_value(path, value); !text.empty()) {
-    rows.push_back({path, std::move(text)});
+    // A duration is shown with its own unit.
+    rows.push_back(
+        {boost::erase_last_copy(boost::erase_last_copy(path, "_ms"), "_seconds"), std::move(text)});
   }
 }
 

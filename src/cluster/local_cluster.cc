@@ -33,6 +33,13 @@ Result<Node> inspect_node(const ClusterState& state, const NodeRecord& record) {
   return node;
 }
 
+// True if a host runs, and two of a log's three replicas may be down.
+bool may_lack_storage_quorum(const std::vector<Node>& nodes) {
+  const auto is_running_host = [](const Node& node) { return node.role == NodeRole::kHost && node.pid; };
+  const auto is_down_server = [](const Node& node) { return node.role == NodeRole::kStorage && !node.pid; };
+  return std::ranges::any_of(nodes, is_running_host) && std::ranges::count_if(nodes, is_down_server) >= 2;
+}
+
 }  // namespace
 
 Result<LocalCluster> LocalCluster::configure(const std::string& directory, const ClusterSpec& spec) {
@@ -67,13 +74,22 @@ Result<Node> LocalCluster::get_node(const std::string& name) const {
 Result<> LocalCluster::start_nodes(const StartOptions& options) const {
   ASSIGN_OR_RETURN(const auto lock, lock_directory(directory_));
   ASSIGN_OR_RETURN(ClusterState state, ClusterState::load(directory_));
-  return start_all_nodes(state, options);
+  return start_roles(state, NodeRole::kHost, options);
 }
 
 Result<std::vector<std::string>> LocalCluster::stop_nodes(Duration timeout) const {
   ASSIGN_OR_RETURN(const auto lock, lock_directory(directory_));
-  ASSIGN_OR_RETURN(const ClusterState state, ClusterState::load(directory_));
-  return stop_all_nodes(state, timeout);
+  ASSIGN_OR_RETURN(ClusterState state, ClusterState::load(directory_));
+  ASSIGN_OR_RETURN(const std::vector<Node> nodes, list_nodes());
+  if (timeout > 0s && may_lack_storage_quorum(nodes)) {
+    // If this fails, the hosts that cannot flush exceed the timeout and are reported.
+    std::ignore = start_roles(state, NodeRole::kStorage, {.timeout = timeout});
+  }
+  const auto& records = state.record.nodes();
+  ASSIGN_OR_RETURN(auto killed_names,
+                   stop_nodes_in_order({records.pointer_begin(), records.pointer_end()}, timeout));
+  RETURN_IF_ERROR(clean_up_if_stopped(state));
+  return killed_names;
 }
 
 Result<> LocalCluster::start_node(const std::string& name, const StartOptions& options) const {
@@ -86,7 +102,7 @@ Result<> LocalCluster::start_node(const std::string& name, const StartOptions& o
 Result<> LocalCluster::stop_node(const std::string& name, Duration timeout) const {
   ASSIGN_OR_RETURN(ClusterState state, ClusterState::load(directory_));
   ASSIGN_OR_RETURN(const NodeRecord* const record, state.find_node(name));
-  RETURN_IF_ERROR(terminate_nodes({record}, timeout));
+  RETURN_IF_ERROR(stop_nodes_in_order({record}, timeout));
   return {};
 }
 

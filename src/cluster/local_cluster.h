@@ -53,17 +53,18 @@ class LocalCluster {
   Result<Node> get_node(const std::string& name) const;
 
   // Starts the nodes that are down, and waits until every node that is not frozen serves and is known to
-  // the controller. On failure it kills the processes that it started; the error has the node's log tail.
+  // the controller. On failure it stops the processes that it started; the error has the node's log tail.
   Result<> start_nodes(const StartOptions& options = {}) const;
   // Stops the hosts, which flush, then the other nodes, then any guest that outlived its host. Keeps the
-  // data. Returns the names of the nodes that were killed because they exceeded `timeout`.
+  // data. If the hosts may lack a storage quorum, it restarts storage first.
+  // Returns the names of the nodes that were killed because they exceeded `timeout`.
   Result<std::vector<std::string>> stop_nodes(Duration timeout = 1min) const;
 
   // Starts one node unless it runs, and waits until it serves. It does not wait for the controller.
   // Starts are serialized, so use start_nodes if etcd needs several members for a quorum.
   Result<> start_node(const std::string& name, const StartOptions& options = {}) const;
-  // Sends SIGTERM, and SIGKILL after `timeout`; only SIGKILL if that is 0. Waits until the process has
-  // ended. Succeeds if the node is down.
+  // Sends SIGTERM, and SIGKILL after `timeout`; only SIGKILL if that is 0, and to etcd. Waits until the
+  // process has ended. Succeeds if the node is down.
   Result<> stop_node(const std::string& name, Duration timeout = 1min) const;
   // Returns kFailedPrecondition if the node is down.
   Result<> signal_node(const std::string& name, int signal_number) const;

@@ -4,7 +4,7 @@
 #include <csignal>
 #include <filesystem>
 #include <fstream>
-#include <set>
+#include <map>
 
 #include "cluster/private_directory.h"
 #include "common/units.h"
@@ -45,7 +45,7 @@ bool has_environment_entry(const std::filesystem::path& process_directory, std::
   return false;
 }
 
-Result<> kill_cluster_processes(const std::string& cluster_id, const std::set<pid_t>& excluded_pids) {
+Result<> kill_cluster_processes(const std::string& cluster_id) {
   const std::string marker = fmt::format("{}={}", kClusterIdVariable, cluster_id);
   for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
     const std::string name = entry.path().filename();
@@ -53,20 +53,17 @@ Result<> kill_cluster_processes(const std::string& cluster_id, const std::set<pi
     std::from_chars(name.data(), name.data() + name.size(), pid);
     // Opened before the check, so that a process that reuses the PID afterwards gets no signal.
     const Result<ProcessHandle> process = ProcessHandle::open(pid);
-    if (process && !excluded_pids.contains(pid) && has_environment_entry(entry.path(), marker)) {
+    if (process && has_environment_entry(entry.path(), marker)) {
       RETURN_IF_ERROR(kill_process(*process));
     }
   }
   return {};
 }
 
-}  // namespace
-
 Result<std::vector<std::string>> terminate_nodes(const std::vector<const NodeRecord*>& nodes,
                                                  Duration timeout) {
   const TimePoint deadline = TimePoint::clock::now() + timeout;
   RETURN_IF_ERROR(signal_nodes(nodes, timeout > 0s ? SIGTERM : SIGKILL));
-  RETURN_IF_ERROR(signal_nodes(nodes, SIGCONT));
   std::vector<std::string> killed_names;
   for (const NodeRecord* node : nodes) {
     ASSIGN_OR_RETURN(const auto process, find_process(*node));
@@ -82,38 +79,43 @@ Result<std::vector<std::string>> terminate_nodes(const std::vector<const NodeRec
   return killed_names;
 }
 
-Result<> clean_up_after_hosts(const ClusterState& state) {
-  std::set<pid_t> node_pids;
+}  // namespace
+
+Result<std::vector<std::string>> stop_nodes_in_order(const std::vector<const NodeRecord*>& nodes,
+                                                     Duration timeout) {
+  // A frozen node would delay those that are stopped before it.
+  if (timeout > 0s) {
+    RETURN_IF_ERROR(signal_nodes(nodes, SIGCONT));
+  }
+  std::map<NodeRole, std::vector<const NodeRecord*>> nodes_by_role;
+  for (const NodeRecord* node : nodes) {
+    nodes_by_role[get_role(*node)].push_back(node);
+  }
+  std::vector<std::string> killed_names;
+  for (const NodeRole role : {NodeRole::kHost, NodeRole::kController, NodeRole::kStorage}) {
+    ASSIGN_OR_RETURN(const auto names, terminate_nodes(nodes_by_role[role], timeout));
+    killed_names.insert(killed_names.end(), names.begin(), names.end());
+  }
+  // etcd has synced everything that it acknowledged. After SIGTERM, its leader would spend 7 s on a
+  // leadership transfer to members that are stopping too.
+  RETURN_IF_ERROR(terminate_nodes(nodes_by_role[NodeRole::kEtcd], 0s));
+  return killed_names;
+}
+
+Result<> clean_up_if_stopped(const ClusterState& state) {
   for (const NodeRecord& node : state.record.nodes()) {
     ASSIGN_OR_RETURN(const auto process, find_process(node));
-    if (process && get_role(node) == NodeRole::kHost) {
+    if (process) {
       return {};
     }
-    if (process) {
-      node_pids.insert(node.pid());
-    }
   }
-  RETURN_IF_ERROR(kill_cluster_processes(state.record.cluster_id(), node_pids));
+  RETURN_IF_ERROR(kill_cluster_processes(state.record.cluster_id()));
   if (check_directory_owner(get_runtime_directory())) {
     // Hosts replace stale sockets.
     std::error_code ignored;
     std::filesystem::remove_all(state.get_socket_directory(), ignored);
   }
   return {};
-}
-
-Result<std::vector<std::string>> stop_all_nodes(const ClusterState& state, Duration timeout) {
-  // A frozen node would delay those that are stopped before it: hosts need storage to flush.
-  for (const NodeRole role : kNodeRoles) {
-    RETURN_IF_ERROR(signal_nodes(state.list_nodes(role), SIGCONT));
-  }
-  std::vector<std::string> killed_names;
-  for (const NodeRole role : {NodeRole::kHost, NodeRole::kController, NodeRole::kStorage, NodeRole::kEtcd}) {
-    ASSIGN_OR_RETURN(const auto names, terminate_nodes(state.list_nodes(role), timeout));
-    killed_names.insert(killed_names.end(), names.begin(), names.end());
-  }
-  RETURN_IF_ERROR(clean_up_after_hosts(state));
-  return killed_names;
 }
 
 }  // namespace handoff::cluster

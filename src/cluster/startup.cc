@@ -17,6 +17,7 @@ namespace handoff::cluster {
 namespace {
 
 constexpr Duration kPollInterval = 10ms;
+constexpr Duration kRollbackTimeout = 10s;
 // The kernel closes the sockets of a killed process that used io_uring some time after its exit.
 constexpr Duration kPortReleaseTimeout = 5s;
 
@@ -35,7 +36,7 @@ class Startup {
   Startup(ClusterState& state, const StartOptions& options)
       : state_(state), options_(options), deadline_(TimePoint::clock::now() + options.timeout) {}
 
-  // Calls start_nodes(*this). On failure, kills the new processes and discards the new daemon options.
+  // Calls start_nodes(*this). On failure, stops the new processes and discards the new daemon options.
   Result<> run_or_roll_back(const std::function<Result<>(Startup&)>& start_nodes) {
     const auto previous_options = state_.record.daemon_options();
     RETURN_IF_ERROR(merge_daemon_options(state_, options_.daemon_options));
@@ -46,8 +47,8 @@ class Startup {
     Result<> result = start_nodes(*this);
     if (!result) {
       // The first error is the one to report.
-      std::ignore = terminate_nodes({spawned_nodes_.begin(), spawned_nodes_.end()}, 0s);
-      std::ignore = clean_up_after_hosts(state_);
+      std::ignore = stop_nodes_in_order({spawned_nodes_.begin(), spawned_nodes_.end()}, kRollbackTimeout);
+      std::ignore = clean_up_if_stopped(state_);
       *state_.record.mutable_daemon_options() = previous_options;
       std::ignore = state_.save();
     }
@@ -193,13 +194,16 @@ class Startup {
 }  // namespace
 
 // Each role starts once those that it connects to are serving, so that no daemon waits for a retry.
-Result<> start_all_nodes(ClusterState& state, const StartOptions& options) {
+Result<> start_roles(ClusterState& state, NodeRole last_role, const StartOptions& options) {
   std::map<NodeRole, std::vector<NodeRecord*>> nodes_by_role;
   for (NodeRecord& node : *state.record.mutable_nodes()) {
     nodes_by_role[get_role(node)].push_back(&node);
   }
   return Startup(state, options).run_or_roll_back([&](Startup& startup) -> Result<> {
     for (const auto& [role, nodes] : nodes_by_role) {
+      if (role > last_role) {
+        return {};
+      }
       RETURN_IF_ERROR(startup.start_nodes(nodes));
     }
     return startup.wait_for_registration();

@@ -71,6 +71,24 @@ def test_down_flushes_although_nodes_are_frozen(cluster):
     assert connect_to_export(attachment).pread(len(BLOCK), 0) == BLOCK
 
 
+def test_down_restarts_crashed_storage_so_that_hosts_can_flush(cluster):
+    attachment = cluster.attach_new_disk("data")
+    export = connect_to_export(attachment)
+    export.pwrite(BLOCK, 0)
+    cluster.kill_nodes("storage-0", "storage-1", "controller-0")
+    assert cluster.stop()["killed_nodes"] == []
+    assert not cluster.list_pids()
+    cluster.start()
+    assert connect_to_export(attachment).pread(len(BLOCK), 0) == BLOCK
+
+
+def test_down_ends_processes_that_the_state_file_does_not_list(cluster):
+    cluster.state_path.write_text(re.sub(r"pid: \d+", "", cluster.state_path.read_text()))
+    assert cluster.list_pids()
+    cluster.stop()
+    assert not cluster.list_pids()
+
+
 def test_status_reports_local_nodes_without_a_controller(cluster):
     cluster.kill_nodes("controller-0")
     status = Cli().run_json("cluster", "status", "--dir", cluster.directory)

@@ -39,6 +39,14 @@ TEST_F(SubprocessTest, AppendsOutputAndReportsTheExitCode) {
   EXPECT_EQ(output, "old,a b,error");
 }
 
+TEST_F(SubprocessTest, ExtendsAndOverridesTheEnvironment) {
+  const ExitStatus status = group_->run_and_wait(0, [] {
+    return run_process({.arguments = {"sh", "-c", "test \"$ADDED,$PATH\" = 'a b,/replaced'"},
+                        .environment = {{"ADDED", "a b"}, {"PATH", "/replaced"}}});
+  });
+  EXPECT_EQ(status.exit_code, 0);
+}
+
 TEST_F(SubprocessTest, ReportsWhyAProgramCannotStart) {
   run_task([&]() -> Task<> {
     const std::string path = directory_.get_child_path("missing/file");

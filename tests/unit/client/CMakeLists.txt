@@ -1,0 +1,1 @@
+handoff_add_test(client_test handoff_client)
