@@ -81,6 +81,7 @@ Future<Result<>> HostedGroup::request_close() {
 }
 
 Future<std::optional<SuspendedGroup>> HostedGroup::request_suspend() {
+  host_stopping_.set_value(true);
   is_suspend_requested_ = !is_close_requested_;
   request_close();
   if (is_reacquiring_ && is_suspend_requested_) {
@@ -210,7 +211,13 @@ Task<> HostedGroup::serve_as_owner() {
     }
     const wire::MigrationOutcome outcome = co_await outgoing_->run();
     history_.add_outcome(std::exchange(outgoing_, nullptr)->get_status());
-    if (outcome == wire::MIGRATION_OUTCOME_COMPLETED || outcome == wire::MIGRATION_OUTCOME_FAILED) {
+    const bool has_failed = outcome == wire::MIGRATION_OUTCOME_FAILED;
+    if (has_failed && !vm_exit_) {
+      vm_exit_ = {.reason = "the abort of a handoff failed"};
+    }
+    // If only the VM has failed, the group stays until it is closed, which flushes its dirty data.
+    if (outcome == wire::MIGRATION_OUTCOME_COMPLETED ||
+        (has_failed && !co_await attachment_.get_ownership().wait_until_serving())) {
       co_return end_life_cycle({ErrorCode::kNotOwner, "the disks were handed off"});
     }
   }
@@ -265,15 +272,21 @@ Task<> HostedGroup::stop_clients_and_flush() {
 
 Task<Result<>> HostedGroup::close_attachment() {
   co_await stop_clients_and_flush();
-  co_return co_await attachment_.get_ownership().detach();
+  const Future<Result<>> result;
+  TaskScope scope;
+  scope.spawn([&]() -> Task<> { result.set_value(co_await attachment_.get_ownership().detach()); });
+  // The detachment only spares another host the takeover, so unreachable storage does not prevent a stop.
+  scope.spawn([&]() -> Task<> {
+    co_await host_stopping_.wait();
+    co_await sleep_for(kSuspendDetachTimeout);
+    result.set_value(make_error(ErrorCode::kUnavailable, "the host is stopping"));
+  });
+  co_return co_await result.wait();
 }
 
 Task<> HostedGroup::suspend_attachment() {
   std::optional<SuspendedGroup> suspended = suspend_clients();
-  co_await stop_clients_and_flush();
-  // The detachment only spares another host the takeover, so unreachable storage does not prevent the stop.
-  std::ignore =
-      co_await run_with_timeout(attachment_.get_ownership().detach(), kSuspendDetachTimeout, "detach");
+  std::ignore = co_await close_attachment();
   if (suspended) {
     suspended->set_epoch(attachment_.get_ownership().get_epoch());
   }

@@ -84,6 +84,7 @@ class HostedGroup {
   std::optional<hypervisor::VmExit> vm_exit_;
   std::string close_obstacle_ = "storage has not committed the remaining writes";
   Condition transition_requested_;
+  Future<bool> host_stopping_;
   Future<Result<>> opened_;
   Future<std::optional<SuspendedGroup>> suspended_;
   Future<Result<>> closed_;

@@ -16,8 +16,8 @@ class OutgoingMigration {
   OutgoingMigration(Runtime& runtime, attachment::Attachment& attachment,
                     wire::StartMigrationRequest request);
 
-  // After COMPLETED or FAILED the caller must destroy the attachment. After any other outcome, the
-  // attachment is the owner and its VM runs.
+  // After COMPLETED the caller must destroy the attachment. After FAILED it has lost its ownership or its VM.
+  // After any other outcome, the attachment is the owner and its VM runs.
   Task<wire::MigrationOutcome> run();
   // Has no effect once commit has been sent.
   void cancel(std::string reason);

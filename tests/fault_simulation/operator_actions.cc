@@ -24,19 +24,16 @@ Task<> restart_vm(FaultContext& context) {
   std::ignore = co_await context.fleet.call_with_name("StartVm", vm.name);
 }
 
+Task<> repeat_start(FaultContext& context) {
+  std::ignore = co_await context.fleet.call_with_name("StartVm", context.select_vm().name);
+}
+
 // What a deposed controller or a delayed command can cause: a second boot while the owner is healthy.
 Task<> take_over_vm(FaultContext& context) {
   const VmOracle& vm = context.select_vm();
-  if (const auto disk =
-          co_await context.fleet.call_with_name<v1::Disk>("GetDisk", Fleet::get_disk_name(vm, 0))) {
-    wire::OpenGroupRequest request;
-    *request.mutable_layout() = disk->layout();
-    *request.mutable_vm() = Fleet::get_vm_spec(vm);
-    request.set_mode(wire::OPEN_MODE_TAKEOVER);
-    const SimulatedHost& host = context.select_element(context.fleet.hosts);
-    log_info("forced takeover: vm={} host={}", vm.name, host.get_name());
-    std::ignore = co_await context.fleet.call_host(host, wire::kOpenGroup, request);
-  }
+  const SimulatedHost& host = context.select_element(context.fleet.hosts);
+  log_info("forced takeover: vm={} host={}", vm.name, host.get_name());
+  std::ignore = co_await context.fleet.take_over_vm(vm, host);
 }
 
 Task<> move_replicas(FaultContext& context) {
@@ -67,6 +64,7 @@ std::vector<FaultKind> list_operator_actions() {
   return {
       {.name = "cancel", .inject = cancel_migrations},
       {.name = "vm_restart", .inject = restart_vm, .may_restart_vms = true},
+      {.name = "repeated_start", .inject = repeat_start},
       {.name = "takeover", .inject = take_over_vm, .may_restart_vms = true},
       {.name = "membership_change", .inject = move_replicas},
       {.name = "drain", .inject = drain_host},

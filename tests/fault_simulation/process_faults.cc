@@ -75,15 +75,16 @@ Task<> restart_host_gracefully(FaultContext& context) {
 Task<> crash_guest(FaultContext& context) {
   if (const VmOracle& vm = context.select_vm(); !vm.guests.empty()) {
     Guest& guest = *context.select_element(vm.guests);
-    guest.crash();
+    guest.exit();
     co_await context.hold_fault(fmt::format("crash of {} on {}", vm.name, guest.get_host_name()));
   }
 }
 
+template <double GuestOptions::* kProbability>
 Task<> fail_hypervisor_steps(FaultContext& context) {
   VmOracle& vm = context.select_vm();
-  vm.options.step_failure_probability = 0.15;
-  const ScopeExit end_failures([&] { vm.options.step_failure_probability = 0; });
+  vm.options.*kProbability = 0.15;
+  const ScopeExit end_failures([&] { vm.options.*kProbability = 0; });
   co_await context.hold_fault("hypervisor failures of " + vm.name);
 }
 
@@ -122,7 +123,11 @@ std::vector<FaultKind> list_process_faults() {
       {.name = "controller_freeze", .inject = freeze_process<Role::kController>},
       {.name = "etcd_failure", .inject = disrupt_etcd},
       {.name = "guest_crash", .inject = crash_guest, .may_restart_vms = true},
-      {.name = "hypervisor_failure", .inject = fail_hypervisor_steps},
+      {.name = "hypervisor_failure",
+       .inject = fail_hypervisor_steps<&GuestOptions::step_failure_probability>},
+      {.name = "guest_start_failure",
+       .inject = fail_hypervisor_steps<&GuestOptions::start_failure_probability>,
+       .may_restart_vms = true},
       {.name = "clock_change", .inject = change_clock},
   };
 }

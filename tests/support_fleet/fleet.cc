@@ -18,6 +18,13 @@ SimulatedStorageOptions connect_to_controllers(SimulatedStorageOptions options,
   return options;
 }
 
+wire::VmSpec get_vm_spec(const VmOracle& vm) {
+  wire::VmSpec spec;
+  spec.set_name(vm.name);
+  spec.mutable_workload();
+  return spec;
+}
+
 }  // namespace
 
 Fleet::Fleet(const FleetConfig& config)
@@ -87,13 +94,6 @@ VmOracle& Fleet::create_vm(size_t host_index, const GuestOptions& options) {
   return vm;
 }
 
-wire::VmSpec Fleet::get_vm_spec(const VmOracle& vm) {
-  wire::VmSpec spec;
-  spec.set_name(vm.name);
-  spec.mutable_workload();
-  return spec;
-}
-
 std::string Fleet::get_disk_name(const VmOracle& vm, size_t disk_index) {
   return fmt::format("{}-disk-{}", vm.name, disk_index);
 }
@@ -130,6 +130,15 @@ Task<Result<v1::Migration>> Fleet::migrate_vm(const VmOracle& vm, std::string de
                                               wire::MigrationOptions options) {
   CO_ASSIGN_OR_RETURN(const v1::Migration migration, co_await start_migration(vm, destination_host, options));
   co_return co_await wait_for_outcome(migration.id());
+}
+
+Task<Result<wire::GroupStatus>> Fleet::take_over_vm(const VmOracle& vm, const SimulatedHost& host) {
+  CO_ASSIGN_OR_RETURN(const auto disk, co_await call_with_name<v1::Disk>("GetDisk", get_disk_name(vm, 0)));
+  wire::OpenGroupRequest request;
+  *request.mutable_layout() = disk.layout();
+  *request.mutable_vm() = get_vm_spec(vm);
+  request.set_mode(wire::OPEN_MODE_TAKEOVER);
+  co_return co_await call_host(host, wire::kOpenGroup, request);
 }
 
 std::vector<Node*> Fleet::get_host_nodes() const {

@@ -62,7 +62,6 @@ class Fleet {
 
   // Runs. Creates and boots the VM "vm-<index>".
   VmOracle& create_vm(size_t host_index, const GuestOptions& options = {});
-  static wire::VmSpec get_vm_spec(const VmOracle& vm);
   static std::string get_disk_name(const VmOracle& vm, size_t disk_index);
 
   // An empty destination_host lets the controller choose.
@@ -75,6 +74,8 @@ class Fleet {
   Task<Result<v1::Migration>> wait_for_outcome(uint64_t migration_id);
   Task<Result<v1::Migration>> migrate_vm(const VmOracle& vm, std::string destination_host,
                                          wire::MigrationOptions options = {});
+  // Boots the VM on `host` without telling the controller.
+  Task<Result<wire::GroupStatus>> take_over_vm(const VmOracle& vm, const SimulatedHost& host);
 
   std::vector<Node*> get_host_nodes() const;
   std::vector<Node*> get_all_nodes();

@@ -65,11 +65,11 @@ void Guest::resume() {
   }
 }
 
-void Guest::crash() {
+void Guest::exit(bool is_guest_shutdown) {
   const Executor::Activation activation(executor_);
   state_ = State::kExited;
   tasks_.cancel_all();
-  exit_.set_value({.reason = "injected guest crash"});
+  exit_.set_value({is_guest_shutdown, "injected exit"});
 }
 
 Future<bool> Guest::spawn(Task<> task) {

@@ -32,7 +32,8 @@ class Guest {
   void load_state(ExecutionId saved) { execution_ = saved; }
   void resume();
   // Ends the guest's process.
-  void crash();
+  void exit(bool is_guest_shutdown = false);
+  bool has_exited() const { return state_ == State::kExited; }
   Task<hypervisor::VmExit> wait_for_exit() const { return exit_.wait(); }
 
   // Runs `task` on the guest's shard. The future is set when it has completed.

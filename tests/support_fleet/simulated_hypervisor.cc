@@ -56,6 +56,12 @@ class SimulatedVm final : public VirtualMachine {
   Task<Result<>> check_responsive() override { return run_step("check_responsive"); }
 
   Task<Result<>> resume() override {
+    if (scheduler_.generate_bool(guest_->get_vm().options.start_failure_probability)) {
+      guest_->exit();
+    }
+    if (guest_->has_exited()) {
+      co_return make_error(ErrorCode::kIoError, "the guest's process has ended");
+    }
     guest_->resume();
     co_await announce_and_delay_step();
     co_return {};
@@ -111,6 +117,9 @@ class SimulatedHypervisor final : public hypervisor::Hypervisor {
 
   Task<Result<std::unique_ptr<VirtualMachine>>> boot_vm(VmConfig config) override {
     std::unique_ptr<Guest> guest = co_await create_guest(config);
+    if (scheduler_.generate_bool(guest->get_vm().options.start_failure_probability)) {
+      co_return make_error(ErrorCode::kIoError, "injected hypervisor failure: step=boot_vm");
+    }
     guest->boot(config.epoch);
     co_return wrap_guest(config, std::move(guest));
   }

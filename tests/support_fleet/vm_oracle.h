@@ -39,6 +39,8 @@ struct GuestOptions {
   Duration precopy_duration = 2ms;
   // Of each hypervisor step whose failure must only abort the handoff.
   double step_failure_probability = 0;
+  // Of a boot and of a resume, whose failure ends the guest.
+  double start_failure_probability = 0;
 };
 
 // One uninterrupted execution of a VM: resume_count increases whenever its saved state is resumed.

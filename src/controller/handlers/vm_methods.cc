@@ -58,8 +58,11 @@ Task<Result<std::shared_ptr<Group>>> create_vm_group(Term& term, stored::Group r
   co_return term.groups.merge_groups(std::move(record));
 }
 
-// After a failure the VM is stopped, unless a host may have started it. The reconciler then continues.
+// After a failure a stopped VM stays stopped, unless a host may have started it. The reconciler continues
+// with any other VM.
 Task<Result<>> start_locked_vm(Term& term, Group& group, std::string host_name) {
+  const bool was_started =
+      group.record.should_run() && (is_attached(group.record) || group.record.is_abandoned());
   group.record.set_should_run(true);
   group.record.set_needs_restart(false);
   if (!host_name.empty()) {
@@ -67,7 +70,7 @@ Task<Result<>> start_locked_vm(Term& term, Group& group, std::string host_name) 
   }
   Result<> result = co_await term.groups.start_vm(group, host_name, kLeaseExpiryTimeout);
   if (!result) {
-    group.record.set_should_run(is_attached(group.record));
+    group.record.set_should_run(was_started || is_attached(group.record));
     group.reason = sanitize_reason(result.error().message);
     term.inventory.save_group(group);
     term.reconciler.request_reconciliation(group.get_id());

@@ -226,6 +226,9 @@ Task<wire::MigrationStatus> MigrationManager::poll_source(const Group& group,
 Task<> MigrationManager::record_ownership(Group& group, wire::MigrationStatus& status) {
   const v1::Migration& migration = *group.migration;
   const bool is_completed = status.outcome() == wire::MIGRATION_OUTCOME_COMPLETED;
+  // A restarted source gives this answer to a cancellation even if its earlier process completed the handoff.
+  const bool is_unknown_to_source =
+      status.outcome() == wire::MIGRATION_OUTCOME_CANCELLED && status.phase() == wire::MIGRATION_PHASE_QUEUED;
   if (is_completed) {
     wire::GroupStatus destination = status.destination_group();
     destination.set_epoch(std::max(destination.epoch(), group.record.epoch() + 1));
@@ -234,11 +237,11 @@ Task<> MigrationManager::record_ownership(Group& group, wire::MigrationStatus& s
     if (!status.has_destination_group()) {
       co_await groups_.refresh_group(group);
     }
-  } else if (status.outcome() == wire::MIGRATION_OUTCOME_FAILED) {
+  } else if (status.outcome() == wire::MIGRATION_OUTCOME_FAILED || is_unknown_to_source) {
     const std::optional<wire::GroupStatus> owner_status = co_await groups_.refresh_group(group);
     if (owner_status && group.record.owner().host() == migration.destination_host()) {
       status.set_outcome(wire::MIGRATION_OUTCOME_COMPLETED);
-    } else if (owner_status && owner_status->migration_id() == 0) {
+    } else if (owner_status && owner_status->migration_id() == 0 && !is_unknown_to_source) {
       status.set_outcome(wire::MIGRATION_OUTCOME_ABORTED);
     }
   }

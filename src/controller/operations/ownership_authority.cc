@@ -87,6 +87,10 @@ Task<bool> OwnershipAuthority::have_holders_dropped(Group& group, const LeaseSta
     }
     const auto status = co_await host_client_.fetch_status(holder);
     if (!status || find_group_status(**status, group.get_id()) != nullptr) {
+      // Reports are ignored while the group is locked, so repeated commands could hide this holder forever.
+      if (status) {
+        group.conflicting_hosts.insert(holder);
+      }
       co_return false;
     }
   }

@@ -155,11 +155,25 @@ TEST_P(PhaseTest, CancellationLeavesTheVmRunningOnTheSource) {
 TEST_P(PhaseTest, CrashOfTheIncomingGuestAbortsTheHandoff) {
   const uint64_t migration_id = hold_migration(vm, GetParam(), kHoldDuration);
   ASSERT_TRUE(simulation.run_until([&] { return vm.guests.size() == 2; }));
-  vm.guests.back()->crash();
+  vm.guests.back()->exit();
 
   const wire::MigrationStatus status = finish_migration(migration_id);
   EXPECT_THAT(status, HasOutcome(wire::MIGRATION_OUTCOME_ABORTED));
   EXPECT_LT(status.pause_ns(), kMaxAbortedPause.count());
+}
+
+TEST_P(PhaseTest, GuestThatShutsDownIsFlushedAndNotRestarted) {
+  hold_migration(vm, GetParam(), kHoldDuration);
+  vm.guests.front()->exit(/*is_guest_shutdown=*/true);
+  simulation.run_for(kOutageDuration);
+
+  EXPECT_EQ(get_value(run(call_with_name<v1::Vm>("GetVm", vm.name))).state(), v1::VM_STATE_STOPPED);
+  // From here on, the oracle requires every acknowledged write.
+  for (DiskOracle& disk : vm.disks) {
+    disk.complete_flush(disk.begin_flush());
+  }
+  restarts = VmRestarts::kAllowed;
+  EXPECT_OK(run(call_with_name("StartVm", vm.name)));
 }
 
 TEST_P(PhaseTest, GracefulRestartOfTheSourceKeepsTheVmThere) {
@@ -256,6 +270,28 @@ TEST_F(HandoffTest, VmRestartsIfTheDestinationCrashesBeforeItsCommitReplyArrives
 
   EXPECT_THAT(finish_migration(migration_id), HasOutcome(wire::MIGRATION_OUTCOME_COMPLETED));
   EXPECT_TRUE(wait_until([&] { return vm.get_boot_count() == 2; }, 5s));
+}
+
+TEST_F(HandoffTest, CompletionIsReportedAfterBothTheControllerAndTheSourceRestart) {
+  const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration);
+  std::ranges::for_each(controllers.get_nodes(), &Node::kill);
+  simulation.run_for(1s);
+  source.get_node().kill();
+  end_faults();
+
+  EXPECT_THAT(finish_migration(migration_id), HasOutcome(wire::MIGRATION_OUTCOME_COMPLETED));
+}
+
+TEST_F(HandoffTest, RepeatedStartFindsAnOwnerThatTheControllerDidNotRecord) {
+  restarts = VmRestarts::kAllowed;
+  get_operator_node().spawn([&](Runtime&) -> Task<> { EXPECT_OK(co_await take_over_vm(vm, destination)); });
+  simulation.run_for(10ms);
+  source.get_node().restart();
+  simulation.run_for(10ms);
+
+  EXPECT_ERROR(run(call_with_name("StartVm", vm.name)), ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(get_value(run(call_with_name<v1::Vm>("StartVm", vm.name))).host(), destination.get_name());
+  EXPECT_EQ(vm.get_boot_count(), 2);
 }
 
 TEST_F(HandoffTest, ReplayedHandoffAndWritesChangeNothingAfterAStorageRestart) {

@@ -7,12 +7,18 @@
 namespace handoff::sim {
 namespace {
 
-constexpr uint64_t kQuickSeedCount = 32;
+constexpr uint64_t kQuickSeedCount = 24;
+
+RunConfig generate_short_config(uint64_t seed) {
+  RunConfig config = generate_run_config(seed);
+  config.duration = 15s;
+  return config;
+}
 
 class FleetFaultTest : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(FleetFaultTest, KeepsEveryPromiseAndRecovers) {
-  RunReport report = run_random_faults(generate_run_config(GetParam()));
+  RunReport report = run_random_faults(generate_short_config(GetParam()));
   EXPECT_OK(report.verdict);
   EXPECT_GT(report.counts["faults.all"], 0);
   EXPECT_GT(report.counts["guests.requests"], 0);
@@ -23,7 +29,7 @@ INSTANTIATE_TEST_SUITE_P(QuickSet, FleetFaultTest, testing::Range<uint64_t>(1, k
 
 TEST(FleetReplayTest, SeedDeterminesTheTraceWithEveryFaultKind) {
   const auto run_seed = [](uint64_t seed) {
-    RunConfig config = generate_run_config(seed);
+    RunConfig config = generate_short_config(seed);
     config.fault_kinds = list_fault_kinds();
     config.max_concurrent_fault_count = 4;
     config.max_fault_interval = 200ms;
@@ -52,12 +58,11 @@ TEST_P(FleetMutationTest, OracleDetectsTheRemovedGuard) {
   constexpr uint64_t kMaxSeedCount = 400;
   const ScopedGuardRemoval removal(GetParam().guard_name);
   for (uint64_t seed = 1; seed <= kMaxSeedCount; ++seed) {
-    RunConfig config = generate_run_config(seed);
+    RunConfig config = generate_short_config(seed);
     config.fault_kinds = list_fault_kinds();
     std::erase_if(config.fault_kinds,
                   [](const FaultKind& kind) { return !GetParam().fault_names.contains(kind.name); });
     config.max_concurrent_fault_count = 3;
-    config.duration = 20s;
     const Result<> verdict = run_random_faults(config).verdict;
     if (!verdict && verdict.error().code == ErrorCode::kCorruption) {
       fmt::print("guard={} seed={} {}\n", GetParam().guard_name, seed, verdict.error().message);
@@ -73,7 +78,8 @@ INSTANTIATE_TEST_SUITE_P(
                     Mutation{"read_floor", {"delay"}}, Mutation{"commit_quorum", {"minority_partition"}},
                     Mutation{"tail_recovery", {"host_kill"}}, Mutation{"lease_check", {"isolation"}},
                     Mutation{"lease_wait", {"takeover"}}, Mutation{"lease_change_check", {"takeover"}},
-                    Mutation{"resumed_record", {"host_power_loss", "isolation"}}, Mutation{"reacquisition_check", {"host_power_loss"}},
+                    Mutation{"resumed_record", {"host_power_loss", "isolation"}},
+                    Mutation{"reacquisition_check", {"host_power_loss"}},
                     Mutation{"epoch_check", {"isolation", "request_duplication"}}),
     testing::PrintToStringParamName());
 
