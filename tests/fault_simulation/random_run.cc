@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "protocol/enum_names.h"
+#include "tests/fault_simulation/standalone_disk.h"
 #include "tests/support_fleet/recovery_check.h"
 
 namespace handoff::sim {
@@ -20,10 +21,12 @@ class RandomRun {
     for (const GuestOptions& options : config_.vms) {
       fleet_.create_vm(random_.generate_below(fleet_.hosts.size()), options);
     }
-    run_faults_and_migrations();
+    report_.verdict = run_faults_and_migrations();
     log_info("faults ended: time={:.6f}", to_seconds(random_.get_elapsed_time()));
-    report_.verdict =
-        check_recovery(fleet_, may_restart_vms_ ? VmRestarts::kAllowed : VmRestarts::kForbidden);
+    if (report_.verdict) {
+      report_.verdict =
+          check_recovery(fleet_, may_restart_vms_ ? VmRestarts::kAllowed : VmRestarts::kForbidden);
+    }
     for (const auto& [name, vm] : fleet_.vms) {
       report_.counts["guests.boots"] += vm.get_boot_count();
       report_.counts["guests.requests"] += vm.completed_request_count;
@@ -33,10 +36,17 @@ class RandomRun {
   }
 
  private:
-  void run_faults_and_migrations() {
+  Result<> run_faults_and_migrations() {
+    std::optional<StandaloneDisk> disk;
+    if (config_.standalone_disk) {
+      disk.emplace(context_, *config_.standalone_disk);
+    }
     TaskScope tasks;
     fleet_.get_operator_node().call([&] {
       tasks.spawn(inject_faults());
+      if (disk) {
+        tasks.spawn(disk->run_commands(config_.max_migration_interval));
+      }
       for (const auto& [name, vm] : fleet_.vms) {
         tasks.spawn(migrate_repeatedly(vm));
       }
@@ -45,6 +55,8 @@ class RandomRun {
     while (fleet_.get_verdict() && random_.get_elapsed_time() < end_time) {
       fleet_.simulation.run_for(100ms);
     }
+    report_.counts["disks.transfers"] = disk ? disk->get_transfer_count() : 0;
+    return disk ? disk->get_verdict() : Result<>();
   }
 
   Task<> migrate_repeatedly(const VmOracle& vm) {

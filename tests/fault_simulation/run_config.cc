@@ -73,6 +73,9 @@ RunConfig generate_run_config(uint64_t seed) {
     std::ranges::copy_if(list_fault_kinds(), std::back_inserter(config.fault_kinds),
                          [&](const FaultKind&) { return random.generate_bool(fault_probability); });
   }
+  if (random.generate_bool(0.3)) {
+    config.standalone_disk = generate_guest_options(random);
+  }
   return config;
 }
 

@@ -10,6 +10,7 @@ struct RunConfig {
   FleetConfig fleet;
   LinkOptions link;
   std::vector<GuestOptions> vms;
+  std::optional<GuestOptions> standalone_disk;
   std::vector<FaultKind> fault_kinds;
   size_t max_concurrent_fault_count = 1;
   Duration max_fault_interval{};

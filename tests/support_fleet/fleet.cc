@@ -25,6 +25,15 @@ wire::VmSpec get_vm_spec(const VmOracle& vm) {
   return spec;
 }
 
+v1::MigrateRequest make_migrate_request(const std::string& name, const std::string& destination_host,
+                                        const wire::MigrationOptions& options) {
+  v1::MigrateRequest request;
+  request.set_name(name);
+  request.set_destination_host(destination_host);
+  *request.mutable_options() = options;
+  return request;
+}
+
 }  // namespace
 
 Fleet::Fleet(const FleetConfig& config)
@@ -76,6 +85,29 @@ Task<Result<>> Fleet::import_image() {
   co_return {};
 }
 
+void Fleet::create_disk(const std::string& name, uint64_t size, bool has_base_image) {
+  v1::CreateDiskRequest request;
+  request.set_name(name);
+  request.set_size(size);
+  request.set_base_image(has_base_image ? kImageName : "");
+  require_success(run(call_api("CreateDisk", request)));
+}
+
+Task<Result<v1::Attachment>> Fleet::start_attach(const std::string& disk_name, const std::string& host_name,
+                                                 v1::AttachMode mode) {
+  v1::AttachDiskRequest request;
+  request.set_name(disk_name);
+  request.set_host(host_name);
+  request.set_mode(mode);
+  return call_api<v1::Attachment>("AttachDisk", request);
+}
+
+Task<Result<v1::Migration>> Fleet::start_transfer(const std::string& disk_name,
+                                                  const std::string& destination_host,
+                                                  const wire::MigrationOptions& options) {
+  return call_api<v1::Migration>("TransferDisk", make_migrate_request(disk_name, destination_host, options));
+}
+
 VmOracle& Fleet::create_vm(size_t host_index, const GuestOptions& options) {
   const std::string name = fmt::format("vm-{}", vms.size());
   VmOracle& vm = vms.try_emplace(name, name, options, 1 + vms.size() * wire::kMaxDisksPerGroup).first->second;
@@ -83,12 +115,8 @@ VmOracle& Fleet::create_vm(size_t host_index, const GuestOptions& options) {
   *request.mutable_spec() = get_vm_spec(vm);
   request.set_host(hosts.at(host_index).get_name());
   for (size_t index = 0; index < options.disk_count; ++index) {
-    v1::CreateDiskRequest disk;
-    disk.set_name(get_disk_name(vm, index));
-    disk.set_size(vm.get_disk_size());
-    disk.set_base_image(options.has_base_image ? kImageName : "");
-    require_success(run(call_api("CreateDisk", disk)));
-    request.add_disks(disk.name());
+    request.add_disks(get_disk_name(vm, index));
+    create_disk(get_disk_name(vm, index), vm.get_disk_size(), options.has_base_image);
   }
   require_success(run(call_api("CreateVm", request)));
   return vm;
@@ -100,11 +128,7 @@ std::string Fleet::get_disk_name(const VmOracle& vm, size_t disk_index) {
 
 Task<Result<v1::Migration>> Fleet::start_migration(const VmOracle& vm, const std::string& destination_host,
                                                    const wire::MigrationOptions& options) {
-  v1::MigrateRequest request;
-  request.set_name(vm.name);
-  request.set_destination_host(destination_host);
-  *request.mutable_options() = options;
-  return call_api<v1::Migration>("MigrateVm", std::move(request));
+  return call_api<v1::Migration>("MigrateVm", make_migrate_request(vm.name, destination_host, options));
 }
 
 Task<Result<v1::Migration>> Fleet::call_with_id(const std::string& method_name, uint64_t migration_id,

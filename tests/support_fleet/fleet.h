@@ -60,6 +60,14 @@ class Fleet {
     return call_api<Response>(method_name, std::move(request));
   }
 
+  // Runs.
+  void create_disk(const std::string& name, uint64_t size, bool has_base_image);
+  Task<Result<v1::Attachment>> start_attach(const std::string& disk_name, const std::string& host_name,
+                                            v1::AttachMode mode);
+  Task<Result<v1::Migration>> start_transfer(const std::string& disk_name,
+                                             const std::string& destination_host,
+                                             const wire::MigrationOptions& options = {});
+
   // Runs. Creates and boots the VM "vm-<index>".
   VmOracle& create_vm(size_t host_index, const GuestOptions& options = {});
   static std::string get_disk_name(const VmOracle& vm, size_t disk_index);

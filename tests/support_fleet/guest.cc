@@ -47,7 +47,7 @@ Task<ExecutionId> Guest::save_state() {
   if (state_ == State::kRunning) {
     state_ = State::kStopping;
   }
-  while (in_flight_count_ > 0 || state_ == State::kExited) {
+  while (in_flight_count_ > 0 || state_ != State::kStopping) {
     co_await request_completed_.wait();
   }
   state_ = State::kSaved;

@@ -27,7 +27,7 @@ class Guest {
   void boot(uint64_t epoch);
   // Shortens the intervals of the next requests, so that they race with the steps of a handoff.
   void start_burst();
-  // Waits for the requests in flight.
+  // Waits for the requests in flight. It does not return if the guest exits or resumes first.
   Task<ExecutionId> save_state();
   void load_state(ExecutionId saved) { execution_ = saved; }
   void resume();

@@ -151,14 +151,14 @@ TEST(DegradedStorageTest, FullPoolLosesNothingAndAllowsAbortAndDeletion) {
   vm.options.read_share = 1;
   fleet.simulation.run_for(100ms);
   ASSERT_TRUE(fleet.is_served_on(vm, fleet.source));
-  fleet.create_disk(kGiB);
+  fleet.create_disk(kDiskName, kGiB, /*has_base_image=*/false);
   DiskClient filler = fleet.connect(fleet.attach_disk(fleet.hosts[2]));
   const uint64_t block_count = fill_pool(fleet, filler);
   EXPECT_EQ(TestFleet::get_value(filler.read_block(0)), 'a');
   EXPECT_EQ(TestFleet::get_value(filler.read_block(block_count - 1)), 'a');
 
   const wire::MigrationStatus refusal =
-      TestFleet::get_value(fleet.run(fleet.start_transfer(fleet.destination))).status();
+      TestFleet::get_value(fleet.run(fleet.start_transfer(kDiskName, fleet.destination.get_name()))).status();
   EXPECT_THAT(refusal, HasOutcome(wire::MIGRATION_OUTCOME_REFUSED));
   EXPECT_THAT(refusal.reason(), HasSubstr("full"));
   const uint64_t migration_id = fleet.hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, 20ms);

@@ -16,7 +16,7 @@ class ExportTest : public testing::Test, protected TestFleet {
   void TearDown() override { EXPECT_OK(check_recovery(*this)); }
 
   v1::Attachment create_and_attach_disk() {
-    create_disk(kMiB, kImageName);
+    create_disk(kDiskName, kMiB, /*has_base_image=*/true);
     return attach_disk(source);
   }
 
@@ -35,8 +35,9 @@ class ExportTest : public testing::Test, protected TestFleet {
     options.set_hold_phase(phase);
     options.set_hold_duration_ns(Duration(100ms).count());
     Future<Result<v1::Migration>> result;
-    get_operator_node().spawn(
-        [=, this](Runtime&) -> Task<> { result.set_value(co_await start_transfer(destination, options)); });
+    get_operator_node().spawn([=, this](Runtime&) -> Task<> {
+      result.set_value(co_await start_transfer(kDiskName, destination.get_name(), options));
+    });
     wait_for_phase(phase);
     return result;
   }

@@ -89,33 +89,12 @@ bool TestFleet::is_served_on(const VmOracle& vm, const SimulatedHost& host) {
   return simulation.run_until([&] { return scanned.is_ready(); }, kRequestTimeout);
 }
 
-void TestFleet::create_disk(uint64_t size, const std::string& base_image) {
-  v1::CreateDiskRequest request;
-  request.set_name("disk");
-  request.set_size(size);
-  request.set_base_image(base_image);
-  get_value(run(call_api("CreateDisk", request)));
-}
-
 v1::Attachment TestFleet::attach_disk(const SimulatedHost& host, v1::AttachMode mode) {
-  v1::AttachDiskRequest request;
-  request.set_name("disk");
-  request.set_host(host.get_name());
-  request.set_mode(mode);
-  return get_value(run(call_api<v1::Attachment>("AttachDisk", request)));
-}
-
-Task<Result<v1::Migration>> TestFleet::start_transfer(const SimulatedHost& host,
-                                                      const wire::MigrationOptions& options) {
-  v1::MigrateRequest request;
-  request.set_name("disk");
-  request.set_destination_host(host.get_name());
-  *request.mutable_options() = options;
-  return call_api<v1::Migration>("TransferDisk", request);
+  return get_value(run(start_attach(kDiskName, host.get_name(), mode)));
 }
 
 v1::Attachment TestFleet::transfer_disk(const SimulatedHost& host) {
-  const v1::Migration migration = get_value(run(start_transfer(host)));
+  const v1::Migration migration = get_value(run(start_transfer(kDiskName, host.get_name())));
   if (migration.nbd_uris().empty()) {
     throw std::runtime_error("the transfer did not complete: " + migration.ShortDebugString());
   }

@@ -7,6 +7,7 @@
 
 namespace handoff::sim {
 
+inline constexpr const char* kDiskName = "disk";
 inline constexpr GuestOptions kIdleGuest{.queue_depth = 0, .reads_while_stopped = false};
 
 // Matches a wire::MigrationStatus.
@@ -60,11 +61,8 @@ class TestFleet : public Fleet {
   // Whether the VM has a running copy on `host` that flushes and reads all of its data within one second.
   bool is_served_on(const VmOracle& vm, const SimulatedHost& host);
 
-  // These four use the standalone disk "disk".
-  void create_disk(uint64_t size = kMiB, const std::string& base_image = "");
+  // These two use the standalone disk kDiskName.
   v1::Attachment attach_disk(const SimulatedHost& host, v1::AttachMode mode = v1::ATTACH_MODE_ACQUIRE);
-  Task<Result<v1::Migration>> start_transfer(const SimulatedHost& host,
-                                             const wire::MigrationOptions& options = {});
   // Returns the new owner's export.
   v1::Attachment transfer_disk(const SimulatedHost& host);
   Result<DiskClient> try_connect(const v1::Attachment& attachment);

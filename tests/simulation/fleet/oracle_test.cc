@@ -1,0 +1,49 @@
+#include "tests/simulator/assertions.h"
+#include "tests/support_fleet/vm_oracle.h"
+
+namespace handoff::sim {
+namespace {
+
+constexpr ByteRange kRange{0, kBlockSize};
+
+class DiskOracleTest : public testing::Test {
+ protected:
+  Buffer write_block() {
+    const DiskOracle::Request write = oracle.begin_write(kRange, /*is_discard=*/false);
+    oracle.complete_write(write, /*force_unit_access=*/false);
+    return oracle.generate_data(write);
+  }
+  Result<> check_read(const Buffer& data) { return oracle.complete_read(oracle.begin_read(kRange), data); }
+
+  DiskOracle oracle{1, /*has_base_image=*/true};
+};
+
+TEST_F(DiskOracleTest, RequiresTheLatestAcknowledgedWrite) {
+  EXPECT_OK(check_read(generate_image_data(kRange)));
+  const Buffer first = write_block();
+  const DiskOracle::Request concurrent_read = oracle.begin_read(kRange);
+  const Buffer second = write_block();
+
+  EXPECT_OK(oracle.complete_read(concurrent_read, first));
+  EXPECT_OK(check_read(second));
+  for (const Buffer& stale : {first, generate_image_data(kRange), Buffer::allocate_zeroed(kBlockSize)}) {
+    EXPECT_ERROR(check_read(stale), ErrorCode::kCorruption);
+  }
+  second.as_span().back() ^= std::byte{1};
+  EXPECT_ERROR(check_read(second), ErrorCode::kCorruption);
+}
+
+TEST_F(DiskOracleTest, BootMayLoseOnlyUnflushedWritesAndTheyNeverReturn) {
+  const Buffer overwritten = write_block();
+  const Buffer flushed = write_block();
+  oracle.complete_flush(oracle.begin_flush());
+  const Buffer unflushed = write_block();
+  oracle.record_boot();
+
+  EXPECT_ERROR(check_read(overwritten), ErrorCode::kCorruption);
+  EXPECT_OK(check_read(flushed));
+  EXPECT_ERROR(check_read(unflushed), ErrorCode::kCorruption);
+}
+
+}  // namespace
+}  // namespace handoff::sim
