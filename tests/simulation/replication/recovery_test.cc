@@ -108,6 +108,35 @@ TEST_F(RecoveryTest, TakesOverDeadHostWithinFiveSecondsDespiteFrozenServer) {
   EXPECT_OK(second.write_block(0, 2, 5ms));
 }
 
+TEST_F(RecoveryTest, RecoveryCountsNoUnfencedReplica) {
+  second.open_group(layout);
+  const Future<Result<>> takeover;
+  TaskScope scope;
+  second.node.call([&] {
+    scope.spawn(
+        [&]() -> Task<> { takeover.set_value(co_await second.group->acquire(wire::OPEN_MODE_TAKEOVER)); });
+  });
+  // Servers 1 and 2 answer the probe, but the fence reaches only server 0.
+  sim::Topology& topology = simulation.get_topology();
+  for (const size_t index : {1, 2}) {
+    topology.set_link_options(second.node, storage.get_node(index), sim::LinkOptions{.delay = 10ms});
+  }
+  while (!takeover.is_ready() &&
+         get_replica_state(0, layout.ownership_log()).promised_epoch() == first.group->get_epoch()) {
+    simulation.run_for(1ms);
+  }
+  partition_servers(second, {1, 2});
+  simulation.run_for(2 * wire::kLeaseDuration);
+
+  EXPECT_EQ(second.group->get_epoch(), 0);
+  ASSERT_OK(first.write_block(0, 2));
+  topology.heal_partitions();
+  if (!second.run(takeover.wait())) {
+    ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
+  }
+  EXPECT_EQ(second.read_block(0).value(), 2);
+}
+
 TEST_F(RecoveryTest, RejectsDelayedWriteOfFormerOwner) {
   simulation.get_topology().isolate_node(first.node);
   const auto stale_commit = first.start_write(0, 2);
