@@ -26,6 +26,7 @@ Single runs on a shared 32-core machine with a load average near 27.
 | `down` took 7.2 s with 3 etcd members, 0.2 s with one | Presumably the leader's transfer to members that are stopping too | etcd gets `SIGKILL` |
 | `down` took 60 s and killed two hosts after storage had crashed | Hosts wait for a quorum to flush | `down` restarts storage first |
 | A test that restarts the controller during `host drain` took 21 s; the drain took 2 s | A failed gRPC channel advances its reconnection only while a thread polls it, and fail-fast calls never do | Each leader probe first waits up to 25 ms on the channel; the test takes under 6 s |
+| `up` with 400 hosts returned 5.5 s after the last host had registered (load average 50) | Presumably one serial `GetHost` per host, each with a TLS handshake | Skipped if every controller is new too; the gain was not isolated, because the load had changed |
 
 The first rollback of a failed `up` killed the new hosts and every guest. A mistyped option during a host upgrade would
 have ended running VMs, so it now stops nodes gracefully, and kills guests only if no node remains.

@@ -171,7 +171,9 @@ class Startup {
       return make_error(ErrorCode::kUnavailable, "the controller does not list {} as up",
                         *missing_names.begin());
     }
-    return refresh_spawned_hosts(client);
+    const auto is_spawned = [this](const NodeRecord* node) { return spawned_nodes_.contains(node); };
+    const bool are_reports_new = std::ranges::all_of(state_.list_nodes(NodeRole::kController), is_spawned);
+    return are_reports_new ? Result<>() : refresh_spawned_hosts(client);
   }
 
   // A host that restarted quickly is listed as up with the exports of its previous process. GetHost makes the
