@@ -27,7 +27,7 @@ storage servers too, so its CPU times are mostly theirs; `perf` gave the control
 
 - **Every commit woke every waiter.** With 12,000 calls in flight, the commit loop took 5.2% of the whole simulation, five
   times more than any other controller function, and the cost is quadratic. Waiters are now keyed by batch number.
-- **Idle reports cost 13-14% of a core at 12,000 VMs** (real processes, two runs). A third was cache misses in looking up
+- **Idle reports cost 13-14% of a core at 12,000 VMs** (real processes, two runs). A third was spent looking up
   and comparing each reported group. Skipping a report whose hash equals that of the last matching one gave 6.6% (one
   run). The rest is mostly parsing and allocation, linear in the VM count: about a third of a core at 60,000 VMs
   (extrapolated). Reports that omit unchanged groups would remove it.

@@ -47,7 +47,7 @@ Result<std::shared_ptr<Drain>> DrainScheduler::start_drain(const v1::DrainReques
   const uint64_t drain_id = inventory_.cluster.last_drain_id() + 1;
   inventory_.cluster.set_last_drain_id(drain_id);
   inventory_.save_record(inventory_.cluster);
-  const auto drain = inventory_.drains[drain_id] = std::make_shared<Drain>();
+  auto drain = inventory_.drains[drain_id] = std::make_shared<Drain>();
   for (const std::string& name : request.hosts()) {
     Host& host = *inventory_.hosts.at(name);
     host.record.set_is_cordoned(true);

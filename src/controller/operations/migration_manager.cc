@@ -79,7 +79,7 @@ Result<std::shared_ptr<v1::Migration>> MigrationManager::start_migration(
   const uint64_t wall_time_ms = context_.get_wall_time_ns() / 1'000'000;
   inventory_.cluster.set_last_migration_id(
       std::max(inventory_.cluster.last_migration_id() + 1, wall_time_ms));
-  const auto migration = std::make_shared<v1::Migration>(std::move(prototype));
+  auto migration = std::make_shared<v1::Migration>(std::move(prototype));
   migration->set_id(inventory_.cluster.last_migration_id());
   *(group.record.has_vm() ? migration->mutable_vm() : migration->mutable_disk()) = group.get_name();
   migration->set_source_host(source_name);
@@ -227,8 +227,11 @@ Task<> MigrationManager::record_ownership(Group& group, wire::MigrationStatus& s
   const v1::Migration& migration = *group.migration;
   const bool is_completed = status.outcome() == wire::MIGRATION_OUTCOME_COMPLETED;
   // A restarted source gives this answer to a cancellation even if its earlier process completed the handoff.
-  const bool is_unknown_to_source =
-      status.outcome() == wire::MIGRATION_OUTCOME_CANCELLED && status.phase() == wire::MIGRATION_PHASE_QUEUED;
+  if (status.outcome() == wire::MIGRATION_OUTCOME_CANCELLED &&
+      status.phase() == wire::MIGRATION_PHASE_QUEUED) {
+    status = make_final_status(migration, wire::MIGRATION_OUTCOME_FAILED,
+                               "the source host never started the migration, or has restarted");
+  }
   if (is_completed) {
     wire::GroupStatus destination = status.destination_group();
     destination.set_epoch(std::max(destination.epoch(), group.record.epoch() + 1));
@@ -237,12 +240,13 @@ Task<> MigrationManager::record_ownership(Group& group, wire::MigrationStatus& s
     if (!status.has_destination_group()) {
       co_await groups_.refresh_group(group);
     }
-  } else if (status.outcome() == wire::MIGRATION_OUTCOME_FAILED || is_unknown_to_source) {
+  } else if (status.outcome() == wire::MIGRATION_OUTCOME_FAILED) {
     const std::optional<wire::GroupStatus> owner_status = co_await groups_.refresh_group(group);
     if (owner_status && group.record.owner().host() == migration.destination_host()) {
       status.set_outcome(wire::MIGRATION_OUTCOME_COMPLETED);
-    } else if (owner_status && owner_status->migration_id() == 0 && !is_unknown_to_source) {
-      status.set_outcome(wire::MIGRATION_OUTCOME_ABORTED);
+    } else if (owner_status && owner_status->migration_id() == 0) {
+      status.set_outcome(migration.is_cancel_requested() ? wire::MIGRATION_OUTCOME_CANCELLED
+                                                         : wire::MIGRATION_OUTCOME_ABORTED);
     }
   }
 }
@@ -266,7 +270,8 @@ void MigrationManager::finish_migration(Group& group, wire::MigrationStatus stat
     *migration->mutable_nbd_uris() = group.record.owner().nbd_uris();
     migration->set_epoch(group.record.epoch());
   }
-  if (status.phase() == wire::MIGRATION_PHASE_PREPARE && !migration->is_cancel_requested()) {
+  if (status.phase() == wire::MIGRATION_PHASE_PREPARE && status.outcome() != wire::MIGRATION_OUTCOME_FAILED &&
+      !migration->is_cancel_requested()) {
     destination.backoff_end_time = get_time() + kDestinationBackoff;
   }
   // Without an owner, no host's report would ever mention the group.

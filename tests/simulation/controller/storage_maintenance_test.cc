@@ -91,6 +91,20 @@ TEST_F(StorageMaintenanceTest, RebuildsAServerThatReturnsEmpty) {
   EXPECT_EQ(call<v1::StorageServerList>("ListStorageServers").servers_size(), 5);
 }
 
+TEST_F(StorageMaintenanceTest, RebuildsARolledBackServerAndReleasesItsOldData) {
+  create_disks();
+  const uint64_t old_server_id = get_server(0).status().server().server_id();
+  const auto snapshot = storage.get_node(0).get_disk().take_snapshot();
+  write_disks('b');
+  simulation.run_for(2s);
+  storage.get_node(0).kill();
+  storage.get_node(0).get_disk().restore_snapshot(snapshot);
+  storage.restart_server(0);
+  ASSERT_TRUE(wait_until([&] { return get_server(0).status().server().server_id() != old_server_id; }));
+  expect_full_redundancy();
+  EXPECT_TRUE(wait_until([&] { return storage.get_status(0).retained_server_ids().empty(); }));
+}
+
 TEST_F(StorageMaintenanceTest, DecommissionsThroughRepeatedControllerCrashes) {
   create_disks();
   call("DecommissionStorageServer", "name: 'storage-0'");
@@ -173,6 +187,20 @@ TEST_F(StorageMaintenanceTest, RestoredBackupKeepsEveryVmAndAllData) {
   EXPECT_EQ(export_volume("disk: 'created'"), base_data);
   EXPECT_GT(call<v1::Migration>("MigrateVm", "name: 'moved'").id(), migration_id);
   EXPECT_EQ(run_drain("hosts: ['host-0', 'host-1', 'host-2']").state(), v1::DRAIN_STATE_COMPLETED);
+}
+
+TEST_F(StorageMaintenanceTest, RestoredBackupDoesNotStartADeletedVm) {
+  create_vm("vm", "host-0");
+  const auto backup = controllers.get_store().create_backup();
+  call("DeleteVm", "name: 'vm'");
+  call("DeleteDisk", "name: 'vm'");
+  simulation.run_for(1s);
+  restore_backup(backup);
+  simulation.run_for(10s);
+  EXPECT_EQ(get_vm("vm").state(), v1::VM_STATE_STOPPED);
+  call("DeleteVm", "name: 'vm'");
+  call("DeleteDisk", "name: 'vm'");
+  EXPECT_EQ(get_health().log_count(), 0);
 }
 
 TEST_F(StorageMaintenanceTest, BackupFromDuringAnImportKeepsTheFinishedImage) {

@@ -181,8 +181,18 @@ TEST_F(VmTest, RecordsTheOwnerWheneverTheControllerCrashesDuringAMigration) {
     outcomes.insert(migration.status().outcome());
   }
   EXPECT_THAT(outcomes,
-              testing::ElementsAre(wire::MIGRATION_OUTCOME_COMPLETED, wire::MIGRATION_OUTCOME_CANCELLED));
+              testing::ElementsAre(wire::MIGRATION_OUTCOME_COMPLETED, wire::MIGRATION_OUTCOME_ABORTED));
   EXPECT_EQ(guests.boot_counts["vm"], 1);
+}
+
+TEST_F(VmTest, ReportsAMigrationAsFailedIfItsSourceRestarts) {
+  create_vm("vm", "host-0");
+  const uint64_t id = call<v1::Migration>("MigrateVm", "name: 'vm'").id();
+  simulation.run_for(50ms);
+  hosts[0].node->restart();
+  const auto migration = call<v1::Migration>("GetMigration", fmt::format("id: {} wait_ns: 9000000000", id));
+  EXPECT_EQ(migration.status().outcome(), wire::MIGRATION_OUTCOME_FAILED);
+  EXPECT_TRUE(wait_until([&] { return is_running_as_recorded("vm"); }));
 }
 
 TEST_F(VmTest, CancelsAMigration) {
