@@ -31,6 +31,12 @@ storage servers too, so its CPU times are mostly theirs; `perf` gave the control
   and comparing each reported group. Skipping a report whose hash equals that of the last matching one gave 6.6% (one
   run). The rest is mostly parsing and allocation, linear in the VM count: about a third of a core at 60,000 VMs
   (extrapolated). Reports that omit unchanged groups would remove it.
+- **A dry run blocked the event loop for 2.1 s** at 2,000 hosts and 6,000 VMs to move, because each placement examines
+  every host. A wave of twice that size would have cost the 5 s lease. The dry run now works on a copy of the loads and
+  yields after each source host. A real drain spreads the same work over its duration.
+
+At 2,000 hosts and 60,000 VMs (simulated, one run), creation took 4,275 transactions and a 200-host drain 216, with
+3.6 MB written: both at most five times the figures at 400 hosts.
 
 ## gRPC
 

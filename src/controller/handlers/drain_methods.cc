@@ -78,7 +78,7 @@ Task<Result<v1::Drain>> start_drain(Term& term, const v1::DrainRequest& request)
 Task<Result<v1::DrainPlan>> run_dry_run(Term& term, const v1::DrainRequest& request) {
   CO_ASSIGN_OR_RETURN(const v1::DrainRequest resolved, co_await prepare_request(term, request));
   const Histogram& durations = term.migrations.get_statistics().completed_durations;
-  co_return plan_drain(
+  co_return co_await plan_drain(
       term.inventory, resolved,
       durations.get_count() == 0 ? kAssumedMigrationDuration : durations.get_duration_quantile(0.5));
 }

@@ -39,12 +39,30 @@ void describe_destinations(const Inventory& inventory, const PlacementPolicy& po
   }
 }
 
-Result<std::shared_ptr<Host>> plan_move(const Inventory& inventory, const PlacementPolicy& policy,
-                                        const Group& group, const Host& source) {
+// Copies what placement reads, so that a dry run can add its planned moves to the loads.
+HostMap copy_hosts(const HostMap& hosts) {
+  HostMap copies;
+  for (const auto& [name, host] : hosts) {
+    Host& copy = *(copies[name] = std::make_shared<Host>());
+    copy.record = host->record;
+    copy.state = host->state;
+    copy.load = host->load;
+  }
+  return copies;
+}
+
+Result<> plan_move(const HostMap& hosts, const PlacementPolicy& policy, const Group& group,
+                   const Host& source, v1::DrainPlan& plan) {
   if (!group.record.has_vm() || !source.is_up()) {
     return Failure(Error{ErrorCode::kFailedPrecondition, describe_blocking_group(group, source)});
   }
-  return select_host(inventory, group.demand, policy);
+  ASSIGN_OR_RETURN(const auto destination, select_host(hosts, group.demand, policy));
+  destination->load.add_demand(group.demand);
+  v1::PlannedMove& move = *plan.add_moves();
+  move.set_vm(group.get_name());
+  move.set_source_host(source.get_name());
+  move.set_destination_host(destination->get_name());
+  return {};
 }
 
 }  // namespace
@@ -141,7 +159,8 @@ v1::Drain summarize_drain(const Context& context, const Drain& drain) {
   return summary;
 }
 
-v1::DrainPlan plan_drain(Inventory& inventory, const v1::DrainRequest& request, Duration migration_duration) {
+Task<v1::DrainPlan> plan_drain(const Inventory& inventory, const v1::DrainRequest& request,
+                               Duration migration_duration) {
   PlacementPolicy policy = make_placement_policy(request);
   policy.excluded_hosts.insert(request.hosts().begin(), request.hosts().end());
   policy.max_incoming_migration_count = 0;
@@ -149,28 +168,22 @@ v1::DrainPlan plan_drain(Inventory& inventory, const v1::DrainRequest& request, 
   plan.set_is_feasible(true);
   describe_destinations(inventory, policy, plan);
 
-  // The planned moves are added to the real loads, and removed again before anything else runs.
-  std::vector<std::pair<Host*, const Demand*>> reservations;
+  const HostMap current_hosts = inventory.hosts;
+  const HostMap planned_hosts = copy_hosts(current_hosts);
   Duration duration = compute_drain_floor(inventory, request);
   for (const std::string& name : request.hosts()) {
-    const Host& source = *inventory.hosts.at(name);
+    // A large wave takes seconds to place, during which the event loop must renew the leader's lease.
+    co_await sleep_for(0s);
+    const Host& source = *current_hosts.at(name);
     v1::DrainHost& status = *plan.add_hosts() = make_drain_host(source);
     if (!source.is_up()) {
       add_blocker(status, "host", name, "the host is not up");
     }
     for (const uint64_t group_id : source.group_ids) {
       const Group& group = *inventory.groups.at(group_id);
-      const auto destination = plan_move(inventory, policy, group, source);
-      if (!destination) {
-        add_blocker(status, group.get_kind(), group.get_name(), destination.error().message);
-        continue;
+      if (const Result<> move = plan_move(planned_hosts, policy, group, source, plan); !move) {
+        add_blocker(status, group.get_kind(), group.get_name(), move.error().message);
       }
-      (*destination)->load.add_demand(group.demand);
-      reservations.emplace_back(destination->get(), &group.demand);
-      v1::PlannedMove& move = *plan.add_moves();
-      move.set_vm(group.get_name());
-      move.set_source_host(name);
-      move.set_destination_host((*destination)->get_name());
     }
     plan.set_is_feasible(plan.is_feasible() && status.blockers().empty());
     plan.set_required_memory_bytes(plan.required_memory_bytes() + source.load.memory_bytes);
@@ -179,14 +192,11 @@ v1::DrainPlan plan_drain(Inventory& inventory, const v1::DrainRequest& request, 
         align_up(source.load.vm_count, request.max_per_source()) / request.max_per_source();
     duration = std::max(duration, round_count * migration_duration);
   }
-  for (const auto& [host, demand] : reservations) {
-    host->load.add_demand(*demand, -1);
-  }
   if (const int64_t slot_count = int64_t{plan.destination_host_count()} * request.max_per_destination()) {
     duration = std::max(duration, plan.moves_size() * migration_duration / slot_count);
   }
   plan.set_estimated_duration_ns(duration.count());
-  return plan;
+  co_return plan;
 }
 
 }  // namespace handoff::controller

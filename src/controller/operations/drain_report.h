@@ -25,6 +25,7 @@ Duration compute_drain_floor(const Inventory& inventory, const v1::DrainRequest&
 v1::Drain summarize_drain(const Context& context, const Drain& drain);
 
 // Places every VM as the drain would. migration_duration is the expected duration of one migration.
-v1::DrainPlan plan_drain(Inventory& inventory, const v1::DrainRequest& request, Duration migration_duration);
+Task<v1::DrainPlan> plan_drain(const Inventory& inventory, const v1::DrainRequest& request,
+                               Duration migration_duration);
 
 }  // namespace handoff::controller

@@ -138,7 +138,8 @@ Task<Result<wire::GroupStatus>> GroupManager::open_group(Group& group, std::stri
 
 Result<std::string> GroupManager::select_start_host(const Group& group) const {
   const PlacementPolicy policy{.preferred_hosts = {group.record.preferred_host()}};
-  ASSIGN_OR_RETURN(const auto host, select_host(inventory_, group.demand, policy, group.failure_counts));
+  ASSIGN_OR_RETURN(const auto host,
+                   select_host(inventory_.hosts, group.demand, policy, group.failure_counts));
   return host->get_name();
 }
 

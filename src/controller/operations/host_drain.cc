@@ -84,7 +84,7 @@ HostDrain::StartResult HostDrain::start_next_migration(TimePoint& wake_time) {
 
 Result<> HostDrain::start_migration(Group& group, const VmAttempts& attempts) {
   ASSIGN_OR_RETURN(const auto destination,
-                   select_host(context_.inventory, group.demand, policy_, attempts.failure_counts));
+                   select_host(context_.inventory.hosts, group.demand, policy_, attempts.failure_counts));
   wire::MigrationOptions options = request_.options();
   if (request_.max_bytes_per_second() != 0) {
     const uint64_t share_count = std::min<uint64_t>(request_.max_per_source(), host_->load.vm_count);

@@ -53,6 +53,9 @@ struct Host {
   bool is_up() const { return state == v1::NODE_STATE_UP; }
 };
 
+// The key is the host's name.
+using HostMap = std::map<std::string, std::shared_ptr<Host>>;
+
 struct StorageServer {
   stored::StorageServer record;
   v1::NodeState state = v1::NODE_STATE_DOWN;

@@ -68,14 +68,14 @@ Result<> check_destination(const Host& host, const Demand& demand) {
   return {};
 }
 
-Result<std::shared_ptr<Host>> select_host(const Inventory& inventory, const Demand& demand,
+Result<std::shared_ptr<Host>> select_host(const HostMap& hosts, const Demand& demand,
                                           const PlacementPolicy& policy,
                                           const std::map<std::string, int>& failure_counts) {
   std::shared_ptr<Host> best_host;
   HostRank best_rank{};
   size_t candidate_count = 0;
   const TimePoint now = get_time();
-  for (const auto& [name, host] : inventory.hosts) {
+  for (const auto& [name, host] : hosts) {
     if (!policy.accepts_host(*host)) {
       continue;
     }
@@ -94,7 +94,7 @@ Result<std::shared_ptr<Host>> select_host(const Inventory& inventory, const Dema
     return make_error(ErrorCode::kFailedPrecondition,
                       "no destination host has capacity for a VM with {} of memory: {} of {} hosts are up, "
                       "uncordoned and allowed",
-                      format_size(demand.memory_bytes), candidate_count, inventory.hosts.size());
+                      format_size(demand.memory_bytes), candidate_count, hosts.size());
   }
   if (best_rank.is_at_migration_limit) {
     return make_error(ErrorCode::kLimitExceeded, "every destination host has {} incoming migrations",

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "controller/state/inventory.h"
+#include "common/result.h"
+#include "controller/state/entities.h"
 
 namespace handoff::controller {
 
@@ -23,7 +24,7 @@ Result<> check_destination(const Host& host, const Demand& demand);
 // Before the load, it compares failure_counts (by host name), the hosts' backoff, and preferred_hosts.
 // Fails with kLimitExceeded if the best hosts are all at max_incoming_migration_count, and with
 // kFailedPrecondition if no host has capacity. It takes time proportional to the number of hosts.
-Result<std::shared_ptr<Host>> select_host(const Inventory& inventory, const Demand& demand,
+Result<std::shared_ptr<Host>> select_host(const HostMap& hosts, const Demand& demand,
                                           const PlacementPolicy& policy = {},
                                           const std::map<std::string, int>& failure_counts = {});
 

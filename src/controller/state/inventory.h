@@ -55,7 +55,7 @@ class Inventory {
   void index_group(Group& group);
 
   stored::Cluster cluster;
-  std::map<std::string, std::shared_ptr<Host>> hosts;
+  HostMap hosts;
   std::map<uint64_t, StorageServer> servers;
   std::map<uint64_t, Log> logs;
   std::map<std::string, Image> images;

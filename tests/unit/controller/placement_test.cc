@@ -67,9 +67,9 @@ TEST_F(PlacementTest, RespectsMemoryCapacity) {
   add_host(4 * kGiB);
   Host& large = add_host(8 * kGiB);
   const Demand demand{.vm_count = 1, .memory_bytes = 8 * kGiB};
-  EXPECT_EQ(select_host(inventory, demand).value().get(), &large);
+  EXPECT_EQ(select_host(inventory.hosts, demand).value().get(), &large);
   large.load.add_demand(demand);
-  EXPECT_ERROR(select_host(inventory, demand), ErrorCode::kFailedPrecondition);
+  EXPECT_ERROR(select_host(inventory.hosts, demand), ErrorCode::kFailedPrecondition);
   EXPECT_ERROR(check_destination(large, demand), ErrorCode::kFailedPrecondition);
 }
 
@@ -93,7 +93,7 @@ TEST_F(PlacementTest, WaveLandsOnHostsWithTheBaseImageAndStaysBalanced) {
   int64_t max_vm_count = 0;
   for (int vm_index = 0; vm_index < 40 * 64; ++vm_index) {
     const Demand demand = draw_demand();
-    ASSERT_OK_AND_ASSIGN(const auto host, select_host(inventory, demand));
+    ASSERT_OK_AND_ASSIGN(const auto host, select_host(inventory.hosts, demand));
     for (const uint64_t image_id : demand.image_ids) {
       ++clone_count;
       cold_clone_count += host->load.clone_counts.contains(image_id) ? 0 : 1;
