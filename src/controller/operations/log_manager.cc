@@ -128,6 +128,8 @@ Task<Result<>> LogManager::delete_replicas(uint64_t log_id) {
   const stored::Log& log = inventory_.logs.at(log_id).record;
   std::vector<uint64_t> server_ids = list_member_ids(log);
   server_ids.insert(server_ids.end(), log.nonmember_ids().begin(), log.nonmember_ids().end());
+  std::copy_if(log.removed_ids().begin(), log.removed_ids().end(), std::back_inserter(server_ids),
+               [this](uint64_t server_id) { return inventory_.servers.contains(server_id); });
   std::vector<Task<Result<>>> tasks;
   for (const uint64_t server_id : server_ids) {
     const StorageServer& server = inventory_.servers.at(server_id);

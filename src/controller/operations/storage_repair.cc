@@ -186,6 +186,11 @@ Task<Result<>> StorageRepair::remove_nonmember_replicas(uint64_t log_id) {
   CO_ASSIGN_OR_RETURN(log, logs_.find_live_log(log_id));
   if (remaining_ids.size() < record.nonmember_ids_size() &&
       log->record.membership_number() == record.membership_number()) {
+    for (const uint64_t server_id : record.nonmember_ids()) {
+      if (!contains_value(log->record.removed_ids(), server_id)) {
+        log->record.add_removed_ids(server_id);
+      }
+    }
     *log->record.mutable_nonmember_ids() = std::move(remaining_ids);
     inventory_.save_record(log->record);
   }
