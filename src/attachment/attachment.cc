@@ -64,8 +64,9 @@ Task<Result<>> Attachment::create_vm(wire::VmSpec spec, Factory create) {
                          spec.name());
   }
   vm_spec_ = spec;
-  CO_ASSIGN_OR_RETURN(vm_, co_await create(*driver->second,
-                                           VmConfig{std::move(spec), exports_, get_ownership().get_epoch()}));
+  CO_ASSIGN_OR_RETURN(
+      vm_, co_await create(*driver->second, VmConfig{std::move(spec), exports_, get_ownership().get_epoch(),
+                                                     [this] { access_.interrupt_flushes(); }}));
   co_return {};
 }
 

@@ -45,7 +45,7 @@ Result<Output> migrate_vm(Invocation& invocation) {
 // Returns the next part of the output, and advances the request's offset past it.
 Result<std::string> read_console(Invocation& invocation, v1::ReadConsoleRequest& request) {
   ASSIGN_OR_RETURN(const wire::ReadConsoleResponse response, invocation.call(client::kReadConsole, request));
-  request.set_offset(request.offset() + response.output().size());
+  request.set_offset(response.offset() + response.output().size());
   return response.output();
 }
 
@@ -125,6 +125,8 @@ CommandGroup make_vm_commands() {
                .parameters = {name, {"--host", kNameType, "Host (default: selected by the controller)"}},
                .examples = {"web --host host-1"},
                .run = start_vm},
+              vm.make_command("shutdown", "Press a QEMU VM's power button, without waiting for the guest",
+                              client::kShutDownVm),
               vm.make_command("stop", "Power a VM off, then flush and release its disks", client::kStopVm),
               {.verb = "console",
                .help = "Print a VM's console output",

@@ -8,10 +8,12 @@
 namespace handoff::host {
 namespace {
 
+using hypervisor::VirtualMachine;
+
 // The close continues after this timeout.
 constexpr Duration kCloseResponseTimeout = 20s;
 constexpr Duration kMaxMigrationWait = 60s;
-constexpr Duration kConsoleTimeout = 5s;
+constexpr Duration kVmCallTimeout = 5s;
 
 migration::OutgoingMigration* find_outgoing(GroupTable& table, uint64_t group_id, uint64_t migration_id) {
   const Result<HostedGroup*> group = table.find_group(group_id);
@@ -148,11 +150,23 @@ Task<Result<wire::Empty>> cancel_migration(GroupTable& table, wire::CancelMigrat
 
 Task<Result<wire::ReadConsoleResponse>> read_console(GroupTable& table, wire::ReadConsoleRequest request) {
   CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(request.group_id()));
-  wire::ReadConsoleResponse response;
-  CO_ASSIGN_OR_RETURN(*response.mutable_output(),
-                      co_await run_with_timeout(group->read_console(request.offset()).wait(), kConsoleTimeout,
-                                                "reading the console"));
-  co_return response;
+  const auto read_output =
+      [offset = request.offset()](VirtualMachine& vm) -> Task<Result<wire::ReadConsoleResponse>> {
+    wire::ReadConsoleResponse response;
+    CO_ASSIGN_OR_RETURN(*response.mutable_output(), co_await vm.read_console(offset));
+    response.set_offset(std::max(offset, vm.get_console_start_offset()));
+    co_return response;
+  };
+  co_return co_await run_with_timeout(group->call_vm<wire::ReadConsoleResponse>(read_output).wait(),
+                                      kVmCallTimeout, "reading the console");
+}
+
+Task<Result<wire::Empty>> press_power_button(GroupTable& table, wire::PressPowerButtonRequest request) {
+  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(request.group_id()));
+  CO_RETURN_IF_ERROR(
+      co_await run_with_timeout(group->call_vm<void>(&VirtualMachine::press_power_button).wait(),
+                                kVmCallTimeout, "pressing the power button"));
+  co_return wire::Empty();
 }
 
 }  // namespace handoff::host

@@ -68,6 +68,23 @@ Task<Result<Reply<wire::CacheUpdateResult>>> update_cache(GroupTable& table,
   co_return Reply<wire::CacheUpdateResult>{std::move(result)};
 }
 
+Task<Result<Reply<wire::Empty>>> write_memory_stream(GroupTable& table,
+                                                     Call<wire::WriteMemoryStreamRequest> call) {
+  CO_ASSIGN_OR_RETURN(const IncomingMigration* incoming, find_incoming(table, call.message.id()));
+  CO_ASSIGN_OR_RETURN(const auto receiver, incoming->get_memory_receiver());
+  CO_RETURN_IF_ERROR(co_await receiver->write_chunk(std::move(call.message), std::move(call.payload)));
+  co_return Reply<wire::Empty>{};
+}
+
+Task<Result<Reply<wire::ReadMemoryStreamResponse>>> read_memory_stream(GroupTable& table,
+                                                                       Call<wire::HandoffId> call) {
+  CO_ASSIGN_OR_RETURN(const IncomingMigration* incoming, find_incoming(table, call.message));
+  CO_ASSIGN_OR_RETURN(const auto receiver, incoming->get_memory_receiver());
+  Reply<wire::ReadMemoryStreamResponse> reply;
+  CO_ASSIGN_OR_RETURN(*reply.message.mutable_data(), co_await receiver->read_chunk());
+  co_return reply;
+}
+
 Task<Result<Reply<wire::Empty>>> acquire_handoff(GroupTable& table, Call<wire::AcquireRequest> call) {
   CO_ASSIGN_OR_RETURN(IncomingMigration * incoming, find_incoming(table, call.message.id()));
   CO_RETURN_IF_ERROR(co_await incoming->request_acquire(std::move(call.message)).wait());
@@ -105,6 +122,8 @@ void register_handoff_requests(rpc::Server& server, GroupTable& table,
                             co_return co_await prepare_handoff(table, std::move(call.message));
                           });
   server.register_handler(wire::kUpdateCache, std::bind_front(update_cache, std::ref(table)));
+  server.register_handler(wire::kWriteMemoryStream, std::bind_front(write_memory_stream, std::ref(table)));
+  server.register_handler(wire::kReadMemoryStream, std::bind_front(read_memory_stream, std::ref(table)));
   server.register_handler(wire::kAcquireHandoff, std::bind_front(acquire_handoff, std::ref(table)));
   server.register_handler(wire::kCommitHandoff, std::bind_front(commit_handoff, std::ref(table)));
   server.register_handler(wire::kAbortHandoff, std::bind_front(abort_handoff, std::ref(table)));

@@ -118,19 +118,6 @@ wire::OpenGroupRequest HostedGroup::get_definition() const {
   return definition;
 }
 
-Future<Result<std::string>> HostedGroup::read_console(uint64_t offset) {
-  Future<Result<std::string>> output;
-  if (state_ == wire::GROUP_STATE_OWNED && attachment_.get_vm() != nullptr) {
-    vm_tasks_.spawn([this, output, offset]() -> Task<> {
-      output.set_value(co_await attachment_.get_vm()->read_console(offset));
-    });
-  } else {
-    output.set_value(
-        make_error(ErrorCode::kFailedPrecondition, "the group has no running VM: group_id={}", group_id_));
-  }
-  return output;
-}
-
 Task<Result<>> HostedGroup::acquire_and_boot(wire::OpenGroupRequest request) {
   CO_RETURN_IF_ERROR(co_await run_with_timeout(attachment_.get_ownership().acquire(request.mode()),
                                                kAcquireTimeout, "acquiring the disks"));

@@ -50,7 +50,21 @@ class HostedGroup {
   // Null without such a handoff in progress.
   migration::IncomingMigration* get_incoming() const { return incoming_.get(); }
   migration::OutgoingMigration* get_outgoing() const { return outgoing_.get(); }
-  Future<Result<std::string>> read_console(uint64_t offset);
+
+  // The future gets no value if the VM is destroyed during the call.
+  template <typename T>
+  Future<Result<T>> call_vm(std::function<Task<Result<T>>(hypervisor::VirtualMachine&)> function) {
+    Future<Result<T>> result;
+    if (state_ == wire::GROUP_STATE_OWNED && attachment_.get_vm() != nullptr) {
+      vm_tasks_.spawn([this, result, function = std::move(function)]() -> Task<> {
+        result.set_value(co_await function(*attachment_.get_vm()));
+      });
+    } else {
+      result.set_value(
+          make_error(ErrorCode::kFailedPrecondition, "the group has no running VM: group_id={}", group_id_));
+    }
+    return result;
+  }
 
  private:
   Task<Result<>> acquire_and_boot(wire::OpenGroupRequest request);

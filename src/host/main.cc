@@ -66,6 +66,7 @@ Task<Result<>> run_host(daemon::Context& context, HostOptions options, DriverOpt
   FileSystem& file_system = context.get_runtimes()[0]->get_file_system();
   CO_RETURN_IF_ERROR(co_await file_system.create_directories(options.socket_directory));
   CO_ASSIGN_OR_RETURN(CleanStop clean_stop, co_await take_clean_stop(file_system, options.data_directory));
+  drivers.remove_orphaned_vms(clean_stop);
   Host host(context.get_runtimes(), std::move(options));
   const Result<> served = co_await serve_until_shutdown(context, host, std::move(clean_stop));
   CO_RETURN_IF_ERROR(co_await host.stop_shards());

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "common/clock.h"
 #include "common/result.h"
+#include "io/network.h"
 #include "io/sync.h"
 #include "protocol/vm.pb.h"
 
@@ -26,12 +28,13 @@ struct VmConfig {
   std::vector<DiskAttachment> disks;
   // For boot_vm: the ownership epoch, which is higher at every later boot on any of the disks.
   uint64_t epoch = 0;
+  // Answers the pending flushes of all disks with an I/O error. No data is discarded.
+  std::function<void()> interrupt_flushes;
 };
 
 struct PrecopyOptions {
-  std::string destination_host;
-  // The destination's get_memory_address().
-  std::string memory_address;
+  // Connected to the destination's get_memory_stream().
+  std::shared_ptr<Stream> memory_stream;
   // 0 means unlimited.
   uint64_t max_bytes_per_second = 0;
   Duration pause_deadline{};
@@ -69,12 +72,18 @@ class VirtualMachine {
   // Returns when the pause has ended. On a guest that is running, it only ends the memory transfer.
   virtual Task<Result<>> resume() = 0;
 
-  // Of an incoming VM: where the source sends guest memory.
-  virtual std::string get_memory_address() const = 0;
+  // Of an incoming VM: the stream that receives guest memory, or null if the driver sends none.
+  virtual std::shared_ptr<Stream> get_memory_stream() const { return nullptr; }
+  // Asks the guest to shut down, and does not wait for it.
+  virtual Task<Result<>> press_power_button() {
+    co_return make_error(ErrorCode::kFailedPrecondition, "the VM's driver has no power button");
+  }
   // Returns when the guest has shut down or its process has ended.
   virtual Task<VmExit> wait_for_exit() = 0;
-  // Returns a bounded amount of this copy's console output, from byte `offset`.
+  // Returns a bounded amount of this copy's console output, from byte `offset` or from
+  // get_console_start_offset(), whichever is higher.
   virtual Task<Result<std::string>> read_console(uint64_t offset) = 0;
+  virtual uint64_t get_console_start_offset() const { return 0; }
   // Lets the guest outlive this process, and returns the argument for Hypervisor::adopt_vm.
   // Fails if the driver's guests cannot do that.
   virtual Result<std::string> detach() = 0;

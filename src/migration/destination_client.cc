@@ -1,6 +1,7 @@
 #include "migration/destination_client.h"
 
 #include "common/checksum.h"
+#include "migration/memory_sender.h"
 
 namespace handoff::migration {
 namespace {
@@ -13,7 +14,8 @@ constexpr Duration kAbortTimeout = 500ms;
 }  // namespace
 
 DestinationClient::DestinationClient(Runtime& runtime, const wire::StartMigrationRequest& request)
-    : client_(runtime, {request.destination_address(),
+    : runtime_(runtime),
+      client_(runtime, {request.destination_address(),
                         wire::get_group_shard_key(request.layout().group_id()),
                         {Role::kHost, request.destination_host()}}) {
   id_.set_migration_id(request.migration_id());
@@ -32,12 +34,16 @@ Task<Result<Response>> DestinationClient::call_destination(const rpc::Method<Req
   co_return std::move(reply->message);
 }
 
-Task<Result<std::string>> DestinationClient::prepare_handoff(wire::PrepareRequest request) {
+Task<Result<>> DestinationClient::prepare_handoff(wire::PrepareRequest request) {
   request.set_migration_id(id_.migration_id());
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await call_destination(wire::kPrepareHandoff, std::move(request), kPrepareTimeout));
   id_ = response.id();
-  co_return response.memory_address();
+  co_return {};
+}
+
+std::shared_ptr<Stream> DestinationClient::open_memory_stream() const {
+  return create_memory_sender(runtime_, client_.get_endpoint(), id_);
 }
 
 Task<Result<wire::CacheUpdateResult>> DestinationClient::update_cache(size_t disk_index,

@@ -11,8 +11,9 @@ class DestinationClient {
  public:
   DestinationClient(Runtime& runtime, const wire::StartMigrationRequest& request);
 
-  // Returns the address for guest memory. It must succeed before any other call.
-  Task<Result<std::string>> prepare_handoff(wire::PrepareRequest request);
+  // It must succeed before any other call.
+  Task<Result<>> prepare_handoff(wire::PrepareRequest request);
+  std::shared_ptr<Stream> open_memory_stream() const;
   Task<Result<wire::CacheUpdateResult>> update_cache(size_t disk_index, cache::OutgoingUpdate update);
   Task<Result<>> acquire_ownership(wire::AcquireRequest request, Duration timeout);
   Task<Result<wire::GroupStatus>> commit_handoff();
@@ -24,6 +25,7 @@ class DestinationClient {
   Task<Result<Response>> call_destination(const rpc::Method<Request, Response>& method, Request request,
                                           Duration timeout, BufferList payload = {});
 
+  Runtime& runtime_;
   rpc::Client client_;
   wire::HandoffId id_;
 };

@@ -23,6 +23,9 @@ IncomingMigration::IncomingMigration(Runtime& runtime, attachment::Attachment& a
 
 IncomingMigration::~IncomingMigration() {
   fail_pending_requests({ErrorCode::kCancelled, "the incoming handoff has ended"});
+  if (memory_receiver_) {
+    memory_receiver_->close();
+  }
 }
 
 Task<Result<>> IncomingMigration::run() {
@@ -56,6 +59,14 @@ Result<wire::CacheUpdateResult> IncomingMigration::update_cache(const wire::Upda
                       request.disk_index(), caches.size());
   }
   return caches[request.disk_index()]->apply_update(request.update(), payload);
+}
+
+Result<std::shared_ptr<MemoryReceiver>> IncomingMigration::get_memory_receiver() const {
+  if (!memory_receiver_) {
+    return make_error(ErrorCode::kFailedPrecondition, "the handoff accepts no guest memory: migration_id={}",
+                      id_.migration_id());
+  }
+  return memory_receiver_;
 }
 
 Future<Result<>> IncomingMigration::request_acquire(wire::AcquireRequest request) {
@@ -93,7 +104,9 @@ Task<Result<wire::PrepareResponse>> IncomingMigration::prepare_attachment() {
   CO_RETURN_IF_ERROR(co_await attachment_.get_ownership().connect());
   if (request_.has_vm()) {
     CO_RETURN_IF_ERROR(co_await attachment_.create_incoming_vm(request_.vm()));
-    response.set_memory_address(attachment_.get_vm()->get_memory_address());
+    if (auto stream = attachment_.get_vm()->get_memory_stream()) {
+      memory_receiver_ = std::make_shared<MemoryReceiver>(std::move(stream));
+    }
     steps_.spawn(abort_on_vm_exit());
   }
   co_return response;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "attachment/attachment.h"
-#include "protocol/migration.pb.h"
+#include "migration/memory_receiver.h"
 
 namespace handoff::migration {
 
@@ -24,6 +24,8 @@ class IncomingMigration {
   Future<Result<wire::PrepareResponse>> get_prepare_result() const { return prepared_; }
   Result<wire::CacheUpdateResult> update_cache(const wire::UpdateCacheRequest& request,
                                                const Buffer& payload);
+  // The receiver is closed when this object is destroyed.
+  Result<std::shared_ptr<MemoryReceiver>> get_memory_receiver() const;
   Future<Result<>> request_acquire(wire::AcquireRequest request);
   Future<Result<>> request_commit();
   // Gives up permanently, unless the commit has been accepted.
@@ -42,6 +44,7 @@ class IncomingMigration {
   wire::PrepareRequest request_;
   wire::HandoffId id_;
   TimePoint last_request_time_;
+  std::shared_ptr<MemoryReceiver> memory_receiver_;
   Future<Result<wire::PrepareResponse>> prepared_;
   Future<wire::AcquireRequest> acquire_requested_;
   Future<Result<>> acquired_;

@@ -106,10 +106,10 @@ void OutgoingMigration::spawn_step(Task<Result<>> step, Future<bool> succeeded) 
 
 Task<Result<>> OutgoingMigration::run_until_commit() {
   co_await enter_phase(wire::MIGRATION_PHASE_PREPARE);
-  CO_ASSIGN_OR_RETURN(std::string memory_address, co_await prepare_destination());
+  CO_RETURN_IF_ERROR(co_await prepare_destination());
 
   co_await enter_phase(wire::MIGRATION_PHASE_CONVERGE);
-  CO_RETURN_IF_ERROR(co_await converge_disks_and_memory(std::move(memory_address)));
+  CO_RETURN_IF_ERROR(co_await converge_disks_and_memory());
 
   co_await enter_phase(wire::MIGRATION_PHASE_ADMIT);
   CO_RETURN_IF_ERROR(co_await admission_.wait_until_pause_fits());
@@ -122,7 +122,7 @@ Task<Result<>> OutgoingMigration::run_until_commit() {
   co_return {};
 }
 
-Task<Result<std::string>> OutgoingMigration::prepare_destination() {
+Task<Result<>> OutgoingMigration::prepare_destination() {
   wire::PrepareRequest request;
   *request.mutable_layout() = attachment_.get_ownership().get_layout();
   if (attachment_.get_vm_spec()) {
@@ -133,7 +133,7 @@ Task<Result<std::string>> OutgoingMigration::prepare_destination() {
   return destination_.prepare_handoff(std::move(request));
 }
 
-Task<Result<>> OutgoingMigration::converge_disks_and_memory(std::string memory_address) {
+Task<Result<>> OutgoingMigration::converge_disks_and_memory() {
   const wire::MigrationOptions& options = request_.options();
   for (const auto& disk : attachment_.get_disks().get_caches()) {
     disk->start_convergence(options.max_bytes_per_second() / attachment_.get_disks().get_caches().size());
@@ -142,8 +142,7 @@ Task<Result<>> OutgoingMigration::converge_disks_and_memory(std::string memory_a
   hypervisor::VirtualMachine* vm = attachment_.get_vm();
   const Future<bool> memory_copied;
   if (vm != nullptr) {
-    spawn_step(vm->precopy_memory({.destination_host = request_.destination_host(),
-                                   .memory_address = std::move(memory_address),
+    spawn_step(vm->precopy_memory({.memory_stream = destination_.open_memory_stream(),
                                    .max_bytes_per_second = options.max_bytes_per_second(),
                                    .pause_deadline = Duration(options.pause_deadline_ns()),
                                    .converge_timeout = Duration(options.converge_timeout_ns())}),

@@ -34,8 +34,8 @@ class OutgoingMigration {
 
   void spawn_step(Task<Result<>> step, Future<bool> succeeded = {});
   Task<Result<>> run_until_commit();
-  Task<Result<std::string>> prepare_destination();
-  Task<Result<>> converge_disks_and_memory(std::string memory_address);
+  Task<Result<>> prepare_destination();
+  Task<Result<>> converge_disks_and_memory();
   Task<Result<std::string>> pause_guest();
   Task<Result<>> transfer_ownership(std::string vm_state);
   Task<Result<>> enforce_pause_deadline();

@@ -23,5 +23,7 @@ inline constexpr rpc::Method<ReadConsoleRequest, ReadConsoleResponse> kReadConso
     207, "ReadConsole", {Role::kController}};
 inline constexpr rpc::Method<DescribeGroupRequest, OpenGroupRequest> kDescribeGroup{
     208, "DescribeGroup", {Role::kController}};
+inline constexpr rpc::Method<PressPowerButtonRequest, Empty> kPressPowerButton{
+    209, "PressPowerButton", {Role::kController}};
 
 }  // namespace handoff::wire

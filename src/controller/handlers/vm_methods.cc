@@ -162,11 +162,25 @@ Task<Result<wire::Empty>> delete_vm(Term& term, const v1::NameRequest& request) 
   co_return wire::Empty();
 }
 
-Task<Result<wire::ReadConsoleResponse>> read_console(Term& term, const v1::ReadConsoleRequest& request) {
-  CO_ASSIGN_OR_RETURN(const auto group, term.inventory.find_vm(request.name()));
+Result<std::shared_ptr<Group>> find_running_vm(Term& term, const std::string& name) {
+  ASSIGN_OR_RETURN(auto group, term.inventory.find_vm(name));
   if (!group->record.has_owner()) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "vm {} is not running", request.name());
+    return make_error(ErrorCode::kFailedPrecondition, "vm {} is not running", name);
   }
+  return group;
+}
+
+Task<Result<v1::Vm>> shut_down_vm(Term& term, const v1::NameRequest& request) {
+  CO_ASSIGN_OR_RETURN(const auto group, find_running_vm(term, request.name()));
+  wire::PressPowerButtonRequest host_request;
+  host_request.set_group_id(group->get_id());
+  CO_RETURN_IF_ERROR(
+      co_await term.host_client.call(group->record.owner().host(), wire::kPressPowerButton, host_request));
+  co_return describe_vm(term, *group);
+}
+
+Task<Result<wire::ReadConsoleResponse>> read_console(Term& term, const v1::ReadConsoleRequest& request) {
+  CO_ASSIGN_OR_RETURN(const auto group, find_running_vm(term, request.name()));
   wire::ReadConsoleRequest host_request;
   host_request.set_group_id(group->get_id());
   host_request.set_offset(request.offset());
@@ -181,6 +195,7 @@ void add_vm_methods(ApiRouter& router) {
   router.add_method("GetVm", get_vm);
   router.add_method("StartVm", start_vm);
   router.add_method("StopVm", stop_vm);
+  router.add_method("ShutDownVm", shut_down_vm);
   router.add_method("DeleteVm", delete_vm);
   router.add_method("ReadConsole", read_console);
 }

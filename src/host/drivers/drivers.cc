@@ -1,8 +1,20 @@
 #include "host/drivers/drivers.h"
 
+#include "common/names.h"
+#include "hypervisor/qemu/qemu_driver.h"
 #include "hypervisor/workload/workload_driver.h"
 
 namespace handoff::host {
+namespace {
+
+Result<> validate_accelerator(const std::string& name) {
+  if (name != "tcg" && name != "kvm") {
+    return make_error(ErrorCode::kInvalidArgument, "accelerator {} is not tcg or kvm", quote_text(name));
+  }
+  return {};
+}
+
+}  // namespace
 
 void declare_driver_options(daemon::OptionSet& set, DriverOptions& options) {
   set.add_path("guest-program", options.guest_process.program_path,
@@ -11,6 +23,19 @@ void declare_driver_options(daemon::OptionSet& set, DriverOptions& options) {
                "Directory in which stand-in guests record their I/O for handoff-checker");
   set.add_size("history-limit", options.guest_process.history_limit_bytes,
                "Total size of this host's history files, at which recording stops", {64 * kKiB, 1 * kTiB});
+  set.add_string("qemu-program", options.qemu.program, "QEMU system emulator: a path, or a name in PATH");
+  set.add_string("qemu-accelerator", options.qemu.accelerator,
+                 "kvm, or tcg for software emulation; the same on all hosts", validate_accelerator);
+  set.add_string("qemu-cpu", options.qemu.cpu_model, "CPU model of QEMU guests; the same on all hosts",
+                 std::bind_front(validate_name, "CPU model"));
+}
+
+void Drivers::remove_orphaned_vms(const CleanStop& clean_stop) const {
+  std::vector<std::string> detached_states;
+  for (const SuspendedGroup& group : clean_stop.groups()) {
+    detached_states.push_back(group.detached_vm_state());
+  }
+  qemu::remove_orphaned_instances(qemu_directory_, detached_states);
 }
 
 attachment::Hypervisors Drivers::create_hypervisors(Runtime& runtime, size_t shard_index) {
@@ -18,6 +43,7 @@ attachment::Hypervisors Drivers::create_hypervisors(Runtime& runtime, size_t sha
   hypervisors[wire::VmSpec::kWorkload] =
       workload::create_driver(runtime, guest_process_.get_address(shard_index),
                               [this, shard_index] { return guest_process_.ensure_running(shard_index); });
+  hypervisors[wire::VmSpec::kQemu] = qemu::create_driver(runtime, qemu_options_, qemu_directory_);
   return hypervisors;
 }
 

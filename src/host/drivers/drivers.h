@@ -1,12 +1,15 @@
 #pragma once
 
 #include "daemon/option_set.h"
+#include "host/clean_stop.pb.h"
 #include "host/drivers/guest_process.h"
+#include "hypervisor/qemu/options.h"
 
 namespace handoff::host {
 
 struct DriverOptions {
   GuestProcessOptions guest_process;
+  qemu::Options qemu;
 };
 
 void declare_driver_options(daemon::OptionSet& set, DriverOptions& options);
@@ -15,13 +18,19 @@ void declare_driver_options(daemon::OptionSet& set, DriverOptions& options);
 class Drivers {
  public:
   Drivers(const std::vector<Runtime*>& runtimes, const HostOptions& host, const DriverOptions& options)
-      : guest_process_(runtimes, host, options.guest_process) {}
+      : guest_process_(runtimes, host, options.guest_process),
+        qemu_options_(options.qemu),
+        qemu_directory_(host.socket_directory + "/qemu") {}
 
+  // Kills the VMs of earlier host processes that `clean_stop` does not list.
+  void remove_orphaned_vms(const CleanStop& clean_stop) const;
   // Implements HostOptions::create_hypervisors.
   attachment::Hypervisors create_hypervisors(Runtime& runtime, size_t shard_index);
 
  private:
   GuestProcess guest_process_;
+  qemu::Options qemu_options_;
+  std::string qemu_directory_;
 };
 
 }  // namespace handoff::host

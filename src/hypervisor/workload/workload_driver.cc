@@ -106,7 +106,6 @@ class WorkloadVm final : public VirtualMachine {
     co_return {};
   }
 
-  std::string get_memory_address() const override { return ""; }
   Task<VmExit> wait_for_exit() override { return exit_.wait(); }
 
   Task<Result<std::string>> read_console(uint64_t offset) override {

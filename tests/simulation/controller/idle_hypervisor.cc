@@ -30,7 +30,6 @@ class IdleVm : public VirtualMachine {
     entry_ = guests_.running_guests.emplace(name_, guest_);
     co_return {};
   }
-  std::string get_memory_address() const override { return ""; }
   Task<hypervisor::VmExit> wait_for_exit() override { return guest_.exit.wait(); }
   Task<Result<std::string>> read_console(uint64_t offset) override {
     co_return ("console of " + name_).substr(offset);

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "common/sizes.h"
+#include "hypervisor/hypervisor.h"
+#include "hypervisor/qemu/instance_directory.h"
+#include "hypervisor/qemu/options.h"
+
+namespace handoff::qemu {
+
+// The ring buffer that receives the output of the serial port.
+inline constexpr std::string_view kConsoleDevice = "console";
+inline constexpr size_t kConsoleSize = 64 * kKiB;
+
+// Returns the command line of a QEMU whose guest is stopped, or kInvalidArgument for a bad config.spec.
+Result<std::vector<std::string>> make_command_line(const Options& options, const hypervisor::VmConfig& config,
+                                                   const InstanceDirectory& directory, bool is_incoming);
+
+}  // namespace handoff::qemu

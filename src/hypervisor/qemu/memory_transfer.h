@@ -1,0 +1,44 @@
+#pragma once
+
+#include "hypervisor/hypervisor.h"
+#include "hypervisor/qemu/qmp_client.h"
+
+namespace handoff::qemu {
+
+// Enables the migration capabilities that both sides need, and `names`.
+Task<Result<>> enable_capabilities(QmpClient& monitor, std::vector<std::string> names);
+
+// One outgoing migration of QEMU, whose stream is relayed between `listener` and options.memory_stream.
+// Destruction closes QEMU's socket. Like the yank command, that unblocks a QEMU whose destination is frozen.
+class MemoryTransfer {
+ public:
+  MemoryTransfer(QmpClient& monitor, std::unique_ptr<Listener> listener, hypervisor::PrecopyOptions options)
+      : monitor_(monitor), listener_(std::move(listener)), options_(std::move(options)) {}
+
+  // Copies memory until QEMU has stopped the guest and flushed its disks.
+  Task<Result<>> copy_until_switchover(Future<TimePoint> stop_time);
+  // After success, QEMU no longer resumes the guest by itself.
+  Task<Result<>> send_final_pass();
+
+  void handle_event(const Json& event);
+
+ private:
+  Task<Result<>> start_migration(Duration downtime_limit);
+  Task<Result<>> set_downtime_limit(Duration downtime_limit);
+  Task<> relay_connection();
+  Task<> relay_bytes(Stream& input, Stream& output);
+  void report_failure(const Error& error);
+
+  QmpClient& monitor_;
+  std::unique_ptr<Listener> listener_;
+  hypervisor::PrecopyOptions options_;
+  std::unique_ptr<Stream> local_stream_;
+  // The first error of the relay. It is also set when the destination closes a complete stream.
+  std::optional<Error> relay_error_;
+  Future<TimePoint> stop_time_;
+  Future<Result<>> switchover_reached_;
+  Future<Result<>> completed_;
+  TaskScope relays_;
+};
+
+}  // namespace handoff::qemu

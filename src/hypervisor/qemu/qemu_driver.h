@@ -1,0 +1,18 @@
+#pragma once
+
+#include "hypervisor/hypervisor.h"
+#include "hypervisor/qemu/options.h"
+#include "io/runtime.h"
+
+namespace handoff::qemu {
+
+// Each QEMU process gets a subdirectory of `directory`, which the shards of one host may share.
+// `runtime` must belong to a ShardGroup.
+std::unique_ptr<hypervisor::Hypervisor> create_driver(Runtime& runtime, Options options,
+                                                      std::string directory);
+
+// Kills the processes that an earlier handoff-host left in `directory`, except those of detached_states.
+// Call it before any VM is created.
+void remove_orphaned_instances(const std::string& directory, const std::vector<std::string>& detached_states);
+
+}  // namespace handoff::qemu

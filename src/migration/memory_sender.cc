@@ -1,0 +1,103 @@
+#include "migration/memory_sender.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "common/checksum.h"
+#include "io/sync.h"
+#include "protocol/migration_methods.h"
+#include "rpc/client.h"
+
+namespace handoff::migration {
+namespace {
+
+constexpr Duration kRequestTimeout = 5s;
+// The window follows the round-trip time. Queued bytes delay the switchover requests that share the link, and
+// they lengthen the pause, because the hypervisor counts them as sent.
+constexpr Duration kTargetQueueDelay = 2ms;
+constexpr size_t kMinWindowSize = 512 * kKiB;
+constexpr size_t kMaxWindowSize = 16 * kMiB;
+
+class MemorySender final : public Stream {
+ public:
+  MemorySender(Runtime& runtime, Endpoint destination, wire::HandoffId id)
+      : client_(runtime, std::move(destination)), id_(std::move(id)) {}
+
+  Task<Result<size_t>> read_some(Buffer destination) override {
+    while (unread_bytes_.empty()) {
+      CO_RETURN_IF_ERROR(status_);
+      CO_ASSIGN_OR_RETURN(auto reply, co_await client_.call(wire::kReadMemoryStream, id_, kRequestTimeout));
+      unread_bytes_ = std::move(*reply.message.mutable_data());
+    }
+    const size_t size = std::min(destination.size(), unread_bytes_.size());
+    std::memcpy(destination.data(), unread_bytes_.data(), size);
+    unread_bytes_.erase(0, size);
+    co_return size;
+  }
+
+  // Returns before the destination has the bytes. A later call reports a failure.
+  Task<Result<>> write_all(BufferList buffers) override {
+    CO_RETURN_IF_ERROR(status_);
+    const size_t size = get_total_size(buffers);
+    requests_.spawn(send_chunk(std::exchange(write_offset_, write_offset_ + size), std::move(buffers)));
+    in_flight_bytes_ += size;
+    while (status_ && in_flight_bytes_ >= window_size_) {
+      co_await window_opened_.wait();
+    }
+    co_return status_;
+  }
+
+  void close() override { fail_stream({ErrorCode::kUnavailable, "the memory stream is closed"}); }
+
+ private:
+  Task<> send_chunk(uint64_t offset, BufferList payload) {
+    wire::WriteMemoryStreamRequest request;
+    *request.mutable_id() = id_;
+    request.set_offset(offset);
+    request.set_payload_crc32c(compute_crc32c(payload));
+    const size_t size = get_total_size(payload);
+    const TimePoint start_time = get_time();
+    const auto reply = co_await client_.call(wire::kWriteMemoryStream, std::move(request), kRequestTimeout,
+                                             std::move(payload));
+    if (!reply) {
+      co_return fail_stream(reply.error());
+    }
+    in_flight_bytes_ -= size;
+    adjust_window(size, get_time() - start_time);
+    window_opened_.notify_all();
+  }
+
+  void adjust_window(size_t acknowledged_bytes, Duration round_trip_time) {
+    min_round_trip_time_ = std::min(min_round_trip_time_, round_trip_time);
+    const size_t step = std::min(acknowledged_bytes / 2, window_size_);
+    const bool is_queue_short = round_trip_time < min_round_trip_time_ + kTargetQueueDelay;
+    window_size_ = std::clamp(is_queue_short ? window_size_ + step : window_size_ - step, kMinWindowSize,
+                              kMaxWindowSize);
+  }
+
+  void fail_stream(const Error& error) {
+    if (status_) {
+      status_ = Failure(error);
+    }
+    window_opened_.notify_all();
+  }
+
+  rpc::Client client_;
+  wire::HandoffId id_;
+  Result<> status_;
+  std::string unread_bytes_;
+  uint64_t write_offset_ = 0;
+  size_t in_flight_bytes_ = 0;
+  size_t window_size_ = kMinWindowSize;
+  Duration min_round_trip_time_ = kRequestTimeout;
+  Condition window_opened_;
+  TaskScope requests_;
+};
+
+}  // namespace
+
+std::shared_ptr<Stream> create_memory_sender(Runtime& runtime, Endpoint destination, wire::HandoffId id) {
+  return std::make_shared<MemorySender>(runtime, std::move(destination), std::move(id));
+}
+
+}  // namespace handoff::migration

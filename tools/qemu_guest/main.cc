@@ -1,0 +1,122 @@
+// The init process of the QEMU test guest. docs/qemu.md lists its kernel arguments and its output.
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/mount.h>
+#include <sys/reboot.h>
+#include <sys/syscall.h>
+#include <termios.h>
+#include <unistd.h>
+
+#include <chrono>
+#include <cstdio>
+#include <fstream>
+#include <set>
+#include <thread>
+
+#include "tools/qemu_guest/verifier.h"
+
+namespace handoff::verifier {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kStatusInterval = 250ms;
+constexpr uint64_t kStatusCountPerCacheDrop = 8;
+
+// The kernel passes its unknown NAME=VALUE arguments to init as environment variables.
+uint64_t get_setting(const char* name, uint64_t default_value) {
+  const char* text = secure_getenv(name);
+  return text == nullptr ? default_value : std::stoull(text);
+}
+
+void initialize_system() {
+  check_result(mount("dev", "/dev", "devtmpfs", 0, nullptr), "mount /dev");
+  check_result(mount("proc", "/proc", "proc", 0, nullptr), "mount /proc");
+  for (const auto& path :
+       std::set<std::filesystem::path>(std::filesystem::directory_iterator("/modules"), {})) {
+    const long descriptor = check_result(open(path.c_str(), O_RDONLY), "open " + path.string());
+    check_result(syscall(SYS_finit_module, descriptor, "", 0), "load " + path.string());
+  }
+  check_result(mount("/dev/vda", "/mnt", "ext4", MS_NOATIME, "errors=panic"), "mount /dev/vda");
+}
+
+// Rewrites one word of each page without pause, and checks its previous value.
+void rewrite_memory(uint64_t mebibyte_count) {
+  std::vector<Block> pages((mebibyte_count << 20) / sizeof(Block));
+  for (uint64_t version = 0;; ++version) {
+    for (volatile Block& page : pages) {
+      if (page.version != version) {
+        std::printf("verifier error: wrong RAM: version=%lu expected_version=%lu\n", page.version, version);
+        _exit(EXIT_FAILURE);
+      }
+      page.version = version + 1;
+    }
+  }
+}
+
+void run_until_power_button(Verifier& verifier, int button_descriptor) {
+  const auto interval_ms = static_cast<int>(get_setting("interval_ms", 4));
+  pollfd button{.fd = button_descriptor, .events = POLLIN};
+  for (uint64_t status_count = 1;; ++status_count) {
+    verifier.print_status("running");
+    if (status_count % kStatusCountPerCacheDrop == 0) {
+      // Makes ext4 read its metadata, and verify its checksums, again.
+      std::ofstream("/proc/sys/vm/drop_caches") << "3";
+    }
+    for (const auto deadline = Clock::now() + kStatusInterval; Clock::now() < deadline;) {
+      verifier.run_random_operation();
+      if (poll(&button, 1, interval_ms) > 0) {
+        return;
+      }
+    }
+  }
+}
+
+// Returns when the power button is pressed. The verifier's files are then closed.
+void verify_disks(int button_descriptor) {
+  // The emulated machine has too little entropy at boot for std::random_device.
+  Verifier verifier("/mnt", std::chrono::system_clock::now().time_since_epoch().count());
+  if (const uint64_t mebibyte_count = get_setting("dirty_mib", 0)) {
+    verifier.fill_raw_disk("/dev/vdb", mebibyte_count);
+  }
+  if (const uint64_t mebibyte_count = get_setting("rewrite_memory_mib", 0)) {
+    std::thread(rewrite_memory, mebibyte_count).detach();
+  }
+  run_until_power_button(verifier, button_descriptor);
+  verifier.verify_all_files();
+  verifier.print_status("finished");
+}
+
+void run_guest() {
+  initialize_system();
+  verify_disks(static_cast<int>(check_result(open("/dev/input/event0", O_RDONLY), "open the power button")));
+  check_result(umount("/mnt"), "unmount /mnt");
+  std::puts("verifier: unmounted");
+  // The console of a VM that is powered off cannot be read.
+  while (get_setting("power_off", 0) == 0) {
+    pause();
+  }
+  reboot(RB_POWER_OFF);
+}
+
+}  // namespace
+}  // namespace handoff::verifier
+
+int main(int argc, char** argv) try {
+  if (argc == 3 && std::string_view(argv[1]) == "populate") {
+    handoff::verifier::populate_directory(argv[2]);
+    return EXIT_SUCCESS;
+  }
+  if (getpid() != 1 || std::string_view(argv[0]) != "/init") {
+    std::puts(
+        "Usage: handoff-verifier populate DIRECTORY\nOtherwise it runs only as /init of the test guest.");
+    return 2;
+  }
+  handoff::verifier::run_guest();
+} catch (const std::exception& error) {
+  std::printf("verifier error: %s\n", error.what());
+  tcdrain(STDOUT_FILENO);
+  return EXIT_FAILURE;
+}
