@@ -5,6 +5,7 @@
 #include "cli/standard_commands.h"
 #include "cli/vm_spec.h"
 #include "common/sizes.h"
+#include "protocol/enum_names.h"
 
 namespace handoff::cli {
 namespace {
@@ -12,6 +13,15 @@ namespace {
 constexpr Duration kConsolePollInterval = 200ms;
 // Ends the read of a console whose guest never stops writing.
 constexpr size_t kMaxConsoleSize = 64 * kMiB;
+constexpr std::array kHoldPhases{wire::MIGRATION_PHASE_PREPARE, wire::MIGRATION_PHASE_CONVERGE,
+                                 wire::MIGRATION_PHASE_ADMIT,   wire::MIGRATION_PHASE_RELEASE,
+                                 wire::MIGRATION_PHASE_ACQUIRE, wire::MIGRATION_PHASE_COMMIT};
+
+ValueType make_hold_phase_type() {
+  std::vector<std::string> names(kHoldPhases.size());
+  std::ranges::transform(kHoldPhases, names.begin(), [](auto phase) { return wire::get_enum_name(phase); });
+  return make_choice_type(names);
+}
 
 Result<Output> create_vm(Invocation& invocation) {
   v1::CreateVmRequest request;
@@ -33,8 +43,17 @@ Result<Output> start_vm(Invocation& invocation) {
 }
 
 Result<Output> migrate_vm(Invocation& invocation) {
-  ASSIGN_OR_RETURN(const v1::Migration started,
-                   invocation.call(client::kMigrateVm, make_migrate_request(invocation)));
+  v1::MigrateRequest request = make_migrate_request(invocation);
+  if (invocation.has_argument("--hold-phase") != invocation.has_argument("--hold-duration")) {
+    return invocation.make_usage_error("--hold-phase and --hold-duration require each other");
+  }
+  for (const wire::MigrationPhase phase : kHoldPhases) {
+    if (wire::get_enum_name(phase) == invocation.get_string("--hold-phase")) {
+      request.mutable_options()->set_hold_phase(phase);
+      request.mutable_options()->set_hold_duration_ns(invocation.get_duration("--hold-duration")->count());
+    }
+  }
+  ASSIGN_OR_RETURN(const v1::Migration started, invocation.call(client::kMigrateVm, request));
   if (invocation.has_argument("--no-wait")) {
     return Output(started);
   }
@@ -106,37 +125,41 @@ CommandGroup make_vm_commands() {
                         {"RESTARTS", "restart_count"},
                         {"DISKS", "disks"},
                         {"REASON", "reason"}};
-  return {"vm",
-          "Virtual machines",
-          {
-              make_create_command(),
-              {.verb = "migrate",
-               .help = "Live-migrate a VM and wait for the outcome",
-               .parameters = concatenate_parameters(
-                   {name,
-                    {"--to", kNameType, "Destination host (default: selected by the controller)"},
-                    {"--no-wait", kFlagType, "Return once the migration has started"}},
-                   make_migration_parameters()),
-               .examples = {"web", "web --to host-1"},
-               .run = migrate_vm,
-               .notes = "Ctrl-C ends only the wait. 'handoff migration cancel' cancels the migration."},
-              {.verb = "start",
-               .help = "Start a stopped VM",
-               .parameters = {name, {"--host", kNameType, "Host (default: selected by the controller)"}},
-               .examples = {"web --host host-1"},
-               .run = start_vm},
-              vm.make_command("shutdown", "Press a QEMU VM's power button, without waiting for the guest",
-                              client::kShutDownVm),
-              vm.make_command("stop", "Power a VM off, then flush and release its disks", client::kStopVm),
-              {.verb = "console",
-               .help = "Print a VM's console output",
-               .parameters = {name, {"--follow", kFlagType, "Keep printing until Ctrl-C"}},
-               .examples = {"web --follow"},
-               .run = show_console},
-              make_list_command("List VMs", client::kListVms, columns, make_host_filter()),
-              vm.make_command("show", "Show a VM", client::kGetVm),
-              vm.make_delete_command("Stop and delete a VM; its disks remain", client::kDeleteVm),
-          }};
+  return {
+      "vm",
+      "Virtual machines",
+      {
+          make_create_command(),
+          {.verb = "migrate",
+           .help = "Live-migrate a VM and wait for the outcome",
+           .parameters = concatenate_parameters(
+               {name,
+                {"--to", kNameType, "Destination host (default: selected by the controller)"},
+                {"--no-wait", kFlagType, "Return once the migration has started"},
+                {"--hold-phase", make_hold_phase_type(), "For fault rehearsals: wait on entering this phase"},
+                {"--hold-duration", kDurationType,
+                 "Length of that wait; from release on, the guest is paused"}},
+               make_migration_parameters()),
+           .examples = {"web", "web --to host-1"},
+           .run = migrate_vm,
+           .notes = "Ctrl-C ends only the wait. 'handoff migration cancel' cancels the migration."},
+          {.verb = "start",
+           .help = "Start a stopped VM",
+           .parameters = {name, {"--host", kNameType, "Host (default: selected by the controller)"}},
+           .examples = {"web --host host-1"},
+           .run = start_vm},
+          vm.make_command("shutdown", "Press a QEMU VM's power button, without waiting for the guest",
+                          client::kShutDownVm),
+          vm.make_command("stop", "Power a VM off, then flush and release its disks", client::kStopVm),
+          {.verb = "console",
+           .help = "Print a VM's console output",
+           .parameters = {name, {"--follow", kFlagType, "Keep printing until Ctrl-C"}},
+           .examples = {"web --follow"},
+           .run = show_console},
+          make_list_command("List VMs", client::kListVms, columns, make_host_filter()),
+          vm.make_command("show", "Show a VM", client::kGetVm),
+          vm.make_delete_command("Stop and delete a VM; its disks remain", client::kDeleteVm),
+      }};
 }
 
 }  // namespace handoff::cli

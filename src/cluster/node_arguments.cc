@@ -2,9 +2,8 @@
 
 #include <fmt/format.h>
 
-#include <filesystem>
-
 #include "common/names.h"
+#include "io/uring/spawn_process.h"
 
 namespace handoff::cluster {
 namespace {
@@ -85,12 +84,7 @@ Result<std::string> get_program_path(NodeRole role) {
   if (role == NodeRole::kEtcd) {
     return "etcd";
   }
-  std::error_code error;
-  const std::filesystem::path executable = std::filesystem::read_symlink("/proc/self/exe", error);
-  if (error) {
-    return make_system_error(error.value(), "read /proc/self/exe");
-  }
-  return fmt::format("{}/handoff-{}", executable.parent_path().string(), get_role_name(role));
+  return uring::get_sibling_program_path(fmt::format("handoff-{}", get_role_name(role)));
 }
 
 }  // namespace

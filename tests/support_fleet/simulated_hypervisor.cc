@@ -67,7 +67,6 @@ class SimulatedVm final : public VirtualMachine {
     co_return {};
   }
 
-  std::string get_memory_address() const override { return node_.get_name(); }
   Task<hypervisor::VmExit> wait_for_exit() override { return guest_->wait_for_exit(); }
   Task<Result<std::string>> read_console(uint64_t /*offset*/) override { co_return ""; }
 

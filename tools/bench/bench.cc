@@ -68,6 +68,8 @@ RunRecord make_initial_record(const RunContext& context) {
   return record;
 }
 
+bool needs_history(const Scenario& scenario) { return scenario.has_driver(wire::VmSpec::kWorkload); }
+
 // Checks the run if that is possible, and saves its record and its result in `directory`.
 Result<Json> judge_run(RunContext& context, const std::vector<std::string>& history_paths,
                        const std::string& directory) {
@@ -75,7 +77,9 @@ Result<Json> judge_run(RunContext& context, const std::vector<std::string>& hist
   RETURN_IF_ERROR(client::write_file_atomically(get_record_path(directory), record.SerializeAsString()));
   checker::History history;
   std::optional<AuditReport> audit;
-  if (record.warmup_end_time_ns() != 0 && !history_paths.empty()) {
+  if (record.are_vms_stopped() && !needs_history(context.scenario)) {
+    audit.emplace();
+  } else if (record.warmup_end_time_ns() != 0 && !history_paths.empty()) {
     history = checker::History::load_files(history_paths);
     history.retain_vms_with_prefix(record.name_prefix());
     audit = audit_run(context, history);
@@ -146,7 +150,8 @@ Result<Json> run_on_shared_cluster(const Scenario& scenario, const Plan& plan, c
     context.record.lock()->add_errors(uncordoned.error().message);
   }
   Result<Json> result = judge_run(context, options.history_paths, directory);
-  if (result && options.history_paths.empty() && context.record.lock()->are_vms_stopped()) {
+  if (result && needs_history(scenario) && options.history_paths.empty() &&
+      context.record.lock()->are_vms_stopped()) {
     options.print_line(fmt::format(
         "the stopped VMs remain for the audit. Copy each host's --history-dir to this machine, then run: "
         "handoff bench check {} --history PATH --config {}",

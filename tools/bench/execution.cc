@@ -7,6 +7,7 @@
 #include "tools/bench/run/final_checks.h"
 #include "tools/bench/run/moves.h"
 #include "tools/bench/run/provisioning.h"
+#include "tools/bench/run/qemu_guests.h"
 #include "tools/bench/run/schedule.h"
 
 namespace handoff::bench {
@@ -94,8 +95,10 @@ Result<> run_steps(RunContext& context, const std::string& scratch_directory) {
   RETURN_IF_ERROR(restart_crashed_nodes(context));
   RETURN_IF_ERROR(find_stuck_vms(context));
   RETURN_IF_ERROR(record_migrations(context, {}));
+  RETURN_IF_ERROR(finish_qemu_guests(context));
   RETURN_IF_ERROR(stop_vms(context));
   report_time = TimePoint::clock::now() + kReportDelay;
+  RETURN_IF_ERROR(check_qemu_file_systems(context, scratch_directory));
   RETURN_IF_ERROR(verify_replicas(context));
   return context.cancellation.sleep_until(report_time);
 }

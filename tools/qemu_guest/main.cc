@@ -1,6 +1,7 @@
 // The init process of the QEMU test guest. docs/qemu.md lists its kernel arguments and its output.
 
 #include <fcntl.h>
+#include <linux/input.h>
 #include <poll.h>
 #include <sys/mount.h>
 #include <sys/reboot.h>
@@ -42,6 +43,19 @@ void initialize_system() {
   check_result(mount("/dev/vda", "/mnt", "ext4", MS_NOATIME, "errors=panic"), "mount /dev/vda");
 }
 
+int open_power_button() {
+  for (const auto& entry : std::filesystem::directory_iterator("/dev/input")) {
+    const int descriptor = open(entry.path().c_str(), O_RDONLY);
+    std::array<char, 64> name{};
+    if (ioctl(descriptor, EVIOCGNAME(name.size() - 1), name.data()) > 0 &&
+        std::string_view(name.data()) == "Power Button") {
+      return descriptor;
+    }
+    close(descriptor);
+  }
+  throw std::runtime_error("/dev/input has no power button");
+}
+
 // Rewrites one word of each page without pause, and checks its previous value.
 void rewrite_memory(uint64_t mebibyte_count) {
   std::vector<Block> pages((mebibyte_count << 20) / sizeof(Block));
@@ -78,6 +92,7 @@ void run_until_power_button(Verifier& verifier, int button_descriptor) {
 void verify_disks(int button_descriptor) {
   // The emulated machine has too little entropy at boot for std::random_device.
   Verifier verifier("/mnt", std::chrono::system_clock::now().time_since_epoch().count());
+  sync();
   if (const uint64_t mebibyte_count = get_setting("dirty_mib", 0)) {
     verifier.fill_raw_disk("/dev/vdb", mebibyte_count);
   }
@@ -91,7 +106,7 @@ void verify_disks(int button_descriptor) {
 
 void run_guest() {
   initialize_system();
-  verify_disks(static_cast<int>(check_result(open("/dev/input/event0", O_RDONLY), "open the power button")));
+  verify_disks(open_power_button());
   check_result(umount("/mnt"), "unmount /mnt");
   std::puts("verifier: unmounted");
   // The console of a VM that is powered off cannot be read.

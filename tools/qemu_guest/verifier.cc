@@ -15,6 +15,8 @@ constexpr size_t kBlocksPerFile = kBlocksPerMebibyte;
 constexpr size_t kScratchFileCount = 16;
 constexpr size_t kMaxRequestBlockCount = 4;
 constexpr uint64_t kMaxPrintedErrorCount = 20;
+// Carries an error to later boots, which have a new console.
+constexpr const char* kFailureMarker = "failed";
 
 std::string get_data_path(const std::filesystem::path& directory, size_t file_index) {
   return directory / ("data-" + std::to_string(file_index));
@@ -36,6 +38,7 @@ void populate_directory(const std::filesystem::path& directory) {
 
 Verifier::Verifier(std::filesystem::path directory, uint64_t boot_id)
     : directory_(std::move(directory)), boot_id_(boot_id), random_(boot_id) {
+  error_count_ = std::filesystem::exists(directory_ / kFailureMarker) ? 1 : 0;
   for (size_t file_index = 0; file_index < kFileCount; ++file_index) {
     recover_file(file_index);
   }
@@ -177,6 +180,7 @@ void Verifier::check_block(const BlockFile& file, uint64_t block_index, const Bl
   std::printf(
       "verifier error: wrong read: path=%s block_index=%lu version=%lu expected_version=%lu checksum=%s\n",
       file.get_path().c_str(), block_index, block.version, expected.version, is_intact ? "valid" : "invalid");
+  BlockFile(directory_ / kFailureMarker, O_CREAT).sync_data();
 }
 
 }  // namespace handoff::verifier

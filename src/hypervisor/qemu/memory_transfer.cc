@@ -10,8 +10,11 @@ constexpr Duration kProgressInterval = 100ms;
 // QEMU answers no command while it waits for the disk requests of a stopped guest, and it may do so before
 // it reports the stop.
 constexpr Duration kMinProgressTimeout = 1s;
+// Nor does it answer while it starts to log dirty pages, which takes longer with more RAM.
+constexpr Duration kSetupTimeout = 30s;
 // QEMU's default is 128 MiB/s.
 constexpr uint64_t kUnlimitedBytesPerSecond = 1 * kTiB;
+constexpr Duration kMaxEventAge = 1min;
 constexpr size_t kRelayBufferSize = 256 * kKiB;
 
 MemoryProgress parse_progress(const Json& status) {
@@ -20,6 +23,14 @@ MemoryProgress parse_progress(const Json& status) {
           .dirty_bytes_per_second =
               get_integer(status, "/ram/dirty-pages-rate") * get_integer(status, "/ram/page-size"),
           .throttle_percentage = get_integer(status, "/cpu-throttle-percentage")};
+}
+
+// QEMU stamps events with the wall clock, which may step.
+TimePoint get_event_time(const Json& event) {
+  const Duration wall_time =
+      get_integer(event, "/timestamp/seconds") * 1s + get_integer(event, "/timestamp/microseconds") * 1us;
+  const Duration age = std::chrono::system_clock::now().time_since_epoch() - wall_time;
+  return get_time() - std::clamp<Duration>(age, 0s, kMaxEventAge);
 }
 
 // Returns only with an error, which may be the end of `input`.
@@ -52,8 +63,9 @@ Task<Result<>> MemoryTransfer::copy_until_switchover(Future<TimePoint> stop_time
   stop_time_ = std::move(stop_time);
   MemoryConvergence convergence(options_.pause_deadline, options_.converge_timeout, get_time());
   CO_RETURN_IF_ERROR(co_await start_migration(convergence.get_downtime_limit()));
-  const Duration progress_timeout = std::max(kMinProgressTimeout, options_.pause_deadline);
   while (!co_await switchover_reached_.wait_until(get_time() + kProgressInterval)) {
+    const Duration progress_timeout =
+        is_active_ ? std::max(kMinProgressTimeout, options_.pause_deadline) : kSetupTimeout;
     CO_ASSIGN_OR_RETURN(const Json status,
                         co_await monitor_.execute_command("query-migrate", Json::object(), progress_timeout));
     if (stop_time_.is_ready()) {
@@ -80,9 +92,11 @@ void MemoryTransfer::handle_event(const Json& event) {
   const std::string status = name == "MIGRATION" ? get_string(event, "/data/status") : "";
   // A guest that a disk error had already stopped gets no STOP event.
   if (name == "STOP" || status == "pre-switchover") {
-    stop_time_.set_value(get_time());
+    stop_time_.set_value(get_event_time(event));
   }
-  if (status == "pre-switchover") {
+  if (status == "active") {
+    is_active_ = true;
+  } else if (status == "pre-switchover") {
     switchover_reached_.set_value({});
   } else if (status == "completed") {
     completed_.set_value({});

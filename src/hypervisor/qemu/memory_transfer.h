@@ -35,6 +35,7 @@ class MemoryTransfer {
   std::unique_ptr<Stream> local_stream_;
   // The first error of the relay. It is also set when the destination closes a complete stream.
   std::optional<Error> relay_error_;
+  bool is_active_ = false;
   Future<TimePoint> stop_time_;
   Future<Result<>> switchover_reached_;
   Future<Result<>> completed_;

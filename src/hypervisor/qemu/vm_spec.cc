@@ -14,8 +14,6 @@
 namespace handoff::qemu {
 namespace {
 
-// More need an IOMMU in the guest.
-constexpr uint32_t kMaxVcpuCount = 255;
 constexpr uint64_t kMinMemorySize = 16 * kMiB;
 // COMMAND_LINE_SIZE of x86 Linux, without the terminator.
 constexpr size_t kMaxTextSize = 2047;

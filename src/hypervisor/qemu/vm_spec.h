@@ -8,6 +8,8 @@ namespace handoff::qemu {
 
 // Versioned, so that a VM can migrate to a host with a newer QEMU.
 inline constexpr std::string_view kMachineType = "pc-q35-7.2";
+// More need an IOMMU in the guest.
+inline constexpr uint32_t kMaxVcpuCount = 255;
 
 // Checks everything that does not depend on the host.
 Result<> validate_spec(const wire::VmSpec& spec);

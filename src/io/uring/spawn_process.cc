@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <filesystem>
 
 #include "io/uring/descriptor.h"
 #include "io/uring/system_call.h"
@@ -133,6 +134,15 @@ Result<pid_t> spawn_process(const SubprocessOptions& options) {
     return make_system_error(error_number, "execute " + program);
   }
   return pid;
+}
+
+Result<std::string> get_sibling_program_path(const std::string& name) {
+  std::error_code error;
+  std::filesystem::path executable = std::filesystem::read_symlink("/proc/self/exe", error);
+  if (error) {
+    return make_system_error(error.value(), "read /proc/self/exe");
+  }
+  return executable.replace_filename(name).string();
 }
 
 }  // namespace handoff::uring

@@ -8,4 +8,7 @@ namespace handoff::uring {
 // With die_with_parent, the child is killed when the calling thread ends.
 Result<pid_t> spawn_process(const SubprocessOptions& options);
 
+// Returns the path of `name` in the directory of the running program.
+Result<std::string> get_sibling_program_path(const std::string& name);
+
 }  // namespace handoff::uring

@@ -75,6 +75,24 @@ Json measure_bystanders(const Evidence& evidence) {
           {"longest_stall_ms", make_figure(!all_bystanders.empty(), to_milliseconds(during.longest_stall))}};
 }
 
+// A QEMU guest has no history. Its source host measures from QEMU's STOP event until the destination has
+// resumed.
+std::vector<checker::Pause> list_qemu_pauses(const RunRecord& record) {
+  const VmNames names(record.qemu().vm_names().begin(), record.qemu().vm_names().end());
+  std::vector<checker::Pause> pauses;
+  for (const auto& [id, migration] : std::map(record.migrations().begin(), record.migrations().end())) {
+    const Duration duration(migration.status().pause_ns());
+    if (names.contains(migration.vm()) && duration > 0s) {
+      checker::Pause& pause = pauses.emplace_back();
+      pause.vm_name = migration.vm();
+      pause.start_time = migration.end_time_ns() - duration.count();
+      pause.duration = duration;
+      pause.is_aborted = migration.status().outcome() != wire::MIGRATION_OUTCOME_COMPLETED;
+    }
+  }
+  return pauses;
+}
+
 }  // namespace
 
 void add_guest_figures(const Evidence& evidence, Json& result) {
@@ -84,7 +102,9 @@ void add_guest_figures(const Evidence& evidence, Json& result) {
       evidence.history, checker::select_vms(names, {record.warmup_end_time_ns(), record.load_end_time_ns()}));
   std::vector<Duration> durations;
   Json pauses = Json::array();
-  for (const checker::Pause& pause : all.pauses) {
+  std::vector<checker::Pause> all_pauses = list_qemu_pauses(record);
+  all_pauses.insert(all_pauses.end(), all.pauses.begin(), all.pauses.end());
+  for (const checker::Pause& pause : all_pauses) {
     // Across machines, `duration` would include the difference between two clocks.
     const Duration duration =
         record.is_on_one_machine() ? pause.duration : pause.source_duration.value_or(pause.duration);
@@ -95,7 +115,7 @@ void add_guest_figures(const Evidence& evidence, Json& result) {
                       {"is_aborted", pause.is_aborted}});
   }
   Json& summary = result["pause_ms"] = summarize_durations(durations);
-  summary["count"] = make_figure(!names.empty(), durations.size());
+  summary["count"] = make_figure(!names.empty() || record.has_qemu(), durations.size());
   summary["unfinished_count"] = make_figure(!names.empty(), all.unfinished_pause_count);
   result["migrating_guests"] = measure_migrating_guests(evidence);
   result["bystanders"] = measure_bystanders(evidence);

@@ -47,7 +47,14 @@ Json list_notes(const Evidence& evidence) {
   const auto has_fault = [&](auto predicate) {
     return std::ranges::any_of(evidence.scenario.faults, predicate);
   };
-  Json notes{"The guests are stand-ins: the pause excludes the transfer of RAM."};
+  Json notes = Json::array();
+  if (evidence.scenario.has_driver(wire::VmSpec::kWorkload)) {
+    notes.push_back("The pause of a stand-in guest excludes the transfer of RAM.");
+  }
+  if (evidence.scenario.has_driver(wire::VmSpec::kQemu)) {
+    notes.push_back(
+        "The pause of a QEMU guest includes RAM: from its stop until the source knows that it has resumed.");
+  }
   if (!evidence.record.is_on_one_machine()) {
     notes.push_back("The pause is an upper bound, on the source's clock alone.");
   }

@@ -91,6 +91,9 @@ std::string format_summary(const Json& result) {
   for (const auto& [label, text_template] : kRows) {
     text += format_row(label, text_template, result);
   }
+  if (result["checks"]["file_system_count"] > 0) {
+    text += format_row("File systems", "e2fsck -fn ran on {checks.file_system_count} exported disks", result);
+  }
   for (const auto& [role, usage] : result["resources"].items()) {
     text += format_row("Usage: " + role, kUsageTemplate, usage);
   }

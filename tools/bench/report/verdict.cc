@@ -43,6 +43,12 @@ Violations collect_violations(const Evidence& evidence) {
   violations.add_violations("duplicate_vm", hosts.size(), {hosts.begin(), hosts.end()});
   violations.add_violations("replica_mismatch", record.replicas().mismatched_log_count(),
                             {problems.begin(), problems.end()});
+  const auto& guest_errors = record.qemu().guest_errors();
+  const auto& file_system_errors = record.qemu().file_system_errors();
+  violations.add_violations("guest_error", record.qemu().guest_error_count(),
+                            {guest_errors.begin(), guest_errors.end()});
+  violations.add_violations("file_system_error", file_system_errors.size(),
+                            {file_system_errors.begin(), file_system_errors.end()});
   return violations;
 }
 
@@ -51,9 +57,11 @@ Json describe_checks(const Evidence& evidence) {
   const AuditReport audit = evidence.audit.value_or(AuditReport());
   const RunRecord& record = evidence.record;
   return {{"request_count", make_figure(is_audited, audit.request_count)},
-          {"checked_read_count", make_figure(is_audited, audit.checked_read_count)},
+          {"checked_read_count",
+           make_figure(is_audited, audit.checked_read_count + record.qemu().checked_read_count())},
           {"audited_disk_count", make_figure(is_audited, audit.audited_disk_count)},
           {"audited_bytes", make_figure(is_audited, audit.audited_bytes)},
+          {"file_system_count", record.qemu().checked_file_system_count()},
           {"compared_log_count", make_figure(record.has_replicas(), record.replicas().log_count())}};
 }
 

@@ -1,4 +1,5 @@
-handoff_add_library(handoff_bench_run handoff_bench_scenario handoff_bench_network handoff_checker handoff_guest)
+handoff_add_library(handoff_bench_run handoff_bench_scenario handoff_bench_network handoff_checker handoff_guest
+  absl::strings)
 
 set(stem ${PROJECT_BINARY_DIR}/generated/bench/run/record.pb)
 add_custom_command(OUTPUT ${stem}.cc ${stem}.h DEPENDS record.proto handoff_api

@@ -102,7 +102,7 @@ checker::ViolationList find_unrecorded_vms(const RunContext& context, const chec
   checker::ViolationList violations;
   const std::set<std::string> recorded_names = history.get_vm_names();
   for (const PlannedVm& vm : context.plan.vms) {
-    if (!recorded_names.contains(vm.name)) {
+    if (!vm.is_qemu && !recorded_names.contains(vm.name)) {
       violations.add_violation({.kind = checker::ViolationKind::kIncompleteHistory,
                                 .vm_name = vm.name,
                                 .detail = "no history file has this VM"});

@@ -3,10 +3,15 @@
 #include <sstream>
 
 #include "common/names.h"
+#include "tools/bench/run/qemu_guests.h"
 
 namespace handoff::bench {
 
 Result<GuestStatus> read_guest_status(const RunContext& context, const std::string& vm_name) {
+  const auto is_qemu_guest = [&](const PlannedVm& vm) { return vm.is_qemu && vm.name == vm_name; };
+  if (std::ranges::any_of(context.plan.vms, is_qemu_guest)) {
+    return read_qemu_guest_status(context, vm_name);
+  }
   v1::ReadConsoleRequest request;
   request.set_name(vm_name);
   ASSIGN_OR_RETURN(const auto response, context.client.call(client::kReadConsole, request));

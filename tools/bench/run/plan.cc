@@ -18,7 +18,10 @@ void add_vms(const Scenario& scenario, size_t class_index, std::mt19937_64& rand
     for (size_t disk_index = 0; disk_index < vm_class.disk_count; ++disk_index) {
       vm.disk_names.push_back(fmt::format("{}.{}", vm.name, disk_index));
     }
-    if (!weights.empty()) {
+    vm.is_qemu = vm_class.spec.has_qemu();
+    if (vm.is_qemu) {
+      vm.image_index = plan.images.size() - 1;
+    } else if (!weights.empty()) {
       vm.image_index = vm_class.image_indexes[select_image(random)];
     }
     plan.vms.push_back(std::move(vm));
@@ -32,6 +35,9 @@ Plan make_plan(const Scenario& scenario, uint64_t seed, const std::string& name_
   std::mt19937_64 random(seed);
   for (const Image& image : scenario.images) {
     plan.images.push_back({name_prefix + image.name, image.size, random() | 1});
+  }
+  if (scenario.has_driver(wire::VmSpec::kQemu)) {
+    plan.images.push_back({.name = name_prefix + "handoff-qemu-guest", .is_qemu = true});
   }
   for (size_t class_index = 0; class_index < scenario.vm_classes.size(); ++class_index) {
     add_vms(scenario, class_index, random, plan);

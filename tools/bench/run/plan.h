@@ -9,6 +9,8 @@ struct PlannedImage {
   uint64_t size = 0;
   // The argument of checker::fill_base_image. Never 0.
   uint64_t image_id = 0;
+  // The disk of the QEMU guest, which has neither `size` nor image_id.
+  bool is_qemu = false;
 };
 
 struct PlannedVm {
@@ -18,6 +20,7 @@ struct PlannedVm {
   std::vector<std::string> disk_names;
   // The base image of the first disk.
   std::optional<size_t> image_index;
+  bool is_qemu = false;
 };
 
 // The resources of a run.

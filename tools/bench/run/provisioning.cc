@@ -5,7 +5,7 @@
 #include "client/volume_transfer.h"
 #include "common/scope_exit.h"
 #include "common/units.h"
-#include "tools/bench/run/guest_status.h"
+#include "tools/bench/run/qemu_guests.h"
 #include "tools/guest/base_image.h"
 
 namespace handoff::bench {
@@ -35,14 +35,21 @@ Result<> create_vm(RunContext& context, const PlannedVm& vm) {
   request.set_is_stopped(true);
   wire::VmSpec& spec = *request.mutable_spec() = vm_class.spec;
   spec.set_name(vm.name);
-  spec.mutable_workload()->set_seed(context.plan.seed);
+  if (vm.is_qemu) {
+    spec.mutable_qemu()->set_kernel_path(context.qemu_guest_directory + "/vmlinuz");
+    spec.mutable_qemu()->set_initrd_path(context.qemu_guest_directory + "/initrd");
+  } else {
+    spec.mutable_workload()->set_seed(context.plan.seed);
+    spec.mutable_workload()->set_base_hot_set_bytes(
+        vm.image_index ? context.scenario.images[*vm.image_index].hot_set_size
+                       : spec.workload().base_hot_set_bytes());
+  }
   for (const std::string& disk_name : vm.disk_names) {
     v1::CreateDiskRequest disk;
     disk.set_name(disk_name);
     disk.set_size(vm_class.disk_size);
     if (vm.image_index && request.disks().empty()) {
       disk.set_base_image(context.plan.images[*vm.image_index].name);
-      spec.mutable_workload()->set_base_hot_set_bytes(context.scenario.images[*vm.image_index].hot_set_size);
     }
     RETURN_IF_ERROR(
         add_error_context(context.client.call(client::kCreateDisk, disk), "create disk " + disk_name));
@@ -81,6 +88,9 @@ Result<> import_images(RunContext& context, const std::string& scratch_directory
   ASSIGN_OR_RETURN(const auto shards, ShardGroup::start({}));
   const std::vector<PlannedImage>& images = context.plan.images;
   return run_concurrently(images.size(), kImportThreadCount, [&](size_t index) {
+    if (images[index].is_qemu) {
+      return import_qemu_guest(context, images[index].name, scratch_directory);
+    }
     return import_image(context, *shards, images[index],
                         fmt::format("{}/{}.raw", scratch_directory, images[index].name));
   });

@@ -31,6 +31,8 @@ struct RunContext {
   const std::vector<std::string> host_names;
 
   const client::ApiClient& client = testbed.get_client();
+  // Set before any VM is created.
+  std::string qemu_guest_directory{};
   Synchronized<RunRecord> record{};
   // By Move::name.
   Synchronized<std::map<std::string, MoveActivity>> activities{};

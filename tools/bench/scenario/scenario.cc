@@ -19,4 +19,9 @@ bool Fault::kills_targets() const {
   return kind == FaultKind::kKill || kind == FaultKind::kPowerLoss || kind == FaultKind::kWipe;
 }
 
+bool Scenario::has_driver(wire::VmSpec::DriverCase driver) const {
+  return std::ranges::any_of(vm_classes,
+                             [&](const VmClass& vm_class) { return vm_class.spec.driver_case() == driver; });
+}
+
 }  // namespace handoff::bench

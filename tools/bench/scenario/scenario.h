@@ -155,6 +155,8 @@ struct Scenario {
   std::vector<Move> moves;
   std::vector<Fault> faults;
   std::vector<Expectation> expectations;
+
+  bool has_driver(wire::VmSpec::DriverCase driver) const;
 };
 
 inline constexpr std::array<std::pair<std::string_view, FaultKind>, 9> kFaultKinds{{

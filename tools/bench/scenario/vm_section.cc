@@ -131,6 +131,12 @@ VmClass parse_vm_class(const config::Table& table, const Scenario& scenario) {
   if (table.contains("boot_at")) {
     vm_class.boot_time = table.get_duration("boot_at", config::kRequired, kDurationRange);
   }
+  if (table.get_enum<wire::VmSpec::DriverCase>(
+          "driver", {{"workload", wire::VmSpec::kWorkload}, {"qemu", wire::VmSpec::kQemu}},
+          wire::VmSpec::kWorkload) == wire::VmSpec::kQemu) {
+    parse_qemu_class(table, vm_class);
+    return vm_class;
+  }
   *vm_class.spec.mutable_workload() = parse_workload(table, scenario.fleet);
   parse_disks(table, scenario, vm_class);
   return vm_class;

@@ -1,0 +1,22 @@
+#pragma once
+
+// The steps of a run that are particular to VM classes with driver = "qemu".
+
+#include "tools/bench/run/guest_status.h"
+
+namespace handoff::bench {
+
+// Builds the guest unless it is cached, imports its disk as image_name, and sets
+// context.qemu_guest_directory.
+Result<> import_qemu_guest(RunContext& context, const std::string& image_name,
+                           const std::string& scratch_directory);
+
+Result<GuestStatus> read_qemu_guest_status(const RunContext& context, const std::string& vm_name);
+
+// Makes each guest verify all of its files and unmount them, and records its console's verdict.
+Result<> finish_qemu_guests(RunContext& context);
+
+// Records the result of `e2fsck -fn` on an export of each file system. Precondition: the VMs are stopped.
+Result<> check_qemu_file_systems(RunContext& context, const std::string& scratch_directory);
+
+}  // namespace handoff::bench
