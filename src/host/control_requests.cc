@@ -78,7 +78,7 @@ Task<Result<wire::GroupStatus>> open_group(GroupTable& table, wire::OpenGroupReq
   if (group) {
     CO_RETURN_IF_ERROR(check_repeated_open(**group, mode));
   } else {
-    CO_ASSIGN_OR_RETURN(group, table.add_group(request.layout()));
+    CO_ASSIGN_OR_RETURN(group, table.add_group(request.layout(), request.known_status()));
     if (mode == wire::OPEN_MODE_INCOMING) {
       (*group)->open_as_incoming();
     } else {

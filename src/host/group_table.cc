@@ -13,11 +13,16 @@ Result<HostedGroup*> GroupTable::find_group(uint64_t group_id) const {
 }
 
 Result<HostedGroup*> GroupTable::add_group(const wire::GroupLayout& layout,
+                                           const wire::HostStatusId& known_status,
                                            std::optional<uint64_t> attachment_id) {
   RETURN_IF_ERROR(wire::validate_layout(layout));
   const uint64_t group_id = layout.group_id();
   if (is_stopping_) {
     return make_error(ErrorCode::kFailedPrecondition, "the host is stopping");
+  }
+  if (fence_ && (known_status.incarnation() != fence_->incarnation() ||
+                 known_status.status_sequence() < fence_->status_sequence())) {
+    return make_error(ErrorCode::kFailedPrecondition, "the host was cordoned after this command was issued");
   }
   if (groups_.contains(group_id)) {
     return make_error(ErrorCode::kUnavailable, "the host still has the group: group_id={}", group_id);

@@ -14,9 +14,10 @@ class GroupTable {
 
   // Fails with kNotFound.
   Result<HostedGroup*> find_group(uint64_t group_id) const;
-  // Fails if the group exists, `layout` is invalid or the host is stopping.
-  Result<HostedGroup*> add_group(const wire::GroupLayout& layout,
+  // Fails if the group exists, `layout` is invalid, known_status precedes the fence or the host is stopping.
+  Result<HostedGroup*> add_group(const wire::GroupLayout& layout, const wire::HostStatusId& known_status,
                                  std::optional<uint64_t> attachment_id = std::nullopt);
+  void set_fence(const wire::HostStatusId& first_accepted) { fence_ = first_accepted; }
   MigrationHistory& get_history() { return history_; }
 
   // Adds the groups and their migrations to `status`.
@@ -27,6 +28,7 @@ class GroupTable {
  private:
   attachment::Environment environment_;
   MigrationHistory history_;
+  std::optional<wire::HostStatusId> fence_;
   bool is_stopping_ = false;
   std::map<uint64_t, std::unique_ptr<HostedGroup>> groups_;
 };

@@ -47,7 +47,7 @@ Task<Result<Reply<wire::PrepareResponse>>> prepare_handoff(GroupTable& table, wi
   co_await supersede_other_attempt(table, group_id, request.migration_id());
   Result<HostedGroup*> group = table.find_group(group_id);
   if (!group) {
-    CO_ASSIGN_OR_RETURN(group, table.add_group(request.layout()));
+    CO_ASSIGN_OR_RETURN(group, table.add_group(request.layout(), request.known_status()));
     (*group)->receive_handoff(request);
   } else if ((*group)->get_incoming() == nullptr &&
              (*group)->get_status().state() == wire::GROUP_STATE_INCOMING) {

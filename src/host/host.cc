@@ -106,7 +106,7 @@ Task<Result<std::unique_ptr<HostShard>>> Host::create_shard(size_t shard_index, 
 
   for (const SuspendedGroup& suspended : clean_stop.groups()) {
     if (is_local_group(get_group_id(suspended.definition()))) {
-      CO_ASSIGN_OR_RETURN(HostedGroup * group, shard->groups.add_group(suspended.definition().layout(),
+      CO_ASSIGN_OR_RETURN(HostedGroup * group, shard->groups.add_group(suspended.definition().layout(), {},
                                                                        suspended.attachment_id()));
       group->open_suspended(suspended);
     }
@@ -135,6 +135,9 @@ void Host::register_control_requests(rpc::Server& server, Runtime& runtime) {
   route_by_group(wire::kCancelMigration, cancel_migration);
   route_by_group(wire::kReadConsole, read_console);
   route_by_group(wire::kPressPowerButton, press_power_button);
+  server.register_handler(wire::kFenceCommands, [this, &runtime](const rpc::Call<wire::Empty>& /*call*/) {
+    return wrap_in_reply(shards_.call(runtime, 0, [this](HostShard& /*shard*/) { return fence_commands(); }));
+  });
   server.register_handler(wire::kGetHostStatus, [this, &runtime](const rpc::Call<wire::Empty>& /*call*/) {
     return wrap_in_reply(shards_.call(runtime, 0, [this](HostShard& /*shard*/) { return collect_status(); }));
   });
@@ -162,6 +165,16 @@ Task<Result<wire::HostStatus>> Host::collect_status() {
   // Read last: a status that lacks a suspended group must have this flag.
   total.set_is_restarting(identity_.is_restarting());
   co_return total;
+}
+
+Task<Result<wire::HostStatus>> Host::fence_commands() {
+  identity_.set_status_sequence(identity_.status_sequence() + 1);
+  const auto set_fence = [fence = wire::get_status_id(identity_)](HostShard& shard) -> Task<Result<>> {
+    shard.groups.set_fence(fence);
+    co_return {};
+  };
+  CO_RETURN_IF_ERROR(co_await run_all(shards_.call_all(*runtimes_[0], set_fence)));
+  co_return co_await collect_status();
 }
 
 Task<Result<>> Host::send_report() {

@@ -25,6 +25,7 @@ class Host {
   void register_control_requests(rpc::Server& server, Runtime& runtime);
   size_t get_shard_index(uint64_t group_id) const;
   Task<Result<wire::HostStatus>> collect_status();
+  Task<Result<wire::HostStatus>> fence_commands();
   Task<Result<>> send_report();
   Task<> send_periodic_reports();
 

@@ -124,6 +124,7 @@ Task<Result<>> OutgoingMigration::run_until_commit() {
 
 Task<Result<>> OutgoingMigration::prepare_destination() {
   wire::PrepareRequest request;
+  *request.mutable_known_status() = request_.known_destination_status();
   *request.mutable_layout() = attachment_.get_ownership().get_layout();
   if (attachment_.get_vm_spec()) {
     *request.mutable_vm() = *attachment_.get_vm_spec();

@@ -25,5 +25,15 @@ inline constexpr rpc::Method<DescribeGroupRequest, OpenGroupRequest> kDescribeGr
     208, "DescribeGroup", {Role::kController}};
 inline constexpr rpc::Method<PressPowerButtonRequest, Empty> kPressPowerButton{
     209, "PressPowerButton", {Role::kController}};
+// Like kGetHostStatus. From then on, the host refuses a new group whose request knew only an earlier status,
+// so a delayed command cannot reach a host that was reported safe to reboot.
+inline constexpr rpc::Method<Empty, HostStatus> kFenceCommands{210, "FenceCommands", {Role::kController}};
+
+inline HostStatusId get_status_id(const HostStatus& status) {
+  HostStatusId id;
+  id.set_incarnation(status.incarnation());
+  id.set_status_sequence(status.status_sequence());
+  return id;
+}
 
 }  // namespace handoff::wire

@@ -162,6 +162,8 @@ Task<Result<wire::GroupStatus>> Fleet::take_over_vm(const VmOracle& vm, const Si
   *request.mutable_layout() = disk.layout();
   *request.mutable_vm() = get_vm_spec(vm);
   request.set_mode(wire::OPEN_MODE_TAKEOVER);
+  CO_ASSIGN_OR_RETURN(const wire::HostStatus status, co_await call_host(host, wire::kGetHostStatus));
+  *request.mutable_known_status() = wire::get_status_id(status);
   co_return co_await call_host(host, wire::kOpenGroup, request);
 }
 

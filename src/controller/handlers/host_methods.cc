@@ -29,12 +29,13 @@ Result<v1::HostList> list_hosts(Term& term, const v1::ListRequest& request) {
 
 Task<Result<v1::Host>> get_host(Term& term, const v1::NameRequest& request) {
   CO_ASSIGN_OR_RETURN(const auto host, term.inventory.find_host(request.name()));
+  const bool was_cordoned = host->record.is_cordoned();
   const auto status = co_await term.host_client.fetch_status(request.name());
   v1::Host description = describe_host(*host);
   if (status) {
     description.set_is_fresh(true);
     *description.mutable_cache() = (*status)->cache();
-    description.set_is_safe_to_reboot(host->record.is_cordoned() && host->group_ids.empty() &&
+    description.set_is_safe_to_reboot(was_cordoned && host->record.is_cordoned() && host->group_ids.empty() &&
                                       (*status)->groups().empty());
   }
   if (description.is_safe_to_reboot()) {

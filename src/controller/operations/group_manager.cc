@@ -95,6 +95,8 @@ Task<Result<wire::GroupStatus>> GroupManager::send_open(Group& group, std::strin
   wire::OpenGroupRequest request;
   *request.mutable_layout() = build_group_layout(inventory_, group.record);
   request.set_mode(mode);
+  CO_ASSIGN_OR_RETURN(const auto host, inventory_.find_host(host_name));
+  *request.mutable_known_status() = host->known_status;
   if (group.record.has_vm()) {
     *request.mutable_vm() = group.record.vm();
   }

@@ -40,11 +40,14 @@ Task<> HostClient::serve_status_waiters(std::string host_name) {
 }
 
 Task<Result<HostStatusPointer>> HostClient::request_status(std::string host_name) {
-  CO_ASSIGN_OR_RETURN(wire::HostStatus status, co_await call(host_name, wire::kGetHostStatus, {}));
+  CO_ASSIGN_OR_RETURN(const auto host, context_.inventory.find_host(host_name));
+  const auto& method = host->record.is_cordoned() ? wire::kFenceCommands : wire::kGetHostStatus;
+  CO_ASSIGN_OR_RETURN(wire::HostStatus status, co_await call(host_name, method, {}));
   if (status.name() != host_name) {
     co_return make_error(ErrorCode::kUnavailable, "another host answers at the address of host {}",
                          host_name);
   }
+  host->update_known_status(status);
   if (status.is_restarting()) {
     co_return make_error(ErrorCode::kUnavailable, "host {} is restarting", host_name);
   }

@@ -33,6 +33,7 @@ class HostClient {
   }
 
   // Returns a status that the host started after this call, so it reflects every command answered earlier.
+  // If the host is cordoned, no earlier command can add a group to it afterwards.
   // Concurrent calls share a request. Fails if the host is restarting.
   Task<Result<HostStatusPointer>> fetch_status(std::string host_name);
 

@@ -84,6 +84,7 @@ void HostRegistry::update_host(Host& host, const wire::HostStatus& status, bool 
     base_read_bytes_ += read_bytes - host.cache.base_storage_read_bytes();
   }
   host.cache = status.cache();
+  host.update_known_status(status);
   host.is_timed_out = false;
   const v1::NodeState state = status.is_restarting() ? v1::NODE_STATE_RESTARTING : v1::NODE_STATE_UP;
   if (std::exchange(host.state, state) != state) {

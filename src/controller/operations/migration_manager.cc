@@ -161,7 +161,9 @@ Task<Result<wire::MigrationStatus>> MigrationManager::send_start(const Group& gr
   request.set_migration_id(migration.id());
   *request.mutable_layout() = build_group_layout(inventory_, group.record);
   request.set_destination_host(migration.destination_host());
-  request.set_destination_address(inventory_.hosts.at(migration.destination_host())->record.address());
+  const Host& destination = *inventory_.hosts.at(migration.destination_host());
+  request.set_destination_address(destination.record.address());
+  *request.mutable_known_destination_status() = destination.known_status;
   *request.mutable_options() = std::move(options);
   co_await inventory_.sync();
   auto status =

@@ -1,6 +1,15 @@
 #include "controller/state/entities.h"
 
+#include "protocol/host_methods.h"
+
 namespace handoff::controller {
+
+void Host::update_known_status(const wire::HostStatus& status) {
+  if (status.incarnation() != known_status.incarnation() ||
+      status.status_sequence() > known_status.status_sequence()) {
+    known_status = wire::get_status_id(status);
+  }
+}
 
 void HostLoad::add_demand(const Demand& demand, int sign) {
   vm_count += sign * demand.vm_count;

@@ -38,6 +38,7 @@ struct Host {
   // The host has stopped reporting. A new leader starts with the state DOWN, but without this flag.
   bool is_timed_out = false;
   Condition timed_out;
+  wire::HostStatusId known_status;
   wire::CacheStats cache;
   // The groups that the host has or is about to receive, and the sum of their demands.
   std::set<uint64_t> group_ids;
@@ -51,6 +52,7 @@ struct Host {
 
   const std::string& get_name() const { return record.name(); }
   bool is_up() const { return state == v1::NODE_STATE_UP; }
+  void update_known_status(const wire::HostStatus& status);
 };
 
 // The key is the host's name.

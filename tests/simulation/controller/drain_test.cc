@@ -1,3 +1,4 @@
+#include "protocol/host_methods.h"
 #include "tests/simulation/controller/controller_test.h"
 
 namespace handoff::sim {
@@ -18,6 +19,39 @@ class DrainTest : public ControllerTest {
     return counts;
   }
 };
+
+TEST_F(DrainTest, DelayedCommandsAddNothingToAHostThatIsSafeToReboot) {
+  const auto call_host = [&](const std::string& name, const auto& method, const auto& request) {
+    rpc::Client& client = storage.get_admin_pool().get_client({name + ":7100", 0, {Role::kHost}});
+    return storage.get_admin_node().run(client.call(method, request, 1min));
+  };
+  create_vm("vm", "host-0");
+  call("CreateDisk", "name: 'disk' size: 4096");
+  call("AttachDisk", "name: 'disk' host: 'host-1'");
+  call("DetachDisk", "name: 'disk'");
+  const auto known_status =
+      wire::get_status_id(get_value(call_host("host-1", wire::kGetHostStatus, wire::Empty())).message);
+  ASSERT_EQ(run_drain("hosts: 'host-1'").state(), v1::DRAIN_STATE_COMPLETED);
+
+  wire::OpenGroupRequest open;
+  *open.mutable_layout() = call<v1::Disk>("GetDisk", "name: 'disk'").layout();
+  *open.mutable_known_status() = known_status;
+  EXPECT_ERROR(call_host("host-1", wire::kOpenGroup, open), kFailedPrecondition);
+
+  wire::StartMigrationRequest start;
+  start.set_migration_id(1);
+  *start.mutable_layout() = call<v1::Disk>("GetDisk", "name: 'vm'").layout();
+  start.set_destination_host("host-1");
+  start.set_destination_address("host-1:7100");
+  *start.mutable_known_destination_status() = known_status;
+  ASSERT_OK(call_host("host-0", wire::kStartMigration, start));
+  simulation.run_for(20s);
+  EXPECT_EQ(get_vm("vm").host(), "host-0");
+  EXPECT_TRUE(get_host("host-1").is_safe_to_reboot());
+
+  call("UncordonHost", "name: 'host-1'");
+  EXPECT_OK(try_call("AttachDisk", "name: 'disk' host: 'host-1'"));
+}
 
 TEST_F(DrainTest, SpreadsTheVmsOfSelectedHostsWithoutIdleTime) {
   create_vms("host-0", 12);
