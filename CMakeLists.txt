@@ -13,6 +13,7 @@ option(HANDOFF_BUILD_TESTS "Build the tests and the test-only daemons" ON)
 
 handoff_add_subdirectories(src)
 handoff_add_subdirectories(tools)
+add_subdirectory(packaging)
 if(HANDOFF_BUILD_TESTS)
   find_package(GTest REQUIRED)
   include(GoogleTest)

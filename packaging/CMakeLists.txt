@@ -1,0 +1,27 @@
+# What `cmake --install` installs besides the programs, and the Debian package that `cpack` makes of it.
+install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
+install(DIRECTORY config prometheus ${PROJECT_SOURCE_DIR}/examples ${PROJECT_SOURCE_DIR}/scenarios
+        DESTINATION share/handoff PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/src/api ${PROJECT_SOURCE_DIR}/src/protocol
+        DESTINATION share/handoff/proto FILES_MATCHING PATTERN *.proto)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/handoff)
+install(FILES completion.sh DESTINATION share/bash-completion/completions RENAME handoff)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_VERBATIM_VARIABLES ON)
+set(CPACK_INSTALL_DEFAULT_DIRECTORY_PERMISSIONS
+    OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE WORLD_READ WORLD_EXECUTE)
+set(CPACK_PACKAGE_CONTACT "The handoff developers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "live migration of VMs with cached, replicated network disks")
+set(CPACK_PACKAGE_DESCRIPTION "The command-line client and the controller, storage and host daemons.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION admin)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
+# Not dependencies, because each role needs only some of them, and installing etcd-server starts an etcd.
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "etcd-server, qemu-system-x86, qemu-utils")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "bash-completion, etcd-client, libfaketime, prometheus")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+include(CPack)

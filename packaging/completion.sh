@@ -1,0 +1,2 @@
+# shellcheck shell=bash
+eval "$(handoff completion bash)"

@@ -1,0 +1,105 @@
+# Each `runbook` is a section of /usr/share/doc/handoff/runbook.md.
+groups:
+  - name: handoff
+    rules:
+      - alert: HandoffDaemonUnreachable
+        expr: up{job="handoff"} == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not serve metrics."
+          runbook: dead-host
+      - alert: HandoffNoLeader
+        expr: absent(handoff_controller_is_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No controller leads. Guests run, but nothing is restarted or repaired."
+          runbook: no-leader
+      - alert: HandoffHostDown
+        expr: >-
+          handoff_controller_nodes{role="host", state="down"} > 0
+          unless on () max_over_time(handoff_controller_active_drains[30m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} hosts are down, and no drain ran recently."
+          runbook: dead-host
+      - alert: HandoffVmStateUnknown
+        expr: handoff_controller_vms{state="unknown"} > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} VMs are on hosts that do not report."
+          runbook: dead-host
+      - alert: HandoffStorageServerDown
+        expr: handoff_controller_nodes{role="storage", state=~"down|quarantined"} > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} storage servers are {{ $labels.state }}."
+          runbook: lost-storage-server
+      - alert: HandoffLogsDegraded
+        expr: handoff_controller_degraded_logs > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} logs have fewer than 3 current replicas."
+          runbook: lost-storage-server
+      - alert: HandoffLogsUnavailable
+        expr: handoff_controller_unavailable_logs > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} logs have no quorum, so their guests wait."
+          runbook: lost-storage-server
+      - alert: HandoffDataCorruption
+        expr: increase(handoff_storage_corrupt_ranges_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The device of {{ $labels.instance }} returned data with a wrong checksum."
+          runbook: lost-storage-server
+      - alert: HandoffPoolFilling
+        expr: handoff_controller_storage_used_bytes / handoff_controller_storage_capacity_bytes > 0.75
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The storage pool is {{ $value | humanizePercentage }} full."
+          runbook: full-pool
+      - alert: HandoffStorageServerFull
+        expr: handoff_storage_used_bytes / handoff_storage_capacity_bytes > 0.9
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value | humanizePercentage }} full."
+          runbook: full-pool
+      - alert: HandoffWritebackStalled
+        expr: >-
+          min_over_time(handoff_host_dirty_bytes[10m]) > 0
+          and rate(handoff_host_storage_write_bytes_total[10m]) == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has dirty data and writes nothing back."
+          runbook: full-pool
+      - alert: HandoffPauseTooLong
+        expr: histogram_quantile(0.99, rate(handoff_controller_migration_pause_seconds_bucket[15m])) > 0.3
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 guest pause is {{ $value | humanizeDuration }}."
+          runbook: stuck-migration
+      - alert: HandoffMigrationFailed
+        expr: increase(handoff_controller_migrations_total{outcome="failed"}[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A migration failed, so its VM may have restarted."
+          runbook: stuck-migration
+      - alert: HandoffDrainStalled
+        expr: >-
+          handoff_controller_active_drains > 0
+          unless on (instance) increase(handoff_controller_migrations_total{outcome="completed"}[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A drain runs, and no migration completes."
+          runbook: stuck-migration
