@@ -37,6 +37,9 @@ std::vector<CertificateSubject> list_subjects(const Invocation& invocation) {
   for (const std::string& name : invocation.get_strings("--operator")) {
     subjects.push_back({.name = name});
   }
+  for (const std::string& name : invocation.get_strings("--monitor")) {
+    subjects.push_back({.name = name, .is_monitor = true});
+  }
   return subjects;
 }
 
@@ -95,6 +98,7 @@ Parameters make_certificate_parameters() {
   return concatenate_parameters(
       parameters,
       {{"--operator", kNameType, "Issue a certificate for this user of the API", Arity::kZeroOrMore},
+       {"--monitor", kNameType, "Issue a certificate that can only read metrics", Arity::kZeroOrMore},
        {"--days", make_integer_type(1, kMaxValidityDays), "Validity of the certificates (default: 730)"}});
 }
 

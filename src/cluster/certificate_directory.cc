@@ -35,8 +35,10 @@ Result<> CertificateDirectory::issue_certificate(const CertificateSubject& subje
   RETURN_IF_ERROR(validate_name(subject.get_role_name(), subject.name));
   ASSIGN_OR_RETURN(const auto authority,
                    security::load_credentials(get_authority_certificate_path(), get_authority_key_path()));
-  security::CertificateRequest request{
-      {get_certificate_role(subject.role), subject.name}, subject.alternative_names, validity};
+  security::CertificateRequest request{{get_certificate_role(subject.role), subject.name},
+                                       subject.alternative_names,
+                                       validity,
+                                       subject.is_monitor};
   if (request.identity.role == Role::kController) {
     request.alternative_names.emplace_back(kEtcdClientHostname);
   }

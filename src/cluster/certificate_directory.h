@@ -11,13 +11,20 @@ namespace handoff::cluster {
 inline constexpr std::string_view kEtcdClientHostname = "etcd-client.handoff.invalid";
 
 struct CertificateSubject {
-  // Absent for an operator.
+  // Absent for an operator or a monitor.
   std::optional<NodeRole> role;
   std::string name;
   // The DNS names and IP addresses at which clients reach the node.
   std::vector<std::string> alternative_names;
+  // May only read metrics.
+  bool is_monitor = false;
 
-  std::string_view get_role_name() const { return role ? cluster::get_role_name(*role) : "operator"; }
+  std::string_view get_role_name() const {
+    if (is_monitor) {
+      return security::kMonitorRoleName;
+    }
+    return role ? cluster::get_role_name(*role) : "operator";
+  }
 };
 
 // A directory with ca.crt, ca.key, and <role>/<name>.crt and <role>/<name>.key for each subject.

@@ -146,7 +146,8 @@ Result<Credentials> issue_certificate(const Credentials& authority, const Certif
   ASSIGN_OR_RETURN(const CertificateAndKey subject, create_unsigned_certificate(request.validity));
   X509* certificate = subject.certificate.get();
   RETURN_IF_ERROR(
-      add_subject_attribute(certificate, NID_organizationalUnitName, get_role_name(request.identity.role)));
+      add_subject_attribute(certificate, NID_organizationalUnitName,
+                            request.is_monitor ? kMonitorRoleName : get_role_name(request.identity.role)));
   RETURN_IF_ERROR(add_subject_attribute(certificate, NID_commonName, request.identity.name));
   RETURN_IF_ERROR(add_alternative_names(certificate, request.alternative_names));
   RETURN_IF_ERROR(add_extension(certificate, nullptr, NID_basic_constraints, "critical,CA:FALSE"));

@@ -11,6 +11,8 @@
 
 namespace handoff::security {
 
+inline constexpr std::string_view kMonitorRoleName = "monitor";
+
 struct Credentials {
   std::string certificate_pem;
   std::string key_pem;
@@ -22,6 +24,8 @@ struct CertificateRequest {
   // DNS names and IP addresses. gRPC, etcd and QEMU clients compare them with the server's address.
   std::vector<std::string> alternative_names;
   std::chrono::days validity{730};
+  // Replaces identity.role with kMonitorRoleName, which only the metrics endpoints accept.
+  bool is_monitor = false;
 };
 
 // Returns a self-signed certificate authority that is valid for ten years.
