@@ -2,7 +2,9 @@
 
 #include "cli/command.h"
 #include "cli/interrupt.h"
+#include "cli/report_option.h"
 #include "tools/bench/bench.h"
+#include "tools/bench/report/page.h"
 #include "tools/bench/report/result.h"
 
 namespace handoff::cli {
@@ -21,7 +23,7 @@ bench::Options make_options(const Invocation& invocation, std::string config_pat
           .check_interrupt = check_interrupt};
 }
 
-Result<Output> make_output(const Result<client::Json>& result) {
+Result<Output> make_output(const Invocation& invocation, const Result<client::Json>& result) {
   RETURN_IF_ERROR(result);
   Output output(*result);
   output.set_text(bench::format_summary(*result));
@@ -29,6 +31,9 @@ Result<Output> make_output(const Result<client::Json>& result) {
     const client::Json& causes = result->at(result->at("violations").empty() ? "errors" : "violations");
     output.set_error(
         {ErrorCode::kFailedPrecondition, "the run failed: " + causes.front().get<std::string>()});
+  }
+  if (invocation.has_argument("--report")) {
+    write_report(invocation.get_string("--report"), bench::make_page(*result), output);
   }
   return output;
 }
@@ -41,15 +46,15 @@ Result<Output> run_scenario(Invocation& invocation) {
   }
   bench::Options options = make_options(invocation, has_config ? invocation.get_config_path() : "", "--dir");
   options.history_paths = invocation.get_strings("--history");
-  return make_output(
-      bench::run_scenario(invocation.get_string("SCENARIO"), invocation.get_integer("--seed"), options));
+  return make_output(invocation, bench::run_scenario(invocation.get_string("SCENARIO"),
+                                                     invocation.get_integer("--seed"), options));
 }
 
 Result<Output> check_run(Invocation& invocation) {
   RETURN_IF_ERROR(invocation.load_config());
   bench::Options options = make_options(invocation, invocation.get_config_path(), "DIR");
   options.history_paths = invocation.get_strings("--history");
-  return make_output(bench::check_run(options));
+  return make_output(invocation, bench::check_run(options));
 }
 
 Result<Output> clean_run(Invocation& invocation) {
@@ -72,14 +77,17 @@ CommandGroup make_bench_commands() {
                        {"--seed", make_integer_type(0, UINT64_MAX),
                         "Seed of the load and the faults (default: random)"},
                        {"--dir", kPathType, "New directory that keeps the result, histories, logs and data"},
-                       {"--history", kPathType, history_help + "; only with --config", Arity::kZeroOrMore}},
+                       {"--history", kPathType, history_help + "; only with --config", Arity::kZeroOrMore},
+                       make_report_parameter()},
         .examples = {"scenarios/demo.toml", "scenarios/faults.toml --seed 7 --dir run-7 --json"},
         .run = run_scenario,
         .notes = "Starts a local cluster unless --config is given; HANDOFF_CONFIG is ignored.\n"
                  "Exits with 1 on a violation or a failed expectation."},
        {.verb = "check",
         .help = "Judge a run on another cluster, once its hosts' history files are on this machine",
-        .parameters = {directory, {"--history", kPathType, history_help, Arity::kOneOrMore}},
+        .parameters = {directory,
+                       {"--history", kPathType, history_help, Arity::kOneOrMore},
+                       make_report_parameter()},
         .examples = {"run-7 --history copied-histories"},
         .run = check_run},
        {.verb = "clean",

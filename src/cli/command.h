@@ -23,6 +23,8 @@ struct CommandGroup {
   std::string noun;
   std::string help;
   std::vector<Command> commands;
+  // `handoff NOUN --OPTION...` runs the first command.
+  bool has_default_command = false;
 };
 
 std::vector<CommandGroup> make_command_groups();
@@ -37,6 +39,7 @@ CommandGroup make_drain_commands();
 CommandGroup make_host_commands();
 CommandGroup make_image_commands();
 CommandGroup make_migration_commands();
+CommandGroup make_rollout_commands();
 CommandGroup make_storage_commands();
 CommandGroup make_vm_commands();
 

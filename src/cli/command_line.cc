@@ -51,6 +51,32 @@ bool has_json_flag(std::span<const char* const> arguments) {
   return std::find(arguments.begin(), options_end, std::string_view("--json")) != options_end;
 }
 
+// Returns the index of the first argument from `index` on that is not --json or --config.
+size_t skip_global_options(std::span<const char* const> arguments, size_t index) {
+  for (; index < arguments.size(); ++index) {
+    const std::string_view argument = arguments[index];
+    if (argument == "--config") {
+      ++index;
+    } else if (argument != "--json" && !argument.starts_with("--config=")) {
+      break;
+    }
+  }
+  return index;
+}
+
+void insert_default_verb(const std::vector<CommandGroup>& groups, std::vector<const char*>& arguments) {
+  const size_t noun_index = skip_global_options(arguments, 1);
+  const size_t verb_index = skip_global_options(arguments, noun_index + 1);
+  if (verb_index >= arguments.size()) {
+    return;
+  }
+  const std::string_view word = arguments[verb_index];
+  const auto group = std::ranges::find(groups, std::string_view(arguments[noun_index]), &CommandGroup::noun);
+  if (group != groups.end() && group->has_default_command && word.starts_with("--") && word != "--help") {
+    arguments.insert(arguments.begin() + verb_index, group->commands.front().verb.c_str());
+  }
+}
+
 class CommandLine {
  public:
   CommandLine(const std::vector<CommandGroup>& groups, bool is_json) : is_json_(is_json) {
@@ -101,6 +127,12 @@ class CommandLine {
         declare_parameter(*parser, parameter);
       }
       commands_[parser] = &command;
+    }
+    if (group.has_default_command) {
+      const Command& command = group.commands.front();
+      group_parser->footer(fmt::format(
+          "'{1}' may be omitted before an option. 'handoff {0} {1} --help' lists the options.\n\n{2}",
+          group.noun, command.verb, format_footer(group, command)));
     }
   }
 
@@ -165,7 +197,9 @@ class CommandLine {
 }  // namespace
 
 int run_command_line(int argc, const char* const* argv, const std::vector<CommandGroup>& groups) {
-  return CommandLine(groups, has_json_flag({argv, argv + argc})).run_command(argc, argv);
+  std::vector<const char*> arguments(argv, argv + argc);
+  insert_default_verb(groups, arguments);
+  return CommandLine(groups, has_json_flag(arguments)).run_command(arguments.size(), arguments.data());
 }
 
 }  // namespace handoff::cli

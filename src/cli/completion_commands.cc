@@ -40,6 +40,7 @@ std::string format_group_cases(const CommandGroup& group) {
       options += parameter.name.starts_with('-') ? parameter.name + " " : "";
     }
     cases += format_case(group.noun + " " + command.verb, options);
+    verbs += group.has_default_command && &command == group.commands.data() ? options : "";
   }
   return format_case(group.noun, verbs) + cases;
 }

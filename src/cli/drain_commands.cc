@@ -1,4 +1,5 @@
 #include "cli/drain_control.h"
+#include "cli/report_option.h"
 #include "cli/standard_commands.h"
 
 namespace handoff::cli {
@@ -31,7 +32,7 @@ CommandGroup make_drain_commands() {
                                  make_drain_output),
               {.verb = "wait",
                .help = "Show live progress until a drain ends, and exit as 'host drain' does",
-               .parameters = {make_id_parameter(drain.noun)},
+               .parameters = {make_id_parameter(drain.noun), make_report_parameter()},
                .examples = {drain.example_key},
                .run =
                    [](Invocation& invocation) {

@@ -5,6 +5,8 @@
 #include "cli/interrupt.h"
 #include "cli/migration_control.h"
 #include "cli/progress_display.h"
+#include "cli/report_option.h"
+#include "client/drain_format.h"
 #include "client/operation_watch.h"
 #include "common/units.h"
 #include "protocol/enum_names.h"
@@ -17,14 +19,6 @@ using DrainHosts = google::protobuf::RepeatedPtrField<v1::DrainHost>;
 // `progress` is a Drain or a DrainHost.
 uint32_t count_moved_vms(const auto& progress) {
   return progress.vm_count_at_start() - std::min(progress.vm_count_at_start(), progress.remaining_vm_count());
-}
-
-std::string format_first_blocker(const v1::DrainHost& host) {
-  if (host.blockers().empty()) {
-    return "";
-  }
-  const v1::Blocker& blocker = host.blockers(0);
-  return fmt::format("{} {}: {}", blocker.kind(), blocker.name(), blocker.reason());
 }
 
 std::string format_summary(const v1::Drain& drain) {
@@ -42,11 +36,12 @@ class DrainProgress {
       if (!host.is_finished()) {
         rows.push_back({host.name(), format_progress_bar(count_moved_vms(host), host.vm_count_at_start()),
                         fmt::format("{}/{}", count_moved_vms(host), host.vm_count_at_start()),
-                        format_size(host.dirty_bytes()) + " dirty", format_first_blocker(host)});
+                        format_size(host.dirty_bytes()) + " dirty", client::format_first_blocker(host)});
       } else if (finished_hosts_.insert(host.name()).second) {
-        display_.print_event(host.name() + (host.is_safe_to_reboot()
-                                                ? " is safe to reboot"
-                                                : " is NOT safe to reboot: " + format_first_blocker(host)));
+        display_.print_event(host.name() +
+                             (host.is_safe_to_reboot()
+                                  ? " is safe to reboot"
+                                  : " is NOT safe to reboot: " + client::format_first_blocker(host)));
       }
     }
     display_.update_status(format_summary(drain), align_rows(rows));
@@ -124,6 +119,7 @@ Result<v1::Drain> follow_drain(Invocation& invocation, uint64_t drain_id) {
 }
 
 Result<Output> wait_for_drain(Invocation& invocation, uint64_t drain_id) {
+  ASSIGN_OR_RETURN(OperationReport report, OperationReport::start(invocation));
   ASSIGN_OR_RETURN(const v1::Drain drain, follow_drain(invocation, drain_id));
   Output output = make_drain_output(drain);
   if (drain.state() != v1::DRAIN_STATE_COMPLETED) {
@@ -137,6 +133,7 @@ Result<Output> wait_for_drain(Invocation& invocation, uint64_t drain_id) {
                       fmt::format("drain {} ended in the state {}; not safe to reboot: {}", drain_id,
                                   wire::get_enum_name(drain.state()), fmt::join(unsafe_hosts, ", "))});
   }
+  report.write_page(drain, output);
   return output;
 }
 

@@ -1,4 +1,5 @@
 #include "cli/drain_control.h"
+#include "cli/report_option.h"
 #include "cli/standard_commands.h"
 
 namespace handoff::cli {
@@ -20,6 +21,10 @@ Result<Output> drain_hosts(Invocation& invocation) {
   const v1::DrainRequest request = make_drain_request(invocation);
   if (request.hosts().empty() && request.selector().empty()) {
     return invocation.make_usage_error("HOST or --selector is required");
+  }
+  if (invocation.has_argument("--report") &&
+      (invocation.has_argument("--dry-run") || invocation.has_argument("--no-wait"))) {
+    return invocation.make_usage_error("--report excludes --dry-run and --no-wait");
   }
   if (invocation.has_argument("--dry-run")) {
     ASSIGN_OR_RETURN(const v1::DrainPlan plan, invocation.call(client::kPlanDrain, request));
@@ -59,7 +64,8 @@ Command make_drain_command() {
       .parameters = concatenate_parameters(
           make_drain_parameters(),
           {{"--dry-run", kFlagType, "Show the moves, blockers and estimated time, and change nothing"},
-           {"--no-wait", kFlagType, "Return once the drain has started"}}),
+           {"--no-wait", kFlagType, "Return once the drain has started"},
+           make_report_parameter()}),
       .examples = {"host-0 host-1", "--selector rack=a --dry-run", "host-0 --to host-2,host-3 --timeout 10m"},
       .run = drain_hosts,
       .notes =

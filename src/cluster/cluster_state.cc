@@ -17,12 +17,6 @@ namespace {
 
 constexpr uint32_t kStateVersion = 1;
 
-std::string read_boot_id() {
-  std::string boot_id;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
-  return boot_id;
-}
-
 bool is_valid_record(const ClusterRecord& record) {
   const auto is_valid_node = [](const NodeRecord& node) {
     return node.role() < kNodeRoles.size() && validate_name("node", node.name());
@@ -66,7 +60,7 @@ Result<ClusterState> ClusterState::load(const std::string& directory) {
     return make_error(ErrorCode::kCorruption, "{} is not a valid state file of version {}", path,
                       kStateVersion);
   }
-  if (state.record.boot_id() != read_boot_id()) {
+  if (state.record.boot_id() != uring::read_boot_id()) {
     for (NodeRecord& node : *state.record.mutable_nodes()) {
       node.clear_pid();
     }
@@ -76,7 +70,7 @@ Result<ClusterState> ClusterState::load(const std::string& directory) {
 
 Result<> ClusterState::save() {
   record.set_version(kStateVersion);
-  record.set_boot_id(read_boot_id());
+  record.set_boot_id(uring::read_boot_id());
   std::string text;
   google::protobuf::TextFormat::PrintToString(record, &text);
   return client::write_file_atomically(get_state_path(), text);

@@ -39,6 +39,7 @@ Host::Host(const std::vector<Runtime*>& runtimes, HostOptions options)
       controller_(*runtimes[0], options_.controller_addresses),
       shards_(runtimes) {
   identity_.set_name(options_.name);
+  identity_.set_boot_id(options_.boot_id);
   identity_.set_incarnation(runtimes[0]->generate_random());
   identity_.mutable_labels()->insert(options_.labels.begin(), options_.labels.end());
   identity_.set_vm_memory_capacity_bytes(options_.vm_memory_capacity_bytes);

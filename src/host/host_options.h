@@ -12,6 +12,7 @@ namespace handoff::host {
 
 struct HostOptions {
   std::string name;
+  std::string boot_id;
   std::string listen_address;
   // If empty, the bound address.
   std::string advertise_address;

@@ -3,6 +3,7 @@
 #include "host/clean_stop_file.h"
 #include "host/drivers/drivers.h"
 #include "host/host.h"
+#include "io/uring/process_handle.h"
 
 namespace handoff::host {
 namespace {
@@ -50,6 +51,7 @@ Task<Result<>> run_host(daemon::Context& context, HostOptions options, DriverOpt
                         std::vector<std::string> labels) {
   const daemon::CommonOptions& common = context.get_options();
   options.name = common.name;
+  options.boot_id = uring::read_boot_id();
   options.listen_address = common.listen_address;
   options.advertise_address = common.advertise_address;
   options.controller_addresses = common.controller_addresses;

@@ -65,6 +65,9 @@ class Cluster(Cli):
                     pids.add(int(path.name))
         return pids
 
+    def list_cordoned_hosts(self):
+        return [host["name"] for host in self.run_json("host", "list")["hosts"] if host["is_cordoned"]]
+
     def attach_new_disk(self, name, host="host-0", size="64M", base=None):
         self.run_json("disk", "create", name, "--size", size, *(["--base", base] if base else []))
         return self.run_json("disk", "attach", name, "--host", host)

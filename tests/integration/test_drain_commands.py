@@ -7,10 +7,6 @@ def get_vm_hosts(cluster):
     return {vm["name"]: vm["host"] for vm in cluster.run_json("vm", "list")["vms"]}
 
 
-def list_cordoned_hosts(cluster):
-    return [host["name"] for host in cluster.run_json("host", "list")["hosts"] if host["is_cordoned"]]
-
-
 def test_drain_empties_hosts_under_verified_load(make_cluster):
     cluster = make_cluster().start("--hosts", 4, "--node-option", "host-1:label=rack=a")
     names = [f"vm-{index}" for index in range(6)]
@@ -22,7 +18,7 @@ def test_drain_empties_hosts_under_verified_load(make_cluster):
 
     plan = cluster.run_json(*arguments, "--dry-run")
     assert {move["vm"]: move["destination_host"] for move in plan["moves"]} == dict.fromkeys(names, "host-3")
-    assert list_cordoned_hosts(cluster) == []
+    assert cluster.list_cordoned_hosts() == []
 
     result = cluster.run_text(*arguments, "--json")
     drain = json.loads(result.stdout)
@@ -41,7 +37,7 @@ def test_drain_empties_hosts_under_verified_load(make_cluster):
     report = cluster.check_history()
     assert report["boot_count"] == 6 and report["checked_read_count"] > 0
     cluster.run_json("host", "uncordon", "host-0", "host-1")
-    assert list_cordoned_hosts(cluster) == []
+    assert cluster.list_cordoned_hosts() == []
 
 
 def test_a_drain_without_a_destination_fails_and_names_what_remains(cluster):
@@ -50,7 +46,7 @@ def test_a_drain_without_a_destination_fails_and_names_what_remains(cluster):
         cluster.run_json("host", "cordon", "host-1", "host-2")
     assert "host-1" in cluster.expect_error("vm", "migrate", "web", "--to", "host-1")
     assert "host-9" in cluster.expect_error("host", "drain", "host-0", "host-9")
-    assert list_cordoned_hosts(cluster) == ["host-1", "host-2"]
+    assert cluster.list_cordoned_hosts() == ["host-1", "host-2"]
     assert not cluster.run_json("host", "drain", "host-0", "--dry-run", exit_code=1)["is_feasible"]
 
     drain = cluster.run_json("host", "drain", "host-0", "--timeout", "500ms", exit_code=1)

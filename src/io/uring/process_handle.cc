@@ -39,6 +39,12 @@ Result<T> read_status_field(pid_t pid, int field_number) {
 
 }  // namespace
 
+std::string read_boot_id() {
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  return boot_id;
+}
+
 // Opens the pidfd first: if the start time then matches, the pidfd cannot refer to a later process.
 Result<ProcessHandle> ProcessHandle::open(pid_t pid) {
   const std::string subject = fmt::format("pid={}", pid);

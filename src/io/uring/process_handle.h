@@ -6,6 +6,9 @@
 
 namespace handoff::uring {
 
+// Returns a random ID that changes with each boot of the machine.
+std::string read_boot_id();
+
 // A pidfd, which never refers to a later process with the same PID. It needs no event loop.
 class ProcessHandle {
  public:

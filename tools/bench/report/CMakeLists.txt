@@ -1,1 +1,1 @@
-handoff_add_library(handoff_bench_report handoff_bench_run handoff_measurement)
+handoff_add_library(handoff_bench_report handoff_bench_run handoff_measurement handoff_report)

@@ -14,8 +14,6 @@ constexpr Duration kMaxRetryDelay = 250ms;
 
 }  // namespace
 
-int64_t get_wall_time_ns() { return Duration(std::chrono::system_clock::now().time_since_epoch()).count(); }
-
 Result<> Cancellation::check_cancelled() const {
   RETURN_IF_ERROR(check_interrupt_());
   return is_aborted_ ? make_error(ErrorCode::kCancelled, "the run was aborted") : Result<>();

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 
+#include "client/wall_time.h"
 #include "common/clock.h"
 #include "common/result.h"
 
@@ -10,7 +11,7 @@ namespace handoff::bench {
 
 using Step = std::function<Result<>()>;
 
-int64_t get_wall_time_ns();
+using client::get_wall_time_ns;
 
 // Blocking waits that return kCancelled once the run is interrupted or aborted. Thread-safe.
 class Cancellation {

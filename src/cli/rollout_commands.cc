@@ -1,0 +1,309 @@
+#include <filesystem>
+
+#include "cli/drain_control.h"
+#include "cli/interrupt.h"
+#include "cli/progress_display.h"
+#include "cli/report_option.h"
+#include "cli/standard_commands.h"
+#include "cluster/private_directory.h"
+#include "protocol/enum_names.h"
+#include "rollout/record.h"
+#include "rollout/runner.h"
+#include "rollout/store.h"
+
+namespace handoff::cli {
+namespace {
+
+constexpr Duration kDefaultCommandTimeout = 1h;
+constexpr Duration kDefaultHealthTimeout = 15min;
+
+class RolloutProgress {
+ public:
+  void show_rollout(const v1::Rollout& record, const std::string& delay_reason) {
+    std::vector<std::vector<std::string>> rows;
+    for (const v1::RolloutHost& host : record.hosts()) {
+      const std::string state = wire::get_enum_name(host.state());
+      if (std::exchange(printed_states_[host.name()], host.state()) != host.state()) {
+        display_.print_event(
+            fmt::format("{}: {}{}{}", host.name(), state, host.reason().empty() ? "" : ": ", host.reason()));
+      }
+      if (rollout::is_in_progress(host)) {
+        rows.push_back({host.name(), state, host.reason()});
+      }
+    }
+    std::string summary = fmt::format("{} {}: {}", record.name(), rollout::get_state_name(record),
+                                      rollout::format_progress(record));
+    if (!delay_reason.empty()) {
+      summary += "; " + delay_reason;
+    } else if (!rows.empty() && !rows.front().back().empty()) {
+      summary += fmt::format("; {}: {}", rows.front().front(), rows.front().back());
+    }
+    display_.update_status(summary, align_rows(rows));
+  }
+
+ private:
+  ProgressDisplay display_;
+  std::map<std::string, v1::RolloutHostState> printed_states_;
+};
+
+Output make_rollout_output(const v1::Rollout& record) {
+  Output output(record);
+  output.set_field("state", rollout::get_state_name(record))
+      .set_field("progress", rollout::format_progress(record))
+      .hide_in_text({"revision", "drain_options", "is_paused", "is_cancelled", "lease_remaining_ms"})
+      .set_columns("hosts",
+                   {{"HOST", "name"}, {"STATE", "state"}, {"DRAIN", "drain_id"}, {"REASON", "reason"}});
+  return output;
+}
+
+Result<std::string> create_log_directory(Invocation& invocation) {
+  std::string directory = invocation.get_string("--log-dir");
+  for (const auto& [variable, suffix] :
+       {std::pair("XDG_STATE_HOME", "/handoff"), {"HOME", "/.local/state/handoff"}}) {
+    if (const char* value = std::getenv(variable); directory.empty() && value != nullptr && *value != '\0') {
+      directory = std::string(value) + suffix;
+    }
+  }
+  if (directory.empty()) {
+    return invocation.make_usage_error("--log-dir is required, because HOME is not set");
+  }
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  const std::string absolute_path = error ? "" : std::filesystem::canonical(directory, error);
+  if (error) {
+    return make_system_error(error.value(), "create " + directory);
+  }
+  // The record stores paths as protobuf strings.
+  RETURN_IF_ERROR(kTextType.validate(absolute_path));
+  return absolute_path;
+}
+
+// Stores a record with store_record, then runs it unless another process does. With requires_lease, that
+// is an error, so that a script does not take the other process's rollout for a finished one.
+Result<Output> store_and_run(
+    Invocation& invocation, bool requires_lease,
+    const std::function<Result<v1::Rollout>(const client::ApiClient&)>& store_record) {
+  ASSIGN_OR_RETURN(const client::ApiClient* const client, invocation.get_client());
+  ASSIGN_OR_RETURN(const std::string log_directory, create_log_directory(invocation));
+  ASSIGN_OR_RETURN(OperationReport report, OperationReport::start(invocation));
+  ASSIGN_OR_RETURN(const v1::Rollout initial, store_record(*client));
+  catch_interrupts();
+  RolloutProgress progress;
+  const auto report_progress = [&progress](const v1::Rollout& record, const std::string& delay_reason) {
+    progress.show_rollout(record, delay_reason);
+    return check_interrupt();
+  };
+  const Result<v1::Rollout> record = rollout::run_rollout(*client, initial, {log_directory, report_progress});
+  if (!record) {
+    return make_error(record.error().code,
+                      "{}; started drains and commands continue: see 'handoff rollout {} {}'",
+                      record.error().message, initial.is_cancelled() ? "cancel" : "resume", initial.name());
+  }
+  Output output = make_rollout_output(*record);
+  if (rollout::has_remaining_work(*record)) {
+    if (requires_lease) {
+      output.set_error({ErrorCode::kFailedPrecondition,
+                        fmt::format("{} is being run by {}", record->name(), record->runner())});
+    }
+  } else if (!rollout::is_completed(*record) && !initial.is_cancelled()) {
+    output.set_error({ErrorCode::kFailedPrecondition,
+                      fmt::format("{} is {}: {}", record->name(), rollout::get_state_name(*record),
+                                  rollout::format_progress(*record))});
+  }
+  report.write_page(*record, output);
+  return output;
+}
+
+Result<v1::Rollout> make_record(Invocation& invocation) {
+  v1::Rollout record;
+  record.set_command(invocation.get_string("--exec"));
+  record.set_wave_size(invocation.get_integer("--wave-size").value_or(1));
+  record.set_command_timeout_ns(
+      invocation.get_duration("--exec-timeout").value_or(kDefaultCommandTimeout).count());
+  record.set_health_timeout_ns(
+      invocation.get_duration("--health-timeout").value_or(kDefaultHealthTimeout).count());
+  if (record.command().empty() || record.command_timeout_ns() == 0 || record.health_timeout_ns() == 0) {
+    return invocation.make_usage_error(
+        "--exec must not be empty, and --exec-timeout and --health-timeout must not be 0");
+  }
+  ASSIGN_OR_RETURN(const client::ClientConfig config, invocation.load_config());
+  const std::string condition = invocation.get_string("--wait-for");
+  if (condition == "exit") {
+    record.set_wait_for(v1::ROLLOUT_CONDITION_EXIT);
+  } else if (condition == "restart" || (condition.empty() && !config.local_cluster_directory.empty())) {
+    record.set_wait_for(v1::ROLLOUT_CONDITION_RESTART);
+  }
+  v1::DrainRequest& options = *record.mutable_drain_options() = make_drain_request(invocation);
+  ASSIGN_OR_RETURN(const client::ApiClient* const client, invocation.get_client());
+  ASSIGN_OR_RETURN(const auto host_names, rollout::select_hosts(*client, options));
+  for (const std::string& name : host_names) {
+    record.add_hosts()->set_name(name);
+  }
+  options.clear_hosts();
+  options.clear_selector();
+  return record;
+}
+
+Result<Output> plan_first_wave(Invocation& invocation, const v1::Rollout& record) {
+  v1::DrainRequest request = record.drain_options();
+  std::vector<std::string> host_names;
+  for (const v1::RolloutHost& host : record.hosts()) {
+    host_names.push_back(host.name());
+    if (host_names.size() <= record.wave_size()) {
+      request.add_hosts(host.name());
+    }
+  }
+  ASSIGN_OR_RETURN(const v1::DrainPlan plan, invocation.call(client::kPlanDrain, request));
+  return make_plan_output(plan).set_field("rollout_hosts", host_names);
+}
+
+Result<Output> start_rollout(Invocation& invocation) {
+  if (invocation.has_argument("--report") && invocation.has_argument("--dry-run")) {
+    return invocation.make_usage_error("--report excludes --dry-run");
+  }
+  ASSIGN_OR_RETURN(const v1::Rollout record, make_record(invocation));
+  if (invocation.has_argument("--dry-run")) {
+    return plan_first_wave(invocation, record);
+  }
+  return store_and_run(
+      invocation, /*requires_lease=*/true, [&](const client::ApiClient& client) -> Result<v1::Rollout> {
+        ASSIGN_OR_RETURN(const v1::Rollout stored, rollout::find_or_create_rollout(client, record));
+        return rollout::update_rollout(client, stored.name(), [&](v1::Rollout& current) {
+          rollout::copy_options(record, current);
+          return rollout::prepare_resumption(current, {}, {});
+        });
+      });
+}
+
+Result<Output> resume_rollout(Invocation& invocation) {
+  return store_and_run(invocation, /*requires_lease=*/false, [&](const client::ApiClient& client) {
+    return rollout::update_rollout(client, invocation.get_string("NAME"), [&](v1::Rollout& record) {
+      return rollout::prepare_resumption(record, invocation.get_strings("--retry"),
+                                         invocation.get_strings("--skip"));
+    });
+  });
+}
+
+Result<Output> cancel_rollout(Invocation& invocation) {
+  return store_and_run(invocation, /*requires_lease=*/false, [&](const client::ApiClient& client) {
+    return rollout::update_rollout(client, invocation.get_string("NAME"), [](v1::Rollout& record) {
+      record.set_is_cancelled(true);
+      return Result<>();
+    });
+  });
+}
+
+Result<Output> pause_rollout(Invocation& invocation) {
+  ASSIGN_OR_RETURN(const client::ApiClient* const client, invocation.get_client());
+  const auto set_paused = [](v1::Rollout& record) -> Result<> {
+    if (record.is_cancelled() || !rollout::has_remaining_work(record)) {
+      return make_error(ErrorCode::kFailedPrecondition, "{} is {}", record.name(),
+                        rollout::get_state_name(record));
+    }
+    record.set_is_paused(true);
+    return {};
+  };
+  ASSIGN_OR_RETURN(const auto record,
+                   rollout::update_rollout(*client, invocation.get_string("NAME"), set_paused));
+  return make_rollout_output(record);
+}
+
+Result<Output> show_rollout(Invocation& invocation) {
+  ASSIGN_OR_RETURN(const client::ApiClient* const client, invocation.get_client());
+  ASSIGN_OR_RETURN(const v1::Rollout record, rollout::load_rollout(*client, invocation.get_string("NAME")));
+  return make_rollout_output(record);
+}
+
+Result<Output> list_rollouts(Invocation& invocation) {
+  ASSIGN_OR_RETURN(const v1::RolloutList list, invocation.call(client::kListRollouts));
+  Output output;
+  output.set_field("rollouts", std::vector<std::string>())
+      .set_columns("rollouts", {{"NAME", "name"},
+                                {"STATE", "state"},
+                                {"STARTED", "start_time"},
+                                {"HOSTS", "progress"},
+                                {"COMMAND", "command"}});
+  for (const v1::Rollout& record : list.rollouts()) {
+    output.append_row("rollouts", make_rollout_output(record));
+  }
+  return output;
+}
+
+Parameters add_runner_parameters(Parameters parameters) {
+  return concatenate_parameters(
+      std::move(parameters),
+      {{"--log-dir", kPathType, "Receives the commands' output (default: ~/.local/state/handoff)"},
+       make_report_parameter()});
+}
+
+Command make_start_command() {
+  const Parameters parameters{
+      {"--exec",
+       {"COMMAND", kTextType.validate},
+       "Shell command that patches and reboots $HANDOFF_HOST",
+       Arity::kRequired},
+      {"--wave-size", make_integer_type(1, UINT16_MAX),
+       "Hosts that may be out of service at once (default: 1)"},
+      {"--wait-for", make_choice_type({"reboot", "restart", "exit"}),
+       "What the command causes: a reboot of the machine, a restart of handoff-host, or neither "
+       "(default: reboot; restart in a local cluster)"},
+      {"--exec-timeout", kDurationType, "End a command that runs for longer (default: 1h)"},
+      {"--health-timeout", kDurationType, "Time for a host to return after its command (default: 15m)"},
+      {"--dry-run", kFlagType, "Show the hosts and the plan of the first wave, and change nothing"}};
+  return {.verb = "start",
+          .help = "Drain each host, run a command for it, wait until it is healthy, and uncordon it",
+          .parameters = add_runner_parameters(concatenate_parameters(parameters, make_drain_parameters())),
+          .examples =
+              {R"(--wave-size 40 --exec 'ssh "$HANDOFF_HOST" sudo patch-and-reboot')",
+               R"(--selector rack=a --wait-for exit --exec 'echo "$HANDOFF_HOST"' --report rollout.html)"},
+          .run = start_rollout,
+          .notes =
+              "Without HOST or --selector, it covers every host. --timeout applies to each host's drain.\n"
+              "The command runs on this machine, at most once for each host, and only while the host has no "
+              "disk.\n"
+              "After a crash or Ctrl-C, repeat the command line or use 'handoff rollout resume'."};
+}
+
+}  // namespace
+
+CommandGroup make_rollout_commands() {
+  const ObjectKind kind{"rollout", "rollout-1"};
+  const Parameter name{"NAME", kNameType, "Name of the rollout (default: the latest)"};
+  return {
+      .noun = "rollout",
+      .help = "Rolling maintenance of hosts",
+      .commands =
+          {make_start_command(),
+           {.verb = "status",
+            .help = "Show the state of each host, and the reason for any wait or failure",
+            .parameters = {name},
+            .examples = {"", kind.example_key},
+            .run = show_rollout,
+            .aliases = {"show"}},
+           {.verb = "list", .help = "List rollouts", .examples = {""}, .run = list_rollouts},
+           {.verb = "pause",
+            .help = "Start no further drain or command until 'rollout resume'",
+            .parameters = {name},
+            .examples = {""},
+            .run = pause_rollout},
+           {.verb = "resume",
+            .help = "Continue after a pause, a crash or a failure, and drain blocked hosts again",
+            .parameters = add_runner_parameters(
+                {name,
+                 {"--retry", kNameType, "Run the command again for these failed hosts", Arity::kZeroOrMore},
+                 {"--skip", kNameType, "Omit these hosts; a failed one stays cordoned", Arity::kZeroOrMore}}),
+            .examples = {"", "rollout-1 --retry host-3 --skip host-7"},
+            .run = resume_rollout,
+            .notes =
+                "If another process still runs the rollout, it continues there and this command returns."},
+           {.verb = "cancel",
+            .help = "End a rollout for good: cancel its drains, and let started commands finish",
+            .parameters = add_runner_parameters({name}),
+            .examples = {""},
+            .run = cancel_rollout},
+           kind.make_delete_command("Remove a rollout that is not running from the history",
+                                    client::kDeleteRollout)},
+      .has_default_command = true};
+}
+
+}  // namespace handoff::cli

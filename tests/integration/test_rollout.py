@@ -1,0 +1,169 @@
+import collections
+import contextlib
+import json
+import signal
+from pathlib import Path
+
+import pytest
+
+from harness.polling import wait_until
+from harness.rollouts import RestartCommand
+from harness.verified_load import run_verified_load
+
+HOSTS = ["host-0", "host-1", "host-2"]
+
+
+@pytest.fixture
+def command(cluster):
+    return RestartCommand(cluster)
+
+
+@contextlib.contextmanager
+def start_runner(cluster, *arguments):
+    """Kills the process at the end of the block, unless it has exited."""
+    with cluster.start_process("rollout", *arguments, "--json") as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def get_host_states(cluster):
+    hosts = cluster.run_json("rollout", "status", exit_code=None).get("hosts", [])
+    return [host["state"] for host in hosts]
+
+
+def wait_for_states(cluster, *states):
+    wait_until(lambda: get_host_states(cluster) == list(states), f"the hosts have the states {states}")
+
+
+def test_rollout_restarts_every_host_once_under_verified_load(make_cluster):
+    cluster = make_cluster().start("--hosts", 4)
+    command = RestartCommand(cluster)
+    hosts_before = cluster.run_json("host", "list")["hosts"]
+    names = [host["name"] for host in hosts_before]
+    with run_verified_load(cluster, names * 2):
+        rollout = cluster.run_json("rollout", "--wave-size", 2, *command.arguments)
+    assert rollout["state"] == "completed" and command.list_hosts() == names
+    for before, after in zip(hosts_before, cluster.run_json("host", "list")["hosts"]):
+        assert after["incarnation"] != before["incarnation"] and not after["is_cordoned"]
+
+    # Only the first wave has no patched destination, so only its VMs move twice.
+    migrations = cluster.run_json("migration", "list")["migrations"]
+    move_counts = collections.Counter(entry["vm"] for entry in migrations if entry["outcome"] == "completed")
+    assert sorted(move_counts.values()) == [1] * 4 + [2] * 4
+    assert [entry["progress"] for entry in cluster.run_json("rollout", "list")["rollouts"]] == ["4/4 done"]
+    assert "host-3" in cluster.run_text("rollout", "show", rollout["name"]).stdout
+    cluster.run_json("rollout", "delete", rollout["name"])
+    assert "no rollout" in cluster.expect_error("rollout", "status")
+
+
+def test_rollout_survives_a_crash_of_the_runner_and_of_the_controller(cluster, command):
+    holds = [command.create_flag("hold", host) for host in HOSTS[:2]]
+    with run_verified_load(cluster, HOSTS):
+        with start_runner(cluster, *command.arguments):
+            command.wait_for_run("host-0")
+            assert "is being run by" in cluster.expect_error("rollout", *command.arguments)
+        wait_until(lambda: cluster.run_json("rollout", "status")["state"] == "interrupted", "the lease ends")
+        with start_runner(cluster, *command.arguments) as runner:
+            wait_until(lambda: cluster.run_json("rollout", "status")["state"] == "running", "it has a runner")
+            assert get_host_states(cluster) == ["executing", "pending", "pending"]
+            holds[0].unlink()
+            command.wait_for_run("host-1")
+            cluster.kill_nodes("controller-0")
+            cluster.start()
+            holds[1].unlink()
+            rollout = json.loads(runner.communicate()[0])
+    assert (rollout["name"], rollout["state"]) == ("rollout-1", "completed")
+    assert command.list_hosts() == HOSTS and cluster.list_cordoned_hosts() == []
+
+
+def test_a_blocked_host_and_a_slow_command_hold_up_no_other_host(make_cluster):
+    cluster = make_cluster().start("--hosts", 4)
+    command = RestartCommand(cluster)
+    hold = command.create_flag("hold", "host-0")
+    cluster.attach_new_disk("data", "host-1")
+    cluster.run_json("host", "cordon", "host-3")
+    with start_runner(cluster, "--wave-size", 2, *command.arguments) as runner:
+        wait_for_states(cluster, "executing", "blocked", "done", "done")
+        hold.unlink()
+        rollout = json.loads(runner.communicate()[0])
+    assert runner.returncode == 1 and "disk data" in rollout["hosts"][1]["reason"]
+    assert "host-1" not in command.list_hosts() and cluster.list_cordoned_hosts() == ["host-3"]
+
+    cluster.run_json("disk", "detach", "data")
+    assert cluster.run_json("rollout", "resume", *command.log_arguments)["state"] == "completed"
+    assert command.list_hosts() == [*HOSTS, "host-3"]
+
+
+def test_failed_hosts_stay_cordoned_and_count_against_the_wave_size(cluster, command):
+    flags = [command.create_flag("fail", host) for host in HOSTS[:2]]
+    for _ in range(2):
+        rollout = cluster.run_json("rollout", "--wave-size", 2, *command.arguments, exit_code=1)
+        assert get_host_states(cluster) == ["failed", "failed", "pending"]
+        assert command.list_hosts() == cluster.list_cordoned_hosts() == HOSTS[:2]
+    assert "code 3" in rollout["hosts"][0]["reason"]
+    assert Path(rollout["hosts"][0]["output_path"]).read_text() == "patch failed\n"
+    assert "part of rollout-1" in cluster.expect_error("rollout", "--exec", "true", *command.log_arguments)
+
+    resume = ["rollout", "resume", *command.log_arguments]
+    assert "pending" in cluster.expect_error(*resume, "--retry", "host-2")
+    flags[0].unlink()
+    cluster.run_json(*resume, "--retry", "host-0", "--skip", "host-1")
+    assert get_host_states(cluster) == ["done", "skipped", "done"]
+    assert cluster.list_cordoned_hosts() == ["host-1"]
+
+
+def test_a_host_that_acquires_a_disk_after_its_drain_is_not_rebooted(cluster, command):
+    cluster.create_workload_vm("web")
+    cluster.run_json("host", "cordon", "host-1", "host-2")
+    with start_runner(cluster, "start", "host-0", "host-1", *command.arguments) as runner:
+        wait_for_states(cluster, "draining", "pending")
+        assert cluster.run_json("rollout", "pause")["state"] == "paused"
+        cluster.run_json("host", "uncordon", "host-2")
+        wait_until(lambda: "paused" in cluster.run_json("rollout", "status")["hosts"][0]["reason"],
+                   "the drain has ended")
+        cluster.run_json("host", "uncordon", "host-0")
+        cluster.attach_new_disk("data", "host-0")
+        cluster.run_json("host", "cordon", "host-0")
+        assert command.list_hosts() == []
+        cluster.run_json("rollout", "resume", *command.log_arguments, exit_code=None)
+        rollout = json.loads(runner.communicate()[0])
+    assert "disk_count=1" in rollout["hosts"][0]["reason"] and command.list_hosts() == ["host-1"]
+
+
+def test_cancel_ends_the_drains_of_an_interrupted_rollout_for_good(cluster, command):
+    cluster.create_workload_vm("web", precopy_duration="10m")
+    with start_runner(cluster, *command.arguments) as runner:
+        wait_until(lambda: cluster.run_json("migration", "list")["migrations"], "a migration has started")
+        runner.send_signal(signal.SIGINT)
+        assert "handoff rollout resume rollout-1" in runner.communicate()[1]
+    assert cluster.run_json("rollout", "cancel", *command.log_arguments)["state"] == "cancelled"
+    assert [drain["state"] for drain in cluster.run_json("drain", "list")["drains"]] == ["cancelled"]
+    assert "cancelled" in cluster.expect_error("rollout", "resume", *command.log_arguments)
+    assert command.list_hosts() == cluster.list_cordoned_hosts() == []
+    assert cluster.run_json("vm", "show", "web")["host"] == "host-0"
+
+
+def test_a_host_is_healthy_only_after_the_expected_restart_or_reboot(cluster, command):
+    def get_failure_reason(host, *arguments):
+        rollout = cluster.run_json("rollout", "start", host, "--health-timeout=1s", *arguments, exit_code=1)
+        return rollout["hosts"][0]["reason"]
+
+    assert "not restarted" in get_failure_reason("host-0", "--exec", "true", *command.log_arguments)
+    assert "not rebooted" in get_failure_reason("host-1", "--wait-for", "reboot", *command.arguments)
+    assert "timed out" in get_failure_reason("host-2", "--exec", "sleep 600", "--exec-timeout", "100ms",
+                                             *command.log_arguments)
+    assert cluster.list_cordoned_hosts() == HOSTS
+
+
+def test_a_selector_limits_the_hosts_and_the_command_is_not_rewritten(make_cluster, tmp_path):
+    cluster = make_cluster().start("--node-option", "host-1:label=rack=a")
+    arguments = ["rollout", "--wait-for", "exit", "--log-dir", tmp_path / "log $(directory)",
+                 "--exec", "echo '$HANDOFF_HOST {} {host}' \"$HANDOFF_HOST $HANDOFF_ROLLOUT\""]
+    assert "matches none" in cluster.expect_error(*arguments, "--selector", "rack=b")
+    assert "host-9" in cluster.expect_error(*arguments, "--to", "host-9")
+    assert "--wave-size" in cluster.expect_error(*arguments, "--wave-size", 0, exit_code=2)
+    assert cluster.run_json(*arguments, "--dry-run")["rollout_hosts"] == HOSTS[:2]
+    [host] = cluster.run_json(*arguments, "--selector", "rack=a")["hosts"]
+    assert Path(host["output_path"]).read_text() == "$HANDOFF_HOST {} {host} host-1 rollout-1\n"
