@@ -150,6 +150,19 @@ def test_run_on_running_cluster_is_judged_only_with_every_history(tmp_path, clus
     assert_cluster_is_clean(cluster)
 
 
+def test_moves_repeat_and_vms_may_restart_during_external_faults(tmp_path, cluster):
+    scenario = write_small_scenario(tmp_path, DRAIN + "to = '1'\ndelay = '1s'\n")
+    scenario.write_text(scenario.read_text().replace("run = {", "run = { external_fault_duration = '15s',"))
+    process = start_run(cluster, scenario, tmp_path / "run", "VMs remain")
+    cluster.kill_nodes("host-2")
+    cluster.start()
+    process.communicate()
+
+    result = cluster.run_json("bench", "check", tmp_path / "run", "--history", cluster.history_directory)
+    assert result["verdict"] == "passed"
+    assert result["vm_restart_count"] == 2 and len(result["waves"]) > 1
+
+
 def test_clean_deletes_unchecked_run(tmp_path, cluster):
     cluster.run_json("bench", "run", write_small_scenario(tmp_path, ""), "--dir", tmp_path / "run")
     assert cluster.run_json("cluster", "status")["vm_count"] == 6

@@ -64,6 +64,12 @@ Result<> run_load(RunContext& context, Sampler& sampler) {
   Result<> result = run_concurrently(schedules.size(), schedules.size(), [&](size_t index) {
     return run_schedule(schedules[index], origin, context.cancellation);
   });
+  const Schedule& moves = schedules.front();
+  const TimePoint external_fault_end_time = origin + scenario.external_fault_duration;
+  while (result && TimePoint::clock::now() < external_fault_end_time) {
+    result = moves.empty() ? context.cancellation.sleep_until(external_fault_end_time)
+                           : run_schedule(moves, TimePoint::clock::now(), context.cancellation);
+  }
   if (result) {
     context.report_progress("continuing the load for {}", format_duration(scenario.cooldown_duration));
     result = context.cancellation.sleep_for(scenario.cooldown_duration);

@@ -112,8 +112,9 @@ Result<> find_stuck_vms(RunContext& context) {
     }
     return result;
   }));
-  if (const auto record = context.record.lock();
-      record->vm_restart_count() > 0 && context.scenario.faults.empty()) {
+  if (const auto record = context.record.lock(); record->vm_restart_count() > 0 &&
+                                                 context.scenario.faults.empty() &&
+                                                 context.scenario.external_fault_duration == 0s) {
     record->add_errors(fmt::format("VMs were restarted although the scenario has no fault: restart_count={}",
                                    record->vm_restart_count()));
   }

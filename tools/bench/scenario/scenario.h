@@ -150,6 +150,8 @@ struct Scenario {
   // Of each wait for the cluster, such as for a VM to run again.
   Duration step_timeout{};
   bool allows_io_errors = false;
+  // Another tool injects faults for this long after the warm-up.
+  Duration external_fault_duration{};
   std::vector<Image> images;
   std::vector<VmClass> vm_classes;
   std::vector<Move> moves;
