@@ -3,11 +3,14 @@
 #include <grpcpp/create_channel.h>
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "io/uring/socket_address.h"
 #include "security/certificate_authority.h"
 
 namespace handoff::api {
+
+void select_system_resolver() { setenv("GRPC_DNS_RESOLVER", "native", /*replace=*/0); }
 
 Result<grpc::SslCredentialsOptions> read_tls_files(const security::TlsFiles& files) {
   grpc::SslCredentialsOptions options;

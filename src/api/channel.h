@@ -13,7 +13,12 @@ namespace handoff::api {
 
 inline constexpr int kMaxMessageSize = 64 * kMiB;
 
-// The functions block: they read files and resolve host names.
+// Makes gRPC resolve host names with getaddrinfo, as all other connections do. Its default resolver queries
+// DNS even for a name in /etc/hosts, and so waits for seconds while DNS is unreachable. Call this before any
+// thread starts.
+void select_system_resolver();
+
+// The remaining functions block: they read files and resolve host names.
 
 Result<grpc::SslCredentialsOptions> read_tls_files(const security::TlsFiles& files);
 

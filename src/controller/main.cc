@@ -1,3 +1,4 @@
+#include "api/channel.h"
 #include "controller/controller.h"
 #include "controller/etcd/etcd_store.h"
 #include "controller/grpc/api_server.h"
@@ -37,6 +38,7 @@ Task<Result<>> run_controller(const ProgramOptions& options, daemon::Context& co
 
 int main(int argc, char** argv) {
   using namespace handoff;
+  api::select_system_resolver();
   controller::ProgramOptions options;
   daemon::Definition definition{
       .program_name = "handoff-controller",

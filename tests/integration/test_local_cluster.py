@@ -182,6 +182,14 @@ def test_commands_follow_the_leader_through_a_freeze_and_a_crash(make_cluster):
     assert [disk["name"] for disk in cluster.run_json("disk", "list")["disks"]] == ["first", "second"]
 
 
+def test_grpc_resolves_host_names_with_system_resolver(make_cluster):
+    environment = {"GRPC_VERBOSITY": "debug"}
+    cluster = make_cluster().start(environment=environment)
+    expected = "Using native dns resolver"
+    assert expected in cluster.run_text("disk", "list", environment=environment).stderr
+    assert expected in (cluster.directory / "logs" / "controller-0.log").read_text()
+
+
 def test_http_proxy_variables_are_ignored(make_cluster):
     with socket.create_server(("127.0.0.1", 0)) as unresponsive_proxy:
         url = f"http://127.0.0.1:{unresponsive_proxy.getsockname()[1]}"
