@@ -15,3 +15,7 @@ find_package(tomlplusplus REQUIRED)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing)
+
+# Debian 12's libspdlog exports its own copy of fmt's functions, in which "{:?}" aborts on a truncated UTF-8
+# sequence. Linking libfmt first makes the dynamic linker choose libfmt's copy.
+add_link_options(-lfmt)

@@ -86,6 +86,15 @@ TEST_F(NbdServerTest, ClosesTheConnectionAfterAnUnrecoverableError) {
   expect_closed_connection();
 }
 
+TEST_F(NbdServerTest, RefusesExportNameWithTruncatedUtf8Sequence) {
+  for (const char* name : {"\xf0", "disk\xf0", "dis\xe2\x82"}) {
+    start_handshake();
+    send_option(kOptionExportName, Buffer::copy_from(name));
+    expect_closed_connection();
+  }
+  EXPECT_OK(open_client());
+}
+
 TEST_F(NbdServerTest, HandshakeTimeoutFreesConnectionSlots) {
   std::vector<std::unique_ptr<Channel>> idle_channels(kOptions.max_connection_count);
   for (auto& idle_channel : idle_channels) {
