@@ -64,9 +64,7 @@ These cost availability, not safety.
 
 - A takeover that fences a quorum and then dies ends the owner's ownership. So does a membership change that copies a failed
   takeover's promise to a quorum within the 5 s.
-- An attach whose probe saw a leftover minority promise can still displace a competitor that wins between that probe and its
-  fence. It then waits for the competitor's lease.
-- A destination does not reacquire. With a failed takeover's promise on one replica and another replica down, its `RESUMED`
-  record waits for that server.
-- A source in doubt gives up on seeing a `RESUMED` record on any replica. If the destination crashed before that record
-  committed, the VM restarts although the source could have resumed it.
+- A source in doubt that can reach only two replicas, one of them with a `RESUMED` record, gives up. If the destination crashed
+  before that record committed, the VM restarts.
+
+[Model checking](model-checking.md) covers four more such limits, which were removed.

@@ -95,14 +95,18 @@ Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::
     observed_epoch =
         std::ranges::max_element(polls, {}, &Poll::get_max_promised_epoch)->get_max_promised_epoch();
     if (!should_yield) {
-      const uint64_t epoch = observed_epoch + kElectionEpochOffset;
-      Recovery recovery = co_await recover_log(replicas, epoch, observed_epoch);
+      Fence fence = make_election_fence(observed_epoch);
+      // Only a forced takeover may displace a competitor that has become the owner since the probe.
+      if (mode != wire::OPEN_MODE_TAKEOVER) {
+        fence.max_record_epoch = polls.front().find_most_advanced()->state.last().epoch();
+      }
+      Recovery recovery = co_await recover_log(replicas, fence);
       if (recovery.tail) {
         co_await sleep_for(get_lease_wait(recovery.poll));
-        co_return Election{epoch, std::move(*recovery.tail)};
+        co_return Election{fence.epoch, std::move(*recovery.tail)};
       }
       failure = Failure(recovery.tail.error());
-      observed_epoch = epoch;
+      observed_epoch = fence.epoch;
     }
     const uint64_t jitter_ns = replicas.get_context().runtime.generate_random() % kMinRetryDelay.count();
     co_await sleep_for(kMinRetryDelay + Duration(jitter_ns));

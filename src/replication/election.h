@@ -16,6 +16,10 @@ inline constexpr uint64_t kHandoffEpochOffset = 1;
 inline constexpr uint64_t kAbortEpochOffset = 2;
 inline constexpr uint64_t kElectionEpochOffset = 3;
 
+inline Fence make_election_fence(uint64_t promised_epoch) {
+  return {.epoch = promised_epoch + kElectionEpochOffset, .max_promised_epoch = promised_epoch};
+}
+
 // An empty log is detached. A value that cannot be parsed counts as owned, which is the safe assumption.
 wire::OwnershipRecord decode_ownership_record(const Vote& vote);
 

@@ -7,8 +7,10 @@
 namespace handoff::replication {
 
 class ReplicatedLog;
+struct Fence;
 struct LogTail;
 struct Poll;
+struct Vote;
 
 enum class InDoubtOutcome { kDestinationResumed, kReacquired, kLost };
 
@@ -112,9 +114,11 @@ class OwnershipGroup {
   void schedule_rejection_check();
   void check_rejections();
   Task<> supersede_failed_takeover();
+  bool can_reacquire() const { return state_ == State::kOwned || state_ == State::kResuming; }
+  bool is_unconfirmed_resume(const Vote& vote) const;
   bool end_if_displaced(const Poll& poll);
-  void start_reacquisition(uint64_t epoch, uint64_t max_promised_epoch);
-  Task<> run_reacquisition(uint64_t epoch, uint64_t max_promised_epoch);
+  void start_reacquisition(Fence fence);
+  Task<> run_reacquisition(Fence fence);
 
   PoolContext& context_;
   wire::GroupLayout layout_;

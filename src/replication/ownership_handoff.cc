@@ -61,7 +61,8 @@ Task<Result<>> OwnershipGroup::abort_release() {
     for (ReplicatedLog* log : data_logs_) {
       log->stop_leading({ErrorCode::kCancelled, "the release was aborted"});
     }
-    start_reacquisition(epoch_ + kAbortEpochOffset, epoch_ + kHandoffEpochOffset);
+    start_reacquisition(
+        {.epoch = epoch_ + kAbortEpochOffset, .max_promised_epoch = epoch_ + kHandoffEpochOffset});
   }
   co_await wait_for_reacquisition();
   co_return check_state("abort the release of", {State::kOwned});
@@ -76,14 +77,20 @@ Task<InDoubtOutcome> OwnershipGroup::resolve_in_doubt() {
     return vote.state.promised_epoch() < destination_epoch || vote.state.lease_remaining_ns() == 0 ||
            decode_ownership_record(vote).state() == wire::OWNERSHIP_STATE_SURRENDERED;
   };
+  const VotePredicate is_unconfirmed = std::bind_front(&OwnershipGroup::is_unconfirmed_resume, this);
   // A record that decides the outcome must not wait for a replica that is frozen.
   const VotePredicate is_decisive = [&](const Vote& vote) {
-    return is_destination_gone(vote) ||
-           decode_ownership_record(vote).state() != wire::OWNERSHIP_STATE_PREPARED;
+    return !is_unconfirmed(vote) && (is_destination_gone(vote) ||
+                                     decode_ownership_record(vote).state() != wire::OWNERSHIP_STATE_PREPARED);
   };
   Backoff backoff(2ms, 50ms);
   while (state_ == State::kReleased) {
-    const Poll poll = co_await probe_replicas(ownership_log_->get_replicas(), is_decisive);
+    Poll poll = co_await probe_replicas(ownership_log_->get_replicas(), is_decisive);
+    // RESUMED on a minority decides only once the destination is gone, and only if no quorum lacks it.
+    if (poll.has_quorum(std::not_fn(is_unconfirmed)) ||
+        !(poll.has_quorum(is_unconfirmed) || poll.has_quorum(is_destination_gone))) {
+      std::erase_if(poll.votes, is_unconfirmed);
+    }
     if (end_if_displaced(poll) || poll.has_quorum(is_destination_gone)) {
       break;
     }
@@ -128,15 +135,16 @@ Task<Result<>> OwnershipGroup::acquire_released(wire::Release release) {
 }
 
 Task<Result<>> OwnershipGroup::record_resumed() {
-  CO_RETURN_IF_ERROR(check_state("resume", {State::kPrepared, State::kResuming}));
-  set_state(State::kResuming);
-  const auto resumed = ownership_log_->append_metadata(encode_record(wire::OWNERSHIP_STATE_RESUMED));
-  if (is_guard_enabled("resumed_record")) {
-    CO_RETURN_IF_ERROR(co_await resumed.wait());
+  if (state_ == State::kPrepared || state_ == State::kResuming) {
+    set_state(State::kResuming);
+    const auto resumed = ownership_log_->append_metadata(encode_record(wire::OWNERSHIP_STATE_RESUMED));
+    if ((!is_guard_enabled("resumed_record") || co_await resumed.wait()) && state_ == State::kResuming) {
+      start_serving();
+    }
   }
-  CO_RETURN_IF_ERROR(check_state("resume", {State::kResuming}));
-  start_serving();
-  co_return {};
+  // If an abandoned promise blocks the record, the OWNED record of the reacquisition replaces it.
+  co_await wait_for_reacquisition();
+  co_return check_state("resume", {State::kOwned});
 }
 
 Task<Result<>> OwnershipGroup::surrender() {

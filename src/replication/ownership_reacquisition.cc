@@ -43,6 +43,10 @@ void OwnershipGroup::check_rejections() {
   if (state_ == State::kReleased) {
     return;
   }
+  // Only the aborting source of this group's handoff fences at the next epoch. It gives up if it finds
+  // RESUMED.
+  const bool is_fenced_by_source =
+      can_reacquire() && get_rejecting_epoch() == epoch_ - kHandoffEpochOffset + kAbortEpochOffset;
   for (ReplicatedLog* log : logs_) {
     const LogLeader* leader = log->find_leader();
     if (leader == nullptr) {
@@ -54,7 +58,7 @@ void OwnershipGroup::check_rejections() {
         return end_ownership(State::kLost, "the disk was deleted");
       }
       // A record of a higher epoch proves that a quorum has promised that epoch.
-      if (state.last().epoch() > epoch_ || !leader->has_accepting_quorum()) {
+      if (state.last().epoch() > epoch_ || (!leader->has_accepting_quorum() && !is_fenced_by_source)) {
         return end_ownership(State::kLost,
                              describe_takeover(state.holder().host_name(), state.promised_epoch()));
       }
@@ -73,18 +77,25 @@ Task<> OwnershipGroup::supersede_failed_takeover() {
     const uint64_t promised_epoch =
         std::max(rejecting_epoch, (co_await probe_replicas(replicas)).get_max_promised_epoch());
     co_await sleep_for(kTakeoverTimeout);
-    const uint64_t probed_epoch = state_ == State::kOwned ? epoch_ : 0;
+    const uint64_t probed_epoch = can_reacquire() ? epoch_ : 0;
     const Poll poll = co_await probe_replicas(replicas);
-    if (state_ != State::kOwned || epoch_ != probed_epoch || epoch_ >= promised_epoch) {
+    if (!can_reacquire() || epoch_ != probed_epoch || epoch_ >= promised_epoch) {
       continue;
     }
     if (!end_if_displaced(poll) && poll.has_quorum() && poll.get_max_promised_epoch() <= promised_epoch) {
       log_info("superseding a failed takeover: group_id={} epoch={} promised_epoch={}", layout_.group_id(),
                epoch_, promised_epoch);
-      start_reacquisition(promised_epoch + kElectionEpochOffset, promised_epoch);
+      start_reacquisition(make_election_fence(promised_epoch));
       co_await wait_for_reacquisition();
     }
   }
+}
+
+// Whether `vote` ends with the destination's RESUMED record, and does not show that it has committed.
+bool OwnershipGroup::is_unconfirmed_resume(const Vote& vote) const {
+  return vote.state.last().epoch() == epoch_ + kHandoffEpochOffset &&
+         vote.state.committed().sequence() < vote.state.last().sequence() &&
+         decode_ownership_record(vote).state() == wire::OWNERSHIP_STATE_RESUMED;
 }
 
 // Ends ownership and returns true if `poll` contains a record after which another holder may have served.
@@ -124,7 +135,7 @@ Task<Result<>> OwnershipGroup::reacquire_after_restart(uint64_t last_epoch) {
     const Poll poll = co_await probe_replicas(ownership_log_->get_replicas());
     if (!end_if_displaced(poll) && poll.has_quorum()) {
       const uint64_t promised_epoch = std::max(last_epoch, poll.get_max_promised_epoch());
-      start_reacquisition(promised_epoch + kElectionEpochOffset, promised_epoch);
+      start_reacquisition(make_election_fence(promised_epoch));
     } else {
       co_await backoff.wait_for_retry();
     }
@@ -134,28 +145,30 @@ Task<Result<>> OwnershipGroup::reacquire_after_restart(uint64_t last_epoch) {
 }
 
 // The task belongs to the group, so that cancelling a caller never repeats the recovery of a started epoch.
-void OwnershipGroup::start_reacquisition(uint64_t epoch, uint64_t max_promised_epoch) {
+void OwnershipGroup::start_reacquisition(Fence fence) {
   set_state(State::kReacquiring);
   ownership_log_->stop_leading({ErrorCode::kCancelled, "the release was aborted"});
-  reacquisition_.spawn(run_reacquisition(epoch, max_promised_epoch));
+  reacquisition_.spawn(run_reacquisition(fence));
 }
 
 // No lease is awaited: a holder serves only after committing a record, which recovery would find.
-Task<> OwnershipGroup::run_reacquisition(uint64_t epoch, uint64_t max_promised_epoch) {
+Task<> OwnershipGroup::run_reacquisition(Fence fence) {
   Backoff backoff(1ms, 200ms);
   uint64_t conflicting_epoch = 0;
   TimePoint conflict_deadline = kNoDeadline;
+  // A RESUMED record that a fenced quorum lacks has not committed, so the destination has not resumed.
+  const auto lacks_resume = [this](const Vote& vote) { return !is_unconfirmed_resume(vote); };
   while (true) {
-    auto [poll, tail] = co_await recover_log(ownership_log_->get_replicas(), epoch, max_promised_epoch);
+    auto [poll, tail] = co_await recover_log(ownership_log_->get_replicas(), fence, lacks_resume);
     if (end_if_displaced(poll)) {
       co_return;
     }
     if (tail) {
-      const Result<> status = co_await start_recovered_epoch(epoch, std::move(*tail));
+      const Result<> status = co_await start_recovered_epoch(fence.epoch, std::move(*tail));
       co_return status ? start_serving() : end_ownership(State::kLost, status.error().message);
     }
     for (const Vote& vote : poll.votes) {
-      if (vote.state.promised_epoch() > epoch && poll.is_superseded(epoch)) {
+      if (vote.state.promised_epoch() > fence.epoch && poll.is_superseded(fence.epoch)) {
         co_return end_ownership(
             State::kLost, describe_takeover(vote.state.holder().host_name(), vote.state.promised_epoch()));
       }
@@ -166,8 +179,7 @@ Task<> OwnershipGroup::run_reacquisition(uint64_t epoch, uint64_t max_promised_e
     }
     // The only reachable quorum includes a replica that a failed takeover has fenced.
     if (poll.has_quorum() && get_time() >= conflict_deadline) {
-      max_promised_epoch = std::max(epoch, conflicting_epoch);
-      epoch = max_promised_epoch + kElectionEpochOffset;
+      fence = make_election_fence(std::max(fence.epoch, conflicting_epoch));
       conflict_deadline = kNoDeadline;
     }
     co_await backoff.wait_for_retry();

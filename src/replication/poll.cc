@@ -134,11 +134,13 @@ Task<Poll> probe_replicas(ReplicaSet& replicas, VotePredicate is_sufficient) {
   return poll_replicas(replicas, wire::kProbe, wire::ProbeRequest(), std::move(is_sufficient));
 }
 
-Task<Poll> fence_replicas(ReplicaSet& replicas, uint64_t epoch, uint64_t max_promised_epoch,
-                          VotePredicate is_sufficient) {
+Task<Poll> fence_replicas(ReplicaSet& replicas, Fence fence, VotePredicate is_sufficient) {
   wire::FenceRequest request;
-  request.set_epoch(epoch);
-  request.set_max_promised_epoch(max_promised_epoch);
+  request.set_epoch(fence.epoch);
+  request.set_max_promised_epoch(fence.max_promised_epoch);
+  if (fence.max_record_epoch) {
+    request.set_max_record_epoch(*fence.max_record_epoch);
+  }
   *request.mutable_holder() = replicas.get_context().holder;
   return poll_replicas(replicas, wire::kFence, std::move(request), std::move(is_sufficient));
 }

@@ -40,10 +40,17 @@ struct Poll {
   Failure make_quorum_error() const;
 };
 
+// The fields of wire::FenceRequest.
+struct Fence {
+  uint64_t epoch = 0;
+  uint64_t max_promised_epoch = 0;
+  std::optional<uint64_t> max_record_epoch;
+};
+
 // Both return once a quorum has accepted (and satisfies `is_sufficient`), or once a quorum has voted and that
 // is impossible, or when all requests have ended. They adopt a newer membership and poll its replicas.
 Task<Poll> probe_replicas(ReplicaSet& replicas, VotePredicate is_sufficient = &Vote::is_accepted);
-Task<Poll> fence_replicas(ReplicaSet& replicas, uint64_t epoch, uint64_t max_promised_epoch,
+Task<Poll> fence_replicas(ReplicaSet& replicas, Fence fence,
                           VotePredicate is_sufficient = &Vote::is_accepted);
 
 // Repeats the probe for a short time if no quorum answers.

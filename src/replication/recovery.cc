@@ -67,15 +67,21 @@ Task<Result<LogTail>> read_tail(const Poll& poll, const Vote& source) {
 
 }  // namespace
 
-Task<Recovery> recover_log(ReplicaSet& replicas, uint64_t epoch, uint64_t max_promised_epoch) {
+Task<Recovery> recover_log(ReplicaSet& replicas, Fence fence, VotePredicate is_preferred) {
   // Any fenced quorum is sufficient, so a replica that cannot return its tail is left out.
   std::set<uint64_t> excluded_server_ids;
   const auto is_usable = [&](const Vote& vote) {
     return vote.is_accepted && !excluded_server_ids.contains(vote.replica->server.server_id());
   };
+  const auto is_sufficient = [&](const Vote& vote) {
+    return is_usable(vote) && (!is_preferred || is_preferred(vote));
+  };
   std::optional<Error> tail_error;
   while (true) {
-    Poll poll = co_await fence_replicas(replicas, epoch, max_promised_epoch, is_usable);
+    Poll poll = co_await fence_replicas(replicas, fence, is_sufficient);
+    if (is_preferred && poll.has_quorum(is_sufficient)) {
+      std::erase_if(poll.votes, std::not_fn(is_preferred));
+    }
     std::erase_if(poll.votes, [&](const Vote& vote) { return vote.is_accepted && !is_usable(vote); });
     if (!poll.has_quorum(&Vote::is_accepted)) {
       Failure failure = tail_error ? Failure(*tail_error) : poll.make_quorum_error();

@@ -13,7 +13,8 @@ struct Recovery {
 };
 
 // Fences the log and reads the records that a new epoch must copy. It appends nothing, so it may be repeated
-// with the same epoch until the holder starts that epoch.
-Task<Recovery> recover_log(ReplicaSet& replicas, uint64_t epoch, uint64_t max_promised_epoch);
+// with the same epoch until the holder starts that epoch. If a fenced quorum satisfies is_preferred, the
+// other votes are dropped.
+Task<Recovery> recover_log(ReplicaSet& replicas, Fence fence, VotePredicate is_preferred = nullptr);
 
 }  // namespace handoff::replication

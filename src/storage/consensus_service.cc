@@ -116,7 +116,9 @@ wire::LogStatus ConsensusService::admit_fence(const wire::FenceRequest& request)
   Replica& replica = *replicas_.find_entry(request.log_id());
   const bool is_repetition =
       replica.get_promised_epoch() == request.epoch() && replica.is_held_by(request.holder());
-  if (replica.get_promised_epoch() > request.max_promised_epoch() && !is_repetition) {
+  const bool has_later_record = request.has_max_record_epoch() &&
+                                replica.get_log().get_last_position().epoch > request.max_record_epoch();
+  if ((replica.get_promised_epoch() > request.max_promised_epoch() || has_later_record) && !is_repetition) {
     return wire::LOG_STATUS_STALE_EPOCH;
   }
   replica.promise_epoch(request.epoch(), request.holder());
