@@ -1,0 +1,122 @@
+/*
+ * The lease between an owner and one replica, with clocks, message delay and loss, and server restarts.
+ * Models src/replication/lease.cc and src/storage/{lease_table,replica}.cc.
+ *
+ * The property: the owner stops counting the replica no later than the replica believes it does.
+ * Each time value is the number of ticks left. A frozen process is one that takes no step while ticks pass.
+ */
+#include "checks.pml"
+
+/* The owner's clock loses up to 1 tick against the server's in LEASE_DURATION ticks. */
+#define DRIFT_MARGIN 1
+
+mtype = { drift_margin, renewal_from_send_time, change_check, change_count, change_retention,
+          unknown_generation, restart_lease };
+mtype = { heartbeat_renews, lease_outlives_fence, renewal_after_restart };
+mtype = { idle, request, response };
+
+typedef Call {
+  mtype phase = idle;
+  byte validity;  /* What is left of a lease that started when the request was sent. */
+  bit is_changed  /* Heartbeat: the response lists the log. Append: one such response has arrived since. */
+};
+
+/* The owner. */
+Call append, heartbeat;
+byte owner_lease;
+byte drift_interval;
+bit is_renewable;
+
+/* The replica. */
+byte replica_lease;
+bit is_renewing;
+bit is_fenced;    /* It rejects the owner's appends, because of a higher epoch or membership. */
+bit has_change;   /* The generation that the owner has applied is outdated or unknown. */
+bit is_response_current;
+bit has_restarted;
+
+inline send_request(call) {
+  call.phase = request;
+  call.validity = LEASE_DURATION - (GUARD(drift_margin) -> DRIFT_MARGIN : 0)
+}
+
+inline end_call(call) {
+  call.phase = idle;
+  call.validity = 0;
+  call.is_changed = false
+}
+
+inline renew_lease(call) {
+  owner_lease = MAX(owner_lease,
+                    (GUARD(renewal_from_send_time) -> call.validity : LEASE_DURATION - DRIFT_MARGIN))
+}
+
+inline stop_renewals(is_reported) {
+  WHEN(is_reported, has_change = true; is_response_current = false);
+  is_renewing = false
+}
+
+active proctype run_owner() {
+  do
+  :: d_step { owner_lease > replica_lease -> assert(false) }
+
+  :: d_step { append.phase == idle -> send_request(append) }
+  :: d_step { append.phase == response ->
+       renew_lease(append);
+       is_renewable = is_renewable || !append.is_changed || !GUARD(change_count);
+       end_call(append) }
+
+  :: d_step { heartbeat.phase == idle -> send_request(heartbeat) }
+  :: d_step { heartbeat.phase == response ->
+       WHEN(is_response_current, has_change = false);
+       WHEN(heartbeat.is_changed && GUARD(change_check),
+            is_renewable = false; append.is_changed = append.phase != idle);
+       COVER(heartbeat_renews, is_renewable && heartbeat.validity > owner_lease);
+       COVER(renewal_after_restart, is_renewable && is_renewing && has_restarted);
+       WHEN(is_renewable, renew_lease(heartbeat));
+       end_call(heartbeat) }
+
+  /* A request or a response is lost. */
+  :: d_step { end_call(append) }
+  :: d_step { end_call(heartbeat) }
+  od
+}
+
+active proctype run_replica() {
+  do
+  /* Unless a request is pending, this is a late duplicate. */
+  :: d_step { !is_fenced ->
+       replica_lease = LEASE_DURATION;
+       is_renewing = true;
+       WHEN(append.phase == request, append.phase = response) }
+  :: d_step { heartbeat.phase == request ->
+       WHEN(is_renewing, replica_lease = LEASE_DURATION);
+       heartbeat.phase = response;
+       heartbeat.is_changed = has_change;
+       is_response_current = true;
+       WHEN(!GUARD(change_retention), has_change = false) }
+  :: d_step { !is_fenced ->
+       COVER(lease_outlives_fence, owner_lease > 0);
+       is_fenced = true;
+       stop_renewals(is_renewing) }
+  /* A restart loses the lease table. */
+  :: d_step {
+       has_restarted = true;
+       replica_lease = (GUARD(restart_lease) -> LEASE_DURATION : 0);
+       stop_renewals(GUARD(unknown_generation)) }
+  od
+}
+
+active proctype advance_clocks() {
+  do
+  :: d_step {
+       DECREMENT(replica_lease);
+       DECREMENT(drift_interval);
+       DECREMENT(owner_lease);
+       DECREMENT(append.validity);
+       DECREMENT(heartbeat.validity) }
+  :: d_step { drift_interval == 0 ->
+       DECREMENT(replica_lease);
+       drift_interval = LEASE_DURATION - 1 }
+  od
+}
