@@ -22,3 +22,10 @@ if(HANDOFF_SANITIZE)
   add_compile_options(-O1 -fsanitize=${HANDOFF_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${HANDOFF_SANITIZE})
 endif()
+
+option(HANDOFF_FUZZ "Add libFuzzer's coverage instrumentation and build the targets in tests/fuzz" OFF)
+if(HANDOFF_FUZZ)
+  # Only edge counters, because the ASan tests share this build (journal/fuzzing.md).
+  add_compile_options(-fsanitize=fuzzer-no-link -fno-sanitize-coverage=trace-cmp,indirect-calls,stack-depth)
+  add_link_options(-fsanitize=fuzzer-no-link)
+endif()

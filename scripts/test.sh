@@ -14,15 +14,25 @@ run_pytest() {
   HANDOFF_BUILD_DIR=$PWD/$1 /usr/bin/python3 -m pytest -q -n "$((($(nproc) + 3) / 4))" "${@:2}"
 }
 
+# Builds the target $1 in the directory that the stages asan and fuzz share.
+build_with_asan() {
+  configure_build build-asan -DHANDOFF_SANITIZE=address,undefined -DHANDOFF_FUZZ=ON
+  cmake --build build-asan --target "$1"
+}
+
 run_stage() {
   case $1 in
     unit) run_ctest build ;;
     integration) run_pytest build tests ;;
+    model) specs/check.py ;;
     lint) scripts/lint.sh ;;
     asan)
-      configure_build build-asan -DHANDOFF_SANITIZE=address,undefined
-      cmake --build build-asan
+      build_with_asan all
       run_ctest build-asan
+      ;;
+    fuzz)
+      build_with_asan fuzzers
+      scripts/fuzz.sh
       ;;
     *)
       echo "Unknown stage: $1" >&2
@@ -31,7 +41,7 @@ run_stage() {
   esac
 }
 
-(($# > 0)) || set -- unit integration lint asan
+(($# > 0)) || set -- unit integration model lint asan fuzz
 install_packages scripts/packages.txt scripts/test-packages.txt
 configure_build build
 cmake --build build
