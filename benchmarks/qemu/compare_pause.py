@@ -105,21 +105,21 @@ def create_credentials(directory: Path) -> None:
 
 
 class SharedFileGuest:
-    """QEMU with `arguments`, except that its disk is a file opened with O_DIRECT. It migrates over TCP.
+    """QEMU with `arguments`, except that its disk is a file opened with O_DIRECT.
 
     If is_controlled, it uses libvirt's sequence, which can abort until the destination is started. Otherwise
-    the destination starts by itself.
+    the destination starts by itself. `transport` is "unix", "tcp" or "tls".
     """
 
     def __init__(self, arguments: list[str], image: Path, directory: Path, cleanup: contextlib.ExitStack,
-                 is_controlled: bool, uses_tls: bool) -> None:
+                 is_controlled: bool, transport: str) -> None:
         directory.mkdir()
         shutil.copy(image, directory / "root.img")
         self._arguments = arguments.copy()
         self._arguments[arguments.index("-blockdev") + 1] = json.dumps(
             {"driver": "file", "node-name": "disk0", "filename": str(directory / "root.img"),
              "cache": {"direct": True}, "aio": "native"})
-        if uses_tls:
+        if transport == "tls":
             create_credentials(directory)
             for role in ("client", "server"):
                 self._arguments += ["-object", json.dumps(
@@ -127,7 +127,7 @@ class SharedFileGuest:
         self._directory = directory
         self._cleanup = cleanup
         self._is_controlled = is_controlled
-        self._uses_tls = uses_tls
+        self._transport = transport
         self._process, self._monitor = self._start_qemu([])
 
     def read_console(self) -> str:
@@ -139,9 +139,7 @@ class SharedFileGuest:
         self._monitor = destination
         self._configure_migration(source, "client", ["return-path", "pause-before-switchover"])
         self._configure_migration(destination, "server", ["return-path", "late-block-activate"])
-        destination.execute_command("migrate-incoming", {"uri": "tcp:127.0.0.1:0"})
-        port = destination.execute_command("query-migrate")["socket-address"][0]["port"]
-        source.execute_command("migrate", {"uri": f"tcp:127.0.0.1:{port}"})
+        source.execute_command("migrate", {"uri": self._listen_for_migration(destination)})
         stop_time = source.wait_for_event("STOP")
         if self._is_controlled:
             source.wait_for_event("MIGRATION", "pre-switchover")
@@ -152,6 +150,12 @@ class SharedFileGuest:
         source_process.kill()
         source_process.wait()
         return resume_time - stop_time
+
+    def _listen_for_migration(self, destination: Monitor) -> str:
+        uri = f"unix:{self._directory}/memory" if self._transport == "unix" else "tcp:127.0.0.1:0"
+        destination.execute_command("migrate-incoming", {"uri": uri})
+        port = destination.execute_command("query-migrate")["socket-address"][0].get("port")
+        return f"tcp:127.0.0.1:{port}" if port else uri
 
     def _start_qemu(self, extra_arguments: list[str]) -> tuple["subprocess.Popen[bytes]", Monitor]:
         directory = tempfile.mkdtemp(dir=self._directory)
@@ -165,8 +169,8 @@ class SharedFileGuest:
         names = ["events"] + controlled_capabilities * self._is_controlled
         monitor.execute_command("migrate-set-capabilities",
                                 {"capabilities": [{"capability": name, "state": True} for name in names]})
-        monitor.execute_command("migrate-set-parameters",
-                                {**MIGRATION_PARAMETERS, "tls-creds": role if self._uses_tls else ""})
+        credentials = role if self._transport == "tls" else ""
+        monitor.execute_command("migrate-set-parameters", {**MIGRATION_PARAMETERS, "tls-creds": credentials})
 
 
 def wait_until_verified(name: str, guest: Guest) -> None:
@@ -213,10 +217,10 @@ def main() -> None:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory(dir="/var/tmp")))
         handoff = HandoffGuest(options.bin_dir / "handoff", guest_directory, directory / "cluster", cleanup)
         guests: dict[str, Guest] = {"handoff": handoff}
-        for name in ("file_autostart", "file_controlled", "file_controlled_tls"):
+        for name in ("autostart_unix", "controlled_unix", "controlled_tcp", "controlled_tls"):
             guests[name] = SharedFileGuest(
                 handoff.get_qemu_arguments(), guest_directory / "root.img", directory / name, cleanup,
-                is_controlled="controlled" in name, uses_tls="tls" in name)
+                is_controlled="controlled" in name, transport=name.split("_")[1])
         pauses = measure_pauses(guests, options.rounds)
     print(json.dumps({"pause_ms": {name: summarize_pauses(values) for name, values in pauses.items()}}))
 

@@ -94,6 +94,7 @@ std::string get_absolute_path(const Invocation& invocation, std::string_view nam
 }
 
 void fill_qemu_spec(const Invocation& invocation, wire::QemuSpec& spec) {
+  spec.set_uses_libvirt(invocation.get_string("--driver") == "libvirt");
   spec.set_kernel_path(get_absolute_path(invocation, "--kernel"));
   spec.set_initrd_path(get_absolute_path(invocation, "--initrd"));
   spec.set_kernel_arguments(invocation.get_string("--append"));
@@ -124,8 +125,8 @@ Parameters make_workload_parameters() {
 
 Parameters make_vm_spec_parameters() {
   return concatenate_parameters(
-      {{"--driver", make_choice_type({"workload", "qemu"}), "A stand-in guest that verifies its I/O, or QEMU",
-        Arity::kRequired},
+      {{"--driver", make_choice_type({"workload", "qemu", "libvirt"}),
+        "A stand-in guest that verifies its I/O, QEMU, or QEMU started by libvirt", Arity::kRequired},
        {"--vcpus", make_integer_type(1, UINT16_MAX), "Number of virtual CPUs (default: 1)"},
        {"--memory", kSizeType, "RAM, which placement counts (default: 512MiB for qemu, 0 for workload)"}},
       concatenate_parameters(make_qemu_parameters(), make_workload_parameters()));
@@ -133,7 +134,7 @@ Parameters make_vm_spec_parameters() {
 
 Result<wire::VmSpec> make_vm_spec(Invocation& invocation) {
   const std::string driver = invocation.get_string("--driver");
-  const bool is_qemu = driver == "qemu";
+  const bool is_qemu = driver != "workload";
   for (const Parameter& parameter : is_qemu ? make_workload_parameters() : make_qemu_parameters()) {
     if (invocation.has_argument(parameter.name)) {
       return invocation.make_usage_error(

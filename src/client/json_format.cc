@@ -150,7 +150,8 @@ Json encode_message(const Message& message) {
   } else if (const auto* server = dynamic_cast<const v1::StorageServer*>(&message)) {
     adapt_storage_server(*server, object);
   } else if (const auto* spec = dynamic_cast<const wire::VmSpec*>(&message)) {
-    object["driver"] = spec->has_qemu() ? "qemu" : "workload";
+    const char* qemu_driver = spec->qemu().uses_libvirt() ? "libvirt" : "qemu";
+    object["driver"] = spec->has_qemu() ? qemu_driver : "workload";
   }
   return object;
 }

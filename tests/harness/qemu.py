@@ -47,7 +47,7 @@ def list_qemu_processes(cluster):
     processes = []
     for pid in cluster.list_pids():
         with contextlib.suppress(OSError):
-            if match := re.search(r"\0unix:([^\0]+)/observer,", Path(f"/proc/{pid}/cmdline").read_text()):
+            if match := re.search(r"\0-pidfile\0([^\0]+)/pid\0", Path(f"/proc/{pid}/cmdline").read_text()):
                 processes.append(QemuProcess(pid, Path(match[1])))
     return processes
 
@@ -131,7 +131,7 @@ class QemuGuest:
 
     def wait_for_outcome(self, migration_id, expected_outcome):
         """Returns the migration."""
-        wait_until(lambda: self.get_migration(migration_id)["outcome"] != "pending", "the migration has ended")
+        wait_until(lambda: self.get_migration(migration_id)["outcome"] != "pending", "the migration ends")
         migration = self.get_migration(migration_id)
         assert migration["outcome"] == expected_outcome, migration
         return migration

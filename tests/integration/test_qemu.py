@@ -113,6 +113,7 @@ def test_a_bad_definition_is_refused_with_its_cause(make_cluster, scratch_direct
     ]:
         assert expected_text in cluster.expect_error("vm", "create", "vm", "--disk", "root",
                                                      "--driver", "qemu", *arguments)
+    assert "libvirt-uri" in cluster.expect_error("vm", "create", "vm", "--disk", "root", "--driver=libvirt")
     assert cluster.run_json("vm", "list")["vms"] == []
     assert not list_qemu_processes(cluster)
 
@@ -121,7 +122,8 @@ def test_a_destination_without_enough_memory_is_refused(make_cluster):
     cluster = start_qemu_cluster(make_cluster(), "--host-option", "vm-memory=100M")
     for host in ("host-0", "host-1"):
         cluster.run_json("disk", "create", host, "--size", "64M")
-        cluster.run_json("vm", "create", host, "--host", host, "--disk", host, "--driver=qemu", "--memory=64M")
+        cluster.run_json("vm", "create", host, "--host", host, "--disk", host,
+                         "--driver", "qemu", "--memory", "64M")
     assert "memory" in cluster.expect_error("vm", "migrate", "host-0", "--to", "host-1")
     assert len(list_qemu_processes(cluster)) == 2
 

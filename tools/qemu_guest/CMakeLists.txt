@@ -8,4 +8,8 @@ add_dependencies(programs handoff-verifier)
 install(TARGETS handoff-verifier)
 
 configure_file(build-guest.sh ${PROJECT_BINARY_DIR}/bin/handoff-build-guest COPYONLY)
+if(HANDOFF_BUILD_TESTS)
+  file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+  file(CREATE_LINK ../bin/handoff-build-guest ${PROJECT_BINARY_DIR}/test-bin/handoff-build-guest SYMBOLIC)
+endif()
 install(PROGRAMS build-guest.sh TYPE BIN RENAME handoff-build-guest)

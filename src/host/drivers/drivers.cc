@@ -23,6 +23,8 @@ void declare_driver_options(daemon::OptionSet& set, DriverOptions& options) {
                "Directory in which stand-in guests record their I/O for handoff-checker");
   set.add_size("history-limit", options.guest_process.history_limit_bytes,
                "Total size of this host's history files, at which recording stops", {64 * kKiB, 1 * kTiB});
+  set.add_string("libvirt-uri", options.qemu.libvirt_uri,
+                 "Local libvirt for VMs with --driver libvirt, such as qemu:///session");
   set.add_string("qemu-program", options.qemu.program, "QEMU system emulator: a path, or a name in PATH");
   set.add_string("qemu-accelerator", options.qemu.accelerator,
                  "kvm, or tcg for software emulation; the same on all hosts", validate_accelerator);

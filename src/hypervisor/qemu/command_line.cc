@@ -68,20 +68,11 @@ void add_network_device(Arguments& arguments, const wire::VmSpec& spec, int devi
 
 }  // namespace
 
-Result<Arguments> make_command_line(const Options& options, const hypervisor::VmConfig& config,
-                                    const InstanceDirectory& directory, bool is_incoming) {
+Result<Arguments> make_common_arguments(const hypervisor::VmConfig& config,
+                                        const InstanceDirectory& directory, bool is_incoming) {
   const wire::VmSpec& spec = config.spec;
   RETURN_IF_ERROR(validate_spec(spec));
-  // -no-shutdown preserves a power-off that happens while handoff-host restarts.
-  Arguments arguments{options.program, "-S", "-nodefaults", "-no-user-config", "-no-shutdown"};
-  add_option(arguments, "-name", "guest=" + spec.name());
-  add_option(arguments, "-machine", std::string(kMachineType));
-  add_option(arguments, "-accel", options.accelerator);
-  add_option(arguments, "-cpu", options.cpu_model);
-  add_option(arguments, "-smp", std::to_string(spec.vcpu_count()));
-  add_option(arguments, "-m", fmt::format("{}K", get_memory_kibibytes(options, spec)));
-  add_option(arguments, "-display", "none");
-  add_option(arguments, "-sandbox", "on,obsolete=deny");
+  Arguments arguments;
   add_option(arguments, "-pidfile", directory.get_pid_path());
   add_option(arguments, "-chardev",
              "socket,id=control,server=on,wait=off,path=" + escape_commas(directory.get_monitor_path()));
@@ -96,12 +87,30 @@ Result<Arguments> make_command_line(const Options& options, const hypervisor::Vm
   for (size_t index = 0; index < config.disks.size(); ++index) {
     add_disk(arguments, config.disks[index], index);
   }
-  for (int index = 0; index < spec.qemu().network_devices_size(); ++index) {
-    add_network_device(arguments, spec, index);
-  }
   if (is_incoming) {
     add_option(arguments, "-incoming", "defer");
   }
+  return arguments;
+}
+
+Result<Arguments> make_command_line(const Options& options, const hypervisor::VmConfig& config,
+                                    const InstanceDirectory& directory, bool is_incoming) {
+  const wire::VmSpec& spec = config.spec;
+  ASSIGN_OR_RETURN(const Arguments common_arguments, make_common_arguments(config, directory, is_incoming));
+  // -no-shutdown preserves a power-off that happens while handoff-host restarts.
+  Arguments arguments{options.program, "-S", "-nodefaults", "-no-user-config", "-no-shutdown"};
+  add_option(arguments, "-name", "guest=" + spec.name());
+  add_option(arguments, "-machine", std::string(kMachineType));
+  add_option(arguments, "-accel", options.accelerator);
+  add_option(arguments, "-cpu", options.cpu_model);
+  add_option(arguments, "-smp", std::to_string(spec.vcpu_count()));
+  add_option(arguments, "-m", fmt::format("{}K", get_memory_kibibytes(options, spec)));
+  add_option(arguments, "-display", "none");
+  add_option(arguments, "-sandbox", "on,obsolete=deny");
+  for (int index = 0; index < spec.qemu().network_devices_size(); ++index) {
+    add_network_device(arguments, spec, index);
+  }
+  std::ranges::copy(common_arguments, std::back_inserter(arguments));
   return arguments;
 }
 

@@ -11,6 +11,10 @@ namespace handoff::qemu {
 inline constexpr std::string_view kConsoleDevice = "console";
 inline constexpr size_t kConsoleSize = 64 * kKiB;
 
+// Returns the arguments that are also needed under libvirt: monitor, console, boot files and disks.
+Result<std::vector<std::string>> make_common_arguments(const hypervisor::VmConfig& config,
+                                                       const InstanceDirectory& directory, bool is_incoming);
+
 // Returns the command line of a QEMU whose guest is stopped, or kInvalidArgument for a bad config.spec.
 Result<std::vector<std::string>> make_command_line(const Options& options, const hypervisor::VmConfig& config,
                                                    const InstanceDirectory& directory, bool is_incoming);

@@ -7,6 +7,12 @@
 namespace handoff::qemu {
 
 Task<Result<>> Console::fetch_output() {
+  const Future<Result<>> result;
+  fetches_.spawn([this, result]() -> Task<> { result.set_value(co_await read_ring_buffer()); });
+  return result.wait();
+}
+
+Task<Result<>> Console::read_ring_buffer() {
   const Json arguments{{"device", kConsoleDevice}, {"size", kConsoleSize}, {"format", "base64"}};
   CO_ASSIGN_OR_RETURN(const Json encoded, co_await monitor_.execute_command("ringbuf-read", arguments));
   std::string new_output;

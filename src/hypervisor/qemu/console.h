@@ -10,7 +10,8 @@ class Console {
  public:
   explicit Console(QmpClient& monitor) : monitor_(monitor) {}
 
-  // Moves new output from QEMU's ring buffer into the history.
+  // Moves new output from QEMU's ring buffer into the history. QEMU returns each byte only once, so the fetch
+  // continues if its caller is cancelled.
   Task<Result<>> fetch_output();
   // Returns the history from `offset`, or all of it if that offset has been discarded.
   std::string get_output(uint64_t offset) const;
@@ -19,8 +20,11 @@ class Console {
   void set_history(ConsoleHistory history) { history_ = std::move(history); }
 
  private:
+  Task<Result<>> read_ring_buffer();
+
   QmpClient& monitor_;
   ConsoleHistory history_;
+  TaskScope fetches_;
 };
 
 }  // namespace handoff::qemu

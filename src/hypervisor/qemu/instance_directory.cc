@@ -4,6 +4,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 
@@ -38,7 +39,10 @@ std::string InstanceDirectory::read_log_tail() const {
   return text;
 }
 
-void InstanceDirectory::remove_files() const {
+void InstanceDirectory::kill_process_and_remove_files() const {
+  if (const auto process = find_process()) {
+    std::ignore = process->send_signal(SIGKILL);
+  }
   // The next start of the host tries again.
   std::error_code ignored;
   std::filesystem::remove_all(path, ignored);

@@ -20,7 +20,8 @@ struct InstanceDirectory {
   Result<uring::ProcessHandle> find_process() const;
   // Returns the end of the log as one line.
   std::string read_log_tail() const;
-  void remove_files() const;
+  // A QEMU that has not yet locked the PID file exits, because it cannot create its files.
+  void kill_process_and_remove_files() const;
 };
 
 }  // namespace handoff::qemu

@@ -9,6 +9,8 @@ struct Options {
   // "tcg" or "kvm". Hosts that exchange VMs need the same accelerator and CPU model.
   std::string accelerator = "tcg";
   std::string cpu_model = "qemu64";
+  // If empty, the host refuses VMs that use libvirt.
+  std::string libvirt_uri;
 };
 
 }  // namespace handoff::qemu

@@ -17,7 +17,7 @@ Process::~Process() {
   if (subprocess_) {
     std::ignore = subprocess_->send_signal(SIGKILL);
   }
-  directory_.remove_files();
+  directory_.kill_process_and_remove_files();
 }
 
 Result<> Process::start(std::vector<std::string> arguments) {

@@ -6,6 +6,7 @@
 
 #include "common/log.h"
 #include "hypervisor/qemu/command_line.h"
+#include "hypervisor/qemu/libvirt_domain.h"
 #include "hypervisor/qemu/qemu_vm.h"
 #include "io/combinators.h"
 
@@ -67,10 +68,17 @@ class QemuDriver final : public hypervisor::Hypervisor {
  private:
   Task<Result<std::unique_ptr<QemuVm>>> start_vm(VmConfig config, bool is_incoming) {
     const InstanceDirectory directory{fmt::format("{}/{:016x}", directory_, runtime_.generate_random())};
-    CO_ASSIGN_OR_RETURN(auto arguments, make_command_line(options_, config, directory, is_incoming));
     auto process = std::make_unique<Process>(directory);
     CO_RETURN_IF_ERROR(co_await runtime_.get_file_system().create_directories(directory.path));
-    CO_RETURN_IF_ERROR(process->start(std::move(arguments)));
+    if (config.spec.qemu().uses_libvirt()) {
+      CO_ASSIGN_OR_RETURN(std::string xml, make_domain_xml(options_, config, directory, is_incoming));
+      CO_RETURN_IF_ERROR(co_await create_domain(runtime_.get_file_system(), options_.libvirt_uri,
+                                                std::move(xml), directory));
+      CO_RETURN_IF_ERROR(process->adopt());
+    } else {
+      CO_ASSIGN_OR_RETURN(auto arguments, make_command_line(options_, config, directory, is_incoming));
+      CO_RETURN_IF_ERROR(process->start(std::move(arguments)));
+    }
     co_return co_await connect_to_vm(std::move(config), std::move(process));
   }
 
@@ -105,14 +113,10 @@ void remove_orphaned_instances(const std::string& directory,
   std::error_code ignored;
   for (const auto& entry : std::filesystem::directory_iterator(directory, ignored)) {
     const InstanceDirectory instance{entry.path()};
-    if (detached_paths.contains(instance.path)) {
-      continue;
+    if (!detached_paths.contains(instance.path)) {
+      log_info("removing an orphaned QEMU instance: path={}", instance.path);
+      instance.kill_process_and_remove_files();
     }
-    if (const auto process = instance.find_process()) {
-      log_warning("killing an orphaned QEMU process: pid={}", process->get_identity().pid);
-      std::ignore = process->send_signal(SIGKILL);
-    }
-    instance.remove_files();
   }
 }
 

@@ -65,10 +65,16 @@ Task<Result<>> QemuVm::precopy_memory(hypervisor::PrecopyOptions options) {
 }
 
 Task<Result<std::string>> QemuVm::stop_for_switchover(Future<TimePoint> stop_time) {
-  // The first fetch leaves little output for the one inside the pause.
+  // The first fetch leaves little output for the second, which overlaps QEMU's flush.
   CO_RETURN_IF_ERROR(co_await console_.fetch_output());
-  CO_RETURN_IF_ERROR(co_await transfer_->copy_until_switchover(std::move(stop_time)));
-  CO_RETURN_IF_ERROR(co_await console_.fetch_output());
+  const Future<Result<>> last_fetch;
+  TaskScope scope;
+  scope.spawn([&]() -> Task<> {
+    co_await stop_time.wait();
+    last_fetch.set_value(co_await console_.fetch_output());
+  });
+  CO_RETURN_IF_ERROR(co_await transfer_->copy_until_switchover(stop_time));
+  CO_RETURN_IF_ERROR(co_await last_fetch.wait());
   co_return console_.get_history().SerializeAsString();
 }
 

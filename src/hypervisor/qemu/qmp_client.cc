@@ -50,7 +50,10 @@ Task<Result<Json>> QmpClient::execute_command(std::string command, Json argument
   const ScopeExit remove_response([this, id] { pending_responses_.erase(id); });
   // If QEMU has stopped reading, the command times out unsent.
   if (writer_.get_queued_bytes() < kMaxQueuedBytes) {
-    const Json request{{"execute", command}, {"arguments", std::move(arguments)}, {"id", id}};
+    Json request{{"execute", command}, {"id", id}};
+    if (!arguments.empty()) {
+      request["arguments"] = std::move(arguments);
+    }
     writer_.enqueue(Buffer::copy_from(format_json(request)));
   }
   std::optional<Result<Json>> result = co_await response.wait_until(get_time() + timeout);

@@ -1,0 +1,1 @@
+handoff_add_test(qemu_test handoff_qemu_driver handoff_migration handoff_simulator)

@@ -1,0 +1,82 @@
+#include "hypervisor/qemu/command_line.h"
+
+#include <gmock/gmock.h>
+#include <google/protobuf/text_format.h>
+
+#include "hypervisor/qemu/libvirt_domain.h"
+#include "hypervisor/qemu/qmp_client.h"
+#include "hypervisor/qemu/vm_spec.h"
+#include "tests/simulator/assertions.h"
+
+namespace handoff::qemu {
+namespace {
+
+using testing::HasSubstr;
+
+hypervisor::VmConfig make_config(const std::string& spec_text) {
+  hypervisor::VmConfig config;
+  config.spec.set_name("vm");
+  config.spec.set_vcpu_count(1);
+  config.spec.set_memory_bytes(256 * kMiB);
+  EXPECT_TRUE(google::protobuf::TextFormat::MergeFromString(spec_text, &config.spec));
+  return config;
+}
+
+std::string find_option(const std::vector<std::string>& arguments, const std::string& name) {
+  const auto position = std::ranges::find(arguments, name);
+  return position == arguments.end() ? "" : *std::next(position);
+}
+
+TEST(QemuCommandLineTest, PathsAndKernelArgumentsStayText) {
+  auto config =
+      make_config(R"(qemu { kernel_path: "/proc/self/exe" kernel_arguments: "-drive a,b=\"/><c&" })");
+  config.disks.push_back({.socket_path = R"(/a,driver=file"/nbd)", .export_name = "root"});
+  const InstanceDirectory directory{"/a,logfile=b"};
+
+  ASSERT_OK_AND_ASSIGN(const auto arguments, make_command_line({}, config, directory, false));
+  EXPECT_EQ(find_option(arguments, "-append"), config.spec.qemu().kernel_arguments());
+  EXPECT_EQ(get_string(Json::parse(find_option(arguments, "-blockdev")), "/server/path"),
+            config.disks[0].socket_path);
+  EXPECT_THAT(find_option(arguments, "-chardev"), testing::EndsWith("path=/a,,logfile=b/qmp"));
+
+  ASSERT_OK_AND_ASSIGN(const std::string xml, make_domain_xml({}, config, directory, false));
+  EXPECT_THAT(xml, HasSubstr(R"(value="-drive a,b=&quot;/&gt;&lt;c&amp;")"));
+}
+
+TEST(QemuCommandLineTest, OnlyEmulationChangesTheMemorySize) {
+  ASSERT_OK_AND_ASSIGN(const auto emulated, make_command_line({}, make_config(""), {"/a"}, false));
+  ASSERT_OK_AND_ASSIGN(const auto accelerated,
+                       make_command_line({.accelerator = "kvm"}, make_config(""), {"/a"}, false));
+  EXPECT_EQ(find_option(emulated, "-m"), "262152K");
+  EXPECT_EQ(find_option(accelerated, "-m"), "262144K");
+  EXPECT_EQ(find_option(accelerated, "-accel"), "kvm");
+}
+
+TEST(QemuCommandLineTest, EachNetworkDeviceHasItsOwnAddress) {
+  wire::VmSpec spec = make_config(R"(qemu { network_devices: [{bridge: "a"}, {bridge: "a"},
+      {bridge: "a" mac_address: "52:54:00:12:34:56"}] })")
+                          .spec;
+  ASSERT_OK(validate_spec(spec));
+  const std::string first_address = get_mac_address(spec, 0);
+  EXPECT_THAT(first_address, testing::MatchesRegex("52(:[0-9a-f]{2}){5}"));
+  EXPECT_NE(get_mac_address(spec, 1), first_address);
+  EXPECT_EQ(get_mac_address(spec, 2), "52:54:00:12:34:56");
+  spec.set_name("other");
+  EXPECT_NE(get_mac_address(spec, 0), first_address);
+}
+
+TEST(QemuCommandLineTest, RefusesBadSpecs) {
+  for (const char* text :
+       {"name: 'a,process=b'", "vcpu_count: 0", "vcpu_count: 256", "memory_bytes: 100000001",
+        "qemu { kernel_path: 'relative' }", "qemu { kernel_path: '/' }", "qemu { initrd_path: '/a' }",
+        R"(qemu { kernel_path: '/proc/self/exe' kernel_arguments: 'a\0b' })",
+        "qemu { network_devices { bridge: 'a b' } }",
+        "qemu { network_devices { bridge: 'abcdefghijklmnop' } }",
+        "qemu { network_devices { bridge: 'a' mac_address: '53:54:00:12:34:56' } }"}) {
+    EXPECT_ERROR(make_command_line({}, make_config(text), {"/a"}, false), ErrorCode::kInvalidArgument)
+        << text;
+  }
+}
+
+}  // namespace
+}  // namespace handoff::qemu
