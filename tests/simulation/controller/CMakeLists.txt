@@ -1,1 +1,1 @@
-handoff_add_test(controller_simulation_test handoff_test_controller handoff_test_cluster handoff_host)
+handoff_add_test(controller_simulation_test handoff_test_fleet)

@@ -2,15 +2,11 @@
 
 #include <google/protobuf/text_format.h>
 
-#include "host/clean_stop_file.h"
-#include "io/file_util.h"
+#include "common/log.h"
 #include "nbd/client.h"
 #include "repair/repair.h"
-#include "tests/support/require_success.h"
 
 namespace handoff::sim {
-
-using test::require_success;
 
 ControllerTest::ControllerTest(FleetOptions options)
     : simulation(options.seed),
@@ -21,43 +17,23 @@ ControllerTest::ControllerTest(FleetOptions options)
                            .controller_addresses = controllers.get_addresses()}) {
   for (size_t index = 0; index < options.host_count; ++index) {
     const std::string name = fmt::format("host-{}", index);
-    hosts.push_back({&simulation.add_node(name, {.identity = PeerIdentity{Role::kHost, name}})});
-    hosts.back().node->start_process([=, this](Runtime&) { return run_host(index, options.max_vm_count); });
+    const auto create_hypervisors = [this, name](Runtime&, size_t) {
+      attachment::Hypervisors hypervisors;
+      hypervisors[wire::VmSpec::kWorkload] = create_idle_hypervisor(guests, name);
+      return hypervisors;
+    };
+    hosts.emplace_back(simulation, 1,
+                       host::HostOptions{.name = name,
+                                         .controller_addresses = controllers.get_addresses(),
+                                         .cache = {.capacity_bytes = 4 * kMiB},
+                                         .labels = {{"rack", std::to_string(index / 2)}},
+                                         .max_vm_count = options.max_vm_count,
+                                         .create_hypervisors = create_hypervisors});
   }
   simulation.run_for(1500ms);
 }
 
-ControllerTest::~ControllerTest() {
-  simulation.get_default_node().kill();
-  for (const HostProcess& host : hosts) {
-    host.node->kill();
-  }
-}
-
-Task<> ControllerTest::run_host(size_t host_index, uint64_t max_vm_count) {
-  HostProcess& process = hosts[host_index];
-  const std::string name = process.node->get_name();
-  const auto create_hypervisors = [this, name](Runtime&, size_t) {
-    attachment::Hypervisors hypervisors;
-    hypervisors[wire::VmSpec::kWorkload] = create_idle_hypervisor(guests, name);
-    return hypervisors;
-  };
-  FileSystem& file_system = process.node->get_runtime().get_file_system();
-  require_success(co_await create_directories_durably(file_system, "/host"));
-  host::Host instance(process.node->get_runtimes(), {.name = name,
-                                                     .listen_address = name + ":7100",
-                                                     .controller_addresses = controllers.get_addresses(),
-                                                     .data_directory = "/host",
-                                                     .socket_directory = "/host",
-                                                     .cache = {.capacity_bytes = 4 * kMiB},
-                                                     .labels = {{"rack", std::to_string(host_index / 2)}},
-                                                     .max_vm_count = max_vm_count,
-                                                     .create_hypervisors = create_hypervisors});
-  process.instance = &instance;
-  require_success(
-      co_await instance.start(require_success(co_await host::take_clean_stop(file_system, "/host"))));
-  co_await sleep_until(kNoDeadline);
-}
+ControllerTest::~ControllerTest() { simulation.get_default_node().kill(); }
 
 std::string ControllerTest::encode_request(const std::string& method_name, const std::string& text) {
   const auto* method = v1::NameRequest::descriptor()->file()->service(0)->FindMethodByName(method_name);

@@ -2,11 +2,11 @@
 
 #include <gmock/gmock.h>
 
-#include "host/host.h"
 #include "tests/simulation/controller/idle_hypervisor.h"
 #include "tests/simulator/assertions.h"
 #include "tests/support_cluster/simulated_storage.h"
 #include "tests/support_controller/simulated_controllers.h"
+#include "tests/support_fleet/simulated_host.h"
 
 namespace handoff::sim {
 
@@ -82,19 +82,11 @@ class ControllerTest : public testing::Test {
   Result<> write_disk(const v1::Attachment& attachment, uint64_t offset, const std::string& data);
   size_t count_replicas(size_t server_index);
 
-  struct HostProcess {
-    Node* node = nullptr;
-    host::Host* instance = nullptr;
-  };
-
   Simulation simulation;
   GuestTable guests;
   SimulatedControllers controllers;
   SimulatedStorage storage;
-  std::deque<HostProcess> hosts;
-
- private:
-  Task<> run_host(size_t host_index, uint64_t max_vm_count);
+  std::deque<SimulatedHost> hosts;
 };
 
 }  // namespace handoff::sim

@@ -93,7 +93,7 @@ TEST_F(DrainTest, FillsPreferredDestinationsFirstAndSkipsCordonedAndDownHosts) {
   create_vms("host-0", 12);
   create_vms("host-4", 2);
   call("CordonHost", "name: 'host-1'");
-  hosts[2].node->kill();
+  hosts[2].get_node().kill();
   simulation.run_for(6s);
   EXPECT_EQ(run_drain("hosts: 'host-0' preferred_destinations: 'host-4'").state(), v1::DRAIN_STATE_COMPLETED);
   EXPECT_THAT(list_vm_counts(), testing::ElementsAre(0, 0, 0, 2, 12));
@@ -159,7 +159,7 @@ TEST_F(DrainTest, DryRunPredictsMissingCapacityAndChangesNothing) {
 TEST_F(DrainTest, FrozenHostDelaysNoOtherAndIsNotSafeToReboot) {
   create_vms("host-0", 8);
   create_vms("host-1", 8);
-  hosts[0].node->freeze();
+  hosts[0].get_node().freeze();
   const v1::Drain drain = run_drain("hosts: ['host-0', 'host-1']");
   EXPECT_EQ(drain.state(), v1::DRAIN_STATE_INCOMPLETE);
   EXPECT_FALSE(drain.hosts(0).is_safe_to_reboot());

@@ -52,7 +52,8 @@ class RandomFaultTest : public testing::WithParamInterface<uint64_t>, public Con
   std::vector<Node*> list_nodes() {
     std::vector<Node*> nodes = storage.get_nodes();
     std::ranges::copy(controllers.get_nodes(), std::back_inserter(nodes));
-    std::ranges::transform(hosts, std::back_inserter(nodes), &HostProcess::node);
+    std::ranges::transform(hosts, std::back_inserter(nodes),
+                           [](const SimulatedHost& host) { return &host.get_node(); });
     return nodes;
   }
 

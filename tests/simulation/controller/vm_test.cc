@@ -23,7 +23,7 @@ TEST_F(VmTest, RejectsReportsUnderAnotherName) {
   const Endpoint leader{controllers.get_addresses()[*controllers.find_leader()], 0, {Role::kController}};
   wire::HostStatus host_status;
   host_status.set_name("host-1");
-  hosts[0].node->run([&](Runtime& runtime) -> Task<> {
+  hosts[0].get_node().run([&](Runtime& runtime) -> Task<> {
     rpc::Client client(runtime, leader);
     EXPECT_ERROR(co_await client.call(wire::kReportHost, host_status, 1s), kPermissionDenied);
   });
@@ -100,7 +100,7 @@ TEST_F(VmTest, RefusedCreationLeavesNoVm) {
 TEST_F(VmTest, RestartsTheVmsOfADeadHostElsewhere) {
   create_vm("vm", "host-0");
   EXPECT_TRUE(is_refused("DeleteHost", "name: 'host-0'", kFailedPrecondition, "not down"));
-  hosts[0].node->cut_power();
+  hosts[0].get_node().cut_power();
   ASSERT_TRUE(wait_until([&] { return is_running_as_recorded("vm"); }, 7s));
   EXPECT_EQ(get_vm("vm").restart_count(), 1);
   call("DeleteHost", "name: 'host-0'");
@@ -109,14 +109,14 @@ TEST_F(VmTest, RestartsTheVmsOfADeadHostElsewhere) {
 
 TEST_F(VmTest, RestartsTheVmsOfACrashedHostOnItsNextIncarnation) {
   create_vm("vm", "host-2");
-  hosts[2].node->restart();
+  hosts[2].get_node().restart();
   ASSERT_TRUE(wait_until([&] { return is_running_as_recorded("vm"); }, 5s));
   EXPECT_EQ(get_vm("vm").host(), "host-2");
 }
 
 TEST_F(VmTest, KeepsAVmWhoseHostIsPartitionedOnlyFromTheControllers) {
   const uint64_t epoch = create_vm("vm", "host-0").epoch();
-  simulation.get_topology().partition_nodes({hosts[0].node}, controllers.get_nodes());
+  simulation.get_topology().partition_nodes({&hosts[0].get_node()}, controllers.get_nodes());
   simulation.run_for(30s);
   EXPECT_EQ(get_vm("vm").state(), v1::VM_STATE_UNKNOWN);
   EXPECT_THAT(get_vm("vm").reason(), testing::HasSubstr("lease is live"));
@@ -127,12 +127,11 @@ TEST_F(VmTest, KeepsAVmWhoseHostIsPartitionedOnlyFromTheControllers) {
 
 TEST_F(VmTest, WaitsForAHostThatRestartsGracefully) {
   create_vm("vm", "host-0");
-  ASSERT_OK(hosts[0].node->run(hosts[0].instance->suspend_groups()));
-  hosts[0].node->kill();
+  simulation.run(hosts[0].request_stop().wait());
   simulation.run_for(10s);
   restart_leader();
   simulation.run_for(20s);
-  hosts[0].node->restart();
+  hosts[0].get_node().restart();
   ASSERT_TRUE(wait_until([&] { return is_running_as_recorded("vm"); }));
   EXPECT_EQ(guests.boot_counts["vm"], 1);
 }
@@ -157,7 +156,7 @@ TEST_F(VmTest, IgnoresAReportThatIsOlderThanACommand) {
   const auto old_status =
       get_value(storage.get_admin_node().run(host_client.call(wire::kGetHostStatus, {}, 1s)));
   const uint64_t epoch = create_vm("vm", "host-0").epoch();
-  hosts[0].node->run([&](Runtime& runtime) -> Task<> {
+  hosts[0].get_node().run([&](Runtime& runtime) -> Task<> {
     rpc::Client client(runtime, leader);
     EXPECT_OK(co_await client.call(wire::kReportHost, old_status.message, 1s));
   });
@@ -189,7 +188,7 @@ TEST_F(VmTest, ReportsAMigrationAsFailedIfItsSourceRestarts) {
   create_vm("vm", "host-0");
   const uint64_t id = call<v1::Migration>("MigrateVm", "name: 'vm'").id();
   simulation.run_for(50ms);
-  hosts[0].node->restart();
+  hosts[0].get_node().restart();
   const auto migration = call<v1::Migration>("GetMigration", fmt::format("id: {} wait_ns: 9000000000", id));
   EXPECT_EQ(migration.status().outcome(), wire::MIGRATION_OUTCOME_FAILED);
   EXPECT_TRUE(wait_until([&] { return is_running_as_recorded("vm"); }));

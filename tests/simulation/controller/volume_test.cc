@@ -59,7 +59,7 @@ TEST_F(VolumeTest, ExportIncludesRecordsThatOnlyOneReachableReplicaHas) {
   const v1::Attachment attachment = create_attached_disk();
   storage.get_node(0).kill();
   ASSERT_OK(write_disk(attachment, 0, block));
-  hosts[0].node->kill();
+  hosts[0].get_node().kill();
   storage.get_node(1).kill();
   storage.restart_server(0);
   EXPECT_EQ(export_volume("disk: 'd'"), (Chunks{{0, block}}));
@@ -132,20 +132,20 @@ TEST_F(VolumeTest, TransfersDiskToItsIncomingExport) {
 
 TEST_F(VolumeTest, TakesOverFromFrozenOwnerWithinFiveSeconds) {
   const v1::Attachment source = create_attached_disk();
-  hosts[0].node->freeze();
+  hosts[0].get_node().freeze();
   const Duration start_time = simulation.get_elapsed_time();
   const auto attachment =
       call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-1' mode: ATTACH_MODE_TAKEOVER");
   EXPECT_LT(simulation.get_elapsed_time() - start_time, 5s);
   EXPECT_GT(attachment.epoch(), source.epoch());
-  hosts[0].node->thaw();
+  hosts[0].get_node().thaw();
   simulation.run_for(5s);
   EXPECT_EQ(call<v1::Disk>("GetDisk", "name: 'd'").owner().nbd_uri(), attachment.nbd_uri());
 }
 
 TEST_F(VolumeTest, AttachesWithoutTakeoverAfterEveryProcessWasKilled) {
   ASSERT_OK(write_disk(create_attached_disk(), 0, block));
-  for (const auto& nodes : {storage.get_nodes(), controllers.get_nodes(), {hosts[0].node}}) {
+  for (const auto& nodes : {storage.get_nodes(), controllers.get_nodes(), {&hosts[0].get_node()}}) {
     std::ranges::for_each(nodes, &Node::restart);
   }
   ASSERT_OK(write_disk(call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-1'"), 4096, block));
@@ -154,10 +154,10 @@ TEST_F(VolumeTest, AttachesWithoutTakeoverAfterEveryProcessWasKilled) {
 
 TEST_F(VolumeTest, DetachesFromDeadHostButNotFromOneWithALiveLease) {
   create_attached_disk();
-  simulation.get_topology().partition_nodes({hosts[0].node}, controllers.get_nodes());
+  simulation.get_topology().partition_nodes({&hosts[0].get_node()}, controllers.get_nodes());
   simulation.run_for(7s);
   EXPECT_TRUE(is_refused("DetachDisk", "name: 'd'", kFailedPrecondition, "lease is live"));
-  hosts[0].node->kill();
+  hosts[0].get_node().kill();
   EXPECT_FALSE(call<v1::Disk>("DetachDisk", "name: 'd'").has_owner());
 }
 

@@ -80,7 +80,7 @@ TEST(DegradedStorageTest, FailedFinalFlushOfTheSecondDiskKeepsBothDisksOnTheSour
   }
 
   const wire::MigrationStatus status = fleet.finish_migration(migration_id);
-  EXPECT_THAT(status, HasOutcome(wire::MIGRATION_OUTCOME_ABORTED));
+  EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_ABORTED));
   EXPECT_EQ(status.phase(), wire::MIGRATION_PHASE_RELEASE);
   EXPECT_GT(status.dirty_bytes(), 0);
   fleet.end_faults();
@@ -100,11 +100,11 @@ TEST(DegradedStorageTest, SlowCommitsDelayAndThenRefuseTheMigrationWithTheFigure
                        fleet.run(fleet.start_migration(vm, fleet.destination.get_name())));
   ASSERT_OK_AND_ASSIGN(const auto waiting, fleet.run(fleet.call_with_id("GetMigration", started.id(), 5s)));
   const auto has_figures = ContainsRegex("estimate=[0-9.]+ms budget=125ms commit_latency=[0-9.]+ms");
-  EXPECT_THAT(waiting.status(), HasOutcome(wire::MIGRATION_OUTCOME_PENDING));
+  EXPECT_THAT(waiting.status(), has_outcome(wire::MIGRATION_OUTCOME_PENDING));
   EXPECT_THAT(waiting.status().reason(), has_figures);
 
   const wire::MigrationStatus status = fleet.finish_migration(started.id());
-  EXPECT_THAT(status, HasOutcome(wire::MIGRATION_OUTCOME_REFUSED));
+  EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_REFUSED));
   EXPECT_THAT(status.reason(), has_figures);
   EXPECT_EQ(status.pause_ns(), 0);
   EXPECT_TRUE(fleet.is_served_on(vm, fleet.source));
@@ -124,7 +124,7 @@ TEST(DegradedStorageTest, GuestThatWritesTenTimesFasterThanStorageIsSlowedAndMig
                        fleet.run(fleet.call_with_id("GetMigration", started.id(), 100ms)));
   EXPECT_THAT(waiting.status().reason(), ContainsRegex("dirty=[0-9.]+MiB dirty_rate=.* writeback_rate="));
   const wire::MigrationStatus status = fleet.finish_migration(started.id());
-  EXPECT_THAT(status, HasOutcome(wire::MIGRATION_OUTCOME_COMPLETED));
+  EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
   EXPECT_LT(status.pause_ns(), Duration(50ms).count());
   vm.options.max_request_interval = 100ms;
   EXPECT_OK(check_recovery(fleet));
@@ -159,11 +159,11 @@ TEST(DegradedStorageTest, FullPoolLosesNothingAndAllowsAbortAndDeletion) {
 
   const wire::MigrationStatus refusal =
       TestFleet::get_value(fleet.run(fleet.start_transfer(kDiskName, fleet.destination.get_name()))).status();
-  EXPECT_THAT(refusal, HasOutcome(wire::MIGRATION_OUTCOME_REFUSED));
+  EXPECT_THAT(refusal, has_outcome(wire::MIGRATION_OUTCOME_REFUSED));
   EXPECT_THAT(refusal.reason(), HasSubstr("full"));
   const uint64_t migration_id = fleet.hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, 20ms);
   ASSERT_OK(fleet.run(fleet.call_with_id("CancelMigration", migration_id)));
-  EXPECT_THAT(fleet.finish_migration(migration_id), HasOutcome(wire::MIGRATION_OUTCOME_CANCELLED));
+  EXPECT_THAT(fleet.finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_CANCELLED));
   EXPECT_TRUE(fleet.is_served_on(vm, fleet.source));
 
   ASSERT_OK(fleet.run(fleet.call_with_name("DeleteVm", vm.name)));

@@ -74,7 +74,7 @@ TEST_F(ExportTest, IncomingExportSurvivesAnAbortAfterItsHostAcquired) {
   DiskClient incoming = connect(attach_disk(destination, v1::ATTACH_MODE_INCOMING));
   const auto transfer = hold_transfer(wire::MIGRATION_PHASE_COMMIT);
   ASSERT_OK(run(call_with_id("CancelMigration", fetch_status(source).migrations(0).migration_id())));
-  EXPECT_THAT(get_value(run(transfer.wait())).status(), HasOutcome(wire::MIGRATION_OUTCOME_CANCELLED));
+  EXPECT_THAT(get_value(run(transfer.wait())).status(), has_outcome(wire::MIGRATION_OUTCOME_CANCELLED));
 
   EXPECT_EQ(get_value(incoming.read_block(0)), 'a');
   EXPECT_ERROR(incoming.write_blocks(0, 'x'), ErrorCode::kPermissionDenied);
@@ -103,7 +103,7 @@ TEST_F(ExportTest, BlockRewrittenDuringItsWritebackKeepsTheNewerData) {
   ASSERT_OK(owner.write_blocks(0, 'c'));
   set_disks_stalled(false);
 
-  EXPECT_THAT(get_value(run(transfer.wait())).status(), HasOutcome(wire::MIGRATION_OUTCOME_COMPLETED));
+  EXPECT_THAT(get_value(run(transfer.wait())).status(), has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
   destination.get_node().cut_power();
   EXPECT_EQ(get_value(connect(attach_disk(hosts[2], v1::ATTACH_MODE_TAKEOVER)).read_block(0)), 'c');
 }

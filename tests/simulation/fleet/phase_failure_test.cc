@@ -54,7 +54,7 @@ TEST_P(PhaseFailureTest, SourceFailureRestartsTheVmOnOneOtherHost) {
   restarts = VmRestarts::kAllowed;
   fail_node(source.get_node(), failure);
 
-  EXPECT_THAT(finish_migration(migration_id), HasOutcome(wire::MIGRATION_OUTCOME_FAILED));
+  EXPECT_THAT(finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_FAILED));
   ASSERT_TRUE(wait_until([&] { return vm.get_boot_count() == 2; }, 10s));
   EXPECT_NE(is_served_on(vm, destination), is_served_on(vm, hosts[2]));
 }
@@ -63,7 +63,7 @@ TEST_P(PhaseFailureTest, DestinationFailureLeavesTheVmRunningOnTheSource) {
   fail_node(destination.get_node(), failure);
 
   const wire::MigrationStatus status = finish_migration(migration_id);
-  EXPECT_THAT(status, HasOutcome(wire::MIGRATION_OUTCOME_ABORTED));
+  EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_ABORTED));
   EXPECT_TRUE(is_served_on(vm, source));
   const Duration lease_wait = phase == wire::MIGRATION_PHASE_COMMIT ? wire::kLeaseDuration : 0s;
   EXPECT_LT(status.pause_ns(), (kMaxAbortedPause + lease_wait).count());
@@ -84,7 +84,7 @@ TEST_P(PhaseFailureTest, OneServerFailureDelaysTheHandoffByLessThan100Ms) {
   fail_node(storage.get_node(0), failure);
 
   const wire::MigrationStatus status = finish_migration(migration_id);
-  EXPECT_THAT(status, HasOutcome(wire::MIGRATION_OUTCOME_COMPLETED));
+  EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
   EXPECT_LT(status.pause_ns(), Duration(100ms).count());
   EXPECT_TRUE(is_served_on(vm, destination));
 }
@@ -98,7 +98,7 @@ TEST_P(PhaseFailureTest, HandoffCompletesWithoutControllersAndEtcd) {
 
   EXPECT_TRUE(is_served_on(vm, destination));
   end_faults();
-  EXPECT_THAT(finish_migration(migration_id), HasOutcome(wire::MIGRATION_OUTCOME_COMPLETED));
+  EXPECT_THAT(finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
 }
 
 INSTANTIATE_TEST_SUITE_P(, PhaseFailureTest, Combine(kPhases, kFailures), [](const auto& parameter) {
@@ -130,7 +130,7 @@ class PhaseTest : public HandoffTest, public testing::WithParamInterface<wire::M
   void expect_completion_from_phase(uint64_t migration_id) {
     ASSERT_EQ(fetch_status(source).migrations_size(), 1);
     EXPECT_EQ(fetch_status(source).migrations(0).phase(), GetParam());
-    EXPECT_THAT(finish_migration(migration_id), HasOutcome(wire::MIGRATION_OUTCOME_COMPLETED));
+    EXPECT_THAT(finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
   }
 
   void expect_rebuilt_server_in_quorum() {
@@ -146,7 +146,7 @@ TEST_P(PhaseTest, CancellationLeavesTheVmRunningOnTheSource) {
   ASSERT_OK(run(call_with_id("CancelMigration", migration_id)));
 
   const wire::MigrationStatus status = finish_migration(migration_id);
-  EXPECT_THAT(status, HasOutcome(wire::MIGRATION_OUTCOME_CANCELLED));
+  EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_CANCELLED));
   EXPECT_LT(status.pause_ns(), kHoldDuration.count());
   EXPECT_TRUE(is_served_on(vm, source));
   EXPECT_TRUE(wait_until([&] { return fetch_status(destination).groups().empty(); }, 100ms));
@@ -158,7 +158,7 @@ TEST_P(PhaseTest, CrashOfTheIncomingGuestAbortsTheHandoff) {
   vm.guests.back()->exit();
 
   const wire::MigrationStatus status = finish_migration(migration_id);
-  EXPECT_THAT(status, HasOutcome(wire::MIGRATION_OUTCOME_ABORTED));
+  EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_ABORTED));
   EXPECT_LT(status.pause_ns(), kMaxAbortedPause.count());
 }
 
@@ -189,7 +189,7 @@ TEST_P(PhaseTest, GracefulStopOfTheDestinationAbortsTheHandoff) {
   stop_gracefully(destination);
 
   const wire::MigrationStatus status = finish_migration(migration_id);
-  EXPECT_THAT(status, HasOutcome(wire::MIGRATION_OUTCOME_ABORTED));
+  EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_ABORTED));
   EXPECT_LT(status.pause_ns(), kMaxAbortedPause.count());
 }
 
@@ -225,7 +225,7 @@ TEST_F(HandoffTest, LostCommitAbortsAndItsLateDeliveryResumesNothing) {
   const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration);
   topology.block_link(source.get_node(), destination.get_node());
 
-  EXPECT_THAT(finish_migration(migration_id), HasOutcome(wire::MIGRATION_OUTCOME_ABORTED));
+  EXPECT_THAT(finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_ABORTED));
   topology.heal_partitions();
   simulation.run_for(1s);
   EXPECT_TRUE(is_served_on(vm, source));
@@ -236,7 +236,7 @@ TEST_F(HandoffTest, LostCommitReplyIsResolvedAsCompletedByStorage) {
   const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration);
   topology.block_link(destination.get_node(), source.get_node());
 
-  EXPECT_THAT(finish_migration(migration_id), HasOutcome(wire::MIGRATION_OUTCOME_COMPLETED));
+  EXPECT_THAT(finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
   EXPECT_TRUE(is_served_on(vm, destination));
   EXPECT_EQ(vm.guests.size(), 1);
 }
@@ -245,7 +245,7 @@ TEST_F(HandoffTest, DestinationThatCannotStoreItsResumedRecordNeverRuns) {
   const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration);
   topology.partition_nodes({&destination.get_node()}, storage.get_nodes());
 
-  EXPECT_THAT(finish_migration(migration_id), HasOutcome(wire::MIGRATION_OUTCOME_ABORTED));
+  EXPECT_THAT(finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_ABORTED));
   EXPECT_TRUE(is_served_on(vm, source));
 }
 
@@ -268,7 +268,7 @@ TEST_F(HandoffTest, VmRestartsIfTheDestinationCrashesBeforeItsCommitReplyArrives
   destination.get_node().cut_power();
   destination.get_node().restart();
 
-  EXPECT_THAT(finish_migration(migration_id), HasOutcome(wire::MIGRATION_OUTCOME_COMPLETED));
+  EXPECT_THAT(finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
   EXPECT_TRUE(wait_until([&] { return vm.get_boot_count() == 2; }, 5s));
 }
 
@@ -279,7 +279,7 @@ TEST_F(HandoffTest, CompletionIsReportedAfterBothTheControllerAndTheSourceRestar
   source.get_node().kill();
   end_faults();
 
-  EXPECT_THAT(finish_migration(migration_id), HasOutcome(wire::MIGRATION_OUTCOME_COMPLETED));
+  EXPECT_THAT(finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
 }
 
 TEST_F(HandoffTest, RepeatedStartFindsAnOwnerThatTheControllerDidNotRecord) {
@@ -303,7 +303,7 @@ TEST_F(HandoffTest, ReplayedHandoffAndWritesChangeNothingAfterAStorageRestart) {
   }
   for (const SimulatedHost* host : {&destination, &hosts[2]}) {
     simulation.run_for(2s);
-    ASSERT_THAT(migrate_to(vm, *host), HasOutcome(wire::MIGRATION_OUTCOME_COMPLETED));
+    ASSERT_THAT(migrate_to(vm, *host), has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
   }
   for (size_t index = 0; index < storage.get_server_count(); ++index) {
     storage.restart_server(index);
@@ -315,7 +315,7 @@ TEST_F(HandoffTest, ReplayedHandoffAndWritesChangeNothingAfterAStorageRestart) {
 
   EXPECT_GT(storage.get_status(0).stale_epoch_rejection_count(), 0);
   EXPECT_TRUE(is_served_on(vm, hosts[2]));
-  EXPECT_THAT(migrate_to(vm, destination), HasOutcome(wire::MIGRATION_OUTCOME_COMPLETED));
+  EXPECT_THAT(migrate_to(vm, destination), has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
 }
 
 }  // namespace

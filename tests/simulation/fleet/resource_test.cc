@@ -17,7 +17,7 @@ TEST(ResourceTest, MigrationEvictsNeitherBaseBlocksNorBlocksOfOtherVms) {
   }
   fleet.simulation.run_for(1s);
   for (const SimulatedHost* host : {&fleet.destination, &fleet.hosts[2]}) {
-    ASSERT_THAT(fleet.migrate_to(vm, *host), HasOutcome(wire::MIGRATION_OUTCOME_COMPLETED));
+    ASSERT_THAT(fleet.migrate_to(vm, *host), has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
   }
 
   for (size_t index = 0; index < 2; ++index) {
@@ -44,7 +44,7 @@ HostResources measure_after_aborts(size_t abort_count) {
     const uint64_t migration_id = fleet.hold_migration(vm, phase, 1s);
     EXPECT_THAT(
         TestFleet::get_value(fleet.run(fleet.call_with_id("CancelMigration", migration_id, 1s))).status(),
-        HasOutcome(wire::MIGRATION_OUTCOME_CANCELLED));
+        has_outcome(wire::MIGRATION_OUTCOME_CANCELLED));
   }
   fleet.simulation.run_for(5s);
   EXPECT_TRUE(fleet.is_served_on(vm, fleet.source));

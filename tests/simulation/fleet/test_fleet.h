@@ -11,7 +11,7 @@ inline constexpr const char* kDiskName = "disk";
 inline constexpr GuestOptions kIdleGuest{.queue_depth = 0, .reads_while_stopped = false};
 
 // Matches a wire::MigrationStatus.
-MATCHER_P(HasOutcome, outcome, "has the outcome " + wire::MigrationOutcome_Name(outcome)) {
+MATCHER_P(has_outcome, outcome, "has the outcome " + wire::MigrationOutcome_Name(outcome)) {
   return arg.outcome() == outcome;
 }
 
