@@ -14,9 +14,9 @@ inline constexpr rpc::Method<FenceRequest, LogResponse> kFence{
 inline constexpr rpc::Method<AppendRequest, LogResponse> kAppend{
     102, "Append", {Role::kHost, Role::kController}};
 inline constexpr rpc::Method<ReadRequest, ReadResponse> kRead{
-    103, "Read", {Role::kHost, Role::kController, Role::kStorage, Role::kOperator}};
+    103, "Read", {Role::kHost, Role::kController, Role::kStorage, Role::kOperator}, rpc::TimeoutKind::kIdle};
 inline constexpr rpc::Method<ReadTailRequest, ReadTailResponse> kReadTail{
-    104, "ReadTail", {Role::kHost, Role::kController}};
+    104, "ReadTail", {Role::kHost, Role::kController}, rpc::TimeoutKind::kIdle};
 inline constexpr rpc::Method<CatchUpRequest, LogResponse> kCatchUp{
     105, "CatchUp", {Role::kHost, Role::kController}};
 inline constexpr rpc::Method<HeartbeatRequest, HeartbeatResponse> kHeartbeat{

@@ -74,6 +74,15 @@ class Client::Connection {
     return {};
   }
 
+  TimePoint get_deadline(const PendingCall& call, const CallParameters& parameters) const {
+    TimePoint base_time = call.start_time;
+    if (parameters.timeout_kind == TimeoutKind::kIdle && last_receive_time_ > call.start_time &&
+        (last_receive_time_ - call.start_time) / kMaxIdleTimeoutFactor < parameters.timeout) {
+      base_time = last_receive_time_;
+    }
+    return base_time + std::min(parameters.timeout, kNoDeadline - base_time);
+  }
+
   // For a call that timed out or was cancelled.
   void abandon_call(PendingCall& call) {
     remove_call(call);
@@ -259,8 +268,9 @@ Task<Result<BufferList>> Client::exchange_messages(Connection& connection, CallP
       connection.abandon_call(call);
     }
   });
-  co_await call.completed.wait_until(call.start_time +
-                                     std::min(parameters.timeout, kNoDeadline - call.start_time));
+  do {
+    co_await call.completed.wait_until(connection.get_deadline(call, parameters));
+  } while (!call.reply && get_time() < connection.get_deadline(call, parameters));
   if (!call.reply) {
     co_return make_error(ErrorCode::kTimeout, "{} to {} timed out after {:.0f} ms", parameters.method_name,
                          connection.get_endpoint().address, to_milliseconds(parameters.timeout));

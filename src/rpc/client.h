@@ -21,7 +21,7 @@ class Client {
 
   // Sends the request at most once, and returns the handler's reply or error, or:
   //   kUnavailable    the connection failed, or could not be established;
-  //   kTimeout        no reply arrived within `timeout`, which includes connecting and queueing;
+  //   kTimeout        no reply arrived within `timeout` (see TimeoutKind), connecting and queueing included;
   //   kLimitExceeded  the request or the reply is too large, or the send queue is full.
   // After kUnavailable, kTimeout or cancellation the request may still be executed, even after a later
   // request. Otherwise handlers start in the order in which the calls started (were first awaited).
@@ -30,8 +30,9 @@ class Client {
   Task<Result<Reply<Response>>> call(const Method<Request, Response>& method,
                                      std::type_identity_t<Request> request, Duration timeout,
                                      BufferList payload = {}) {
-    return run_call<Request, Response>(connection_, {method.id, method.name, timeout, std::move(payload)},
-                                       std::move(request));
+    return run_call<Request, Response>(
+        connection_, {method.id, method.name, timeout, method.timeout_kind, std::move(payload)},
+        std::move(request));
   }
 
   const Endpoint& get_endpoint() const;
@@ -43,6 +44,7 @@ class Client {
     uint16_t method_id;
     std::string_view method_name;
     Duration timeout;
+    TimeoutKind timeout_kind;
     BufferList payload;
   };
 

@@ -31,6 +31,17 @@ class RoleSet {
   uint32_t mask_ = 0;
 };
 
+enum class TimeoutKind : uint8_t {
+  // Counted from the start of the call.
+  kTotal,
+  // Restarts whenever the connection receives bytes, up to kMaxIdleTimeoutFactor times its length. For
+  // methods
+  // with large replies: a reply that is queued behind others uses the link even if its call has ended, so
+  // repeating the call would lengthen the queue until every call times out.
+  kIdle,
+};
+inline constexpr int kMaxIdleTimeoutFactor = 60;
+
 // Request and Response are protobuf messages. `id` is part of the wire format and unique per server.
 //   inline constexpr rpc::Method<ReadRequest, ReadResponse> kRead{1, "storage.read", {Role::kHost}};
 template <typename Request, typename Response>
@@ -39,6 +50,7 @@ struct Method {
   std::string_view name;
   // Enforced on TLS connections. A connection without TLS is local, and may call every method.
   RoleSet allowed_roles;
+  TimeoutKind timeout_kind = TimeoutKind::kTotal;
 };
 
 // A payload is sent without a copy and without a checksum: the message must carry one if needed.

@@ -10,13 +10,13 @@ namespace handoff::wire {
 inline constexpr rpc::Method<BeginExportRequest, BeginExportResponse> kBeginExport{
     150, "BeginExport", {Role::kStorage}};
 inline constexpr rpc::Method<ReadExportPageRequest, ExtentPage> kReadExportPage{
-    151, "ReadExportPage", {Role::kStorage}};
+    151, "ReadExportPage", {Role::kStorage}, rpc::TimeoutKind::kIdle};
 inline constexpr rpc::Method<ReadExportTailRequest, ReadTailResponse> kReadExportTail{
-    152, "ReadExportTail", {Role::kStorage}};
+    152, "ReadExportTail", {Role::kStorage}, rpc::TimeoutKind::kIdle};
 inline constexpr rpc::Method<EndExportRequest, EndExportResponse> kEndExport{
     153, "EndExport", {Role::kStorage}};
 inline constexpr rpc::Method<ReadVersionedRequest, ExtentPage> kReadVersioned{
-    154, "ReadVersioned", {Role::kStorage}};
+    154, "ReadVersioned", {Role::kStorage}, rpc::TimeoutKind::kIdle};
 inline constexpr rpc::Method<RecordCountersRequest, RecordCountersResponse> kRecordCounters{
     155, "RecordCounters", {Role::kStorage}};
 

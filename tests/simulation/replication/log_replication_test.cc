@@ -172,6 +172,22 @@ TEST_F(LogReplicationTest, ResendsRecordsThatAllServersLostBeforeSync) {
   expect_identical_replicas();
 }
 
+TEST_F(LogReplicationTest, ReadsAreNotRepeatedWhileTheirRepliesWaitForACongestedLink) {
+  ASSERT_OK(first.run(first.write_back(1)));
+  simulation.get_topology().set_default_link_options(
+      {.bytes_per_second = 512 * kKiB, .window_size = 64 * kKiB});
+  const std::vector<ByteRange> ranges(16, {0, kMiB});
+  const auto read_range = [&](ByteRange range) -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(co_await first.group->get_disk(0).read(range, wire::TRAFFIC_CLASS_GUEST));
+    co_return {};
+  };
+  std::vector<Task<Result<>>> reads;
+  std::ranges::transform(ranges, std::back_inserter(reads), read_range);
+
+  // One link alone carries the replies in 32 s.
+  EXPECT_OK(first.run(run_all(std::move(reads)), 35s));
+}
+
 TEST_F(LogReplicationTest, NeverReadsFromLaggingReplica) {
   partition_servers(first, {2});
   ASSERT_OK(first.write_block(0, 2));
