@@ -49,6 +49,22 @@ def test_audit_finds_lost_writes_without_final_flush(tmp_path):
     assert run_without_guard(scenario, "final_flush")["violation_count"] > 0
 
 
+def test_checker_finds_stale_reads_without_revalidation(tmp_path):
+    scenario = write_small_scenario(tmp_path, """
+        [[vm]]
+        name = "rewriter"
+        working_set = "1MiB"
+        rate = 1000
+        precopy_duration = "300ms"
+        [[move]]
+        migrate = ["rewriter"]
+        delay = "200ms"
+        repeat = 5
+        """)
+    counts = run_without_guard(scenario, "revalidation")["violation_counts"]
+    assert counts.get("stale_read", 0) + counts.get("lost_acknowledged_write", 0) > 0
+
+
 def test_fault_that_never_fires_fails_run(tmp_path):
     scenario = write_small_scenario(tmp_path, """
         precopy_duration = "1h"

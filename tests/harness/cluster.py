@@ -12,6 +12,8 @@ from harness.polling import wait_until
 from harness.programs import Cli, get_program_path, run_program
 
 LOG_TAIL_LINE_COUNT = 25
+# With these limits, an overloaded machine delays a handoff but does not abort or refuse it.
+LONG_HANDOFF_LIMITS = ("--pause-deadline", "60s", "--converge-timeout", "2m")
 
 
 class Cluster(Cli):
@@ -43,6 +45,13 @@ class Cluster(Cli):
         """Returns the nodes of `cluster status` by name."""
         return {node["name"]: node for node in self.run_json("cluster", "status")["nodes"]}
 
+    def find_leader(self, role):
+        def list_leaders():
+            nodes = self.get_nodes().values()
+            return [node["name"] for node in nodes if node["role"] == role and node["is_leader"]]
+
+        return wait_until(list_leaders, f"role {role} has a leader")[0]
+
     def signal_nodes(self, signal_number, *names):
         """Returns the PIDs."""
         nodes = self.get_nodes()
@@ -71,6 +80,34 @@ class Cluster(Cli):
     def attach_new_disk(self, name, host="host-0", size="64M", base=None):
         self.run_json("disk", "create", name, "--size", size, *(["--base", base] if base else []))
         return self.run_json("disk", "attach", name, "--host", host)
+
+    def attach_incoming(self, name, host):
+        return self.run_json("disk", "attach", name, "--host", host, "--incoming")
+
+    def transfer_disk(self, name, host):
+        return self.run_json("disk", "transfer", name, "--to", host, *LONG_HANDOFF_LIMITS)
+
+    def import_image(self, name, contents):
+        path = self.directory / "import.raw"
+        path.write_bytes(contents)
+        self.run_json("image", "import", name, path, "--format", "raw")
+        path.unlink()
+
+    def get_host_stats(self, name):
+        return self.run_json("host", "stats", name)
+
+    def sum_storage_field(self, key):
+        """Returns the sum of a field of `storage list`, from the servers' periodic reports."""
+        return sum(server[key] for server in self.run_json("storage", "list")["servers"])
+
+    def wait_until_replicas_match(self):
+        """Waits until every log has three current replicas with the same bytes. Stop the writers first."""
+        def is_healthy():
+            health = self.run_json("cluster", "status").get("replica_health")
+            return health and not any(count for key, count in health.items() if key != "log_count")
+
+        wait_until(is_healthy, "every replica is healthy")
+        assert self.wait_for_success("storage", "verify")["log_count"] > 0
 
     def create_workload_vm(self, name, host="host-0", disk_count=1, **settings):
         """Also creates the disks <name>-0 and so on. `settings` are those of --workload."""

@@ -1,9 +1,12 @@
 """Runs the programs in HANDOFF_BUILD_DIR, which defaults to build/."""
 
+import contextlib
 import json
 import os
 import subprocess
 from pathlib import Path
+
+from harness.polling import wait_until
 
 BUILD_DIRECTORY = Path(os.environ.get("HANDOFF_BUILD_DIR", Path(__file__).parents[2] / "build")).resolve()
 COMMAND_TIMEOUT_SECONDS = 300
@@ -48,6 +51,19 @@ class Cli:
         message = json.loads(result.stdout)["error"]["message"]
         assert message in result.stderr
         return message
+
+    def wait_for_success(self, *arguments):
+        """Repeats a command until it succeeds, and returns its document."""
+        documents = []
+
+        def run_command():
+            documents[:] = [self.run_json(*arguments, exit_code=None)]
+            return "error" not in documents[0]
+
+        with contextlib.suppress(AssertionError):
+            wait_until(run_command, "the command succeeds")
+        assert "error" not in documents[0], f"{arguments} keeps failing: {documents[0]}"
+        return documents[0]
 
     def start_process(self, *arguments, stderr=subprocess.PIPE):
         return subprocess.Popen([str(argument) for argument in [*self.command, *arguments]],

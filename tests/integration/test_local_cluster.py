@@ -169,15 +169,11 @@ def test_concurrent_starts_share_no_port_and_start_each_node_once(make_cluster):
 
 
 def test_commands_follow_the_leader_through_a_freeze_and_a_crash(make_cluster):
-    def find_leader(role):
-        nodes = cluster.get_nodes()
-        return next(name for name, node in nodes.items() if node["role"] == role and node["is_leader"])
-
     cluster = make_cluster().start("--etcd", 3, "--controllers", 3)
     cluster.config_path.write_text(cluster.config_path.read_text().replace('"10s"', '"2m"'))
-    cluster.signal_nodes(signal.SIGSTOP, find_leader("controller"))
+    cluster.signal_nodes(signal.SIGSTOP, cluster.find_leader("controller"))
     cluster.run_json("disk", "create", "first", "--size", "1M")
-    cluster.kill_nodes(find_leader("controller"), find_leader("etcd"))
+    cluster.kill_nodes(cluster.find_leader("controller"), cluster.find_leader("etcd"))
     cluster.run_json("disk", "create", "second", "--size", "1M")
     assert [disk["name"] for disk in cluster.run_json("disk", "list")["disks"]] == ["first", "second"]
 

@@ -4,13 +4,9 @@ from harness.nbd_client import connect_to_export
 from harness.polling import wait_until
 
 
-def wait_for_success(cluster, *arguments):
-    wait_until(lambda: "error" not in cluster.run_json(*arguments, exit_code=None), f"{arguments} succeeds")
-
-
 def test_check_reboot_requires_a_remaining_quorum(cluster):
     cluster.attach_new_disk("data")
-    wait_for_success(cluster, "storage", "check-reboot", "storage-0")
+    cluster.wait_for_success("storage", "check-reboot", "storage-0")
     check = cluster.run_json("storage", "check-reboot", "storage-0", "storage-1", exit_code=1)
     assert not check["is_safe"] and check["reasons"]
     assert "storage-9" in cluster.expect_error("storage", "check-reboot", "storage-9")
@@ -26,12 +22,12 @@ def test_a_decommissioned_server_is_emptied_and_can_be_deleted(cluster):
     assert cluster.run_json("storage", "decommission", "storage-0")["is_decommissioning"]
     wait_until(lambda: cluster.run_json("storage", "show", "storage-0")["replica_count"] == 0, "it is empty")
     cluster.kill_nodes("storage-0")
-    wait_for_success(cluster, "storage", "delete", "storage-0")
+    cluster.wait_for_success("storage", "delete", "storage-0")
     servers = cluster.run_json("storage", "list")["servers"]
     assert [server["name"] for server in servers] == ["storage-1", "storage-2", "storage-3"]
 
     cluster.run_json("disk", "detach", "data")
-    wait_for_success(cluster, "storage", "verify", "--disk", "data")
+    cluster.wait_for_success("storage", "verify", "--disk", "data")
     attachment = cluster.run_json("disk", "attach", "data", "--host", "host-1")
     assert connect_to_export(attachment).pread(len(contents), 0) == contents
 

@@ -1,0 +1,117 @@
+"""Frozen, crashed and restarted hosts, and handoffs that keep failing."""
+
+import os
+import re
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import nbd
+import pytest
+
+from harness.cluster import LONG_HANDOFF_LIMITS
+from harness.nbd_client import connect_to_export, wait_for_reply, write_flushed_data
+from harness.polling import wait_until
+
+STORAGE_NAMES = ("storage-0", "storage-1", "storage-2")
+
+
+def test_a_former_owner_that_cannot_learn_of_the_takeover_serves_no_cache_hit(cluster):
+    stale_export = connect_to_export(cluster.attach_new_disk("data"))
+    write_flushed_data(stale_export, 8192)
+    stale_export.pwrite(b"\7" * 4096, 0)
+    [stale_pid] = cluster.signal_nodes(signal.SIGSTOP, "host-0")
+    takeover = cluster.run_json("disk", "attach", "data", "--host", "host-1", "--takeover")
+    expected = write_flushed_data(connect_to_export(takeover), 8192)
+
+    # With storage and the controller frozen, only the expiry of its lease stops host-0.
+    frozen_pids = cluster.signal_nodes(signal.SIGSTOP, "controller-0", *STORAGE_NAMES)
+    cookie = stale_export.aio_pread(nbd.Buffer(8192), 0)
+    os.kill(stale_pid, signal.SIGCONT)
+    stale_export.poll(2000)
+    for pid in frozen_pids:
+        os.kill(pid, signal.SIGCONT)
+    with pytest.raises(nbd.Error):
+        wait_for_reply(stale_export, cookie)
+
+    wait_until(lambda: cluster.wait_for_success("host", "stats", "host-0")["dirty_bytes"] == 0,
+               "host-0 has discarded its dirty data")
+    cluster.wait_for_success("disk", "detach", "data")
+    export = connect_to_export(cluster.wait_for_success("disk", "attach", "data", "--host", "host-0"))
+    assert export.pread(8192, 0) == expected
+
+
+def test_a_crashed_host_refuses_its_old_export_even_after_an_earlier_clean_stop(cluster):
+    attachment = cluster.attach_new_disk("data")
+    connect_to_export(attachment).pwrite(b"\1" * 512, 0)
+    cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+    cluster.start()
+    connect_to_export(attachment).pwrite(b"\2" * 512, 512)
+    cluster.kill_nodes("host-0")
+    cluster.start()
+    with pytest.raises(nbd.Error):
+        connect_to_export(attachment)
+
+    export = connect_to_export(cluster.run_json("disk", "attach", "data", "--host", "host-0"))
+    assert export.pread(512, 0) == b"\1" * 512
+    with pytest.raises(nbd.Error):
+        connect_to_export(attachment)
+
+
+def test_a_restarted_host_refuses_its_old_export_if_another_owner_intervened(cluster):
+    attachment = cluster.attach_new_disk("data")
+    cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+    takeover = cluster.run_json("disk", "attach", "data", "--host", "host-1", "--takeover")
+    write_flushed_data(connect_to_export(takeover), 512)
+    cluster.run_json("disk", "detach", "data")
+    cluster.start()
+    with pytest.raises(nbd.Error):
+        connect_to_export(attachment).pread(512, 0)
+
+
+def test_the_vm_of_a_frozen_host_restarts_elsewhere_and_never_runs_twice(cluster):
+    cluster.create_workload_vm("web", disk_count=3, requests_per_second=300, flush_interval="100ms")
+    cluster.wait_for_requests("web", 100)
+    cluster.signal_nodes(signal.SIGSTOP, "host-0")
+    wait_until(lambda: cluster.run_json("vm", "show", "web")["restart_count"], "the VM has restarted")
+    cluster.signal_nodes(signal.SIGCONT, "host-0")
+    wait_until(lambda: cluster.wait_for_success("host", "stats", "host-0")["cached_bytes"] == 0,
+               "host-0 has discarded its copy")
+    cluster.wait_for_requests("web", 300)
+    cluster.run_json("vm", "stop", "web")
+    assert cluster.check_history()["boot_count"] >= 2
+
+
+def get_resource_usage(pid):
+    """Returns the anonymous resident memory in KiB and the descriptor count."""
+    status = Path(f"/proc/{pid}/status").read_text()
+    return int(re.search(r"RssAnon:\s+(\d+)", status)[1]), len(os.listdir(f"/proc/{pid}/fd"))
+
+
+def test_memory_and_descriptors_stay_constant_over_1000_failed_migrations(make_cluster):
+    def fail_migration(name):
+        # The destination is prepared, and then no pause fits the deadline.
+        arguments = ["vm", "migrate", name, "--pause-deadline", "1us", "--converge-timeout", "1ms"]
+        assert cluster.run_json(*arguments, exit_code=1)["outcome"] in ("refused", "aborted")
+
+    def fail_migrations(count):
+        with ThreadPoolExecutor(len(names)) as executor:
+            for _ in range(count // len(names)):
+                list(executor.map(fail_migration, names))
+
+    cluster = make_cluster().start()
+    names = [f"vm-{index}" for index in range(5)]
+    for name in names:
+        cluster.create_workload_vm(name, disk_count=2, working_set="64K", initial_dirty="64K")
+    fail_migrations(100)
+    pids = cluster.list_pids() - {cluster.get_nodes()["etcd-0"]["pid"]}
+    initial_usage = {pid: get_resource_usage(pid) for pid in pids}
+    fail_migrations(1000)
+    for pid, (initial_memory_kib, initial_descriptor_count) in initial_usage.items():
+        memory_kib, descriptor_count = get_resource_usage(pid)
+        assert memory_kib < initial_memory_kib + 4096 and descriptor_count < initial_descriptor_count + 16
+
+    cluster.run_json("host", "drain", "host-0", *LONG_HANDOFF_LIMITS)
+    for name in names:
+        cluster.run_json("vm", "stop", name)
+    assert cluster.check_history()["boot_count"] == len(names)

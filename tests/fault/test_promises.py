@@ -1,0 +1,86 @@
+"""P1-P4 under random commands and faults. docs/fault-model.md describes how to run this test for longer."""
+
+import multiprocessing
+import os
+import random
+import time
+
+import pytest
+
+from harness.polling import wait_until
+from promise_check.client import generate_base_image
+from promise_check.disk_operator import HOSTS, DiskOperator
+from promise_check.faults import FaultInjector
+from promise_check.model import BASE_VERSION, ExportHistory, Request, find_violations
+
+SEEDS = [int(seed) for seed in os.environ.get("HANDOFF_PROMISE_SEEDS", "1").split()]
+DURATION_SECONDS = float(os.environ.get("HANDOFF_PROMISE_SECONDS", 30))
+DISK_COUNT = 4
+
+
+def start_random_cluster(cluster, generator, **run_options):
+    arguments = ["--hosts", len(HOSTS), "--storage", generator.choice([3, 4, 5]),
+                 "--controller-option", f"storage-down-timeout={generator.choice(['2s', '10m'])}"]
+    for host in HOSTS:
+        arguments += ["--node-option", f"{host}:cache-size={generator.choice(['1M', '4M', '64M'])}",
+                      "--node-option", f"{host}:max-dirty-age={generator.choice(['20ms', '30s', '30s'])}"]
+    cluster.start(*arguments, **run_options).import_image("base", generate_base_image())
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_promises_hold_under_random_commands_and_faults(make_cluster, seed):
+    generator = random.Random(seed)
+    cluster = make_cluster()
+    start_random_cluster(cluster, generator)
+    # Each disk has a process, because its clients saturate one interpreter.
+    with multiprocessing.Manager() as manager, multiprocessing.Pool(DISK_COUNT) as pool:
+        faults = FaultInjector(cluster, generator, manager.dict())
+        faults_ended = manager.Event()
+        operators = [DiskOperator(cluster, f"disk-{index}", random.Random(generator.random()),
+                                  faults.recovery_times) for index in range(DISK_COUNT)]
+        results = [pool.apply_async(operator.run_until, [faults_ended]) for operator in operators]
+        faults.run_until(time.monotonic() + DURATION_SECONDS)
+        faults_ended.set()
+        violations, counts = zip(*(result.get(timeout=600 + DURATION_SECONDS) for result in results))
+
+    print(f"seed={seed}", *(f"{kind}={count}" for kind, count in sorted(sum(counts, faults.counts).items())))
+    assert not any(violations), "\n".join(map(str, sum(violations, [])[:20]))
+    faults.get_running_nodes()
+    cluster.wait_until_replicas_match()
+
+
+@pytest.mark.parametrize("guard", ["revalidation", "final_flush"])
+def test_the_check_fails_without_a_guard(make_cluster, request, guard):
+    cluster = make_cluster(program_directory="test-bin")
+    start_random_cluster(cluster, random.Random(1), environment={"HANDOFF_REMOVED_GUARD": guard})
+    operator = DiskOperator(cluster, "disk", random.Random(1), {})
+    request.addfinalizer(operator.stop_clients)
+
+    def has_wrong_read_after_step():
+        operator.run_step()
+        return "wrong_read" in dict(find_violations(operator.list_complete_histories()))
+
+    wait_until(has_wrong_read_after_step, "the model reports a wrong read")
+
+
+def make_history(*steps, is_released=False):
+    """A step is (start time, operation, version of sector 0)."""
+    requests = [Request(operation, 0, (version,), start, start + 1.5) for start, operation, version in steps]
+    return ExportHistory("host", "uri", 0, is_released, requests)
+
+
+@pytest.mark.parametrize("first, second, expected_kinds", [
+    pytest.param(make_history((0, "write", 1)), [(4, "read", BASE_VERSION)], [], id="unflushed_write"),
+    pytest.param(make_history((0, "write", 1), (1, "flush", 0)), [(4, "read", BASE_VERSION)], [],
+                 id="flush_concurrent_with_write"),
+    pytest.param(make_history((0, "write", 1), (2, "flush", 0)), [(4, "read", BASE_VERSION)], ["wrong_read"],
+                 id="lost_flushed_write"),
+    pytest.param(make_history((0, "write", 1), is_released=True), [(4, "read", BASE_VERSION)], ["wrong_read"],
+                 id="write_lost_in_handoff"),
+    pytest.param(make_history((0, "write", 1)), [(4, "read", BASE_VERSION), (6, "read", 1)], ["wrong_read"],
+                 id="stale_epoch_write"),
+    pytest.param(make_history((6, "read", BASE_VERSION)), [(4, "write", 1)], ["two_owners"],
+                 id="cache_hit_of_former_owner"),
+])
+def test_the_model_judges_known_histories(first, second, expected_kinds):
+    assert [kind for kind, _ in find_violations([first, make_history(*second)])] == expected_kinds

@@ -1,0 +1,97 @@
+"""Storage servers that lose or damage their data are repaired without an operator."""
+
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+
+from harness.nbd_client import connect_to_export, write_flushed_data
+from harness.polling import wait_until
+
+MIB = 1 << 20
+
+
+def get_data_directory(cluster, name):
+    return Path(cluster.get_nodes()[name]["data_dir"])
+
+
+def read_without_cache(cluster, byte_count):
+    cluster.run_json("disk", "detach", "data")
+    attachment = cluster.run_json("disk", "attach", "data", "--host", "host-1")
+    return connect_to_export(attachment).pread(byte_count, 0)
+
+
+@pytest.mark.parametrize("damage", ["wipe", "rollback"])
+def test_a_server_that_lost_a_flushed_write_is_rebuilt_from_the_only_copy(cluster, scratch_directory, damage):
+    export = connect_to_export(cluster.attach_new_disk("data"))
+    write_flushed_data(export, MIB)
+    old_id = cluster.run_json("storage", "show", "storage-0")["server_id"]
+    data_directory = get_data_directory(cluster, "storage-0")
+    cluster.kill_nodes("storage-0", signal_number=signal.SIGTERM)
+    shutil.copytree(data_directory, scratch_directory / "backup")
+    cluster.start()
+
+    # Only storage-0 and storage-1 store this write. The host, which is a witness and could resend it, dies.
+    cluster.kill_nodes("storage-2")
+    expected = write_flushed_data(export, MIB)
+    wait_until(lambda: cluster.run_json("storage", "show", "storage-0")["appended_bytes"] >= MIB,
+               "the controller is a witness of the write")
+    cluster.kill_nodes("host-0", "storage-0")
+    shutil.rmtree(data_directory)
+    if damage == "rollback":
+        shutil.copytree(scratch_directory / "backup", data_directory)
+    cluster.signal_nodes(signal.SIGSTOP, "storage-1")
+    cluster.start()
+    takeover = ["disk", "attach", "data", "--host", "host-1", "--takeover"]
+    cluster.expect_error(*takeover)
+
+    cluster.signal_nodes(signal.SIGCONT, "storage-1")
+    assert connect_to_export(cluster.wait_for_success(*takeover)).pread(MIB, 0) == expected
+    cluster.wait_until_replicas_match()
+    assert cluster.run_json("storage", "show", "storage-0")["server_id"] != old_id
+    cluster.kill_nodes("storage-1")
+    assert read_without_cache(cluster, MIB) == expected
+
+
+def test_data_and_images_survive_the_successive_loss_of_every_original_server(make_cluster):
+    cluster = make_cluster().start("--controller-option", "storage-down-timeout=2s")
+    image = b"\7" * 2 * MIB
+    cluster.import_image("base", image)
+    export = connect_to_export(cluster.attach_new_disk("data", base="base"))
+    cluster.start("--storage", 6)
+    contents = b""
+    for name in ("storage-0", "storage-1", "storage-2"):
+        cluster.kill_nodes(name)
+        contents += write_flushed_data(export, 65536, offset=len(contents))
+        wait_until(lambda: cluster.run_json("storage", "show", name)["replica_count"] == 0,
+                   f"the replicas of {name} are replaced")
+        cluster.wait_until_replicas_match()
+    expected = contents + image[len(contents):]
+    assert export.pread(2 * MIB, 0) == expected
+    assert read_without_cache(cluster, 2 * MIB) == expected
+
+
+def corrupt_block(data_directory, block):
+    """Inverts one byte in each copy of `block` in a server's data log."""
+    copy_count = 0
+    for path in data_directory.rglob("*.segment"):
+        if (offset := path.read_bytes().find(block)) >= 0:
+            with path.open("r+b") as segment:
+                segment.seek(offset)
+                segment.write(bytes([block[0] ^ 0xFF]))
+            copy_count += 1
+    assert copy_count > 0
+
+
+def test_corrupt_bytes_are_served_and_repaired_from_a_peer(cluster):
+    expected = write_flushed_data(connect_to_export(cluster.attach_new_disk("data")), 256 << 10)
+    cluster.run_json("disk", "detach", "data")
+    cluster.wait_until_replicas_match()
+    # Each server has a different corrupt block, so no single replica can serve the whole range.
+    for index in range(3):
+        corrupt_block(get_data_directory(cluster, f"storage-{index}"), expected[index << 16:][:4096])
+
+    assert read_without_cache(cluster, len(expected)) == expected
+    wait_until(lambda: cluster.sum_storage_field("repaired_range_count"), "a corrupt range is repaired")
+    cluster.wait_until_replicas_match()
