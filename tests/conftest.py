@@ -9,6 +9,8 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from harness.cluster import Cluster  # noqa: E402
+from harness.deployment import Deployment  # noqa: E402
+from harness.programs import BUILD_DIRECTORY, run_program  # noqa: E402
 
 
 @pytest.hookimpl(hookwrapper=True)
@@ -48,3 +50,23 @@ def scratch_directory(tmp_path):
     directory.mkdir()
     yield directory
     shutil.rmtree(directory)
+
+
+@pytest.fixture(scope="session")
+def installed_prefix(tmp_path_factory):
+    """The result of `cmake --install`."""
+    prefix = tmp_path_factory.mktemp("prefix")
+    run_program("cmake", "--install", BUILD_DIRECTORY, "--prefix", prefix)
+    yield prefix
+    shutil.rmtree(prefix)
+
+
+@pytest.fixture
+def deployment(request, installed_prefix, tmp_path):
+    """A running cluster of the installed programs, configured by the commands of the deployment guide."""
+    cluster = Deployment(installed_prefix, tmp_path)
+    request.node.clusters = [cluster]
+    request.addfinalizer(cluster.destroy)
+    cluster.create_configs()
+    cluster.start()
+    return cluster

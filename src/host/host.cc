@@ -185,13 +185,8 @@ Task<Result<>> Host::send_report() {
 }
 
 Task<> Host::send_periodic_reports() {
-  bool was_failing = false;
   while (true) {
     const Result<> sent = co_await send_report();
-    if (!sent && !was_failing) {
-      log_warning("no controller accepts reports: error={:?}", sent.error().message);
-    }
-    was_failing = !sent;
     co_await sleep_for(sent ? wire::kReportInterval : kReportRetryInterval);
   }
 }

@@ -162,6 +162,9 @@ Task<> HostedGroup::run_open(Task<Result<>> open) {
 Task<> HostedGroup::run_incoming() {
   ownership_watch_.spawn(watch_ownership());
   const Result<> result = co_await incoming_->run();
+  log_info("incoming migration ended: migration_id={} group_id={} epoch={} error={:?}",
+           incoming_->get_id().migration_id(), group_id_, attachment_.get_ownership().get_epoch(),
+           result ? "" : result.error().message);
   incoming_.reset();
   if (result) {
     co_return co_await serve_as_owner();

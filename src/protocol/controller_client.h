@@ -3,11 +3,12 @@
 #include <string>
 #include <vector>
 
+#include "common/log.h"
 #include "rpc/client_pool.h"
 
 namespace handoff::wire {
 
-// Calls whichever controller is the leader.
+// Calls whichever controller is the leader. Logs a failure unless the previous call failed in the same way.
 class ControllerClient {
  public:
   ControllerClient(Runtime& runtime, std::vector<std::string> addresses)
@@ -22,6 +23,7 @@ class ControllerClient {
       rpc::Client& client = clients_.get_client({addresses_[leader_index_], 0, {Role::kController, ""}});
       auto reply = co_await client.call(method, request, timeout);
       if (reply) {
+        last_error_code_.reset();
         co_return std::move(reply->message);
       }
       error = std::move(reply.error());
@@ -30,6 +32,9 @@ class ControllerClient {
       }
       leader_index_ = (leader_index_ + 1) % addresses_.size();
     }
+    if (std::exchange(last_error_code_, error.code) != error.code) {
+      log_warning("no controller accepts reports: error={:?}", error.message);
+    }
     co_return Failure(std::move(error));
   }
 
@@ -37,6 +42,7 @@ class ControllerClient {
   rpc::ClientPool clients_;
   std::vector<std::string> addresses_;
   size_t leader_index_ = 0;
+  std::optional<ErrorCode> last_error_code_;
 };
 
 }  // namespace handoff::wire

@@ -63,8 +63,8 @@ void add_activity(const Activity& activity, Page& page) {
                       attempt.outcome, attempt.reason});
     }
   }
-  page.add_figure("Migrations completed", fmt::format("{} of {}", activity.migrations.size() - rows.size(),
-                                                      activity.migrations.size()));
+  page.add_figure("Migrations done", fmt::format("{} of {}", activity.migrations.size() - rows.size(),
+                                                 activity.migrations.size()));
   std::vector<double> pauses = activity.pauses_seconds;
   std::ranges::sort(pauses);
   if (!pauses.empty()) {

@@ -19,7 +19,6 @@ constexpr double kBottom = 200;
 constexpr double kAxisHeight = 26;
 constexpr double kLaneGap = 6;
 constexpr double kMinLaneHeight = 14;
-constexpr double kMinRowHeight = 4;
 constexpr double kMinSpanWidth = 1.5;
 constexpr size_t kMaxLaneLabelLength = 15;
 constexpr size_t kBinCount = 50;
@@ -109,7 +108,8 @@ Markup draw_chart(const std::map<std::string, Color>& legend, const Axis& time_a
 Markup describe_missing_data() { return Markup().append(R"(<p class="note">Nothing was recorded.</p>)"); }
 
 // Returns the lane's height. Precondition: `spans` is sorted by start time.
-double draw_lane(const std::vector<Span>& spans, const Axis& axis, double top, Markup& plot) {
+double draw_lane(const std::vector<Span>& spans, const Axis& axis, double top, double min_row_height,
+                 Markup& plot) {
   std::vector<double> row_end_times;
   std::vector<size_t> row_indexes;
   for (const Span& span : spans) {
@@ -118,7 +118,7 @@ double draw_lane(const std::vector<Span>& spans, const Axis& axis, double top, M
     row_indexes.push_back(row - row_end_times.begin());
     (row == row_end_times.end() ? row_end_times.emplace_back() : *row) = span.range.end_seconds;
   }
-  const double height = std::max(kMinLaneHeight, kMinRowHeight * row_end_times.size());
+  const double height = std::max(kMinLaneHeight, min_row_height * row_end_times.size());
   const double row_height = height / row_end_times.size();
   const std::string& name = spans.front().lane;
   // The end of a host name is its distinctive part.
@@ -132,7 +132,7 @@ double draw_lane(const std::vector<Span>& spans, const Axis& axis, double top, M
     plot.append(
         R"(<rect class="color-{}" x="{:.1f}" y="{:.1f}" width="{:.1f}" height="{:.1f}"><title>{}</title></rect>)",
         static_cast<int>(span.color), left, top + (row_indexes[index] * row_height),
-        std::max(kMinSpanWidth, axis.get_position(span.range.end_seconds) - left - 0.5), row_height - 1,
+        std::max(kMinSpanWidth, axis.get_position(span.range.end_seconds) - left - 1), row_height - 1,
         span.tooltip);
   }
   return height;
@@ -174,9 +174,10 @@ Markup draw_timeline(std::vector<Span> spans, TimeRange range) {
   }
   const Axis axis = make_time_axis(range);
   Markup plot;
+  const double min_row_height = std::clamp(40.0 / lanes.size(), 3.0, 9.0);
   double bottom = kTop + kLaneGap;
   for (const auto& [name, lane_spans] : lanes) {
-    bottom += draw_lane(lane_spans, axis, bottom, plot) + kLaneGap;
+    bottom += draw_lane(lane_spans, axis, bottom, min_row_height, plot) + kLaneGap;
   }
   return draw_chart(legend, axis, bottom, plot);
 }

@@ -2,6 +2,7 @@ import random
 
 from harness.nbd_client import connect_to_export
 from harness.polling import wait_until
+from harness.verified_load import run_verified_load
 
 
 def test_check_reboot_requires_a_remaining_quorum(cluster):
@@ -41,3 +42,19 @@ def test_rebalance_fills_a_new_server_unless_it_is_decommissioning(cluster):
     assert not cluster.run_json("storage", "recommission", "storage-3")["is_decommissioning"]
     assert cluster.run_json("storage", "rebalance")["move_count"] > 0
     wait_until(lambda: cluster.run_json("storage", "show", "storage-3")["replica_count"], "it has replicas")
+
+
+def test_a_server_is_added_and_another_is_removed_under_verified_load(cluster):
+    def get_replica_count(name):
+        return cluster.run_json("storage", "show", name)["replica_count"]
+
+    with run_verified_load(cluster, ["host-0", "host-1"] * 2):
+        cluster.start("--storage", 4)
+        assert cluster.run_json("storage", "rebalance")["move_count"] > 0
+        wait_until(lambda: get_replica_count("storage-3") > 0, "storage-3 has replicas")
+        cluster.run_json("storage", "decommission", "storage-0")
+        cluster.run_json("host", "drain", "host-0", "--pause-deadline", "10s")
+        wait_until(lambda: get_replica_count("storage-0") == 0, "storage-0 is empty")
+        cluster.kill_nodes("storage-0")
+        cluster.wait_for_success("storage", "check-reboot", "storage-1")
+    cluster.wait_for_success("storage", "verify")
