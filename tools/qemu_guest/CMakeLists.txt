@@ -2,7 +2,8 @@
 add_executable(handoff-verifier main.cc block_file.cc verifier.cc)
 target_include_directories(handoff-verifier PRIVATE ${PROJECT_SOURCE_DIR})
 target_compile_options(handoff-verifier PRIVATE -O2 -fno-sanitize=all)
-target_link_options(handoff-verifier PRIVATE -static -s -fno-sanitize=all)
+# Replaces the inherited options, which name a shared library.
+set_property(TARGET handoff-verifier PROPERTY LINK_OPTIONS -fuse-ld=lld -static -s)
 set_target_properties(handoff-verifier PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 add_dependencies(programs handoff-verifier)
 install(TARGETS handoff-verifier)
