@@ -71,6 +71,18 @@ def test_destination_host_fails_in_each_phase(guest, signal_number):
         cluster.start()
 
 
+@pytest.mark.parametrize("phase", ["memory copy", "commit"])
+@pytest.mark.parametrize("target", ["qemu", "host"])
+def test_a_crash_of_the_source_reboots_the_guest_with_its_flushed_writes(guest, target, phase):
+    synced_version = guest.wait_for_progress()["synced_version"]
+    pids = {"qemu": guest.find_process("host-0").pid, "host": guest.cluster.get_nodes()["host-0"]["pid"]}
+    enter_phase(guest, phase, "5m")
+    os.kill(pids[target], signal.SIGKILL)
+    assert guest.wait_for_boot()["recovered_version"] >= synced_version
+    guest.assert_runs_only_on(guest.get_vm()["host"])
+    guest.cluster.start()
+
+
 def test_qemu_resumes_by_itself_inside_the_pause(guest):
     source = guest.find_process("host-0")
     migration_id = guest.hold_migration("host-1", "release", SHORT_HOLD)

@@ -13,16 +13,20 @@ verifier=$(dirname "$script")/handoff-verifier
 version=$(cat "$script" "$verifier" | sha256sum | cut -c 1-16)
 output_directory=${1:-${XDG_CACHE_HOME:-$HOME/.cache}/handoff/guest-$version}
 
+# "$@" are options for APT.
 download_kernel() {
   local package
-  package=$(apt-cache depends linux-image-cloud-amd64 | grep -om 1 'linux-image-[0-9].*') && apt-get download -qq "$package"
+  package=$(apt-cache "$@" depends linux-image-cloud-amd64 | grep -o 'linux-image-[0-9].*') &&
+    apt-get "$@" download -qq "$package"
 }
 
 extract_kernel() {
-  if ! download_kernel 2>download.log; then
-    cat download.log
-    echo "Cannot download the kernel of linux-image-cloud-amd64. Run 'apt-get update' and try again."
-    exit 1
+  # The system's package lists may be missing or outdated, and only root can update them.
+  if ! download_kernel 2>/dev/null; then
+    local options=(-o "Dir::State::Lists=$PWD/lists" -o "Dir::Cache=$PWD/cache")
+    mkdir -p lists/partial cache
+    apt-get "${options[@]}" update -qq
+    download_kernel "${options[@]}"
   fi
   local module patterns=('./boot/vmlinuz-*')
   for module in "${MODULES[@]}"; do patterns+=("*/$module.ko"); done
