@@ -15,7 +15,7 @@ constexpr Duration kRequestTimeout = 5s;
 // The window follows the round-trip time. Queued bytes delay the switchover requests that share the link, and
 // they lengthen the pause, because the hypervisor counts them as sent.
 constexpr Duration kTargetQueueDelay = 2ms;
-constexpr size_t kMinWindowSize = 512 * kKiB;
+constexpr size_t kMinWindowSize = 128 * kKiB;
 constexpr size_t kMaxWindowSize = 16 * kMiB;
 
 class MemorySender final : public Stream {
@@ -37,12 +37,17 @@ class MemorySender final : public Stream {
 
   // Returns before the destination has the bytes. A later call reports a failure.
   Task<Result<>> write_all(BufferList buffers) override {
-    CO_RETURN_IF_ERROR(status_);
-    const size_t size = get_total_size(buffers);
-    requests_.spawn(send_chunk(std::exchange(write_offset_, write_offset_ + size), std::move(buffers)));
-    in_flight_bytes_ += size;
-    while (status_ && in_flight_bytes_ >= window_size_) {
-      co_await window_opened_.wait();
+    for (Buffer& buffer : buffers) {
+      while (status_ && !buffer.empty()) {
+        const size_t size = std::min(buffer.size(), window_size_ / 2);
+        requests_.spawn(
+            send_chunk(std::exchange(write_offset_, write_offset_ + size), buffer.slice(0, size)));
+        buffer = buffer.slice(size, buffer.size() - size);
+        in_flight_bytes_ += size;
+        while (status_ && in_flight_bytes_ >= window_size_) {
+          co_await window_opened_.wait();
+        }
+      }
     }
     co_return status_;
   }
@@ -50,20 +55,19 @@ class MemorySender final : public Stream {
   void close() override { fail_stream({ErrorCode::kUnavailable, "the memory stream is closed"}); }
 
  private:
-  Task<> send_chunk(uint64_t offset, BufferList payload) {
+  Task<> send_chunk(uint64_t offset, Buffer chunk) {
     wire::WriteMemoryStreamRequest request;
     *request.mutable_id() = id_;
     request.set_offset(offset);
-    request.set_payload_crc32c(compute_crc32c(payload));
-    const size_t size = get_total_size(payload);
+    request.set_payload_crc32c(compute_crc32c(chunk.as_span()));
     const TimePoint start_time = get_time();
     const auto reply = co_await client_.call(wire::kWriteMemoryStream, std::move(request), kRequestTimeout,
-                                             std::move(payload));
+                                             BufferList(1, chunk));
     if (!reply) {
       co_return fail_stream(reply.error());
     }
-    in_flight_bytes_ -= size;
-    adjust_window(size, get_time() - start_time);
+    in_flight_bytes_ -= chunk.size();
+    adjust_window(chunk.size(), get_time() - start_time);
     window_opened_.notify_all();
   }
 

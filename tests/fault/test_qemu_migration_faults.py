@@ -76,7 +76,7 @@ def test_destination_host_fails_in_each_phase(guest, signal_number):
 def test_a_crash_of_the_source_reboots_the_guest_with_its_flushed_writes(guest, target, phase):
     synced_version = guest.wait_for_progress()["synced_version"]
     pids = {"qemu": guest.find_process("host-0").pid, "host": guest.cluster.get_nodes()["host-0"]["pid"]}
-    enter_phase(guest, phase, "5m")
+    enter_phase(guest, phase, SHORT_HOLD)
     os.kill(pids[target], signal.SIGKILL)
     assert guest.wait_for_boot()["recovered_version"] >= synced_version
     guest.assert_runs_only_on(guest.get_vm()["host"])
