@@ -28,8 +28,8 @@ Failure make_quorum_error(const wire::Membership& membership, const ReplicaRepli
 
 }  // namespace
 
-Task<Result<ReplicaReplies>> call_quorum(wire::Membership membership, ReplicaCall call,
-                                         Duration grace_period) {
+Task<Result<ReplicaReplies>> call_quorum(wire::Membership membership, ReplicaCall call, Duration grace_period,
+                                         bool (ReplicaReply::*is_counted)() const) {
   CO_RETURN_IF_ERROR(wire::validate_membership(membership));
   ReplicaReplies replies;
   for (wire::StorageServer& server : wire::list_servers(membership)) {
@@ -47,12 +47,12 @@ Task<Result<ReplicaReplies>> call_quorum(wire::Membership membership, ReplicaCal
   }
   TimePoint deadline = kNoDeadline;
   while (pending_count > 0 && co_await replied.wait_until(deadline)) {
-    if (has_reply_quorum(membership, replies, &ReplicaReply::is_ok)) {
+    if (has_reply_quorum(membership, replies, is_counted)) {
       deadline = std::min(deadline, get_time() + grace_period);
     }
   }
   scope.cancel_all();
-  if (!has_reply_quorum(membership, replies, &ReplicaReply::is_ok)) {
+  if (!has_reply_quorum(membership, replies, is_counted)) {
     co_return make_quorum_error(membership, replies);
   }
   co_return std::move(replies);

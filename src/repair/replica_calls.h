@@ -20,6 +20,9 @@ struct ReplicaReply {
 
   bool has_status(wire::LogStatus status) const { return response && response->status() == status; }
   bool is_ok() const { return has_status(wire::LOG_STATUS_OK); }
+  // A server ID never forgets a replica, so a member without one has never voted and may start empty.
+  bool is_missing() const { return has_status(wire::LOG_STATUS_UNKNOWN_LOG) && !response->has_state(); }
+  bool is_ok_or_missing() const { return is_ok() || is_missing(); }
   // Precondition: `response` has a value.
   wire::Position get_last_position() const { return wire::decode_position(response->state().last()); }
 };
@@ -27,10 +30,10 @@ struct ReplicaReply {
 using ReplicaReplies = std::vector<ReplicaReply>;
 using ReplicaCall = std::function<Task<Result<wire::LogResponse>>(const wire::StorageServer&)>;
 
-// Calls every server of `membership`, and returns once all have answered, or grace_period after a quorum has
-// answered OK. Fails, naming each server's error, without such a quorum.
-Task<Result<ReplicaReplies>> call_quorum(wire::Membership membership, ReplicaCall call,
-                                         Duration grace_period);
+// Calls every server of `membership`, and returns once all have answered, or grace_period after the replies
+// of a quorum satisfy is_counted. Fails, naming each server's error, without such a quorum.
+Task<Result<ReplicaReplies>> call_quorum(wire::Membership membership, ReplicaCall call, Duration grace_period,
+                                         bool (ReplicaReply::*is_counted)() const = &ReplicaReply::is_ok);
 
 // Converts every status but OK into an error.
 Result<> check_response(const wire::StorageServer& server, const Result<wire::LogResponse>& response);

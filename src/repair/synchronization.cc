@@ -24,8 +24,7 @@ Result<> check_layout_is_current(const wire::LogLayout& log, const ReplicaReplie
 // Returns whether the replica had to catch up.
 Task<Result<bool>> synchronize_replica(const ReplicaCaller& caller, const wire::Membership& membership,
                                        const ReplicaReplies& replies, ReplicaReply reply) {
-  // A server_id never forgets a replica, so a member without one has never voted and may start empty.
-  if (reply.has_status(wire::LOG_STATUS_UNKNOWN_LOG) && !reply.response->has_state()) {
+  if (reply.is_missing()) {
     reply.response = co_await caller.create_replica(reply.server, membership);
   }
   if (reply.is_ok() &&
@@ -54,7 +53,10 @@ Task<Result<SynchronizationReport>> synchronize_log(rpc::ClientPool& pool, wire:
                          log.membership().number());
   }
   const ReplicaCaller caller(pool, log.log_id());
-  CO_ASSIGN_OR_RETURN(const auto replies, co_await caller.probe_members(log.membership(), kGracePeriod));
+  // A log that was created on two members may have lost one of them before the third has a replica.
+  const auto probe_member = [&](const auto& server) { return caller.call(server, wire::kProbe); };
+  CO_ASSIGN_OR_RETURN(const auto replies, co_await call_quorum(log.membership(), probe_member, kGracePeriod,
+                                                               &ReplicaReply::is_ok_or_missing));
   CO_RETURN_IF_ERROR(check_layout_is_current(log, replies));
   SynchronizationReport report;
   for (const ReplicaReply& reply : replies) {
