@@ -183,11 +183,29 @@ class HedgedRead {
   TaskScope requests_;
 };
 
+// For a range that is corrupt on every replica, possibly in different blocks.
+Task<Result<VolumeContents>> read_halves(ReplicaSet& replicas, wire::ReadRequest request) {
+  const uint64_t end_offset = request.offset() + request.length();
+  request.set_length(align_down(request.length() / 2, kSectorSize));
+  CO_ASSIGN_OR_RETURN(VolumeContents contents, co_await read_log(replicas, request));
+  request.set_offset(request.offset() + request.length());
+  request.set_length(end_offset - request.offset());
+  CO_ASSIGN_OR_RETURN(const VolumeContents second_half, co_await read_log(replicas, request));
+  std::ranges::copy(second_half.extents, std::back_inserter(contents.extents));
+  contents.data = concatenate_buffers({contents.data, second_half.data});
+  co_return contents;
+}
+
 }  // namespace
 
 Task<Result<VolumeContents>> read_log(ReplicaSet& replicas, wire::ReadRequest request) {
-  HedgedRead read(replicas, std::move(request));
-  co_return co_await read.run_attempts();
+  HedgedRead read(replicas, request);
+  Result<VolumeContents> contents = co_await read.run_attempts();
+  if (!contents && contents.error().code == ErrorCode::kCorruption && !request.allocation_only() &&
+      request.length() > kSectorSize) {
+    co_return co_await read_halves(replicas, std::move(request));
+  }
+  co_return contents;
 }
 
 }  // namespace handoff::replication

@@ -77,6 +77,29 @@ ExtentData match_versions(std::span<const StoredExtent> local_extents, const Ext
   return matched;
 }
 
+// Returns the parts of `extent` that are in corrupt blocks, so that a peer needs to have only those intact.
+Task<std::vector<VersionedExtent>> find_corrupt_parts(Core& core, StoredExtent extent) {
+  std::vector<StoredExtent> parts;
+  for (uint64_t offset = extent.range.offset; offset < extent.range.end();
+       offset = parts.back().range.end()) {
+    const Address address = extent.address + (offset - extent.range.offset);
+    parts.push_back(extent.clip_to(offset, offset + kBlockSize - address % kBlockSize));
+  }
+  const std::vector<Result<Buffer>> results = co_await read_each_extent(core, parts);
+  std::vector<VersionedExtent> corrupt_parts;
+  for (size_t index = 0; index < parts.size(); ++index) {
+    if (results[index]) {
+      continue;
+    }
+    if (index > 0 && !results[index - 1]) {
+      corrupt_parts.back().range.length += parts[index].range.length;
+    } else {
+      corrupt_parts.push_back(parts[index]);
+    }
+  }
+  co_return corrupt_parts;
+}
+
 class LogExport final : public Export {
  public:
   LogExport(Core& core, const StoredLog& log) : core_(core) {
@@ -165,7 +188,8 @@ Task<Result<ScrubResult>> scrub_range(Core& core, const StoredLog& log, ByteRang
     if (results[index].error().code == ErrorCode::kUnavailable) {
       co_return Failure(results[index].error());
     }
-    scrubbed.corrupt_extents.push_back(scan.extents[index]);
+    std::ranges::copy(co_await find_corrupt_parts(core, scan.extents[index]),
+                      std::back_inserter(scrubbed.corrupt_extents));
   }
   co_return scrubbed;
 }

@@ -18,7 +18,8 @@ TEST_F(EngineCorruptionTest, ScrubFindsCorruptDataAndRepairReplacesTheSameVersio
   EXPECT_ERROR(node.run(engine->read(kLogId, kRange)), ErrorCode::kCorruption);
   EXPECT_OK(node.run(engine->read(kLogId, {kBlockSize, kBlockSize})));
   ASSERT_OK_AND_ASSIGN(const ScrubResult scrubbed, node.run(engine->scrub(kLogId, {0, kMaxDiskSize})));
-  EXPECT_THAT(scrubbed.corrupt_extents, testing::ElementsAre(VersionedExtent{kRange, ExtentKind::kData, 1}));
+  EXPECT_THAT(scrubbed.corrupt_extents,
+              testing::ElementsAre(VersionedExtent{{0, kBlockSize}, ExtentKind::kData, 1}));
   EXPECT_EQ(scrubbed.next_offset, kMaxDiskSize);
 
   const ExtentData newer_data{{{kRange, ExtentKind::kData, 3}}, {sim::generate_test_data(kRange.length, 3)}};
