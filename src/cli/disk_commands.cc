@@ -51,6 +51,7 @@ Result<Output> detach_disk(Invocation& invocation) {
   v1::DetachDiskRequest request;
   request.set_name(invocation.get_string("NAME"));
   request.set_host(invocation.get_string("--host"));
+  request.set_allow_takeover(invocation.has_argument("--takeover"));
   ASSIGN_OR_RETURN(const v1::Disk disk, invocation.call(client::kDetachDisk, request));
   return make_disk_output(disk);
 }
@@ -93,7 +94,10 @@ CommandGroup make_disk_commands() {
                .run = transfer_disk},
               {.verb = "detach",
                .help = "Flush a disk, release it and remove its exports",
-               .parameters = {name, {"--host", kNameType, "Remove only this host's export"}},
+               .parameters = {name,
+                              {"--host", kNameType, "Remove only this host's export"},
+                              {"--takeover", kFlagType,
+                               "Fence an owner that is down, losing its unflushed writes"}},
                .examples = {"data"},
                .run = detach_disk},
               make_export_command(disk, client::VolumeKind::kDisk),

@@ -119,8 +119,10 @@ wire::OpenGroupRequest HostedGroup::get_definition() const {
 }
 
 Task<Result<>> HostedGroup::acquire_and_boot(wire::OpenGroupRequest request) {
-  CO_RETURN_IF_ERROR(co_await run_with_timeout(attachment_.get_ownership().acquire(request.mode()),
-                                               kAcquireTimeout, "acquiring the disks"));
+  const uint64_t max_owner_epoch = request.has_max_owner_epoch() ? request.max_owner_epoch() : UINT64_MAX;
+  CO_RETURN_IF_ERROR(
+      co_await run_with_timeout(attachment_.get_ownership().acquire(request.mode(), max_owner_epoch),
+                                kAcquireTimeout, "acquiring the disks"));
   start_serving();
   if (request.has_vm()) {
     CO_RETURN_IF_ERROR(co_await attachment_.boot_vm(request.vm()));

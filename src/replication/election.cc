@@ -37,6 +37,17 @@ Task<Result<>> check_mode(ReplicaSet& replicas, const Poll& poll, wire::OpenMode
   co_return {};
 }
 
+Result<> check_owner_epoch(const Poll& poll, uint64_t max_owner_epoch) {
+  if (poll.has_quorum([&](const Vote& vote) { return vote.state.last().epoch() > max_owner_epoch; })) {
+    const wire::OwnershipRecord record = decode_ownership_record(*poll.find_most_advanced());
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "host {} acquired the disk after the takeover was requested: epoch={} max_owner_epoch={}",
+        record.host_name(), record.epoch(), max_owner_epoch);
+  }
+  return {};
+}
+
 // The earlier holder needs a quorum for its lease, and that quorum shares a replica with the fenced one.
 Duration get_lease_wait(const Poll& poll) {
   if (decode_ownership_record(*poll.find_most_advanced()).state() == wire::OWNERSHIP_STATE_DETACHED ||
@@ -82,7 +93,8 @@ Task<Result<std::vector<Poll>>> probe_logs(std::span<ReplicatedLog* const> logs)
   co_return std::move(polls);
 }
 
-Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::OpenMode mode) {
+Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::OpenMode mode,
+                                    uint64_t max_owner_epoch) {
   ReplicaSet& replicas = logs.front()->get_replicas();
   uint64_t observed_epoch = 0;
   Failure failure = make_error(ErrorCode::kFailedPrecondition,
@@ -90,6 +102,7 @@ Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
     CO_ASSIGN_OR_RETURN(const auto polls, co_await probe_logs(logs));
     CO_RETURN_IF_ERROR(co_await check_mode(replicas, polls.front(), mode));
+    CO_RETURN_IF_ERROR(check_owner_epoch(polls.front(), max_owner_epoch));
     const bool should_yield =
         mode != wire::OPEN_MODE_TAKEOVER && is_election_in_progress(polls.front(), observed_epoch);
     observed_epoch =
@@ -97,9 +110,9 @@ Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::
     if (!should_yield) {
       Fence fence = make_election_fence(observed_epoch);
       // Only a forced takeover may displace a competitor that has become the owner since the probe.
-      if (mode != wire::OPEN_MODE_TAKEOVER) {
-        fence.max_record_epoch = polls.front().find_most_advanced()->state.last().epoch();
-      }
+      fence.max_record_epoch = mode == wire::OPEN_MODE_TAKEOVER
+                                   ? max_owner_epoch
+                                   : polls.front().find_most_advanced()->state.last().epoch();
       Recovery recovery = co_await recover_log(replicas, fence);
       if (recovery.tail) {
         co_await sleep_for(get_lease_wait(recovery.poll));

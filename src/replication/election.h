@@ -33,6 +33,7 @@ struct Election {
 
 // Returns once a quorum of the ownership log, logs[0], has promised a new epoch and all earlier leases have
 // expired. It appends nothing and does not fence the data logs.
-Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::OpenMode mode);
+Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::OpenMode mode,
+                                    uint64_t max_owner_epoch);
 
 }  // namespace handoff::replication

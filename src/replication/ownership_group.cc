@@ -166,7 +166,7 @@ Task<Result<>> OwnershipGroup::connect() {
   co_return {};
 }
 
-Task<Result<>> OwnershipGroup::acquire(wire::OpenMode mode) {
+Task<Result<>> OwnershipGroup::acquire(wire::OpenMode mode, uint64_t max_owner_epoch) {
   CO_RETURN_IF_ERROR(check_state("acquire", {State::kUnowned}));
   if (mode != wire::OPEN_MODE_ACQUIRE && mode != wire::OPEN_MODE_TAKEOVER &&
       mode != wire::OPEN_MODE_TAKEOVER_IF_EXPIRED) {
@@ -183,18 +183,18 @@ Task<Result<>> OwnershipGroup::acquire(wire::OpenMode mode) {
       end_ownership(State::kEnded, "the acquisition did not complete");
     }
   });
-  CO_RETURN_IF_ERROR(co_await run_with_timeout(run_acquisition(mode), kAcquisitionTimeout,
+  CO_RETURN_IF_ERROR(co_await run_with_timeout(run_acquisition(mode, max_owner_epoch), kAcquisitionTimeout,
                                                "starting a new epoch on a quorum of storage servers"));
   CO_RETURN_IF_ERROR(check_state("acquire", {State::kAcquiring}));
   start_serving();
   co_return {};
 }
 
-Task<Result<>> OwnershipGroup::run_acquisition(wire::OpenMode mode) {
+Task<Result<>> OwnershipGroup::run_acquisition(wire::OpenMode mode, uint64_t max_owner_epoch) {
   for (ReplicatedLog* log : logs_) {
     open_connections(*log);
   }
-  CO_ASSIGN_OR_RETURN(Election election, co_await win_election(logs_, mode));
+  CO_ASSIGN_OR_RETURN(Election election, co_await win_election(logs_, mode, max_owner_epoch));
   co_return co_await start_recovered_epoch(election.epoch, std::move(election.ownership_tail));
 }
 

@@ -36,8 +36,9 @@ class OwnershipGroup {
   // Opens all connections and learns the memberships. Fails unless a quorum of every log answers.
   Task<Result<>> connect();
   // Attaches or takes over. A refusal is kFailedPrecondition and names the owner. Fails if no quorum
-  // answers. After a failure or cancellation, use a new group.
-  Task<Result<>> acquire(wire::OpenMode mode);
+  // answers. After a failure or cancellation, use a new group. OPEN_MODE_TAKEOVER displaces no owner whose
+  // epoch exceeds max_owner_epoch.
+  Task<Result<>> acquire(wire::OpenMode mode, uint64_t max_owner_epoch = UINT64_MAX);
   // Stops serving, waits for the appended records and ends ownership. The next attach waits for no lease.
   Task<Result<>> detach();
 
@@ -103,7 +104,7 @@ class OwnershipGroup {
   void start_serving();
   void end_ownership(State final_state, std::string_view cause);
   std::string encode_record(wire::OwnershipState state, const wire::Release* release = nullptr) const;
-  Task<Result<>> run_acquisition(wire::OpenMode mode);
+  Task<Result<>> run_acquisition(wire::OpenMode mode, uint64_t max_owner_epoch);
   Task<Result<>> start_recovered_epoch(uint64_t epoch, LogTail ownership_tail);
   Task<> wait_for_reacquisition();
   Task<Result<>> drain_logs(std::string_view operation);

@@ -169,6 +169,13 @@ Task<Result<v1::Disk>> detach_disk(Term& term, const v1::DetachDiskRequest& requ
     return request.host().empty() || request.host() == host;
   };
   if (is_selected(is_attached(record) ? get_attached_host(record) : record.last_host())) {
+    if (const auto owner = term.inventory.find_host(record.owner().host());
+        owner && (*owner)->is_timed_out && !request.allow_takeover()) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "cannot flush disk {}, because its owner, host {}, is down; a detachment with "
+                           "--takeover loses the unflushed writes",
+                           request.name(), record.owner().host());
+    }
     CO_RETURN_IF_ERROR(co_await term.groups.detach_group(*group));
   }
   for (const stored::Export& incoming : record.incoming()) {

@@ -95,6 +95,14 @@ Task<Result<wire::GroupStatus>> GroupManager::send_open(Group& group, std::strin
   wire::OpenGroupRequest request;
   *request.mutable_layout() = build_group_layout(inventory_, group.record);
   request.set_mode(mode);
+  if (mode == wire::OPEN_MODE_TAKEOVER) {
+    const Result<uint64_t> owner_epoch = co_await authority_.read_owner_epoch(group);
+    if (!owner_epoch) {
+      co_return make_error(ErrorCode::kFailedPrecondition, "cannot read the owner of {} {}: {}",
+                           group.get_kind(), group.get_name(), owner_epoch.error().message);
+    }
+    request.set_max_owner_epoch(*owner_epoch);
+  }
   CO_ASSIGN_OR_RETURN(const auto host, inventory_.find_host(host_name));
   *request.mutable_known_status() = host->known_status;
   if (group.record.has_vm()) {
@@ -128,6 +136,8 @@ Task<Result<wire::GroupStatus>> GroupManager::open_group(Group& group, std::stri
     const auto owner_status = co_await refresh_group(group);
     if (owner_status && group.record.owner().host() == host_name) {
       status = *owner_status;
+    } else {
+      status.error().message += "; the host may still execute the command";
     }
   } else if (is_incoming) {
     record_absence(group.record, host_name);

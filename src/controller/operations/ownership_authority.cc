@@ -53,7 +53,7 @@ Task<Result<OwnershipAuthority::LeaseState>> OwnershipAuthority::probe_leases(Gr
   }
   CO_RETURN_IF_ERROR(replies);
 
-  LeaseState leases;
+  LeaseState leases{.owner_epoch = repair::get_most_advanced_position(*replies).epoch};
   std::vector<uint64_t> expired_server_ids;
   for (const repair::ReplicaReply& reply : *replies) {
     const wire::ReplicaState& state = reply.response->state();
@@ -77,6 +77,11 @@ Task<Result<OwnershipAuthority::LeaseState>> OwnershipAuthority::probe_leases(Gr
         return contains_value(expired_server_ids, server.server_id());
       });
   co_return leases;
+}
+
+Task<Result<uint64_t>> OwnershipAuthority::read_owner_epoch(Group& group) {
+  CO_ASSIGN_OR_RETURN(const LeaseState leases, co_await probe_leases(group));
+  co_return leases.owner_epoch;
 }
 
 // One heartbeat renews all leases of a holder, so a lease can stay live although its group is gone.

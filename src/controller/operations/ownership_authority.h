@@ -26,6 +26,9 @@ class OwnershipAuthority {
   // kFailedPrecondition, naming the owner, if there still is one after `timeout`.
   Task<Result<wire::OpenMode>> select_open_mode(Group& group, Duration timeout);
 
+  // Returns the epoch of the latest ownership record.
+  Task<Result<uint64_t>> read_owner_epoch(Group& group);
+
   // Detaches the group in place of an owner that has crashed, which also recovers its logs.
   Task<Result<>> force_detachment(Group& group);
 
@@ -38,6 +41,7 @@ class OwnershipAuthority {
     bool is_detached = false;
     bool is_expired_at_quorum = false;
     uint64_t promised_epoch = 0;
+    uint64_t owner_epoch = 0;
     // The host names of the live leases. An empty name stands for an unknown holder.
     std::set<std::string> holders;
   };

@@ -152,13 +152,15 @@ TEST_F(VolumeTest, AttachesWithoutTakeoverAfterEveryProcessWasKilled) {
   EXPECT_EQ(export_volume("disk: 'd'"), (Chunks{{0, block + block}}));
 }
 
-TEST_F(VolumeTest, DetachesFromDeadHostButNotFromOneWithALiveLease) {
+TEST_F(VolumeTest, DetachesFromDeadHostOnRequestButNotFromOneWithALiveLease) {
   create_attached_disk();
   simulation.get_topology().partition_nodes({&hosts[0].get_node()}, controllers.get_nodes());
   simulation.run_for(7s);
-  EXPECT_TRUE(is_refused("DetachDisk", "name: 'd'", kFailedPrecondition, "lease is live"));
+  const std::string takeover = "name: 'd' allow_takeover: true";
+  EXPECT_TRUE(is_refused("DetachDisk", takeover, kFailedPrecondition, "lease is live"));
   hosts[0].get_node().kill();
-  EXPECT_FALSE(call<v1::Disk>("DetachDisk", "name: 'd'").has_owner());
+  EXPECT_TRUE(is_refused("DetachDisk", "name: 'd'", kFailedPrecondition, "cannot flush"));
+  EXPECT_FALSE(call<v1::Disk>("DetachDisk", takeover).has_owner());
 }
 
 }  // namespace
