@@ -41,6 +41,34 @@ def test_a_former_owner_that_cannot_learn_of_the_takeover_serves_no_cache_hit(cl
     assert export.pread(8192, 0) == expected
 
 
+def test_a_delayed_takeover_does_not_displace_a_later_owner(cluster):
+    cluster.attach_new_disk("data")
+    # This opens the connection in which the takeover request waits while host-1 is frozen.
+    cluster.get_host_stats("host-1")
+    cluster.signal_nodes(signal.SIGSTOP, "host-1")
+    cluster.expect_error("disk", "attach", "data", "--host", "host-1", "--takeover")
+    takeover = cluster.run_json("disk", "attach", "data", "--host", "host-2", "--takeover")
+    connect_to_export(takeover).pwrite(b"\7" * 512, 0)
+
+    cluster.signal_nodes(signal.SIGCONT, "host-1")
+    # host-1 refuses an incoming export until it has finished the delayed request.
+    cluster.wait_for_success("disk", "attach", "data", "--host", "host-1", "--incoming")
+    assert connect_to_export(cluster.transfer_disk("data", "host-1")).pread(512, 0) == b"\7" * 512
+
+
+def test_detach_discards_the_unflushed_writes_of_a_frozen_owner_only_on_request(cluster):
+    for name in ("retained", "discarded"):
+        connect_to_export(cluster.attach_new_disk(name)).pwrite(b"\7" * 512, 0)
+    cluster.signal_nodes(signal.SIGSTOP, "host-0")
+    cluster.wait_for_success("disk", "detach", "discarded", "--takeover")
+    assert "--takeover" in cluster.expect_error("disk", "detach", "retained")
+
+    cluster.signal_nodes(signal.SIGCONT, "host-0")
+    cluster.wait_for_success("disk", "detach", "retained")
+    export = connect_to_export(cluster.run_json("disk", "attach", "retained", "--host", "host-1"))
+    assert export.pread(512, 0) == b"\7" * 512
+
+
 def test_a_crashed_host_refuses_its_old_export_even_after_an_earlier_clean_stop(cluster):
     attachment = cluster.attach_new_disk("data")
     connect_to_export(attachment).pwrite(b"\1" * 512, 0)

@@ -4,6 +4,7 @@ import shutil
 import signal
 from pathlib import Path
 
+import nbd
 import pytest
 
 from harness.nbd_client import connect_to_export, write_flushed_data
@@ -54,6 +55,29 @@ def test_a_server_that_lost_a_flushed_write_is_rebuilt_from_the_only_copy(cluste
     assert read_without_cache(cluster, MIB) == expected
 
 
+def test_a_disk_that_was_created_during_an_outage_survives_the_loss_of_another_server(cluster):
+    cluster.kill_nodes("storage-2")
+    expected = write_flushed_data(connect_to_export(cluster.attach_new_disk("data")), MIB)
+    cluster.wipe_node("storage-0")
+    cluster.wait_until_replicas_match()
+    assert read_without_cache(cluster, MIB) == expected
+
+
+def test_servers_that_start_without_their_data_serve_nothing_and_recover_with_it(cluster):
+    expected = write_flushed_data(connect_to_export(cluster.attach_new_disk("data")), MIB)
+    cluster.run_json("disk", "detach", "data")
+    directories = [get_data_directory(cluster, f"storage-{index}") for index in range(3)]
+    cluster.stop()
+    for directory in directories:
+        directory.rename(directory.with_suffix(".unmounted"))
+    assert "quorum" in cluster.start().expect_error("disk", "attach", "data", "--host", "host-1")
+    cluster.stop()
+    for directory in directories:
+        shutil.rmtree(directory)
+        directory.with_suffix(".unmounted").rename(directory)
+    assert read_without_cache(cluster.start(), MIB) == expected
+
+
 def test_data_and_images_survive_the_successive_loss_of_every_original_server(make_cluster):
     cluster = make_cluster().start("--controller-option", "storage-down-timeout=2s")
     image = b"\7" * 2 * MIB
@@ -84,14 +108,37 @@ def corrupt_block(data_directory, block):
     assert copy_count > 0
 
 
-def test_corrupt_bytes_are_served_and_repaired_from_a_peer(cluster):
-    expected = write_flushed_data(connect_to_export(cluster.attach_new_disk("data")), 256 << 10)
+def corrupt_adjacent_blocks(cluster):
+    """Writes one extent, and corrupts a different block of it on each server. Returns its contents."""
+    contents = write_flushed_data(connect_to_export(cluster.attach_new_disk("data")), 65536)
     cluster.run_json("disk", "detach", "data")
     cluster.wait_until_replicas_match()
-    # Each server has a different corrupt block, so no single replica can serve the whole range.
     for index in range(3):
-        corrupt_block(get_data_directory(cluster, f"storage-{index}"), expected[index << 16:][:4096])
+        corrupt_block(get_data_directory(cluster, f"storage-{index}"), contents[index * 4096:][:4096])
+    return contents
 
+
+def test_corrupt_blocks_are_served_and_repaired_from_peers(cluster):
+    expected = corrupt_adjacent_blocks(cluster)
     assert read_without_cache(cluster, len(expected)) == expected
-    wait_until(lambda: cluster.sum_storage_field("repaired_range_count"), "a corrupt range is repaired")
+    wait_until(lambda: cluster.sum_storage_field("repaired_range_count") == 3, "each server has repaired")
+    cluster.wait_until_replicas_match()
+
+
+def test_a_server_is_rebuilt_although_each_remaining_replica_has_a_corrupt_block(cluster):
+    expected = corrupt_adjacent_blocks(cluster)
+    cluster.wipe_node("storage-2")
+    cluster.wait_until_replicas_match()
+    assert read_without_cache(cluster, len(expected)) == expected
+
+
+def test_a_block_that_is_corrupt_on_every_server_is_an_error_until_it_is_overwritten(cluster):
+    expected = corrupt_adjacent_blocks(cluster)
+    for name in ("storage-1", "storage-2"):
+        corrupt_block(get_data_directory(cluster, name), expected[:4096])
+    export = connect_to_export(cluster.run_json("disk", "attach", "data", "--host", "host-1"))
+    with pytest.raises(nbd.Error, match="EIO"):
+        export.pread(len(expected), 0)
+    assert export.pread(len(expected) - 4096, 4096) == expected[4096:]
+    write_flushed_data(export, 4096)
     cluster.wait_until_replicas_match()

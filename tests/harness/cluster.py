@@ -64,6 +64,12 @@ class Cluster(Cli):
         pids = self.signal_nodes(signal_number, *names)
         wait_until(lambda: not pids & self.list_pids(), f"{names} have exited")
 
+    def wipe_node(self, name):
+        """Kills a node, deletes its data directory, and starts every node that is down."""
+        self.kill_nodes(name)
+        shutil.rmtree(self.directory / "data" / name)
+        self.start()
+
     def list_pids(self):
         """Returns the PIDs of the nodes and of their descendants."""
         cluster_id = re.search(r'cluster_id: "(\w+)"', self.state_path.read_text())[1]

@@ -14,8 +14,8 @@ from promise_check.model import ExportHistory, find_violations
 HOSTS = ("host-0", "host-1", "host-2")
 # The clients of this many former owners keep sending requests.
 MAX_STALE_CLIENT_COUNT = 2
-# For this long after a host's fault, the controller may treat it as down, and detach its disks by force.
-HOST_RECOVERY_SECONDS = 5
+# The controller may still name an export for this long after its host has restarted.
+STALE_OWNER_SECONDS = 5
 
 
 class DiskOperator:
@@ -30,8 +30,9 @@ class DiskOperator:
         self.stale_clients = collections.deque()
         # Hosts on which a failed attach command can still take effect.
         self.unresolved_hosts = set()
-        # The destination of the latest transfer, until the next attach or detach command.
+        # The destination of the latest transfer.
         self.transfer_host = None
+        self.is_takeover_requested = False
         self.counts = collections.Counter()
         cluster.run_json("disk", "create", name, "--size", generator.choice(["33G", "16T"]), "--base", "base")
 
@@ -54,11 +55,20 @@ class DiskOperator:
         if self.owner:
             self.stale_clients.append(self.owner)
         self.owner = client
+        self.is_takeover_requested = False
         if client:
             client.history.ownership_time = time.monotonic()
             self.unresolved_hosts.discard(client.history.host)
         while len(self.stale_clients) > MAX_STALE_CLIENT_COUNT:
             self.stale_clients.popleft().stop()
+
+    def may_have_lost_writes(self, next_host):
+        """Returns whether a takeover or a host failure can explain the end of the current ownership."""
+        if self.is_takeover_requested or self.unresolved_hosts:
+            return True
+        history = self.owner.history
+        had_fault = self.recovery_times.get(history.host, 0) > history.ownership_time - STALE_OWNER_SECONDS
+        return had_fault and (next_host is None or next_host != self.transfer_host)
 
     def update_owner(self, incoming=None):
         """Adopts the owner that the controller names. Stops the client `incoming` unless it is that owner."""
@@ -66,7 +76,7 @@ class DiskOperator:
         uri = owner["nbd_uri"] if owner else ""
         if uri != (self.owner.history.uri if self.owner else ""):
             log_event(self.cluster, f"{self.name} has the owner {owner}")
-            if self.owner and uri and owner["host"] == self.transfer_host and not self.unresolved_hosts:
+            if self.owner and not self.may_have_lost_writes(owner["host"] if uri else None):
                 self.owner.history.is_released = True
             if incoming and uri == incoming.history.uri:
                 self.set_owner(incoming)
@@ -76,7 +86,7 @@ class DiskOperator:
             incoming.stop()
 
     def attach_disk(self, host, *arguments):
-        self.transfer_host = None
+        self.is_takeover_requested = "--takeover" in arguments
         if not self.run_command("attach", "--host", host, *arguments):
             self.unresolved_hosts.add(host)
 
@@ -85,14 +95,6 @@ class DiskOperator:
         if migration := self.run_command("transfer", "--to", host, *arguments):
             self.owner.history.is_released |= migration["source_host"] == self.owner.history.host
         return migration
-
-    def detach_disk(self):
-        self.transfer_host = None
-        history = self.owner.history
-        start_time = time.monotonic()
-        if self.run_command("detach") and not self.unresolved_hosts:
-            recovery_time = self.recovery_times.get(history.host, 0)
-            history.is_released |= recovery_time + HOST_RECOVERY_SECONDS < start_time
 
     def select_other_host(self):
         owner_host = self.owner and self.owner.history.host
@@ -111,9 +113,9 @@ class DiskOperator:
         elif not self.owner:
             self.attach_disk(host)
         elif self.generator.random() < 0.08:
-            self.detach_disk()
+            self.run_command("detach")
         else:
-            deadline = self.generator.choice(["10ms", "250ms", "250ms", "5s"])
+            deadline = self.generator.choice(["30ms", "250ms", "250ms", "5s"])
             self.transfer_disk(host, "--pause-deadline", deadline, "--converge-timeout", "1s")
         self.update_owner(incoming)
 

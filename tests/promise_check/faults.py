@@ -4,7 +4,6 @@ import collections
 import datetime
 import math
 import os
-import shutil
 import signal
 import time
 
@@ -52,7 +51,7 @@ class FaultInjector:
     def run_round(self):
         nodes = self.get_running_nodes()
         if self.generator.random() < 0.1:
-            self.wipe_server(nodes[f"storage-{self.generator.randrange(3)}"])
+            self.wipe_server(f"storage-{self.generator.randrange(3)}")
             return
         signals = {}
         for names in self.select_targets(nodes):
@@ -80,13 +79,11 @@ class FaultInjector:
         log_event(self.cluster, f"recovered {list(signals)}")
         self.recovery_times.update(dict.fromkeys(signals, time.monotonic()))
 
-    def wipe_server(self, node):
+    def wipe_server(self, name):
         # The fault model allows one server without its data at a time.
         wait_until(lambda: all(server["state"] == "up" or server["replica_count"] == 0
                                for server in self.cluster.wait_for_success("storage", "list")["servers"]),
                    "the replicas of the previously wiped server are replaced")
-        log_event(self.cluster, f"fault wipe {node['name']}")
+        log_event(self.cluster, f"fault wipe {name}")
         self.counts["wipe"] += 1
-        self.cluster.kill_nodes(node["name"])
-        shutil.rmtree(node["data_dir"])
-        self.cluster.start()
+        self.cluster.wipe_node(name)

@@ -33,7 +33,7 @@ class ExportHistory:
     uri: str
     # Reads that started earlier may have been served by the incoming export.
     ownership_time: float = math.inf
-    # A handoff or a clean detach ended the ownership, so no acknowledged write may be lost.
+    # Neither a takeover nor a host failure ended the ownership, so no acknowledged write may be lost.
     is_released: bool = False
     requests: list = dataclasses.field(default_factory=list)
 
