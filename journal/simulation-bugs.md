@@ -12,7 +12,7 @@ These were decided by what each can check; their speeds were not compared.
 | Choice | Rejected | Chosen |
 |---|---|---|
 | Guests | The stand-in guests and the offline checker. They end with their host, so they test neither a graceful restart nor a reconnection to a crashed host. | An in-process hypervisor with an online oracle. It sees the true order of events on all nodes, and stops a run at the first wrong response. |
-| Orchestration | A test driver that calls hosts directly. It would repeat the controller's restart logic, and miss bugs 6 to 10. | The production controller on an in-memory etcd. |
+| Orchestration | A test driver that calls hosts directly. It would repeat the controller's restart logic, and miss bugs 6 to 11. | The production controller on an in-memory etcd. |
 
 ## Bugs
 
@@ -30,6 +30,7 @@ None was a wrong read, a lost flushed write or a VM that ran twice. A seed repro
 | 8 | Repeated `StartVm` calls held the group's lock whenever the real owner's report arrived, so the controller never recorded it. | The same seeds | Record the lease holder that a command finds. |
 | 9 | A failed `StartVm` marked a running VM as stopped, and the reconciler then killed it. | The directed test for bug 8 | A failed start keeps the previous intent. |
 | 10 | A delayed request created a learner after its removal, and the empty replica outlived its log. | 1 of 500 seeds | A log's deletion covers its former learners. |
+| 11 | The loss of one server left a log unavailable forever if another had missed the log's creation: the repair needed a quorum before it would create the missing replica. | 1 of 3,500 seeds; `SurvivesTheLossOfAServerAfterAnotherMissedTheCreationOfTheLogs` | Without a quorum, create missing replicas first. That is as safe as a late delivery of the original creation. |
 
 ## What made the search sensitive
 

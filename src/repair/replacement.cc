@@ -131,7 +131,15 @@ Task<Result<wire::Membership>> finish_replacement(rpc::ClientPool& pool, wire::L
                          joint.number());
   }
   const ReplicaCaller caller(pool, log.log_id());
-  CO_ASSIGN_OR_RETURN(const auto old_replies, co_await distribute_membership(caller, joint.members(), joint));
+  auto distributed = co_await distribute_membership(caller, joint.members(), joint);
+  if (!distributed) {
+    // The quorum may need a member that missed the creation of the log.
+    std::ignore = co_await call_quorum(
+        make_membership(joint.number(), joint.members()),
+        [&](const auto& server) { return caller.create_replica(server, joint); }, kGracePeriod);
+    distributed = co_await distribute_membership(caller, joint.members(), joint);
+  }
+  CO_ASSIGN_OR_RETURN(const auto old_replies, std::move(distributed));
 
   // A rollback needs no copy: every quorum of the joint membership includes a majority of the old members.
   const Result<> updated = co_await update_next_members(caller, joint, old_replies);

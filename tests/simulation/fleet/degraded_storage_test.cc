@@ -88,6 +88,18 @@ TEST(DegradedStorageTest, FailedFinalFlushOfTheSecondDiskKeepsBothDisksOnTheSour
   EXPECT_OK(check_recovery(fleet));
 }
 
+TEST(DegradedStorageTest, SurvivesTheLossOfAServerAfterAnotherMissedTheCreationOfTheLogs) {
+  TestFleet fleet;
+  fleet.storage.get_node(0).kill();
+  const VmOracle& vm = fleet.create_vm(0);
+  fleet.simulation.run_for(1s);
+  ASSERT_TRUE(fleet.is_served_on(vm, fleet.source));
+  fleet.storage.get_node(1).kill();
+  fleet.storage.get_node(1).get_disk().wipe();
+
+  EXPECT_OK(check_recovery(fleet));
+}
+
 TEST(DegradedStorageTest, SlowCommitsDelayAndThenRefuseTheMigrationWithTheFigures) {
   TestFleet fleet;
   const VmOracle& vm = fleet.create_vm(
