@@ -60,14 +60,14 @@ groups:
           summary: "The device of {{ $labels.instance }} returned data with a wrong checksum."
           runbook: lost-storage-server
       - alert: HandoffPoolFilling
-        expr: handoff_controller_storage_used_bytes / handoff_controller_storage_capacity_bytes > 0.75
+        expr: sum(handoff_storage_live_bytes) / sum(handoff_storage_capacity_bytes) > 0.75
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "The storage pool is {{ $value | humanizePercentage }} full."
           runbook: full-pool
       - alert: HandoffStorageServerFull
-        expr: handoff_storage_used_bytes / handoff_storage_capacity_bytes > 0.9
+        expr: handoff_storage_live_bytes / handoff_storage_capacity_bytes > 0.9
         for: 5m
         labels: {severity: critical}
         annotations:

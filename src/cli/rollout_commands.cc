@@ -69,7 +69,7 @@ Result<std::string> create_log_directory(Invocation& invocation) {
   }
   std::error_code error;
   std::filesystem::create_directories(directory, error);
-  const std::string absolute_path = error ? "" : std::filesystem::canonical(directory, error);
+  std::string absolute_path = error ? "" : std::filesystem::canonical(directory, error);
   if (error) {
     return make_system_error(error.value(), "create " + directory);
   }

@@ -17,7 +17,7 @@ std::string format_number(std::string_view path, const Json& number) {
   if (path.ends_with("bytes_per_second")) {
     return format_bandwidth(number);
   }
-  if (path.find("bytes") != std::string_view::npos || path.ends_with("size")) {
+  if (path.find("bytes") != std::string_view::npos || (path.ends_with("size") && path != "wave_size")) {
     return format_size(number);
   }
   if (path.ends_with("_ms") || path.find("_ms.") != std::string_view::npos) {

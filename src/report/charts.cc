@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
-#include <cstring>
 #include <map>
 
+#include "client/name_order.h"
 #include "common/units.h"
 
 namespace handoff::report {
@@ -163,10 +163,7 @@ Markup draw_timeline(std::vector<Span> spans, TimeRange range) {
     return describe_missing_data();
   }
   std::ranges::sort(spans, {}, [](const Span& span) { return span.range.start_seconds; });
-  const auto is_before = [](const std::string& left, const std::string& right) {
-    return strverscmp(left.c_str(), right.c_str()) < 0;
-  };
-  std::map<std::string, std::vector<Span>, decltype(is_before)> lanes;
+  std::map<std::string, std::vector<Span>, client::NaturalOrder> lanes;
   std::map<std::string, Color> legend;
   for (const Span& span : spans) {
     lanes[span.lane].push_back(span);

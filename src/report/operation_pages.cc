@@ -25,9 +25,23 @@ std::string format_time(int64_t time_ns) {
   return TimeUtil::ToString(TimeUtil::SecondsToTimestamp(Duration(time_ns) / 1s));
 }
 
+bool is_part_of(const v1::Migration& migration, const v1::Drain& drain) {
+  return migration.drain_id() == drain.id();
+}
+
+// The record has only each host's latest drain. Its earlier ones are recognized by their time.
+bool is_part_of(const v1::Migration& migration, const v1::Rollout& rollout) {
+  const auto host = std::ranges::find(rollout.hosts(), migration.source_host(), &v1::RolloutHost::name);
+  if (migration.drain_id() == 0 || host == rollout.hosts().end()) {
+    return false;
+  }
+  return migration.drain_id() == host->drain_id() ||
+         (migration.drain_id() < host->drain_id() && migration.start_time_ns() >= rollout.start_time_ns());
+}
+
 // `operation` is a Drain or a Rollout.
 Result<Activity> load_activity(const client::ApiClient& client, const auto& operation,
-                               const std::set<uint64_t>& drain_ids, const std::vector<LoadSample>& samples) {
+                               const std::vector<LoadSample>& samples) {
   const int64_t origin_ns = operation.start_time_ns();
   Activity activity{
       .range = make_range(origin_ns, origin_ns, operation.end_time_ns()),
@@ -39,7 +53,7 @@ Result<Activity> load_activity(const client::ApiClient& client, const auto& oper
   }
   ASSIGN_OR_RETURN(const v1::MigrationList list, client.list_all(client::kListMigrations));
   for (const v1::Migration& migration : list.migrations()) {
-    if (migration.drain_id() == 0 || !drain_ids.contains(migration.drain_id())) {
+    if (!is_part_of(migration, operation)) {
       continue;
     }
     const wire::MigrationStatus& status = migration.status();
@@ -55,8 +69,10 @@ Result<Activity> load_activity(const client::ApiClient& client, const auto& oper
 }
 
 void add_host_spans(int64_t origin_ns, const v1::RolloutHost& host, std::vector<Span>& spans) {
+  const bool is_blocked = host.state() == v1::ROLLOUT_HOST_STATE_BLOCKED;
   const std::array stages{
-      std::tuple("drain", Color::kBlue, host.start_time_ns(), host.command_start_time_ns()),
+      std::tuple(is_blocked ? "blocked drain" : "drain", is_blocked ? Color::kAmber : Color::kBlue,
+                 host.start_time_ns(), host.command_start_time_ns()),
       std::tuple("command", Color::kPurple, host.command_start_time_ns(), host.command_end_time_ns()),
       std::tuple("waiting for health", Color::kGreen, host.command_end_time_ns(), host.end_time_ns())};
   for (const auto& [name, color, start_time_ns, end_time_ns] : stages) {
@@ -79,7 +95,7 @@ void add_host_spans(int64_t origin_ns, const v1::RolloutHost& host, std::vector<
 
 Result<Page> make_operation_page(const client::ApiClient& client, const v1::Drain& drain,
                                  const std::vector<LoadSample>& samples) {
-  ASSIGN_OR_RETURN(const Activity activity, load_activity(client, drain, {drain.id()}, samples));
+  ASSIGN_OR_RETURN(const Activity activity, load_activity(client, drain, samples));
   Page page(fmt::format("Drain {}", drain.id()), "Started " + format_time(drain.start_time_ns()),
             wire::get_enum_name(drain.state()), drain.state() == v1::DRAIN_STATE_COMPLETED);
   std::vector<std::vector<std::string>> rows;
@@ -100,17 +116,15 @@ Result<Page> make_operation_page(const client::ApiClient& client, const v1::Drai
 
 Result<Page> make_operation_page(const client::ApiClient& client, const v1::Rollout& rollout,
                                  const std::vector<LoadSample>& samples) {
-  std::set<uint64_t> drain_ids;
   std::vector<Span> spans;
   std::vector<std::vector<std::string>> rows;
   for (const v1::RolloutHost& host : rollout.hosts()) {
-    drain_ids.insert(host.drain_id());
     add_host_spans(rollout.start_time_ns(), host, spans);
     if (host.state() != v1::ROLLOUT_HOST_STATE_DONE) {
       rows.push_back({host.name(), wire::get_enum_name(host.state()), host.reason()});
     }
   }
-  ASSIGN_OR_RETURN(const Activity activity, load_activity(client, rollout, drain_ids, samples));
+  ASSIGN_OR_RETURN(const Activity activity, load_activity(client, rollout, samples));
   Page page(
       rollout.name(),
       fmt::format("Started {} with the command: {}", format_time(rollout.start_time_ns()), rollout.command()),

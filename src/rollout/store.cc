@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "client/name_order.h"
 #include "client/wall_time.h"
 #include "rollout/record.h"
 
@@ -77,6 +78,7 @@ Result<std::vector<std::string>> select_hosts(const client::ApiClient& client,
   for (const v1::DrainHost& host : plan.hosts()) {
     names.push_back(host.name());
   }
+  std::ranges::sort(names, client::NaturalOrder());
   return names;
 }
 

@@ -146,7 +146,7 @@ class Step {
       host.set_reason("the host is empty, and the rollout is paused");
       return std::nullopt;
     }
-    ASSIGN_OR_RETURN(const v1::Host status, client_.call(client::kGetHost, make_name_request(host.name())));
+    ASSIGN_OR_RETURN(v1::Host status, client_.call(client::kGetHost, make_name_request(host.name())));
     if (status.is_safe_to_reboot()) {
       host.clear_reason();
       host.set_command_start_time_ns(client::get_wall_time_ns());

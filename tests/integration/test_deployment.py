@@ -23,7 +23,7 @@ def test_hosts_storage_servers_and_the_control_plane_are_maintained_under_load(d
             deployment.stop_nodes(name)
             deployment.wait_for_success("host", "uncordon", "host-0")
             deployment.start()
-    deployment.wait_for_success("storage", "verify")
+    deployment.wait_until_replicas_match()
 
 
 def test_a_restored_backup_reconciles_with_the_nodes_and_deletes_no_data(deployment):

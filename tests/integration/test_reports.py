@@ -48,10 +48,17 @@ def test_a_drain_report_has_the_charts_and_the_blockers(cluster, tmp_path):
     assert any(text.startswith("disk data:") for text in report.texts)
 
 
-def test_a_rollout_report_shows_the_command_as_text(cluster, tmp_path):
-    cluster.run_json("rollout", "--wait-for", "exit", "--exec", f"true # {INJECTED_TEXT}",
-                     "--log-dir", tmp_path, "--report", tmp_path / "rollout.html")
+def test_a_rollout_report_has_every_attempt_and_shows_the_command_as_text(cluster, tmp_path):
+    arguments = ["rollout", "--wait-for", "exit", "--exec", f"true # {INJECTED_TEXT}", "--log-dir", tmp_path,
+                 "--pause-deadline", "10s"]
+    cluster.create_workload_vm("web")
+    cluster.attach_new_disk("data")
+    cluster.run_json(*arguments, exit_code=1)
+    cluster.run_json("disk", "detach", "data")
+    cluster.run_json(*arguments, "--report", tmp_path / "rollout.html")
     report = Report(tmp_path / "rollout.html")
+    migration_count = len(cluster.run_json("migration", "list")["migrations"])
+    assert report.get_figure("Migrations done").endswith(f" of {migration_count}")
     assert report.get_figure("Hosts done") == "3 of 3"
     assert any(text.endswith(INJECTED_TEXT) for text in report.texts)
     assert any(text.startswith("host-2: command") for text in report.texts)

@@ -57,4 +57,4 @@ def test_a_server_is_added_and_another_is_removed_under_verified_load(cluster):
         wait_until(lambda: get_replica_count("storage-0") == 0, "storage-0 is empty")
         cluster.kill_nodes("storage-0")
         cluster.wait_for_success("storage", "check-reboot", "storage-1")
-    cluster.wait_for_success("storage", "verify")
+    cluster.wait_until_replicas_match()
