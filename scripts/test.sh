@@ -5,6 +5,9 @@ set -euo pipefail
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
 
+# The multi-threaded tests that use neither gRPC nor RocksDB, whose Debian builds ThreadSanitizer cannot follow.
+threaded_tests=(cache_test daemon_test uring_test)
+
 run_ctest() {
   ctest --parallel "$(nproc)" --output-on-failure --no-tests=error --progress --test-dir "$@"
 }
@@ -30,6 +33,11 @@ run_stage() {
       build_with_asan all
       run_ctest build-asan
       ;;
+    tsan)
+      configure_build build-tsan -DHANDOFF_SANITIZE=thread
+      cmake --build build-tsan --target "${threaded_tests[@]}"
+      run_ctest build-tsan --label-regex "^($(IFS='|' && echo "${threaded_tests[*]}"))\$"
+      ;;
     fuzz)
       build_with_asan fuzzers
       scripts/fuzz.sh
@@ -41,7 +49,7 @@ run_stage() {
   esac
 }
 
-(($# > 0)) || set -- unit integration model lint asan fuzz
+(($# > 0)) || set -- unit integration model lint asan tsan fuzz
 install_packages scripts/packages.txt scripts/test-packages.txt
 configure_build build
 cmake --build build
