@@ -76,7 +76,7 @@ Parameters make_drain_parameters() {
        {"--timeout", kDurationType, "Cancel the remaining migrations after this time (default: none)"},
        {"--max-per-source", limit_type, "Concurrent migrations from one host (default: 8)"},
        {"--max-per-destination", limit_type, "Concurrent migrations to one host (default: 8)"},
-       {"--max-attempts", limit_type, "Attempts before a VM is left behind (default: 5)"}},
+       {"--max-attempts", limit_type, "Attempts before a VM is left behind (default: 8)"}},
       make_migration_parameters("Bandwidth limit of each source host (default: none)"));
 }
 

@@ -18,9 +18,9 @@ DURATION_SECONDS = float(os.environ.get("HANDOFF_PROMISE_SECONDS", 30))
 DISK_COUNT = 4
 
 
-def start_random_cluster(cluster, generator, sync_latency, **run_options):
+def start_random_cluster(cluster, generator, **run_options):
     arguments = ["--hosts", len(HOSTS), "--storage", generator.choice([3, 4, 5]),
-                 "--storage-option", f"sync-latency={sync_latency}",
+                 "--storage-option", f"sync-latency={generator.choice(['0s', '2ms'])}",
                  "--controller-option", f"storage-down-timeout={generator.choice(['2s', '10m'])}"]
     for host in HOSTS:
         arguments += ["--node-option", f"{host}:cache-size={generator.choice(['1M', '4M', '64M'])}",
@@ -32,7 +32,7 @@ def start_random_cluster(cluster, generator, sync_latency, **run_options):
 def test_promises_hold_under_random_commands_and_faults(make_cluster, seed):
     generator = random.Random(seed)
     cluster = make_cluster()
-    start_random_cluster(cluster, generator, generator.choice(["0s", "2ms"]))
+    start_random_cluster(cluster, generator)
     # Each disk has a process, because its clients saturate one interpreter.
     with multiprocessing.Manager() as manager, multiprocessing.Pool(DISK_COUNT) as pool:
         faults = FaultInjector(cluster, generator, manager.dict())
@@ -53,8 +53,7 @@ def test_promises_hold_under_random_commands_and_faults(make_cluster, seed):
 @pytest.mark.parametrize("guard", ["revalidation", "final_flush"])
 def test_the_check_fails_without_a_guard(make_cluster, request, guard):
     cluster = make_cluster(program_directory="test-bin")
-    # Slow syncs leave dirty data for the final flush.
-    start_random_cluster(cluster, random.Random(1), "8ms", environment={"HANDOFF_REMOVED_GUARD": guard})
+    start_random_cluster(cluster, random.Random(1), environment={"HANDOFF_REMOVED_GUARD": guard})
     operator = DiskOperator(cluster, "disk", random.Random(1), {})
     request.addfinalizer(operator.stop_clients)
 

@@ -116,7 +116,9 @@ class DiskOperator:
             self.run_command("detach")
         else:
             deadline = self.generator.choice(["30ms", "250ms", "250ms", "5s"])
-            self.transfer_disk(host, "--pause-deadline", deadline, "--converge-timeout", "1s")
+            # Paced writeback leaves more dirty data for the final flush.
+            pacing = self.generator.choice([[], ["--bandwidth", "3MiB/s"]])
+            self.transfer_disk(host, "--pause-deadline", deadline, "--converge-timeout", "1s", *pacing)
         self.update_owner(incoming)
 
     def try_final_transfer(self):
