@@ -1,0 +1,51 @@
+# The independent promise check
+
+**Problem.** The simulation's oracle and the checker were written together with the system, so they can share its
+misunderstandings. This check started from P1-P6 and the manual, and used real processes, the command line and libnbd.
+[The fault model](../docs/fault-model.md) lists the promises' tests.
+
+## Defects
+
+| Defect | Found by | Fix | Regression test |
+|---|---|---|---|
+| A takeover sent to a frozen host failed. When the host resumed, it executed the request, displaced a later, healthy owner and lost its unflushed writes. | Trying what a failed command can still do | The request names the highest epoch that it may displace, and storage checks that with the fence. | `test_a_delayed_takeover_does_not_displace_a_later_owner` |
+| `disk detach` with a frozen owner failed, then succeeded when repeated, without a flush and without a warning. | Repeating a failed command | It needs `--takeover`. | `test_detach_discards_the_unflushed_writes_of_a_frozen_owner_only_on_request` |
+| A disk created during one server's outage stayed unavailable after the loss of another server (P1). Repair needed a quorum of existing replicas to create the missing one. | Creating a disk in a degraded pool | A member without a replica counts toward the quorum of that probe. | `test_a_disk_that_was_created_during_an_outage_survives_the_loss_of_another_server` |
+| Replicas with different corrupt blocks in one extent could not repair each other. Reads failed or hung, and a rebuild never ended. | Corrupting both sources of a rebuild | Repair copies only the corrupt blocks, and a read that fails everywhere is split. | `test_a_server_is_rebuilt_although_each_remaining_replica_has_a_corrupt_block` |
+| A 1 MiB read over a 256 KiB/s link had not completed after 3 minutes. Three hedged replies shared the link, each exceeded the 10 s timeout, and the retries queued behind them. | The test of a fill in flight at acquire | The timeout of a method that returns data restarts while its connection receives bytes. | `ReadsAreNotRepeatedWhileTheirRepliesWaitForACongestedLink` |
+| The manual and the help gave 5 as the default of `--max-attempts`; it is 8. | Reading a drain's JSON | Text | |
+
+Two alternatives were rejected without being built. An expiry time for the takeover request leaves a window between the host's
+check and its fence. Doubling the read timeout ends the livelock, but still sends each reply several times on a congested link.
+
+## Random runs
+
+Six seeds of 8 minutes each, after the fixes, found no violation:
+
+| Checked reads | Writes | Transfers | Failed transfers | Takeovers | Kills | Freezes | Graceful restarts | Wipes |
+|---|---|---|---|---|---|---|---|---|
+| 1,040,829 | 975,605 | 1,700 | 908 | 294 | 385 | 300 | 88 | 41 |
+
+Five seeds of 4 minutes before the fixes, and 4,800 conflicting commands, found none either. **Every defect came from a directed
+case.** The random test creates no disk during a fault, corrupts nothing and has no slow link, and its model excuses lost
+unflushed writes after a failed attach command.
+
+## Wrong guesses in the tests
+
+- The first corruption test put its corrupt blocks 64 KiB apart, and passed. Adjacent blocks showed the defect.
+- With all clients in one interpreter, the lock of that interpreter limited the load. Each disk now has a process, which raised
+  the rate from about 500 to 900 requests a second.
+- With the final flush removed, the check needed 45 to 112 s to report a wrong read, because continuous writeback usually leaves
+  nothing to flush. Slower syncs did not help. With `--bandwidth` on half of the transfers it needs 19 to 30 s.
+
+## Failover times
+
+`tests/fault/measure_failover.py`, six runs each, on a 32-core virtual machine with a load average of about 220.
+
+| Milliseconds | No fault | SIGKILL | SIGSTOP |
+|---|---|---|---|
+| From the owner's failure to a flushed write after `--takeover` (goal 5,000) | | 2,704 to 3,331 | 3,066 to 3,504 |
+| Longest request in 5 s when one storage server fails (goal 100) | 100 to 395 | 82 to 244 | 68 to 271 |
+| The same on tmpfs | 60 to 273 | 52 to 136 | 50 to 825 |
+
+The stalls cannot be told from the noise of that machine, so they neither confirm nor refute the 100 ms goal.
