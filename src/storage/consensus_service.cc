@@ -75,6 +75,7 @@ Task<Result<wire::LogResponse>> ConsensusService::handle_append(const wire::Appe
 
 Task<Result<wire::HeartbeatResponse>> ConsensusService::handle_heartbeat(
     const wire::HeartbeatRequest& request) {
+  ++context_.statistics.heartbeat_count;
   for (const wire::DroppedLease& lease : request.dropped_leases()) {
     Replica* replica = replicas_.find_entry(lease.log_id());
     if (replica != nullptr && replica->is_held_by(request.holder()) &&

@@ -15,6 +15,7 @@ inline uint64_t compute_page_cost(const engine::ExtentData& page) {
 // Since the shard started.
 struct ShardStatistics {
   uint64_t stale_epoch_rejection_count = 0;
+  uint64_t heartbeat_count = 0;
   uint64_t catch_up_count = 0;
   uint64_t catch_up_bytes = 0;
   uint64_t scrubbed_bytes = 0;

@@ -26,6 +26,7 @@ void add_shard_metrics(MetricsSnapshot& metrics, const ShardReport& report) {
   add_counter("syncs", "Syncs of the data log.", report.durable_counter - report.recovered_counter);
   add_counter("stale_epoch_rejections", "Requests answered with STALE_EPOCH.",
               statistics.stale_epoch_rejection_count);
+  add_counter("heartbeats", "Lease heartbeats received.", statistics.heartbeat_count);
   add_counter("catch_ups", "Snapshots installed from peers.", statistics.catch_up_count);
   add_counter("catch_up_bytes", "Extent data copied from peers.", statistics.catch_up_bytes);
   add_counter("scrubbed_bytes", "Data verified by the scrubber.", statistics.scrubbed_bytes);

@@ -26,6 +26,13 @@ struct RunOptions {
   size_t shard_index = 0;
 };
 
+// Real processor time, which never affects the simulation.
+struct CpuUsage {
+  Duration total_time{};
+  // The longest time for which one event loop iteration would have delayed its shard's other work.
+  Duration max_iteration_time{};
+};
+
 // One machine with one process. Its runtimes stay valid across restarts.
 class Node {
  public:
@@ -84,6 +91,9 @@ class Node {
 
   bool is_running() const { return state_ == State::kRunning; }
   bool has_power() const { return state_ != State::kPoweredOff; }
+
+  // Accumulated only while it has a value, because that takes two system calls per iteration.
+  std::optional<CpuUsage> cpu_usage;
 
  private:
   friend class Simulation;

@@ -1,5 +1,7 @@
 #include "tests/simulator/shard.h"
 
+#include <ctime>
+
 namespace handoff::sim {
 namespace {
 
@@ -7,6 +9,12 @@ constexpr size_t kMaxResumesPerIteration = 64;
 // Virtual time must advance even while a task polls with sleep_for(0s).
 constexpr Duration kExpiredTimerDelay = 1us;
 constexpr Duration kMaxBlockingCallDuration = 100us;
+
+Duration get_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
 
 }  // namespace
 
@@ -62,6 +70,7 @@ void Shard::run_iteration() {
     return;
   }
   const Executor::Activation activation(executor_);
+  const Duration start_cpu_time = node_.cpu_usage ? get_cpu_time() : 0s;
   is_iterating_ = true;
   for (size_t count = posted_functions_.size(); count > 0 && !posted_functions_.empty(); --count) {
     const std::function<void()> function = std::move(posted_functions_.front());
@@ -70,6 +79,11 @@ void Shard::run_iteration() {
   }
   executor_.run_ready_tasks(kMaxResumesPerIteration);
   is_iterating_ = false;
+  if (auto& usage = node_.cpu_usage) {
+    const Duration iteration_time = get_cpu_time() - start_cpu_time;
+    usage->total_time += iteration_time;
+    usage->max_iteration_time = std::max(usage->max_iteration_time, iteration_time);
+  }
   if (executor_.has_ready_tasks() || !posted_functions_.empty()) {
     schedule_iteration();
   } else {

@@ -125,6 +125,11 @@ wire::StorageStatus SimulatedStorage::get_status(size_t server_index) {
   return get_node(server_index).run(servers_[server_index]->instance->collect_status());
 }
 
+MetricsSnapshot SimulatedStorage::collect_metrics(size_t server_index) {
+  HANDOFF_CHECK(is_serving(server_index), "server_index={}", server_index);
+  return get_node(server_index).run(servers_[server_index]->instance->collect_metrics());
+}
+
 wire::LogLayout SimulatedStorage::create_log(std::vector<size_t> server_indexes) {
   if (server_indexes.empty()) {
     for (size_t offset = 0; offset < std::min(kReplicaCount, servers_.size()); ++offset) {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "common/metrics.h"
 #include "protocol/report.pb.h"
 #include "protocol/storage.pb.h"
 #include "rpc/client_pool.h"
@@ -55,8 +56,9 @@ class SimulatedStorage {
   // Both run until the server is serving.
   void wait_until_serving(size_t server_index);
   void restart_server(size_t server_index);
-  // Runs. Precondition: the server is serving.
+  // Run. Precondition: the server is serving.
   wire::StorageStatus get_status(size_t server_index);
+  MetricsSnapshot collect_metrics(size_t server_index);
 
   // Run. IDs are unique. Without server_indexes, successive logs rotate over the servers, 3 for each.
   wire::LogLayout create_log(std::vector<size_t> server_indexes = {});

@@ -25,6 +25,14 @@ wire::VmSpec get_vm_spec(const VmOracle& vm) {
   return spec;
 }
 
+v1::CreateDiskRequest make_disk_request(const std::string& name, uint64_t size, bool has_base_image) {
+  v1::CreateDiskRequest request;
+  request.set_name(name);
+  request.set_size(size);
+  request.set_base_image(has_base_image ? kImageName : "");
+  return request;
+}
+
 v1::MigrateRequest make_migrate_request(const std::string& name, const std::string& destination_host,
                                         const wire::MigrationOptions& options) {
   v1::MigrateRequest request;
@@ -65,7 +73,8 @@ void Fleet::add_host(const FleetConfig& config) {
                      host::HostOptions{.name = fmt::format("host-{}", host_index),
                                        .controller_addresses = controllers.get_addresses(),
                                        .cache = config.cache,
-                                       .create_hypervisors = create_hypervisors});
+                                       .create_hypervisors = create_hypervisors},
+                     config.host_network_bytes_per_second);
 }
 
 Task<Result<>> Fleet::import_image() {
@@ -86,11 +95,7 @@ Task<Result<>> Fleet::import_image() {
 }
 
 void Fleet::create_disk(const std::string& name, uint64_t size, bool has_base_image) {
-  v1::CreateDiskRequest request;
-  request.set_name(name);
-  request.set_size(size);
-  request.set_base_image(has_base_image ? kImageName : "");
-  require_success(run(call_api("CreateDisk", request)));
+  require_success(run(call_api("CreateDisk", make_disk_request(name, size, has_base_image))));
 }
 
 Task<Result<v1::Attachment>> Fleet::start_attach(const std::string& disk_name, const std::string& host_name,
@@ -109,6 +114,10 @@ Task<Result<v1::Migration>> Fleet::start_transfer(const std::string& disk_name,
 }
 
 VmOracle& Fleet::create_vm(size_t host_index, const GuestOptions& options) {
+  return *run(start_vm_creation(host_index, options));
+}
+
+Task<VmOracle*> Fleet::start_vm_creation(size_t host_index, GuestOptions options) {
   const std::string name = fmt::format("vm-{}", vms.size());
   VmOracle& vm = vms.try_emplace(name, name, options, 1 + vms.size() * wire::kMaxDisksPerGroup).first->second;
   v1::CreateVmRequest request;
@@ -116,10 +125,12 @@ VmOracle& Fleet::create_vm(size_t host_index, const GuestOptions& options) {
   request.set_host(hosts.at(host_index).get_name());
   for (size_t index = 0; index < options.disk_count; ++index) {
     request.add_disks(get_disk_name(vm, index));
-    create_disk(get_disk_name(vm, index), vm.get_disk_size(), options.has_base_image);
+    require_success(co_await call_api(
+        "CreateDisk",
+        make_disk_request(get_disk_name(vm, index), vm.get_disk_size(), options.has_base_image)));
   }
-  require_success(run(call_api("CreateVm", request)));
-  return vm;
+  require_success(co_await call_api("CreateVm", request));
+  co_return &vm;
 }
 
 std::string Fleet::get_disk_name(const VmOracle& vm, size_t disk_index) {

@@ -15,6 +15,8 @@ struct FleetConfig {
   size_t controller_count = 2;
   size_t host_count = 3;
   size_t host_shard_count = 2;
+  // 0 is unlimited.
+  uint64_t host_network_bytes_per_second = 0;
   cache::CacheOptions cache{.capacity_bytes = 8 * kMiB};
   controller::ControllerOptions controller{};
   // The identities and the controllers' addresses are set by the fleet.
@@ -70,6 +72,7 @@ class Fleet {
 
   // Runs. Creates and boots the VM "vm-<index>".
   VmOracle& create_vm(size_t host_index, const GuestOptions& options = {});
+  Task<VmOracle*> start_vm_creation(size_t host_index, GuestOptions options);
   static std::string get_disk_name(const VmOracle& vm, size_t disk_index);
 
   // An empty destination_host lets the controller choose.

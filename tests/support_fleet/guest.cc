@@ -8,7 +8,6 @@ namespace {
 constexpr size_t kBurstRequestCount = 8;
 constexpr Duration kMaxBurstInterval = 1500us;
 constexpr Duration kMaxStoppedReadInterval = 200ms;
-constexpr Duration kMaxCacheHitInterval = 400ms;
 constexpr double kBlockStatusShareOfReads = 0.1;
 constexpr double kSequentialShare = 0.3;
 
@@ -115,7 +114,7 @@ Task<> Guest::issue_reads_while_stopped() {
 // Without storage, every queue slot soon waits for a flush or a cache miss, and would not test the lease.
 Task<> Guest::repeat_cache_hit() {
   while (true) {
-    co_await sleep_for(scheduler_.generate_duration(kMaxCacheHitInterval));
+    co_await sleep_for(scheduler_.generate_duration(vm_.options.max_cache_hit_interval));
     if (is_running()) {
       co_await disks_.front().read({0, kSectorSize});
     }

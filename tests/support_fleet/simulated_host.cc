@@ -8,10 +8,12 @@ namespace handoff::sim {
 
 using test::require_success;
 
-SimulatedHost::SimulatedHost(Simulation& simulation, size_t shard_count, host::HostOptions options)
+SimulatedHost::SimulatedHost(Simulation& simulation, size_t shard_count, host::HostOptions options,
+                             uint64_t network_bytes_per_second)
     : scheduler_(simulation.get_scheduler()),
-      node_(simulation.add_node(
-          options.name, {.shard_count = shard_count, .identity = PeerIdentity{Role::kHost, options.name}})),
+      node_(simulation.add_node(options.name, {.shard_count = shard_count,
+                                               .identity = PeerIdentity{Role::kHost, options.name},
+                                               .network_bytes_per_second = network_bytes_per_second})),
       options_(std::move(options)) {
   options_.listen_address = options_.name + ":7100";
   options_.data_directory = options_.socket_directory = "/" + options_.name;

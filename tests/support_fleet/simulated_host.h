@@ -10,7 +10,8 @@ namespace handoff::sim {
 class SimulatedHost {
  public:
   // Sets the listen address and the directories of `options`.
-  SimulatedHost(Simulation& simulation, size_t shard_count, host::HostOptions options);
+  SimulatedHost(Simulation& simulation, size_t shard_count, host::HostOptions options,
+                uint64_t network_bytes_per_second = 0);
   // Kills the host.
   ~SimulatedHost() { node_.kill(); }
   SimulatedHost(const SimulatedHost&) = delete;

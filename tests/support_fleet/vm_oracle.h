@@ -27,6 +27,8 @@ struct GuestOptions {
   uint64_t max_request_size = 16 * kKiB;
   // Between two requests of one queue slot. It is much shorter during a handoff.
   Duration max_request_interval = 20ms;
+  // Between two additional reads of the first sector.
+  Duration max_cache_hit_interval = 400ms;
   double flush_share = 0.05;
   // Of the requests other than flushes.
   double read_share = 0.5;

@@ -1,0 +1,30 @@
+#include <CLI/CLI.hpp>
+
+#include "common/log.h"
+#include "tests/scale_simulation/wave.h"
+
+int main(int argc, char** argv) {
+  handoff::sim::WaveConfig config;
+  CLI::App app("Drains a tenth of a simulated fleet, verifies its data, and prints the cost of each step.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--seed", config.seed, "Determines everything except the CPU times");
+  app.add_option("--hosts", config.host_count, "Each adds 30 VMs and a tenth of a storage server")
+      ->check(CLI::Range(30, 10'000));
+  app.add_option("--host-shards", config.host_shard_count, "Event loops of each host")
+      ->check(CLI::Range(1, 64));
+  app.add_option("--storage-shards", config.storage_shard_count, "Event loops of each storage server")
+      ->check(CLI::Range(1, 64));
+  app.add_option("--draining-vms", config.vms_per_draining_host, "VMs on each draining host")
+      ->check(CLI::Range(1, 256));
+  app.add_option("--data-divisor", config.data_divisor, "Divides the 2 GiB of dirty data of each draining VM")
+      ->check(CLI::Range(32, 65'536));
+  app.add_option("--bandwidth-divisor", config.bandwidth_divisor,
+                 "Divides the 25 Gbit/s of each link and device")
+      ->check(CLI::Range(1, 1024));
+  CLI11_PARSE(app, argc, argv);
+
+  handoff::set_log_level(handoff::LogLevel::kError);
+  const handoff::Result<> verdict = handoff::sim::run_wave(config);
+  fmt::print("{}\n", verdict ? "passed" : "FAILED: " + verdict.error().message);
+  return verdict ? 0 : 1;
+}

@@ -1,0 +1,200 @@
+#include "tests/scale_simulation/wave.h"
+
+#include <numeric>
+
+#include "common/log.h"
+#include "common/units.h"
+#include "controller/operations/work_queue.h"
+#include "tests/scale_simulation/cost_meter.h"
+#include "tests/support/require_success.h"
+
+namespace handoff::sim {
+namespace {
+
+using test::require_success;
+
+constexpr size_t kVmsPerHost = 30;
+constexpr size_t kHostsPerServer = 10;
+constexpr size_t kWaveCount = 10;
+constexpr size_t kVmsPerClone = 4;
+// Disks of 64 to 96 GiB, which is 1 PB for 12,000 VMs.
+constexpr size_t kLogsPerDisk = 3;
+constexpr uint64_t kDirtyBytesPerVm = 2 * kGiB;
+constexpr uint64_t kLinkBytesPerSecond = 25'000'000'000 / 8;
+constexpr uint64_t kMinRegionSize = 2 * kBlockSize;
+constexpr size_t kMaxConcurrentVmCount = 1024;
+constexpr Duration kSteadyStateDuration = 2s;
+
+FleetConfig make_fleet_config(const WaveConfig& config) {
+  const uint64_t bytes_per_second = kLinkBytesPerSecond / config.bandwidth_divisor;
+  return {.seed = config.seed,
+          .controller_count = 1,
+          .host_count = config.host_count,
+          .host_shard_count = config.host_shard_count,
+          .host_network_bytes_per_second = bytes_per_second,
+          .cache = {.capacity_bytes = 512 * kGiB / config.data_divisor, .max_dirty_age = 1h},
+          .storage = {.server_count = config.host_count / kHostsPerServer,
+                      .shard_count = config.storage_shard_count,
+                      .device_bytes_per_second = bytes_per_second,
+                      .network_bytes_per_second = bytes_per_second}};
+}
+
+Task<> write_regions(Guest& guest) {
+  for (size_t index = 0; index < kLogsPerDisk; ++index) {
+    const ByteRange region = guest.get_vm().get_region(index);
+    for (uint64_t offset = region.offset; offset < region.end(); offset += kMiB) {
+      co_await guest.get_disk(0).write({offset, std::min(kMiB, region.end() - offset)}, /*is_discard=*/false,
+                                       /*force_unit_access=*/false);
+    }
+  }
+}
+
+class Wave {
+ public:
+  explicit Wave(const WaveConfig& config)
+      : config_(config),
+        draining_host_count_(config.host_count / kWaveCount),
+        draining_vm_count_(draining_host_count_ * config.vms_per_draining_host),
+        fleet_(make_fleet_config(config)),
+        vms_(config.host_count * kVmsPerHost) {
+    for (size_t index = 0; index < draining_host_count_; ++index) {
+      request_.add_hosts(fleet_.hosts[index].get_name());
+    }
+  }
+
+  Result<> run_steps() {
+    // Until now, every host has warned that no controller leads.
+    set_log_level(LogLevel::kWarning);
+    measure_step(fleet_, "create", [this] { run_for_vms(vms_.size(), &Wave::create_vm); });
+    run_for_vms(draining_vm_count_, &Wave::write_dirty_data);
+    measure_step(fleet_, "steady", [this] { fleet_.simulation.run_for(kSteadyStateDuration); });
+    measure_step(fleet_, "status", [this] { call_api("GetClusterStatus"); });
+    measure_step(fleet_, "replica_scan", [this] {
+      require_success(fleet_.run(fleet_.call_with_name("CheckStorageReboot", "storage-0")));
+    });
+    measure_step(fleet_, "dry_run", [this] { call_api("PlanDrain", request_); });
+    measure_step(fleet_, "drain", [this] { drain_hosts(); });
+    print_drain();
+    if (drain_.state() != v1::DRAIN_STATE_COMPLETED) {
+      return make_error(ErrorCode::kFailedPrecondition, "the drain did not complete: remaining_vm_count={}",
+                        drain_.remaining_vm_count());
+    }
+    for (size_t index = 0; index < draining_host_count_; ++index) {
+      fleet_.hosts[index].get_node().restart();
+    }
+    RETURN_IF_ERROR(verify_data());
+    measure_memory(fleet_);
+    return {};
+  }
+
+ private:
+  template <typename Response = wire::Empty, typename Request = wire::Empty>
+  Response call_api(const std::string& method_name, const Request& request = {}) {
+    return require_success(fleet_.run(fleet_.call_api<Response>(method_name, request)));
+  }
+
+  // The draining VMs have the lowest indexes.
+  void run_for_vms(size_t vm_count, Task<> (Wave::*function)(size_t vm_index)) {
+    std::vector<uint64_t> indexes(vm_count);
+    std::iota(indexes.begin(), indexes.end(), 0);
+    fleet_.run(
+        controller::run_for_each(std::move(indexes), kMaxConcurrentVmCount, std::bind_front(function, this)));
+  }
+
+  // A draining VM makes 12 requests a second and never flushes. The others make 2, which saves real time.
+  Task<> create_vm(size_t vm_index) {
+    GuestOptions options{
+        .logs_per_disk = kLogsPerDisk,
+        .has_base_image = fleet_.simulation.get_scheduler().generate_below(kVmsPerClone) == 0,
+        .region_size = kMinRegionSize,
+        .queue_depth = 1,
+        .max_request_interval = 1s,
+        .max_cache_hit_interval = 1h,
+        .reads_while_stopped = false};
+    size_t host_index = draining_host_count_ + vm_index % (config_.host_count - draining_host_count_);
+    if (vm_index < draining_vm_count_) {
+      host_index = vm_index % draining_host_count_;
+      options.region_size = align_up(kDirtyBytesPerVm / config_.data_divisor / kLogsPerDisk, kMinRegionSize);
+      options.max_request_interval = Duration(2s) / 12;
+      options.flush_share = options.fua_share = 0;
+    }
+    vms_[vm_index] = co_await fleet_.start_vm_creation(host_index, options);
+  }
+
+  Task<> write_dirty_data(size_t vm_index) {
+    Guest& guest = *vms_[vm_index]->guests.front();
+    co_await guest.spawn(write_regions(guest)).wait();
+  }
+
+  void drain_hosts() {
+    for (VmOracle* vm : vms_) {
+      vm->max_request_latency = 0s;
+    }
+    drain_ = call_api<v1::Drain>("StartDrain", request_);
+    v1::OperationRequest request;
+    request.set_id(drain_.id());
+    request.set_wait_ns(Duration(1s).count());
+    while (drain_.state() == v1::DRAIN_STATE_RUNNING) {
+      drain_ = call_api<v1::Drain>("GetDrain", request);
+    }
+  }
+
+  void print_drain() const {
+    const auto get_max_latency = [](std::span<VmOracle* const> vms) {
+      return format_duration(std::ranges::max(vms, {}, &VmOracle::max_request_latency)->max_request_latency);
+    };
+    const auto format_nanoseconds = [](uint64_t count) { return format_duration(Duration(count)); };
+    fmt::print(
+        "wave: vms={} dirty={} duration={} floor={} floor_ratio={:.2f} pause_p50={} pause_p99={} "
+        "pause_max={} "
+        "migrating_max_latency={} bystander_max_latency={} attempts={{{}}}\n",
+        drain_.vm_count_at_start(), format_size(drain_.dirty_bytes_at_start()),
+        format_nanoseconds(drain_.elapsed_ns()), format_nanoseconds(drain_.floor_ns()),
+        static_cast<double>(drain_.elapsed_ns()) / static_cast<double>(drain_.floor_ns()),
+        format_nanoseconds(drain_.pause().p50_ns()), format_nanoseconds(drain_.pause().p99_ns()),
+        format_nanoseconds(drain_.pause().max_ns()),
+        get_max_latency(std::span(vms_).first(draining_vm_count_)),
+        get_max_latency(std::span(vms_).subspan(draining_vm_count_)), drain_.migrations().ShortDebugString());
+  }
+
+  Task<> scan_disk(size_t vm_index) {
+    VmOracle& vm = *vms_[vm_index];
+    if (vm.guests.size() != 1 || !vm.guests.front()->is_running()) {
+      vm.report_violation(fmt::format("the VM does not run exactly once: copy_count={}", vm.guests.size()));
+      co_return;
+    }
+    Guest& guest = *vm.guests.front();
+    co_await guest.spawn(guest.scan_disks()).wait();
+  }
+
+  // The restart discards the cache, so that the next scan reads from storage.
+  Task<> restart_vm(size_t vm_index) {
+    VmOracle& vm = *vms_[vm_index];
+    if (vm.get_boot_count() != 1) {
+      vm.report_violation(fmt::format("the drain restarted the VM: boot_count={}", vm.get_boot_count()));
+    }
+    require_success(co_await fleet_.call_with_name("StopVm", vm.name));
+    require_success(co_await fleet_.call_with_name("StartVm", vm.name));
+  }
+
+  Result<> verify_data() {
+    run_for_vms(vms_.size(), &Wave::scan_disk);
+    run_for_vms(draining_vm_count_, &Wave::restart_vm);
+    run_for_vms(draining_vm_count_, &Wave::scan_disk);
+    return fleet_.get_verdict();
+  }
+
+  const WaveConfig config_;
+  const size_t draining_host_count_;
+  const size_t draining_vm_count_;
+  Fleet fleet_;
+  std::vector<VmOracle*> vms_;
+  v1::DrainRequest request_;
+  v1::Drain drain_;
+};
+
+}  // namespace
+
+Result<> run_wave(const WaveConfig& config) { return Wave(config).run_steps(); }
+
+}  // namespace handoff::sim
