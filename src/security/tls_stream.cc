@@ -99,13 +99,15 @@ class TlsStream final : public Stream {
 };
 
 Task<Result<std::unique_ptr<Stream>>> perform_handshake(TlsContext context, TlsSide side,
-                                                        std::unique_ptr<Stream> transport) {
+                                                        std::unique_ptr<Stream> transport,
+                                                        StepRunner run_step) {
   auto connection = std::make_shared<Connection>(context, side, std::move(transport));
+  const auto progress = std::make_shared<Result<bool>>(false);
   while (true) {
-    Result<bool> progress = connection->session.advance_handshake();
+    co_await run_step([connection, progress] { *progress = connection->session.advance_handshake(); });
     // After a failure the output is the alert that tells the peer the reason.
     Result<> sent = co_await send_ciphertext(*connection);
-    CO_ASSIGN_OR_RETURN(const bool is_complete, std::move(progress));
+    CO_ASSIGN_OR_RETURN(const bool is_complete, std::move(*progress));
     CO_RETURN_IF_ERROR(std::move(sent));
     if (is_complete) {
       break;
@@ -119,15 +121,16 @@ Task<Result<std::unique_ptr<Stream>>> perform_handshake(TlsContext context, TlsS
 }  // namespace
 
 Task<Result<std::unique_ptr<Stream>>> connect_tls(TlsContext context, std::unique_ptr<Stream> transport,
-                                                  PeerIdentity expected_peer) {
-  CO_ASSIGN_OR_RETURN(auto stream,
-                      co_await perform_handshake(std::move(context), TlsSide::kClient, std::move(transport)));
+                                                  PeerIdentity expected_peer, StepRunner run_step) {
+  CO_ASSIGN_OR_RETURN(auto stream, co_await perform_handshake(std::move(context), TlsSide::kClient,
+                                                              std::move(transport), std::move(run_step)));
   CO_RETURN_IF_ERROR(check_peer_identity(*stream->get_peer_identity(), expected_peer));
   co_return std::move(stream);
 }
 
-Task<Result<std::unique_ptr<Stream>>> accept_tls(TlsContext context, std::unique_ptr<Stream> transport) {
-  return perform_handshake(std::move(context), TlsSide::kServer, std::move(transport));
+Task<Result<std::unique_ptr<Stream>>> accept_tls(TlsContext context, std::unique_ptr<Stream> transport,
+                                                 StepRunner run_step) {
+  return perform_handshake(std::move(context), TlsSide::kServer, std::move(transport), std::move(run_step));
 }
 
 }  // namespace handoff::security

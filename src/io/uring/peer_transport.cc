@@ -7,7 +7,6 @@
 #include "io/combinators.h"
 #include "io/uring/listening_socket.h"
 #include "io/uring/peer_preamble.h"
-#include "security/tls_stream.h"
 
 namespace handoff::uring {
 namespace {
@@ -28,7 +27,7 @@ struct PeerTransport::SharedPort {
 // Every shard accepts from the shared socket, reads the preamble and passes the socket to the serving shard.
 class PeerTransport::ShardListener final : public Listener {
  public:
-  ShardListener(const PeerTransport& transport, size_t shard_index, std::shared_ptr<SharedPort> port,
+  ShardListener(PeerTransport& transport, size_t shard_index, std::shared_ptr<SharedPort> port,
                 std::shared_ptr<ListeningSocket> socket)
       : transport_(transport),
         shard_index_(shard_index),
@@ -94,7 +93,8 @@ class PeerTransport::ShardListener final : public Listener {
   Task<Result<>> queue_stream(ConnectedSocket socket) {
     std::unique_ptr<Stream> stream = make_socket_stream(ring_, std::move(socket));
     if (transport_.tls_) {
-      CO_ASSIGN_OR_RETURN(stream, co_await security::accept_tls(*transport_.tls_, std::move(stream)));
+      CO_ASSIGN_OR_RETURN(stream, co_await security::accept_tls(*transport_.tls_, std::move(stream),
+                                                                transport_.make_step_runner(shard_index_)));
     }
     if (streams_.size() == kMaxQueuedStreamCount) {
       co_return make_error(ErrorCode::kLimitExceeded, "accept queue is full: stream_count={}",
@@ -105,7 +105,7 @@ class PeerTransport::ShardListener final : public Listener {
     co_return {};
   }
 
-  const PeerTransport& transport_;
+  PeerTransport& transport_;
   const size_t shard_index_;
   Ring& ring_;
   const std::shared_ptr<SharedPort> port_;
@@ -116,15 +116,24 @@ class PeerTransport::ShardListener final : public Listener {
   TaskScope scope_;
 };
 
-Task<Result<std::unique_ptr<Stream>>> PeerTransport::perform_client_handshake(std::unique_ptr<Stream> stream,
-                                                                              Endpoint endpoint) const {
+security::StepRunner PeerTransport::make_step_runner(size_t shard_index) {
+  return [this, shard_index](std::function<void()> step) -> Task<> {
+    HandshakeWorker& worker = handshake_workers_[shard_index];
+    const Semaphore::Permit slot = co_await worker.queue_slots.acquire();
+    co_await loops_[shard_index]->run_blocking(worker.pool, std::move(step));
+  };
+}
+
+Task<Result<std::unique_ptr<Stream>>> PeerTransport::perform_client_handshake(size_t shard_index,
+                                                                              std::unique_ptr<Stream> stream,
+                                                                              Endpoint endpoint) {
   CO_RETURN_IF_ERROR(co_await stream->write_all({encode_preamble(endpoint.shard_key)}));
   if (!tls_) {
     co_return std::move(stream);
   }
-  auto result =
-      co_await run_with_timeout(security::connect_tls(*tls_, std::move(stream), endpoint.expected_peer),
-                                kHandshakeTimeout, "TLS handshake");
+  auto result = co_await run_with_timeout(
+      security::connect_tls(*tls_, std::move(stream), endpoint.expected_peer, make_step_runner(shard_index)),
+      kHandshakeTimeout, "TLS handshake");
   if (!result) {
     co_return make_error(result.error().code, "connect to {}: {}", endpoint.address, result.error().message);
   }

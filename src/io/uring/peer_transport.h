@@ -7,9 +7,10 @@
 #include <string>
 #include <vector>
 
+#include "io/sync.h"
 #include "io/uring/event_loop.h"
 #include "io/uring/socket_stream.h"
-#include "security/tls_context.h"
+#include "security/tls_stream.h"
 
 namespace handoff::uring {
 
@@ -21,13 +22,14 @@ class PeerTransport {
  public:
   // `loops` is indexed by shard.
   PeerTransport(std::vector<EventLoop*> loops, std::optional<security::TlsContext> tls)
-      : loops_(std::move(loops)), tls_(std::move(tls)) {}
+      : loops_(std::move(loops)), tls_(std::move(tls)), handshake_workers_(loops_.size()) {}
 
   bool has_tls() const { return tls_.has_value(); }
 
   // Sends the preamble on a new connection and performs the client's TLS handshake.
-  Task<Result<std::unique_ptr<Stream>>> perform_client_handshake(std::unique_ptr<Stream> stream,
-                                                                 Endpoint endpoint) const;
+  Task<Result<std::unique_ptr<Stream>>> perform_client_handshake(size_t shard_index,
+                                                                 std::unique_ptr<Stream> stream,
+                                                                 Endpoint endpoint);
 
   // Joins the socket that another shard bound for the same `address_text`, or binds `address`.
   // A connection that is routed to a shard without a listener is closed.
@@ -38,8 +40,19 @@ class PeerTransport {
   struct SharedPort;
   class ShardListener;
 
+  // Keeps a burst of TLS handshakes from stalling the shard or its other blocking calls.
+  struct HandshakeWorker {
+    // The other steps wait here, where a cancellation removes them.
+    Semaphore queue_slots{4};
+    WorkerPool pool{1};
+  };
+
+  security::StepRunner make_step_runner(size_t shard_index);
+
   const std::vector<EventLoop*> loops_;
   const std::optional<security::TlsContext> tls_;
+  // Indexed by shard.
+  std::vector<HandshakeWorker> handshake_workers_;
   std::mutex ports_mutex_;
   std::multimap<std::string, std::shared_ptr<SharedPort>> ports_;
 };

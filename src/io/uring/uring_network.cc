@@ -48,7 +48,8 @@ UringNetwork::UringNetwork(EventLoop& loop, size_t shard_index, PeerTransport& p
 
 Task<Result<std::unique_ptr<Stream>>> UringNetwork::connect_to_peer(Endpoint endpoint) {
   CO_ASSIGN_OR_RETURN(auto stream, co_await open_stream(endpoint.address, peer_transport_.has_tls()));
-  co_return co_await peer_transport_.perform_client_handshake(std::move(stream), std::move(endpoint));
+  co_return co_await peer_transport_.perform_client_handshake(shard_index_, std::move(stream),
+                                                              std::move(endpoint));
 }
 
 Result<std::unique_ptr<Listener>> UringNetwork::listen_for_peers(const std::string& address) {

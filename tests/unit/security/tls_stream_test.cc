@@ -25,8 +25,9 @@ class TlsStreamTest : public test::ShardFixture {
     auto transport = require_success(co_await get_network().connect(listener->get_address()));
     Stream& client_transport = *transport;
     std::vector<Task<Result<std::unique_ptr<Stream>>>> sides;
-    sides.push_back(connect_tls(client_context_, std::move(transport), expected_server));
-    sides.push_back(accept_tls(server_context_, require_success(co_await listener->accept())));
+    const StepRunner run_step = [](std::function<void()> step) -> Task<> { co_return step(); };
+    sides.push_back(connect_tls(client_context_, std::move(transport), expected_server, run_step));
+    sides.push_back(accept_tls(server_context_, require_success(co_await listener->accept()), run_step));
     auto results = co_await collect_results(std::move(sides));
     co_return {std::move(results[0]), std::move(results[1]), client_transport};
   }
