@@ -3,7 +3,8 @@
 namespace handoff::storage {
 namespace {
 
-constexpr int kListPageSize = 4096;
+// The shard serves nothing else while it builds a page, which takes microseconds per log.
+constexpr int kListPageSize = 128;
 
 Result<> validate_numbered_membership(const wire::Membership& membership) {
   if (membership.number() == 0) {

@@ -21,7 +21,9 @@ Replica::Replica(ShardContext& context, uint64_t log_id, ReplicaAttributes attri
     : context_(context),
       log_id_(log_id),
       attributes_(std::move(attributes)),
-      is_member_(lists_server(attributes_.membership(), context.server_id)) {}
+      is_member_(lists_server(attributes_.membership(), context.server_id)) {
+  update_counts(1);
+}
 
 bool Replica::is_held_by(const wire::Holder& holder) const {
   return attributes_.holder().incarnation() == holder.incarnation() &&
@@ -51,13 +53,16 @@ void Replica::raise_epoch(uint64_t epoch) {
 
 void Replica::set_membership(const wire::Membership& membership) {
   report_change_to_holder();
+  update_counts(-1);
   *attributes_.mutable_membership() = membership;
+  update_counts(1);
   attributes_.clear_excluding_membership_number();
   store_attributes();
 }
 
 void Replica::convert_to_tombstone(uint64_t excluding_membership_number) {
   report_change_to_holder();
+  update_counts(-1);
   attributes_.clear_membership();
   attributes_.clear_holder();
   attributes_.set_excluding_membership_number(excluding_membership_number);
@@ -158,6 +163,20 @@ wire::ReplicaState Replica::get_durable_state() const {
   state.set_lease_remaining_ns(is_displaced ? previous_remaining
                                             : get_remaining_nanoseconds(get_lease_expiry_time()));
   return state;
+}
+
+void Replica::update_counts(int sign) {
+  context_.replica_count += is_tombstone() ? 0 : sign;
+  for (const wire::StorageServer& member : attributes_.membership().members()) {
+    if (member.server_id() == context_.server_id) {
+      continue;
+    }
+    const auto entry = context_.shared_log_counts.try_emplace({member.name(), member.address()}).first;
+    entry->second += sign;
+    if (entry->second == 0) {
+      context_.shared_log_counts.erase(entry);
+    }
+  }
 }
 
 void Replica::store_attributes() {

@@ -50,6 +50,8 @@ class Replica {
   wire::ReplicaState get_durable_state() const;
 
  private:
+  // Adds the replica to the counts of its context. A `sign` of -1 removes it.
+  void update_counts(int sign);
   void store_attributes();
   TimePoint get_lease_expiry_time() const;
   void stop_renewals();

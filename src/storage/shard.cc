@@ -78,19 +78,14 @@ Task<Result<>> Shard::serve_until_failure() {
 ShardReport Shard::make_report() const {
   ShardReport report{.durable_counter = engine_->get_durable_counter(),
                      .recovered_counter = recovered_counter_,
+                     .replica_count = static_cast<uint64_t>(context_.replica_count),
                      .lease_holder_count = context_.leases.get_holder_count(),
                      .waiting_credit_count = context_.credits.get_waiting_count(),
                      .credit_waits = context_.credits.get_wait_histogram(),
                      .statistics = context_.statistics,
                      .engine = engine_->get_statistics()};
-  std::set<uint64_t> seen_server_ids{context_.server_id};
-  for (const auto& [log_id, replica] : replicas_.get_entries()) {
-    report.replica_count += replica.is_tombstone() ? 0 : 1;
-    for (const wire::StorageServer& member : replica.get_attributes().membership().members()) {
-      if (seen_server_ids.insert(member.server_id()).second) {
-        report.peers.emplace(member.name(), member.address());
-      }
-    }
+  for (const auto& [peer, log_count] : context_.shared_log_counts) {
+    report.peers.insert(report.peers.end(), peer);
   }
   return report;
 }

@@ -12,6 +12,9 @@ inline uint64_t compute_page_cost(const engine::ExtentData& page) {
   return compute_cost(get_total_size(page.payload), page.extents.size());
 }
 
+// A peer's name and address.
+using PeerAddress = std::pair<std::string, std::string>;
+
 // Since the shard started.
 struct ShardStatistics {
   uint64_t stale_epoch_rejection_count = 0;
@@ -33,6 +36,9 @@ struct ShardContext {
   LeaseTable leases{runtime};
   CreditScheduler credits{};
   ShardStatistics statistics{};
+  // Replica maintains both, so that the periodic report visits no replica.
+  int64_t replica_count = 0;
+  std::map<PeerAddress, int64_t> shared_log_counts{};
   // Paced catch-ups keep one page in the device queue in each direction, which bounds the delay of the rest.
   Semaphore page_read_mutex{1};
   Semaphore page_write_mutex{1};

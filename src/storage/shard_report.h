@@ -9,9 +9,6 @@
 
 namespace handoff::storage {
 
-// A peer's name and address.
-using PeerAddress = std::pair<std::string, std::string>;
-
 // A copy of one shard's figures, for use on shard 0.
 struct ShardReport {
   uint64_t durable_counter = 0;
