@@ -15,7 +15,9 @@ struct Grant {
   bool is_granted = false;
   bool is_pending = false;
 
-  bool is_awaited() const { return is_pending && account.is_pacing(); }
+  bool is_awaited() const {
+    return is_pending && account.is_pacing() && !replica->shard->are_appends_stalled();
+  }
 };
 
 std::vector<Grant> create_grants(const ReplicaSet& replicas, const wire::CreditRequest& request) {

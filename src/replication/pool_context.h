@@ -26,6 +26,7 @@ struct PoolContext {
   std::multiset<uint64_t> claimed_group_ids;
   // Entries are never removed, because a witness must outlive the logs that produced it.
   std::map<ShardClient::Key, std::shared_ptr<ShardClient>> shards;
+  TimePoint next_connection_sweep_time = TimePoint::min();
   std::map<ShardClient::Key, CreditAccount> credit_accounts;
   HeartbeatSender heartbeats{holder};
 };

@@ -139,6 +139,7 @@ void ReplicaSender::send_batch(wire::TrafficClass traffic_class) {
                     .byte_count = window_.get_size_between(previous_sequence, sent_sequence_),
                     .channel = get_channel(traffic_class),
                     .lease_stamp = lease_ ? lease_->create_append_stamp() : ReplicaLease::AppendStamp()};
+  replica_->shard->record_append_start();
   ++loads_[batch.channel].request_count;
   loads_[batch.channel].byte_count += batch.byte_count;
   tasks_.spawn(run_append(batch, std::move(request), std::move(payload)));
@@ -161,6 +162,7 @@ Task<> ReplicaSender::run_append(Batch batch, wire::AppendRequest request, Buffe
 }
 
 void ReplicaSender::handle_acceptance(const Batch& batch) {
+  replica_->shard->record_append_acceptance();
   backoff_.reset_delay();
   // Records of earlier epochs never count: a catch-up may still replace them.
   if (batch.last_sequence >= leader_.epoch_start_sequence_) {

@@ -3,6 +3,21 @@
 namespace handoff::replication {
 namespace {
 
+constexpr Duration kUnusedConnectionTimeout = 1min;
+
+// Otherwise a host would in time be connected to every shard of the pool. Connections are added only with a
+// replica, so a sweep at that time bounds them without a timer.
+void close_unused_connections(PoolContext& context) {
+  const TimePoint now = get_time();
+  if (now < context.next_connection_sweep_time) {
+    return;
+  }
+  context.next_connection_sweep_time = now + kUnusedConnectionTimeout;
+  for (const auto& [key, shard] : context.shards) {
+    shard->close_connections_unused_since(now - kUnusedConnectionTimeout);
+  }
+}
+
 std::shared_ptr<ShardClient> get_shard(PoolContext& context, const wire::StorageServer& server,
                                        uint64_t log_id) {
   const uint64_t shard_index = log_id % server.shard_count();
@@ -11,6 +26,7 @@ std::shared_ptr<ShardClient> get_shard(PoolContext& context, const wire::Storage
     shard = std::make_shared<ShardClient>(context.runtime, context.counters, server, shard_index);
   }
   shard->update_address(server);
+  close_unused_connections(context);
   return shard;
 }
 

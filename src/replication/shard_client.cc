@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kRecentReplyAge = 10ms;
 constexpr Duration kSilenceTimeout = 20ms;
+constexpr Duration kAppendStallTimeout = 250ms;
 
 }  // namespace
 
@@ -57,6 +58,17 @@ void ShardClient::open_connections() {
   for (const Channel channel : {kGuestChannel, kBulkChannel}) {
     connection_tasks_.spawn([this, channel]() -> Task<> { std::ignore = co_await send_ping(channel); });
   }
+}
+
+void ShardClient::close_connections_unused_since(TimePoint time) {
+  if (!has_replicas() && last_reply_time_ <= time) {
+    has_opened_connections_ = false;
+    create_clients();
+  }
+}
+
+bool ShardClient::are_appends_stalled() const {
+  return append_wait_start_time_ <= get_time() - kAppendStallTimeout;
 }
 
 void ShardClient::check_health() {
@@ -129,8 +141,7 @@ Task<> ShardClient::ping_until_reachable() {
     }
     set_health(Health::kUnreachable);
     co_await backoff.wait_for_retry();
-    // The pool holds one reference, and each replica on this shard another.
-  } while (weak_from_this().use_count() > 1);
+  } while (has_replicas());
 }
 
 Task<Result<>> ShardClient::measure_round_trip() {

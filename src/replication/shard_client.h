@@ -48,6 +48,13 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
   void update_address(const wire::StorageServer& server);
   // Connects every channel in the background.
   void open_connections();
+  // Has no effect while a replica uses the shard, or if it has replied after `time`.
+  void close_connections_unused_since(TimePoint time);
+
+  void record_append_start() { append_wait_start_time_ = std::min(append_wait_start_time_, get_time()); }
+  void record_append_acceptance() { append_wait_start_time_ = kNoDeadline; }
+  // A shard whose device is stalled still answers pings, but accepts no append.
+  bool are_appends_stalled() const;
 
   // Pings the shard unless it has just replied. A silent shard is unresponsive about 20 ms later.
   void check_health();
@@ -64,6 +71,8 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
  private:
   enum class Health { kResponsive, kSilent, kUnreachable };
 
+  // The pool holds one reference, and each replica on this shard another.
+  bool has_replicas() const { return weak_from_this().use_count() > 1; }
   void create_clients();
   void record_reply(const wire::ServerStamp& stamp);
   void record_failure();
@@ -85,6 +94,7 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
   Health health_ = Health::kResponsive;
   TimePoint last_reply_time_ = TimePoint::min();
   Duration round_trip_time_ = 0s;
+  TimePoint append_wait_start_time_ = kNoDeadline;
   Condition health_updated_;
   TaskScope connection_tasks_;
   TaskScope health_check_;
