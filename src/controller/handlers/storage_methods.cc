@@ -6,7 +6,7 @@ namespace handoff::controller {
 namespace {
 
 constexpr int kMaxListedProblemCount = 20;
-constexpr size_t kMaxConcurrentComparisonCount = 16;
+constexpr size_t kConcurrentComparisonsPerServer = 6;
 // How long the reboot check waits for replicas that are catching up.
 constexpr Duration kCatchUpTimeout = 3s;
 constexpr Duration kCatchUpCheckInterval = 100ms;
@@ -176,7 +176,7 @@ Task<> verify_log(Term& term, v1::StorageVerification& verification, uint64_t lo
 Task<Result<v1::StorageVerification>> verify_storage(Term& term, const v1::VerifyStorageRequest& request) {
   CO_ASSIGN_OR_RETURN(std::vector<uint64_t> log_ids, list_logs_to_verify(term.inventory, request));
   v1::StorageVerification verification;
-  co_await run_for_each(std::move(log_ids), kMaxConcurrentComparisonCount,
+  co_await run_for_each(std::move(log_ids), kConcurrentComparisonsPerServer * term.inventory.servers.size(),
                         std::bind_front(verify_log, std::ref(term), std::ref(verification)));
   co_return verification;
 }

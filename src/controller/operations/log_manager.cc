@@ -10,6 +10,13 @@ namespace {
 
 constexpr size_t kMaxConcurrentDeletionCount = 64;
 constexpr Duration kProbeGracePeriod = 50ms;
+// A multiple of every shard count up to 16, and of 32 and 64.
+constexpr uint64_t kCommonShardCountMultiple = 2'882'880;
+
+// A log's shard is its ID modulo the shard count, and the logs of one shard share their connections.
+uint64_t move_id_to_same_shard(uint64_t random_id, uint64_t other_log_id) {
+  return random_id - random_id % kCommonShardCountMultiple + other_log_id % kCommonShardCountMultiple;
+}
 
 }  // namespace
 
@@ -39,6 +46,9 @@ Result<uint64_t> LogManager::allocate_log(stored::Log prototype, uint64_t coloca
     ASSIGN_OR_RETURN(server_ids, select_replica_set(inventory_, context_.runtime));
   }
   prototype.set_id(context_.generate_id());
+  if (colocated_log_id != 0) {
+    prototype.set_id(move_id_to_same_shard(prototype.id(), colocated_log_id));
+  }
   prototype.set_membership_number(1);
   prototype.mutable_member_ids()->Assign(server_ids.begin(), server_ids.end());
   Log& log = inventory_.logs[prototype.id()];

@@ -11,8 +11,8 @@ class LogManager {
  public:
   LogManager(const Context& context, LayoutPublisher& layout_publisher);
 
-  // Adds a log with the `parent` field of `prototype`. It uses the servers of colocated_log_id if that is
-  // not 0 and they are all in service.
+  // Adds a log with the `parent` field of `prototype`. It uses the servers and shards of colocated_log_id
+  // if that is not 0 and they are all in service.
   Result<uint64_t> allocate_log(stored::Log prototype, uint64_t colocated_log_id = 0);
   Result<stored::Volume> allocate_volume(const stored::Log& prototype, uint64_t size, uint64_t segment_size,
                                          uint64_t max_log_count);

@@ -19,10 +19,14 @@ bool has_capacity(const Host& host, const Demand& demand) {
                           host.record.vm_memory_capacity_bytes()));
 }
 
-double compute_score(const Host& host, const Demand& demand) {
+double compute_load_score(const Host& host) {
   const double capacity = host.record.vm_memory_capacity_bytes();
   const double memory_score = capacity == 0 ? 0 : kFullMemoryScore * host.load.memory_bytes / capacity;
-  double score = std::max<double>(host.load.vm_count, memory_score);
+  return std::max<double>(host.load.vm_count, memory_score);
+}
+
+double compute_score(const Host& host, const Demand& demand) {
+  double score = compute_load_score(host);
   for (const uint64_t image_id : demand.image_ids) {
     if (host.load.clone_counts.contains(image_id)) {
       score -= kImageAffinityBonus / demand.image_ids.size();
@@ -75,8 +79,12 @@ Result<std::shared_ptr<Host>> select_host(const HostMap& hosts, const Demand& de
   HostRank best_rank{};
   size_t candidate_count = 0;
   const TimePoint now = get_time();
+  const double max_bonus = demand.image_ids.empty() ? 0 : kImageAffinityBonus;
   for (const auto& [name, host] : hosts) {
-    if (!policy.accepts_host(*host)) {
+    // Excludes most hosts without any lookup.
+    const HostRank lowest_rank{0, false, policy.preferred_hosts.empty(), false,
+                               compute_load_score(*host) - max_bonus};
+    if ((best_host && lowest_rank >= best_rank) || !policy.accepts_host(*host)) {
       continue;
     }
     ++candidate_count;
