@@ -108,14 +108,14 @@ Json describe_storage(const RunRecord& record) {
     return compare_figures(sum_counter(record, counter, {get_baseline_window(record)}).get_rate(), "during",
                            sum_counter(record, counter, list_move_windows(record)).get_rate());
   };
-  const Json guest_bytes = get_total(&CacheStats::guest_write_bytes);
+  const Json writeback_bytes = get_total(&CacheStats::storage_write_bytes);
   const Json device_bytes = get_total(&StorageStatus::device_written_bytes);
   return {{"read_bytes_per_second", compare_rates(&CacheStats::storage_read_bytes)},
           {"write_bytes_per_second", compare_rates(&StorageStatus::device_written_bytes)},
-          {"guest_written_bytes", guest_bytes},
-          {"writeback_bytes", get_total(&CacheStats::storage_write_bytes)},
+          {"guest_written_bytes", get_total(&CacheStats::guest_write_bytes)},
+          {"writeback_bytes", writeback_bytes},
           {"device_written_bytes", device_bytes},
-          {"write_amplification", divide_figures(device_bytes, guest_bytes)},
+          {"write_amplification", divide_figures(device_bytes, writeback_bytes)},
           {"stale_epoch_rejections", get_total(&StorageStatus::stale_epoch_rejection_count)}};
 }
 
