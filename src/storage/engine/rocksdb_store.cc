@@ -7,6 +7,7 @@
 
 #include "io/file_util.h"
 #include "storage/engine/context.h"
+#include "storage/engine/rocksdb_environment.h"
 
 namespace handoff::engine {
 namespace {
@@ -33,6 +34,7 @@ rocksdb::Options make_options() {
   rocksdb::BlockBasedTableOptions table_options;
   table_options.block_cache = rocksdb::NewLRUCache(kBlockCacheSize, /*num_shard_bits=*/3);
   rocksdb::Options options;
+  options.env = get_rocksdb_environment();
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
   options.table_properties_collector_factories.push_back(
       rocksdb::NewCompactOnDeletionCollectorFactory(kMaxTombstoneCount, kMaxTombstoneCount * 3 / 4));

@@ -22,6 +22,11 @@ Result<> ignore_error(const Result<>& result, ErrorCode code) {
   return !result && result.error().code == code ? Result<>() : result;
 }
 
+// A lack of space or file descriptors is retried, and must not fault the engine.
+Result<> ignore_exhaustion(const Result<>& result) {
+  return ignore_error(ignore_error(result, ErrorCode::kNoSpace), ErrorCode::kLimitExceeded);
+}
+
 }  // namespace
 
 Task<Result<>> SegmentPool::open_segments() {
@@ -164,8 +169,8 @@ Task<Result<>> SegmentPool::run_maintenance() {
     is_maintenance_requested_ = false;
     const bool has_retained_segment = release_segments();
     const Result<> prepared = co_await prepare_segments();
-    CO_RETURN_IF_ERROR(ignore_error(prepared, ErrorCode::kNoSpace));
-    CO_RETURN_IF_ERROR(ignore_error(co_await update_index_reserve(), ErrorCode::kNoSpace));
+    CO_RETURN_IF_ERROR(ignore_exhaustion(prepared));
+    CO_RETURN_IF_ERROR(ignore_exhaustion(co_await update_index_reserve()));
     const size_t max_free_file_count =
         !prepared || is_file_system_low() ? 0 : std::min(kMaxFreeFileCount, segments_.size() / 4);
     const bool has_excess_files = free_files_.size() > max_free_file_count;
