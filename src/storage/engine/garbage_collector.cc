@@ -1,5 +1,7 @@
 #include "storage/engine/garbage_collector.h"
 
+#include <bit>
+
 namespace handoff::engine {
 namespace {
 
@@ -79,10 +81,12 @@ Task<Result<bool>> GarbageCollector::run_pass() {
   const uint64_t appended_bytes = core_.statistics.appended_bytes - pass_->initial_statistics.appended_bytes;
   bool was_useful = core_.segments.get_used_bytes() < initial_used_bytes + appended_bytes;
   const SegmentUsage& live_bytes = core_.segments.get_live_bytes();
-  std::erase_if(retry_times_, [&](const auto& entry) { return !live_bytes.contains(entry.first); });
+  std::erase_if(retries_, [&](const auto& entry) { return !live_bytes.contains(entry.first); });
   for (const Victim& victim : pass_->victims) {
     if (live_bytes.contains(victim.segment_id)) {
-      was_useful |= retry_times_.insert_or_assign(victim.segment_id, get_time() + kRetryInterval).second;
+      Retry& retry = retries_[victim.segment_id];
+      retry.time = get_time() + kRetryInterval;
+      was_useful |= ++retry.failure_count == 1;
     }
   }
   co_return was_useful;
@@ -94,7 +98,10 @@ Task<Result<>> GarbageCollector::relocate_victims(std::shared_ptr<LogSnapshot> s
     if (snapshot ? snapshot->segments.contains(victim.segment_id) &&
                        snapshot->index.get_changed_count() < kMaxSnapshotExtentCount
                  : core_.segments.get_live_bytes().contains(victim.segment_id)) {
-      CO_RETURN_IF_ERROR(co_await relocator.relocate_segment(victim.segment_id));
+      Task<Result<>> relocation = needs_index_scan(victim.segment_id)
+                                      ? relocator.relocate_by_index_scan(victim.segment_id)
+                                      : relocator.relocate_segment(victim.segment_id);
+      CO_RETURN_IF_ERROR(co_await relocation);
     }
   }
   CO_RETURN_IF_ERROR(co_await relocator.wait_until_durable());
@@ -104,6 +111,13 @@ Task<Result<>> GarbageCollector::relocate_victims(std::shared_ptr<LogSnapshot> s
     }
   }
   co_return {};
+}
+
+// One failure may be a race with an import. A scan is expensive, so the interval between scans doubles.
+bool GarbageCollector::needs_index_scan(SegmentId segment_id) const {
+  const auto retry = retries_.find(segment_id);
+  return retry != retries_.end() && retry->second.failure_count > 1 &&
+         std::has_single_bit(retry->second.failure_count);
 }
 
 // On low space this includes the segments that snapshots retain, whose byte counts are lower bounds.
@@ -128,9 +142,9 @@ std::vector<GarbageCollector::Victim> GarbageCollector::find_victims() const {
   std::vector<Victim> victims;
   uint64_t garbage_bytes = 0;
   for (const auto& [segment_id, live_bytes] : get_referenced_bytes()) {
-    const auto retry = retry_times_.find(segment_id);
+    const auto retry = retries_.find(segment_id);
     if (segment_id >= segments.get_replay_segment_id() ||
-        (retry != retry_times_.end() && retry->second > get_time())) {
+        (retry != retries_.end() && retry->second.time > get_time())) {
       continue;
     }
     const uint64_t size = segments.find_segment(segment_id)->size;

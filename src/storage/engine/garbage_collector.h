@@ -28,6 +28,12 @@ class GarbageCollector {
     friend auto operator<=>(const Victim&, const Victim&) = default;
   };
 
+  // A segment that a pass could not empty, for example because of corrupt data.
+  struct Retry {
+    TimePoint time;
+    uint64_t failure_count = 0;
+  };
+
   struct Pass {
     std::vector<Victim> victims;
     uint64_t live_bytes = 0;
@@ -39,6 +45,7 @@ class GarbageCollector {
   Task<Result<>> run_passes();
   Task<Result<bool>> run_pass();
   Task<Result<>> relocate_victims(std::shared_ptr<LogSnapshot> snapshot);
+  bool needs_index_scan(SegmentId segment_id) const;
   SegmentUsage get_referenced_bytes() const;
   std::vector<Victim> find_victims() const;
   std::optional<Pass> plan_pass() const;
@@ -48,8 +55,7 @@ class GarbageCollector {
   Checkpointer& checkpointer_;
   std::optional<Pass> pass_;
   uint64_t examined_checkpoint_count_ = 0;
-  // When to try again the segments that a pass could not empty, for example because of corrupt data.
-  std::map<SegmentId, TimePoint> retry_times_;
+  std::map<SegmentId, Retry> retries_;
   TaskScope scope_;
 };
 

@@ -45,6 +45,24 @@ Task<Result<>> SegmentRelocator::relocate_segment(SegmentId segment_id) {
   co_return co_await relocate_candidates(std::move(candidates), addresses);
 }
 
+Task<Result<>> SegmentRelocator::relocate_by_index_scan(SegmentId segment_id) {
+  CO_RETURN_IF_ERROR(co_await relocate_tail_records(segment_id));
+  // One lookup for each map, because a lookup keeps the index's changes in memory.
+  std::vector<Candidates> lookups;
+  for (const auto& [key, log] : catalog_.get_logs()) {
+    for (const MapId map_id : log.map_ids) {
+      Candidates& candidates = lookups.emplace_back();
+      candidates.owners[map_id] = key;
+      candidates.ranges[map_id].assign({{kWholeDisk, ExtentKind::kUnallocated}});
+    }
+  }
+  const ByteRange addresses{make_address(segment_id, 0), make_address(1, 0)};
+  for (Candidates& candidates : lookups) {
+    CO_RETURN_IF_ERROR(co_await relocate_candidates(std::move(candidates), addresses));
+  }
+  co_return {};
+}
+
 Task<Result<>> SegmentRelocator::wait_until_durable() {
   return core_.writer.wait_until_durable(kBackgroundStreamId, get_traffic_class());
 }

@@ -15,6 +15,8 @@ class SegmentRelocator {
 
   // The last copies may still be queued on return.
   Task<Result<>> relocate_segment(SegmentId segment_id);
+  // Scans the whole index instead of the segment's operations, which a corrupt batch header hides.
+  Task<Result<>> relocate_by_index_scan(SegmentId segment_id);
   Task<Result<>> wait_until_durable();
 
  private:

@@ -93,6 +93,20 @@ TEST_F(EngineCorruptionTest, GarbageCollectionDoesNotHideCorruption) {
   EXPECT_TRUE(has_data(kOtherRange, 2));
 }
 
+TEST_F(EngineCorruptionTest, ReclaimsASegmentWithACorruptBatchHeader) {
+  ASSERT_OK(write_data(kRange, 1));
+  simulation.run_for(10s);
+  ASSERT_OK(disk.corrupt_byte("/data/0000000001.segment", 0));
+  for (int index = 0; index < 80; ++index) {
+    ASSERT_OK(write_data({2 * kMiB + index * kBlockSize, kMiB}, 3));
+    simulation.run_for(1s);
+  }
+  EXPECT_THAT(node.run(disk.list_directory("/data")).value(),
+              testing::Not(testing::Contains("0000000001.segment")));
+  ASSERT_OK(restart_engine());
+  EXPECT_TRUE(has_data(kRange, 1));
+}
+
 TEST_F(EngineCorruptionTest, FailedSyncIsPermanentAndLosesNothingAfterARestart) {
   simulation.run_for(10s);
   disk.fail_next_sync();
