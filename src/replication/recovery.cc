@@ -68,7 +68,7 @@ Task<Result<LogTail>> read_tail(const Poll& poll, const Vote& source) {
 }  // namespace
 
 Task<Recovery> recover_log(ReplicaSet& replicas, Fence fence, VotePredicate is_preferred) {
-  // Any fenced quorum is sufficient, so a replica that cannot return its tail is left out.
+  // Any fenced quorum is sufficient, so a replica whose tail no voter can return is left out.
   std::set<uint64_t> excluded_server_ids;
   const auto is_usable = [&](const Vote& vote) {
     return vote.is_accepted && !excluded_server_ids.contains(vote.replica->server.server_id());
@@ -89,6 +89,12 @@ Task<Recovery> recover_log(ReplicaSet& replicas, Fence fence, VotePredicate is_p
     }
     const Vote& source = *poll.find_most_advanced();
     Result<LogTail> tail = co_await read_tail(poll, source);
+    for (const Vote& copy : poll.votes) {
+      if (!tail && &copy != &source && copy.is_accepted &&
+          copy.get_last_position() == source.get_last_position()) {
+        tail = co_await read_tail(poll, copy);
+      }
+    }
     if (tail) {
       co_return Recovery{std::move(poll), std::move(tail)};
     }

@@ -76,6 +76,22 @@ TEST_F(RecoveryTest, KeepsAcknowledgedRecordThatOneSurvivorHas) {
   EXPECT_EQ(take_over_and_read(second, 0), 2);
 }
 
+TEST_F(RecoveryTest, CorruptTailRecordIsRecoveredFromItsOtherCopyAndRepaired) {
+  constexpr uint64_t kVersion = 0x0101010101010101 * 'v';
+  storage.get_node(2).kill();
+  ASSERT_OK(first.write_block(0, kVersion));
+  crash_host(first);
+  ASSERT_LT(get_replica_state(0, get_data_log()).committed().sequence(), get_last_sequence(0));
+  ASSERT_GT(storage.get_node(0).get_disk().corrupt_pattern(std::string(256, 'v')), 0);
+  simulation.get_topology().set_link_options(second.node, storage.get_node(1),
+                                             sim::LinkOptions{.delay = 1ms});
+  ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
+  EXPECT_EQ(second.read_block(0).value(), kVersion);
+
+  simulation.run_for(2min);
+  EXPECT_EQ(storage.get_status(0).repaired_range_count(), 1);
+}
+
 TEST_F(RecoveryTest, LosesAcknowledgedRecordWithoutTailRecovery) {
   leave_acknowledged_tail();
   const ScopedGuardRemoval removal("tail_recovery");
