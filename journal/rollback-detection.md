@@ -19,8 +19,14 @@ These were decided by counterexample, not by measurement. `QuarantineTest` has t
    Peers therefore keep counters per start. The controller is a single witness, so this rule is safe for it.
 4. **Refuse to serve until enough witnesses have answered.** A restart would then depend on the controller or on servers
    beyond a log's quorum, and peers that restarted too know nothing anyway.
+5. **A bounded wait at the start, and peers' counters in memory only.** This was the first implementation. Two tests showed
+   outdated votes: a server that restarted inside a partition, and one that was rolled back during a power loss of all servers
+   with the controller down. Rejecting 4 as a whole was wrong: *one* answer costs no availability, because a replica is useless
+   without a peer.
+6. **Store the peers' counters in the engine.** Each save would raise the server's own counter, which its peers would then save,
+   so an idle pool would sync forever. They are in a separate file.
 
 ## Decision
 
-Hosts, peers and the controller are all witnesses, with a bounded wait at the start and the same check for as long as the
-server runs. `docs/storage.md` lists what remains undetected.
+Hosts, peers and the controller are all witnesses. A server serves once the controller or a peer has answered, and repeats the
+check for as long as it runs. `docs/storage.md` lists what remains undetected.

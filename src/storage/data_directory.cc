@@ -44,18 +44,26 @@ Task<Result<>> DataDirectory::quarantine_identity(uint64_t server_id) const {
   if (!renamed && renamed.error().code != ErrorCode::kNotFound) {
     co_return std::move(renamed);
   }
+  CO_ASSIGN_OR_RETURN(const auto stored_ids, co_await list_server_ids(""));
+  for (const uint64_t stored_id : stored_ids) {
+    CO_RETURN_IF_ERROR(co_await file_system_.open_file(get_quarantined_path(stored_id), {.create = true}));
+  }
   co_return co_await file_system_.sync_directory(path_);
 }
 
 Task<Result<std::vector<uint64_t>>> DataDirectory::list_quarantined_ids() const {
+  return list_server_ids(kQuarantinedPrefix);
+}
+
+Task<Result<std::vector<uint64_t>>> DataDirectory::list_server_ids(std::string_view prefix) const {
   CO_ASSIGN_OR_RETURN(const auto names, co_await file_system_.list_directory(path_));
   std::vector<uint64_t> server_ids;
   for (const std::string& name : names) {
     uint64_t server_id = 0;
-    if (name.starts_with(kQuarantinedPrefix)) {
-      std::from_chars(name.data() + kQuarantinedPrefix.size(), name.data() + name.size(), server_id, 16);
+    if (name.starts_with(prefix)) {
+      std::from_chars(name.data() + prefix.size(), name.data() + name.size(), server_id, 16);
     }
-    if (server_id != 0) {
+    if (server_id != 0 && name == fmt::format("{}{:016x}", prefix, server_id)) {
       server_ids.push_back(server_id);
     }
   }
@@ -63,7 +71,7 @@ Task<Result<std::vector<uint64_t>>> DataDirectory::list_quarantined_ids() const 
 }
 
 Task<Result<>> DataDirectory::delete_quarantined_data(uint64_t server_id) const {
-  CO_RETURN_IF_ERROR(co_await delete_files(get_server_path(server_id)));
+  CO_RETURN_IF_ERROR(co_await delete_shard_files(server_id));
   CO_RETURN_IF_ERROR(co_await file_system_.remove_file(get_quarantined_path(server_id)));
   co_return co_await file_system_.sync_directory(path_);
 }

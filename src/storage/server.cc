@@ -10,6 +10,7 @@ namespace {
 
 // How long a start waits for a list of unreachable controllers.
 constexpr Duration kStartupReportTimeout = 1500ms;
+constexpr Duration kWitnessRetryInterval = 100ms;
 constexpr size_t kPeerCountPerReport = 4;
 constexpr Duration kRetryInterval = 5s;
 // Limits the number of IDs that a failing device consumes.
@@ -67,14 +68,24 @@ Task<MetricsSnapshot> Server::collect_metrics() {
   co_return build_metrics(build_status(reports), reports);
 }
 
+Task<Result<ServerIdentity>> Server::prepare_new_identity() {
+  if (unformatted_server_id_ == 0) {
+    unformatted_server_id_ = std::max<uint64_t>(runtime_.generate_random(), 1);
+  } else {
+    CO_RETURN_IF_ERROR(co_await directory_.delete_shard_files(unformatted_server_id_));
+  }
+  ServerIdentity identity;
+  identity.set_format_version(kFormatVersion);
+  identity.set_server_id(unformatted_server_id_);
+  identity.set_shard_count(shards_.size());
+  co_return std::move(identity);
+}
+
 Task<Result<>> Server::open_data_directory() {
   Result<ServerIdentity> stored = co_await directory_.read_identity();
   const bool is_new = !stored && stored.error().code == ErrorCode::kNotFound;
   if (is_new) {
-    stored = ServerIdentity();
-    stored->set_format_version(kFormatVersion);
-    stored->set_server_id(std::max<uint64_t>(runtime_.generate_random(), 1));
-    stored->set_shard_count(shards_.size());
+    stored = co_await prepare_new_identity();
   }
   CO_ASSIGN_OR_RETURN(const ServerIdentity identity, std::move(stored));
   if (identity.shard_count() != shards_.size()) {
@@ -87,6 +98,7 @@ Task<Result<>> Server::open_data_directory() {
   }
   CO_RETURN_IF_ERROR(co_await open_shards(identity, is_new));
   if (is_new) {
+    unformatted_server_id_ = 0;
     CO_RETURN_IF_ERROR(co_await directory_.write_identity(identity));
   }
   CO_ASSIGN_OR_RETURN(retained_server_ids_, co_await directory_.list_quarantined_ids());
@@ -142,13 +154,27 @@ Task<> Server::supervise_shards(Result<> status) {
   }
 }
 
+// A replica is part of a quorum only together with a peer, so this wait costs no availability unless the
+// peers are partitioned from each other and from the controller.
+Task<Result<>> Server::consult_witnesses(WitnessExchange& exchange) {
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    std::vector<Task<Result<>>> checks;
+    checks.push_back(ignore_timeout(report_to_controller(exchange), kStartupReportTimeout));
+    checks.push_back(report_to_peers(exchange, std::numeric_limits<size_t>::max()));
+    CO_RETURN_IF_ERROR(co_await run_all(std::move(checks)));
+    if (exchange.can_serve()) {
+      co_return {};
+    }
+    if (is_first_attempt) {
+      log_warning("not serving until a controller or a peer answers: name={}", options_.name);
+    }
+    co_await sleep_for(kWitnessRetryInterval);
+  }
+}
+
 Task<Result<>> Server::serve_until_failure() {
   WitnessExchange exchange(runtime_, controller_);
-  std::vector<Task<Result<>>> checks;
-  checks.push_back(ignore_timeout(report_to_controller(exchange), kStartupReportTimeout));
-  checks.push_back(report_to_peers(exchange, std::numeric_limits<size_t>::max()));
-  CO_RETURN_IF_ERROR(co_await run_all(std::move(checks)));
-
+  CO_RETURN_IF_ERROR(co_await consult_witnesses(exchange));
   is_serving_ = true;
   log_info("serving: name={} server_id={:016x} address={}", identity_.name(), identity_.server_id(),
            identity_.address());

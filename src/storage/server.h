@@ -13,7 +13,7 @@ class Server {
  public:
   Server(const std::vector<Runtime*>& runtimes, ServerOptions options);
 
-  // Recovers or formats the data directory and listens. It serves once it has consulted its witnesses.
+  // Recovers or formats the data directory and listens. It serves once a witness has answered.
   Task<Result<>> start();
   // Must complete before destruction, even after a failed start, unless all runtimes share one thread.
   Task<> stop();
@@ -24,6 +24,7 @@ class Server {
   Task<MetricsSnapshot> collect_metrics();
 
  private:
+  Task<Result<ServerIdentity>> prepare_new_identity();
   Task<Result<>> open_data_directory();
   Task<Result<>> open_shards(const ServerIdentity& identity, bool is_new);
   Task<> close_shards();
@@ -31,6 +32,7 @@ class Server {
   Task<Result<std::vector<ShardReport>>> collect_reports();
   // Alternates between serving and rejoining. It starts with a quarantine if `status` is an error.
   Task<> supervise_shards(Result<> status);
+  Task<Result<>> consult_witnesses(WitnessExchange& exchange);
   // Returns only an error: the cause of a quarantine.
   Task<Result<>> serve_until_failure();
   Task<Result<>> report_to_controller(WitnessExchange& exchange);
@@ -48,6 +50,8 @@ class Server {
   Sharded<Shard> shards_;
   std::string bound_address_;
   wire::StorageServer identity_;
+  // The ID of a failed attempt to format the shards, which the next attempt reuses; otherwise 0.
+  uint64_t unformatted_server_id_ = 0;
   std::vector<uint64_t> retained_server_ids_;
   bool is_serving_ = false;
   bool is_quarantined_ = false;

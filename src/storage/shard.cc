@@ -52,6 +52,7 @@ Task<Result<std::unique_ptr<Shard>>> Shard::open(Runtime& runtime, engine::Devic
   std::unique_ptr<Shard> shard(
       new Shard(runtime, std::move(location), std::move(file_system), std::move(engine)));
   CO_RETURN_IF_ERROR(shard->replicas_.load_replicas());
+  co_await shard->witnesses_.load_entries();
   if (options.scrub_bytes_per_second > 0) {
     shard->scrubber_.start_passes(std::max<uint64_t>(options.scrub_bytes_per_second / shard_count, 1));
   }

@@ -63,7 +63,8 @@ class Shard {
   ReadService reads_{context_, replicas_, scrubber_};
   ExportService exports_{context_, replicas_, scrubber_};
   CatchUpService catch_up_{context_, replicas_};
-  WitnessTable witnesses_;
+  // Peers use only that of shard 0.
+  WitnessTable witnesses_{context_.runtime.get_file_system(), location_.directory + "/witnesses"};
   rpc::Server server_{context_.runtime};
   TaskScope scope_;
 };

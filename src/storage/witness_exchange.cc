@@ -2,13 +2,14 @@
 
 #include "common/log.h"
 #include "io/combinators.h"
+#include "protocol/durable_counters.h"
 #include "protocol/report_methods.h"
 #include "storage/peer_methods.h"
 
 namespace handoff::storage {
 namespace {
 
-using CounterList = google::protobuf::RepeatedField<uint64_t>;
+using wire::CounterList;
 
 CounterList select_counters(std::span<const ShardReport> reports, uint64_t ShardReport::* counter) {
   CounterList counters;
@@ -59,6 +60,7 @@ Task<Result<>> WitnessExchange::report_to_peers(wire::StorageServer server,
     peer_set.insert(report.peers.begin(), report.peers.end());
   }
   const std::vector<PeerAddress> peers(peer_set.begin(), peer_set.end());
+  is_awaiting_peer_ &= !peers.empty();
   std::vector<Task<Result<>>> tasks;
   while (tasks.size() < std::min(peers.size(), max_peer_count)) {
     tasks.push_back(report_to_peer(peers[next_peer_index_++ % peers.size()], server, reports));
@@ -79,6 +81,7 @@ Task<Result<>> WitnessExchange::report_to_peer(PeerAddress peer, wire::StorageSe
   if (!reply) {
     co_return {};
   }
+  is_awaiting_peer_ = false;
   co_return check_counters(name, select_counters(reports, &ShardReport::recovered_counter),
                            reply->message.witnessed_counters());
 }

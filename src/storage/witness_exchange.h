@@ -6,7 +6,7 @@
 namespace handoff::storage {
 
 // Sends the counters of one start of a server to its witnesses, the controller and its peers, and checks
-// their answers. Both methods fail only if a witness proves that the server must be quarantined.
+// their answers. The reports fail only if a witness proves that the server must be quarantined.
 //
 // What a witness remembers from earlier starts is compared with the recovered counters, however many syncs
 // have happened since. The controller does not tell starts apart, so it gets those until it has answered
@@ -24,6 +24,8 @@ class WitnessExchange {
   // Successive calls rotate over the peers.
   Task<Result<>> report_to_peers(wire::StorageServer server, std::span<const ShardReport> reports,
                                  size_t max_peer_count);
+  // True once a witness has answered, or report_to_peers has found that the server has no peer.
+  bool can_serve() const { return has_controller_answered_ || !is_awaiting_peer_; }
 
  private:
   Task<Result<>> report_to_peer(PeerAddress peer, wire::StorageServer server,
@@ -33,6 +35,7 @@ class WitnessExchange {
   wire::ControllerClient& controller_;
   uint64_t start_id_;
   bool has_controller_answered_ = false;
+  bool is_awaiting_peer_ = true;
   size_t next_peer_index_ = 0;
 };
 

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/names.h"
+#include "protocol/durable_counters.h"
 
 namespace handoff::controller {
 namespace {
@@ -60,11 +61,7 @@ Result<> StorageRegistry::check_name_is_free(const wire::StorageStatus& status) 
 
 void StorageRegistry::update_record(StorageServer& server, wire::StorageStatus status) {
   const wire::StorageStatus& previous = server.record.status();
-  auto& counters = *status.mutable_durable_counters();
-  counters.Resize(std::max(counters.size(), previous.durable_counters_size()), 0);
-  for (int index = 0; index < previous.durable_counters_size(); ++index) {
-    counters[index] = std::max(counters[index], previous.durable_counters(index));
-  }
+  wire::raise_counters(*status.mutable_durable_counters(), previous.durable_counters());
   status.set_is_quarantined(status.is_quarantined() || previous.is_quarantined());
   const bool has_moved = status.server().SerializeAsString() != previous.server().SerializeAsString();
   const bool has_returned = server.record.is_superseded() && !status.is_quarantined();

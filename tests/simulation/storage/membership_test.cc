@@ -85,6 +85,20 @@ TEST_F(MembershipTest, ResumedReplacementIncludesRecordsCommittedUnderOldMembers
   EXPECT_TRUE(first_host.check_data(3, last));
 }
 
+TEST_F(MembershipTest, ResumedReplacementCreatesTheMissingReplicaThatItsQuorumNeeds) {
+  storage.get_node(1).kill();
+  first_host.log = log = storage.create_log({0, 1, 2});
+  const TestWrite last = write_records({0, 2}, 2);
+  stop_after_storing_joint_membership();
+  storage.get_node(2).kill();
+  restart_server(1);
+  ASSERT_EQ(storage.probe_replica(1, log.log_id()).value().status(), wire::LOG_STATUS_UNKNOWN_LOG);
+
+  ASSERT_OK(admin.run(repair::finish_replacement(pool, log, make_store())));
+  EXPECT_TRUE(first_host.check_data(1, last));
+  EXPECT_TRUE(first_host.check_data(3, last));
+}
+
 TEST_F(MembershipTest, LoserOfElectionGainsNoVoteFromNewMember) {
   ASSERT_EQ(second_host.fence_replica(0, 3).status(), wire::LOG_STATUS_OK);
   first_host.fence_replica(1, 3);

@@ -61,6 +61,14 @@ class QuarantineTest : public StorageTest {
     simulation.get_topology().partition_nodes({&node}, {&storage.get_node(1), &storage.get_node(2)});
   }
 
+  // The only witness that the server reaches is a controller that has never seen it.
+  void roll_back_undetected() {
+    isolate_from_peers();
+    roll_back_server();
+    start_controller();
+    storage.wait_until_serving(0);
+  }
+
   bool has_rejoined() {
     return storage.is_serving(0) && storage.get_server(0).server_id() != original.server_id();
   }
@@ -137,9 +145,7 @@ TEST_F(QuarantineTest, ControllerDetectsRollbackBeforeServerAnswers) {
 }
 
 TEST_F(QuarantineTest, HostDetectsRollbackAfterOtherClientsAdvancedTheCounter) {
-  isolate_from_peers();
-  roll_back_server();
-  storage.wait_until_serving(0);
+  roll_back_undetected();
   advance_counter();
   EXPECT_FALSE(first_host.try_call(0, wire::kProbe));
   expect_quarantine();
@@ -147,12 +153,61 @@ TEST_F(QuarantineTest, HostDetectsRollbackAfterOtherClientsAdvancedTheCounter) {
 
 TEST_F(QuarantineTest, PeerThatWasUnreachableAtStartDetectsRollbackLater) {
   simulation.run_for(2s);
-  isolate_from_peers();
-  roll_back_server();
-  storage.wait_until_serving(0);
+  roll_back_undetected();
   advance_counter();
   simulation.get_topology().heal_partitions();
   EXPECT_TRUE(simulation.run_until([&] { return has_rejoined(); }, 10s));
+}
+
+TEST_F(QuarantineTest, ServerThatReachesNoWitnessDoesNotAnswer) {
+  simulation.run_for(2s);
+  isolate_from_peers();
+  roll_back_server();
+  simulation.run_for(1min);
+  EXPECT_FALSE(probe_original_server());
+  simulation.get_topology().heal_partitions();
+  expect_quarantine();
+}
+
+TEST_F(QuarantineTest, PeersDetectRollbackAfterPowerLossOnAllServers) {
+  simulation.run_for(10s);
+  for (sim::Node* server : storage.get_nodes()) {
+    server->cut_power();
+  }
+  // Servers 0 and 2 would be a quorum without kLostWrite.
+  storage.get_node(2).restart();
+  roll_back_server();
+  expect_quarantine();
+}
+
+TEST_F(QuarantineTest, QuorumServesAfterPowerLossOnAllServersWithoutController) {
+  simulation.run_for(10s);
+  for (sim::Node* server : storage.get_nodes()) {
+    server->cut_power();
+  }
+  node.restart();
+  simulation.run_for(1min);
+  restart_server(2);
+  simulation.run_for(1s);
+  EXPECT_TRUE(second_host.check_data(0, kLostWrite));
+}
+
+TEST_F(QuarantineTest, CorruptWitnessFileQuarantinesNoServer) {
+  simulation.run_for(10s);
+  sim::Node& peer = storage.get_node(1);
+  const uint64_t peer_id = storage.get_server(1).server_id();
+  const std::string path = fmt::format("/storage/{:016x}/shard-0/witnesses", peer_id);
+  ASSERT_OK_AND_ASSIGN(const Buffer contents, simulation.run(read_file(peer.get_disk(), path)));
+  for (size_t offset = 0; offset < contents.size(); ++offset) {
+    peer.kill();
+    node.kill();
+    ASSERT_OK(simulation.run(replace_file(peer.get_disk(), path, contents)));
+    ASSERT_OK(peer.get_disk().corrupt_byte(path, offset));
+    restart_server(1);
+    restart_server(0);
+  }
+  EXPECT_EQ(storage.get_server(0).server_id(), original.server_id());
+  EXPECT_EQ(storage.get_server(1).server_id(), peer_id);
 }
 
 TEST_F(QuarantineTest, PowerLossIsNotMistakenForRollback) {
@@ -198,6 +253,29 @@ TEST_F(QuarantineTest, KeepsQuarantinedDataUntilControllerReleasesIt) {
   simulation.run_for(3s);
   EXPECT_TRUE(storage.get_status(0).retained_server_ids().empty());
   EXPECT_TRUE(node.run(node.get_disk().list_directory(data_path)).value().empty());
+}
+
+TEST_F(QuarantineTest, DeletesReleasedDataOfACorruptIdentity) {
+  const std::string data_path = fmt::format("/storage/{:016x}/shard-1/data", original.server_id());
+  may_release_data = true;
+  start_controller();
+  node.kill();
+  ASSERT_OK(node.get_disk().corrupt_byte("/storage/identity", 0));
+  node.restart();
+  simulation.run_for(10s);
+  EXPECT_TRUE(node.run(node.get_disk().list_directory(data_path)).value().empty());
+}
+
+TEST_F(QuarantineTest, FailedRejoinsDoNotAccumulateDirectories) {
+  simulation.run_for(2s);
+  sim::Disk& disk = node.get_disk();
+  disk.get_options().capacity_bytes = disk.get_used_bytes();
+  disk.fail_next_sync();
+  EXPECT_FALSE(first_host.node.run(first_host.start_append(0, {.previous = {3, 2}})));
+  simulation.run_for(5min);
+  EXPECT_THAT(node.run(disk.list_directory("/storage")).value(), testing::SizeIs(3));
+  disk.get_options().capacity_bytes = kTiB;
+  EXPECT_TRUE(simulation.run_until([&] { return has_rejoined(); }, 30s));
 }
 
 }  // namespace
