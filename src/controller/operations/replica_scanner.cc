@@ -63,7 +63,9 @@ Task<> ReplicaScanner::collect_expectations(uint64_t server_id) {
   const Listing listing =
       (co_await repair::list_logs(context_.clients, server.get_descriptor())).value_or(Listing());
   for (const wire::LogSummary& replica : listing) {
-    // A replica without a record may be newer than a restored etcd backup, so it is left alone.
+    if (!context_.inventory.logs.contains(replica.log_id())) {
+      co_await remove_if_deleted(server, replica.log_id());
+    }
     const auto log = logs_.find_live_log(replica.log_id());
     if (!log || !expectations_.contains(replica.log_id())) {
       continue;
@@ -78,6 +80,26 @@ Task<> ReplicaScanner::collect_expectations(uint64_t server_id) {
       expected.position = std::max({expected.position, wire::decode_position(replica.committed()),
                                     std::min(last, expected.highest_last_position)});
       expected.highest_last_position = std::max(last, expected.highest_last_position);
+    }
+  }
+}
+
+// A replica without a record may be newer than a restored etcd backup, so only another member's tombstone
+// proves that its log was deleted.
+Task<> ReplicaScanner::remove_if_deleted(const StorageServer& server, uint64_t log_id) {
+  const repair::ReplicaCaller caller(context_.clients, log_id);
+  const wire::LogResponse replica =
+      (co_await caller.call(server.get_descriptor(), wire::kProbe)).value_or(wire::LogResponse());
+  for (const wire::StorageServer& member : replica.state().membership().members()) {
+    const auto peer = context_.inventory.servers.find(member.server_id());
+    if (peer == context_.inventory.servers.end() || !peer->second.is_up() || &peer->second == &server) {
+      continue;
+    }
+    const auto response = co_await caller.call(peer->second.get_descriptor(), wire::kProbe);
+    if (response && response->status() == wire::LOG_STATUS_DELETED) {
+      // The next scan repeats a failed removal.
+      std::ignore = co_await repair::remove_replica(context_.clients, server.get_descriptor(), log_id, 0);
+      co_return;
     }
   }
 }

@@ -28,6 +28,7 @@ class ReplicaScanner {
   Task<> scan_periodically();
   Task<ServerIds> scan_servers();
   Task<> collect_expectations(uint64_t server_id);
+  Task<> remove_if_deleted(const StorageServer& server, uint64_t log_id);
   Task<> adopt_membership(const StorageServer& server, uint64_t log_id);
   void check_replicas(const StorageServer& server, const Listing& listing);
 

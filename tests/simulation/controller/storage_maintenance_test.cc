@@ -91,6 +91,26 @@ TEST_F(StorageMaintenanceTest, RebuildsAServerThatReturnsEmpty) {
   EXPECT_EQ(call<v1::StorageServerList>("ListStorageServers").servers_size(), 5);
 }
 
+TEST_F(StorageMaintenanceTest, RemovesReplicasThatWereDeletedWhileTheirServerWasSuperseded) {
+  create_disks();
+  Node& node = storage.get_node(0);
+  node.kill();
+  const auto snapshot = node.get_disk().take_snapshot();
+  node.get_disk().wipe();
+  storage.restart_server(0);
+  expect_full_redundancy();
+  for (size_t index = 0; index < attachments.size(); ++index) {
+    call("DetachDisk", fmt::format("name: 'd{}'", index));
+    call("DeleteDisk", fmt::format("name: 'd{}'", index));
+  }
+  simulation.run_for(1s);
+  node.kill();
+  node.get_disk().restore_snapshot(snapshot);
+  storage.restart_server(0);
+  EXPECT_GT(count_replicas(0), 0);
+  EXPECT_TRUE(wait_until([&] { return count_replicas(0) == 0; }));
+}
+
 TEST_F(StorageMaintenanceTest, RebuildsARolledBackServerAndReleasesItsOldData) {
   create_disks();
   const uint64_t old_server_id = get_server(0).status().server().server_id();

@@ -191,6 +191,7 @@ TEST_F(VmTest, ReportsAMigrationAsFailedIfItsSourceRestarts) {
   hosts[0].get_node().restart();
   const auto migration = call<v1::Migration>("GetMigration", fmt::format("id: {} wait_ns: 9000000000", id));
   EXPECT_EQ(migration.status().outcome(), wire::MIGRATION_OUTCOME_FAILED);
+  EXPECT_THAT(migration.status().reason(), testing::HasSubstr("restarted"));
   EXPECT_TRUE(wait_until([&] { return is_running_as_recorded("vm"); }));
 }
 
