@@ -47,8 +47,17 @@ Host::Host(const std::vector<Runtime*>& runtimes, HostOptions options)
 }
 
 Task<Result<>> Host::start(CleanStop clean_stop) {
-  CO_RETURN_IF_ERROR(co_await shards_.start(
-      [this, &clean_stop](size_t shard_index) { return create_shard(shard_index, clean_stop); }));
+  Result<> started = co_await shards_.start(
+      [this, &clean_stop](size_t shard_index) { return create_shard(shard_index, clean_stop); });
+  if (!started) {
+    // The next start can reopen the groups that this one has not reacquired; storage refuses the others.
+    if (const Result<> restored =
+            co_await write_clean_stop(runtimes_[0]->get_file_system(), options_.data_directory, clean_stop);
+        !restored) {
+      log_error("cannot restore the clean-stop record: error={}", restored.error().message);
+    }
+    co_return started;
+  }
   log_info("host started: name={} address={} incarnation={:x} suspended_group_count={}", options_.name,
            identity_.address(), identity_.incarnation(), clean_stop.groups_size());
   if (!options_.controller_addresses.empty()) {

@@ -86,6 +86,18 @@ def test_a_crashed_host_refuses_its_old_export_even_after_an_earlier_clean_stop(
         connect_to_export(attachment)
 
 
+def test_a_failed_start_keeps_the_exports_of_the_clean_stop(cluster):
+    attachment = cluster.attach_new_disk("data")
+    expected = write_flushed_data(connect_to_export(attachment), 512)
+    cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+    socket_path = Path(attachment["nbd_uri"].split("socket=")[1])
+    socket_path.mkdir()
+    assert "host-0" in cluster.expect_error("cluster", "up", "--dir", cluster.directory)
+    socket_path.rmdir()
+    cluster.start()
+    assert connect_to_export(attachment).pread(512, 0) == expected
+
+
 def test_a_restarted_host_refuses_its_old_export_if_another_owner_intervened(cluster):
     attachment = cluster.attach_new_disk("data")
     cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
