@@ -28,16 +28,19 @@ def is_fresh_after_readahead(cluster):
 
 
 def is_fresh_after_base_image_read(cluster):
-    image = random.randbytes(MIB)
+    image = random.randbytes(20 * MIB)
     cluster.import_image("base", image)
     source = connect_to_export(cluster.attach_new_disk("clone", base="base"))
     destination = connect_to_export(cluster.attach_incoming("clone", "host-1"))
-    assert destination.pread(MIB, 0) == image
+    assert destination.pread(len(image), 0) == image
+    # More than the 16 MiB of unread blocks that warming sends, which would hide a stale allocation map.
+    contents = random.randbytes(19 * MIB)
+    source.pwrite(contents, MIB)
     source.pwrite(b"\7" * 512, 512)
     source.trim(8192, 8192)
     cluster.transfer_disk("clone", "host-1")
-    expected = image[:512] + b"\7" * 512 + image[1024:8192] + bytes(8192) + image[16384:]
-    return destination.pread(MIB, 0) == expected
+    expected = image[:512] + b"\7" * 512 + image[1024:8192] + bytes(8192) + image[16384:MIB] + contents
+    return destination.pread(len(image), 0) == expected
 
 
 def is_fresh_after_return_to_first_host(cluster):
@@ -71,7 +74,7 @@ def test_only_test_builds_contain_the_guard_variable():
 
 
 def test_a_fill_in_flight_at_acquire_is_discarded(make_cluster):
-    cluster = make_cluster().start("--node-option", "host-1:link-bandwidth=256KiB/s")
+    cluster = make_cluster().start("--node-option", "host-1:link-bandwidth=512KiB/s")
     # A larger fill takes longer, so one of them is still in flight at acquire on a slow machine too.
     for byte_count in (MIB, 4 * MIB, 16 * MIB):
         name = f"data-{byte_count}"
