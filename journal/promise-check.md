@@ -33,6 +33,8 @@ unflushed writes after a failed attach command.
 ## Wrong guesses in the tests
 
 - The first corruption test put its corrupt blocks 64 KiB apart, and passed. Adjacent blocks showed the defect.
+- Without revalidation, a small overwrite of the base image sometimes read correctly, presumably because warming sent it.
+  The test now overwrites more than warming sends.
 - With all clients in one interpreter, the lock of that interpreter limited the load. Each disk now has a process, which raised
   the rate from about 500 to 900 requests a second.
 - With the final flush removed, the check needed 45 to 112 s to report a wrong read, because continuous writeback usually leaves
@@ -47,5 +49,6 @@ unflushed writes after a failed attach command.
 | From the owner's failure to a flushed write after `--takeover` (goal 5,000) | | 2,704 to 3,331 | 3,066 to 3,504 |
 | Longest request in 5 s when one storage server fails (goal 100) | 100 to 395 | 82 to 244 | 68 to 271 |
 | The same on tmpfs | 60 to 273 | 52 to 136 | 50 to 825 |
+| The same on disk, at a load average of 70 | 20 to 87 | 19 to 112 | 27 to 45 |
 
-The stalls cannot be told from the noise of that machine, so they neither confirm nor refute the 100 ms goal.
+At the lower load, 11 of 12 faults met the 100 ms goal. The longer stalls cannot be told from the noise of that machine.
