@@ -1,0 +1,1 @@
+"""The systems and workloads of compare_data_path.py."""

@@ -1,0 +1,71 @@
+"""Measurements of handoff that have no counterpart in the other systems."""
+import os
+import shutil
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+from .fio import run_fio
+from .handoff import Handoff
+from .system import DISK_COUNT, KIB, MIB, Figures, measure_seconds, read_process_field, wait_until
+from .workloads import SCATTERED, Workloads
+
+LISTED_VM_COUNT = 12_000
+LISTED_HOST_COUNT = 40
+
+
+def measure_flushes_under_load(system: Handoff, workloads: Workloads) -> Figures:
+    """Flush one disk while scattered writes to all the others saturate the pool."""
+    targets = workloads.open_disks(DISK_COUNT)
+    system.create_disk("bystander", 4 * MIB)
+    bystander = system.open_disk("bystander")
+    with ThreadPoolExecutor() as executor:
+        load = executor.submit(workloads.run_writes, targets, rw="randwrite", norandommap=1, **SCATTERED)
+        result = run_fio([bystander], rw="randwrite", bs=4 * KIB, size=4 * MIB, fsync=1, time_based=1,
+                         startdelay=2, runtime=max(system.settings.duration_seconds - 2, 1))
+        load.result()
+    return {"Flush during scattered writeback, p99 ms": result.flush_p99_ms}
+
+
+def kill_first_server(system: Handoff) -> None:
+    pid = system.servers[0]["pid"]
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: all(node["pid"] != pid for node in system.run_cli("cluster", "status")["nodes"]),
+               f"the end of pid={pid}")
+
+
+def measure_recovery(system: Handoff, workloads: Workloads) -> Figures:
+    def get_resident_mib() -> float:
+        return read_process_field(system.servers[0]["pid"], "status", "VmRSS") * KIB / MIB
+
+    def get_copied_bytes() -> float:
+        return system.read_storage_metric(0, "catch_up_bytes_total")
+
+    workloads.open_disks(DISK_COUNT)
+    figures = {"Storage server memory, MiB": get_resident_mib()}
+    kill_first_server(system)
+    figures["Storage restart after SIGKILL, s"] = measure_seconds(system.start_nodes)
+    figures["Storage server memory after restart, MiB"] = get_resident_mib()
+
+    kill_first_server(system)
+    shutil.rmtree(system.servers[0]["data_dir"])
+    system.start_nodes()
+    data_size = DISK_COUNT * system.settings.disk_size
+    wait_until(lambda: get_copied_bytes() > 0, "the start of the rebuild")
+    remaining_size = data_size - get_copied_bytes()
+    seconds = measure_seconds(lambda: wait_until(lambda: get_copied_bytes() >= data_size, "the rebuild"))
+    return {**figures, "Rebuild of an empty server, MiB/s": remaining_size / MIB / seconds}
+
+
+def measure_listings(system: Handoff) -> Figures:
+    def create_vm(index: int) -> None:
+        name = f"vm-{index}"
+        system.create_disk(name, 64 * MIB)
+        system.run_cli("vm", "create", name, "--disk", name, "--driver=workload",
+                       "--workload=requests-per-second=0.1", "--workload=working-set=64K")
+
+    system.start_nodes(f"--hosts={LISTED_HOST_COUNT}", "--host-option=shards=1")
+    with ThreadPoolExecutor(os.cpu_count()) as executor:
+        list(executor.map(create_vm, range(LISTED_VM_COUNT)))
+    commands = [[noun, "list"] for noun in ("vm", "disk", "host", "storage")] + [["cluster", "status"]]
+    return {f"`{' '.join(arguments)}`, s": measure_seconds(lambda: system.run_cli_as_text(*arguments))
+            for command in commands for arguments in (command, [*command, "--json"])}

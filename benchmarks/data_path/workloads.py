@@ -1,0 +1,157 @@
+"""The fio workloads. Every write is durable on a quorum of replicas before its measurement ends."""
+import dataclasses
+import math
+from pathlib import Path
+
+from .fio import FioResult, make_nbd_target, run_fio
+from .system import (DISK_COUNT, GIB, KIB, MIB, REPLICA_COUNT, Figures, Settings, System, Target,
+                     measure_seconds, run_server, wait_until)
+
+SEQUENTIAL = {"bs": MIB, "iodepth": 16}
+SCATTERED = {"bs": 4 * KIB, "iodepth": 32}
+CACHED_DISK_COUNT = 64
+CACHED_DISK_SIZE = 8 * MIB
+# The size of a Ceph object, so that each write to the clone is the first to its object.
+CLONE_WRITE_STRIDE = 4 * MIB
+FLUSH_LABEL = "4 KiB write + flush, depth 1, mean ms"
+
+
+def describe_disks(disk_count: int) -> str:
+    return "1 disk" if disk_count == 1 else f"{disk_count} disks"
+
+
+def measure_cache_hits(targets: list[Target], settings: Settings) -> Figures:
+    run_fio(targets, rw="write", size=CACHED_DISK_SIZE, end_fsync=1, **SEQUENTIAL)
+    return {f"Cache hit, {describe_disks(count)}, IOPS":
+            run_fio(targets[:count], rw="randread", size=CACHED_DISK_SIZE, time_based=1, ramp_time=3,
+                    runtime=settings.duration_seconds, **SCATTERED).get_iops()
+            for count in (1, len(targets))}
+
+
+def measure_nbdkit(directory: Path, settings: Settings) -> Figures:
+    socket_path = directory / "nbdkit.sock"
+    with run_server("nbdkit", "-f", "-U", socket_path, "memory", CACHED_DISK_COUNT * CACHED_DISK_SIZE):
+        wait_until(socket_path.exists, "the nbdkit socket")
+        target = make_nbd_target(f"nbd+unix:///?socket={socket_path}")
+        return measure_cache_hits([target] * CACHED_DISK_COUNT, settings)
+
+
+def measure_device(directory: Path, settings: Settings) -> Figures:
+    """Measure the limits of the device, which holds all replicas."""
+    def run_job(**options: object) -> FioResult:
+        return run_fio([[f"--filename={directory}/device"]], direct=1, size=4 * settings.disk_size,
+                       **{"ioengine": "io_uring", "time_based": 1, "runtime": 3, **options})
+
+    run_job(rw="write", time_based=0, runtime=0, **SEQUENTIAL)
+    write_rate = run_job(rw="write", end_fsync=1, **SEQUENTIAL).get_mib_per_second() / REPLICA_COUNT
+    disks = describe_disks(DISK_COUNT)
+    return {
+        f"Sequential writeback, {disks}, MiB/s": write_rate,
+        f"Scattered writeback, {disks}, IOPS": write_rate * MIB / SCATTERED["bs"],
+        f"Cold sequential read, {disks}, MiB/s": run_job(rw="read", **SEQUENTIAL).get_mib_per_second(),
+        "Cold random read, 1 disk, IOPS": run_job(rw="randread", **SCATTERED).get_iops(),
+        f"Cold random read, {disks}, IOPS": run_job(rw="randread", numjobs=DISK_COUNT, **SCATTERED).get_iops(),
+        FLUSH_LABEL: run_job(rw="randwrite", bs=4 * KIB, fdatasync=1, ioengine="psync").get_mean_ms(),
+    }
+
+
+class Workloads:
+    """The workloads of one system, which share DISK_COUNT completely written disks."""
+
+    def __init__(self, system: System) -> None:
+        self.system = system
+        self.settings = system.settings
+        self.disk_names: list[str] = []
+        self.is_fragmented = False
+
+    def open_disks(self, disk_count: int) -> list[Target]:
+        if not self.disk_names:
+            self.fill_disks()
+        return [self.system.open_disk(name) for name in self.disk_names[:disk_count]]
+
+    def fill_disks(self) -> None:
+        self.disk_names = [f"data-{index}" for index in range(DISK_COUNT)]
+        for name in self.disk_names:
+            self.system.create_disk(name, self.settings.disk_size)
+        pass_count = math.ceil(1 / self.settings.live_fraction) if self.system.is_log_structured else 1
+        run_fio(self.open_disks(DISK_COUNT), rw="write", size=self.settings.disk_size, loops=pass_count,
+                end_fsync=1, **SEQUENTIAL)
+
+    def run_writes(self, targets: list[Target], **options: object) -> FioResult:
+        """Write for the configured duration. Writes that the cache absorbs are not counted."""
+        initial_bytes = self.system.get_replicated_bytes()
+        result = run_fio(targets, size=self.settings.disk_size, time_based=1, end_fsync=1,
+                         runtime=self.settings.duration_seconds, **options)
+        final_bytes = self.system.get_replicated_bytes()
+        if initial_bytes is None or final_bytes is None:
+            return result
+        share = min(1, (final_bytes - initial_bytes) / result.byte_count)
+        return dataclasses.replace(result, request_count=result.request_count * share,
+                                   byte_count=result.byte_count * share)
+
+    def measure_writeback(self, label: str, **options: object) -> Figures:
+        figures = {}
+        for disk_count in (DISK_COUNT, 1):
+            targets = self.open_disks(disk_count)
+            initial_cpu_seconds = self.system.get_storage_cpu_seconds()
+            initial_device_bytes = self.system.get_device_bytes()
+            result = self.run_writes(targets, **options)
+            unit, rate = (("MiB/s", result.get_mib_per_second()) if options["bs"] == MIB
+                          else ("IOPS", result.get_iops()))
+            figures[f"{label}, {describe_disks(disk_count)}, {unit}"] = rate
+            if disk_count == DISK_COUNT:
+                cpu_seconds = self.system.get_storage_cpu_seconds() - initial_cpu_seconds
+                figures[f"{label}, storage CPU, s/GiB"] = cpu_seconds * GIB / result.byte_count
+                device_bytes = self.system.get_device_bytes() - initial_device_bytes
+                figures[f"{label}, write amplification"] = device_bytes / REPLICA_COUNT / result.byte_count
+        return figures
+
+    def measure_sequential_writes(self) -> Figures:
+        return self.measure_writeback("Sequential writeback", rw="write", **SEQUENTIAL)
+
+    def measure_scattered_writes(self) -> Figures:
+        # A complete random overwrite brings garbage collection to its steady state.
+        run_fio(self.open_disks(DISK_COUNT), rw="randwrite", size=self.settings.disk_size, end_fsync=1,
+                runtime=0 if self.system.is_log_structured else self.settings.duration_seconds, **SCATTERED)
+        self.is_fragmented = True
+        return self.measure_writeback("Scattered writeback", rw="randwrite", norandommap=1, **SCATTERED)
+
+    def measure_cold_reads(self) -> Figures:
+        """Read no block twice, starting with empty caches."""
+        def run_reads(disk_count: int, **options: object) -> FioResult:
+            targets = self.open_disks(disk_count)
+            self.system.drop_server_caches()
+            return run_fio(targets, size=self.settings.disk_size, runtime=self.settings.duration_seconds,
+                           **options)
+
+        state = "Fragmented" if self.is_fragmented else "Cold"
+        figures = {}
+        for count in (1, DISK_COUNT):
+            figures[f"{state} sequential read, {describe_disks(count)}, MiB/s"] = run_reads(
+                count, rw="read", **SEQUENTIAL).get_mib_per_second()
+            figures[f"{state} random read, {describe_disks(count)}, IOPS"] = run_reads(
+                count, rw="randread", **SCATTERED).get_iops()
+        return figures
+
+    def measure_flushes(self) -> Figures:
+        result = self.run_writes(self.open_disks(1), rw="randwrite", bs=4 * KIB, fsync=1)
+        return {FLUSH_LABEL: result.get_mean_ms()}
+
+    def measure_clone(self) -> Figures:
+        size = self.settings.disk_size
+        path = self.system.directory / "image.raw"
+        run_fio([[f"--filename={path}"]], rw="write", size=size, bs=MIB, refill_buffers=1, end_fsync=1)
+        import_seconds = measure_seconds(lambda: self.system.import_image("image", path))
+        path.unlink()
+        self.system.create_clone("clone", "image", size)
+        result = run_fio([self.system.open_disk("clone")], rw=f"write:{CLONE_WRITE_STRIDE - 4 * KIB}",
+                         bs=4 * KIB, size=size, io_size=size // CLONE_WRITE_STRIDE * 4 * KIB, fsync=1)
+        return {"First write to a clone + flush, mean ms": result.get_mean_ms(),
+                "Image import, MiB/s": size / MIB / import_seconds}
+
+    def measure_cache_hits(self) -> Figures:
+        names = [f"cached-{index}" for index in range(CACHED_DISK_COUNT)]
+        for name in names:
+            self.system.create_disk(name, CACHED_DISK_SIZE)
+        return measure_cache_hits([self.system.open_disk(name, needs_cache=True) for name in names],
+                                  self.settings)
