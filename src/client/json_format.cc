@@ -139,6 +139,8 @@ void adapt_storage_server(const v1::StorageServer& server, Json& object) {
 Json encode_message(const Message& message) {
   Json object = Json::object();
   const google::protobuf::Descriptor& descriptor = *message.GetDescriptor();
+  // Growth would copy every member, because their keys are const.
+  object.get_ref<Json::object_t&>().reserve(descriptor.field_count() + 1);
   for (int index = 0; index < descriptor.field_count(); ++index) {
     object[get_json_key(descriptor.field(index)->name())] = encode_field(message, descriptor.field(index));
   }
