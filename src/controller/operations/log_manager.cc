@@ -45,10 +45,9 @@ Result<uint64_t> LogManager::allocate_log(stored::Log prototype, uint64_t coloca
   if (server_ids.size() != kReplicaCount) {
     ASSIGN_OR_RETURN(server_ids, select_replica_set(inventory_, context_.runtime));
   }
-  prototype.set_id(context_.generate_id());
-  if (colocated_log_id != 0) {
-    prototype.set_id(move_id_to_same_shard(prototype.id(), colocated_log_id));
-  }
+  const uint64_t random_id = context_.generate_id();
+  prototype.set_id(colocated_log_id != 0 ? move_id_to_same_shard(random_id, colocated_log_id)
+                                         : select_data_log_id(inventory_, server_ids, random_id));
   prototype.set_membership_number(1);
   prototype.mutable_member_ids()->Assign(server_ids.begin(), server_ids.end());
   Log& log = inventory_.logs[prototype.id()];

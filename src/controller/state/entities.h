@@ -65,12 +65,17 @@ struct StorageServer {
   bool needs_replacement = false;
   // The logs that are not deleted and whose membership lists the server.
   std::set<uint64_t> log_ids;
+  // How many of them hold the data of a volume, by shard index.
+  std::map<uint64_t, size_t> data_log_counts;
   // Replicas that are being moved to the server.
   size_t learner_count = 0;
 
   const wire::StorageServer& get_descriptor() const { return record.status().server(); }
   uint64_t get_id() const { return get_descriptor().server_id(); }
   const std::string& get_name() const { return get_descriptor().name(); }
+  uint64_t get_shard_index(uint64_t log_id) const {
+    return log_id % std::max(get_descriptor().shard_count(), 1U);
+  }
   bool is_retired() const { return record.is_superseded() || record.status().is_quarantined(); }
   bool is_up() const { return state == v1::NODE_STATE_UP; }
 };

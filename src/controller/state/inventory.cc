@@ -102,12 +102,18 @@ void Inventory::save_log(Log& log) {
 }
 
 void Inventory::index_log(Log& log) {
+  const uint64_t log_id = log.record.id();
+  const size_t data_log_count = log.record.has_group_id() ? 0 : 1;
   for (const uint64_t server_id : log.indexed_server_ids) {
-    servers.at(server_id).log_ids.erase(log.record.id());
+    StorageServer& server = servers.at(server_id);
+    server.log_ids.erase(log_id);
+    server.data_log_counts[server.get_shard_index(log_id)] -= data_log_count;
   }
   log.indexed_server_ids = log.record.is_deleted() ? std::vector<uint64_t>() : list_member_ids(log.record);
   for (const uint64_t server_id : log.indexed_server_ids) {
-    servers.at(server_id).log_ids.insert(log.record.id());
+    StorageServer& server = servers.at(server_id);
+    server.log_ids.insert(log_id);
+    server.data_log_counts[server.get_shard_index(log_id)] += data_log_count;
   }
 }
 

@@ -102,6 +102,23 @@ Result<std::vector<uint64_t>> select_replica_set(const Inventory& inventory, Run
   return server_ids;
 }
 
+uint64_t select_data_log_id(const Inventory& inventory, std::span<const uint64_t> server_ids,
+                            uint64_t random_id) {
+  std::vector<size_t> log_counts(1);
+  for (const uint64_t server_id : server_ids) {
+    const size_t shard_count = inventory.servers.at(server_id).get_descriptor().shard_count();
+    log_counts.resize(std::max(log_counts.size(), shard_count));
+  }
+  for (const uint64_t server_id : server_ids) {
+    const StorageServer& server = inventory.servers.at(server_id);
+    for (size_t offset = 0; offset < log_counts.size(); ++offset) {
+      const auto entry = server.data_log_counts.find(server.get_shard_index(random_id + offset));
+      log_counts[offset] += entry == server.data_log_counts.end() ? 0 : entry->second;
+    }
+  }
+  return random_id + (std::ranges::min_element(log_counts) - log_counts.begin());
+}
+
 Result<uint64_t> select_replacement(const Inventory& inventory, Runtime& runtime, const stored::Log& log,
                                     uint64_t old_server_id) {
   const StorageServer* server = ServerSelector(inventory, runtime).select_replacement(log, old_server_id);

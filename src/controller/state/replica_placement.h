@@ -22,6 +22,11 @@ struct ReplicaMove {
 // Returns kReplicaCount server IDs. It includes one server that is down only if there is no alternative.
 Result<std::vector<uint64_t>> select_replica_set(const Inventory& inventory, Runtime& runtime);
 
+// A log's ID determines its shard on each server. Returns the ID, from random_id on, whose shards on these
+// servers have the fewest data logs.
+uint64_t select_data_log_id(const Inventory& inventory, std::span<const uint64_t> server_ids,
+                            uint64_t random_id);
+
 // Returns a server that is up and can replace the member old_server_id.
 Result<uint64_t> select_replacement(const Inventory& inventory, Runtime& runtime, const stored::Log& log,
                                     uint64_t old_server_id);
