@@ -36,7 +36,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seconds", type=int, default=8, help="duration of a timed workload")
     parser.add_argument("--disk-mib", type=int, default=1024, help="size of each of the 8 disks")
     parser.add_argument("--live-fraction", type=float, default=0.5, help="the disks' share of the capacity")
-    parser.add_argument("--shards", type=int, default=4, help="--shards of each handoff daemon")
+    parser.add_argument("--host-shards", type=int, default=8, help="--shards of handoff-host")
+    parser.add_argument("--storage-shards", type=int, default=4, help="--shards of handoff-storage")
     parser.add_argument("--cluster-argument", action="append", default=[],
                         help="additional argument of `handoff cluster up`")
     parser.add_argument("--programs", type=Path, default=REPOSITORY / "build/bin", help="handoff programs")
@@ -97,7 +98,8 @@ def main() -> None:
     subprocess.run(["bash", "-c", "source scripts/common.sh && install_packages $0",
                     "benchmarks/data_path/packages.txt"], cwd=REPOSITORY, check=True)
     settings = Settings(arguments.programs.resolve(), arguments.disk_mib * MIB, arguments.seconds,
-                        arguments.shards, arguments.live_fraction, arguments.cluster_argument)
+                        arguments.host_shards, arguments.storage_shards, arguments.live_fraction,
+                        arguments.cluster_argument)
     table: dict[str, dict[str, list[float]]] = {}
     for name in arguments.systems * arguments.runs:
         with tempfile.TemporaryDirectory(prefix="data-path-", dir=arguments.directory.resolve()) as directory:

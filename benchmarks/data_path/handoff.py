@@ -19,8 +19,8 @@ class Handoff(System):
         self.program = settings.program_directory / "handoff"
         self.attached_disks: set[str] = set()
         self.start_nodes("--hosts=1", f"--storage={REPLICA_COUNT}", *([] if uses_tls else ["--no-tls"]),
-                         f"--host-option=shards={settings.shard_count}",
-                         f"--storage-option=shards={settings.shard_count}",
+                         f"--host-option=shards={settings.host_shard_count}",
+                         f"--storage-option=shards={settings.storage_shard_count}",
                          f"--storage-option=capacity={settings.get_server_capacity()}",
                          *settings.cluster_arguments)
         stack.callback(self.kill_nodes)

@@ -21,11 +21,11 @@ SCENARIO_TEMPLATE = """
 hosts = 2
 tls = {tls}
 [fleet.host]
-shards = {shard_count}
+shards = {settings.host_shard_count}
 cache_size = "8GiB"
 max_dirty_age = "1h"
 [fleet.storage]
-shards = {shard_count}
+shards = {settings.storage_shard_count}
 [[vm]]
 count = {disk_count}
 hosts = "0"
@@ -48,7 +48,7 @@ def make_figures(variant: str, pause_p99_ms: float, drain_seconds: float) -> Fig
 def measure_handoff_storm(system: Handoff) -> Figures:
     path = system.directory / "storm.toml"
     path.write_text(SCENARIO_TEMPLATE.format(
-        tls=json.dumps(system.uses_tls), shard_count=system.settings.shard_count,
+        tls=json.dumps(system.uses_tls), settings=system.settings,
         disk_count=STORM_DISK_COUNT, dirty_size=DIRTY_SIZE, total_size=STORM_DISK_COUNT * DIRTY_SIZE))
     result = json.loads(run_command(system.program, "bench", "run", path, "--json",
                                     "--dir", system.directory / "storm"))

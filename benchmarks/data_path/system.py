@@ -26,7 +26,8 @@ class Settings:
     program_directory: Path
     disk_size: int
     duration_seconds: int
-    shard_count: int
+    host_shard_count: int
+    storage_shard_count: int
     live_fraction: float
     # Additional arguments of `handoff cluster up`.
     cluster_arguments: list[str]
