@@ -24,14 +24,14 @@ from data_path.workloads import Workloads, measure_device, measure_nbdkit
 SYSTEMS = ["handoff-tls", "handoff", "ceph", "nbdkit", "device"]
 # In execution order: the scattered writes fragment the disks for the rows after them.
 ROWS = ["sequential", "read", "flush", "scattered", "fragmented-read", "loaded-flush", "recovery", "clone",
-        "hit", "storm", "listing"]
+        "hit", "storm", "cache-memory", "listing"]
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS, help="table columns")
-    parser.add_argument("--rows", nargs="+", choices=ROWS, default=ROWS[:-1], help="groups of table rows")
+    parser.add_argument("--rows", nargs="+", choices=ROWS, default=ROWS[:-2], help="groups of table rows")
     parser.add_argument("--runs", type=int, default=3, help="alternating runs of each system")
     parser.add_argument("--seconds", type=int, default=8, help="duration of a timed workload")
     parser.add_argument("--disk-mib", type=int, default=1024, help="size of each of the 8 disks")
@@ -63,6 +63,7 @@ def list_measurements(system: Handoff | Ceph) -> dict[str, Callable[[], Figures]
             "loaded-flush": functools.partial(operations.measure_flushes_under_load, system, workloads),
             "recovery": functools.partial(operations.measure_recovery, system, workloads),
             "storm": functools.partial(storm.measure_handoff_storm, system),
+            "cache-memory": functools.partial(operations.measure_cache_memory, system),
             "listing": functools.partial(operations.measure_listings, system)}
 
 

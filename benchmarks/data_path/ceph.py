@@ -40,6 +40,7 @@ osd_pool_default_size = {replica_count}
 osd_pool_default_pg_autoscale_mode = off
 {debug_levels}
 [osd]
+admin_socket = {directory}/$name.sock
 crush_location = root=default host=host$id
 bluestore_block_size = {capacity}
 # A virtual disk may claim to be rotational.

@@ -27,8 +27,10 @@ class Handoff(System):
 
     def start_nodes(self, *arguments: str) -> None:
         run_command(self.program, "cluster", "up", "--dir", self.directory / "cluster", *arguments)
-        self.servers = [node for node in self.run_cli("cluster", "status")["nodes"]
-                        if node["role"] == "storage"]
+        self.servers = self.list_nodes("storage")
+
+    def list_nodes(self, role: str) -> list[Any]:
+        return [node for node in self.run_cli("cluster", "status")["nodes"] if node["role"] == role]
 
     def kill_nodes(self) -> None:
         run_command(self.program, "cluster", "down", "--dir", self.directory / "cluster", "--timeout=0s")
@@ -59,7 +61,10 @@ class Handoff(System):
         if name in self.attached_disks:
             self.run_cli("disk", "detach", name)
         self.attached_disks.add(name)
-        return make_nbd_target(self.run_cli("disk", "attach", name, "--host=host-0")["nbd_uri"])
+        return self.attach_disk(name, "host-0")
+
+    def attach_disk(self, name: str, host_name: str) -> Target:
+        return make_nbd_target(self.run_cli("disk", "attach", name, "--host", host_name)["nbd_uri"])
 
     def list_storage_pids(self) -> list[int]:
         return [server["pid"] for server in self.servers]

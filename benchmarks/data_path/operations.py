@@ -6,9 +6,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 from .fio import run_fio
 from .handoff import Handoff
-from .system import DISK_COUNT, KIB, MIB, Figures, measure_seconds, read_process_field, wait_until
+from .system import DISK_COUNT, GIB, KIB, MIB, Figures, measure_seconds, read_process_field, wait_until
 from .workloads import SCATTERED, Workloads
 
+CACHE_SIZE_FACTOR = 8
 LISTED_VM_COUNT = 12_000
 LISTED_HOST_COUNT = 40
 
@@ -26,16 +27,19 @@ def measure_flushes_under_load(system: Handoff, workloads: Workloads) -> Figures
     return {"Flush during scattered writeback, p99 ms": result.flush_p99_ms}
 
 
+def get_resident_size(pid: int) -> int:
+    return read_process_field(pid, "status", "VmRSS") * KIB
+
+
 def kill_first_server(system: Handoff) -> None:
     pid = system.servers[0]["pid"]
     os.kill(pid, signal.SIGKILL)
-    wait_until(lambda: all(node["pid"] != pid for node in system.run_cli("cluster", "status")["nodes"]),
-               f"the end of pid={pid}")
+    wait_until(lambda: system.list_nodes("storage")[0]["pid"] is None, f"the end of pid={pid}")
 
 
 def measure_recovery(system: Handoff, workloads: Workloads) -> Figures:
     def get_resident_mib() -> float:
-        return read_process_field(system.servers[0]["pid"], "status", "VmRSS") * KIB / MIB
+        return get_resident_size(system.servers[0]["pid"]) / MIB
 
     def get_copied_bytes() -> float:
         return system.read_storage_metric(0, "catch_up_bytes_total")
@@ -54,6 +58,21 @@ def measure_recovery(system: Handoff, workloads: Workloads) -> Figures:
     remaining_size = data_size - get_copied_bytes()
     seconds = measure_seconds(lambda: wait_until(lambda: get_copied_bytes() >= data_size, "the rebuild"))
     return {**figures, "Rebuild of an empty server, MiB/s": remaining_size / MIB / seconds}
+
+
+def measure_cache_memory(system: Handoff) -> Figures:
+    """Fill a second host's cache with dirty data that is never written back."""
+    disk_size = CACHE_SIZE_FACTOR * system.settings.disk_size
+    data_size = DISK_COUNT * disk_size
+    options = [f"cache-size={3 * data_size}", f"max-dirty-per-disk={data_size}", "max-dirty-age=1h"]
+    system.start_nodes("--hosts=2", *(f"--node-option=host-1:{option}" for option in options))
+    targets = []
+    for index in range(DISK_COUNT):
+        system.create_disk(f"dirty-{index}", disk_size)
+        targets.append(system.attach_disk(f"dirty-{index}", "host-1"))
+    run_fio(targets, rw="randwrite", bs=16 * KIB, iodepth=32, size=disk_size)
+    resident_size = get_resident_size(system.list_nodes("host")[1]["pid"])
+    return {f"Host memory beyond {data_size / GIB:g} GiB of data, %": 100 * (resident_size / data_size - 1)}
 
 
 def measure_listings(system: Handoff) -> Figures:

@@ -103,7 +103,7 @@ def run_command(*arguments: object) -> str:
 @contextlib.contextmanager
 def run_server(*arguments: object) -> Iterator[int]:
     """Yield the process ID of a server, and kill it on exit."""
-    with subprocess.Popen([str(argument) for argument in arguments],
+    with subprocess.Popen([str(argument) for argument in arguments], start_new_session=True,
                           stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
         try:
             yield process.pid
