@@ -52,6 +52,18 @@ TEST_F(PlacementTest, UsesDistinctFailureDomainsInProportionToCapacity) {
   EXPECT_EQ(inventory.servers[3].log_ids.size(), 0);
 }
 
+TEST_F(PlacementTest, GivesEachShardTheSameNumberOfDataLogs) {
+  StorageServer& server = add_server("a");
+  server.record.mutable_status()->mutable_server()->set_shard_count(5);
+  const std::vector server_ids{server.get_id()};
+  for (int count = 0; count < 50; ++count) {
+    ++server.data_log_counts[select_data_log_id(inventory, server_ids, runtime.generate_random() / 2) % 5];
+  }
+  for (uint64_t shard_index = 0; shard_index < 5; ++shard_index) {
+    EXPECT_EQ(server.data_log_counts[shard_index], 10);
+  }
+}
+
 TEST_F(PlacementTest, NeedsThreeFailureDomainsWithTwoOfThemUp) {
   add_server("a");
   add_server("a");
