@@ -38,7 +38,9 @@ Task<Result<Buffer>> StreamReader::read_exact(size_t size) {
 }
 
 Task<Result<Buffer>> StreamReader::read_direct(size_t size) {
-  Buffer result = Buffer::allocate(size);
+  // The end is aligned, so that a trailing payload of whole blocks is ready for direct I/O.
+  const size_t padding_size = align_up(size, kBlockSize) - size;
+  Buffer result = Buffer::allocate_aligned(padding_size + size).slice(padding_size, size);
   size_t filled_size = get_buffered_size();
   std::copy_n(buffer_.data() + begin_, filled_size, result.data());
   // The next message is probably large too, and a small buffer minimizes the part that is copied.
