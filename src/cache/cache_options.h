@@ -14,6 +14,9 @@ struct CacheOptions {
   uint64_t max_dirty_bytes = UINT64_MAX;
   uint64_t max_dirty_bytes_per_disk = 4 * kGiB;
   Duration max_dirty_age = 30s;
+  // A converging disk uses PayloadRoute::kForwarded while a log has at least this much more to write back,
+  // so that the records near the switchover take the route with the lower latency.
+  uint64_t forwarding_threshold_bytes = 1 * kMiB;
 };
 
 }  // namespace handoff::cache

@@ -25,6 +25,7 @@ CacheLimits compute_limits(const CacheOptions& options, size_t shard_count) {
       .batch_block_count =
           std::clamp<size_t>(dirty_count / shard_count / kBatchDivisor, 1, kMaxBatchBlockCount),
       .max_dirty_age = std::min(options.max_dirty_age, kHighestMaxDirtyAge),
+      .forwarding_threshold_bytes = options.forwarding_threshold_bytes,
   };
 }
 

@@ -23,6 +23,7 @@ struct CacheLimits {
   // The granularity at which a shard updates state that is shared with other shards.
   size_t batch_block_count = 0;
   Duration max_dirty_age{};
+  uint64_t forwarding_threshold_bytes = 0;
 };
 
 // The cache state that the shards of one host share: memory, dirty budget and base layer. It may be

@@ -177,6 +177,10 @@ void Writeback::append_record(size_t log_index, Record record, wire::TrafficClas
     log.in_flight_bytes += record.data.size();
     meter_.begin_record();
   }
+  const bool should_forward = is_draining_ && dirty_blocks_.get_queue(log_index).byte_count >=
+                                                  shard_.get_limits().forwarding_threshold_bytes;
+  store_.set_bulk_route(should_forward ? replication::PayloadRoute::kForwarded
+                                       : replication::PayloadRoute::kFanOut);
   auto result = store_.append(log_index, record.extents, std::move(payload), traffic_class);
   log.in_flight.push_back({std::move(record), std::move(result), get_time()});
 }

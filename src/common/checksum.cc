@@ -1,6 +1,9 @@
 #include "common/checksum.h"
 
 #include <isa-l/crc.h>
+#include <openssl/evp.h>
+
+#include "common/log.h"
 
 namespace handoff {
 
@@ -15,6 +18,15 @@ uint32_t compute_crc32c(const BufferList& buffers) {
     crc = compute_crc32c(buffer.as_span(), crc);
   }
   return crc;
+}
+
+std::string compute_sha256(const BufferList& buffers) {
+  const Buffer bytes = concatenate_buffers(buffers);
+  std::string digest(kSha256Size, '\0');
+  const int status = EVP_Digest(bytes.data(), bytes.size(), reinterpret_cast<unsigned char*>(digest.data()),
+                                nullptr, EVP_sha256(), nullptr);
+  HANDOFF_CHECK(status == 1, "SHA-256 failed: size={}", bytes.size());
+  return digest;
 }
 
 }  // namespace handoff

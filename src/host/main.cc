@@ -28,6 +28,8 @@ void declare_options(daemon::OptionSet& set, HostOptions& options, std::vector<s
                {64 * kKiB, 16 * kTiB});
   set.add_duration("max-dirty-age", options.cache.max_dirty_age, "Age at which dirty data is written back",
                    {1ms, 24h});
+  set.add_size("forwarding-threshold", options.cache.forwarding_threshold_bytes,
+               "Above this much dirty data, a migrating disk sends one copy, which the replicas forward");
   set.add_size("vm-memory", options.vm_memory_capacity_bytes,
                "Memory that placement may assign to VMs; 0 is unlimited");
   set.add_integer("max-vms", options.max_vm_count, "VMs that placement may assign; 0 is unlimited",

@@ -31,5 +31,7 @@ inline constexpr rpc::Method<ListLogsRequest, ListLogsResponse> kListLogs{
     111, "ListLogs", {Role::kController, Role::kOperator}};
 inline constexpr rpc::Method<DigestRequest, DigestResponse> kComputeDigest{
     112, "ComputeDigest", {Role::kController, Role::kOperator}};
+inline constexpr rpc::Method<ForwardPayloadRequest, ForwardPayloadResponse> kForwardPayload{
+    113, "ForwardPayload", {Role::kHost, Role::kController}};
 
 }  // namespace handoff::wire

@@ -27,6 +27,11 @@ void LogLeader::end_epoch() {
 }
 
 void LogLeader::append_record(Record record) {
+  if (get_channel(record.traffic_class) != kBulkChannel) {
+    forwarder_.cancel_transfers();
+  } else if (record.route == PayloadRoute::kForwarded) {
+    record.staged = forwarder_.start_transfer(record.payload);
+  }
   window_.add_record(replicas_.get_epoch(), std::move(record));
   send_requests();
   start_timer();

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "replication/payload_forwarder.h"
 #include "replication/replica_sender.h"
 
 namespace handoff::replication {
@@ -70,6 +71,7 @@ class LogLeader {
   Duration commit_latency_ = 0s;
   TimePoint latency_sample_time_ = TimePoint::min();
   std::vector<std::unique_ptr<ReplicaSender>> senders_;
+  PayloadForwarder forwarder_{replicas_, window_, [this] { send_requests(); }};
   TaskScope timer_;
 };
 

@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 #include <optional>
+#include <set>
 
 #include "common/buffer.h"
 #include "common/result.h"
@@ -10,12 +11,23 @@
 #include "protocol/position.h"
 #include "protocol/storage.pb.h"
 #include "replication/pool_counters.h"
+#include "replication/volume_store.h"
 
 namespace handoff::replication {
+
+// The state of a payload that is sent ahead of its record.
+struct StagedPayload {
+  std::string sha256;
+  bool is_in_transit = true;
+  // The servers that have the payload, and to which no append has named it yet.
+  std::set<uint64_t> server_ids{};
+};
 
 struct Record {
   wire::LogRecord header;
   BufferList payload;
+  PayloadRoute route = PayloadRoute::kFanOut;
+  std::shared_ptr<StagedPayload> staged;
   wire::TrafficClass traffic_class = wire::TRAFFIC_CLASS_SWITCHOVER;
   TimePoint append_time;
   Future<Result<>> completion;

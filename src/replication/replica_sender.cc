@@ -76,6 +76,11 @@ bool ReplicaSender::can_send(Channel channel) const {
          loads_[channel].byte_count < kMaxPendingBytes;
 }
 
+bool ReplicaSender::is_payload_in_transit(uint64_t sequence) const {
+  const Record& record = window_.get_record(sequence);
+  return record.staged && record.staged->is_in_transit;
+}
+
 // An append without records raises the class of the pending ones, verifies the replica's log, announces the
 // commit sequence, or makes the lease renewable.
 bool ReplicaSender::needs_empty_append() const {
@@ -97,7 +102,7 @@ void ReplicaSender::send_requests() {
     }
     sent_sequence_ = window_.get_last_sequence();
   }
-  while (sent_sequence_ < window_.get_last_sequence()) {
+  while (sent_sequence_ < window_.get_last_sequence() && !is_payload_in_transit(sent_sequence_ + 1)) {
     const wire::TrafficClass traffic_class = get_traffic_class(sent_sequence_ + 1);
     if (!can_send(get_channel(traffic_class))) {
       return;
@@ -120,17 +125,7 @@ void ReplicaSender::send_batch(wire::TrafficClass traffic_class) {
   request.set_commit_sequence(window_.get_committed_sequence());
   request.set_traffic_class(traffic_class);
 
-  BufferList payload;
-  const uint64_t max_sequence =
-      std::min(window_.get_last_sequence(), previous_sequence + kMaxBatchRecordCount);
-  while (sent_sequence_ < max_sequence &&
-         (request.records().empty() ||
-          (window_.get_size_between(previous_sequence, sent_sequence_ + 1) <= kMaxBatchBytes &&
-           get_traffic_class(sent_sequence_ + 1) == traffic_class))) {
-    const Record& record = window_.get_record(++sent_sequence_);
-    *request.add_records() = record.header;
-    payload.insert(payload.end(), record.payload.begin(), record.payload.end());
-  }
+  BufferList payload = add_records(request);
   sent_class_ = traffic_class;
 
   const Batch batch{.previous_sequence = previous_sequence,
@@ -143,6 +138,31 @@ void ReplicaSender::send_batch(wire::TrafficClass traffic_class) {
   ++loads_[batch.channel].request_count;
   loads_[batch.channel].byte_count += batch.byte_count;
   tasks_.spawn(run_append(batch, std::move(request), std::move(payload)));
+}
+
+// Adds the next unsent records to `request`, and returns the payload to attach.
+BufferList ReplicaSender::add_records(wire::AppendRequest& request) {
+  const uint64_t previous_sequence = sent_sequence_;
+  const uint64_t max_sequence =
+      std::min(window_.get_last_sequence(), previous_sequence + kMaxBatchRecordCount);
+  const auto can_share_request = [&](uint64_t sequence) {
+    const StagedPayload* staged = window_.get_record(sequence).staged.get();
+    return window_.get_size_between(previous_sequence, sequence) <= kMaxBatchBytes &&
+           get_traffic_class(sequence) == request.traffic_class() &&
+           (staged == nullptr || !staged->server_ids.contains(replica_->server.server_id()));
+  };
+  BufferList payload;
+  while (sent_sequence_ < max_sequence && !is_payload_in_transit(sent_sequence_ + 1) &&
+         (request.records().empty() || can_share_request(sent_sequence_ + 1))) {
+    const Record& record = window_.get_record(++sent_sequence_);
+    *request.add_records() = record.header;
+    if (record.staged && record.staged->server_ids.erase(replica_->server.server_id()) > 0) {
+      request.set_payload_sha256(record.staged->sha256);
+      break;
+    }
+    payload.insert(payload.end(), record.payload.begin(), record.payload.end());
+  }
+  return payload;
 }
 
 Task<> ReplicaSender::run_append(Batch batch, wire::AppendRequest request, BufferList payload) {
@@ -181,6 +201,10 @@ void ReplicaSender::handle_refusal(const Batch& batch, const wire::LogResponse& 
   switch (response.status()) {
     case wire::LOG_STATUS_BEHIND:
       handle_missing_predecessor(batch, response.state());
+      break;
+    case wire::LOG_STATUS_PAYLOAD_MISSING:
+      replica_->shard->suspend_forwarding();
+      restart_after(wait_before_retry());
       break;
     case wire::LOG_STATUS_STALE_EPOCH:
     case wire::LOG_STATUS_DELETED:

@@ -47,8 +47,10 @@ class ReplicaSender {
   bool has_pending_requests() const;
   wire::TrafficClass get_traffic_class(uint64_t sequence) const;
   bool can_send(Channel channel) const;
+  bool is_payload_in_transit(uint64_t sequence) const;
   bool needs_empty_append() const;
   void send_batch(wire::TrafficClass traffic_class);
+  BufferList add_records(wire::AppendRequest& request);
   Task<> run_append(Batch batch, wire::AppendRequest request, BufferList payload);
   void handle_acceptance(const Batch& batch);
   void handle_refusal(const Batch& batch, const wire::LogResponse& response);

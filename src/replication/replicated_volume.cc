@@ -95,6 +95,7 @@ Future<Result<>> ReplicatedVolume::append(size_t log_index, std::vector<Extent> 
   *record.header.mutable_extents() = wire::encode_extents(extents);
   record.header.set_payload_crc32c(compute_crc32c(data));
   record.payload = std::move(data);
+  record.route = record.payload.empty() ? PayloadRoute::kFanOut : bulk_route_;
   record.traffic_class = traffic_class;
   return logs_[log_index]->append_record(std::move(record));
 }

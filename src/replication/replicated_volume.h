@@ -29,6 +29,7 @@ class ReplicatedVolume final : public VolumeStore {
                                 wire::TrafficClass traffic_class) override;
   Future<Result<>> append(size_t log_index, std::vector<Extent> extents, BufferList data,
                           wire::TrafficClass traffic_class) override;
+  void set_bulk_route(PayloadRoute route) override { bulk_route_ = route; }
   wire::DiskDelta take_delta() override { return changes_.take_delta(get_committed_positions()); }
   void stop_change_tracking() override { changes_ = {}; }
   void raise_read_floor(size_t log_index, wire::Position floor) override;
@@ -38,6 +39,7 @@ class ReplicatedVolume final : public VolumeStore {
                                             bool allocation_only);
 
   VolumeGeometry geometry_;
+  PayloadRoute bulk_route_ = PayloadRoute::kFanOut;
   bool is_writable_ = false;
   ChangeTracker changes_;
   std::vector<std::unique_ptr<ReplicatedLog>> logs_;

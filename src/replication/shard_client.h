@@ -67,8 +67,13 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
   // As of the last reply.
   bool is_full() const { return is_full_; }
   Duration get_round_trip_time() const { return round_trip_time_; }
+  // Whether payloads may be forwarded by or to this shard.
+  bool is_forwarding_allowed() const { return get_time() >= forwarding_resume_time_; }
+  void suspend_forwarding() { forwarding_resume_time_ = get_time() + kForwardingSuspension; }
 
  private:
+  static constexpr Duration kForwardingSuspension = 5s;
+
   enum class Health { kResponsive, kSilent, kUnreachable };
 
   // The pool holds one reference, and each replica on this shard another.
@@ -93,6 +98,7 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
   bool is_full_ = false;
   Health health_ = Health::kResponsive;
   TimePoint last_reply_time_ = TimePoint::min();
+  TimePoint forwarding_resume_time_ = TimePoint::min();
   Duration round_trip_time_ = 0s;
   TimePoint append_wait_start_time_ = kNoDeadline;
   Condition health_updated_;

@@ -28,6 +28,13 @@ struct VolumeContents {
   Buffer data;
 };
 
+enum class PayloadRoute {
+  // The host sends a copy to each replica.
+  kFanOut,
+  // It sends one copy, which that replica forwards. This costs latency and storage CPU time.
+  kForwarded,
+};
+
 // A disk's overlay or an image on replicated storage, as the cache sees it. Operations retry through
 // server failures without a deadline; they fail only if ownership is lost or no replica has valid data.
 class VolumeStore {
@@ -51,6 +58,8 @@ class VolumeStore {
   // segments of this log; the record is within the limits of protocol/limits.h.
   virtual Future<Result<>> append(size_t log_index, std::vector<Extent> extents, BufferList data,
                                   wire::TrafficClass traffic_class) = 0;
+  // Applies to later appends of a bulk class. The initial route is kFanOut.
+  virtual void set_bulk_route(PayloadRoute route) = 0;
 
   // Source of a handoff: returns what has committed since the previous call. The first call starts
   // change tracking and returns is_everything_changed.

@@ -56,9 +56,16 @@ Task<Result<wire::LogResponse>> ConsensusService::handle_append(const wire::Appe
                                                                 const Buffer& payload) {
   const TimePoint start_time = get_time();
   CO_RETURN_IF_ERROR(validate_epoch(request.epoch()));
+  const std::optional<Buffer> data =
+      request.payload_sha256().empty()
+          ? payload
+          : context_.payloads.take_payload(request.log_id(), request.payload_sha256());
+  if (!data) {
+    co_return co_await replicas_.make_response(request.log_id(), wire::LOG_STATUS_PAYLOAD_MISSING);
+  }
   CO_ASSIGN_OR_RETURN(
       auto records,
-      decode_records(request.records(), payload, wire::decode_position(request.previous()), request.epoch()));
+      decode_records(request.records(), *data, wire::decode_position(request.previous()), request.epoch()));
   const auto operation =
       context_.credits.track_operation(request.traffic_class(), compute_append_cost(records));
   if (Replica* replica = replicas_.find_entry(request.log_id())) {

@@ -19,5 +19,7 @@ inline constexpr rpc::Method<ReadVersionedRequest, ExtentPage> kReadVersioned{
     154, "ReadVersioned", {Role::kStorage}, rpc::TimeoutKind::kIdle};
 inline constexpr rpc::Method<RecordCountersRequest, RecordCountersResponse> kRecordCounters{
     155, "RecordCounters", {Role::kStorage}};
+inline constexpr rpc::Method<StagePayloadRequest, StagePayloadResponse> kStagePayload{
+    156, "StagePayload", {Role::kStorage}};
 
 }  // namespace handoff::wire

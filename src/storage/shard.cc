@@ -149,6 +149,8 @@ void Shard::register_handlers() {
   add_handler(wire::kAppend, consensus_, &ConsensusService::handle_append);
   add_handler(wire::kHeartbeat, consensus_, &ConsensusService::handle_heartbeat);
   add_handler(wire::kRequestCredit, consensus_, &ConsensusService::handle_credit_request);
+  add_handler(wire::kForwardPayload, forwarding_, &ForwardingService::handle_forward);
+  add_handler(wire::kStagePayload, forwarding_, &ForwardingService::handle_stage);
   add_handler(wire::kCreateLog, membership_, &MembershipService::handle_create_log);
   add_handler(wire::kSetMembership, membership_, &MembershipService::handle_set_membership);
   add_handler(wire::kDeleteLog, membership_, &MembershipService::handle_delete_log);

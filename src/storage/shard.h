@@ -4,6 +4,7 @@
 #include "storage/catch_up_service.h"
 #include "storage/consensus_service.h"
 #include "storage/export_service.h"
+#include "storage/forwarding_service.h"
 #include "storage/membership_service.h"
 #include "storage/read_service.h"
 #include "storage/server_options.h"
@@ -59,6 +60,7 @@ class Shard {
   ReplicaTable replicas_{context_};
   Scrubber scrubber_{context_, replicas_};
   ConsensusService consensus_{context_, replicas_};
+  ForwardingService forwarding_{context_, replicas_};
   MembershipService membership_{context_, replicas_};
   ReadService reads_{context_, replicas_, scrubber_};
   ExportService exports_{context_, replicas_, scrubber_};

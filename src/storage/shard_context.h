@@ -5,6 +5,7 @@
 #include "storage/credit_scheduler.h"
 #include "storage/engine/engine.h"
 #include "storage/lease_table.h"
+#include "storage/payload_table.h"
 
 namespace handoff::storage {
 
@@ -15,12 +16,16 @@ inline uint64_t compute_page_cost(const engine::ExtentData& page) {
 // A peer's name and address.
 using PeerAddress = std::pair<std::string, std::string>;
 
+// Each channel to a peer is a connection of its own.
+enum PeerChannel : uint8_t { kUrgentPeerChannel, kBulkPeerChannel, kForwardingPeerChannel };
+
 // Since the shard started.
 struct ShardStatistics {
   uint64_t stale_epoch_rejection_count = 0;
   uint64_t heartbeat_count = 0;
   uint64_t catch_up_count = 0;
   uint64_t catch_up_bytes = 0;
+  uint64_t forwarded_bytes = 0;
   uint64_t scrubbed_bytes = 0;
   uint64_t corrupt_range_count = 0;
   uint64_t repaired_range_count = 0;
@@ -35,6 +40,7 @@ struct ShardContext {
   rpc::ClientPool peers{runtime};
   LeaseTable leases{runtime};
   CreditScheduler credits{};
+  PayloadTable payloads{};
   ShardStatistics statistics{};
   // Replica maintains both, so that the periodic report visits no replica.
   int64_t replica_count = 0;
@@ -50,7 +56,8 @@ struct ShardContext {
                                                wire::TrafficClass traffic_class) {
     const bool is_bulk = is_bulk_class(traffic_class);
     request.mutable_witness()->set_server_id(peer.server_id());
-    return peers.get_client(wire::get_log_endpoint(peer, log_id), is_bulk ? 1 : 0)
+    return peers
+        .get_client(wire::get_log_endpoint(peer, log_id), is_bulk ? kBulkPeerChannel : kUrgentPeerChannel)
         .call(method, std::move(request), is_bulk ? 20s : 3s);
   }
 };

@@ -29,6 +29,7 @@ void add_shard_metrics(MetricsSnapshot& metrics, const ShardReport& report) {
   add_counter("heartbeats", "Lease heartbeats received.", statistics.heartbeat_count);
   add_counter("catch_ups", "Snapshots installed from peers.", statistics.catch_up_count);
   add_counter("catch_up_bytes", "Extent data copied from peers.", statistics.catch_up_bytes);
+  add_counter("forwarded_bytes", "Record payload copied to peers.", statistics.forwarded_bytes);
   add_counter("scrubbed_bytes", "Data verified by the scrubber.", statistics.scrubbed_bytes);
   add_counter("corrupt_ranges", "Ranges that failed their checksum.", statistics.corrupt_range_count);
   add_counter("repaired_ranges", "Corrupt ranges restored from a peer.", statistics.repaired_range_count);

@@ -72,6 +72,7 @@ class MemoryVolumeStore final : public replication::VolumeStore {
                                 wire::TrafficClass traffic_class) override;
   Future<Result<>> append(size_t log_index, std::vector<Extent> extents, BufferList data,
                           wire::TrafficClass traffic_class) override;
+  void set_bulk_route(replication::PayloadRoute /*route*/) override {}
   wire::DiskDelta take_delta() override { return volume_.take_delta(); }
   void stop_change_tracking() override { volume_.stop_change_tracking(); }
   void raise_read_floor(size_t log_index, wire::Position floor) override {

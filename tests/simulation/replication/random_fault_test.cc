@@ -108,6 +108,8 @@ class RandomFaultRun : ReplicationCluster {
       }
       if (is_writing_ && draw_number(2) == 0) {
         const uint64_t block_index = draw_block_index();
+        group.get_disk(0).set_bulk_route(draw_number(4) == 0 ? PayloadRoute::kFanOut
+                                                             : PayloadRoute::kForwarded);
         const auto commit =
             append_blocks(group.get_disk(0), block_index, ++last_version_,
                           static_cast<wire::TrafficClass>(draw_number(3)), 1 + draw_number(4));
