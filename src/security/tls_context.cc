@@ -7,6 +7,9 @@
 namespace handoff::security {
 namespace {
 
+// As strong as the certificates and the cipher. A system's default may be P-384, which costs milliseconds.
+constexpr const char* kKeyExchangeGroup = "P-256";
+
 Result<> load_files(SSL_CTX* context, const TlsFiles& files) {
   SSL_CTX_set_default_passwd_cb(context, refuse_password_request);
   if (SSL_CTX_load_verify_file(context, files.ca.c_str()) != 1) {
@@ -32,7 +35,8 @@ Result<TlsContext> TlsContext::load(const TlsFiles& files) {
   std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* context = owner.get();
   if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
-      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1) {
+      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1 ||
+      SSL_CTX_set1_groups_list(context, kKeyExchangeGroup) != 1) {
     return make_openssl_error(ErrorCode::kInternal, "create TLS 1.3 context");
   }
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);

@@ -119,7 +119,7 @@ class PeerTransport::ShardListener final : public Listener {
 security::StepRunner PeerTransport::make_step_runner(size_t shard_index) {
   return [this, shard_index](std::function<void()> step) -> Task<> {
     HandshakeWorker& worker = handshake_workers_[shard_index];
-    const Semaphore::Permit slot = co_await worker.queue_slots.acquire();
+    const Semaphore::Permit thread = co_await worker.free_threads.acquire();
     co_await loops_[shard_index]->run_blocking(worker.pool, std::move(step));
   };
 }

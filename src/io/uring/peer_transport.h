@@ -42,9 +42,10 @@ class PeerTransport {
 
   // Keeps a burst of TLS handshakes from stalling the shard or its other blocking calls.
   struct HandshakeWorker {
-    // The other steps wait here, where a cancellation removes them.
-    Semaphore queue_slots{4};
-    WorkerPool pool{1};
+    static constexpr size_t kMaxThreadCount = 4;
+    // Steps wait here, where a cancellation removes them, and not in the pool's queue.
+    Semaphore free_threads{kMaxThreadCount};
+    WorkerPool pool{kMaxThreadCount};
   };
 
   security::StepRunner make_step_runner(size_t shard_index);
