@@ -53,7 +53,8 @@ def test_rollout_restarts_every_host_once_under_verified_load(make_cluster):
     move_counts = collections.Counter(entry["vm"] for entry in migrations if entry["outcome"] == "completed")
     assert sorted(move_counts.values()) == [1] * 4 + [2] * 4
     assert [entry["progress"] for entry in cluster.run_json("rollout", "list")["rollouts"]] == ["4/4 done"]
-    assert "host-3" in cluster.run_text("rollout", "show", rollout["name"]).stdout
+    text = cluster.run_text("rollout", "show", rollout["name"]).stdout
+    assert "host-3" in text and ["wave_size", "2"] in map(str.split, text.splitlines())
     cluster.run_json("rollout", "delete", rollout["name"])
     assert "no rollout" in cluster.expect_error("rollout", "status")
 
