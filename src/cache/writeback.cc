@@ -23,6 +23,8 @@ constexpr size_t kMaxBulkWindowRecordCount = 32;
 
 // A guest flush writes the remainder of a log as bulk traffic, so that it cannot starve other guests.
 constexpr int64_t kMaxGuestClassFlushSize = 8 * kMiB;
+// A flush uses larger records than background writeback, because each record may cost it a sync.
+constexpr uint64_t kFlushRecordSizeFactor = 4;
 constexpr Duration kCreditRetryInterval = 500ms;
 
 uint64_t scale_to_rate(const WritebackMeter& meter, Duration duration, uint64_t min_size, uint64_t max_size) {
@@ -118,10 +120,12 @@ Task<> Writeback::wait_for_rate_limit(uint64_t byte_count) {
 
 Backlog Writeback::plan_record(size_t log_index, wire::TrafficClass traffic_class) const {
   const DirtyBlocks::Queue& queue = dirty_blocks_.get_queue(log_index);
+  const uint64_t bulk_size = store_.get_bulk_record_size(log_index);
   const uint64_t max_size =
       traffic_class == wire::TRAFFIC_CLASS_WRITEBACK
-          ? scale_to_rate(meter_, kBulkRecordDuration, kMinBulkRecordSize, wire::kMaxRecordPayloadSize)
-          : wire::kMaxRecordPayloadSize;
+          ? std::min(bulk_size, scale_to_rate(meter_, kBulkRecordDuration, kMinBulkRecordSize,
+                                              wire::kMaxRecordPayloadSize))
+          : std::min(kFlushRecordSizeFactor * bulk_size, wire::kMaxRecordPayloadSize);
   // Estimates the size of the oldest blocks from the mean of the queue, so that little credit is unused.
   const uint64_t mean_size = align_up(queue.byte_count / queue.blocks.size(), kSectorSize);
   const auto block_count =
@@ -181,6 +185,7 @@ void Writeback::append_record(size_t log_index, Record record, wire::TrafficClas
                                                   shard_.get_limits().forwarding_threshold_bytes;
   store_.set_bulk_route(should_forward ? replication::PayloadRoute::kForwarded
                                        : replication::PayloadRoute::kFanOut);
+  log.last_traffic_class = traffic_class;
   auto result = store_.append(log_index, record.extents, std::move(payload), traffic_class);
   log.in_flight.push_back({std::move(record), std::move(result), get_time()});
 }
@@ -252,6 +257,10 @@ Task<Result<>> Writeback::flush_log(size_t log_index, TimePoint max_dirty_time,
     if (has_earlier_write()) {
       co_await sleep_for(0s);
     }
+  }
+  if (Log& log = logs_[log_index]; !log.in_flight.empty() && log.last_traffic_class > traffic_class) {
+    log.last_traffic_class = traffic_class;
+    store_.raise_priority(log_index, traffic_class);
   }
   co_return co_await wait_for_commits(log_index);
 }

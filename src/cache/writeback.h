@@ -54,6 +54,8 @@ class Writeback {
   struct Log {
     std::list<AppendedRecord> in_flight;
     uint64_t in_flight_bytes = 0;
+    // Of the last record. Its predecessors are at least as urgent.
+    wire::TrafficClass last_traffic_class{};
   };
 
   Task<> run_background_writeback(size_t log_index);

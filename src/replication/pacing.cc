@@ -1,11 +1,15 @@
 #include "replication/pacing.h"
 
-#include "replication/backoff.h"
+#include "protocol/limits.h"
 
 namespace handoff::replication {
 namespace {
 
-constexpr Duration kPollInterval = 8ms;
+// In a flush storm every host waits for credit from every shard, so pings must be infrequent.
+constexpr Duration kHealthCheckInterval = 12ms;
+constexpr Duration kStatusPollInterval = 250ms;
+// Also applies until a replica has replied.
+constexpr uint64_t kMinBulkRecordSize = 32 * kKiB;
 // How long a replica that answers pings may withhold credit after a quorum has granted it.
 constexpr Duration kMaxMinorityDelay = 2s;
 
@@ -66,6 +70,16 @@ Task<Result<>> check_free_space(ReplicaSet& replicas) {
   co_return {};
 }
 
+uint64_t get_bulk_record_size(const ReplicaSet& replicas) {
+  uint64_t size = wire::kMaxRecordPayloadSize;
+  for (const auto& replica : replicas.get_replicas()) {
+    if (replica->shard->is_reachable()) {
+      size = std::min(size, replica->shard->get_bulk_record_size());
+    }
+  }
+  return std::max(size, kMinBulkRecordSize);
+}
+
 Task<Result<>> acquire_bulk_credit(ReplicaSet& replicas, wire::CreditRequest request) {
   *request.mutable_holder() = replicas.get_context().holder;
   std::vector<Grant> grants = create_grants(replicas, request);
@@ -80,21 +94,20 @@ Task<Result<>> acquire_bulk_credit(ReplicaSet& replicas, wire::CreditRequest req
       });
     }
   }
-  // Pings become less frequent, because in a flush storm every host waits for credit from every shard.
-  Backoff ping_interval(kPollInterval, 4 * kPollInterval);
-  TimePoint next_check_time = get_time() + kPollInterval;
   TimePoint minority_deadline = kNoDeadline;
   while (replicas.get_status() && std::ranges::any_of(grants, &Grant::is_pending)) {
-    if (has_granting_quorum(replicas, grants)) {
-      if (std::ranges::none_of(grants, &Grant::is_awaited)) {
-        break;
-      }
-      minority_deadline = std::min(minority_deadline, get_time() + kMaxMinorityDelay);
+    if (!has_granting_quorum(replicas, grants)) {
+      co_await answered.wait_until(get_time() + kStatusPollInterval);
+      continue;
     }
-    co_await answered.wait_until(get_time() + kPollInterval);
-    if (get_time() >= next_check_time) {
+    if (std::ranges::none_of(grants, &Grant::is_awaited)) {
+      break;
+    }
+    minority_deadline = std::min(minority_deadline, get_time() + kMaxMinorityDelay);
+    const TimePoint check_time = get_time() + kHealthCheckInterval;
+    co_await answered.wait_until(check_time);
+    if (get_time() >= check_time) {
       check_pending_grants(grants, minority_deadline);
-      next_check_time = get_time() + ping_interval.take_delay();
     }
   }
   co_return replicas.get_status();

@@ -5,6 +5,7 @@
 #include "protocol/extents.h"
 #include "protocol/limits.h"
 #include "replication/log_reader.h"
+#include "replication/pacing.h"
 
 namespace handoff::replication {
 
@@ -98,6 +99,15 @@ Future<Result<>> ReplicatedVolume::append(size_t log_index, std::vector<Extent> 
   record.route = record.payload.empty() ? PayloadRoute::kFanOut : bulk_route_;
   record.traffic_class = traffic_class;
   return logs_[log_index]->append_record(std::move(record));
+}
+
+// The predecessors of an empty record inherit its class.
+void ReplicatedVolume::raise_priority(size_t log_index, wire::TrafficClass traffic_class) {
+  append(log_index, {}, {}, traffic_class);
+}
+
+uint64_t ReplicatedVolume::get_bulk_record_size(size_t log_index) const {
+  return replication::get_bulk_record_size(logs_[log_index]->get_replicas());
 }
 
 void ReplicatedVolume::raise_read_floor(size_t log_index, wire::Position floor) {

@@ -30,6 +30,8 @@ class ReplicatedVolume final : public VolumeStore {
   Future<Result<>> append(size_t log_index, std::vector<Extent> extents, BufferList data,
                           wire::TrafficClass traffic_class) override;
   void set_bulk_route(PayloadRoute route) override { bulk_route_ = route; }
+  void raise_priority(size_t log_index, wire::TrafficClass traffic_class) override;
+  uint64_t get_bulk_record_size(size_t log_index) const override;
   wire::DiskDelta take_delta() override { return changes_.take_delta(get_committed_positions()); }
   void stop_change_tracking() override { changes_ = {}; }
   void raise_read_floor(size_t log_index, wire::Position floor) override;

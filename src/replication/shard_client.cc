@@ -96,6 +96,7 @@ void ShardClient::record_reply(const wire::ServerStamp& stamp) {
     witness_.set_start_id(stamp.start_id());
   }
   is_full_ = stamp.is_full();
+  bulk_record_size_ = stamp.bulk_record_size();
   last_reply_time_ = get_time();
   if (!is_reachable()) {
     log_info("storage shard is reachable: server={} shard_index={}", server_.name(), shard_index_);

@@ -64,8 +64,9 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
   // False from a failed ping until the next reply.
   bool is_reachable() const { return health_ != Health::kUnreachable; }
   Task<> wait_until_reachable();
-  // As of the last reply.
+  // Both as of the last reply.
   bool is_full() const { return is_full_; }
+  uint64_t get_bulk_record_size() const { return bulk_record_size_; }
   Duration get_round_trip_time() const { return round_trip_time_; }
   // Whether payloads may be forwarded by or to this shard.
   bool is_forwarding_allowed() const { return get_time() >= forwarding_resume_time_; }
@@ -96,6 +97,7 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
   std::array<std::optional<rpc::Client>, kChannelCount> clients_;
   bool has_opened_connections_ = false;
   bool is_full_ = false;
+  uint64_t bulk_record_size_ = 0;
   Health health_ = Health::kResponsive;
   TimePoint last_reply_time_ = TimePoint::min();
   TimePoint forwarding_resume_time_ = TimePoint::min();

@@ -60,6 +60,10 @@ class VolumeStore {
                                   wire::TrafficClass traffic_class) = 0;
   // Applies to later appends of a bulk class. The initial route is kFanOut.
   virtual void set_bulk_route(PayloadRoute route) = 0;
+  // Raises the log's uncommitted records to at least traffic_class.
+  virtual void raise_priority(size_t log_index, wire::TrafficClass traffic_class) = 0;
+  // The largest bulk record that does not delay other disks' urgent commits on the log's replicas.
+  virtual uint64_t get_bulk_record_size(size_t log_index) const = 0;
 
   // Source of a handoff: returns what has committed since the previous call. The first call starts
   // change tracking and returns is_everything_changed.

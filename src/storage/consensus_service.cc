@@ -101,6 +101,7 @@ Task<Result<wire::CreditResponse>> ConsensusService::handle_credit_request(
                          "credit exceeds one message: byte_count={} extent_count={}", request.byte_count(),
                          request.extent_count());
   }
+  context_.credits.set_batch_size(context_.engine.get_batch_target_size());
   CO_RETURN_IF_ERROR(
       co_await context_.credits.acquire_credit(request.holder().host_name(), request.traffic_class(),
                                                compute_cost(request.byte_count(), request.extent_count())));

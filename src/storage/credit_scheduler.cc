@@ -9,6 +9,7 @@ namespace {
 constexpr double kTargetDelaySeconds = 0.010;
 // Keeps a device busy on which a single record exceeds the target delay.
 constexpr double kMinBacklogLimit = 3 * kMiB;
+constexpr double kMinBacklogBatchCount = 3;
 // Above 1, so that the backlog builds up although some grants are used late or never.
 constexpr double kPacingGain = 1.5;
 // Bounds the grants that a sudden storm receives before its first bytes arrive.
@@ -97,7 +98,8 @@ Task<> CreditScheduler::grant_requests() {
   while (waiting_count_ > 0) {
     const TimePoint now = get_time();
     if (static_cast<double>(backlog_cost_) >
-        std::max(kMinBacklogLimit, get_service_rate() * kTargetDelaySeconds)) {
+        std::max({kMinBacklogLimit, kMinBacklogBatchCount * static_cast<double>(batch_size_),
+                  get_service_rate() * kTargetDelaySeconds})) {
       co_await backlog_decreased_.wait();
       congestion_end_time_ = get_time() + kCongestionPeriod;
     } else if (now < next_grant_time_) {

@@ -32,6 +32,9 @@ class CreditScheduler {
   // Returns when the client may start a transfer of `cost`; at once unless traffic_class is a bulk class.
   Task<Result<>> acquire_credit(std::string client_name, wire::TrafficClass traffic_class, uint64_t cost);
 
+  // The backlog may hold several batches of this size, so that slow syncs get full batches.
+  void set_batch_size(uint64_t batch_size) { batch_size_ = batch_size; }
+
   // Counts a device operation as in progress for the lifetime of the result.
   auto track_operation(wire::TrafficClass traffic_class, uint64_t cost) {
     const uint64_t bulk_cost = is_bulk_class(traffic_class) ? cost : 0;
@@ -75,6 +78,7 @@ class CreditScheduler {
   TimePoint next_grant_time_ = TimePoint::min();
   TimePoint congestion_end_time_ = TimePoint::min();
 
+  uint64_t batch_size_ = 0;
   uint64_t backlog_cost_ = 0;
   Condition backlog_decreased_;
   // Both decay with busy time. The initial values are a weak prior.

@@ -47,6 +47,7 @@ class Server {
   DataDirectory directory_;
   wire::ControllerClient controller_;
   engine::DeviceThrottle throttle_;
+  const engine::SharedUrgentTime urgent_time_ = engine::create_urgent_time();
   Sharded<Shard> shards_;
   std::string bound_address_;
   wire::StorageServer identity_;

@@ -37,14 +37,16 @@ Result<> check_sender_name(const std::string& name, const std::optional<PeerIden
 }  // namespace
 
 Task<Result<std::unique_ptr<Shard>>> Shard::open(Runtime& runtime, engine::DeviceThrottle& throttle,
-                                                 ServerOptions options, ShardLocation location) {
+                                                 engine::SharedUrgentTime urgent_time, ServerOptions options,
+                                                 ShardLocation location) {
   const uint64_t shard_count = location.identity.shard_count();
   std::unique_ptr<FileSystem> file_system =
       engine::create_throttled_file_system(runtime.get_file_system(), throttle);
   CO_RETURN_IF_ERROR(co_await create_directories_durably(runtime.get_file_system(), location.directory));
   CO_ASSIGN_OR_RETURN(auto index, co_await options.open_index(runtime, location.directory + "/index"));
   const engine::EngineOptions engine_options{.directory = location.directory + "/data",
-                                             .capacity_bytes = options.capacity_bytes / shard_count};
+                                             .capacity_bytes = options.capacity_bytes / shard_count,
+                                             .urgent_time = std::move(urgent_time)};
   CO_ASSIGN_OR_RETURN(auto engine,
                       co_await engine::open_engine(runtime, *file_system, std::move(index), engine_options));
   CO_RETURN_IF_ERROR(co_await check_format_marker(*engine, location));
@@ -138,6 +140,7 @@ void Shard::add_handler(const rpc::Method<Request, Response>& method, Service& s
         wire::ServerStamp& stamp = *reply.message.mutable_stamp();
         stamp.set_durable_counter(engine_->get_durable_counter());
         stamp.set_is_full(engine_->is_full());
+        stamp.set_bulk_record_size(engine_->get_batch_target_size());
         stamp.set_start_id(start_id_);
         co_return std::move(reply);
       });

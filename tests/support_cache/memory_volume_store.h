@@ -73,6 +73,10 @@ class MemoryVolumeStore final : public replication::VolumeStore {
   Future<Result<>> append(size_t log_index, std::vector<Extent> extents, BufferList data,
                           wire::TrafficClass traffic_class) override;
   void set_bulk_route(replication::PayloadRoute /*route*/) override {}
+  void raise_priority(size_t, wire::TrafficClass traffic_class) override {
+    raised_classes.push_back(traffic_class);
+  }
+  uint64_t get_bulk_record_size(size_t) const override { return bulk_record_size; }
   wire::DiskDelta take_delta() override { return volume_.take_delta(); }
   void stop_change_tracking() override { volume_.stop_change_tracking(); }
   void raise_read_floor(size_t log_index, wire::Position floor) override {
@@ -87,10 +91,12 @@ class MemoryVolumeStore final : public replication::VolumeStore {
   // 0 is unlimited.
   uint64_t bulk_bytes_per_second = 0;
   bool is_full = false;
+  uint64_t bulk_record_size = kMiB;
   bool is_owner = true;
 
   std::vector<ByteRange> reads;
   std::vector<Append> appends;
+  std::vector<wire::TrafficClass> raised_classes;
   std::vector<wire::Position> read_floors;
 
  private:

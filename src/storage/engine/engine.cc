@@ -133,6 +133,7 @@ class LogStructuredEngine final : public Engine {
 
   uint64_t get_durable_counter() const override { return core_.writer.get_head().durable_counter; }
   bool is_full() const override { return admission_.is_full(); }
+  uint64_t get_batch_target_size() const override { return core_.writer.get_target_size(); }
 
   EngineStatistics get_statistics() const override {
     EngineStatistics statistics = core_.statistics;

@@ -95,6 +95,8 @@ class Engine {
   virtual uint64_t get_durable_counter() const = 0;
   // Only reserved space is left: clients must start no new record that contains data.
   virtual bool is_full() const = 0;
+  // The payload that the device transfers in about 1 ms. A larger record delays other logs' commits.
+  virtual uint64_t get_batch_target_size() const = 0;
   virtual EngineStatistics get_statistics() const = 0;
   // The error of a failed write or sync. It is permanent, and every later wait and read returns it.
   virtual const Result<>& get_status() const = 0;

@@ -6,6 +6,11 @@
 namespace handoff::engine {
 namespace {
 
+// A larger read would delay urgent commits, like a larger batch.
+uint64_t get_background_page_size(const Core& core) {
+  return std::min(align_down(core.writer.get_target_size(), kBlockSize), wire::kMaxRecordPayloadSize);
+}
+
 // Scans the log's maps, again if an import replaced them during the scan.
 Task<Result<ScanResult>> scan_log(Core& core, const StoredLog& log, ScanQuery query) {
   CO_RETURN_IF_ERROR(wire::validate_range(query.range));
@@ -177,7 +182,9 @@ Task<Result<std::vector<Extent>>> read_range_allocation(Core& core, const Stored
 }
 
 Task<Result<ScrubResult>> scrub_range(Core& core, const StoredLog& log, ByteRange range) {
-  CO_ASSIGN_OR_RETURN(const ScanResult scan, co_await scan_log(core, log, {.range = range}));
+  CO_ASSIGN_OR_RETURN(
+      const ScanResult scan,
+      co_await scan_log(core, log, {.range = range, .max_data_size = get_background_page_size(core)}));
   const std::vector<Result<Buffer>> results = co_await read_each_extent(core, scan.extents);
   ScrubResult scrubbed{.next_offset = scan.end_offset};
   for (size_t index = 0; index < results.size(); ++index) {

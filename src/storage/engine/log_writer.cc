@@ -3,16 +3,21 @@
 namespace handoff::engine {
 namespace {
 
-constexpr uint64_t kMinBatchTargetSize = 128 * kKiB;
-constexpr Duration kTargetTransferTime = 1ms;
 // Keeps a batch below IOV_MAX buffers.
 constexpr size_t kMaxBatchOperationCount = 1000;
-// One batch in this many starts with the oldest operation, so that no class starves.
-constexpr uint64_t kOldestFirstInterval = 4;
+// After this many batches without the oldest operation, the next starts with it, so that no class starves.
+constexpr uint64_t kMaxOvertakingBatchCount = 3;
 // After this idle time an empty batch follows, which proves to recovery that its predecessor is not torn.
 constexpr Duration kSealDelay = 20ms;
 // The tag and length of an element of OperationList.
 constexpr uint64_t kMaxFramingSize = 6;
+// For this long after an urgent commit, a batch that queued in the device delays the next bulk batch. That
+// keeps the device's queue, which has no priorities, almost empty.
+constexpr Duration kUrgentPeriod = 200ms;
+constexpr int kBulkDelayFactor = 2;
+constexpr Duration kMaxBulkDelay = 2ms;
+
+bool is_bulk(const QueuedWrite& write) { return write.traffic_class > wire::TRAFFIC_CLASS_GUEST; }
 
 }  // namespace
 
@@ -41,6 +46,12 @@ void LogWriter::submit_operation(uint64_t stream_id, format::Operation operation
 
 Task<Result<>> LogWriter::wait_until_durable(uint64_t stream_id, wire::TrafficClass traffic_class) {
   queue_.raise_priority(stream_id, traffic_class);
+  if (traffic_class <= wire::TRAFFIC_CLASS_GUEST) {
+    context_.options.urgent_time->store(get_time(), std::memory_order_relaxed);
+    if (!queue_.empty()) {
+      operation_submitted_.notify_all();
+    }
+  }
   const auto entry = pending_streams_.find(stream_id);
   const uint64_t ticket = entry == pending_streams_.end() ? 0 : entry->second.last_ticket;
   return context_.wait_until([=, this] {
@@ -51,27 +62,36 @@ Task<Result<>> LogWriter::wait_until_durable(uint64_t stream_id, wire::TrafficCl
 
 Task<Result<>> LogWriter::write_batches() {
   bool is_sealed = true;
+  TimePoint bulk_resume_time = TimePoint::min();
   while (true) {
     if (queue_.empty()) {
       co_await operation_submitted_.wait_until(is_sealed ? kNoDeadline : get_time() + kSealDelay);
     }
+    while (!queue_.empty() && is_bulk(queue_.get_most_urgent()) && get_time() < bulk_resume_time) {
+      co_await operation_submitted_.wait_until(bulk_resume_time);
+    }
     is_sealed = queue_.empty();
     CO_RETURN_IF_ERROR(context_.status);
     CO_RETURN_IF_ERROR(co_await write_batch(collect_batch()));
+    if (const TimePoint now = get_time(); now - kUrgentPeriod < context_.options.urgent_time->load()) {
+      const Duration delay = std::min<Duration>(kBulkDelayFactor * sizer_.get_queue_delay(), kMaxBulkDelay);
+      bulk_resume_time = std::max(bulk_resume_time, now + delay);
+    }
   }
 }
 
 LogWriter::Batch LogWriter::collect_batch() {
   Batch batch;
   uint64_t max_size = get_remaining_segment_bytes();
-  uint64_t target_size = target_size_;
-  const bool was_bulk_postponed = std::exchange(is_bulk_postponed_, false);
-  while (!queue_.empty() && batch.get_size() < target_size && batch.writes.size() < kMaxBatchOperationCount) {
-    const bool is_oldest_first = batch.writes.empty() && head_.batch_count % kOldestFirstInterval == 0;
+  uint64_t target_size = sizer_.get_target_size();
+  const uint64_t oldest_ticket = queue_.empty() ? 0 : queue_.get_oldest().ticket;
+  while (!queue_.empty() && batch.get_size() < kMaxBatchTargetSize &&
+         batch.writes.size() < kMaxBatchOperationCount) {
+    const bool is_oldest_first = batch.writes.empty() && overtaking_batch_count_ >= kMaxOvertakingBatchCount;
     const QueuedWrite& next = is_oldest_first ? queue_.get_oldest() : queue_.get_most_urgent();
-    if (!was_bulk_postponed && next.traffic_class > wire::TRAFFIC_CLASS_GUEST && !batch.writes.empty() &&
-        batch.writes.front().traffic_class == wire::TRAFFIC_CLASS_SWITCHOVER) {
-      is_bulk_postponed_ = true;
+    // Bulk data joins only if it fits, so a commit of a few blocks does not wait for a full-sized record.
+    const uint64_t bulk_size = is_bulk(next) ? next.get_size() : 0;
+    if (!batch.writes.empty() && batch.get_size() + bulk_size > target_size) {
       break;
     }
     if (align_up(batch.prefix_size + next.get_size(), kBlockSize) + batch.payload_size > max_size) {
@@ -82,12 +102,14 @@ LogWriter::Batch LogWriter::collect_batch() {
       max_size = next_segment != nullptr ? next_segment->size : 0;
     }
     if (&next != &queue_.get_most_urgent()) {
-      target_size = std::min(target_size + next.get_size(), kMaxBatchTargetSize);
+      target_size += next.get_size();
     }
     batch.prefix_size += next.encoded_size;
     batch.payload_size += next.payload.size();
     batch.writes.push_back(queue_.pop(next.stream_id));
   }
+  const bool has_overtaken = !queue_.empty() && queue_.get_oldest().ticket == oldest_ticket;
+  overtaking_batch_count_ = has_overtaken ? overtaking_batch_count_ + 1 : 0;
   return batch;
 }
 
@@ -120,7 +142,7 @@ Task<Result<>> LogWriter::write_batch(Batch batch) {
   CO_RETURN_IF_ERROR(co_await file->write_at(get_segment_offset(start.address), std::move(buffers)));
   const TimePoint sync_start_time = get_time();
   CO_RETURN_IF_ERROR(co_await file->sync_data());
-  adapt_target_size(batch, get_time() - start_time, get_time() - sync_start_time);
+  sizer_.record_batch(batch.get_size(), get_time() - start_time, get_time() - sync_start_time);
 
   for (size_t index = 0; index < batch.writes.size(); ++index) {
     const QueuedWrite& write = batch.writes[index];
@@ -141,25 +163,6 @@ void LogWriter::complete_write(const QueuedWrite& write) {
   stream.durable_ticket = write.ticket;
   if (stream.durable_ticket == stream.last_ticket) {
     pending_streams_.erase(write.stream_id);
-  }
-}
-
-// Where a sync alone exceeds kTargetTransferTime, a transfer may take as long as a sync, so that at least
-// half of the device's time moves data.
-void LogWriter::adapt_target_size(const Batch& batch, Duration latency, Duration sync_latency) {
-  const uint64_t batch_size = batch.get_size();
-  if (batch_size < kMinBatchTargetSize * 3 / 2) {
-    base_latency_ = base_latency_ == 0s ? latency : std::min(latency, base_latency_ + base_latency_ / 64);
-  } else if (batch.writes.size() == 1) {
-    // Large records may leave no small batch to show that syncs have become slower.
-    base_latency_ = std::clamp(sync_latency, base_latency_, base_latency_ + base_latency_ / 16);
-  }
-  if (batch_size >= target_size_) {
-    const double transfer_seconds = to_seconds(std::max<Duration>(latency - base_latency_, 1us));
-    const double ideal_size =
-        batch_size * to_seconds(std::max(kTargetTransferTime, base_latency_)) / transfer_seconds;
-    const uint64_t next_size = std::clamp(ideal_size, target_size_ * 0.5, target_size_ * 1.125);
-    target_size_ = std::clamp(next_size, kMinBatchTargetSize, kMaxBatchTargetSize);
   }
 }
 

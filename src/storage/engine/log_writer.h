@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/engine/batch_format.h"
+#include "storage/engine/batch_sizer.h"
 #include "storage/engine/segment_pool.h"
 #include "storage/engine/write_queue.h"
 
@@ -8,8 +9,6 @@ namespace handoff::engine {
 
 // The stream of garbage collection, repairs and import pages. Every other stream ID is a log ID.
 inline constexpr uint64_t kBackgroundStreamId = 0;
-// A batch exceeds this by at most one operation.
-inline constexpr uint64_t kMaxBatchTargetSize = 4 * kMiB;
 
 // Group commit. A batch is written only after its predecessor is durable, on which recovery relies.
 class LogWriter {
@@ -28,6 +27,7 @@ class LogWriter {
   // The end of the batches whose callbacks have run.
   const LogHead& get_head() const { return head_; }
   uint64_t get_pending_bytes() const { return pending_bytes_; }
+  uint64_t get_target_size() const { return sizer_.get_target_size(); }
 
  private:
   struct Batch {
@@ -49,7 +49,6 @@ class LogWriter {
   uint64_t get_remaining_segment_bytes() const;
   Task<Result<>> write_batch(Batch batch);
   void complete_write(const QueuedWrite& write);
-  void adapt_target_size(const Batch& batch, Duration latency, Duration sync_latency);
 
   Context& context_;
   SegmentPool& segments_;
@@ -58,11 +57,9 @@ class LogWriter {
   std::map<uint64_t, PendingStream> pending_streams_;
   uint64_t last_ticket_ = 0;
   uint64_t pending_bytes_ = 0;
-  uint64_t target_size_ = 256 * kKiB;
-  // A slowly rising minimum of the latency of small batches: a sync without transfer or queueing.
-  Duration base_latency_{};
-  // A switchover does not share its batch with bulk data, unless the previous batch also left that out.
-  bool is_bulk_postponed_ = false;
+  BatchSizer sizer_;
+  // The consecutive batches that left out the oldest operation.
+  uint64_t overtaking_batch_count_ = 0;
   Condition operation_submitted_;
   TaskScope scope_;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 // The value types of engine.h.
 
 #include <deque>
@@ -9,10 +10,18 @@
 #include <vector>
 
 #include "common/buffer.h"
+#include "common/clock.h"
 #include "common/extent.h"
 #include "protocol/position.h"
 
 namespace handoff::engine {
+
+// The time of the latest urgent commit. The engines on one device share it.
+using SharedUrgentTime = std::shared_ptr<std::atomic<TimePoint>>;
+
+inline SharedUrgentTime create_urgent_time() {
+  return std::make_shared<std::atomic<TimePoint>>(TimePoint::min());
+}
 
 struct EngineOptions {
   // Holds the data log's files, and nothing else. Created if it is missing.
@@ -23,6 +32,7 @@ struct EngineOptions {
   uint64_t max_segment_size = 64 * kMiB;
   // The number of changed extents that starts an index update. A multiple of it causes backpressure.
   size_t checkpoint_extent_count = 16384;
+  SharedUrgentTime urgent_time = create_urgent_time();
 };
 
 struct RecordHeader {

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "common/clock.h"
+#include "common/sizes.h"
+
+namespace handoff::engine {
+
+// A batch of this size spends 6% of its bytes on the header block.
+inline constexpr uint64_t kMinBatchTargetSize = 64 * kKiB;
+// A batch exceeds this by at most one operation.
+inline constexpr uint64_t kMaxBatchTargetSize = 4 * kMiB;
+
+// Sizes batches so that their transfer takes about 1 ms, which bounds the wait of an urgent commit. Where a
+// sync alone takes longer, a transfer may take as long as a sync, so that half of the time moves data.
+class BatchSizer {
+ public:
+  uint64_t get_target_size() const { return target_size_; }
+  // How long the latest batch waited in the device, behind other shards or reads. 0 for a small batch.
+  Duration get_queue_delay() const { return queue_delay_; }
+  // `latency` covers the write and the sync.
+  void record_batch(uint64_t batch_size, Duration latency, Duration sync_latency);
+
+ private:
+  uint64_t target_size_ = kMinBatchTargetSize;
+  // Moves by a bounded step, so it follows the median and ignores outliers.
+  Duration sync_latency_{};
+  // A slowly rising minimum: the cost of a write that does not queue.
+  double min_seconds_per_byte_ = 1;
+  Duration queue_delay_{};
+};
+
+}  // namespace handoff::engine
