@@ -22,6 +22,8 @@ constexpr Duration kMaxLatencyAllowance = 10ms;
 constexpr int64_t kMaxWriteAllowanceBlockCount = 256;
 // Absorbs timer delays, which would otherwise lower the paced rate.
 constexpr Duration kBurstDuration = 2ms;
+// During convergence, a guest that writes less than its share may write this much without a delay.
+constexpr double kBurstBlockCount = 32;
 constexpr Duration kInitialMaxDelay = 80ms;
 constexpr Duration kHighestMaxDelay = 10s;
 constexpr Duration kProgressInterval = 1s;
@@ -41,10 +43,13 @@ bool WriteThrottle::has_dirty_capacity(size_t block_count) const {
          shard_.get_host_dirty_block_count() + block_count <= limits.host_dirty_block_count;
 }
 
-TimePoint WriteThrottle::get_paced_time(double rate_factor) const {
+double WriteThrottle::get_blocks_per_second() const {
   const double measured_rate = meter_.sustained.get_blocks_per_second();
-  const double rate = measured_rate > 0 ? measured_rate : kAssumedBlocksPerSecond;
-  return admission_time_ + compute_duration(charged_block_count_, rate * rate_factor);
+  return measured_rate > 0 ? measured_rate : kAssumedBlocksPerSecond;
+}
+
+TimePoint WriteThrottle::get_paced_time(double rate_factor) const {
+  return admission_time_ + compute_duration(charged_block_count_, get_blocks_per_second() * rate_factor);
 }
 
 TimePoint WriteThrottle::get_limit_admission_time() const {
@@ -81,11 +86,15 @@ TimePoint WriteThrottle::get_admission_time(TimePoint arrival_time) const {
 }
 
 void WriteThrottle::admit_write(TimePoint now) {
-  if (convergence_) {
-    evaluate_progress(now);
-  }
   const TimePoint paced_time = std::max(get_limit_admission_time(), get_convergence_admission_time());
-  admission_time_ = paced_time == kImmediately ? now : std::clamp(paced_time, now - kBurstDuration, now);
+  Duration burst_duration = kBurstDuration;
+  if (convergence_) {
+    // A write that starts before its paced time has waited for max_delay.
+    convergence_->capped_delay_sum += paced_time > now ? convergence_->max_delay : 0s;
+    evaluate_progress(now);
+    burst_duration += compute_duration(kBurstBlockCount, get_blocks_per_second() * kRateFactorAboveTarget);
+  }
+  admission_time_ = paced_time == kImmediately ? now : std::clamp(paced_time, now - burst_duration, now);
   charged_block_count_ = 0;
 }
 
@@ -112,12 +121,15 @@ void WriteThrottle::evaluate_progress(TimePoint now) {
     }
     const double min_progress =
         meter_.sustained.get_blocks_per_second() * to_seconds(elapsed) * kMinProgressFactor;
-    if (convergence_->initial_block_count - block_count < min_progress) {
+    // Unless the limit applies most of the time, storage is the cause, and a longer delay would not help.
+    if (convergence_->initial_block_count - block_count < min_progress &&
+        convergence_->capped_delay_sum >= elapsed * 3 / 4) {
       convergence_->max_delay = std::min(convergence_->max_delay * 2, kHighestMaxDelay);
     }
   }
   convergence_->interval_start = now;
   convergence_->initial_block_count = block_count;
+  convergence_->capped_delay_sum = 0s;
 }
 
 }  // namespace handoff::cache

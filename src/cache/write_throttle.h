@@ -34,8 +34,10 @@ class WriteThrottle {
     // The interval over which progress is being evaluated.
     TimePoint interval_start;
     int64_t initial_block_count = 0;
+    Duration capped_delay_sum{};
   };
 
+  double get_blocks_per_second() const;
   double get_target_block_count() const;
   TimePoint get_paced_time(double rate_factor) const;
   TimePoint get_limit_admission_time() const;
