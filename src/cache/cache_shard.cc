@@ -155,6 +155,12 @@ bool CacheShard::evict_batch(BlockList& output) {
   return evicted_count > 0;
 }
 
+void CacheShard::evict_clean_blocks() {
+  while (evict_batch(free_blocks_)) {
+  }
+  publish_memory_usage();
+}
+
 bool CacheShard::request_reclaim_above(size_t share) {
   bool has_candidate = false;
   for (const auto& slot : pool_.slots_) {

@@ -58,6 +58,7 @@ class CacheShard {
   BlockList& reserve_blocks(size_t count);
   // Like reserve_blocks, without eviction.
   BlockList& reserve_unused_blocks(size_t count);
+  void evict_clean_blocks();
   BlockList& get_free_blocks() { return free_blocks_; }
   // Returns surplus free blocks to the pool and publishes what other shards can reclaim from this one.
   // Must follow each operation that frees blocks or adds clean blocks.

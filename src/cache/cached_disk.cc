@@ -4,13 +4,15 @@
 #include "cache/disk_writer.h"
 #include "cache/update_receiver.h"
 #include "cache/update_sender.h"
+#include "common/guards.h"
 
 namespace handoff::cache {
 
 struct CachedDisk::Components {
   Components(CacheShard& shard, replication::VolumeStore& overlay_store,
              std::shared_ptr<replication::VolumeStore> base_store)
-      : store(overlay_store),
+      : cache_shard(shard),
+        store(overlay_store),
         overlay(shard, store),
         base(shard, std::move(base_store)),
         dirty_blocks(shard, store.get_geometry(), overlay),
@@ -19,6 +21,7 @@ struct CachedDisk::Components {
         writer(shard, store, dirty_blocks, writeback),
         receiver(shard, store, overlay, base) {}
 
+  CacheShard& cache_shard;
   replication::VolumeStore& store;
   OverlayCache overlay;
   BaseImage base;
@@ -30,6 +33,7 @@ struct CachedDisk::Components {
   std::unique_ptr<UpdateSender> sender;
   uint64_t attempt_count = 0;
   bool has_accepted_write = false;
+  const bool is_caching = is_guard_enabled("host_cache");
 };
 
 CachedDisk::CachedDisk(CacheShard& shard, replication::VolumeStore& overlay,
@@ -40,11 +44,18 @@ CachedDisk::~CachedDisk() = default;
 
 uint64_t CachedDisk::get_size() const { return components_->store.get_geometry().size; }
 
-Task<Result<BufferList>> CachedDisk::read(ByteRange range) { return components_->reader.read(range); }
+Task<Result<BufferList>> CachedDisk::read(ByteRange range) {
+  if (!components_->is_caching) {
+    evict_shard_cache();
+  }
+  return components_->reader.read(range);
+}
+
+void CachedDisk::evict_shard_cache() { components_->cache_shard.evict_clean_blocks(); }
 
 Task<Result<>> CachedDisk::write(uint64_t offset, Buffer data, bool force_unit_access) {
   components_->has_accepted_write = true;
-  return components_->writer.write(offset, std::move(data), force_unit_access);
+  return components_->writer.write(offset, std::move(data), force_unit_access || !components_->is_caching);
 }
 
 Task<Result<>> CachedDisk::write_zeroes(ByteRange range, bool force_unit_access) {
@@ -59,7 +70,9 @@ Task<Result<std::vector<Extent>>> CachedDisk::get_block_status(ByteRange range) 
 }
 
 void CachedDisk::start_convergence(uint64_t max_bytes_per_second) {
-  components_->writer.start_convergence(max_bytes_per_second);
+  if (is_guard_enabled("convergence")) {
+    components_->writer.start_convergence(max_bytes_per_second);
+  }
 }
 
 void CachedDisk::stop_convergence() { components_->writer.stop_convergence(); }

@@ -49,6 +49,9 @@ class CachedDisk final : public BlockDevice {
   // malformed or older than the previous one, or if this disk has accepted a write.
   Result<wire::CacheUpdateResult> apply_update(const wire::CacheUpdate& update, const Buffer& payload);
 
+  // Evicts all base blocks and the clean blocks of this shard's disks. Only benchmark policies do this.
+  void evict_shard_cache();
+
  private:
   struct Components;
   std::unique_ptr<Components> components_;

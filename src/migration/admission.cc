@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "common/guards.h"
 #include "common/units.h"
+#include "io/combinators.h"
 
 namespace handoff::migration {
 namespace {
@@ -25,6 +27,9 @@ std::string describe_writeback(const cache::WritebackStatus& status) {
 }  // namespace
 
 Task<Result<>> Admission::wait_until_converged() {
+  if (!is_guard_enabled("convergence")) {
+    co_return {};
+  }
   uint64_t lowest_dirty_bytes = UINT64_MAX;
   TimePoint deadline = kNoDeadline;
   for (auto status = disks_.get_writeback_status(); !status.is_converged;
@@ -44,8 +49,15 @@ Task<Result<>> Admission::wait_until_converged() {
 }
 
 Task<Result<>> Admission::wait_until_pause_fits() {
+  if (!is_guard_enabled("convergence")) {
+    co_return {};
+  }
   const TimePoint start_time = get_time();
   while (true) {
+    // Leaves the pause only what the guest writes during this flush. find_pause_obstacle reports a failure.
+    if (disks_.get_writeback_status().is_converged) {
+      std::ignore = co_await run_with_timeout(disks_.flush(), pause_deadline_ / 2, "flush");
+    }
     const Duration waited = get_time() - start_time;
     wait_reason_ = find_pause_obstacle(
         std::min(kInitialPauseBudget + waited / kBudgetGrowthDivisor, pause_deadline_ / 2), start_time);

@@ -1,6 +1,7 @@
 #include "migration/incoming_migration.h"
 
 #include "common/checksum.h"
+#include "common/guards.h"
 #include "io/combinators.h"
 
 namespace handoff::migration {
@@ -124,6 +125,9 @@ Task<Result<>> IncomingMigration::acquire_ownership(wire::AcquireRequest request
   attachment_.get_access().set_mode(attachment::AccessMode::kHeld);
   for (int index = 0; index < request.updates_size(); ++index) {
     CO_RETURN_IF_ERROR(caches[index]->apply_update(request.updates(index), {}));
+    if (!is_guard_enabled("cache_retention")) {
+      caches[index]->evict_shard_cache();
+    }
   }
   std::vector<Task<Result<>>> tasks;
   tasks.push_back(attachment_.get_ownership().acquire_released(request.release()));

@@ -72,6 +72,10 @@ TEST(DegradedStorageTest, FailedFinalFlushOfTheSecondDiskKeepsBothDisksOnTheSour
     second_disk_servers.erase(index);
   }
   ASSERT_GE(second_disk_servers.size(), 2);
+  // The guest dirties the second disk again during the flush that precedes the stop.
+  for (const size_t index : second_disk_servers) {
+    fleet.storage.get_node(index).get_disk().get_options().sync_latency = 3ms;
+  }
 
   const uint64_t migration_id = fleet.hold_migration(vm, wire::MIGRATION_PHASE_RELEASE, 20ms);
   vm.options.max_request_interval = 100ms;
