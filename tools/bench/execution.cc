@@ -1,6 +1,7 @@
 #include "tools/bench/execution.h"
 
 #include <deque>
+#include <numeric>
 
 #include "common/units.h"
 #include "tools/bench/faults/fault_runner.h"
@@ -14,6 +15,21 @@ namespace handoff::bench {
 namespace {
 
 using Schedule = std::vector<ScheduleEntry>;
+
+// The final checks read everything that the run has written.
+constexpr Duration kMaxCappedReadDuration = 10s;
+
+// Returns 0 unless the storage servers have a bandwidth cap.
+Duration estimate_read_duration(RunContext& context) {
+  const auto record = context.record.lock();
+  const double bandwidth =
+      std::accumulate(record->storage_bandwidths().begin(), record->storage_bandwidths().end(), 0.0);
+  double written_bytes = 0;
+  for (const Sample& sample : record->samples()) {
+    written_bytes += static_cast<double>(sample.storage().device_written_bytes());
+  }
+  return std::chrono::duration_cast<Duration>(1s * (bandwidth > 0 ? written_bytes / bandwidth : 0));
+}
 
 Schedule schedule_moves(RunContext& context) {
   Schedule entries;
@@ -95,15 +111,21 @@ Result<> run_steps(RunContext& context, const std::string& scratch_directory) {
   RETURN_IF_ERROR(create_vms(context));
   RETURN_IF_ERROR(context.cancellation.sleep_until(report_time));
 
-  Sampler sampler(context);
+  std::optional<Sampler> sampler(context);
   RETURN_IF_ERROR(boot_vms(context, std::nullopt));
-  RETURN_IF_ERROR(run_load(context, sampler));
+  RETURN_IF_ERROR(run_load(context, *sampler));
   RETURN_IF_ERROR(restart_crashed_nodes(context));
   RETURN_IF_ERROR(find_stuck_vms(context));
   RETURN_IF_ERROR(record_migrations(context, {}));
   RETURN_IF_ERROR(finish_qemu_guests(context));
   RETURN_IF_ERROR(stop_vms(context));
   report_time = TimePoint::clock::now() + kReportDelay;
+  if (context.testbed.is_exclusive() && estimate_read_duration(context) > kMaxCappedReadDuration) {
+    RETURN_IF_ERROR(context.cancellation.sleep_until(report_time));
+    sampler.reset();
+    context.report_progress("restarting the storage servers without their device caps");
+    RETURN_IF_ERROR(context.testbed.remove_device_caps(context.scenario.fleet));
+  }
   RETURN_IF_ERROR(check_qemu_file_systems(context, scratch_directory));
   RETURN_IF_ERROR(verify_replicas(context));
   return context.cancellation.sleep_until(report_time);

@@ -137,6 +137,15 @@ Result<> Testbed::start_nodes(const std::set<std::string>& names) const {
   return {};
 }
 
+Result<> Testbed::remove_device_caps(const Fleet& fleet) const {
+  for (const std::string& name : fleet.list_node_names(NodeRole::kStorage)) {
+    RETURN_IF_ERROR(local_cluster_->stop_node(name));
+  }
+  return local_cluster_->start_nodes(
+      {.daemon_options = {{"storage", {{"device-bandwidth", ""}, {"device-iops", ""}}}},
+       .environment = node_environments_});
+}
+
 Result<> Testbed::check_capabilities(const Scenario& scenario) const {
   for (const Fault& fault : scenario.faults) {
     if (!is_exclusive() && fault.kind != FaultKind::kCancel) {
