@@ -143,5 +143,31 @@ TEST_F(WritebackTest, SwitchoverFlushDoesNotWaitForAPendingBulkCredit) {
   EXPECT_EQ(disk.store.appends[0].traffic_class, wire::TRAFFIC_CLASS_SWITCHOVER);
 }
 
+TEST_F(WritebackTest, FlushRaisesThePriorityOfBulkRecordsInFlightOnce) {
+  TestDisk disk(host, volume);
+  disk.store.commit_control.hold_completions();
+  ASSERT_OK(disk.write_version(get_block_range(0), 1));
+  disk.disk.start_convergence(0);
+  simulation.run_for(10ms);
+  const auto switchover_flush = disk.start_task(disk.disk.flush_for_switchover());
+  const auto guest_flush = disk.start_task(disk.disk.flush());
+  simulation.run_for(10ms);
+  EXPECT_THAT(disk.store.raised_classes, ElementsAre(wire::TRAFFIC_CLASS_SWITCHOVER));
+  EXPECT_FALSE(switchover_flush.is_ready());
+  disk.store.commit_control.release_completions();
+  EXPECT_OK(disk.run_task(switchover_flush.wait()));
+  EXPECT_OK(disk.run_task(guest_flush.wait()));
+}
+
+TEST_F(WritebackTest, BulkRecordsHaveTheSizeThatStorageReports) {
+  TestDisk disk(host, volume);
+  disk.store.bulk_record_size = 8 * kBlockSize;
+  ASSERT_OK(disk.write_version({0, 64 * kBlockSize}, 1));
+  disk.disk.start_convergence(0);
+  simulation.run_for(1s);
+  EXPECT_THAT(disk.store.appends, SizeIs(8));
+  EXPECT_EQ(host.get_stats().dirty_bytes(), 0);
+}
+
 }  // namespace
 }  // namespace handoff::cache
