@@ -34,7 +34,7 @@ Task<> ReplicaScanner::scan_periodically() {
 Task<ReplicaScanner::ServerIds> ReplicaScanner::scan_servers() {
   for (const auto& [log_id, log] : context_.inventory.logs) {
     if (log.record.is_created() && !log.record.is_deleted()) {
-      expectations_.emplace_hint(expectations_.end(), log_id, Expectation{log.record.membership_number()});
+      expectations_.emplace(log_id, Expectation{log.record.membership_number()});
     }
   }
   ServerIds unlisted_ids;
@@ -74,7 +74,7 @@ Task<> ReplicaScanner::collect_expectations(uint64_t server_id) {
       co_await adopt_membership(server, replica.log_id());
     } else if (contains_value((*log)->record.nonmember_ids(), server_id)) {
       repair_.request_repair(replica.log_id());
-    } else if (server.log_ids.contains(replica.log_id())) {
+    } else if (contains_value((*log)->indexed_server_ids, server_id)) {
       Expectation& expected = expectations_.at(replica.log_id());
       const wire::Position last = wire::decode_position(replica.last());
       expected.position = std::max({expected.position, wire::decode_position(replica.committed()),

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unordered_map>
+
 #include "controller/operations/storage_repair.h"
 
 namespace handoff::controller {
@@ -37,7 +39,8 @@ class ReplicaScanner {
   StorageRepair& repair_;
   std::optional<Future<ServerIds>> requested_scan_;
   Condition scan_requested_;
-  std::map<uint64_t, Expectation> expectations_;
+  // By log ID. It is never iterated.
+  std::unordered_map<uint64_t, Expectation> expectations_;
   TaskScope tasks_;
 };
 

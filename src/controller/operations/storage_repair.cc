@@ -48,12 +48,16 @@ bool StorageRepair::has_healthy_quorum(const Log& log, const std::set<uint64_t>&
 v1::ReplicaHealth StorageRepair::compute_health() const {
   v1::ReplicaHealth health;
   health.set_repairing_log_count(repairs_.size());
+  const bool are_all_members_up = std::ranges::all_of(inventory_.servers, [](const auto& entry) {
+    return entry.second.is_up() || entry.second.log_ids.empty();
+  });
   for (const auto& [log_id, log] : inventory_.logs) {
     if (log.record.is_deleted()) {
       continue;
     }
     health.set_log_count(health.log_count() + 1);
-    if (std::ranges::all_of(log.indexed_server_ids,
+    if ((are_all_members_up && log.lagging_server_ids.empty()) ||
+        std::ranges::all_of(log.indexed_server_ids,
                             [&](uint64_t id) { return is_healthy_replica(log, id); })) {
       continue;
     }
