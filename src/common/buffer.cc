@@ -3,13 +3,18 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "common/bulk_memory.h"
 #include "common/log.h"
 #include "common/sizes.h"
 
 namespace handoff {
 
 Buffer Buffer::allocate(size_t size) {
-  auto owner = std::make_shared_for_overwrite<std::byte[]>(size);
+  constexpr size_t kMinBulkSize = 64 * kKiB;
+  std::shared_ptr<std::byte[]> owner = size >= kMinBulkSize ? allocate_bulk_memory(size) : nullptr;
+  if (!owner) {
+    owner = std::make_shared_for_overwrite<std::byte[]>(size);
+  }
   const std::span bytes(owner.get(), size);
   return {std::move(owner), bytes};
 }
