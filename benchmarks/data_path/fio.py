@@ -24,12 +24,12 @@ class FioResult:
         return 1e3 / self.get_iops()
 
 
-def run_fio(targets: list[Target], **options: object) -> FioResult:
+def run_fio(targets: list[Target], *environment: str, **options: object) -> FioResult:
     options = {"thread": 1, "randrepeat": 0, "invalidate": 0, "group_reporting": 1, **options}
     arguments = [f"--{key}={value}" for key, value in options.items()]
     for index, target in enumerate(targets):
         arguments += [f"--name=disk{index}", *target]
-    output = run_command("fio", "--output-format=json", *arguments)
+    output = run_command("env", *environment, "fio", "--output-format=json", *arguments)
     # The engines print messages around the document.
     job = json.JSONDecoder().raw_decode(output, output.index("{"))[0]["jobs"][0]
     totals = job["write"] if job["write"]["io_bytes"] else job["read"]

@@ -6,7 +6,10 @@ from pathlib import Path
 from typing import Any
 
 from .fio import make_nbd_target
-from .system import REPLICA_COUNT, Settings, System, Target, run_command
+from .system import MIB, REPLICA_COUNT, Settings, System, Target, run_command
+
+# Small, so that writeback runs during the whole of a workload.
+MAX_DIRTY_SIZE = 32 * MIB
 
 
 class Handoff(System):
@@ -20,6 +23,7 @@ class Handoff(System):
         self.attached_disks: set[str] = set()
         self.start_nodes("--hosts=1", f"--storage={REPLICA_COUNT}", *([] if uses_tls else ["--no-tls"]),
                          f"--host-option=shards={settings.host_shard_count}",
+                         f"--host-option=max-dirty-per-disk={MAX_DIRTY_SIZE}",
                          f"--storage-option=shards={settings.storage_shard_count}",
                          f"--storage-option=capacity={settings.get_server_capacity()}",
                          *settings.cluster_arguments)

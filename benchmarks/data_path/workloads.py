@@ -13,6 +13,7 @@ CACHED_DISK_COUNT = 64
 CACHED_DISK_SIZE = 8 * MIB
 # The size of a Ceph object, so that each write to the clone is the first to its object.
 CLONE_WRITE_STRIDE = 4 * MIB
+USE_HUGE_PAGES = "GLIBC_TUNABLES=glibc.malloc.hugetlb=1"
 FLUSH_LABEL = "4 KiB write + flush, depth 1, mean ms"
 
 
@@ -37,9 +38,10 @@ def measure_nbdkit(directory: Path, settings: Settings) -> Figures:
 
 
 def measure_device(directory: Path, settings: Settings) -> Figures:
-    """Measure the limits of the device, which holds all replicas."""
+    """Measure the limits of the device, which holds all replicas. Huge pages raise them."""
     def run_job(**options: object) -> FioResult:
-        return run_fio([[f"--filename={directory}/device"]], direct=1, size=4 * settings.disk_size,
+        return run_fio([[f"--filename={directory}/device"]], USE_HUGE_PAGES, direct=1,
+                       size=4 * settings.disk_size,
                        **{"ioengine": "io_uring", "time_based": 1, "runtime": 3, **options})
 
     run_job(rw="write", time_based=0, runtime=0, **SEQUENTIAL)
@@ -110,8 +112,10 @@ class Workloads:
         return self.measure_writeback("Sequential writeback", rw="write", **SEQUENTIAL)
 
     def measure_scattered_writes(self) -> Figures:
-        # A complete random overwrite brings garbage collection to its steady state.
+        # Writing the free space 1.5 times brings garbage collection close to its steady state.
+        free_size = self.settings.get_server_capacity() // DISK_COUNT - self.settings.disk_size
         run_fio(self.open_disks(DISK_COUNT), rw="randwrite", size=self.settings.disk_size, end_fsync=1,
+                norandommap=1, io_size=free_size * 3 // 2,
                 runtime=0 if self.system.is_log_structured else self.settings.duration_seconds, **SCATTERED)
         self.is_fragmented = True
         return self.measure_writeback("Scattered writeback", rw="randwrite", norandommap=1, **SCATTERED)
