@@ -111,7 +111,8 @@ def main() -> None:
     print("| Workload |", " | ".join(arguments.systems), "|")
     print("|---" * (len(arguments.systems) + 1) + "|")
     for label, cells in table.items():
-        print("|", label, "|", " | ".join(format_cell(cells.get(name, [])) for name in arguments.systems), "|")
+        texts = [format_cell(cells.get(name, [])) for name in arguments.systems]
+        print("|", " | ".join([label, *texts]), "|")
 
 
 if __name__ == "__main__":

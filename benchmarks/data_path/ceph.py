@@ -80,7 +80,7 @@ class Ceph(System):
             replica_count=REPLICA_COUNT, capacity=self.settings.get_server_capacity(),
             debug_levels="\n".join(f"debug_{name} = 0/0" for name in SILENCED_SUBSYSTEMS)))
         map_path = self.directory / "monmap"
-        run_command("ceph-authtool", "--create-keyring", self.directory / "keyring", "--gen-key", "-n", "mon.")
+        run_command("ceph-authtool", "-C", self.directory / "keyring", "--gen-key", "-n", "mon.")
         run_command("monmaptool", "--create", "--fsid", cluster_id, "--addv", "a", f"[{address}]", map_path)
         run_command("ceph-mon", "-i", "a", "--mkfs", "--monmap", map_path)
         self.stack.enter_context(run_server(*DAEMON_PREFIX, "ceph-mon", "-f", "-i", "a"))

@@ -49,8 +49,8 @@ class Handoff(System):
         address = self.servers[server_index]["metrics_address"]
         with contextlib.closing(http.client.HTTPConnection(address)) as connection:
             connection.request("GET", "/metrics")
-            words = connection.getresponse().read().decode().partition(f"\nhandoff_storage_{name} ")[2].split()
-        return float(words[0])
+            text = connection.getresponse().read().decode()
+        return float(text.partition(f"\nhandoff_storage_{name} ")[2].split()[0])
 
     def create_disk(self, name: str, size: int) -> None:
         self.run_cli("disk", "create", name, "--size", size)

@@ -110,10 +110,10 @@ def run_ceph_storm(handoffs: list[LockHandoff], policy: str, concurrency: int) -
 
 def measure_ceph_storm(system: Ceph) -> Figures:
     names = [f"storm-{index}" for index in range(STORM_DISK_COUNT)]
-    for name in names:
-        system.create_disk(name, DIRTY_SIZE)
+    system.create_disks(names, DIRTY_SIZE)
     figures = {}
-    for policies, options in ((["default cache"], {}), (["large cache", "flush first"], LARGE_CACHE)):
+    for policies in (["default cache"], ["large cache", "flush first"]):
+        options = LARGE_CACHE if "large cache" in policies else {}
         with contextlib.ExitStack() as stack:
             handoffs = [LockHandoff(stack, system, name, options) for name in names]
             for policy in policies:

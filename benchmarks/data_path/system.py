@@ -5,6 +5,7 @@ import dataclasses
 import os
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Callable, Iterator
 
@@ -66,6 +67,10 @@ class System(abc.ABC):
     @abc.abstractmethod
     def list_storage_pids(self) -> list[int]:
         """Return the process IDs of the storage servers."""
+
+    def create_disks(self, names: list[str], size: int) -> None:
+        with ThreadPoolExecutor(DISK_COUNT) as executor:
+            list(executor.map(lambda name: self.create_disk(name, size), names))
 
     def drop_server_caches(self) -> None:
         """Drop the disk data that the storage servers cache."""

@@ -24,7 +24,7 @@ def describe_disks(disk_count: int) -> str:
 def measure_cache_hits(targets: list[Target], settings: Settings) -> Figures:
     run_fio(targets, rw="write", size=CACHED_DISK_SIZE, end_fsync=1, **SEQUENTIAL)
     return {f"Cache hit, {describe_disks(count)}, IOPS":
-            run_fio(targets[:count], rw="randread", size=CACHED_DISK_SIZE, time_based=1, ramp_time=3,
+            run_fio(targets[:count], rw="randread", size=CACHED_DISK_SIZE, time_based=1, ramp_time=2,
                     runtime=settings.duration_seconds, **SCATTERED).get_iops()
             for count in (1, len(targets))}
 
@@ -52,7 +52,8 @@ def measure_device(directory: Path, settings: Settings) -> Figures:
         f"Scattered writeback, {disks}, IOPS": write_rate * MIB / SCATTERED["bs"],
         f"Cold sequential read, {disks}, MiB/s": run_job(rw="read", **SEQUENTIAL).get_mib_per_second(),
         "Cold random read, 1 disk, IOPS": run_job(rw="randread", **SCATTERED).get_iops(),
-        f"Cold random read, {disks}, IOPS": run_job(rw="randread", numjobs=DISK_COUNT, **SCATTERED).get_iops(),
+        f"Cold random read, {disks}, IOPS":
+            run_job(rw="randread", numjobs=DISK_COUNT, **SCATTERED).get_iops(),
         FLUSH_LABEL: run_job(rw="randwrite", bs=4 * KIB, fdatasync=1, ioengine="psync").get_mean_ms(),
     }
 
@@ -73,8 +74,7 @@ class Workloads:
 
     def fill_disks(self) -> None:
         self.disk_names = [f"data-{index}" for index in range(DISK_COUNT)]
-        for name in self.disk_names:
-            self.system.create_disk(name, self.settings.disk_size)
+        self.system.create_disks(self.disk_names, self.settings.disk_size)
         pass_count = math.ceil(1 / self.settings.live_fraction) if self.system.is_log_structured else 1
         run_fio(self.open_disks(DISK_COUNT), rw="write", size=self.settings.disk_size, loops=pass_count,
                 end_fsync=1, **SEQUENTIAL)
@@ -155,7 +155,6 @@ class Workloads:
 
     def measure_cache_hits(self) -> Figures:
         names = [f"cached-{index}" for index in range(CACHED_DISK_COUNT)]
-        for name in names:
-            self.system.create_disk(name, CACHED_DISK_SIZE)
+        self.system.create_disks(names, CACHED_DISK_SIZE)
         return measure_cache_hits([self.system.open_disk(name, needs_cache=True) for name in names],
                                   self.settings)
