@@ -48,11 +48,6 @@ void declare_common_options(OptionSet& option_set, CommonOptions& options) {
   option_set.add_strings("controller", options.controller_addresses, "Addresses of the controllers",
                          validate_address);
   option_set.add_integer("shards", options.shard_count, "Number of event-loop threads", {1, kMaxShardCount});
-  // Polling saves the wake-up of each hop of a request (journal/data-path-tuning.md). It is off because it
-  // takes CPU time from guests and other daemons. Set it to about 200us where each shard has a core of its
-  // own.
-  option_set.add_duration("busy-poll", options.poll_duration,
-                          "Time for which an idle shard polls before it sleeps", {0s, 10ms});
 
   security::TlsFiles& tls = options.tls.emplace();
   option_set.add_path("tls-ca", tls.ca, "PEM file of the cluster's certificate authority");

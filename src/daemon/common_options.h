@@ -19,7 +19,6 @@ struct CommonOptions {
   std::vector<std::string> controller_addresses;  // --controller
   std::string data_directory;                     // --data-dir, required; absolute
   uint64_t shard_count = 1;                       // --shards
-  Duration poll_duration = 0s;                    // --busy-poll
   std::optional<security::TlsFiles> tls;          // --tls-ca, --tls-cert, --tls-key
   std::string metrics_address;                    // --metrics-listen
   LogLevel log_level = LogLevel::kInfo;           // --log-level

@@ -36,18 +36,13 @@ EventLoop& EventLoop::get_current() {
 
 bool EventLoop::is_loop_thread() { return current_loop != nullptr; }
 
-void EventLoop::run(Duration poll_duration) {
+void EventLoop::run() {
   const Executor::Activation activation(executor_);
   current_loop = this;
   background_scope_.spawn(run_posted_functions());
-  TimePoint poll_deadline = TimePoint::min();
   while (!is_stopping_ || blocking_count_ > 0) {
-    ring_->submit_and_wait(get_wait_timeout(poll_deadline));
-    const bool should_poll = poll_duration > 0s && executor_.has_ready_tasks();
+    ring_->submit_and_wait(get_wait_timeout());
     executor_.run_ready_tasks(kMaxResumeCount);
-    if (should_poll) {
-      poll_deadline = get_time() + poll_duration;
-    }
   }
   background_scope_.cancel_all();
   ring_.reset();
@@ -82,13 +77,12 @@ TimePoint EventLoop::get_time() const {
   return TimePoint(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
 }
 
-Duration EventLoop::get_wait_timeout(TimePoint poll_deadline) const {
+Duration EventLoop::get_wait_timeout() const {
   if (executor_.has_ready_tasks()) {
     return 0s;
   }
   const TimePoint now = get_time();
-  return now < poll_deadline ? 0s
-                             : std::clamp(executor_.get_next_deadline(), now, now + kMaxWaitTimeout) - now;
+  return std::clamp(executor_.get_next_deadline(), now, now + kMaxWaitTimeout) - now;
 }
 
 Task<> EventLoop::run_posted_functions() {

@@ -23,8 +23,7 @@ class EventLoop final : private Clock {
   static bool is_loop_thread();
 
   // Returns after request_stop(), once blocking functions and cancelled operations have finished.
-  // After any work, it polls for poll_duration before it sleeps.
-  void run(Duration poll_duration);
+  void run();
   void request_stop() { is_stopping_ = true; }
 
   // A function that is posted after request_stop() may never run.
@@ -50,7 +49,7 @@ class EventLoop final : private Clock {
       : wakeup_descriptor_(wakeup_descriptor), ring_(std::move(ring)) {}
 
   TimePoint get_time() const override;
-  Duration get_wait_timeout(TimePoint poll_deadline) const;
+  Duration get_wait_timeout() const;
   Task<> run_posted_functions();
 
   Descriptor wakeup_descriptor_;

@@ -18,14 +18,14 @@ constexpr size_t kMaxWorkerThreadCount = 8;
 // Runs an EventLoop on its own thread. After stop(), the loop still accepts and discards posts.
 class LoopThread {
  public:
-  Result<> start(const std::string& thread_name, Duration poll_duration) {
+  Result<> start(const std::string& thread_name) {
     std::promise<Result<>> promise;
     std::future<Result<>> started = promise.get_future();
-    thread_ = std::jthread([this, thread_name, poll_duration, promise = std::move(promise)]() mutable {
+    thread_ = std::jthread([this, thread_name, promise = std::move(promise)]() mutable {
       pthread_setname_np(pthread_self(), thread_name.c_str());
       promise.set_value(create_loop());
       if (loop_) {
-        loop_->run(poll_duration);
+        loop_->run();
       }
     });
     return started.get();
@@ -97,7 +97,7 @@ Result<std::unique_ptr<ShardGroup>> ShardGroup::start(const ShardGroupOptions& o
   std::vector<uring::EventLoop*> loops;
   for (size_t index = 0; index < options.shard_count; ++index) {
     auto thread = std::make_unique<LoopThread>();
-    RETURN_IF_ERROR(thread->start(fmt::format("shard-{}", index), options.poll_duration));
+    RETURN_IF_ERROR(thread->start(fmt::format("shard-{}", index)));
     loops.push_back(&thread->get_loop());
     state.threads.push_back(std::move(thread));
   }

@@ -16,8 +16,6 @@ struct ShardGroupOptions {
   size_t shard_count = 1;
   // Without TLS, peer connections are restricted to loopback and Unix addresses.
   std::optional<security::TlsFiles> tls;
-  // See EventLoop::run.
-  Duration poll_duration = 0s;
 };
 
 // The production Runtime: one thread, io_uring instance and Executor per shard.

@@ -1,6 +1,5 @@
 #include "storage/engine/segment_relocator.h"
 
-#include "io/combinators.h"
 #include "storage/engine/record_format.h"
 
 namespace handoff::engine {
@@ -31,16 +30,19 @@ Result<std::vector<VersionedExtent>> decode_written_extents(const format::Operat
 Task<Result<>> SegmentRelocator::relocate_segment(SegmentId segment_id) {
   CO_RETURN_IF_ERROR(co_await relocate_tail_records(segment_id));
   BatchReader reader(core_.segments, core_.writer.get_head().store_id);
-  SegmentPart part{.addresses = {make_address(segment_id, 0), 0}};
-  do {
-    SegmentPart next_part{.addresses = {part.addresses.end(), 0}};
-    std::vector<Task<Result<>>> steps;
-    steps.push_back(find_live_extents(reader, next_part));
-    steps.push_back(copy_live_extents(part));
-    CO_RETURN_IF_ERROR(co_await run_all(std::move(steps)));
-    part = std::move(next_part);
-  } while (part.addresses.length > 0);
-  co_return {};
+  Candidates candidates;
+  ByteRange addresses{make_address(segment_id, 0), 0};
+  while (const std::optional<StoredBatch> batch = co_await read_next_batch(reader, addresses.end())) {
+    addresses.length = batch->get_end_address() - addresses.offset;
+    for (const format::Operation& operation : batch->list.operations()) {
+      CO_RETURN_IF_ERROR(add_candidates(operation, candidates));
+    }
+    if (candidates.extent_count >= kMaxCandidateCount) {
+      CO_RETURN_IF_ERROR(co_await relocate_candidates(std::exchange(candidates, {}), addresses));
+      addresses = {addresses.end(), 0};
+    }
+  }
+  co_return co_await relocate_candidates(std::move(candidates), addresses);
 }
 
 Task<Result<>> SegmentRelocator::relocate_by_index_scan(SegmentId segment_id) {
@@ -110,28 +112,11 @@ Result<> SegmentRelocator::add_candidates(const format::Operation& operation, Ca
   return {};
 }
 
-// Extends the empty `part` by the next batches, if there are any.
-Task<Result<>> SegmentRelocator::find_live_extents(BatchReader& reader, SegmentPart& part) {
-  Candidates candidates;
-  while (candidates.extent_count < kMaxCandidateCount) {
-    const std::optional<StoredBatch> batch = co_await read_next_batch(reader, part.addresses.end());
-    if (!batch) {
-      break;
-    }
-    part.addresses.length = batch->get_end_address() - part.addresses.offset;
-    for (const format::Operation& operation : batch->list.operations()) {
-      CO_RETURN_IF_ERROR(add_candidates(operation, candidates));
-    }
-  }
-  part.owners = std::move(candidates.owners);
-  part.view = index_.get_view();
-  CO_ASSIGN_OR_RETURN(part.live_maps, co_await find_extents_at(core_, part.view, std::move(candidates.ranges),
-                                                               part.addresses));
-  co_return {};
-}
-
-Task<Result<>> SegmentRelocator::copy_live_extents(const SegmentPart& part) {
-  for (const Page& page : split_into_pages(part.live_maps)) {
+Task<Result<>> SegmentRelocator::relocate_candidates(Candidates candidates, ByteRange addresses) {
+  const IndexView view = index_.get_view();
+  CO_ASSIGN_OR_RETURN(const ExtentMaps live_maps,
+                      co_await find_extents_at(core_, view, std::move(candidates.ranges), addresses));
+  for (const Page& page : split_into_pages(live_maps)) {
     std::vector<Result<Buffer>> results = co_await read_each_extent(core_, page.extents);
     std::map<MapId, ExtentData> copies;
     uint64_t copied_bytes = 0;
@@ -143,7 +128,7 @@ Task<Result<>> SegmentRelocator::copy_live_extents(const SegmentPart& part) {
       }
     }
     for (const auto& [map_id, data] : copies) {
-      rewrite_extents(core_, {snapshot_, part.owners.at(map_id)}, part.view, map_id, data,
+      rewrite_extents(core_, {snapshot_, candidates.owners.at(map_id)}, view, map_id, data,
                       get_traffic_class());
     }
     CO_RETURN_IF_ERROR(co_await limit_queued_pages(copied_bytes));

@@ -27,14 +27,6 @@ class SegmentRelocator {
     size_t extent_count = 0;
   };
 
-  // Consecutive batches. One part is looked up in the index while the previous one is copied.
-  struct SegmentPart {
-    ByteRange addresses;
-    IndexView view{};
-    ExtentMaps live_maps{};
-    std::map<MapId, LogKey> owners{};
-  };
-
   // Extents that are read together. The vectors are parallel.
   struct Page {
     std::vector<StoredExtent> extents;
@@ -45,8 +37,7 @@ class SegmentRelocator {
   Task<Result<>> relocate_tail_records(SegmentId segment_id);
   static Task<std::optional<StoredBatch>> read_next_batch(BatchReader& reader, Address address);
   Result<> add_candidates(const format::Operation& operation, Candidates& candidates) const;
-  Task<Result<>> find_live_extents(BatchReader& reader, SegmentPart& part);
-  Task<Result<>> copy_live_extents(const SegmentPart& part);
+  Task<Result<>> relocate_candidates(Candidates candidates, ByteRange addresses);
   std::vector<Page> split_into_pages(const ExtentMaps& live_maps) const;
   Task<Result<>> limit_queued_pages(uint64_t submitted_bytes);
   uint64_t get_page_size() const;
