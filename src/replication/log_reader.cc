@@ -13,6 +13,8 @@ constexpr Duration kHealthCheckInterval = 10ms;
 // A read is hedged after this multiple of the average latency, so that overload does not multiply the load.
 constexpr int kHedgeLatencyFactor = 4;
 constexpr Duration kHedgeDelayPerByte = 5ns;
+// The average lags behind a sudden overload, so this bounds a pool's concurrent hedges of slow reads.
+constexpr uint64_t kMaxHedgedBytes = 4 * kMiB;
 
 Result<VolumeContents> decode_contents(const wire::ReadRequest& request,
                                        const rpc::Reply<wire::ReadResponse>& reply) {
@@ -49,6 +51,8 @@ class HedgedRead {
       *request_.mutable_minimum() = wire::encode_position(replicas.get_read_floor());
     }
   }
+
+  ~HedgedRead() { context_.hedged_bytes -= hedged_bytes_; }
 
   Task<Result<VolumeContents>> run_attempts() {
     while (!result_) {
@@ -93,7 +97,15 @@ class HedgedRead {
       return false;
     }
     penalize_replica(*attempt.replica);
-    return true;
+    return !shard.is_responsive() || reserve_hedged_bytes(byte_count);
+  }
+
+  bool reserve_hedged_bytes(uint64_t byte_count) {
+    if (hedged_bytes_ == 0 && context_.hedged_bytes < kMaxHedgedBytes) {
+      hedged_bytes_ = byte_count;
+      context_.hedged_bytes += byte_count;
+    }
+    return hedged_bytes_ == byte_count;
   }
 
   // Lower is better.
@@ -177,6 +189,7 @@ class HedgedRead {
   uint64_t rotation_;
   Backoff backoff_{1ms, 100ms};
   std::vector<Attempt> attempts_;
+  uint64_t hedged_bytes_ = 0;
   bool is_deleted_ = false;
   std::optional<Result<VolumeContents>> result_;
   Condition attempt_ended_;
