@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kPollInterval = 2ms;
 // Release, epoch start and resumed record.
 constexpr int kCommitCountPerPause = 3;
+// The acquire and commit requests.
+constexpr int kDestinationCallCountPerPause = 2;
 // The budget starts here and grows by 1/kBudgetGrowthDivisor of the time waited, up to half of the pause
 // deadline: a short latency spike is waited out, and storage that is always slower still gets migrations.
 constexpr Duration kInitialPauseBudget = 20ms;
@@ -82,11 +84,15 @@ std::string Admission::find_pause_obstacle(Duration budget, TimePoint start_time
     return "the final flush would fail: " + describe_writeback(status);
   }
   const Duration commit_latency = ownership.get_commit_latency();
-  const Duration estimate = status.estimated_flush_duration + kCommitCountPerPause * commit_latency;
+  const Duration round_trip_time = cache_sender_.get_round_trip_time();
+  const Duration estimate = status.estimated_flush_duration + kCommitCountPerPause * commit_latency +
+                            kDestinationCallCountPerPause * round_trip_time;
   if (estimate > budget) {
-    return fmt::format("the pause would exceed its budget: estimate={} budget={} commit_latency={} {}",
-                       format_duration(estimate), format_duration(budget), format_duration(commit_latency),
-                       describe_writeback(status));
+    return fmt::format(
+        "the pause would exceed its budget: estimate={} budget={} commit_latency={} "
+        "destination_round_trip={} {}",
+        format_duration(estimate), format_duration(budget), format_duration(commit_latency),
+        format_duration(round_trip_time), describe_writeback(status));
   }
   return ownership.is_commit_latency_recent(start_time) ? "" : "measuring the commit latency";
 }

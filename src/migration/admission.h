@@ -3,14 +3,16 @@
 #include <string>
 
 #include "attachment/disk_set.h"
+#include "migration/cache_sender.h"
 
 namespace handoff::migration {
 
 // Decides when a guest may be paused. Each wait fails with kLimitExceeded and the figures at its timeout.
 class Admission {
  public:
-  Admission(attachment::DiskSet& disks, Duration pause_deadline, Duration timeout)
-      : disks_(disks), pause_deadline_(pause_deadline), timeout_(timeout) {}
+  Admission(attachment::DiskSet& disks, const CacheSender& cache_sender, Duration pause_deadline,
+            Duration timeout)
+      : disks_(disks), cache_sender_(cache_sender), pause_deadline_(pause_deadline), timeout_(timeout) {}
 
   // Waits until the dirty data fits a short final flush. The timeout restarts whenever it reaches a new low.
   Task<Result<>> wait_until_converged();
@@ -24,6 +26,7 @@ class Admission {
   std::string find_pause_obstacle(Duration budget, TimePoint start_time);
 
   attachment::DiskSet& disks_;
+  const CacheSender& cache_sender_;
   Duration pause_deadline_;
   Duration timeout_;
   std::string wait_reason_;

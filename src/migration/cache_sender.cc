@@ -38,17 +38,19 @@ Task<Result<bool>> CacheSender::send_round() {
     cache::CachedDisk& disk = *disks_.get_caches()[index];
     cache::OutgoingUpdate update = disk.take_update(max_warm_bytes);
     has_more = has_more || update.has_more;
-    const TimePoint start_time = get_time();
+    update_start_time_ = get_time();
     const uint64_t payload_size = get_total_size(update.payload);
 
     is_update_in_flight_ = true;
     CO_ASSIGN_OR_RETURN(const auto result, co_await destination_.update_cache(index, std::move(update)));
     CO_RETURN_IF_ERROR(disk.acknowledge_update(result));
     is_update_in_flight_ = false;
+    last_update_duration_ = get_time() - update_start_time_;
     update_ended_.notify_all();
 
     if (max_bytes_per_second_ != 0) {
-      co_await sleep_until(start_time + Duration(Duration(1s) * payload_size / max_bytes_per_second_));
+      co_await sleep_until(update_start_time_ +
+                           Duration(Duration(1s) * payload_size / max_bytes_per_second_));
     }
   }
   co_return has_more;
@@ -60,6 +62,11 @@ Task<> CacheSender::wait_until_warm() {
   while (last_warm_round_ < requested_round_) {
     co_await update_ended_.wait();
   }
+}
+
+Duration CacheSender::get_round_trip_time() const {
+  return std::max<Duration>(last_update_duration_,
+                            is_update_in_flight_ ? get_time() - update_start_time_ : 0s);
 }
 
 void CacheSender::stop_rounds() { is_stopped_ = true; }

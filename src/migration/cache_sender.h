@@ -23,6 +23,9 @@ class CacheSender {
   // Precondition: the rounds are stopped, and no further record will commit.
   Task<> add_final_updates(wire::AcquireRequest& request);
 
+  // The duration of the last update, or of the one in flight if that has already taken longer.
+  Duration get_round_trip_time() const;
+
  private:
   // Returns whether hot blocks remain.
   Task<Result<bool>> send_round();
@@ -35,6 +38,8 @@ class CacheSender {
   uint64_t requested_round_ = 0;
   bool is_stopped_ = false;
   bool is_update_in_flight_ = false;
+  TimePoint update_start_time_;
+  Duration last_update_duration_{};
   Condition round_requested_;
   Condition update_ended_;
 };

@@ -39,7 +39,7 @@ OutgoingMigration::OutgoingMigration(Runtime& runtime, attachment::Attachment& a
       request_(std::move(request)),
       destination_(runtime, request_),
       cache_sender_(attachment.get_disks(), destination_, request_.options().max_bytes_per_second()),
-      admission_(attachment.get_disks(), Duration(request_.options().pause_deadline_ns()),
+      admission_(attachment.get_disks(), cache_sender_, Duration(request_.options().pause_deadline_ns()),
                  Duration(request_.options().converge_timeout_ns())) {
   status_.set_migration_id(request_.migration_id());
   status_.set_group_id(request_.layout().group_id());

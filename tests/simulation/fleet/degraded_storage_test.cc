@@ -1,4 +1,4 @@
-// Guests and migrations while storage is partly down, slow or full.
+// Guests and migrations while storage is partly down, slow or full, or the network is slow.
 
 #include "tests/simulation/fleet/test_fleet.h"
 
@@ -124,6 +124,26 @@ TEST(DegradedStorageTest, SlowCommitsDelayAndThenRefuseTheMigrationWithTheFigure
   EXPECT_THAT(status.reason(), has_figures);
   EXPECT_EQ(status.pause_ns(), 0);
   EXPECT_TRUE(fleet.is_served_on(vm, fleet.source));
+  EXPECT_OK(check_recovery(fleet));
+}
+
+TEST(DegradedNetworkTest, SlowPathToTheDestinationDelaysThePause) {
+  TestFleet fleet;
+  const VmOracle& vm = fleet.create_vm(0);
+  fleet.simulation.run_for(1s);
+  Topology& topology = fleet.simulation.get_topology();
+  Node& source = *topology.find_node(fleet.source.get_name());
+  Node& destination = *topology.find_node(fleet.destination.get_name());
+  topology.set_link_options(source, destination, LinkOptions{.delay = 200ms});
+  ASSERT_OK_AND_ASSIGN(const auto started, fleet.run(fleet.start_migration(vm, destination.get_name())));
+  ASSERT_OK_AND_ASSIGN(const auto waiting, fleet.run(fleet.call_with_id("GetMigration", started.id(), 10s)));
+  EXPECT_THAT(waiting.status(), has_outcome(wire::MIGRATION_OUTCOME_PENDING));
+  EXPECT_THAT(waiting.status().reason(), HasSubstr("destination_round_trip=200"));
+
+  topology.set_link_options(source, destination, std::nullopt);
+  const wire::MigrationStatus status = fleet.finish_migration(started.id());
+  EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
+  EXPECT_LT(to_milliseconds(Duration(status.pause_ns())), 25);
   EXPECT_OK(check_recovery(fleet));
 }
 
