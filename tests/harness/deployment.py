@@ -6,6 +6,7 @@ import re
 import shutil
 import socket
 import subprocess
+import tempfile
 
 from harness.cluster import Cluster
 from harness.polling import wait_until
@@ -29,6 +30,8 @@ class Deployment(Cluster):
         self.command = [prefix / "bin/handoff", "--config", self.config_path]
         self.environment = {"HOME": home, "PATH": f"{prefix}/bin:{os.environ['PATH']}"}
         self.processes = {}
+        # `home` can be too long for the path of a Unix socket.
+        self.socket_directory = tempfile.TemporaryDirectory(prefix="handoff-", dir="/tmp")
         generator = random.SystemRandom()
         network = f"127.{generator.randrange(1, 255)}.{generator.randrange(256)}"
         self.addresses = {group: [f"{network}.{10 * group_index + index + 1}" for index in range(count)]
@@ -69,6 +72,8 @@ class Deployment(Cluster):
         arguments = [self.prefix / f"bin/handoff-{get_role(name)}", "--config", config_path]
         if get_role(name) == "etcd":
             arguments = ["sh", "-ac", '. "$0"; exec etcd', config_path]
+        elif get_role(name) == "host":
+            arguments += ["--socket-dir", f"{self.socket_directory.name}/{name}"]
         with open(self.directory / f"logs/{name}.log", "a") as log:
             self.processes[name] = subprocess.Popen(arguments, stdout=log, stderr=log, env=make_environment())
 
@@ -93,5 +98,6 @@ class Deployment(Cluster):
         for process in self.processes.values():
             process.kill()
             process.wait()
+        self.socket_directory.cleanup()
         shutil.rmtree(self.directory / "data", ignore_errors=True)
         shutil.rmtree(self.history_directory, ignore_errors=True)
