@@ -5,18 +5,12 @@
 
 #include <filesystem>
 
+#include "io/file_util.h"
 #include "io/uring/system_call.h"
 
 namespace handoff::client {
-namespace {
 
 using uring::check_system_call;
-
-std::string get_parent_directory(const std::filesystem::path& path) {
-  return path.has_parent_path() ? path.parent_path().string() : ".";
-}
-
-}  // namespace
 
 Result<std::unique_ptr<AtomicFile>> AtomicFile::create(const std::string& path, bool may_overwrite) {
   if (struct stat status{}; lstat(path.c_str(), &status) == 0) {

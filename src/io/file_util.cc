@@ -3,13 +3,11 @@
 #include <filesystem>
 
 namespace handoff {
-namespace {
 
-std::string get_parent_directory(const std::filesystem::path& path) {
-  return path.has_parent_path() ? path.parent_path().string() : ".";
+std::string get_parent_directory(const std::string& path) {
+  const std::filesystem::path parent = std::filesystem::path(path).parent_path();
+  return parent.empty() ? "." : parent.string();
 }
-
-}  // namespace
 
 Task<Result<Buffer>> read_file(FileSystem& file_system, std::string path, uint64_t max_size) {
   CO_ASSIGN_OR_RETURN(const auto file, co_await file_system.open_file(path, {}));

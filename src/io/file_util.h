@@ -5,6 +5,9 @@
 
 namespace handoff {
 
+// Returns "." for a path without a directory.
+std::string get_parent_directory(const std::string& path);
+
 // Returns the contents of `path`: kNotFound if it is missing, kLimitExceeded if it exceeds max_size.
 Task<Result<Buffer>> read_file(FileSystem& file_system, std::string path, uint64_t max_size = 64 * kMiB);
 

@@ -4,6 +4,7 @@
 #include "common/log.h"
 #include "common/units.h"
 #include "io/combinators.h"
+#include "protocol/enum_names.h"
 
 namespace handoff::migration {
 namespace {
@@ -256,7 +257,7 @@ Task<> OutgoingMigration::enter_phase(wire::MigrationPhase phase) {
   status_.set_phase(phase);
   status_.clear_reason();
   log_debug("migration phase: migration_id={} epoch={} phase={}", get_id(),
-            attachment_.get_ownership().get_epoch(), wire::MigrationPhase_Name(phase));
+            attachment_.get_ownership().get_epoch(), wire::get_enum_name(phase));
   if (phase == request_.options().hold_phase()) {
     co_await sleep_for(Duration(request_.options().hold_duration_ns()));
   }

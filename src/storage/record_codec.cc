@@ -11,14 +11,6 @@ namespace {
 constexpr uint64_t kTailMessageSize = rpc::kMaxMessageSize / 4;
 constexpr uint64_t kTailPayloadSize = wire::kMaxReadSize;
 
-uint32_t compute_payload_crc32c(const BufferList& payload) {
-  uint32_t crc = 0;
-  for (const Buffer& buffer : payload) {
-    crc = compute_crc32c(buffer.as_span(), crc);
-  }
-  return crc;
-}
-
 Result<> check_payload_crc32c(uint32_t actual_crc, uint32_t expected_crc) {
   if (actual_crc != expected_crc) {
     return make_error(ErrorCode::kCorruption,
@@ -136,7 +128,7 @@ rpc::Reply<wire::ExtentPage> encode_page(engine::ExtentData data) {
     wire::add_extent(*message.mutable_extents(), {extent.range, extent.kind});
     message.add_sequences(extent.sequence);
   }
-  message.set_payload_crc32c(compute_payload_crc32c(data.payload));
+  message.set_payload_crc32c(compute_crc32c(data.payload));
   return {std::move(message), std::move(data.payload)};
 }
 
@@ -148,7 +140,7 @@ Result<engine::ExtentData> decode_page(const rpc::Reply<wire::ExtentPage>& page)
                       "inconsistent page: extent_count={} sequence_count={} payload_size={}", extents.size(),
                       page.message.sequences_size(), get_total_size(page.payload));
   }
-  RETURN_IF_ERROR(check_payload_crc32c(compute_payload_crc32c(page.payload), page.message.payload_crc32c()));
+  RETURN_IF_ERROR(check_payload_crc32c(compute_crc32c(page.payload), page.message.payload_crc32c()));
   engine::ExtentData data{.payload = page.payload};
   for (int index = 0; index < std::ssize(extents); ++index) {
     data.extents.push_back({extents[index].range, extents[index].kind, page.message.sequences(index)});

@@ -1,10 +1,9 @@
 #include "storage/shard_report.h"
 
+#include "protocol/enum_names.h"
+
 namespace handoff::storage {
 namespace {
-
-constexpr std::array<const char*, wire::TrafficClass_ARRAYSIZE> kClassNames{
-    "switchover", "guest", "writeback", "repair", "prefetch"};
 
 void add_shard_metrics(MetricsSnapshot& metrics, const ShardReport& report) {
   const auto add_counter = [&](std::string_view name, std::string_view help, uint64_t value) {
@@ -35,10 +34,11 @@ void add_shard_metrics(MetricsSnapshot& metrics, const ShardReport& report) {
   add_counter("repaired_ranges", "Corrupt ranges restored from a peer.", statistics.repaired_range_count);
   metrics.add_duration_histogram("handoff_storage_credit_wait_seconds", "Wait for bulk credit.",
                                  report.credit_waits);
-  for (size_t index = 0; index < kClassNames.size(); ++index) {
+  for (size_t index = 0; index < wire::TrafficClass_ARRAYSIZE; ++index) {
     metrics.add_duration_histogram("handoff_storage_append_seconds",
                                    "Time from an append's arrival until it is durable.",
-                                   statistics.append_latencies[index], {{"class", kClassNames[index]}});
+                                   statistics.append_latencies[index],
+                                   {{"class", wire::get_enum_name(static_cast<wire::TrafficClass>(index))}});
   }
 }
 

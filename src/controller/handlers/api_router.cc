@@ -20,7 +20,7 @@ Task<Result<>> ApiRouter::dispatch_call(Term& term, std::string method_name, Api
     co_return make_error(ErrorCode::kInvalidArgument, "unknown method {}", quote_text(method_name));
   }
   Result<> result = co_await handler->second(term, stream);
-  if (!result && is_outcome_unknown(result.error())) {
+  if (!result && is_transient(result.error())) {
     // These codes are about a host or a storage server here, but a client would blame the controller.
     result.error().code = ErrorCode::kFailedPrecondition;
   }

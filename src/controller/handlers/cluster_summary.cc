@@ -1,17 +1,11 @@
 #include "controller/handlers/cluster_summary.h"
 
-#include <boost/algorithm/string/case_conv.hpp>
-
 #include "controller/operations/term.h"
 #include "controller/state/group_record.h"
+#include "protocol/enum_names.h"
 
 namespace handoff::controller {
 namespace {
-
-// "VM_STATE_RUNNING" becomes "running".
-std::string format_label(const std::string& enumerator) {
-  return boost::to_lower_copy(enumerator.substr(enumerator.rfind('_') + 1));
-}
 
 void add_node(v1::ClusterStatus& status, const char* role, const auto& descriptor, v1::NodeState state) {
   v1::Node& node = *status.add_nodes();
@@ -29,7 +23,7 @@ void add_state_metrics(const Term& term, const v1::ClusterStatus& status, Metric
       };
       metrics.add_gauge("handoff_controller_nodes", "Hosts and storage servers by state.",
                         std::count_if(status.nodes().begin(), status.nodes().end(), is_match),
-                        {{"role", role}, {"state", format_label(v1::NodeState_Name(state))}});
+                        {{"role", role}, {"state", wire::get_enum_name(static_cast<v1::NodeState>(state))}});
     }
   }
   std::array<uint64_t, v1::VmState_ARRAYSIZE> vm_counts{};
@@ -38,7 +32,7 @@ void add_state_metrics(const Term& term, const v1::ClusterStatus& status, Metric
   }
   for (int state = v1::VmState_MIN; state <= v1::VmState_MAX; ++state) {
     metrics.add_gauge("handoff_controller_vms", "VMs by state.", vm_counts.at(state),
-                      {{"state", format_label(v1::VmState_Name(state))}});
+                      {{"state", wire::get_enum_name(static_cast<v1::VmState>(state))}});
   }
 }
 
@@ -49,7 +43,7 @@ void add_migration_metrics(const MigrationStatistics& statistics, MetricsSnapsho
     const auto count = statistics.outcome_counts.find(static_cast<wire::MigrationOutcome>(outcome));
     metrics.add_counter("handoff_controller_migrations_total", "Ended migrations by outcome.",
                         count == statistics.outcome_counts.end() ? 0 : count->second,
-                        {{"outcome", format_label(wire::MigrationOutcome_Name(outcome))}});
+                        {{"outcome", wire::get_enum_name(static_cast<wire::MigrationOutcome>(outcome))}});
   }
   metrics.add_duration_histogram("handoff_controller_migration_pause_seconds",
                                  "Guest pauses, as the source hosts report them.", statistics.pauses);

@@ -28,9 +28,4 @@ Result<> check_message_size(const google::protobuf::Message& message,
 // Returns a bounded ASCII version of another process's error message, which a protobuf string can hold.
 std::string sanitize_reason(std::string_view reason);
 
-// Whether the failed request may have been executed, or may still be.
-inline bool is_outcome_unknown(const Error& error) {
-  return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout;
-}
-
 }  // namespace handoff::controller

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "controller/operations/drain_report.h"
+#include "protocol/enum_names.h"
 
 namespace handoff::controller {
 namespace {
@@ -222,7 +223,7 @@ void DrainScheduler::finish_drain(Drain& drain) {
   }
   drain.record.set_end_time_ns(context_.get_wall_time_ns());
   inventory_.save_record(drain.record);
-  log_info("drain ended: drain_id={} state={}", drain.record.id(), v1::DrainState_Name(drain.record.state()));
+  log_info("drain ended: drain_id={} state={}", drain.record.id(), wire::get_enum_name(drain.record.state()));
   drain_ended_.notify_all();
 }
 

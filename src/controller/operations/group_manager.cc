@@ -6,6 +6,7 @@
 #include "controller/state/host_placement.h"
 #include "controller/state/layouts.h"
 #include "io/combinators.h"
+#include "protocol/enum_names.h"
 
 namespace handoff::controller {
 namespace {
@@ -130,9 +131,9 @@ Task<Result<wire::GroupStatus>> GroupManager::open_group(Group& group, std::stri
   auto status = co_await send_open(group, host_name, mode);
   if (status) {
     log_info("group opened: {}={} host={} mode={} epoch={}", group.get_kind(), group.get_name(), host_name,
-             wire::OpenMode_Name(mode), status->epoch());
+             wire::get_enum_name(mode), status->epoch());
     (is_incoming ? record_incoming : record_owner)(group.record, host_name, *status);
-  } else if (is_outcome_unknown(status.error())) {
+  } else if (is_transient(status.error())) {
     const auto owner_status = co_await refresh_group(group);
     if (owner_status && group.record.owner().host() == host_name) {
       status = *owner_status;

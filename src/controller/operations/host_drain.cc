@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "controller/operations/drain_report.h"
+#include "protocol/enum_names.h"
 
 namespace handoff::controller {
 namespace {
@@ -186,7 +187,7 @@ bool HostDrain::list_blockers(const Result<HostStatusPointer>& host_status, v1::
     if (!host_->group_ids.contains(group.group_id())) {
       add_blocker(status, "host", host_->get_name(),
                   fmt::format("the host still has group {} in the state {}", group.group_id(),
-                              wire::GroupState_Name(group.state())));
+                              wire::get_enum_name(group.state())));
       is_transient = true;
     }
   }

@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "common/names.h"
+#include "protocol/enum_names.h"
 
 namespace handoff::controller {
 namespace {
@@ -88,7 +89,7 @@ void HostRegistry::update_host(Host& host, const wire::HostStatus& status, bool 
   host.is_timed_out = false;
   const v1::NodeState state = status.is_restarting() ? v1::NODE_STATE_RESTARTING : v1::NODE_STATE_UP;
   if (std::exchange(host.state, state) != state) {
-    log_info("host state changed: host={} state={}", host.get_name(), v1::NodeState_Name(state));
+    log_info("host state changed: host={} state={}", host.get_name(), wire::get_enum_name(state));
     context_.inventory.placement_changed.notify_all();
   }
 }

@@ -61,7 +61,7 @@ Task<Result<>> LayoutPublisher::send_layout(uint64_t group_id) {
     calls.push_back(host_client_.call(host_name, wire::kUpdateLayout, request));
   }
   for (const auto& result : co_await collect_results(std::move(calls))) {
-    if (!result && is_outcome_unknown(result.error())) {
+    if (!result && is_transient(result.error())) {
       co_return Failure(result.error());
     }
   }

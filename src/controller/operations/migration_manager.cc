@@ -4,6 +4,7 @@
 #include "controller/state/group_record.h"
 #include "controller/state/host_placement.h"
 #include "controller/state/layouts.h"
+#include "protocol/enum_names.h"
 
 namespace handoff::controller {
 namespace {
@@ -170,7 +171,7 @@ Task<Result<wire::MigrationStatus>> MigrationManager::send_start(const Group& gr
       co_await host_client_.call(migration.source_host(), wire::kStartMigration, std::move(request));
   if (status) {
     CO_RETURN_IF_ERROR(check_message_size(*status));
-  } else if (!is_outcome_unknown(status.error())) {
+  } else if (!is_transient(status.error())) {
     co_return make_final_status(
         migration,
         migration.is_cancel_requested() ? wire::MIGRATION_OUTCOME_CANCELLED : wire::MIGRATION_OUTCOME_REFUSED,
@@ -284,7 +285,7 @@ void MigrationManager::finish_migration(Group& group, wire::MigrationStatus stat
   log_info("migration ended: migration_id={} {}={} source={} destination={} epoch={} outcome={} reason={}",
            migration->id(), group.get_kind(), group.get_name(), migration->source_host(),
            migration->destination_host(), group.record.epoch(),
-           wire::MigrationOutcome_Name(migration->status().outcome()), migration->status().reason());
+           wire::get_enum_name(migration->status().outcome()), migration->status().reason());
 
   const auto batch = inventory_.begin_batch();
   if (finished_ids_.size() >= kMaxFinishedMigrationCount) {

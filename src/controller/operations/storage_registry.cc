@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/names.h"
 #include "protocol/durable_counters.h"
+#include "protocol/enum_names.h"
 
 namespace handoff::controller {
 namespace {
@@ -129,7 +130,7 @@ void StorageRegistry::update_state(StorageServer& server) {
     return;
   }
   log_info("storage server state changed: server={} server_id={:x} state={} needs_replacement={}",
-           server.get_name(), server.get_id(), v1::NodeState_Name(state), needs_replacement);
+           server.get_name(), server.get_id(), wire::get_enum_name(state), needs_replacement);
   server.state = state;
   server.needs_replacement = needs_replacement;
   if (needs_replacement) {

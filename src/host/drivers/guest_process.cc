@@ -5,17 +5,14 @@
 #include "common/log.h"
 #include "io/combinators.h"
 #include "io/cross_shard.h"
+#include "io/uring/spawn_process.h"
 
 namespace handoff::host {
 namespace {
 
+constexpr char kProgramName[] = "handoff-guest";
 constexpr Duration kStartTimeout = 30s;
 constexpr Duration kConnectRetryInterval = 5ms;
-
-std::string get_default_program_path() {
-  std::error_code error;
-  return std::filesystem::read_symlink("/proc/self/exe", error).replace_filename("handoff-guest");
-}
 
 }  // namespace
 
@@ -24,8 +21,10 @@ GuestProcess::GuestProcess(std::vector<Runtime*> runtimes, const HostOptions& ho
     : runtimes_(std::move(runtimes)) {
   command_.output_path = host.data_directory + "/guest.log";
   std::vector<std::string>& arguments = command_.arguments;
-  arguments = {options.program_path.empty() ? get_default_program_path() : options.program_path, "serve",
-               "--host-name=" + host.name};
+  arguments = {options.program_path.empty()
+                   ? uring::get_sibling_program_path(kProgramName).value_or(kProgramName)
+                   : options.program_path,
+               "serve", "--host-name=" + host.name};
   for (size_t shard_index = 0; shard_index < runtimes_.size(); ++shard_index) {
     socket_paths_.push_back(fmt::format("{}/guest-{}.sock", host.socket_directory, shard_index));
     arguments.push_back("--listen=" + get_address(shard_index));
