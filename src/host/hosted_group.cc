@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/scope_exit.h"
 #include "io/combinators.h"
+#include "io/race.h"
 
 namespace handoff::host {
 namespace {
@@ -264,16 +265,13 @@ Task<> HostedGroup::stop_clients_and_flush() {
 
 Task<Result<>> HostedGroup::close_attachment() {
   co_await stop_clients_and_flush();
-  const Future<Result<>> result;
-  TaskScope scope;
-  scope.spawn([&]() -> Task<> { result.set_value(co_await attachment_.get_ownership().detach()); });
   // The detachment only spares another host the takeover, so unreachable storage does not prevent a stop.
-  scope.spawn([&]() -> Task<> {
+  const auto fail_after_stop = [this]() -> Task<Result<>> {
     co_await host_stopping_.wait();
     co_await sleep_for(kSuspendDetachTimeout);
-    result.set_value(make_error(ErrorCode::kUnavailable, "the host is stopping"));
-  });
-  co_return co_await result.wait();
+    co_return make_error(ErrorCode::kUnavailable, "the host is stopping");
+  };
+  co_return co_await race_tasks(attachment_.get_ownership().detach(), fail_after_stop());
 }
 
 Task<> HostedGroup::suspend_attachment() {

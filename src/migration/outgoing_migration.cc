@@ -4,6 +4,7 @@
 #include "common/log.h"
 #include "common/units.h"
 #include "io/combinators.h"
+#include "io/race.h"
 #include "protocol/enum_names.h"
 
 namespace handoff::migration {
@@ -207,35 +208,34 @@ Task<Result<>> OutgoingMigration::enforce_pause_deadline() {
 
 // From here on the destination may run the guest, so only its answer or storage can decide the outcome.
 Task<OutgoingMigration::Decision> OutgoingMigration::commit_handoff() {
-  const Future<Decision> resolution;
   const Future<std::string> first_failure;
-  TaskScope scope;
-  scope.spawn([&]() -> Task<> {
-    Result<wire::GroupStatus> group = co_await destination_.commit_handoff();
-    while (!group) {
-      first_failure.set_value(group.error().message);
-      co_await sleep_for(kCommitRetryInterval);
-      group = co_await destination_.commit_handoff();
-    }
-    *status_.mutable_destination_group() = std::move(*group);
-    resolution.set_value({wire::MIGRATION_OUTCOME_COMPLETED, ""});
-  });
-  scope.spawn([&]() -> Task<> {
-    const auto failure =
-        co_await first_failure.wait_until(get_time() + Duration(request_.options().pause_deadline_ns()));
-    const std::string reason = "commit failed: " + failure.value_or("the destination did not answer");
-    status_.set_reason("consulting storage: " + reason);
-    switch (co_await attachment_.get_ownership().resolve_in_doubt()) {
-      case replication::InDoubtOutcome::kDestinationResumed:
-        co_return resolution.set_value({wire::MIGRATION_OUTCOME_COMPLETED, ""});
-      case replication::InDoubtOutcome::kReacquired:
-        co_return resolution.set_value({wire::MIGRATION_OUTCOME_ABORTED, reason});
-      case replication::InDoubtOutcome::kLost:
-        co_return resolution.set_value(
-            {wire::MIGRATION_OUTCOME_FAILED, reason + "; another host owns the disks"});
-    }
-  });
-  co_return co_await resolution.wait();
+  co_return co_await race_tasks(repeat_commit(first_failure), consult_storage(first_failure));
+}
+
+Task<OutgoingMigration::Decision> OutgoingMigration::repeat_commit(Future<std::string> first_failure) {
+  Result<wire::GroupStatus> group = co_await destination_.commit_handoff();
+  while (!group) {
+    first_failure.set_value(group.error().message);
+    co_await sleep_for(kCommitRetryInterval);
+    group = co_await destination_.commit_handoff();
+  }
+  *status_.mutable_destination_group() = std::move(*group);
+  co_return Decision{wire::MIGRATION_OUTCOME_COMPLETED, ""};
+}
+
+Task<OutgoingMigration::Decision> OutgoingMigration::consult_storage(Future<std::string> first_failure) {
+  const auto failure =
+      co_await first_failure.wait_until(get_time() + Duration(request_.options().pause_deadline_ns()));
+  const std::string reason = "commit failed: " + failure.value_or("the destination did not answer");
+  status_.set_reason("consulting storage: " + reason);
+  switch (co_await attachment_.get_ownership().resolve_in_doubt()) {
+    case replication::InDoubtOutcome::kDestinationResumed:
+      co_return Decision{wire::MIGRATION_OUTCOME_COMPLETED, ""};
+    case replication::InDoubtOutcome::kReacquired:
+      co_return Decision{wire::MIGRATION_OUTCOME_ABORTED, reason};
+    case replication::InDoubtOutcome::kLost:
+      co_return Decision{wire::MIGRATION_OUTCOME_FAILED, reason + "; another host owns the disks"};
+  }
 }
 
 // The guest runs at once. Its requests wait in AccessControl until the group is reacquired.

@@ -40,6 +40,8 @@ class OutgoingMigration {
   Task<Result<>> transfer_ownership(std::string vm_state);
   Task<Result<>> enforce_pause_deadline();
   Task<Decision> commit_handoff();
+  Task<Decision> repeat_commit(Future<std::string> first_failure);
+  Task<Decision> consult_storage(Future<std::string> first_failure);
   Task<Result<>> resume_on_source();
   Task<> enter_phase(wire::MigrationPhase phase);
   void record_phase_duration();

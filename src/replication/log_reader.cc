@@ -2,8 +2,8 @@
 
 #include "common/checksum.h"
 #include "common/guards.h"
+#include "io/backoff.h"
 #include "protocol/extents.h"
-#include "replication/backoff.h"
 
 namespace handoff::replication {
 namespace {

@@ -1,6 +1,6 @@
 #include "replication/poll.h"
 
-#include "replication/backoff.h"
+#include "io/backoff.h"
 
 namespace handoff::replication {
 namespace {

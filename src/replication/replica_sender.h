@@ -1,6 +1,6 @@
 #pragma once
 
-#include "replication/backoff.h"
+#include "io/backoff.h"
 #include "replication/record_window.h"
 #include "replication/replica_set.h"
 

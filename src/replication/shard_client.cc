@@ -3,8 +3,8 @@
 #include <limits>
 
 #include "common/log.h"
+#include "io/backoff.h"
 #include "protocol/membership.h"
-#include "replication/backoff.h"
 
 namespace handoff::replication {
 namespace {

@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "common/scope_exit.h"
+#include "io/backoff.h"
 #include "io/combinators.h"
 #include "rpc/frame_reader.h"
 
@@ -150,8 +151,7 @@ class Client::Connection {
     auto stream = co_await run_with_timeout(runtime_.get_network().connect_to_peer(endpoint_),
                                             kConnectTimeout, "connect");
     // Only a received frame resets the backoff, because a peer may accept connections and close them.
-    next_connect_time_ = get_time() + connect_backoff_;
-    connect_backoff_ = std::min(2 * connect_backoff_, kMaxConnectBackoff);
+    next_connect_time_ = get_time() + connect_backoff_.take_delay();
     CO_ASSIGN_OR_RETURN(stream_, std::move(stream));
     co_return {};
   }
@@ -190,7 +190,7 @@ class Client::Connection {
     FrameReader reader(*stream_, [this] { last_receive_time_ = get_time(); });
     while (true) {
       CO_ASSIGN_OR_RETURN(Frame frame, co_await reader.read_frame());
-      connect_backoff_ = kMinConnectBackoff;
+      connect_backoff_.reset_delay();
       CO_RETURN_IF_ERROR(dispatch_frame(std::move(frame)));
     }
   }
@@ -243,7 +243,7 @@ class Client::Connection {
   Condition output_queued_;
 
   TimePoint next_connect_time_ = TimePoint::min();
-  Duration connect_backoff_ = kMinConnectBackoff;
+  Backoff connect_backoff_{kMinConnectBackoff, kMaxConnectBackoff};
   TimePoint last_receive_time_ = TimePoint::min();
   Condition probe_requested_;
   std::unique_ptr<Stream> stream_;

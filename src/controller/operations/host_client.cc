@@ -2,25 +2,6 @@
 
 namespace handoff::controller {
 
-Task<> HostClient::run_until_timed_out(Host& host, Task<> task) {
-  if (host.is_timed_out) {
-    co_return;
-  }
-  Condition ended;
-  TaskScope scope;
-  scope.spawn([&, owned = std::move(task)]() mutable -> Task<> {
-    co_await owned;
-    ended.notify_all();
-  });
-  scope.spawn([&]() -> Task<> {
-    while (!host.is_timed_out) {
-      co_await host.timed_out.wait();
-    }
-    ended.notify_all();
-  });
-  co_await ended.wait();
-}
-
 Task<Result<HostStatusPointer>> HostClient::fetch_status(std::string host_name) {
   const auto [entry, is_new] = next_statuses_.try_emplace(host_name);
   if (!entry->second) {

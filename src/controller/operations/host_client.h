@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/operations/context.h"
+#include "io/race.h"
 #include "protocol/host_methods.h"
 
 namespace handoff::controller {
@@ -20,11 +21,16 @@ class HostClient {
                               std::type_identity_t<Request> request, Duration timeout = kHostCallTimeout) {
     CO_ASSIGN_OR_RETURN(const auto host, context_.inventory.find_host(host_name));
     rpc::Client& client = context_.clients.get_client({host->record.address(), 0, {Role::kHost, host_name}});
-    Result<rpc::Reply<Response>> reply = make_error(ErrorCode::kUnavailable, "the host is down");
-    const auto send_request = [&]() -> Task<> {
-      reply = co_await client.call(method, std::move(request), timeout);
+    const auto fail_when_down = [&]() -> Task<Result<rpc::Reply<Response>>> {
+      while (!host->is_timed_out) {
+        co_await host->timed_out.wait();
+      }
+      co_return make_error(ErrorCode::kUnavailable, "the host is down");
     };
-    co_await run_until_timed_out(*host, send_request());
+    auto attempt = host->is_timed_out
+                       ? fail_when_down()
+                       : race_tasks(client.call(method, std::move(request), timeout), fail_when_down());
+    auto reply = co_await attempt;
     if (!reply) {
       co_return make_error(reply.error().code, "host {}: {}", host_name,
                            sanitize_reason(reply.error().message));
@@ -38,7 +44,6 @@ class HostClient {
   Task<Result<HostStatusPointer>> fetch_status(std::string host_name);
 
  private:
-  static Task<> run_until_timed_out(Host& host, Task<> task);
   Task<Result<HostStatusPointer>> request_status(std::string host_name);
   Task<> serve_status_waiters(std::string host_name);
 

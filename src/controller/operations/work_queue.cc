@@ -1,6 +1,7 @@
 #include "controller/operations/work_queue.h"
 
 #include "common/log.h"
+#include "io/backoff.h"
 
 namespace handoff::controller {
 namespace {
@@ -25,7 +26,8 @@ void WorkQueue::retry_all() {
 }
 
 Task<> WorkQueue::process_item(uint64_t id, Item& item) {
-  Duration backoff = kInitialBackoff;
+  Backoff backoff(kInitialBackoff, max_backoff_);
+  bool has_failed = false;
   while (item.is_requested) {
     Semaphore::Permit slot = co_await slots_.acquire();
     item.is_requested = false;
@@ -34,12 +36,12 @@ Task<> WorkQueue::process_item(uint64_t id, Item& item) {
     if (result) {
       continue;
     }
-    if (backoff == kInitialBackoff) {
+    if (!std::exchange(has_failed, true)) {
       log_info("{} will be retried: id={} error={}", name_, id, result.error().message);
     }
-    co_await item.requested.wait_until(get_time() + (item.is_requested ? kInitialBackoff : backoff));
+    const Duration delay = backoff.take_delay();
+    co_await item.requested.wait_until(get_time() + (item.is_requested ? kInitialBackoff : delay));
     item.is_requested = true;
-    backoff = std::min(2 * backoff, max_backoff_);
   }
   items_.erase(id);
 }

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "common/units.h"
+#include "io/backoff.h"
 
 namespace handoff::bench {
 namespace {
@@ -33,7 +34,7 @@ Result<> Cancellation::sleep_until(TimePoint deadline) const {
 Result<> Cancellation::wait_until(Duration timeout, const Step& attempt) const {
   const TimePoint deadline = TimePoint::clock::now() + timeout;
   RETURN_IF_ERROR(check_cancelled());
-  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+  for (Backoff backoff(kMinRetryDelay, kMaxRetryDelay);;) {
     const Result<> result = attempt();
     if (result) {
       return {};
@@ -42,7 +43,7 @@ Result<> Cancellation::wait_until(Duration timeout, const Step& attempt) const {
       return make_error(ErrorCode::kTimeout, "timed out after {}: {}", format_duration(timeout),
                         result.error().message);
     }
-    RETURN_IF_ERROR(sleep_for(delay));
+    RETURN_IF_ERROR(sleep_for(backoff.take_delay()));
   }
 }
 

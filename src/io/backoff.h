@@ -5,7 +5,7 @@
 
 #include "io/executor.h"
 
-namespace handoff::replication {
+namespace handoff {
 
 // Delays that double from `initial_delay` up to `max_delay`.
 class Backoff {
@@ -23,4 +23,4 @@ class Backoff {
   Duration delay_;
 };
 
-}  // namespace handoff::replication
+}  // namespace handoff
