@@ -46,8 +46,8 @@ void BaseImage::record_use(ByteRange range) {
 
 std::deque<ByteRange> BaseImage::get_used_ranges() const {
   std::deque<ByteRange> ranges;
-  recent_uses_.visit_range(kAllOffsets, [&](ByteRange range, auto) { ranges.push_back(range); });
-  older_uses_.visit_range(kAllOffsets, [&](ByteRange range, auto) {
+  recent_uses_.visit_range(kWholeDisk, [&](ByteRange range, auto) { ranges.push_back(range); });
+  older_uses_.visit_range(kWholeDisk, [&](ByteRange range, auto) {
     const RangeList gaps = recent_uses_.find_gaps(range);
     ranges.insert(ranges.end(), gaps.begin(), gaps.end());
   });

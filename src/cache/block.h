@@ -6,6 +6,7 @@
 #include <cstddef>
 
 #include "common/clock.h"
+#include "common/ranges.h"
 #include "common/sizes.h"
 
 namespace handoff::cache {
@@ -56,12 +57,6 @@ struct Block : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boos
 };
 
 using BlockList = boost::intrusive::list<Block>;
-
-// Returns the smallest block-aligned range that contains `range`.
-constexpr ByteRange align_to_blocks(ByteRange range) {
-  const uint64_t offset = align_down(range.offset, kBlockSize);
-  return {offset, align_up(range.end(), kBlockSize) - offset};
-}
 
 constexpr size_t count_blocks(ByteRange range) { return align_to_blocks(range).length / kBlockSize; }
 

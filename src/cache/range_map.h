@@ -113,11 +113,9 @@ class RangeMap {
 
 using RangeSet = RangeMap<std::monostate>;
 
-inline constexpr ByteRange kAllOffsets{0, kMaxDiskSize};
-
 using ExtentMap = RangeMap<ExtentKind>;
 
-inline std::vector<Extent> get_extents(const ExtentMap& map, ByteRange range = kAllOffsets) {
+inline std::vector<Extent> get_extents(const ExtentMap& map, ByteRange range = kWholeDisk) {
   std::vector<Extent> extents;
   map.visit_range(range, [&](ByteRange part, ExtentKind kind) { extents.push_back({part, kind}); });
   return extents;

@@ -2,6 +2,7 @@
 
 #include "common/checksum.h"
 #include "common/log.h"
+#include "common/ranges.h"
 #include "protocol/extents.h"
 #include "protocol/limits.h"
 #include "replication/log_reader.h"
@@ -69,7 +70,7 @@ Task<Result<VolumeContents>> ReplicatedVolume::read(ByteRange range, wire::Traff
 }
 
 Task<Result<std::vector<Extent>>> ReplicatedVolume::read_allocation(ByteRange range) {
-  range.length = std::min(range.length, geometry_.segment_size - range.offset % geometry_.segment_size);
+  range = get_aligned_prefix(range, geometry_.segment_size);
   CO_ASSIGN_OR_RETURN(auto contents, co_await read_segment(range, wire::TRAFFIC_CLASS_GUEST, true));
   co_return std::move(contents.extents);
 }

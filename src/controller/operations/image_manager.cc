@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "common/names.h"
+#include "common/ranges.h"
 #include "common/units.h"
 #include "controller/state/layouts.h"
 #include "controller/state/replica_placement.h"
@@ -40,9 +41,8 @@ class ChunkWriter {
     bytes->resize(length);
     const Buffer data(bytes, std::as_writable_bytes(std::span(*bytes)));
     next_offset_ = chunk.offset() + length;
-    for (ByteRange range{chunk.offset(), 0}; range.end() < next_offset_;) {
-      const uint64_t segment_end = align_up(range.end() + 1, geometry.segment_size);
-      range = {range.end(), std::min(segment_end, next_offset_) - range.end()};
+    for (ByteRange remaining{chunk.offset(), length}; remaining.length > 0;) {
+      const ByteRange range = take_aligned_prefix(remaining, geometry.segment_size);
       const size_t log_index = geometry.get_log_index(range.offset);
       CO_RETURN_IF_ERROR(co_await wait_for_commits(kMaxInFlightRecordCount - 1));
       CO_RETURN_IF_ERROR(

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "common/ranges.h"
 #include "io/combinators.h"
 
 namespace handoff::controller {
@@ -66,10 +67,10 @@ void append_data(Chunks& chunks, uint64_t offset, std::string_view data) {
 
 void append_overlap(Chunks& chunks, const Chunks& source, ByteRange range) {
   for (const v1::DataChunk& chunk : source) {
-    const uint64_t start = std::max(range.offset, chunk.offset());
-    const uint64_t end = std::min(range.end(), chunk.offset() + chunk.data().size());
-    if (start < end) {
-      append_data(chunks, start, std::string_view(chunk.data()).substr(start - chunk.offset(), end - start));
+    if (const ByteRange part = intersect_ranges(range, {chunk.offset(), chunk.data().size()});
+        part.length > 0) {
+      append_data(chunks, part.offset,
+                  std::string_view(chunk.data()).substr(part.offset - chunk.offset(), part.length));
     }
   }
 }
@@ -107,7 +108,7 @@ Task<Result<ByteRange>> find_next_window(std::span<Layer> layers, ByteRange rang
       offset = std::min(offset, data_offset);
     }
   }
-  co_return ByteRange{offset, std::min(range.end(), align_up(offset + 1, kWindowSize)) - offset};
+  co_return get_aligned_prefix(make_range(offset, range.end()), kWindowSize);
 }
 
 Task<Result<>> send_windows(std::vector<Task<Result<Chunks>>> reads, const ChunkSink& sink) {

@@ -5,6 +5,7 @@
 #include <map>
 #include <span>
 
+#include "common/ranges.h"
 #include "storage/engine/types.h"
 
 namespace handoff::engine {
@@ -21,14 +22,6 @@ constexpr Address make_address(SegmentId segment_id, uint64_t offset) {
 }
 constexpr SegmentId get_segment_id(Address address) { return address >> 32; }
 constexpr uint64_t get_segment_offset(Address address) { return address & UINT32_MAX; }
-
-inline constexpr ByteRange kWholeDisk{0, kMaxDiskSize};
-
-// Returns the smallest block-aligned range that contains `range`.
-constexpr ByteRange align_to_blocks(ByteRange range) {
-  const uint64_t offset = align_down(range.offset, kBlockSize);
-  return {offset, align_up(range.end(), kBlockSize) - offset};
-}
 
 struct StoredExtent : VersionedExtent {
   // The remaining fields are used only by data extents.
