@@ -14,11 +14,6 @@ void MetricsSnapshot::add_gauge(const std::string& name, std::string_view help, 
   get_or_add_family(name, help, MetricKind::kGauge).samples[labels].value += value;
 }
 
-void MetricsSnapshot::add_histogram(const std::string& name, std::string_view help,
-                                    const Histogram& histogram, const MetricLabels& labels) {
-  get_or_add_family(name, help, MetricKind::kHistogram).samples[labels].histogram.merge(histogram);
-}
-
 void MetricsSnapshot::add_duration_histogram(const std::string& name, std::string_view help,
                                              const Histogram& histogram, const MetricLabels& labels) {
   get_or_add_family(name, help, MetricKind::kDurationHistogram).samples[labels].histogram.merge(histogram);

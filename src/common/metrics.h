@@ -11,7 +11,6 @@ namespace handoff {
 enum class MetricKind {
   kCounter,
   kGauge,
-  kHistogram,
   kDurationHistogram,  // Recorded in nanoseconds, exported in seconds.
 };
 
@@ -38,8 +37,6 @@ class MetricsSnapshot {
                    const MetricLabels& labels = {});
   void add_gauge(const std::string& name, std::string_view help, double value,
                  const MetricLabels& labels = {});
-  void add_histogram(const std::string& name, std::string_view help, const Histogram& histogram,
-                     const MetricLabels& labels = {});
   void add_duration_histogram(const std::string& name, std::string_view help, const Histogram& histogram,
                               const MetricLabels& labels = {});
   void merge(const MetricsSnapshot& other);

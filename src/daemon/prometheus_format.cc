@@ -8,29 +8,23 @@
 namespace handoff::daemon {
 namespace {
 
-// The bucket bounds are (2^exponent - 1) / divisor, which coincide with bounds of Histogram.
-struct BucketLayout {
-  int min_exponent;
-  int max_exponent;
-  double divisor;
-};
+// The bucket bounds are 2^exponent - 1 ns, which coincide with bounds of Histogram: 16 us to 18 minutes.
+constexpr int kMinExponent = 14;
+constexpr int kMaxExponent = 40;
+constexpr double kNanosecondsPerSecond = 1e9;
 
-constexpr BucketLayout kValueLayout{0, 36, 1};
-// From 16 microseconds to 18 minutes.
-constexpr BucketLayout kDurationLayout{14, 40, 1e9};
-
-prometheus::ClientMetric::Histogram convert_histogram(const Histogram& histogram,
-                                                      const BucketLayout& layout) {
-  prometheus::ClientMetric::Histogram converted{histogram.get_count(), histogram.get_sum() / layout.divisor};
+prometheus::ClientMetric::Histogram convert_histogram(const Histogram& histogram) {
+  prometheus::ClientMetric::Histogram converted{histogram.get_count(),
+                                                histogram.get_sum() / kNanosecondsPerSecond};
   const std::vector<Histogram::Bucket> buckets = histogram.get_buckets();
   auto bucket = buckets.begin();
   uint64_t cumulative_count = 0;
-  for (int exponent = layout.min_exponent; exponent <= layout.max_exponent; ++exponent) {
+  for (int exponent = kMinExponent; exponent <= kMaxExponent; ++exponent) {
     const uint64_t upper_bound = (uint64_t{1} << exponent) - 1;
     for (; bucket != buckets.end() && bucket->upper_bound <= upper_bound; ++bucket) {
       cumulative_count += bucket->count;
     }
-    converted.bucket.push_back({cumulative_count, static_cast<double>(upper_bound) / layout.divisor});
+    converted.bucket.push_back({cumulative_count, static_cast<double>(upper_bound) / kNanosecondsPerSecond});
   }
   converted.bucket.push_back({histogram.get_count(), std::numeric_limits<double>::infinity()});
   return converted;
@@ -51,8 +45,7 @@ prometheus::MetricFamily convert_family(const std::string& name, const MetricFam
       metric.gauge.value = sample.value;
     } else {
       converted.type = prometheus::MetricType::Histogram;
-      metric.histogram = convert_histogram(
-          sample.histogram, family.kind == MetricKind::kHistogram ? kValueLayout : kDurationLayout);
+      metric.histogram = convert_histogram(sample.histogram);
     }
   }
   return converted;

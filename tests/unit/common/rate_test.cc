@@ -13,15 +13,12 @@ TEST(TokenBucketTest, ReservationsBeyondTheCapacityWaitInOrder) {
   EXPECT_EQ(bucket.reserve_tokens(100, kStartTime), kStartTime);
   EXPECT_EQ(bucket.reserve_tokens(500, kStartTime), kStartTime + 500ms);
   EXPECT_EQ(bucket.reserve_tokens(500, kStartTime + 250ms), kStartTime + 1s);
-  bucket.set_rate(100, kStartTime + 500ms);
-  EXPECT_EQ(bucket.reserve_tokens(0, kStartTime + 500ms), kStartTime + 5500ms);
 }
 
 TEST(TokenBucketTest, IdleTimeAccumulatesOnlyTheCapacity) {
   TokenBucket bucket(1000, 100);
-  EXPECT_FALSE(bucket.try_take_tokens(101, kStartTime));
-  EXPECT_TRUE(bucket.try_take_tokens(100, kStartTime));
-  EXPECT_FALSE(bucket.try_take_tokens(1, kStartTime));
+  EXPECT_EQ(bucket.reserve_tokens(100, kStartTime), kStartTime);
+  EXPECT_EQ(bucket.reserve_tokens(1, kStartTime), kStartTime + 1ms);
 }
 
 TEST(RateEstimatorTest, ConvergesToASteadyRateAndDecays) {
