@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "io/race.h"
 #include "tests/simulator/assertions.h"
 #include "tests/simulator/simulation.h"
 
@@ -40,6 +41,13 @@ TEST_F(CombinatorsTest, TimeoutCancelsOnlyALateTask) {
   EXPECT_ERROR(simulation.run(run_with_timeout(return_after(3s), 2s, "slow operation")), ErrorCode::kTimeout);
   simulation.run_for(10s);
   EXPECT_EQ(completion_count, 1);
+}
+
+TEST_F(CombinatorsTest, RaceReturnsTheFirstResultAndCancelsTheOtherTask) {
+  EXPECT_EQ(simulation.run(race_tasks(return_after(1s, 1), return_after(2s, 2))), 1);
+  EXPECT_EQ(simulation.run(race_tasks(return_after(2s, 1), return_after(1s, 2))), 2);
+  simulation.run_for(10s);
+  EXPECT_EQ(completion_count, 2);
 }
 
 TEST_F(CombinatorsTest, CollectResultsRunsConcurrentlyAndKeepsTheOrder) {
