@@ -8,11 +8,11 @@
 
 namespace handoff::attachment {
 
-// One stay of a group on this host: its disks, their NBD exports and its VM, if it has one.
+// The disks, NBD exports and optional VM of a group, from its opening on this host until its removal.
 // Requests are held until the access mode is set. Destruction kills the VM and discards dirty data.
 class Attachment {
  public:
-  // Export names contain attachment_id, so that a client of an earlier stay cannot reconnect to this one.
+  // Export names contain attachment_id, so that a client of an earlier attachment cannot reconnect.
   // Precondition: `layout` passed wire::validate_layout.
   Attachment(const Environment& environment, const wire::GroupLayout& layout, uint64_t attachment_id);
   ~Attachment();

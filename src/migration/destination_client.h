@@ -17,7 +17,7 @@ class DestinationClient {
   Task<Result<wire::CacheUpdateResult>> update_cache(size_t disk_index, cache::OutgoingUpdate update);
   Task<Result<>> acquire_ownership(wire::AcquireRequest request, Duration timeout);
   Task<Result<wire::GroupStatus>> commit_handoff();
-  // Best effort: a destination that misses it gives up after its idle timeout.
+  // Best effort: a destination that misses it aborts after its idle timeout.
   Task<> abort_handoff();
 
  private:

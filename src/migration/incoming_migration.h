@@ -28,7 +28,7 @@ class IncomingMigration {
   Result<std::shared_ptr<MemoryReceiver>> get_memory_receiver() const;
   Future<Result<>> request_acquire(wire::AcquireRequest request);
   Future<Result<>> request_commit();
-  // Gives up permanently, unless the commit has been accepted.
+  // Aborts permanently, unless the commit has been accepted.
   void request_abort(Error cause);
 
  private:
@@ -49,7 +49,7 @@ class IncomingMigration {
   Future<wire::AcquireRequest> acquire_requested_;
   Future<Result<>> acquired_;
   Future<bool> commit_requested_;
-  // Set once: success means commit, and an error means that this destination gives up.
+  // Set once: success means commit, and an error means that this destination aborts.
   Future<Result<>> decision_;
   Future<Result<>> resumed_;
   // Everything that runs before the decision.

@@ -43,7 +43,7 @@ void OwnershipGroup::check_rejections() {
   if (state_ == State::kReleased) {
     return;
   }
-  // Only the aborting source of this group's handoff fences at the next epoch. It gives up if it finds
+  // Only the aborting source of this group's handoff fences at the next epoch. It stops if it finds
   // RESUMED.
   const bool is_fenced_by_source =
       can_reacquire() && get_rejecting_epoch() == epoch_ - kHandoffEpochOffset + kAbortEpochOffset;

@@ -68,7 +68,7 @@ Task<> StandaloneDisk::transfer_disk(std::string host_name) {
   client_->spawn(save_client_state(*client_, saved));
   const std::optional<ExecutionId> state = co_await saved.wait_until(get_time() + kQuiesceTimeout);
   const auto migration = co_await fleet.start_transfer(oracle_.name, host_name);
-  // In every other case the next owner counts as a new boot, because another stay may have intervened.
+  // In every other case the next owner counts as a new boot, because another owner may have intervened.
   if (state && migration && migration->nbd_uris_size() == 1 &&
       migration->nbd_uris(0) == incoming->nbd_uri() && migration->epoch() == owner_.epoch() + 1) {
     ++transfer_count_;

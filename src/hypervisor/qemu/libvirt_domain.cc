@@ -10,7 +10,7 @@
 namespace handoff::qemu {
 namespace {
 
-// The name is unique, because libvirt may still be removing the domain of the VM's previous stay.
+// The name is unique, because libvirt may still be removing the domain of the VM's previous attachment.
 constexpr std::string_view kDomainTemplate =
     R"(<domain type="{type}" xmlns:qemu="http://libvirt.org/schemas/domain/qemu/1.0">
 <name>{name}-{instance}</name>
