@@ -143,7 +143,6 @@ class HedgedRead {
     if (contents) {
       Duration& latency = context_.read_latencies[channel_];
       latency += (std::min<Duration>(get_time() - attempt.start_time, 4 * latency + 10ms) - latency) / 16;
-      context_.counters.read_bytes += contents->data.size();
     } else {
       penalize_replica(*replica);
       attempt.retry_time = get_time() + backoff_.take_delay();

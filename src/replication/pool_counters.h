@@ -5,10 +5,6 @@
 namespace handoff::replication {
 
 struct PoolCounters {
-  // Payload bytes, counted once and not per replica.
-  uint64_t committed_bytes = 0;
-  uint64_t read_bytes = 0;
-  uint64_t committed_record_count = 0;
   uint64_t hedged_read_count = 0;
   uint64_t catch_up_count = 0;
   uint64_t request_count = 0;

@@ -64,8 +64,6 @@ void RecordWindow::add_record(uint64_t epoch, Record record) {
 const Record& RecordWindow::commit_next_record() {
   const Record& record = get_record(++committed_sequence_);
   counters_.retained_bytes += get_size_between(committed_sequence_ - 1, committed_sequence_);
-  counters_.committed_bytes += get_total_size(record.payload);
-  ++counters_.committed_record_count;
   record.completion.set_value({});
   return record;
 }
