@@ -12,7 +12,7 @@ from harness.polling import wait_until
 
 SEEDS = [int(seed) for seed in os.environ.get("HANDOFF_PROMISE_SEEDS", "1").split()]
 OPERATOR_COUNT = 6
-COMMANDS_PER_OPERATOR = 30
+COMMANDS_PER_OPERATOR = 50
 HOSTS = ("host-0", "host-1", "host-2")
 # No command deletes the disk "retained", takes it over or gives it to a VM, so it may lose no write.
 COMMANDS = [

@@ -7,7 +7,7 @@
 namespace handoff::sim {
 namespace {
 
-constexpr uint64_t kQuickSeedCount = 24;
+constexpr uint64_t kQuickSeedCount = 32;
 
 RunConfig generate_short_config(uint64_t seed) {
   RunConfig config = generate_run_config(seed);
@@ -18,7 +18,7 @@ RunConfig generate_short_config(uint64_t seed) {
 class FleetFaultTest : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(FleetFaultTest, KeepsEveryPromiseAndRecovers) {
-  RunReport report = run_random_faults(generate_short_config(GetParam()));
+  RunReport report = run_random_faults(generate_run_config(GetParam()));
   EXPECT_OK(report.verdict);
   EXPECT_GT(report.counts["faults.all"], 0);
   EXPECT_GT(report.counts["guests.requests"], 0);
