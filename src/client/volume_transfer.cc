@@ -44,6 +44,10 @@ class StreamingCall {
     grpc::Status status;
     stream.Finish(&status, this);
     wait_for_operation();
+    if (!cancellation_cause_ && status.error_code() == grpc::StatusCode::UNAVAILABLE) {
+      return make_error(ErrorCode::kUnavailable, "the transfer through the controller was interrupted: {}",
+                        status.error_message());
+    }
     return cancellation_cause_ ? Failure(*cancellation_cause_) : api::decode_status(status);
   }
 
