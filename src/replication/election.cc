@@ -81,10 +81,10 @@ wire::OwnershipRecord decode_ownership_record(const Vote& vote) {
   return record;
 }
 
-Task<Result<std::vector<Poll>>> probe_logs(std::span<ReplicatedLog* const> logs) {
+Task<Result<std::vector<Poll>>> probe_logs(std::span<ReplicatedLog* const> logs, Duration straggler_timeout) {
   std::vector<Task<Result<Poll>>> probes;
   for (ReplicatedLog* log : logs) {
-    probes.push_back(probe_quorum(log->get_replicas()));
+    probes.push_back(probe_quorum(log->get_replicas(), straggler_timeout));
   }
   std::vector<Poll> polls;
   for (Result<Poll>& poll : co_await collect_results(std::move(probes))) {
@@ -100,7 +100,7 @@ Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::
   Failure failure = make_error(ErrorCode::kFailedPrecondition,
                                "another host is acquiring the disk: log_id={}", replicas.get_log_id());
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
-    CO_ASSIGN_OR_RETURN(const auto polls, co_await probe_logs(logs));
+    CO_ASSIGN_OR_RETURN(const auto polls, co_await probe_logs(logs, kElectionStragglerTimeout));
     CO_RETURN_IF_ERROR(co_await check_mode(replicas, polls.front(), mode));
     CO_RETURN_IF_ERROR(check_owner_epoch(polls.front(), max_owner_epoch));
     const bool should_yield =

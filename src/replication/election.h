@@ -11,6 +11,10 @@
 
 namespace handoff::replication {
 
+// No guest is paused during an attach or a takeover, so they also wait this long for the replicas beyond a
+// quorum. One of those has the only copy of a committed record if a voter's rollback was not detected.
+inline constexpr Duration kElectionStragglerTimeout = 200ms;
+
 // Offsets from the epoch of a release, and from the highest promised epoch.
 inline constexpr uint64_t kHandoffEpochOffset = 1;
 inline constexpr uint64_t kAbortEpochOffset = 2;
@@ -24,7 +28,8 @@ inline Fence make_election_fence(uint64_t promised_epoch) {
 wire::OwnershipRecord decode_ownership_record(const Vote& vote);
 
 // Returns one poll with a quorum for each log, in the same order.
-Task<Result<std::vector<Poll>>> probe_logs(std::span<ReplicatedLog* const> logs);
+Task<Result<std::vector<Poll>>> probe_logs(std::span<ReplicatedLog* const> logs,
+                                           Duration straggler_timeout = {});
 
 struct Election {
   uint64_t epoch = 0;

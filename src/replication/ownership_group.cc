@@ -195,12 +195,14 @@ Task<Result<>> OwnershipGroup::run_acquisition(wire::OpenMode mode, uint64_t max
     open_connections(*log);
   }
   CO_ASSIGN_OR_RETURN(Election election, co_await win_election(logs_, mode, max_owner_epoch));
-  co_return co_await start_recovered_epoch(election.epoch, std::move(election.ownership_tail));
+  co_return co_await start_recovered_epoch(election.epoch, std::move(election.ownership_tail),
+                                           kElectionStragglerTimeout);
 }
 
 // The ownership record commits before any data log is touched. An owner that recovers its own last ownership
 // record therefore knows that it is still the leader of the data logs, and needs no recovery there.
-Task<Result<>> OwnershipGroup::start_recovered_epoch(uint64_t epoch, LogTail ownership_tail) {
+Task<Result<>> OwnershipGroup::start_recovered_epoch(uint64_t epoch, LogTail ownership_tail,
+                                                     Duration straggler_timeout) {
   epoch_ = epoch;
   outgoing_migration_id_.reset();
   const auto owned = ownership_log_->start_epoch(epoch, std::move(ownership_tail),
@@ -210,7 +212,7 @@ Task<Result<>> OwnershipGroup::start_recovered_epoch(uint64_t epoch, LogTail own
   starts.reserve(data_logs_.size());
   for (ReplicatedLog* log : data_logs_) {
     starts.push_back(log->find_leader() ? log->start_epoch(epoch, std::nullopt).wait()
-                                        : log->recover_and_start_epoch(epoch));
+                                        : log->recover_and_start_epoch(epoch, straggler_timeout));
   }
   co_return co_await run_all(std::move(starts));
 }

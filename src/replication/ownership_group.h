@@ -105,7 +105,8 @@ class OwnershipGroup {
   void end_ownership(State final_state, std::string_view cause);
   std::string encode_record(wire::OwnershipState state, const wire::Release* release = nullptr) const;
   Task<Result<>> run_acquisition(wire::OpenMode mode, uint64_t max_owner_epoch);
-  Task<Result<>> start_recovered_epoch(uint64_t epoch, LogTail ownership_tail);
+  Task<Result<>> start_recovered_epoch(uint64_t epoch, LogTail ownership_tail,
+                                       Duration straggler_timeout = {});
   Task<> wait_for_reacquisition();
   Task<Result<>> drain_logs(std::string_view operation);
   Task<> settle_logs();

@@ -43,7 +43,7 @@ bool is_decided(const Poll& poll, const std::set<uint64_t>& pending_server_ids,
 
 template <typename Request>
 Task<Poll> poll_replicas(ReplicaSet& replicas, const rpc::Method<Request, wire::LogResponse>& method,
-                         Request request, VotePredicate is_sufficient) {
+                         Request request, VotePredicate is_sufficient, Duration straggler_timeout = {}) {
   request.set_log_id(replicas.get_log_id());
   while (true) {
     Poll poll;
@@ -63,11 +63,18 @@ Task<Poll> poll_replicas(ReplicaSet& replicas, const rpc::Method<Request, wire::
         replied.notify_all();
       });
     }
+    TimePoint deadline = kNoDeadline;
     while (poll.membership.number() == replicas.get_membership().number()) {
       if (is_decided(poll, pending_server_ids, is_sufficient)) {
+        // The first attach of a new disk has nothing to recover.
+        const bool has_records =
+            std::ranges::any_of(poll.votes, [](const Vote& vote) { return vote.state.last().epoch() > 0; });
+        deadline = std::min(deadline, get_time() + (has_records ? straggler_timeout : Duration()));
+      }
+      if (pending_server_ids.empty() || get_time() >= deadline) {
         co_return std::move(poll);
       }
-      co_await replied.wait();
+      co_await replied.wait_until(deadline);
     }
   }
 }
@@ -142,14 +149,16 @@ Task<Poll> fence_replicas(ReplicaSet& replicas, Fence fence, VotePredicate is_su
     request.set_max_record_epoch(*fence.max_record_epoch);
   }
   *request.mutable_holder() = replicas.get_context().holder;
-  return poll_replicas(replicas, wire::kFence, std::move(request), std::move(is_sufficient));
+  return poll_replicas(replicas, wire::kFence, std::move(request), std::move(is_sufficient),
+                       fence.straggler_timeout);
 }
 
-Task<Result<Poll>> probe_quorum(ReplicaSet& replicas) {
+Task<Result<Poll>> probe_quorum(ReplicaSet& replicas, Duration straggler_timeout) {
   const TimePoint deadline = get_time() + kQuorumTimeout;
   Backoff backoff(5ms, 200ms);
   while (true) {
-    Poll poll = co_await probe_replicas(replicas);
+    Poll poll = co_await poll_replicas(replicas, wire::kProbe, wire::ProbeRequest(), &Vote::is_accepted,
+                                       straggler_timeout);
     if (poll.has_quorum() && !poll.is_deleted) {
       co_return std::move(poll);
     }

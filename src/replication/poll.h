@@ -40,11 +40,12 @@ struct Poll {
   Failure make_quorum_error() const;
 };
 
-// The fields of wire::FenceRequest.
+// The fields of wire::FenceRequest, and how long to wait for the remaining votes once the poll is decided.
 struct Fence {
   uint64_t epoch = 0;
   uint64_t max_promised_epoch = 0;
   std::optional<uint64_t> max_record_epoch;
+  Duration straggler_timeout{};
 };
 
 // Both return once a quorum has accepted (and satisfies `is_sufficient`), or once a quorum has voted and that
@@ -54,6 +55,6 @@ Task<Poll> fence_replicas(ReplicaSet& replicas, Fence fence,
                           VotePredicate is_sufficient = &Vote::is_accepted);
 
 // Repeats the probe for a short time if no quorum answers.
-Task<Result<Poll>> probe_quorum(ReplicaSet& replicas);
+Task<Result<Poll>> probe_quorum(ReplicaSet& replicas, Duration straggler_timeout = {});
 
 }  // namespace handoff::replication

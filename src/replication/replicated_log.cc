@@ -44,11 +44,12 @@ Future<Result<>> ReplicatedLog::start_epoch(uint64_t epoch, std::optional<LogTai
   return completion;
 }
 
-Task<Result<>> ReplicatedLog::recover_and_start_epoch(uint64_t epoch) {
+Task<Result<>> ReplicatedLog::recover_and_start_epoch(uint64_t epoch, Duration straggler_timeout) {
   Backoff backoff(1ms, 200ms);
   while (true) {
     CO_RETURN_IF_ERROR(replicas_.get_status());
-    Recovery recovery = co_await recover_log(replicas_, {.epoch = epoch, .max_promised_epoch = epoch});
+    Recovery recovery = co_await recover_log(
+        replicas_, {.epoch = epoch, .max_promised_epoch = epoch, .straggler_timeout = straggler_timeout});
     if (recovery.tail) {
       co_return co_await start_epoch(epoch, std::move(*recovery.tail)).wait();
     }

@@ -21,7 +21,7 @@ class ReplicatedLog {
                                std::optional<std::string> metadata = {});
   // For a data log: recovers it and starts `epoch`, which the ownership log has granted. It retries until
   // that succeeds, a higher epoch has superseded this one, or the log is closed or deleted.
-  Task<Result<>> recover_and_start_epoch(uint64_t epoch);
+  Task<Result<>> recover_and_start_epoch(uint64_t epoch, Duration straggler_timeout = {});
 
   // Precondition of both: start_epoch was called.
   Future<Result<>> append_record(Record record);

@@ -38,6 +38,16 @@ class RecoveryTest : public AttachedGroupTest {
   }
 };
 
+// To the new owner, this equals a committed tail whose second copy was lost in an undetected rollback.
+TEST_F(RecoveryTest, TakeoverKeepsATailThatOnlyTheSlowestReplicaHas) {
+  leave_unacknowledged_tail();
+  simulation.get_topology().set_link_options(storage.get_node(0), second.node,
+                                             sim::LinkOptions{.delay = 50ms});
+
+  ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
+  EXPECT_EQ(second.read_block(0).value(), 2);
+}
+
 TEST_F(RecoveryTest, AttachRefusalNamesTheOwner) {
   const Result<> result = acquire_group(second);
 
