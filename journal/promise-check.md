@@ -52,3 +52,15 @@ unflushed writes after a failed attach command.
 | The same on disk, at a load average of 70 | 20 to 87 | 19 to 112 | 27 to 45 |
 
 At the lower load, 11 of 12 faults met the 100 ms goal. The longer stalls cannot be told from the noise of that machine.
+
+## The second check
+
+Another reviewer damaged single files, restored old copies of a data directory, and killed every process during imports,
+transfers and drains. One case lost a flushed write, in 1 of 3 runs: the write reached two servers, every process was killed
+before a witness had saved its counters, and one of the two was rolled back. The takeover used the first two votes, from the
+rolled-back and the lagging server, although the third server was up.
+
+An attach or a takeover now waits up to 200 ms for the remaining votes, and 12 of 12 runs kept the write. A frozen server adds
+that wait to the probe and to the fence; a handoff never waits. The regression test is
+`TakeoverKeepsATailThatOnlyTheSlowestReplicaHas`. Saving witnessed counters more often was not built, because it only shortens
+the window. [The rollback itself is still not detected](../docs/storage.md#what-is-not-detected).
