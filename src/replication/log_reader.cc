@@ -13,8 +13,6 @@ constexpr Duration kHealthCheckInterval = 10ms;
 // A read is hedged after this multiple of the average latency, so that overload does not multiply the load.
 constexpr int kHedgeLatencyFactor = 4;
 constexpr Duration kHedgeDelayPerByte = 5ns;
-// The average lags behind a sudden overload, so this bounds a pool's concurrent hedges of slow reads.
-constexpr uint64_t kMaxHedgedBytes = 4 * kMiB;
 
 Result<VolumeContents> decode_contents(const wire::ReadRequest& request,
                                        const rpc::Reply<wire::ReadResponse>& reply) {
@@ -51,8 +49,6 @@ class HedgedRead {
       *request_.mutable_minimum() = wire::encode_position(replicas.get_read_floor());
     }
   }
-
-  ~HedgedRead() { context_.hedged_bytes -= hedged_bytes_; }
 
   Task<Result<VolumeContents>> run_attempts() {
     while (!result_) {
@@ -97,15 +93,7 @@ class HedgedRead {
       return false;
     }
     penalize_replica(*attempt.replica);
-    return !shard.is_responsive() || reserve_hedged_bytes(byte_count);
-  }
-
-  bool reserve_hedged_bytes(uint64_t byte_count) {
-    if (hedged_bytes_ == 0 && context_.hedged_bytes < kMaxHedgedBytes) {
-      hedged_bytes_ = byte_count;
-      context_.hedged_bytes += byte_count;
-    }
-    return hedged_bytes_ == byte_count;
+    return true;
   }
 
   // Lower is better.
@@ -188,7 +176,6 @@ class HedgedRead {
   uint64_t rotation_;
   Backoff backoff_{1ms, 100ms};
   std::vector<Attempt> attempts_;
-  uint64_t hedged_bytes_ = 0;
   bool is_deleted_ = false;
   std::optional<Result<VolumeContents>> result_;
   Condition attempt_ended_;

@@ -22,8 +22,6 @@ struct PoolContext {
   // Moving averages over all servers.
   std::array<Duration, kChannelCount> read_latencies{};
   uint64_t read_count = 0;
-  // The size of the reads in progress that were hedged because a responsive replica was slow.
-  uint64_t hedged_bytes = 0;
   // The groups that are acquiring or owning. Storage cannot distinguish two groups of one holder.
   std::multiset<uint64_t> claimed_group_ids;
   // Entries are never removed, because a witness must outlive the logs that produced it.
