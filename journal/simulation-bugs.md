@@ -47,3 +47,7 @@ The first 100 seeds passed, which proved little, so each guard was removed in tu
 Two wrong guesses were in the tests. The first `ENOSPC` is not a full pool, because garbage collection still frees a few MiB: the
 first test for bug 4 passed for that reason. And an incoming export can miss a write that was flushed just before the export was opened,
 because replicas learn of a commit up to 30 ms later.
+
+A third made 1 of 320 seeds report a stuck VM. Two drain requests had waited in a frozen controller and cordoned both hosts
+just after the final check had uncordoned them, so refusing the migration was correct. The check now also requires every drain to
+end, before it uncordons.

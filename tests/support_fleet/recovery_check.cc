@@ -150,7 +150,19 @@ Task<Result<>> check_fleet_is_empty(Fleet& fleet) {
   co_return {};
 }
 
+Task<Result<>> check_drains_have_ended(Fleet& fleet) {
+  CO_ASSIGN_OR_RETURN(const auto list, co_await fleet.call_api<v1::DrainList>("ListDrains"));
+  for (const v1::Drain& drain : list.drains()) {
+    if (drain.state() == v1::DRAIN_STATE_RUNNING) {
+      co_return make_unmet_condition("a drain is still running: drain_id={}", drain.id());
+    }
+  }
+  co_return {};
+}
+
 Task<Result<>> check_progress(Fleet& fleet, VmRestarts restarts) {
+  // A drain request that waited in a frozen controller cordons its host only now.
+  CO_RETURN_IF_ERROR(co_await retry_until_success([&] { return check_drains_have_ended(fleet); }));
   for (const SimulatedHost& host : fleet.hosts) {
     CO_RETURN_IF_ERROR(co_await run_command(fleet, "UncordonHost", host.get_name()));
   }
