@@ -64,6 +64,23 @@ The new log IDs changed the timing of a fault test, which then failed with a gue
 stalled device answers pings but stops granting credit, and writeback waited up to 2 s for it. A shard that has accepted no
 append for 250 ms is no longer awaited. A guest at its dirty limit can still wait that long.
 
+## Result
+
+`kiwara.toml` on a quiet machine, one run each. The later commit also has new flow control and payload forwarding, so the
+differences are not those of the changes above alone.
+
+| | 5c1f554 | 101e3b7 |
+|---|---|---|
+| Probe and report timeouts | 13, 143 | 0, 0 |
+| Pause p50 / p99 / max | 39 / 93 / 1,086 ms | 21 / 83 / 188 ms |
+| Drain time; the floor is 33 s | 54 s | 80 s |
+| Bystander flush p99 during the drain | 361 ms | 377 ms |
+| CPU seconds of storage and hosts | 894, 1,059 | 797, 1,136 |
+| Comparison of the replicas | 74 s | 13 s, after the servers' restart that the benchmark now makes |
+
+The cause of the longer drain has not been found. The guest stall of 1 s in the first run was not traced either: the
+longest stall is still 578 ms.
+
 ## Not built
 
 - **Placement from a sample of hosts** has constant cost. But the emptied hosts of a rolling patch are adjacent by name, and
