@@ -1,0 +1,49 @@
+# What separate machines found
+
+One machine cannot lose a page cache, resolves no host names, and has one latency for all paths. The runs in
+[docs/multi-machine.md](../docs/multi-machine.md) were meant to find what that hides.
+
+## Fault runs
+
+We expected power loss to expose a missing sync of a directory, the identity file or the index. It did not.
+
+| Commit | Faults from outside | Process faults and clock steps | Migrations | VM restarts | Violations |
+|---|---|---|---|---|---|
+| da8eab7 | 27 drawn at random, 4 of them power loss of all storage | 78 | 10,185 | 358 | 0 |
+| be76e20 | Scheduled: a destroyed server; power loss of all storage around its rebuild and during a rebalance; of everything, with packet loss and capped disks; partitions between roles | 87 | 13,490 | 419 | 0 |
+
+The audit needs the cluster, so the histories (up to 60 MiB here, 278 MiB for the large fleet) were copied to one of its machines.
+
+## Defects
+
+| Defect | Found by | Fix |
+|---|---|---|
+| Every command took 3.1 s, and the first election 9 s. gRPC's c-ares resolver waited for DNS although the names were in `/etc/hosts`. A DNS outage would have slowed failovers. | The first run with host names and no DNS server | gRPC uses `getaddrinfo`, like all other connections: 0.07 s. Resolving once ourselves would have lost re-resolution. |
+| Admission measured storage, but not the path to the destination. In a rollout of 400 hosts, 151 of 14,709 pauses reached the deadline, all in the acquire phase, and p99 was 302 ms: above the promise. | The rollout. Most aborts were between three pairs of machines, where 18 draining hosts shared one tunnel. A single wave, which spreads over all destinations, had 1 abort. | The estimate includes 2 round trips, measured by the cache updates that already flow. With a 200 ms path in the simulator, the guest paused for 402 ms; now it keeps running until the path recovers. The repeated rollout, which also had the new storm controls, had 6 such aborts and a p99 of 208 ms. |
+| `bench run` treated VM restarts as errors unless it had injected the fault itself. | Planning the first run | `run.external_fault_duration` |
+
+Seen and not changed:
+
+- A rebalance that a power loss of all storage interrupted had moved 2 replicas, and did not continue. It must be run again.
+- In one run, 101 migrations were refused because the source did not have the VM, which happens just after a host restarts.
+  Each uses one of a drain's attempts.
+- The admission budget starts at 20 ms, which is less than any pause on this network. The median migration waited 510 ms for
+  it to grow, while holding one of its host's 8 slots. A budget that starts from recent pauses should shorten the drain.
+- The audit reads through the controller, at 30 to 55 MB/s here.
+
+## The wave
+
+| | a4dab94 | With the storm controls of e4bbf59 and the admission fix |
+|---|---|---|
+| Storage servers | 24 | 23; one machine had been lost |
+| Pause p50, p99, max | 54, 123, 263 ms | 37, 85, 139 ms |
+| Release, acquire, commit at p50 | 13.7, 19.5, 17.2 ms | 8.8, 13.4, 11.9 ms |
+| Drain | 28.2 s | 23.7 s |
+
+Each is one run, so the two changes' shares are unknown.
+
+## Throughput
+
+The first uncapped runs gave 61 MiB/s on 3 servers and 1,331 MiB/s on 24, or 270% of linear. Plain TCP between the same machines
+varied from 40 to 224 MB/s, and two of the first three pairs were slow. Equal device caps below the slowest tunnel made the
+comparison meaningful. A run with 12 servers lost a machine for good, so its replicas could not be compared, and it is omitted.
