@@ -23,3 +23,10 @@ because that would add a task to every request.
 
 For a frozen destination, QMP's `yank` turned out to be unnecessary: the host is the other end of QEMU's migration socket, and
 closing it has the same effect.
+
+## An abort that crashed the source
+
+On a loaded machine, `test_destination_qemu_fails_in_each_phase` once ended with a rebooted guest. The destination had died
+during the final pass, and 50 ms after the abort the source QEMU failed its assertion `!(bs->open_flags & BDRV_O_INACTIVE)`.
+The inferred cause is that our `migrate_cancel` arrived inside that pass, before it inactivated the disks, so QEMU resumed the
+guest without activating them again. After `migrate-continue` the driver now only closes the stream, and lets the pass fail.

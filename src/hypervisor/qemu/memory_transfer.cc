@@ -82,6 +82,7 @@ Task<Result<>> MemoryTransfer::copy_until_switchover(Future<TimePoint> stop_time
 
 Task<Result<>> MemoryTransfer::send_final_pass() {
   if (!completed_.is_ready()) {
+    has_started_final_pass_ = true;
     CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate-continue", {{"state", "pre-switchover"}}));
   }
   co_return co_await completed_.wait();

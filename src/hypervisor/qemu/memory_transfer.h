@@ -19,6 +19,7 @@ class MemoryTransfer {
   Task<Result<>> copy_until_switchover(Future<TimePoint> stop_time);
   // After success, QEMU no longer resumes the guest by itself.
   Task<Result<>> send_final_pass();
+  bool has_started_final_pass() const { return has_started_final_pass_; }
 
   void handle_event(const Json& event);
 
@@ -36,6 +37,7 @@ class MemoryTransfer {
   // The first error of the relay. It is also set when the destination closes a complete stream.
   std::optional<Error> relay_error_;
   bool is_active_ = false;
+  bool has_started_final_pass_ = false;
   Future<TimePoint> stop_time_;
   Future<Result<>> switchover_reached_;
   Future<Result<>> completed_;

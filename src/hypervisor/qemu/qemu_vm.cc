@@ -93,10 +93,16 @@ Task<Result<>> QemuVm::resume() {
   if (std::exchange(incoming_stream_, nullptr)) {
     co_return co_await run_command("cont");
   }
+  const bool has_started_final_pass = transfer_ && transfer_->has_started_final_pass();
   transfer_.reset();
   TaskScope interrupter;
   interrupter.spawn(interrupt_flushes_periodically());
-  CO_RETURN_IF_ERROR(co_await cancel_migration());
+  // If migrate_cancel interrupts the final pass, QEMU 7.2 can resume the guest with inactive disks, and
+  // aborts at its next write. Closing the stream has already made that pass fail, which reactivates them.
+  if (!has_started_final_pass) {
+    std::ignore = co_await monitor_.execute_command("migrate_cancel");
+  }
+  CO_RETURN_IF_ERROR(co_await wait_for_migration_end());
   CO_RETURN_IF_ERROR(co_await ensure_guest_runs());
   // The destination announces the guest's MAC addresses when it has loaded the state, before any commit.
   co_return co_await run_command("announce-self",
@@ -143,8 +149,7 @@ Task<Result<std::string>> QemuVm::query_status(std::string command) {
   }
 }
 
-Task<Result<>> QemuVm::cancel_migration() {
-  std::ignore = co_await monitor_.execute_command("migrate_cancel");
+Task<Result<>> QemuVm::wait_for_migration_end() {
   while (true) {
     CO_ASSIGN_OR_RETURN(const std::string status, co_await query_status("query-migrate"));
     if (has_migration_ended(status)) {

@@ -32,7 +32,7 @@ class QemuVm final : public hypervisor::VirtualMachine {
  private:
   Task<Result<>> run_command(std::string command, Json arguments = Json::object());
   Task<Result<std::string>> query_status(std::string command);
-  Task<Result<>> cancel_migration();
+  Task<Result<>> wait_for_migration_end();
   Task<Result<>> ensure_guest_runs();
   Task<> interrupt_flushes_periodically() const;
   Task<> retry_failed_writes();
