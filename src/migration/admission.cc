@@ -57,7 +57,7 @@ Task<Result<>> Admission::wait_until_pause_fits() {
   const TimePoint start_time = get_time();
   while (true) {
     // Leaves the pause only what the guest writes during this flush. find_pause_obstacle reports a failure.
-    if (disks_.get_writeback_status().is_converged) {
+    if (disks_.get_writeback_status().is_converged && is_guard_enabled("final_flush")) {
       std::ignore = co_await run_with_timeout(disks_.flush(), pause_deadline_ / 2, "flush");
     }
     const Duration waited = get_time() - start_time;

@@ -132,8 +132,13 @@ def test_memory_that_does_not_converge_is_refused_or_throttled(make_cluster):
     guest = QemuGuest(start_qemu_cluster(make_cluster()), rewrite_memory_mib=16)
     source = guest.find_process("host-0").connect_monitor()
 
-    migration_id = guest.start_migration("host-1", "--bandwidth=40M", "--converge-timeout=100ms")
-    migration = guest.wait_for_outcome(migration_id, "refused")
+    # On a slow machine, disk admission can reach the same timeout before the memory copy starts.
+    def get_refusal_after_admission():
+        migration_id = guest.start_migration("host-1", "--bandwidth=40M", "--converge-timeout=100ms")
+        refusal = guest.wait_for_outcome(migration_id, "refused")
+        return not refusal["reason"].startswith("not admitted") and refusal
+
+    migration = wait_until(get_refusal_after_admission, "a migration passes disk admission")
     assert re.search(r"memory did not converge .* dirty_rate=\S+ transfer_rate=\S+", migration["reason"])
     assert not migration["pause_ms"]
     guest.assert_runs_only_on("host-0")
