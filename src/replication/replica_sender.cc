@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kAppendTimeout = 4s;
 // The transfer continues after a timeout, and the next request joins it.
 constexpr Duration kCatchUpTimeout = 10s;
+constexpr Duration kQuorumCheckInterval = 15ms;
 constexpr uint64_t kMaxBatchBytes = 1 * kMiB;
 constexpr uint64_t kMaxBatchRecordCount = 64;
 // Per channel.
@@ -274,11 +275,40 @@ const Replica* ReplicaSender::choose_catch_up_source() const {
   return std::get<0>(get_rank(source)) ? source.get() : nullptr;
 }
 
+// Returns whether a record or the lease needs a quorum, and the other replicas cannot form one.
+bool ReplicaSender::is_needed_for_quorum() const {
+  if (!lease_ && leader_.find_last_uncommitted_record() == nullptr) {
+    return false;
+  }
+  return !replicas_.has_quorum([&](const Replica& peer) {
+    const ReplicaSender& sender = leader_.get_sender(peer);
+    return &sender != this && !sender.is_paused_ && !sender.rejection_ && peer.shard->is_responsive() &&
+           !peer.shard->are_appends_stalled();
+  });
+}
+
+// The restart leads to a new catch-up request, which is urgent.
+Task<> ReplicaSender::restart_when_needed_for_quorum() {
+  do {
+    co_await sleep_for(kQuorumCheckInterval);
+    if (leader_.find_last_uncommitted_record() != nullptr) {
+      for (const auto& peer : replicas_.get_replicas()) {
+        peer->shard->check_health();
+      }
+    }
+  } while (!is_needed_for_quorum());
+  restart_from(window_.get_last_sequence());
+}
+
 Task<> ReplicaSender::catch_up_from_peer() {
   if (const Replica* source = choose_catch_up_source()) {
     wire::CatchUpRequest request;
     request.set_log_id(replicas_.get_log_id());
     *request.mutable_source() = source->server;
+    request.set_is_urgent(is_needed_for_quorum());
+    if (!request.is_urgent()) {
+      tasks_.spawn(restart_when_needed_for_quorum());
+    }
     const wire::Position source_position{replicas_.get_epoch(), source->matched_sequence};
     ++replicas_.get_context().counters.catch_up_count;
     const auto reply =

@@ -1,5 +1,7 @@
 #include "storage/catch_up_service.h"
 
+#include "io/race.h"
+
 namespace handoff::storage {
 namespace {
 
@@ -34,17 +36,45 @@ Task<Result<wire::LogResponse>> CatchUpService::handle_catch_up(const wire::Catc
 
 Future<Result<>> CatchUpService::get_or_start_transfer(const wire::CatchUpRequest& request) {
   const auto [entry, is_new] = transfers_.try_emplace(request.log_id());
+  const TransferHandle handle = entry->second;
+  if (request.is_urgent()) {
+    handle.urgent_source.set_value(request.source());
+  }
   if (is_new) {
-    scope_.spawn([this, log_id = request.log_id(), source = request.source()]() -> Task<> {
-      Result<> result = co_await run_transfer({log_id, source});
-      transfers_.extract(log_id).mapped().set_value(std::move(result));
+    scope_.spawn([this, handle, log_id = request.log_id(), source = request.source()]() -> Task<> {
+      Result<> result = co_await run_preemptible_transfer({log_id, source}, handle.urgent_source);
+      transfers_.erase(log_id);
+      handle.result.set_value(std::move(result));
     });
   }
-  return entry->second;
+  return handle.result;
+}
+
+// The paced transfer is cancelled, because it may be waiting for a permit, a credit or a failed source.
+// Its export expires.
+Task<Result<>> CatchUpService::run_preemptible_transfer(Transfer transfer,
+                                                        Future<wire::StorageServer> urgent_source) {
+  const uint64_t log_id = transfer.log_id;
+  const auto wait_for_urgent_request = [&]() -> Task<Result<>> {
+    co_await urgent_source.wait();
+    co_return {};
+  };
+  if (!urgent_source.is_ready()) {
+    Result<> result = co_await race_tasks(run_transfer(std::move(transfer)), wait_for_urgent_request());
+    if (!urgent_source.is_ready()) {
+      co_return result;
+    }
+  }
+  wire::StorageServer source = co_await urgent_source.wait();
+  Transfer urgent{.log_id = log_id,
+                  .source = std::move(source),
+                  .traffic_class = wire::TRAFFIC_CLASS_GUEST,
+                  .is_urgent = true};
+  co_return co_await run_transfer(std::move(urgent));
 }
 
 Task<Result<>> CatchUpService::run_transfer(Transfer transfer) {
-  transfer.permit = co_await short_transfer_limit_.acquire();
+  transfer.permit = co_await (transfer.is_urgent ? urgent_transfer_limit_ : short_transfer_limit_).acquire();
   uint64_t previous_cost = std::numeric_limits<uint64_t>::max();
   for (int pass_count = 0; pass_count < kMaxPassCount && previous_cost >= kShortPassCost; ++pass_count) {
     CatchUpPass pass(context_, *replicas_.find_entry(transfer.log_id), transfer.log_id, transfer.source);
@@ -68,7 +98,8 @@ Task<Result<>> CatchUpService::run_transfer(Transfer transfer) {
 Task<Result<std::optional<uint64_t>>> CatchUpService::run_pass(Transfer& transfer, CatchUpPass& pass) {
   CO_RETURN_IF_ERROR(co_await pass.copy_pages(wire::TRAFFIC_CLASS_GUEST, kUnpacedCost));
   const wire::TrafficClass short_class = std::min(transfer.traffic_class, wire::TRAFFIC_CLASS_WRITEBACK);
-  CO_ASSIGN_OR_RETURN(const bool is_complete, co_await pass.copy_pages(short_class, kShortPassCost));
+  const uint64_t max_cost = transfer.is_urgent ? std::numeric_limits<uint64_t>::max() : kShortPassCost;
+  CO_ASSIGN_OR_RETURN(const bool is_complete, co_await pass.copy_pages(short_class, max_cost));
   if (!is_complete) {
     if (!transfer.is_long && long_transfer_limit_.get_available_count() == 0) {
       co_return std::nullopt;

@@ -7,7 +7,8 @@ namespace handoff::storage {
 
 // The destination side of a catch-up. A transfer is a series of passes, each of which copies what was written
 // during the previous one. A paused guest may be waiting for a short transfer, so those have their own
-// concurrency limit, and the first page of a pass takes no credit.
+// concurrency limit, and the first page of a pass takes no credit. An urgent transfer takes no credit at all,
+// and waits only for other urgent transfers.
 class CatchUpService {
  public:
   CatchUpService(ShardContext& context, ReplicaTable& replicas) : context_(context), replicas_(replicas) {}
@@ -20,11 +21,19 @@ class CatchUpService {
     uint64_t log_id;
     wire::StorageServer source;
     wire::TrafficClass traffic_class = wire::TRAFFIC_CLASS_REPAIR;
+    bool is_urgent = false;
     bool is_long = false;
     Semaphore::Permit permit{};
   };
 
+  struct TransferHandle {
+    Future<Result<>> result;
+    // Set by the first urgent request.
+    Future<wire::StorageServer> urgent_source;
+  };
+
   Future<Result<>> get_or_start_transfer(const wire::CatchUpRequest& request);
+  Task<Result<>> run_preemptible_transfer(Transfer transfer, Future<wire::StorageServer> urgent_source);
   Task<Result<>> run_transfer(Transfer transfer);
   // Returns the cost of the pass, or nullopt if it was abandoned because it has to wait for a long transfer.
   Task<Result<std::optional<uint64_t>>> run_pass(Transfer& transfer, CatchUpPass& pass);
@@ -32,9 +41,10 @@ class CatchUpService {
 
   ShardContext& context_;
   ReplicaTable& replicas_;
+  Semaphore urgent_transfer_limit_{32};
   Semaphore short_transfer_limit_{32};
   Semaphore long_transfer_limit_{4};
-  std::map<uint64_t, Future<Result<>>> transfers_;
+  std::map<uint64_t, TransferHandle> transfers_;
   TaskScope scope_;
 };
 

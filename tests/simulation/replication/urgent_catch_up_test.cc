@@ -1,0 +1,93 @@
+#include "tests/simulation/replication/replication_cluster.h"
+
+namespace handoff::replication {
+namespace {
+
+// Server 2 missed one write and a handoff to `second`. Their catch-ups are queued behind larger ones.
+// The parameters are the fault and the index of the server that fails next.
+class UrgentCatchUpTest : public testing::TestWithParam<std::tuple<std::string, size_t>>,
+                          protected ReplicationCluster {
+ protected:
+  UrgentCatchUpTest() : ReplicationCluster(1, {.server_count = 5, .shard_count = 1}) {}
+
+  void SetUp() override {
+    ASSERT_OK(acquire_group(first));
+    const wire::GroupLayout bulk_layout = create_bulk_group();
+    third.open_group(bulk_layout);
+    ASSERT_OK(third.run(third.group->acquire(wire::OPEN_MODE_ACQUIRE)));
+    partition_servers(first, {2});
+    partition_servers(second, {2});
+    storage.get_node(2).kill();
+    ASSERT_OK(third.run(write_bulk_disks()));
+    ASSERT_OK(first.write_block(0, 2));
+    ASSERT_OK(complete_handoff(first, second));
+    first.restart_process();
+    simulation.run_for(10s);
+
+    storage.restart_server(2);
+    storage.get_node(2).get_disk().get_options().bytes_per_second = 80 * kMiB;
+    ASSERT_TRUE(simulation.run_until(
+        [&] { return third.pool->get_counters().catch_up_count >= kBulkDiskCount * kLogsPerDisk; }, 5s));
+    heal_and_drop_traffic(second);
+    simulation.run_for(700ms);
+    ASSERT_GT(second.pool->get_counters().catch_up_count, 0);
+    ASSERT_LT(wire::decode_position(get_replica_state(2, get_data_log()).last()),
+              second.group->get_committed_positions(0)[0]);
+  }
+
+ private:
+  static constexpr size_t kBulkDiskCount = 8;
+  static constexpr size_t kLogsPerDisk = 8;
+
+  wire::GroupLayout create_bulk_group() {
+    wire::GroupLayout group = create_group();
+    wire::VolumeLayout overlay = group.disks(0).overlay();
+    group.clear_disks();
+    for (size_t disk_index = 0; disk_index < kBulkDiskCount; ++disk_index) {
+      overlay.clear_logs();
+      for (size_t log_index = 0; log_index < kLogsPerDisk; ++log_index) {
+        *overlay.add_logs() = storage.create_log({2, 3, 4});
+      }
+      overlay.set_volume_id(overlay.logs(0).log_id());
+      *group.add_disks()->mutable_overlay() = overlay;
+    }
+    return group;
+  }
+
+  // Writes 3 MiB to each log.
+  Task<Result<>> write_bulk_disks() {
+    for (size_t disk_index = 0; disk_index < kBulkDiskCount; ++disk_index) {
+      for (uint64_t index = 0; index < 3 * kLogsPerDisk; ++index) {
+        const uint64_t block_index = index / 3 * kBlocksPerSegment + index % 3 * kBlocksPerRecord;
+        const auto commit = append_blocks(third.group->get_disk(disk_index), block_index, 1,
+                                          wire::TRAFFIC_CLASS_WRITEBACK, kBlocksPerRecord);
+        CO_RETURN_IF_ERROR(co_await commit.wait());
+      }
+    }
+    co_return {};
+  }
+};
+
+TEST_P(UrgentCatchUpTest, WriteDoesNotWaitForCatchUpsOfOtherLogs) {
+  const auto& [fault, server_index] = GetParam();
+  if (fault == "kill") {
+    storage.get_node(server_index).kill();
+  } else {
+    storage.get_node(server_index).freeze();
+  }
+  const double latency_ms = to_milliseconds(measure_time([&] { EXPECT_OK(second.write_block(1, 3)); }));
+  RecordProperty("latency_ms", std::to_string(latency_ms));
+  EXPECT_LT(latency_ms, 100);
+  EXPECT_EQ(second.read_block(0).value(), 2);
+
+  storage.get_node(server_index).thaw();
+  storage.restart_server(server_index);
+  simulation.run_for(5s);
+  expect_identical_replicas();
+}
+
+INSTANTIATE_TEST_SUITE_P(, UrgentCatchUpTest,
+                         testing::Combine(testing::Values("kill", "freeze"), testing::Values(0, 1)));
+
+}  // namespace
+}  // namespace handoff::replication
