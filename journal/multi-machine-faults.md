@@ -11,6 +11,7 @@ We expected power loss to expose a missing sync of a directory, the identity fil
 |---|---|---|---|---|---|
 | da8eab7 | 27 drawn at random, 4 of them power loss of all storage | 78 | 10,185 | 358 | 0 |
 | be76e20 | Scheduled: a destroyed server; power loss of all storage around its rebuild and during a rebalance; of everything, with packet loss and capped disks; partitions between roles | 87 | 13,490 | 419 | 0 |
+| f6e071a | A similar schedule, plus power loss of single machines and a partition between storage servers | 85 | 11,665 | 398 | 0 |
 
 The audit needs the cluster, so the histories (up to 60 MiB here, 278 MiB for the large fleet) were copied to one of its machines.
 
@@ -25,7 +26,7 @@ The audit needs the cluster, so the histories (up to 60 MiB here, 278 MiB for th
 Seen and not changed:
 
 - A rebalance that a power loss of all storage interrupted had moved 2 replicas, and did not continue. It must be run again.
-- In one run, 101 migrations were refused because the source did not have the VM, which happens just after a host restarts.
+- In one run, 101 migrations were refused because the source did not have the VM, presumably just after a host restart.
   Each uses one of a drain's attempts.
 - The admission budget starts at 20 ms, which is less than any pause on this network. The median migration waited 510 ms for
   it to grow, while holding one of its host's 8 slots. A budget that starts from recent pauses should shorten the drain.
