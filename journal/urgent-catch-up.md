@@ -1,0 +1,30 @@
+# Urgent catch-up
+
+**Problem.** `quarter-faults` freezes one server from 7 to 12 s of a flush storm and kills another from 17 to 22.8 s. In the
+guests' histories, flushes of about 14 bystanders stalled from the kill until the restart. Reads and writes of about 30
+migrated guests stalled from 2.5 s after the kill, which matches the expiry of a lease.
+
+**Cause**, inferred from those times and reproduced by `UrgentCatchUpTest`. After the freeze, paced transfers hold all 32
+catch-up permits of a shard. Small catch-ups, those of ownership logs included, wait behind them. Nothing told the server that
+a quorum had come to depend on one. A frozen source added its 3 s timeout. Payload forwarding and credit waits were wrong
+guesses: no request took more than 152 ms between the freeze and the kill.
+
+**Decision.** The host marks the request urgent, and the server replaces the paced transfer with an unpaced one under a
+separate limit. Not built: urgency for every overdue commit, which would end pacing in any storm; and running both transfers,
+which would keep the paced one's progress but needs two concurrent imports of one log.
+
+Simulated, the write after the second fault takes 32 ms instead of 1,392 (kill), and 58 ms instead of 1,392 to 4,393 (freeze).
+
+Real runs, in this order, on a shared machine. They were not alternated, and the load differs too much to compare drain times.
+
+| Code | Load average | Longest stall, migrating / bystander, ms | Time of the bystander's | Drain, s |
+|---|---|---|---|---|
+| Before | about 13 | 3,370 / 5,724 | the kill | 25.6 |
+| After | 140 to 190 | 179 / 710 | the start of the drain | 93.1 |
+| After | about 130 | 147 / 609 | the start of the drain | 70.2 |
+| After | 29 to 53 | 209 / 821 | the kill | 38.0 |
+
+The two slowest runs wrote back slowly before any fault, so they had less to catch up and are weak evidence.
+
+**Open.** The last run still misses 100 ms at the kill. An untested explanation: writeback records also make a catch-up urgent,
+so a small transfer shares the urgent permits and the device with large ones.
