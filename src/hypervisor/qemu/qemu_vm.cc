@@ -10,6 +10,8 @@ constexpr Duration kFlushInterruptInterval = 20ms;
 constexpr Duration kWriteRetryInterval = 100ms;
 // From the end of the monitor connection to the exit of the process.
 constexpr Duration kExitTimeout = 2s;
+// A migration that is in pre-switchover for this long after an abort has not received migrate-continue.
+constexpr Duration kContinueTimeout = 2s;
 
 bool has_migration_ended(const std::string& status) {
   return status.empty() || status == "completed" || status == "failed" || status == "cancelled";
@@ -150,10 +152,14 @@ Task<Result<std::string>> QemuVm::query_status(std::string command) {
 }
 
 Task<Result<>> QemuVm::wait_for_migration_end() {
+  const TimePoint continue_deadline = get_time() + kContinueTimeout;
   while (true) {
     CO_ASSIGN_OR_RETURN(const std::string status, co_await query_status("query-migrate"));
     if (has_migration_ended(status)) {
       co_return {};
+    }
+    if (status == "pre-switchover" && get_time() > continue_deadline) {
+      std::ignore = co_await monitor_.execute_command("migrate_cancel");
     }
     co_await sleep_for(kStatusPollInterval);
   }
