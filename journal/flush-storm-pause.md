@@ -51,17 +51,41 @@ Scrub reads were also limited to the batch size, without a measurement: 1 MiB oc
 - Shorter scheduler slices gained too little to keep.
 - Merging durable round trips was not needed for 25 ms on loopback, so the protocol is unchanged.
 
-## Open: the cost in drain time
+## The cost in drain time
 
-[The full run](../docs/performance.md) met the pause goal, but took 1.49 times the floor, with the devices about 80% busy
-and dips to a third. The short runs had predicted 1.1 to 1.2. On the loaded machine, the quarter storm took 24.9 s against
-19.0 s before tuning. Two causes are plausible, and they were not separated:
+With changes 1 to 6, the full run met the pause goal but took 1.49 times the floor. On a loaded machine, the quarter storm
+took 24.9 s against 19.0 s before tuning. At load averages of 42 to 84, writeback fell to 62 MiB/s without payload
+forwarding, and to 89 MiB/s without change 6. Temporary timers in `LogWriter` then showed, in the middle of a drain:
 
-- A shard has one batch in flight, and `BatchSizer` takes any latency beyond the sync for transfer time or queueing.
-  Scheduling noise therefore keeps batches at 64 KiB and adds delays. At load averages of 42 to 84, writeback fell to
-  62 MiB/s without forwarding, and to 89 MiB/s without change 6. Estimating the fixed cost of a write is the next step.
-- Payload forwarding arrived between the short runs and the full one. It adds a hop and SHA-256 between a credit and its
-  append.
+- A shard's queue is empty for only 1-3% of the time, so forwarding does not starve the engine. Its CPU cost was not isolated.
+- The bulk delay of change 6 takes 35-38% of a shard's time on an idle machine. Under load it still takes 10-30%, with the
+  device at half its bandwidth or less: scheduling noise counts as queueing. The delay's only bound was 2 ms, which is
+  2.4 times the transfer time of a 64 KiB batch.
+- Wrong guess: noise does not keep batches at 64 KiB. Slow syncs raise the target, whose mean was mostly 100-200 KiB.
 
-The full run's bystander flush p99 of 80 ms and its stall of 207 ms are unexplained too. A writer that saturates its share
-still converges at [twice the floor](cache-convergence.md).
+**Change 7 subtracts the batch's sync latency from the delay**, because the shard transfers nothing during its sync. Noise
+lengthens the sync too, so it now cancels much of the delay that it causes.
+
+The runs had a warm-up of 2 s, a cool-down of 1 s and no audit, on a shared machine. Cells are without / with change 7.
+A concurrent pair is two clusters at once, each with 320 migrating VMs and 80 bystanders, so both see the same noise.
+
+| Pair | Floor, s | Drain, s | Pause p50, ms | Pause p99, ms | Bystander flush p99, ms |
+|---|---|---|---|---|---|
+| Concurrent, load average 93 | 8.0 | 20.9 / 18.0 | 13.9 / 22.0 | 45.3 / 51.1 | 48 / 38 |
+| Concurrent, 70 | 8.0 | 14.4 / 13.2 | 16.2 / 16.4 | 33.8 / 35.9 | 147 / 226 |
+| Concurrent, 57 | 8.0 | 12.9 / 12.1 | 14.1 / 16.5 | 28.8 / 30.8 | 47 / 151 |
+| Consecutive quarter storms, 141 / 136 | 16.1 | 67.3 / 37.1 | 41.0 / 25.1 | 156 / 60.9 | 94 / 30 |
+| The same, 57 / 46 | 16.0 | 31.5 / 25.3 | 15.4 / 14.7 | 131 / 46.5 | 48 / 22 |
+| The same, 35 / 53 | 16.0 | 22.1 / 22.6 | 10.9 / 12.9 | 24.4 / 24.5 | 11 / 13 |
+| The same, started on an idle machine | 16.0 | 21.3 / 20.7 | 9.7 / 9.4 | 17.7 / 16.3 | 27 / 10 |
+
+The concurrent pairs drain 6-14% sooner and pause 2-6 ms longer at p99. Other load dominates the consecutive pairs: without
+change 7, the quarter storm also took 20.2 s (load average 17), 50.2 s (74) and 93.0 s (182, with 24 added busy loops).
+
+### Open
+
+- Change 7 reached 1.3 times the floor only in the idle run (1.29). The full storm and uncapped devices were not measured.
+- Under load, a shard spends about half its time in syncs, and has only one batch in flight.
+- One slow write with a fast sync still causes a delay of up to 2 ms. A bound relative to the transfer time was not tried.
+- The full run's bystander flush p99 of 80 ms and its stall of 207 ms are unexplained. A writer that saturates its share
+  still converges at [twice the floor](cache-convergence.md).
