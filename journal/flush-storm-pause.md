@@ -82,6 +82,9 @@ A concurrent pair is two clusters at once, each with 320 migrating VMs and 80 by
 The concurrent pairs drain 6-14% sooner and pause 2-6 ms longer at p99. Other load dominates the consecutive pairs: without
 change 7, the quarter storm also took 20.2 s (load average 17), 50.2 s (74) and 93.0 s (182, with 24 added busy loops).
 
+**Change 7 is commit `be83c76`, and was reverted.** The pause is the headline, the full storm meets its goal by less than
+1 ms, and the gain on an idle machine is within the noise.
+
 ### Open
 
 - Change 7 reached 1.3 times the floor only in the idle run (1.29). The full storm and uncapped devices were not measured.

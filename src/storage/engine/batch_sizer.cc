@@ -8,8 +8,6 @@ namespace {
 constexpr Duration kTargetTransferTime = 1ms;
 constexpr double kMaxStepFactor = 1.125;
 constexpr double kMinimumGrowthFactor = 1.0001;
-constexpr int kBulkDelayFactor = 2;
-constexpr Duration kMaxBulkDelay = 2ms;
 
 }  // namespace
 
@@ -17,15 +15,12 @@ void BatchSizer::record_batch(uint64_t batch_size, Duration latency, Duration sy
   const Duration step = std::max<Duration>(sync_latency_ / 16, 10us);
   sync_latency_ = sync_latency_ == 0s ? sync_latency
                                       : std::clamp(sync_latency, sync_latency_ - step, sync_latency_ + step);
-  bulk_delay_ = 0s;
+  queue_delay_ = 0s;
   if (batch_size >= target_size_ / 2) {
     const double seconds_per_byte = to_seconds(std::max<Duration>(latency - sync_latency, 1us)) / batch_size;
     min_seconds_per_byte_ = std::min(seconds_per_byte, min_seconds_per_byte_ * kMinimumGrowthFactor);
-    const auto queue_delay =
+    queue_delay_ =
         std::chrono::duration_cast<Duration>(1s * (seconds_per_byte - min_seconds_per_byte_) * batch_size);
-    // The shard transfers nothing during its sync, so sync_latency counts toward the delay.
-    bulk_delay_ =
-        std::max<Duration>(std::min(kBulkDelayFactor * queue_delay, kMaxBulkDelay) - sync_latency, 0s);
 
     const double transfer_seconds = to_seconds(std::max<Duration>(latency - sync_latency_, 1us));
     const double ideal_size =

@@ -15,8 +15,8 @@ inline constexpr uint64_t kMaxBatchTargetSize = 4 * kMiB;
 class BatchSizer {
  public:
   uint64_t get_target_size() const { return target_size_; }
-  // The delay after the latest batch that lets the device's queue drain. 0 for a small batch.
-  Duration get_bulk_delay() const { return bulk_delay_; }
+  // How long the latest batch waited in the device, behind other shards or reads. 0 for a small batch.
+  Duration get_queue_delay() const { return queue_delay_; }
   // `latency` covers the write and the sync.
   void record_batch(uint64_t batch_size, Duration latency, Duration sync_latency);
 
@@ -26,7 +26,7 @@ class BatchSizer {
   Duration sync_latency_{};
   // A slowly rising minimum: the cost of a write that does not queue.
   double min_seconds_per_byte_ = 1;
-  Duration bulk_delay_{};
+  Duration queue_delay_{};
 };
 
 }  // namespace handoff::engine

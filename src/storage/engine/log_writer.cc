@@ -14,6 +14,8 @@ constexpr uint64_t kMaxFramingSize = 6;
 // For this long after an urgent commit, a batch that queued in the device delays the next bulk batch. That
 // keeps the device's queue, which has no priorities, almost empty.
 constexpr Duration kUrgentPeriod = 200ms;
+constexpr int kBulkDelayFactor = 2;
+constexpr Duration kMaxBulkDelay = 2ms;
 
 bool is_bulk(const QueuedWrite& write) { return write.traffic_class > wire::TRAFFIC_CLASS_GUEST; }
 
@@ -72,7 +74,8 @@ Task<Result<>> LogWriter::write_batches() {
     CO_RETURN_IF_ERROR(context_.status);
     CO_RETURN_IF_ERROR(co_await write_batch(collect_batch()));
     if (const TimePoint now = get_time(); now - kUrgentPeriod < context_.options.urgent_time->load()) {
-      bulk_resume_time = std::max(bulk_resume_time, now + sizer_.get_bulk_delay());
+      const Duration delay = std::min<Duration>(kBulkDelayFactor * sizer_.get_queue_delay(), kMaxBulkDelay);
+      bulk_resume_time = std::max(bulk_resume_time, now + delay);
     }
   }
 }
