@@ -31,6 +31,7 @@ None was a wrong read, a lost flushed write or a VM that ran twice. A seed repro
 | 9 | A failed `StartVm` marked a running VM as stopped, and the reconciler then killed it. | The directed test for bug 8 | A failed start keeps the previous intent. |
 | 10 | A delayed request created a learner after its removal, and the empty replica outlived its log. | 1 of 500 seeds | A log's deletion covers its former learners. |
 | 11 | The loss of one server left a log unavailable forever if another had missed the log's creation: the repair needed a quorum before it would create the missing replica. | 1 of 3,500 seeds; `SurvivesTheLossOfAServerAfterAnotherMissedTheCreationOfTheLogs` | Without a quorum, create missing replicas first. That is as safe as a late delivery of the original creation. |
+| 12 | A failed `StartVm` cancelled the pending automatic restart of a crashed guest. The fix of bug 9 had covered only attached VMs. | 1 of 4,800 seeds; `FailedStartKeepsAPendingAutomaticRestart` | Only the creation of a VM has no previous intent. |
 
 ## What made the search sensitive
 

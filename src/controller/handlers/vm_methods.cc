@@ -60,9 +60,7 @@ Task<Result<std::shared_ptr<Group>>> create_vm_group(Term& term, stored::Group r
 
 // After a failure a stopped VM stays stopped, unless a host may have started it. The reconciler continues
 // with any other VM.
-Task<Result<>> start_locked_vm(Term& term, Group& group, std::string host_name) {
-  const bool was_started =
-      group.record.should_run() && (is_attached(group.record) || group.record.is_abandoned());
+Task<Result<>> start_locked_vm(Term& term, Group& group, std::string host_name, bool was_started) {
   group.record.set_should_run(true);
   group.record.set_needs_restart(false);
   if (!host_name.empty()) {
@@ -102,7 +100,7 @@ Task<Result<v1::Vm>> create_vm(Term& term, const v1::CreateVmRequest& request) {
   CO_ASSIGN_OR_RETURN(const GroupLock group,
                       co_await term.groups.lock_group(co_await create_vm_group(term, std::move(record))));
   if (!request.is_stopped()) {
-    Result<> start = co_await start_locked_vm(term, *group, request.host());
+    Result<> start = co_await start_locked_vm(term, *group, request.host(), /*was_started=*/false);
     if (!start && (is_attached(group->record) || !co_await delete_stopped_vm(term, *group))) {
       start.error().message += fmt::format("; vm {} was created nevertheless", group->get_name());
     }
@@ -136,7 +134,7 @@ Task<Result<v1::Vm>> start_vm(Term& term, const v1::StartVmRequest& request) {
   }
   const auto current_host = term.inventory.find_host(get_attached_host(group->record));
   if (!current_host || (*current_host)->is_timed_out) {
-    CO_RETURN_IF_ERROR(co_await start_locked_vm(term, *group, request.host()));
+    CO_RETURN_IF_ERROR(co_await start_locked_vm(term, *group, request.host(), group->record.should_run()));
   } else if (request.host().empty() || request.host() == (*current_host)->get_name()) {
     group->record.set_should_run(true);
     term.inventory.save_group(*group);

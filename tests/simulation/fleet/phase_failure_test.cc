@@ -294,6 +294,18 @@ TEST_F(HandoffTest, RepeatedStartFindsAnOwnerThatTheControllerDidNotRecord) {
   EXPECT_EQ(vm.get_boot_count(), 2);
 }
 
+TEST_F(HandoffTest, FailedStartKeepsAPendingAutomaticRestart) {
+  restarts = VmRestarts::kAllowed;
+  for (const SimulatedHost& host : hosts) {
+    ASSERT_OK(run(call_with_name("CordonHost", host.get_name())));
+  }
+  vm.guests.front()->exit();
+  simulation.run_for(5s);
+
+  EXPECT_FALSE(run(call_with_name("StartVm", vm.name)));
+  EXPECT_EQ(get_value(run(call_with_name<v1::Vm>("GetVm", vm.name))).state(), v1::VM_STATE_STARTING);
+}
+
 TEST_F(HandoffTest, ReplayedHandoffAndWritesChangeNothingAfterAStorageRestart) {
   std::vector<Node*> peers = storage.get_nodes();
   peers.push_back(&destination.get_node());
