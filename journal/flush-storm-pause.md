@@ -82,7 +82,7 @@ A concurrent pair is two clusters at once, each with 320 migrating VMs and 80 by
 The concurrent pairs drain 6-14% sooner and pause 2-6 ms longer at p99. Other load dominates the consecutive pairs: without
 change 7, the quarter storm also took 20.2 s (load average 17), 50.2 s (74) and 93.0 s (182, with 24 added busy loops).
 
-**Change 7 is commit `be83c76`, and was reverted.** The pause is the headline, the full storm meets its goal by less than
+**Change 7 is commit `be83c76`, and was reverted.** The pause is the headline, the full storm at `e4bbf59` met its goal by less than
 1 ms, and the gain on an idle machine is within the noise.
 
 ### Open
@@ -92,3 +92,24 @@ change 7, the quarter storm also took 20.2 s (load average 17), 50.2 s (74) and 
 - One slow write with a fast sync still causes a delay of up to 2 ms. A bound relative to the transfer time was not tried.
 - The full run's bystander flush p99 of 80 ms and its stall of 207 ms are unexplained. A writer that saturates its share
   still converges at [twice the floor](cache-convergence.md).
+
+## The full run at e4bbf59
+
+This is "the full run" above: one run on an idle machine with 32 cores.
+
+| Measure | Goal | Measured | |
+|---|---|---|---|
+| Guest pause p50 / p99 / max | p99 25 ms, max 100 ms | 12.6 / 24.1 / 53.2 ms | met, narrowly |
+| Release, acquire, commit at p50 | | 3.2, 3.9, 5.4 ms | |
+| Drain time | 1.3 x the floor | 96.7 s, 1.49 x | **missed** |
+| VMs left behind; attempts per VM | 0; 1.05 | 0; 1.00 | met |
+| Migrating guests' completed load | 80% | 100% | met |
+| Their longest I/O stall | 100 ms | 207 ms | **missed** |
+| Bystander read p99 | 2 x | 1.4 to 2.5 ms, 1.8 x | met |
+| Bystander flush p99 | 2 x | 6.3 to 80 ms, 12.7 x | **missed** |
+| Base blocks evicted | 0 | 0 | met |
+| Storage read load | 1.2 x | 0.14 x | met |
+| Hit ratio after resume | 95% of before | 102% | met |
+
+[The run at `2a4737b`](../docs/performance.md#the-flush-storm), without change 7, had a pause p99 of 33.8 ms and drained in 109.2 s.
+Its virtual CPUs waited 245 s for the host, against 3,575 s of CPU time. The cause of the difference was not isolated.
