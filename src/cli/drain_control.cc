@@ -74,8 +74,9 @@ Parameters make_drain_parameters() {
        {"--to", kNameType, "Move VMs only to these hosts", Arity::kZeroOrMore},
        {"--prefer", kNameType, "Move VMs to these hosts while they have capacity", Arity::kZeroOrMore},
        {"--timeout", kDurationType, "Cancel the remaining migrations after this time (default: none)"},
-       {"--max-per-source", limit_type, "Concurrent migrations from one host (default: 8)"},
-       {"--max-per-destination", limit_type, "Concurrent migrations to one host (default: 8)"},
+       {"--max-per-source", limit_type, "Concurrent migrations from one host (default: 8 with data to send)"},
+       {"--max-per-destination", limit_type,
+        "Concurrent migrations to one host (default: 8 with data to send)"},
        {"--max-attempts", limit_type, "Attempts before a VM is left behind (default: 8)"}},
       make_migration_parameters("Bandwidth limit of each source host (default: none)"));
 }

@@ -5,7 +5,6 @@
 namespace handoff::controller {
 namespace {
 
-constexpr uint32_t kDefaultConcurrency = 8;
 constexpr uint32_t kDefaultMaxAttempts = 8;
 constexpr uint32_t kMaxCount = 10'000;
 constexpr Duration kMaxTimeout = 30 * 24h;
@@ -43,12 +42,13 @@ Result<v1::DrainRequest> resolve_request(const Inventory& inventory, v1::DrainRe
     return make_error(ErrorCode::kInvalidArgument, "the drain names no host, and its selector matches none");
   }
   request.mutable_hosts()->Assign(names.begin(), names.end());
-  const auto apply_default = [](uint32_t value, uint32_t default_value) {
-    return value == 0 ? default_value : value;
-  };
-  request.set_max_per_source(apply_default(request.max_per_source(), kDefaultConcurrency));
-  request.set_max_per_destination(apply_default(request.max_per_destination(), kDefaultConcurrency));
-  request.set_max_attempts(apply_default(request.max_attempts(), kDefaultMaxAttempts));
+  // A bandwidth limit is divided among a fixed number of migrations.
+  if (request.max_per_source() == 0 && request.max_bytes_per_second() != 0) {
+    request.set_max_per_source(kDefaultMigrationLimit.max_busy);
+  }
+  if (request.max_attempts() == 0) {
+    request.set_max_attempts(kDefaultMaxAttempts);
+  }
   RETURN_IF_ERROR(check_message_size(request, kMiB));
   return request;
 }

@@ -71,7 +71,7 @@ PlacementPolicy make_placement_policy(const v1::DrainRequest& request) {
   const auto to_set = [](const auto& names) { return std::set<std::string>(names.begin(), names.end()); };
   return {.allowed_hosts = to_set(request.allowed_destinations()),
           .preferred_hosts = to_set(request.preferred_destinations()),
-          .max_incoming_migration_count = request.max_per_destination()};
+          .incoming_limit = make_migration_limit(request.max_per_destination())};
 }
 
 void add_blocker(v1::DrainHost& host, const std::string& kind, const std::string& name,
@@ -163,7 +163,8 @@ Task<v1::DrainPlan> plan_drain(const Inventory& inventory, const v1::DrainReques
                                Duration migration_duration) {
   PlacementPolicy policy = make_placement_policy(request);
   policy.excluded_hosts.insert(request.hosts().begin(), request.hosts().end());
-  policy.max_incoming_migration_count = 0;
+  const uint32_t destination_slot_count = std::exchange(policy.incoming_limit, {}).max_busy;
+  const uint32_t source_slot_count = make_migration_limit(request.max_per_source()).max_busy;
   v1::DrainPlan plan;
   plan.set_is_feasible(true);
   describe_destinations(inventory, policy, plan);
@@ -188,11 +189,10 @@ Task<v1::DrainPlan> plan_drain(const Inventory& inventory, const v1::DrainReques
     plan.set_is_feasible(plan.is_feasible() && status.blockers().empty());
     plan.set_required_memory_bytes(plan.required_memory_bytes() + source.load.memory_bytes);
     plan.set_dirty_bytes(plan.dirty_bytes() + status.dirty_bytes());
-    const int64_t round_count =
-        align_up(source.load.vm_count, request.max_per_source()) / request.max_per_source();
+    const int64_t round_count = align_up(source.load.vm_count, source_slot_count) / source_slot_count;
     duration = std::max(duration, round_count * migration_duration);
   }
-  if (const int64_t slot_count = int64_t{plan.destination_host_count()} * request.max_per_destination()) {
+  if (const int64_t slot_count = int64_t{plan.destination_host_count()} * destination_slot_count) {
     duration = std::max(duration, plan.moves_size() * migration_duration / slot_count);
   }
   plan.set_estimated_duration_ns(duration.count());

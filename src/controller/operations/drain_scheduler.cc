@@ -81,7 +81,9 @@ void DrainScheduler::activate_drain(const std::shared_ptr<Drain>& drain) {
   }
   for (const auto& [name, host] : drain->hosts) {
     if (!host.status().is_finished()) {
-      active.hosts.try_emplace(name, context_, host_client_, migrations_, *drain, active.policy, name);
+      const double start_phase = static_cast<double>(active.hosts.size()) / drain->hosts.size();
+      active.hosts.try_emplace(name, context_, host_client_, migrations_, *drain, active.policy, name,
+                               start_phase);
     }
   }
   inventory_.placement_changed.notify_all();
@@ -166,7 +168,7 @@ Task<> DrainScheduler::schedule_forever() {
 void DrainScheduler::start_migrations(TimePoint& wake_time) {
   std::multimap<std::pair<size_t, int64_t>, HostDrain*> candidates;
   const auto add_candidate = [&](HostDrain& host) {
-    if (host.has_free_slot()) {
+    if (host.has_free_slot(wake_time)) {
       candidates.emplace(host.get_scheduling_rank(), &host);
     }
   };

@@ -7,6 +7,8 @@
 namespace handoff::controller {
 namespace {
 
+// journal/drain-scheduling.md has the measurements.
+constexpr Duration kWindowGrowthInterval = 50ms;
 constexpr Duration kInitialBackoff = 250ms;
 constexpr uint32_t kMaxBackoffDoublingCount = 5;
 constexpr Duration kCapacityRetryInterval = 1s;
@@ -34,7 +36,8 @@ void count_outcome(v1::MigrationCounts& counts, wire::MigrationOutcome outcome) 
 }  // namespace
 
 HostDrain::HostDrain(const Context& context, HostClient& host_client, MigrationManager& migrations,
-                     Drain& drain, const PlacementPolicy& policy, const std::string& host_name)
+                     Drain& drain, const PlacementPolicy& policy, const std::string& host_name,
+                     double start_phase)
     : context_(context),
       host_client_(host_client),
       migrations_(migrations),
@@ -42,8 +45,22 @@ HostDrain::HostDrain(const Context& context, HostClient& host_client, MigrationM
       request_(drain.record.request()),
       policy_(policy),
       record_(drain.hosts.at(host_name)),
-      host_(context.inventory.hosts.at(host_name)) {
+      host_(context.inventory.hosts.at(host_name)),
+      window_size_(request_.max_per_source()),
+      next_growth_time_(get_time() +
+                        std::chrono::duration_cast<Duration>(start_phase * kWindowGrowthInterval)) {
   record_.mutable_status()->set_active_migration_count(0);
+}
+
+bool HostDrain::has_free_slot(TimePoint& wake_time) const {
+  if (make_migration_limit(request_.max_per_source()).is_reached(host_->outgoing_migrations)) {
+    return false;
+  }
+  if (migration_ids_.size() < window_size_ || get_time() >= next_growth_time_) {
+    return true;
+  }
+  wake_time = std::min(wake_time, next_growth_time_);
+  return false;
 }
 
 bool HostDrain::is_movable(const Group& group) const {
@@ -111,6 +128,10 @@ void HostDrain::track_migration(const v1::Migration& migration) {
   attempts.is_left_behind = attempts.count >= request_.max_attempts() || migration.is_cancel_requested();
   if (is_pending(migration)) {
     migration_ids_.insert(migration.id());
+    if (migration_ids_.size() > window_size_) {
+      window_size_ = migration_ids_.size();
+      next_growth_time_ = get_time() + kWindowGrowthInterval;
+    }
   } else {
     migration_ids_.erase(migration.id());
     ++attempts.failure_counts[migration.destination_host()];

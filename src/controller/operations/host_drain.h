@@ -10,9 +10,9 @@ class HostDrain {
  public:
   enum class StartResult { kStarted, kNothingToStart, kDestinationsBusy };
 
-  // `drain` and `policy` must outlive this object.
+  // `drain` and `policy` must outlive this object. start_phase, in [0, 1), staggers the hosts of a drain.
   HostDrain(const Context& context, HostClient& host_client, MigrationManager& migrations, Drain& drain,
-            const PlacementPolicy& policy, const std::string& host_name);
+            const PlacementPolicy& policy, const std::string& host_name, double start_phase);
 
   // Lowers wake_time to the end of a backoff that delays a VM.
   StartResult start_next_migration(TimePoint& wake_time);
@@ -27,7 +27,8 @@ class HostDrain {
   void add_waiting_vms(v1::DrainHost& status) const;
   uint64_t get_drain_id() const { return drain_.id(); }
   bool is_finished() const { return record_.status().is_finished(); }
-  bool has_free_slot() const { return migration_ids_.size() < request_.max_per_source(); }
+  // Lowers wake_time to the time at which the window may grow, if only the window prevents a start.
+  bool has_free_slot(TimePoint& wake_time) const;
   // The host with the lowest value gets the next free destination: fewest migrations, then most VMs left.
   std::pair<size_t, int64_t> get_scheduling_rank() const {
     return {migration_ids_.size(), -host_->load.vm_count};
@@ -61,6 +62,10 @@ class HostDrain {
   // The key is the VM's name.
   std::map<std::string, VmAttempts> attempts_;
   std::set<uint64_t> migration_ids_;
+  // The highest concurrency so far. It grows by one at a time, so that neither the starts nor the pauses of a
+  // wave coincide. An explicit max_per_source is its initial value.
+  size_t window_size_;
+  TimePoint next_growth_time_;
   TimePoint last_activity_time_ = get_time();
   TaskScope confirmation_;
 };

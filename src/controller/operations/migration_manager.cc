@@ -1,6 +1,7 @@
 #include "controller/operations/migration_manager.h"
 
 #include "common/log.h"
+#include "common/units.h"
 #include "controller/state/group_record.h"
 #include "controller/state/host_placement.h"
 #include "controller/state/layouts.h"
@@ -11,6 +12,9 @@ namespace {
 
 // The source answers at once when there is an outcome, so this delays only the progress figures.
 constexpr Duration kProgressInterval = 500ms;
+// A drain uses the slot of a migration that has become idle, so one that may do so is polled sooner.
+constexpr Duration kMinProgressInterval = 20ms;
+constexpr uint64_t kMaxIdleDirtyBytes = 256 * kKiB;
 constexpr Duration kRetryInterval = 200ms;
 constexpr Duration kDestinationBackoff = 5s;
 // For a source that reports but does not answer.
@@ -97,7 +101,8 @@ Result<std::shared_ptr<v1::Migration>> MigrationManager::start_migration(
 
 void MigrationManager::activate_migration(std::shared_ptr<Group> group,
                                           std::optional<wire::MigrationOptions> start_options) {
-  ++inventory_.hosts.at(group->migration->destination_host())->incoming_migration_count;
+  ++inventory_.hosts.at(group->migration->source_host())->outgoing_migrations.total;
+  ++inventory_.hosts.at(group->migration->destination_host())->incoming_migrations.total;
   ++statistics_.active_count;
   ActiveMigration& active = active_migrations_[group->migration->id()];
   if (group->migration->is_cancel_requested()) {
@@ -206,11 +211,21 @@ Task<wire::MigrationStatus> MigrationManager::poll_source(const Group& group,
                                                           Result<wire::MigrationStatus> status) {
   v1::Migration& migration = *group.migration;
   const Host& source = *inventory_.hosts.at(migration.source_host());
-  TimePoint deadline = get_time() + kSourceTimeout;
+  const TimePoint start_time = get_time();
+  TimePoint deadline = start_time + kSourceTimeout;
   bool is_start_prevented = false;
   while (!status || status->outcome() == wire::MIGRATION_OUTCOME_PENDING) {
+    Duration wait_duration = kProgressInterval;
     if (status) {
       deadline = get_time() + kSourceTimeout;
+      if (group.demand.memory_bytes == 0) {
+        const bool is_idle =
+            status->phase() == wire::MIGRATION_PHASE_CONVERGE && status->dirty_bytes() <= kMaxIdleDirtyBytes;
+        set_idle(migration, is_idle);
+        if (!is_idle) {
+          wait_duration = std::clamp((get_time() - start_time) / 2, kMinProgressInterval, kProgressInterval);
+        }
+      }
       record_progress(migration, std::move(*status));
     } else if (const bool is_unknown = status.error().code == ErrorCode::kNotFound;
                (is_unknown && is_start_prevented) || source.is_timed_out || get_time() >= deadline) {
@@ -220,9 +235,18 @@ Task<wire::MigrationStatus> MigrationManager::poll_source(const Group& group,
     } else {
       co_await sleep_for(kRetryInterval);
     }
-    status = co_await fetch_progress(group, kProgressInterval, kHostCallTimeout);
+    status = co_await fetch_progress(group, wait_duration, kHostCallTimeout);
   }
   co_return std::move(*status);
+}
+
+void MigrationManager::set_idle(const v1::Migration& migration, bool is_idle) {
+  if (std::exchange(active_migrations_.at(migration.id()).is_idle, is_idle) != is_idle) {
+    const int change = is_idle ? 1 : -1;
+    inventory_.hosts.at(migration.source_host())->outgoing_migrations.idle += change;
+    inventory_.hosts.at(migration.destination_host())->incoming_migrations.idle += change;
+    inventory_.placement_changed.notify_all();
+  }
 }
 
 // Also corrects a FAILED outcome if one of the two hosts turns out to own the group.
@@ -257,7 +281,9 @@ Task<> MigrationManager::record_ownership(Group& group, wire::MigrationStatus& s
 void MigrationManager::finish_migration(Group& group, wire::MigrationStatus status) {
   const std::shared_ptr<v1::Migration> migration = std::exchange(group.migration, nullptr);
   Host& destination = *inventory_.hosts.at(migration->destination_host());
-  --destination.incoming_migration_count;
+  set_idle(*migration, false);
+  --inventory_.hosts.at(migration->source_host())->outgoing_migrations.total;
+  --destination.incoming_migrations.total;
   inventory_.index_group(group);
   active_migrations_.erase(migration->id());
 

@@ -41,6 +41,7 @@ class MigrationManager {
     std::shared_ptr<Group> group;
     Future<bool> cancel_requested;
     Future<bool> ended;
+    bool is_idle = false;
   };
 
   void activate_migration(std::shared_ptr<Group> group, std::optional<wire::MigrationOptions> start_options);
@@ -50,6 +51,7 @@ class MigrationManager {
                                                      Duration timeout);
   Task<Result<wire::Empty>> send_cancellation(const Group& group);
   Task<wire::MigrationStatus> poll_source(const Group& group, Result<wire::MigrationStatus> status);
+  void set_idle(const v1::Migration& migration, bool is_idle);
   Task<> record_ownership(Group& group, wire::MigrationStatus& status);
   void finish_migration(Group& group, wire::MigrationStatus status);
 

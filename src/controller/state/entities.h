@@ -8,6 +8,7 @@
 
 #include "api/node.pb.h"
 #include "api/rollout.pb.h"
+#include "controller/state/migration_limit.h"
 #include "controller/state/records.pb.h"
 #include "io/sync.h"
 
@@ -45,7 +46,8 @@ struct Host {
   HostLoad load;
   // Of the last report that agreed with the records, unless one of those groups has changed since.
   std::optional<size_t> matching_report_hash;
-  uint32_t incoming_migration_count = 0;
+  MigrationCount incoming_migrations;
+  MigrationCount outgoing_migrations;
   // The host recently failed to prepare a migration. It would otherwise stay the emptiest, and attract every
   // VM.
   TimePoint backoff_end_time = TimePoint::min();

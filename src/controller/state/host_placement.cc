@@ -88,11 +88,11 @@ Result<std::shared_ptr<Host>> select_host(const HostMap& hosts, const Demand& de
       continue;
     }
     ++candidate_count;
-    const uint32_t limit = policy.max_incoming_migration_count;
     const auto failures = failure_counts.find(name);
     const HostRank rank{failures == failure_counts.end() ? 0 : failures->second, now < host->backoff_end_time,
                         !policy.preferred_hosts.contains(name),
-                        limit != 0 && host->incoming_migration_count >= limit, compute_score(*host, demand)};
+                        policy.incoming_limit.is_reached(host->incoming_migrations),
+                        compute_score(*host, demand)};
     if (has_capacity(*host, demand) && (!best_host || rank < best_rank)) {
       best_host = host;
       best_rank = rank;
@@ -105,8 +105,8 @@ Result<std::shared_ptr<Host>> select_host(const HostMap& hosts, const Demand& de
                       format_size(demand.memory_bytes), candidate_count, hosts.size());
   }
   if (best_rank.is_at_migration_limit) {
-    return make_error(ErrorCode::kLimitExceeded, "every destination host has {} incoming migrations",
-                      policy.max_incoming_migration_count);
+    return make_error(ErrorCode::kLimitExceeded,
+                      "every destination host is at its limit of incoming migrations");
   }
   return best_host;
 }

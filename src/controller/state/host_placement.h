@@ -10,8 +10,7 @@ struct PlacementPolicy {
   std::set<std::string> allowed_hosts;
   std::set<std::string> preferred_hosts;
   std::set<std::string> excluded_hosts;
-  // 0 means no limit.
-  uint32_t max_incoming_migration_count = 0;
+  MigrationLimit incoming_limit;
 
   // Whether the host is up, not cordoned, and permitted by this policy.
   bool accepts_host(const Host& host) const;
@@ -22,7 +21,7 @@ Result<> check_destination(const Host& host, const Demand& demand);
 
 // Returns the least loaded host with capacity; one that already has the base images counts as less loaded.
 // Before the load, it compares failure_counts (by host name), the hosts' backoff, and preferred_hosts.
-// Fails with kLimitExceeded if the best hosts are all at max_incoming_migration_count, and with
+// Fails with kLimitExceeded if the best hosts are all at incoming_limit, and with
 // kFailedPrecondition if no host has capacity. It takes time proportional to the number of hosts.
 Result<std::shared_ptr<Host>> select_host(const HostMap& hosts, const Demand& demand,
                                           const PlacementPolicy& policy = {},

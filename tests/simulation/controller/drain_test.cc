@@ -89,6 +89,61 @@ TEST_F(DrainTest, SharesScarceDestinationSlotsBetweenSources) {
   EXPECT_THAT(list_vm_counts(), testing::ElementsAre(0, 0, 0, 0, 12));
 }
 
+TEST_F(DrainTest, StaggersTheStartsOfAWave) {
+  create_vms("host-0", 6);
+  create_vms("host-1", 6);
+  guests.precopy_duration = 1s;
+  ASSERT_EQ(run_drain("hosts: ['host-0', 'host-1']").state(), v1::DRAIN_STATE_COMPLETED);
+  const auto migrations = call<v1::MigrationList>("ListMigrations").migrations();
+  ASSERT_EQ(migrations.size(), 12);
+  for (int index = 1; index < migrations.size(); ++index) {
+    EXPECT_NEAR(std::abs(migrations[index].start_time_ns() - migrations[index - 1].start_time_ns()), 25e6,
+                1e6);
+  }
+}
+
+class DrainConcurrencyTest : public ControllerTest {
+ protected:
+  DrainConcurrencyTest() : ControllerTest({.host_count = 3}) { guests.precopy_duration = 1min; }
+
+  uint32_t count_concurrent_migrations(uint64_t memory_bytes, const std::string& request_text) {
+    for (int index = 0; index < 80; ++index) {
+      call("CreateDisk", fmt::format("name: 'vm-{}' size: 4096", index));
+      call("CreateVm",
+           fmt::format(
+               "spec {{ name: 'vm-{0}' memory_bytes: {1} workload {{}} }} disks: 'vm-{0}' host: 'host-{2}'",
+               index, memory_bytes, index % 2));
+    }
+    call("StartDrain", request_text);
+    simulation.run_for(5s);
+    return call<v1::Drain>("GetDrain", "id: 1").migrations().active();
+  }
+};
+
+TEST_F(DrainConcurrencyTest, SourceSendsTheRamOfEightVms) {
+  EXPECT_EQ(count_concurrent_migrations(kGiB, "hosts: 'host-0'"), 8);
+}
+
+TEST_F(DrainConcurrencyTest, DestinationReceivesTheRamOfEightVms) {
+  EXPECT_EQ(count_concurrent_migrations(kGiB, "hosts: ['host-0', 'host-1']"), 8);
+}
+
+TEST_F(DrainConcurrencyTest, IdleMigrationsCountOnlyTowardsTheSourceTotal) {
+  EXPECT_EQ(count_concurrent_migrations(0, "hosts: 'host-0'"), 32);
+}
+
+TEST_F(DrainConcurrencyTest, IdleMigrationsCountOnlyTowardsTheDestinationTotal) {
+  EXPECT_EQ(count_concurrent_migrations(0, "hosts: ['host-0', 'host-1']"), 32);
+}
+
+TEST_F(DrainConcurrencyTest, ExplicitLimitCountsIdleMigrations) {
+  EXPECT_EQ(count_concurrent_migrations(0, "hosts: 'host-0' max_per_source: 10"), 10);
+}
+
+TEST_F(DrainConcurrencyTest, BandwidthLimitFixesTheConcurrency) {
+  EXPECT_EQ(count_concurrent_migrations(0, "hosts: 'host-0' max_bytes_per_second: 1000000"), 8);
+}
+
 TEST_F(DrainTest, FillsPreferredDestinationsFirstAndSkipsCordonedAndDownHosts) {
   create_vms("host-0", 12);
   create_vms("host-4", 2);
@@ -110,7 +165,7 @@ TEST_F(DrainTest, PrefersAHostThatHasTheBaseImage) {
 TEST_F(DrainTest, RetriesOnAnotherDestination) {
   create_vms("host-0", 8);
   guests.broken_host = "host-1";
-  const v1::Drain drain = run_drain("hosts: 'host-0'");
+  const v1::Drain drain = run_drain("hosts: 'host-0' max_per_source: 8");
   EXPECT_EQ(drain.state(), v1::DRAIN_STATE_COMPLETED);
   EXPECT_EQ(drain.migrations().aborted() + drain.migrations().refused(), 2);
 }
@@ -160,7 +215,7 @@ TEST_F(DrainTest, FrozenHostDelaysNoOtherAndIsNotSafeToReboot) {
   create_vms("host-0", 8);
   create_vms("host-1", 8);
   hosts[0].get_node().freeze();
-  const v1::Drain drain = run_drain("hosts: ['host-0', 'host-1']");
+  const v1::Drain drain = run_drain("hosts: ['host-0', 'host-1'] max_per_source: 8");
   EXPECT_EQ(drain.state(), v1::DRAIN_STATE_INCOMPLETE);
   EXPECT_FALSE(drain.hosts(0).is_safe_to_reboot());
   EXPECT_TRUE(drain.hosts(1).is_safe_to_reboot());
