@@ -3,6 +3,7 @@
 #include <openssl/ssl.h>
 
 #include "security/openssl_support.h"
+#include "security/tls_handshake.h"
 
 namespace handoff::security {
 namespace {
@@ -43,8 +44,9 @@ Result<TlsContext> TlsContext::load(const TlsFiles& files) {
   // Without session resumption, every connection verifies both certificates.
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context, 0);
-  // Idle connections hold no record buffers, and the CA certificate, which the peer has, is not sent.
-  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  // The CA certificate, which the peer has, is not sent.
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_keylog_callback(context, TlsHandshake::store_secret);
   RETURN_IF_ERROR(load_files(context, files));
   return TlsContext(std::move(owner));
 }

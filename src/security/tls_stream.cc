@@ -4,48 +4,34 @@
 
 #include "common/sizes.h"
 #include "security/peer_identity.h"
-#include "security/tls_session.h"
+#include "security/tls_handshake.h"
+#include "security/tls_records.h"
 
 namespace handoff::security {
 namespace {
 
 // A larger write is split, so that encryption overlaps with transmission and does not stall the shard.
 constexpr size_t kMaxBatchSize = 256 * kKiB;
-// The receive buffer starts small and doubles whenever a read fills it, up to kMaxBatchSize.
-constexpr size_t kInitialReceiveBufferSize = 4 * kKiB;
+constexpr size_t kHandshakeReadSize = 4 * kKiB;
 
 // Shared with pending operations, which may outlive the Stream.
 struct Connection {
-  Connection(const TlsContext& context, TlsSide side, std::unique_ptr<Stream> stream)
-      : session(context, side), transport(std::move(stream)) {}
-
-  TlsSession session;
   std::unique_ptr<Stream> transport;
-  Buffer receive_buffer = Buffer::allocate(kInitialReceiveBufferSize);
+  RecordEncoder encoder;
+  RecordDecoder decoder;
   bool is_closed = false;
 };
 
-Task<Result<>> receive_ciphertext(Connection& connection) {
-  Buffer& buffer = connection.receive_buffer;
-  CO_ASSIGN_OR_RETURN(const size_t size, co_await connection.transport->read_some(buffer));
-  connection.session.set_input(buffer.slice(0, size));
-  if (size == buffer.size() && size < kMaxBatchSize) {
-    buffer = Buffer::allocate(2 * size);
-  }
-  co_return {};
-}
-
-Task<Result<>> send_ciphertext(Connection& connection) {
-  return connection.transport->write_all({connection.session.take_output()});
-}
-
 Task<Result<size_t>> read_plaintext(std::shared_ptr<Connection> connection, Buffer destination) {
+  RecordDecoder& decoder = connection->decoder;
   while (!connection->is_closed) {
-    CO_ASSIGN_OR_RETURN(const size_t size, connection->session.decrypt(destination.as_span()));
+    CO_ASSIGN_OR_RETURN(const size_t size, decoder.decode_records(destination.as_span()));
     if (size > 0) {
       co_return size;
     }
-    CO_RETURN_IF_ERROR(co_await receive_ciphertext(*connection));
+    CO_ASSIGN_OR_RETURN(const size_t received_size,
+                        co_await connection->transport->read_some(decoder.prepare_input()));
+    decoder.commit_input(received_size);
   }
   co_return make_error(ErrorCode::kUnavailable, "TLS connection closed locally");
 }
@@ -62,8 +48,8 @@ Task<Result<>> write_plaintext(std::shared_ptr<Connection> connection, BufferLis
       bytes = bytes.subspan(size);
       batch_size += size;
       if (batch_size == std::min(remaining_size, kMaxBatchSize)) {
-        CO_RETURN_IF_ERROR(connection->session.encrypt(batch));
-        CO_RETURN_IF_ERROR(co_await send_ciphertext(*connection));
+        CO_RETURN_IF_ERROR(
+            co_await connection->transport->write_all({connection->encoder.encode_records(batch)}));
         remaining_size -= std::exchange(batch_size, 0);
         batch.clear();
       }
@@ -101,21 +87,28 @@ class TlsStream final : public Stream {
 Task<Result<std::unique_ptr<Stream>>> perform_handshake(TlsContext context, TlsSide side,
                                                         std::unique_ptr<Stream> transport,
                                                         StepRunner run_step) {
-  auto connection = std::make_shared<Connection>(context, side, std::move(transport));
-  const auto progress = std::make_shared<Result<bool>>(false);
-  while (true) {
-    co_await run_step([connection, progress] { *progress = connection->session.advance_handshake(); });
-    // After a failure the output is the alert that tells the peer the reason.
-    Result<> sent = co_await send_ciphertext(*connection);
-    CO_ASSIGN_OR_RETURN(const bool is_complete, std::move(*progress));
-    CO_RETURN_IF_ERROR(std::move(sent));
-    if (is_complete) {
-      break;
+  // Shared with the step, which may outlive this task.
+  const auto handshake = std::make_shared<TlsHandshake>(context, side);
+  const auto consumed_size = std::make_shared<Result<size_t>>(0);
+  const Buffer receive_buffer = Buffer::allocate(kHandshakeReadSize);
+  Buffer input;
+  for (bool needs_input = side == TlsSide::kServer; !handshake->get_session(); needs_input = true) {
+    if (needs_input) {
+      CO_ASSIGN_OR_RETURN(const size_t size, co_await transport->read_some(receive_buffer));
+      input = receive_buffer.slice(0, size);
     }
-    CO_RETURN_IF_ERROR(co_await receive_ciphertext(*connection));
+    co_await run_step([=] { *consumed_size = handshake->process_input(input.as_span()); });
+    // After a failure the output is the alert that tells the peer the reason.
+    Result<> sent = co_await transport->write_all({handshake->take_output()});
+    CO_ASSIGN_OR_RETURN(const size_t size, std::move(*consumed_size));
+    CO_RETURN_IF_ERROR(std::move(sent));
+    input = input.slice(size, input.size() - size);
   }
-  CO_ASSIGN_OR_RETURN(PeerIdentity peer_identity, connection->session.get_peer_identity());
-  co_return std::make_unique<TlsStream>(std::move(connection), std::move(peer_identity));
+  TlsSession& session = *handshake->get_session();
+  auto connection =
+      std::make_shared<Connection>(std::move(transport), RecordEncoder(std::move(session.send_key)),
+                                   RecordDecoder(std::move(session.receive_key), input));
+  co_return std::make_unique<TlsStream>(std::move(connection), std::move(session.peer_identity));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
-// Measures timers, and a loopback peer connection between two shards with and without TLS.
+// Measures timers, connection setup, and a loopback peer connection between two shards with and without TLS.
 
 #include <cstring>
+#include <ctime>
 
 #include "common/histogram.h"
 #include "common/sizes.h"
@@ -90,9 +91,34 @@ void run_workload(const std::optional<security::TlsFiles>& tls, Workload workloa
              workload.write_count, format_quantiles(durations), byte_count / durations.get_sum());
 }
 
+Task<Histogram> measure_connections(Network& network) {
+  const auto listener = require_success(network.listen_for_peers("127.0.0.1:0"));
+  Histogram durations;
+  for (const TimePoint end = get_time() + kMeasurementDuration; get_time() < end;) {
+    const TimePoint start = get_time();
+    const auto client =
+        require_success(co_await network.connect_to_peer({listener->get_address(), 0, {Role::kHost, ""}}));
+    const auto server = require_success(co_await listener->accept());
+    durations.record(get_time() - start);
+  }
+  co_return durations;
+}
+
+// The CPU time is that of both sides.
+void run_connections(const std::optional<security::TlsFiles>& tls) {
+  const auto group = require_success(ShardGroup::start({.tls = tls}));
+  const std::clock_t start = std::clock();
+  const Histogram durations =
+      group->run_and_wait(0, [&] { return measure_connections(group->get_runtime(0).get_network()); });
+  fmt::print("tls={} connect {} cpu_us={:.0f}\n", tls.has_value(), format_quantiles(durations),
+             1e6 * (std::clock() - start) / CLOCKS_PER_SEC / durations.get_count());
+}
+
 void run_benchmark() {
   const TestAuthority authority;
   const security::TlsFiles tls = authority.issue_files({Role::kHost, "host-0"});
+  run_connections(std::nullopt);
+  run_connections(tls);
   for (const Workload workload : {Workload{64, 1}, Workload{4 * kKiB, 1}, Workload{kMiB, 64}}) {
     run_workload(std::nullopt, workload);
     run_workload(tls, workload);
