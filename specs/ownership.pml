@@ -21,8 +21,7 @@ mtype = { second_handoff, abort_in_doubt, abort_discards_resumed, destination_re
 #define PREPARED 2
 #define SURRENDERED 3
 #define RESUMED 4
-#define RELEASED 5
-#define DETACHED 6
+#define DETACHED 5
 #define RECORD(epoch, kind) ((epoch) * 8 + (kind))
 #define GET_EPOCH(record) ((record) / 8)
 #define GET_KIND(record) ((record) % 8)
@@ -67,8 +66,7 @@ hidden byte other;
                       HAS_BIT(replicas[2].field, host_index))
 #define IS_COMMITTED (COUNT(acknowledged) >= (GUARD(commit_quorum) -> 2 : 1))
 #define IS_RECOVERING (self.state == electing || self.state == reacquiring)
-#define IS_AWAITING_COMMIT \
-  (self.state == acquiring || self.state == preparing || self.state == resuming || self.state == releasing)
+#define IS_AWAITING_COMMIT (self.state == acquiring || self.state == preparing || self.state == resuming)
 #define CAN_SERVE(host) (host.state == owned && GET_EPOCH(host.record) >= min_leased_epoch)
 
 /* OwnershipGroup::end_if_displaced */
@@ -163,13 +161,13 @@ proctype run_host(byte host_index) {
        self.is_guest_running = false;
        send_record(EPOCH, DETACHED, detached) }
 
-  /* The source of a handoff. */
+  /* The source of a handoff. Its release is a message, which it may send without knowing of a takeover. */
   :: d_step { self.state == owned && release_count < MAX_RELEASE_COUNT ->
        release_count++;
        self.is_guest_running = false;
        self.has_outgoing_handoff = true;
-       send_record(EPOCH, RELEASED, releasing) }
-  :: d_step { self.state == releasing && IS_COMMITTED && used_host_count < HOST_COUNT ->
+       set_state(releasing) }
+  :: d_step { self.state == releasing && used_host_count < HOST_COUNT ->
        claim_epoch(EPOCH + 1);
        hosts[used_host_count].state = preparing;
        hosts[used_host_count].record = RECORD(EPOCH + 1, PREPARED);

@@ -10,8 +10,8 @@ namespace handoff::migration {
 namespace {
 
 constexpr Duration kPollInterval = 2ms;
-// Release, epoch start and resumed record.
-constexpr int kCommitCountPerPause = 3;
+// The epoch start and the resumed record.
+constexpr int kCommitCountPerPause = 2;
 // The acquire and commit requests.
 constexpr int kDestinationCallCountPerPause = 2;
 // The budget starts here and grows by 1/kBudgetGrowthDivisor of the time waited, up to half of the pause

@@ -135,15 +135,12 @@ void OwnershipGroup::end_ownership(State final_state, std::string_view cause) {
   }
 }
 
-std::string OwnershipGroup::encode_record(wire::OwnershipState state, const wire::Release* release) const {
+std::string OwnershipGroup::encode_record(wire::OwnershipState state) const {
   wire::OwnershipRecord record;
   record.set_state(state);
   record.set_host_name(context_.holder.host_name());
   record.set_epoch(epoch_);
   record.set_migration_id(incoming_migration_id_);
-  if (release != nullptr) {
-    *record.mutable_release() = *release;
-  }
   return record.SerializeAsString();
 }
 

@@ -48,10 +48,10 @@ class OwnershipGroup {
   // Fails with kNotOwner, and appends nothing, if the log has a record that is later than last_epoch.
   Task<Result<>> reacquire_after_restart(uint64_t last_epoch);
 
-  // Source: stops serving, waits for the appended records and commits the release record. Records that
-  // are appended after the release record are not part of the release: they wait for an abort.
+  // Source: stops serving, waits for the appended records and returns their positions. It writes no record.
+  // Records that are appended later are not part of the release: they wait for an abort.
   Task<Result<wire::Release>> release(uint64_t migration_id, std::string destination_host);
-  // Source that has not sent commit: serves again, at epoch + 2 if the release record was sent. Valid even
+  // Source that has not sent commit: serves again, at epoch + 2 if release() has returned. Valid even
   // if release() was cancelled or never started. Fails only with kNotOwner.
   Task<Result<>> abort_release();
   // Source that sent commit and got no answer. It fences the destination only once that has surrendered or
@@ -90,7 +90,7 @@ class OwnershipGroup {
     kResuming,  // The RESUMED record was sent.
     kOwned,
     kDraining,   // A release or detach waits for the appended records.
-    kReleasing,  // The RELEASED or DETACHED record was sent.
+    kReleasing,  // Every record has committed, or the DETACHED record was sent.
     kReleased,
     kReacquiring,
     kEnded,
@@ -103,7 +103,7 @@ class OwnershipGroup {
   Result<> check_state(std::string_view operation, std::initializer_list<State> expected_states) const;
   void start_serving();
   void end_ownership(State final_state, std::string_view cause);
-  std::string encode_record(wire::OwnershipState state, const wire::Release* release = nullptr) const;
+  std::string encode_record(wire::OwnershipState state) const;
   Task<Result<>> run_acquisition(wire::OpenMode mode, uint64_t max_owner_epoch);
   Task<Result<>> start_recovered_epoch(uint64_t epoch, LogTail ownership_tail,
                                        Duration straggler_timeout = {});
@@ -138,7 +138,7 @@ class OwnershipGroup {
   // The epoch of the newest ownership record that connect() found.
   std::optional<uint64_t> connected_epoch_;
   uint64_t incoming_migration_id_ = 0;
-  // Set from the release record until the abort's ownership record.
+  // Set from the release until the abort's ownership record.
   std::optional<uint64_t> outgoing_migration_id_;
   bool has_destination_resumed_ = false;
   Error end_error_{};

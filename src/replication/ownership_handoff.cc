@@ -39,16 +39,10 @@ Task<Result<wire::Release>> OwnershipGroup::release(uint64_t migration_id, std::
   release.set_epoch(epoch_);
   release.set_destination_host(std::move(destination_host));
   for (ReplicatedLog* log : logs_) {
-    wire::Position position = log->get_replicas().get_read_floor();
-    position.sequence += log == ownership_log_.get() ? 1 : 0;
     wire::FinalPosition& entry = *release.add_final_positions();
     entry.set_log_id(log->get_replicas().get_log_id());
-    *entry.mutable_position() = wire::encode_position(position);
+    *entry.mutable_position() = wire::encode_position(log->get_replicas().get_read_floor());
   }
-  const auto released =
-      ownership_log_->append_metadata(encode_record(wire::OWNERSHIP_STATE_RELEASED, &release));
-  CO_RETURN_IF_ERROR(co_await released.wait());
-  CO_RETURN_IF_ERROR(check_state("release", {State::kReleasing}));
   set_state(State::kReleased);
   co_return std::move(release);
 }
