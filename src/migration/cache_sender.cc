@@ -3,10 +3,11 @@
 namespace handoff::migration {
 namespace {
 
-constexpr uint64_t kMaxWarmBytesPerUpdate = 1 * kMiB;
+constexpr uint64_t kMaxWarmBytesPerUpdate = 256 * kKiB;
 // Once the cache is warm the pause may start at any time, and it waits for the update in flight.
 constexpr uint64_t kMaxWarmBytesPerLateUpdate = 32 * kKiB;
-constexpr Duration kIdleRoundInterval = 50ms;
+constexpr Duration kIdleRoundInterval = 200ms;
+constexpr Duration kLateRoundInterval = 50ms;
 
 }  // namespace
 
@@ -20,7 +21,8 @@ Task<Result<>> CacheSender::send_rounds() {
     last_warm_round_ = round;
     update_ended_.notify_all();
     if (round >= requested_round_) {
-      co_await round_requested_.wait_until(get_time() + kIdleRoundInterval);
+      co_await round_requested_.wait_until(get_time() +
+                                           (requested_round_ == 0 ? kIdleRoundInterval : kLateRoundInterval));
     }
   }
   co_return {};

@@ -22,4 +22,9 @@ inline constexpr uint64_t kSegmentAlignment = 4 * kMiB;
 inline constexpr int kMaxLogsPerDisk = 8;
 inline constexpr int kMaxDisksPerGroup = 16;
 
+// The load of a transfer in bytes, including the record header and index entry of each extent.
+constexpr uint64_t compute_transfer_cost(uint64_t byte_count, uint64_t extent_count) {
+  return kBlockSize + byte_count + extent_count * 256;
+}
+
 }  // namespace handoff::wire

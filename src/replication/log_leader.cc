@@ -5,7 +5,9 @@
 namespace handoff::replication {
 namespace {
 
-constexpr Duration kTimerInterval = 15ms;
+constexpr Duration kDeadlineCheckInterval = 15ms;
+// Longer than the gaps between the records of a log that has a small share of storage.
+constexpr Duration kIdleInterval = 400ms;
 
 }  // namespace
 
@@ -29,12 +31,15 @@ void LogLeader::end_epoch() {
 void LogLeader::append_record(Record record) {
   if (get_channel(record.traffic_class) != kBulkChannel) {
     forwarder_.cancel_transfers();
+    if (deadline_timer_.empty()) {
+      deadline_timer_.spawn(check_urgent_records());
+    }
   } else if (record.route == PayloadRoute::kForwarded) {
     record.staged = forwarder_.start_transfer(record.payload);
   }
   window_.add_record(replicas_.get_epoch(), std::move(record));
   send_requests();
-  start_timer();
+  start_idle_timer();
 }
 
 void LogLeader::apply_membership() {
@@ -88,7 +93,7 @@ void LogLeader::advance_commit() {
     if (observer_.on_commit) {
       observer_.on_commit(record.header);
     }
-    start_timer();
+    start_idle_timer();
   }
   trim_window();
 }
@@ -101,26 +106,38 @@ void LogLeader::trim_window() {
   window_.trim_records(unneeded_sequence);
 }
 
-void LogLeader::start_timer() {
-  if (timer_.empty()) {
-    timer_.spawn(run_timer());
+void LogLeader::start_idle_timer() {
+  if (idle_timer_.empty()) {
+    idle_timer_.spawn(announce_commit_when_idle());
   }
 }
 
-// Ends after an interval without an append.
-Task<> LogLeader::run_timer() {
+void LogLeader::check_replicas_before(uint64_t sequence) {
+  for (const auto& replica : replicas_.get_replicas()) {
+    if (replica->matched_sequence < sequence) {
+      replica->shard->check_health();
+    }
+  }
+}
+
+// Ends after an interval without a switchover or guest record.
+Task<> LogLeader::check_urgent_records() {
+  while (due_sequence_ != window_.get_last_urgent_sequence()) {
+    const uint64_t urgent_sequence = window_.get_last_urgent_sequence();
+    co_await sleep_for(kDeadlineCheckInterval);
+    due_sequence_ = urgent_sequence;
+    check_replicas_before(urgent_sequence);
+    send_requests();
+  }
+  announce_commit();
+}
+
+Task<> LogLeader::announce_commit_when_idle() {
   uint64_t last_sequence = 0;
   while (std::exchange(last_sequence, window_.get_last_sequence()) != window_.get_last_sequence()) {
-    const uint64_t urgent_sequence = window_.get_last_urgent_sequence();
     const uint64_t committed_sequence = window_.get_committed_sequence();
-    co_await sleep_for(kTimerInterval);
-    due_sequence_ = urgent_sequence;
-    for (const auto& replica : replicas_.get_replicas()) {
-      if (replica->matched_sequence < committed_sequence) {
-        replica->shard->check_health();
-      }
-    }
-    send_requests();
+    co_await sleep_for(kIdleInterval);
+    check_replicas_before(committed_sequence);
   }
   announce_commit();
 }

@@ -57,8 +57,11 @@ class LogLeader {
   void advance_commit();
   void trim_window();
   bool is_commit_overdue() const { return window_.get_committed_sequence() < due_sequence_; }
-  void start_timer();
-  Task<> run_timer();
+  void start_idle_timer();
+  // Pings the replicas that have not acknowledged `sequence`.
+  void check_replicas_before(uint64_t sequence);
+  Task<> check_urgent_records();
+  Task<> announce_commit_when_idle();
 
   ReplicaSet& replicas_;
   const LogObserver& observer_;
@@ -66,13 +69,14 @@ class LogLeader {
   uint64_t epoch_start_sequence_ = 0;
   // The commit sequence that every replica must learn even if no further record follows.
   uint64_t announcement_sequence_ = 0;
-  // The last switchover or guest record that is older than one timer interval.
+  // The last switchover or guest record that is older than one check interval.
   uint64_t due_sequence_ = 0;
   Duration commit_latency_ = 0s;
   TimePoint latency_sample_time_ = TimePoint::min();
   std::vector<std::unique_ptr<ReplicaSender>> senders_;
   PayloadForwarder forwarder_{replicas_, window_, [this] { send_requests(); }};
-  TaskScope timer_;
+  TaskScope deadline_timer_;
+  TaskScope idle_timer_;
 };
 
 }  // namespace handoff::replication

@@ -24,12 +24,13 @@ struct Grant {
   }
 };
 
-std::vector<Grant> create_grants(const ReplicaSet& replicas, const wire::CreditRequest& request) {
+std::vector<Grant> create_grants(const ReplicaSet& replicas, uint64_t cost) {
+  PoolContext& context = replicas.get_context();
   std::vector<Grant> grants;
   for (const auto& replica : replicas.get_replicas()) {
     ShardClient& shard = *replica->shard;
-    auto& account = replicas.get_context().credit_accounts.try_emplace(shard.get_key(), shard).first->second;
-    const bool is_granted = account.try_spend_in_advance(request);
+    auto& account = context.credit_accounts.try_emplace(shard.get_key(), shard, context.holder).first->second;
+    const bool is_granted = account.try_spend_credit(cost);
     grants.push_back({replica, account, is_granted, !is_granted && shard.is_reachable()});
   }
   return grants;
@@ -80,15 +81,14 @@ uint64_t get_bulk_record_size(const ReplicaSet& replicas) {
   return std::max(size, kMinBulkRecordSize);
 }
 
-Task<Result<>> acquire_bulk_credit(ReplicaSet& replicas, wire::CreditRequest request) {
-  *request.mutable_holder() = replicas.get_context().holder;
-  std::vector<Grant> grants = create_grants(replicas, request);
+Task<Result<>> acquire_bulk_credit(ReplicaSet& replicas, uint64_t cost) {
+  std::vector<Grant> grants = create_grants(replicas, cost);
   Condition answered;
   TaskScope requests;
   for (Grant& grant : grants) {
     if (grant.is_pending) {
       requests.spawn([&]() -> Task<> {
-        grant.is_granted = co_await grant.account.request_credit(request);
+        grant.is_granted = co_await grant.account.spend_credit(cost);
         grant.is_pending = false;
         answered.notify_all();
       });

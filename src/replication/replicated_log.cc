@@ -1,5 +1,6 @@
 #include "replication/replicated_log.h"
 
+#include "protocol/limits.h"
 #include "replication/pacing.h"
 #include "replication/recovery.h"
 
@@ -106,11 +107,7 @@ Task<Result<>> ReplicatedLog::acquire_credit(uint64_t byte_count, uint64_t exten
   if (get_channel(traffic_class) != kBulkChannel) {
     co_return {};
   }
-  wire::CreditRequest request;
-  request.set_traffic_class(traffic_class);
-  request.set_byte_count(byte_count);
-  request.set_extent_count(extent_count);
-  co_return co_await acquire_bulk_credit(replicas_, std::move(request));
+  co_return co_await acquire_bulk_credit(replicas_, wire::compute_transfer_cost(byte_count, extent_count));
 }
 
 }  // namespace handoff::replication

@@ -20,7 +20,7 @@ Result<> validate_epoch(uint64_t epoch) {
 uint64_t compute_append_cost(const std::vector<engine::Record>& records) {
   uint64_t cost = 0;
   for (const engine::Record& record : records) {
-    cost += compute_cost(record.payload.size(), record.header.extents.size());
+    cost += wire::compute_transfer_cost(record.payload.size(), record.header.extents.size());
   }
   return cost;
 }
@@ -95,16 +95,13 @@ Task<Result<wire::HeartbeatResponse>> ConsensusService::handle_heartbeat(
 
 Task<Result<wire::CreditResponse>> ConsensusService::handle_credit_request(
     const wire::CreditRequest& request) {
-  if (request.byte_count() > rpc::kMaxPayloadSize ||
-      request.extent_count() > rpc::kMaxPayloadSize / kSectorSize) {
-    co_return make_error(ErrorCode::kLimitExceeded,
-                         "credit exceeds one message: byte_count={} extent_count={}", request.byte_count(),
-                         request.extent_count());
+  if (request.byte_count() > rpc::kMaxPayloadSize) {
+    co_return make_error(ErrorCode::kLimitExceeded, "credit exceeds one message: byte_count={}",
+                         request.byte_count());
   }
   context_.credits.set_batch_size(context_.engine.get_batch_target_size());
-  CO_RETURN_IF_ERROR(
-      co_await context_.credits.acquire_credit(request.holder().host_name(), request.traffic_class(),
-                                               compute_cost(request.byte_count(), request.extent_count())));
+  CO_RETURN_IF_ERROR(co_await context_.credits.acquire_credit(
+      request.holder().host_name(), request.traffic_class(), std::max(request.byte_count(), kBlockSize)));
   co_return wire::CreditResponse();
 }
 

@@ -12,8 +12,9 @@ constexpr double kMinBacklogLimit = 3 * kMiB;
 constexpr double kMinBacklogBatchCount = 3;
 // Above 1, so that the backlog builds up although some grants are used late or never.
 constexpr double kPacingGain = 1.5;
-// Bounds the grants that a sudden storm receives before its first bytes arrive.
-constexpr double kUncongestedRate = 8.0 * kGiB;
+// These bound the grants that a sudden storm receives before its first bytes arrive.
+constexpr double kUncongestedGain = 4;
+constexpr double kMinUncongestedRate = 512.0 * kMiB;
 constexpr Duration kCongestionPeriod = 500ms;
 constexpr Duration kBurstDuration = 1ms;
 constexpr double kRateTimeConstantSeconds = 0.2;
@@ -107,7 +108,9 @@ Task<> CreditScheduler::grant_requests() {
     } else {
       const Request request = dequeue_request();
       request.granted.set_value(true);
-      const double rate = now < congestion_end_time_ ? kPacingGain * get_service_rate() : kUncongestedRate;
+      const double rate = now < congestion_end_time_
+                              ? kPacingGain * get_service_rate()
+                              : std::max(kUncongestedGain * get_service_rate(), kMinUncongestedRate);
       const auto interval =
           std::chrono::duration_cast<Duration>(1s * (static_cast<double>(request.cost) / rate));
       next_grant_time_ =

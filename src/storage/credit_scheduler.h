@@ -9,17 +9,13 @@
 #include "common/scope_exit.h"
 #include "common/sizes.h"
 #include "io/sync.h"
+#include "protocol/limits.h"
 #include "protocol/storage.pb.h"
 
 namespace handoff::storage {
 
 constexpr bool is_bulk_class(wire::TrafficClass traffic_class) {
   return traffic_class >= wire::TRAFFIC_CLASS_WRITEBACK;
-}
-
-// The load of a transfer in bytes, including the record header and index entry of each extent.
-constexpr uint64_t compute_cost(uint64_t byte_count, uint64_t extent_count) {
-  return kBlockSize + byte_count + extent_count * 256;
 }
 
 // Paces the bulk traffic of one shard. Grants stop while the bulk operations in progress exceed a target

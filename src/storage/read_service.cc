@@ -119,7 +119,8 @@ Task<Result<engine::ExtentData>> ReadService::read_range(uint64_t log_id, ByteRa
     co_return make_error(ErrorCode::kLimitExceeded, "read is too large: length={} (max {})", range.length,
                          wire::kMaxReadSize);
   }
-  const auto operation = context_.credits.track_operation(traffic_class, compute_cost(range.length, 1));
+  const auto operation =
+      context_.credits.track_operation(traffic_class, wire::compute_transfer_cost(range.length, 1));
   co_return scrubber_.check_read(log_id, range.offset, co_await context_.engine.read(log_id, range));
 }
 
@@ -139,8 +140,8 @@ Task<Result<>> ReadService::extend_digest(uint64_t log_id, wire::DigestResponse&
     page.set_digest(page.digest() + compute_data_digest(data));
     page.set_data_bytes(page.data_bytes() + byte_count);
     page.set_next_offset(range.end());
-    co_return co_await context_.credits.acquire_credit({}, wire::TRAFFIC_CLASS_REPAIR,
-                                                       compute_cost(byte_count, data.extents.size()));
+    co_return co_await context_.credits.acquire_credit(
+        {}, wire::TRAFFIC_CLASS_REPAIR, wire::compute_transfer_cost(byte_count, data.extents.size()));
   }
   co_return {};
 }

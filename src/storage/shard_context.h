@@ -10,7 +10,7 @@
 namespace handoff::storage {
 
 inline uint64_t compute_page_cost(const engine::ExtentData& page) {
-  return compute_cost(get_total_size(page.payload), page.extents.size());
+  return wire::compute_transfer_cost(get_total_size(page.payload), page.extents.size());
 }
 
 // A peer's name and address.

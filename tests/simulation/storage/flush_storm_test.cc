@@ -3,6 +3,7 @@
 
 #include "common/histogram.h"
 #include "io/combinators.h"
+#include "protocol/limits.h"
 #include "tests/simulation/storage/test_host.h"
 
 namespace handoff::storage {
@@ -100,8 +101,7 @@ class FlushStorm {
     wire::AppendRequest append = TestHost::make_append(write);
     wire::CreditRequest credit;
     credit.set_traffic_class(traffic_class);
-    credit.set_byte_count(options_.record_size);
-    credit.set_extent_count(1);
+    credit.set_byte_count(wire::compute_transfer_cost(options_.record_size, 1));
     Semaphore window(4 * kMiB);
     TaskScope scope;
     while (true) {
