@@ -1,11 +1,9 @@
 #include "cache/block_allocator.h"
 
-#include <array>
-
 namespace handoff::cache {
 namespace {
 
-constexpr size_t kSlabBlockCount = 256;
+constexpr size_t kMaxRegionSize = 1 * kGiB;
 
 void move_last_block(BlockList& source, BlockList& destination) {
   destination.splice(destination.end(), source, std::prev(source.end()));
@@ -13,14 +11,9 @@ void move_last_block(BlockList& source, BlockList& destination) {
 
 }  // namespace
 
-struct BlockAllocator::Slab {
-  alignas(kBlockSize) std::array<std::byte, kSlabBlockCount * kBlockSize> data;
-  std::array<Block, kSlabBlockCount> blocks;
-};
-
-BlockAllocator::BlockAllocator(size_t block_count) : free_count_(block_count) {}
-
-BlockAllocator::~BlockAllocator() = default;
+BlockAllocator::BlockAllocator(size_t block_count)
+    : region_size_(std::min(align_up(block_count, kSlabBlockCount) * kBlockSize, kMaxRegionSize)),
+      free_count_(block_count) {}
 
 bool BlockAllocator::allocate_blocks(size_t count, size_t min_free_count, BlockList& output) {
   if (get_free_count() <= min_free_count) {
@@ -47,11 +40,17 @@ void BlockAllocator::free_blocks(size_t count, BlockList& blocks) {
 }
 
 void BlockAllocator::add_slab() {
-  Slab& slab = *slabs_.emplace_back(std::make_unique_for_overwrite<Slab>());
-  for (size_t index = 0; index < kSlabBlockCount; ++index) {
-    slab.blocks[index].data = &slab.data[index * kBlockSize];
-    free_blocks_.push_back(slab.blocks[index]);
+  if (regions_.empty() || used_region_size_ == regions_.back().size()) {
+    regions_.emplace_back(region_size_);
+    used_region_size_ = 0;
   }
+  Slab& slab = slabs_.emplace_back();
+  for (Block& block : slab) {
+    block.data = regions_.back().data() + used_region_size_;
+    used_region_size_ += kBlockSize;
+    free_blocks_.push_front(block);
+  }
+  regions_.back().populate_after(used_region_size_);
 }
 
 }  // namespace handoff::cache

@@ -1,11 +1,12 @@
 #pragma once
 
+#include <array>
 #include <atomic>
-#include <memory>
+#include <deque>
 #include <mutex>
-#include <vector>
 
 #include "cache/block.h"
+#include "common/page_region.h"
 
 namespace handoff::cache {
 
@@ -14,7 +15,6 @@ namespace handoff::cache {
 class BlockAllocator {
  public:
   explicit BlockAllocator(size_t block_count);
-  ~BlockAllocator();
 
   // Moves up to `count` blocks to `output`, leaving at least min_free_count. Returns false if it moved none.
   bool allocate_blocks(size_t count, size_t min_free_count, BlockList& output);
@@ -23,12 +23,17 @@ class BlockAllocator {
   size_t get_free_count() const { return free_count_.load(std::memory_order_relaxed); }
 
  private:
-  struct Slab;
+  static constexpr size_t kSlabBlockCount = 256;
+  using Slab = std::array<Block, kSlabBlockCount>;
 
   void add_slab();
 
+  const size_t region_size_;
   std::mutex mutex_;
-  std::vector<std::unique_ptr<Slab>> slabs_;
+  std::deque<PageRegion> regions_;
+  // Of the last region.
+  size_t used_region_size_ = 0;
+  std::deque<Slab> slabs_;
   BlockList free_blocks_;
   // Includes the blocks of slabs that are not allocated yet.
   std::atomic<size_t> free_count_;

@@ -1,34 +1,26 @@
 #include "common/bulk_memory.h"
 
-#include <sys/mman.h>
-
 #include <boost/interprocess/managed_external_buffer.hpp>
-#include <cstdlib>
 #include <mutex>
 
-#include "common/log.h"
+#include "common/page_region.h"
 #include "common/sizes.h"
 
 namespace handoff {
 namespace {
 
-constexpr size_t kHugePageSize = 2 * kMiB;
 // The part that has been used stays resident.
 constexpr size_t kRegionSize = 64 * kMiB;
-
-void* allocate_huge_pages() {
-  void* pages = std::aligned_alloc(kHugePageSize, kRegionSize);
-  HANDOFF_CHECK(pages != nullptr, "out of memory: size={}", kRegionSize);
-  // If the kernel has no transparent huge pages, this fails and the pages are ordinary ones.
-  madvise(pages, kRegionSize, MADV_HUGEPAGE);
-  return pages;
-}
 
 class Region {
  public:
   std::byte* allocate_bytes(size_t size) {
     const std::lock_guard lock(mutex_);
-    return static_cast<std::byte*>(allocator_.allocate(size, std::nothrow));
+    auto* bytes = static_cast<std::byte*>(allocator_.allocate(size, std::nothrow));
+    if (bytes != nullptr) {
+      pages_.populate_after(bytes + size - pages_.data());
+    }
+    return bytes;
   }
 
   void free_bytes(std::byte* bytes) {
@@ -37,9 +29,9 @@ class Region {
   }
 
  private:
-  std::unique_ptr<void, decltype(&std::free)> pages_{allocate_huge_pages(), std::free};
+  PageRegion pages_{kRegionSize};
   std::mutex mutex_;
-  boost::interprocess::managed_external_buffer allocator_{boost::interprocess::create_only, pages_.get(),
+  boost::interprocess::managed_external_buffer allocator_{boost::interprocess::create_only, pages_.data(),
                                                           kRegionSize};
 };
 
