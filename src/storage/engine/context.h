@@ -7,6 +7,10 @@
 
 namespace handoff::engine {
 
+// The device requests that one engine has in flight for reads of fragmented data. Beyond the depth of the
+// device's queue, io_uring would block one kernel thread for each request.
+inline constexpr size_t kScatteredReadDepth = 16;
+
 // The environment and fault state that the components of one engine share.
 struct Context {
   Runtime& runtime;
@@ -16,6 +20,7 @@ struct Context {
   Result<> status;
   // Notified after every batch, checkpoint, change of free space and fault.
   Condition progress;
+  Semaphore scattered_reads{kScatteredReadDepth};
 
   // Faults the engine permanently if `result` is an error.
   void fault_on_error(const Result<>& result) {

@@ -7,7 +7,8 @@
 namespace handoff::engine {
 namespace {
 
-constexpr size_t kMaxConcurrentReadCount = 32;
+// A read with more device requests than this waits for the shard's permits for scattered reads.
+constexpr size_t kMaxUnqueuedRequestCount = 4;
 // Reading a gap of this size is cheaper than a second request.
 constexpr uint64_t kMaxReadGap = 16 * kKiB;
 
@@ -22,11 +23,14 @@ class ExtentReader {
       }
     }
     std::ranges::sort(sorted_indexes_, {}, [&](size_t index) { return extents[index].address; });
+    for (std::span<const size_t> remaining = sorted_indexes_; !remaining.empty();) {
+      remaining = remaining.subspan(groups_.emplace_back(find_first_group(remaining)).indexes.size());
+    }
   }
 
   Task<std::vector<Result<Buffer>>> read_extents() {
     std::vector<Task<Result<>>> readers;
-    while (readers.size() < std::min(kMaxConcurrentReadCount, sorted_indexes_.size())) {
+    while (readers.size() < std::min(kScatteredReadDepth, groups_.size())) {
       readers.push_back(read_groups());
     }
     // The readers store their errors in results_.
@@ -35,22 +39,35 @@ class ExtentReader {
   }
 
  private:
-  Task<Result<>> read_groups() {
-    while (started_count_ < sorted_indexes_.size()) {
-      const std::span<const size_t> remaining = std::span(sorted_indexes_).subspan(started_count_);
-      ByteRange group = extents_[remaining.front()].get_blocks();
-      size_t count = 1;
-      for (; count < remaining.size() && group.length < kMiB; ++count) {
-        const ByteRange next = extents_[remaining[count]].get_blocks();
-        if (next.offset > group.end() + kMaxReadGap) {
-          break;
-        }
-        group.length = std::max(group.end(), next.end()) - group.offset;
+  struct Group {
+    ByteRange blocks;
+    std::span<const size_t> indexes;
+  };
+
+  Group find_first_group(std::span<const size_t> indexes) const {
+    ByteRange blocks = extents_[indexes.front()].get_blocks();
+    size_t count = 1;
+    for (; count < indexes.size() && blocks.length < kMiB; ++count) {
+      const ByteRange next = extents_[indexes[count]].get_blocks();
+      if (next.offset > blocks.end() + kMaxReadGap) {
+        break;
       }
-      started_count_ += count;
-      const Result<Buffer> blocks = co_await core_.segments.read_blocks(group.offset, group.length);
-      for (const size_t index : remaining.first(count)) {
-        results_[index] = blocks ? extract_data(extents_[index], *blocks, group.offset) : blocks;
+      blocks.length = std::max(blocks.end(), next.end()) - blocks.offset;
+    }
+    return {blocks, indexes.first(count)};
+  }
+
+  Task<Result<>> read_groups() {
+    Semaphore::Permit permit;
+    if (groups_.size() > kMaxUnqueuedRequestCount) {
+      permit = co_await core_.scattered_reads.acquire();
+    }
+    while (started_count_ < groups_.size()) {
+      const Group& group = groups_[started_count_++];
+      const Result<Buffer> blocks =
+          co_await core_.segments.read_blocks(group.blocks.offset, group.blocks.length);
+      for (const size_t index : group.indexes) {
+        results_[index] = blocks ? extract_data(extents_[index], *blocks, group.blocks.offset) : blocks;
       }
     }
     co_return {};
@@ -74,6 +91,7 @@ class ExtentReader {
   std::vector<Result<Buffer>> results_;
   // The data extents in address order.
   std::vector<size_t> sorted_indexes_;
+  std::vector<Group> groups_;
   size_t started_count_ = 0;
 };
 
