@@ -28,6 +28,20 @@ Task<Result<uint64_t>> resolve_allocation(replication::VolumeStore& store, const
   co_return end < parts.back().end() ? end : kMaxDiskSize;
 }
 
+// Returns the bytes of `read` without a copy, if its fill succeeds and has no hole.
+Task<std::optional<Buffer>> share_fill_data(const PendingRead& read) {
+  const FillResult contents = co_await read.result.wait();
+  if (!contents) {
+    co_return std::nullopt;
+  }
+  const ByteRange fill_range =
+      make_range(contents->extents.front().range.offset, contents->extents.back().range.end());
+  if (contents->data.size() != fill_range.length) {
+    co_return std::nullopt;
+  }
+  co_return contents->data.slice(read.range.offset - fill_range.offset, read.range.length);
+}
+
 }  // namespace
 
 DiskReader::DiskReader(CacheShard& shard, replication::VolumeStore& store, OverlayCache& overlay,
@@ -56,6 +70,13 @@ Task<Result<BufferList>> DiskReader::read(ByteRange range) {
   ++(misses.is_empty() ? counters_.read_hit_count : counters_.read_miss_count);
   while (!misses.is_empty()) {
     const uint64_t generation = overlay_.get_generation();
+    if (misses.overlay.size() == 1 && misses.overlay.front().range == range) {
+      std::optional<Buffer> data = co_await share_fill_data(misses.overlay.front());
+      if (data && overlay_.get_generation() == generation) {
+        buffers.front() = std::move(*data);
+        break;
+      }
+    }
     Result<> result = co_await finish_read(std::exchange(misses, {}), target);
     if (overlay_.get_generation() == generation) {
       CO_RETURN_IF_ERROR(std::move(result));
