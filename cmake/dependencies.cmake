@@ -15,6 +15,7 @@ find_package(tomlplusplus REQUIRED)
 find_library(IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
+pkg_check_modules(tcmalloc REQUIRED IMPORTED_TARGET libtcmalloc_minimal)
 pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing)
 
 # Debian 12's libspdlog exports its own copy of fmt's functions, in which "{:?}" aborts on a truncated UTF-8
