@@ -10,6 +10,7 @@ namespace handoff::daemon {
 namespace {
 
 constexpr uint64_t kMaxShardCount = 256;
+constexpr Duration kMaxPollDuration = 10ms;
 constexpr Duration kMaxLinkDelay = 250ms;
 // Indexed by LogLevel.
 constexpr std::array kLogLevelNames{"debug", "info", "warning", "error", "off"};
@@ -48,6 +49,9 @@ void declare_common_options(OptionSet& option_set, CommonOptions& options) {
   option_set.add_strings("controller", options.controller_addresses, "Addresses of the controllers",
                          validate_address);
   option_set.add_integer("shards", options.shard_count, "Number of event-loop threads", {1, kMaxShardCount});
+  option_set.add_duration("busy-poll", options.max_poll_duration,
+                          "Time for which a busy event loop polls before it sleeps; 0s never polls",
+                          {.max = kMaxPollDuration});
 
   security::TlsFiles& tls = options.tls.emplace();
   option_set.add_path("tls-ca", tls.ca, "PEM file of the cluster's certificate authority");

@@ -19,6 +19,7 @@ struct CommonOptions {
   std::vector<std::string> controller_addresses;  // --controller
   std::string data_directory;                     // --data-dir, required; absolute
   uint64_t shard_count = 1;                       // --shards
+  Duration max_poll_duration = 200us;             // --busy-poll
   std::optional<security::TlsFiles> tls;          // --tls-ca, --tls-cert, --tls-key
   std::string metrics_address;                    // --metrics-listen
   LogLevel log_level = LogLevel::kInfo;           // --log-level

@@ -32,7 +32,9 @@ Result<> run_process(const Definition& definition, const CommonOptions& options)
   RETURN_IF_ERROR(prepare_process());
   // Declared before the shards, so that the lock is held until their last write has finished.
   uring::SharedDescriptor lock;
-  ASSIGN_OR_RETURN(auto shards, ShardGroup::start({.shard_count = options.shard_count, .tls = options.tls}));
+  ASSIGN_OR_RETURN(auto shards, ShardGroup::start({.shard_count = options.shard_count,
+                                                   .tls = options.tls,
+                                                   .max_poll_duration = options.max_poll_duration}));
   RETURN_IF_ERROR(shards->run_and_wait(0, [&] {
     return create_directories_durably(shards->get_runtime(0).get_file_system(), options.data_directory);
   }));

@@ -2,7 +2,6 @@
 
 #include <sys/eventfd.h>
 
-#include <algorithm>
 #include <ctime>
 
 #include "common/log.h"
@@ -13,20 +12,26 @@ namespace {
 
 // Bounds the time for which ready coroutines delay submissions, completions and timers.
 constexpr size_t kMaxResumeCount = 256;
-// Keeps the kernel's deadline arithmetic from overflowing when no timer is pending.
-constexpr Duration kMaxWaitTimeout = 24h;
+constexpr Duration kUtilizationInterval = 10ms;
+constexpr double kMinBusyUtilization = 0.5;
 
 thread_local EventLoop* current_loop = nullptr;
 
+Duration read_clock(clockid_t clock_id) {
+  timespec time{};
+  clock_gettime(clock_id, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 }  // namespace
 
-Result<std::unique_ptr<EventLoop>> EventLoop::create() {
+Result<std::unique_ptr<EventLoop>> EventLoop::create(Duration max_poll_duration) {
   ASSIGN_OR_RETURN(auto ring, Ring::create());
   const int wakeup_descriptor = eventfd(0, EFD_CLOEXEC);
   if (wakeup_descriptor < 0) {
     return make_system_error(errno, "eventfd");
   }
-  return std::unique_ptr<EventLoop>(new EventLoop(std::move(ring), wakeup_descriptor));
+  return std::unique_ptr<EventLoop>(new EventLoop(std::move(ring), wakeup_descriptor, max_poll_duration));
 }
 
 EventLoop& EventLoop::get_current() {
@@ -41,7 +46,7 @@ void EventLoop::run() {
   current_loop = this;
   background_scope_.spawn(run_posted_functions());
   while (!is_stopping_ || blocking_count_ > 0) {
-    ring_->submit_and_wait(get_wait_timeout());
+    poller_.wait_for_events(*ring_);
     executor_.run_ready_tasks(kMaxResumeCount);
   }
   background_scope_.cancel_all();
@@ -71,19 +76,17 @@ Task<> EventLoop::run_blocking(WorkerPool& pool, std::function<void()> function)
   co_await finished->wait();
 }
 
-TimePoint EventLoop::get_time() const {
-  timespec time{};
-  clock_gettime(CLOCK_BOOTTIME, &time);
-  return TimePoint(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+bool EventLoop::is_busy() {
+  if (const TimePoint now = get_time(); now >= sample_time_ + kUtilizationInterval) {
+    const Duration work_duration = read_clock(CLOCK_THREAD_CPUTIME_ID) - poller_.get_total_poll_duration();
+    is_busy_ = work_duration - sampled_work_duration_ > kMinBusyUtilization * (now - sample_time_);
+    sample_time_ = now;
+    sampled_work_duration_ = work_duration;
+  }
+  return is_busy_;
 }
 
-Duration EventLoop::get_wait_timeout() const {
-  if (executor_.has_ready_tasks()) {
-    return 0s;
-  }
-  const TimePoint now = get_time();
-  return std::clamp(executor_.get_next_deadline(), now, now + kMaxWaitTimeout) - now;
-}
+TimePoint EventLoop::get_time() const { return TimePoint(read_clock(CLOCK_BOOTTIME)); }
 
 Task<> EventLoop::run_posted_functions() {
   std::vector<std::function<void()>> functions;

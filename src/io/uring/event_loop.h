@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "io/executor.h"
+#include "io/uring/busy_poller.h"
 #include "io/uring/descriptor.h"
 #include "io/uring/ring.h"
 #include "io/uring/worker_pool.h"
@@ -17,7 +18,7 @@ namespace handoff::uring {
 // Drives one Executor and one Ring on the thread that created it. Other threads may call only post().
 class EventLoop final : private Clock {
  public:
-  static Result<std::unique_ptr<EventLoop>> create();
+  static Result<std::unique_ptr<EventLoop>> create(Duration max_poll_duration);
   // Precondition: the calling thread is inside run().
   static EventLoop& get_current();
   static bool is_loop_thread();
@@ -30,6 +31,8 @@ class EventLoop final : private Clock {
   void post(std::function<void()> function);
 
   Ring& get_ring() { return *ring_; }
+  // True if the thread has recently been working, not polling or sleeping, for most of the time.
+  bool is_busy();
   // For cleanup that outlives its object. The tasks are cancelled when the loop stops.
   TaskScope& get_background_scope() { return background_scope_; }
 
@@ -45,16 +48,21 @@ class EventLoop final : private Clock {
   }
 
  private:
-  EventLoop(std::unique_ptr<Ring> ring, int wakeup_descriptor)
-      : wakeup_descriptor_(wakeup_descriptor), ring_(std::move(ring)) {}
+  EventLoop(std::unique_ptr<Ring> ring, int wakeup_descriptor, Duration max_poll_duration)
+      : wakeup_descriptor_(wakeup_descriptor),
+        ring_(std::move(ring)),
+        poller_(executor_, max_poll_duration) {}
 
   TimePoint get_time() const override;
-  Duration get_wait_timeout() const;
   Task<> run_posted_functions();
 
   Descriptor wakeup_descriptor_;
   std::unique_ptr<Ring> ring_;
   Executor executor_{*this};
+  BusyPoller poller_;
+  TimePoint sample_time_;
+  Duration sampled_work_duration_ = 0s;
+  bool is_busy_ = false;
   bool is_stopping_ = false;
   size_t blocking_count_ = 0;
   std::mutex posted_mutex_;

@@ -10,6 +10,7 @@
 namespace handoff::uring {
 namespace {
 
+constexpr int kUnixSendBufferSize = 1 << 20;
 constexpr Duration kAcceptRetryInterval = 50ms;
 
 std::optional<ino_t> get_socket_file_inode(const SocketAddress& address) {
@@ -72,6 +73,10 @@ Task<ConnectedSocket> ListeningSocket::accept(Ring& ring) const {
     const int number = accept4(descriptor_->get(), peer.as_sockaddr(), &peer.length, SOCK_CLOEXEC);
     const int error_number = errno;
     if (number >= 0) {
+      if (peer.is_unix()) {
+        // Unlike TCP's, this buffer does not grow by itself. The kernel reduces a size above its limit.
+        setsockopt(number, SOL_SOCKET, SO_SNDBUF, &kUnixSendBufferSize, sizeof(kUnixSendBufferSize));
+      }
       co_return {std::make_shared<Descriptor>(number), peer.is_unix() ? get_address() : peer.to_string()};
     }
     if (error_number == EAGAIN || error_number == ECONNABORTED) {

@@ -2,6 +2,8 @@
 
 #include <poll.h>
 
+#include <algorithm>
+
 #include "common/log.h"
 
 namespace handoff::uring {
@@ -37,8 +39,8 @@ void Ring::Completion::await_suspend(std::coroutine_handle<> handle) {
 
 Result<std::unique_ptr<Ring>> Ring::create() {
   io_uring_params parameters{};
-  parameters.flags =
-      IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN | IORING_SETUP_SUBMIT_ALL | IORING_SETUP_CQSIZE;
+  parameters.flags = IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN | IORING_SETUP_SUBMIT_ALL |
+                     IORING_SETUP_CQSIZE | IORING_SETUP_TASKRUN_FLAG;
   parameters.cq_entries = kCompletionQueueSize;
   io_uring ring{};
   if (const int result = io_uring_queue_init_params(kSubmissionQueueSize, &ring, &parameters); result < 0) {
@@ -62,6 +64,10 @@ Ring::Completion Ring::wait_until_readable(SharedDescriptor descriptor) {
   return submit([descriptor = std::move(descriptor)](io_uring_sqe* entry) {
     io_uring_prep_poll_add(entry, descriptor->get(), POLLIN);
   });
+}
+
+bool Ring::has_completions() const {
+  return (IO_URING_READ_ONCE(*ring_.sq.kflags) & (IORING_SQ_TASKRUN | IORING_SQ_CQ_OVERFLOW)) != 0;
 }
 
 void Ring::submit_and_wait(Duration timeout) {
@@ -101,6 +107,7 @@ void Ring::process_completions() {
     auto* operation = static_cast<Operation*>(io_uring_cqe_get_data(completion));
     const int result = completion->res;
     io_uring_cqe_seen(&ring_, completion);
+    max_result_ = std::max(max_result_, result);
     if (operation == nullptr) {
       continue;
     }

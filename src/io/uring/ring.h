@@ -65,6 +65,10 @@ class Ring {
   // In one system call, submits the queued entries and waits up to `timeout` for a completion.
   // Then wakes the coroutines of all completed operations.
   void submit_and_wait(Duration timeout);
+  // True if submit_and_wait has an event to process. It makes no system call.
+  bool has_completions() const;
+  // Returns the highest result, which for a transfer is its size, since the previous call.
+  int take_max_result() { return std::exchange(max_result_, 0); }
 
  private:
   explicit Ring(const io_uring& ring) : ring_(ring) {}
@@ -76,6 +80,7 @@ class Ring {
   io_uring ring_;
   size_t awaited_count_ = 0;
   size_t cancelled_count_ = 0;
+  int max_result_ = 0;
 };
 
 }  // namespace handoff::uring

@@ -18,12 +18,12 @@ constexpr size_t kMaxWorkerThreadCount = 8;
 // Runs an EventLoop on its own thread. After stop(), the loop still accepts and discards posts.
 class LoopThread {
  public:
-  Result<> start(const std::string& thread_name) {
+  Result<> start(const std::string& thread_name, Duration max_poll_duration) {
     std::promise<Result<>> promise;
     std::future<Result<>> started = promise.get_future();
-    thread_ = std::jthread([this, thread_name, promise = std::move(promise)]() mutable {
+    thread_ = std::jthread([this, thread_name, max_poll_duration, promise = std::move(promise)]() mutable {
       pthread_setname_np(pthread_self(), thread_name.c_str());
-      promise.set_value(create_loop());
+      promise.set_value(create_loop(max_poll_duration));
       if (loop_) {
         loop_->run();
       }
@@ -39,8 +39,8 @@ class LoopThread {
   uring::EventLoop& get_loop() { return *loop_; }
 
  private:
-  Result<> create_loop() {
-    ASSIGN_OR_RETURN(loop_, uring::EventLoop::create());
+  Result<> create_loop(Duration max_poll_duration) {
+    ASSIGN_OR_RETURN(loop_, uring::EventLoop::create(max_poll_duration));
     return {};
   }
 
@@ -97,7 +97,7 @@ Result<std::unique_ptr<ShardGroup>> ShardGroup::start(const ShardGroupOptions& o
   std::vector<uring::EventLoop*> loops;
   for (size_t index = 0; index < options.shard_count; ++index) {
     auto thread = std::make_unique<LoopThread>();
-    RETURN_IF_ERROR(thread->start(fmt::format("shard-{}", index)));
+    RETURN_IF_ERROR(thread->start(fmt::format("shard-{}", index), options.max_poll_duration));
     loops.push_back(&thread->get_loop());
     state.threads.push_back(std::move(thread));
   }

@@ -6,6 +6,7 @@
 #include <type_traits>
 #include <vector>
 
+#include "common/clock.h"
 #include "common/result.h"
 #include "io/runtime.h"
 #include "security/tls_files.h"
@@ -16,6 +17,8 @@ struct ShardGroupOptions {
   size_t shard_count = 1;
   // Without TLS, peer connections are restricted to loopback and Unix addresses.
   std::optional<security::TlsFiles> tls;
+  // See uring::BusyPoller.
+  Duration max_poll_duration = 0s;
 };
 
 // The production Runtime: one thread, io_uring instance and Executor per shard.

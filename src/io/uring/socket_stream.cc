@@ -7,6 +7,8 @@
 #include <system_error>
 
 #include "common/log.h"
+#include "common/sizes.h"
+#include "io/uring/event_loop.h"
 #include "io/uring/system_call.h"
 #include "io/uring/write_cursor.h"
 
@@ -17,6 +19,8 @@ namespace {
 constexpr int kKeepaliveIdleSeconds = 30;
 constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr int kKeepaliveProbeCount = 3;
+// A busy event loop leaves the copy of a send of this size to a kernel thread.
+constexpr size_t kMinOffloadedSendSize = 192 * kKiB;
 
 // Shared with pending operations, which may outlive the Stream.
 struct Connection {
@@ -52,14 +56,18 @@ Task<Result<size_t>> receive_some(std::shared_ptr<Connection> connection, Buffer
 }
 
 Task<Result<>> send_all(std::shared_ptr<Connection> connection, BufferList buffers) {
+  const bool is_offloaded =
+      get_total_size(buffers) >= kMinOffloadedSendSize && EventLoop::get_current().is_busy();
   const auto cursor = std::make_shared<WriteCursor>(std::move(buffers));
   while (!cursor->is_finished()) {
     const int result = co_await connection->ring.submit(
-        [connection, cursor, message = msghdr{}](io_uring_sqe* entry) mutable {
+        [connection, cursor, is_offloaded, message = msghdr{}](io_uring_sqe* entry) mutable {
           const std::span vectors = cursor->get_next_vectors();
           message.msg_iov = vectors.data();
           message.msg_iovlen = vectors.size();
-          io_uring_prep_sendmsg(entry, connection->socket.descriptor->get(), &message, MSG_NOSIGNAL);
+          io_uring_prep_sendmsg(entry, connection->socket.descriptor->get(), &message,
+                                MSG_NOSIGNAL | MSG_WAITALL);
+          io_uring_sqe_set_flags(entry, is_offloaded ? IOSQE_ASYNC : 0);
         });
     CO_ASSIGN_OR_RETURN(const size_t sent_size, get_transferred_size(*connection, result, "send to"));
     cursor->advance(sent_size);
@@ -114,6 +122,13 @@ Result<SharedDescriptor> create_socket(const SocketAddress& address, int flags) 
   SharedDescriptor descriptor = std::make_shared<Descriptor>(number);
   if (!address.is_unix()) {
     RETURN_IF_ERROR(set_tcp_options(*descriptor));
+  }
+  if (!address.is_unix() && address.is_local()) {
+    // Loopback has no congestion, and an algorithm that paces, such as BBR, costs a timer for each packet.
+    constexpr std::string_view kAlgorithm = "reno";
+    RETURN_IF_ERROR(check_system_call(
+        setsockopt(number, IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size()), "set",
+        "TCP_CONGESTION"));
   }
   return descriptor;
 }

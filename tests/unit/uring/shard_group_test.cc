@@ -1,6 +1,7 @@
 #include <sys/resource.h>
 
 #include <atomic>
+#include <ctime>
 #include <latch>
 #include <numeric>
 #include <thread>
@@ -35,6 +36,23 @@ TEST_F(ShardGroupTest, IdleShardDoesNotWakePeriodically) {
     co_await sleep_for(200ms);
     getrusage(RUSAGE_THREAD, &after);
     EXPECT_LT(after.ru_nvcsw - before.ru_nvcsw, 10);
+  });
+}
+
+TEST_F(ShardGroupTest, PollingShardGetsPostsAndStopsPollingWhenIdle) {
+  group_ = require_success(ShardGroup::start({.max_poll_duration = 5ms}));
+  run_task([&]() -> Task<> {
+    int call_count = 0;
+    for (int index = 0; index < 100; ++index) {
+      co_await get_runtime().run_blocking([&] { ++call_count; });
+    }
+    EXPECT_EQ(call_count, 100);
+    const std::clock_t initial_cpu_time = std::clock();
+    for (int index = 0; index < 50; ++index) {
+      co_await sleep_for(10ms);
+    }
+    // Polling before every sleep would take 250 ms.
+    EXPECT_LT(std::clock() - initial_cpu_time, CLOCKS_PER_SEC / 10);
   });
 }
 

@@ -1,3 +1,4 @@
+#include "io/uring/event_loop.h"
 #include "tests/support/test_authority.h"
 #include "tests/unit/uring/shard_fixture.h"
 
@@ -66,6 +67,26 @@ TEST_P(UringStreamTest, DeliversManySmallWritesAndThenTheEndOfStream) {
     CO_ASSERT_OK_AND_ASSIGN(const Buffer actual, co_await reader.read_exact(expected.size()));
     EXPECT_TRUE(actual.as_string_view() == expected.as_string_view());
     EXPECT_ERROR(co_await reader.read_exact(1), ErrorCode::kUnavailable);
+  });
+}
+
+// A busy shard leaves large sends to a kernel thread.
+TEST_P(UringStreamTest, BusyShardTransfersDataAndFailsAPendingWriteOnClose) {
+  run_with_pair([](StreamPair pair) -> Task<> {
+    TaskScope scope;
+    scope.spawn([]() -> Task<> {
+      while (true) {
+        co_await sleep_for(0s);
+      }
+    });
+    CO_ASSERT_TRUE(co_await wait_until([] { return uring::EventLoop::get_current().is_busy(); }));
+    const Buffer data = make_random_buffer(20 * kMiB + 3);
+    CO_ASSERT_OK(co_await check_transfer(*pair.server, *pair.client, split_buffer(data, 40 * kKiB)));
+    scope.spawn([&]() -> Task<> {
+      co_await sleep_for(20ms);
+      pair.server->close();
+    });
+    EXPECT_ERROR(co_await pair.server->write_all(BufferList(64, data)), ErrorCode::kUnavailable);
   });
 }
 
