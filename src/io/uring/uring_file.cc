@@ -1,6 +1,7 @@
 #include "io/uring/uring_file.h"
 
 #include <sys/stat.h>
+#include <sys/uio.h>
 
 #include <algorithm>
 
@@ -52,12 +53,12 @@ Task<Result<size_t>> read_range(SharedFile file, uint64_t offset, Buffer destina
   co_return read_size;
 }
 
-Task<Result<>> write_range(SharedFile file, uint64_t offset, BufferList buffers) {
+Task<Result<>> write_range(SharedFile file, uint64_t offset, BufferList buffers, int flags) {
   const auto cursor = std::make_shared<WriteCursor>(std::move(buffers));
   while (!cursor->is_finished()) {
-    const int result = co_await file->ring.submit([file, cursor, offset](io_uring_sqe* entry) {
+    const int result = co_await file->ring.submit([file, cursor, offset, flags](io_uring_sqe* entry) {
       const std::span vectors = cursor->get_next_vectors();
-      io_uring_prep_writev(entry, file->descriptor->get(), vectors.data(), vectors.size(), offset);
+      io_uring_prep_writev2(entry, file->descriptor->get(), vectors.data(), vectors.size(), offset, flags);
     });
     CO_RETURN_IF_ERROR(check_result(result == 0 ? -EIO : result, "write", *file));
     cursor->advance(result);
@@ -114,7 +115,11 @@ class UringFile final : public File {
     return read_range(file_, offset, std::move(destination));
   }
   Task<Result<>> write_at(uint64_t offset, BufferList buffers) override {
-    return write_range(file_, offset, std::move(buffers));
+    return write_range(file_, offset, std::move(buffers), 0);
+  }
+  // Unlike fdatasync, this needs no kernel worker thread, and a device with FUA flushes no other data.
+  Task<Result<>> write_durably_at(uint64_t offset, BufferList buffers) override {
+    return write_range(file_, offset, std::move(buffers), RWF_DSYNC);
   }
   Task<Result<>> sync_data() override { return sync_file(file_); }
   Task<Result<>> allocate(uint64_t size) override { return allocate_space(file_, size); }

@@ -14,19 +14,22 @@ inline constexpr uint64_t kMaxBatchTargetSize = 4 * kMiB;
 // sync alone takes longer, a transfer may take as long as a sync, so that half of the time moves data.
 class BatchSizer {
  public:
-  uint64_t get_target_size() const { return target_size_; }
-  // How long the latest batch waited in the device, behind other shards or reads. 0 for a small batch.
-  Duration get_queue_delay() const { return queue_delay_; }
-  // `latency` covers the write and the sync.
-  void record_batch(uint64_t batch_size, Duration latency, Duration sync_latency);
+  uint64_t get_target_size() const;
+  // The larger size for a device on which no urgent commit is expected.
+  uint64_t get_throughput_size() const;
+  // The latency of a smaller batch says little about the device's bandwidth.
+  bool needs_measurement(uint64_t batch_size) const { return batch_size >= get_target_size() / 2; }
+  // `latency` covers the write and the sync. Returns how long the batch waited in the device, behind other
+  // shards or reads.
+  Duration record_batch(uint64_t batch_size, Duration latency, Duration sync_latency);
 
  private:
-  uint64_t target_size_ = kMinBatchTargetSize;
+  // May be below kMinBatchTargetSize.
+  double ideal_size_ = kMinBatchTargetSize;
   // Moves by a bounded step, so it follows the median and ignores outliers.
   Duration sync_latency_{};
   // A slowly rising minimum: the cost of a write that does not queue.
   double min_seconds_per_byte_ = 1;
-  Duration queue_delay_{};
 };
 
 }  // namespace handoff::engine

@@ -62,28 +62,23 @@ Task<Result<>> LogWriter::wait_until_durable(uint64_t stream_id, wire::TrafficCl
 
 Task<Result<>> LogWriter::write_batches() {
   bool is_sealed = true;
-  TimePoint bulk_resume_time = TimePoint::min();
   while (true) {
     if (queue_.empty()) {
       co_await operation_submitted_.wait_until(is_sealed ? kNoDeadline : get_time() + kSealDelay);
     }
-    while (!queue_.empty() && is_bulk(queue_.get_most_urgent()) && get_time() < bulk_resume_time) {
-      co_await operation_submitted_.wait_until(bulk_resume_time);
+    while (!queue_.empty() && is_bulk(queue_.get_most_urgent()) && get_time() < bulk_resume_time_) {
+      co_await operation_submitted_.wait_until(bulk_resume_time_);
     }
     is_sealed = queue_.empty();
     CO_RETURN_IF_ERROR(context_.status);
     CO_RETURN_IF_ERROR(co_await write_batch(collect_batch()));
-    if (const TimePoint now = get_time(); now - kUrgentPeriod < context_.options.urgent_time->load()) {
-      const Duration delay = std::min<Duration>(kBulkDelayFactor * sizer_.get_queue_delay(), kMaxBulkDelay);
-      bulk_resume_time = std::max(bulk_resume_time, now + delay);
-    }
   }
 }
 
 LogWriter::Batch LogWriter::collect_batch() {
   Batch batch;
   uint64_t max_size = get_remaining_segment_bytes();
-  uint64_t target_size = sizer_.get_target_size();
+  uint64_t target_size = has_urgent_traffic() ? sizer_.get_target_size() : sizer_.get_throughput_size();
   const uint64_t oldest_ticket = queue_.empty() ? 0 : queue_.get_oldest().ticket;
   while (!queue_.empty() && batch.get_size() < kMaxBatchTargetSize &&
          batch.writes.size() < kMaxBatchOperationCount) {
@@ -137,12 +132,7 @@ Task<Result<>> LogWriter::write_batch(Batch batch) {
   buffers.front() = encode_batch_prefix(start, list);
   Address address = start.address + buffers.front().size();
 
-  const std::shared_ptr<File> file = segments_.find_segment(get_segment_id(start.address))->file;
-  const TimePoint start_time = get_time();
-  CO_RETURN_IF_ERROR(co_await file->write_at(get_segment_offset(start.address), std::move(buffers)));
-  const TimePoint sync_start_time = get_time();
-  CO_RETURN_IF_ERROR(co_await file->sync_data());
-  sizer_.record_batch(batch.get_size(), get_time() - start_time, get_time() - sync_start_time);
+  CO_RETURN_IF_ERROR(co_await write_and_sync(start.address, std::move(buffers)));
 
   for (size_t index = 0; index < batch.writes.size(); ++index) {
     const QueuedWrite& write = batch.writes[index];
@@ -155,6 +145,28 @@ Task<Result<>> LogWriter::write_batch(Batch batch) {
   context_.statistics.device_written_bytes += address - start.address;
   context_.progress.notify_all();
   co_return {};
+}
+
+Task<Result<>> LogWriter::write_and_sync(Address address, BufferList buffers) {
+  const std::shared_ptr<File> file = segments_.find_segment(get_segment_id(address))->file;
+  const uint64_t size = get_total_size(buffers);
+  if (!sizer_.needs_measurement(size)) {
+    co_return co_await file->write_durably_at(get_segment_offset(address), std::move(buffers));
+  }
+  const TimePoint start_time = get_time();
+  CO_RETURN_IF_ERROR(co_await file->write_at(get_segment_offset(address), std::move(buffers)));
+  const TimePoint sync_start_time = get_time();
+  CO_RETURN_IF_ERROR(co_await file->sync_data());
+  const TimePoint now = get_time();
+  const Duration queue_delay = sizer_.record_batch(size, now - start_time, now - sync_start_time);
+  if (has_urgent_traffic()) {
+    bulk_resume_time_ = now + std::min<Duration>(kBulkDelayFactor * queue_delay, kMaxBulkDelay);
+  }
+  co_return {};
+}
+
+bool LogWriter::has_urgent_traffic() const {
+  return get_time() - kUrgentPeriod < context_.options.urgent_time->load(std::memory_order_relaxed);
 }
 
 void LogWriter::complete_write(const QueuedWrite& write) {

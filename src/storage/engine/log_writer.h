@@ -48,6 +48,8 @@ class LogWriter {
   Batch collect_batch();
   uint64_t get_remaining_segment_bytes() const;
   Task<Result<>> write_batch(Batch batch);
+  Task<Result<>> write_and_sync(Address address, BufferList buffers);
+  bool has_urgent_traffic() const;
   void complete_write(const QueuedWrite& write);
 
   Context& context_;
@@ -58,6 +60,7 @@ class LogWriter {
   uint64_t last_ticket_ = 0;
   uint64_t pending_bytes_ = 0;
   BatchSizer sizer_;
+  TimePoint bulk_resume_time_ = TimePoint::min();
   // The consecutive batches that left out the oldest operation.
   uint64_t overtaking_batch_count_ = 0;
   Condition operation_submitted_;

@@ -11,7 +11,9 @@ namespace {
 constexpr uint64_t kInitialSegmentSize = 4 * kMiB;
 // On a full file system, records without data alternate between these two.
 constexpr SegmentId kSpareSegmentCount = 2;
-constexpr size_t kMaxFreeFileCount = 16;
+// Released files beyond this count are deleted once no segment has needed them for kFreeFileTimeout.
+constexpr size_t kMaxIdleFileCount = 16;
+constexpr Duration kFreeFileTimeout = 3s;
 constexpr size_t kMaxConcurrentOpenCount = 64;
 // For conditions without a notification: a full file system, and references to a file.
 constexpr Duration kPollInterval = 250ms;
@@ -171,21 +173,32 @@ Task<Result<>> SegmentPool::run_maintenance() {
     const Result<> prepared = co_await prepare_segments();
     CO_RETURN_IF_ERROR(ignore_exhaustion(prepared));
     CO_RETURN_IF_ERROR(ignore_exhaustion(co_await update_index_reserve()));
-    const size_t max_free_file_count =
-        !prepared || is_file_system_low() ? 0 : std::min(kMaxFreeFileCount, segments_.size() / 4);
-    const bool has_excess_files = free_files_.size() > max_free_file_count;
-    if (has_excess_files) {
+    const TimePoint removal_time = get_removal_time(!prepared || is_file_system_low());
+    if (removal_time <= get_time()) {
       // One file at a time, so that the writer does not run out of prepared segments.
-      CO_RETURN_IF_ERROR(co_await context_.file_system.remove_file(take_free_path()));
+      const std::string path = get_path(free_files_.front().segment_id);
+      free_files_.pop_front();
+      CO_RETURN_IF_ERROR(co_await context_.file_system.remove_file(path));
     }
     CO_RETURN_IF_ERROR(co_await refresh_available_bytes());
     context_.progress.notify_all();
-    if (!is_maintenance_requested_ && !has_excess_files) {
+    if (!is_maintenance_requested_ && removal_time > get_time()) {
       const bool should_poll = has_retained_segment || !prepared || is_space_below(SpaceLevel::kLow);
-      co_await maintenance_requested_.wait_until(should_poll ? get_time() + kPollInterval : kNoDeadline);
+      co_await maintenance_requested_.wait_until(
+          std::min(removal_time, should_poll ? get_time() + kPollInterval : kNoDeadline));
     }
   }
   co_return {};
+}
+
+// Returns when the oldest released file is due for deletion.
+TimePoint SegmentPool::get_removal_time(bool is_space_needed) const {
+  if (free_files_.size() <= (is_space_needed ? 0 : std::min(kMaxIdleFileCount, segments_.size() / 4))) {
+    return kNoDeadline;
+  }
+  return is_space_needed || free_files_.size() > segments_.size()
+             ? TimePoint::min()
+             : free_files_.front().release_time + kFreeFileTimeout;
 }
 
 Task<Result<>> SegmentPool::prepare_segments() {
@@ -208,7 +221,9 @@ Task<Result<>> SegmentPool::prepare_segments() {
 // Prefers a recycled file, whose syncs are faster because they change no file system metadata.
 Task<Result<>> SegmentPool::prepare_segment(SegmentId segment_id, uint64_t min_size) {
   if (!free_files_.empty()) {
-    CO_RETURN_IF_ERROR(co_await context_.file_system.rename_path(take_free_path(), get_path(segment_id)));
+    const std::string path = get_path(free_files_.back().segment_id);
+    free_files_.pop_back();
+    CO_RETURN_IF_ERROR(co_await context_.file_system.rename_path(path, get_path(segment_id)));
   }
   const Result<> opened = co_await open_segment(segment_id, std::max(min_size, get_new_segment_size()));
   if (opened || opened.error().code != ErrorCode::kNoSpace) {
@@ -250,12 +265,6 @@ Task<Result<>> SegmentPool::refresh_available_bytes() {
   co_return {};
 }
 
-std::string SegmentPool::take_free_path() {
-  const FreeFile file = free_files_.back();
-  free_files_.pop_back();
-  return get_path(file.segment_id);
-}
-
 bool SegmentPool::is_file_system_low() const {
   return available_bytes_ < static_cast<uint64_t>(SpaceLevel::kLow) * get_reserve_bytes();
 }
@@ -274,7 +283,7 @@ bool SegmentPool::release_segments() {
       has_retained_segment = true;
       ++entry;
     } else {
-      free_files_.push_back({segment_id, segment.size});
+      free_files_.push_back({segment_id, segment.size, get_time()});
       sealed_bytes_ -= segment.size;
       ++released_count_;
       entry = segments_.erase(entry);

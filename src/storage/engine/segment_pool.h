@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "storage/engine/context.h"
 #include "storage/engine/extent_map.h"
 
@@ -66,6 +68,7 @@ class SegmentPool {
   struct FreeFile {
     SegmentId segment_id;
     uint64_t size;
+    TimePoint release_time;
   };
 
   std::string get_path(SegmentId segment_id) const;
@@ -75,7 +78,7 @@ class SegmentPool {
   Task<Result<>> prepare_segment(SegmentId segment_id, uint64_t min_size);
   Task<Result<>> update_index_reserve();
   Task<Result<>> refresh_available_bytes();
-  std::string take_free_path();
+  TimePoint get_removal_time(bool is_space_needed) const;
   bool is_file_system_low() const;
   // Returns true if a reference to a file kept an unreferenced segment.
   bool release_segments();
@@ -83,7 +86,7 @@ class SegmentPool {
 
   Context& context_;
   std::map<SegmentId, Segment> segments_;
-  std::vector<FreeFile> free_files_;
+  std::deque<FreeFile> free_files_;
   SegmentUsage live_bytes_;
   SegmentId replay_segment_id_ = 0;
   uint64_t released_count_ = 0;

@@ -28,18 +28,25 @@ class ThrottledFile final : public File {
     return throttle_transfer(file_->write_at(offset, std::move(buffers)), size);
   }
 
-  Task<Result<>> sync_data() override {
-    const Result<> result = co_await file_->sync_data();
-    if (const Duration latency = throttle_.get_limits().added_sync_latency; latency > 0s) {
-      co_await sleep_for(latency);
-    }
-    co_return result;
+  Task<Result<>> sync_data() override { return delay_sync(file_->sync_data()); }
+
+  Task<Result<>> write_durably_at(uint64_t offset, BufferList buffers) override {
+    const uint64_t size = get_total_size(buffers);
+    return delay_sync(throttle_transfer(file_->write_durably_at(offset, std::move(buffers)), size));
   }
 
   Task<Result<>> allocate(uint64_t size) override { return file_->allocate(size); }
   Task<Result<uint64_t>> get_size() override { return file_->get_size(); }
 
  private:
+  Task<Result<>> delay_sync(Task<Result<>> sync) {
+    const Result<> result = co_await sync;
+    if (const Duration latency = throttle_.get_limits().added_sync_latency; latency > 0s) {
+      co_await sleep_for(latency);
+    }
+    co_return result;
+  }
+
   template <typename T>
   Task<T> throttle_transfer(Task<T> transfer, uint64_t size) {
     const TimePoint completion_time = throttle_.reserve_transfer(get_time(), size);

@@ -32,6 +32,9 @@ TEST_F(UringFileSystemTest, CompletesMoreConcurrentOperationsThanTheRingHolds) {
     CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await file_system_.open_file(path_, {.create = true}));
     const Buffer data = make_random_buffer(3000);
     const auto write_byte = [&](size_t offset) -> Task<Result<>> {
+      if (offset % 2 == 0) {
+        co_return co_await file->write_durably_at(offset, {data.slice(offset, 1)});
+      }
       CO_RETURN_IF_ERROR(co_await file->write_at(offset, {data.slice(offset, 1)}));
       co_return co_await file->sync_data();
     };
