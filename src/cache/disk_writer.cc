@@ -18,25 +18,23 @@ DiskWriter::DiskWriter(CacheShard& shard, replication::VolumeStore& store, const
       writeback_(writeback),
       part_size_(kBlockSize * std::bit_floor(std::clamp<size_t>(shard.get_limits().disk_dirty_block_count / 4,
                                                                 1, kMaxPartBlockCount))),
-      throttle_(shard, dirty_blocks, writeback.get_meter()) {}
+      limiter_(shard, dirty_blocks, writeback.get_meter()),
+      throttle_(dirty_blocks, writeback.get_meter()) {}
 
 Task<Result<>> DiskWriter::write(uint64_t offset, Buffer data, bool force_unit_access) {
   TimePoint now = get_time();
   const TimePoint arrival_time = now;
-  const auto is_delayed = [&] {
-    return writeback_.get_status() && throttle_.get_admission_time(arrival_time) > now;
-  };
   // Held only by a write that has to wait.
   Semaphore::Permit permit;
-  if (admission_mutex_.get_available_count() == 0 || is_delayed()) {
+  if (admission_mutex_.get_available_count() == 0 || limiter_.get_admission_time() > now) {
     permit = co_await admission_mutex_.acquire();
-    for (now = get_time(); is_delayed(); now = get_time()) {
-      co_await writeback_.get_progress_condition().wait_until(throttle_.get_admission_time(arrival_time));
-    }
+    co_await wait_until([this] { return limiter_.get_admission_time(); });
+    now = get_time();
   }
   CO_RETURN_IF_ERROR(writeback_.get_status());
-  throttle_.admit_write(now);
+  limiter_.admit_write(now);
 
+  int64_t added_block_count = 0;
   for (ByteRange remaining{offset, data.size()}; remaining.length > 0;) {
     const ByteRange part = take_aligned_prefix(remaining, part_size_);
     if (!try_reserve_blocks(part)) {
@@ -47,21 +45,34 @@ Task<Result<>> DiskWriter::write(uint64_t offset, Buffer data, bool force_unit_a
       now = get_time();
     }
     const Backlog growth = writeback_.write_range(part, data.data() + (part.offset - offset));
-    throttle_.charge_blocks(growth.block_count);
+    limiter_.charge_blocks(growth.block_count);
+    added_block_count += growth.block_count;
     dirty_rate_.record(growth.byte_count, now);
   }
   permit.reset();
   shard_.get_counters().guest_write_bytes += data.size();
   if (force_unit_access) {
-    co_return co_await writeback_.flush_range({offset, data.size()});
+    CO_RETURN_IF_ERROR(co_await writeback_.flush_range({offset, data.size()}));
+  }
+  if (throttle_.is_active()) {
+    permit = co_await reply_mutex_.acquire();
+    co_await wait_until([&] { return throttle_.get_reply_time(arrival_time); });
+    throttle_.record_reply(added_block_count);
+    co_return writeback_.get_status();
   }
   co_return {};
 }
 
+// Calls get_deadline again after each commit. Also returns once writeback has failed.
+Task<> DiskWriter::wait_until(std::function<TimePoint()> get_deadline) {
+  while (writeback_.get_status() && get_deadline() > get_time()) {
+    co_await writeback_.get_progress_condition().wait_until(get_deadline());
+  }
+}
+
 bool DiskWriter::try_reserve_blocks(ByteRange range) {
   const size_t block_count = count_blocks(range);
-  return throttle_.has_dirty_capacity(block_count) &&
-         shard_.reserve_blocks(block_count).size() >= block_count;
+  return limiter_.has_dirty_capacity(block_count) && shard_.reserve_blocks(block_count).size() >= block_count;
 }
 
 Task<Result<>> DiskWriter::wait_for_blocks(ByteRange range) {
@@ -95,7 +106,7 @@ WritebackStatus DiskWriter::get_writeback_status() const {
   const Backlog backlog = dirty_blocks_.get_backlog();
   const WritebackMeter& meter = writeback_.get_meter();
   Duration flush_duration = writeback_.estimate_latency();
-  const int64_t excess_block_count = backlog.block_count - WriteThrottle::kMinTargetBlockCount;
+  const int64_t excess_block_count = backlog.block_count - ConvergenceThrottle::kMinTargetBlockCount;
   if (const double rate = meter.burst.get_blocks_per_second(); rate > 0 && excess_block_count > 0) {
     flush_duration += compute_duration(excess_block_count, rate);
   }

@@ -1,7 +1,8 @@
 #pragma once
 
+#include "cache/convergence_throttle.h"
+#include "cache/dirty_limiter.h"
 #include "cache/handoff_types.h"
-#include "cache/write_throttle.h"
 #include "cache/writeback.h"
 #include "common/rate_estimator.h"
 
@@ -20,6 +21,7 @@ class DiskWriter {
   WritebackStatus get_writeback_status() const;
 
  private:
+  Task<> wait_until(std::function<TimePoint()> get_deadline);
   bool try_reserve_blocks(ByteRange range);
   Task<Result<>> wait_for_blocks(ByteRange range);
 
@@ -29,9 +31,11 @@ class DiskWriter {
   Writeback& writeback_;
   // A write is copied in parts of this size, so it may be larger than the dirty limits.
   uint64_t part_size_;
-  WriteThrottle throttle_;
+  DirtyLimiter limiter_;
+  ConvergenceThrottle throttle_;
   RateEstimator dirty_rate_{1s};
   Semaphore admission_mutex_{1};
+  Semaphore reply_mutex_{1};
 };
 
 }  // namespace handoff::cache

@@ -86,6 +86,22 @@ TEST_F(ThrottleTest, EstimatedFlushDurationRisesWhileStorageDoesNotAnswer) {
   EXPECT_GT(disk.disk.get_writeback_status().estimated_flush_duration, 900ms);
 }
 
+TEST_F(ThrottleTest, OutstandingWritesAddNothingToTheFinalFlush) {
+  TestDisk disk(large_host, other_volume);
+  start_guest(
+      disk,
+      {.write_size = kMiB, .queue_depth = 32, .storage_bytes_per_second = 256 * kMiB, .think_time = 1ms});
+  disk.disk.start_convergence(0);
+  simulation.run_for(1s);
+  ASSERT_LT(wait_for_convergence(disk), 5s);
+
+  written_bytes = 0;
+  disk.disk.stop_convergence();
+  simulation.run_for(100us);
+  EXPECT_GE(written_bytes, 24 * kMiB);
+  EXPECT_LE(disk.disk.get_writeback_status().dirty_bytes, 4 * kMiB);
+}
+
 class ConvergenceTest : public ThrottleTest, public testing::WithParamInterface<Workload> {};
 
 TEST_P(ConvergenceTest, FastWriterConvergesStaysConvergedAndRecoversItsSpeed) {
