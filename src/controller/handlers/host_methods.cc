@@ -52,8 +52,7 @@ Result<v1::Host> set_cordoned(Term& term, const v1::NameRequest& request) {
     RETURN_IF_ERROR(term.drains.check_not_draining(request.name()));
   }
   host->record.set_is_cordoned(kIsCordoned);
-  term.inventory.save_record(host->record);
-  term.inventory.placement_changed.notify_all();
+  term.inventory.save_host(*host);
   return describe_host(*host);
 }
 

@@ -17,8 +17,8 @@ Result<std::shared_ptr<v1::Migration>> start_migration(Term& term, const Result<
   prototype.set_attempt(1);
   prototype.set_destination_host(request.destination_host());
   if (request.destination_host().empty() && group.record.has_vm()) {
-    const PlacementPolicy policy{.excluded_hosts = {group.record.owner().host()}};
-    ASSIGN_OR_RETURN(const auto destination, select_host(term.inventory.hosts, group.demand, policy));
+    const PlacementHints hints{.excluded_host = group.record.owner().host()};
+    ASSIGN_OR_RETURN(const auto destination, term.inventory.host_selector.select_host(group.demand, hints));
     prototype.set_destination_host(destination->get_name());
   }
   return term.migrations.start_migration(group, std::move(prototype), request.options());

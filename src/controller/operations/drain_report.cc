@@ -51,13 +51,14 @@ HostMap copy_hosts(const HostMap& hosts) {
   return copies;
 }
 
-Result<> plan_move(const HostMap& hosts, const PlacementPolicy& policy, const Group& group,
-                   const Host& source, v1::DrainPlan& plan) {
+Result<> plan_move(HostSelector& selector, HostNameSet& changed_names, const Group& group, const Host& source,
+                   v1::DrainPlan& plan) {
   if (!group.record.has_vm() || !source.is_up()) {
     return Failure(Error{ErrorCode::kFailedPrecondition, describe_blocking_group(group, source)});
   }
-  ASSIGN_OR_RETURN(const auto destination, select_host(hosts, group.demand, policy));
+  ASSIGN_OR_RETURN(const auto destination, selector.select_host(group.demand));
   destination->load.add_demand(group.demand);
+  changed_names.insert(destination->get_name());
   v1::PlannedMove& move = *plan.add_moves();
   move.set_vm(group.get_name());
   move.set_source_host(source.get_name());
@@ -171,9 +172,11 @@ Task<v1::DrainPlan> plan_drain(const Inventory& inventory, const v1::DrainReques
 
   const HostMap current_hosts = inventory.hosts;
   const HostMap planned_hosts = copy_hosts(current_hosts);
+  const auto changed_names = std::make_shared<HostNameSet>();
+  HostSelector selector(planned_hosts, changed_names, std::move(policy));
   Duration duration = compute_drain_floor(inventory, request);
   for (const std::string& name : request.hosts()) {
-    // A large wave takes seconds to place, during which the event loop must renew the leader's lease.
+    // The event loop must renew the leader's lease while a large wave is placed.
     co_await sleep_for(0s);
     const Host& source = *current_hosts.at(name);
     v1::DrainHost& status = *plan.add_hosts() = make_drain_host(source);
@@ -182,7 +185,7 @@ Task<v1::DrainPlan> plan_drain(const Inventory& inventory, const v1::DrainReques
     }
     for (const uint64_t group_id : source.group_ids) {
       const Group& group = *inventory.groups.at(group_id);
-      if (const Result<> move = plan_move(planned_hosts, policy, group, source, plan); !move) {
+      if (const Result<> move = plan_move(selector, *changed_names, group, source, plan); !move) {
         add_blocker(status, group.get_kind(), group.get_name(), move.error().message);
       }
     }

@@ -7,10 +7,15 @@
 namespace handoff::controller {
 namespace {
 
-// Only host timeouts and the base-image counter depend on this interval. Everything else notifies.
+// Only the base-image counter depends on this interval. Everything else notifies.
 constexpr Duration kMaxIdleDuration = 1s;
 
 }  // namespace
+
+DrainScheduler::ActiveDrain::ActiveDrain(Inventory& inventory, std::shared_ptr<Drain> activated_drain)
+    : drain(std::move(activated_drain)),
+      destinations(inventory.hosts, inventory.watch_hosts(), make_placement_policy(drain->record.request())) {
+}
 
 DrainScheduler::DrainScheduler(const Context& context, HostClient& host_client,
                                const HostRegistry& host_registry, MigrationManager& migrations)
@@ -52,7 +57,7 @@ Result<std::shared_ptr<Drain>> DrainScheduler::start_drain(const v1::DrainReques
   for (const std::string& name : request.hosts()) {
     Host& host = *inventory_.hosts.at(name);
     host.record.set_is_cordoned(true);
-    inventory_.save_record(host.record);
+    inventory_.save_host(host);
     stored::DrainHost& record = drain->hosts[name];
     record.set_drain_id(drain_id);
     *record.mutable_status() = make_drain_host(host);
@@ -71,9 +76,7 @@ Result<std::shared_ptr<Drain>> DrainScheduler::start_drain(const v1::DrainReques
 
 void DrainScheduler::activate_drain(const std::shared_ptr<Drain>& drain) {
   const v1::Drain& record = drain->record;
-  ActiveDrain& active = active_drains_[record.id()];
-  active.drain = drain;
-  active.policy = make_placement_policy(record.request());
+  ActiveDrain& active = active_drains_.try_emplace(record.id(), inventory_, drain).first->second;
   active.counted_base_read_bytes = host_registry_.get_base_read_bytes();
   if (record.request().timeout_ns() != 0) {
     const Duration elapsed(std::max<int64_t>(0, context_.get_wall_time_ns() - record.start_time_ns()));
@@ -82,18 +85,18 @@ void DrainScheduler::activate_drain(const std::shared_ptr<Drain>& drain) {
   for (const auto& [name, host] : drain->hosts) {
     if (!host.status().is_finished()) {
       const double start_phase = static_cast<double>(active.hosts.size()) / drain->hosts.size();
-      active.hosts.try_emplace(name, context_, host_client_, migrations_, *drain, active.policy, name,
+      active.hosts.try_emplace(name, context_, host_client_, migrations_, *drain, active.destinations, name,
                                start_phase);
     }
   }
-  inventory_.placement_changed.notify_all();
+  examine_all_hosts(*drain);
 }
 
 void DrainScheduler::stop_drain(Drain& drain, v1::DrainState state) {
   if (drain.record.state() == v1::DRAIN_STATE_RUNNING) {
     drain.record.set_state(state);
     inventory_.save_record(drain.record);
-    inventory_.placement_changed.notify_all();
+    examine_all_hosts(drain);
   }
 }
 
@@ -145,66 +148,106 @@ Result<> DrainScheduler::check_not_draining(const std::string& host_name) const 
   return {};
 }
 
+void DrainScheduler::examine_all_hosts(const Drain& drain) {
+  for (const auto& [name, host] : drain.hosts) {
+    inventory_.notify_host_changed(name);
+  }
+}
+
 Task<> DrainScheduler::schedule_forever() {
   while (true) {
     TimePoint wake_time = active_drains_.empty() ? kNoDeadline : get_time() + kMaxIdleDuration;
     for (auto& [drain_id, active] : active_drains_) {
-      std::erase_if(active.hosts, [](const auto& entry) { return entry.second.is_finished(); });
       if (get_time() >= active.deadline) {
         stop_drain(*active.drain, v1::DRAIN_STATE_TIMED_OUT);
       } else {
         wake_time = std::min(wake_time, active.deadline);
       }
     }
-    start_migrations(wake_time);
+    HostNameSet examined_names = std::exchange(*changed_names_, {});
+    while (!timers_.empty() && timers_.begin()->first <= get_time()) {
+      examined_names.insert(timers_.extract(timers_.begin()).value().second);
+    }
     for (auto& [drain_id, active] : active_drains_) {
-      update_drain(active);
+      for (const std::string& name : examined_names) {
+        update_source(active, name);
+      }
+    }
+    start_migrations(examined_names);
+    for (auto& [drain_id, active] : active_drains_) {
+      update_drain(active, examined_names);
     }
     std::erase_if(active_drains_, [](const auto& entry) { return !entry.second.drain->is_active(); });
-    co_await inventory_.placement_changed.wait_until(wake_time);
+    co_await inventory_.placement_changed.wait_until(
+        timers_.empty() ? wake_time : std::min(wake_time, timers_.begin()->first));
   }
 }
 
-void DrainScheduler::start_migrations(TimePoint& wake_time) {
-  std::multimap<std::pair<size_t, int64_t>, HostDrain*> candidates;
-  const auto add_candidate = [&](HostDrain& host) {
-    if (host.has_free_slot(wake_time)) {
-      candidates.emplace(host.get_scheduling_rank(), &host);
+void DrainScheduler::update_source(ActiveDrain& active, const std::string& name) {
+  const auto host = active.hosts.find(name);
+  if (host == active.hosts.end()) {
+    return;
+  }
+  active.sources.erase(name);
+  TimePoint wake_time = kNoDeadline;
+  if (host->second.is_finished()) {
+    active.hosts.erase(host);
+  } else if (active.drain->record.state() == v1::DRAIN_STATE_RUNNING &&
+             host->second.has_free_slot(wake_time)) {
+    active.sources.insert({host->second.get_scheduling_rank(), name});
+  }
+  set_timer(name, wake_time);
+}
+
+void DrainScheduler::set_timer(const std::string& name, TimePoint wake_time) {
+  if (wake_time != kNoDeadline) {
+    timers_.emplace(wake_time, name);
+  }
+}
+
+void DrainScheduler::start_migrations(HostNameSet& examined_names) {
+  // Each drain is listed under its first source.
+  std::multimap<SourceQueue::Entry, ActiveDrain*> candidates;
+  const auto add_candidate = [&](ActiveDrain& active) {
+    if (!active.sources.empty()) {
+      candidates.emplace(active.sources.get_first(), &active);
     }
   };
   for (auto& [drain_id, active] : active_drains_) {
-    if (active.drain->record.state() == v1::DRAIN_STATE_RUNNING) {
-      for (auto& [name, host] : active.hosts) {
-        add_candidate(host);
-      }
-    }
+    add_candidate(active);
   }
-  // The drains whose destinations are all at their limit.
-  std::set<uint64_t> saturated_drain_ids;
   while (!candidates.empty()) {
-    HostDrain& host = *candidates.extract(candidates.begin()).mapped();
-    if (saturated_drain_ids.contains(host.get_drain_id())) {
+    const auto candidate = candidates.extract(candidates.begin());
+    ActiveDrain& active = *candidate.mapped();
+    const std::string& name = candidate.key().name;
+    examined_names.insert(name);
+    TimePoint wake_time = kNoDeadline;
+    const HostDrain::StartResult result = active.hosts.at(name).start_next_migration(wake_time);
+    set_timer(name, wake_time);
+    if (result == HostDrain::StartResult::kDestinationsBusy) {
       continue;
     }
-    const HostDrain::StartResult result = host.start_next_migration(wake_time);
     if (result == HostDrain::StartResult::kStarted) {
-      add_candidate(host);
-    } else if (result == HostDrain::StartResult::kDestinationsBusy) {
-      saturated_drain_ids.insert(host.get_drain_id());
+      update_source(active, name);
+    } else {
+      active.sources.erase(name);
     }
+    add_candidate(active);
   }
 }
 
-void DrainScheduler::update_drain(ActiveDrain& active) {
+void DrainScheduler::update_drain(ActiveDrain& active, const HostNameSet& examined_names) {
   v1::Drain& record = active.drain->record;
   const uint64_t base_read_bytes = host_registry_.get_base_read_bytes();
   record.set_base_refetch_bytes(record.base_refetch_bytes() + base_read_bytes -
                                 std::exchange(active.counted_base_read_bytes, base_read_bytes));
-  for (auto& [name, host] : active.hosts) {
-    if (record.state() != v1::DRAIN_STATE_RUNNING) {
-      host.cancel_migrations();
+  for (const std::string& name : examined_names) {
+    if (const auto host = active.hosts.find(name); host != active.hosts.end()) {
+      if (record.state() != v1::DRAIN_STATE_RUNNING) {
+        host->second.cancel_migrations();
+      }
+      host->second.check_completion();
     }
-    host.check_completion();
   }
   if (active.hosts.empty()) {
     finish_drain(*active.drain);

@@ -2,13 +2,14 @@
 
 #include "controller/operations/host_drain.h"
 #include "controller/operations/host_registry.h"
+#include "controller/operations/source_queue.h"
 
 namespace handoff::controller {
 
 inline constexpr size_t kMaxFinishedDrainCount = 100;
 
 // Runs the active drains. Whenever a migration slot may have become free, it gives it to the draining host
-// that has the fewest migrations.
+// that has the fewest migrations. It examines a host only when that has changed or its timer has expired.
 class DrainScheduler {
  public:
   DrainScheduler(const Context& context, HostClient& host_client, const HostRegistry& host_registry,
@@ -30,19 +31,27 @@ class DrainScheduler {
 
  private:
   struct ActiveDrain {
+    ActiveDrain(Inventory& inventory, std::shared_ptr<Drain> activated_drain);
+
     std::shared_ptr<Drain> drain;
-    PlacementPolicy policy;
+    HostSelector destinations;
     TimePoint deadline = kNoDeadline;
     uint64_t counted_base_read_bytes = 0;
     // The hosts that are not finished.
     std::map<std::string, HostDrain> hosts;
+    // The hosts that have a free slot. Between iterations, they wait for a destination.
+    SourceQueue sources;
   };
 
   void activate_drain(const std::shared_ptr<Drain>& drain);
   HostDrain* find_host_drain(const v1::Migration& migration);
   Task<> schedule_forever();
-  void start_migrations(TimePoint& wake_time);
-  void update_drain(ActiveDrain& active);
+  void examine_all_hosts(const Drain& drain);
+  void update_source(ActiveDrain& active, const std::string& name);
+  void set_timer(const std::string& name, TimePoint wake_time);
+  // Adds the hosts that it examines to examined_names.
+  void start_migrations(HostNameSet& examined_names);
+  void update_drain(ActiveDrain& active, const HostNameSet& examined_names);
   void finish_drain(Drain& drain);
 
   const Context& context_;
@@ -51,6 +60,9 @@ class DrainScheduler {
   const HostRegistry& host_registry_;
   MigrationManager& migrations_;
   std::map<uint64_t, ActiveDrain> active_drains_;
+  std::shared_ptr<HostNameSet> changed_names_ = inventory_.watch_hosts();
+  // When each host must be examined again. An outdated entry only causes an extra examination.
+  std::set<std::pair<TimePoint, std::string>> timers_;
   Condition drain_ended_;
   TaskScope tasks_;
 };

@@ -21,6 +21,14 @@ struct Observation {
 
 }  // namespace
 
+GroupLock::~GroupLock() {
+  if (group_) {
+    for (const std::string& host_name : group_->hosts) {
+      inventory_.notify_host_changed(host_name);
+    }
+  }
+}
+
 Task<Result<GroupLock>> GroupManager::lock_group(Result<std::shared_ptr<Group>> group) {
   CO_RETURN_IF_ERROR(group);
   GroupLock lock(inventory_, *group, co_await (*group)->mutex.acquire());
@@ -150,9 +158,9 @@ Task<Result<wire::GroupStatus>> GroupManager::open_group(Group& group, std::stri
 }
 
 Result<std::string> GroupManager::select_start_host(const Group& group) const {
-  const PlacementPolicy policy{.preferred_hosts = {group.record.preferred_host()}};
-  ASSIGN_OR_RETURN(const auto host,
-                   select_host(inventory_.hosts, group.demand, policy, group.failure_counts));
+  const PlacementHints hints{.failure_counts = group.failure_counts,
+                             .preferred_host = group.record.preferred_host()};
+  ASSIGN_OR_RETURN(const auto host, inventory_.host_selector.select_host(group.demand, hints));
   return host->get_name();
 }
 

@@ -10,7 +10,7 @@ class GroupLock {
   GroupLock(Inventory& inventory, std::shared_ptr<Group> group, Semaphore::Permit permit)
       : inventory_(inventory), group_(std::move(group)), permit_(std::move(permit)) {}
   GroupLock(GroupLock&&) = default;
-  ~GroupLock() { inventory_.placement_changed.notify_all(); }
+  ~GroupLock();
 
   Group& operator*() const { return *group_; }
   Group* operator->() const { return group_.get(); }

@@ -36,14 +36,14 @@ void count_outcome(v1::MigrationCounts& counts, wire::MigrationOutcome outcome) 
 }  // namespace
 
 HostDrain::HostDrain(const Context& context, HostClient& host_client, MigrationManager& migrations,
-                     Drain& drain, const PlacementPolicy& policy, const std::string& host_name,
+                     Drain& drain, HostSelector& destinations, const std::string& host_name,
                      double start_phase)
     : context_(context),
       host_client_(host_client),
       migrations_(migrations),
       drain_(drain.record),
       request_(drain.record.request()),
-      policy_(policy),
+      destinations_(destinations),
       record_(drain.hosts.at(host_name)),
       host_(context.inventory.hosts.at(host_name)),
       window_size_(request_.max_per_source()),
@@ -73,7 +73,7 @@ bool HostDrain::is_movable(const Group& group) const {
 
 HostDrain::StartResult HostDrain::start_next_migration(TimePoint& wake_time) {
   const TimePoint now = get_time();
-  // A placement examines every host, so its failure is reused for the VMs of the same size.
+  // A placement that fails may examine every host, so its failure is reused for the VMs of the same size.
   std::map<int64_t, Error> errors_by_memory;
   for (const uint64_t group_id : host_->group_ids) {
     Group& group = *context_.inventory.groups.at(group_id);
@@ -101,8 +101,7 @@ HostDrain::StartResult HostDrain::start_next_migration(TimePoint& wake_time) {
 }
 
 Result<> HostDrain::start_migration(Group& group, const VmAttempts& attempts) {
-  ASSIGN_OR_RETURN(const auto destination,
-                   select_host(context_.inventory.hosts, group.demand, policy_, attempts.failure_counts));
+  ASSIGN_OR_RETURN(const auto destination, destinations_.select_host(group.demand, attempts.hints));
   wire::MigrationOptions options = request_.options();
   if (request_.max_bytes_per_second() != 0) {
     const uint64_t share_count = std::min<uint64_t>(request_.max_per_source(), host_->load.vm_count);
@@ -134,7 +133,7 @@ void HostDrain::track_migration(const v1::Migration& migration) {
     }
   } else {
     migration_ids_.erase(migration.id());
-    ++attempts.failure_counts[migration.destination_host()];
+    ++attempts.hints.failure_counts[migration.destination_host()];
     attempts.retry_time =
         get_time() + kInitialBackoff * (1 << std::min(attempts.count - 1, kMaxBackoffDoublingCount));
   }
@@ -151,7 +150,6 @@ void HostDrain::record_end(const v1::Migration& migration) {
     record_.add_pauses_ns(migration.status().pause_ns());
   }
   context_.inventory.save_record(record_);
-  last_activity_time_ = get_time();
 }
 
 void HostDrain::cancel_migrations() {
@@ -180,7 +178,6 @@ bool HostDrain::has_pending_work() const {
 
 void HostDrain::check_completion() {
   if (has_pending_work()) {
-    last_activity_time_ = get_time();
     confirmation_.cancel_all();
   } else if (confirmation_.empty()) {
     confirmation_.spawn(confirm_completion());
@@ -216,11 +213,12 @@ bool HostDrain::list_blockers(const Result<HostStatusPointer>& host_status, v1::
 }
 
 Task<> HostDrain::confirm_completion() {
+  const TimePoint start_time = get_time();
   while (true) {
     const auto host_status = co_await host_client_.fetch_status(host_->get_name());
     v1::DrainHost status = record_.status();
     const bool is_transient = list_blockers(host_status, status);
-    const Duration idle_duration = get_time() - last_activity_time_;
+    const Duration idle_duration = get_time() - start_time;
     if (is_transient && idle_duration < kBlockerTimeout && drain_.state() == v1::DRAIN_STATE_RUNNING) {
       co_await sleep_for(std::clamp(idle_duration, kMinConfirmationInterval, kMaxConfirmationInterval));
       continue;
@@ -234,7 +232,7 @@ Task<> HostDrain::confirm_completion() {
              status.blockers_size());
     *record_.mutable_status() = std::move(status);
     context_.inventory.save_record(record_);
-    context_.inventory.placement_changed.notify_all();
+    context_.inventory.notify_host_changed(host_->get_name());
     co_return;
   }
 }

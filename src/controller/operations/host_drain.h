@@ -10,9 +10,10 @@ class HostDrain {
  public:
   enum class StartResult { kStarted, kNothingToStart, kDestinationsBusy };
 
-  // `drain` and `policy` must outlive this object. start_phase, in [0, 1), staggers the hosts of a drain.
+  // `drain` and `destinations` must outlive this object. start_phase, in [0, 1), staggers the hosts of a
+  // drain.
   HostDrain(const Context& context, HostClient& host_client, MigrationManager& migrations, Drain& drain,
-            const PlacementPolicy& policy, const std::string& host_name, double start_phase);
+            HostSelector& destinations, const std::string& host_name, double start_phase);
 
   // Lowers wake_time to the end of a backoff that delays a VM.
   StartResult start_next_migration(TimePoint& wake_time);
@@ -25,7 +26,6 @@ class HostDrain {
   void record_end(const v1::Migration& migration);
 
   void add_waiting_vms(v1::DrainHost& status) const;
-  uint64_t get_drain_id() const { return drain_.id(); }
   bool is_finished() const { return record_.status().is_finished(); }
   // Lowers wake_time to the time at which the window may grow, if only the window prevents a start.
   bool has_free_slot(TimePoint& wake_time) const;
@@ -39,7 +39,7 @@ class HostDrain {
     uint32_t count = 0;
     TimePoint retry_time{};
     std::optional<TimePoint> capacity_deadline;
-    std::map<std::string, int> failure_counts;
+    PlacementHints hints;
     std::string reason;
     bool is_left_behind = false;
   };
@@ -56,7 +56,7 @@ class HostDrain {
   MigrationManager& migrations_;
   const v1::Drain& drain_;
   const v1::DrainRequest& request_;
-  const PlacementPolicy& policy_;
+  HostSelector& destinations_;
   stored::DrainHost& record_;
   std::shared_ptr<Host> host_;
   // The key is the VM's name.
@@ -66,7 +66,6 @@ class HostDrain {
   // wave coincide. An explicit max_per_source is its initial value.
   size_t window_size_;
   TimePoint next_growth_time_;
-  TimePoint last_activity_time_ = get_time();
   TaskScope confirmation_;
 };
 

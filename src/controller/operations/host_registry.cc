@@ -78,7 +78,7 @@ void HostRegistry::update_host(Host& host, const wire::HostStatus& status, bool 
   record.set_is_cordoned(host.record.is_cordoned());
   if (!google::protobuf::util::MessageDifferencer::Equals(record, host.record)) {
     host.record = std::move(record);
-    context_.inventory.save_record(host.record);
+    context_.inventory.save_host(host);
   }
   const uint64_t read_bytes = status.cache().base_storage_read_bytes();
   if (!is_first_report && read_bytes > host.cache.base_storage_read_bytes()) {
@@ -90,7 +90,7 @@ void HostRegistry::update_host(Host& host, const wire::HostStatus& status, bool 
   const v1::NodeState state = status.is_restarting() ? v1::NODE_STATE_RESTARTING : v1::NODE_STATE_UP;
   if (std::exchange(host.state, state) != state) {
     log_info("host state changed: host={} state={}", host.get_name(), wire::get_enum_name(state));
-    context_.inventory.placement_changed.notify_all();
+    context_.inventory.notify_host_changed(host.get_name());
   }
 }
 
@@ -104,6 +104,7 @@ Task<> HostRegistry::detect_timeouts() {
         host->is_timed_out = true;
         host->timed_out.notify_all();
         host->state = v1::NODE_STATE_DOWN;
+        context_.inventory.notify_host_changed(name);
         for (const uint64_t group_id : host->group_ids) {
           reconciler_.request_reconciliation(group_id);
         }

@@ -103,6 +103,7 @@ void MigrationManager::activate_migration(std::shared_ptr<Group> group,
                                           std::optional<wire::MigrationOptions> start_options) {
   ++inventory_.hosts.at(group->migration->source_host())->outgoing_migrations.total;
   ++inventory_.hosts.at(group->migration->destination_host())->incoming_migrations.total;
+  inventory_.notify_host_changed(group->migration->destination_host());
   ++statistics_.active_count;
   ActiveMigration& active = active_migrations_[group->migration->id()];
   if (group->migration->is_cancel_requested()) {
@@ -245,7 +246,8 @@ void MigrationManager::set_idle(const v1::Migration& migration, bool is_idle) {
     const int change = is_idle ? 1 : -1;
     inventory_.hosts.at(migration.source_host())->outgoing_migrations.idle += change;
     inventory_.hosts.at(migration.destination_host())->incoming_migrations.idle += change;
-    inventory_.placement_changed.notify_all();
+    inventory_.notify_host_changed(migration.source_host());
+    inventory_.notify_host_changed(migration.destination_host());
   }
 }
 
@@ -302,6 +304,7 @@ void MigrationManager::finish_migration(Group& group, wire::MigrationStatus stat
   if (status.phase() == wire::MIGRATION_PHASE_PREPARE && status.outcome() != wire::MIGRATION_OUTCOME_FAILED &&
       !migration->is_cancel_requested()) {
     destination.backoff_end_time = get_time() + kDestinationBackoff;
+    inventory_.notify_host_changed(destination.get_name());
   }
   // Without an owner, no host's report would ever mention the group.
   if (!is_completed || destination.is_timed_out || !group.record.has_owner()) {

@@ -59,6 +59,7 @@ struct Host {
 
 // The key is the host's name.
 using HostMap = std::map<std::string, std::shared_ptr<Host>>;
+using HostNameSet = std::set<std::string>;
 
 struct StorageServer {
   stored::StorageServer record;

@@ -25,26 +25,11 @@ double compute_load_score(const Host& host) {
   return std::max<double>(host.load.vm_count, memory_score);
 }
 
-double compute_score(const Host& host, const Demand& demand) {
-  double score = compute_load_score(host);
-  for (const uint64_t image_id : demand.image_ids) {
-    if (host.load.clone_counts.contains(image_id)) {
-      score -= kImageAffinityBonus / demand.image_ids.size();
-    }
-  }
-  return score;
+double compute_affinity_bonus(const Host& host, const Demand& demand) {
+  const double count = std::ranges::count_if(
+      demand.image_ids, [&](uint64_t image_id) { return host.load.clone_counts.contains(image_id); });
+  return count == 0 ? 0 : kImageAffinityBonus * (count / demand.image_ids.size());
 }
-
-// The lowest rank wins.
-struct HostRank {
-  int failure_count;
-  bool is_in_backoff;
-  bool is_not_preferred;
-  bool is_at_migration_limit;
-  double score;
-
-  auto operator<=>(const HostRank&) const = default;
-};
 
 }  // namespace
 
@@ -72,43 +57,111 @@ Result<> check_destination(const Host& host, const Demand& demand) {
   return {};
 }
 
-Result<std::shared_ptr<Host>> select_host(const HostMap& hosts, const Demand& demand,
-                                          const PlacementPolicy& policy,
-                                          const std::map<std::string, int>& failure_counts) {
-  std::shared_ptr<Host> best_host;
-  HostRank best_rank{};
-  size_t candidate_count = 0;
-  const TimePoint now = get_time();
-  const double max_bonus = demand.image_ids.empty() ? 0 : kImageAffinityBonus;
-  for (const auto& [name, host] : hosts) {
-    // Excludes most hosts without any lookup.
-    const HostRank lowest_rank{0, false, policy.preferred_hosts.empty(), false,
-                               compute_load_score(*host) - max_bonus};
-    if ((best_host && lowest_rank >= best_rank) || !policy.accepts_host(*host)) {
-      continue;
-    }
-    ++candidate_count;
-    const auto failures = failure_counts.find(name);
-    const HostRank rank{failures == failure_counts.end() ? 0 : failures->second, now < host->backoff_end_time,
-                        !policy.preferred_hosts.contains(name),
-                        policy.incoming_limit.is_reached(host->incoming_migrations),
-                        compute_score(*host, demand)};
-    if (has_capacity(*host, demand) && (!best_host || rank < best_rank)) {
-      best_host = host;
+HostSelector::HostSelector(const HostMap& hosts, std::shared_ptr<HostNameSet> changed_names,
+                           PlacementPolicy policy)
+    : hosts_(hosts), changed_names_(std::move(changed_names)), policy_(std::move(policy)) {
+  for (const auto& [name, host] : hosts_) {
+    changed_names_->insert(changed_names_->end(), name);
+  }
+}
+
+Result<std::shared_ptr<Host>> HostSelector::select_host(const Demand& demand, const PlacementHints& hints) {
+  apply_changes();
+  const Entry* best_entry = nullptr;
+  Rank best_rank;
+  const auto consider_host = [&](const Entry& entry) {
+    const std::string& name = entry.host->get_name();
+    const auto failures = hints.failure_counts.find(name);
+    Rank rank = entry.rank;
+    rank.failure_count = failures == hints.failure_counts.end() ? 0 : failures->second;
+    rank.is_not_preferred &= name != hints.preferred_host;
+    rank.score -= compute_affinity_bonus(*entry.host, demand);
+    if (name != hints.excluded_host && has_capacity(*entry.host, demand) &&
+        (best_entry == nullptr || rank < best_rank)) {
+      best_entry = &entry;
       best_rank = rank;
     }
+  };
+  const auto search_ranking = [&](uint64_t key, double max_bonus) {
+    const auto ranking = rankings_.find(key);
+    if (ranking == rankings_.end()) {
+      return;
+    }
+    for (const auto& [rank, entry] : ranking->second) {
+      Rank lowest_rank = rank;
+      lowest_rank.score -= max_bonus;
+      if (best_entry != nullptr && lowest_rank >= best_rank) {
+        return;
+      }
+      consider_host(*entry);
+    }
+  };
+  if (const auto preferred = entries_.find(hints.preferred_host); preferred != entries_.end()) {
+    consider_host(preferred->second);
   }
-  if (!best_host) {
+  for (const uint64_t image_id : demand.image_ids) {
+    search_ranking(image_id, kImageAffinityBonus);
+  }
+  search_ranking(kAnyImage, 0);
+
+  if (best_entry == nullptr) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "no destination host has capacity for a VM with {} of memory: {} of {} hosts are up, "
                       "uncordoned and allowed",
-                      format_size(demand.memory_bytes), candidate_count, hosts.size());
+                      format_size(demand.memory_bytes), entries_.size() - entries_.count(hints.excluded_host),
+                      hosts_.size());
   }
   if (best_rank.is_at_migration_limit) {
     return make_error(ErrorCode::kLimitExceeded,
                       "every destination host is at its limit of incoming migrations");
   }
-  return best_host;
+  return best_entry->host;
+}
+
+void HostSelector::apply_changes() {
+  while (!backoff_ends_.empty() && backoff_ends_.begin()->first <= get_time()) {
+    changed_names_->insert(backoff_ends_.extract(backoff_ends_.begin()).value().second);
+  }
+  for (const std::string& name : std::exchange(*changed_names_, {})) {
+    erase_entry(name);
+    if (const auto host = hosts_.find(name); host != hosts_.end() && policy_.accepts_host(*host->second)) {
+      add_entry(name, host->second);
+    }
+  }
+}
+
+void HostSelector::erase_entry(const std::string& name) {
+  if (const auto node = entries_.extract(name)) {
+    for (const uint64_t key : node.mapped().ranking_keys) {
+      const auto ranking = rankings_.find(key);
+      ranking->second.erase(node.mapped().rank);
+      if (ranking->second.empty()) {
+        rankings_.erase(ranking);
+      }
+    }
+  }
+}
+
+void HostSelector::add_entry(const std::string& name, const std::shared_ptr<Host>& host) {
+  auto& [stored_name, entry] = *entries_.try_emplace(name).first;
+  entry.host = host;
+  entry.rank = {.is_in_backoff = get_time() < host->backoff_end_time,
+                .is_not_preferred = !policy_.preferred_hosts.contains(name),
+                .is_at_migration_limit = policy_.incoming_limit.is_reached(host->incoming_migrations),
+                .score = compute_load_score(*host),
+                .name = stored_name};
+  if (entry.rank.is_in_backoff) {
+    backoff_ends_.emplace(host->backoff_end_time, name);
+  }
+  if (has_capacity(*host, {.vm_count = 1})) {
+    entry.ranking_keys.push_back(kAnyImage);
+    for (const auto& [image_id, clone_count] : host->load.clone_counts) {
+      entry.ranking_keys.push_back(image_id);
+    }
+  }
+  for (const uint64_t key : entry.ranking_keys) {
+    rankings_[key].emplace(entry.rank, &entry);
+  }
 }
 
 }  // namespace handoff::controller

@@ -16,15 +16,69 @@ struct PlacementPolicy {
   bool accepts_host(const Host& host) const;
 };
 
+// What applies to one VM, in addition to the policy.
+struct PlacementHints {
+  // The key is the host's name.
+  std::map<std::string, int> failure_counts;
+  std::string preferred_host;
+  std::string excluded_host;
+};
+
 // Fails, naming the cause, unless the host is up, is not cordoned and has capacity for `demand`.
 Result<> check_destination(const Host& host, const Demand& demand);
 
-// Returns the least loaded host with capacity; one that already has the base images counts as less loaded.
-// Before the load, it compares failure_counts (by host name), the hosts' backoff, and preferred_hosts.
-// Fails with kLimitExceeded if the best hosts are all at incoming_limit, and with
-// kFailedPrecondition if no host has capacity. It takes time proportional to the number of hosts.
-Result<std::shared_ptr<Host>> select_host(const HostMap& hosts, const Demand& demand,
-                                          const PlacementPolicy& policy = {},
-                                          const std::map<std::string, int>& failure_counts = {});
+// Keeps the hosts that a policy accepts sorted by their rank as a destination.
+class HostSelector {
+ public:
+  // `hosts` must outlive this object. Whoever adds, changes or erases a host adds its name to changed_names.
+  HostSelector(const HostMap& hosts, std::shared_ptr<HostNameSet> changed_names, PlacementPolicy policy = {});
+  HostSelector(const HostSelector&) = delete;
+  HostSelector& operator=(const HostSelector&) = delete;
+
+  // Returns the least loaded host with capacity; one that already has the base images counts as less loaded.
+  // Before the load, it compares the failure counts, the hosts' backoff, and whether they are preferred.
+  // Fails with kLimitExceeded if the best hosts are all at incoming_limit, and with kFailedPrecondition if no
+  // host has capacity. It takes logarithmic time for each changed host, and constant time for each better
+  // host that lacks the memory, has failed, or has only some of several base images.
+  // Precondition: demand.vm_count is 1.
+  Result<std::shared_ptr<Host>> select_host(const Demand& demand, const PlacementHints& hints = {});
+
+ private:
+  // The lowest rank wins.
+  struct Rank {
+    int failure_count = 0;
+    bool is_in_backoff = false;
+    bool is_not_preferred = false;
+    bool is_at_migration_limit = false;
+    double score = 0;
+    std::string_view name;
+
+    auto operator<=>(const Rank&) const = default;
+  };
+  struct Entry {
+    std::shared_ptr<Host> host;
+    // For a VM without hints or base images.
+    Rank rank;
+    // The keys of the rankings that contain the host.
+    std::vector<uint64_t> ranking_keys;
+  };
+  using Ranking = std::map<Rank, const Entry*>;
+
+  // No volume has this ID.
+  static constexpr uint64_t kAnyImage = 0;
+
+  void apply_changes();
+  void erase_entry(const std::string& name);
+  void add_entry(const std::string& name, const std::shared_ptr<Host>& host);
+
+  const HostMap& hosts_;
+  std::shared_ptr<HostNameSet> changed_names_;
+  PlacementPolicy policy_;
+  // The hosts that the policy accepts.
+  std::map<std::string, Entry> entries_;
+  // Those below their VM limit, by the volume ID of a base image that they have, and under kAnyImage.
+  std::map<uint64_t, Ranking> rankings_;
+  std::set<std::pair<TimePoint, std::string>> backoff_ends_;
+};
 
 }  // namespace handoff::controller

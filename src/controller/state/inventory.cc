@@ -96,6 +96,27 @@ std::map<std::string, const StorageServer*> Inventory::list_visible_servers() co
   return visible_servers;
 }
 
+std::shared_ptr<HostNameSet> Inventory::watch_hosts() {
+  std::erase_if(host_watches_, std::mem_fn(&std::weak_ptr<HostNameSet>::expired));
+  auto names = std::make_shared<HostNameSet>();
+  host_watches_.push_back(names);
+  return names;
+}
+
+void Inventory::notify_host_changed(const std::string& name) {
+  for (const auto& watch : host_watches_) {
+    if (const auto names = watch.lock()) {
+      names->insert(name);
+    }
+  }
+  placement_changed.notify_all();
+}
+
+void Inventory::save_host(const Host& host) {
+  save_record(host.record);
+  notify_host_changed(host.get_name());
+}
+
 void Inventory::save_log(Log& log) {
   index_log(log);
   save_record(log.record);
@@ -173,6 +194,7 @@ void Inventory::set_group_hosts(Group& group, std::set<std::string> host_names) 
     host.matching_report_hash.reset();
     host.group_ids.erase(group.get_id());
     host.load.add_demand(group.demand, -1);
+    notify_host_changed(name);
   }
   group.hosts = std::move(host_names);
   for (const std::string& name : group.hosts) {
@@ -180,8 +202,8 @@ void Inventory::set_group_hosts(Group& group, std::set<std::string> host_names) 
     host.matching_report_hash.reset();
     host.group_ids.insert(group.get_id());
     host.load.add_demand(group.demand);
+    notify_host_changed(name);
   }
-  placement_changed.notify_all();
 }
 
 }  // namespace handoff::controller

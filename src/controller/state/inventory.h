@@ -1,7 +1,7 @@
 #pragma once
 
 #include "controller/metadata/metadata_writer.h"
-#include "controller/state/entities.h"
+#include "controller/state/host_placement.h"
 #include "controller/state/record_keys.h"
 
 namespace handoff::controller {
@@ -12,8 +12,11 @@ inline constexpr uint32_t kFormatVersion = 1;
 // save method, which updates the indexes and queues the write. It awaits sync() before it tells another
 // process about the change. An object may be erased during any suspension, unless a group's lock protects it.
 class Inventory {
+  // Precedes host_selector, whose constructor adds to it.
+  std::vector<std::weak_ptr<HostNameSet>> host_watches_;
+
  public:
-  explicit Inventory(MetadataWriter& writer) : writer_(writer) {}
+  explicit Inventory(MetadataWriter& writer) : host_selector(hosts, watch_hosts()), writer_(writer) {}
 
   Task<Result<>> load_records(MetadataStore& store);
   Task<> sync() { return writer_.sync(); }
@@ -43,6 +46,12 @@ class Inventory {
   void save_record(const auto& record) { writer_.write({format_key(record), record.SerializeAsString()}); }
   void erase_record(const auto& record) { writer_.write({format_key(record), std::nullopt}); }
 
+  // Returns a set to which notify_host_changed adds its argument.
+  std::shared_ptr<HostNameSet> watch_hosts();
+  // Must follow each change of a host that placement or a drain depends on. The save methods call it.
+  void notify_host_changed(const std::string& name);
+
+  void save_host(const Host& host);
   void save_log(Log& log);
   // Precondition: the base image exists.
   void add_disk(stored::Disk record);
@@ -66,7 +75,9 @@ class Inventory {
   std::map<uint64_t, std::shared_ptr<Drain>> drains;
   std::map<std::string, Rollout> rollouts;
 
-  // Notified when a group is saved or unlocked, and when a host becomes available.
+  // Has the default policy.
+  HostSelector host_selector;
+  // Notified by notify_host_changed.
   Condition placement_changed;
 
  private:

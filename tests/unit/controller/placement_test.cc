@@ -26,7 +26,13 @@ class PlacementTest : public LeaderFixture {
     host.record.set_name(name);
     host.record.set_vm_memory_capacity_bytes(memory_capacity_bytes);
     host.state = v1::NODE_STATE_UP;
+    inventory.notify_host_changed(name);
     return host;
+  }
+
+  void add_demand(Host& host, const Demand& demand) {
+    host.load.add_demand(demand);
+    inventory.notify_host_changed(host.get_name());
   }
 
   Runtime& runtime = simulation.get_default_node().get_runtime();
@@ -79,9 +85,9 @@ TEST_F(PlacementTest, RespectsMemoryCapacity) {
   add_host(4 * kGiB);
   Host& large = add_host(8 * kGiB);
   const Demand demand{.vm_count = 1, .memory_bytes = 8 * kGiB};
-  EXPECT_EQ(select_host(inventory.hosts, demand).value().get(), &large);
-  large.load.add_demand(demand);
-  EXPECT_ERROR(select_host(inventory.hosts, demand), ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(inventory.host_selector.select_host(demand).value().get(), &large);
+  add_demand(large, demand);
+  EXPECT_ERROR(inventory.host_selector.select_host(demand), ErrorCode::kFailedPrecondition);
   EXPECT_ERROR(check_destination(large, demand), ErrorCode::kFailedPrecondition);
 }
 
@@ -105,12 +111,12 @@ TEST_F(PlacementTest, WaveLandsOnHostsWithTheBaseImageAndStaysBalanced) {
   int64_t max_vm_count = 0;
   for (int vm_index = 0; vm_index < 40 * 64; ++vm_index) {
     const Demand demand = draw_demand();
-    ASSERT_OK_AND_ASSIGN(const auto host, select_host(inventory.hosts, demand));
+    ASSERT_OK_AND_ASSIGN(const auto host, inventory.host_selector.select_host(demand));
     for (const uint64_t image_id : demand.image_ids) {
       ++clone_count;
       cold_clone_count += host->load.clone_counts.contains(image_id) ? 0 : 1;
     }
-    host->load.add_demand(demand);
+    add_demand(*host, demand);
     max_vm_count = std::max(max_vm_count, host->load.vm_count);
   }
   fmt::print("clone_count={} cold_clone_count={} max_vm_count={}\n", clone_count, cold_clone_count,
