@@ -32,9 +32,9 @@ Task<Result<>> remove_replica(rpc::ClientPool& pool, wire::StorageServer server,
   co_return check_response(server, co_await caller.call(server, wire::kDeleteLog, request));
 }
 
-Task<Result<std::vector<wire::LogSummary>>> list_logs(rpc::ClientPool& pool, wire::StorageServer server) {
+Task<Result<std::vector<ReplicaSummary>>> list_logs(rpc::ClientPool& pool, wire::StorageServer server) {
   CO_RETURN_IF_ERROR(wire::validate_server(server));
-  std::vector<wire::LogSummary> logs;
+  std::vector<ReplicaSummary> logs;
   for (uint32_t shard_index = 0; shard_index < server.shard_count(); ++shard_index) {
     rpc::Client& client = pool.get_client(wire::get_log_endpoint(server, shard_index));
     wire::ListLogsRequest request;
@@ -45,11 +45,14 @@ Task<Result<std::vector<wire::LogSummary>>> list_logs(rpc::ClientPool& pool, wir
       if (page.empty()) {
         break;
       }
-      logs.insert(logs.end(), page.begin(), page.end());
-      request.set_after_log_id(logs.back().log_id());
+      for (const wire::LogSummary& log : page) {
+        logs.push_back({log.log_id(), log.membership_number(), wire::decode_position(log.committed()),
+                        wire::decode_position(log.last())});
+      }
+      request.set_after_log_id(logs.back().log_id);
     }
   }
-  std::ranges::sort(logs, {}, &wire::LogSummary::log_id);
+  std::ranges::sort(logs, {}, &ReplicaSummary::log_id);
   co_return std::move(logs);
 }
 

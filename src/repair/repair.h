@@ -54,8 +54,16 @@ struct SynchronizationReport {
 // member.
 Task<Result<SynchronizationReport>> synchronize_log(rpc::ClientPool& pool, wire::LogLayout log);
 
+// Without the allocations of wire::LogSummary, because a scan handles one for each replica of the cluster.
+struct ReplicaSummary {
+  uint64_t log_id = 0;
+  uint64_t membership_number = 0;
+  wire::Position committed;
+  wire::Position last;
+};
+
 // Returns the replicas on all shards of `server`, learners included, in ascending log_id order.
-Task<Result<std::vector<wire::LogSummary>>> list_logs(rpc::ClientPool& pool, wire::StorageServer server);
+Task<Result<std::vector<ReplicaSummary>>> list_logs(rpc::ClientPool& pool, wire::StorageServer server);
 
 struct ReplicaDigest {
   uint64_t server_id = 0;

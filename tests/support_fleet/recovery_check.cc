@@ -143,8 +143,8 @@ Task<Result<>> check_fleet_is_empty(Fleet& fleet) {
     CO_ASSIGN_OR_RETURN(const auto logs, co_await repair::list_logs(fleet.storage.get_admin_pool(),
                                                                     fleet.storage.get_server(index)));
     if (!logs.empty()) {
-      co_return make_unmet_condition("a server has a replica of a deleted log: server_index={} {}", index,
-                                     logs.front().ShortDebugString());
+      co_return make_unmet_condition("a server has a replica of a deleted log: server_index={} log_id={}",
+                                     index, logs.front().log_id);
     }
   }
   co_return {};

@@ -1,7 +1,6 @@
 #include "controller/operations/replica_scanner.h"
 
 #include "common/log.h"
-#include "repair/repair.h"
 
 namespace handoff::controller {
 namespace {
@@ -32,11 +31,7 @@ Task<> ReplicaScanner::scan_periodically() {
 }
 
 Task<ReplicaScanner::ServerIds> ReplicaScanner::scan_servers() {
-  for (const auto& [log_id, log] : context_.inventory.logs) {
-    if (log.record.is_created() && !log.record.is_deleted()) {
-      expectations_.emplace(log_id, Expectation{log.record.membership_number()});
-    }
-  }
+  create_expectations();
   ServerIds unlisted_ids;
   std::vector<uint64_t> up_ids;
   for (const auto& [server_id, server] : context_.inventory.servers) {
@@ -54,34 +49,63 @@ Task<ReplicaScanner::ServerIds> ReplicaScanner::scan_servers() {
       unlisted_ids.erase(server_id);
     }
   });
-  expectations_.clear();
   co_return unlisted_ids;
+}
+
+void ReplicaScanner::create_expectations() {
+  log_ids_.clear();
+  expectations_.clear();
+  for (const auto& [log_id, log] : context_.inventory.logs) {
+    if (log.record.is_created() && !log.record.is_deleted()) {
+      Expectation expected{.membership_number = log.record.membership_number(),
+                           .has_lagging_member = !log.lagging_server_ids.empty()};
+      std::copy_n(log.indexed_server_ids.begin(), std::min(log.indexed_server_ids.size(), kReplicaCount),
+                  expected.member_ids.begin());
+      log_ids_.push_back(log_id);
+      expectations_.push_back(expected);
+    }
+  }
+}
+
+ReplicaScanner::Expectation* ReplicaScanner::find_expectation(uint64_t log_id) {
+  const auto entry = std::ranges::lower_bound(log_ids_, log_id);
+  return entry == log_ids_.end() || *entry != log_id ? nullptr : &expectations_[entry - log_ids_.begin()];
 }
 
 Task<> ReplicaScanner::collect_expectations(uint64_t server_id) {
   const StorageServer& server = context_.inventory.servers.at(server_id);
   const Listing listing =
       (co_await repair::list_logs(context_.clients, server.get_descriptor())).value_or(Listing());
-  for (const wire::LogSummary& replica : listing) {
-    if (!context_.inventory.logs.contains(replica.log_id())) {
-      co_await remove_if_deleted(server, replica.log_id());
-    }
-    const auto log = logs_.find_live_log(replica.log_id());
-    if (!log || !expectations_.contains(replica.log_id())) {
-      continue;
-    }
-    if (replica.membership_number() > (*log)->record.membership_number()) {
-      co_await adopt_membership(server, replica.log_id());
-    } else if (contains_value((*log)->record.nonmember_ids(), server_id)) {
-      repair_.request_repair(replica.log_id());
-    } else if (contains_value((*log)->indexed_server_ids, server_id)) {
-      Expectation& expected = expectations_.at(replica.log_id());
-      const wire::Position last = wire::decode_position(replica.last());
-      expected.position = std::max({expected.position, wire::decode_position(replica.committed()),
-                                    std::min(last, expected.highest_last_position)});
-      expected.highest_last_position = std::max(last, expected.highest_last_position);
+  for (const repair::ReplicaSummary& replica : listing) {
+    Expectation* expected = find_expectation(replica.log_id);
+    const bool is_expected = expected != nullptr &&
+                             replica.membership_number <= expected->membership_number &&
+                             contains_value(expected->member_ids, server_id);
+    if (is_expected || co_await handle_unexpected_replica(server, replica)) {
+      expected->position = std::max(
+          {expected->position, replica.committed, std::min(replica.last, expected->highest_last_position)});
+      expected->highest_last_position = std::max(replica.last, expected->highest_last_position);
     }
   }
+}
+
+Task<bool> ReplicaScanner::handle_unexpected_replica(const StorageServer& server,
+                                                     repair::ReplicaSummary replica) {
+  if (!context_.inventory.logs.contains(replica.log_id)) {
+    co_await remove_if_deleted(server, replica.log_id);
+  }
+  const auto log = logs_.find_live_log(replica.log_id);
+  if (!log || find_expectation(replica.log_id) == nullptr) {
+    co_return false;
+  }
+  if (replica.membership_number > (*log)->record.membership_number()) {
+    co_await adopt_membership(server, replica.log_id);
+    co_return false;
+  }
+  if (contains_value((*log)->record.nonmember_ids(), server.get_id())) {
+    repair_.request_repair(replica.log_id);
+  }
+  co_return contains_value((*log)->indexed_server_ids, server.get_id());
 }
 
 // A replica without a record may be newer than a restored etcd backup, so only another member's tombstone
@@ -123,16 +147,20 @@ Task<> ReplicaScanner::adopt_membership(const StorageServer& server, uint64_t lo
 
 void ReplicaScanner::check_replicas(const StorageServer& server, const Listing& listing) {
   for (const uint64_t log_id : server.log_ids) {
-    const auto expected = expectations_.find(log_id);
-    if (expected == expectations_.end()) {
+    const Expectation* expected = find_expectation(log_id);
+    if (expected == nullptr) {
       continue;
     }
-    const auto replica = std::ranges::lower_bound(listing, log_id, {}, &wire::LogSummary::log_id);
+    const auto replica = std::ranges::lower_bound(listing, log_id, {}, &repair::ReplicaSummary::log_id);
+    const bool is_lagging = replica == listing.end() || replica->log_id != log_id ||
+                            replica->membership_number < expected->membership_number ||
+                            replica->last < expected->position;
+    if (!is_lagging && !expected->has_lagging_member) {
+      continue;
+    }
     std::vector<uint64_t>& lagging_ids = context_.inventory.logs.at(log_id).lagging_server_ids;
     std::erase(lagging_ids, server.get_id());
-    if (replica == listing.end() || replica->log_id() != log_id ||
-        replica->membership_number() < expected->second.membership_number ||
-        wire::decode_position(replica->last()) < expected->second.position) {
+    if (is_lagging) {
       lagging_ids.push_back(server.get_id());
       repair_.request_repair(log_id);
     }

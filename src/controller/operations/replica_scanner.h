@@ -1,8 +1,10 @@
 #pragma once
 
-#include <unordered_map>
+#include <array>
 
 #include "controller/operations/storage_repair.h"
+#include "controller/state/replica_placement.h"
+#include "repair/repair.h"
 
 namespace handoff::controller {
 
@@ -20,16 +22,25 @@ class ReplicaScanner {
   Future<ServerIds> request_scan();
 
  private:
+  // The first three members describe the log at the start of the scan. They spare a healthy replica the
+  // lookups in the inventory, which would be most of the cost.
   struct Expectation {
     uint64_t membership_number = 0;
+    // Without the new server of a joint membership.
+    std::array<uint64_t, kReplicaCount> member_ids{};
+    bool has_lagging_member = false;
     wire::Position position;
     wire::Position highest_last_position;
   };
-  using Listing = std::vector<wire::LogSummary>;
+  using Listing = std::vector<repair::ReplicaSummary>;
 
   Task<> scan_periodically();
   Task<ServerIds> scan_servers();
+  void create_expectations();
+  Expectation* find_expectation(uint64_t log_id);
   Task<> collect_expectations(uint64_t server_id);
+  // Returns whether the replica is that of a member.
+  Task<bool> handle_unexpected_replica(const StorageServer& server, repair::ReplicaSummary replica);
   Task<> remove_if_deleted(const StorageServer& server, uint64_t log_id);
   Task<> adopt_membership(const StorageServer& server, uint64_t log_id);
   void check_replicas(const StorageServer& server, const Listing& listing);
@@ -39,8 +50,9 @@ class ReplicaScanner {
   StorageRepair& repair_;
   std::optional<Future<ServerIds>> requested_scan_;
   Condition scan_requested_;
-  // By log ID. It is never iterated.
-  std::unordered_map<uint64_t, Expectation> expectations_;
+  // Both have one element for each log, in ascending ID order.
+  std::vector<uint64_t> log_ids_;
+  std::vector<Expectation> expectations_;
   TaskScope tasks_;
 };
 

@@ -167,7 +167,7 @@ TEST_F(MembershipTest, DeletedLogStaysDeleted) {
   EXPECT_EQ(first_host.append_record(0, {}), wire::LOG_STATUS_DELETED);
   ASSERT_OK_AND_ASSIGN(const auto logs, admin.run(repair::list_logs(pool, storage.get_server(0))));
   ASSERT_EQ(logs.size(), 1U);
-  EXPECT_EQ(logs[0].log_id(), other_log.log_id());
+  EXPECT_EQ(logs[0].log_id, other_log.log_id());
 }
 
 }  // namespace
