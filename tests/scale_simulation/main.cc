@@ -17,7 +17,7 @@ int main(int argc, char** argv) {
   app.add_option("--draining-vms", config.vms_per_draining_host, "VMs on each draining host")
       ->check(CLI::Range(1, 256));
   app.add_option("--data-divisor", config.data_divisor, "Divides the 2 GiB of dirty data of each draining VM")
-      ->check(CLI::Range(32, 65'536));
+      ->check(CLI::Range(8, 65'536));
   app.add_option("--bandwidth-divisor", config.bandwidth_divisor,
                  "Divides the 25 Gbit/s of each link and device")
       ->check(CLI::Range(1, 1024));

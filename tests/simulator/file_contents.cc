@@ -4,10 +4,6 @@
 
 namespace handoff::sim {
 
-Buffer copy_buffers(const BufferList& buffers) {
-  return buffers.size() == 1 ? Buffer::copy_from(buffers.front().as_span()) : concatenate_buffers(buffers);
-}
-
 FileContents::ExtentMap::const_iterator FileContents::find_extent(uint64_t offset) const {
   const auto next = extents_.upper_bound(offset);
   if (next == extents_.begin()) {
@@ -39,7 +35,7 @@ void FileContents::set_size(uint64_t size) {
   size_ = size;
 }
 
-void FileContents::write_at(uint64_t offset, Buffer data) {
+void FileContents::write_at(uint64_t offset, PackedBuffer data) {
   punch_hole({offset, data.size()});
   size_ = std::max(size_, offset + data.size());
   extents_.emplace(offset, std::move(data));
@@ -51,8 +47,8 @@ size_t FileContents::read_at(uint64_t offset, std::span<std::byte> destination) 
   for (auto extent = find_extent(offset); extent != extents_.end() && extent->first < end; ++extent) {
     const auto& [start, data] = *extent;
     const uint64_t copy_start = std::max(start, offset);
-    std::copy_n(data.data() + (copy_start - start), std::min(start + data.size(), end) - copy_start,
-                destination.data() + (copy_start - offset));
+    data.slice(copy_start - start, std::min(start + data.size(), end) - copy_start)
+        .copy_to(destination.data() + (copy_start - offset));
   }
   return end - offset;
 }
@@ -70,7 +66,8 @@ Extent FileContents::get_first_extent(ByteRange range) const {
 std::vector<uint64_t> FileContents::find_pattern(std::string_view pattern) const {
   std::vector<uint64_t> offsets;
   for (const auto& [start, data] : extents_) {
-    const std::string_view bytes = data.as_string_view();
+    std::string bytes(data.size(), '\0');
+    data.copy_to(reinterpret_cast<std::byte*>(bytes.data()));
     for (size_t index = bytes.find(pattern); index < bytes.size();
          index = bytes.find(pattern, index + pattern.size())) {
       offsets.push_back(start + index);

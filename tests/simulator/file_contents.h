@@ -5,19 +5,17 @@
 
 #include "common/buffer.h"
 #include "common/extent.h"
+#include "tests/simulator/packed_buffer.h"
 
 namespace handoff::sim {
-
-// Always copies, as the kernel does: the owners of `buffers` may not outlive their process.
-Buffer copy_buffers(const BufferList& buffers);
 
 // The bytes of a sparse file. Copies share the data, which is immutable.
 class FileContents {
  public:
   uint64_t get_size() const { return size_; }
   void set_size(uint64_t size);
-  // Retains `data`, and extends the file if necessary.
-  void write_at(uint64_t offset, Buffer data);
+  // Extends the file if necessary.
+  void write_at(uint64_t offset, PackedBuffer data);
   // Returns the byte count, which is smaller than `destination` only at the end of the file.
   size_t read_at(uint64_t offset, std::span<std::byte> destination) const;
   void punch_hole(ByteRange range);
@@ -27,7 +25,7 @@ class FileContents {
   std::vector<uint64_t> find_pattern(std::string_view pattern) const;
 
  private:
-  using ExtentMap = std::map<uint64_t, Buffer>;
+  using ExtentMap = std::map<uint64_t, PackedBuffer>;
 
   // Returns the first extent that ends after `offset`.
   ExtentMap::const_iterator find_extent(uint64_t offset) const;

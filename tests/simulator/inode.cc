@@ -17,7 +17,7 @@ void invert_bit(FileContents& contents, uint64_t offset) {
   const Buffer byte = Buffer::allocate(1);
   if (contents.read_at(offset, byte.as_span()) == 1) {
     *byte.data() ^= std::byte{1};
-    contents.write_at(offset, byte);
+    contents.write_at(offset, PackedBuffer(byte.as_span()));
   }
 }
 
@@ -46,7 +46,7 @@ void Inode::Change::apply_random_sectors_to(FileContents& contents, Scheduler& s
   }
 }
 
-uint64_t Inode::write_at(uint64_t offset, Buffer data) {
+uint64_t Inode::write_at(uint64_t offset, PackedBuffer data) {
   unsynced_changes_.emplace_back(Change{++last_sequence_, offset, std::move(data)}).apply_to(contents_);
   return last_sequence_;
 }

@@ -28,7 +28,7 @@ class Inode {
 
   // Files. Each change returns its sequence number.
   const FileContents& get_contents() const { return contents_; }
-  uint64_t write_at(uint64_t offset, Buffer data);
+  uint64_t write_at(uint64_t offset, PackedBuffer data);
   uint64_t set_size(uint64_t size);
   // A sync covers the changes up to the last one that had completed when it started.
   void mark_completed(uint64_t sequence) { completed_sequence_ = std::max(completed_sequence_, sequence); }
@@ -55,7 +55,7 @@ class Inode {
   struct Change {
     uint64_t sequence;
     uint64_t offset;
-    Buffer data;
+    PackedBuffer data;
 
     void apply_to(FileContents& contents) const;
     void apply_random_sectors_to(FileContents& contents, Scheduler& scheduler) const;

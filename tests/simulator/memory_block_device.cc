@@ -19,7 +19,7 @@ Task<Result<BufferList>> MemoryBlockDevice::read(ByteRange range) {
 
 Task<Result<>> MemoryBlockDevice::write(uint64_t offset, Buffer data, bool /*force_unit_access*/) {
   check_range({offset, data.size()});
-  contents_.write_at(offset, Buffer::copy_from(data.as_span()));
+  contents_.write_at(offset, PackedBuffer(data.as_span()));
   co_return {};
 }
 

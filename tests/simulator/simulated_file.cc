@@ -49,12 +49,14 @@ Task<Result<>> SimulatedFile::write_at(uint64_t offset, BufferList buffers) {
   const Duration half_latency = disk_.options_.write_latency / 2;
   CO_RETURN_IF_ERROR(co_await delay_operation(half_latency, size));
   CO_RETURN_IF_ERROR(disk_.reserve_space(*inode_, offset + size));
-  const Buffer data = copy_buffers(buffers);
+  const Buffer data = concatenate_buffers(buffers);
   disk_.scheduler_.add_to_trace(compute_crc32c(data.as_span()));
   ++disk_.statistics_.write_count;
   disk_.statistics_.written_bytes += size;
   const ScopeExit complete(
-      [inode = inode_, sequence = inode_->write_at(offset, data)] { inode->mark_completed(sequence); });
+      [inode = inode_, sequence = inode_->write_at(offset, PackedBuffer(data.as_span()))] {
+        inode->mark_completed(sequence);
+      });
   co_return co_await delay_operation(half_latency);
 }
 

@@ -80,7 +80,9 @@ Task<Result<size_t>> Socket::read_some(Buffer destination) {
 
 Task<Result<>> Socket::write_all(BufferList buffers) {
   const std::shared_ptr<Socket> self = self_.lock();
-  const Buffer data = copy_buffers(buffers);
+  // Always copies, as the kernel does: the owners of `buffers` may not outlive their process.
+  const Buffer data =
+      buffers.size() == 1 ? Buffer::copy_from(buffers.front().as_span()) : concatenate_buffers(buffers);
   for (size_t offset = 0; offset < data.size();) {
     if (is_closed_ || has_received_reset_) {
       co_return make_closed_error();

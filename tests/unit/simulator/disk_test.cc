@@ -102,6 +102,26 @@ TEST_F(DiskTest, StalledDiskBlocksAndFailedDiskReturnsErrors) {
   EXPECT_ERROR(node.run(read_file(disk, "/file")), ErrorCode::kIoError);
 }
 
+TEST(PackedBufferTest, EverySliceEqualsTheOriginalBytes) {
+  Scheduler scheduler(1);
+  for (int iteration = 0; iteration < 2000; ++iteration) {
+    std::vector<uint64_t> words(200);
+    uint64_t value = 0;
+    uint64_t step = 0;
+    for (uint64_t& word : words) {
+      step = scheduler.generate_bool(0.2) ? scheduler.generate_below(UINT64_MAX) * scheduler.generate_below(2)
+                                          : step;
+      word = value += step;
+    }
+    const auto bytes = std::as_bytes(std::span(words)).first(scheduler.generate_below(8 * words.size() + 1));
+    const size_t offset = scheduler.generate_below(bytes.size() + 1);
+    std::vector<std::byte> copy(iteration % 2 == 0 ? bytes.size() - offset
+                                                   : scheduler.generate_below(bytes.size() - offset + 1));
+    PackedBuffer(bytes).slice(offset, copy.size()).copy_to(copy.data());
+    ASSERT_TRUE(std::ranges::equal(copy, bytes.subspan(offset, copy.size()))) << "iteration=" << iteration;
+  }
+}
+
 TEST(FileContentsTest, MatchesAStringUnderRandomWritesAndTruncation) {
   Scheduler scheduler(1);
   FileContents contents;
@@ -113,7 +133,7 @@ TEST(FileContentsTest, MatchesAStringUnderRandomWritesAndTruncation) {
       expected.resize(offset);
     } else {
       const Buffer data = generate_test_data(1 + scheduler.generate_below(50), iteration);
-      contents.write_at(offset, data);
+      contents.write_at(offset, PackedBuffer(data.as_span()));
       expected.resize(std::max(expected.size(), offset));
       expected.replace(offset, data.size(), data.as_string_view());
     }
