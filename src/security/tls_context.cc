@@ -2,14 +2,22 @@
 
 #include <openssl/ssl.h>
 
+#include <array>
+
+#include "common/clock.h"
 #include "security/openssl_support.h"
+#include "security/ticket_cache.h"
 #include "security/tls_handshake.h"
 
 namespace handoff::security {
 namespace {
 
 // As strong as the certificates and the cipher. A system's default may be P-384, which costs milliseconds.
-constexpr const char* kKeyExchangeGroup = "P-256";
+// Version 0.1 has only P-256.
+constexpr const char* kKeyExchangeGroups = "X25519:P-256";
+// For this long after a full handshake, its two processes may connect without exchanging certificates.
+constexpr std::chrono::seconds kTicketLifetime = 2h;
+constexpr std::array<unsigned char, 7> kSessionContext{'h', 'a', 'n', 'd', 'o', 'f', 'f'};
 
 Result<> load_files(SSL_CTX* context, const TlsFiles& files) {
   SSL_CTX_set_default_passwd_cb(context, refuse_password_request);
@@ -32,18 +40,26 @@ Result<> load_files(SSL_CTX* context, const TlsFiles& files) {
 
 }  // namespace
 
+TlsContext::TlsContext(std::shared_ptr<SSL_CTX> context)
+    : context_(std::move(context)), tickets_(std::make_shared<TicketCache>()) {}
+
 Result<TlsContext> TlsContext::load(const TlsFiles& files) {
   std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* context = owner.get();
   if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
       SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1 ||
-      SSL_CTX_set1_groups_list(context, kKeyExchangeGroup) != 1) {
+      SSL_CTX_set1_groups_list(context, kKeyExchangeGroups) != 1 ||
+      SSL_CTX_set_session_id_context(context, kSessionContext.data(), kSessionContext.size()) != 1) {
     return make_openssl_error(ErrorCode::kInternal, "create TLS 1.3 context");
   }
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  // Without session resumption, every connection verifies both certificates.
-  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_num_tickets(context, 0);
+  // A ticket refers to an entry of the server's cache. A self-contained one would include the client's
+  // certificate, and decoding that is the most expensive part of a handshake.
+  SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_SERVER);
+  SSL_CTX_sess_set_cache_size(context, TicketCache::kMaxTicketCount);
+  SSL_CTX_set_timeout(context, kTicketLifetime.count());
+  SSL_CTX_set_num_tickets(context, 1);
   // The CA certificate, which the peer has, is not sent.
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_keylog_callback(context, TlsHandshake::store_secret);

@@ -9,6 +9,8 @@
 
 namespace handoff::security {
 
+class TicketCache;
+
 // The configuration of mutual TLS 1.3, for both clients and servers. Threads may share it.
 class TlsContext {
  public:
@@ -16,11 +18,13 @@ class TlsContext {
   static Result<TlsContext> load(const TlsFiles& files);
 
   SSL_CTX* get_native_handle() const { return context_.get(); }
+  TicketCache& get_tickets() const { return *tickets_; }
 
  private:
-  explicit TlsContext(std::shared_ptr<SSL_CTX> context) : context_(std::move(context)) {}
+  explicit TlsContext(std::shared_ptr<SSL_CTX> context);
 
   std::shared_ptr<SSL_CTX> context_;
+  std::shared_ptr<TicketCache> tickets_;
 };
 
 }  // namespace handoff::security

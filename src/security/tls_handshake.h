@@ -3,6 +3,7 @@
 #include <openssl/ssl.h>
 
 #include <optional>
+#include <string>
 
 #include "common/buffer.h"
 #include "security/openssl_support.h"
@@ -11,9 +12,7 @@
 
 namespace handoff::security {
 
-enum class TlsSide { kClient, kServer };
-
-// What a connection keeps of its handshake. Neither key has protected a record yet.
+// What a connection keeps of its handshake.
 struct TlsSession {
   PeerIdentity peer_identity;
   std::unique_ptr<TrafficKey> send_key;
@@ -23,12 +22,17 @@ struct TlsSession {
 // OpenSSL's handshake of one connection, without I/O: the caller transfers the records.
 class TlsHandshake {
  public:
-  TlsHandshake(const TlsContext& context, TlsSide side);
+  // The server's side.
+  explicit TlsHandshake(TlsContext context);
+  // The client's side. It resumes the session of the last ticket from server_address, if there is one.
+  TlsHandshake(TlsContext context, std::string server_address);
   TlsHandshake(const TlsHandshake&) = delete;
   TlsHandshake& operator=(const TlsHandshake&) = delete;
 
   // The key log callback of the context, which is how OpenSSL exports the traffic secrets.
   static void store_secret(const SSL* ssl, const char* key_log_line);
+
+  bool is_server() const { return SSL_is_server(ssl_.get()) == 1; }
 
   // Returns the number of bytes consumed, which excludes only those after the end of the handshake.
   Result<size_t> process_input(std::span<const std::byte> input);
@@ -36,10 +40,16 @@ class TlsHandshake {
   Buffer take_output();
   // Has a value once the handshake is complete.
   std::optional<TlsSession>& get_session() { return session_; }
+  // Stores the ticket in `record`, the first that the server sent after the handshake.
+  void store_ticket(std::span<const std::byte> record);
 
  private:
+  void write_input(std::span<const std::byte> input);
+  Result<> advance_handshake();
   Result<> create_session();
 
+  TlsContext context_;
+  std::string server_address_;
   OpenSslPointer<SSL, SSL_free> ssl_;
   std::unique_ptr<TrafficKey> client_key_;
   std::unique_ptr<TrafficKey> server_key_;

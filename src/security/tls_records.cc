@@ -87,8 +87,9 @@ std::byte* RecordEncoder::write_record(uint8_t content_type, size_t content_size
   return output + content_size + kRecordOverhead;
 }
 
-RecordDecoder::RecordDecoder(std::unique_ptr<TrafficKey> key, Buffer input)
+RecordDecoder::RecordDecoder(std::unique_ptr<TrafficKey> key, Buffer input, TicketHandler handle_ticket)
     : key_(std::move(key)),
+      handle_ticket_(std::move(handle_ticket)),
       buffer_(std::move(input)),
       end_(buffer_.size()),
       target_capacity_(kMinReceiveCapacity) {}
@@ -138,6 +139,8 @@ Result<std::span<std::byte>> RecordDecoder::decode_record(std::span<std::byte> r
     return make_record_error(
         fmt::format("invalid record header: type={} length={}", header.outer_type, header.body_size.value()));
   }
+  const TicketHandler handle_ticket = std::exchange(handle_ticket_, nullptr);
+  const Buffer encrypted_record = handle_ticket ? Buffer::copy_from(record) : Buffer();
   const std::span<std::byte> body = record.subspan(sizeof(RecordHeader));
   const size_t inner_size = body.size() - TrafficKey::kTagSize;
   std::span<std::byte> content = (inner_size <= destination.size() ? destination : body).first(inner_size);
@@ -155,6 +158,11 @@ Result<std::span<std::byte>> RecordDecoder::decode_record(std::span<std::byte> r
   if (content_type == SSL3_RT_HANDSHAKE &&
       std::ranges::equal(content, std::as_bytes(std::span(kKeyUpdateMessage)))) {
     key_->update_key();
+    return {};
+  }
+  if (content_type == SSL3_RT_HANDSHAKE && handle_ticket && !content.empty() &&
+      content.front() == std::byte{SSL3_MT_NEWSESSION_TICKET}) {
+    handle_ticket(encrypted_record.as_span());
     return {};
   }
   if (content_type == SSL3_RT_ALERT && content.size() == 2) {

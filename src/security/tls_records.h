@@ -3,6 +3,7 @@
 // The TLS 1.3 record protocol after the handshake (RFC 8446, section 5), without I/O. Each byte is
 // encrypted or decrypted directly between the caller's buffer and the socket's.
 
+#include <functional>
 #include <optional>
 
 #include "common/buffer.h"
@@ -26,11 +27,15 @@ class RecordEncoder {
   std::vector<TrafficKey::Bytes> record_fragments_;
 };
 
-// Accepts application data and a KeyUpdate that requests no answer. Any other record ends the stream.
+// Accepts application data, a KeyUpdate that requests no answer, and on a client a ticket as the first
+// record. Any other record ends the stream.
 class RecordDecoder {
  public:
+  // Gets the encrypted record. Null on a server.
+  using TicketHandler = std::function<void(std::span<const std::byte> record)>;
+
   // `input` is the ciphertext that arrived together with the end of the handshake.
-  RecordDecoder(std::unique_ptr<TrafficKey> key, Buffer input);
+  RecordDecoder(std::unique_ptr<TrafficKey> key, Buffer input, TicketHandler handle_ticket = {});
 
   // Fills as much of `destination` as the input allows, and may overwrite the rest. Returns 0 if it needs
   // input. An error is permanent, and is returned after the plaintext that preceded it.
@@ -48,6 +53,8 @@ class RecordDecoder {
   Result<std::span<std::byte>> decode_record(std::span<std::byte> record, std::span<std::byte> destination);
 
   std::unique_ptr<TrafficKey> key_;
+  // Null after the first record.
+  TicketHandler handle_ticket_;
   // buffer_[begin_, end_) is ciphertext.
   Buffer buffer_;
   size_t begin_ = 0;

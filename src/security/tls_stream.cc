@@ -19,6 +19,9 @@ struct Connection {
   std::unique_ptr<Stream> transport;
   RecordEncoder encoder;
   RecordDecoder decoder;
+  // A server's ticket waits for its first write. A client that closed with it unread would reset the
+  // connection, which discards the data that the client has not transmitted yet.
+  Buffer unsent_ticket;
   bool is_closed = false;
 };
 
@@ -48,8 +51,8 @@ Task<Result<>> write_plaintext(std::shared_ptr<Connection> connection, BufferLis
       bytes = bytes.subspan(size);
       batch_size += size;
       if (batch_size == std::min(remaining_size, kMaxBatchSize)) {
-        CO_RETURN_IF_ERROR(
-            co_await connection->transport->write_all({connection->encoder.encode_records(batch)}));
+        CO_RETURN_IF_ERROR(co_await connection->transport->write_all(
+            {std::exchange(connection->unsent_ticket, {}), connection->encoder.encode_records(batch)}));
         remaining_size -= std::exchange(batch_size, 0);
         batch.clear();
       }
@@ -84,46 +87,56 @@ class TlsStream final : public Stream {
   PeerIdentity peer_identity_;
 };
 
-Task<Result<std::unique_ptr<Stream>>> perform_handshake(TlsContext context, TlsSide side,
+// `handshake` is shared with the step, which may outlive this task.
+Task<Result<std::unique_ptr<Stream>>> perform_handshake(std::shared_ptr<TlsHandshake> handshake,
                                                         std::unique_ptr<Stream> transport,
                                                         StepRunner run_step) {
-  // Shared with the step, which may outlive this task.
-  const auto handshake = std::make_shared<TlsHandshake>(context, side);
   const auto consumed_size = std::make_shared<Result<size_t>>(0);
   const Buffer receive_buffer = Buffer::allocate(kHandshakeReadSize);
   Buffer input;
-  for (bool needs_input = side == TlsSide::kServer; !handshake->get_session(); needs_input = true) {
+  Buffer ticket;
+  for (bool needs_input = handshake->is_server(); !handshake->get_session(); needs_input = true) {
     if (needs_input) {
       CO_ASSIGN_OR_RETURN(const size_t size, co_await transport->read_some(receive_buffer));
       input = receive_buffer.slice(0, size);
     }
     co_await run_step([=] { *consumed_size = handshake->process_input(input.as_span()); });
+    Buffer output = handshake->take_output();
+    if (handshake->get_session() && handshake->is_server()) {
+      ticket = std::exchange(output, {});
+    }
     // After a failure the output is the alert that tells the peer the reason.
-    Result<> sent = co_await transport->write_all({handshake->take_output()});
+    Result<> sent = co_await transport->write_all({output});
     CO_ASSIGN_OR_RETURN(const size_t size, std::move(*consumed_size));
     CO_RETURN_IF_ERROR(std::move(sent));
     input = input.slice(size, input.size() - size);
   }
   TlsSession& session = *handshake->get_session();
-  auto connection =
-      std::make_shared<Connection>(std::move(transport), RecordEncoder(std::move(session.send_key)),
-                                   RecordDecoder(std::move(session.receive_key), input));
+  RecordDecoder::TicketHandler handle_ticket;
+  if (!handshake->is_server()) {
+    handle_ticket = std::bind_front(&TlsHandshake::store_ticket, handshake);
+  }
+  auto connection = std::make_shared<Connection>(
+      std::move(transport), RecordEncoder(std::move(session.send_key)),
+      RecordDecoder(std::move(session.receive_key), input, std::move(handle_ticket)), ticket);
   co_return std::make_unique<TlsStream>(std::move(connection), std::move(session.peer_identity));
 }
 
 }  // namespace
 
 Task<Result<std::unique_ptr<Stream>>> connect_tls(TlsContext context, std::unique_ptr<Stream> transport,
-                                                  PeerIdentity expected_peer, StepRunner run_step) {
-  CO_ASSIGN_OR_RETURN(auto stream, co_await perform_handshake(std::move(context), TlsSide::kClient,
-                                                              std::move(transport), std::move(run_step)));
-  CO_RETURN_IF_ERROR(check_peer_identity(*stream->get_peer_identity(), expected_peer));
+                                                  Endpoint endpoint, StepRunner run_step) {
+  CO_ASSIGN_OR_RETURN(auto stream, co_await perform_handshake(
+                                       std::make_shared<TlsHandshake>(std::move(context), endpoint.address),
+                                       std::move(transport), std::move(run_step)));
+  CO_RETURN_IF_ERROR(check_peer_identity(*stream->get_peer_identity(), endpoint.expected_peer));
   co_return std::move(stream);
 }
 
 Task<Result<std::unique_ptr<Stream>>> accept_tls(TlsContext context, std::unique_ptr<Stream> transport,
                                                  StepRunner run_step) {
-  return perform_handshake(std::move(context), TlsSide::kServer, std::move(transport), std::move(run_step));
+  return perform_handshake(std::make_shared<TlsHandshake>(std::move(context)), std::move(transport),
+                           std::move(run_step));
 }
 
 }  // namespace handoff::security

@@ -91,6 +91,8 @@ void TrafficKey::update_key() {
 
 uint64_t TrafficKey::get_record_count() const { return state_->record_count; }
 
+void TrafficKey::skip_records(uint64_t count) { state_->record_count += count; }
+
 void TrafficKey::encrypt_record(Bytes header, std::span<const Bytes> fragments, std::byte* output) {
   const IMB_MGR* functions = get_cipher_functions();
   const gcm_key_data* key = &state_->expanded_key;

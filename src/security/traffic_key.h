@@ -25,6 +25,8 @@ class TrafficKey {
   void update_key();
   // The number of records that the current key has protected.
   uint64_t get_record_count() const;
+  // Accounts for records that OpenSSL has protected with this key.
+  void skip_records(uint64_t count);
 
   // Writes the ciphertext of the concatenated `fragments` and then the tag to `output`.
   void encrypt_record(Bytes header, std::span<const Bytes> fragments, std::byte* output);

@@ -91,7 +91,7 @@ void run_workload(const std::optional<security::TlsFiles>& tls, Workload workloa
              workload.write_count, format_quantiles(durations), byte_count / durations.get_sum());
 }
 
-Task<Histogram> measure_connections(Network& network) {
+Task<Histogram> measure_connections(Network& network, bool should_resume) {
   const auto listener = require_success(network.listen_for_peers("127.0.0.1:0"));
   Histogram durations;
   for (const TimePoint end = get_time() + kMeasurementDuration; get_time() < end;) {
@@ -100,25 +100,32 @@ Task<Histogram> measure_connections(Network& network) {
         require_success(co_await network.connect_to_peer({listener->get_address(), 0, {Role::kHost, ""}}));
     const auto server = require_success(co_await listener->accept());
     durations.record(get_time() - start);
+    if (should_resume) {
+      // The client gets its ticket with the first read.
+      require_success(co_await server->write_all({Buffer::allocate_zeroed(1)}));
+      require_success(co_await client->read_some(Buffer::allocate(1)));
+    }
   }
   co_return durations;
 }
 
 // The CPU time is that of both sides.
-void run_connections(const std::optional<security::TlsFiles>& tls) {
+void run_connections(const std::optional<security::TlsFiles>& tls, bool should_resume) {
   const auto group = require_success(ShardGroup::start({.tls = tls}));
   const std::clock_t start = std::clock();
-  const Histogram durations =
-      group->run_and_wait(0, [&] { return measure_connections(group->get_runtime(0).get_network()); });
-  fmt::print("tls={} connect {} cpu_us={:.0f}\n", tls.has_value(), format_quantiles(durations),
+  const Histogram durations = group->run_and_wait(
+      0, [&] { return measure_connections(group->get_runtime(0).get_network(), should_resume); });
+  fmt::print("tls={} resumed={} connect {} cpu_us={:.0f}\n", tls.has_value(), should_resume,
+             format_quantiles(durations),
              1e6 * (std::clock() - start) / CLOCKS_PER_SEC / durations.get_count());
 }
 
 void run_benchmark() {
   const TestAuthority authority;
   const security::TlsFiles tls = authority.issue_files({Role::kHost, "host-0"});
-  run_connections(std::nullopt);
-  run_connections(tls);
+  run_connections(std::nullopt, false);
+  run_connections(tls, false);
+  run_connections(tls, true);
   for (const Workload workload : {Workload{64, 1}, Workload{4 * kKiB, 1}, Workload{kMiB, 64}}) {
     run_workload(std::nullopt, workload);
     run_workload(tls, workload);

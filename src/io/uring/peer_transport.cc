@@ -132,7 +132,7 @@ Task<Result<std::unique_ptr<Stream>>> PeerTransport::perform_client_handshake(si
     co_return std::move(stream);
   }
   auto result = co_await run_with_timeout(
-      security::connect_tls(*tls_, std::move(stream), endpoint.expected_peer, make_step_runner(shard_index)),
+      security::connect_tls(*tls_, std::move(stream), endpoint, make_step_runner(shard_index)),
       kHandshakeTimeout, "TLS handshake");
   if (!result) {
     co_return make_error(result.error().code, "connect to {}: {}", endpoint.address, result.error().message);

@@ -13,13 +13,16 @@ using test::expect_error_message;
 using test::make_random_buffer;
 using test::require_success;
 
+enum class TlsSide { kClient, kServer };
+
 // The parameter is the side of the record layer under test. OpenSSL is its peer.
 class TlsRecordsTest : public testing::TestWithParam<TlsSide> {
  protected:
   TlsRecordsTest() {
     SSL_set_bio(peer_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
     (GetParam() == TlsSide::kClient ? SSL_set_accept_state : SSL_set_connect_state)(peer_.get());
-    TlsHandshake handshake(context_, GetParam());
+    TlsHandshake handshake =
+        GetParam() == TlsSide::kClient ? TlsHandshake(context_, "peer") : TlsHandshake(context_);
     while (!handshake.get_session()) {
       SSL_do_handshake(peer_.get());
       require_success(handshake.process_input(take_peer_output().as_span()));
@@ -27,7 +30,9 @@ class TlsRecordsTest : public testing::TestWithParam<TlsSide> {
     }
     EXPECT_EQ(SSL_do_handshake(peer_.get()), 1);
     encoder_.emplace(std::move(handshake.get_session()->send_key));
-    decoder_.emplace(std::move(handshake.get_session()->receive_key), Buffer());
+    decoder_.emplace(
+        std::move(handshake.get_session()->receive_key), take_peer_output(),
+        GetParam() == TlsSide::kClient ? [](std::span<const std::byte>) {} : RecordDecoder::TicketHandler());
   }
 
   void send_to_peer(const Buffer& bytes) {

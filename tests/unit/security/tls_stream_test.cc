@@ -2,6 +2,7 @@
 
 #include <openssl/ssl.h>
 
+#include "security/ticket_cache.h"
 #include "tests/support/test_authority.h"
 #include "tests/unit/uring/shard_fixture.h"
 
@@ -26,11 +27,26 @@ class TlsStreamTest : public test::ShardFixture {
     Stream& client_transport = *transport;
     std::vector<Task<Result<std::unique_ptr<Stream>>>> sides;
     const StepRunner run_step = [](std::function<void()> step) -> Task<> { co_return step(); };
-    sides.push_back(connect_tls(client_context_, std::move(transport), expected_server, run_step));
+    sides.push_back(
+        connect_tls(client_context_, std::move(transport), {"server", 0, expected_server}, run_step));
     sides.push_back(accept_tls(server_context_, require_success(co_await listener->accept()), run_step));
     auto results = co_await collect_results(std::move(sides));
     co_return {std::move(results[0]), std::move(results[1]), client_transport};
   }
+
+  // Connects and exchanges data in both directions, which delivers the server's ticket.
+  Task<> connect_and_transfer() {
+    const Handshake handshake = co_await perform_handshake({Role::kStorage, "storage-0"});
+    CO_ASSERT_TRUE(handshake.client && handshake.server);
+    EXPECT_THAT((*handshake.server)->get_peer_identity(),
+                testing::Optional(testing::FieldsAre(Role::kHost, "host-0")));
+    EXPECT_OK(
+        co_await test::check_transfer(**handshake.server, **handshake.client, {Buffer::copy_from("a")}));
+    EXPECT_OK(
+        co_await test::check_transfer(**handshake.client, **handshake.server, {Buffer::copy_from("b")}));
+  }
+
+  long get_resumption_count() const { return SSL_CTX_sess_hits(server_context_.get_native_handle()); }
 
   // The context trusts authority_, but its certificate comes from another authority.
   TlsContext create_untrusted_context() const {
@@ -101,6 +117,47 @@ TEST_F(TlsStreamTest, ServerRejectsAnExpiredCertificate) {
   run_task([&]() -> Task<> {
     expect_error_message((co_await perform_handshake()).server, ErrorCode::kPermissionDenied, "expired");
   });
+}
+
+TEST_F(TlsStreamTest, ResumesASessionRepeatedlyWithoutIssuingAnotherTicket) {
+  run_task([&]() -> Task<> {
+    for (int index = 0; index < 4; ++index) {
+      co_await connect_and_transfer();
+      EXPECT_EQ(get_resumption_count(), index);
+    }
+    EXPECT_EQ(SSL_CTX_sess_number(server_context_.get_native_handle()), 1);
+    expect_error_message((co_await perform_handshake({Role::kStorage, "storage-1"})).client,
+                         ErrorCode::kPermissionDenied, "expected_name=storage-1");
+  });
+}
+
+TEST_F(TlsStreamTest, VerifiesAnotherServerAtTheAddressOfATicket) {
+  run_task([&]() -> Task<> {
+    co_await connect_and_transfer();
+    server_context_ = require_success(TlsContext::load(server_files_));
+    co_await connect_and_transfer();
+    co_await connect_and_transfer();
+    EXPECT_EQ(get_resumption_count(), 1);
+    server_context_ = create_untrusted_context();
+    EXPECT_ERROR((co_await perform_handshake()).client, ErrorCode::kPermissionDenied);
+  });
+}
+
+TEST_F(TlsStreamTest, ATicketDoesNotOutliveTheCertificate) {
+  run_task([&]() -> Task<> {
+    co_await connect_and_transfer();
+    // The ticket shares the decoded certificate with its copies.
+    X509* certificate = SSL_SESSION_get0_peer(client_context_.get_tickets().find_ticket("server").get());
+    CO_ASSERT_TRUE(X509_gmtime_adj(X509_getm_notAfter(certificate), -1) != nullptr);
+    expect_error_message((co_await perform_handshake()).client, ErrorCode::kPermissionDenied, "expired");
+    EXPECT_EQ(client_context_.get_tickets().find_ticket("server"), nullptr);
+  });
+}
+
+TEST_F(TlsStreamTest, ConnectsToAServerThatHasOnlyP256AndNoTickets) {
+  ASSERT_EQ(SSL_CTX_set1_groups_list(server_context_.get_native_handle(), "P-256"), 1);
+  SSL_CTX_set_num_tickets(server_context_.get_native_handle(), 0);
+  run_task([&] { return connect_and_transfer(); });
 }
 
 TEST_F(TlsStreamTest, CorruptRecordEndsTheStreamAfterTheValidData) {
