@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <csignal>
@@ -30,11 +29,7 @@ Result<> prepare_process() {
   std::signal(SIGPIPE, SIG_IGN);
   const sigset_t signals = get_shutdown_signals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-
-  rlimit limit{};
-  RETURN_IF_ERROR(check_system_call(getrlimit(RLIMIT_NOFILE, &limit), "get", "RLIMIT_NOFILE"));
-  limit.rlim_cur = limit.rlim_max;
-  return check_system_call(setrlimit(RLIMIT_NOFILE, &limit), "raise", "RLIMIT_NOFILE");
+  return uring::prepare_descriptor_table();
 }
 
 Result<uring::SharedDescriptor> lock_data_directory(const std::string& path) {

@@ -1,7 +1,5 @@
 #include "tools/bench/bench.h"
 
-#include <sys/resource.h>
-
 #include <filesystem>
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -9,7 +7,7 @@
 
 #include "client/atomic_file.h"
 #include "cluster/private_directory.h"
-#include "io/uring/system_call.h"
+#include "io/uring/descriptor.h"
 #include "tools/bench/execution.h"
 #include "tools/bench/report/result.h"
 #include "tools/bench/run/provisioning.h"
@@ -40,14 +38,6 @@ Result<RunRecord> load_record(const std::string& directory) {
                       "the run in {} used a cluster of its own; see its result.json", directory);
   }
   return record;
-}
-
-// The proxies need two descriptors for each connection between nodes.
-Result<> raise_descriptor_limit() {
-  rlimit limit{};
-  RETURN_IF_ERROR(uring::check_system_call(getrlimit(RLIMIT_NOFILE, &limit), "get", "RLIMIT_NOFILE"));
-  limit.rlim_cur = limit.rlim_max;
-  return uring::check_system_call(setrlimit(RLIMIT_NOFILE, &limit), "raise", "RLIMIT_NOFILE");
 }
 
 // /tmp is often a tmpfs, on which a sync costs nothing.
@@ -168,7 +158,8 @@ Result<Json> run_on_shared_cluster(const Scenario& scenario, const Plan& plan, c
 Result<Json> run_scenario(const std::string& scenario_path, std::optional<uint64_t> seed,
                           const Options& options) {
   ASSIGN_OR_RETURN(const Scenario scenario, load_scenario(scenario_path, has_figure));
-  RETURN_IF_ERROR(raise_descriptor_limit());
+  // The proxies need two descriptors for each connection between nodes.
+  RETURN_IF_ERROR(uring::prepare_descriptor_table());
   std::random_device random;
   seed = seed.value_or(random());
   options.print_line(fmt::format("seed {}", *seed));

@@ -4,6 +4,8 @@
 
 #include <memory>
 
+#include "common/result.h"
+
 namespace handoff::uring {
 
 // Owns a file descriptor. A negative number, as a failed system call returns, means none.
@@ -27,5 +29,10 @@ class Descriptor {
 
 // Operations in flight share ownership, so that the number is not reused before they complete.
 using SharedDescriptor = std::shared_ptr<const Descriptor>;
+
+// Raises the process's descriptor limit to its maximum, and grows the kernel's table in advance. Once the
+// process has threads, each doubling of that table blocks an event loop for an RCU grace period of about 30
+// ms.
+Result<> prepare_descriptor_table();
 
 }  // namespace handoff::uring
