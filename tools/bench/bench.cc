@@ -7,7 +7,7 @@
 
 #include "client/atomic_file.h"
 #include "cluster/private_directory.h"
-#include "io/uring/descriptor.h"
+#include "io/uring/system_call.h"
 #include "tools/bench/execution.h"
 #include "tools/bench/report/result.h"
 #include "tools/bench/run/provisioning.h"
