@@ -151,6 +151,8 @@ Json encode_message(const Message& message) {
     adapt_migration(migration->status(), object);
   } else if (const auto* server = dynamic_cast<const v1::StorageServer*>(&message)) {
     adapt_storage_server(*server, object);
+  } else if (dynamic_cast<const wire::LogLayout*>(&message) != nullptr) {
+    object.erase("label");
   } else if (const auto* spec = dynamic_cast<const wire::VmSpec*>(&message)) {
     const char* qemu_driver = spec->qemu().uses_libvirt() ? "libvirt" : "qemu";
     object["driver"] = spec->has_qemu() ? qemu_driver : "workload";

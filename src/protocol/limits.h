@@ -16,6 +16,7 @@ inline constexpr Duration kReportInterval = 1s;
 inline constexpr uint64_t kMaxRecordPayloadSize = 1 * kMiB;
 inline constexpr uint64_t kMaxRecordExtentCount = 2048;
 inline constexpr uint64_t kMaxMetadataSize = 16 * kKiB;
+inline constexpr uint64_t kMaxLabelSize = 32 * kKiB;
 inline constexpr uint64_t kMaxReadSize = 4 * kMiB;
 
 inline constexpr uint64_t kSegmentAlignment = 4 * kMiB;

@@ -9,7 +9,7 @@ constexpr Duration kGracePeriod = 100ms;
 }  // namespace
 
 Task<Result<>> create_log(rpc::ClientPool& pool, wire::LogLayout log) {
-  const ReplicaCaller caller(pool, log.log_id());
+  const ReplicaCaller caller(pool, log);
   const auto create_replica = [&](const auto& server) {
     return caller.create_replica(server, log.membership());
   };
@@ -18,7 +18,7 @@ Task<Result<>> create_log(rpc::ClientPool& pool, wire::LogLayout log) {
 }
 
 Task<Result<>> delete_log(rpc::ClientPool& pool, wire::LogLayout log) {
-  const ReplicaCaller caller(pool, log.log_id());
+  const ReplicaCaller caller(pool, log);
   const auto delete_replica = [&](const auto& server) { return caller.call(server, wire::kDeleteLog); };
   CO_RETURN_IF_ERROR(co_await call_quorum(log.membership(), delete_replica, kGracePeriod));
   co_return {};

@@ -106,7 +106,7 @@ Task<Result<wire::Membership>> replace_member(rpc::ClientPool& pool, wire::LogLa
                                               uint64_t old_server_id, wire::StorageServer new_server,
                                               StoreMembership store_membership) {
   CO_ASSIGN_OR_RETURN(const wire::Membership joint, make_joint_membership(log, old_server_id, new_server));
-  const ReplicaCaller caller(pool, log.log_id());
+  const ReplicaCaller caller(pool, log);
   if (Result<> prepared = co_await prepare_learner(caller, log.membership(), new_server); !prepared) {
     co_await try_remove_replica(pool, new_server, log.log_id(), log.membership().number());
     co_return Failure(std::move(prepared.error()));
@@ -130,7 +130,7 @@ Task<Result<wire::Membership>> finish_replacement(rpc::ClientPool& pool, wire::L
                          "membership is not joint: log_id={} membership_number={}", log.log_id(),
                          joint.number());
   }
-  const ReplicaCaller caller(pool, log.log_id());
+  const ReplicaCaller caller(pool, log);
   auto distributed = co_await distribute_membership(caller, joint.members(), joint);
   if (!distributed) {
     // The quorum may need a member that missed the creation of the log.

@@ -110,6 +110,7 @@ Task<Result<wire::LogResponse>> ReplicaCaller::create_replica(const wire::Storag
                                                               const wire::Membership& membership) const {
   wire::CreateLogRequest request;
   *request.mutable_membership() = membership;
+  request.set_label(label_);
   return call(server, wire::kCreateLog, std::move(request));
 }
 

@@ -48,6 +48,9 @@ wire::Position infer_committed_position(const wire::Membership& membership, cons
 class ReplicaCaller {
  public:
   ReplicaCaller(rpc::ClientPool& pool, uint64_t log_id) : pool_(pool), log_id_(log_id) {}
+  // The replicas that it creates get the label of `log`.
+  ReplicaCaller(rpc::ClientPool& pool, const wire::LogLayout& log)
+      : pool_(pool), log_id_(log.log_id()), label_(log.label()) {}
 
   template <typename Request, typename Response>
   Task<Result<Response>> call(wire::StorageServer server, const rpc::Method<Request, Response>& method,
@@ -75,6 +78,7 @@ class ReplicaCaller {
 
   rpc::ClientPool& pool_;
   uint64_t log_id_;
+  std::string label_;
 };
 
 }  // namespace handoff::repair

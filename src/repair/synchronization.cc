@@ -52,7 +52,7 @@ Task<Result<SynchronizationReport>> synchronize_log(rpc::ClientPool& pool, wire:
                          "a replacement is unfinished: log_id={} membership_number={}", log.log_id(),
                          log.membership().number());
   }
-  const ReplicaCaller caller(pool, log.log_id());
+  const ReplicaCaller caller(pool, log);
   // A log that was created on two members may have lost one of them before the third has a replica.
   const auto probe_member = [&](const auto& server) { return caller.call(server, wire::kProbe); };
   CO_ASSIGN_OR_RETURN(const auto replies, co_await call_quorum(log.membership(), probe_member, kGracePeriod,

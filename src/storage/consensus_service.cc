@@ -28,7 +28,13 @@ uint64_t compute_append_cost(const std::vector<engine::Record>& records) {
 }  // namespace
 
 Task<Result<wire::LogResponse>> ConsensusService::handle_probe(const wire::ProbeRequest& request) {
-  return replicas_.make_response(request.log_id(), replicas_.check_member(request.log_id()));
+  CO_ASSIGN_OR_RETURN(
+      wire::LogResponse response,
+      co_await replicas_.make_response(request.log_id(), replicas_.check_member(request.log_id())));
+  if (request.include_label() && response.has_state()) {
+    response.set_label(replicas_.find_entry(request.log_id())->get_attributes().label());
+  }
+  co_return std::move(response);
 }
 
 Task<Result<wire::LogResponse>> ConsensusService::handle_fence(const wire::FenceRequest& request) {

@@ -1,5 +1,7 @@
 #include "storage/membership_service.h"
 
+#include "protocol/limits.h"
+
 namespace handoff::storage {
 namespace {
 
@@ -23,8 +25,11 @@ bool has_same_servers(const wire::Membership& left, const wire::Membership& righ
 
 Task<Result<wire::LogResponse>> MembershipService::handle_create_log(const wire::CreateLogRequest& request) {
   CO_RETURN_IF_ERROR(validate_numbered_membership(request.membership()));
-  co_return co_await replicas_.make_response(request.log_id(),
-                                             create_replica(request.log_id(), request.membership()));
+  if (request.label().size() > wire::kMaxLabelSize) {
+    co_return make_error(ErrorCode::kLimitExceeded, "the label is too large: size={} max_size={}",
+                         request.label().size(), wire::kMaxLabelSize);
+  }
+  co_return co_await replicas_.make_response(request.log_id(), create_replica(request));
 }
 
 Task<Result<wire::LogResponse>> MembershipService::handle_set_membership(
@@ -72,7 +77,9 @@ Task<Result<wire::ListLogsResponse>> MembershipService::handle_list_logs(
   co_return std::move(response);
 }
 
-wire::LogStatus MembershipService::create_replica(uint64_t log_id, const wire::Membership& membership) {
+wire::LogStatus MembershipService::create_replica(const wire::CreateLogRequest& request) {
+  const uint64_t log_id = request.log_id();
+  const wire::Membership& membership = request.membership();
   if (const wire::LogStatus status = replicas_.check_replica(log_id);
       status != wire::LOG_STATUS_UNKNOWN_LOG) {
     return status;
@@ -81,6 +88,7 @@ wire::LogStatus MembershipService::create_replica(uint64_t log_id, const wire::M
   if (membership.number() < replica.get_attributes().excluding_membership_number()) {
     return wire::LOG_STATUS_STALE_MEMBERSHIP;
   }
+  replica.set_label(request.label());
   replica.set_membership(membership);
   if (membership.number() > 1) {
     replica.assume_full_lease();

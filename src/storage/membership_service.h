@@ -15,7 +15,7 @@ class MembershipService {
   Task<Result<wire::ListLogsResponse>> handle_list_logs(const wire::ListLogsRequest& request);
 
  private:
-  wire::LogStatus create_replica(uint64_t log_id, const wire::Membership& membership);
+  wire::LogStatus create_replica(const wire::CreateLogRequest& request);
   Result<wire::LogStatus> adopt_membership(const wire::SetMembershipRequest& request);
   wire::LogStatus remove_replica(uint64_t log_id, uint64_t excluding_membership_number);
 

@@ -65,6 +65,7 @@ void Replica::convert_to_tombstone(uint64_t excluding_membership_number) {
   update_counts(-1);
   attributes_.clear_membership();
   attributes_.clear_holder();
+  attributes_.clear_label();
   attributes_.set_excluding_membership_number(excluding_membership_number);
   // In this order, a crash never leaves a member that has lost its records.
   store_attributes();

@@ -24,6 +24,8 @@ class Replica {
   void promise_epoch(uint64_t epoch, const wire::Holder& holder);
   // Promises `epoch` without a holder, if it is above the promised epoch.
   void raise_epoch(uint64_t epoch);
+  // The next set_membership stores it.
+  void set_label(const std::string& label) { attributes_.set_label(label); }
   void set_membership(const wire::Membership& membership);
   void convert_to_tombstone(uint64_t excluding_membership_number);
 

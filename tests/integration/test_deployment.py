@@ -64,10 +64,9 @@ def test_a_restored_backup_reconciles_with_the_nodes_and_deletes_no_data(deploym
 
         restore_backup("old.db")
         wait_until(lambda: get_vm_hosts() == {"load-0": "host-0", "load-1": "host-1"}, "the VMs are adopted")
-        for name in ["earlier", "attached"]:
-            assert read_disk(name) == expected_contents[name]
-        assert "detached" in deployment.expect_error("disk", "show", "detached")
+        for name, contents in expected_contents.items():
+            assert read_disk(name) == contents
 
-    # The controller of the old backup did not know this disk, and must have left its replicas alone.
+    # The rebuilt records must agree with those of the later backup.
     restore_backup("new.db")
     assert read_disk("detached") == expected_contents["detached"]

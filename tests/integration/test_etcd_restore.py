@@ -1,6 +1,6 @@
 import shutil
 
-from harness.nbd_client import connect_to_export
+from harness.nbd_client import connect_to_export, write_flushed_data
 from harness.polling import wait_until
 from harness.programs import run_program
 
@@ -22,6 +22,8 @@ def test_a_restored_snapshot_is_reconciled_without_stopping_a_guest(cluster, scr
     cluster.create_workload_vm("new", host="host-1")
     export = connect_to_export(cluster.attach_new_disk("data"))
     export.pwrite(b"x" * 4096, 0)
+    contents = write_flushed_data(connect_to_export(cluster.attach_new_disk("detached")), 4096)
+    cluster.run_json("disk", "detach", "detached")
     boot_ids = {name: cluster.read_workload_status(name)["boot_id"] for name in ["old", "new"]}
 
     cluster.kill_nodes("controller-0", "etcd-0")
@@ -39,3 +41,5 @@ def test_a_restored_snapshot_is_reconciled_without_stopping_a_guest(cluster, scr
     cluster.run_json("disk", "detach", "data")
     export = connect_to_export(cluster.run_json("disk", "attach", "data", "--host", "host-2"))
     assert export.pread(4096, 0) == b"x" * 4096
+    export = connect_to_export(cluster.wait_for_success("disk", "attach", "detached", "--host", "host-2"))
+    assert export.pread(4096, 0) == contents

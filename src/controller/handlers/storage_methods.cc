@@ -149,7 +149,7 @@ Task<> verify_log(Term& term, v1::StorageVerification& verification, uint64_t lo
     co_return;
   }
   std::string problem = describe_log(term.inventory, (*log)->record) + ":";
-  const wire::LogLayout layout = build_log_layout(term.inventory, log_id);
+  const wire::LogLayout layout = build_labeled_log_layout(term.inventory, log_id);
   co_await term.inventory.sync();
   // The comparison reports any replica that this fails to update.
   std::ignore = co_await repair::synchronize_log(term.clients, layout);

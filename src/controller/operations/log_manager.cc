@@ -85,7 +85,7 @@ Task<Result<>> LogManager::create_log(uint64_t log_id) {
   if (log->record.is_created()) {
     co_return {};
   }
-  const wire::LogLayout layout = build_log_layout(inventory_, log_id);
+  const wire::LogLayout layout = build_labeled_log_layout(inventory_, log_id);
   co_await inventory_.sync();
   CO_RETURN_IF_ERROR(co_await repair::create_log(context_.clients, layout));
   CO_ASSIGN_OR_RETURN(log, find_live_log(log_id));
@@ -154,17 +154,20 @@ Task<Result<>> LogManager::delete_replicas(uint64_t log_id) {
 
 Task<Result<repair::ReplicaReplies>> LogManager::probe_log(uint64_t log_id) {
   CO_RETURN_IF_ERROR(find_live_log(log_id));
-  const repair::ReplicaCaller caller(context_.clients, log_id);
+  co_return co_await probe_layout(build_log_layout(inventory_, log_id));
+}
+
+Task<Result<repair::ReplicaReplies>> LogManager::probe_layout(wire::LogLayout layout) const {
+  const repair::ReplicaCaller caller(context_.clients, layout);
   bool is_deleted = false;
   const auto probe_replica = [&](wire::StorageServer server) -> Task<Result<wire::LogResponse>> {
     auto response = co_await caller.call(std::move(server), wire::kProbe);
     is_deleted |= response && response->status() == wire::LOG_STATUS_DELETED;
     co_return response;
   };
-  auto replies = co_await repair::call_quorum(build_log_layout(inventory_, log_id).membership(),
-                                              probe_replica, kProbeGracePeriod);
+  auto replies = co_await repair::call_quorum(layout.membership(), probe_replica, kProbeGracePeriod);
   if (is_deleted) {
-    co_return make_error(ErrorCode::kNotFound, "log {} was deleted from storage", log_id);
+    co_return make_error(ErrorCode::kNotFound, "log {} was deleted from storage", layout.log_id());
   }
   if (replies) {
     std::erase_if(*replies, std::not_fn(&repair::ReplicaReply::is_ok));

@@ -27,6 +27,7 @@ class LogManager {
 
   // Returns the OK replies, at least a quorum. Fails with kNotFound if a server has deleted the log.
   Task<Result<repair::ReplicaReplies>> probe_log(uint64_t log_id);
+  Task<Result<repair::ReplicaReplies>> probe_layout(wire::LogLayout layout) const;
   // Fails with kNotFound unless the log exists and is not marked as deleted.
   Result<Log*> find_live_log(uint64_t log_id);
   // Records `membership` and sends it to the hosts. Fails if it lists a server that has never reported.

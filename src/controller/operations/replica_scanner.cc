@@ -9,8 +9,9 @@ constexpr size_t kMaxConcurrentListingCount = 16;
 
 }  // namespace
 
-ReplicaScanner::ReplicaScanner(const Context& context, LogManager& logs, StorageRepair& repair)
-    : context_(context), logs_(logs), repair_(repair) {
+ReplicaScanner::ReplicaScanner(const Context& context, LogManager& logs, StorageRepair& repair,
+                               std::function<void()> on_unknown_log)
+    : context_(context), logs_(logs), repair_(repair), on_unknown_log_(std::move(on_unknown_log)) {
   tasks_.spawn(scan_periodically());
 }
 
@@ -92,6 +93,7 @@ Task<> ReplicaScanner::collect_expectations(uint64_t server_id) {
 Task<bool> ReplicaScanner::handle_unexpected_replica(const StorageServer& server,
                                                      repair::ReplicaSummary replica) {
   if (!context_.inventory.logs.contains(replica.log_id)) {
+    on_unknown_log_();
     co_await remove_if_deleted(server, replica.log_id);
   }
   const auto log = logs_.find_live_log(replica.log_id);

@@ -16,7 +16,8 @@ class ReplicaScanner {
  public:
   using ServerIds = std::set<uint64_t>;
 
-  ReplicaScanner(const Context& context, LogManager& logs, StorageRepair& repair);
+  ReplicaScanner(const Context& context, LogManager& logs, StorageRepair& repair,
+                 std::function<void()> on_unknown_log);
 
   // The future has the servers that a scan, started after this call, could not list.
   Future<ServerIds> request_scan();
@@ -48,6 +49,7 @@ class ReplicaScanner {
   const Context& context_;
   LogManager& logs_;
   StorageRepair& repair_;
+  std::function<void()> on_unknown_log_;
   std::optional<Future<ServerIds>> requested_scan_;
   Condition scan_requested_;
   // Both have one element for each log, in ascending ID order.

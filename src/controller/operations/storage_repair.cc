@@ -19,18 +19,28 @@ StorageRepair::StorageRepair(const Context& context, LogManager& logs)
       repairs_("log repair", kMaxConcurrentRepairCount, 30s,
                std::bind_front(&StorageRepair::repair_log, this)) {
   for (const auto& [log_id, log] : inventory_.logs) {
-    if (!log.record.next_member_ids().empty() || !log.record.nonmember_ids().empty()) {
+    if (!log.record.next_member_ids().empty() || !log.record.nonmember_ids().empty() ||
+        log.record.has_planned_move()) {
       request_repair(log_id);
     }
   }
 }
 
 size_t StorageRepair::start_rebalance() {
-  planned_moves_ = plan_rebalance(inventory_, context_.runtime);
-  for (const auto& [log_id, move] : planned_moves_) {
+  const auto moves = plan_rebalance(inventory_, context_.runtime);
+  for (auto& [log_id, log] : inventory_.logs) {
+    if (const auto move = moves.find(log_id); move != moves.end()) {
+      log.record.mutable_planned_move()->set_source_server_id(move->second.source_server_id);
+      log.record.mutable_planned_move()->set_destination_server_id(move->second.destination_server_id);
+    } else if (log.record.has_planned_move()) {
+      log.record.clear_planned_move();
+    } else {
+      continue;
+    }
+    inventory_.save_record(log.record);
     request_repair(log_id);
   }
-  return planned_moves_.size();
+  return moves.size();
 }
 
 bool StorageRepair::is_healthy_replica(const Log& log, uint64_t server_id) const {
@@ -73,7 +83,6 @@ v1::ReplicaHealth StorageRepair::compute_health() const {
 Task<Result<>> StorageRepair::repair_log(uint64_t log_id) {
   Result<> result = co_await run_repair_steps(log_id);
   if (!logs_.find_live_log(log_id)) {
-    planned_moves_.erase(log_id);
     co_return {};
   }
   co_return result;
@@ -100,7 +109,7 @@ Task<Result<>> StorageRepair::run_repair_steps(uint64_t log_id) {
 
 Task<Result<wire::LogLayout>> StorageRepair::get_durable_layout(uint64_t log_id) {
   CO_RETURN_IF_ERROR(logs_.find_live_log(log_id));
-  wire::LogLayout layout = build_log_layout(inventory_, log_id);
+  wire::LogLayout layout = build_labeled_log_layout(inventory_, log_id);
   co_await inventory_.sync();
   co_return layout;
 }
@@ -131,8 +140,7 @@ Task<Result<>> StorageRepair::synchronize_replicas(uint64_t log_id) {
   co_return {};
 }
 
-Result<std::optional<ReplicaMove>> StorageRepair::take_next_move(const stored::Log& log) {
-  const auto planned_move = planned_moves_.extract(log.id());
+Result<std::optional<ReplicaMove>> StorageRepair::select_next_move(stored::Log& log) {
   // A member that is not up goes first, because replacing it restores redundancy.
   for (const bool is_up : {false, true}) {
     for (const uint64_t server_id : log.member_ids()) {
@@ -144,15 +152,26 @@ Result<std::optional<ReplicaMove>> StorageRepair::take_next_move(const stored::L
       }
     }
   }
-  if (planned_move && is_valid_move(inventory_, log, planned_move.mapped())) {
-    return planned_move.mapped();
+  if (!log.has_planned_move()) {
+    return std::nullopt;
   }
+  const ReplicaMove move{log.planned_move().source_server_id(), log.planned_move().destination_server_id()};
+  if (is_valid_move(inventory_, log, move)) {
+    if (const StorageServer& destination = inventory_.servers.at(move.destination_server_id);
+        !destination.is_up()) {
+      return make_error(ErrorCode::kUnavailable, "the destination of a move, {}, is down",
+                        destination.get_name());
+    }
+    return move;
+  }
+  log.clear_planned_move();
+  inventory_.save_record(log);
   return std::nullopt;
 }
 
 Task<Result<>> StorageRepair::move_replica(uint64_t log_id) {
   CO_ASSIGN_OR_RETURN(Log* const log, logs_.find_live_log(log_id));
-  CO_ASSIGN_OR_RETURN(const std::optional<ReplicaMove> move, take_next_move(log->record));
+  CO_ASSIGN_OR_RETURN(const std::optional<ReplicaMove> move, select_next_move(log->record));
   if (!move) {
     co_return {};
   }

@@ -28,14 +28,13 @@ class StorageRepair {
   Task<Result<wire::LogLayout>> get_durable_layout(uint64_t log_id);
   Task<Result<>> store_membership(uint64_t log_id, wire::Membership membership);
   Task<Result<>> synchronize_replicas(uint64_t log_id);
-  Result<std::optional<ReplicaMove>> take_next_move(const stored::Log& log);
+  Result<std::optional<ReplicaMove>> select_next_move(stored::Log& log);
   Task<Result<>> move_replica(uint64_t log_id);
   Task<Result<>> remove_nonmember_replicas(uint64_t log_id);
 
   const Context& context_;
   Inventory& inventory_;
   LogManager& logs_;
-  std::map<uint64_t, ReplicaMove> planned_moves_;
   WorkQueue repairs_;
 };
 

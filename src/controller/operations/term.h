@@ -2,6 +2,7 @@
 
 #include "controller/operations/drain_scheduler.h"
 #include "controller/operations/image_manager.h"
+#include "controller/operations/log_adopter.h"
 #include "controller/operations/storage_registry.h"
 
 namespace handoff::controller {
@@ -31,11 +32,13 @@ struct Term {
   LogManager logs{context, layout_publisher};
   ImageManager images{context, logs};
   StorageRepair repair{context, logs};
-  ReplicaScanner scanner{context, logs, repair};
+  ReplicaScanner scanner{context, logs, repair, [this] { log_adopter.request_adoption(); }};
   StorageRegistry storage_registry{context, layout_publisher, repair, scanner};
   OwnershipAuthority authority{context, host_client, logs};
   GroupManager groups{context, host_client, authority};
-  GroupAdopter adopter{context, host_client, logs, groups};
+  RecordRebuilder rebuilder{context, logs, repair, groups};
+  GroupAdopter adopter{context, host_client, rebuilder};
+  LogAdopter log_adopter{context, rebuilder};
   Reconciler reconciler{context, groups, adopter};
   HostRegistry host_registry{context, host_client, reconciler};
   MigrationManager migrations{

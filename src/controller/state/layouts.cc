@@ -1,6 +1,40 @@
 #include "controller/state/layouts.h"
 
 namespace handoff::controller {
+namespace {
+
+stored::LogLabel build_log_label(const Inventory& inventory, const stored::Log& log) {
+  const auto is_first_log = [&](const auto& entry) {
+    return entry->second.record.volume().log_ids(0) == log.id();
+  };
+  stored::LogLabel label;
+  if (const auto image = inventory.images.find(log.image());
+      image != inventory.images.end() && is_first_log(image)) {
+    *label.mutable_image() = image->second.record;
+    label.mutable_image()->mutable_volume()->clear_sealed_positions();
+    label.mutable_image()->clear_data_bytes();
+  } else if (const auto disk = inventory.disks.find(log.disk());
+             disk != inventory.disks.end() && is_first_log(disk)) {
+    *label.mutable_disk() = disk->second.record;
+    if (!label.disk().base_image().empty()) {
+      label.add_volume_ids(inventory.images.at(label.disk().base_image()).record.volume().id());
+    }
+  } else if (const auto group = inventory.groups.find(log.group_id()); group != inventory.groups.end()) {
+    const stored::Group& record = group->second->record;
+    label.mutable_group()->set_id(record.id());
+    label.mutable_group()->set_create_time_ns(record.create_time_ns());
+    if (record.has_vm()) {
+      *label.mutable_group()->mutable_vm() = record.vm();
+    }
+    for (const std::string& disk_name : record.disks()) {
+      label.mutable_group()->add_disks(disk_name);
+      label.add_volume_ids(inventory.disks.at(disk_name).record.volume().id());
+    }
+  }
+  return label;
+}
+
+}  // namespace
 
 wire::LogLayout build_log_layout(const Inventory& inventory, uint64_t log_id) {
   const stored::Log& log = inventory.logs.at(log_id).record;
@@ -14,6 +48,12 @@ wire::LogLayout build_log_layout(const Inventory& inventory, uint64_t log_id) {
   for (const uint64_t server_id : log.next_member_ids()) {
     *membership.add_next_members() = inventory.servers.at(server_id).get_descriptor();
   }
+  return layout;
+}
+
+wire::LogLayout build_labeled_log_layout(const Inventory& inventory, uint64_t log_id) {
+  wire::LogLayout layout = build_log_layout(inventory, log_id);
+  layout.set_label(build_log_label(inventory, inventory.logs.at(log_id).record).SerializeAsString());
   return layout;
 }
 

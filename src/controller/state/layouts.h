@@ -6,10 +6,12 @@
 
 namespace handoff::controller {
 
-// Precondition of all three: the logs are in the inventory.
+// Precondition of all: the logs are in the inventory.
 wire::LogLayout build_log_layout(const Inventory& inventory, uint64_t log_id);
 wire::VolumeLayout build_volume_layout(const Inventory& inventory, const stored::Volume& volume);
 wire::DiskLayout build_disk_layout(const Inventory& inventory, const stored::Disk& disk);
+// For the procedures of repair/repair.h that can create a replica.
+wire::LogLayout build_labeled_log_layout(const Inventory& inventory, uint64_t log_id);
 
 // The result has no ownership log unless has_ownership_log is true.
 wire::GroupLayout build_group_layout(const Inventory& inventory, const stored::Group& group);

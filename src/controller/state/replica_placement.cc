@@ -132,7 +132,7 @@ Result<uint64_t> select_replacement(const Inventory& inventory, Runtime& runtime
 
 bool is_valid_move(const Inventory& inventory, const stored::Log& log, const ReplicaMove& move) {
   const StorageServer& destination = inventory.servers.at(move.destination_server_id);
-  return destination.is_up() && !destination.needs_replacement &&
+  return !is_nearly_full(destination) && !destination.needs_replacement &&
          contains_value(log.member_ids(), move.source_server_id) &&
          !contains_value(log.member_ids(), move.destination_server_id) &&
          !list_other_domains(inventory, log, move.source_server_id).contains(get_failure_domain(destination));

@@ -31,7 +31,7 @@ uint64_t select_data_log_id(const Inventory& inventory, std::span<const uint64_t
 Result<uint64_t> select_replacement(const Inventory& inventory, Runtime& runtime, const stored::Log& log,
                                     uint64_t old_server_id);
 
-// Whether a move that was planned earlier is still possible.
+// Whether a move that was planned earlier is still possible, once its destination is up.
 bool is_valid_move(const Inventory& inventory, const stored::Log& log, const ReplicaMove& move);
 
 // Returns at most one move for each log; the key is the log ID.

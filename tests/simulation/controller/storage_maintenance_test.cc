@@ -162,6 +162,21 @@ TEST_F(StorageMaintenanceTest, RebalancesOntoAnEmptyServer) {
   EXPECT_EQ(call<v1::RebalancePlan>("RebalanceStorage").move_count(), 0);
 }
 
+TEST_F(StorageMaintenanceTest, RebalanceResumesAfterAFailoverAndAnOutageOfTheDestination) {
+  call("DecommissionStorageServer", "name: 'storage-4'");
+  create_disks();
+  call("RecommissionStorageServer", "name: 'storage-4'");
+  storage.get_node(4).kill();
+  EXPECT_GE(call<v1::RebalancePlan>("RebalanceStorage").move_count(), 14);
+  restart_leader();
+  simulation.run_for(20s);
+  ASSERT_EQ(get_server(4).replica_count(), 0);
+  storage.restart_server(4);
+  expect_full_redundancy();
+  EXPECT_THAT(count_replicas(4), testing::AnyOf(14, 15));
+  EXPECT_EQ(call<v1::RebalancePlan>("RebalanceStorage").move_count(), 0);
+}
+
 TEST_F(StorageMaintenanceTest, RestoredBackupAdoptsNewerMemberships) {
   create_disks();
   const auto backup = controllers.get_store().create_backup();
@@ -207,6 +222,77 @@ TEST_F(StorageMaintenanceTest, RestoredBackupKeepsEveryVmAndAllData) {
   EXPECT_EQ(export_volume("disk: 'created'"), base_data);
   EXPECT_GT(call<v1::Migration>("MigrateVm", "name: 'moved'").id(), migration_id);
   EXPECT_EQ(run_drain("hosts: ['host-0', 'host-1', 'host-2']").state(), v1::DRAIN_STATE_COMPLETED);
+}
+
+TEST_F(StorageMaintenanceTest, RestoredBackupRecoversWhatNoHostUses) {
+  const auto backup = controllers.get_store().create_backup();
+  const Chunks base_data{{5 * kMiB, std::string(512, 'b')}};
+  import_image("base", 9 * kMiB, base_data);
+  call("CreateDisk", fmt::format("name: 'clone' size: {} base_image: 'base'", 100 * kGiB));
+  Chunks data = base_data;
+  data[70 * kGiB] = std::string(4096, 'c');
+  ASSERT_OK(write_disk(call<v1::Attachment>("AttachDisk", "name: 'clone' host: 'host-0'"), 70 * kGiB,
+                       data[70 * kGiB]));
+  call("DetachDisk", "name: 'clone'");
+  create_vm("stopped", "host-1");
+  call("StopVm", "name: 'stopped'");
+  call("CreateDisk", "name: 'deleted' size: 4096");
+  call("DeleteDisk", "name: 'deleted'");
+  // Moved replicas must have the labels too.
+  for (const char* request : {"name: 'storage-0'", "name: 'storage-1'"}) {
+    call("DecommissionStorageServer", request);
+  }
+  ASSERT_TRUE(wait_until([&] { return count_replicas(0) + count_replicas(1) == 0; }));
+  const uint64_t log_count = get_health().log_count();
+  storage.get_node(2).kill();
+
+  restore_backup(backup);
+  ASSERT_TRUE(wait_until([&] { return get_health().log_count() == log_count; }));
+  restart_leader();
+  EXPECT_EQ(call<v1::DiskList>("ListDisks").disks_size(), 2);
+  EXPECT_EQ(export_volume("image: 'base'"), base_data);
+  EXPECT_EQ(export_volume("disk: 'clone'"), data);
+  EXPECT_OK(
+      write_disk(call<v1::Attachment>("AttachDisk", "name: 'clone' host: 'host-2'"), 0, data[70 * kGiB]));
+  EXPECT_EQ(get_vm("stopped").state(), v1::VM_STATE_STOPPED);
+  call("StartVm", "name: 'stopped'");
+  EXPECT_TRUE(is_running_as_recorded("stopped"));
+}
+
+TEST_F(StorageMaintenanceTest, RestoredBackupFindsTheOwnershipLogOfAFirstStart) {
+  call("CreateDisk", "name: 'vm' size: 4096");
+  call("CreateVm", "spec { name: 'vm' workload {} } disks: 'vm' is_stopped: true");
+  const auto backup = controllers.get_store().create_backup();
+  call("StartVm", "name: 'vm' host: 'host-0'");
+  restore_backup(backup);
+  simulation.run_for(5s);
+  EXPECT_EQ(run_drain("hosts: 'host-0'").state(), v1::DRAIN_STATE_COMPLETED);
+  EXPECT_TRUE(is_running_as_recorded("vm"));
+  EXPECT_EQ(guests.boot_counts["vm"], 1);
+}
+
+TEST_F(StorageMaintenanceTest, RestoredBackupGivesNoSecondOwnerToTheDiskOfAnUnreachableHost) {
+  const auto backup = controllers.get_store().create_backup();
+  call("CreateDisk", "name: 'd' size: 4096");
+  const auto attachment = call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-0'");
+  simulation.get_topology().partition_nodes({&hosts[0].get_node()}, controllers.get_nodes());
+  restore_backup(backup);
+  ASSERT_TRUE(wait_until([&] { return get_health().log_count() == 2; }));
+  EXPECT_TRUE(is_refused("AttachDisk", "name: 'd' host: 'host-1'", kFailedPrecondition, "lease is live"));
+  EXPECT_OK(write_disk(attachment, 0, std::string(512, 'a')));
+}
+
+TEST_F(StorageMaintenanceTest, RestoredBackupRecoversADiskWithAReusedNameOnceTheOldOneIsDeleted) {
+  call("CreateDisk", "name: 'd' size: 4096");
+  const auto backup = controllers.get_store().create_backup();
+  call("DeleteDisk", "name: 'd'");
+  call("CreateDisk", "name: 'd' size: 8192");
+  restore_backup(backup);
+  simulation.run_for(5s);
+  EXPECT_EQ(call<v1::Disk>("GetDisk", "name: 'd'").size(), 4096);
+  call("DeleteDisk", "name: 'd'");
+  EXPECT_TRUE(wait_until(
+      [&] { return try_call<v1::Disk>("GetDisk", "name: 'd'").value_or(v1::Disk()).size() == 8192; }));
 }
 
 TEST_F(StorageMaintenanceTest, RestoredBackupDoesNotStartADeletedVm) {

@@ -1,0 +1,146 @@
+#include "controller/operations/log_adopter.h"
+
+#include <fmt/format.h>
+
+#include "common/log.h"
+#include "repair/repair.h"
+
+namespace handoff::controller {
+namespace {
+
+constexpr size_t kMaxConcurrentCallCount = 16;
+
+}  // namespace
+
+LogAdopter::LogAdopter(const Context& context, RecordRebuilder& rebuilder)
+    : context_(context),
+      rebuilder_(rebuilder),
+      adoptions_("log adoption", 1, 30s, [this](uint64_t /*id*/) { return adopt_logs(); }) {}
+
+Task<Result<>> LogAdopter::adopt_logs() {
+  const ScopeExit clear_logs([this] { unknown_logs_.clear(); });
+  std::vector<uint64_t> server_ids;
+  for (const auto& [server_id, server] : context_.inventory.servers) {
+    if (!server.is_retired()) {
+      server_ids.push_back(server_id);
+    }
+  }
+  size_t unsearched_count = 0;
+  co_await run_for_each(server_ids, kMaxConcurrentCallCount, [&](uint64_t server_id) -> Task<> {
+    const StorageServer& server = context_.inventory.servers.at(server_id);
+    const bool is_searched = server.is_up() && co_await collect_unknown_logs(server);
+    unsearched_count += is_searched ? 0 : 1;
+  });
+  // Every log is on two servers or more. A disk whose ownership log was missed could get a second owner.
+  if (unsearched_count > 1) {
+    co_return make_error(ErrorCode::kUnavailable, "{} storage servers did not list their logs",
+                         unsearched_count);
+  }
+  // Each kind refers only to the kinds before it.
+  for (const auto kind : {stored::LogLabel::kImage, stored::LogLabel::kDisk, stored::LogLabel::kGroup}) {
+    std::vector<uint64_t> log_ids;
+    for (const auto& [log_id, log] : unknown_logs_) {
+      if (log.label.parent_case() == kind) {
+        log_ids.push_back(log_id);
+      }
+    }
+    co_await run_for_each(std::move(log_ids), kMaxConcurrentCallCount, [this](uint64_t log_id) -> Task<> {
+      const Result<> adoption = co_await adopt_log(unknown_logs_.at(log_id));
+      if (!adoption && adoption.error().code != ErrorCode::kNotFound &&
+          !context_.inventory.logs.contains(log_id)) {
+        log_warning("cannot adopt an unknown log: log_id={} error={}", log_id, adoption.error().message);
+      }
+    });
+  }
+  co_return {};
+}
+
+Task<bool> LogAdopter::collect_unknown_logs(const StorageServer& server) {
+  const auto listing = co_await repair::list_logs(context_.clients, server.get_descriptor());
+  if (!listing) {
+    co_return false;
+  }
+  wire::ProbeRequest request;
+  request.set_include_label(true);
+  for (const repair::ReplicaSummary& replica : *listing) {
+    if (context_.inventory.logs.contains(replica.log_id)) {
+      continue;
+    }
+    const repair::ReplicaCaller caller(context_.clients, replica.log_id);
+    const auto response = co_await caller.call(server.get_descriptor(), wire::kProbe, request);
+    if (!response) {
+      co_return false;
+    }
+    if (response->status() != wire::LOG_STATUS_OK) {
+      continue;
+    }
+    UnknownLog& log = unknown_logs_[replica.log_id];
+    log.layout.set_log_id(replica.log_id);
+    if (response->state().membership().number() > log.layout.membership().number()) {
+      *log.layout.mutable_membership() = response->state().membership();
+    }
+    if (stored::LogLabel label; !response->label().empty() && label.ParseFromString(response->label())) {
+      log.label = std::move(label);
+    }
+  }
+  co_return true;
+}
+
+Task<Result<wire::VolumeLayout>> LogAdopter::probe_volume(const stored::Volume& volume,
+                                                          bool is_sealed) const {
+  wire::VolumeLayout layout;
+  layout.set_volume_id(volume.id());
+  layout.set_size(volume.size());
+  layout.set_segment_size(volume.segment_size());
+  for (const uint64_t log_id : volume.log_ids()) {
+    const auto log = unknown_logs_.find(log_id);
+    if (log == unknown_logs_.end()) {
+      co_return make_error(ErrorCode::kFailedPrecondition, "no server has log {} of the volume", log_id);
+    }
+    CO_ASSIGN_OR_RETURN(const auto replies, co_await rebuilder_.probe_log(log->second.layout));
+    *layout.add_logs() = log->second.layout;
+    if (is_sealed) {
+      // Every record of a finished import is committed.
+      *layout.add_sealed_positions() = wire::encode_position(repair::get_most_advanced_position(replies));
+    }
+  }
+  co_return layout;
+}
+
+Task<Result<>> LogAdopter::adopt_log(const UnknownLog& log) {
+  if (log.label.has_image()) {
+    return adopt_image(log.label.image());
+  }
+  return log.label.has_disk() ? adopt_disk(log.label) : adopt_group(log);
+}
+
+Task<Result<>> LogAdopter::adopt_image(const stored::Image& image) {
+  if (unknown_logs_.contains(image.import_log_id())) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "the import of image {} did not finish",
+                         image.name());
+  }
+  CO_ASSIGN_OR_RETURN(const auto layout, co_await probe_volume(image.volume(), /*is_sealed=*/true));
+  co_return rebuilder_.add_image(image, layout);
+}
+
+Task<Result<>> LogAdopter::adopt_disk(const stored::LogLabel& label) {
+  stored::Disk disk = label.disk();
+  CO_ASSIGN_OR_RETURN(const auto layout, co_await probe_volume(disk.volume(), /*is_sealed=*/false));
+  disk.clear_base_image();
+  if (!label.volume_ids().empty()) {
+    CO_ASSIGN_OR_RETURN(*disk.mutable_base_image(), rebuilder_.find_image_name(label.volume_ids(0)));
+  }
+  co_return rebuilder_.add_disk(std::move(disk), layout);
+}
+
+Task<Result<>> LogAdopter::adopt_group(const UnknownLog& log) {
+  CO_RETURN_IF_ERROR(co_await rebuilder_.probe_log(log.layout));
+  const auto has_disk = std::bind_front(&RecordRebuilder::has_disk, &rebuilder_);
+  if (!std::ranges::equal(log.label.group().disks(), log.label.volume_ids(), has_disk)) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "a disk of the group has no record: disks={}",
+                         fmt::join(log.label.group().disks(), ","));
+  }
+  co_return co_await rebuilder_.add_group(log.label.group(), log.layout);
+}
+
+}  // namespace handoff::controller

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "controller/operations/record_rebuilder.h"
+
+namespace handoff::controller {
+
+// Rebuilds the records of the images, disks and VMs that storage has but a restored etcd backup lacks, from
+// the labels of their logs. A group is rebuilt without an owner; the reconciler learns that from the hosts.
+class LogAdopter {
+ public:
+  LogAdopter(const Context& context, RecordRebuilder& rebuilder);
+
+  // Searches all servers in the background. The next call retries what could not be adopted.
+  void request_adoption() { adoptions_.enqueue(0); }
+
+ private:
+  struct UnknownLog {
+    // With the highest-numbered membership of any replica.
+    wire::LogLayout layout;
+    stored::LogLabel label;
+  };
+
+  Task<Result<>> adopt_logs();
+  // Returns false if the server could not be searched completely.
+  Task<bool> collect_unknown_logs(const StorageServer& server);
+  Task<Result<wire::VolumeLayout>> probe_volume(const stored::Volume& volume, bool is_sealed) const;
+  Task<Result<>> adopt_log(const UnknownLog& log);
+  Task<Result<>> adopt_image(const stored::Image& image);
+  Task<Result<>> adopt_disk(const stored::LogLabel& label);
+  Task<Result<>> adopt_group(const UnknownLog& log);
+
+  const Context& context_;
+  RecordRebuilder& rebuilder_;
+  // By log ID, during a search.
+  std::map<uint64_t, UnknownLog> unknown_logs_;
+  WorkQueue adoptions_;
+};
+
+}  // namespace handoff::controller
