@@ -4,7 +4,6 @@
 #include <google/protobuf/stubs/common.h>
 
 #include <algorithm>
-#include <charconv>
 
 #include "common/names.h"
 #include "common/units.h"
@@ -54,15 +53,6 @@ ValueType make_choice_type(const std::vector<std::string>& choices) {
             }
             return {};
           }};
-}
-
-Result<uint64_t> parse_integer(std::string_view text) {
-  uint64_t value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  if (error != std::errc() || end != text.end()) {
-    return make_error(ErrorCode::kInvalidArgument, "{} is not an unsigned 64-bit integer", quote_text(text));
-  }
-  return value;
 }
 
 Result<std::pair<std::string, std::string>> parse_assignment(const std::string& text) {

@@ -37,7 +37,6 @@ extern const ValueType kDurationType;
 extern const ValueType kBandwidthType;
 extern const ValueType kAssignmentType;
 
-Result<uint64_t> parse_integer(std::string_view text);
 // Splits "KEY=VALUE" at the first '='.
 Result<std::pair<std::string, std::string>> parse_assignment(const std::string& text);
 

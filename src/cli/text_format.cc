@@ -5,7 +5,7 @@
 #include <boost/algorithm/string/erase.hpp>
 #include <nlohmann/json.hpp>
 
-#include "common/units.h"
+#include "report/figures.h"
 
 namespace handoff::cli {
 namespace {
@@ -13,25 +13,9 @@ namespace {
 using client::Json;
 using Rows = std::vector<std::vector<std::string>>;
 
-std::string format_number(std::string_view path, const Json& number) {
-  if (path.ends_with("bytes_per_second")) {
-    return format_bandwidth(number);
-  }
-  if (path.find("bytes") != std::string_view::npos || (path.ends_with("size") && path != "wave_size")) {
-    return format_size(number);
-  }
-  if (path.ends_with("_ms") || path.find("_ms.") != std::string_view::npos) {
-    return format_duration(Duration(std::llround(number.get<double>() * 1e6)));
-  }
-  if (path.ends_with("_seconds")) {
-    return format_duration(Duration(std::llround(number.get<double>() * 1e9)));
-  }
-  return number.dump();
-}
-
 std::string format_value(std::string_view path, const Json& value) {
   if (value.is_number()) {
-    return format_number(path, value);
+    return report::format_number_field(path, value);
   }
   if (value.is_boolean()) {
     return value.get<bool>() ? "yes" : "no";
@@ -64,12 +48,9 @@ Rows make_table(const Json& elements, const Columns& columns) {
   Rows rows(elements.size() + 1);
   for (const Column& column : columns) {
     rows.front().push_back(column.header);
-    std::string pointer_text = "/" + column.path;
-    std::ranges::replace(pointer_text, '.', '/');
-    const Json::json_pointer pointer(pointer_text);
     for (size_t index = 0; index < elements.size(); ++index) {
-      const Json& element = elements[index];
-      const std::string text = element.contains(pointer) ? format_value(column.path, element[pointer]) : "";
+      const Json* value = report::find_field(elements[index], column.path);
+      const std::string text = value != nullptr ? format_value(column.path, *value) : "";
       rows[index + 1].push_back(text.empty() ? "-" : text);
     }
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cctype>
+#include <charconv>
 #include <limits>
 #include <optional>
 #include <span>
@@ -125,6 +126,15 @@ std::string format_quantity(double value, std::span<const Unit> units) {
 }
 
 }  // namespace
+
+Result<uint64_t> parse_integer(std::string_view text) {
+  uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc() || end != text.end()) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is not an unsigned 64-bit integer", quote_text(text));
+  }
+  return value;
+}
 
 Result<uint64_t> parse_size(std::string_view text) {
   return parse_quantity(text, {"size", "4096, 64M or 1.5GiB", find_size_multiplier});

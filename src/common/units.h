@@ -12,6 +12,8 @@
 
 namespace handoff {
 
+// Decimal digits only.
+Result<uint64_t> parse_integer(std::string_view text);
 // "4096", "512B", "64M", "64MB", "64MiB", "1.5g". Every prefix is binary. Rounds down to a byte.
 Result<uint64_t> parse_size(std::string_view text);
 // "0", "250ms", "1.5s", "2m". Units: ns, us, ms, s, m or min, h, d.

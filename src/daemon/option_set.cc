@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
 #include <filesystem>
 
 #include "common/names.h"
@@ -34,15 +33,6 @@ Option make_quantity_option(std::string name, T& target, std::string help, confi
     target = (table.*type.get_value)(key, target, range);
   };
   return option;
-}
-
-Result<uint64_t> parse_integer(std::string_view text) {
-  uint64_t value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  if (error != std::errc() || end != text.end()) {
-    return make_error(ErrorCode::kInvalidArgument, "{} is not an unsigned 64-bit integer", quote_text(text));
-  }
-  return value;
 }
 
 Result<> validate_values(const Arguments& values, const OptionSet::Validator& validate) {

@@ -5,7 +5,6 @@
 #include <map>
 
 #include "client/name_order.h"
-#include "common/units.h"
 
 namespace handoff::report {
 namespace {
@@ -139,24 +138,6 @@ double draw_lane(const std::vector<Span>& spans, const Axis& axis, double top, d
 }
 
 }  // namespace
-
-std::string format_quantity(double value, Unit unit) {
-  switch (unit) {
-    case Unit::kSeconds:
-      return (value < 0 ? "-" : "") + format_duration(Duration(std::llround(std::abs(value) * 1e9)));
-    case Unit::kBytes:
-      return format_size(std::llround(value));
-    case Unit::kBytesPerSecond:
-      return format_bandwidth(std::llround(value));
-    case Unit::kCount:
-      break;
-  }
-  return std::to_string(std::llround(value));
-}
-
-double get_percentile(const std::vector<double>& sorted_values, int percent) {
-  return sorted_values[((sorted_values.size() * percent) - 1) / 100];
-}
 
 Markup draw_timeline(std::vector<Span> spans, TimeRange range) {
   if (spans.empty()) {

@@ -4,16 +4,12 @@
 
 #include <vector>
 
+#include "report/figures.h"
 #include "report/markup.h"
 
 namespace handoff::report {
 
 enum class Color { kBlue, kGreen, kAmber, kRed, kPurple, kGray };
-enum class Unit { kCount, kSeconds, kBytes, kBytesPerSecond };
-
-std::string format_quantity(double value, Unit unit);
-// Uses the nearest rank. Precondition: sorted_values is not empty.
-double get_percentile(const std::vector<double>& sorted_values, int percent);
 
 // The horizontal axis that the charts of a page share.
 struct TimeRange {

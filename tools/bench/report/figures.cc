@@ -4,14 +4,13 @@ namespace handoff::bench {
 
 Json summarize_durations(std::vector<Duration> durations) {
   std::ranges::sort(durations);
-  const auto get_percentile = [&](size_t percent) {
-    const size_t rank = (durations.size() * percent + 99) / 100;
-    return rank == 0 ? Json() : Json(to_milliseconds(durations[rank - 1]));
+  const auto encode_percentile = [&](size_t percent) {
+    return durations.empty() ? Json() : Json(to_milliseconds(report::get_percentile(durations, percent)));
   };
   return {{"count", durations.size()},
-          {"p50", get_percentile(50)},
-          {"p99", get_percentile(99)},
-          {"max", get_percentile(100)}};
+          {"p50", encode_percentile(50)},
+          {"p99", encode_percentile(99)},
+          {"max", encode_percentile(100)}};
 }
 
 Json divide_figures(const Json& numerator, const Json& denominator) {
@@ -28,16 +27,6 @@ Json compare_figures(const Json& before, const char* later_key, const Json& late
 Json get_scenario_time(const RunRecord& record, int64_t time_ns) {
   return make_figure(time_ns != 0 && record.warmup_end_time_ns() != 0,
                      to_seconds(Duration(time_ns - record.warmup_end_time_ns())));
-}
-
-const Json* find_field(const Json& result, const std::string& path) {
-  std::string pointer = "/" + path;
-  std::ranges::replace(pointer, '.', '/');
-  try {
-    return &result.at(Json::json_pointer(pointer));
-  } catch (const Json::exception&) {
-    return nullptr;
-  }
 }
 
 }  // namespace handoff::bench

@@ -104,7 +104,7 @@ Json make_result(const Evidence& evidence) {
 
 bool has_figure(const Scenario& scenario, const std::string& path) {
   const Json empty_result = make_result({scenario, RunRecord(), checker::History()});
-  const Json* field = find_field(empty_result, path);
+  const Json* field = report::find_field(empty_result, path);
   return field != nullptr && (field->is_null() || field->is_number());
 }
 

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "report/figures.h"
 #include "tools/bench/report/result.h"
 #include "tools/bench/report/windows.h"
 
@@ -24,8 +25,6 @@ Json divide_figures(const Json& numerator, const Json& denominator);
 Json compare_figures(const Json& before, const char* later_key, const Json& later);
 // Returns the seconds since the scenario's time 0, or null if `time_ns` is 0.
 Json get_scenario_time(const RunRecord& record, int64_t time_ns);
-// `path` has dots between keys and array indexes. Returns nullptr if `result` has no such field.
-const Json* find_field(const Json& result, const std::string& path);
 
 inline Json make_figure(bool is_measured, Json value) { return is_measured ? std::move(value) : Json(); }
 

@@ -1,4 +1,3 @@
-#include "common/units.h"
 #include "tools/bench/report/sections.h"
 
 namespace handoff::bench {
@@ -53,19 +52,7 @@ std::string format_field(const Json& value, const std::string& path) {
   if (!value.is_number()) {
     return value.is_null() ? "n/a" : value.get<std::string>();
   }
-  const auto contains = [&](std::string_view part) { return path.find(part) != std::string::npos; };
-  if (contains("bytes")) {
-    return contains("per_second") ? format_bandwidth(value.get<uint64_t>())
-                                  : format_size(value.get<uint64_t>());
-  }
-  if (value.is_number_integer()) {
-    return value.dump();
-  }
-  const double number = value.get<double>();
-  if (contains("_ms") || contains("_seconds")) {
-    return fmt::format("{:.2f} {}", number, contains("_ms") ? "ms" : "s");
-  }
-  return fmt::format("{:.{}f}", number, number < 100 ? 3 : 0);
+  return report::format_number_field(path, value);
 }
 
 // Returns nothing if every field is null.
@@ -76,7 +63,7 @@ std::string format_row(std::string_view label, std::string_view text_template, c
        start = text_template.find('{')) {
     const size_t end = text_template.find('}');
     const std::string path(text_template.substr(start + 1, end - start - 1));
-    const Json& value = *find_field(object, path);
+    const Json& value = *report::find_field(object, path);
     has_value |= !value.is_null();
     row.append(text_template.substr(0, start)).append(format_field(value, path));
     text_template.remove_prefix(end + 1);

@@ -68,7 +68,7 @@ Json describe_checks(const Evidence& evidence) {
 // A figure that is null fails its expectation, unless `bench check` has yet to compute it.
 void check_expectations(const Evidence& evidence, const Json& result, std::vector<std::string>& errors) {
   for (const Expectation& expectation : evidence.scenario.expectations) {
-    const Json& value = *find_field(result, expectation.path);
+    const Json& value = *report::find_field(result, expectation.path);
     if (value.is_null() && evidence.audit) {
       errors.push_back(fmt::format("expectation failed: {} was not measured", expectation.path));
     } else if (value.is_number() && expectation.min && value < *expectation.min) {

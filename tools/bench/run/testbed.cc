@@ -5,6 +5,7 @@
 #include <cstring>
 #include <filesystem>
 
+#include "client/name_order.h"
 #include "common/log.h"
 #include "common/names.h"
 #include "common/sizes.h"
@@ -181,8 +182,7 @@ Result<std::vector<std::string>> Testbed::select_hosts(const Fleet& fleet) const
                       "the scenario needs {} hosts, but only {} are up and not cordoned",
                       fleet.get_host_count(), names.size());
   }
-  std::ranges::sort(
-      names, [](const auto& left, const auto& right) { return strverscmp(left.c_str(), right.c_str()) < 0; });
+  std::ranges::sort(names, client::NaturalOrder());
   names.resize(fleet.get_host_count());
   return fleet.host_names.empty() ? names : fleet.host_names;
 }

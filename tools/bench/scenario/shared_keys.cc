@@ -1,8 +1,8 @@
 #include <boost/algorithm/string.hpp>
-#include <charconv>
 #include <set>
 
 #include "common/names.h"
+#include "common/units.h"
 #include "tools/bench/scenario/sections.h"
 
 namespace handoff::bench {
@@ -10,12 +10,7 @@ namespace {
 
 constexpr size_t kMaxEntryNameLength = 32;
 
-std::optional<size_t> parse_index(std::string text) {
-  boost::trim(text);
-  size_t index = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), index);
-  return error == std::errc() && end == text.data() + text.size() ? std::optional(index) : std::nullopt;
-}
+Result<uint64_t> parse_index(const std::string& text) { return parse_integer(boost::trim_copy(text)); }
 
 }  // namespace
 
