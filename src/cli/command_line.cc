@@ -145,9 +145,17 @@ class CommandLine {
   }
 
   int invoke_command(const CLI::App& parser, const Command& command) const {
+    if (root_.count("--config") > 0 && config_path_.empty()) {
+      return report_usage_error("--config: the path is empty");
+    }
     Arguments arguments;
     for (const Parameter& parameter : command.parameters) {
-      arguments[parameter.name] = parser.get_option(parameter.name)->results();
+      const CLI::Option* option = parser.get_option(parameter.name);
+      arguments[parameter.name] = option->results();
+      // CLI11 parses "," and "[]" as an empty list, for which a rollout would cover every host.
+      if (option->empty() && std::ranges::count(parser.parse_order(), option) > 0) {
+        return report_usage_error(parameter.name + ": the list is empty");
+      }
       for (const std::string& value : arguments[parameter.name]) {
         if (const Result<> status = parameter.type.validate ? parameter.type.validate(value) : Result<>();
             !status) {

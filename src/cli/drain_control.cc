@@ -44,7 +44,11 @@ class DrainProgress {
                                   : " is NOT safe to reboot: " + client::format_first_blocker(host)));
       }
     }
-    display_.update_status(format_summary(drain), align_rows(rows));
+    std::string summary = format_summary(drain);
+    if (!rows.empty() && !rows.front().back().empty()) {
+      summary += fmt::format("; {}: {}", rows.front().front(), rows.front().back());
+    }
+    display_.update_status(summary, align_rows(rows));
   }
 
  private:
@@ -81,7 +85,7 @@ Parameters make_drain_parameters() {
       make_migration_parameters("Bandwidth limit of each source host (default: none)"));
 }
 
-v1::DrainRequest make_drain_request(const Invocation& invocation) {
+Result<v1::DrainRequest> make_drain_request(Invocation& invocation) {
   v1::DrainRequest request;
   const auto copy_names = [&invocation](std::string_view parameter, auto* field) {
     field->Assign(invocation.get_strings(parameter).begin(), invocation.get_strings(parameter).end());
@@ -90,6 +94,9 @@ v1::DrainRequest make_drain_request(const Invocation& invocation) {
   copy_names("--to", request.mutable_allowed_destinations());
   copy_names("--prefer", request.mutable_preferred_destinations());
   const auto labels = invocation.get_assignments("--selector");
+  if (labels.size() < invocation.get_strings("--selector").size()) {
+    return invocation.make_usage_error("--selector repeats a key, but a host must have all of the labels");
+  }
   request.mutable_selector()->insert(labels.begin(), labels.end());
   request.set_timeout_ns(invocation.get_duration("--timeout").value_or(0s).count());
   request.set_max_per_source(invocation.get_integer("--max-per-source").value_or(0));

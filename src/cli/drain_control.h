@@ -8,7 +8,7 @@ namespace handoff::cli {
 
 // HOST..., --selector, --to, --timeout and the limits.
 Parameters make_drain_parameters();
-v1::DrainRequest make_drain_request(const Invocation& invocation);
+Result<v1::DrainRequest> make_drain_request(Invocation& invocation);
 
 // Shows progress until the drain ends. An interrupt ends the wait, not the drain.
 Result<v1::Drain> follow_drain(Invocation& invocation, uint64_t drain_id);

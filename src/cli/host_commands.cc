@@ -18,7 +18,7 @@ Columns make_host_columns() {
 }
 
 Result<Output> drain_hosts(Invocation& invocation) {
-  const v1::DrainRequest request = make_drain_request(invocation);
+  ASSIGN_OR_RETURN(const v1::DrainRequest request, make_drain_request(invocation));
   if (request.hosts().empty() && request.selector().empty()) {
     return invocation.make_usage_error("HOST or --selector is required");
   }

@@ -1,6 +1,7 @@
 #include "cli/invocation.h"
 
 #include "cli/parameter.h"
+#include "cluster/local_cluster.h"
 #include "common/log.h"
 #include "common/units.h"
 
@@ -11,6 +12,26 @@ template <typename T>
 std::optional<T> parse_argument(const std::vector<std::string>& values,
                                 Result<T> (*parse)(std::string_view)) {
   return values.empty() ? std::nullopt : std::optional(parse(values.front()).value());
+}
+
+// Avoids waiting for the failover timeout if no process of a local cluster runs.
+Result<> check_local_cluster_runs(client::ClientConfig config) {
+  if (config.local_cluster_directory.empty()) {
+    return {};
+  }
+  const auto local_cluster = cluster::LocalCluster::open(config.local_cluster_directory);
+  const auto nodes = local_cluster ? local_cluster->list_nodes() : Failure(local_cluster.error());
+  if (!nodes || std::ranges::any_of(*nodes, [](const cluster::Node& node) { return node.pid.has_value(); })) {
+    return {};
+  }
+  // The processes may be in another PID namespace.
+  config.failover_timeout = 0s;
+  ASSIGN_OR_RETURN(const auto client, client::ApiClient::create(config));
+  if (!client->find_leader()) {
+    return make_error(ErrorCode::kUnavailable, "the local cluster is down: see 'handoff cluster up --dir {}'",
+                      config.local_cluster_directory);
+  }
+  return {};
 }
 
 }  // namespace
@@ -70,6 +91,7 @@ Result<client::ClientConfig> Invocation::load_config() {
 Result<const client::ApiClient*> Invocation::get_client() {
   if (!client_) {
     ASSIGN_OR_RETURN(const client::ClientConfig config, load_config());
+    RETURN_IF_ERROR(check_local_cluster_runs(config));
     ASSIGN_OR_RETURN(client_, client::ApiClient::create(config));
   }
   return client_.get();

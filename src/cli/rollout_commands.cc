@@ -29,7 +29,8 @@ Result<v1::Rollout> make_record(Invocation& invocation) {
   } else if (condition == "restart" || (condition.empty() && !config.local_cluster_directory.empty())) {
     record.set_wait_for(v1::ROLLOUT_CONDITION_RESTART);
   }
-  v1::DrainRequest& options = *record.mutable_drain_options() = make_drain_request(invocation);
+  v1::DrainRequest& options = *record.mutable_drain_options();
+  ASSIGN_OR_RETURN(options, make_drain_request(invocation));
   ASSIGN_OR_RETURN(const client::ApiClient* const client, invocation.get_client());
   ASSIGN_OR_RETURN(const auto host_names, rollout::select_hosts(*client, options));
   for (const std::string& name : host_names) {

@@ -47,6 +47,9 @@ def test_every_example_in_the_help_is_valid_usage(noun, tmp_path):
     ("host drain a --timeout 5", "--timeout"),
     ("host drain a --timeout 99999d", "--timeout"),
     ("host drain a --selector rack", "KEY=VALUE"),
+    ("host drain --selector rack=a,rack=b", "repeats a key"),
+    ("rollout start , --exec true", "HOST: the list is empty"),
+    ("rollout start [] --exec true", "HOST: the list is empty"),
     ("host drain a --max-per-source 0", "minimum"),
     ("drain show 18446744073709551616", "integer"),
     ("image import a file --format iso", "qcow2"),
@@ -78,6 +81,8 @@ def test_config_comes_from_any_position_or_else_from_the_environment(tmp_path):
     assert "HANDOFF_CONFIG" in cli.expect_error("disk", "list", exit_code=2)
     environment = {"HANDOFF_CONFIG": tmp_path / "variable.toml"}
     assert "variable.toml" in cli.run_text("disk", "list", exit_code=1, environment=environment).stderr
+    result = cli.run_text("--config", "", "disk", "list", exit_code=2, environment=environment)
+    assert "--config: the path is empty" in result.stderr
     words = ["host", "drain", "a", "b"]
     for index in range(len(words) + 1):
         result = cli.run_text(*words[:index], "--json", "--config", tmp_path / "option.toml", *words[index:],

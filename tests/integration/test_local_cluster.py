@@ -34,6 +34,7 @@ def test_up_starts_every_node_and_down_leaves_no_process(make_cluster, tmp_path)
     assert cluster.stop()["killed_nodes"] == []
     assert not cluster.list_pids()
     assert {(node["state"], node["pid"]) for node in cluster.get_nodes().values()} == {("down", None)}
+    assert f"cluster up --dir {cluster.directory}" in cluster.expect_error("vm", "list")
     cluster.stop()
 
 
