@@ -73,7 +73,7 @@ std::optional<std::string> describe_first_unknown_key(const DocumentState& docum
 
 }  // namespace
 
-Result<Document> Document::load_file(const std::string& path) {
+Result<std::string> read_text_file(const std::string& path) {
   const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen(path.c_str(), "rbe"), std::fclose);
   if (!file) {
     return make_system_error(errno, path);
@@ -83,6 +83,11 @@ Result<Document> Document::load_file(const std::string& path) {
   if (std::ferror(file.get()) != 0) {
     return make_system_error(errno, path);
   }
+  return text;
+}
+
+Result<Document> Document::load_file(const std::string& path) {
+  ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
   return parse_text(text, path);
 }
 

@@ -9,6 +9,9 @@ namespace handoff::config {
 inline constexpr size_t kMaxFileSize = 1 * kMiB;
 inline constexpr size_t kMaxNestingDepth = 16;
 
+// Reads at most one byte beyond kMaxFileSize, which makes Document::parse_text refuse the text.
+Result<std::string> read_text_file(const std::string& path);
+
 // A strictly read TOML file. Errors have the form "FILE:LINE: KEY: cause".
 //
 //   ASSIGN_OR_RETURN(const auto document, config::Document::load_file(path));

@@ -219,12 +219,6 @@ std::vector<std::string> Table::get_strings(std::string_view key) const {
   return view_->read_array<std::string>(key, convert_string);
 }
 
-std::vector<uint64_t> Table::get_integers(std::string_view key, Range<uint64_t> range) const {
-  return view_->read_array<uint64_t>(key, [&](const toml::node& node) {
-    return check_range(convert_integer(node), range, format_number<uint64_t>);
-  });
-}
-
 Table Table::get_table(std::string_view key) const {
   const auto* table = view_->read_value<const toml::table*>(key, nullptr, nullptr, convert_table);
   return View::open_table(

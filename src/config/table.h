@@ -63,7 +63,6 @@ class Table {
 
   // An absent key yields an empty list or table.
   std::vector<std::string> get_strings(std::string_view key) const;
-  std::vector<uint64_t> get_integers(std::string_view key, Range<uint64_t> range = {}) const;
   Table get_table(std::string_view key) const;
   std::vector<Table> get_tables(std::string_view key) const;
 

@@ -43,8 +43,6 @@ TEST_F(MeasurementTest, PauseIncludesStallAndAbortedAttempts) {
               testing::ElementsAre(testing::FieldsAre("vm", 995 * kMillisecond, 15ms, 17ms, false),
                                    testing::FieldsAre("vm", 0, 250ms, 250ms, true)));
   EXPECT_EQ(result.unfinished_pause_count, 1);
-  EXPECT_EQ(get_pause_quantile(result, 0.5), 15ms);
-  EXPECT_EQ(get_pause_quantile(result, 0.99), 250ms);
   EXPECT_EQ(measure_vm({.start_time = 500 * kMillisecond}).pauses.size(), 1);
   EXPECT_TRUE(measure_guests(get_history(), select_vms({"other"})).pauses.empty());
 }

@@ -48,7 +48,6 @@ mix = { "4K" = 0.5, "1M" = 2 }
 cache = "1.5g"
 link = "25Gbit/s"
 delay = "250MS"
-indexes = [1, 2]
 [[vm]]
 driver = "QEMU"
 [[vm]]
@@ -68,7 +67,6 @@ void check_sample(const std::string& text) {
   EXPECT_EQ(fleet.get_size("cache"), 1536 * kMiB);
   EXPECT_EQ(fleet.get_bandwidth("link"), 3'125'000'000);
   EXPECT_EQ(fleet.get_duration("delay"), 250ms);
-  EXPECT_THAT(fleet.get_integers("indexes"), ElementsAre(1, 2));
   const std::vector<Table> vms = root.get_tables("vm");
   ASSERT_EQ(vms.size(), 2);
   EXPECT_EQ(get_driver(vms[0]), Driver::kQemu);

@@ -1,7 +1,5 @@
 #include "tools/bench/scenario/parser.h"
 
-#include <fstream>
-
 #include "config/document.h"
 #include "tools/bench/scenario/sections.h"
 
@@ -83,13 +81,7 @@ Result<Scenario> parse_scenario(std::string text, const std::string& path, const
 }
 
 Result<Scenario> load_scenario(const std::string& path, const FigureLookup& has_figure) {
-  // One byte beyond the limit makes the parser refuse the file.
-  std::string text(config::kMaxFileSize + 1, '\0');
-  std::ifstream file(path, std::ios::binary);
-  if (!file || file.read(text.data(), std::ssize(text)).bad()) {
-    return make_system_error(errno, "read " + path);
-  }
-  text.resize(file.gcount());
+  ASSIGN_OR_RETURN(std::string text, config::read_text_file(path));
   return parse_scenario(std::move(text), path, has_figure);
 }
 

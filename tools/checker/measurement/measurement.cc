@@ -1,6 +1,5 @@
 #include "tools/checker/measurement/measurement.h"
 
-#include <cmath>
 #include <mutex>
 
 #include "tools/checker/boot_trace.h"
@@ -142,15 +141,6 @@ Measurements measure_guests(const History& history, const Selection& selection,
     return std::tie(pause.duration, pause.start_time, pause.vm_name);
   });
   return total;
-}
-
-Duration get_pause_quantile(const Measurements& measurements, double quantile) {
-  const std::vector<Pause>& pauses = measurements.pauses;
-  if (pauses.empty()) {
-    return {};
-  }
-  const auto rank = static_cast<size_t>(std::ceil(quantile * static_cast<double>(pauses.size())));
-  return pauses[std::clamp<size_t>(rank, 1, pauses.size()) - 1].duration;
 }
 
 }  // namespace handoff::checker

@@ -62,7 +62,4 @@ struct Measurements {
 Measurements measure_guests(const History& history, const Selection& selection,
                             Duration post_resume_duration = 10s);
 
-// Returns the exact nearest-rank quantile of the pause durations, or 0 without pauses.
-Duration get_pause_quantile(const Measurements& measurements, double quantile);
-
 }  // namespace handoff::checker
