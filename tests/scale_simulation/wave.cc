@@ -144,11 +144,14 @@ class Wave {
       return format_duration(std::ranges::max(vms, {}, &VmOracle::max_request_latency)->max_request_latency);
     };
     const auto format_nanoseconds = [](uint64_t count) { return format_duration(Duration(count)); };
+    const int64_t first_end_time_ns =
+        std::ranges::min(drain_.hosts(), {}, &v1::DrainHost::end_time_ns).end_time_ns();
     fmt::print(
-        "wave: vms={} dirty={} duration={} floor={} floor_ratio={:.2f} pause_p50={} pause_p99={} "
-        "pause_max={} "
+        "wave: vms={} dirty={} first_host_duration={} duration={} floor={} floor_ratio={:.2f} "
+        "pause_p50={} pause_p99={} pause_max={} "
         "migrating_max_latency={} bystander_max_latency={} attempts={{{}}}\n",
         drain_.vm_count_at_start(), format_size(drain_.dirty_bytes_at_start()),
+        format_nanoseconds(first_end_time_ns - drain_.start_time_ns()),
         format_nanoseconds(drain_.elapsed_ns()), format_nanoseconds(drain_.floor_ns()),
         static_cast<double>(drain_.elapsed_ns()) / static_cast<double>(drain_.floor_ns()),
         format_nanoseconds(drain_.pause().p50_ns()), format_nanoseconds(drain_.pause().p99_ns()),
