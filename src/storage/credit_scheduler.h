@@ -66,8 +66,8 @@ class CreditScheduler {
   Request dequeue_request();
   Task<> grant_requests();
 
-  // Writeback, repair and prefetch.
-  std::array<ClassQueue, 3> queues_{{{16}, {4}, {1}}};
+  // Writeback, repair, and prefetch, which includes the scrubber.
+  std::array<ClassQueue, 3> queues_{{{64}, {16}, {1}}};
   uint64_t current_class_tag_ = 0;
   size_t waiting_count_ = 0;
   bool is_granting_ = false;
