@@ -120,7 +120,7 @@ Task<Result<>> Server::open_data_directory() {
 
 Task<Result<>> Server::open_shards(const ServerIdentity& identity, bool is_new) {
   return shards_.start([this, identity, is_new](size_t index) {
-    return Shard::open(*runtimes_[index], throttle_, urgent_time_, options_,
+    return Shard::open(*runtimes_[index], throttle_, device_activity_, options_,
                        {identity, index, directory_.get_shard_path(identity.server_id(), index), is_new});
   });
 }

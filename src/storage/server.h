@@ -47,7 +47,7 @@ class Server {
   DataDirectory directory_;
   wire::ControllerClient controller_;
   engine::DeviceThrottle throttle_;
-  const engine::SharedUrgentTime urgent_time_ = engine::create_urgent_time();
+  const std::shared_ptr<engine::DeviceActivity> device_activity_ = std::make_shared<engine::DeviceActivity>();
   Sharded<Shard> shards_;
   std::string bound_address_;
   wire::StorageServer identity_;

@@ -37,8 +37,8 @@ Result<> check_sender_name(const std::string& name, const std::optional<PeerIden
 }  // namespace
 
 Task<Result<std::unique_ptr<Shard>>> Shard::open(Runtime& runtime, engine::DeviceThrottle& throttle,
-                                                 engine::SharedUrgentTime urgent_time, ServerOptions options,
-                                                 ShardLocation location) {
+                                                 std::shared_ptr<engine::DeviceActivity> device_activity,
+                                                 ServerOptions options, ShardLocation location) {
   const uint64_t shard_count = location.identity.shard_count();
   std::unique_ptr<FileSystem> file_system =
       engine::create_throttled_file_system(runtime.get_file_system(), throttle);
@@ -46,7 +46,7 @@ Task<Result<std::unique_ptr<Shard>>> Shard::open(Runtime& runtime, engine::Devic
   CO_ASSIGN_OR_RETURN(auto index, co_await options.open_index(runtime, location.directory + "/index"));
   const engine::EngineOptions engine_options{.directory = location.directory + "/data",
                                              .capacity_bytes = options.capacity_bytes / shard_count,
-                                             .urgent_time = std::move(urgent_time)};
+                                             .device_activity = std::move(device_activity)};
   CO_ASSIGN_OR_RETURN(auto engine,
                       co_await engine::open_engine(runtime, *file_system, std::move(index), engine_options));
   CO_RETURN_IF_ERROR(co_await check_format_marker(*engine, location));

@@ -27,7 +27,7 @@ class Shard {
  public:
   // Returns kCorruption if the shard's state is damaged or missing. `throttle` must outlive the shard.
   static Task<Result<std::unique_ptr<Shard>>> open(Runtime& runtime, engine::DeviceThrottle& throttle,
-                                                   engine::SharedUrgentTime urgent_time,
+                                                   std::shared_ptr<engine::DeviceActivity> device_activity,
                                                    ServerOptions options, ShardLocation location);
 
   // Returns the bound address. Requests other than RecordCounters wait for serve_until_failure.

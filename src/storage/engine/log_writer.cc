@@ -1,5 +1,7 @@
 #include "storage/engine/log_writer.h"
 
+#include "common/scope_exit.h"
+
 namespace handoff::engine {
 namespace {
 
@@ -11,11 +13,12 @@ constexpr uint64_t kMaxOvertakingBatchCount = 3;
 constexpr Duration kSealDelay = 20ms;
 // The tag and length of an element of OperationList.
 constexpr uint64_t kMaxFramingSize = 6;
-// For this long after an urgent commit, a batch that queued in the device delays the next bulk batch. That
-// keeps the device's queue, which has no priorities, almost empty.
+// For this long after an urgent commit, a batch that queued in the device delays the next bulk batch while
+// another shard is transferring. That keeps the device's queue, which has no priorities, short but not empty.
 constexpr Duration kUrgentPeriod = 200ms;
 constexpr int kBulkDelayFactor = 2;
 constexpr Duration kMaxBulkDelay = 2ms;
+constexpr Duration kTransferPollInterval = 250us;
 
 bool is_bulk(const QueuedWrite& write) { return write.traffic_class > wire::TRAFFIC_CLASS_GUEST; }
 
@@ -47,7 +50,7 @@ void LogWriter::submit_operation(uint64_t stream_id, format::Operation operation
 Task<Result<>> LogWriter::wait_until_durable(uint64_t stream_id, wire::TrafficClass traffic_class) {
   queue_.raise_priority(stream_id, traffic_class);
   if (traffic_class <= wire::TRAFFIC_CLASS_GUEST) {
-    context_.options.urgent_time->store(get_time(), std::memory_order_relaxed);
+    get_activity().urgent_time.store(get_time(), std::memory_order_relaxed);
     if (!queue_.empty()) {
       operation_submitted_.notify_all();
     }
@@ -66,8 +69,10 @@ Task<Result<>> LogWriter::write_batches() {
     if (queue_.empty()) {
       co_await operation_submitted_.wait_until(is_sealed ? kNoDeadline : get_time() + kSealDelay);
     }
-    while (!queue_.empty() && is_bulk(queue_.get_most_urgent()) && get_time() < bulk_resume_time_) {
-      co_await operation_submitted_.wait_until(bulk_resume_time_);
+    while (!queue_.empty() && is_bulk(queue_.get_most_urgent()) && get_time() < bulk_resume_time_ &&
+           get_activity().transfer_count > 0) {
+      co_await operation_submitted_.wait_until(
+          std::min(bulk_resume_time_, get_time() + kTransferPollInterval));
     }
     is_sealed = queue_.empty();
     CO_RETURN_IF_ERROR(context_.status);
@@ -154,7 +159,11 @@ Task<Result<>> LogWriter::write_and_sync(Address address, BufferList buffers) {
     co_return co_await file->write_durably_at(get_segment_offset(address), std::move(buffers));
   }
   const TimePoint start_time = get_time();
-  CO_RETURN_IF_ERROR(co_await file->write_at(get_segment_offset(address), std::move(buffers)));
+  {
+    ++get_activity().transfer_count;
+    const ScopeExit end_transfer([this] { --get_activity().transfer_count; });
+    CO_RETURN_IF_ERROR(co_await file->write_at(get_segment_offset(address), std::move(buffers)));
+  }
   const TimePoint sync_start_time = get_time();
   CO_RETURN_IF_ERROR(co_await file->sync_data());
   const TimePoint now = get_time();
@@ -166,7 +175,7 @@ Task<Result<>> LogWriter::write_and_sync(Address address, BufferList buffers) {
 }
 
 bool LogWriter::has_urgent_traffic() const {
-  return get_time() - kUrgentPeriod < context_.options.urgent_time->load(std::memory_order_relaxed);
+  return get_time() - kUrgentPeriod < get_activity().urgent_time.load(std::memory_order_relaxed);
 }
 
 void LogWriter::complete_write(const QueuedWrite& write) {

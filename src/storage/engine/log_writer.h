@@ -49,6 +49,7 @@ class LogWriter {
   uint64_t get_remaining_segment_bytes() const;
   Task<Result<>> write_batch(Batch batch);
   Task<Result<>> write_and_sync(Address address, BufferList buffers);
+  DeviceActivity& get_activity() const { return *context_.options.device_activity; }
   bool has_urgent_traffic() const;
   void complete_write(const QueuedWrite& write);
 

@@ -16,12 +16,13 @@
 
 namespace handoff::engine {
 
-// The time of the latest urgent commit. The engines on one device share it.
-using SharedUrgentTime = std::shared_ptr<std::atomic<TimePoint>>;
-
-inline SharedUrgentTime create_urgent_time() {
-  return std::make_shared<std::atomic<TimePoint>>(TimePoint::min());
-}
+// What the engines on one device know of each other.
+struct DeviceActivity {
+  // Of the latest guest or switchover commit.
+  std::atomic<TimePoint> urgent_time = TimePoint::min();
+  // The large batches that are being transferred.
+  std::atomic<int> transfer_count = 0;
+};
 
 struct EngineOptions {
   // Holds the data log's files, and nothing else. Created if it is missing.
@@ -32,7 +33,7 @@ struct EngineOptions {
   uint64_t max_segment_size = 64 * kMiB;
   // The number of changed extents that starts an index update. A multiple of it causes backpressure.
   size_t checkpoint_extent_count = 16384;
-  SharedUrgentTime urgent_time = create_urgent_time();
+  std::shared_ptr<DeviceActivity> device_activity = std::make_shared<DeviceActivity>();
 };
 
 struct RecordHeader {
