@@ -166,8 +166,8 @@ TEST(FlushStormTest, WritebackStarvesNeitherRepairNorPrefetch) {
   const FlushStorm storm({.other_classes = {wire::TRAFFIC_CLASS_REPAIR, wire::TRAFFIC_CLASS_WRITEBACK,
                                             wire::TRAFFIC_CLASS_PREFETCH}});
   // Both are on the same shard, which has half of the device.
-  EXPECT_NEAR(storm.host_bytes[37] / storm.get_total_bytes(), 0.5 * 4 / 21, 0.03);
-  EXPECT_NEAR(storm.host_bytes[39] / storm.get_total_bytes(), 0.5 * 1 / 21, 0.01);
+  EXPECT_NEAR(storm.host_bytes[37] / storm.get_total_bytes(), 0.5 * 16 / 81, 0.03);
+  EXPECT_NEAR(storm.host_bytes[39] / storm.get_total_bytes(), 0.5 * 1 / 81, 0.0026);
 }
 
 TEST(FlushStormTest, SlowSyncIsNotMistakenForCongestion) {
