@@ -13,8 +13,10 @@ namespace {
 constexpr Duration kMaxWaitTimeout = 24h;
 // The part of a sleep that polling would have saved.
 constexpr Duration kWakeUpLatency = 50us;
-constexpr double kMinShortWaitShare = 0.5;
-constexpr int kAveragedWaitCount = 8;
+// The average is long, so that the few short waits of a single request do not start polling.
+constexpr int kAveragedWaitCount = 64;
+// One pause of a busy loop stops polling for only a few waits.
+constexpr Duration kMaxCountedWait = 10ms;
 // A thread that has yielded cannot preempt another as a woken thread does. So after a longer yield, which
 // means that the CPUs are contended, polling is suspended for a multiple of the time that was lost.
 constexpr Duration kMaxYieldDuration = 200us;
@@ -36,7 +38,8 @@ void BusyPoller::wait_for_events(Ring& ring) {
   if (ring.take_max_result() >= kMinBulkTransferSize) {
     poll_resume_time_ = std::max(poll_resume_time_, now + kBulkSuspension);
   }
-  if (max_poll_duration_ > 0s && short_wait_share_ > kMinShortWaitShare && now >= poll_resume_time_) {
+  if (max_poll_duration_ > 0s && mean_wait_duration_ < max_poll_duration_ + kWakeUpLatency &&
+      now >= poll_resume_time_) {
     ring.submit_and_wait(0s);
     start_time = executor_.get_time();
     poll_until(ring, std::min(start_time + max_poll_duration_, executor_.get_next_deadline()));
@@ -47,8 +50,8 @@ void BusyPoller::wait_for_events(Ring& ring) {
     ring.submit_and_wait(std::clamp(executor_.get_next_deadline(), now, now + kMaxWaitTimeout) - now);
     now = executor_.get_time();
   }
-  const bool was_short = now - start_time < max_poll_duration_ + kWakeUpLatency;
-  short_wait_share_ += ((was_short ? 1 : 0) - short_wait_share_) / kAveragedWaitCount;
+  mean_wait_duration_ +=
+      (std::min<Duration>(now - start_time, kMaxCountedWait) - mean_wait_duration_) / kAveragedWaitCount;
 }
 
 void BusyPoller::poll_until(Ring& ring, TimePoint deadline) {

@@ -23,8 +23,7 @@ class BusyPoller {
 
   Executor& executor_;
   const Duration max_poll_duration_;
-  // A moving average of whether polling would have ended a wait.
-  double short_wait_share_ = 0;
+  Duration mean_wait_duration_ = 1ms;
   TimePoint poll_resume_time_ = TimePoint::min();
   Duration total_poll_duration_ = 0s;
 };

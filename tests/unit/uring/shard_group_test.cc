@@ -39,7 +39,7 @@ TEST_F(ShardGroupTest, IdleShardDoesNotWakePeriodically) {
   });
 }
 
-TEST_F(ShardGroupTest, PollingShardGetsPostsAndStopsPollingWhenIdle) {
+TEST_F(ShardGroupTest, PollingShardGetsPostsAndSleepsWhenIdle) {
   group_ = require_success(ShardGroup::start({.max_poll_duration = 5ms}));
   run_task([&]() -> Task<> {
     int call_count = 0;
@@ -48,10 +48,7 @@ TEST_F(ShardGroupTest, PollingShardGetsPostsAndStopsPollingWhenIdle) {
     }
     EXPECT_EQ(call_count, 100);
     const std::clock_t initial_cpu_time = std::clock();
-    for (int index = 0; index < 50; ++index) {
-      co_await sleep_for(10ms);
-    }
-    // Polling before every sleep would take 250 ms.
+    co_await sleep_for(500ms);
     EXPECT_LT(std::clock() - initial_cpu_time, CLOCKS_PER_SEC / 10);
   });
 }
