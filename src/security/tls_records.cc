@@ -82,7 +82,10 @@ std::byte* RecordEncoder::write_record(uint8_t content_type, size_t content_size
   const RecordHeader header{.body_size = content_size + kTrailerSize};
   std::memcpy(output, &header, sizeof(header));
   record_fragments_.push_back(std::as_bytes(std::span(&content_type, 1)));
-  key_->encrypt_record({output, sizeof(header)}, record_fragments_, output + sizeof(header));
+  // The cipher's stores stall on memory that another core has cached, and those of memcpy do not.
+  alignas(64) std::array<std::byte, kMaxContentSize + kTrailerSize> body;
+  key_->encrypt_record({output, sizeof(header)}, record_fragments_, body.data());
+  std::memcpy(output + sizeof(header), body.data(), header.body_size);
   record_fragments_.clear();
   return output + content_size + kRecordOverhead;
 }
@@ -97,13 +100,12 @@ RecordDecoder::RecordDecoder(std::unique_ptr<TrafficKey> key, Buffer input, Tick
 Result<size_t> RecordDecoder::decode_records(std::span<std::byte> destination) {
   size_t filled_size = 0;
   while (filled_size < destination.size() && !error_) {
-    const std::span<std::byte> space = destination.subspan(filled_size);
     if (plaintext_.empty()) {
       const size_t record_size = get_required_size();
       if (end_ - begin_ < record_size) {
         break;
       }
-      auto content = decode_record(buffer_.as_span().subspan(begin_, record_size), space);
+      auto content = decode_record(buffer_.as_span().subspan(begin_, record_size));
       begin_ += record_size;
       if (!content) {
         error_ = std::move(content.error());
@@ -111,10 +113,8 @@ Result<size_t> RecordDecoder::decode_records(std::span<std::byte> destination) {
       }
       plaintext_ = *content;
     }
-    const size_t size = std::min(plaintext_.size(), space.size());
-    if (plaintext_.data() != space.data()) {
-      std::copy_n(plaintext_.data(), size, space.data());
-    }
+    const size_t size = std::min(plaintext_.size(), destination.size() - filled_size);
+    std::copy_n(plaintext_.data(), size, destination.data() + filled_size);
     plaintext_ = plaintext_.subspan(size);
     filled_size += size;
   }
@@ -133,8 +133,7 @@ size_t RecordDecoder::get_required_size() const {
   return sizeof(header) + (is_valid(header) ? header.body_size.value() : 0);
 }
 
-Result<std::span<std::byte>> RecordDecoder::decode_record(std::span<std::byte> record,
-                                                          std::span<std::byte> destination) {
+Result<std::span<std::byte>> RecordDecoder::decode_record(std::span<std::byte> record) {
   if (const RecordHeader header = read_header(record.data()); !is_valid(header)) {
     return make_record_error(
         fmt::format("invalid record header: type={} length={}", header.outer_type, header.body_size.value()));
@@ -142,9 +141,8 @@ Result<std::span<std::byte>> RecordDecoder::decode_record(std::span<std::byte> r
   const TicketHandler handle_ticket = std::exchange(handle_ticket_, nullptr);
   const Buffer encrypted_record = handle_ticket ? Buffer::copy_from(record) : Buffer();
   const std::span<std::byte> body = record.subspan(sizeof(RecordHeader));
-  const size_t inner_size = body.size() - TrafficKey::kTagSize;
-  std::span<std::byte> content = (inner_size <= destination.size() ? destination : body).first(inner_size);
-  if (!key_->decrypt_record(record.first(sizeof(RecordHeader)), body, content.data())) {
+  std::span<std::byte> content = body.first(body.size() - TrafficKey::kTagSize);
+  if (!key_->decrypt_record(record.first(sizeof(RecordHeader)), body)) {
     return make_record_error("bad record mac");
   }
   // Zeros may follow the content type.

@@ -1,7 +1,6 @@
 #pragma once
 
-// The TLS 1.3 record protocol after the handshake (RFC 8446, section 5), without I/O. Each byte is
-// encrypted or decrypted directly between the caller's buffer and the socket's.
+// The TLS 1.3 record protocol after the handshake (RFC 8446, section 5), without I/O.
 
 #include <functional>
 #include <optional>
@@ -37,7 +36,7 @@ class RecordDecoder {
   // `input` is the ciphertext that arrived together with the end of the handshake.
   RecordDecoder(std::unique_ptr<TrafficKey> key, Buffer input, TicketHandler handle_ticket = {});
 
-  // Fills as much of `destination` as the input allows, and may overwrite the rest. Returns 0 if it needs
+  // Fills as much of `destination` as the input allows. Returns 0 if it needs
   // input. An error is permanent, and is returned after the plaintext that preceded it.
   Result<size_t> decode_records(std::span<std::byte> destination);
 
@@ -49,8 +48,8 @@ class RecordDecoder {
  private:
   // Returns the size of the first buffered record, or of a header while that is incomplete.
   size_t get_required_size() const;
-  // Returns the application data of `record`, which is at the start of `destination` if it fits there.
-  Result<std::span<std::byte>> decode_record(std::span<std::byte> record, std::span<std::byte> destination);
+  // Decrypts `record` in place, and returns its application data.
+  Result<std::span<std::byte>> decode_record(std::span<std::byte> record);
 
   std::unique_ptr<TrafficKey> key_;
   // Null after the first record.
@@ -61,7 +60,7 @@ class RecordDecoder {
   size_t end_ = 0;
   // The size of buffer_ that suits the recent traffic.
   size_t target_capacity_;
-  // The undelivered part of a record that was decrypted inside buffer_.
+  // The undelivered part of the last decrypted record.
   std::span<std::byte> plaintext_;
   std::optional<Error> error_;
 };

@@ -30,9 +30,9 @@ class TrafficKey {
 
   // Writes the ciphertext of the concatenated `fragments` and then the tag to `output`.
   void encrypt_record(Bytes header, std::span<const Bytes> fragments, std::byte* output);
-  // `body` is the ciphertext and the tag, and may start at `output`. Returns false if the record is not
-  // authentic, in which case `output` must not be used. Precondition: body.size() >= kTagSize.
-  [[nodiscard]] bool decrypt_record(Bytes header, Bytes body, std::byte* output);
+  // Decrypts `body`, the ciphertext and the tag, in place. Returns false if the record is not authentic, in
+  // which case the result must not be used. Precondition: body.size() >= kTagSize.
+  [[nodiscard]] bool decrypt_record(Bytes header, std::span<std::byte> body);
 
  private:
   struct State;
