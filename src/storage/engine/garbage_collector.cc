@@ -44,7 +44,7 @@ bool GarbageCollector::is_behind_appends(uint64_t target_free_bytes) const {
   const double advance_bytes = kAdvanceFraction * completed_fraction *
                                std::min(pass_->garbage_bytes, core_.segments.get_reserve_bytes());
   return advance_bytes + core_.segments.get_free_bytes() + get_duplicated_bytes() <=
-         std::min(target_free_bytes, pass_->initial_free_bytes) + core_.writer.get_pending_bytes();
+         std::min(target_free_bytes, pass_->required_free_bytes) + core_.writer.get_pending_bytes();
 }
 
 Task<Result<>> GarbageCollector::run_passes() {
@@ -70,6 +70,7 @@ Task<Result<>> GarbageCollector::run_passes() {
 // Returns true if the pass freed space, or found a segment to skip.
 Task<Result<bool>> GarbageCollector::run_pass() {
   const uint64_t initial_used_bytes = core_.segments.get_used_bytes();
+  const uint64_t initial_pending_bytes = core_.writer.get_pending_bytes();
   CO_RETURN_IF_ERROR(co_await relocate_victims(nullptr));
   if (core_.segments.is_space_below(SpaceLevel::kLow)) {
     for (const std::shared_ptr<LogSnapshot>& snapshot : std::vector(core_.snapshots)) {
@@ -78,8 +79,10 @@ Task<Result<bool>> GarbageCollector::run_pass() {
   }
   CO_RETURN_IF_ERROR(co_await checkpointer_.force_checkpoint());
 
-  const uint64_t appended_bytes = core_.statistics.appended_bytes - pass_->initial_statistics.appended_bytes;
-  bool was_useful = core_.segments.get_used_bytes() < initial_used_bytes + appended_bytes;
+  const uint64_t appended_bytes =
+      initial_pending_bytes + core_.statistics.appended_bytes - pass_->initial_statistics.appended_bytes;
+  // A record that does not fit into a segment leaves up to its own size unused there.
+  bool was_useful = core_.segments.get_used_bytes() < initial_used_bytes + 2 * appended_bytes;
   const SegmentUsage& live_bytes = core_.segments.get_live_bytes();
   std::erase_if(retries_, [&](const auto& entry) { return !live_bytes.contains(entry.first); });
   for (const Victim& victim : pass_->victims) {
@@ -166,12 +169,19 @@ std::vector<GarbageCollector::Victim> GarbageCollector::find_victims() const {
 
 std::optional<GarbageCollector::Pass> GarbageCollector::plan_pass() const {
   const SegmentPool& segments = core_.segments;
-  Pass pass{.initial_free_bytes = segments.get_free_bytes(), .initial_statistics = core_.statistics};
+  const uint64_t free_bytes = segments.get_free_bytes();
+  Pass pass{.required_free_bytes = free_bytes, .initial_statistics = core_.statistics};
+  if (pass_) {
+    // Appends exceed their share of a pass by up to a record. If the next pass forgot that, the free space
+    // would shrink until the pool is full.
+    pass.required_free_bytes = std::clamp(pass_->required_free_bytes + pass_->garbage_bytes / 8, free_bytes,
+                                          free_bytes + segments.get_reserve_bytes() / 4);
+  }
   // Some of the garbage may be in use by a snapshot, so appends must not get much of it in advance.
   const uint64_t max_garbage_bytes = segments.get_reserve_bytes() / (core_.snapshots.empty() ? 1 : 4);
   for (const Victim& victim : find_victims()) {
-    if (!pass.victims.empty() && (pass.live_bytes + victim.live_bytes > pass.initial_free_bytes / 4 ||
-                                  pass.garbage_bytes >= max_garbage_bytes)) {
+    if (!pass.victims.empty() &&
+        (pass.live_bytes + victim.live_bytes > free_bytes / 4 || pass.garbage_bytes >= max_garbage_bytes)) {
       break;
     }
     pass.victims.push_back(victim);

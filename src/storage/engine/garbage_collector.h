@@ -38,7 +38,8 @@ class GarbageCollector {
     std::vector<Victim> victims;
     uint64_t live_bytes = 0;
     uint64_t garbage_bytes = 0;
-    uint64_t initial_free_bytes = 0;
+    // Throttled appends must leave this much free, apart from their share of the reclaimed space.
+    uint64_t required_free_bytes = 0;
     EngineStatistics initial_statistics;
   };
 

@@ -1,5 +1,6 @@
 #include <random>
 
+#include "io/combinators.h"
 #include "tests/unit/engine/engine_fixture.h"
 
 namespace handoff::engine {
@@ -78,6 +79,45 @@ TEST_P(EngineSpaceTest, OverwritesNeverFillAMostlyLivePool) {
   for (uint64_t index = 0; index < seeds.size(); ++index) {
     ASSERT_TRUE(has_data(get_range(index), seeds[index]));
   }
+}
+
+// Large records leave the ends of segments unused, which consumes much of what a pass reclaims.
+TEST_F(EngineFixture, ScatteredOverwritesKeepTheReserveOfAPoolThatIs80PercentLive) {
+  constexpr uint64_t kBlocksPerRecord = 200;
+  constexpr uint64_t kPoolSize = 512 * kMiB;
+  constexpr uint64_t kBlocksPerLog = kPoolSize * 2 / 5 / kBlockSize / kBlocksPerRecord * kBlocksPerRecord;
+  options.max_segment_size = 4 * kMiB;
+  options.capacity_bytes = kPoolSize;
+  ASSERT_OK(restart_engine());
+  std::mt19937_64 random(1);
+  uint64_t min_free_bytes = kPoolSize;
+  const auto write_log = [&](uint64_t log_id) -> Task<Result<>> {
+    for (uint64_t block = 0; block < kBlocksPerLog; block += kBlocksPerRecord) {
+      CO_RETURN_IF_ERROR(
+          co_await commit_extent(*engine, log_id, {{block * kBlockSize, kBlocksPerRecord * kBlockSize}}));
+    }
+    constexpr uint64_t kStride = kBlocksPerLog / kBlocksPerRecord;
+    for (uint64_t index = 0; index < kStride / 3; ++index) {
+      CO_RETURN_IF_ERROR(co_await engine->wait_for_capacity(wire::TRAFFIC_CLASS_WRITEBACK));
+      Record record = make_next_record(*engine, log_id, {{0, kBlocksPerRecord * kBlockSize}});
+      record.header.extents.clear();
+      for (uint64_t first_block = 0; first_block < kBlocksPerLog; first_block += kStride) {
+        record.header.extents.push_back({{(first_block + random() % kStride) * kBlockSize, kBlockSize}});
+      }
+      CO_RETURN_IF_ERROR(engine->append_record(log_id, record, wire::TRAFFIC_CLASS_WRITEBACK));
+      engine->advance_commit(log_id, record.header.position.sequence);
+      const EngineStatistics statistics = engine->get_statistics();
+      min_free_bytes = std::min(min_free_bytes, statistics.capacity_bytes - statistics.used_bytes);
+    }
+    co_return {};
+  };
+  std::vector<Task<Result<>>> writers;
+  writers.push_back(write_log(kLogId));
+  writers.push_back(write_log(kOtherLogId));
+  EXPECT_OK(node.run(run_all(std::move(writers))));
+  EXPECT_GT(engine->get_statistics().relocated_bytes, kPoolSize / 4);
+  // Bulk appends are throttled at 7%, and the engine is full at 4%.
+  EXPECT_GT(min_free_bytes, 0.055 * kPoolSize);
 }
 
 TEST_P(EngineSpaceTest, ExportSurvivesTheReuseOfEverySegment) {
