@@ -2,7 +2,9 @@
 """Compares the data path with Ceph RBD, nbdkit and the device, and prints a Markdown table.
 
 It installs missing Debian packages, and needs the programs of scripts/build.sh. Each system runs alone, on
-loopback, in a temporary directory. docs/data-path.md describes the method.
+loopback, in a temporary directory. docs/data-path.md describes the method. One row takes a few seconds:
+
+  benchmarks/compare_data_path.py --systems handoff-tls --rows read --disk-counts 1 --runs 1
 """
 import argparse
 import contextlib
@@ -18,31 +20,36 @@ from typing import Callable, Iterator
 from data_path import operations, storm
 from data_path.ceph import Ceph
 from data_path.handoff import Handoff
-from data_path.system import MIB, REPOSITORY, Figures, Settings
+from data_path.system import DISK_COUNT, MIB, REPOSITORY, Figures, Settings
 from data_path.workloads import Workloads, measure_device, measure_nbdkit
 
 SYSTEMS = ["handoff-tls", "handoff", "ceph", "nbdkit", "device"]
 # In execution order: the scattered writes fragment the disks for the rows after them.
-ROWS = ["sequential", "read", "flush", "scattered", "fragmented-read", "loaded-flush", "recovery", "clone",
-        "hit", "storm", "cache-memory", "listing"]
+ROWS = ["sequential", "read", "flush", "scattered", "fragmented-read", "loaded-flush", "verify", "recovery",
+        "clone", "hit", "storm", "cache-memory", "listing"]
+
+
+class HelpFormatter(argparse.ArgumentDefaultsHelpFormatter, argparse.RawDescriptionHelpFormatter):
+    """Shows the defaults, and keeps the layout of the description."""
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__,
-                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=HelpFormatter)
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS, help="table columns")
     parser.add_argument("--rows", nargs="+", choices=ROWS, default=ROWS[:-2], help="groups of table rows")
     parser.add_argument("--runs", type=int, default=3, help="alternating runs of each system")
-    parser.add_argument("--seconds", type=int, default=8, help="duration of a timed workload")
-    parser.add_argument("--disk-mib", type=int, default=1024, help="size of each of the 8 disks")
+    parser.add_argument("--seconds", type=int, default=4, help="duration of a timed workload")
+    parser.add_argument("--disk-mib", type=int, default=512, help="size of each of the 8 disks")
+    parser.add_argument("--disk-counts", nargs="+", type=int, choices=range(1, DISK_COUNT + 1),
+                        default=[DISK_COUNT, 1], help="numbers of disks that a workload uses at once")
     parser.add_argument("--live-fraction", type=float, default=0.5, help="the disks' share of the capacity")
-    parser.add_argument("--host-shards", type=int, default=8, help="--shards of handoff-host")
+    parser.add_argument("--host-shards", type=int, default=16, help="--shards of handoff-host")
     parser.add_argument("--storage-shards", type=int, default=4, help="--shards of handoff-storage")
     parser.add_argument("--cluster-argument", action="append", default=[],
                         help="additional argument of `handoff cluster up`")
     parser.add_argument("--programs", type=Path, default=REPOSITORY / "build/bin", help="handoff programs")
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"),
-                        help="a directory on the device; the defaults need 55 GiB")
+                        help="a directory on the device; the defaults need 28 GiB")
     return parser.parse_args()
 
 
@@ -53,13 +60,14 @@ def list_measurements(system: Handoff | Ceph) -> dict[str, Callable[[], Figures]
         "read": workloads.measure_cold_reads,
         "flush": workloads.measure_flushes,
         "scattered": workloads.measure_scattered_writes,
+        "fragmented-read": workloads.measure_fragmented_reads,
+        "verify": workloads.verify_data,
         "clone": workloads.measure_clone,
         "hit": workloads.measure_cache_hits,
     }
     if isinstance(system, Ceph):
         return {**common, "storm": functools.partial(storm.measure_ceph_storm, system)}
     return {**common,
-            "fragmented-read": workloads.measure_cold_reads,
             "loaded-flush": functools.partial(operations.measure_flushes_under_load, system, workloads),
             "recovery": functools.partial(operations.measure_recovery, system, workloads),
             "storm": functools.partial(storm.measure_handoff_storm, system),
@@ -69,7 +77,7 @@ def list_measurements(system: Handoff | Ceph) -> dict[str, Callable[[], Figures]
 
 def measure_system(name: str, rows: list[str], directory: Path, settings: Settings) -> Iterator[Figures]:
     if name == "device":
-        yield measure_device(directory, settings)
+        yield measure_device(directory, settings, rows)
     elif name == "nbdkit":
         yield measure_nbdkit(directory, settings) if "hit" in rows else {}
     else:
@@ -100,7 +108,7 @@ def main() -> None:
                     "benchmarks/data_path/packages.txt"], cwd=REPOSITORY, check=True)
     settings = Settings(arguments.programs.resolve(), arguments.disk_mib * MIB, arguments.seconds,
                         arguments.host_shards, arguments.storage_shards, arguments.live_fraction,
-                        arguments.cluster_argument)
+                        arguments.disk_counts, arguments.cluster_argument)
     table: dict[str, dict[str, list[float]]] = {}
     for name in arguments.systems * arguments.runs:
         with tempfile.TemporaryDirectory(prefix="data-path-", dir=arguments.directory.resolve()) as directory:

@@ -16,6 +16,7 @@ LISTED_HOST_COUNT = 40
 
 def measure_flushes_under_load(system: Handoff, workloads: Workloads) -> Figures:
     """Flush one disk while scattered writes to all the others saturate the pool."""
+    workloads.fragment_disks()
     targets = workloads.open_disks(DISK_COUNT)
     system.create_disk("bystander", 4 * MIB)
     bystander = system.open_disk("bystander")

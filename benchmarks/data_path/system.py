@@ -30,6 +30,7 @@ class Settings:
     host_shard_count: int
     storage_shard_count: int
     live_fraction: float
+    disk_counts: list[int]
     # Additional arguments of `handoff cluster up`.
     cluster_arguments: list[str]
 

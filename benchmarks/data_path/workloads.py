@@ -13,6 +13,9 @@ CACHED_DISK_COUNT = 64
 CACHED_DISK_SIZE = 8 * MIB
 # The size of a Ceph object, so that each write to the clone is the first to its object.
 CLONE_WRITE_STRIDE = 4 * MIB
+# Each 4 KiB block has a header with its offset and checksum.
+VERIFIED = {"verify": "crc32c", "verify_interval": 4 * KIB, "verify_state_save": 0}
+MAX_READ_PASS_COUNT = 4
 USE_HUGE_PAGES = "GLIBC_TUNABLES=glibc.malloc.hugetlb=1"
 FLUSH_LABEL = "4 KiB write + flush, depth 1, mean ms"
 
@@ -23,10 +26,12 @@ def describe_disks(disk_count: int) -> str:
 
 def measure_cache_hits(targets: list[Target], settings: Settings) -> Figures:
     run_fio(targets, rw="write", size=CACHED_DISK_SIZE, end_fsync=1, **SEQUENTIAL)
-    return {f"Cache hit, {describe_disks(count)}, IOPS":
-            run_fio(targets[:count], rw="randread", size=CACHED_DISK_SIZE, time_based=1, ramp_time=2,
+    variants = {"1 disk": targets[:1], "1 disk, 4 connections": targets[:1] * 4,
+                describe_disks(len(targets)): targets}
+    return {f"Cache hit, {label}, IOPS":
+            run_fio(selected_targets, rw="randread", size=CACHED_DISK_SIZE, time_based=1, ramp_time=1,
                     runtime=settings.duration_seconds, **SCATTERED).get_iops()
-            for count in (1, len(targets))}
+            for label, selected_targets in variants.items()}
 
 
 def measure_nbdkit(directory: Path, settings: Settings) -> Figures:
@@ -37,7 +42,7 @@ def measure_nbdkit(directory: Path, settings: Settings) -> Figures:
         return measure_cache_hits([target] * CACHED_DISK_COUNT, settings)
 
 
-def measure_device(directory: Path, settings: Settings) -> Figures:
+def measure_device(directory: Path, settings: Settings, rows: list[str]) -> Figures:
     """Measure the limits of the device, which holds all replicas. Huge pages raise them."""
     def run_job(**options: object) -> FioResult:
         return run_fio([[f"--filename={directory}/device"]], USE_HUGE_PAGES, direct=1,
@@ -45,39 +50,65 @@ def measure_device(directory: Path, settings: Settings) -> Figures:
                        **{"ioengine": "io_uring", "time_based": 1, "runtime": 3, **options})
 
     run_job(rw="write", time_based=0, runtime=0, **SEQUENTIAL)
-    write_rate = run_job(rw="write", end_fsync=1, **SEQUENTIAL).get_mib_per_second() / REPLICA_COUNT
     disks = describe_disks(DISK_COUNT)
-    return {
-        f"Sequential writeback, {disks}, MiB/s": write_rate,
-        f"Scattered writeback, {disks}, IOPS": write_rate * MIB / SCATTERED["bs"],
-        f"Cold sequential read, {disks}, MiB/s": run_job(rw="read", **SEQUENTIAL).get_mib_per_second(),
-        "Cold random read, 1 disk, IOPS": run_job(rw="randread", **SCATTERED).get_iops(),
-        f"Cold random read, {disks}, IOPS":
-            run_job(rw="randread", numjobs=DISK_COUNT, **SCATTERED).get_iops(),
-        FLUSH_LABEL: run_job(rw="randwrite", bs=4 * KIB, fdatasync=1, ioengine="psync").get_mean_ms(),
-    }
+    figures = {}
+    if "sequential" in rows or "scattered" in rows:
+        write_rate = run_job(rw="write", end_fsync=1, **SEQUENTIAL).get_mib_per_second() / REPLICA_COUNT
+        figures[f"Sequential writeback, {disks}, MiB/s"] = write_rate
+        figures[f"Scattered writeback, {disks}, IOPS"] = write_rate * MIB / SCATTERED["bs"]
+    for count in settings.disk_counts if "read" in rows else []:
+        figures[f"Cold sequential read, {describe_disks(count)}, MiB/s"] = run_job(
+            rw="read", numjobs=count, **SEQUENTIAL).get_mib_per_second()
+        figures[f"Cold random read, {describe_disks(count)}, IOPS"] = run_job(
+            rw="randread", numjobs=count, **SCATTERED).get_iops()
+    if "flush" in rows:
+        figures[FLUSH_LABEL] = run_job(rw="randwrite", bs=4 * KIB, sync="dsync",
+                                       ioengine="psync").get_mean_ms()
+    return figures
 
 
 class Workloads:
-    """The workloads of one system, which share DISK_COUNT completely written disks."""
+    """The workloads of one system. They share DISK_COUNT disks, which are filled on first use."""
 
     def __init__(self, system: System) -> None:
         self.system = system
         self.settings = system.settings
         self.disk_names: list[str] = []
+        self.is_capacity_written = not system.is_log_structured
         self.is_fragmented = False
 
     def open_disks(self, disk_count: int) -> list[Target]:
-        if not self.disk_names:
-            self.fill_disks()
+        if names := [f"data-{index}" for index in range(len(self.disk_names), disk_count)]:
+            self.system.create_disks(names, self.settings.disk_size)
+            self.overwrite_disks([self.system.open_disk(name) for name in names], pass_count=1)
+            self.disk_names += names
         return [self.system.open_disk(name) for name in self.disk_names[:disk_count]]
 
-    def fill_disks(self) -> None:
-        self.disk_names = [f"data-{index}" for index in range(DISK_COUNT)]
-        self.system.create_disks(self.disk_names, self.settings.disk_size)
-        pass_count = math.ceil(1 / self.settings.live_fraction) if self.system.is_log_structured else 1
-        run_fio(self.open_disks(DISK_COUNT), rw="write", size=self.settings.disk_size, loops=pass_count,
-                end_fsync=1, **SEQUENTIAL)
+    def open_cold_disks(self, disk_count: int) -> list[Target]:
+        targets = self.open_disks(disk_count)
+        self.system.drop_server_caches()
+        return targets
+
+    def overwrite_disks(self, targets: list[Target], pass_count: int) -> None:
+        run_fio(targets, rw="write", size=self.settings.disk_size, loops=pass_count, end_fsync=1,
+                **SEQUENTIAL)
+
+    def write_whole_capacity(self) -> None:
+        """Make later writes depend on garbage collection."""
+        if not self.is_capacity_written:
+            self.overwrite_disks(self.open_disks(DISK_COUNT), math.ceil(1 / self.settings.live_fraction) - 1)
+            self.is_capacity_written = True
+
+    def fragment_disks(self) -> None:
+        """Write the free space 1.5 times at random, which brings garbage collection near its steady state."""
+        if self.is_fragmented:
+            return
+        self.write_whole_capacity()
+        free_size = self.settings.get_server_capacity() // DISK_COUNT - self.settings.disk_size
+        run_fio(self.open_disks(DISK_COUNT), rw="randwrite", size=self.settings.disk_size, end_fsync=1,
+                norandommap=1, io_size=free_size * 3 // 2,
+                runtime=0 if self.system.is_log_structured else self.settings.duration_seconds, **SCATTERED)
+        self.is_fragmented = True
 
     def run_writes(self, targets: list[Target], **options: object) -> FioResult:
         """Write for the configured duration. Writes that the cache absorbs are not counted."""
@@ -92,8 +123,9 @@ class Workloads:
                                    byte_count=result.byte_count * share)
 
     def measure_writeback(self, label: str, **options: object) -> Figures:
+        self.write_whole_capacity()
         figures = {}
-        for disk_count in (DISK_COUNT, 1):
+        for disk_count in self.settings.disk_counts:
             targets = self.open_disks(disk_count)
             initial_cpu_seconds = self.system.get_storage_cpu_seconds()
             initial_device_bytes = self.system.get_device_bytes()
@@ -101,7 +133,7 @@ class Workloads:
             unit, rate = (("MiB/s", result.get_mib_per_second()) if options["bs"] == MIB
                           else ("IOPS", result.get_iops()))
             figures[f"{label}, {describe_disks(disk_count)}, {unit}"] = rate
-            if disk_count == DISK_COUNT:
+            if disk_count == max(self.settings.disk_counts):
                 cpu_seconds = self.system.get_storage_cpu_seconds() - initial_cpu_seconds
                 figures[f"{label}, storage CPU, s/GiB"] = cpu_seconds * GIB / result.byte_count
                 device_bytes = self.system.get_device_bytes() - initial_device_bytes
@@ -112,30 +144,48 @@ class Workloads:
         return self.measure_writeback("Sequential writeback", rw="write", **SEQUENTIAL)
 
     def measure_scattered_writes(self) -> Figures:
-        # Writing the free space 1.5 times brings garbage collection close to its steady state.
-        free_size = self.settings.get_server_capacity() // DISK_COUNT - self.settings.disk_size
-        run_fio(self.open_disks(DISK_COUNT), rw="randwrite", size=self.settings.disk_size, end_fsync=1,
-                norandommap=1, io_size=free_size * 3 // 2,
-                runtime=0 if self.system.is_log_structured else self.settings.duration_seconds, **SCATTERED)
-        self.is_fragmented = True
+        self.fragment_disks()
         return self.measure_writeback("Scattered writeback", rw="randwrite", norandommap=1, **SCATTERED)
 
-    def measure_cold_reads(self) -> Figures:
-        """Read no block twice, starting with empty caches."""
-        def run_reads(disk_count: int, **options: object) -> FioResult:
-            targets = self.open_disks(disk_count)
-            self.system.drop_server_caches()
-            return run_fio(targets, size=self.settings.disk_size, runtime=self.settings.duration_seconds,
-                           **options)
+    def run_cold_reads(self, disk_count: int, **options: object) -> FioResult:
+        """Read each block at most once after emptying the caches. Repeat that if it is very short."""
+        results: list[FioResult] = []
+        while len(results) < MAX_READ_PASS_COUNT and sum(result.seconds for result in results) < 1:
+            results.append(run_fio(self.open_cold_disks(disk_count), size=self.settings.disk_size,
+                                   runtime=self.settings.duration_seconds, **options))
+        return FioResult(sum(result.request_count for result in results),
+                         sum(result.byte_count for result in results),
+                         sum(result.seconds for result in results), flush_p99_ms=0)
 
+    def measure_cold_reads(self) -> Figures:
         state = "Fragmented" if self.is_fragmented else "Cold"
         figures = {}
-        for count in (1, DISK_COUNT):
-            figures[f"{state} sequential read, {describe_disks(count)}, MiB/s"] = run_reads(
+        for count in self.settings.disk_counts:
+            figures[f"{state} sequential read, {describe_disks(count)}, MiB/s"] = self.run_cold_reads(
                 count, rw="read", **SEQUENTIAL).get_mib_per_second()
-            figures[f"{state} random read, {describe_disks(count)}, IOPS"] = run_reads(
+            figures[f"{state} random read, {describe_disks(count)}, IOPS"] = self.run_cold_reads(
                 count, rw="randread", **SCATTERED).get_iops()
         return figures
+
+    def measure_fragmented_reads(self) -> Figures:
+        self.fragment_disks()
+        return self.measure_cold_reads()
+
+    def verify_data(self) -> Figures:
+        """Overwrite each disk, 1/16 of it at random, and check every block through empty caches.
+
+        No other workload writes block headers, so fio also fails on a block that was not replaced.
+        """
+        disk_count = max(self.settings.disk_counts)
+        size = self.settings.disk_size
+        scattered_size = size // 16 // MIB * MIB
+        targets = self.open_disks(disk_count)
+        run_fio(targets, rw="write", offset=scattered_size, size=size - scattered_size, do_verify=0,
+                end_fsync=1, **VERIFIED, **SEQUENTIAL)
+        run_fio(targets, rw="randwrite", size=scattered_size, do_verify=0, end_fsync=1, **VERIFIED,
+                **SCATTERED)
+        result = run_fio(self.open_cold_disks(disk_count), rw="read", size=size, **VERIFIED, **SEQUENTIAL)
+        return {"Data verified, MiB": result.byte_count / MIB}
 
     def measure_flushes(self) -> Figures:
         result = self.run_writes(self.open_disks(1), rw="randwrite", bs=4 * KIB, fsync=1)
