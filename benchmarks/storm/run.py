@@ -56,11 +56,15 @@ duration = "10s"
 
 [expect]"""}
 LONG_PAUSE = {'drain = "0-39"': 'drain = "0-39"\npause_deadline = "60s"', "max = 300": "max = 60_000"}
+# Hosts and servers each delay what they send by 1 ms.
+DELAYED_LINKS = {"[fleet.host]": '[fleet.host]\nlink_delay = "1ms"',
+                 "[fleet.storage]": '[fleet.storage]\nlink_delay = "1ms"'}
 EARLY_FAULTS = {'"12s"': '"7s"', '"45s"': '"17s"', 'duration = "10s"': 'duration = "5s"'}
 
 VARIANTS = {
     "storm": Variant(STORM),
     "storage-faults": Variant(STORM, STORAGE_FAULTS),
+    "delayed-links": Variant(STORM, DELAYED_LINKS),
     "slow-storage": Variant(STORM, SLOW_STORAGE),
     "quarter": Variant(STORM, QUARTER),
     "quarter-faults": Variant(STORM, QUARTER | STORAGE_FAULTS | EARLY_FAULTS),

@@ -6,6 +6,8 @@ namespace {
 constexpr uint64_t kMaxWarmBytesPerUpdate = 256 * kKiB;
 // Once the cache is warm the pause may start at any time, and it waits for the update in flight.
 constexpr uint64_t kMaxWarmBytesPerLateUpdate = 32 * kKiB;
+// For all disks together. The guest is likely to read what it wrote just before the pause.
+constexpr uint64_t kMaxFinalWarmBytes = 96 * kKiB;
 constexpr Duration kIdleRoundInterval = 200ms;
 constexpr Duration kLateRoundInterval = 50ms;
 
@@ -78,7 +80,10 @@ Task<> CacheSender::add_final_updates(wire::AcquireRequest& request) {
     co_await update_ended_.wait();
   }
   for (const auto& disk : disks_.get_caches()) {
-    *request.add_updates() = disk->take_update(0).update;
+    cache::OutgoingUpdate outgoing = disk->take_update(kMaxFinalWarmBytes / disks_.get_caches().size());
+    wire::FinalUpdate& update = *request.add_updates();
+    *update.mutable_update() = std::move(outgoing.update);
+    update.set_payload(std::string(concatenate_buffers(outgoing.payload).as_string_view()));
   }
 }
 

@@ -19,7 +19,7 @@ class CacheSender {
   Task<> wait_until_warm();
   // Starts no further update.
   void stop_rounds();
-  // Waits for the update in flight, then adds the last delta of each disk to `request`.
+  // Waits for the update in flight, then adds the last update of each disk to `request`.
   // Precondition: the rounds are stopped, and no further record will commit.
   Task<> add_final_updates(wire::AcquireRequest& request);
 

@@ -29,11 +29,11 @@ class ExportTest : public testing::Test, protected TestFleet {
     return client;
   }
 
-  // Returns when the transfer has entered `phase`, in which it waits for 100 ms.
-  Future<Result<v1::Migration>> hold_transfer(wire::MigrationPhase phase) {
+  // Returns when the transfer has entered `phase`, in which it waits for `duration`.
+  Future<Result<v1::Migration>> hold_transfer(wire::MigrationPhase phase, Duration duration = 100ms) {
     wire::MigrationOptions options;
     options.set_hold_phase(phase);
-    options.set_hold_duration_ns(Duration(100ms).count());
+    options.set_hold_duration_ns(duration.count());
     Future<Result<v1::Migration>> result;
     get_operator_node().spawn([=, this](Runtime&) -> Task<> {
       result.set_value(co_await start_transfer(kDiskName, destination.get_name(), options));
@@ -51,6 +51,19 @@ class ExportTest : public testing::Test, protected TestFleet {
   v1::Attachment attachment = create_and_attach_disk();
   DiskClient owner = connect(attachment);
 };
+
+TEST_F(ExportTest, TheLastWriteBeforeThePauseIsCachedOnTheDestination) {
+  DiskClient incoming = connect(attach_disk(destination, v1::ATTACH_MODE_INCOMING));
+  // The hold ends before the next round of cache updates.
+  const auto transfer = hold_transfer(wire::MIGRATION_PHASE_ADMIT, 20ms);
+  ASSERT_OK(owner.write_blocks(1, 'b'));
+  ASSERT_OK(simulation.run(transfer.wait()));
+  simulation.run_for(1s);
+
+  const uint64_t miss_count = fetch_status(destination).cache().read_miss_count();
+  EXPECT_EQ(get_value(incoming.read_block(1)), 'b');
+  EXPECT_EQ(fetch_status(destination).cache().read_miss_count(), miss_count);
+}
 
 TEST_F(ExportTest, IncomingExportIsFreshAfterATransferAndAfterTheReturn) {
   DiskClient incoming = connect(attach_disk(destination, v1::ATTACH_MODE_INCOMING));
