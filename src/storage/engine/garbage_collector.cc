@@ -2,8 +2,6 @@
 
 #include <bit>
 
-#include "io/combinators.h"
-
 namespace handoff::engine {
 namespace {
 
@@ -11,8 +9,6 @@ namespace {
 constexpr double kMaxLiveFraction = 0.5;
 constexpr double kMaxLiveFractionOnLowSpace = 0.9;
 constexpr size_t kMaxVictimCount = 16;
-// One relocator mostly waits for its reads, lookups and writes, which depend on each other.
-constexpr size_t kRelocatorCountOnLowSpace = 4;
 // The share of the reclaimed space that throttled appends get. The rest makes the free space grow.
 constexpr double kAdvanceFraction = 0.75;
 constexpr Duration kRetryInterval = 10s;
@@ -99,31 +95,19 @@ Task<Result<bool>> GarbageCollector::run_pass() {
   co_return was_useful;
 }
 
-Task<Result<>> GarbageCollector::run_relocator(std::shared_ptr<LogSnapshot> snapshot,
-                                               std::span<const Victim>& remaining_victims) {
+Task<Result<>> GarbageCollector::relocate_victims(std::shared_ptr<LogSnapshot> snapshot) {
   SegmentRelocator relocator(core_, snapshot);
-  while (!remaining_victims.empty()) {
-    const SegmentId segment_id = remaining_victims.front().segment_id;
-    remaining_victims = remaining_victims.subspan(1);
-    if (snapshot ? snapshot->segments.contains(segment_id) &&
+  for (const Victim& victim : pass_->victims) {
+    if (snapshot ? snapshot->segments.contains(victim.segment_id) &&
                        snapshot->index.get_changed_count() < kMaxSnapshotExtentCount
-                 : core_.segments.get_live_bytes().contains(segment_id)) {
-      Task<Result<>> relocation = needs_index_scan(segment_id) ? relocator.relocate_by_index_scan(segment_id)
-                                                               : relocator.relocate_segment(segment_id);
+                 : core_.segments.get_live_bytes().contains(victim.segment_id)) {
+      Task<Result<>> relocation = needs_index_scan(victim.segment_id)
+                                      ? relocator.relocate_by_index_scan(victim.segment_id)
+                                      : relocator.relocate_segment(victim.segment_id);
       CO_RETURN_IF_ERROR(co_await relocation);
     }
   }
-  co_return co_await relocator.wait_until_durable();
-}
-
-Task<Result<>> GarbageCollector::relocate_victims(std::shared_ptr<LogSnapshot> snapshot) {
-  const size_t max_count = core_.segments.is_space_below(SpaceLevel::kLow) ? kRelocatorCountOnLowSpace : 1;
-  std::span<const Victim> remaining_victims = pass_->victims;
-  std::vector<Task<Result<>>> relocators;
-  while (relocators.size() < std::min(max_count, pass_->victims.size())) {
-    relocators.push_back(run_relocator(snapshot, remaining_victims));
-  }
-  CO_RETURN_IF_ERROR(co_await run_all(std::move(relocators)));
+  CO_RETURN_IF_ERROR(co_await relocator.wait_until_durable());
   if (snapshot) {
     for (const Victim& victim : pass_->victims) {
       snapshot->segments.erase(victim.segment_id);

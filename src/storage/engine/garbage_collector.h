@@ -46,8 +46,6 @@ class GarbageCollector {
   Task<Result<>> run_passes();
   Task<Result<bool>> run_pass();
   Task<Result<>> relocate_victims(std::shared_ptr<LogSnapshot> snapshot);
-  Task<Result<>> run_relocator(std::shared_ptr<LogSnapshot> snapshot,
-                               std::span<const Victim>& remaining_victims);
   bool needs_index_scan(SegmentId segment_id) const;
   SegmentUsage get_referenced_bytes() const;
   std::vector<Victim> find_victims() const;
