@@ -139,7 +139,8 @@ def test_memory_and_descriptors_stay_constant_over_1000_failed_migrations(make_c
             for _ in range(count // len(names)):
                 list(executor.map(fail_migration, names))
 
-    cluster = make_cluster().start()
+    # By default, tcmalloc keeps up to 4 MiB of freed memory for each thread, which would look like a leak.
+    cluster = make_cluster().start(environment={"TCMALLOC_MAX_TOTAL_THREAD_CACHE_BYTES": 0})
     names = [f"vm-{index}" for index in range(5)]
     for name in names:
         cluster.create_workload_vm(name, disk_count=2, working_set="64K", initial_dirty="64K")
