@@ -13,6 +13,11 @@ constexpr Duration kHealthCheckInterval = 10ms;
 // A read is hedged after this multiple of the average latency, so that overload does not multiply the load.
 constexpr int kHedgeLatencyFactor = 4;
 constexpr Duration kHedgeDelayPerByte = 5ns;
+// The average lags behind a sudden overload. So each read also earns only this share of a hedge, and without
+// that budget, a read from a replica that answers pings is hedged much later.
+constexpr uint64_t kHedgeBudgetDivisor = 10;
+constexpr uint64_t kMaxHedgeBudget = 16 * kMiB;
+constexpr Duration kHedgeDelayWithoutBudget = 500ms;
 
 Result<VolumeContents> decode_contents(const wire::ReadRequest& request,
                                        const rpc::Reply<wire::ReadResponse>& reply) {
@@ -44,6 +49,8 @@ class HedgedRead {
         channel_(get_channel(request_.traffic_class())),
         // Mixed, so that the replica does not correlate with the log in a sequential scan.
         rotation_((context_.holder.incarnation() + ++context_.read_count) * 0x9e3779b97f4a7c15 >> 32) {
+    context_.hedge_budget_bytes =
+        std::min(context_.hedge_budget_bytes + get_data_size() / kHedgeBudgetDivisor, kMaxHedgeBudget);
     request_.set_log_id(replicas.get_log_id());
     if (is_guard_enabled("read_floor")) {
       *request_.mutable_minimum() = wire::encode_position(replicas.get_read_floor());
@@ -73,6 +80,8 @@ class HedgedRead {
 
   static void penalize_replica(Replica& replica) { replica.read_penalty_end = get_time() + 1s; }
 
+  uint64_t get_data_size() const { return request_.allocation_only() ? 0 : request_.length(); }
+
   Attempt* find_attempt(const Replica& replica) {
     const auto attempt = std::ranges::find_if(
         attempts_, [&](const Attempt& candidate) { return candidate.replica.get() == &replica; });
@@ -86,14 +95,15 @@ class HedgedRead {
     }
     ShardClient& shard = *attempt.replica->shard;
     shard.check_health();
-    const int64_t byte_count = request_.allocation_only() ? 0 : request_.length();
+    const auto byte_count = static_cast<int64_t>(get_data_size());
     const Duration hedge_delay =
         kHedgeLatencyFactor * context_.read_latencies[channel_] + byte_count * kHedgeDelayPerByte;
     if (shard.is_responsive() && get_time() < attempt.start_time + hedge_delay) {
       return false;
     }
     penalize_replica(*attempt.replica);
-    return true;
+    return !shard.is_responsive() || context_.hedge_budget_bytes >= get_data_size() ||
+           get_time() >= attempt.start_time + kHedgeDelayWithoutBudget;
   }
 
   // Lower is better.
@@ -119,6 +129,7 @@ class HedgedRead {
     }
     if (std::ranges::count(attempts_, kNoDeadline, &Attempt::retry_time) > 0) {
       ++context_.counters.hedged_read_count;
+      context_.hedge_budget_bytes -= std::min(context_.hedge_budget_bytes, get_data_size());
     }
     (attempt ? *attempt : attempts_.emplace_back()) = {best, get_time()};
     requests_.spawn(run_attempt(std::move(best)));

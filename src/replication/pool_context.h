@@ -22,6 +22,8 @@ struct PoolContext {
   // Moving averages over all servers.
   std::array<Duration, kChannelCount> read_latencies{};
   uint64_t read_count = 0;
+  // The bytes that slow reads may request a second time.
+  uint64_t hedge_budget_bytes = 2 * kMiB;
   // The groups that are acquiring or owning. Storage cannot distinguish two groups of one holder.
   std::multiset<uint64_t> claimed_group_ids;
   // Entries are never removed, because a witness must outlive the logs that produced it.
