@@ -12,7 +12,6 @@ namespace handoff {
 namespace {
 
 constexpr size_t kHugePageSize = 2 * kMiB;
-constexpr size_t kSmallPagePrefixSize = 2 * kMiB;
 constexpr size_t kMaxLookaheadSize = 16 * kMiB;
 
 std::byte* map_pages(size_t size) {
@@ -25,9 +24,9 @@ std::byte* map_pages(size_t size) {
 }  // namespace
 
 PageRegion::PageRegion(size_t size) : size_(align_up(size, kBlockSize)), data_(map_pages(size_)) {
-  if (size_ > kSmallPagePrefixSize + kHugePageSize) {
+  if (size_ > kHugePageSize) {
     // If the kernel has no transparent huge pages, this fails and the pages are ordinary ones.
-    madvise(data_ + kSmallPagePrefixSize, size_ - kSmallPagePrefixSize - kBlockSize, MADV_HUGEPAGE);
+    madvise(data_, size_ - kBlockSize, MADV_HUGEPAGE);
   }
 }
 
@@ -38,8 +37,7 @@ PageRegion::~PageRegion() {
 
 void PageRegion::populate_after(size_t used_size) {
   const size_t lookahead_size = std::clamp(used_size / 4, kHugePageSize / 2, kMaxLookaheadSize);
-  if (used_size < kSmallPagePrefixSize / 2 ||
-      populated_size_ >= std::min(used_size + lookahead_size / 2, size_) ||
+  if (populated_size_ >= std::min(used_size + lookahead_size / 2, size_) ||
       (population_.valid() && population_.wait_for(0s) != std::future_status::ready)) {
     return;
   }

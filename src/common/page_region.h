@@ -6,7 +6,7 @@
 namespace handoff {
 
 // Anonymous memory that its owner uses from the start, and that becomes resident only as it is used.
-// It consists of huge pages, except at both ends, so that a lightly used region stays small.
+// It consists of huge pages, except at its end, where an allocator may keep a small header.
 class PageRegion {
  public:
   explicit PageRegion(size_t size);
