@@ -37,3 +37,20 @@ limit on the delay it had not converged after 120 s, so the limit doubles after 
 - The first version did not pace until a rate had been measured. The writer filled the cache before the first
   commit, and rows 2 to 5 took 12-53 s. Pacing now assumes 4 MiB/s until then.
 - The last write before convergence was charged at the convergence rate, which delayed a slow writer by 80 ms.
+
+## Delaying the reply instead of the write
+
+`disk transfer` under fio with 32 outstanding writes of 1 MiB paused for 84 to 173 ms. The throttled writes waited outside the cache,
+so the admission saw little dirty data, and all 32 MiB were flushed inside the pause. Counting them in the estimate was not built: a
+closed-loop writer always has them outstanding, so it would never be admitted.
+
+A write now enters the cache at once, and its reply is paced. When the guest stops, its outstanding writes are already committed.
+Six transfers each, in alternating groups of three, with other changes between the two builds:
+
+| | Pause, ms |
+|---|---|
+| Delayed writes | 173, 84, 94, 130, 102, 150 |
+| Delayed replies | 7.6, 8.0, 7.8, 7.6, 8.0, 7.1 |
+
+Replies are paced below the target too. Otherwise all of them would leave together, and 32 MiB of new writes would follow. The six
+simulated workloads above converge in 4.2 to 4.6 s and 13.7 s, with the same longest writes.

@@ -58,3 +58,25 @@ In A, urgent appends have a p99 of 165 ms without credits and 6.5 ms in every ot
 
 Credits alone did not protect a two-record catch-up from twelve large ones on a 100 MiB/s device: it took 121 to 131 ms, with
 up to eight 1 MiB pages in the device queues. Paced transfers now keep one page per shard in the queue in each direction.
+
+## Grants for several records
+
+On real processes, the first half second of a storm stalled reads for 200 ms and flushes for 400 ms. Every host could spend 4 MiB per
+shard in advance, and an uncongested shard granted 8 GiB/s, so the event loops received hundreds of MiB before any backlog was measured.
+Each 64 KiB record also cost three credit requests and three commit announcements.
+
+A host now keeps a balance for each shard, filled 256 KiB at a time, and never spends more than was granted. The requests double while
+they do not queue. A bulk log announces its commit after 400 ms instead of 15. At `00939b3` and `dbd4208`, with 160 migrating VMs and
+staggered starts in both, alternately:
+
+| | CPU s of storage | CPU s of hosts | Bystander flush p99, ms |
+|---|---|---|---|
+| Before | 35, 33, 34 | 40, 39, 38 | 39, 42, 31 |
+| After | 32, 31, 31 | 35, 35, 34 | 28, 20, 28 |
+
+Without staggered starts and with 640 VMs, the longest stall fell from 397 and 407 ms to 99 ms. About 150 ms of slow syncs remain at
+the start of most runs, and set the p99 of a drain of a few seconds. Their cause was not found.
+
+Two attempts failed in the simulator. Letting the server say whether it is congested missed servers whose link is the limit, so the third
+replica lagged; the host judges by the delay of the grant. Pinging a shard that withholds credit every 30 ms instead of 12 broke the
+bound on a frozen server's effect.

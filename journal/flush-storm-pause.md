@@ -111,5 +111,24 @@ This is "the full run" above: one run on an idle machine with 32 cores.
 | Storage read load | 1.2 x | 0.14 x | met |
 | Hit ratio after resume | 95% of before | 102% | met |
 
-[The run at `2a4737b`](../docs/performance.md#the-flush-storm), without change 7, had a pause p99 of 33.8 ms and drained in 109.2 s.
+The run at `2a4737b`, without change 7, had a pause p99 of 33.8 ms and drained in 109.2 s.
 Its virtual CPUs waited 245 s for the host, against 3,575 s of CPU time. The cause of the difference was not isolated.
+
+## The second round of tuning
+
+It began by printing the guests' latencies by second and by host, instead of one p99. That separated five causes:
+
+| Observation | Cause | Entry |
+|---|---|---|
+| Three commits of 2.5 to 4 ms | One was unnecessary | [Release record](release-record.md) |
+| Stalls of 400 ms, all in the first half second | Unpaced credit, and 320 simultaneous starts | [Credit pacing](credit-pacing.md#grants-for-several-records), [drain scheduling](drain-scheduling.md) |
+| 43% of the cores busy, mostly with messages and wake-ups | Credit requests, announcements and rounds of warming | The same |
+| Devices idle under scheduling noise | The delay of change 6 | [Device scheduling](device-scheduling.md) |
+| All guests of one host stalled for 15 to 33 ms, once or twice per host | The kernel doubles a process's descriptor table, and with threads waits for an RCU grace period | Below |
+
+The first guess for the last row was page faults in the guests' history files. The stalls came as hosts gained VMs, which fitted the
+table better. The daemons now grow it before they start threads. In the next full run, the slowest read of the seconds 32 to 64 took
+10 ms instead of 33.
+
+Turning payload forwarding off saved about 8% of the CPU time and did not change the pause (one run each). Choosing the route by the
+number of competing hosts was therefore not built.

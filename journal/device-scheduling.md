@@ -1,0 +1,53 @@
+# Sharing a device between bulk data and urgent commits
+
+A device's queue has no priorities, so small batches and an almost empty queue shorten the pause and lengthen the drain.
+[The first tuning](flush-storm-pause.md) chose the pause, and lost a third of the bandwidth or more outside the storm scenario.
+All runs were on an idle machine, with one run per value unless several are listed.
+
+## The delay of bulk batches
+
+The 64-disk storm has 3 servers with 4 shards on one uncapped disk, whose floor was 4.5 s that day.
+
+| Variant | 64 disks: drain s; pause p50 / p99 ms | Flush storm: drain; pause p50 / p99; bystander flush p99 |
+|---|---|---|
+| Delay after every batch that queued | 8.9, 8.1; 5.5 / 27 | 1.28 x; 6.4 / 12.3; 6.9 ms |
+| No delay | 6.6; 7.2 / 22 | 1.28 x; 7.3 / 13.7; 7.9 ms |
+| Batches of 3 sync times | 4.9; 14 / 39 | |
+| The same without a delay | 4.1; 22 / 60 | |
+| **Delay only while another shard is transferring** | 5.4; 8.7 / 28 | see [the manual](../docs/performance.md) |
+
+The unconditional delay took scheduling noise for queueing. With 400 hosts on one machine it kept the devices at 65% of their
+bandwidth, and the drain at 1.82 times its floor. The chosen rule never leaves the device idle for longer than its poll interval. It gives
+up about 1 ms of the bystanders' flush p99.
+
+Two further attempts at that p99, on a quarter of the storm, gained nothing and were dropped:
+
+- Holding back the other shard while an urgent commit is pending: 8.1 and 6.8 ms in two intervals, against 6.3 and 6.1.
+- Batches of 0.5 ms: 6.6 ms against 6.7, and the drain rose from 1.22 to 1.29 times the floor.
+
+A bystander's flush has about 100 KiB, which takes 1.2 ms at 80 MiB/s. Before the wave it does not pay that, because the emulated
+device lets 2 ms of transfer pass at once after an idle time. On a saturated device it does, and waits for up to two batches of 0.8 ms.
+Writing an urgent batch before its predecessor is durable would save an **estimated** 0.5 ms. It was not built, because recovery
+relies on only the last batch being torn.
+
+## Throughput and latency without a storm
+
+Sequential writeback of 8 disks and 4 KiB write + flush, through NBD. Each change was removed alone, in three alternating runs.
+
+| Change | Without | With |
+|---|---|---|
+| Batches of 6 ms when no commit was urgent for 200 ms, MiB/s | 437, 396, 435 | 569, 521, 487 |
+| Released segment files are kept for 3 s, MiB/s | 468, 513, 518 | the same runs |
+| `RWF_DSYNC` for small batches, ms | 0.67, 0.80, 0.73 | 0.62, 0.60, 0.64 |
+
+Keeping files is within the noise. It stays because it ended the 1 GiB/s of discards and new allocations that `iostat` had shown.
+
+[An earlier test](storage-engine.md#what-a-sync-costs) found no gain in `O_DSYNC`, but it used blocking calls. io_uring hands
+`fdatasync` to a kernel worker: fio took 0.26 ms for a write and a sync, and 0.15 ms with the flag. Large batches keep the separate
+sync, because its duration sizes them.
+
+## The scrubber
+
+In the full storm, the device writes fell from 440 to 405 MiB/s after 40 s. The guesses were the scattered VMs and uneven placement;
+a run with only scattered data and equal directory sizes refuted both. It was one minute after the servers' start, when the scrubber
+begins, and its class had 1/17 of the grants. It now has 1/65.
