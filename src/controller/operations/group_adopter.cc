@@ -49,8 +49,11 @@ Task<Result<>> GroupAdopter::adopt_group(std::string host_name, wire::GroupStatu
   stored::Group record;
   record.set_id(status.group_id());
   record.set_create_time_ns(context_.get_wall_time_ns());
+  std::vector<MissingDisk> missing_disks;
   for (const wire::DiskLayout& disk : description.layout().disks()) {
-    CO_RETURN_IF_ERROR(add_missing_disk(disk));
+    if (!rebuilder_.has_disk(disk.name(), disk.overlay().volume_id())) {
+      CO_ASSIGN_OR_RETURN(missing_disks.emplace_back(), describe_missing_disk(disk));
+    }
     record.add_disks(disk.name());
   }
   if (description.has_vm()) {
@@ -58,13 +61,10 @@ Task<Result<>> GroupAdopter::adopt_group(std::string host_name, wire::GroupStatu
     record.set_should_run(true);
   }
   record_owner(record, host_name, status);
-  co_return co_await rebuilder_.add_group(std::move(record), log);
+  co_return co_await rebuilder_.add_group(std::move(record), log, std::move(missing_disks));
 }
 
-Result<> GroupAdopter::add_missing_disk(const wire::DiskLayout& layout) {
-  if (rebuilder_.has_disk(layout.name(), layout.overlay().volume_id())) {
-    return {};
-  }
+Result<MissingDisk> GroupAdopter::describe_missing_disk(const wire::DiskLayout& layout) {
   stored::Disk record;
   record.set_name(layout.name());
   record.set_create_time_ns(context_.get_wall_time_ns());
@@ -77,7 +77,7 @@ Result<> GroupAdopter::add_missing_disk(const wire::DiskLayout& layout) {
     }
     ASSIGN_OR_RETURN(*record.mutable_base_image(), rebuilder_.find_image_name(layout.base().volume_id()));
   }
-  return rebuilder_.add_disk(std::move(record), layout.overlay());
+  return MissingDisk{std::move(record), layout.overlay()};
 }
 
 }  // namespace handoff::controller

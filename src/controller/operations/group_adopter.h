@@ -16,7 +16,8 @@ class GroupAdopter {
  private:
   Task<> process_unknown_group(std::string host_name, wire::GroupStatus status);
   Task<Result<>> adopt_group(std::string host_name, wire::GroupStatus status);
-  Result<> add_missing_disk(const wire::DiskLayout& layout);
+  // Adds the disk's base image if that has no record either.
+  Result<MissingDisk> describe_missing_disk(const wire::DiskLayout& layout);
 
   const Context& context_;
   Inventory& inventory_;

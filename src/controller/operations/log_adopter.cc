@@ -18,7 +18,10 @@ LogAdopter::LogAdopter(const Context& context, RecordRebuilder& rebuilder)
       adoptions_("log adoption", 1, 30s, [this](uint64_t /*id*/) { return adopt_logs(); }) {}
 
 Task<Result<>> LogAdopter::adopt_logs() {
-  const ScopeExit clear_logs([this] { unknown_logs_.clear(); });
+  const ScopeExit clear_logs([this] {
+    unknown_logs_.clear();
+    unclaimed_disks_.clear();
+  });
   std::vector<uint64_t> server_ids;
   for (const auto& [server_id, server] : context_.inventory.servers) {
     if (!server.is_retired()) {
@@ -36,8 +39,8 @@ Task<Result<>> LogAdopter::adopt_logs() {
     co_return make_error(ErrorCode::kUnavailable, "{} storage servers did not list their logs",
                          unsearched_count);
   }
-  // Each kind refers only to the kinds before it.
-  for (const auto kind : {stored::LogLabel::kImage, stored::LogLabel::kDisk, stored::LogLabel::kGroup}) {
+  // A disk needs its base image, and is adopted by itself only if no group has claimed it.
+  for (const auto kind : {stored::LogLabel::kImage, stored::LogLabel::kGroup, stored::LogLabel::kDisk}) {
     std::vector<uint64_t> log_ids;
     for (const auto& [log_id, log] : unknown_logs_) {
       if (log.label.parent_case() == kind) {
@@ -80,6 +83,9 @@ Task<bool> LogAdopter::collect_unknown_logs(const StorageServer& server) {
       *log.layout.mutable_membership() = response->state().membership();
     }
     if (stored::LogLabel label; !response->label().empty() && label.ParseFromString(response->label())) {
+      if (label.has_disk()) {
+        unclaimed_disks_[label.disk().volume().id()] = label;
+      }
       log.label = std::move(label);
     }
   }
@@ -123,24 +129,48 @@ Task<Result<>> LogAdopter::adopt_image(const stored::Image& image) {
   co_return rebuilder_.add_image(image, layout);
 }
 
-Task<Result<>> LogAdopter::adopt_disk(const stored::LogLabel& label) {
-  stored::Disk disk = label.disk();
-  CO_ASSIGN_OR_RETURN(const auto layout, co_await probe_volume(disk.volume(), /*is_sealed=*/false));
-  disk.clear_base_image();
+Task<Result<MissingDisk>> LogAdopter::probe_disk(const stored::LogLabel& label) const {
+  MissingDisk disk{.record = label.disk()};
+  CO_ASSIGN_OR_RETURN(disk.layout, co_await probe_volume(disk.record.volume(), /*is_sealed=*/false));
+  disk.record.clear_base_image();
   if (!label.volume_ids().empty()) {
-    CO_ASSIGN_OR_RETURN(*disk.mutable_base_image(), rebuilder_.find_image_name(label.volume_ids(0)));
+    CO_ASSIGN_OR_RETURN(*disk.record.mutable_base_image(), rebuilder_.find_image_name(label.volume_ids(0)));
   }
-  co_return rebuilder_.add_disk(std::move(disk), layout);
+  co_return std::move(disk);
+}
+
+Task<Result<>> LogAdopter::adopt_disk(const stored::LogLabel& label) {
+  if (!unclaimed_disks_.contains(label.disk().volume().id())) {
+    co_return {};
+  }
+  CO_ASSIGN_OR_RETURN(MissingDisk disk, co_await probe_disk(label));
+  co_return rebuilder_.add_disk(std::move(disk));
 }
 
 Task<Result<>> LogAdopter::adopt_group(const UnknownLog& log) {
-  CO_RETURN_IF_ERROR(co_await rebuilder_.probe_log(log.layout));
-  const auto has_disk = std::bind_front(&RecordRebuilder::has_disk, &rebuilder_);
-  if (!std::ranges::equal(log.label.group().disks(), log.label.volume_ids(), has_disk)) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "a disk of the group has no record: disks={}",
+  const auto replies = co_await rebuilder_.probe_log(log.layout);
+  if (!replies && replies.error().code == ErrorCode::kNotFound) {
+    co_return {};
+  }
+  // Unless the log is known to be deleted, its disks must not be adopted without it.
+  std::map<uint64_t, stored::LogLabel> claimed_disks;
+  for (const uint64_t volume_id : log.label.volume_ids()) {
+    claimed_disks.insert(unclaimed_disks_.extract(volume_id));
+  }
+  CO_RETURN_IF_ERROR(replies);
+  const auto is_available = [&](const std::string& name, uint64_t volume_id) {
+    return claimed_disks.contains(volume_id) || rebuilder_.has_disk(name, volume_id);
+  };
+  if (!std::ranges::equal(log.label.group().disks(), log.label.volume_ids(), is_available)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "a disk of the group has no record or label: disks={}",
                          fmt::join(log.label.group().disks(), ","));
   }
-  co_return co_await rebuilder_.add_group(log.label.group(), log.layout);
+  std::vector<MissingDisk> missing_disks;
+  for (const auto& [volume_id, label] : claimed_disks) {
+    CO_ASSIGN_OR_RETURN(missing_disks.emplace_back(), co_await probe_disk(label));
+  }
+  co_return co_await rebuilder_.add_group(log.label.group(), log.layout, std::move(missing_disks));
 }
 
 }  // namespace handoff::controller

@@ -24,6 +24,7 @@ class LogAdopter {
   // Returns false if the server could not be searched completely.
   Task<bool> collect_unknown_logs(const StorageServer& server);
   Task<Result<wire::VolumeLayout>> probe_volume(const stored::Volume& volume, bool is_sealed) const;
+  Task<Result<MissingDisk>> probe_disk(const stored::LogLabel& label) const;
   Task<Result<>> adopt_log(const UnknownLog& log);
   Task<Result<>> adopt_image(const stored::Image& image);
   Task<Result<>> adopt_disk(const stored::LogLabel& label);
@@ -33,6 +34,8 @@ class LogAdopter {
   RecordRebuilder& rebuilder_;
   // By log ID, during a search.
   std::map<uint64_t, UnknownLog> unknown_logs_;
+  // By volume ID, the labels of the disks in unknown_logs_ that no ownership log has claimed.
+  std::map<uint64_t, stored::LogLabel> unclaimed_disks_;
   WorkQueue adoptions_;
 };
 

@@ -50,42 +50,63 @@ Result<> RecordRebuilder::add_image(stored::Image record, const wire::VolumeLayo
   return {};
 }
 
-Result<> RecordRebuilder::add_disk(stored::Disk record, const wire::VolumeLayout& layout) {
-  const std::string name = record.name();
+Result<> RecordRebuilder::check_disk(const MissingDisk& disk) const {
+  const std::string& name = disk.record.name();
   RETURN_IF_ERROR(validate_name("disk", name));
   if (inventory_.disks.contains(name)) {
     return make_error(ErrorCode::kAlreadyExists, "the name of disk {} was reused; delete the recorded disk",
                       name);
   }
+  if (!disk.record.base_image().empty()) {
+    RETURN_IF_ERROR(inventory_.find_image(disk.record.base_image()));
+  }
+  return check_volume(disk.layout);
+}
+
+Result<> RecordRebuilder::add_disk(MissingDisk disk) {
+  RETURN_IF_ERROR(check_disk(disk));
+  const std::string name = disk.record.name();
   const auto batch = inventory_.begin_batch();
   stored::Log prototype;
   prototype.set_disk(name);
-  ASSIGN_OR_RETURN(*record.mutable_volume(), add_volume(prototype, layout));
+  ASSIGN_OR_RETURN(*disk.record.mutable_volume(), add_volume(prototype, disk.layout));
   log_warning("rebuilt a record that etcd lacked: disk={}", name);
-  inventory_.add_disk(std::move(record));
+  inventory_.add_disk(std::move(disk.record));
   groups_.add_standalone_group(name);
   return {};
 }
 
-Task<Result<>> RecordRebuilder::add_group(stored::Group record, wire::LogLayout ownership_log) {
+Task<Result<>> RecordRebuilder::add_group(stored::Group record, wire::LogLayout ownership_log,
+                                          std::vector<MissingDisk> missing_disks) {
   if (inventory_.groups.contains(record.id())) {
     co_return co_await add_ownership_log(record.id(), std::move(ownership_log));
   }
-  for (const std::string& disk_name : record.disks()) {
+  std::set<std::string> recorded_disk_names(record.disks().begin(), record.disks().end());
+  for (const MissingDisk& disk : missing_disks) {
+    recorded_disk_names.erase(disk.record.name());
+  }
+  for (const std::string& disk_name : recorded_disk_names) {
     CO_RETURN_IF_ERROR(co_await free_disk(disk_name));
   }
-  for (const std::string& disk_name : record.disks()) {
+  for (const std::string& disk_name : recorded_disk_names) {
     CO_ASSIGN_OR_RETURN(const auto group, inventory_.find_disk_group(disk_name));
-    if (group->is_busy()) {
+    if (group->is_busy() || group->record.has_vm() || has_ownership_log(inventory_, group->record)) {
       co_return make_error(ErrorCode::kFailedPrecondition, "a command is using disk {}", disk_name);
     }
   }
+  for (const MissingDisk& disk : missing_disks) {
+    CO_RETURN_IF_ERROR(check_disk(disk));
+  }
+  CO_RETURN_IF_ERROR(groups_.validate_new_group(record));
   if (record.has_owner()) {
     CO_RETURN_IF_ERROR(inventory_.find_host(record.owner().host()));
   }
   CO_RETURN_IF_ERROR(check_log_is_new(ownership_log));
   record.set_ownership_log_id(ownership_log.log_id());
   const auto batch = inventory_.begin_batch();
+  for (MissingDisk& disk : missing_disks) {
+    CO_RETURN_IF_ERROR(add_disk(std::move(disk)));
+  }
   CO_ASSIGN_OR_RETURN(const auto group, groups_.merge_groups(std::move(record)));
   log_warning("rebuilt a group that etcd lacked: {}={}", group->get_kind(), group->get_name());
   stored::Log prototype;
@@ -122,8 +143,7 @@ Task<Result<>> RecordRebuilder::free_disk(std::string name) {
   co_return {};
 }
 
-Result<stored::Volume> RecordRebuilder::add_volume(const stored::Log& prototype,
-                                                   const wire::VolumeLayout& layout) {
+Result<> RecordRebuilder::check_volume(const wire::VolumeLayout& layout) const {
   if (layout.logs().empty() || layout.logs_size() > kMaxLogsPerImage) {
     return make_error(ErrorCode::kLimitExceeded, "a volume needs 1 to {} logs: log_count={}",
                       kMaxLogsPerImage, layout.logs_size());
@@ -131,6 +151,12 @@ Result<stored::Volume> RecordRebuilder::add_volume(const stored::Log& prototype,
   for (const wire::LogLayout& log : layout.logs()) {
     RETURN_IF_ERROR(check_log_is_new(log));
   }
+  return {};
+}
+
+Result<stored::Volume> RecordRebuilder::add_volume(const stored::Log& prototype,
+                                                   const wire::VolumeLayout& layout) {
+  RETURN_IF_ERROR(check_volume(layout));
   stored::Volume volume;
   volume.set_id(layout.volume_id());
   volume.set_size(layout.size());

@@ -5,6 +5,12 @@
 
 namespace handoff::controller {
 
+// A disk without a record. record.volume is set from `layout`.
+struct MissingDisk {
+  stored::Disk record;
+  wire::VolumeLayout layout;
+};
+
 // Adds the records that a restored etcd backup lacks. The layouts come from hosts or from storage servers.
 class RecordRebuilder {
  public:
@@ -16,17 +22,22 @@ class RecordRebuilder {
   Result<std::string> find_image_name(uint64_t volume_id) const;
   bool has_disk(const std::string& name, uint64_t volume_id) const;
 
-  // These set the record's volume from `layout`. An image whose name is empty or in use becomes recovered-ID.
+  // Sets the record's volume from `layout`. An image whose name is empty or in use becomes recovered-ID.
   Result<> add_image(stored::Image record, const wire::VolumeLayout& layout);
-  Result<> add_disk(stored::Disk record, const wire::VolumeLayout& layout);
+  // Precondition: the disk belongs to no live ownership log.
+  Result<> add_disk(MissingDisk disk);
   // Takes the disks from the groups in which the backup has them. If the backup has this group already, from
-  // before its first opening, only the ownership log is added.
-  Task<Result<>> add_group(stored::Group record, wire::LogLayout ownership_log);
+  // before its first opening, only the ownership log is added. missing_disks are added only together with the
+  // group, because a disk without its ownership log could get a second owner.
+  Task<Result<>> add_group(stored::Group record, wire::LogLayout ownership_log,
+                           std::vector<MissingDisk> missing_disks);
 
  private:
   Task<Result<>> free_disk(std::string name);
   Task<Result<>> add_ownership_log(uint64_t group_id, wire::LogLayout layout);
   Result<stored::Volume> add_volume(const stored::Log& prototype, const wire::VolumeLayout& layout);
+  Result<> check_disk(const MissingDisk& disk) const;
+  Result<> check_volume(const wire::VolumeLayout& layout) const;
   Result<> check_log_is_new(const wire::LogLayout& layout) const;
   Result<> add_log(const stored::Log& prototype, const wire::LogLayout& layout);
 

@@ -282,6 +282,32 @@ TEST_F(StorageMaintenanceTest, RestoredBackupGivesNoSecondOwnerToTheDiskOfAnUnre
   EXPECT_OK(write_disk(attachment, 0, std::string(512, 'a')));
 }
 
+// The parameter is whether the VM's host can reach the controllers.
+class RestoredVmNameTest : public StorageMaintenanceTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(RestoredVmNameTest, DiskOfAVmWithAReusedNameGetsNoSecondOwner) {
+  create_vm("vm", "host-0");
+  call("StopVm", "name: 'vm'");
+  const auto backup = controllers.get_store().create_backup();
+  call("DeleteVm", "name: 'vm'");
+  call("CreateDisk", "name: 'new' size: 4096");
+  call("CreateVm", "spec { name: 'vm' workload {} } disks: 'new' host: 'host-0'");
+  if (!GetParam()) {
+    simulation.get_topology().partition_nodes({&hosts[0].get_node()}, controllers.get_nodes());
+  }
+  restore_backup(backup);
+  simulation.run_for(10s);
+  ASSERT_FALSE(try_call<v1::Attachment>("AttachDisk", "name: 'new' host: 'host-1'").has_value());
+
+  EXPECT_TRUE(is_refused("DeleteVm", "name: 'vm'", kFailedPrecondition, "repeat the command"));
+  call("DeleteVm", "name: 'vm'");
+  ASSERT_TRUE(wait_until([&] { return try_call<v1::Vm>("GetVm", "name: 'vm'").has_value(); }));
+  EXPECT_EQ(call<v1::Disk>("GetDisk", "name: 'new'").vm(), "vm");
+  EXPECT_EQ(guests.boot_counts["vm"], 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(IsHostReachable, RestoredVmNameTest, testing::Bool());
+
 TEST_F(StorageMaintenanceTest, RestoredBackupRecoversADiskWithAReusedNameOnceTheOldOneIsDeleted) {
   call("CreateDisk", "name: 'd' size: 4096");
   const auto backup = controllers.get_store().create_backup();
