@@ -47,8 +47,15 @@ TEST_F(ShardGroupTest, PollingShardGetsPostsAndSleepsWhenIdle) {
       co_await get_runtime().run_blocking([&] { ++call_count; });
     }
     EXPECT_EQ(call_count, 100);
+    // The average wait needs this many to exceed max_poll_duration.
+    for (int index = 0; index < 64; ++index) {
+      co_await sleep_for(10ms);
+    }
     const std::clock_t initial_cpu_time = std::clock();
-    co_await sleep_for(500ms);
+    for (int index = 0; index < 50; ++index) {
+      co_await sleep_for(10ms);
+    }
+    // Polling before every sleep would take 250 ms.
     EXPECT_LT(std::clock() - initial_cpu_time, CLOCKS_PER_SEC / 10);
   });
 }
