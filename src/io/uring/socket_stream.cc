@@ -125,10 +125,9 @@ Result<SharedDescriptor> create_socket(const SocketAddress& address, int flags) 
   }
   if (!address.is_unix() && address.is_local()) {
     // Loopback has no congestion, and an algorithm that paces, such as BBR, costs a timer for each packet.
+    // If net.ipv4.tcp_allowed_congestion_control excludes this one, the socket keeps the default.
     constexpr std::string_view kAlgorithm = "reno";
-    RETURN_IF_ERROR(check_system_call(
-        setsockopt(number, IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size()), "set",
-        "TCP_CONGESTION"));
+    setsockopt(number, IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
   }
   return descriptor;
 }
