@@ -124,8 +124,11 @@ Task<Result<>> IncomingMigration::acquire_ownership(wire::AcquireRequest request
   }
   attachment_.get_access().set_mode(attachment::AccessMode::kHeld);
   for (int index = 0; index < request.updates_size(); ++index) {
-    const wire::FinalUpdate& update = request.updates(index);
-    CO_RETURN_IF_ERROR(caches[index]->apply_update(update.update(), Buffer::copy_from(update.payload())));
+    CO_RETURN_IF_ERROR(caches[index]->apply_update(request.updates(index), {}));
+    if (index < request.warm_updates_size()) {
+      const wire::WarmUpdate& warm = request.warm_updates(index);
+      CO_RETURN_IF_ERROR(caches[index]->apply_update(warm.update(), Buffer::copy_from(warm.payload())));
+    }
     if (!is_guard_enabled("cache_retention")) {
       caches[index]->evict_shard_cache();
     }

@@ -1,1 +1,1 @@
-handoff_add_test(rpc_test handoff_rpc handoff_simulator)
+handoff_add_test(rpc_test handoff_protocol handoff_simulator)
