@@ -81,10 +81,37 @@ differences are not those of the changes above alone.
 The cause of the longer drain has not been found. The guest stall of 1 s in the first run was not traced either: the
 longest stall is still 578 ms.
 
+## Quadratic work in the controller
+
+From 400 to 2,000 hosts, the controller's CPU for a drain grew 14 times, for a dry run 22 times and for a scan 7.8 times.
+
+| Cause | Change |
+|---|---|
+| Placement visited every host for each VM. | Each drain keeps the hosts sorted by rank, once in all and once for each base image, and sorts a changed host again before the next choice. A test compares 48,000 choices with a brute-force search. |
+| Each event made the drain scheduler visit every draining host. | It visits the hosts that changed or whose timer expired. |
+| A scan made four tree lookups and copied two protobuf messages for each replica. | It builds one flat array, and listings are plain structs. |
+
+| CPU seconds in the simulator | 400 hosts, before | After | 2,000 hosts, before | After |
+|---|---|---|---|---|
+| Dry run | 0.054 | 0.045 | 0.85 | 0.49 |
+| Drain | 1.34 | 1.34 | 16 | 9.6 |
+| Replica scan | 1.31 | 0.40 | 10 | 5.7 |
+
+Each is one run. The figures of 2,000 hosts before are from an older commit, and the drain after includes the
+[staggered starts](drain-scheduling.md), which make it three times as long. Placement and the scheduler were not measured apart.
+
+The wrong guess was that these changes would bring the growth near 5. The simulator is a poor instrument for that: unchanged
+linear work grew 4.6 to 5.2 times in the earlier pair of runs and 7.3 times in this one, and `malloc` leads its profile. The
+scan grew 14 times there and 5.6 times in a real controller, and placement alone takes 8 µs of the dry run's 39 µs per VM. The
+shared heap is the likely cause of the difference, which was not confirmed by a profile at 2,000 hosts.
+
 ## Not built
 
 - **Placement from a sample of hosts** has constant cost. But the emptied hosts of a rolling patch are adjacent by name, and
-  most windows would miss them. The full scan is 5% of the controller's cost of a migration at 2,000 hosts.
+  most windows would miss them.
+- **An index of the storage servers.** Their rank has a random term that is drawn for each choice.
+- **Putting a disk's logs on the same servers** would divide its connections by 3, and its bandwidth and rebuild sources too.
+- **A longer heartbeat interval** would leave fewer attempts within a lease. A server gets at most 1,800 a second.
 - **Opening the guest and bulk connections on first use** would defer two thirds of the handshakes at boot, but into a
   guest's first flush or into a drain.
 - **Placing a host's ownership logs on few servers** would lower the heartbeats only until its VMs migrate.
@@ -92,6 +119,12 @@ longest stall is still 578 ms.
 ## Scaling the storm down
 
 The plan was to divide the data and the bandwidth, and to show that the result does not depend on the divisor. It does
-([figures](../docs/scale.md#the-5-tib-storm)): with a floor of 1 s, the drain takes 1.64 times the floor at 0.5 MiB per VM and
-1.09 times at 16 MiB. Those runs also differ in fleet size, because 400 hosts with 16 MiB per VM would need over 200 GiB, so
-they do not separate the fixed cost of a migration from the imbalance between 40 servers.
+([figures](../docs/scale.md#the-5-tib-storm)): with 40 hosts and an equal floor, the p99 pause is 80 ms at 4 MiB per VM and 25 ms
+at 16 MiB.
+
+Simulated files now store arithmetic progressions of words as such, which covers padding and most of each sector that the oracle
+generates. It is lossless, so the oracle is unchanged, and a run printed the same simulated figures before and after. With 1.5 GiB dirty,
+memory fell from 8.5 to 4.4 GiB, and a fleet of 400 hosts with little data from 7.4 to 5.1 GiB.
+
+The full storm stays out of reach. The remainder is the production caches and the oracle's record of each sector. Eliding
+those bytes would change the code under test, and 5 TiB has 1.3 billion cache blocks, whose metadata alone exceeds the memory.
