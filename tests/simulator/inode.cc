@@ -1,5 +1,7 @@
 #include "tests/simulator/inode.h"
 
+#include <algorithm>
+
 namespace handoff::sim {
 namespace {
 
@@ -62,6 +64,16 @@ void Inode::sync_changes(uint64_t last_sequence) {
   discard_changes(last_sequence);
 }
 
+void Inode::sync_change(uint64_t sequence) {
+  const auto change = std::ranges::find(unsynced_changes_, sequence, &Change::sequence);
+  if (change == unsynced_changes_.begin()) {
+    sync_changes(sequence);
+  } else if (change != unsynced_changes_.end()) {
+    change->is_durable = true;
+    change->apply_to(durable_contents_);
+  }
+}
+
 void Inode::discard_changes(uint64_t last_sequence) {
   std::erase_if(unsynced_changes_, [&](const Change& change) { return change.sequence <= last_sequence; });
 }
@@ -105,7 +117,7 @@ size_t Inode::corrupt_pattern(std::string_view pattern) {
 
 void Inode::apply_power_loss(PowerLossMode mode, Scheduler& scheduler) {
   for (const Change& change : unsynced_changes_) {
-    if (should_keep_change(mode, scheduler)) {
+    if (change.is_durable || should_keep_change(mode, scheduler)) {
       change.apply_to(durable_contents_);
     } else if (mode == PowerLossMode::kRandom && scheduler.generate_bool(0.5)) {
       change.apply_random_sectors_to(durable_contents_, scheduler);

@@ -34,6 +34,8 @@ class Inode {
   void mark_completed(uint64_t sequence) { completed_sequence_ = std::max(completed_sequence_, sequence); }
   uint64_t get_completed_sequence() const { return completed_sequence_; }
   void sync_changes(uint64_t last_sequence);
+  // Makes only this change durable.
+  void sync_change(uint64_t sequence);
   // The changes stay visible, but never become durable.
   void discard_changes(uint64_t last_sequence);
   void corrupt_byte(uint64_t offset);
@@ -56,6 +58,8 @@ class Inode {
     uint64_t sequence;
     uint64_t offset;
     PackedBuffer data;
+    // It stays in the list while earlier changes are unsynced, because it may overwrite them.
+    bool is_durable = false;
 
     void apply_to(FileContents& contents) const;
     void apply_random_sectors_to(FileContents& contents, Scheduler& scheduler) const;

@@ -38,12 +38,17 @@ Task<Result<size_t>> SimulatedFile::read_at(uint64_t offset, Buffer destination)
 }
 
 Task<Result<>> SimulatedFile::write_at(uint64_t offset, BufferList buffers) {
+  CO_RETURN_IF_ERROR(co_await write_change(offset, std::move(buffers)));
+  co_return {};
+}
+
+Task<Result<uint64_t>> SimulatedFile::write_change(uint64_t offset, BufferList buffers) {
   for (const Buffer& buffer : buffers) {
     CO_RETURN_IF_ERROR(check_alignment(offset, buffer));
   }
   const size_t size = get_total_size(buffers);
   if (size == 0) {
-    co_return {};
+    co_return 0;
   }
   // The write takes effect halfway through its latency, so a cancelled write may or may not take effect.
   const Duration half_latency = disk_.options_.write_latency / 2;
@@ -53,22 +58,34 @@ Task<Result<>> SimulatedFile::write_at(uint64_t offset, BufferList buffers) {
   disk_.scheduler_.add_to_trace(compute_crc32c(data.as_span()));
   ++disk_.statistics_.write_count;
   disk_.statistics_.written_bytes += size;
-  const ScopeExit complete(
-      [inode = inode_, sequence = inode_->write_at(offset, PackedBuffer(data.as_span()))] {
-        inode->mark_completed(sequence);
-      });
-  co_return co_await delay_operation(half_latency);
+  const uint64_t sequence = inode_->write_at(offset, PackedBuffer(data.as_span()));
+  const ScopeExit complete([inode = inode_, sequence] { inode->mark_completed(sequence); });
+  CO_RETURN_IF_ERROR(co_await delay_operation(half_latency));
+  co_return sequence;
 }
 
-Task<Result<>> SimulatedFile::sync_data() {
-  const uint64_t sequence = inode_->get_completed_sequence();
+Task<Result<>> SimulatedFile::delay_sync(uint64_t sequence) {
   CO_RETURN_IF_ERROR(co_await delay_operation(disk_.options_.sync_latency));
   ++disk_.statistics_.sync_count;
   if (std::exchange(disk_.should_fail_next_sync_, false)) {
     inode_->discard_changes(sequence);
     co_return make_system_error(EIO, "sync " + path_);
   }
+  co_return {};
+}
+
+Task<Result<>> SimulatedFile::sync_data() {
+  const uint64_t sequence = inode_->get_completed_sequence();
+  CO_RETURN_IF_ERROR(co_await delay_sync(sequence));
   inode_->sync_changes(sequence);
+  co_return {};
+}
+
+// As with RWF_DSYNC on a device with FUA, earlier writes stay unsynced.
+Task<Result<>> SimulatedFile::write_durably_at(uint64_t offset, BufferList buffers) {
+  CO_ASSIGN_OR_RETURN(const uint64_t sequence, co_await write_change(offset, std::move(buffers)));
+  CO_RETURN_IF_ERROR(co_await delay_sync(sequence));
+  inode_->sync_change(sequence);
   co_return {};
 }
 

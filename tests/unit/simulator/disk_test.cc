@@ -53,6 +53,16 @@ TEST_F(DiskTest, PowerLossProducesEveryCombinationOfWholeSectors) {
                                              new_sector + old_sector, new_sector + new_sector));
 }
 
+TEST_F(DiskTest, DurableWriteDoesNotCoverAnEarlierWrite) {
+  for (const auto& [mode, expected] :
+       {std::pair(PowerLossMode::kDropUnsynced, "oXd"), std::pair(PowerLossMode::kKeepUnsynced, "nXw")}) {
+    write_text("new");
+    ASSERT_OK(node.run(open_file()->write_durably_at(1, {Buffer::copy_from("X")})));
+    node.cut_power(mode);
+    EXPECT_EQ(read_text(), expected);
+  }
+}
+
 TEST_F(DiskTest, SyncDoesNotCoverALaterWrite) {
   const auto file = open_file();
   node.spawn([&](Runtime&) -> Task<> { EXPECT_OK(co_await file->sync_data()); });
