@@ -1,47 +1,90 @@
 # Data path tuning
 
-[The manual](../docs/data-path.md) has the method and the current figures. Each comparison here is **one** 3 s run per side.
-Identical runs differ by up to 50%, so none of them is conclusive.
+[The manual](../docs/data-path.md) has the method and the current figures. [TLS](tls-record-layer.md) and
+[polling](busy-polling.md) have their own entries. The figures here are single runs of 1-3 s with TLS unless several are listed.
+Identical runs differ by up to 30%, and the device itself by as much between days, so a profile decided the close cases.
 
 ## Rooflines
 
-| Row | Limit | Reached with TLS |
-|---|---|---|
-| Sequential writeback | Device / 3 = 1,096 MiB/s | 39% |
-| Scattered writeback | That / 4 KiB / amplification 1.33 = 211 kIOPS, ignoring the collector's reads | 33% |
-| Write + flush | Sync 0.13 ms + 3 socket round trips of 0.09 ms = 0.40 ms | 0.81 ms |
-| Cold random read, 8 disks | Device, 145 kIOPS, which is itself only about 3x Ceph | 75% |
-| Cold sequential read, 8 disks | Device, 4,347 MiB/s | 37% |
+The device read 3,128 MiB/s and 115 kIOPS, and wrote about 2,700 MiB/s. It holds all three replicas.
 
-One disk is limited by its host shard. In a profile of sequential writes with TLS, that shard spent about 40% of its time in
-the kernel, 30% in libcrypto and 15% in `memmove`. For cold random reads the guess was RocksDB seeks; the profile gave RocksDB about
-10% of a storage shard, while the host shard was saturated, half of it in the kernel.
+| Row | Limit | Reached |
+|---|---|---|
+| Cold sequential read, 8 disks | The device | 2,280-2,690 MiB/s |
+| The same after random overwrites | The device's IOPS: 450 MiB/s, and more where neighbors share a request | 410-510 MiB/s |
+| Cold random read, 8 disks | The device | 111-120 kIOPS |
+| Cold sequential read, 1 disk | One host shard: receive, decrypt, checksum and cache at about 0.55 s/GiB | 1,440-1,900 MiB/s |
+| Sequential writeback, 1 disk | One host shard, which encrypts each byte three times | 490-520 MiB/s |
+| Scattered writeback, half full | 1.4 writes and an estimated 1.3 reads per byte and replica: 92 kIOPS | 58-72 kIOPS; 124-150 until the collector copies |
+| Write + flush | Sync 0.13 ms + 3 socket round trips of 0.09 ms = 0.40 ms | 0.42-0.56 ms |
+| Cache hit, 1 connection | fio, whose thread is saturated before the shard | 104-152 kIOPS |
+
+A VM's shard is a hash of its ID. Eight disks on eight shards therefore put three on one shard, which then limits a run.
 
 ## Changes
 
-| Change | Without | With | Kept |
-|---|---|---|---|
-| Large buffers from a region of huge pages: sequential writeback, MiB/s | 486 | 704 | yes |
-| The same, storage CPU, s/GiB | 6.6 | 5.5 | |
-| The same effect in fio alone, two runs on a loaded machine, MiB/s | 700, 1,008 | 1,350, 1,626 | |
-| Receive payloads aligned, which removes one copy | | not isolated | yes |
-| Choose log IDs that balance storage shards | | not isolated | yes |
-| Reserve JSON objects: `vm list`, under different loads | 2-3 s | 0.4 s | yes |
-| Poll for 200 µs before sleeping: write + flush, ms | 0.86 | 0.79 | no |
-| Overlap lookups and copies in the collector, pool 80% full: kIOPS | 22.0 | 24.9 | no |
-| The same, another disk's flush p99, ms | 9.5 | 34 | |
-| 1 MiB send buffer on NBD sockets: sequential read, MiB/s | 524 | 536 | no |
-| 8 MiB gRPC lookahead: import, MiB/s | 218 | 182 | no |
-| At most 4 MiB of hedged reads: fragmented sequential read, MiB/s | 118 | 126 | no |
+| Change | Without | With |
+|---|---|---|
+| Large buffers from a region of huge pages: sequential writeback, MiB/s | 486 | 704 |
+| tcmalloc: host CPU for cold random reads, s/GiB (mimalloc: 5.0) | 5.2 | 4.1 |
+| The same, sequential read of 1 disk, MiB/s (mimalloc: 1,077, 886) | 919, 949 | 1,210, 1,174 |
+| No BBR on loopback: storage CPU for sequential reads, s/GiB | 1.10, 1.11 | 0.77, 0.83 |
+| 1 MiB send buffer on NBD sockets: sequential read of 1 disk, MiB/s | 1,272, 1,444 | 1,526, 1,269 |
+| Large sends of a busy shard on a kernel thread: the same | 1,526, 1,269 | 1,775, 1,605 |
+| The same, CPU of host and storage, s/GiB | 1.58, 1.72 | 2.11, 2.23 |
+| Cache blocks in huge pages: first touch, s/GiB, in a microbenchmark | 0.50 | 0.08-1.84 |
+| A miss is answered from its fill without a copy | | not isolated |
+| Reserve JSON objects: `vm list`, under different loads | 2-3 s | 0.4 s |
 
-The history has the commits "Add --busy-poll", "Overlap index lookups with copying in garbage collection" and "Bound the
-concurrent hedges of slow reads". Preloading tcmalloc or mimalloc gave 36 and 32 kIOPS of cold random reads, against 32-37 with glibc.
+- BBR was this machine's default. Its pacing timers were 10% of a sending shard. The comparison used CUBIC; the code selects Reno,
+  which every kernel permits. Connections between machines keep the system's algorithm.
+- Offloaded sends cost more CPU time in total, so only a shard that is over half busy uses them.
+- The first access to a huge page that the hypervisor has not backed yet took 4-8 ms, and was 36% of the storage shards' time in
+  one profile. Regions therefore start with small pages, and another thread faults pages in ahead of their use.
+- tcmalloc's thread caches cost a host 6-8 MiB. An earlier comparison of allocators had shown no gain in IOPS.
 
-Intel's multi-buffer library encrypts 13 GB/s here and OpenSSL 3.0 3.1 GB/s. Using it would need our own OpenSSL provider, which was not built.
+## Sequential reads of fragmented disks
+
+After random overwrites, eight readers together got 109-126 MiB/s, less than one. There were two causes, and the first hid the second.
+
+| State | MiB/s | Evidence |
+|---|---|---|
+| Each read had 32 device requests in flight | 109 | Thousands of requests exhausted the device's 256 tags. io_uring then blocked a kernel thread for each: 131 threads a server, 43 CPU s/GiB. |
+| Hedges limited, by itself | 126 | So hedging was taken for a wrong guess. |
+| 16 scattered requests for each shard | 244-333; 513 when repeated | The servers read 1.92 times what the guests did, until the hosts' average latency had adapted. |
+| Also a budget for hedges | 412; 491 when repeated | 1.06 times |
+
+Nothing defragments a disk. Rewriting a range after a fragmented read would help only later reads, of one replica.
+
+## A pool that is 80% full
+
+Collection keeps 7% free, so the segments are 86% live on average. For uniformly random writes, the usual estimate of 1 / (2 (1 - 0.86))
+gives an amplification of 3.6; 3.3-3.7 were measured. Only a smaller reserve or skewed traffic lowers it.
+
+The collector spent 35% of its time reading data, 31% waiting for writes, 14% reading headers, 10% in checkpoints and 4% in lookups.
+That suggested concurrency, but it was waiting for a device that it had saturated.
+
+| Attempt | Without | With |
+|---|---|---|
+| Overlap lookups and copies: kIOPS; another disk's flush p99 in ms | 22.0; 9.5 | 24.9; 34 |
+| Relocate four segments at once (ef93daf): kIOPS | 27.4 | 25.7 |
+| The same, half full | 65, 72 | 64, 72 |
+
+One of these runs failed with ENOSPC. A simulation showed that the serial collector had the defect too: the free space only ever
+shrank. Each pass took the current free space as its baseline, and so forgot how far appends had overshot. And when large records
+left the ends of segments unused, a pass counted as useless, which lifted the throttle. With both fixed, the simulated minimum rose from
+4.7% to 5.7% (the pool is full at 4%), and the amplification fell from 3.1 to 2.8.
+
+## Other failed attempts
+
+| Attempt | Without | With |
+|---|---|---|
+| 8 MiB gRPC lookahead: import, MiB/s | 218 | 182 |
+
+Import later reached 416 MiB/s with no change of its own. The controller's one shard limits it.
 
 ## Open
 
-- The 704 MiB/s was measured before the commit "Keep bulk data out of the way of urgent commits", and 391-511 after it, on another
-  VM. Whether that commit is the cause was not tested.
-- Eight sequential readers of fragmented disks are together slower than one. Hedged reads were the guess, and it was wrong.
-- A disk under 32 GiB still has one log. More logs would not help while its host shard is the limit.
+- RocksDB's skip list and seeks are over half of the storage CPU time of scattered writes. A checkpoint looks up every entry that it replaces.
+- While the collector saturates the device, another disk's flush p99 is 16-77 ms. The collector's reads do not yield to urgent commits.
+- One VM is limited by one host shard, so more logs for a small disk would not help.

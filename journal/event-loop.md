@@ -54,8 +54,7 @@ TLS. Ranges cover three runs on a shared 32-core virtual machine with Linux 7.3 
 A 200 µs timer expires 47-57 µs late at p50 and 287-655 µs late at p99.
 
 Waking an idle virtual CPU appears to dominate the round trip: it is four times faster on one core, and two
-Python processes with blocking sockets need 78-86 µs. Busy polling might avoid that cost. It was not tried,
-because the daemons of a local cluster share their cores.
+Python processes with blocking sockets need 78-86 µs. [Polling](busy-polling.md) avoids part of that cost.
 
 One core encrypts 1.9 GB/s (`openssl speed`) and sends 2.8 GB/s, which bounds doing both at 1.13 GB/s. TLS
-reaches 80-94% of that bound, so more throughput has to come from more shards.
+reaches 80-94% of that bound, which led to [another cipher library](tls-record-layer.md).
