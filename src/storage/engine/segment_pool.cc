@@ -140,7 +140,9 @@ uint64_t SegmentPool::get_reserve_bytes() const {
 
 uint64_t SegmentPool::get_new_segment_size() const {
   const uint64_t size = std::min(get_used_bytes() / 8, get_capacity_bytes() / 128);
-  return std::min(std::max(align_down(size, kMiB), kInitialSegmentSize), context_.options.max_segment_size);
+  const uint64_t payload_size = std::max(align_down(size, kMiB), kInitialSegmentSize);
+  // Without room for the batch headers, records of 1 MiB would leave almost 1 MiB of each segment unused.
+  return std::min(payload_size + payload_size / 128, context_.options.max_segment_size);
 }
 
 bool SegmentPool::is_space_below(SpaceLevel level, int64_t pending_bytes) const {

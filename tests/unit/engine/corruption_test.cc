@@ -61,7 +61,8 @@ TEST_F(EngineCorruptionTest, RefusesToOpenWithACorruptOperation) {
 }
 
 TEST_F(EngineCorruptionTest, RefusesToOpenWithACorruptHeaderAtTheStartOfASegment) {
-  for (uint64_t index = 0; index < 5; ++index) {
+  // Four records fill the first segment. The sixth proves that the fifth is not torn.
+  for (uint64_t index = 0; index < 6; ++index) {
     ASSERT_OK(write_data({0, kMiB}, index));
   }
   ASSERT_OK(disk.corrupt_byte("/data/0000000002.segment", 0));

@@ -120,6 +120,14 @@ TEST_F(EngineFixture, ScatteredOverwritesKeepTheReserveOfAPoolThatIs80PercentLiv
   EXPECT_GT(min_free_bytes, 0.055 * kPoolSize);
 }
 
+TEST_F(EngineFixture, RecordsOfTheMaximumSizeFillSmallSegments) {
+  constexpr uint64_t kDataSize = 100 * kMiB;
+  for (uint64_t offset = 0; offset < kDataSize; offset += kMiB) {
+    ASSERT_OK(write_data({offset, kMiB}, offset));
+  }
+  EXPECT_LT(engine->get_statistics().used_bytes, 1.03 * kDataSize);
+}
+
 TEST_P(EngineSpaceTest, ExportSurvivesTheReuseOfEverySegment) {
   // As with the default options, a record is smaller than a segment.
   constexpr uint64_t kExportSize = 3 * kWriteSize;
