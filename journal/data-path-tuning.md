@@ -59,7 +59,9 @@ Nothing defragments a disk. Rewriting a range after a fragmented read would help
 ## A pool that is 80% full
 
 Collection keeps 7% free, so the segments are 86% live on average. For uniformly random writes, the usual estimate of 1 / (2 (1 - 0.86))
-gives an amplification of 3.6; 3.3-3.7 were measured. Only a smaller reserve or skewed traffic lowers it.
+gives an amplification of 3.6, before batch headers and the unused ends of segments, which are large in the benchmark's 5 MiB
+segments. The final code measures 4.7 and 17 kIOPS, which is worse than the earlier 3.7 and 22 kIOPS. The guess is that the earlier
+code consumed its reserve (see below); that was not isolated. Another disk's flush p99 is 7.7 ms, against 9.5 ms.
 
 The collector spent 35% of its time reading data, 31% waiting for writes, 14% reading headers, 10% in checkpoints and 4% in lookups.
 That suggested concurrency, but it was waiting for a device that it had saturated.
@@ -69,11 +71,19 @@ That suggested concurrency, but it was waiting for a device that it had saturate
 | Overlap lookups and copies: kIOPS; another disk's flush p99 in ms | 22.0; 9.5 | 24.9; 34 |
 | Relocate four segments at once (ef93daf): kIOPS | 27.4 | 25.7 |
 | The same, half full | 65, 72 | 64, 72 |
+| The same, half full with one disk, which does not saturate the device | 29, 32, 29 | 38, 38, 33 |
+| Records of at most 1/16 of a segment on low space: amplification | 4.7 | 4.9 |
 
-One of these runs failed with ENOSPC. A simulation showed that the serial collector had the defect too: the free space only ever
+Concurrent relocation does help one disk, but it failed the test of the reserve and was left out.
+
+Two runs with concurrent relocation failed with ENOSPC. A simulation showed that the serial collector had the defect too: the free space only ever
 shrank. Each pass took the current free space as its baseline, and so forgot how far appends had overshot. And when large records
 left the ends of segments unused, a pass counted as useless, which lifted the throttle. With both fixed, the simulated minimum rose from
 4.7% to 5.7% (the pool is full at 4%), and the amplification fell from 3.1 to 2.8.
+
+The second failure came after that fix, in sequential writes to fragmented disks. It was not reproduced, in the simulation or
+with real processes, so its cause is unproven. The trace did show that a 5 MiB segment held only four records of 1 MiB with their
+headers, so that all new data was copied again. Small segments now have room for the headers, and the same rows then passed twice.
 
 ## Other failed attempts
 
@@ -81,10 +91,11 @@ left the ends of segments unused, a pass counted as useless, which lifted the th
 |---|---|---|
 | 8 MiB gRPC lookahead: import, MiB/s | 218 | 182 |
 
-Import later reached 416 MiB/s with no change of its own. The controller's one shard limits it.
+Import later reached 378 and 416 MiB/s with no change of its own. The controller's one shard limits it.
 
 ## Open
 
 - RocksDB's skip list and seeks are over half of the storage CPU time of scattered writes. A checkpoint looks up every entry that it replaces.
-- While the collector saturates the device, another disk's flush p99 is 16-77 ms. The collector's reads do not yield to urgent commits.
+- While the collector saturates the device, another disk's flush p99 is 8-44 ms. The collector's reads do not yield to urgent commits.
+  It was 154 ms in a run in which the writers flushed too; their first 8 MiB have the same class as the other disk's flush.
 - One VM is limited by one host shard, so more logs for a small disk would not help.
