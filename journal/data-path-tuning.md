@@ -40,7 +40,10 @@ A VM's shard is a hash of its ID. Eight disks on eight shards therefore put thre
   which every kernel permits. Connections between machines keep the system's algorithm.
 - Offloaded sends cost more CPU time in total, so only a shard that is over half busy uses them.
 - The first access to a huge page that the hypervisor has not backed yet took 4-8 ms, and was 36% of the storage shards' time in
-  one profile. Regions therefore start with small pages, and another thread faults pages in ahead of their use.
+  one profile. Another thread therefore faults pages in ahead of their use.
+- Regions at first started with 2 MiB of small pages, to keep idle shards small. Without that prefix, the first and second pass of
+  sequential writeback on 8 disks rose from 422/528 and 480/541 to 659/739 and 577/754 MiB/s, alternating. A bulk region of
+  256 MiB gained no more.
 - tcmalloc's thread caches cost a host 6-8 MiB. An earlier comparison of allocators had shown no gain in IOPS.
 
 ## Sequential reads of fragmented disks
