@@ -22,11 +22,9 @@ class File {
   virtual Task<Result<>> write_at(uint64_t offset, BufferList buffers) = 0;
   // Makes the writes that completed before this call durable.
   virtual Task<Result<>> sync_data() = 0;
-  // Makes this write durable, but not necessarily an earlier one. It may be faster than the two calls.
-  virtual Task<Result<>> write_durably_at(uint64_t offset, BufferList buffers) {
-    CO_RETURN_IF_ERROR(co_await write_at(offset, std::move(buffers)));
-    co_return co_await sync_data();
-  }
+  // Makes this write durable, but not necessarily an earlier one. It may be faster than write_at and
+  // sync_data.
+  virtual Task<Result<>> write_durably_at(uint64_t offset, BufferList buffers) = 0;
   // Extends the file to at least `size` bytes and reserves their space. New bytes read as zero.
   virtual Task<Result<>> allocate(uint64_t size) = 0;
   virtual Task<Result<uint64_t>> get_size() = 0;
