@@ -13,6 +13,24 @@ restart a running VM. Ignoring reports makes it miss crashes, lost responses and
 | Ignore reports for some time after a command | No delay is long enough for a frozen process. |
 | **A report only triggers a new query, under the group's lock** | Chosen. The answer is newer than every answered command. It costs one extra request for each host whose report differs. |
 
+## Owners that a restored backup lacks
+
+A disk that was first opened, or joined a VM, after an etcd backup has no live ownership log in the restored records. Until
+its group was adopted, a command created a second ownership log, whose election knew nothing of the owner's lease, or
+deleted the disk. A review found this by reading, and 11 simulation cases reproduced it. `disk delete` also ignored the
+lease on a recorded ownership log.
+
+| Option | Why not |
+|---|---|
+| Delay commands after a failover | No delay is long enough: a group with a reused name is adopted only after an operator's command. |
+| Refuse while the data log's holder has a live lease | One heartbeat renews all leases of a host shard, so the lease outlives a detachment. |
+| Refuse if the data log's epoch is above the recorded one | It refuses forever if the newer VM was deleted before the restore, or if the record is older than the field. |
+| Always search the servers for an unknown ownership log | Each new VM would list every replica, and would fail while any two servers are down. |
+| **Compare the epochs, and search only if the data log's is higher** | Chosen. Normal operation pays one probe for each disk when it changes groups or is deleted. A migration pays nothing. |
+
+The epoch is stored for each disk (`released_epoch`), because the maximum over a VM's disks could hide a newer owner of one
+of them. A disk whose last ownership log was deleted before the field existed is searched for until it has a new one.
+
 ## Wrong guesses
 
 - *`TAKEOVER_IF_EXPIRED` is enough for every restart.* One heartbeat renews all leases of a host shard, so a host that

@@ -33,7 +33,7 @@ Task<Result<>> check_disk_is_detached(Term& term, Group& group) {
                          group.get_name(),
                          group.record.has_owner() ? group.record.owner().host() : *group.hosts.begin());
   }
-  co_return {};
+  co_return co_await term.authority.check_disks_are_unused(group);
 }
 
 }  // namespace handoff::controller

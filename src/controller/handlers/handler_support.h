@@ -44,7 +44,8 @@ Result<> check_host_filter(const Term& term, const auto& request) {
 
 // Locks the group of a disk that belongs to no VM.
 Task<Result<GroupLock>> lock_standalone_disk(Term& term, std::string disk_name);
-// Fails, naming the host, if the standalone disk has an owner or an incoming export.
+// Fails, naming the host, if the standalone disk has an owner or an incoming export. Also fails if only
+// storage knows of an owner.
 Task<Result<>> check_disk_is_detached(Term& term, Group& group);
 
 }  // namespace handoff::controller

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "common/log.h"
-#include "repair/repair.h"
 
 namespace handoff::controller {
 namespace {
@@ -22,22 +21,11 @@ Task<Result<>> LogAdopter::adopt_logs() {
     unknown_logs_.clear();
     unclaimed_disks_.clear();
   });
-  std::vector<uint64_t> server_ids;
-  for (const auto& [server_id, server] : context_.inventory.servers) {
-    if (!server.is_retired()) {
-      server_ids.push_back(server_id);
+  CO_ASSIGN_OR_RETURN(unknown_logs_, co_await find_unknown_logs(context_));
+  for (const auto& [log_id, log] : unknown_logs_) {
+    if (log.label.has_disk()) {
+      unclaimed_disks_[log.label.disk().volume().id()] = log.label;
     }
-  }
-  size_t unsearched_count = 0;
-  co_await run_for_each(server_ids, kMaxConcurrentCallCount, [&](uint64_t server_id) -> Task<> {
-    const StorageServer& server = context_.inventory.servers.at(server_id);
-    const bool is_searched = server.is_up() && co_await collect_unknown_logs(server);
-    unsearched_count += is_searched ? 0 : 1;
-  });
-  // Every log is on two servers or more. A disk whose ownership log was missed could get a second owner.
-  if (unsearched_count > 1) {
-    co_return make_error(ErrorCode::kUnavailable, "{} storage servers did not list their logs",
-                         unsearched_count);
   }
   // A disk needs its base image, and is adopted by itself only if no group has claimed it.
   for (const auto kind : {stored::LogLabel::kImage, stored::LogLabel::kGroup, stored::LogLabel::kDisk}) {
@@ -56,40 +44,6 @@ Task<Result<>> LogAdopter::adopt_logs() {
     });
   }
   co_return {};
-}
-
-Task<bool> LogAdopter::collect_unknown_logs(const StorageServer& server) {
-  const auto listing = co_await repair::list_logs(context_.clients, server.get_descriptor());
-  if (!listing) {
-    co_return false;
-  }
-  wire::ProbeRequest request;
-  request.set_include_label(true);
-  for (const repair::ReplicaSummary& replica : *listing) {
-    if (context_.inventory.logs.contains(replica.log_id)) {
-      continue;
-    }
-    const repair::ReplicaCaller caller(context_.clients, replica.log_id);
-    const auto response = co_await caller.call(server.get_descriptor(), wire::kProbe, request);
-    if (!response) {
-      co_return false;
-    }
-    if (response->status() != wire::LOG_STATUS_OK) {
-      continue;
-    }
-    UnknownLog& log = unknown_logs_[replica.log_id];
-    log.layout.set_log_id(replica.log_id);
-    if (response->state().membership().number() > log.layout.membership().number()) {
-      *log.layout.mutable_membership() = response->state().membership();
-    }
-    if (stored::LogLabel label; !response->label().empty() && label.ParseFromString(response->label())) {
-      if (label.has_disk()) {
-        unclaimed_disks_[label.disk().volume().id()] = label;
-      }
-      log.label = std::move(label);
-    }
-  }
-  co_return true;
 }
 
 Task<Result<wire::VolumeLayout>> LogAdopter::probe_volume(const stored::Volume& volume,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/operations/record_rebuilder.h"
+#include "controller/operations/unknown_logs.h"
 
 namespace handoff::controller {
 
@@ -14,15 +15,7 @@ class LogAdopter {
   void request_adoption() { adoptions_.enqueue(0); }
 
  private:
-  struct UnknownLog {
-    // With the highest-numbered membership of any replica.
-    wire::LogLayout layout;
-    stored::LogLabel label;
-  };
-
   Task<Result<>> adopt_logs();
-  // Returns false if the server could not be searched completely.
-  Task<bool> collect_unknown_logs(const StorageServer& server);
   Task<Result<wire::VolumeLayout>> probe_volume(const stored::Volume& volume, bool is_sealed) const;
   Task<Result<MissingDisk>> probe_disk(const stored::LogLabel& label) const;
   Task<Result<>> adopt_log(const UnknownLog& log);
@@ -32,8 +25,8 @@ class LogAdopter {
 
   const Context& context_;
   RecordRebuilder& rebuilder_;
-  // By log ID, during a search.
-  std::map<uint64_t, UnknownLog> unknown_logs_;
+  // Empty between searches.
+  UnknownLogs unknown_logs_;
   // By volume ID, the labels of the disks in unknown_logs_ that no ownership log has claimed.
   std::map<uint64_t, stored::LogLabel> unclaimed_disks_;
   WorkQueue adoptions_;

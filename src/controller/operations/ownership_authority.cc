@@ -1,5 +1,7 @@
 #include "controller/operations/ownership_authority.h"
 
+#include "common/names.h"
+#include "controller/operations/unknown_logs.h"
 #include "controller/state/group_record.h"
 #include "controller/state/layouts.h"
 #include "io/combinators.h"
@@ -11,7 +13,61 @@ namespace {
 constexpr Duration kLeaseProbeInterval = 100ms;
 constexpr Duration kStorageTimeout = 30s;
 
+uint64_t get_max_promised_epoch(const repair::ReplicaReplies& replies) {
+  uint64_t epoch = 0;
+  for (const repair::ReplicaReply& reply : replies) {
+    epoch = std::max(epoch, reply.response->state().promised_epoch());
+  }
+  return epoch;
+}
+
 }  // namespace
+
+// An owner starts its epoch on every data log before it serves, so a disk that is still at released_epoch has
+// had no owner since. For any other disk, only a search shows whether that owner's ownership log still
+// exists. Fails with kUnavailable only if neither the disk's epoch nor the search is available.
+Task<Result<>> OwnershipAuthority::check_disks_are_unclaimed(const Group& group) {
+  for (const std::string& disk_name : group.record.disks()) {
+    const stored::Disk& disk = inventory_.disks.at(disk_name).record;
+    const auto replies = co_await logs_.probe_log(disk.volume().log_ids(0));
+    if (replies ? get_max_promised_epoch(*replies) <= disk.released_epoch()
+                : replies.error().code == ErrorCode::kNotFound) {
+      continue;
+    }
+    const auto unknown_logs = co_await find_unknown_logs(context_);
+    if (!unknown_logs) {
+      CO_RETURN_IF_ERROR(replies);
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "disk {} may have an owner that etcd does not record, and {}; repeat the command "
+                           "when they are up",
+                           disk_name, unknown_logs.error().message);
+    }
+    for (const auto& [log_id, log] : *unknown_logs) {
+      if (log.label.has_group() && contains_value(log.label.volume_ids(), disk.volume().id())) {
+        co_return make_error(ErrorCode::kFailedPrecondition,
+                             "disk {} was opened after the etcd backup was made; repeat the command when the "
+                             "controller has rebuilt the record of its owner: ownership_log_id={} vm={}",
+                             disk_name, log_id, quote_text(log.label.group().vm().name()));
+      }
+    }
+  }
+  co_return {};
+}
+
+Task<Result<>> OwnershipAuthority::check_disks_are_unused(Group& group) {
+  // A backup can be older than the creation of a log that it records.
+  if (has_ownership_log(inventory_, group.record) &&
+      co_await logs_.create_logs({group.record.ownership_log_id()})) {
+    const Result<wire::OpenMode> mode = co_await select_open_mode(group, kLeaseExpiryTimeout);
+    // A disk leaves a group only after the deletion of the ownership log, which the probe would have found.
+    if (has_ownership_log(inventory_, group.record) && (mode || !is_transient(mode.error()))) {
+      CO_RETURN_IF_ERROR(mode);
+      co_return {};
+    }
+  }
+  const Result<> result = co_await check_disks_are_unclaimed(group);
+  co_return result || is_transient(result.error()) ? Result<>() : result;
+}
 
 Task<Result<>> OwnershipAuthority::create_missing_logs(Group& group) {
   std::vector<uint64_t> log_ids;
@@ -20,6 +76,7 @@ Task<Result<>> OwnershipAuthority::create_missing_logs(Group& group) {
     log_ids.insert(log_ids.end(), disk_log_ids.begin(), disk_log_ids.end());
   }
   if (!has_ownership_log(inventory_, group.record)) {
+    CO_RETURN_IF_ERROR(co_await check_disks_are_unclaimed(group));
     const auto batch = inventory_.begin_batch();
     stored::Log prototype;
     prototype.set_group_id(group.get_id());
@@ -53,11 +110,11 @@ Task<Result<OwnershipAuthority::LeaseState>> OwnershipAuthority::probe_leases(Gr
   }
   CO_RETURN_IF_ERROR(replies);
 
-  LeaseState leases{.owner_epoch = repair::get_most_advanced_position(*replies).epoch};
+  LeaseState leases{.promised_epoch = get_max_promised_epoch(*replies),
+                    .owner_epoch = repair::get_most_advanced_position(*replies).epoch};
   std::vector<uint64_t> expired_server_ids;
   for (const repair::ReplicaReply& reply : *replies) {
     const wire::ReplicaState& state = reply.response->state();
-    leases.promised_epoch = std::max(leases.promised_epoch, state.promised_epoch());
     if (reply.get_last_position() == repair::get_most_advanced_position(*replies)) {
       wire::OwnershipRecord ownership;
       leases.is_detached =
@@ -152,6 +209,11 @@ Task<Result<>> OwnershipAuthority::delete_ownership_log(Group& group) {
     // Without this acquisition, a delayed command that has just fenced the ownership log could go on to use
     // the same epoch on the data logs as the first owner of the next group.
     CO_ASSIGN_OR_RETURN(const auto ownership, co_await acquire_group(group));
+    for (const std::string& disk_name : group.record.disks()) {
+      stored::Disk& disk = inventory_.disks.at(disk_name).record;
+      disk.set_released_epoch(ownership->get_epoch());
+      inventory_.save_record(disk);
+    }
     CO_RETURN_IF_ERROR(co_await logs_.delete_log_at_quorum(group.record.ownership_log_id()));
   }
   co_return {};

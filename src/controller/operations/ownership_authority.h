@@ -19,8 +19,13 @@ class OwnershipAuthority {
   OwnershipAuthority(const Context& context, HostClient& host_client, LogManager& logs)
       : context_(context), inventory_(context.inventory), host_client_(host_client), logs_(logs) {}
 
-  // Allocates and creates the logs that the group lacks.
+  // Allocates and creates the logs that the group lacks. Fails if an ownership log without a record has one
+  // of its disks, which is possible after an etcd restore.
   Task<Result<>> create_missing_logs(Group& group);
+
+  // Fails if storage shows a live owner, or an ownership log without a record that has one of the disks.
+  // Succeeds if too few servers answer to show either, so that a disk with lost logs can be deleted.
+  Task<Result<>> check_disks_are_unused(Group& group);
 
   // Returns the mode that acquires the group without displacing a live owner. Fails with
   // kFailedPrecondition, naming the owner, if there still is one after `timeout`.
@@ -46,6 +51,7 @@ class OwnershipAuthority {
     std::set<std::string> holders;
   };
 
+  Task<Result<>> check_disks_are_unclaimed(const Group& group);
   Task<Result<LeaseState>> probe_leases(Group& group);
   Task<bool> have_holders_dropped(Group& group, const LeaseState& leases);
   Task<Result<std::unique_ptr<replication::OwnershipGroup>>> acquire_group(Group& group);

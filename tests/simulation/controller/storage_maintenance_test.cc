@@ -308,6 +308,101 @@ TEST_P(RestoredVmNameTest, DiskOfAVmWithAReusedNameGetsNoSecondOwner) {
 
 INSTANTIATE_TEST_SUITE_P(IsHostReachable, RestoredVmNameTest, testing::Bool());
 
+// The method name and the request text.
+using DiskCommand = std::pair<std::string, std::string>;
+
+// The parameters are a command on disk d, and whether d had an ownership log at the time of the backup.
+class RestoredDiskTest : public StorageMaintenanceTest,
+                         public testing::WithParamInterface<std::tuple<DiskCommand, bool>> {
+ protected:
+  void SetUp() override {
+    call("CreateDisk", "name: 'd' size: 4096");
+    if (std::get<bool>(GetParam())) {
+      call("AttachDisk", "name: 'd' host: 'host-2'");
+      call("DetachDisk", "name: 'd'");
+    }
+  }
+  Result<> run_command() {
+    const auto& [method_name, request_text] = std::get<DiskCommand>(GetParam());
+    RETURN_IF_ERROR(try_call(method_name, request_text));
+    return {};
+  }
+};
+
+TEST_P(RestoredDiskTest, StaysWithAVmThatCannotBeAdoptedYet) {
+  create_vm("vm", "host-0");
+  call("StopVm", "name: 'vm'");
+  const auto backup = controllers.get_store().create_backup();
+  call("DeleteVm", "name: 'vm'");
+  call("CreateVm", "spec { name: 'vm' workload {} } disks: 'd' host: 'host-0'");
+  restore_backup(backup);
+  // The first attempt can fail only because the recorded ownership log is deleted.
+  for (int attempt_count = 0; attempt_count < 2; ++attempt_count) {
+    ASSERT_TRUE(check_error(run_command(), kFailedPrecondition));
+  }
+
+  EXPECT_TRUE(is_refused("DeleteVm", "name: 'vm'", kFailedPrecondition, "repeat the command"));
+  call("DeleteVm", "name: 'vm'");
+  ASSERT_TRUE(wait_until([&] { return call<v1::Disk>("GetDisk", "name: 'd'").vm() == "vm"; }));
+  EXPECT_TRUE(wait_until([&] { return is_running_as_recorded("vm"); }));
+  EXPECT_EQ(guests.boot_counts["vm"], 2);
+}
+
+TEST_P(RestoredDiskTest, IsUsableIfItsNewerVmWasDeleted) {
+  const auto backup = controllers.get_store().create_backup();
+  call("CreateVm", "spec { name: 'vm' workload {} } disks: 'd'");
+  call("DeleteVm", "name: 'vm'");
+  restore_backup(backup);
+  EXPECT_TRUE(run_command() || (std::get<bool>(GetParam()) && run_command()));
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Commands, RestoredDiskTest,
+    testing::Combine(
+        testing::Values(DiskCommand{"AttachDisk", "name: 'd' host: 'host-1'"},
+                        DiskCommand{"AttachDisk", "name: 'd' host: 'host-1' mode: ATTACH_MODE_TAKEOVER"},
+                        DiskCommand{"CreateVm", "spec { name: 'other' workload {} } disks: 'd'"},
+                        DiskCommand{"CreateVm",
+                                    "spec { name: 'other' workload {} } disks: 'd' is_stopped: true"},
+                        DiskCommand{"DeleteDisk", "name: 'd'"}),
+        testing::Bool()),
+    [](const auto& info) { return std::to_string(info.index); });
+
+TEST_F(StorageMaintenanceTest, RestoredBackupKeepsTheDisksThatAnUnreachableHostAttachedLater) {
+  call("CreateDisk", "name: 'unused' size: 4096");
+  call("CreateDisk", "name: 'used' size: 4096");
+  call("AttachDisk", "name: 'used' host: 'host-2'");
+  call("DetachDisk", "name: 'used'");
+  const auto backup = controllers.get_store().create_backup();
+  for (const char* name : {"unused", "used"}) {
+    attachments.push_back(call<v1::Attachment>("AttachDisk", fmt::format("name: '{}' host: 'host-0'", name)));
+  }
+  simulation.get_topology().partition_nodes({&hosts[0].get_node()}, controllers.get_nodes());
+  restore_backup(backup);
+  for (const char* name : {"unused", "used"}) {
+    EXPECT_TRUE(
+        is_refused("AttachDisk", fmt::format("name: '{}' host: 'host-1'", name), kFailedPrecondition, ""));
+    EXPECT_TRUE(is_refused("DeleteDisk", fmt::format("name: '{}'", name), kFailedPrecondition, ""));
+  }
+  write_disks('a');
+}
+
+TEST_F(StorageMaintenanceTest, DiskChangesGroupsAfterAFailoverWhileTwoOtherServersAreDown) {
+  for (const char* request : {"name: 'storage-3'", "name: 'storage-4'"}) {
+    call("DecommissionStorageServer", request);
+  }
+  create_vm("d", "host-0");
+  call("DeleteVm", "name: 'd'");
+  storage.get_node(3).kill();
+  storage.get_node(4).kill();
+  restart_leader();
+  call("AttachDisk", "name: 'd' host: 'host-1'");
+  call("DetachDisk", "name: 'd'");
+  call("CreateVm", "spec { name: 'vm' workload {} } disks: 'd'");
+  call("DeleteVm", "name: 'vm'");
+  call("DeleteDisk", "name: 'd'");
+}
+
 TEST_F(StorageMaintenanceTest, RestoredBackupRecoversADiskWithAReusedNameOnceTheOldOneIsDeleted) {
   call("CreateDisk", "name: 'd' size: 4096");
   const auto backup = controllers.get_store().create_backup();
