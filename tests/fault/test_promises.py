@@ -1,5 +1,6 @@
 """P1-P4 under random commands and faults. docs/fault-model.md describes how to run this test for longer."""
 
+import collections
 import multiprocessing
 import os
 import random
@@ -15,7 +16,9 @@ from promise_check.model import BASE_VERSION, ExportHistory, Request, find_viola
 
 SEEDS = [int(seed) for seed in os.environ.get("HANDOFF_PROMISE_SEEDS", "1").split()]
 DURATION_SECONDS = float(os.environ.get("HANDOFF_PROMISE_SECONDS", 30))
-DISK_COUNT = 4
+DISK_COUNT = 6
+# The other disks have no large backlog, so more of their transfers complete.
+BURST_DISK_INDEXES = (4, 5)
 
 
 def start_random_cluster(cluster, generator, **run_options):
@@ -38,13 +41,16 @@ def test_promises_hold_under_random_commands_and_faults(make_cluster, seed):
         faults = FaultInjector(cluster, generator, manager.dict())
         faults_ended = manager.Event()
         operators = [DiskOperator(cluster, f"disk-{index}", random.Random(generator.random()),
-                                  faults.recovery_times) for index in range(DISK_COUNT)]
+                                  faults.recovery_times, has_bursts=index in BURST_DISK_INDEXES)
+                     for index in range(DISK_COUNT)]
         results = [pool.apply_async(operator.run_until, [faults_ended]) for operator in operators]
         faults.run_until(time.monotonic() + DURATION_SECONDS)
         faults_ended.set()
         violations, counts = zip(*(result.get(timeout=600 + DURATION_SECONDS) for result in results))
 
-    print(f"seed={seed}", *(f"{kind}={count}" for kind, count in sorted(sum(counts, faults.counts).items())))
+    burst_counts = sum((counts[index] for index in BURST_DISK_INDEXES), collections.Counter())
+    for label, totals in [("all disks", sum(counts, faults.counts)), ("disks with bursts", burst_counts)]:
+        print(f"seed={seed}, {label}:", *(f"{kind}={count}" for kind, count in sorted(totals.items())))
     assert not any(violations), "\n".join(map(str, sum(violations, [])[:20]))
     faults.get_running_nodes()
     cluster.wait_until_replicas_match()

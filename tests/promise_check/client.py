@@ -1,6 +1,8 @@
 """Sends random requests to one export on several connections, and records them."""
 
 import contextlib
+import errno
+import functools
 import random
 import struct
 import threading
@@ -20,6 +22,10 @@ SEGMENT_SECTOR_COUNT = (32 << 30) // SECTOR_SIZE
 REGIONS = [range(0, 2003), range(2003, 4003), range(SEGMENT_SECTOR_COUNT - 1001, SEGMENT_SECTOR_COUNT + 999)]
 OPERATION_WEIGHTS = {"read": 45, "write": 40, "trim": 3, "zero": 3, "block_status": 4, "flush": 0.5}
 SECTOR_COUNTS = (1, 1, 2, 7, 8, 8, 8, 9, 16, 32, 128, 300)
+# An optional fourth connection sends bursts of concurrent requests of up to 2 MiB to this region.
+BURST_REGION = range(4003, 4003 + 16384)
+BURST_QUEUE_DEPTHS = (4, 16, 64)
+BURST_INTERVALS_SECONDS = (0, 0, 0.02, 0.5)
 
 
 def encode_sector(disk_name, sector, version):
@@ -38,31 +44,37 @@ def generate_base_image():
     return b"".join(encode_sector("", sector, BASE_VERSION) for sector in range(BASE_SECTOR_COUNT))
 
 
-def read_zero_sectors(export, byte_count, offset):
-    """Returns ZERO_VERSION for each sector that block status reports as zero, and None for the others."""
-    versions = []
+def select_operation(generator):
+    return generator.choices(list(OPERATION_WEIGHTS), OPERATION_WEIGHTS.values())[0]
 
-    def add_extents(_context, _offset, entries, _error):
-        for length, flags in zip(entries[::2], entries[1::2]):
-            version = ZERO_VERSION if flags & nbd.STATE_ZERO else None
-            versions.extend([version] * (min(length, byte_count) // SECTOR_SIZE))
-        return 0
 
-    export.block_status(byte_count, offset, add_extents)
-    return tuple(versions[:byte_count // SECTOR_SIZE])
+def add_zero_sectors(request, sector_count, _context, _offset, entries, _error):
+    """Adds ZERO_VERSION for each sector that block status reports as zero, and None for the others."""
+    versions = list(request.versions)
+    for length, flags in zip(entries[::2], entries[1::2]):
+        version = ZERO_VERSION if flags & nbd.STATE_ZERO else None
+        versions.extend([version] * min(length // SECTOR_SIZE, sector_count))
+    request.versions = tuple(versions[:sector_count])
+    return 0
+
+
+def wait_for_replies(export):
+    while export.aio_in_flight():
+        export.poll(-1)
 
 
 class ExportClient:
     """Runs until it is stopped, whoever owns the disk. Like QEMU, it reconnects silently."""
 
-    def __init__(self, disk_name, history, version_counter, seed):
+    def __init__(self, disk_name, history, version_counter, seed, has_bursts):
         self.disk_name = disk_name
         self.history = history
         self.version_counter = version_counter
+        self.regions = REGIONS + [BURST_REGION] * has_bursts
         self.stop_event = threading.Event()
-        self.executor = ThreadPoolExecutor(len(REGIONS))
+        self.executor = ThreadPoolExecutor(len(self.regions))
         self.futures = [self.executor.submit(self.run_connection, region, random.Random(f"{seed} {region}"))
-                        for region in REGIONS]
+                        for region in self.regions]
 
     def stop(self):
         self.stop_event.set()
@@ -73,51 +85,74 @@ class ExportClient:
     def read_all_regions(self):
         """Precondition: the client is stopped."""
         export = connect_to_export({"nbd_uri": self.history.uri})
-        for region in REGIONS:
-            assert self.send_request(export, "read", region.start, len(region)) == ""
+        for region in self.regions:
+            request = self.start_request(export, "read", region.start, len(region))
+            wait_for_replies(export)
+            assert request.error == "" and len(request.versions) == len(region)
 
     def run_connection(self, region, generator):
+        send_requests = self.send_random_bursts if region is BURST_REGION else self.send_random_requests
         while not self.stop_event.is_set():
             with contextlib.suppress(nbd.Error):
-                self.send_random_requests(connect_to_export({"nbd_uri": self.history.uri}), region, generator)
+                send_requests(connect_to_export({"nbd_uri": self.history.uri}), region, generator)
             self.stop_event.wait(0.1)
 
     def send_random_requests(self, export, region, generator):
         next_sector = region.start
-        while not self.stop_event.wait(generator.expovariate(500)):
-            [operation] = generator.choices(list(OPERATION_WEIGHTS), OPERATION_WEIGHTS.values())
+        while not self.stop_event.wait(generator.expovariate(500)) and export.aio_is_ready():
+            operation = select_operation(generator)
             sector_count = generator.choice(SECTOR_COUNTS)
             if generator.random() < 0.3 or next_sector + sector_count > region.stop:
                 next_sector = generator.randint(region.start, region.stop - sector_count)
-            is_fua = generator.random() < 0.03
-            if self.send_request(export, operation, next_sector, sector_count, is_fua) == "disconnected":
-                return
+            self.start_request(export, operation, next_sector, sector_count, is_fua=generator.random() < 0.03)
+            wait_for_replies(export)
             next_sector += sector_count
 
-    def send_request(self, export, operation, sector, sector_count, is_fua=False):
-        """Returns Request.error."""
+    def send_random_bursts(self, export, region, generator):
+        """Each request of a burst has its own slice of `region`, so concurrent requests do not overlap."""
+        while not self.stop_event.wait(generator.choice(BURST_INTERVALS_SECONDS)) and export.aio_is_ready():
+            slice_length = len(region) // generator.choice(BURST_QUEUE_DEPTHS)
+            is_write_only = generator.random() < 0.3
+            for slice_start in region[::slice_length]:
+                operation = "write" if is_write_only else select_operation(generator)
+                sector_count = generator.choice([8, slice_length // 8, slice_length // 2, slice_length])
+                sector = slice_start + generator.randint(0, slice_length - sector_count)
+                self.start_request(export, operation, sector, sector_count, is_fua=generator.random() < 0.03)
+            wait_for_replies(export)
+
+    def start_request(self, export, operation, sector, sector_count, is_fua=False):
+        """Records and returns a Request, whose error is "disconnected" until its reply arrives."""
         offset, byte_count = sector * SECTOR_SIZE, sector_count * SECTOR_SIZE
         flags = nbd.CMD_FLAG_FUA if is_fua else 0
-        request = Request("read", sector, (), time.monotonic(), is_fua=is_fua)
-        try:
-            if operation == "read":
-                data = export.pread(byte_count, offset)
-                request.versions = tuple(decode_versions(self.disk_name, sector, data))
-            elif operation == "block_status":
-                request.versions = read_zero_sectors(export, byte_count, offset)
-            elif operation == "flush":
-                request.operation = "flush"
-                export.flush()
-            elif operation == "write":
-                version = next(self.version_counter)
-                request.operation, request.versions = "write", (version,) * sector_count
-                export.pwrite(b"".join(encode_sector(self.disk_name, sector + index, version)
-                                       for index in range(sector_count)), offset, flags)
-            else:
-                request.operation, request.versions = "write", (ZERO_VERSION,) * sector_count
-                getattr(export, operation)(byte_count, offset, flags)
-        except nbd.Error as error:
-            request.error = error.errno if export.aio_is_ready() else "disconnected"
-        request.end_time = time.monotonic()
+        read_buffer = bytearray(byte_count if operation == "read" else 0)
+        start_time = time.monotonic()
+        request = Request("read", sector, (), start_time, start_time, "disconnected", is_fua)
         self.history.requests.append(request)
-        return request.error
+
+        def complete_request(error):
+            request.end_time = time.monotonic()
+            if not error.value:
+                request.versions += tuple(decode_versions(self.disk_name, sector, read_buffer))
+                request.error = ""
+            elif error.value != errno.ENOTCONN:
+                request.error = errno.errorcode[error.value]
+            return 1  # Retires the command.
+
+        if operation == "read":
+            export.aio_pread(read_buffer, offset, complete_request)
+        elif operation == "block_status":
+            add_extents = functools.partial(add_zero_sectors, request, sector_count)
+            export.aio_block_status(byte_count, offset, add_extents, complete_request)
+        elif operation == "flush":
+            request.operation = "flush"
+            export.aio_flush(complete_request)
+        elif operation == "write":
+            version = next(self.version_counter)
+            request.operation, request.versions = "write", (version,) * sector_count
+            data = b"".join(encode_sector(self.disk_name, sector + index, version)
+                            for index in range(sector_count))
+            export.aio_pwrite(data, offset, complete_request, flags)
+        else:
+            request.operation, request.versions = "write", (ZERO_VERSION,) * sector_count
+            getattr(export, f"aio_{operation}")(byte_count, offset, complete_request, flags)
+        return request

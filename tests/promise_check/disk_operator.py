@@ -3,6 +3,7 @@
 import collections
 import itertools
 import math
+import pickle
 import time
 
 from harness.cluster import LONG_HANDOFF_LIMITS
@@ -19,11 +20,12 @@ STALE_OWNER_SECONDS = 5
 
 
 class DiskOperator:
-    def __init__(self, cluster, name, generator, recovery_times):
+    def __init__(self, cluster, name, generator, recovery_times, has_bursts=False):
         self.cluster = cluster
         self.name = name
         self.generator = generator
         self.recovery_times = recovery_times
+        self.has_bursts = has_bursts
         self.version_counter = itertools.count(1)
         self.clients = []
         self.owner = None
@@ -47,8 +49,8 @@ class DiskOperator:
         return None if "error" in document else document
 
     def start_client(self, host, uri):
-        history = ExportHistory(host, uri)
-        self.clients.append(ExportClient(self.name, history, self.version_counter, self.generator.random()))
+        self.clients.append(ExportClient(self.name, ExportHistory(host, uri), self.version_counter,
+                                         self.generator.random(), self.has_bursts))
         return self.clients[-1]
 
     def set_owner(self, client):
@@ -154,7 +156,9 @@ class DiskOperator:
         """Returns the violations, and the counts of commands and served requests."""
         while not faults_ended.is_set():
             self.run_step()
-        violations = self.check_disk()
+        if violations := self.check_disk():
+            history_path = self.cluster.directory / "logs" / f"{self.name}.pickle"
+            history_path.write_bytes(pickle.dumps(self.list_complete_histories()))
         self.counts.update(request.operation for history in self.list_complete_histories()
                            for request in history.list_owner_requests() if not request.error)
         return violations, self.counts
