@@ -91,6 +91,12 @@ Task<Result<wire::GroupStatus>> open_group(GroupTable& table, wire::OpenGroupReq
 }
 
 Task<Result<wire::Empty>> close_group(GroupTable& table, wire::CloseGroupRequest request) {
+  // The next start reopens a suspended group, although it has left the table.
+  if (table.is_stopping()) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the host is stopping; repeat the command after its restart: group_id={}",
+                         request.group_id());
+  }
   if (const auto group = table.find_group(request.group_id()); group && request.discard_if_full()) {
     (*group)->allow_discard_if_full();
   }
