@@ -64,3 +64,39 @@ An attach or a takeover now waits up to 200 ms for the remaining votes, and 12 o
 that wait to the probe and to the fence; a handoff never waits. The regression test is
 `TakeoverKeepsATailThatOnlyTheSlowestReplicaHas`. Saving witnessed counters more often was not built, because it only shortens
 the window. [The rollback itself is still not detected](../docs/storage.md#what-is-not-detected).
+
+## The third check
+
+It followed changes to the handoff and the data path. The existing load reached most of them:
+
+| Change | Reached by |
+|---|---|
+| No release record | Every transfer, and the faults and takeovers during transfers |
+| The last writes' data in the final delta | Reads of regions of 1 MiB that continue across the handoff |
+| A miss answered from its fill | Caches of 1 and 4 MiB, and the empty cache after each attachment |
+| New TLS record layer | A local cluster uses TLS by default |
+| `RWF_DSYNC` for small batches | Every small flush, but **its durability is not checked**: SIGKILL loses no unsynced write. Only the simulation does. |
+| Delayed replies to writes | **Barely.** Each connection had one request of at most 150 KiB in flight. |
+
+Two more disks now also get bursts of 4 to 64 concurrent requests of up to 2 MiB. The other four keep their load, because a
+large backlog makes more transfers fail. In a 60 s run, 11 of 28 clean ends of an ownership had burst writes outstanding in their
+last 20 ms, up to 41. In the bursts' region alone, the model reported 171 wrong reads without revalidation and 9 without the
+final flush.
+
+| Commit | Seeds | Checked reads | Writes | Transfers | Takeovers | Kills | Freezes | Graceful restarts | Wipes | Result |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `4d123a0` | 80701 to 80704, 7 minutes each | 1,645,343 | 1,626,656 | 2,995 | 352 | 226 | 309 | 78 | 31 | 80703 failed |
+| `6bb652a` | 80703 and 80711 to 80713, 4 minutes each | 894,637 | 883,111 | 1,456 | 183 | 152 | 182 | 49 | 15 | No violation |
+
+**The defect.** `disk detach` reached a host during its graceful stop. The group had already left the host's table, so the close
+request succeeded, and the controller reported no owner. But the group was in the host's clean-stop record, so the restarted host
+reacquired it and served the old export name again. The detached client then wrote concurrently with the client of the next
+attachment, which the model reported as `two_owners` and as reads of unexpected, newer versions. It was the first defect that a
+random run found. No data was lost: judged as concurrent clients of one export, all 61,669 sector reads of data written in that and
+the next five ownerships were correct.
+
+A stopping host now refuses to close a group, so the command fails as it does while the host is not running. Removing the group
+from the clean-stop record instead was not built: the record may already be written, and a detached QEMU process would outlive
+a successful `vm stop`. The cost is that `vm delete` no longer discards the dirty data of a host that cannot stop because the
+pool is full. The regression test is `test_a_stopping_host_refuses_to_detach_a_disk_that_it_will_reopen`. The second random run did not
+send a command in that window, so only this test shows the fix.
