@@ -12,6 +12,14 @@ We expected power loss to expose a missing sync of a directory, the identity fil
 | da8eab7 | 27 drawn at random, 4 of them power loss of all storage | 78 | 10,185 | 358 | 0 |
 | be76e20 | Scheduled: a destroyed server; power loss of all storage around its rebuild and during a rebalance; of everything, with packet loss and capped disks; partitions between roles | 87 | 13,490 | 419 | 0 |
 | f6e071a | A similar schedule, plus power loss of single machines and a partition between storage servers | 85 | 11,665 | 398 | 0 |
+| 56cf0ef | One schedule for this row and the next three, with other targets: 6 power losses, 7 partitions, a frozen host and a destroyed server | 111 | 12,954 | 533 | 0 |
+| 1628c1d | | 106 | 11,697 | 674 | 0 |
+| 4d123a0 | | 117 | 9,645 | 612 | 0 |
+| 56fa803 | | 127 | 11,021 | 493 | 0 |
+
+The last four runs have the log writes with `RWF_DSYNC`, the handoff without a release record, and the new credit pacing, TLS
+record layer and drain scheduler. They found no defect. This power loss keeps direct writes, so it would not expose a missing
+`RWF_DSYNC` on an overwrite; that needs the simulator.
 
 The audit needs the cluster, so the histories (up to 60 MiB here, 278 MiB for the large fleet) were copied to one of its machines.
 
@@ -23,25 +31,46 @@ The audit needs the cluster, so the histories (up to 60 MiB here, 278 MiB for th
 | Admission measured storage, but not the path to the destination. In a rollout of 400 hosts, 151 of 14,709 pauses reached the deadline, all in the acquire phase, and p99 was 302 ms: above the promise. | The rollout. Most aborts were between three pairs of machines, where 18 draining hosts shared one tunnel. A single wave, which spreads over all destinations, had 1 abort. | The estimate includes 2 round trips, measured by the cache updates that already flow. With a 200 ms path in the simulator, the guest paused for 402 ms; now it keeps running until the path recovers. The repeated rollout, which also had the new storm controls, had 6 such aborts and a p99 of 208 ms. |
 | `bench run` treated VM restarts as errors unless it had injected the fault itself. | Planning the first run | `run.external_fault_duration` |
 
+A rebalance that a power loss of all storage interrupted stopped after 2 replicas. Since 3c00edc it resumes: in the three runs
+where we listed the servers afterwards, the power loss came 3 s after its start, and each server ended with 222 to 225 replicas.
+
 Seen and not changed:
 
-- A rebalance that a power loss of all storage interrupted had moved 2 replicas, and did not continue. It must be run again.
-- In one run, 101 migrations were refused because the source did not have the VM, presumably just after a host restart.
-  Each uses one of a drain's attempts.
-- The admission budget starts at 20 ms, which is less than any pause on this network. The median migration waited 510 ms for
-  it to grow, while holding one of its host's 8 slots. A budget that starts from recent pauses should shorten the drain.
+- In the last four runs, 27 to 112 migrations were refused because the source did not have the VM, presumably just after a
+  host restart. Each uses one of a drain's attempts.
+- The admission budget starts at 20 ms, which is less than the median pause on this network. The median migration of the
+  wave spent 125 ms in the admit phase, and 510 ms at first. A budget that starts from recent pauses should shorten the drain.
 - The audit reads through the controller, at 30 to 55 MB/s here.
 
 ## The wave
 
-| | a4dab94 | With the storm controls of e4bbf59 and the admission fix |
-|---|---|---|
-| Storage servers | 24 | 23; one machine had been lost |
-| Pause p50, p99, max | 54, 123, 263 ms | 37, 85, 139 ms |
-| Release, acquire, commit at p50 | 13.7, 19.5, 17.2 ms | 8.8, 13.4, 11.9 ms |
-| Drain | 28.2 s | 23.7 s |
+| | a4dab94 | With the storm controls of e4bbf59 and the admission fix | 4d123a0 |
+|---|---|---|---|
+| Storage servers | 24 | 23; one machine had been lost | 24 |
+| Pause p50, p99, max | 54, 123, 263 ms | 37, 85, 139 ms | 26, 63, 89 ms |
+| Release, acquire, commit at p50 | 13.7, 19.5, 17.2 ms | 8.8, 13.4, 11.9 ms | 0.03, 13.0, 11.4 ms |
+| Drain | 28.2 s | 23.7 s | 19.5 s |
 
-Each is one run, so the two changes' shares are unknown.
+Each is one run, so the changes' shares are unknown. The last run also had other machines, whose median round trip under load
+was 2.6 ms instead of about 4 ms. Its median pause fell by about the length of the release phase, which no longer commits a
+record; acquire and commit hardly changed.
+
+Its drain took 1.8 times the floor. The devices' cap is 1,440 MiB/s in total. They wrote 920 to 1,290 MiB/s from the second to the
+16th second, of which about 120 MiB/s was the load before the wave. 38 of the 40 hosts were empty between 14 and 18.5 s. We did
+not profile why the devices stayed below their cap.
+
+## The patch night
+
+| 10 waves with returns | 7dd1f62 or earlier | 4d123a0 |
+|---|---|---|
+| Draining hosts per 8-core machine | 18 | 2 |
+| Duration | 252 s | 90 s |
+| Migrations completed; aborted | 23,981; 42 | 24,000; 0 |
+| Pause p50, p99, max | 46, 171, 575 ms | 26, 62, 243 ms |
+
+The columns do not isolate the code. The earlier run followed a rollout in the single wave's fleet, and numbered the hosts machine
+by machine; the later one ran `rolling-patch.toml`, and numbered them round-robin. The pause of 243 ms spent 222 ms in the
+acquire phase, for an unknown reason. The next longest was 112 ms.
 
 ## Throughput
 
