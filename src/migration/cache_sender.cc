@@ -80,9 +80,8 @@ Task<> CacheSender::add_final_updates(wire::AcquireRequest& request) {
     co_await update_ended_.wait();
   }
   for (const auto& disk : disks_.get_caches()) {
-    *request.add_updates() = disk->take_update(0).update;
     cache::OutgoingUpdate outgoing = disk->take_update(kMaxFinalWarmBytes / disks_.get_caches().size());
-    wire::WarmUpdate& update = *request.add_warm_updates();
+    wire::FinalUpdate& update = *request.add_updates();
     *update.mutable_update() = std::move(outgoing.update);
     update.set_payload(std::string(concatenate_buffers(outgoing.payload).as_string_view()));
   }

@@ -124,11 +124,8 @@ Task<Result<>> IncomingMigration::acquire_ownership(wire::AcquireRequest request
   }
   attachment_.get_access().set_mode(attachment::AccessMode::kHeld);
   for (int index = 0; index < request.updates_size(); ++index) {
-    CO_RETURN_IF_ERROR(caches[index]->apply_update(request.updates(index), {}));
-    if (index < request.warm_updates_size()) {
-      const wire::WarmUpdate& warm = request.warm_updates(index);
-      CO_RETURN_IF_ERROR(caches[index]->apply_update(warm.update(), Buffer::copy_from(warm.payload())));
-    }
+    const wire::FinalUpdate& last = request.updates(index);
+    CO_RETURN_IF_ERROR(caches[index]->apply_update(last.update(), Buffer::copy_from(last.payload())));
     if (!is_guard_enabled("cache_retention")) {
       caches[index]->evict_shard_cache();
     }

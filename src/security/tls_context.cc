@@ -13,8 +13,7 @@ namespace handoff::security {
 namespace {
 
 // As strong as the certificates and the cipher. A system's default may be P-384, which costs milliseconds.
-// Version 0.1 has only P-256.
-constexpr const char* kKeyExchangeGroups = "X25519:P-256";
+constexpr const char* kKeyExchangeGroups = "X25519";
 // For this long after a full handshake, its two processes may connect without exchanging certificates.
 constexpr std::chrono::seconds kTicketLifetime = 2h;
 constexpr std::array<unsigned char, 7> kSessionContext{'h', 'a', 'n', 'd', 'o', 'f', 'f'};

@@ -1,4 +1,4 @@
-// Checks the record layer against OpenSSL's, which earlier versions of the daemons use.
+// Checks the record layer against OpenSSL's.
 
 #include "security/tls_records.h"
 

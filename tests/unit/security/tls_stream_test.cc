@@ -154,8 +154,7 @@ TEST_F(TlsStreamTest, ATicketDoesNotOutliveTheCertificate) {
   });
 }
 
-TEST_F(TlsStreamTest, ConnectsToAServerThatHasOnlyP256AndNoTickets) {
-  ASSERT_EQ(SSL_CTX_set1_groups_list(server_context_.get_native_handle(), "P-256"), 1);
+TEST_F(TlsStreamTest, ConnectsToAServerThatIssuesNoTickets) {
   SSL_CTX_set_num_tickets(server_context_.get_native_handle(), 0);
   run_task([&] { return connect_and_transfer(); });
 }
