@@ -9,28 +9,48 @@ constexpr Duration kTargetTransferTime = 1ms;
 constexpr double kThroughputSizeFactor = 6;
 constexpr double kMaxStepFactor = 1.125;
 constexpr double kMinimumGrowthFactor = 1.0001;
+constexpr double kMinIdealSize = kMinBatchTargetSize / kThroughputSizeFactor;
 
 }  // namespace
 
-uint64_t BatchSizer::get_target_size() const { return std::max<uint64_t>(ideal_size_, kMinBatchTargetSize); }
+BatchSizer::BatchSizer() : amortization_(kMinBatchTargetSize / 2, kMaxBatchTargetSize) {}
 
-uint64_t BatchSizer::get_throughput_size() const {
-  return std::clamp<uint64_t>(kThroughputSizeFactor * ideal_size_, kMinBatchTargetSize, kMaxBatchTargetSize);
+bool BatchSizer::is_latency_bound() const {
+  return amortization_.get_size() > std::max<double>(timed_size_, kMinBatchTargetSize);
 }
 
-Duration BatchSizer::record_batch(uint64_t batch_size, Duration latency, Duration sync_latency) {
+double BatchSizer::get_ideal_size() const {
+  return is_latency_bound() ? amortization_.get_size() : timed_size_;
+}
+
+uint64_t BatchSizer::get_target_size() const {
+  return std::max<uint64_t>(get_ideal_size(), kMinBatchTargetSize);
+}
+
+uint64_t BatchSizer::get_throughput_size() const {
+  return std::clamp<uint64_t>(kThroughputSizeFactor * get_ideal_size(), kMinBatchTargetSize,
+                              kMaxBatchTargetSize);
+}
+
+Duration BatchSizer::record_batch(uint64_t batch_size, Duration latency, Duration sync_latency,
+                                  int writer_count) {
+  amortization_.record_batch(batch_size, latency, writer_count);
   const Duration step = std::max<Duration>(sync_latency_ / 16, 10us);
   sync_latency_ = sync_latency_ == 0s ? sync_latency
                                       : std::clamp(sync_latency, sync_latency_ - step, sync_latency_ + step);
   const double transfer_seconds = to_seconds(std::max<Duration>(latency - sync_latency_, 1us));
   const double ideal_size =
       batch_size * to_seconds(std::max(kTargetTransferTime, sync_latency_)) / transfer_seconds;
-  ideal_size_ =
-      std::clamp<double>(std::clamp(ideal_size, ideal_size_ / kMaxStepFactor, ideal_size_ * kMaxStepFactor),
-                         kMinBatchTargetSize / kThroughputSizeFactor, kMaxBatchTargetSize);
+  timed_size_ =
+      std::clamp<double>(std::clamp(ideal_size, timed_size_ / kMaxStepFactor, timed_size_ * kMaxStepFactor),
+                         kMinIdealSize, kMaxBatchTargetSize);
 
   const double seconds_per_byte = to_seconds(std::max<Duration>(latency - sync_latency, 1us)) / batch_size;
   min_seconds_per_byte_ = std::min(seconds_per_byte, min_seconds_per_byte_ * kMinimumGrowthFactor);
+  if (is_latency_bound()) {
+    // The excess is jitter of the fixed cost, and the shards must overlap to fill the device.
+    return 0s;
+  }
   return std::chrono::duration_cast<Duration>(1s * (seconds_per_byte - min_seconds_per_byte_) * batch_size);
 }
 

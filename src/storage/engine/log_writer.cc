@@ -76,7 +76,13 @@ Task<Result<>> LogWriter::write_batches() {
     }
     is_sealed = queue_.empty();
     CO_RETURN_IF_ERROR(context_.status);
-    CO_RETURN_IF_ERROR(co_await write_batch(collect_batch()));
+    if (!queue_.empty() && is_bulk(queue_.get_most_urgent()) && sizer_.needs_probe()) {
+      const TimePoint start_time = get_time();
+      CO_RETURN_IF_ERROR(co_await write_batch({}));
+      sizer_.record_probe(get_time() - start_time);
+    } else {
+      CO_RETURN_IF_ERROR(co_await write_batch(collect_batch()));
+    }
   }
 }
 
@@ -159,15 +165,16 @@ Task<Result<>> LogWriter::write_and_sync(Address address, BufferList buffers) {
     co_return co_await file->write_durably_at(get_segment_offset(address), std::move(buffers));
   }
   const TimePoint start_time = get_time();
+  const int writer_count = ++get_activity().transfer_count;
   {
-    ++get_activity().transfer_count;
     const ScopeExit end_transfer([this] { --get_activity().transfer_count; });
     CO_RETURN_IF_ERROR(co_await file->write_at(get_segment_offset(address), std::move(buffers)));
   }
   const TimePoint sync_start_time = get_time();
   CO_RETURN_IF_ERROR(co_await file->sync_data());
   const TimePoint now = get_time();
-  const Duration queue_delay = sizer_.record_batch(size, now - start_time, now - sync_start_time);
+  const Duration queue_delay =
+      sizer_.record_batch(size, now - start_time, now - sync_start_time, writer_count);
   if (has_urgent_traffic()) {
     bulk_resume_time_ = now + std::min<Duration>(kBulkDelayFactor * queue_delay, kMaxBulkDelay);
   }

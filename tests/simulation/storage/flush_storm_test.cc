@@ -17,6 +17,7 @@ struct StormOptions {
   size_t host_count = 40;
   size_t server_count = 3;
   uint64_t device_bytes_per_second = 200 * kMiB;
+  Duration write_latency = sim::DiskOptions().write_latency;
   Duration sync_latency = 200us;
   uint64_t record_size = 256 * kKiB;
   // Applies to the last hosts. The others send writeback.
@@ -29,9 +30,10 @@ class FlushStorm {
  public:
   explicit FlushStorm(StormOptions options)
       : options_(std::move(options)),
-        storage_(simulation_, {.server_count = options_.server_count,
-                               .device_bytes_per_second = options_.device_bytes_per_second,
-                               .disk = {.sync_latency = options_.sync_latency}}) {
+        storage_(simulation_,
+                 {.server_count = options_.server_count,
+                  .device_bytes_per_second = options_.device_bytes_per_second,
+                  .disk = {.write_latency = options_.write_latency, .sync_latency = options_.sync_latency}}) {
     std::vector<wire::TrafficClass> classes(options_.host_count - options_.other_classes.size(),
                                             wire::TRAFFIC_CLASS_WRITEBACK);
     classes.insert(classes.end(), options_.other_classes.begin(), options_.other_classes.end());
@@ -174,6 +176,12 @@ TEST(FlushStormTest, SlowSyncIsNotMistakenForCongestion) {
   const double unpaced_utilization =
       FlushStorm({.host_count = 8, .sync_latency = 10ms, .uses_credits = false}).get_utilization();
   EXPECT_GE(FlushStorm({.host_count = 8, .sync_latency = 10ms}).get_utilization(), 0.9 * unpaced_utilization);
+}
+
+TEST(FlushStormTest, BatchesAmortizeAHighWriteLatency) {
+  const FlushStorm storm({.host_count = 8, .write_latency = 1ms, .record_size = 64 * kKiB});
+  EXPECT_GE(storm.get_utilization(), 0.85);
+  EXPECT_LT(FlushStorm::get_p99_milliseconds(storm.urgent_latencies), 10);
 }
 
 TEST(FlushStormTest, CreditsDoNotSlowASingleHost) {
