@@ -13,7 +13,7 @@ constexpr double kMinIdealSize = kMinBatchTargetSize / kThroughputSizeFactor;
 
 }  // namespace
 
-BatchSizer::BatchSizer() : amortization_(kMinBatchTargetSize / 2, kMaxBatchTargetSize) {}
+BatchSizer::BatchSizer() : amortization_(0.5 * kMinBatchTargetSize, kMaxBatchTargetSize) {}
 
 bool BatchSizer::is_latency_bound() const {
   return amortization_.get_size() > std::max<double>(timed_size_, kMinBatchTargetSize);
