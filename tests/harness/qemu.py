@@ -61,7 +61,7 @@ class QemuGuest:
         cluster.run_json("disk", "create", "root", "--size", "128M", "--base", image)
         cluster.run_json("disk", "create", "raw", "--size", "1G")
         arguments = ["console=ttyS0 quiet no_timer_check", *(f"{key}={settings[key]}" for key in settings)]
-        cluster.run_json("vm", "create", "linux", "--host", "host-0", "--disk", "root", "raw",
+        cluster.run_json("vm", "create", "linux", "--host", "host-0", "--disk", "raw", "root",
                          "--driver", driver, "--memory", "160M", "--kernel", directory / "vmlinuz",
                          "--initrd", directory / "initrd", "--append", " ".join(arguments))
         self.boot_id = None

@@ -46,13 +46,27 @@ def test_a_scenario_migrates_guests_and_checks_their_file_systems(tmp_path):
     assert result["checks"]["checked_read_count"] > 16_000
 
 
-def test_a_scenario_fails_if_hosts_skip_the_revalidation_of_warmed_blocks(tmp_path):
-    scenario = SHORT_SCENARIO.replace("[run]", '[run]\nstep_timeout = "60s"').replace("repeat = 3", "")
+@pytest.mark.parametrize("removed_guard", ["", "revalidation"], ids=["every_guard", "no_revalidation"])
+def test_a_scenario_fails_if_and_only_if_hosts_skip_the_revalidation_of_warmed_state(tmp_path, removed_guard):
+    """The stale reads depend neither on timing nor on the guests' random operations.
+
+    At boot a guest reads its first disk's partition table, so the source caches the first 64 MiB as a hole.
+    The guest then overwrites those 64 MiB without a flush. The source takes the first update of the first
+    disk before any of that data can commit, so the update warms the destination with the hole, less one
+    writeback window of 16 MiB at most. Later updates carry 16 MiB of unread blocks at most. Only
+    revalidation drops the remainder of the hole, and at shutdown the guest reads every block.
+    """
+    scenario = SHORT_SCENARIO.replace('initial_dirty = "16MiB"', 'initial_dirty = "64MiB"')
+    scenario = scenario.replace("[run]", '[run]\nstep_timeout = "60s"')
+    scenario = scenario.replace('drain = "0"', 'migrate = ["linux"]').replace("repeat = 3", "")
     (tmp_path / "qemu.toml").write_text(scenario)
     result = Cli(program_directory="test-bin").run_json(
-        "bench", "run", tmp_path / "qemu.toml", exit_code=1,
-        environment={"HANDOFF_REMOVED_GUARD": "revalidation"})
-    assert result["violation_counts"]["guest_error"] > 0
+        "bench", "run", tmp_path / "qemu.toml", exit_code=1 if removed_guard else 0,
+        environment={"HANDOFF_REMOVED_GUARD": removed_guard})
+    if removed_guard:
+        assert result["violation_counts"]["guest_error"] > 0
+    else:
+        assert (result["violation_count"], result["migrations"]["completed"]) == (0, 4)
 
 
 def test_a_guest_from_a_qcow2_image_survives_a_power_cycle(make_cluster, scratch_directory):

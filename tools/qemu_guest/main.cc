@@ -40,7 +40,8 @@ void initialize_system() {
     const long descriptor = check_result(open(path.c_str(), O_RDONLY), "open " + path.string());
     check_result(syscall(SYS_finit_module, descriptor, "", 0), "load " + path.string());
   }
-  check_result(mount("/dev/vda", "/mnt", "ext4", MS_NOATIME, "errors=panic"), "mount /dev/vda");
+  const std::string device = std::filesystem::exists("/dev/vdb") ? "/dev/vdb" : "/dev/vda";
+  check_result(mount(device.c_str(), "/mnt", "ext4", MS_NOATIME, "errors=panic"), "mount " + device);
 }
 
 int open_power_button() {
@@ -94,13 +95,13 @@ void verify_disks(int button_descriptor) {
   Verifier verifier("/mnt", std::chrono::system_clock::now().time_since_epoch().count());
   sync();
   if (const uint64_t mebibyte_count = get_setting("dirty_mib", 0)) {
-    verifier.fill_raw_disk("/dev/vdb", mebibyte_count);
+    verifier.fill_raw_disk("/dev/vda", mebibyte_count);
   }
   if (const uint64_t mebibyte_count = get_setting("rewrite_memory_mib", 0)) {
     std::thread(rewrite_memory, mebibyte_count).detach();
   }
   run_until_power_button(verifier, button_descriptor);
-  verifier.verify_all_files();
+  verifier.verify_all_blocks();
   verifier.print_status("finished");
 }
 

@@ -53,6 +53,7 @@ void Verifier::fill_raw_disk(const std::string& path, uint64_t mebibyte_count) {
   std::vector<Block> blocks(kBlocksPerMebibyte);
   for (size_t index = 0; index < blocks.size(); ++index) {
     blocks[index] = Block::generate(index, /*version=*/1, boot_id_);
+    raw_expectations_.push_back({blocks[index].version, blocks[index].checksum});
   }
   for (; raw_block_count_ < mebibyte_count * kBlocksPerMebibyte; raw_block_count_ += blocks.size()) {
     for (size_t index = 0; index < blocks.size(); ++index) {
@@ -71,7 +72,7 @@ void Verifier::run_random_operation() {
   } else if (per_mille < 350) {
     write_data_block();
   } else if (per_mille < 450 && raw_block_count_ > 0) {
-    verify_raw_disk_sample();
+    verify_raw_blocks(random_() % raw_block_count_, 1);
   } else {
     const uint64_t address = select_address(kFileCount);
     verify_data_blocks(
@@ -79,11 +80,14 @@ void Verifier::run_random_operation() {
   }
 }
 
-void Verifier::verify_all_files() {
+void Verifier::verify_all_blocks() {
   for (size_t file_index = 0; file_index < kFileCount; ++file_index) {
     verify_data_blocks(file_index * kBlocksPerFile, kBlocksPerFile);
   }
   verify_scratch_files();
+  for (uint64_t address = 0; address < raw_block_count_; address += kBlocksPerMebibyte) {
+    verify_raw_blocks(address, kBlocksPerMebibyte);
+  }
 }
 
 void Verifier::print_status(const char* state) const {
@@ -161,13 +165,15 @@ void Verifier::verify_scratch_files() {
   }
 }
 
-void Verifier::verify_raw_disk_sample() {
-  const uint64_t address = random_() % raw_block_count_;
-  const Block expected = Block::generate(address % kBlocksPerMebibyte, /*version=*/1, boot_id_);
-  Block block{};
-  raw_disk_->read_blocks(address, {&block, 1});
-  block.address -= address - expected.address;
-  check_block(*raw_disk_, address, block, {expected.version, expected.checksum});
+void Verifier::verify_raw_blocks(uint64_t first_address, size_t block_count) {
+  std::vector<Block> blocks(block_count);
+  raw_disk_->read_blocks(first_address, blocks);
+  for (uint64_t address = first_address; Block & block : blocks) {
+    // The checksum is that of the block at the same index in the first MiB.
+    const uint64_t index = address % kBlocksPerMebibyte;
+    block.address -= address - index;
+    check_block(*raw_disk_, address++, block, raw_expectations_[index]);
+  }
 }
 
 void Verifier::check_block(const BlockFile& file, uint64_t block_index, const Block& block,

@@ -22,10 +22,10 @@ class Verifier {
   // Reads every block. A rewritable block may have any version, because an earlier boot may have crashed.
   Verifier(std::filesystem::path directory, uint64_t boot_id);
 
-  // Writes the start of a raw disk and never flushes it. Later operations verify samples of it.
+  // Writes the start of a raw disk and never flushes it. Later operations verify it.
   void fill_raw_disk(const std::string& path, uint64_t mebibyte_count);
   void run_random_operation();
-  void verify_all_files();
+  void verify_all_blocks();
   void print_status(const char* state) const;
 
  private:
@@ -40,7 +40,7 @@ class Verifier {
   void write_data_block();
   void replace_scratch_file();
   void verify_scratch_files();
-  void verify_raw_disk_sample();
+  void verify_raw_blocks(uint64_t first_address, size_t block_count);
   void check_block(const BlockFile& file, uint64_t block_index, const Block& block, Expectation expected);
 
   std::filesystem::path directory_;
@@ -51,6 +51,8 @@ class Verifier {
   std::vector<Expectation> expectations_;
   std::map<std::string, std::vector<Expectation>> scratch_files_;
   std::optional<BlockFile> raw_disk_;
+  // Of the first MiB of the raw disk.
+  std::vector<Expectation> raw_expectations_;
   uint64_t raw_block_count_ = 0;
   // Versions increase across all files and all boots.
   uint64_t recovered_version_ = 0;

@@ -91,7 +91,7 @@ checker::CheckOptions make_check_options(const RunContext& context) {
   checker::CheckOptions options{.allow_io_errors = context.scenario.allows_io_errors};
   for (const PlannedVm& vm : context.plan.vms) {
     for (const std::string& disk_name : vm.disk_names) {
-      const bool is_clone = vm.image_index && disk_name == vm.disk_names.front();
+      const bool is_clone = vm.image_index && disk_name == vm.get_root_disk_name();
       options.fresh_disks[disk_name] = is_clone ? context.plan.images[*vm.image_index].image_id : 0;
     }
   }

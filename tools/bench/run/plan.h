@@ -18,9 +18,12 @@ struct PlannedVm {
   size_t class_index = 0;
   size_t host_index = 0;
   std::vector<std::string> disk_names;
-  // The base image of the first disk.
+  // The base image of get_root_disk_name().
   std::optional<size_t> image_index;
   bool is_qemu = false;
+
+  // The test guest of QEMU mounts its last disk.
+  const std::string& get_root_disk_name() const { return is_qemu ? disk_names.back() : disk_names.front(); }
 };
 
 // The resources of a run.

@@ -48,7 +48,7 @@ Result<> create_vm(RunContext& context, const PlannedVm& vm) {
     v1::CreateDiskRequest disk;
     disk.set_name(disk_name);
     disk.set_size(vm_class.disk_size);
-    if (vm.image_index && request.disks().empty()) {
+    if (vm.image_index && disk_name == vm.get_root_disk_name()) {
       disk.set_base_image(context.plan.images[*vm.image_index].name);
     }
     RETURN_IF_ERROR(

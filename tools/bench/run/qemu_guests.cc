@@ -110,7 +110,7 @@ Result<> finish_guest(RunContext& context, const PlannedVm& vm) {
 }
 
 Result<> check_file_system(RunContext& context, const std::string& scratch_directory, const PlannedVm& vm) {
-  const std::string& disk_name = vm.disk_names.front();
+  const std::string& disk_name = vm.get_root_disk_name();
   const std::string path = fmt::format("{}/{}.raw", scratch_directory, disk_name);
   const ScopeExit remove_file([&] { unlink(path.c_str()); });
   RETURN_IF_ERROR(add_error_context(client::export_volume(context.client, {.name = disk_name, .path = path}),
