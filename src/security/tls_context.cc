@@ -8,6 +8,7 @@
 #include "security/openssl_support.h"
 #include "security/ticket_cache.h"
 #include "security/tls_handshake.h"
+#include "security/traffic_key.h"
 
 namespace handoff::security {
 namespace {
@@ -43,6 +44,7 @@ TlsContext::TlsContext(std::shared_ptr<SSL_CTX> context)
     : context_(std::move(context)), tickets_(std::make_shared<TicketCache>()) {}
 
 Result<TlsContext> TlsContext::load(const TlsFiles& files) {
+  RETURN_IF_ERROR(TrafficKey::check_processor_support());
   std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* context = owner.get();
   if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||

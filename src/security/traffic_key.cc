@@ -14,17 +14,23 @@ constexpr size_t kKeySize = 16;
 using Nonce = std::array<unsigned char, 12>;
 
 // A table of the functions for this CPU. Those for AES-GCM keep no state in it, so threads may share it.
-const IMB_MGR* get_cipher_functions() {
-  static const IMB_MGR* const kFunctions = [] {
+const Result<const IMB_MGR*>& load_cipher_functions() {
+  static const auto kFunctions = []() -> Result<const IMB_MGR*> {
     IMB_MGR* manager = alloc_mb_mgr(0);
     HANDOFF_CHECK(manager != nullptr, "out of memory for the AES-GCM functions");
     init_mb_mgr_auto(manager, nullptr);
-    const int error = imb_get_errno(manager);
-    HANDOFF_CHECK(error == 0, "TLS requires a CPU with AES-NI: {}", imb_get_strerror(error));
+    if (const int error = imb_get_errno(manager); error != 0) {
+      free_mb_mgr(manager);
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "TLS requires a processor with AES-NI, PCLMULQDQ and SSE4.2: {}",
+                        imb_get_strerror(error));
+    }
     return manager;
   }();
   return kFunctions;
 }
+
+const IMB_MGR* get_cipher_functions() { return load_cipher_functions().value(); }
 
 // HKDF-Expand-Label of RFC 8446, section 7.1, with an empty context.
 template <size_t kSize>
@@ -73,6 +79,11 @@ struct TrafficKey::State {
     return nonce;
   }
 };
+
+Result<> TrafficKey::check_processor_support() {
+  RETURN_IF_ERROR(load_cipher_functions());
+  return {};
+}
 
 TrafficKey::TrafficKey(const Secret& secret) : state_(std::make_unique<State>()) {
   state_->secret = secret;

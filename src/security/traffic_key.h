@@ -6,6 +6,8 @@
 #include <memory>
 #include <span>
 
+#include "common/result.h"
+
 namespace handoff::security {
 
 // The TLS_AES_128_GCM_SHA256 key of one direction of a connection, and its record sequence number (RFC 8446,
@@ -18,6 +20,10 @@ class TrafficKey {
 
   static constexpr size_t kTagSize = 16;
 
+  // Fails if this processor lacks an instruction that the cipher needs.
+  static Result<> check_processor_support();
+
+  // Precondition: check_processor_support() succeeds.
   explicit TrafficKey(const Secret& secret);
   ~TrafficKey();
 

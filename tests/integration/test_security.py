@@ -11,8 +11,8 @@ from harness.polling import wait_until
 from harness.programs import Cli, get_program_path, run_program
 
 
-def make_tls_options(cluster, stem):
-    directory = cluster.directory / "tls"
+def make_tls_options(parent_directory, stem):
+    directory = parent_directory / "tls"
     return [f"--tls-ca={directory}/ca.crt", f"--tls-cert={directory}/{stem}.crt",
             f"--tls-key={directory}/{stem}.key"]
 
@@ -39,7 +39,7 @@ def test_a_daemon_with_another_identity_cannot_join(cluster, tmp_path, role, nam
         options = [f"--etcd-endpoints={expected_addresses['etcd-0']}", "--api-listen=127.0.0.1:0"]
     log_path = cluster.directory / "logs/misconfigured.log"
     arguments = [get_program_path(f"handoff-{role}"), f"--name={name}", f"--data-dir={tmp_path}/d",
-                 *options, *make_tls_options(cluster, stem)]
+                 *options, *make_tls_options(cluster.directory, stem)]
     with open(log_path, "w") as log, subprocess.Popen(arguments, stderr=log) as process:
         try:
             wait_until(lambda: expected_text in log_path.read_text(), "the daemon is refused")
@@ -70,6 +70,14 @@ def test_no_daemon_listens_beyond_loopback_without_tls(tmp_path, role, option):
                          *(f"--{key}={value}" for key, value in options.items()),
                          f"--advertise=unix:{tmp_path}/node", exit_code=None)
     assert result.returncode in (1, 2) and "tls" in result.stderr.splitlines()[-1].lower()
+
+
+@pytest.mark.parametrize("processor", ["Nehalem", "Westmere,-pclmulqdq"])
+def test_a_daemon_refuses_to_start_on_a_processor_without_the_cipher_instructions(tmp_path, processor):
+    Cli().run_json("cert", "init", "--dir", tmp_path / "tls", "--storage", "node")
+    result = run_program("qemu-x86_64", "-cpu", processor, get_program_path("handoff-storage"), "--name=node",
+                         f"--data-dir={tmp_path}/d", *make_tls_options(tmp_path, "storage/node"), exit_code=1)
+    assert "TLS requires a processor with AES-NI" in result.stderr
 
 
 def test_keys_data_logs_and_sockets_are_private(cluster):
