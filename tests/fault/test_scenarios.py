@@ -45,6 +45,7 @@ def test_audit_finds_lost_writes_without_final_flush(tmp_path):
         migrate = ["writer"]
         delay = "50ms"
         repeat = 30
+        pause_deadline = "1m"
         """)
     assert run_without_guard(scenario, "final_flush")["violation_count"] > 0
 
@@ -60,6 +61,7 @@ def test_checker_finds_stale_reads_without_revalidation(tmp_path):
         migrate = ["rewriter"]
         delay = "200ms"
         repeat = 5
+        pause_deadline = "1m"
         """)
     counts = run_without_guard(scenario, "revalidation")["violation_counts"]
     assert counts.get("stale_read", 0) + counts.get("lost_acknowledged_write", 0) > 0
@@ -90,13 +92,15 @@ def test_clock_step_reaches_only_its_target(tmp_path, make_cluster, node_name):
         [[move]]
         name = "first"
         migrate = ["web-0"]
+        pause_deadline = "1m"
         [[fault]]
         kind = "clock_step"
         target = "{node_name}"
         move = "first"
         phase = "admit"
         offset = "+800d"
-        duration = "8s"
+        hold = "6s"
+        duration = "13s"
         """)
     directory = make_cluster().directory
     result = Cli().run_json("bench", "run", scenario, "--dir", directory)

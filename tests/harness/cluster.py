@@ -16,6 +16,14 @@ LOG_TAIL_LINE_COUNT = 25
 LONG_HANDOFF_LIMITS = ("--pause-deadline", "60s", "--converge-timeout", "2m")
 
 
+def is_process_stopped(pid):
+    try:
+        return all("State:\tT" in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/status"))
+    except (FileNotFoundError, ProcessLookupError):
+        # A thread exited during the scan.
+        return False
+
+
 class Cluster(Cli):
     def __init__(self, directory, program_directory="bin"):
         self.directory = Path(directory)
@@ -53,11 +61,13 @@ class Cluster(Cli):
         return wait_until(list_leaders, f"role {role} has a leader")[0]
 
     def signal_nodes(self, signal_number, *names):
-        """Returns the PIDs."""
+        """Returns the PIDs. After SIGSTOP, it waits until every thread has stopped."""
         nodes = self.get_nodes()
         pids = {nodes[name]["pid"] for name in names}
         for pid in pids:
             os.kill(pid, signal_number)
+        if signal_number == signal.SIGSTOP:
+            wait_until(lambda: all(map(is_process_stopped, pids)), f"{names} have stopped")
         return pids
 
     def kill_nodes(self, *names, signal_number=signal.SIGKILL):
@@ -88,6 +98,8 @@ class Cluster(Cli):
         return self.run_json("disk", "attach", name, "--host", host)
 
     def attach_incoming(self, name, host):
+        """An incoming disk may read any replica, so this first waits until all have the flushed writes."""
+        self.wait_until_replicas_match()
         return self.run_json("disk", "attach", name, "--host", host, "--incoming")
 
     def transfer_disk(self, name, host):

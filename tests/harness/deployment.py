@@ -1,7 +1,6 @@
 """The cluster of docs/deployment.md. A machine is a loopback address, and a unit is a child process."""
 
 import os
-import random
 import re
 import shutil
 import socket
@@ -32,8 +31,8 @@ class Deployment(Cluster):
         self.processes = {}
         # `home` can be too long for the path of a Unix socket.
         self.socket_directory = tempfile.TemporaryDirectory(prefix="handoff-", dir="/tmp")
-        generator = random.SystemRandom()
-        network = f"127.{generator.randrange(1, 255)}.{generator.randrange(256)}"
+        # Concurrent pytest workers have nearby PIDs, and therefore different networks.
+        network = f"127.{1 + os.getpid() // 256 % 254}.{os.getpid() % 256}"
         self.addresses = {group: [f"{network}.{10 * group_index + index + 1}" for index in range(count)]
                           for group_index, (group, count) in enumerate(MACHINE_COUNTS.items())}
         # Fails if another program listens there, which the daemons must not contact.

@@ -7,7 +7,7 @@ from harness.polling import wait_until
 from harness.programs import Cli
 from harness.scenarios import SCENARIO_DIRECTORY, write_small_scenario
 
-DRAIN = "[[move]]\ndrain = '0'\n"
+DRAIN = "[[move]]\ndrain = '0'\npause_deadline = '1m'\n"
 DISTANT_DRAIN = DRAIN + "at = '1h'\n"
 
 
@@ -47,6 +47,7 @@ def test_rolling_patch_reboots_hosts_and_returns_vms(tmp_path, make_cluster):
         wave_size = 1
         reboot = true
         return = true
+        pause_deadline = "1m"
         """)
     cluster = make_cluster()
     summary = Cli().run_text("bench", "run", scenario, "--seed", 7, "--dir", cluster.directory).stdout

@@ -16,8 +16,6 @@ GUARD_VARIABLE = "HANDOFF_REMOVED_GUARD"
 def is_fresh_after_readahead(cluster):
     source = connect_to_export(cluster.attach_new_disk("readahead"))
     write_flushed_data(source, 8 * MIB)
-    # An incoming disk may read a replica that has not applied the flush, and would then cache a hole.
-    cluster.wait_until_replicas_match()
     destination = connect_to_export(cluster.attach_incoming("readahead", "host-1"))
     cached_bytes = cluster.get_host_stats("host-1")["cached_bytes"]
     for offset in range(0, MIB, 65536):

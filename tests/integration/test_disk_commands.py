@@ -51,12 +51,13 @@ def test_refusals_name_their_cause_and_lose_nothing(cluster):
     assert export.pread(4096, 0) == OLD_BLOCK
 
 
-def test_transfer_turns_the_incoming_connection_into_the_owner(cluster):
+def test_transfer_turns_the_incoming_connection_into_the_owner(make_cluster):
+    cluster = make_cluster().start("--hosts", 3, "--host-option", "max-dirty-age=1h")
     attachment = cluster.attach_new_disk("data")
     source = connect_to_export(attachment)
     source.pwrite(OLD_BLOCK, 0)
     source.flush()
-    incoming = cluster.run_json("disk", "attach", "data", "--host", "host-1", "--incoming")
+    incoming = cluster.attach_incoming("data", "host-1")
     destination = connect_to_export(incoming)
     assert destination.pread(4096, 0) == OLD_BLOCK
     with pytest.raises(nbd.Error):
@@ -66,7 +67,7 @@ def test_transfer_turns_the_incoming_connection_into_the_owner(cluster):
     stats = cluster.run_json("host", "stats", "host-1")
     assert stats["cached_bytes"] >= 4096 and stats["storage_read_bytes"] >= 4096
 
-    transfer = cluster.run_json("disk", "transfer", "data", "--to", "host-1")
+    transfer = cluster.transfer_disk("data", "host-1")
     assert transfer["nbd_uri"] == incoming["nbd_uri"]
     assert transfer["epoch"] > attachment["epoch"]
     assert destination.pread(8192, 0) == NEW_BLOCK + bytes(4096)
@@ -96,7 +97,7 @@ def test_takeover_fences_a_frozen_owner(cluster):
 
 def test_standard_clients_read_their_data_after_a_transfer(cluster, scratch_directory):
     def transfer_disk(host):
-        return cluster.run_json("disk", "transfer", "data", "--to", host)["nbd_uri"]
+        return cluster.transfer_disk("data", host)["nbd_uri"]
 
     source_path, copy_path = scratch_directory / "source.raw", scratch_directory / "copy.raw"
     contents = random.randbytes(8 << 20)

@@ -8,7 +8,8 @@ def get_vm_hosts(cluster):
 
 
 def test_drain_empties_hosts_under_verified_load(make_cluster):
-    cluster = make_cluster().start("--hosts", 4, "--node-option", "host-1:label=rack=a")
+    cluster = make_cluster().start("--hosts", 4, "--node-option", "host-1:label=rack=a",
+                                   "--host-option", "max-dirty-age=1h")
     names = [f"vm-{index}" for index in range(6)]
     for index, name in enumerate(names):
         cluster.create_workload_vm(name, f"host-{index % 2}", initial_dirty="2M", flush_interval=0,

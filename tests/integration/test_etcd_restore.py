@@ -1,5 +1,6 @@
 import shutil
 
+from harness.cluster import LONG_HANDOFF_LIMITS
 from harness.nbd_client import connect_to_export, write_flushed_data
 from harness.polling import wait_until
 from harness.programs import run_program
@@ -18,7 +19,7 @@ def test_a_restored_snapshot_is_reconciled_without_stopping_a_guest(cluster, scr
     run_program("etcdctl", "--endpoints", etcd["advertise-client-urls"], "--cacert", etcd["trusted-ca-file"],
                 "--cert", etcd["cert-file"], "--key", etcd["key-file"], "snapshot", "save", snapshot_path)
 
-    cluster.run_json("vm", "migrate", "old", "--to", "host-1")
+    cluster.run_json("vm", "migrate", "old", "--to", "host-1", *LONG_HANDOFF_LIMITS)
     cluster.create_workload_vm("new", host="host-1")
     export = connect_to_export(cluster.attach_new_disk("data"))
     export.pwrite(b"x" * 4096, 0)
@@ -36,7 +37,7 @@ def test_a_restored_snapshot_is_reconciled_without_stopping_a_guest(cluster, scr
     wait_until(lambda: len(cluster.run_json("vm", "list", "--host", "host-1")["vms"]) == 2,
                "both VMs are recorded on host-1")
     wait_until(lambda: cluster.run_json("disk", "list", "--host", "host-0")["disks"], "the disk is recorded")
-    cluster.run_json("host", "drain", "host-1")
+    cluster.run_json("host", "drain", "host-1", *LONG_HANDOFF_LIMITS)
     assert {name: cluster.read_workload_status(name)["boot_id"] for name in boot_ids} == boot_ids
     cluster.run_json("disk", "detach", "data")
     export = connect_to_export(cluster.run_json("disk", "attach", "data", "--host", "host-2"))

@@ -2,6 +2,7 @@
 
 import json
 
+from harness.cluster import LONG_HANDOFF_LIMITS
 from harness.polling import wait_until
 from harness.programs import get_program_path, run_program
 
@@ -21,13 +22,12 @@ def test_history_is_valid_across_migrations_and_host_crash(cluster, scratch_dire
                      "--workload=spread-working-set=true", "--workload=fua-share=0.1")
     for host in ("host-1", "host-0"):
         cluster.wait_for_requests("vm", 200)
-        wait_until(lambda: cluster.run_text("vm", "migrate", "vm", "--to", host, exit_code=None).returncode
-                   == 0, f"the VM has migrated to {host}")
+        cluster.run_json("vm", "migrate", "vm", "--to", host, *LONG_HANDOFF_LIMITS)
 
     cluster.kill_nodes("host-0")
     wait_until(lambda: "state=running" in cluster.run_text("vm", "console", "vm", exit_code=None).stdout,
                "the VM has restarted on another host")
-    cluster.wait_for_requests("vm", 500)
+    cluster.wait_for_requests("vm", 1000)
     cluster.run_json("vm", "stop", "vm")
     cluster.run_json("disk", "export", "root", export_path)
 

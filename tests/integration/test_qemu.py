@@ -146,9 +146,11 @@ def test_memory_that_does_not_converge_is_refused_or_throttled(make_cluster):
     guest = QemuGuest(start_qemu_cluster(make_cluster()), rewrite_memory_mib=16)
     source = guest.find_process("host-0").connect_monitor()
 
-    # On a slow machine, disk admission can reach the same timeout before the memory copy starts.
+    # On a slow machine, disk admission can reach the same timeout before the memory copy starts. The final
+    # pass may take a third of the pause deadline, which is 4 MiB at this bandwidth.
     def get_refusal_after_admission():
-        migration_id = guest.start_migration("host-1", "--bandwidth=40M", "--converge-timeout=100ms")
+        migration_id = guest.start_migration("host-1", "--bandwidth=40M", "--converge-timeout=100ms",
+                                             pause_deadline="300ms")
         refusal = guest.wait_for_outcome(migration_id, "refused")
         return not refusal["reason"].startswith("not admitted") and refusal
 

@@ -15,6 +15,8 @@ namespace {
 
 // A migration can be aborted before the phase by the aftermath of an earlier fault.
 constexpr size_t kMaxOwnMigrationCount = 10;
+// After a takeover, storage rejects the held writeback, if there is any.
+constexpr Duration kRejectionTimeout = 10s;
 
 }  // namespace
 
@@ -175,6 +177,11 @@ Result<> FaultRunner::deliver_held_data(Injection& injection, FaultEvent& event)
   const uint64_t earlier_rejection_count = sampler_.count_stale_epoch_rejections();
   const DeliveryCounters earlier = context_.testbed.get_network().get_counters();
   RETURN_IF_ERROR(injection.revert_fault());
+  const TimePoint deadline = TimePoint::clock::now() + (fault_.waits_for_takeover ? kRejectionTimeout : 0s);
+  while (TimePoint::clock::now() < deadline &&
+         sampler_.count_stale_epoch_rejections() == earlier_rejection_count) {
+    RETURN_IF_ERROR(context_.cancellation.sleep_for(kReportDelay));
+  }
   RETURN_IF_ERROR(context_.cancellation.sleep_for(2 * kReportDelay));
   const DeliveryCounters later = context_.testbed.get_network().get_counters();
   event.set_delayed_bytes(later.delayed_bytes - earlier.delayed_bytes);
