@@ -83,9 +83,7 @@ Result<NodeRecord> create_node(NodeRole role, size_t index, PortRegistry& ports)
 }
 
 Result<> add_nodes(ClusterState& state, const ClusterSpec& spec) {
-  RETURN_IF_ERROR(create_private_directory(get_runtime_directory()));
-  ASSIGN_OR_RETURN(PortRegistry ports,
-                   PortRegistry::lock(get_runtime_directory() + "/ports", state.get_state_path()));
+  ASSIGN_OR_RETURN(PortRegistry ports, PortRegistry::lock(state.get_state_path()));
   google::protobuf::RepeatedPtrField<NodeRecord> nodes;
   for (const NodeRole role : kNodeRoles) {
     const std::vector<const NodeRecord*> existing_nodes = state.list_nodes(role);

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <random>
 
+#include "cluster/cluster_state.h"
 #include "cluster/private_directory.h"
 #include "io/uring/socket_stream.h"
 #include "io/uring/system_call.h"
@@ -42,7 +43,9 @@ Result<> check_address_is_free(const std::string& address) {
 
 std::string format_loopback_address(uint32_t port) { return fmt::format("127.0.0.1:{}", port); }
 
-Result<PortRegistry> PortRegistry::lock(const std::string& directory, const std::string& owner_path) {
+Result<PortRegistry> PortRegistry::lock(const std::string& owner_path) {
+  RETURN_IF_ERROR(create_private_directory(get_runtime_directory()));
+  const std::string directory = get_runtime_directory() + "/ports";
   RETURN_IF_ERROR(create_private_directory(directory));
   PortRegistry registry;
   registry.directory_ = directory;

@@ -18,7 +18,7 @@ std::string format_loopback_address(uint32_t port);
 class PortRegistry {
  public:
   // Locks the registry for as long as the result exists. By then, owner_path must exist.
-  static Result<PortRegistry> lock(const std::string& directory, const std::string& owner_path);
+  static Result<PortRegistry> lock(const std::string& owner_path);
 
   // Returns a random free port, outside the kernel's ephemeral range unless that leaves none.
   Result<uint16_t> reserve_port();

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 
+#include "cluster/port_registry.h"
 #include "controller/metadata/metadata_writer.h"
 #include "io/combinators.h"
 #include "io/uring/shard_group.h"
@@ -40,6 +42,9 @@ class EtcdStoreTest : public testing::Test {
       }
       members.clear();
     });
+    for (size_t index = 0; index < kMemberCount && HasFailure(); ++index) {
+      std::cerr << "--- log of etcd-" << index << "\n" << std::ifstream(get_log_path(index)).rdbuf();
+    }
   }
 
   Task<std::unique_ptr<LeaderElection>> elect_leader(std::string name) {
@@ -68,32 +73,35 @@ class EtcdStoreTest : public testing::Test {
   std::unique_ptr<MetadataStore> store;
 
  private:
+  std::string get_log_path(size_t index) const {
+    return directory_.get_child_path(fmt::format("etcd-{}.log", index));
+  }
+
   void start_members() {
-    std::vector<std::unique_ptr<Listener>> reserved_ports;
+    // A concurrent test could take an ephemeral port before etcd listens on it.
     const auto reserve_address = [&] {
-      return reserved_ports
-          .emplace_back(require_success(shards_->get_runtime(0).get_network().listen("127.0.0.1:0")))
-          ->get_address();
+      auto ports = require_success(cluster::PortRegistry::lock(directory_.get_path()));
+      return cluster::format_loopback_address(require_success(ports.reserve_port()));
     };
     std::vector<std::string> peer_urls;
-    std::string cluster;
+    std::string initial_cluster;
     for (size_t index = 0; index < kMemberCount; ++index) {
       endpoints_.push_back(reserve_address());
       peer_urls.push_back("http://" + reserve_address());
-      cluster += fmt::format("{}etcd-{}={}", index == 0 ? "" : ",", index, peer_urls.back());
+      initial_cluster += fmt::format("{}etcd-{}={}", index == 0 ? "" : ",", index, peer_urls.back());
     }
-    reserved_ports.clear();
     const security::TlsFiles tls = authority_.issue_files({Role::kController, "etcd"});
     for (size_t index = 0; index < kMemberCount; ++index) {
       const std::string name = fmt::format("etcd-{}", index);
       members.push_back(require_success(Subprocess::start(
-          {.arguments = {"etcd", "--name=" + name, "--data-dir=" + directory_.get_child_path(name),
-                         "--listen-client-urls=https://" + endpoints_[index],
-                         "--advertise-client-urls=https://" + endpoints_[index],
-                         "--listen-peer-urls=" + peer_urls[index],
-                         "--initial-advertise-peer-urls=" + peer_urls[index], "--initial-cluster=" + cluster,
-                         "--client-cert-auth", "--trusted-ca-file=" + tls.ca,
-                         "--cert-file=" + tls.certificate, "--key-file=" + tls.key}})));
+          {.arguments = {
+               "etcd", "--name=" + name, "--data-dir=" + directory_.get_child_path(name),
+               "--listen-client-urls=https://" + endpoints_[index],
+               "--advertise-client-urls=https://" + endpoints_[index],
+               "--listen-peer-urls=" + peer_urls[index], "--initial-advertise-peer-urls=" + peer_urls[index],
+               "--initial-cluster=" + initial_cluster, "--client-cert-auth", "--trusted-ca-file=" + tls.ca,
+               "--cert-file=" + tls.certificate, "--key-file=" + tls.key},
+           .output_path = get_log_path(index)})));
     }
   }
 
