@@ -1,9 +1,24 @@
 #pragma once
 
+#include <memory>
+
 #include "common/clock.h"
 #include "common/sizes.h"
 
+namespace handoff::replication {
+struct VolumeGeometry;
+}  // namespace handoff::replication
+
 namespace handoff::cache {
+
+class CacheShard;
+class DirtyBlocks;
+class OverlayCache;
+
+std::unique_ptr<DirtyBlocks> create_dirty_blocks(CacheShard& shard,
+                                                 const replication::VolumeGeometry& geometry,
+                                                 OverlayCache& overlay);
+using DirtyBlocksFactory = decltype(&create_dirty_blocks);
 
 // Background writeback starts at 1/2 of a dirty limit, and writers are slowed from 3/4 of it.
 // The dirty limits count whole blocks.
@@ -17,6 +32,7 @@ struct CacheOptions {
   // A converging disk uses PayloadRoute::kForwarded while a log has at least this much more to write back,
   // so that the records near the switchover take the route with the lower latency.
   uint64_t forwarding_threshold_bytes = 1 * kMiB;
+  DirtyBlocksFactory dirty_blocks_factory = create_dirty_blocks;
 };
 
 }  // namespace handoff::cache

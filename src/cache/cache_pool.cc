@@ -33,6 +33,7 @@ CacheLimits compute_limits(const CacheOptions& options, size_t shard_count) {
 
 CachePool::CachePool(const CacheOptions& options, const std::vector<Runtime*>& shards)
     : limits_(compute_limits(options, shards.size())),
+      dirty_blocks_factory_(options.dirty_blocks_factory),
       allocator_(limits_.block_count),
       base_layer_(std::make_unique<BaseLayer>()) {
   for (Runtime* runtime : shards) {

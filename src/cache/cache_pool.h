@@ -46,6 +46,7 @@ class CachePool {
   };
 
   CacheLimits limits_;
+  DirtyBlocksFactory dirty_blocks_factory_;
   BlockAllocator allocator_;
   std::unique_ptr<BaseLayer> base_layer_;
   // Shared with posted functions, which may outlive the pool.

@@ -42,6 +42,7 @@ class CacheShard {
   // The remaining methods are internal to this library.
 
   const CacheLimits& get_limits() const { return pool_.limits_; }
+  DirtyBlocksFactory get_dirty_blocks_factory() const { return pool_.dirty_blocks_factory_; }
   size_t get_host_disk_count() const { return pool_.disk_count_; }
   ShardCounters& get_counters() { return counters_; }
   BaseLayer& get_base_layer() { return *pool_.base_layer_; }

@@ -15,17 +15,17 @@ struct CachedDisk::Components {
         store(overlay_store),
         overlay(shard, store),
         base(shard, std::move(base_store)),
-        dirty_blocks(shard, store.get_geometry(), overlay),
-        writeback(shard, store, dirty_blocks),
+        dirty_blocks(shard.get_dirty_blocks_factory()(shard, store.get_geometry(), overlay)),
+        writeback(shard, store, *dirty_blocks),
         reader(shard, store, overlay, base),
-        writer(shard, store, dirty_blocks, writeback),
+        writer(shard, store, *dirty_blocks, writeback),
         receiver(shard, store, overlay, base) {}
 
   CacheShard& cache_shard;
   replication::VolumeStore& store;
   OverlayCache overlay;
   BaseImage base;
-  DirtyBlocks dirty_blocks;
+  std::unique_ptr<DirtyBlocks> dirty_blocks;
   Writeback writeback;
   DiskReader reader;
   DiskWriter writer;

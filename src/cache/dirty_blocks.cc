@@ -2,6 +2,12 @@
 
 namespace handoff::cache {
 
+std::unique_ptr<DirtyBlocks> create_dirty_blocks(CacheShard& shard,
+                                                 const replication::VolumeGeometry& geometry,
+                                                 OverlayCache& overlay) {
+  return std::make_unique<DirtyBlocks>(shard, geometry, overlay);
+}
+
 DirtyBlocks::DirtyBlocks(CacheShard& shard, const replication::VolumeGeometry& geometry,
                          OverlayCache& overlay)
     : shard_(shard), geometry_(geometry), overlay_(overlay), queues_(geometry.log_count) {}
@@ -9,6 +15,11 @@ DirtyBlocks::DirtyBlocks(CacheShard& shard, const replication::VolumeGeometry& g
 DirtyBlocks::~DirtyBlocks() {
   backlog_ = {};
   publish_backlog();
+}
+
+QueueStatus DirtyBlocks::get_queue_status(size_t log_index) const {
+  const auto& [blocks, byte_count] = queues_[log_index];
+  return blocks.empty() ? QueueStatus() : QueueStatus{blocks.size(), byte_count, blocks.front().dirty_time};
 }
 
 Backlog DirtyBlocks::write_range(ByteRange range, const std::byte* data) {

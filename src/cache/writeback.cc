@@ -46,7 +46,7 @@ Writeback::~Writeback() { shard_.remove_pressure_listener(schedule_changed_); }
 
 Backlog Writeback::write_range(ByteRange range, const std::byte* data) {
   const bool was_empty =
-      dirty_blocks_.get_queue(store_.get_geometry().get_log_index(range.offset)).blocks.empty();
+      dirty_blocks_.get_queue_status(store_.get_geometry().get_log_index(range.offset)).block_count == 0;
   const Backlog growth = dirty_blocks_.write_range(range, data);
   if (was_empty || is_urgent()) {
     schedule_changed_.notify_all();
@@ -76,13 +76,13 @@ bool Writeback::is_urgent() const {
 }
 
 TimePoint Writeback::get_background_start_time(size_t log_index) const {
-  const DirtyBlocks::Queue& queue = dirty_blocks_.get_queue(log_index);
+  const QueueStatus queue = dirty_blocks_.get_queue_status(log_index);
   // A partial record waits until it is large in relation to what is in flight, which batches small writes.
   const uint64_t min_size = std::min(logs_[log_index].in_flight_bytes / 2, wire::kMaxRecordPayloadSize);
-  if (queue.blocks.empty() || queue.byte_count < min_size) {
+  if (queue.block_count == 0 || queue.byte_count < min_size) {
     return kNoDeadline;
   }
-  return is_urgent() ? TimePoint::min() : queue.blocks.front().dirty_time + shard_.get_limits().max_dirty_age;
+  return is_urgent() ? TimePoint::min() : queue.oldest_dirty_time + shard_.get_limits().max_dirty_age;
 }
 
 Task<> Writeback::run_background_writeback(size_t log_index) {
@@ -119,7 +119,7 @@ Task<> Writeback::wait_for_rate_limit(uint64_t byte_count) {
 }
 
 Backlog Writeback::plan_record(size_t log_index, wire::TrafficClass traffic_class) const {
-  const DirtyBlocks::Queue& queue = dirty_blocks_.get_queue(log_index);
+  const QueueStatus queue = dirty_blocks_.get_queue_status(log_index);
   const uint64_t bulk_size = store_.get_bulk_record_size(log_index);
   const uint64_t max_size =
       traffic_class == wire::TRAFFIC_CLASS_WRITEBACK
@@ -127,9 +127,9 @@ Backlog Writeback::plan_record(size_t log_index, wire::TrafficClass traffic_clas
                                               wire::kMaxRecordPayloadSize))
           : std::min(kFlushRecordSizeFactor * bulk_size, wire::kMaxRecordPayloadSize);
   // Estimates the size of the oldest blocks from the mean of the queue, so that little credit is unused.
-  const uint64_t mean_size = align_up(queue.byte_count / queue.blocks.size(), kSectorSize);
+  const uint64_t mean_size = align_up(queue.byte_count / queue.block_count, kSectorSize);
   const auto block_count =
-      static_cast<int64_t>(std::min({queue.blocks.size(), kMaxRecordBlockCount, max_size / mean_size}));
+      static_cast<int64_t>(std::min({queue.block_count, kMaxRecordBlockCount, max_size / mean_size}));
   return {block_count, static_cast<int64_t>(std::max(block_count * mean_size, kBlockSize))};
 }
 
@@ -181,7 +181,7 @@ void Writeback::append_record(size_t log_index, Record record, wire::TrafficClas
     log.in_flight_bytes += record.data.size();
     meter_.begin_record();
   }
-  const bool should_forward = is_draining_ && dirty_blocks_.get_queue(log_index).byte_count >=
+  const bool should_forward = is_draining_ && dirty_blocks_.get_queue_status(log_index).byte_count >=
                                                   shard_.get_limits().forwarding_threshold_bytes;
   store_.set_bulk_route(should_forward ? replication::PayloadRoute::kForwarded
                                        : replication::PayloadRoute::kFanOut);
@@ -232,7 +232,7 @@ Task<Result<>> Writeback::wait_for_logs(std::set<size_t> log_indexes) {
 Task<Result<>> Writeback::flush_all(wire::TrafficClass traffic_class) {
   std::vector<Task<Result<>>> flushes;
   for (size_t log_index = 0; log_index < logs_.size(); ++log_index) {
-    if (!dirty_blocks_.get_queue(log_index).blocks.empty() || !logs_[log_index].in_flight.empty()) {
+    if (dirty_blocks_.get_queue_status(log_index).block_count > 0 || !logs_[log_index].in_flight.empty()) {
       flushes.push_back(flush_log(log_index, dirty_blocks_.get_last_write_time(), traffic_class));
     }
   }
@@ -241,9 +241,8 @@ Task<Result<>> Writeback::flush_all(wire::TrafficClass traffic_class) {
 
 Task<Result<>> Writeback::flush_log(size_t log_index, TimePoint max_dirty_time,
                                     wire::TrafficClass traffic_class) {
-  const BlockList& blocks = dirty_blocks_.get_queue(log_index).blocks;
   const auto has_earlier_write = [&] {
-    return !blocks.empty() && blocks.front().dirty_time <= max_dirty_time;
+    return dirty_blocks_.get_queue_status(log_index).oldest_dirty_time <= max_dirty_time;
   };
   for (int64_t flushed_bytes = 0; has_earlier_write();) {
     if (traffic_class == wire::TRAFFIC_CLASS_GUEST && flushed_bytes >= kMaxGuestClassFlushSize) {

@@ -1,6 +1,6 @@
 #include "tests/scale_simulation/cost_meter.h"
 
-#include <malloc.h>
+#include <gperftools/malloc_extension.h>
 
 #include "common/units.h"
 #include "tests/simulator/socket_table.h"
@@ -41,8 +41,9 @@ size_t count_sockets(const std::vector<Node*>& nodes) {
 }
 
 int64_t get_heap_size() {
-  const auto usage = mallinfo2();
-  return static_cast<int64_t>(usage.uordblks + usage.hblkhd);
+  size_t size = 0;
+  MallocExtension::instance()->GetNumericProperty("generic.current_allocated_bytes", &size);
+  return static_cast<int64_t>(size);
 }
 
 std::string kill_and_format_freed_size(const std::vector<Node*>& nodes) {

@@ -16,11 +16,10 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(1, 64));
   app.add_option("--draining-vms", config.vms_per_draining_host, "VMs on each draining host")
       ->check(CLI::Range(1, 256));
-  app.add_option("--data-divisor", config.data_divisor, "Divides the 2 GiB of dirty data of each draining VM")
-      ->check(CLI::Range(8, 65'536));
-  app.add_option("--bandwidth-divisor", config.bandwidth_divisor,
-                 "Divides the 25 Gbit/s of each link and device")
-      ->check(CLI::Range(1, 1024));
+  app.add_option("--backlog", config.backlog_size, "Sequential dirty data of each draining VM")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true))
+      ->check(CLI::Range(uint64_t{0}, 2 * handoff::kGiB));
+  app.add_flag("--real-backlog", config.is_backlog_real, "Keeps the backlog in memory instead of eliding it");
   CLI11_PARSE(app, argc, argv);
 
   handoff::set_log_level(handoff::LogLevel::kError);

@@ -3,9 +3,14 @@
 #include <numeric>
 
 #include "common/log.h"
+#include "common/ranges.h"
 #include "common/units.h"
 #include "controller/operations/work_queue.h"
+#include "tests/scale_simulation/checksum_wrappers.h"
 #include "tests/scale_simulation/cost_meter.h"
+#include "tests/scale_simulation/elided_dirty_blocks.h"
+#include "tests/scale_simulation/memory_store.h"
+#include "tests/simulator/elided_bytes.h"
 #include "tests/support/require_success.h"
 
 namespace handoff::sim {
@@ -19,32 +24,66 @@ constexpr size_t kWaveCount = 10;
 constexpr size_t kVmsPerClone = 4;
 // Disks of 64 to 96 GiB, which is 1 PB for 12,000 VMs.
 constexpr size_t kLogsPerDisk = 3;
-constexpr uint64_t kDirtyBytesPerVm = 2 * kGiB;
+constexpr uint64_t kServerCapacity = 100 * kTiB;
 constexpr uint64_t kLinkBytesPerSecond = 25'000'000'000 / 8;
-constexpr uint64_t kMinRegionSize = 2 * kBlockSize;
+constexpr uint64_t kBystanderRegionSize = 2 * kBlockSize;
+constexpr uint64_t kDrainingRegionSize = 64 * kKiB;
 constexpr size_t kMaxConcurrentVmCount = 1024;
 constexpr Duration kSteadyStateDuration = 2s;
 
 FleetConfig make_fleet_config(const WaveConfig& config) {
-  const uint64_t bytes_per_second = kLinkBytesPerSecond / config.bandwidth_divisor;
   return {.seed = config.seed,
           .controller_count = 1,
           .host_count = config.host_count,
           .host_shard_count = config.host_shard_count,
-          .host_network_bytes_per_second = bytes_per_second,
-          .cache = {.capacity_bytes = 512 * kGiB / config.data_divisor, .max_dirty_age = 1h},
+          .host_network_bytes_per_second = kLinkBytesPerSecond,
+          .cache = {.capacity_bytes = 512 * kGiB,
+                    .max_dirty_age = 1h,
+                    .dirty_blocks_factory = create_elided_dirty_blocks},
           .storage = {.server_count = config.host_count / kHostsPerServer,
                       .shard_count = config.storage_shard_count,
-                      .device_bytes_per_second = bytes_per_second,
-                      .network_bytes_per_second = bytes_per_second}};
+                      .capacity_bytes = kServerCapacity,
+                      .device_bytes_per_second = kLinkBytesPerSecond,
+                      .network_bytes_per_second = kLinkBytesPerSecond,
+                      .disk = {.capacity_bytes = 2 * kServerCapacity},
+                      .open_index = open_memory_store}};
 }
 
 Task<> write_regions(Guest& guest) {
   for (size_t index = 0; index < kLogsPerDisk; ++index) {
-    const ByteRange region = guest.get_vm().get_region(index);
-    for (uint64_t offset = region.offset; offset < region.end(); offset += kMiB) {
-      co_await guest.get_disk(0).write({offset, std::min(kMiB, region.end() - offset)}, /*is_discard=*/false,
-                                       /*force_unit_access=*/false);
+    co_await guest.get_disk(0).write(guest.get_vm().get_region(index), /*is_discard=*/false,
+                                     /*force_unit_access=*/false);
+  }
+}
+
+// Each log has an equal part of the backlog, after its region.
+ByteRange get_backlog_range(const VmOracle& vm, size_t log_index) {
+  return {vm.get_region(log_index).end(), vm.options.trailing_size};
+}
+
+Task<> write_backlog(Guest& guest, bool is_real) {
+  const std::shared_ptr<BlockDevice> device = co_await guest.get_disk(0).connect();
+  for (size_t index = 0; index < kLogsPerDisk; ++index) {
+    for (ByteRange range = get_backlog_range(guest.get_vm(), index); range.length > 0;) {
+      const ByteRange part = take_aligned_prefix(range, is_real ? kMiB : kDiskSegmentSize);
+      const Buffer data =
+          is_real ? Buffer::allocate_zeroed(part.length) : create_elided_payload(part, kBlockSize);
+      require_success(co_await device->write(part.offset, data, /*force_unit_access=*/false));
+    }
+  }
+}
+
+// Elided bytes have no contents to compare, but storage must have an extent for each of them.
+Task<> check_backlog(Guest& guest) {
+  const std::shared_ptr<BlockDevice> device = co_await guest.get_disk(0).connect();
+  for (size_t index = 0; index < kLogsPerDisk; ++index) {
+    for (ByteRange range = get_backlog_range(guest.get_vm(), index); range.length > 0;) {
+      const Extent extent = require_success(co_await device->get_block_status(range)).front();
+      if (extent.kind != ExtentKind::kData) {
+        guest.get_vm().report_violation(
+            fmt::format("backlog is missing: offset={} length={}", extent.range.offset, extent.range.length));
+      }
+      range = make_range(extent.range.end(), range.end());
     }
   }
 }
@@ -106,7 +145,7 @@ class Wave {
     GuestOptions options{
         .logs_per_disk = kLogsPerDisk,
         .has_base_image = fleet_.simulation.get_scheduler().generate_below(kVmsPerClone) == 0,
-        .region_size = kMinRegionSize,
+        .region_size = kBystanderRegionSize,
         .queue_depth = 1,
         .max_request_interval = 1s,
         .max_cache_hit_interval = 1h,
@@ -114,7 +153,8 @@ class Wave {
     size_t host_index = draining_host_count_ + vm_index % (config_.host_count - draining_host_count_);
     if (vm_index < draining_vm_count_) {
       host_index = vm_index % draining_host_count_;
-      options.region_size = align_up(kDirtyBytesPerVm / config_.data_divisor / kLogsPerDisk, kMinRegionSize);
+      options.region_size = kDrainingRegionSize;
+      options.trailing_size = align_up(config_.backlog_size / kLogsPerDisk, kBlockSize);
       options.max_request_interval = Duration(2s) / 12;
       options.flush_share = options.fua_share = 0;
     }
@@ -124,6 +164,7 @@ class Wave {
   Task<> write_dirty_data(size_t vm_index) {
     Guest& guest = *vms_[vm_index]->guests.front();
     co_await guest.spawn(write_regions(guest)).wait();
+    co_await guest.spawn(write_backlog(guest, config_.is_backlog_real)).wait();
   }
 
   void drain_hosts() {
@@ -136,6 +177,13 @@ class Wave {
     request.set_wait_ns(Duration(1s).count());
     while (drain_.state() == v1::DRAIN_STATE_RUNNING) {
       drain_ = call_api<v1::Drain>("GetDrain", request);
+      fmt::print(stderr,
+                 "progress: elapsed={} remaining_vms={} dirty={} pause_p50={} pause_p99={} pause_max={} "
+                 "cpu_seconds={}\n",
+                 format_duration(Duration(drain_.elapsed_ns())), drain_.remaining_vm_count(),
+                 format_size(drain_.dirty_bytes()), format_duration(Duration(drain_.pause().p50_ns())),
+                 format_duration(Duration(drain_.pause().p99_ns())),
+                 format_duration(Duration(drain_.pause().max_ns())), std::clock() / CLOCKS_PER_SEC);
     }
   }
 
@@ -168,6 +216,7 @@ class Wave {
     }
     Guest& guest = *vm.guests.front();
     co_await guest.spawn(guest.scan_disks()).wait();
+    co_await guest.spawn(check_backlog(guest)).wait();
   }
 
   // The restart discards the cache, so that the next scan reads from storage.
@@ -198,6 +247,9 @@ class Wave {
 
 }  // namespace
 
-Result<> run_wave(const WaveConfig& config) { return Wave(config).run_steps(); }
+Result<> run_wave(const WaveConfig& config) {
+  set_crc_enabled(config.is_backlog_real);
+  return Wave(config).run_steps();
+}
 
 }  // namespace handoff::sim

@@ -1,8 +1,11 @@
 #include "tests/simulator/packed_buffer.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/extent.h"
+#include "common/log.h"
+#include "tests/simulator/elided_bytes.h"
 
 namespace handoff::sim {
 namespace {
@@ -13,11 +16,18 @@ constexpr uint32_t kMinRunLength = 6;
 
 }  // namespace
 
-PackedBuffer::PackedBuffer(std::span<const std::byte> bytes) : size_(bytes.size()) {
-  std::vector<uint64_t> words(align_up(size_, kWordSize) / kWordSize);
+void PackedBuffer::Encoding::append_run(uint32_t literal_count, uint32_t run_length, uint64_t first_value,
+                                        uint64_t step) {
+  const uint32_t run_index = get_word_count() + literal_count;
+  segments.push_back(
+      {run_index, run_index + run_length, static_cast<uint32_t>(literals.size()), first_value, step});
+}
+
+void PackedBuffer::Encoding::append_bytes(std::span<const std::byte> bytes) {
+  std::vector<uint64_t> words(align_up(bytes.size(), kWordSize) / kWordSize);
   std::ranges::copy(bytes, reinterpret_cast<std::byte*>(words.data()));
   const uint32_t word_count = words.size();
-  Encoding encoding;
+  uint32_t literal_count = 0;
   for (uint32_t index = 0; index < word_count;) {
     const uint64_t step = index + 1 < word_count ? words[index + 1] - words[index] : 0;
     uint32_t end = index + 1;
@@ -25,13 +35,36 @@ PackedBuffer::PackedBuffer(std::span<const std::byte> bytes) : size_(bytes.size(
       ++end;
     }
     if (end - index >= kMinRunLength || end == word_count) {
-      encoding.segments.push_back(
-          {index, end, static_cast<uint32_t>(encoding.literals.size()), words[index], step});
+      append_run(std::exchange(literal_count, 0), end - index, words[index], step);
       index = end;
     } else {
-      encoding.literals.push_back(words[index++]);
+      literals.push_back(words[index++]);
+      ++literal_count;
     }
   }
+}
+
+PackedBuffer::PackedBuffer(std::span<const std::byte> bytes) : size_(bytes.size()) {
+  Encoding encoding;
+  encoding.append_bytes(bytes);
+  set_encoding(std::move(encoding));
+}
+
+PackedBuffer::PackedBuffer(const BufferList& parts) {
+  Encoding encoding;
+  for (const Buffer& part : parts) {
+    HANDOFF_CHECK(size_ % kWordSize == 0, "a part starts inside a word: offset={}", size_);
+    size_ += part.size();
+    if (is_elided(part)) {
+      encoding.append_run(0, align_up(part.size(), kWordSize) / kWordSize, 0, 0);
+    } else {
+      encoding.append_bytes(part.as_span());
+    }
+  }
+  set_encoding(std::move(encoding));
+}
+
+void PackedBuffer::set_encoding(Encoding encoding) {
   encoding.segments.shrink_to_fit();
   encoding.literals.shrink_to_fit();
   encoding_ = std::make_shared<const Encoding>(std::move(encoding));

@@ -12,6 +12,8 @@ class PackedBuffer {
  public:
   PackedBuffer() = default;
   explicit PackedBuffer(std::span<const std::byte> bytes);
+  // Elided parts become zeros. Precondition: each part except the last has whole words.
+  explicit PackedBuffer(const BufferList& parts);
 
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
@@ -33,7 +35,13 @@ class PackedBuffer {
   struct Encoding {
     std::vector<Segment> segments;
     std::vector<uint64_t> literals;
+
+    uint32_t get_word_count() const { return segments.empty() ? 0 : segments.back().end_index; }
+    void append_bytes(std::span<const std::byte> bytes);
+    void append_run(uint32_t literal_count, uint32_t run_length, uint64_t first_value, uint64_t step);
   };
+
+  void set_encoding(Encoding encoding);
 
   std::shared_ptr<const Encoding> encoding_;
   size_t offset_ = 0;

@@ -2,6 +2,7 @@
 
 #include "common/checksum.h"
 #include "common/scope_exit.h"
+#include "tests/simulator/elided_bytes.h"
 
 namespace handoff::sim {
 
@@ -54,11 +55,11 @@ Task<Result<uint64_t>> SimulatedFile::write_change(uint64_t offset, BufferList b
   const Duration half_latency = disk_.options_.write_latency / 2;
   CO_RETURN_IF_ERROR(co_await delay_operation(half_latency, size));
   CO_RETURN_IF_ERROR(disk_.reserve_space(*inode_, offset + size));
-  const Buffer data = concatenate_buffers(buffers);
-  disk_.scheduler_.add_to_trace(compute_crc32c(data.as_span()));
+  const BufferList parts = copy_around_elided_bytes(buffers);
+  disk_.scheduler_.add_to_trace(compute_crc32c(parts));
   ++disk_.statistics_.write_count;
   disk_.statistics_.written_bytes += size;
-  const uint64_t sequence = inode_->write_at(offset, PackedBuffer(data.as_span()));
+  const uint64_t sequence = inode_->write_at(offset, PackedBuffer(parts));
   const ScopeExit complete([inode = inode_, sequence] { inode->mark_completed(sequence); });
   CO_RETURN_IF_ERROR(co_await delay_operation(half_latency));
   co_return sequence;

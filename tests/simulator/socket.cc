@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/checksum.h"
+#include "tests/simulator/elided_bytes.h"
 #include "tests/simulator/node.h"
 #include "tests/simulator/socket_table.h"
 
@@ -66,7 +67,9 @@ Task<Result<size_t>> Socket::read_some(Buffer destination) {
   while (!received_segments_.empty() && read_size < destination.size()) {
     Buffer& data = received_segments_.front().data;
     const size_t size = std::min(data.size(), destination.size() - read_size);
-    std::copy_n(data.data(), size, destination.data() + read_size);
+    if (!is_elided(data)) {
+      std::copy_n(data.data(), size, destination.data() + read_size);
+    }
     read_size += size;
     if (size == data.size()) {
       received_segments_.pop_front();
@@ -81,9 +84,8 @@ Task<Result<size_t>> Socket::read_some(Buffer destination) {
 Task<Result<>> Socket::write_all(BufferList buffers) {
   const std::shared_ptr<Socket> self = self_.lock();
   // Always copies, as the kernel does: the owners of `buffers` may not outlive their process.
-  const Buffer data =
-      buffers.size() == 1 ? Buffer::copy_from(buffers.front().as_span()) : concatenate_buffers(buffers);
-  for (size_t offset = 0; offset < data.size();) {
+  BufferList parts = copy_around_elided_bytes(buffers);
+  for (auto part = parts.begin(); part != parts.end();) {
     if (is_closed_ || has_received_reset_) {
       co_return make_closed_error();
     }
@@ -92,9 +94,13 @@ Task<Result<>> Socket::write_all(BufferList buffers) {
       co_await writable_.wait();
       continue;
     }
-    const size_t size = std::min({data.size() - offset, window_size, kMaxSegmentSize});
-    send_data(data.slice(offset, size));
-    offset += size;
+    // Elided bytes fill the window with one segment instead of several, which saves events.
+    const size_t max_size =
+        is_elided(*part) ? align_up(window_size - peer_->unread_size_, kMaxSegmentSize) : kMaxSegmentSize;
+    const size_t size = std::min({part->size(), window_size, max_size});
+    send_data(part->slice(0, size));
+    *part = part->slice(size, part->size() - size);
+    part += part->empty() ? 1 : 0;
   }
   co_return {};
 }

@@ -4,7 +4,6 @@
 #include "repair/repair.h"
 #include "repair/replica_calls.h"
 #include "storage/server.h"
-#include "tests/support_storage/simulated_store.h"
 
 namespace handoff::sim {
 namespace {
@@ -70,7 +69,7 @@ SimulatedStorage::SimulatedStorage(Simulation& simulation, SimulatedStorageOptio
                 .capacity_bytes = options.capacity_bytes,
                 .scrub_bytes_per_second = options.scrub_bytes_per_second,
                 .device_limits = {.bytes_per_second = options.device_bytes_per_second},
-                .open_index = engine::open_simulated_store}}));
+                .open_index = options.open_index}}));
     node.start_process([server = servers_.back().get()](Runtime&) { return server->run_process(); });
   }
   for (size_t index = 0; index < servers_.size(); ++index) {

@@ -9,6 +9,7 @@
 #include "protocol/storage.pb.h"
 #include "rpc/client_pool.h"
 #include "tests/simulator/simulation.h"
+#include "tests/support_storage/simulated_store.h"
 
 namespace handoff::sim {
 
@@ -21,6 +22,7 @@ struct SimulatedStorageOptions {
   uint64_t network_bytes_per_second = 0;
   uint64_t scrub_bytes_per_second = 8 * kMiB;
   DiskOptions disk{};
+  engine::KeyValueStoreOpener open_index = engine::open_simulated_store;
   // Gives the nodes identities, as TLS does. Clients then need identities too.
   bool has_identities = false;
   // The servers report to these controllers, if there are any.

@@ -27,12 +27,13 @@ class GuestDisk {
   Task<> flush();
   // For an incoming copy, whose reads may be stale.
   Task<> read_unchecked(ByteRange range);
+  // Requests to the result bypass the oracle.
+  Task<std::shared_ptr<BlockDevice>> connect();
 
   // The host has crashed, so a successful reconnection is a violation.
   void record_host_crash() { has_host_crashed_ = true; }
 
  private:
-  Task<std::shared_ptr<BlockDevice>> connect();
   // The result is an error if the request failed, or if the VM has been booted again.
   template <typename Operation>
   std::invoke_result_t<Operation&, BlockDevice&> run_request(Operation operation);

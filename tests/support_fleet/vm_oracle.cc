@@ -47,7 +47,9 @@ void VmOracle::report_violation(const std::string& description) {
   }
 }
 
-uint64_t VmOracle::get_disk_size() const { return get_region(options.logs_per_disk - 1).end(); }
+uint64_t VmOracle::get_disk_size() const {
+  return get_region(options.logs_per_disk - 1).end() + options.trailing_size;
+}
 
 ByteRange VmOracle::get_region(size_t region_index) const {
   return {region_index == 0 ? 0 : region_index * kDiskSegmentSize - options.region_size / 2,

@@ -15,12 +15,14 @@ class Node;
 inline constexpr uint64_t kDiskSegmentSize = 32 * kGiB;
 
 struct GuestOptions {
-  // The first four are fixed when the VM is created.
+  // The first five are fixed when the VM is created.
   size_t disk_count = 1;
   size_t logs_per_disk = 1;
   bool has_base_image = true;
   // The guest uses one region at the start of each disk, and one across each segment boundary.
   uint64_t region_size = 256 * kKiB;
+  // The size of each disk after its last region.
+  uint64_t trailing_size = 0;
 
   // With 0, the guest issues no requests by itself.
   size_t queue_depth = 2;
