@@ -1,0 +1,9 @@
+#pragma once
+
+namespace handoff::sim {
+
+// Makes tcmalloc ask for transparent huge pages from now on. A large fleet is otherwise limited by TLB
+// misses.
+void use_huge_pages_for_heap();
+
+}  // namespace handoff::sim
