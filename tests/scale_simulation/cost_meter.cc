@@ -54,6 +54,10 @@ std::string kill_and_format_freed_size(const std::vector<Node*>& nodes) {
 
 }  // namespace
 
+// The compiler calls this in each basic block of a build with -fsanitize-coverage=trace-pc.
+[[clang::no_sanitize("coverage")]] void count_block() __asm__("__sanitizer_cov_trace_pc");
+void count_block() { ++executed_block_count; }
+
 void measure_step(Fleet& fleet, std::string_view step_name, const std::function<void()>& step) {
   const Counters before = read_counters(fleet);
   const std::map<std::string, const CpuUsage*> usage_by_role{
@@ -73,6 +77,9 @@ void measure_step(Fleet& fleet, std::string_view step_name, const std::function<
   for (const auto& [role, usage] : usage_by_role) {
     fmt::print(" {0}_cpu_ms={1:.0f} {0}_max_iteration_ms={2:.1f}", role, to_milliseconds(usage->total_time),
                to_milliseconds(usage->max_iteration_time));
+    if (usage->block_count > 0) {
+      fmt::print(" {}_blocks={}", role, usage->block_count);
+    }
   }
   fmt::print("\n");
   std::fflush(stdout);

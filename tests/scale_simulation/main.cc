@@ -23,9 +23,7 @@ int main(int argc, char** argv) {
   app.add_flag("--real-backlog", config.is_backlog_real, "Keeps the backlog in memory instead of eliding it");
   CLI11_PARSE(app, argc, argv);
 
-  if (!getenv("NOHUGE")) {
-    handoff::sim::use_huge_pages_for_heap();
-  }
+  handoff::sim::use_huge_pages_for_heap();
   handoff::set_log_level(handoff::LogLevel::kError);
   const handoff::Result<> verdict = handoff::sim::run_wave(config);
   fmt::print("{}\n", verdict ? "passed" : "FAILED: " + verdict.error().message);

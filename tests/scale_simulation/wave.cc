@@ -2,10 +2,12 @@
 
 #include <numeric>
 
+#include "common/histogram.h"
 #include "common/log.h"
 #include "common/ranges.h"
 #include "common/units.h"
 #include "controller/operations/work_queue.h"
+#include "protocol/enum_names.h"
 #include "tests/scale_simulation/checksum_wrappers.h"
 #include "tests/scale_simulation/cost_meter.h"
 #include "tests/scale_simulation/elided_dirty_blocks.h"
@@ -114,6 +116,7 @@ class Wave {
     measure_step(fleet_, "dry_run", [this] { call_api("PlanDrain", request_); });
     measure_step(fleet_, "drain", [this] { drain_hosts(); });
     print_drain();
+    print_phases();
     if (drain_.state() != v1::DRAIN_STATE_COMPLETED) {
       return make_error(ErrorCode::kFailedPrecondition, "the drain did not complete: remaining_vm_count={}",
                         drain_.remaining_vm_count());
@@ -206,6 +209,28 @@ class Wave {
         format_nanoseconds(drain_.pause().max_ns()),
         get_max_latency(std::span(vms_).first(draining_vm_count_)),
         get_max_latency(std::span(vms_).subspan(draining_vm_count_)), drain_.migrations().ShortDebugString());
+  }
+
+  void print_phases() {
+    std::array<Histogram, wire::MigrationPhase_ARRAYSIZE> histograms;
+    v1::ListMigrationsRequest request;
+    do {
+      const auto page = call_api<v1::MigrationList>("ListMigrations", request);
+      for (const v1::Migration& migration : page.migrations()) {
+        for (int phase = 0; phase < migration.status().phase_durations_ns_size(); ++phase) {
+          histograms.at(phase).record(Duration(migration.status().phase_durations_ns(phase)));
+        }
+      }
+      request.set_page_token(page.next_page_token());
+    } while (!request.page_token().empty());
+    fmt::print("phases:");
+    for (int phase = wire::MIGRATION_PHASE_PREPARE; phase < wire::MigrationPhase_ARRAYSIZE; ++phase) {
+      fmt::print(" {0}_p50={1} {0}_p99={2}", wire::get_enum_name(static_cast<wire::MigrationPhase>(phase)),
+                 format_duration(histograms[phase].get_duration_quantile(0.5)),
+                 format_duration(histograms[phase].get_duration_quantile(0.99)));
+    }
+    fmt::print("\n");
+    std::fflush(stdout);
   }
 
   Task<> scan_disk(size_t vm_index) {

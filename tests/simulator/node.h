@@ -26,11 +26,16 @@ struct RunOptions {
   size_t shard_index = 0;
 };
 
+// The basic blocks that the process has executed. Only a build with -fsanitize-coverage=trace-pc counts them.
+inline uint64_t executed_block_count = 0;
+
 // Real processor time, which never affects the simulation.
 struct CpuUsage {
   Duration total_time{};
   // The longest time for which one event loop iteration would have delayed its shard's other work.
   Duration max_iteration_time{};
+  // Unlike the times, this does not depend on caches or on the machine's load.
+  uint64_t block_count = 0;
 };
 
 // One machine with one process. Its runtimes stay valid across restarts.

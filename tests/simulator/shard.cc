@@ -71,6 +71,7 @@ void Shard::run_iteration() {
   }
   const Executor::Activation activation(executor_);
   const Duration start_cpu_time = node_.cpu_usage ? get_cpu_time() : 0s;
+  const uint64_t start_block_count = executed_block_count;
   is_iterating_ = true;
   for (size_t count = posted_functions_.size(); count > 0 && !posted_functions_.empty(); --count) {
     const std::function<void()> function = std::move(posted_functions_.front());
@@ -81,6 +82,7 @@ void Shard::run_iteration() {
   is_iterating_ = false;
   if (auto& usage = node_.cpu_usage) {
     const Duration iteration_time = get_cpu_time() - start_cpu_time;
+    usage->block_count += executed_block_count - start_block_count;
     usage->total_time += iteration_time;
     usage->max_iteration_time = std::max(usage->max_iteration_time, iteration_time);
   }
