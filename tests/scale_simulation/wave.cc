@@ -135,10 +135,12 @@ class Wave {
     return require_success(fleet_.run(fleet_.call_api<Response>(method_name, request)));
   }
 
-  // The draining VMs have the lowest indexes.
+  // The draining VMs have the lowest indexes. In that order, their replicas would be balanced among
+  // themselves.
   void run_for_vms(size_t vm_count, Task<> (Wave::*function)(size_t vm_index)) {
     std::vector<uint64_t> indexes(vm_count);
     std::iota(indexes.begin(), indexes.end(), 0);
+    std::ranges::shuffle(indexes, std::mt19937_64(config_.seed));
     fleet_.run(
         controller::run_for_each(std::move(indexes), kMaxConcurrentVmCount, std::bind_front(function, this)));
   }

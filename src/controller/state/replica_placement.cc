@@ -4,6 +4,8 @@ namespace handoff::controller {
 namespace {
 
 constexpr double kFullFraction = 0.9;
+// Placing a replica compares this many servers, so that its cost does not grow with the pool.
+constexpr size_t kSampleSize = 32;
 
 using DomainSet = std::set<std::string_view>;
 
@@ -29,7 +31,8 @@ DomainSet list_other_domains(const Inventory& inventory, const stored::Log& log,
 
 class ServerSelector {
  public:
-  ServerSelector(const Inventory& inventory, Runtime& runtime) : inventory_(inventory), runtime_(runtime) {}
+  ServerSelector(const Inventory& inventory, Runtime& runtime, size_t sample_size = kSampleSize)
+      : inventory_(inventory), runtime_(runtime), sample_size_(sample_size) {}
 
   // Replicas per byte of capacity, with the planned moves and extra_count more replicas.
   double compute_load(const StorageServer& server, double extra_count) const {
@@ -44,12 +47,17 @@ class ServerSelector {
     ++planned_changes_[move.destination_server_id];
   }
 
-  // Returns nullptr if every server is excluded.
+  // Returns nullptr if every server is excluded. The sample grows until it has a server that is up and not
+  // nearly full.
   const StorageServer* select_server(const DomainSet& excluded_domains,
                                      const std::vector<uint64_t>& excluded_ids) const {
     const StorageServer* best_server = nullptr;
     std::tuple<bool, bool, double> best_rank;
-    for (const auto& [server_id, server] : inventory_.servers) {
+    size_t sampled_count = 0;
+    auto entry = select_sample_start();
+    for (size_t index = 0; index < inventory_.servers.size(); ++index, ++entry) {
+      entry = entry == inventory_.servers.end() ? inventory_.servers.begin() : entry;
+      const auto& [server_id, server] = *entry;
       if (server.is_retired() || server.record.is_decommissioning() ||
           contains_value(excluded_ids, server_id) || excluded_domains.contains(get_failure_domain(server))) {
         continue;
@@ -60,6 +68,9 @@ class ServerSelector {
       if (best_server == nullptr || rank < best_rank) {
         best_server = &server;
         best_rank = rank;
+      }
+      if (++sampled_count >= sample_size_ && best_server->is_up() && !is_nearly_full(*best_server)) {
+        break;
       }
     }
     return best_server;
@@ -72,8 +83,20 @@ class ServerSelector {
   }
 
  private:
+  // Server IDs are random, so consecutive entries are a random sample.
+  decltype(Inventory::servers)::const_iterator select_sample_start() const {
+    const auto& servers = inventory_.servers;
+    if (servers.size() <= sample_size_) {
+      return servers.begin();
+    }
+    const uint64_t first_id = servers.begin()->first;
+    return servers.lower_bound(first_id +
+                               runtime_.generate_random() % (servers.rbegin()->first - first_id + 1));
+  }
+
   const Inventory& inventory_;
   Runtime& runtime_;
+  const size_t sample_size_;
   std::map<uint64_t, int64_t> planned_changes_;
 };
 
@@ -149,7 +172,7 @@ std::map<uint64_t, ReplicaMove> plan_rebalance(const Inventory& inventory, Runti
       sources.push_back({&server, server.log_ids.begin()});
     }
   }
-  ServerSelector selector(inventory, runtime);
+  ServerSelector selector(inventory, runtime, inventory.servers.size());
   const auto is_improvement = [&](const StorageServer& source, const StorageServer* destination) {
     return destination != nullptr && destination->is_up() && !is_nearly_full(*destination) &&
            selector.compute_load(*destination, 1) < selector.compute_load(source, -0.5);

@@ -9,8 +9,9 @@ namespace {
 
 class PlacementTest : public LeaderFixture {
  protected:
-  StorageServer& add_server(const std::string& failure_domain, uint64_t capacity_bytes = kTiB) {
-    const uint64_t server_id = inventory.servers.size() + 1;
+  StorageServer& add_server(const std::string& failure_domain, uint64_t capacity_bytes = kTiB,
+                            uint64_t server_id = 0) {
+    server_id = server_id != 0 ? server_id : inventory.servers.size() + 1;
     StorageServer& server = inventory.servers[server_id];
     server.state = v1::NODE_STATE_UP;
     wire::StorageStatus& status = *server.record.mutable_status();
@@ -56,6 +57,36 @@ TEST_F(PlacementTest, UsesDistinctFailureDomainsInProportionToCapacity) {
   EXPECT_NEAR(inventory.servers[1].log_ids.size(), 100, 2);
   EXPECT_NEAR(inventory.servers[2].log_ids.size(), 300, 2);
   EXPECT_EQ(inventory.servers[3].log_ids.size(), 0);
+}
+
+TEST_F(PlacementTest, BalancesPoolThatIsLargerThanOneSample) {
+  for (uint64_t index = 0; index < 300; ++index) {
+    add_server(std::to_string(index % 10), (1 + index % 3) * kTiB, runtime.generate_random());
+  }
+  for (uint64_t log_id = 0; log_id < 20'000; ++log_id) {
+    ASSERT_OK_AND_ASSIGN(const auto server_ids, select_replica_set(inventory, runtime));
+    for (const uint64_t server_id : server_ids) {
+      inventory.servers[server_id].log_ids.insert(log_id);
+    }
+  }
+  for (const auto& [server_id, server] : inventory.servers) {
+    EXPECT_NEAR(server.log_ids.size() / (server.record.status().capacity_bytes() / double{kTiB}), 100, 3);
+  }
+}
+
+TEST_F(PlacementTest, FindsTheOnlyUsableServersOfLargePool) {
+  for (uint64_t index = 0; index < 300; ++index) {
+    StorageServer& server = add_server(std::to_string(index));
+    if (index % 2 == 1) {
+      server.state = v1::NODE_STATE_DOWN;
+    } else if (index % 100 != 0) {
+      server.record.mutable_status()->set_used_bytes(kTiB);
+    }
+  }
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_OK_AND_ASSIGN(const auto server_ids, select_replica_set(inventory, runtime));
+    EXPECT_EQ(std::set(server_ids.begin(), server_ids.end()), (std::set<uint64_t>{1, 101, 201}));
+  }
 }
 
 TEST_F(PlacementTest, GivesEachShardTheSameNumberOfDataLogs) {
