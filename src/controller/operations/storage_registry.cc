@@ -21,6 +21,9 @@ StorageRegistry::StorageRegistry(const Context& context, LayoutPublisher& layout
       layout_publisher_(layout_publisher),
       repair_(repair),
       scanner_(scanner) {
+  for (const auto& [server_id, server] : inventory_.servers) {
+    ids_by_name_[server.get_name()].insert(server_id);
+  }
   tasks_.spawn(detect_timeouts());
 }
 
@@ -32,6 +35,7 @@ Task<Result<wire::StorageReportResponse>> StorageRegistry::handle_report(wire::S
 
   StorageServer& server = inventory_.servers[status.server().server_id()];
   update_record(server, std::move(status));
+  ids_by_name_[server.get_name()].insert(server.get_id());
   wire::StorageReportResponse response;
   *response.mutable_witnessed_counters() = server.record.status().durable_counters();
   response.set_is_quarantined(server.record.status().is_quarantined());
@@ -92,7 +96,8 @@ void StorageRegistry::update_record(StorageServer& server, wire::StorageStatus s
 
 void StorageRegistry::retire_predecessors(const StorageServer& server,
                                           wire::StorageReportResponse& response) {
-  for (auto& [other_id, other] : inventory_.servers) {
+  for (const uint64_t other_id : ids_by_name_.at(server.get_name())) {
+    StorageServer& other = inventory_.servers.at(other_id);
     if (&other == &server || other.get_name() != server.get_name()) {
       continue;
     }

@@ -33,6 +33,8 @@ class StorageRegistry {
   StorageRepair& repair_;
   ReplicaScanner& scanner_;
   std::map<uint64_t, ReportHistory> histories_;
+  // Also has the former names of a renamed server.
+  std::map<std::string, std::set<uint64_t>> ids_by_name_;
   TaskScope tasks_;
 };
 
