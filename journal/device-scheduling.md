@@ -46,6 +46,29 @@ Keeping files is within the noise. It stays because it ended the 1 GiB/s of disc
 `fdatasync` to a kernel worker: fio took 0.26 ms for a write and a sync, and 0.15 ms with the flag. Large batches keep the separate
 sync, because its duration sizes them.
 
+## Devices with slow writes
+
+On one benchmark machine the storm's write rate fell by half for several seconds at a time. The guess was a slower disk, so the
+simulated storm was given devices with other latencies. That found a cliff: the batch size took only the sync as a fixed cost. Once a
+write alone took 1 ms, no size met the target of 1 ms, batches shrank to 64 KiB, and a device of 800 MiB/s wrote 36. Network volumes
+have such latencies.
+
+Simulated, 2 shards, one seed. Cells are the utilization and the p99 of urgent commits in ms. `fast` writes in 0.02 ms and syncs in
+0.2; `slow` writes in 1 ms and syncs in 0.1. A `capped` device is the emulation that benchmarks use, in which the latency overlaps with the
+transfer; in the others it follows the transfer.
+
+| Rule | Fast, 80 MiB/s | Slow, 400 MiB/s | Slow, capped at 400 | Slow, capped at 80 |
+|---|---|---|---|---|
+| The sync is the only fixed cost | 0.86, 2.9 | 0.16, 3.3 | 0.18, 3.2 | 0.88, 3.2 |
+| Compare with a low quantile of all tiny batches | 0.86, 4.1 | 0.58, 6.4 | 0.99, 9.7 | 0.97, 8.9 |
+| Compare with an empty batch after every 16th | 0.85, 3.6 | 0.42, 5.6 | 0.99, 8.0 | 0.96, 7.5 |
+| **The same after every 12th or 96th, without the sync or the bulk delay** | 0.86, 3.4 | 0.45, 4.5 | 0.99, 6.4 | 0.94, 6.0 |
+
+Tiny urgent batches were the obvious free samples, but they do not wait for the other shard's transfer to end, as bulk batches do. They
+therefore queue more, and batches grew on the fast device too. Taking the minimum latency as the fixed cost was not built: on a
+saturated device it includes the other shards' batches, which would grow without bound. The price of the chosen rule is the last
+column, where a device that was nearly full anyway doubles its urgent latency.
+
 ## The scrubber
 
 In the full storm, the device writes fell from 440 to 405 MiB/s after 40 s. The guesses were the scattered VMs and uneven placement;

@@ -26,5 +26,8 @@ Real runs, in this order, on a shared machine. They were not alternated, and the
 
 The two slowest runs wrote back slowly before any fault, so they had less to catch up and are weak evidence.
 
-**Open.** The last run still misses 100 ms at the kill. An untested explanation: writeback records also make a catch-up urgent,
-so a small transfer shares the urgent permits and the device with large ones.
+**Two urgencies.** The last run still missed 100 ms at the kill, and the full storm stalled a bystander for 1.2 s. Writeback
+records also made a catch-up urgent, so a guest's small transfer shared the urgent permits and the device with hundreds of large,
+unpaced ones. A directed simulation confirmed it: with 64 such logs, the guest's write took 2,275 to 2,314 ms. A transfer that
+only writeback needs now has its own permits and takes writeback credit, and the write takes 0.5 to 56 ms. Leaving those transfers
+without any urgency was not built: behind a rebuild, a guest that never flushes would reach its dirty limit and stall for hours.

@@ -275,20 +275,25 @@ const Replica* ReplicaSender::choose_catch_up_source() const {
   return std::get<0>(get_rank(source)) ? source.get() : nullptr;
 }
 
-// Returns whether a record or the lease needs a quorum, and the other replicas cannot form one.
-bool ReplicaSender::is_needed_for_quorum() const {
-  if (!lease_ && leader_.find_last_uncommitted_record() == nullptr) {
-    return false;
+wire::CatchUpUrgency ReplicaSender::get_catch_up_urgency() const {
+  const bool is_guest_waiting =
+      lease_ || window_.get_last_urgent_sequence() > window_.get_committed_sequence();
+  if (!is_guest_waiting && leader_.find_last_uncommitted_record() == nullptr) {
+    return wire::CATCH_UP_URGENCY_NONE;
   }
-  return !replicas_.has_quorum([&](const Replica& peer) {
+  const bool has_other_quorum = replicas_.has_quorum([&](const Replica& peer) {
     const ReplicaSender& sender = leader_.get_sender(peer);
     return &sender != this && !sender.is_paused_ && !sender.rejection_ && peer.shard->is_responsive() &&
            !peer.shard->are_appends_stalled();
   });
+  if (has_other_quorum) {
+    return wire::CATCH_UP_URGENCY_NONE;
+  }
+  return is_guest_waiting ? wire::CATCH_UP_URGENCY_GUEST : wire::CATCH_UP_URGENCY_WRITEBACK;
 }
 
-// The restart leads to a new catch-up request, which is urgent.
-Task<> ReplicaSender::restart_when_needed_for_quorum() {
+// The restart leads to a new catch-up request.
+Task<> ReplicaSender::restart_when_urgency_exceeds(wire::CatchUpUrgency urgency) {
   do {
     co_await sleep_for(kQuorumCheckInterval);
     if (leader_.find_last_uncommitted_record() != nullptr) {
@@ -296,7 +301,7 @@ Task<> ReplicaSender::restart_when_needed_for_quorum() {
         peer->shard->check_health();
       }
     }
-  } while (!is_needed_for_quorum());
+  } while (get_catch_up_urgency() <= urgency);
   restart_from(window_.get_last_sequence());
 }
 
@@ -305,9 +310,9 @@ Task<> ReplicaSender::catch_up_from_peer() {
     wire::CatchUpRequest request;
     request.set_log_id(replicas_.get_log_id());
     *request.mutable_source() = source->server;
-    request.set_is_urgent(is_needed_for_quorum());
-    if (!request.is_urgent()) {
-      tasks_.spawn(restart_when_needed_for_quorum());
+    request.set_urgency(get_catch_up_urgency());
+    if (request.urgency() != wire::CATCH_UP_URGENCY_GUEST) {
+      tasks_.spawn(restart_when_urgency_exceeds(request.urgency()));
     }
     const wire::Position source_position{replicas_.get_epoch(), source->matched_sequence};
     ++replicas_.get_context().counters.catch_up_count;

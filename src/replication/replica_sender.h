@@ -59,8 +59,8 @@ class ReplicaSender {
   void restart_after(Task<> recovery_step);
   void restart_from(uint64_t sent_sequence);
   Task<> wait_before_retry();
-  bool is_needed_for_quorum() const;
-  Task<> restart_when_needed_for_quorum();
+  wire::CatchUpUrgency get_catch_up_urgency() const;
+  Task<> restart_when_urgency_exceeds(wire::CatchUpUrgency urgency);
   Task<> catch_up_from_peer();
   const Replica* choose_catch_up_source() const;
 

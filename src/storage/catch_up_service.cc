@@ -9,11 +9,17 @@ constexpr uint64_t kUnpacedCost = 512 * kKiB;
 constexpr uint64_t kShortPassCost = 4 * kMiB;
 constexpr int kMaxPassCount = 16;
 constexpr Duration kMaxResponseDelay = 30s;
+constexpr std::array<wire::TrafficClass, wire::CatchUpUrgency_ARRAYSIZE> kClassByUrgency{
+    wire::TRAFFIC_CLASS_REPAIR, wire::TRAFFIC_CLASS_WRITEBACK, wire::TRAFFIC_CLASS_GUEST};
 
 }  // namespace
 
 Task<Result<wire::LogResponse>> CatchUpService::handle_catch_up(const wire::CatchUpRequest& request) {
   CO_RETURN_IF_ERROR(wire::validate_server(request.source()));
+  if (!wire::CatchUpUrgency_IsValid(request.urgency())) {
+    co_return make_error(ErrorCode::kInvalidArgument, "unknown catch-up urgency: urgency={}",
+                         static_cast<int>(request.urgency()));
+  }
   const uint64_t log_id = request.log_id();
   if (replicas_.check_replica(log_id) == wire::LOG_STATUS_OK) {
     const TimePoint deadline = get_time() + kMaxResponseDelay;
@@ -36,45 +42,44 @@ Task<Result<wire::LogResponse>> CatchUpService::handle_catch_up(const wire::Catc
 
 Future<Result<>> CatchUpService::get_or_start_transfer(const wire::CatchUpRequest& request) {
   const auto [entry, is_new] = transfers_.try_emplace(request.log_id());
-  const TransferHandle handle = entry->second;
-  if (request.is_urgent()) {
-    handle.urgent_source.set_value(request.source());
+  TransferHandle& handle = entry->second;
+  if (is_new || request.urgency() > handle.request.urgency()) {
+    handle.request = request;
+    handle.urgency_raised.notify_all();
   }
+  const Future<Result<>> result = handle.result;
   if (is_new) {
-    scope_.spawn([this, handle, log_id = request.log_id(), source = request.source()]() -> Task<> {
-      Result<> result = co_await run_preemptible_transfer({log_id, source}, handle.urgent_source);
-      transfers_.erase(log_id);
-      handle.result.set_value(std::move(result));
+    scope_.spawn([this, entry, result]() -> Task<> {
+      Result<> outcome = co_await run_preemptible_transfer(entry->second);
+      transfers_.erase(entry);
+      result.set_value(std::move(outcome));
     });
   }
-  return handle.result;
+  return result;
 }
 
-// The paced transfer is cancelled, because it may be waiting for a permit, a credit or a failed source.
+// A less urgent transfer is cancelled, because it may be waiting for a permit, a credit or a failed source.
 // Its export expires.
-Task<Result<>> CatchUpService::run_preemptible_transfer(Transfer transfer,
-                                                        Future<wire::StorageServer> urgent_source) {
-  const uint64_t log_id = transfer.log_id;
-  const auto wait_for_urgent_request = [&]() -> Task<Result<>> {
-    co_await urgent_source.wait();
-    co_return {};
-  };
-  if (!urgent_source.is_ready()) {
-    Result<> result = co_await race_tasks(run_transfer(std::move(transfer)), wait_for_urgent_request());
-    if (!urgent_source.is_ready()) {
+Task<Result<>> CatchUpService::run_preemptible_transfer(TransferHandle& handle) {
+  while (true) {
+    const wire::CatchUpUrgency urgency = handle.request.urgency();
+    const auto wait_for_higher_urgency = [&]() -> Task<Result<>> {
+      while (handle.request.urgency() == urgency) {
+        co_await handle.urgency_raised.wait();
+      }
+      co_return {};
+    };
+    Result<> result = co_await race_tasks(run_transfer(handle.request), wait_for_higher_urgency());
+    if (handle.request.urgency() == urgency) {
       co_return result;
     }
   }
-  wire::StorageServer source = co_await urgent_source.wait();
-  Transfer urgent{.log_id = log_id,
-                  .source = std::move(source),
-                  .traffic_class = wire::TRAFFIC_CLASS_GUEST,
-                  .is_urgent = true};
-  co_return co_await run_transfer(std::move(urgent));
 }
 
-Task<Result<>> CatchUpService::run_transfer(Transfer transfer) {
-  transfer.permit = co_await (transfer.is_urgent ? urgent_transfer_limit_ : short_transfer_limit_).acquire();
+Task<Result<>> CatchUpService::run_transfer(wire::CatchUpRequest request) {
+  Transfer transfer{request.log_id(), request.source(), request.urgency(),
+                    kClassByUrgency.at(request.urgency())};
+  transfer.permit = co_await transfer_limits_.at(transfer.urgency).acquire();
   uint64_t previous_cost = std::numeric_limits<uint64_t>::max();
   for (int pass_count = 0; pass_count < kMaxPassCount && previous_cost >= kShortPassCost; ++pass_count) {
     CatchUpPass pass(context_, *replicas_.find_entry(transfer.log_id), transfer.log_id, transfer.source);
@@ -96,9 +101,13 @@ Task<Result<>> CatchUpService::run_transfer(Transfer transfer) {
 }
 
 Task<Result<std::optional<uint64_t>>> CatchUpService::run_pass(Transfer& transfer, CatchUpPass& pass) {
-  CO_RETURN_IF_ERROR(co_await pass.copy_pages(wire::TRAFFIC_CLASS_GUEST, kUnpacedCost));
+  // A failure raises many transfers to this urgency at once, and their first pages would delay the guests.
+  if (transfer.urgency != wire::CATCH_UP_URGENCY_WRITEBACK) {
+    CO_RETURN_IF_ERROR(co_await pass.copy_pages(wire::TRAFFIC_CLASS_GUEST, kUnpacedCost));
+  }
   const wire::TrafficClass short_class = std::min(transfer.traffic_class, wire::TRAFFIC_CLASS_WRITEBACK);
-  const uint64_t max_cost = transfer.is_urgent ? std::numeric_limits<uint64_t>::max() : kShortPassCost;
+  const uint64_t max_cost =
+      transfer.urgency == wire::CATCH_UP_URGENCY_NONE ? kShortPassCost : std::numeric_limits<uint64_t>::max();
   CO_ASSIGN_OR_RETURN(const bool is_complete, co_await pass.copy_pages(short_class, max_cost));
   if (!is_complete) {
     if (!transfer.is_long && long_transfer_limit_.get_available_count() == 0) {

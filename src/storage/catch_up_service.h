@@ -7,8 +7,8 @@ namespace handoff::storage {
 
 // The destination side of a catch-up. A transfer is a series of passes, each of which copies what was written
 // during the previous one. A paused guest may be waiting for a short transfer, so those have their own
-// concurrency limit, and the first page of a pass takes no credit. An urgent transfer takes no credit at all,
-// and waits only for other urgent transfers.
+// concurrency limit, and the first page of a pass takes no credit. A transfer that a quorum needs waits only
+// for others of its urgency, and takes no credit if a guest is waiting.
 class CatchUpService {
  public:
   CatchUpService(ShardContext& context, ReplicaTable& replicas) : context_(context), replicas_(replicas) {}
@@ -20,29 +20,31 @@ class CatchUpService {
   struct Transfer {
     uint64_t log_id;
     wire::StorageServer source;
-    wire::TrafficClass traffic_class = wire::TRAFFIC_CLASS_REPAIR;
-    bool is_urgent = false;
+    wire::CatchUpUrgency urgency;
+    wire::TrafficClass traffic_class;
     bool is_long = false;
     Semaphore::Permit permit{};
   };
 
   struct TransferHandle {
     Future<Result<>> result;
-    // Set by the first urgent request.
-    Future<wire::StorageServer> urgent_source;
+    // The first request of the highest urgency.
+    wire::CatchUpRequest request;
+    Condition urgency_raised;
   };
 
   Future<Result<>> get_or_start_transfer(const wire::CatchUpRequest& request);
-  Task<Result<>> run_preemptible_transfer(Transfer transfer, Future<wire::StorageServer> urgent_source);
-  Task<Result<>> run_transfer(Transfer transfer);
+  Task<Result<>> run_preemptible_transfer(TransferHandle& handle);
+  Task<Result<>> run_transfer(wire::CatchUpRequest request);
   // Returns the cost of the pass, or nullopt if it was abandoned because it has to wait for a long transfer.
   Task<Result<std::optional<uint64_t>>> run_pass(Transfer& transfer, CatchUpPass& pass);
   Task<> acquire_long_permit(Transfer& transfer);
 
   ShardContext& context_;
   ReplicaTable& replicas_;
-  Semaphore urgent_transfer_limit_{32};
-  Semaphore short_transfer_limit_{32};
+  // Indexed by urgency. A long transfer without urgency exchanges its permit for one of the next limit.
+  std::array<Semaphore, wire::CatchUpUrgency_ARRAYSIZE> transfer_limits_{Semaphore(32), Semaphore(32),
+                                                                         Semaphore(32)};
   Semaphore long_transfer_limit_{4};
   std::map<uint64_t, TransferHandle> transfers_;
   TaskScope scope_;

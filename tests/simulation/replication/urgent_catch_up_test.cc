@@ -35,10 +35,33 @@ class UrgentCatchUpTest : public testing::TestWithParam<std::tuple<std::string, 
               second.group->get_committed_positions(0)[0]);
   }
 
- private:
   static constexpr size_t kBulkDiskCount = 8;
   static constexpr size_t kLogsPerDisk = 8;
 
+  void inject_fault(size_t server_index) {
+    if (std::get<0>(GetParam()) == "kill") {
+      storage.get_node(server_index).kill();
+    } else {
+      storage.get_node(server_index).freeze();
+    }
+  }
+
+  // Commits one bulk record to each log of the bulk disks.
+  Task<Result<>> write_back_to_every_log() {
+    std::vector<Future<Result<>>> commits;
+    commits.reserve(kBulkDiskCount * kLogsPerDisk);
+    for (size_t index = 0; index < kBulkDiskCount * kLogsPerDisk; ++index) {
+      commits.push_back(append_blocks(third.group->get_disk(index / kLogsPerDisk),
+                                      index % kLogsPerDisk * kBlocksPerSegment, 2,
+                                      wire::TRAFFIC_CLASS_WRITEBACK, 1));
+    }
+    for (const auto& commit : commits) {
+      CO_RETURN_IF_ERROR(co_await commit.wait());
+    }
+    co_return {};
+  }
+
+ private:
   wire::GroupLayout create_bulk_group() {
     wire::GroupLayout group = create_group();
     wire::VolumeLayout overlay = group.disks(0).overlay();
@@ -69,12 +92,8 @@ class UrgentCatchUpTest : public testing::TestWithParam<std::tuple<std::string, 
 };
 
 TEST_P(UrgentCatchUpTest, WriteDoesNotWaitForCatchUpsOfOtherLogs) {
-  const auto& [fault, server_index] = GetParam();
-  if (fault == "kill") {
-    storage.get_node(server_index).kill();
-  } else {
-    storage.get_node(server_index).freeze();
-  }
+  const size_t server_index = std::get<1>(GetParam());
+  inject_fault(server_index);
   const double latency_ms = to_milliseconds(measure_time([&] { EXPECT_OK(second.write_block(1, 3)); }));
   RecordProperty("latency_ms", std::to_string(latency_ms));
   EXPECT_LT(latency_ms, 100);
@@ -84,6 +103,19 @@ TEST_P(UrgentCatchUpTest, WriteDoesNotWaitForCatchUpsOfOtherLogs) {
   storage.restart_server(server_index);
   simulation.run_for(5s);
   expect_identical_replicas();
+}
+
+TEST_P(UrgentCatchUpTest, WriteDoesNotWaitForCatchUpsThatOnlyWritebackNeeds) {
+  inject_fault(std::get<1>(GetParam()));
+  inject_fault(3);
+  std::optional<Result<>> writeback;
+  third.node.spawn([&](Runtime&) -> Task<> { writeback = co_await write_back_to_every_log(); });
+  simulation.run_for(200ms);
+  ASSERT_FALSE(writeback);
+
+  EXPECT_LT(to_milliseconds(measure_time([&] { EXPECT_OK(second.write_block(1, 3)); })), 100);
+  ASSERT_TRUE(simulation.run_until([&] { return writeback.has_value(); }, 5s));
+  EXPECT_OK(*writeback);
 }
 
 INSTANTIATE_TEST_SUITE_P(, UrgentCatchUpTest,
