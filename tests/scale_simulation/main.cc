@@ -21,6 +21,8 @@ int main(int argc, char** argv) {
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true))
       ->check(CLI::Range(uint64_t{0}, 2 * handoff::kGiB));
   app.add_flag("--real-backlog", config.is_backlog_real, "Keeps the backlog in memory instead of eliding it");
+  app.add_flag("--unbounded-queues", config.has_unbounded_queues,
+               "Makes each link one FIFO queue of unlimited size");
   CLI11_PARSE(app, argc, argv);
 
   handoff::sim::use_huge_pages_for_heap();

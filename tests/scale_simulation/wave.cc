@@ -28,6 +28,8 @@ constexpr size_t kVmsPerClone = 4;
 constexpr size_t kLogsPerDisk = 3;
 constexpr uint64_t kServerCapacity = 100 * kTiB;
 constexpr uint64_t kLinkBytesPerSecond = 25'000'000'000 / 8;
+// A full buffer of 6 MB at each switch port.
+constexpr Duration kSwitchQueueDelay = 2ms;
 constexpr uint64_t kBystanderRegionSize = 2 * kBlockSize;
 constexpr uint64_t kDrainingRegionSize = 64 * kKiB;
 constexpr size_t kMaxConcurrentVmCount = 1024;
@@ -98,6 +100,10 @@ class Wave {
         draining_vm_count_(draining_host_count_ * config.vms_per_draining_host),
         fleet_(make_fleet_config(config)),
         vms_(config.host_count * kVmsPerHost) {
+    if (!config.has_unbounded_queues) {
+      fleet_.simulation.get_topology().set_default_link_options(
+          {.max_shared_queue_delay = kSwitchQueueDelay});
+    }
     for (size_t index = 0; index < draining_host_count_; ++index) {
       request_.add_hosts(fleet_.hosts[index].get_name());
     }

@@ -17,6 +17,8 @@ struct WaveConfig {
   uint64_t backlog_size = 2 * kGiB;
   // Whether the backlog consists of real bytes. Otherwise they are elided, and no CRC is computed.
   bool is_backlog_real = false;
+  // Whether a small message waits for everything that was sent to the same link before it.
+  bool has_unbounded_queues = false;
 };
 
 // Creates the fleet, drains the wave and verifies its data. Prints the figures of each step.

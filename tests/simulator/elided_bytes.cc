@@ -38,7 +38,8 @@ std::optional<ByteRange> find_elided_range(std::span<const std::byte> bytes) {
   return marker.magic == kMagic ? std::optional(marker.range) : std::nullopt;
 }
 
-BufferList copy_around_elided_bytes(const BufferList& buffers) {
+BufferList copy_around_elided_bytes(const BufferList& buffers, bool should_keep_markers) {
+  const size_t kept_size = should_keep_markers ? kElisionMarkerSize : 0;
   BufferList parts;
   BufferList run;
   const auto end_run = [&] {
@@ -50,9 +51,9 @@ BufferList copy_around_elided_bytes(const BufferList& buffers) {
   for (Buffer buffer : buffers) {
     while (const std::optional<ByteRange> range = find_elided_range(buffer.as_span())) {
       const size_t size = std::min(range->length, buffer.size());
-      run.push_back(buffer.slice(0, kElisionMarkerSize));
+      run.push_back(buffer.slice(0, kept_size));
       end_run();
-      for (size_t offset = kElisionMarkerSize; offset < size; offset += parts.back().size()) {
+      for (size_t offset = kept_size; offset < size; offset += parts.back().size()) {
         parts.push_back(get_placeholder().slice(0, std::min(size - offset, get_placeholder().size())));
       }
       buffer = buffer.slice(size, buffer.size() - size);

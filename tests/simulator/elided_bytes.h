@@ -8,7 +8,8 @@
 namespace handoff::sim {
 
 // An elided payload is a marker followed by bytes that nobody reads or writes. Simulated sockets and files
-// charge for its whole size, but copy only the marker. They recognize it only at the start of a buffer.
+// charge for its whole size. A socket copies only the marker, and a file stores zeros. They recognize it only
+// at the start of a buffer.
 inline constexpr size_t kElisionMarkerSize = 32;
 
 // Returns the first `size` bytes of the payload that stands for `range` of a disk.
@@ -19,7 +20,8 @@ std::optional<ByteRange> find_elided_range(std::span<const std::byte> bytes);
 
 // Returns the bytes of `buffers` as non-empty parts: one copy for each run of real bytes, and placeholders
 // for the elided ones.
-BufferList copy_around_elided_bytes(const BufferList& buffers);
+// Without should_keep_markers, the markers are elided too.
+BufferList copy_around_elided_bytes(const BufferList& buffers, bool should_keep_markers);
 // Returns whether `part` is a placeholder, or a slice of one.
 bool is_elided(const Buffer& part);
 

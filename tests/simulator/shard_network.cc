@@ -46,7 +46,8 @@ Result<> check_identity(const Node& server, const Endpoint& endpoint) {
 Task<Result<>> ShardNetwork::transmit_handshake_packet(Node& source, Node& destination) {
   Topology::Link& link = topology_.get_link(source, destination);
   const TimePoint deadline = get_time() + kConnectTimeout;
-  co_await sleep_for(topology_.reserve_transmission(link, 0) - topology_.get_scheduler().get_elapsed_time());
+  co_await sleep_for(topology_.reserve_transmission(link, 0, 0) -
+                     topology_.get_scheduler().get_elapsed_time());
   while (topology_.is_blocked(link)) {
     const auto changed = std::make_shared<Condition>();
     topology_.defer_until_change([changed] { changed->notify_all(); });

@@ -55,7 +55,8 @@ Task<Result<uint64_t>> SimulatedFile::write_change(uint64_t offset, BufferList b
   const Duration half_latency = disk_.options_.write_latency / 2;
   CO_RETURN_IF_ERROR(co_await delay_operation(half_latency, size));
   CO_RETURN_IF_ERROR(disk_.reserve_space(*inode_, offset + size));
-  const BufferList parts = copy_around_elided_bytes(buffers);
+  // A stored marker could be read with less than its payload, and would then elide the real bytes after it.
+  const BufferList parts = copy_around_elided_bytes(buffers, /*should_keep_markers=*/false);
   disk_.scheduler_.add_to_trace(compute_crc32c(parts));
   ++disk_.statistics_.write_count;
   disk_.statistics_.written_bytes += size;

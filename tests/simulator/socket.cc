@@ -84,7 +84,7 @@ Task<Result<size_t>> Socket::read_some(Buffer destination) {
 Task<Result<>> Socket::write_all(BufferList buffers) {
   const std::shared_ptr<Socket> self = self_.lock();
   // Always copies, as the kernel does: the owners of `buffers` may not outlive their process.
-  BufferList parts = copy_around_elided_bytes(buffers);
+  BufferList parts = copy_around_elided_bytes(buffers, /*should_keep_markers=*/true);
   for (auto part = parts.begin(); part != parts.end();) {
     if (is_closed_ || has_received_reset_) {
       co_return make_closed_error();
@@ -120,8 +120,9 @@ void Socket::send_data(const Buffer& data) {
 }
 
 void Socket::send_segment(SegmentType type, Buffer data) {
-  const Duration arrival_time = topology_.reserve_transmission(peer_->inbound_link_, data.size());
   peer_->unread_size_ += data.size();
+  const Duration arrival_time =
+      topology_.reserve_transmission(peer_->inbound_link_, data.size(), peer_->unread_size_);
   peer_->in_flight_segments_.push_back({type, arrival_time, std::move(data)});
   topology_.get_scheduler().schedule_event(
       arrival_time, [receiver = peer_->self_.lock()] { receiver->deliver_segments(); });

@@ -90,7 +90,7 @@ bool Topology::is_blocked(const Link& link) const {
           blocked_links_.contains(&link));
 }
 
-Duration Topology::reserve_transmission(Link& link, size_t size) {
+Duration Topology::reserve_transmission(Link& link, size_t size, size_t unread_size) {
   const LinkOptions& options = get_link_options(link);
   const Duration now = scheduler_.get_elapsed_time();
   Duration time = link.queue.reserve_transfer(now, size, options.bytes_per_second);
@@ -100,6 +100,11 @@ Duration Topology::reserve_transmission(Link& link, size_t size) {
     const uint64_t receive_rate = link.destination->node->get_options().network_bytes_per_second;
     time = std::max({time, link.source->send_queue.reserve_transfer(now, size, send_rate),
                      link.destination->receive_queue.reserve_transfer(now, size, receive_rate)});
+  }
+  if (const auto limit = options.max_shared_queue_delay; limit && time > now + *limit) {
+    const auto window_usage =
+        static_cast<double>(std::min(unread_size, options.window_size)) / options.window_size;
+    time = now + *limit + std::chrono::duration_cast<Duration>((time - now - *limit) * window_usage);
   }
   if (scheduler_.generate_bool(options.loss_probability)) {
     time += options.retransmission_delay;

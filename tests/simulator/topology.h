@@ -27,6 +27,10 @@ struct LinkOptions {
   double reset_probability = 0;
   // write_all blocks while this many bytes of the stream are unread.
   size_t window_size = kMiB;
+  // Without a value, a link is one FIFO queue of unlimited size. Otherwise connections share it as under TCP:
+  // the backlog beyond this delay is in the senders' buffers, so a connection waits for it only in proportion
+  // to the part of its window that it uses.
+  std::optional<Duration> max_shared_queue_delay;
 };
 
 // The links between nodes, and their faults. As with TCP, a blocked link loses nothing: it holds stream
@@ -82,7 +86,8 @@ class Topology {
   const LinkOptions& get_link_options(const Link& link) const;
   bool is_blocked(const Link& link) const;
   // Reserves bandwidth for a segment that is sent now, and returns its arrival time.
-  Duration reserve_transmission(Link& link, size_t size);
+  // unread_size is what its connection has in flight, including the segment.
+  Duration reserve_transmission(Link& link, size_t size, size_t unread_size);
   // Schedules `callback` once, the next time that any link may have been unblocked.
   void defer_until_change(std::function<void()> callback);
   void notify_change();

@@ -3,6 +3,7 @@
 #include "io/combinators.h"
 #include "io/file_util.h"
 #include "tests/simulator/assertions.h"
+#include "tests/simulator/elided_bytes.h"
 #include "tests/simulator/simulation.h"
 #include "tests/simulator/test_data.h"
 
@@ -130,6 +131,16 @@ TEST(PackedBufferTest, EverySliceEqualsTheOriginalBytes) {
     PackedBuffer(bytes).slice(offset, copy.size()).copy_to(copy.data());
     ASSERT_TRUE(std::ranges::equal(copy, bytes.subspan(offset, copy.size()))) << "iteration=" << iteration;
   }
+}
+
+TEST(PackedBufferTest, ElidedPayloadBecomesZerosBetweenItsNeighbors) {
+  const Buffer real = generate_test_data(kBlockSize, 1);
+  const PackedBuffer packed(copy_around_elided_bytes(
+      {real, create_elided_payload({0, 2 * kMiB}, 2 * kMiB), real}, /*should_keep_markers=*/false));
+  const Buffer actual = Buffer::allocate(packed.size());
+  packed.copy_to(actual.data());
+  EXPECT_TRUE(actual.as_string_view() ==
+              concatenate_buffers({real, Buffer::allocate_zeroed(2 * kMiB), real}).as_string_view());
 }
 
 TEST(FileContentsTest, MatchesAStringUnderRandomWritesAndTruncation) {

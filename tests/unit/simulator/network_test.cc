@@ -1,6 +1,7 @@
 #include "io/combinators.h"
 #include "io/stream_reader.h"
 #include "tests/simulator/assertions.h"
+#include "tests/simulator/elided_bytes.h"
 #include "tests/simulator/simulation.h"
 #include "tests/simulator/test_data.h"
 
@@ -93,6 +94,32 @@ TEST_F(NetworkTest, InjectedResetsCloseBothEnds) {
 TEST_F(NetworkTest, BandwidthDeterminesTheTransferTime) {
   topology.set_default_link_options({.bytes_per_second = kMiB});
   EXPECT_NEAR(measure_transfer_seconds(3 * kMiB), 3, 0.01);
+}
+
+TEST_F(NetworkTest, ElidedPayloadTakesBandwidthAndKeepsItsMarkerAndNeighbors) {
+  topology.set_default_link_options({.bytes_per_second = kMiB});
+  const ByteRange range{kGiB, 3 * kMiB};
+  const Duration start_time = simulation.get_elapsed_time();
+  client.spawn([&](Runtime&) -> Task<> {
+    EXPECT_OK(co_await streams.client->write_all(
+        {Buffer::copy_from("head"), create_elided_payload(range, range.length), Buffer::copy_from("tail")}));
+  });
+  StreamReader reader(*streams.server);
+  EXPECT_EQ(server.run(reader.read_exact(4)).value().as_string_view(), "head");
+  EXPECT_EQ(find_elided_range(server.run(reader.read_exact(range.length)).value().as_span()), range);
+  EXPECT_EQ(server.run(reader.read_exact(4)).value().as_string_view(), "tail");
+  EXPECT_NEAR(to_seconds(simulation.get_elapsed_time() - start_time), 3, 0.01);
+}
+
+TEST_F(NetworkTest, SharedQueueLimitShieldsSmallMessageButKeepsTheBandwidth) {
+  topology.set_default_link_options({.bytes_per_second = kMiB, .max_shared_queue_delay = 2ms});
+  const StreamPair other = connect_nodes(client, server);
+  EXPECT_NEAR(measure_transfer_seconds(8 * kMiB), 8, 0.07);
+  EXPECT_OK(client.run(streams.client->write_all({generate_test_data(kMiB, 1)})));
+  const Duration start_time = simulation.get_elapsed_time();
+  send_text(*other.client, "request");
+  EXPECT_OK(server.run(other.server->read_some(Buffer::allocate(100))));
+  EXPECT_NEAR(to_milliseconds(simulation.get_elapsed_time() - start_time), 2, 0.2);
 }
 
 TEST_F(NetworkTest, LossAndJitterDelayButNeverReorder) {
