@@ -123,6 +123,7 @@ class Wave {
     measure_step(fleet_, "drain", [this] { drain_hosts(); });
     print_drain();
     print_phases();
+    print_devices();
     if (drain_.state() != v1::DRAIN_STATE_COMPLETED) {
       return make_error(ErrorCode::kFailedPrecondition, "the drain did not complete: remaining_vm_count={}",
                         drain_.remaining_vm_count());
@@ -238,6 +239,21 @@ class Wave {
                  format_duration(histograms[phase].get_duration_quantile(0.99)));
     }
     fmt::print("\n");
+  }
+
+  void print_devices() {
+    DiskStatistics total;
+    uint64_t max_written_bytes = 0;
+    for (Node* node : fleet_.storage.get_nodes()) {
+      const DiskStatistics& statistics = node->get_disk().get_statistics();
+      total.written_bytes += statistics.written_bytes;
+      total.read_bytes += statistics.read_bytes;
+      max_written_bytes = std::max(max_written_bytes, statistics.written_bytes);
+    }
+    fmt::print("devices: read={} written={} mean_written={} max_written={}\n", format_size(total.read_bytes),
+               format_size(total.written_bytes),
+               format_size(total.written_bytes / fleet_.storage.get_server_count()),
+               format_size(max_written_bytes));
     std::fflush(stdout);
   }
 
