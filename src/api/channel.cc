@@ -3,12 +3,31 @@
 #include <grpcpp/create_channel.h>
 
 #include <algorithm>
+#include <cstdio>
 #include <cstdlib>
+#include <mutex>
 
 #include "io/uring/socket_address.h"
 #include "security/certificate_authority.h"
 
+#if __has_feature(address_sanitizer)
+#include <sanitizer/lsan_interface.h>
+#endif
+
 namespace handoff::api {
+namespace {
+
+// gRPC's threads outlive the last channel and cannot be joined. If exit() finalized OpenSSL and the other
+// libraries while they run, the process could crash after it has succeeded.
+void exit_without_finalizers(int exit_code, void* /*argument*/) {
+  std::ignore = std::fflush(nullptr);
+#if __has_feature(address_sanitizer)
+  __lsan_do_leak_check();
+#endif
+  std::_Exit(exit_code);
+}
+
+}  // namespace
 
 void select_system_resolver() { setenv("GRPC_DNS_RESOLVER", "native", /*replace=*/0); }
 
@@ -31,6 +50,8 @@ Result<> check_local_address(const std::string& address) {
 
 Result<std::shared_ptr<grpc::Channel>> create_channel(const std::string& address,
                                                       const std::optional<security::TlsFiles>& tls) {
+  static std::once_flag registration;
+  std::call_once(registration, on_exit, exit_without_finalizers, nullptr);
   grpc::ChannelArguments arguments;
   arguments.SetMaxReceiveMessageSize(kMaxMessageSize);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);

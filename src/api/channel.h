@@ -26,6 +26,7 @@ Result<grpc::SslCredentialsOptions> read_tls_files(const security::TlsFiles& fil
 Result<> check_local_address(const std::string& address);
 
 // Returns a channel that uses mutual TLS if `tls` is set, ignores HTTP proxies and reconnects quickly.
+// After the first call, exit() skips the static destructors and exit handlers that were registered earlier.
 Result<std::shared_ptr<grpc::Channel>> create_channel(const std::string& address,
                                                       const std::optional<security::TlsFiles>& tls);
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <grpcpp/server_builder.h>
 
+#include "api/channel.h"
 #include "api/controller.grpc.pb.h"
 #include "tests/support/require_success.h"
 
@@ -109,6 +110,17 @@ TEST_F(ApiClientTest, NamesEveryControllerIfThereIsNoLeader) {
   EXPECT_THAT(result.error().message,
               AllOf(HasSubstr(standby_.get_address()), HasSubstr(leader_.get_address())));
   EXPECT_EQ(leader_.call_count + standby_.call_count, 0);
+}
+
+TEST(ChannelDeathTest, ExitFlushesOutputButRunsNoFinalizerThatPrecedesTheFirstChannel) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto create_channel_and_exit = [] {
+    ASSERT_EQ(std::atexit(std::abort), 0);
+    require_success(api::create_channel("unix:unused.sock", std::nullopt));
+    fmt::print(fdopen(dup(STDERR_FILENO), "w"), "buffered");
+    std::exit(7);
+  };
+  EXPECT_EXIT(create_channel_and_exit(), testing::ExitedWithCode(7), "buffered");
 }
 
 }  // namespace
