@@ -173,10 +173,11 @@ class HostFuzzer {
   void send_acquire_request() {
     if (const auto release =
             simulation_.run(run_with_timeout(acquire_and_release(), kStepTimeout, "release"))) {
-      send_request(wire::kAcquireHandoff,
-                   "id {{ {} }} release {{ {} }} updates {{ delta {{ from {{}} to {{ {} }} }} }}",
-                   handoff_id_, release->ShortDebugString(),
-                   release->final_positions(1).position().ShortDebugString());
+      send_request(
+          wire::kAcquireHandoff,
+          "id {{ {} }} release {{ {} }} updates {{ update {{ delta {{ from {{}} to {{ {} }} }} }} }}",
+          handoff_id_, release->ShortDebugString(),
+          release->final_positions(1).position().ShortDebugString());
     }
   }
 
