@@ -24,7 +24,7 @@ class History {
   // Unreadable input becomes a load error, which check_history reports as an incomplete history.
   static History load_files(const std::vector<std::string>& paths);
 
-  // Adds a log without a file header, such as guest::MemoryHistorySink::get_log().
+  // Adds a log without a file header.
   void add_log(std::string_view log, const std::string& log_name = "memory", bool is_truncated = false);
   // Removes the boots of all other VMs. Load errors remain.
   void retain_vms_with_prefix(std::string_view prefix);

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <filesystem>
 
+#include "common/clock.h"
 #include "common/log.h"
 #include "common/sizes.h"
 #include "io/uring/descriptor.h"

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "tests/support/memory_history_sink.h"
 #include "tools/checker/checker.h"
 #include "tools/guest/history_recorder.h"
 

@@ -6,6 +6,7 @@
 #include "tests/simulator/assertions.h"
 #include "tests/simulator/memory_block_device.h"
 #include "tests/simulator/simulation.h"
+#include "tests/support/memory_history_sink.h"
 #include "tests/support/require_success.h"
 #include "tools/checker/boot_trace.h"
 #include "tools/checker/checker.h"

@@ -7,15 +7,20 @@
 
 namespace handoff::bench {
 
+Result<std::string> read_console(const RunContext& context, const std::string& vm_name) {
+  v1::ReadConsoleRequest request;
+  request.set_name(vm_name);
+  ASSIGN_OR_RETURN(const auto response, context.client.call(client::kReadConsole, request));
+  return response.output();
+}
+
 Result<GuestStatus> read_guest_status(const RunContext& context, const std::string& vm_name) {
   const auto is_qemu_guest = [&](const PlannedVm& vm) { return vm.is_qemu && vm.name == vm_name; };
   if (std::ranges::any_of(context.plan.vms, is_qemu_guest)) {
     return read_qemu_guest_status(context, vm_name);
   }
-  v1::ReadConsoleRequest request;
-  request.set_name(vm_name);
-  ASSIGN_OR_RETURN(const auto response, context.client.call(client::kReadConsole, request));
-  const std::string line = response.output().substr(0, response.output().find('\n'));
+  ASSIGN_OR_RETURN(const std::string output, read_console(context, vm_name));
+  const std::string line = output.substr(0, output.find('\n'));
   std::map<std::string, std::string> fields;
   std::istringstream stream(line);
   for (std::string key; std::getline(stream >> std::ws, key, '=');) {

@@ -15,6 +15,7 @@ struct GuestStatus {
   uint64_t get_answered_request_count() const { return submitted_request_count - in_flight_request_count; }
 };
 
+Result<std::string> read_console(const RunContext& context, const std::string& vm_name);
 Result<GuestStatus> read_guest_status(const RunContext& context, const std::string& vm_name);
 // Fails until the guest has written its initial dirty data.
 Result<> check_initial_dirty_data(const RunContext& context, const std::string& vm_name);

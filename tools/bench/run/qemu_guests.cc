@@ -60,12 +60,9 @@ bool is_error_line(const std::string& line) {
 
 Result<ConsoleVerdict> read_verdict(const RunContext& context, const std::string& vm_name) {
   static const std::regex kStatusPattern(R"(verifier: state=(\w+) .* reads=(\d{1,19}) .* errors=(\d{1,19}))");
-  v1::ReadConsoleRequest request;
-  request.set_name(vm_name);
-  ASSIGN_OR_RETURN(const auto response, context.client.call(client::kReadConsole, request));
+  ASSIGN_OR_RETURN(const std::string output, read_console(context, vm_name));
   ConsoleVerdict verdict;
-  const std::vector<std::string> lines =
-      absl::StrSplit(response.output(), absl::ByAnyChar("\r\n"), absl::SkipEmpty());
+  const std::vector<std::string> lines = absl::StrSplit(output, absl::ByAnyChar("\r\n"), absl::SkipEmpty());
   for (const std::string& line : lines) {
     if (std::smatch match; std::regex_match(line, match, kStatusPattern)) {
       verdict.is_running = match[1] == "running";

@@ -5,6 +5,7 @@
 
 #include "common/units.h"
 #include "io/backoff.h"
+#include "tools/checker/parallel.h"
 
 namespace handoff::bench {
 namespace {
@@ -49,26 +50,20 @@ Result<> Cancellation::wait_until(Duration timeout, const Step& attempt) const {
 
 Result<> run_concurrently(size_t count, size_t thread_count,
                           const std::function<Result<>(size_t)>& function) {
-  std::atomic<size_t> next_index = 0;
+  std::atomic<bool> has_failed = false;
   std::mutex mutex;
   Result<> first_failure;
-  const auto run_worker = [&] {
-    for (size_t index = next_index++; index < count; index = next_index++) {
-      if (Result<> result = function(index); !result) {
-        next_index = count;
-        const std::lock_guard lock(mutex);
-        if (first_failure || (first_failure.error().code == ErrorCode::kCancelled &&
-                              result.error().code != ErrorCode::kCancelled)) {
-          first_failure = std::move(result);
-        }
+  const auto run_unless_failed = [&](size_t index) {
+    if (Result<> result = has_failed ? Result<>() : function(index); !result) {
+      has_failed = true;
+      const std::lock_guard lock(mutex);
+      if (first_failure || (first_failure.error().code == ErrorCode::kCancelled &&
+                            result.error().code != ErrorCode::kCancelled)) {
+        first_failure = std::move(result);
       }
     }
   };
-  std::vector<std::jthread> threads;
-  while (threads.size() < std::min(count, thread_count)) {
-    threads.emplace_back(run_worker);
-  }
-  threads.clear();
+  checker::run_in_parallel(count, run_unless_failed, thread_count);
   return first_failure;
 }
 
