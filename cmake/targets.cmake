@@ -36,13 +36,21 @@ function(handoff_add_program name)
   endif()
 endfunction()
 
+# Seconds for each test. Sanitizers make the simulations eight times slower.
+if(HANDOFF_SANITIZE)
+  set(HANDOFF_TEST_TIMEOUT 3600)
+else()
+  set(HANDOFF_TEST_TIMEOUT 900)
+endif()
+
 # GoogleTest program of the current directory's .cc files. ARGN: libraries to link.
 function(handoff_add_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name} ${sources})
   target_link_libraries(${name} PRIVATE ${ARGN} handoff_removable_guards GTest::gmock GTest::gtest_main)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
-  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${name} TIMEOUT 900)
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+    PROPERTIES LABELS ${name} TIMEOUT ${HANDOFF_TEST_TIMEOUT})
 endfunction()
 
 # Compiles the current directory's .proto files into `target`. Import and include paths are relative to

@@ -6,6 +6,10 @@ cd "$(dirname "$0")/.."
 
 declare -A run_counts=([host]=1000 [nbd]=10000 [recovery]=500 [rpc]=10000 [scenario]=30000 [storage]=500)
 output_directory=build-asan/fuzz-output
+# libFuzzer's mutations depend on addresses, so a seed repeats its inputs only without address randomization.
+# Some container runtimes forbid disabling it.
+launcher=(setarch --addr-no-randomize)
+"${launcher[@]}" true || launcher=()
 
 # Runs the fuzzer $1 with the libFuzzer arguments that follow. Only the scenario fuzzer needs a seed corpus.
 run_fuzzer() {
@@ -13,8 +17,9 @@ run_fuzzer() {
   local corpus_directories=("$prefix-corpus")
   [[ $1 != scenario ]] || corpus_directories+=(scenarios)
   mkdir -p "$prefix-corpus"
-  if ! UBSAN_OPTIONS=print_stacktrace=1 "build-asan/fuzz-bin/$1_fuzzer" -runs="${run_counts[$1]}" -seed=1 \
-    -len_control=0 -timeout=120 -artifact_prefix="$prefix-" "${@:2}" "${corpus_directories[@]}" &>"$prefix.log"; then
+  if ! UBSAN_OPTIONS=print_stacktrace=1 "${launcher[@]}" "build-asan/fuzz-bin/$1_fuzzer" \
+    -runs="${run_counts[$1]}" -seed=1 -reload=0 -len_control=0 -timeout=120 -artifact_prefix="$prefix-" \
+    "${@:2}" "${corpus_directories[@]}" &>"$prefix.log"; then
     tail -n 100 "$prefix.log" >&2
     return 1
   fi

@@ -11,4 +11,4 @@ set_target_properties(scale_simulation PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PRO
 
 add_test(NAME scale_simulation COMMAND scale_simulation --hosts 30 --draining-vms 16 --backlog 128MiB)
 add_test(NAME scale_simulation_real_backlog COMMAND scale_simulation --hosts 30 --backlog 1MiB --real-backlog)
-set_tests_properties(scale_simulation scale_simulation_real_backlog PROPERTIES LABELS scale_simulation_test TIMEOUT 900)
+set_tests_properties(scale_simulation scale_simulation_real_backlog PROPERTIES LABELS scale_simulation_test TIMEOUT ${HANDOFF_TEST_TIMEOUT})
