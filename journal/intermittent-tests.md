@@ -21,6 +21,8 @@ beside a writer that synced 768 MiB every few seconds.
 - `kill(SIGSTOP)` returns before the threads stop. The harness now waits for them.
 - An incoming disk may read the replica that has not applied a flush. The harness waits until the replicas match.
 - A delayed delivery counted rejections after a fixed 1.2 s, and a `cancel` fault had 0.5 s to arrive.
+- Without the final flush, 30 migrations on an idle machine lost as few as 7 writes, and faster storage would lose fewer. A
+  migration whose writeback is capped below the guest's rate now precedes them. It alone lost 4 to 18 in each of 12 runs.
 - pytest had no timeout, and a mutation test took 489 of its 900 s under AddressSanitizer.
 
 ## Rejected
@@ -33,6 +35,6 @@ beside a writer that synced 768 MiB every few seconds.
 
 - A simulated test that once seemed to hang is deterministic: one trace hash in 200 processes. Two runs of all simulated
   tests had the same hashes too.
-- The other real-process tests without a guard use random load. Their fewest violations in six loaded runs were 58 (final flush),
-  267 (epoch check) and 871 (revalidation), and each needs 1.
+- Two other real-process tests without a guard use random load. Their fewest violations in six loaded runs were 267 (epoch
+  check) and 871 (revalidation), and each needs 1.
 - A fault in a phase must land within its hold, which is 4 s in the QEMU tests and 1 s in `faults.toml`.

@@ -41,6 +41,11 @@ def test_audit_finds_lost_writes_without_final_flush(tmp_path):
         zipf_exponent = 0
         read_share = 0
         rate = 2000
+        # The guest writes faster than this limit, so blocks are waiting for writeback when it stops.
+        [[move]]
+        migrate = ["writer"]
+        max_bandwidth = "2MiB/s"
+        pause_deadline = "1m"
         [[move]]
         migrate = ["writer"]
         delay = "50ms"
