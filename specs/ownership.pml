@@ -121,6 +121,15 @@ inline start_election(new_state) {
   send_fence(replica.promised_epoch + (GUARD(election_offset) -> 3 : 1), replica.promised_epoch, new_state)
 }
 
+inline deliver_release(kind, destination_state) {
+  claim_epoch(EPOCH + 1);
+  hosts[used_host_count].state = destination_state;
+  hosts[used_host_count].record = RECORD(EPOCH + 1, kind);
+  hosts[used_host_count].source = host_index;
+  used_host_count++;
+  set_state(released)
+}
+
 inline start_serving() {
   set_state(owned);
   self.is_guest_running = true;
@@ -168,12 +177,11 @@ proctype run_host(byte host_index) {
        self.has_outgoing_handoff = true;
        set_state(releasing) }
   :: d_step { self.state == releasing && used_host_count < HOST_COUNT ->
-       claim_epoch(EPOCH + 1);
-       hosts[used_host_count].state = preparing;
-       hosts[used_host_count].record = RECORD(EPOCH + 1, PREPARED);
-       hosts[used_host_count].source = host_index;
-       used_host_count++;
-       set_state(released) }
+       deliver_release(PREPARED, preparing) }
+  /* A commit request that includes the release. */
+  :: d_step { self.state == releasing && used_host_count < HOST_COUNT ->
+       self.is_in_doubt = true;
+       deliver_release(RESUMED, resuming) }
   :: d_step { self.state == releasing || self.state == released ->
        self.is_guest_running = !self.is_in_doubt || !GUARD(in_doubt_pause);
        send_fence(EPOCH + 2, EPOCH + 1, reacquiring) }

@@ -85,16 +85,22 @@ Task<Result<Reply<wire::ReadMemoryStreamResponse>>> read_memory_stream(GroupTabl
   co_return reply;
 }
 
+Task<Result<Reply<wire::Empty>>> check_handoff(GroupTable& table, Call<wire::HandoffId> call) {
+  CO_ASSIGN_OR_RETURN(IncomingMigration * incoming, find_incoming(table, call.message));
+  CO_RETURN_IF_ERROR(co_await incoming->request_check().wait());
+  co_return Reply<wire::Empty>{};
+}
+
 Task<Result<Reply<wire::Empty>>> acquire_handoff(GroupTable& table, Call<wire::AcquireRequest> call) {
   CO_ASSIGN_OR_RETURN(IncomingMigration * incoming, find_incoming(table, call.message.id()));
   CO_RETURN_IF_ERROR(co_await incoming->request_acquire(std::move(call.message)).wait());
   co_return Reply<wire::Empty>{};
 }
 
-Task<Result<Reply<wire::GroupStatus>>> commit_handoff(GroupTable& table, Call<wire::HandoffId> call) {
-  CO_ASSIGN_OR_RETURN(IncomingMigration * incoming, find_incoming(table, call.message));
-  CO_RETURN_IF_ERROR(co_await incoming->request_commit().wait());
-  CO_ASSIGN_OR_RETURN(const HostedGroup* group, table.find_group(call.message.group_id()));
+Task<Result<Reply<wire::GroupStatus>>> commit_handoff(GroupTable& table, Call<wire::CommitRequest> call) {
+  CO_ASSIGN_OR_RETURN(IncomingMigration * incoming, find_incoming(table, call.message.id()));
+  CO_RETURN_IF_ERROR(co_await incoming->request_commit(call.message).wait());
+  CO_ASSIGN_OR_RETURN(const HostedGroup* group, table.find_group(call.message.id().group_id()));
   co_return Reply<wire::GroupStatus>{group->get_status()};
 }
 
@@ -124,6 +130,7 @@ void register_handoff_requests(rpc::Server& server, GroupTable& table,
   server.register_handler(wire::kUpdateCache, std::bind_front(update_cache, std::ref(table)));
   server.register_handler(wire::kWriteMemoryStream, std::bind_front(write_memory_stream, std::ref(table)));
   server.register_handler(wire::kReadMemoryStream, std::bind_front(read_memory_stream, std::ref(table)));
+  server.register_handler(wire::kCheckHandoff, std::bind_front(check_handoff, std::ref(table)));
   server.register_handler(wire::kAcquireHandoff, std::bind_front(acquire_handoff, std::ref(table)));
   server.register_handler(wire::kCommitHandoff, std::bind_front(commit_handoff, std::ref(table)));
   server.register_handler(wire::kAbortHandoff, std::bind_front(abort_handoff, std::ref(table)));

@@ -62,8 +62,11 @@ class VirtualMachine {
   // deadline. Returns the state for load_state once the guest has no disk request in flight.
   // kLimitExceeded means that memory does not converge.
   virtual Task<Result<std::string>> stop_for_switchover(Future<TimePoint> stop_time) = 0;
-  // Runs during Release and Acquire, and returns when the destination has all guest memory.
-  virtual Task<Result<>> send_final_memory() = 0;
+  // Whether memory remains to be sent once the guest has stopped.
+  virtual bool has_final_memory() const { return false; }
+  // Called if has_final_memory(). Runs during Release and Acquire, and returns when the destination has all
+  // guest memory.
+  virtual Task<Result<>> send_final_memory() { co_return {}; }
 
   // Returns when the guest is ready to run. It must not run before resume.
   virtual Task<Result<>> load_state(std::string state) = 0;

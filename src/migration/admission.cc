@@ -10,10 +10,9 @@ namespace handoff::migration {
 namespace {
 
 constexpr Duration kPollInterval = 2ms;
-// The epoch start and the resumed record.
-constexpr int kCommitCountPerPause = 2;
-// The acquire and commit requests.
-constexpr int kDestinationCallCountPerPause = 2;
+// Dirty data or a cache update in flight adds a round trip to the pause, so admission retries this often
+// for an instant without them.
+constexpr int kMaxIdleRetryCount = 3;
 // The budget starts here and grows by 1/kBudgetGrowthDivisor of the time waited, up to half of the pause
 // deadline: a short latency spike is waited out, and storage that is always slower still gets migrations.
 constexpr Duration kInitialPauseBudget = 20ms;
@@ -50,21 +49,29 @@ Task<Result<>> Admission::wait_until_converged() {
   co_return {};
 }
 
-Task<Result<>> Admission::wait_until_pause_fits() {
+Task<Result<>> Admission::wait_until_pause_fits(int step_count) {
   if (!is_guard_enabled("convergence")) {
     co_return {};
   }
   const TimePoint start_time = get_time();
-  while (true) {
-    // Leaves the pause only what the guest writes during this flush. find_pause_obstacle reports a failure.
-    if (disks_.get_writeback_status().is_converged && is_guard_enabled("final_flush")) {
-      std::ignore = co_await run_with_timeout(disks_.flush(), pause_deadline_ / 2, "flush");
-    }
+  // Starts the measurement, which then overlaps the first check.
+  std::ignore = disks_.get_ownership().get_commit_latency();
+  for (int idle_retry_count = 0;;) {
+    const Result<> check = co_await flush_and_check_destination();
     const Duration waited = get_time() - start_time;
     wait_reason_ = find_pause_obstacle(
-        std::min(kInitialPauseBudget + waited / kBudgetGrowthDivisor, pause_deadline_ / 2), start_time);
+        step_count, std::min(kInitialPauseBudget + waited / kBudgetGrowthDivisor, pause_deadline_ / 2),
+        start_time);
+    if (wait_reason_.empty() && !check) {
+      wait_reason_ = check.error().message;
+    }
     if (wait_reason_.empty()) {
-      co_return {};
+      const bool is_idle =
+          disks_.get_writeback_status().dirty_bytes == 0 && !cache_sender_.is_update_in_flight();
+      if (is_idle || ++idle_retry_count > kMaxIdleRetryCount) {
+        co_return {};
+      }
+      continue;
     }
     if (waited >= timeout_) {
       co_return make_error(ErrorCode::kLimitExceeded, "not admitted within {}: {}", format_duration(timeout_),
@@ -74,7 +81,19 @@ Task<Result<>> Admission::wait_until_pause_fits() {
   }
 }
 
-std::string Admission::find_pause_obstacle(Duration budget, TimePoint start_time) {
+// Returns the result of the check. find_pause_obstacle reports a failure of the flush.
+Task<Result<>> Admission::flush_and_check_destination() {
+  std::vector<Task<Result<>>> tasks;
+  tasks.push_back(run_with_timeout(destination_.check_handoff(), pause_deadline_ / 2,
+                                   "the destination's check of its storage servers"));
+  // Leaves the pause only what the guest writes during this flush.
+  if (disks_.get_writeback_status().is_converged && is_guard_enabled("final_flush")) {
+    tasks.push_back(run_with_timeout(disks_.flush(), pause_deadline_ / 2, "flush"));
+  }
+  co_return (co_await collect_results(std::move(tasks))).front();
+}
+
+std::string Admission::find_pause_obstacle(int step_count, Duration budget, TimePoint start_time) {
   replication::OwnershipGroup& ownership = disks_.get_ownership();
   if (!ownership.can_serve() || !ownership.is_quorum_reachable()) {
     return "a quorum of storage servers is unreachable";
@@ -85,8 +104,7 @@ std::string Admission::find_pause_obstacle(Duration budget, TimePoint start_time
   }
   const Duration commit_latency = ownership.get_commit_latency();
   const Duration round_trip_time = cache_sender_.get_round_trip_time();
-  const Duration estimate = status.estimated_flush_duration + kCommitCountPerPause * commit_latency +
-                            kDestinationCallCountPerPause * round_trip_time;
+  const Duration estimate = status.estimated_flush_duration + step_count * (commit_latency + round_trip_time);
   if (estimate > budget) {
     return fmt::format(
         "the pause would exceed its budget: estimate={} budget={} commit_latency={} "

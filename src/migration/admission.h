@@ -10,22 +10,30 @@ namespace handoff::migration {
 // Decides when a guest may be paused. Each wait fails with kLimitExceeded and the figures at its timeout.
 class Admission {
  public:
-  Admission(attachment::DiskSet& disks, const CacheSender& cache_sender, Duration pause_deadline,
-            Duration timeout)
-      : disks_(disks), cache_sender_(cache_sender), pause_deadline_(pause_deadline), timeout_(timeout) {}
+  Admission(attachment::DiskSet& disks, DestinationClient& destination, const CacheSender& cache_sender,
+            Duration pause_deadline, Duration timeout)
+      : disks_(disks),
+        destination_(destination),
+        cache_sender_(cache_sender),
+        pause_deadline_(pause_deadline),
+        timeout_(timeout) {}
 
   // Waits until the dirty data fits a short final flush. The timeout restarts whenever it reaches a new low.
   Task<Result<>> wait_until_converged();
-  // Waits until the pause, estimated from measured rates and latencies, fits the budget.
-  Task<Result<>> wait_until_pause_fits();
+  // Waits until the pause, estimated from measured rates and latencies, fits the budget, and the destination
+  // has just reached a quorum of every log. Each of the pause's steps is a request to the destination and a
+  // commit.
+  Task<Result<>> wait_until_pause_fits(int step_count);
 
   // The current obstacle with its figures, or an empty string.
   const std::string& get_wait_reason() const { return wait_reason_; }
 
  private:
-  std::string find_pause_obstacle(Duration budget, TimePoint start_time);
+  Task<Result<>> flush_and_check_destination();
+  std::string find_pause_obstacle(int step_count, Duration budget, TimePoint start_time);
 
   attachment::DiskSet& disks_;
+  DestinationClient& destination_;
   const CacheSender& cache_sender_;
   Duration pause_deadline_;
   Duration timeout_;

@@ -23,6 +23,7 @@ class CacheSender {
   // Precondition: the rounds are stopped, and no further record will commit.
   Task<> add_final_updates(wire::AcquireRequest& request);
 
+  bool is_update_in_flight() const { return is_update_in_flight_; }
   // The duration of the last update, or of the one in flight if that has already taken longer.
   Duration get_round_trip_time() const;
 

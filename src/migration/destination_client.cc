@@ -56,14 +56,20 @@ Task<Result<wire::CacheUpdateResult>> DestinationClient::update_cache(size_t dis
   return call_destination(wire::kUpdateCache, std::move(request), kRequestTimeout, std::move(update.payload));
 }
 
+Task<Result<>> DestinationClient::check_handoff() {
+  CO_RETURN_IF_ERROR(co_await call_destination(wire::kCheckHandoff, id_, kRequestTimeout));
+  co_return {};
+}
+
 Task<Result<>> DestinationClient::acquire_ownership(wire::AcquireRequest request, Duration timeout) {
   *request.mutable_id() = id_;
   CO_RETURN_IF_ERROR(co_await call_destination(wire::kAcquireHandoff, std::move(request), timeout));
   co_return {};
 }
 
-Task<Result<wire::GroupStatus>> DestinationClient::commit_handoff() {
-  return call_destination(wire::kCommitHandoff, id_, kRequestTimeout);
+Task<Result<wire::GroupStatus>> DestinationClient::commit_handoff(wire::CommitRequest request) {
+  *request.mutable_id() = id_;
+  return call_destination(wire::kCommitHandoff, std::move(request), kRequestTimeout);
 }
 
 Task<> DestinationClient::abort_handoff() {

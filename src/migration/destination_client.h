@@ -15,8 +15,10 @@ class DestinationClient {
   Task<Result<>> prepare_handoff(wire::PrepareRequest request);
   std::shared_ptr<Stream> open_memory_stream() const;
   Task<Result<wire::CacheUpdateResult>> update_cache(size_t disk_index, cache::OutgoingUpdate update);
+  // Succeeds if the destination reaches a quorum of every log.
+  Task<Result<>> check_handoff();
   Task<Result<>> acquire_ownership(wire::AcquireRequest request, Duration timeout);
-  Task<Result<wire::GroupStatus>> commit_handoff();
+  Task<Result<wire::GroupStatus>> commit_handoff(wire::CommitRequest request);
   // Best effort: a destination that misses it aborts after its idle timeout.
   Task<> abort_handoff();
 

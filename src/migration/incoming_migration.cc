@@ -70,14 +70,25 @@ Result<std::shared_ptr<MemoryReceiver>> IncomingMigration::get_memory_receiver()
   return memory_receiver_;
 }
 
+Future<Result<>> IncomingMigration::request_check() {
+  last_request_time_ = get_time();
+  check_.cancel_all();
+  std::exchange(checked_, {}).set_value(make_error(ErrorCode::kCancelled, "a later check has started"));
+  check_.spawn([this]() -> Task<> { checked_.set_value(co_await attachment_.get_ownership().connect()); });
+  return checked_;
+}
+
 Future<Result<>> IncomingMigration::request_acquire(wire::AcquireRequest request) {
   last_request_time_ = get_time();
   acquire_requested_.set_value(std::move(request));
   return acquired_;
 }
 
-Future<Result<>> IncomingMigration::request_commit() {
+Future<Result<>> IncomingMigration::request_commit(const wire::CommitRequest& request) {
   commit_requested_.set_value(true);
+  if (request.has_acquire()) {
+    request_acquire(request.acquire());
+  }
   return resumed_;
 }
 
@@ -131,7 +142,11 @@ Task<Result<>> IncomingMigration::acquire_ownership(wire::AcquireRequest request
     }
   }
   std::vector<Task<Result<>>> tasks;
-  tasks.push_back(attachment_.get_ownership().acquire_released(request.release()));
+  if (commit_requested_.is_ready()) {
+    committed_release_ = request.release();
+  } else {
+    tasks.push_back(attachment_.get_ownership().acquire_released(request.release()));
+  }
   if (attachment_.get_vm() != nullptr) {
     tasks.push_back(attachment_.get_vm()->load_state(request.vm_state()));
   }
@@ -139,7 +154,9 @@ Task<Result<>> IncomingMigration::acquire_ownership(wire::AcquireRequest request
 }
 
 Task<Result<>> IncomingMigration::resume_as_owner() {
-  CO_RETURN_IF_ERROR(co_await attachment_.get_ownership().record_resumed());
+  replication::OwnershipGroup& ownership = attachment_.get_ownership();
+  CO_RETURN_IF_ERROR(co_await (committed_release_ ? ownership.resume_released(*committed_release_)
+                                                  : ownership.record_resumed()));
   attachment_.get_access().set_mode(attachment::AccessMode::kOwner);
   if (attachment_.get_vm() != nullptr) {
     CO_RETURN_IF_ERROR(co_await attachment_.get_vm()->resume());
@@ -163,6 +180,7 @@ Task<> IncomingMigration::abort_on_vm_exit() {
 
 void IncomingMigration::fail_pending_requests(const Error& cause) {
   prepared_.set_value(Failure(cause));
+  checked_.set_value(Failure(cause));
   acquired_.set_value(Failure(cause));
   resumed_.set_value(Failure(cause));
 }

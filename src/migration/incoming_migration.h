@@ -26,8 +26,10 @@ class IncomingMigration {
                                                const Buffer& payload);
   // The receiver is closed when this object is destroyed.
   Result<std::shared_ptr<MemoryReceiver>> get_memory_receiver() const;
+  // Each call probes the logs again, and fails the previous call if that is pending.
+  Future<Result<>> request_check();
   Future<Result<>> request_acquire(wire::AcquireRequest request);
-  Future<Result<>> request_commit();
+  Future<Result<>> request_commit(const wire::CommitRequest& request);
   // Aborts permanently, unless the commit has been accepted.
   void request_abort(Error cause);
 
@@ -46,14 +48,18 @@ class IncomingMigration {
   TimePoint last_request_time_;
   std::shared_ptr<MemoryReceiver> memory_receiver_;
   Future<Result<wire::PrepareResponse>> prepared_;
+  Future<Result<>> checked_;
   Future<wire::AcquireRequest> acquire_requested_;
   Future<Result<>> acquired_;
   Future<bool> commit_requested_;
+  // Set if the commit request preceded the start of the epoch, which then starts with the RESUMED record.
+  std::optional<wire::Release> committed_release_;
   // Set once: success means commit, and an error means that this destination aborts.
   Future<Result<>> decision_;
   Future<Result<>> resumed_;
   // Everything that runs before the decision.
   TaskScope steps_;
+  TaskScope check_;
 };
 
 }  // namespace handoff::migration

@@ -16,6 +16,9 @@ constexpr Duration kMaxOptionDuration = 24h;
 // Added to the longest time for which a live source sends no request.
 constexpr Duration kIdleTimeoutMargin = 2s;
 constexpr Duration kCommitRetryInterval = 50ms;
+// The source commits only shortly after the destination has shown that it is alive and reaches storage.
+// For this long the admission shows that, and afterwards only a separate acquire request.
+constexpr Duration kMaxAdmissionAge = 15ms;
 
 }  // namespace
 
@@ -41,7 +44,8 @@ OutgoingMigration::OutgoingMigration(Runtime& runtime, attachment::Attachment& a
       request_(std::move(request)),
       destination_(runtime, request_),
       cache_sender_(attachment.get_disks(), destination_, request_.options().max_bytes_per_second()),
-      admission_(attachment.get_disks(), cache_sender_, Duration(request_.options().pause_deadline_ns()),
+      admission_(attachment.get_disks(), destination_, cache_sender_,
+                 Duration(request_.options().pause_deadline_ns()),
                  Duration(request_.options().converge_timeout_ns())) {
   status_.set_migration_id(request_.migration_id());
   status_.set_group_id(request_.layout().group_id());
@@ -114,10 +118,11 @@ Task<Result<>> OutgoingMigration::run_until_commit() {
   CO_RETURN_IF_ERROR(co_await converge_disks_and_memory());
 
   co_await enter_phase(wire::MIGRATION_PHASE_ADMIT);
-  CO_RETURN_IF_ERROR(co_await admission_.wait_until_pause_fits());
+  CO_RETURN_IF_ERROR(co_await admission_.wait_until_pause_fits(has_final_memory() ? 2 : 1));
+  const TimePoint admission_time = get_time();
   CO_ASSIGN_OR_RETURN(std::string vm_state, co_await pause_guest());
 
-  CO_RETURN_IF_ERROR(co_await transfer_ownership(std::move(vm_state)));
+  CO_RETURN_IF_ERROR(co_await transfer_ownership(std::move(vm_state), admission_time));
 
   co_await enter_phase(wire::MIGRATION_PHASE_COMMIT);
   decision_.set_value({wire::MIGRATION_OUTCOME_COMPLETED, ""});
@@ -170,13 +175,12 @@ Task<Result<std::string>> OutgoingMigration::pause_guest() {
   co_return co_await attachment_.get_vm()->stop_for_switchover(guest_stopped_);
 }
 
-Task<Result<>> OutgoingMigration::transfer_ownership(std::string vm_state) {
+Task<Result<>> OutgoingMigration::transfer_ownership(std::string vm_state, TimePoint admission_time) {
   co_await attachment_.get_access().quiesce_requests();
   co_await enter_phase(wire::MIGRATION_PHASE_RELEASE);
-  hypervisor::VirtualMachine* vm = attachment_.get_vm();
   const Future<bool> memory_sent;
-  if (vm != nullptr) {
-    spawn_step(vm->send_final_memory(), memory_sent);
+  if (has_final_memory()) {
+    spawn_step(attachment_.get_vm()->send_final_memory(), memory_sent);
   }
   if (is_guard_enabled("final_flush")) {
     CO_RETURN_IF_ERROR(co_await attachment_.get_disks().flush_for_switchover());
@@ -188,8 +192,12 @@ Task<Result<>> OutgoingMigration::transfer_ownership(std::string vm_state) {
   co_await enter_phase(wire::MIGRATION_PHASE_ACQUIRE);
   co_await cache_sender_.add_final_updates(request);
   request.set_vm_state(std::move(vm_state));
+  if (!has_final_memory() && get_time() - admission_time <= kMaxAdmissionAge) {
+    *commit_request_.mutable_acquire() = std::move(request);
+    co_return {};
+  }
   CO_RETURN_IF_ERROR(co_await destination_.acquire_ownership(std::move(request), get_pause_timeout()));
-  if (vm != nullptr) {
+  if (has_final_memory()) {
     co_await memory_sent.wait();
   }
   co_return {};
@@ -213,11 +221,11 @@ Task<OutgoingMigration::Decision> OutgoingMigration::commit_handoff() {
 }
 
 Task<OutgoingMigration::Decision> OutgoingMigration::repeat_commit(Future<std::string> first_failure) {
-  Result<wire::GroupStatus> group = co_await destination_.commit_handoff();
+  Result<wire::GroupStatus> group = co_await destination_.commit_handoff(commit_request_);
   while (!group) {
     first_failure.set_value(group.error().message);
     co_await sleep_for(kCommitRetryInterval);
-    group = co_await destination_.commit_handoff();
+    group = co_await destination_.commit_handoff(commit_request_);
   }
   *status_.mutable_destination_group() = std::move(*group);
   co_return Decision{wire::MIGRATION_OUTCOME_COMPLETED, ""};
@@ -279,6 +287,10 @@ Duration OutgoingMigration::get_pause_timeout() const {
   const wire::MigrationOptions& options = request_.options();
   const bool is_hold_in_pause = options.hold_phase() >= wire::MIGRATION_PHASE_RELEASE;
   return Duration(options.pause_deadline_ns() + (is_hold_in_pause ? options.hold_duration_ns() : 0));
+}
+
+bool OutgoingMigration::has_final_memory() const {
+  return attachment_.get_vm() != nullptr && attachment_.get_vm()->has_final_memory();
 }
 
 }  // namespace handoff::migration

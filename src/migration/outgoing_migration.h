@@ -37,7 +37,7 @@ class OutgoingMigration {
   Task<Result<>> prepare_destination();
   Task<Result<>> converge_disks_and_memory();
   Task<Result<std::string>> pause_guest();
-  Task<Result<>> transfer_ownership(std::string vm_state);
+  Task<Result<>> transfer_ownership(std::string vm_state, TimePoint admission_time);
   Task<Result<>> enforce_pause_deadline();
   Task<Decision> commit_handoff();
   Task<Decision> repeat_commit(Future<std::string> first_failure);
@@ -47,6 +47,7 @@ class OutgoingMigration {
   void record_phase_duration();
   void record_pause();
   Duration get_pause_timeout() const;
+  bool has_final_memory() const;
 
   attachment::Attachment& attachment_;
   wire::StartMigrationRequest request_;
@@ -54,6 +55,7 @@ class OutgoingMigration {
   TimePoint phase_start_time_ = get_time();
   std::optional<TimePoint> pause_start_time_;
   Future<TimePoint> guest_stopped_;
+  wire::CommitRequest commit_request_;
   // Set once: COMPLETED means commit, and every other outcome means abort.
   Future<Decision> decision_;
   DestinationClient destination_;

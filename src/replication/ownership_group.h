@@ -63,6 +63,9 @@ class OwnershipGroup {
   // Prepared destination: commits the RESUMED record and starts serving. After a failure or cancellation
   // the record may still commit, so the only safe continuations are to call it again or destroy the group.
   Task<Result<>> record_resumed();
+  // Destination: acquire_released and record_resumed in one commit. The epoch starts of the data logs may
+  // commit after it returns.
+  Task<Result<>> resume_released(wire::Release release);
   // Destination that has not called record_resumed(): gives up permanently. Valid at any earlier point.
   Task<Result<>> surrender();
 
@@ -110,6 +113,11 @@ class OwnershipGroup {
   Task<> wait_for_reacquisition();
   Task<Result<>> drain_logs(std::string_view operation);
   Task<> settle_logs();
+
+  // ownership_handoff.cc.
+  // Sends the first record of every log, in the order of logs_, and returns their completions.
+  Task<Result<std::vector<Future<Result<>>>>> start_released_epoch(wire::Release release, State state);
+  Task<Result<>> serve_when_committed(Future<Result<>> resumed_record);
 
   // ownership_reacquisition.cc: everything that follows from another holder's promise or record.
   uint64_t get_rejecting_epoch() const;

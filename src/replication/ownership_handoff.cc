@@ -96,7 +96,8 @@ Task<InDoubtOutcome> OwnershipGroup::resolve_in_doubt() {
   co_return has_destination_resumed_ ? InDoubtOutcome::kDestinationResumed : InDoubtOutcome::kLost;
 }
 
-Task<Result<>> OwnershipGroup::acquire_released(wire::Release release) {
+Task<Result<std::vector<Future<Result<>>>>> OwnershipGroup::start_released_epoch(wire::Release release,
+                                                                                 State state) {
   if (!connected_epoch_) {
     CO_RETURN_IF_ERROR(co_await connect());
   }
@@ -112,29 +113,52 @@ Task<Result<>> OwnershipGroup::acquire_released(wire::Release release) {
                          "the release was already used or aborted: migration_id={} epoch={} current_epoch={}",
                          release.migration_id(), release.epoch(), *connected_epoch_);
   }
-  set_state(State::kPreparing);
+  set_state(state);
   epoch_ = release.epoch() + kHandoffEpochOffset;
   incoming_migration_id_ = release.migration_id();
-  std::vector<Task<Result<>>> starts;
+  const std::string record = encode_record(state == State::kResuming ? wire::OWNERSHIP_STATE_RESUMED
+                                                                     : wire::OWNERSHIP_STATE_PREPARED);
+  std::vector<Future<Result<>>> starts;
   for (size_t index = 0; index < logs_.size(); ++index) {
     const wire::Position position = final_positions[index];
-    auto metadata = index == 0 ? std::optional(encode_record(wire::OWNERSHIP_STATE_PREPARED)) : std::nullopt;
+    auto metadata = index == 0 ? std::optional(record) : std::nullopt;
     logs_[index]->get_replicas().raise_read_floor(position);
-    starts.push_back(logs_[index]->start_epoch(epoch_, LogTail{position, {}}, std::move(metadata)).wait());
+    starts.push_back(logs_[index]->start_epoch(epoch_, LogTail{position, {}}, std::move(metadata)));
   }
-  CO_RETURN_IF_ERROR(co_await run_all(std::move(starts)));
+  co_return std::move(starts);
+}
+
+Task<Result<>> OwnershipGroup::acquire_released(wire::Release release) {
+  CO_ASSIGN_OR_RETURN(const auto starts,
+                      co_await start_released_epoch(std::move(release), State::kPreparing));
+  for (const Future<Result<>>& start : starts) {
+    CO_RETURN_IF_ERROR(co_await start.wait());
+  }
   CO_RETURN_IF_ERROR(check_state("acquire", {State::kPreparing}));
   set_state(State::kPrepared);
   co_return {};
 }
 
 Task<Result<>> OwnershipGroup::record_resumed() {
+  Future<Result<>> resumed_record;
   if (state_ == State::kPrepared || state_ == State::kResuming) {
     set_state(State::kResuming);
-    const auto resumed = ownership_log_->append_metadata(encode_record(wire::OWNERSHIP_STATE_RESUMED));
-    if ((!is_guard_enabled("resumed_record") || co_await resumed.wait()) && state_ == State::kResuming) {
-      start_serving();
-    }
+    resumed_record = ownership_log_->append_metadata(encode_record(wire::OWNERSHIP_STATE_RESUMED));
+  }
+  co_return co_await serve_when_committed(std::move(resumed_record));
+}
+
+// Serving needs no committed epoch start of a data log: reads name the final position, and later records
+// follow the epoch start.
+Task<Result<>> OwnershipGroup::resume_released(wire::Release release) {
+  CO_ASSIGN_OR_RETURN(const auto starts, co_await start_released_epoch(std::move(release), State::kResuming));
+  co_return co_await serve_when_committed(starts.front());
+}
+
+Task<Result<>> OwnershipGroup::serve_when_committed(Future<Result<>> resumed_record) {
+  if (state_ == State::kResuming && (!is_guard_enabled("resumed_record") || co_await resumed_record.wait()) &&
+      state_ == State::kResuming) {
+    start_serving();
   }
   // If an abandoned promise blocks the record, the OWNED record of the reacquisition replaces it.
   co_await wait_for_reacquisition();

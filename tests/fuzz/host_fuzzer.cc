@@ -135,7 +135,7 @@ class HostFuzzer {
   }
 
   void send_handoff_request() {
-    switch (input_.consume_index(5)) {
+    switch (input_.consume_index(7)) {
       case 0:
         handoff_id_ =
             send_request(wire::kPrepareHandoff, "migration_id: 1 layout {{ {} }} idle_timeout_ns: 2000000000",
@@ -154,10 +154,20 @@ class HostFuzzer {
                      handoff_id_, input_.ConsumeBool());
         break;
       case 2:
-        send_acquire_request();
+        if (const auto request = create_acquire_request()) {
+          send_request(wire::kAcquireHandoff, "{}", *request);
+        }
         break;
       case 3:
-        send_request(wire::kCommitHandoff, "{}", handoff_id_);
+        send_request(wire::kCommitHandoff, "id {{ {} }}", handoff_id_);
+        break;
+      case 4:
+        if (const auto request = create_acquire_request()) {
+          send_request(wire::kCommitHandoff, "id {{ {} }} acquire {{ {} }}", handoff_id_, *request);
+        }
+        break;
+      case 5:
+        send_request(wire::kCheckHandoff, "{}", handoff_id_);
         break;
       default:
         send_request(wire::kAbortHandoff, "{}", handoff_id_);
@@ -170,15 +180,14 @@ class HostFuzzer {
     co_return co_await group.release(1, get_host_name(host_index_));
   }
 
-  void send_acquire_request() {
-    if (const auto release =
-            simulation_.run(run_with_timeout(acquire_and_release(), kStepTimeout, "release"))) {
-      send_request(
-          wire::kAcquireHandoff,
-          "id {{ {} }} release {{ {} }} updates {{ update {{ delta {{ from {{}} to {{ {} }} }} }} }}",
-          handoff_id_, release->ShortDebugString(),
-          release->final_positions(1).position().ShortDebugString());
+  std::optional<std::string> create_acquire_request() {
+    const auto release = simulation_.run(run_with_timeout(acquire_and_release(), kStepTimeout, "release"));
+    if (!release) {
+      return std::nullopt;
     }
+    return fmt::format(
+        "id {{ {} }} release {{ {} }} updates {{ update {{ delta {{ from {{}} to {{ {} }} }} }} }}",
+        handoff_id_, release->ShortDebugString(), release->final_positions(1).position().ShortDebugString());
   }
 
   void access_exports() {

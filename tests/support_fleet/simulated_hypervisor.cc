@@ -44,6 +44,7 @@ class SimulatedVm final : public VirtualMachine {
     co_return fmt::format("{} {}", saved.boot_epoch, saved.resume_count);
   }
 
+  bool has_final_memory() const override { return guest_->get_vm().options.has_final_memory; }
   Task<Result<>> send_final_memory() override { return run_step("send_final_memory"); }
 
   Task<Result<>> load_state(std::string state) override {

@@ -41,6 +41,8 @@ struct GuestOptions {
   // whether its host still serves it.
   bool reads_while_stopped = true;
   Duration precopy_duration = 2ms;
+  // Without it, the commit request may include the acquire request.
+  bool has_final_memory = true;
   // Of each hypervisor step whose failure must only abort the handoff.
   double step_failure_probability = 0;
   // Of a boot and of a resume, whose failure ends the guest.

@@ -74,8 +74,6 @@ class WorkloadVm final : public VirtualMachine {
     co_return response.state().SerializeAsString();
   }
 
-  Task<Result<>> send_final_memory() override { co_return {}; }
-
   Task<Result<>> load_state(std::string state) override {
     wire::GuestRequest request;
     if (!request.mutable_state()->ParseFromString(state)) {

@@ -22,7 +22,6 @@ class IdleVm : public VirtualMachine {
     stop_time.set_value(get_time());
     co_return "";
   }
-  Task<Result<>> send_final_memory() override { co_return {}; }
   Task<Result<>> load_state(std::string /*state*/) override { co_return {}; }
   Task<Result<>> check_responsive() override { co_return {}; }
   Task<Result<>> resume() override {

@@ -42,12 +42,18 @@ class HandoffTest : public testing::Test, protected TestFleet {
   VmRestarts restarts = VmRestarts::kForbidden;
 };
 
-class PhaseFailureTest : public HandoffTest,
-                         public testing::WithParamInterface<std::tuple<wire::MigrationPhase, const char*>> {
+class PhaseFailureTest
+    : public HandoffTest,
+      public testing::WithParamInterface<std::tuple<wire::MigrationPhase, const char*, bool>> {
  protected:
+  PhaseFailureTest() {
+    vm.options.has_final_memory = std::get<2>(GetParam());
+    migration_id = hold_migration(vm, phase, kHoldDuration);
+  }
+
   wire::MigrationPhase phase = std::get<0>(GetParam());
   std::string_view failure = std::get<1>(GetParam());
-  uint64_t migration_id = hold_migration(vm, phase, kHoldDuration);
+  uint64_t migration_id = 0;
 };
 
 TEST_P(PhaseFailureTest, SourceFailureRestartsTheVmOnOneOtherHost) {
@@ -101,9 +107,12 @@ TEST_P(PhaseFailureTest, HandoffCompletesWithoutControllersAndEtcd) {
   EXPECT_THAT(finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
 }
 
-INSTANTIATE_TEST_SUITE_P(, PhaseFailureTest, Combine(kPhases, kFailures), [](const auto& parameter) {
-  return wire::get_enum_name(std::get<0>(parameter.param)) + "_" + std::get<1>(parameter.param);
-});
+INSTANTIATE_TEST_SUITE_P(, PhaseFailureTest, Combine(kPhases, kFailures, testing::Bool()),
+                         [](const auto& parameter) {
+                           return wire::get_enum_name(std::get<0>(parameter.param)) + "_" +
+                                  std::get<1>(parameter.param) +
+                                  (std::get<2>(parameter.param) ? "" : "_without_memory");
+                         });
 
 class PhaseTest : public HandoffTest, public testing::WithParamInterface<wire::MigrationPhase> {
  protected:
@@ -221,7 +230,37 @@ TEST_P(PhaseTest, HandoffCompletesIfARebuildEnds) {
 INSTANTIATE_TEST_SUITE_P(, PhaseTest, kPhases,
                          [](const auto& parameter) { return wire::get_enum_name(parameter.param); });
 
-TEST_F(HandoffTest, LostCommitAbortsAndItsLateDeliveryResumesNothing) {
+TEST_F(HandoffTest, DestinationThatLosesStorageAfterPrepareIsNeverAdmitted) {
+  const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_ADMIT, kHoldDuration);
+  topology.partition_nodes({&destination.get_node()}, storage.get_nodes());
+
+  const wire::MigrationStatus status = finish_migration(migration_id);
+  EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_REFUSED));
+  EXPECT_THAT(status.reason(), testing::HasSubstr("the destination's check of its storage servers"));
+  EXPECT_EQ(status.pause_ns(), 0);
+}
+
+TEST_F(HandoffTest, PauseWithoutMemoryTakesTwoRoundTrips) {
+  constexpr Duration kRoundTripTime = 4ms;
+  VmOracle& idle_vm = create_vm(0, kIdleGuest);
+  idle_vm.options.has_final_memory = false;
+  topology.set_default_link_options({.delay = kRoundTripTime / 2});
+
+  const wire::MigrationStatus status = migrate_to(idle_vm, destination);
+  EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
+  EXPECT_EQ(Duration(status.pause_ns()) / kRoundTripTime, 2);
+}
+
+// The parameter is GuestOptions::has_final_memory. Without it, the commit request includes the acquire
+// request.
+class CommitFailureTest : public HandoffTest, public testing::WithParamInterface<bool> {
+ protected:
+  CommitFailureTest() { vm.options.has_final_memory = GetParam(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(, CommitFailureTest, testing::Bool());
+
+TEST_P(CommitFailureTest, LostCommitAbortsAndItsLateDeliveryResumesNothing) {
   const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration);
   topology.block_link(source.get_node(), destination.get_node());
 
@@ -232,7 +271,7 @@ TEST_F(HandoffTest, LostCommitAbortsAndItsLateDeliveryResumesNothing) {
   EXPECT_EQ(vm.guests.size(), 1);
 }
 
-TEST_F(HandoffTest, LostCommitReplyIsResolvedAsCompletedByStorage) {
+TEST_P(CommitFailureTest, LostCommitReplyIsResolvedAsCompletedByStorage) {
   const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration);
   topology.block_link(destination.get_node(), source.get_node());
 
@@ -241,7 +280,7 @@ TEST_F(HandoffTest, LostCommitReplyIsResolvedAsCompletedByStorage) {
   EXPECT_EQ(vm.guests.size(), 1);
 }
 
-TEST_F(HandoffTest, DestinationThatCannotStoreItsResumedRecordNeverRuns) {
+TEST_P(CommitFailureTest, DestinationThatCannotStoreItsResumedRecordNeverRuns) {
   const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration);
   topology.partition_nodes({&destination.get_node()}, storage.get_nodes());
 
@@ -249,7 +288,7 @@ TEST_F(HandoffTest, DestinationThatCannotStoreItsResumedRecordNeverRuns) {
   EXPECT_TRUE(is_served_on(vm, source));
 }
 
-TEST_F(HandoffTest, VmSurvivesACrashOfTheSourceAfterCommitArrived) {
+TEST_P(CommitFailureTest, VmSurvivesACrashOfTheSourceAfterCommitArrived) {
   hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration);
   topology.partition_nodes({&destination.get_node()}, storage.get_nodes());
   simulation.run_for(2 * kHoldDuration);
@@ -260,7 +299,7 @@ TEST_F(HandoffTest, VmSurvivesACrashOfTheSourceAfterCommitArrived) {
   EXPECT_TRUE(is_served_on(vm, destination));
 }
 
-TEST_F(HandoffTest, VmRestartsIfTheDestinationCrashesBeforeItsCommitReplyArrives) {
+TEST_P(CommitFailureTest, VmRestartsIfTheDestinationCrashesBeforeItsCommitReplyArrives) {
   restarts = VmRestarts::kAllowed;
   const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration);
   topology.block_link(destination.get_node(), source.get_node());

@@ -36,6 +36,30 @@ TEST_F(OwnershipHandoffTest, EachStepTakesOneRoundTrip) {
   EXPECT_OK(second.write_block(0, 2, 12ms));
 }
 
+TEST_F(OwnershipHandoffTest, HandoffInOneStepTakesOneRoundTrip) {
+  first.start_write(0, 2);
+  ASSERT_OK_AND_ASSIGN(const auto release, release_group(first, second));
+  ASSERT_OK(second.run(second.group->connect()));
+  simulation.run_for(10ms);
+  simulation.get_topology().set_default_link_options({.delay = 5ms});
+
+  ASSERT_OK(second.run(second.group->resume_released(release), 12ms));
+  EXPECT_TRUE(second.can_serve());
+  EXPECT_EQ(second.read_block(0).value(), 2);
+  EXPECT_OK(second.write_block(0, 3, 12ms));
+  EXPECT_EQ(resolve_in_doubt(50ms), InDoubtOutcome::kDestinationResumed);
+}
+
+TEST_F(OwnershipHandoffTest, SourceInDoubtRejectsLateHandoffInOneStep) {
+  ASSERT_OK_AND_ASSIGN(const auto release, release_group(first, second));
+  ASSERT_OK(second.run(second.group->connect()));
+
+  EXPECT_EQ(resolve_in_doubt(10ms), InDoubtOutcome::kReacquired);
+  EXPECT_ERROR(second.run(second.group->resume_released(release)), ErrorCode::kNotOwner);
+  EXPECT_OK(first.write_block(0, 2));
+  expect_identical_replicas();
+}
+
 TEST_F(OwnershipHandoffTest, AbortFencesPreparedDestination) {
   const uint64_t epoch = first.group->get_epoch();
   ASSERT_OK(prepare_handoff(first, second));

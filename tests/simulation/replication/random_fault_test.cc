@@ -15,6 +15,7 @@ constexpr uint64_t kBlockCount = 8;
 
 // What a source sends to its destination. Each message may be lost.
 struct Migration {
+  bool has_one_step = false;
   Future<wire::Release> release;
   Future<bool> prepared;
   Future<bool> commit;
@@ -151,7 +152,7 @@ class RandomFaultRun : ReplicationCluster {
   Task<bool> send_group(size_t source_index) {
     OwnershipGroup& group = *hosts_[source_index]->group;
     const size_t destination_index = (source_index + 1 + draw_number(2)) % hosts_.size();
-    const Migration migration;
+    const Migration migration{.has_one_step = draw_number(2) == 0};
     incoming_[destination_index].set_value(migration);
     inject_phase_fault(*hosts_[source_index]);
     const auto release = co_await run_or_cancel(
@@ -160,7 +161,8 @@ class RandomFaultRun : ReplicationCluster {
       migration.release.set_value(*release);
     }
     inject_phase_fault(*hosts_[source_index]);
-    if (!release || !co_await migration.prepared.wait_until(get_time() + draw_timeout() / 40)) {
+    if (!release || (!migration.has_one_step &&
+                     !co_await migration.prepared.wait_until(get_time() + draw_timeout() / 40))) {
       const bool is_owner = (co_await group.abort_release()).has_value();
       event_counts["abort"] += is_owner ? 1 : 0;
       co_return is_owner;
@@ -182,6 +184,9 @@ class RandomFaultRun : ReplicationCluster {
     std::ignore = co_await run_or_cancel(group.connect());
     const auto release = co_await migration.release.wait_until(get_time() + 300ms);
     inject_phase_fault(host);
+    if (release && migration.has_one_step) {
+      co_return (co_await run_or_cancel(group.resume_released(*release))).has_value();
+    }
     if (release && co_await run_or_cancel(group.acquire_released(*release))) {
       migration.prepared.set_value(true);
       if (co_await migration.commit.wait_until(get_time() + 100ms)) {
