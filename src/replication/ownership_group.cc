@@ -222,6 +222,10 @@ Task<> OwnershipGroup::wait_for_reacquisition() {
 
 // On success every record has committed, later data records are deferred, and the state is kReleasing.
 Task<Result<>> OwnershipGroup::drain_logs(std::string_view operation) {
+  // A quorum that an aborting source has fenced needs a reacquisition, which the later states do not start.
+  while (state_ == State::kOwned && !ownership_log_->find_leader()->has_accepting_quorum()) {
+    co_await changed_.wait();
+  }
   co_await wait_for_reacquisition();
   CO_RETURN_IF_ERROR(check_state(operation, {State::kOwned, State::kDraining, State::kReleasing}));
   const State waiting_state = state_ == State::kOwned ? State::kDraining : state_;

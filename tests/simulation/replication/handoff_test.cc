@@ -124,6 +124,14 @@ TEST_F(OwnershipHandoffTest, SourceCannotReacquireAfterResume) {
   EXPECT_ERROR(first.run(first.group->abort_release()), ErrorCode::kNotOwner);
 }
 
+TEST_F(OwnershipHandoffTest, DestinationDetachesAfterTheFenceOfAFailedAbort) {
+  ASSERT_OK(complete_handoff(first, second));
+  EXPECT_ERROR(first.run(first.group->abort_release()), ErrorCode::kNotOwner);
+  simulation.run_for(1s);
+
+  EXPECT_OK(second.run(second.group->detach(), 6s));
+}
+
 TEST_F(OwnershipHandoffTest, TwoHostsServeWithoutTheReacquisitionCheck) {
   const ScopedGuardRemoval removal("reacquisition_check");
   ASSERT_OK(complete_handoff(first, second));
