@@ -83,7 +83,7 @@ class HostedGroup {
   void end_incoming(Error cause);
   void end_life_cycle(Error cause);
 
-  Runtime& runtime_;
+  const attachment::Environment& environment_;
   MigrationHistory& history_;
   std::function<void()> destroy_;
   uint64_t group_id_;
