@@ -32,9 +32,7 @@ struct Block : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boos
   SectorMask dirty_sectors = 0;
   // Saturating, and decremented by the eviction policy.
   uint8_t read_count = 0;
-  bool is_in_main_queue : 1 = false;
-  // A dirty sector was written again since dirty_time.
-  bool is_rewritten : 1 = false;
+  bool is_in_main_queue = false;
 
   bool is_clean() const { return dirty_sectors == 0 && writeback_count == 0; }
   std::byte* get_address(uint64_t disk_offset) const { return data + (disk_offset - offset); }

@@ -54,9 +54,6 @@ class CachePool {
   std::atomic<size_t> disk_count_ = 0;
   std::atomic<int64_t> dirty_block_count_ = 0;
   std::atomic<bool> has_dirty_pressure_ = false;
-  std::atomic<int> early_writeback_request_count_ = 0;
-  // When that count last became nonzero.
-  std::atomic<TimePoint> early_writeback_start_time_;
 };
 
 }  // namespace handoff::cache

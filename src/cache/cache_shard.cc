@@ -218,18 +218,6 @@ size_t CacheShard::get_host_dirty_block_count() const {
   return std::max<int64_t>(pool_.dirty_block_count_ + unpublished_dirty_count_, 0);
 }
 
-void CacheShard::begin_early_writeback() {
-  if (pool_.early_writeback_request_count_++ == 0) {
-    pool_.early_writeback_start_time_ = get_time();
-    notify_pressure_listeners();
-  }
-}
-
-TimePoint CacheShard::get_early_writeback_limit() const {
-  return pool_.early_writeback_request_count_ > 0 ? pool_.early_writeback_start_time_.load()
-                                                  : TimePoint::min();
-}
-
 void CacheShard::notify_pressure_listeners() {
   for (const auto& slot : pool_.slots_) {
     slot->runtime->post([slot] {

@@ -39,11 +39,6 @@ class CacheShard {
   // The sum over all shards describes the host. Shard 0 reports the capacity and the base layer's size.
   wire::CacheStats get_stats() const;
 
-  // Until every request on any shard has ended, all disks of the host write back early: with the lowest class
-  // of credit, and only blocks that were dirty at the first request and have not been rewritten.
-  void begin_early_writeback();
-  void end_early_writeback() { --pool_.early_writeback_request_count_; }
-
   // The remaining methods are internal to this library.
 
   const CacheLimits& get_limits() const { return pool_.limits_; }
@@ -75,9 +70,7 @@ class CacheShard {
   // Exact to within one batch for each other shard.
   size_t get_host_dirty_block_count() const;
   bool has_dirty_pressure() const { return pool_.has_dirty_pressure_; }
-  // The latest Block::dirty_time that early writeback includes, or TimePoint::min().
-  TimePoint get_early_writeback_limit() const;
-  // `listener` is notified whenever has_dirty_pressure() becomes true or early writeback begins.
+  // `listener` is notified whenever has_dirty_pressure() becomes true.
   void add_pressure_listener(Condition& listener) { pressure_listeners_.push_back(&listener); }
   void remove_pressure_listener(Condition& listener) { std::erase(pressure_listeners_, &listener); }
 

@@ -1,26 +1,11 @@
 #include "cache/dirty_blocks.h"
 
 namespace handoff::cache {
-namespace {
-
-// Returns false if `block` exceeds what remains of `limit`.
-bool deduct_block(Backlog& limit, const Block& block) {
-  --limit.block_count;
-  limit.byte_count -= count_bytes(block.dirty_sectors);
-  return limit.block_count >= 0 && limit.byte_count >= 0;
-}
-
-}  // namespace
 
 std::unique_ptr<DirtyBlocks> create_dirty_blocks(CacheShard& shard,
                                                  const replication::VolumeGeometry& geometry,
                                                  OverlayCache& overlay) {
   return std::make_unique<DirtyBlocks>(shard, geometry, overlay);
-}
-
-BlockList::iterator DirtyBlocks::Queue::find_first_unskipped_block() {
-  return last_skipped_block != nullptr ? std::next(BlockList::s_iterator_to(*last_skipped_block))
-                                       : blocks.begin();
 }
 
 DirtyBlocks::DirtyBlocks(CacheShard& shard, const replication::VolumeGeometry& geometry,
@@ -33,10 +18,8 @@ DirtyBlocks::~DirtyBlocks() {
 }
 
 QueueStatus DirtyBlocks::get_queue_status(size_t log_index) const {
-  const Queue& queue = queues_[log_index];
-  return queue.blocks.empty()
-             ? QueueStatus()
-             : QueueStatus{queue.blocks.size(), queue.byte_count, queue.blocks.front().dirty_time};
+  const auto& [blocks, byte_count] = queues_[log_index];
+  return blocks.empty() ? QueueStatus() : QueueStatus{blocks.size(), byte_count, blocks.front().dirty_time};
 }
 
 Backlog DirtyBlocks::write_range(ByteRange range, const std::byte* data) {
@@ -49,7 +32,6 @@ Backlog DirtyBlocks::write_range(ByteRange range, const std::byte* data) {
     data += part.length;
     block.sent_attempt = 0;
     block.valid_sectors |= block.get_sectors(part);
-    block.is_rewritten |= (block.dirty_sectors & block.get_sectors(part)) != 0;
     set_dirty_sectors(block, block.dirty_sectors | block.get_sectors(part));
   }
   return publish_backlog();
@@ -59,38 +41,14 @@ std::vector<Block*> DirtyBlocks::find_oldest_blocks(size_t log_index, TimePoint 
                                                     Backlog limit) {
   std::vector<Block*> blocks;
   for (Block& block : queues_[log_index].blocks) {
-    if (block.dirty_time > max_dirty_time || !deduct_block(limit, block)) {
+    --limit.block_count;
+    limit.byte_count -= count_bytes(block.dirty_sectors);
+    if (block.dirty_time > max_dirty_time || limit.block_count < 0 || limit.byte_count < 0) {
       break;
     }
     blocks.push_back(&block);
   }
   return blocks;
-}
-
-std::vector<Block*> DirtyBlocks::find_cold_blocks(size_t log_index, TimePoint max_dirty_time, Backlog limit) {
-  constexpr size_t kMaxSkippedBlockCount = 4096;
-  Queue& queue = queues_[log_index];
-  std::vector<Block*> blocks;
-  size_t skipped_count = 0;
-  for (auto block = queue.find_first_unskipped_block();
-       block != queue.blocks.end() && block->dirty_time <= max_dirty_time &&
-       skipped_count < kMaxSkippedBlockCount;
-       ++block) {
-    if (block->is_rewritten) {
-      ++skipped_count;
-      queue.last_skipped_block = &*block;
-    } else if (deduct_block(limit, *block)) {
-      blocks.push_back(&*block);
-    } else {
-      break;
-    }
-  }
-  return blocks;
-}
-
-bool DirtyBlocks::has_unskipped_blocks(size_t log_index, TimePoint max_dirty_time) {
-  const auto block = queues_[log_index].find_first_unskipped_block();
-  return block != queues_[log_index].blocks.end() && block->dirty_time <= max_dirty_time;
 }
 
 std::vector<Block*> DirtyBlocks::find_dirty_blocks(ByteRange range) {
@@ -159,14 +117,10 @@ void DirtyBlocks::set_dirty_sectors(Block& block, SectorMask sectors) {
   Queue& queue = queues_[geometry_.get_log_index(block.offset)];
   if (block.dirty_sectors == 0) {
     block.dirty_time = last_write_time_;
-    block.is_rewritten = false;
     queue.blocks.push_back(block);
     ++backlog_.block_count;
   } else if (sectors == 0) {
-    const auto next = queue.blocks.erase(BlockList::s_iterator_to(block));
-    if (queue.last_skipped_block == &block) {
-      queue.last_skipped_block = next != queue.blocks.begin() ? &*std::prev(next) : nullptr;
-    }
+    queue.blocks.erase(BlockList::s_iterator_to(block));
     --backlog_.block_count;
   }
   const auto added_bytes = static_cast<int64_t>(count_bytes(sectors) - count_bytes(block.dirty_sectors));

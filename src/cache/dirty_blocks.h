@@ -44,11 +44,6 @@ class DirtyBlocks {
 
   // Returns the oldest blocks that became dirty no later than max_dirty_time, within `limit`.
   virtual std::vector<Block*> find_oldest_blocks(size_t log_index, TimePoint max_dirty_time, Backlog limit);
-  // Like find_oldest_blocks, without the rewritten blocks. It skips a bounded number of those, so the result
-  // may be empty although has_unskipped_blocks.
-  virtual std::vector<Block*> find_cold_blocks(size_t log_index, TimePoint max_dirty_time, Backlog limit);
-  // Whether find_cold_blocks has a block left to examine.
-  virtual bool has_unskipped_blocks(size_t log_index, TimePoint max_dirty_time);
   // Returns the blocks that have a dirty sector in `range`.
   std::vector<Block*> find_dirty_blocks(ByteRange range);
   // Returns a prefix of `range` that create_zero_record can process without stalling the event loop.
@@ -65,10 +60,6 @@ class DirtyBlocks {
   struct Queue {
     BlockList blocks;
     uint64_t byte_count = 0;
-    // find_cold_blocks continues after this block, or if it is null, at the front.
-    Block* last_skipped_block = nullptr;
-
-    BlockList::iterator find_first_unskipped_block();
   };
 
   // Updates the block's queue and the backlog.

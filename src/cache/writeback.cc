@@ -26,9 +26,6 @@ constexpr int64_t kMaxGuestClassFlushSize = 8 * kMiB;
 // A flush uses larger records than background writeback, because each record may cost it a sync.
 constexpr uint64_t kFlushRecordSizeFactor = 4;
 constexpr Duration kCreditRetryInterval = 500ms;
-// Servers pace their grants only once a backlog has formed, and a record from every disk at once would be a
-// long one.
-constexpr Duration kEarlyWritebackDelay = 500ms;
 
 uint64_t scale_to_rate(const WritebackMeter& meter, Duration duration, uint64_t min_size, uint64_t max_size) {
   return std::clamp<double>(meter.sustained.get_bytes_per_second() * to_seconds(duration), min_size,
@@ -91,9 +88,6 @@ TimePoint Writeback::get_background_start_time(size_t log_index) const {
 Task<> Writeback::run_background_writeback(size_t log_index) {
   constexpr auto kTrafficClass = wire::TRAFFIC_CLASS_WRITEBACK;
   while (status_) {
-    if (can_write_back_early(log_index) && !std::exchange(logs_[log_index].is_writing_back_early, true)) {
-      scope_.spawn(run_early_writeback(log_index));
-    }
     if (const TimePoint start_time = get_background_start_time(log_index); start_time > get_time()) {
       co_await schedule_changed_.wait_until(start_time);
       continue;
@@ -114,31 +108,6 @@ Task<> Writeback::run_background_writeback(size_t log_index) {
                   kTrafficClass);
     co_await sleep_for(0s);
   }
-}
-
-bool Writeback::can_write_back_early(size_t log_index) const {
-  return status_ && !is_urgent() &&
-         dirty_blocks_.has_unskipped_blocks(log_index, shard_.get_early_writeback_limit());
-}
-
-// One record is in flight at a time, so that the host's link remains for the migrating VMs.
-Task<> Writeback::run_early_writeback(size_t log_index) {
-  constexpr auto kTrafficClass = wire::TRAFFIC_CLASS_WRITEBACK;
-  co_await sleep_for(kEarlyWritebackDelay);
-  while (can_write_back_early(log_index)) {
-    const Backlog amount = plan_record(log_index, kTrafficClass);
-    if (!co_await store_.acquire_credit(log_index, amount.byte_count, amount.block_count,
-                                        wire::TRAFFIC_CLASS_PREFETCH)) {
-      co_await sleep_for(kCreditRetryInterval);
-    } else if (can_write_back_early(log_index)) {
-      append_blocks(log_index,
-                    dirty_blocks_.find_cold_blocks(log_index, shard_.get_early_writeback_limit(), amount),
-                    kTrafficClass);
-      std::ignore = co_await wait_for_commits(log_index);
-      co_await sleep_for(0s);
-    }
-  }
-  logs_[log_index].is_writing_back_early = false;
 }
 
 Task<> Writeback::wait_for_rate_limit(uint64_t byte_count) {
@@ -212,9 +181,8 @@ void Writeback::append_record(size_t log_index, Record record, wire::TrafficClas
     log.in_flight_bytes += record.data.size();
     meter_.begin_record();
   }
-  const bool should_forward =
-      (is_draining_ || log.is_writing_back_early) &&
-      dirty_blocks_.get_queue_status(log_index).byte_count >= shard_.get_limits().forwarding_threshold_bytes;
+  const bool should_forward = is_draining_ && dirty_blocks_.get_queue_status(log_index).byte_count >=
+                                                  shard_.get_limits().forwarding_threshold_bytes;
   store_.set_bulk_route(should_forward ? replication::PayloadRoute::kForwarded
                                        : replication::PayloadRoute::kFanOut);
   log.last_traffic_class = traffic_class;

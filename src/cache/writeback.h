@@ -56,12 +56,9 @@ class Writeback {
     uint64_t in_flight_bytes = 0;
     // Of the last record. Its predecessors are at least as urgent.
     wire::TrafficClass last_traffic_class{};
-    bool is_writing_back_early = false;
   };
 
   Task<> run_background_writeback(size_t log_index);
-  bool can_write_back_early(size_t log_index) const;
-  Task<> run_early_writeback(size_t log_index);
   bool is_urgent() const;
   TimePoint get_background_start_time(size_t log_index) const;
   Task<> wait_for_rate_limit(uint64_t byte_count);

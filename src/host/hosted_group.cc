@@ -19,7 +19,7 @@ constexpr Duration kFlushRetryInterval = 500ms;
 HostedGroup::HostedGroup(const attachment::Environment& environment, MigrationHistory& history,
                          const wire::GroupLayout& layout, uint64_t attachment_id,
                          std::function<void()> destroy)
-    : environment_(environment),
+    : runtime_(environment.runtime),
       history_(history),
       destroy_(std::move(destroy)),
       group_id_(layout.group_id()),
@@ -50,8 +50,7 @@ void HostedGroup::receive_handoff(wire::PrepareRequest request) {
   state_ = wire::GROUP_STATE_INCOMING;
   attachment_.get_access().set_mode(AccessMode::kIncoming);
   attachment_.get_ownership().update_layout(request.layout());
-  incoming_ =
-      std::make_unique<migration::IncomingMigration>(environment_.runtime, attachment_, std::move(request));
+  incoming_ = std::make_unique<migration::IncomingMigration>(runtime_, attachment_, std::move(request));
   life_cycle_.spawn(run_incoming());
 }
 
@@ -61,7 +60,7 @@ Result<> HostedGroup::start_handoff(wire::StartMigrationRequest request) {
                       "the group is not running here, or is already migrating: group_id={}", group_id_);
   }
   attachment_.get_ownership().update_layout(request.layout());
-  outgoing_ = std::make_unique<migration::OutgoingMigration>(environment_, attachment_, std::move(request));
+  outgoing_ = std::make_unique<migration::OutgoingMigration>(runtime_, attachment_, std::move(request));
   transition_requested_.notify_all();
   return {};
 }

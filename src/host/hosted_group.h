@@ -83,7 +83,7 @@ class HostedGroup {
   void end_incoming(Error cause);
   void end_life_cycle(Error cause);
 
-  const attachment::Environment& environment_;
+  Runtime& runtime_;
   MigrationHistory& history_;
   std::function<void()> destroy_;
   uint64_t group_id_;

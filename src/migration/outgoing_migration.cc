@@ -38,12 +38,11 @@ Result<> resolve_options(wire::MigrationOptions& options) {
   return {};
 }
 
-OutgoingMigration::OutgoingMigration(const attachment::Environment& environment,
-                                     attachment::Attachment& attachment, wire::StartMigrationRequest request)
-    : cache_shard_(environment.cache_shard),
-      attachment_(attachment),
+OutgoingMigration::OutgoingMigration(Runtime& runtime, attachment::Attachment& attachment,
+                                     wire::StartMigrationRequest request)
+    : attachment_(attachment),
       request_(std::move(request)),
-      destination_(environment.runtime, request_),
+      destination_(runtime, request_),
       cache_sender_(attachment.get_disks(), destination_, request_.options().max_bytes_per_second()),
       admission_(attachment.get_disks(), destination_, cache_sender_,
                  Duration(request_.options().pause_deadline_ns()),
@@ -52,15 +51,6 @@ OutgoingMigration::OutgoingMigration(const attachment::Environment& environment,
   status_.set_group_id(request_.layout().group_id());
   status_.set_dirty_bytes_at_start(attachment.get_disks().get_writeback_status().dirty_bytes);
   status_.mutable_phase_durations_ns()->Resize(wire::MigrationPhase_ARRAYSIZE, 0);
-  if (request_.should_write_back_early()) {
-    cache_shard_.begin_early_writeback();
-  }
-}
-
-OutgoingMigration::~OutgoingMigration() {
-  if (request_.should_write_back_early()) {
-    cache_shard_.end_early_writeback();
-  }
 }
 
 Task<wire::MigrationOutcome> OutgoingMigration::run() {

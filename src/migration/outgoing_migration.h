@@ -13,11 +13,8 @@ Result<> resolve_options(wire::MigrationOptions& options);
 class OutgoingMigration {
  public:
   // Preconditions: `attachment` is the owner, and request.options passed resolve_options.
-  OutgoingMigration(const attachment::Environment& environment, attachment::Attachment& attachment,
+  OutgoingMigration(Runtime& runtime, attachment::Attachment& attachment,
                     wire::StartMigrationRequest request);
-  ~OutgoingMigration();
-  OutgoingMigration(const OutgoingMigration&) = delete;
-  OutgoingMigration& operator=(const OutgoingMigration&) = delete;
 
   // After COMPLETED the caller must destroy the attachment. After FAILED it has lost its ownership or its VM.
   // After any other outcome, the attachment is the owner and its VM runs.
@@ -52,7 +49,6 @@ class OutgoingMigration {
   Duration get_pause_timeout() const;
   bool has_final_memory() const;
 
-  cache::CacheShard& cache_shard_;
   attachment::Attachment& attachment_;
   wire::StartMigrationRequest request_;
   wire::MigrationStatus status_;

@@ -66,7 +66,7 @@ void CreditAccount::start_request(uint64_t size) {
 Task<> CreditAccount::request_credit(uint64_t size) {
   wire::CreditRequest request;
   *request.mutable_holder() = holder_;
-  request.set_traffic_class(traffic_class_);
+  request.set_traffic_class(wire::TRAFFIC_CLASS_WRITEBACK);
   request.set_byte_count(size);
   const TimePoint send_time = get_time();
   const auto reply = co_await shard_.call(wire::kRequestCredit, request, kUrgentChannel, kCreditTimeout);

@@ -4,13 +4,12 @@
 
 namespace handoff::replication {
 
-// A holder's credit of one bulk class on one storage shard, which all of its logs share. One request pays for
-// several records. While the shard grants without queueing, the requests grow and precede the need, so that
-// pacing adds no round trip.
+// A holder's bulk credit on one storage shard, which all of its logs share. One request pays for several
+// records. While the shard grants without queueing, the requests grow and precede the need, so that pacing
+// adds no round trip.
 class CreditAccount {
  public:
-  CreditAccount(ShardClient& shard, const wire::Holder& holder, wire::TrafficClass traffic_class)
-      : shard_(shard), holder_(holder), traffic_class_(traffic_class) {}
+  CreditAccount(ShardClient& shard, const wire::Holder& holder) : shard_(shard), holder_(holder) {}
 
   // Returns false, and spends nothing, if the caller would have to wait.
   bool try_spend_credit(uint64_t cost);
@@ -30,7 +29,6 @@ class CreditAccount {
 
   ShardClient& shard_;
   const wire::Holder& holder_;
-  wire::TrafficClass traffic_class_;
   uint64_t balance_ = 0;
   uint64_t waiting_cost_ = 0;
   uint64_t request_size_ = kMinRequestSize;

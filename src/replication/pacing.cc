@@ -24,15 +24,12 @@ struct Grant {
   }
 };
 
-std::vector<Grant> create_grants(const ReplicaSet& replicas, uint64_t cost,
-                                 wire::TrafficClass traffic_class) {
+std::vector<Grant> create_grants(const ReplicaSet& replicas, uint64_t cost) {
   PoolContext& context = replicas.get_context();
   std::vector<Grant> grants;
   for (const auto& replica : replicas.get_replicas()) {
     ShardClient& shard = *replica->shard;
-    auto& account = context.credit_accounts
-                        .try_emplace({shard.get_key(), traffic_class}, shard, context.holder, traffic_class)
-                        .first->second;
+    auto& account = context.credit_accounts.try_emplace(shard.get_key(), shard, context.holder).first->second;
     const bool is_granted = account.try_spend_credit(cost);
     grants.push_back({replica, account, is_granted, !is_granted && shard.is_reachable()});
   }
@@ -84,10 +81,8 @@ uint64_t get_bulk_record_size(const ReplicaSet& replicas) {
   return std::max(size, kMinBulkRecordSize);
 }
 
-Task<Result<>> acquire_bulk_credit(ReplicaSet& replicas, uint64_t cost, wire::TrafficClass traffic_class) {
-  // A busy shard withholds this class for as long as it has other work.
-  const bool is_lowest_class = traffic_class == wire::TRAFFIC_CLASS_PREFETCH;
-  std::vector<Grant> grants = create_grants(replicas, cost, traffic_class);
+Task<Result<>> acquire_bulk_credit(ReplicaSet& replicas, uint64_t cost) {
+  std::vector<Grant> grants = create_grants(replicas, cost);
   Condition answered;
   TaskScope requests;
   for (Grant& grant : grants) {
@@ -108,10 +103,8 @@ Task<Result<>> acquire_bulk_credit(ReplicaSet& replicas, uint64_t cost, wire::Tr
     if (std::ranges::none_of(grants, &Grant::is_awaited)) {
       break;
     }
-    if (!is_lowest_class) {
-      minority_deadline = std::min(minority_deadline, get_time() + kMaxMinorityDelay);
-    }
-    const TimePoint check_time = get_time() + (is_lowest_class ? kStatusPollInterval : kHealthCheckInterval);
+    minority_deadline = std::min(minority_deadline, get_time() + kMaxMinorityDelay);
+    const TimePoint check_time = get_time() + kHealthCheckInterval;
     co_await answered.wait_until(check_time);
     if (get_time() >= check_time) {
       check_pending_grants(grants, minority_deadline);

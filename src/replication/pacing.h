@@ -8,7 +8,7 @@ namespace handoff::replication {
 Task<Result<>> check_free_space(ReplicaSet& replicas);
 
 // Waits for credit from a quorum and from every other healthy replica. Fails if the log is closed.
-Task<Result<>> acquire_bulk_credit(ReplicaSet& replicas, uint64_t cost, wire::TrafficClass traffic_class);
+Task<Result<>> acquire_bulk_credit(ReplicaSet& replicas, uint64_t cost);
 
 // The smallest ServerStamp::bulk_record_size of the reachable replicas, within the limits of a record.
 uint64_t get_bulk_record_size(const ReplicaSet& replicas);

@@ -29,7 +29,7 @@ struct PoolContext {
   // Entries are never removed, because a witness must outlive the logs that produced it.
   std::map<ShardClient::Key, std::shared_ptr<ShardClient>> shards;
   TimePoint next_connection_sweep_time = TimePoint::min();
-  std::map<std::pair<ShardClient::Key, wire::TrafficClass>, CreditAccount> credit_accounts;
+  std::map<ShardClient::Key, CreditAccount> credit_accounts;
   HeartbeatSender heartbeats{holder};
 };
 

@@ -107,8 +107,7 @@ Task<Result<>> ReplicatedLog::acquire_credit(uint64_t byte_count, uint64_t exten
   if (get_channel(traffic_class) != kBulkChannel) {
     co_return {};
   }
-  co_return co_await acquire_bulk_credit(replicas_, wire::compute_transfer_cost(byte_count, extent_count),
-                                         traffic_class);
+  co_return co_await acquire_bulk_credit(replicas_, wire::compute_transfer_cost(byte_count, extent_count));
 }
 
 }  // namespace handoff::replication

@@ -56,23 +56,12 @@ class ElidedDirtyBlocks final : public cache::DirtyBlocks {
 
   std::vector<Block*> find_oldest_blocks(size_t log_index, TimePoint max_dirty_time, Backlog limit) override {
     auto& [range, block] = queues_[log_index];
-    if (!has_elided_blocks(log_index, max_dirty_time)) {
+    if (range.length == 0 || block.dirty_time > max_dirty_time) {
       return DirtyBlocks::find_oldest_blocks(log_index, max_dirty_time, limit);
     }
     const size_t count = std::min<size_t>(
         {range.length / kBlockSize, static_cast<size_t>(limit.block_count), limit.byte_count / kBlockSize});
     return std::vector<Block*>(count, &block);
-  }
-
-  std::vector<Block*> find_cold_blocks(size_t log_index, TimePoint max_dirty_time, Backlog limit) override {
-    return has_elided_blocks(log_index, max_dirty_time)
-               ? find_oldest_blocks(log_index, max_dirty_time, limit)
-               : DirtyBlocks::find_cold_blocks(log_index, max_dirty_time, limit);
-  }
-
-  bool has_unskipped_blocks(size_t log_index, TimePoint max_dirty_time) override {
-    return has_elided_blocks(log_index, max_dirty_time) ||
-           DirtyBlocks::has_unskipped_blocks(log_index, max_dirty_time);
   }
 
   Record create_data_record(std::vector<Block*> blocks) override {
@@ -110,10 +99,6 @@ class ElidedDirtyBlocks final : public cache::DirtyBlocks {
 
   static bool are_elided(const std::vector<Block*>& blocks) {
     return !blocks.empty() && blocks.front()->data == nullptr;
-  }
-
-  bool has_elided_blocks(size_t log_index, TimePoint max_dirty_time) const {
-    return queues_[log_index].range.length > 0 && queues_[log_index].block.dirty_time <= max_dirty_time;
   }
 
   Queue& get_queue(uint64_t offset) { return queues_[geometry_.get_log_index(offset)]; }

@@ -171,7 +171,6 @@ Task<Result<wire::MigrationStatus>> MigrationManager::send_start(const Group& gr
   const Host& destination = *inventory_.hosts.at(migration.destination_host());
   request.set_destination_address(destination.record.address());
   *request.mutable_known_destination_status() = destination.known_status;
-  request.set_should_write_back_early(migration.drain_id() != 0 && options.max_bytes_per_second() == 0);
   *request.mutable_options() = std::move(options);
   co_await inventory_.sync();
   auto status =

@@ -3,7 +3,6 @@
 
 #include <random>
 
-#include "common/scope_exit.h"
 #include "io/combinators.h"
 #include "tests/guards/removable_guards.h"
 #include "tests/simulator/assertions.h"
@@ -180,22 +179,8 @@ class GuestModel {
     co_return {};
   }
 
-  static Task<> request_early_writeback(CacheShard& shard) {
-    shard.begin_early_writeback();
-    const ScopeExit end_request([&] { shard.end_early_writeback(); });
-    co_await sleep_until(kNoDeadline);
-  }
-
   Task<> run_handoff(std::unique_ptr<TestDisk> incoming) {
     TaskScope background;
-    if (draw_below(2) == 0) {
-      EXPECT_OK(co_await run_operations(draw_below(10)));
-      for (TestHost& host : hosts_) {
-        background.spawn(request_early_writeback(*host.shards[shard_index_]));
-      }
-      // Early writeback then starts among the operations below.
-      co_await sleep_for(499ms);
-    }
     background.spawn([&]() -> Task<> {
       while (true) {
         EXPECT_OK(co_await incoming->disk.read(draw_range()));

@@ -33,44 +33,6 @@ TEST_F(WritebackTest, WritesBackAtTheMaximumAgeAndThenHasNoTimer) {
   EXPECT_EQ(node.get_executor().get_next_deadline(), kNoDeadline);
 }
 
-TEST_F(WritebackTest, EarlyWritebackOmitsRewrittenAndLaterBlocks) {
-  // More rewritten blocks than one search skips precede the cold one.
-  constexpr ByteRange kRewrittenRange{0, 20 * kMiB};
-  constexpr ByteRange kColdRange{21 * kMiB, kBlockSize};
-  TestDisk disk(host, volume);
-  ASSERT_OK(disk.write_version(kRewrittenRange, 1));
-  ASSERT_OK(disk.write_version(kRewrittenRange, 2));
-  ASSERT_OK(disk.write_version(kColdRange, 3));
-  simulation.run_for(1ms);
-  host.shards[0]->begin_early_writeback();
-  simulation.run_for(1ms);
-  ASSERT_OK(disk.write_version({22 * kMiB, kBlockSize}, 4));
-  simulation.run_for(2s);
-
-  EXPECT_EQ(volume.get_version(kColdRange.offset), 3);
-  EXPECT_EQ(host.get_stats().dirty_bytes(), kRewrittenRange.length + kBlockSize);
-  ASSERT_OK(disk.flush_disk());
-  EXPECT_EQ(host.get_stats().dirty_bytes(), 0);
-  EXPECT_EQ(volume.get_version(0), 2);
-}
-
-TEST_F(WritebackTest, EarlyWritebackEndsWithItsLastRequest) {
-  TestDisk disk(host, volume);
-  ASSERT_OK(disk.write_version({0, 4 * kMiB}, 1));
-  simulation.run_for(1ms);
-  disk.store.commit_control.set_latency([] { return 1s; });
-  CacheShard& shard = *host.shards[0];
-  shard.begin_early_writeback();
-  shard.begin_early_writeback();
-  shard.end_early_writeback();
-  simulation.run_for(2s);
-  EXPECT_THAT(disk.store.appends, SizeIs(2));
-
-  shard.end_early_writeback();
-  simulation.run_for(10s);
-  EXPECT_THAT(disk.store.appends, SizeIs(2));
-}
-
 TEST_F(WritebackTest, BlockRewrittenDuringItsWritebackStaysDirty) {
   TestDisk disk(host, volume);
   ASSERT_OK(disk.write_version(get_block_range(0), 1));
