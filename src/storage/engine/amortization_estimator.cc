@@ -22,6 +22,8 @@ bool AmortizationEstimator::needs_probe() const {
          (size_ > min_size_ ? kProbeIntervalBatchCount : kLongProbeIntervalBatchCount);
 }
 
+Duration AmortizationEstimator::get_min_probe_latency() const { return std::ranges::min(probe_latencies_); }
+
 void AmortizationEstimator::record_batch(uint64_t batch_size, Duration latency, int writer_count) {
   last_batch_ = {batch_size, latency, writer_count};
   ++batch_count_since_probe_;
@@ -32,7 +34,7 @@ void AmortizationEstimator::record_probe(Duration latency, Duration sync_latency
   batch_count_since_probe_ = 0;
   probe_latencies_.at(probe_count_++ % probe_latencies_.size()) = latency;
   const double transfer_seconds = to_seconds(last_batch_.latency - latency) * size_ / last_batch_.size;
-  const double fixed_seconds = to_seconds(std::ranges::min(probe_latencies_) - sync_latency);
+  const double fixed_seconds = to_seconds(get_min_probe_latency() - sync_latency);
   const bool is_too_small = transfer_seconds * last_batch_.writer_count < fixed_seconds;
   size_ = std::clamp(is_too_small ? size_ * kStepFactor : size_ / kStepFactor, min_size_, max_size_);
 }

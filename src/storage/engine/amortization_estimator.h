@@ -15,6 +15,8 @@ class AmortizationEstimator {
 
   double get_size() const { return size_; }
   bool needs_probe() const;
+  // Of the latest probes. Duration::max() before the first one.
+  Duration get_min_probe_latency() const;
 
   // writer_count includes the other shards that were writing at the batch's start.
   void record_batch(uint64_t batch_size, Duration latency, int writer_count);

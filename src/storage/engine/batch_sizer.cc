@@ -6,6 +6,8 @@ namespace handoff::engine {
 namespace {
 
 constexpr Duration kTargetTransferTime = 1ms;
+constexpr int kSyncCountPerTransfer = 4;
+constexpr Duration kMaxAmortizingTransferTime = 5ms;
 constexpr double kThroughputSizeFactor = 6;
 constexpr double kMaxStepFactor = 1.125;
 constexpr double kMinimumGrowthFactor = 1.0001;
@@ -21,6 +23,13 @@ bool BatchSizer::is_latency_bound() const {
 
 double BatchSizer::get_ideal_size() const {
   return is_latency_bound() ? amortization_.get_size() : timed_size_;
+}
+
+Duration BatchSizer::get_target_transfer_time() const {
+  // Either alone would grow with the batches: a sync may write their data, and a probe queues behind them.
+  const Duration fixed_cost = std::min(sync_latency_, amortization_.get_min_probe_latency());
+  return std::max({kTargetTransferTime, sync_latency_,
+                   std::min<Duration>(kSyncCountPerTransfer * fixed_cost, kMaxAmortizingTransferTime)});
 }
 
 uint64_t BatchSizer::get_target_size() const {
@@ -39,8 +48,7 @@ Duration BatchSizer::record_batch(uint64_t batch_size, Duration latency, Duratio
   sync_latency_ = sync_latency_ == 0s ? sync_latency
                                       : std::clamp(sync_latency, sync_latency_ - step, sync_latency_ + step);
   const double transfer_seconds = to_seconds(std::max<Duration>(latency - sync_latency_, 1us));
-  const double ideal_size =
-      batch_size * to_seconds(std::max(kTargetTransferTime, sync_latency_)) / transfer_seconds;
+  const double ideal_size = batch_size * to_seconds(get_target_transfer_time()) / transfer_seconds;
   timed_size_ =
       std::clamp<double>(std::clamp(ideal_size, timed_size_ / kMaxStepFactor, timed_size_ * kMaxStepFactor),
                          kMinIdealSize, kMaxBatchTargetSize);

@@ -11,9 +11,10 @@ inline constexpr uint64_t kMinBatchTargetSize = 64 * kKiB;
 // A batch exceeds this by at most one operation.
 inline constexpr uint64_t kMaxBatchTargetSize = 4 * kMiB;
 
-// Sizes batches so that their transfer takes about 1 ms, which bounds the wait of an urgent commit. Where a
-// sync alone takes longer, a transfer may take as long as a sync, so that half of the time moves data.
-// Where a write has a high fixed cost, no size meets that target, and the size amortizes that cost instead.
+// Sizes batches so that their transfer takes about 1 ms, which bounds the wait of an urgent commit. With slow
+// syncs, a transfer may take 4 syncs up to 5 ms, and at least one, so that a shard that has more than its
+// share of the backlog can use the bandwidth that the others leave. Where a write has a high fixed cost, no
+// size meets that target, and the size amortizes that cost instead.
 class BatchSizer {
  public:
   BatchSizer();
@@ -32,6 +33,7 @@ class BatchSizer {
  private:
   bool is_latency_bound() const;
   double get_ideal_size() const;
+  Duration get_target_transfer_time() const;
 
   AmortizationEstimator amortization_;
   // The size that meets the target time. May be below kMinBatchTargetSize.
