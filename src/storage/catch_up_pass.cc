@@ -80,6 +80,9 @@ Task<Result<>> CatchUpPass::fetch_page(wire::TrafficClass traffic_class, engine:
   request.set_after_sequence(after_sequence_);
   request.set_offset(next_offset_);
   request.set_traffic_class(traffic_class);
+  // A page is written whole, so a larger one would delay urgent commits.
+  request.set_max_data_size(is_bulk_class(traffic_class) ? context_.engine.get_batch_target_size()
+                                                         : wire::kMaxRecordPayloadSize);
   CO_ASSIGN_OR_RETURN(const auto reply, co_await context_.call_peer(source_, log_id_, wire::kReadExportPage,
                                                                     request, traffic_class));
   CO_ASSIGN_OR_RETURN(page, decode_page(reply));

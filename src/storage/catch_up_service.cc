@@ -5,7 +5,6 @@
 namespace handoff::storage {
 namespace {
 
-constexpr uint64_t kUnpacedCost = 512 * kKiB;
 constexpr uint64_t kShortPassCost = 4 * kMiB;
 constexpr int kMaxPassCount = 16;
 constexpr Duration kMaxResponseDelay = 30s;
@@ -101,10 +100,6 @@ Task<Result<>> CatchUpService::run_transfer(wire::CatchUpRequest request) {
 }
 
 Task<Result<std::optional<uint64_t>>> CatchUpService::run_pass(Transfer& transfer, CatchUpPass& pass) {
-  // A failure raises many transfers to this urgency at once, and their first pages would delay the guests.
-  if (transfer.urgency != wire::CATCH_UP_URGENCY_WRITEBACK) {
-    CO_RETURN_IF_ERROR(co_await pass.copy_pages(wire::TRAFFIC_CLASS_GUEST, kUnpacedCost));
-  }
   const wire::TrafficClass short_class = std::min(transfer.traffic_class, wire::TRAFFIC_CLASS_WRITEBACK);
   const uint64_t max_cost =
       transfer.urgency == wire::CATCH_UP_URGENCY_NONE ? kShortPassCost : std::numeric_limits<uint64_t>::max();

@@ -6,9 +6,9 @@
 namespace handoff::storage {
 
 // The destination side of a catch-up. A transfer is a series of passes, each of which copies what was written
-// during the previous one. A paused guest may be waiting for a short transfer, so those have their own
-// concurrency limit, and the first page of a pass takes no credit. A transfer that a quorum needs waits only
-// for others of its urgency, and takes no credit if a guest is waiting.
+// during the previous one. Short transfers have their own concurrency limit, so that most logs soon regain
+// their redundancy. A transfer that a quorum needs waits only for others of its urgency, and takes no credit
+// if a guest is waiting.
 class CatchUpService {
  public:
   CatchUpService(ShardContext& context, ReplicaTable& replicas) : context_(context), replicas_(replicas) {}

@@ -42,7 +42,8 @@ Task<Result<rpc::Reply<wire::ExtentPage>>> ExportService::handle_read_page(
   if (is_bulk_class(request.traffic_class())) {
     permit = co_await context_.page_read_mutex.acquire();
   }
-  auto result = co_await source.snapshot->read_page(request.after_sequence(), request.offset());
+  auto result = co_await source.snapshot->read_page(request.after_sequence(), request.offset(),
+                                                    request.max_data_size());
   permit.reset();
   CO_ASSIGN_OR_RETURN(engine::ExportPage page,
                       scrubber_.check_read(source.log_id, request.offset(), std::move(result)));

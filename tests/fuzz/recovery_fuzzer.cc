@@ -113,7 +113,7 @@ Task<> read_logs(Engine& engine) {
     require_success(co_await engine.read_allocation(log_id, {0, kMaxDiskSize}));
     require_success_or_corruption(co_await engine.scrub(log_id, {0, kMaxDiskSize}));
     const auto snapshot = require_success(engine.begin_export(log_id));
-    require_success_or_corruption(co_await snapshot->read_page(0, 0));
+    require_success_or_corruption(co_await snapshot->read_page(0, 0, kMiB));
     for (const auto& record : snapshot->get_state().tail) {
       require_success_or_corruption(co_await snapshot->read_tail_record(record->position.sequence));
     }

@@ -15,8 +15,10 @@ class Export {
 
   virtual const LogState& get_state() const = 0;
   // Returns the next data and zero extents from `offset` whose sequence exceeds after_sequence: at most
-  // kMaxRecordExtentCount extents and kMaxRecordPayloadSize bytes.
-  virtual Task<Result<ExportPage>> read_page(uint64_t after_sequence, uint64_t offset) = 0;
+  // kMaxRecordExtentCount extents and max_data_size bytes, which is kept between one block and
+  // kMaxRecordPayloadSize.
+  virtual Task<Result<ExportPage>> read_page(uint64_t after_sequence, uint64_t offset,
+                                             uint64_t max_data_size) = 0;
   // Returns kNotFound unless `sequence` is in get_state().tail.
   virtual Task<Result<Record>> read_tail_record(uint64_t sequence) = 0;
 };

@@ -34,7 +34,7 @@ class LogImport final : public Import {
       *operation.mutable_stage() = encode_versioned_extents(page.extents);
       submit_operation(std::move(operation), page.payload);
       has_staged_extents_ = true;
-      CO_RETURN_IF_ERROR(co_await core_.writer.wait_until_durable(kBackgroundStreamId, traffic_class));
+      CO_RETURN_IF_ERROR(co_await core_.writer.wait_until_durable(key_.import_id, traffic_class));
     }
     --incomplete_page_count_;
     co_return {};
@@ -65,7 +65,7 @@ class LogImport final : public Import {
  private:
   void submit_operation(format::Operation operation, const BufferList& payload) {
     core_.writer.submit_operation(
-        kBackgroundStreamId, std::move(operation), payload, wire::TRAFFIC_CLASS_REPAIR,
+        key_.import_id, std::move(operation), payload, wire::TRAFFIC_CLASS_REPAIR,
         [&core = core_](const format::Operation& written, Address payload_address) {
           core.fault_on_error(core.catalog.apply_operation(written, payload_address));
         });

@@ -6,10 +6,12 @@
 namespace handoff::engine {
 namespace {
 
-// A larger read would delay urgent commits, like a larger batch.
-uint64_t get_background_page_size(const Core& core) {
-  return std::min(align_down(core.writer.get_target_size(), kBlockSize), wire::kMaxRecordPayloadSize);
+uint64_t clamp_page_size(uint64_t size) {
+  return std::clamp(align_down(size, kBlockSize), kBlockSize, wire::kMaxRecordPayloadSize);
 }
+
+// A larger read would delay urgent commits, like a larger batch.
+uint64_t get_background_page_size(const Core& core) { return clamp_page_size(core.writer.get_target_size()); }
 
 // Scans the log's maps, again if an import replaced them during the scan.
 Task<Result<ScanResult>> scan_log(Core& core, const StoredLog& log, ScanQuery query) {
@@ -124,8 +126,10 @@ class LogExport final : public Export {
 
   const LogState& get_state() const override { return get_log().state; }
 
-  Task<Result<ExportPage>> read_page(uint64_t after_sequence, uint64_t offset) override {
-    return retry_if_relocated(core_, [=, this] { return try_read_page(after_sequence, offset); });
+  Task<Result<ExportPage>> read_page(uint64_t after_sequence, uint64_t offset,
+                                     uint64_t max_data_size) override {
+    return retry_if_relocated(core_,
+                              [=, this] { return try_read_page(after_sequence, offset, max_data_size); });
   }
 
   Task<Result<Record>> read_tail_record(uint64_t sequence) override {
@@ -135,9 +139,10 @@ class LogExport final : public Export {
  private:
   const StoredLog& get_log() const { return snapshot_->catalog.get_logs().begin()->second; }
 
-  Task<Result<ExportPage>> try_read_page(uint64_t after_sequence, uint64_t offset) {
+  Task<Result<ExportPage>> try_read_page(uint64_t after_sequence, uint64_t offset, uint64_t max_data_size) {
     const ScanQuery query{.map_ids = get_log().map_ids,
                           .range = {offset, kMaxDiskSize - offset},
+                          .max_data_size = clamp_page_size(max_data_size),
                           .min_sequence = after_sequence + 1};
     CO_RETURN_IF_ERROR(wire::validate_range(query.range));
     if (after_sequence >= get_state().applied.sequence) {

@@ -7,7 +7,7 @@
 
 namespace handoff::engine {
 
-// The stream of garbage collection, repairs and import pages. Every other stream ID is a log ID.
+// The stream of garbage collection and repairs. Every other stream ID is a log ID or an import ID.
 inline constexpr uint64_t kBackgroundStreamId = 0;
 
 // Group commit. A batch is written only after its predecessor is durable, on which recovery relies.

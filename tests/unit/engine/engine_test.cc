@@ -170,7 +170,7 @@ TEST_F(EngineTest, CopiesAFragmentedLogInPages) {
   engine->drop_data(kLogId);
   simulation.run_for(10s);
   for (uint64_t offset = 0; offset < kMaxDiskSize;) {
-    ASSERT_OK_AND_ASSIGN(const ExportPage page, node.run(snapshot->read_page(0, offset)));
+    ASSERT_OK_AND_ASSIGN(const ExportPage page, node.run(snapshot->read_page(0, offset, kMiB)));
     ASSERT_OK(node.run(import->add_page(page.data)));
     offset = page.next_offset;
   }

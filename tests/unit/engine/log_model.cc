@@ -258,7 +258,7 @@ Task<> LogModel::verify_export(Engine& engine) {
   co_await sleep_for(generate_below(40) * 1ms);
   Sectors sectors(kSectorCount);
   for (uint64_t offset = 0; offset < kMaxDiskSize;) {
-    const Result<ExportPage> page = co_await snapshot->read_page(after_sequence, offset);
+    const Result<ExportPage> page = co_await snapshot->read_page(after_sequence, offset, kMiB);
     if (was_reclaimed(page)) {
       co_return;
     }

@@ -144,7 +144,7 @@ TEST_P(EngineSpaceTest, ExportSurvivesTheReuseOfEverySegment) {
     ASSERT_FALSE(engine->is_full()) << seed;
   }
   EXPECT_ERROR(node.run(disk.open_file("/data/0000000001.segment", {})), ErrorCode::kNotFound);
-  ASSERT_OK_AND_ASSIGN(const ExportPage page, node.run(snapshot->read_page(0, 0)));
+  ASSERT_OK_AND_ASSIGN(const ExportPage page, node.run(snapshot->read_page(0, 0, kMiB)));
   EXPECT_TRUE(concatenate_buffers(page.data.payload).as_string_view() ==
               sim::generate_test_data(kExportSize, 1).as_string_view());
   ASSERT_OK_AND_ASSIGN(const Record record, node.run(snapshot->read_tail_record(2)));
@@ -159,7 +159,7 @@ TEST_P(EngineSpaceTest, ExportFailsInsteadOfKeepingThePoolFull) {
   engine->drop_data(kLogId);
   simulation.run_for(2s);
   EXPECT_FALSE(engine->is_full());
-  EXPECT_ERROR(node.run(snapshot->read_page(0, 0)), ErrorCode::kUnavailable);
+  EXPECT_ERROR(node.run(snapshot->read_page(0, 0, kMiB)), ErrorCode::kUnavailable);
 }
 
 INSTANTIATE_TEST_SUITE_P(Limits, EngineSpaceTest, testing::Bool());
