@@ -1,6 +1,7 @@
 #include "tests/simulator/packed_buffer.h"
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
 #include "common/extent.h"
@@ -81,17 +82,26 @@ void PackedBuffer::copy_to(std::byte* destination) const {
   if (empty()) {
     return;
   }
-  size_t index = offset_ / kWordSize;
-  std::vector<uint64_t> words(align_up(offset_ + size_, kWordSize) / kWordSize - index);
-  auto segment = std::ranges::upper_bound(encoding_->segments, index, {}, &Segment::end_index);
-  for (uint64_t& word : words) {
+  const size_t end = offset_ + size_;
+  auto segment = std::ranges::upper_bound(encoding_->segments, offset_ / kWordSize, {}, &Segment::end_index);
+  for (size_t offset = offset_; offset < end;) {
+    const size_t index = offset / kWordSize;
     segment += index == segment->end_index ? 1 : 0;
-    word = index < segment->run_index
-               ? encoding_->literals[segment->literal_end - (segment->run_index - index)]
-               : segment->first_value + segment->step * (index - segment->run_index);
-    ++index;
+    const bool is_literal = index < segment->run_index;
+    size_t size = 0;
+    if (!is_literal && segment->first_value == 0 && segment->step == 0) {
+      size = std::min(end, segment->end_index * kWordSize) - offset;
+      std::memset(destination, 0, size);
+    } else {
+      const uint64_t word = is_literal
+                                ? encoding_->literals[segment->literal_end - (segment->run_index - index)]
+                                : segment->first_value + segment->step * (index - segment->run_index);
+      size = std::min(end, (index + 1) * kWordSize) - offset;
+      std::memcpy(destination, reinterpret_cast<const std::byte*>(&word) + offset % kWordSize, size);
+    }
+    offset += size;
+    destination += size;
   }
-  std::copy_n(reinterpret_cast<const std::byte*>(words.data()) + offset_ % kWordSize, size_, destination);
 }
 
 }  // namespace handoff::sim
