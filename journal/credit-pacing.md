@@ -80,3 +80,17 @@ the start of most runs, and set the p99 of a drain of a few seconds. Their cause
 Two attempts failed in the simulator. Letting the server say whether it is congested missed servers whose link is the limit, so the third
 replica lagged; the host judges by the delay of the grant. Pinging a shard that withholds credit every 30 ms instead of 12 broke the
 bound on a frozen server's effect.
+
+## Links as the bottleneck
+
+Simulated at 25 Gbit/s, a server's link fills before its device does. Credits measured only the device, so the two faster replicas
+committed, and the busiest one left the host's window and copied from a peer, in a healthy pool. Waiting while a replica lacks too much
+of one log was not built: a host has hundreds of logs, and their lags add up. A credit request now uses the bulk connection instead of
+the urgent one, so it queues behind the data that earlier grants paid for.
+
+| Connection | `scale_simulation --hosts 60 --draining-vms 16 --backlog 512MiB`: read for catch-ups; drain | Real, 8 disks: sequential MiB/s | Real, 1 disk: scattered kIOPS |
+|---|---|---|---|
+| Urgent | 3.96 GiB; 1.05 x the floor | 738, 837, 699 | 39, 41, 40 |
+| **Bulk** | 7 MiB; 1.10 x | 797, 774, 668 | 38, 39, 35 |
+
+The drain is longer, because it now ends with three current replicas. The real runs alternated, on a machine with other load.

@@ -69,6 +69,9 @@ therefore queue more, and batches grew on the fast device too. Taking the minimu
 saturated device it includes the other shards' batches, which would grow without bound. The price of the chosen rule is the last
 column, where a device that was nearly full anyway doubles its urgent latency.
 
+On the real disk, alternating with the code before it, the 64-disk drain went from 5.4, 5.4 and 5.0 s to 4.8, 4.2 and 4.4 s. Its longest pause was 14, 23
+and 31 ms before, and 24, 42 and 19 ms after.
+
 ## The scrubber
 
 In the full storm, the device writes fell from 440 to 405 MiB/s after 40 s. The guesses were the scattered VMs and uneven placement;

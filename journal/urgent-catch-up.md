@@ -31,3 +31,15 @@ records also made a catch-up urgent, so a guest's small transfer shared the urge
 unpaced ones. A directed simulation confirmed it: with 64 such logs, the guest's write took 2,275 to 2,314 ms. A transfer that
 only writeback needs now has its own permits and takes writeback credit, and the write takes 0.5 to 56 ms. Leaving those transfers
 without any urgency was not built: behind a rebuild, a guest that never flushes would reach its dirty limit and stall for hours.
+
+**Unpaced first pages.** Real runs then still stalled a bystander for 677, 78 and 1,058 ms, against 566, 997 and 484 ms before. Timing each
+step of the transfers showed passes of 4 KiB that took 400 ms, with no wait for a permit. All imports shared one stream of the log writer,
+so an urgent page waited for 32 first pages of 1 MiB. Those took no credit, a rule from before urgency existed. Three changes were
+measured only together: each import has its own stream, a first page takes credit unless a guest waits, and a paced page has the size of a batch.
+
+| One run each, alone but for two simulations | Pause p99, ms | Flush p99 in the 2 s after the freeze, ms | Longest stall, ms | Drain, s |
+|---|---|---|---|---|
+| Before | 44 | 62 | 107 | 26.4 |
+| After | 15 | 9.6 | 65 | 23.0 |
+
+In alternating runs, the rebuild of an empty server went from 757, 731 and 813 MiB/s to 732, 712 and 770.

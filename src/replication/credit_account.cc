@@ -69,7 +69,8 @@ Task<> CreditAccount::request_credit(uint64_t size) {
   request.set_traffic_class(wire::TRAFFIC_CLASS_WRITEBACK);
   request.set_byte_count(size);
   const TimePoint send_time = get_time();
-  const auto reply = co_await shard_.call(wire::kRequestCredit, request, kUrgentChannel, kCreditTimeout);
+  // The request queues behind the earlier bulk records, so a replica's link paces them as its device does.
+  const auto reply = co_await shard_.call(wire::kRequestCredit, request, kBulkChannel, kCreditTimeout);
   answered_.notify_all();
   if (!reply) {
     ++failure_count_;

@@ -124,7 +124,7 @@ class StorageFuzzer {
         send_request(wire::kReadTail, "epoch: {} first_sequence: 1", epoch);
         break;
       case 3:
-        send_request(wire::kCatchUp, "source {{ {} }}",
+        send_request(wire::kCatchUp, "urgency: {} source {{ {} }}", input_.consume_index(4),
                      storage_.get_server(1 - server_index_).ShortDebugString());
         break;
       case 4:

@@ -315,6 +315,19 @@ TEST(PacingTest, WritebackKeepsSlowHealthyReplicaCurrent) {
   EXPECT_EQ(cluster.first.pool->get_counters().catch_up_count, 0);
 }
 
+TEST(PacingTest, WritebackKeepsReplicaWithSlowLinkCurrent) {
+  ReplicationCluster cluster;
+  cluster.simulation.get_topology().set_link_options(
+      cluster.first.node, cluster.storage.get_node(2),
+      sim::LinkOptions{.bytes_per_second = 200 * kMiB, .max_shared_queue_delay = 1ms});
+  ASSERT_OK(cluster.acquire_group(cluster.first));
+
+  ASSERT_OK(cluster.first.run(cluster.first.write_back(80), 1s));
+  EXPECT_LT(cluster.first.pool->get_counters().retained_bytes, 16 * kMiB);
+  cluster.expect_identical_replicas();
+  EXPECT_EQ(cluster.first.pool->get_counters().catch_up_count, 0);
+}
+
 TEST(PacingTest, FullPoolRefusesDataAndAllowsAbort) {
   ReplicationCluster cluster(1, {.shard_count = 1, .capacity_bytes = 256 * kMiB});
   Host& host = cluster.first;
