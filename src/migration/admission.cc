@@ -10,9 +10,9 @@ namespace handoff::migration {
 namespace {
 
 constexpr Duration kPollInterval = 2ms;
-// Dirty data or a cache update in flight adds a round trip to the pause, so admission retries this often
-// for an instant without them.
-constexpr int kMaxIdleRetryCount = 3;
+// Dirty data, or a record or cache update in flight, adds a round trip to the pause, so admission retries
+// this often for an instant without them.
+constexpr int kMaxIdleRetryCount = 5;
 // The budget starts here and grows by 1/kBudgetGrowthDivisor of the time waited, up to half of the pause
 // deadline: a short latency spike is waited out, and storage that is always slower still gets migrations.
 constexpr Duration kInitialPauseBudget = 20ms;
@@ -66,8 +66,9 @@ Task<Result<>> Admission::wait_until_pause_fits(int step_count) {
       wait_reason_ = check.error().message;
     }
     if (wait_reason_.empty()) {
-      const bool is_idle =
-          disks_.get_writeback_status().dirty_bytes == 0 && !cache_sender_.is_update_in_flight();
+      const bool is_idle = disks_.get_writeback_status().dirty_bytes == 0 &&
+                           !disks_.get_ownership().has_uncommitted_record() &&
+                           !cache_sender_.is_update_in_flight();
       if (is_idle || ++idle_retry_count > kMaxIdleRetryCount) {
         co_return {};
       }

@@ -311,6 +311,8 @@ bool OwnershipGroup::is_commit_latency_recent(TimePoint time) const {
   });
 }
 
+bool OwnershipGroup::has_uncommitted_record() const { return find_uncommitted_record(logs_) != nullptr; }
+
 bool OwnershipGroup::is_quorum_reachable() const {
   return std::ranges::all_of(logs_, [](ReplicatedLog* log) {
     return log->get_replicas().has_quorum([](const Replica& replica) {

@@ -83,6 +83,9 @@ class OwnershipGroup {
   bool is_commit_latency_recent(TimePoint time) const;
   // Whether a quorum of every log answered its most recent requests.
   bool is_quorum_reachable() const;
+  // Whether a release would wait for a record, which includes those that measure the latency.
+  // Precondition: can_serve().
+  bool has_uncommitted_record() const;
 
  private:
   enum class State {
