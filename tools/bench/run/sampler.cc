@@ -43,8 +43,12 @@ Sampler::Sampler(RunContext& context) : context_(context) {
 void Sampler::run_until_stopped(const std::stop_token& stop_token) {
   std::condition_variable_any stop_requested;
   std::unique_lock lock(mutex_);
+  TimePoint sample_time = TimePoint::clock::now();
   do {
-    stop_requested.wait_for(lock, stop_token, wire::kReportInterval, [] { return false; });
+    // With a longer period than the reports', some samples would have the increases of two reports.
+    sample_time = std::max<TimePoint>(sample_time + wire::kReportInterval,
+                                      TimePoint::clock::now() + Duration(wire::kReportInterval) / 2);
+    stop_requested.wait_until(lock, stop_token, sample_time, [] { return false; });
     if (context_.cancellation.check_cancelled()) {
       take_sample();
     }
