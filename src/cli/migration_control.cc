@@ -18,7 +18,8 @@ std::string format_reason(const wire::MigrationStatus& status) {
 Parameters make_migration_parameters(const std::string& bandwidth_help) {
   return {{"--bandwidth", kBandwidthType, bandwidth_help},
           {"--pause-deadline", kDurationType, "Abort a handoff that pauses the guest for longer"},
-          {"--converge-timeout", kDurationType, "Refuse a migration that makes no progress for this long"}};
+          {"--converge-timeout", kDurationType, "Refuse a migration that makes no progress for this long"},
+ {"--two-steps", kFlagType, "Acquire and commit separately even without RAM to send, as for QEMU"}};
 }
 
 wire::MigrationOptions make_migration_options(const Invocation& invocation) {
@@ -26,6 +27,7 @@ wire::MigrationOptions make_migration_options(const Invocation& invocation) {
   options.set_max_bytes_per_second(invocation.get_bandwidth("--bandwidth").value_or(0));
   options.set_pause_deadline_ns(invocation.get_duration("--pause-deadline").value_or(0s).count());
   options.set_converge_timeout_ns(invocation.get_duration("--converge-timeout").value_or(0s).count());
+  options.set_needs_two_steps(invocation.has_argument("--two-steps"));
   return options;
 }
 

@@ -6,7 +6,7 @@
 
 namespace handoff::cli {
 
-// --pause-deadline, --converge-timeout and --bandwidth.
+// --pause-deadline, --converge-timeout, --two-steps and --bandwidth.
 Parameters make_migration_parameters(const std::string& bandwidth_help = "Bandwidth limit (default: none)");
 wire::MigrationOptions make_migration_options(const Invocation& invocation);
 // Also reads NAME and --to.

@@ -118,7 +118,7 @@ Task<Result<>> OutgoingMigration::run_until_commit() {
   CO_RETURN_IF_ERROR(co_await converge_disks_and_memory());
 
   co_await enter_phase(wire::MIGRATION_PHASE_ADMIT);
-  CO_RETURN_IF_ERROR(co_await admission_.wait_until_pause_fits(has_final_memory() ? 2 : 1));
+  CO_RETURN_IF_ERROR(co_await admission_.wait_until_pause_fits(needs_two_steps() ? 2 : 1));
   const TimePoint admission_time = get_time();
   CO_ASSIGN_OR_RETURN(std::string vm_state, co_await pause_guest());
 
@@ -192,7 +192,7 @@ Task<Result<>> OutgoingMigration::transfer_ownership(std::string vm_state, TimeP
   co_await enter_phase(wire::MIGRATION_PHASE_ACQUIRE);
   co_await cache_sender_.add_final_updates(request);
   request.set_vm_state(std::move(vm_state));
-  if (!has_final_memory() && get_time() - admission_time <= kMaxAdmissionAge) {
+  if (!needs_two_steps() && get_time() - admission_time <= kMaxAdmissionAge) {
     *commit_request_.mutable_acquire() = std::move(request);
     co_return {};
   }

@@ -48,6 +48,7 @@ class OutgoingMigration {
   void record_pause();
   Duration get_pause_timeout() const;
   bool has_final_memory() const;
+  bool needs_two_steps() const { return has_final_memory() || request_.options().needs_two_steps(); }
 
   attachment::Attachment& attachment_;
   wire::StartMigrationRequest request_;

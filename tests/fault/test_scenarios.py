@@ -11,8 +11,13 @@ def run_without_guard(scenario, guard):
         "bench", "run", scenario, environment={"HANDOFF_REMOVED_GUARD": guard}, exit_code=1)
 
 
-def test_every_fault_kind_causes_no_violation():
-    result = Cli().run_json("bench", "run", SCENARIO_DIRECTORY / "faults.toml")
+@pytest.mark.parametrize("two_steps", ["false", "true"])
+def test_every_fault_kind_causes_no_violation(tmp_path, two_steps):
+    scenario = tmp_path / "faults.toml"
+    text = (SCENARIO_DIRECTORY / "faults.toml").read_text()
+    assert "two_steps = false" in text
+    scenario.write_text(text.replace("two_steps = false", f"two_steps = {two_steps}"))
+    result = Cli().run_json("bench", "run", scenario)
 
     assert (result["violation_count"], result["vms_stuck"], result["vms_running_twice"]) == (0, 0, 0)
     assert all(fault["fired_count"] == 1 for fault in result["faults"])

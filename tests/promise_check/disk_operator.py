@@ -120,7 +120,9 @@ class DiskOperator:
             deadline = self.generator.choice(["30ms", "250ms", "250ms", "5s"])
             # Paced writeback leaves more dirty data for the final flush.
             pacing = self.generator.choice([[], ["--bandwidth", "3MiB/s"]])
-            self.transfer_disk(host, "--pause-deadline", deadline, "--converge-timeout", "1s", *pacing)
+            steps = self.generator.choice([[], ["--two-steps"]])
+            self.transfer_disk(host, "--pause-deadline", deadline, "--converge-timeout", "1s",
+                               *pacing, *steps)
         self.update_owner(incoming)
 
     def try_final_transfer(self):

@@ -66,6 +66,7 @@ Move parse_move(const config::Table& table, const Scenario& scenario) {
   wire::MigrationOptions& options = *move.request.mutable_options();
   options.set_pause_deadline_ns(table.get_duration("pause_deadline", 0s, kDurationRange).count());
   options.set_converge_timeout_ns(table.get_duration("converge_timeout", 0s, kDurationRange).count());
+  options.set_needs_two_steps(table.get_bool("two_steps", scenario.needs_two_steps));
   if (move.drained_hosts.empty()) {
     options.set_max_bytes_per_second(table.get_bandwidth("max_bandwidth", 0));
     return move;

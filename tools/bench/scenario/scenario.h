@@ -150,6 +150,8 @@ struct Scenario {
   // Of each wait for the cluster, such as for a VM to run again.
   Duration step_timeout{};
   bool allows_io_errors = false;
+  // The default of the moves, and for the migrations that faults start.
+  bool needs_two_steps = false;
   // Another tool injects faults for this long after the warm-up.
   Duration external_fault_duration{};
   std::vector<Image> images;
