@@ -19,7 +19,7 @@ Parameters make_migration_parameters(const std::string& bandwidth_help) {
   return {{"--bandwidth", kBandwidthType, bandwidth_help},
           {"--pause-deadline", kDurationType, "Abort a handoff that pauses the guest for longer"},
           {"--converge-timeout", kDurationType, "Refuse a migration that makes no progress for this long"},
- {"--two-steps", kFlagType, "Acquire and commit separately even without RAM to send, as for QEMU"}};
+          {"--two-steps", kFlagType, "Acquire and commit separately even without RAM to send, as for QEMU"}};
 }
 
 wire::MigrationOptions make_migration_options(const Invocation& invocation) {

@@ -48,6 +48,10 @@ Task<Result<std::string>> check_vm_runs(Fleet& fleet, VmOracle& vm) {
 }
 
 Task<Result<>> check_vm_migrates(Fleet& fleet, const VmOracle& vm) {
+  // A drain request that was delayed by a fault may have cordoned a host since check_progress began.
+  for (const SimulatedHost& host : fleet.hosts) {
+    std::ignore = co_await fleet.call_with_name("UncordonHost", host.get_name());
+  }
   CO_ASSIGN_OR_RETURN(const v1::Migration migration, co_await fleet.migrate_vm(vm, ""));
   if (migration.status().outcome() != wire::MIGRATION_OUTCOME_COMPLETED) {
     co_return make_unmet_condition("the VM does not migrate: {}", migration.ShortDebugString());

@@ -240,15 +240,20 @@ TEST_F(HandoffTest, DestinationThatLosesStorageAfterPrepareIsNeverAdmitted) {
   EXPECT_EQ(status.pause_ns(), 0);
 }
 
-TEST_F(HandoffTest, PauseWithoutMemoryTakesTwoRoundTrips) {
+TEST_F(HandoffTest, EachStepOfThePauseTakesTwoRoundTrips) {
   constexpr Duration kRoundTripTime = 4ms;
   VmOracle& idle_vm = create_vm(0, kIdleGuest);
   idle_vm.options.has_final_memory = false;
   topology.set_default_link_options({.delay = kRoundTripTime / 2});
 
-  const wire::MigrationStatus status = migrate_to(idle_vm, destination);
-  EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
-  EXPECT_EQ(Duration(status.pause_ns()) / kRoundTripTime, 2);
+  for (const int step_count : {1, 2}) {
+    wire::MigrationOptions options;
+    options.set_needs_two_steps(step_count == 2);
+    const wire::MigrationStatus status =
+        finish_migration(get_value(run(start_migration(idle_vm, "", options))).id());
+    EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
+    EXPECT_EQ(Duration(status.pause_ns()) / kRoundTripTime, 2 * step_count);
+  }
 }
 
 // The parameter is GuestOptions::has_final_memory. Without it, the commit request includes the acquire
