@@ -56,8 +56,8 @@ was 2.6 ms instead of about 4 ms. Its median pause fell by about the length of t
 record; acquire and commit hardly changed.
 
 Its drain took 1.8 times the floor. The devices' cap is 1,440 MiB/s in total. They wrote 920 to 1,290 MiB/s from the second to the
-16th second, of which about 120 MiB/s was the load before the wave. 38 of the 40 hosts were empty between 14 and 18.5 s. We did
-not profile why the devices stayed below their cap.
+16th second, of which about 120 MiB/s was the load before the wave. 38 of the 40 hosts were empty between 14 and 18.5 s. The
+[later profile](multi-machine-drain.md) explains why the devices stayed below their cap.
 
 ## The patch night
 

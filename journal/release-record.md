@@ -12,7 +12,7 @@ record. Under a storm each costs about 2.7 ms, and across machines a round trip 
 | The source sends the record and the acquire request at once | 2 | Not built. The destination's append is also a fence, so where it arrives first, the record is rejected for good. |
 | The destination writes the record with its epoch start | 2 | Not built. It would prove nothing that the epoch start does not. |
 | **No record** | 2 | Built. |
-| Commit together with acquire | 1 | Not built. QEMU may commit only after its last RAM page, so only stand-in guests would gain. |
+| Commit together with acquire | 1 | [Built later](one-step-handoff.md). QEMU may commit only after its last RAM page, so only stand-in guests and standalone disks gain. |
 | Resume the guest before `RESUMED` commits | 1 | Not built. The source could then resume its copy too. |
 
 The record seemed to prove that the source was still the owner. But a takeover could always follow it, so the proof that counts is
