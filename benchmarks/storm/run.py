@@ -63,6 +63,7 @@ EARLY_FAULTS = {'"12s"': '"7s"', '"45s"': '"17s"', 'duration = "10s"': 'duration
 
 VARIANTS = {
     "storm": Variant(STORM),
+    "two-steps": Variant(STORM, {"[run]": "[run]\ntwo_steps = true"}),
     "storage-faults": Variant(STORM, STORAGE_FAULTS),
     "delayed-links": Variant(STORM, DELAYED_LINKS),
     "slow-storage": Variant(STORM, SLOW_STORAGE),

@@ -94,13 +94,14 @@ class EtcdStoreTest : public testing::Test {
     for (size_t index = 0; index < kMemberCount; ++index) {
       const std::string name = fmt::format("etcd-{}", index);
       members.push_back(require_success(Subprocess::start(
-          {.arguments = {
-               "etcd", "--name=" + name, "--data-dir=" + directory_.get_child_path(name),
-               "--listen-client-urls=https://" + endpoints_[index],
-               "--advertise-client-urls=https://" + endpoints_[index],
-               "--listen-peer-urls=" + peer_urls[index], "--initial-advertise-peer-urls=" + peer_urls[index],
-               "--initial-cluster=" + initial_cluster, "--client-cert-auth", "--trusted-ca-file=" + tls.ca,
-               "--cert-file=" + tls.certificate, "--key-file=" + tls.key},
+          {.arguments = {"etcd", "--name=" + name, "--data-dir=" + directory_.get_child_path(name),
+                         "--listen-client-urls=https://" + endpoints_[index],
+                         "--advertise-client-urls=https://" + endpoints_[index],
+                         "--listen-peer-urls=" + peer_urls[index],
+                         "--initial-advertise-peer-urls=" + peer_urls[index],
+                         "--initial-cluster=" + initial_cluster, "--client-cert-auth",
+                         "--trusted-ca-file=" + tls.ca, "--cert-file=" + tls.certificate,
+                         "--key-file=" + tls.key},
            .output_path = get_log_path(index)})));
     }
   }
