@@ -22,6 +22,10 @@ one batch in flight, and its batches shrank when they queued behind the other sh
 than its neighbor could not use what the neighbor left: such a server wrote 45 to 50 MiB/s with writeback waiting, and finished last.
 The counters were not sampled by shard.
 
+On one machine the ratio stayed at 1.56 (one run of bcd6dff), for another reason. It has 8 servers instead of 24 and the same bystanders, so the
+devices write 1.37 times the floor's bytes and read 0.03. They are busy for 90% of the drain. A quarter of the flush storm with an emulated round trip of
+2 ms drained in 1.19 times its floor at f08c80a and 1.18 at dd95311, so an earlier ratio of 1.57 for the whole storm was not reproduced at that size.
+
 ## Experiments
 
 A quarter of the fleet: 10 draining hosts and 6 servers. Each value is one run's ratio. Placement is random, and the real disks stalled at times.
