@@ -1,8 +1,7 @@
 #include "tests/scale_simulation/cost_meter.h"
 
-#include <gperftools/malloc_extension.h>
-
 #include "common/units.h"
+#include "tests/scale_simulation/heap.h"
 #include "tests/simulator/socket_table.h"
 
 namespace handoff::sim {
@@ -38,12 +37,6 @@ size_t count_sockets(const std::vector<Node*>& nodes) {
     socket_count += node->get_sockets().get_socket_count();
   }
   return socket_count;
-}
-
-int64_t get_heap_size() {
-  size_t size = 0;
-  MallocExtension::instance()->GetNumericProperty("generic.current_allocated_bytes", &size);
-  return static_cast<int64_t>(size);
 }
 
 std::string kill_and_format_freed_size(const std::vector<Node*>& nodes) {

@@ -1,7 +1,7 @@
 #include <CLI/CLI.hpp>
 
 #include "common/log.h"
-#include "tests/scale_simulation/huge_pages.h"
+#include "tests/scale_simulation/heap.h"
 #include "tests/scale_simulation/wave.h"
 
 int main(int argc, char** argv) {

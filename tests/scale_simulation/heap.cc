@@ -1,6 +1,7 @@
-#include "tests/scale_simulation/huge_pages.h"
+#include "tests/scale_simulation/heap.h"
 
 #include <gperftools/malloc_extension.h>
+#include <malloc.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -8,6 +9,9 @@
 #include "common/sizes.h"
 
 namespace handoff::sim {
+
+#ifdef HANDOFF_HAS_TCMALLOC
+
 namespace {
 
 class HugePageAllocator final : public SysAllocator {
@@ -28,6 +32,12 @@ class HugePageAllocator final : public SysAllocator {
 
 }  // namespace
 
+int64_t get_heap_size() {
+  size_t size = 0;
+  MallocExtension::instance()->GetNumericProperty("generic.current_allocated_bytes", &size);
+  return static_cast<int64_t>(size);
+}
+
 void use_huge_pages_for_heap() {
   MallocExtension& extension = *MallocExtension::instance();
   // Never destroyed, because static destructors may allocate.
@@ -36,5 +46,13 @@ void use_huge_pages_for_heap() {
   // Releasing memory would split the pages.
   extension.SetMemoryReleaseRate(0);
 }
+
+#else
+
+int64_t get_heap_size() { return static_cast<int64_t>(mallinfo2().uordblks); }
+
+void use_huge_pages_for_heap() {}
+
+#endif
 
 }  // namespace handoff::sim
