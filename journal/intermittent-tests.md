@@ -4,7 +4,8 @@
 
 CI failed once on the QEMU scenario without revalidation, which reported no violation. To find the others of its kind, every
 test on real processes, clocks or threads was read, and the suites ran repeatedly on 32 cores at a load average of 75 to 120,
-beside a writer that synced 768 MiB every few seconds.
+beside a writer that synced 768 MiB every few seconds. After the fixes, 19 pytest runs and 18 unit runs on 8-core machines, and
+about 12 of each in shards on 2-core machines, had no failure.
 
 ## Observed
 
