@@ -16,8 +16,10 @@ We expected power loss to expose a missing sync of a directory, the identity fil
 | 1628c1d | | 106 | 11,697 | 674 | 0 |
 | 4d123a0 | | 117 | 9,645 | 612 | 0 |
 | 56fa803 | | 127 | 11,021 | 493 | 0 |
+| 12d05ee | 7 power losses, 9 partitions, a frozen host and a destroyed server; handoffs in one and in two steps | at least 117 | 14,559 | 556 | 0 |
 
-The last four runs have the log writes with `RWF_DSYNC`, the handoff without a release record, and the new credit pacing, TLS
+The four runs from 56cf0ef to 56fa803 had p99 pauses of 44 to 66 ms.
+They have the log writes with `RWF_DSYNC`, the handoff without a release record, and the new credit pacing, TLS
 record layer and drain scheduler. They found no defect. This power loss keeps direct writes, so it would not expose a missing
 `RWF_DSYNC` on an overwrite; that needs the simulator.
 
@@ -36,7 +38,7 @@ where we listed the servers afterwards, the power loss came 3 s after its start,
 
 Seen and not changed:
 
-- In the last four runs, 27 to 112 migrations were refused because the source did not have the VM, presumably just after a
+- In the last five runs, 27 to 138 migrations were refused because the source did not have the VM, presumably just after a
   host restart. Each uses one of a drain's attempts.
 - The admission budget starts at 20 ms, which is less than the median pause on this network. The median migration of the
   wave spent 125 ms in the admit phase, and 510 ms at first. A budget that starts from recent pauses should shorten the drain.

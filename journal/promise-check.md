@@ -100,3 +100,28 @@ from the clean-stop record instead was not built: the record may already be writ
 a successful `vm stop`. The cost is that `vm delete` no longer discards the dirty data of a host that cannot stop because the
 pool is full. The regression test is `test_a_stopping_host_refuses_to_detach_a_disk_that_it_will_reopen`. The second random run did not
 send a command in that window, so only this test shows the fix.
+
+## The fourth check
+
+It followed the handoff in one step, the three urgencies of a catch-up and the placement from a sample, at commit `12d05ee`. It found
+no violation, and neither did [the run with power loss](../docs/multi-machine.md#faults).
+
+| Variant | Seeds, 2 minutes each | Checked reads | Writes | Transfers | Takeovers | Kills | Freezes | Graceful restarts | Wipes |
+|---|---|---|---|---|---|---|---|---|---|
+| The committed test | 90801 to 90816 | 1,921,839 | 1,899,072 | 3,685 | 395 | 311 | 290 | 87 | 40 |
+| Faults at the commit request | 90821 to 90826 | 666,544 | 658,104 | 1,342 | 154 | 115 | 148 | 9 | 15 |
+| 36 storage servers | 90831 | 167,418 | 164,570 | 391 | 38 | 47 | 172 | 5 | 1 |
+
+The two variants ran on a temporary copy with extra log lines, the same model, and these reasons:
+
+- **Random faults rarely hit a commit**, which takes a few milliseconds: 2 of the committed test's 3,701 commit phases did not complete. The
+  variant waited for the log line of a commit in one step, then signalled the source, the destination, storage servers or several of
+  them. Of its commits, 708 took one step, 621 took two on request, and 27 took two because the admission was too old. In 50 commits
+  in one step the source consulted storage: 36 found `RESUMED`, 3 reacquired, and the other 11 ended before storage decided.
+- Placement samples only a pool of more than 32 servers, and the committed test has at most 5.
+
+**Urgent catch-ups are barely reached.** The first variant had 1,234 catch-ups without urgency, 3 for writeback and 17 for a guest; the
+urgency rose twice. No link or device is capped, so the check says little about pacing and credit requests.
+
+On separate machines, all 4 pauses above 300 ms (4.1 to 4.8 s) were among the 7,200 handoffs in one step. Storage failed after the
+admission, and a source that has sent commit cannot abort. The longest of the 7,300 pauses in two steps was 84 ms.
