@@ -105,11 +105,26 @@ linear work grew 4.6 to 5.2 times in the earlier pair of runs and 7.3 times in t
 scan grew 14 times there and 5.6 times in a real controller, and placement alone takes 8 µs of the dry run's 39 µs per VM. The
 shared heap is the likely cause of the difference, which was not confirmed by a profile at 2,000 hosts.
 
+## Counting instead of timing
+
+The machine has no hardware counters, so a build with `-fsanitize-coverage=trace-pc` counts each node's basic blocks. From 400 to
+2,000 hosts, the scan's count grew 5.0 times while its CPU time in the same runs grew 5.4 to 6.3 times, and 12 times with glibc's allocator and small pages.
+The growth of 14 was the simulator's memory, not the controller. The dry run grows 5.9 times, which fits its logarithmic rankings.
+
+Reading the code for loops over all servers found two costs that were quadratic:
+
+| Cause | Change | Gain |
+|---|---|---|
+| Each replica of a new log compared every server. | It compares 32 consecutive servers from a random ID, and more only until one is up and not full. 300 servers of three sizes stay within 3% of their share. | A replica set among 40, 200 and 1,000 servers: 3.9-4.4, 21-23 and 127-135 µs before; 3.3-3.8, 3.8-4.5 and 4.5-4.9 µs after (three alternating runs). |
+| Each server's report compared its name with every server's. | An index by name. | Not measured alone; it was 40,000 comparisons a second with 200 servers. |
+
+The sample's price is that a new, empty server fills more slowly in a large pool. A rebalance still compares every server.
+
 ## Not built
 
 - **Placement from a sample of hosts** has constant cost. But the emptied hosts of a rolling patch are adjacent by name, and
   most windows would miss them.
-- **An index of the storage servers.** Their rank has a random term that is drawn for each choice.
+- **An index of the storage servers.** Their rank has a random term that is drawn for each choice, so a sample is used.
 - **Putting a disk's logs on the same servers** would divide its connections by 3, and its bandwidth and rebuild sources too.
 - **A longer heartbeat interval** would leave fewer attempts within a lease. A server gets at most 1,800 a second.
 - **Opening the guest and bulk connections on first use** would defer two thirds of the handshakes at boot, but into a
@@ -118,13 +133,12 @@ shared heap is the likely cause of the difference, which was not confirmed by a 
 
 ## Scaling the storm down
 
-The plan was to divide the data and the bandwidth, and to show that the result does not depend on the divisor. It does
-([figures](../docs/scale.md#the-5-tib-storm)): with 40 hosts and an equal floor, the p99 pause is 80 ms at 4 MiB per VM and 25 ms
+The plan was to divide the data and the bandwidth, and to show that the result does not depend on the divisor. It does:
+with 40 hosts and an equal floor, the p99 pause is 80 ms at 4 MiB per VM and 25 ms
 at 16 MiB.
 
 Simulated files now store arithmetic progressions of words as such, which covers padding and most of each sector that the oracle
 generates. It is lossless, so the oracle is unchanged, and a run printed the same simulated figures before and after. With 1.5 GiB dirty,
 memory fell from 8.5 to 4.4 GiB, and a fleet of 400 hosts with little data from 7.4 to 5.1 GiB.
 
-The full storm stays out of reach. The remainder is the production caches and the oracle's record of each sector. Eliding
-those bytes would change the code under test, and 5 TiB has 1.3 billion cache blocks, whose metadata alone exceeds the memory.
+The divisors have been removed: [elided payloads](elided-storm.md) replace them.
