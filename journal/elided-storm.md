@@ -44,7 +44,7 @@ for 1.25 TiB, or 28 GiB with FIFO links. With `--hosts 100 --draining-vms 16 --b
 | Bulk appends wait while a healthy replica lacks 4 MiB (not committed) | 0.4 GiB | 1.16 |
 | `d2a39be`, which [paces by every replica's link](credit-pacing.md) among other changes | 0.05 GiB | 1.17 |
 
-The drain is longer because it now includes the third replica.
+That drain is longer, presumably because it now includes the third replica. For 1.25 TiB, reads fell to 6.8 GiB, and the drain went from 1.08 to 1.07.
 
 ## Speed
 
