@@ -72,6 +72,9 @@ column, where a device that was nearly full anyway doubles its urgent latency.
 On the real disk, alternating with the code before it, the 64-disk drain went from 5.4, 5.4 and 5.0 s to 4.8, 4.2 and 4.4 s. Its longest pause was 14, 23
 and 31 ms before, and 24, 42 and 19 ms after.
 
+**It did not end the storm's slow periods.** `iostat` later showed the real disk at 0.6 to 1.1 ms per write during one, and the writes still fell to
+290 MiB/s. Whether that disk had bandwidth to spare is unknown.
+
 ## The scrubber
 
 In the full storm, the device writes fell from 440 to 405 MiB/s after 40 s. The guesses were the scattered VMs and uneven placement;

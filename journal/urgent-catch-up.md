@@ -43,3 +43,5 @@ measured only together: each import has its own stream, a first page takes credi
 | After | 15 | 9.6 | 65 | 23.0 |
 
 In alternating runs, the rebuild of an empty server went from 757, 731 and 813 MiB/s to 732, 712 and 770.
+
+In one run of the full storm with both faults, the longest stall then was 82 ms instead of 1,182.
