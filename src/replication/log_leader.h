@@ -43,7 +43,7 @@ class LogLeader {
   Duration get_commit_latency() const;
   // Whether such a record committed after `time`.
   bool has_latency_sample_since(TimePoint time) const { return latency_sample_time_ > time; }
-  bool has_pending_latency_sample() const {
+  bool has_uncommitted_urgent_record() const {
     return window_.get_last_urgent_sequence() > window_.get_committed_sequence();
   }
 

@@ -292,7 +292,7 @@ Duration OwnershipGroup::get_commit_latency() const {
   for (ReplicatedLog* log : logs_) {
     if (const LogLeader* leader = log->find_leader()) {
       latency = std::max(latency, leader->get_commit_latency());
-      if (state_ == State::kOwned && !leader->has_pending_latency_sample() &&
+      if (state_ == State::kOwned && !leader->has_uncommitted_urgent_record() &&
           !leader->has_latency_sample_since(get_time() - kMaxLatencySampleAge)) {
         Record record;
         record.traffic_class =

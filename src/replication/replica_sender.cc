@@ -276,8 +276,7 @@ const Replica* ReplicaSender::choose_catch_up_source() const {
 }
 
 wire::CatchUpUrgency ReplicaSender::get_catch_up_urgency() const {
-  const bool is_guest_waiting =
-      lease_ || window_.get_last_urgent_sequence() > window_.get_committed_sequence();
+  const bool is_guest_waiting = lease_ || leader_.has_uncommitted_urgent_record();
   if (!is_guest_waiting && leader_.find_last_uncommitted_record() == nullptr) {
     return wire::CATCH_UP_URGENCY_NONE;
   }
