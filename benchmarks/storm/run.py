@@ -21,8 +21,8 @@ FIGURE_PATHS = (
     "verdict", "violation_count", "errors", "pause_ms", "attempts_per_vm.mean", "migrations.refused",
     "vms_left_behind", "drain_seconds", "drain_floor_seconds", "dirty_bytes_at_start", "migrating_guests",
     "bystanders", "cache.hit_ratio", "cache.base_evicted_bytes", "base_refetch_bytes",
-    "storage.read_bytes_per_second", "phase_ms.admit", "phase_ms.release", "phase_ms.acquire",
-    "phase_ms.commit",
+    "storage.read_bytes_per_second", "storage.write_amplification", "phase_ms.admit", "phase_ms.release",
+    "phase_ms.acquire", "phase_ms.commit",
 )
 
 
