@@ -23,9 +23,10 @@ uint64_t get_max_promised_epoch(const repair::ReplicaReplies& replies) {
 
 }  // namespace
 
-// An owner starts its epoch on every data log before it serves, so a disk that is still at released_epoch has
-// had no owner since. For any other disk, only a search shows whether that owner's ownership log still
-// exists. Fails with kUnavailable only if neither the disk's epoch nor the search is available.
+// A group's first owner starts its epoch on every data log before it serves, so a disk that is still at
+// released_epoch has had no owner since. For any other disk, only a search shows whether that owner's
+// ownership log still exists. Fails with kUnavailable only if neither the disk's epoch nor the search is
+// available.
 Task<Result<>> OwnershipAuthority::check_disks_are_unclaimed(const Group& group) {
   for (const std::string& disk_name : group.record.disks()) {
     const stored::Disk& disk = inventory_.disks.at(disk_name).record;
