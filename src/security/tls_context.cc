@@ -1,6 +1,7 @@
 #include "security/tls_context.h"
 
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include <array>
 
@@ -38,6 +39,18 @@ Result<> load_files(SSL_CTX* context, const TlsFiles& files) {
   return {};
 }
 
+// OpenSSL decodes a certificate's extensions at their first use, which would modify certificates that
+// concurrent handshakes share.
+void decode_extensions(SSL_CTX* context) {
+  X509_get_extension_flags(SSL_CTX_get0_certificate(context));
+  const auto* objects = X509_STORE_get0_objects(SSL_CTX_get_cert_store(context));
+  for (int index = 0; index < sk_X509_OBJECT_num(objects); ++index) {
+    if (X509* certificate = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(objects, index))) {
+      X509_get_extension_flags(certificate);
+    }
+  }
+}
+
 }  // namespace
 
 TlsContext::TlsContext(std::shared_ptr<SSL_CTX> context)
@@ -65,6 +78,7 @@ Result<TlsContext> TlsContext::load(const TlsFiles& files) {
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_keylog_callback(context, TlsHandshake::store_secret);
   RETURN_IF_ERROR(load_files(context, files));
+  decode_extensions(context);
   return TlsContext(std::move(owner));
 }
 
