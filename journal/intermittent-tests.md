@@ -16,6 +16,7 @@ about 12 of each in shards on 2-core machines, had no failure.
 | The etcd test crashed in `exit()` after it had passed | 2 of about 1,900 | Inferred: `strace` shows gRPC starting its shutdown thread during `exit()`, which finalizes OpenSSL. Five attempts to widen the race produced no core dump. | After the first channel, `exit()` skips the finalizers. The command line and the controller had the same race. |
 | The etcd test timed out with a member frozen | 1 | **Unknown.** etcd's output was discarded. The test also released its ephemeral ports before etcd bound them. | Ports come from the port registry, and a failure prints the logs. It did not recur in about 1,900 runs. |
 | A fuzzer's inputs differed between runs with one seed | Every run | Address randomization, and a corpus reload every second | `setarch -R` and `-reload=0` |
+| ThreadSanitizer reported a race in `RoutesByShardKeyWithTls` | 20 of 400 | Concurrent first handshakes made OpenSSL decode the shared CA certificate's extensions. | They are decoded when the context loads; 0 of 1,000 runs fail. |
 
 ## Found by reading
 
