@@ -21,13 +21,12 @@ namespace {
 using test::require_success;
 
 constexpr size_t kVmsPerHost = 30;
-constexpr size_t kHostsPerServer = 10;
-constexpr size_t kWaveCount = 10;
+
 constexpr size_t kVmsPerClone = 4;
 // Disks of 64 to 96 GiB, which is 1 PB for 12,000 VMs.
 constexpr size_t kLogsPerDisk = 3;
 constexpr uint64_t kServerCapacity = 100 * kTiB;
-constexpr uint64_t kLinkBytesPerSecond = 25'000'000'000 / 8;
+
 // A full buffer of 6 MB at each switch port.
 constexpr Duration kSwitchQueueDelay = 2ms;
 constexpr uint64_t kBystanderRegionSize = 2 * kBlockSize;
@@ -44,10 +43,10 @@ FleetConfig make_fleet_config(const WaveConfig& config) {
           .cache = {.capacity_bytes = 512 * kGiB,
                     .max_dirty_age = 1h,
                     .dirty_blocks_factory = create_elided_dirty_blocks},
-          .storage = {.server_count = config.host_count / kHostsPerServer,
+          .storage = {.server_count = config.server_count,
                       .shard_count = config.storage_shard_count,
                       .capacity_bytes = kServerCapacity,
-                      .device_bytes_per_second = kLinkBytesPerSecond,
+                      .device_bytes_per_second = config.device_bytes_per_second,
                       .network_bytes_per_second = kLinkBytesPerSecond,
                       .disk = {.capacity_bytes = 2 * kServerCapacity},
                       .open_index = open_memory_store}};
@@ -96,7 +95,7 @@ class Wave {
  public:
   explicit Wave(const WaveConfig& config)
       : config_(config),
-        draining_host_count_(config.host_count / kWaveCount),
+        draining_host_count_(config.draining_host_count),
         draining_vm_count_(draining_host_count_ * config.vms_per_draining_host),
         fleet_(make_fleet_config(config)),
         vms_(config.host_count * kVmsPerHost) {
@@ -182,6 +181,9 @@ class Wave {
   void drain_hosts() {
     for (VmOracle* vm : vms_) {
       vm->max_request_latency = 0s;
+    }
+    for (size_t index = 0; index < config_.slow_server_count; ++index) {
+      fleet_.storage.get_node(index).get_disk().get_options().bytes_per_second = config_.slow_bytes_per_second;
     }
     drain_ = call_api<v1::Drain>("StartDrain", request_);
     v1::OperationRequest request;
@@ -297,6 +299,13 @@ class Wave {
 }  // namespace
 
 Result<> run_wave(const WaveConfig& config) {
+  if (config.draining_host_count >= config.host_count || config.slow_server_count > config.server_count ||
+      config.draining_host_count * config.vms_per_draining_host > config.host_count * kVmsPerHost) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the draining hosts, their VMs or the slow servers exceed the fleet: host_count={} "
+                      "vm_count={} server_count={}",
+                      config.host_count, config.host_count * kVmsPerHost, config.server_count);
+  }
   set_crc_enabled(config.is_backlog_real);
   return Wave(config).run_steps();
 }

@@ -5,11 +5,18 @@
 
 namespace handoff::sim {
 
-// The fleet has 30 VMs per host and one storage server per 10 hosts, all on 25 Gbit/s links. A tenth of the
-// hosts drain at once.
+inline constexpr uint64_t kLinkBytesPerSecond = 25'000'000'000 / 8;
+
+// The fleet has 30 VMs per host.
 struct WaveConfig {
   uint64_t seed = 1;
   size_t host_count = 400;
+  size_t draining_host_count = 40;
+  size_t server_count = 40;
+  uint64_t device_bytes_per_second = kLinkBytesPerSecond;
+  // These devices have slow_bytes_per_second during the drain.
+  size_t slow_server_count = 0;
+  uint64_t slow_bytes_per_second = 40 * kMiB;
   size_t host_shard_count = 2;
   size_t storage_shard_count = 2;
   size_t vms_per_draining_host = 64;
