@@ -12,8 +12,9 @@ void move_last_block(BlockList& source, BlockList& destination) {
 }  // namespace
 
 BlockAllocator::BlockAllocator(size_t block_count)
-    : region_size_(std::min(align_up(block_count, kSlabBlockCount) * kBlockSize, kMaxRegionSize)),
-      free_count_(block_count) {}
+    : slab_count_(align_up(block_count, kSlabBlockCount) / kSlabBlockCount), free_count_(block_count) {
+  prepare_next_slab();
+}
 
 bool BlockAllocator::allocate_blocks(size_t count, size_t min_free_count, BlockList& output) {
   if (get_free_count() <= min_free_count) {
@@ -40,15 +41,23 @@ void BlockAllocator::free_blocks(size_t count, BlockList& blocks) {
 }
 
 void BlockAllocator::add_slab() {
-  if (regions_.empty() || used_region_size_ == regions_.back().size()) {
-    regions_.emplace_back(region_size_);
-    used_region_size_ = 0;
-  }
   Slab& slab = slabs_.emplace_back();
   for (Block& block : slab) {
     block.data = regions_.back().data() + used_region_size_;
     used_region_size_ += kBlockSize;
     free_blocks_.push_front(block);
+  }
+  prepare_next_slab();
+}
+
+// Precedes the slab's use, so that the first guest on an empty host does not wait for a page fault.
+void BlockAllocator::prepare_next_slab() {
+  if (slabs_.size() == slab_count_) {
+    return;
+  }
+  if (regions_.empty() || used_region_size_ == regions_.back().size()) {
+    regions_.emplace_back(std::min(slab_count_ * kSlabBlockCount * kBlockSize, kMaxRegionSize));
+    used_region_size_ = 0;
   }
   regions_.back().populate_after(used_region_size_);
 }

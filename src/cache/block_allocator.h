@@ -27,8 +27,9 @@ class BlockAllocator {
   using Slab = std::array<Block, kSlabBlockCount>;
 
   void add_slab();
+  void prepare_next_slab();
 
-  const size_t region_size_;
+  const size_t slab_count_;
   std::mutex mutex_;
   std::deque<PageRegion> regions_;
   // Of the last region.
