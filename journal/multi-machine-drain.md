@@ -58,9 +58,9 @@ from 3.5 / 6.6 to 4.5 / 8.5 ms. That is one run each, and the bystanders' latenc
   It may help QEMU guests, whose slots are held during a RAM copy that uses no storage. That was not measured.
 - Balancing the replicas of each disk's first log was not built. It would even out this wave only because the scenario creates its VMs consecutively.
 
-## Open
+## Flooded servers
 
 In 5 of 7 full runs, old and new, one to three servers collapsed. On one of them, at 40 MiB/s, writeback appends took 200 to 400 ms. It then granted no credit
 for seconds, but received 50 to 76 MiB/s, and its guest appends took over 1 s. Hosts ignore a shard that has accepted no append for 250 ms or withheld
 credit for 2 s, which protects a drain from a stalled server but floods a slow one. Which rule fired was not recorded. All three runs with a stall over 100 ms
-had such a server. Pacing by a shard that still makes progress would end the flood, and let the slowest server set the drain's rate; it was not built.
+had such a server. [The fix](slow-replicas.md) sends a replica only what it has granted credit for.

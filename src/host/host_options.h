@@ -7,6 +7,7 @@
 
 #include "attachment/environment.h"
 #include "cache/cache_options.h"
+#include "replication/storage_pool.h"
 
 namespace handoff::host {
 
@@ -21,6 +22,7 @@ struct HostOptions {
   std::string data_directory;
   std::string socket_directory;
   cache::CacheOptions cache;
+  Duration max_replica_wait = replication::kDefaultMaxReplicaWait;
   std::map<std::string, std::string> labels;
   // For placement. 0 means no limit.
   uint64_t vm_memory_capacity_bytes = 0;

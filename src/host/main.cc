@@ -30,6 +30,8 @@ void declare_options(daemon::OptionSet& set, HostOptions& options, std::vector<s
                    {1ms, 24h});
   set.add_size("forwarding-threshold", options.cache.forwarding_threshold_bytes,
                "Above this much dirty data, a migrating disk sends one copy, which the replicas forward");
+  set.add_duration("max-replica-wait", options.max_replica_wait,
+                   "Time for which writeback waits for a slow replica that no quorum needs", {1ms, 30s});
   set.add_size("vm-memory", options.vm_memory_capacity_bytes,
                "Memory that placement may assign to VMs; 0 is unlimited");
   set.add_integer("max-vms", options.max_vm_count, "VMs that placement may assign; 0 is unlimited",

@@ -10,8 +10,6 @@ constexpr Duration kHealthCheckInterval = 12ms;
 constexpr Duration kStatusPollInterval = 250ms;
 // Also applies until a replica has replied.
 constexpr uint64_t kMinBulkRecordSize = 32 * kKiB;
-// How long a replica that answers pings may withhold credit after a quorum has granted it.
-constexpr Duration kMaxMinorityDelay = 2s;
 
 struct Grant {
   std::shared_ptr<Replica> replica;
@@ -25,11 +23,10 @@ struct Grant {
 };
 
 std::vector<Grant> create_grants(const ReplicaSet& replicas, uint64_t cost) {
-  PoolContext& context = replicas.get_context();
   std::vector<Grant> grants;
   for (const auto& replica : replicas.get_replicas()) {
     ShardClient& shard = *replica->shard;
-    auto& account = context.credit_accounts.try_emplace(shard.get_key(), shard, context.holder).first->second;
+    CreditAccount& account = replicas.get_context().get_credit_account(shard);
     const bool is_granted = account.try_spend_credit(cost);
     grants.push_back({replica, account, is_granted, !is_granted && shard.is_reachable()});
   }
@@ -103,12 +100,15 @@ Task<Result<>> acquire_bulk_credit(ReplicaSet& replicas, uint64_t cost) {
     if (std::ranges::none_of(grants, &Grant::is_awaited)) {
       break;
     }
-    minority_deadline = std::min(minority_deadline, get_time() + kMaxMinorityDelay);
+    minority_deadline = std::min(minority_deadline, get_time() + replicas.get_context().max_replica_wait);
     const TimePoint check_time = get_time() + kHealthCheckInterval;
     co_await answered.wait_until(check_time);
     if (get_time() >= check_time) {
       check_pending_grants(grants, minority_deadline);
     }
+  }
+  for (const Grant& grant : grants) {
+    grant.replica->credit += grant.is_granted ? cost : 0;
   }
   co_return replicas.get_status();
 }

@@ -38,7 +38,7 @@ ReplicaList PayloadForwarder::select_participants() const {
   ReplicaList participants = replicas_.get_replicas();
   std::erase_if(participants, [&](const std::shared_ptr<Replica>& replica) {
     return !replica->shard->is_responsive() || !replica->shard->is_forwarding_allowed() ||
-           replica->matched_sequence < window_.get_base_sequence() ||
+           replica->credit == 0 || replica->matched_sequence < window_.get_base_sequence() ||
            window_.get_size_between(replica->matched_sequence, window_.get_committed_sequence()) >
                kMaxLagBytes;
   });

@@ -11,12 +11,18 @@ namespace handoff::replication {
 
 // What the logs of one StoragePool share.
 struct PoolContext {
-  PoolContext(Runtime& shard_runtime, std::string host_name) : runtime(shard_runtime) {
+  PoolContext(Runtime& shard_runtime, std::string host_name, Duration replica_wait)
+      : runtime(shard_runtime), max_replica_wait(replica_wait) {
     holder.set_host_name(std::move(host_name));
     holder.set_incarnation(runtime.generate_random() | 1);
   }
 
+  CreditAccount& get_credit_account(ShardClient& shard) {
+    return credit_accounts.try_emplace(shard.get_key(), shard, holder).first->second;
+  }
+
   Runtime& runtime;
+  const Duration max_replica_wait;
   wire::Holder holder;
   PoolCounters counters;
   // Moving averages over all servers.

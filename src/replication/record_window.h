@@ -8,6 +8,7 @@
 #include "common/buffer.h"
 #include "common/result.h"
 #include "io/sync.h"
+#include "protocol/limits.h"
 #include "protocol/position.h"
 #include "protocol/storage.pb.h"
 #include "replication/pool_counters.h"
@@ -33,6 +34,10 @@ struct Record {
   Future<Result<>> completion;
   // The sum of the memory sizes of this record and the earlier ones in its window.
   uint64_t end_offset = 0;
+
+  uint64_t get_cost() const {
+    return wire::compute_transfer_cost(get_total_size(payload), header.extents().offsets_size());
+  }
 };
 
 // The end of a log, from which a new epoch continues.

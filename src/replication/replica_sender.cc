@@ -14,6 +14,8 @@ constexpr uint64_t kMaxBatchRecordCount = 64;
 // Per channel.
 constexpr uint64_t kMaxPendingBytes = 16 * kMiB;
 constexpr size_t kMaxPendingRequestCount = 64;
+// Small records of a backlog share one grant, and thus one append.
+constexpr uint64_t kBacklogCreditSize = 128 * kKiB;
 // A replica that lacks more committed bytes is lagging.
 constexpr uint64_t kMaxUrgentBacklogBytes = 256 * kKiB;
 
@@ -82,6 +84,32 @@ bool ReplicaSender::is_payload_in_transit(uint64_t sequence) const {
   return record.staged && record.staged->is_in_transit;
 }
 
+bool ReplicaSender::has_credit(uint64_t sequence) const {
+  return get_channel(get_traffic_class(sequence)) != kBulkChannel ||
+         window_.get_record(sequence).get_cost() <= replica_->credit;
+}
+
+// For records that were appended without this replica's grant, or that it receives a second time.
+void ReplicaSender::request_credit() {
+  if (std::exchange(is_awaiting_credit_, true)) {
+    return;
+  }
+  replica_->shard->record_append_start();
+  const uint64_t backlog_bytes = window_.get_size_between(sent_sequence_, window_.get_last_sequence());
+  const uint64_t cost = std::max(window_.get_record(sent_sequence_ + 1).get_cost() - replica_->credit,
+                                 std::min(backlog_bytes, kBacklogCreditSize));
+  tasks_.spawn([this, cost]() -> Task<> {
+    CreditAccount& account = replicas_.get_context().get_credit_account(*replica_->shard);
+    if (!co_await account.spend_credit(cost)) {
+      restart_after(wait_before_retry());
+      co_return;
+    }
+    is_awaiting_credit_ = false;
+    replica_->credit += cost;
+    send_requests();
+  });
+}
+
 // An append without records raises the class of the pending ones, verifies the replica's log, announces the
 // commit sequence, or makes the lease renewable.
 bool ReplicaSender::needs_empty_append() const {
@@ -106,6 +134,10 @@ void ReplicaSender::send_requests() {
   while (sent_sequence_ < window_.get_last_sequence() && !is_payload_in_transit(sent_sequence_ + 1)) {
     const wire::TrafficClass traffic_class = get_traffic_class(sent_sequence_ + 1);
     if (!can_send(get_channel(traffic_class))) {
+      return;
+    }
+    if (!has_credit(sent_sequence_ + 1)) {
+      request_credit();
       return;
     }
     send_batch(traffic_class);
@@ -149,13 +181,16 @@ BufferList ReplicaSender::add_records(wire::AppendRequest& request) {
   const auto can_share_request = [&](uint64_t sequence) {
     const StagedPayload* staged = window_.get_record(sequence).staged.get();
     return window_.get_size_between(previous_sequence, sequence) <= kMaxBatchBytes &&
-           get_traffic_class(sequence) == request.traffic_class() &&
+           get_traffic_class(sequence) == request.traffic_class() && has_credit(sequence) &&
            (staged == nullptr || !staged->server_ids.contains(replica_->server.server_id()));
   };
   BufferList payload;
   while (sent_sequence_ < max_sequence && !is_payload_in_transit(sent_sequence_ + 1) &&
          (request.records().empty() || can_share_request(sent_sequence_ + 1))) {
     const Record& record = window_.get_record(++sent_sequence_);
+    // A grant is for an estimated cost, and the surpluses must not add up.
+    const bool is_last = sent_sequence_ == window_.get_last_sequence();
+    replica_->credit -= is_last ? replica_->credit : std::min(replica_->credit, record.get_cost());
     *request.add_records() = record.header;
     if (record.staged && record.staged->server_ids.erase(replica_->server.server_id()) > 0) {
       request.set_payload_sha256(record.staged->sha256);
@@ -236,6 +271,7 @@ void ReplicaSender::handle_missing_predecessor(const Batch& batch, const wire::R
 void ReplicaSender::cancel_requests() {
   tasks_.cancel_all();
   loads_ = {};
+  is_awaiting_credit_ = false;
 }
 
 void ReplicaSender::restart_from(uint64_t sent_sequence) {

@@ -48,6 +48,8 @@ class ReplicaSender {
   wire::TrafficClass get_traffic_class(uint64_t sequence) const;
   bool can_send(Channel channel) const;
   bool is_payload_in_transit(uint64_t sequence) const;
+  bool has_credit(uint64_t sequence) const;
+  void request_credit();
   bool needs_empty_append() const;
   void send_batch(wire::TrafficClass traffic_class);
   BufferList add_records(wire::AppendRequest& request);
@@ -76,6 +78,7 @@ class ReplicaSender {
   std::array<Load, kChannelCount> loads_{};
   // A retry delay or a catch-up is in progress.
   bool is_paused_ = false;
+  bool is_awaiting_credit_ = false;
   bool is_unreachable_ = false;
   uint64_t caught_up_sequence_ = 0;
   uint64_t failed_source_id_ = 0;

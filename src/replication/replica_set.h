@@ -15,6 +15,8 @@ struct Replica {
   std::shared_ptr<ShardClient> shard;
   // The last record of this holder's current epoch that the replica has acknowledged, or 0.
   uint64_t matched_sequence = 0;
+  // Bulk credit that the shard has granted for this log, and that no append has used yet.
+  uint64_t credit = 0;
   // Until then, reads prefer other replicas.
   TimePoint read_penalty_end = TimePoint::min();
 };

@@ -13,11 +13,16 @@ namespace handoff::replication {
 class ReplicatedVolume;
 struct PoolContext;
 
+// How long bulk traffic waits for a slow replica after a quorum has granted credit. A lower value, such as
+// 500 ms, shortens a drain on slow, unequal devices. It is not the default, because replicas of a healthy
+// pool then lag and copy from their peers. journal/slow-replicas.md has the measurements.
+inline constexpr Duration kDefaultMaxReplicaWait = 2s;
+
 // One event-loop shard's client of all storage servers. Epochs and leases are granted to a pool. It must
 // outlive its groups and images.
 class StoragePool {
  public:
-  StoragePool(Runtime& runtime, std::string host_name);
+  StoragePool(Runtime& runtime, std::string host_name, Duration max_replica_wait = kDefaultMaxReplicaWait);
   ~StoragePool();
 
   // Returns a read-only volume whose reads include layout.sealed_positions.

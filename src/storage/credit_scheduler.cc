@@ -7,8 +7,9 @@ namespace handoff::storage {
 namespace {
 
 constexpr double kTargetDelaySeconds = 0.010;
-// Keeps a device busy on which a single record exceeds the target delay.
-constexpr double kMinBacklogLimit = 3 * kMiB;
+// Keeps a device busy on which a single record exceeds the target delay. A higher limit lets handoffs raise
+// more queued records to their class: journal/slow-replicas.md.
+constexpr double kMinBacklogLimit = 1 * kMiB;
 constexpr double kMinBacklogBatchCount = 3;
 // Above 1, so that the backlog builds up although some grants are used late or never.
 constexpr double kPacingGain = 1.5;

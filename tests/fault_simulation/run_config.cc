@@ -18,6 +18,7 @@ FleetConfig generate_fleet_config(Scheduler& random) {
                 .max_dirty_bytes_per_disk = select_value(random, {64 * kKiB, kGiB, kGiB}),
                 .max_dirty_age = select_value<Duration>(random, {2ms, 100ms, 30s, 30s}),
                 .forwarding_threshold_bytes = select_value<uint64_t>(random, {0, 0, 16 * kKiB, kGiB})},
+      .max_replica_wait = select_value<Duration>(random, {1ms, replication::kDefaultMaxReplicaWait}),
       .controller = {.storage_down_timeout = select_value<Duration>(random, {6s, 10min}),
                      .replica_scan_interval = select_value<Duration>(random, {3s, 30s})},
       .storage = {.server_count = select_value<size_t>(random, {3, 4, 5}),

@@ -10,16 +10,23 @@ int main(int argc, char** argv) {
   app.option_defaults()->always_capture_default();
   app.add_option("--seed", config.seed, "Determines everything except the CPU times");
   app.add_option("--hosts", config.host_count, "Each adds 30 VMs")->check(CLI::Range(30, 10'000));
-  const std::array scaled_counts{
-      std::pair("--draining-hosts", &config.draining_host_count), std::pair("--servers", &config.server_count)};
+  const std::array scaled_counts{std::pair("--draining-hosts", &config.draining_host_count),
+                                 std::pair("--servers", &config.server_count)};
   for (const auto& [name, count] : scaled_counts) {
     app.add_option(name, *count)->check(CLI::Range(3, 1000))->default_str("a tenth of --hosts");
   }
   const CLI::AsSizeValue size_parser(/*kb_is_1000=*/true);
   app.add_option("--device-bandwidth", config.device_bytes_per_second, "Bytes per second of each server")
       ->transform(size_parser);
-  app.add_option("--slow-servers", config.slow_server_count, "Servers that have --slow-bandwidth in the drain");
-  app.add_option("--slow-bandwidth", config.slow_bytes_per_second, "Bytes per second")->transform(size_parser);
+  app.add_option("--slow-servers", config.slow_server_count,
+                 "Servers that have --slow-bandwidth in the drain");
+  app.add_option("--slow-bandwidth", config.slow_bytes_per_second, "Bytes per second")
+      ->transform(size_parser);
+  app.add_option_function<int>(
+         "--max-replica-wait-ms",
+         [&](int milliseconds) { config.max_replica_wait = std::chrono::milliseconds(milliseconds); },
+         "The hosts' --max-replica-wait")
+      ->check(CLI::Range(1, 30'000));
   app.add_option("--host-shards", config.host_shard_count, "Event loops of each host")
       ->check(CLI::Range(1, 64));
   app.add_option("--storage-shards", config.storage_shard_count, "Event loops of each storage server")

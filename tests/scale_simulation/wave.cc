@@ -43,6 +43,7 @@ FleetConfig make_fleet_config(const WaveConfig& config) {
           .cache = {.capacity_bytes = 512 * kGiB,
                     .max_dirty_age = 1h,
                     .dirty_blocks_factory = create_elided_dirty_blocks},
+          .max_replica_wait = config.max_replica_wait,
           .storage = {.server_count = config.server_count,
                       .shard_count = config.storage_shard_count,
                       .capacity_bytes = kServerCapacity,
@@ -183,7 +184,8 @@ class Wave {
       vm->max_request_latency = 0s;
     }
     for (size_t index = 0; index < config_.slow_server_count; ++index) {
-      fleet_.storage.get_node(index).get_disk().get_options().bytes_per_second = config_.slow_bytes_per_second;
+      fleet_.storage.get_node(index).get_disk().get_options().bytes_per_second =
+          config_.slow_bytes_per_second;
     }
     drain_ = call_api<v1::Drain>("StartDrain", request_);
     v1::OperationRequest request;

@@ -2,6 +2,7 @@
 
 #include "common/result.h"
 #include "common/sizes.h"
+#include "replication/storage_pool.h"
 
 namespace handoff::sim {
 
@@ -17,6 +18,7 @@ struct WaveConfig {
   // These devices have slow_bytes_per_second during the drain.
   size_t slow_server_count = 0;
   uint64_t slow_bytes_per_second = 40 * kMiB;
+  Duration max_replica_wait = replication::kDefaultMaxReplicaWait;
   size_t host_shard_count = 2;
   size_t storage_shard_count = 2;
   size_t vms_per_draining_host = 64;

@@ -73,6 +73,7 @@ void Fleet::add_host(const FleetConfig& config) {
                      host::HostOptions{.name = fmt::format("host-{}", host_index),
                                        .controller_addresses = controllers.get_addresses(),
                                        .cache = config.cache,
+                                       .max_replica_wait = config.max_replica_wait,
                                        .create_hypervisors = create_hypervisors},
                      config.host_network_bytes_per_second);
 }

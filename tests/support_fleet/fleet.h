@@ -18,6 +18,7 @@ struct FleetConfig {
   // 0 is unlimited.
   uint64_t host_network_bytes_per_second = 0;
   cache::CacheOptions cache{.capacity_bytes = 8 * kMiB};
+  Duration max_replica_wait = replication::kDefaultMaxReplicaWait;
   controller::ControllerOptions controller{};
   // The identities and the controllers' addresses are set by the fleet.
   SimulatedStorageOptions storage{};

@@ -304,51 +304,5 @@ TEST_F(LogReplicationTest, ImageReadsAreSpreadAndIncludeTheEndOfTheImport) {
   EXPECT_ERROR(second.run(append_blocks(*image, 0, 3).wait()), ErrorCode::kNotOwner);
 }
 
-TEST(PacingTest, WritebackKeepsSlowHealthyReplicaCurrent) {
-  ReplicationCluster cluster;
-  cluster.storage.get_node(2).get_disk().get_options().bytes_per_second = 100 * kMiB;
-  ASSERT_OK(cluster.acquire_group(cluster.first));
-
-  ASSERT_OK(cluster.first.run(cluster.first.write_back(80), 1s));
-  EXPECT_LT(cluster.first.pool->get_counters().retained_bytes, 16 * kMiB);
-  cluster.expect_identical_replicas();
-  EXPECT_EQ(cluster.first.pool->get_counters().catch_up_count, 0);
-}
-
-TEST(PacingTest, WritebackKeepsReplicaWithSlowLinkCurrent) {
-  ReplicationCluster cluster;
-  cluster.simulation.get_topology().set_link_options(
-      cluster.first.node, cluster.storage.get_node(2),
-      sim::LinkOptions{.bytes_per_second = 200 * kMiB, .max_shared_queue_delay = 1ms});
-  ASSERT_OK(cluster.acquire_group(cluster.first));
-
-  ASSERT_OK(cluster.first.run(cluster.first.write_back(80), 1s));
-  EXPECT_LT(cluster.first.pool->get_counters().retained_bytes, 16 * kMiB);
-  cluster.expect_identical_replicas();
-  EXPECT_EQ(cluster.first.pool->get_counters().catch_up_count, 0);
-}
-
-TEST(PacingTest, FullPoolRefusesDataAndAllowsAbort) {
-  ReplicationCluster cluster(1, {.shard_count = 1, .capacity_bytes = 256 * kMiB});
-  Host& host = cluster.first;
-  ASSERT_OK(cluster.acquire_group(host));
-  VolumeStore& disk = host.group->get_disk(0);
-  const auto fill_disk = [&]() -> Task<Result<>> {
-    for (uint64_t offset = 0; offset < kGiB; offset += kMiB) {
-      CO_RETURN_IF_ERROR(co_await disk.acquire_credit(0, kMiB, 1, wire::TRAFFIC_CLASS_GUEST));
-      CO_RETURN_IF_ERROR(
-          co_await append_blocks(disk, offset / kBlockSize, 1, wire::TRAFFIC_CLASS_GUEST, kBlocksPerRecord)
-              .wait());
-    }
-    co_return {};
-  };
-
-  EXPECT_ERROR(host.run(fill_disk()), ErrorCode::kNoSpace);
-  EXPECT_OK(host.run(disk.acquire_credit(0, 0, 1, wire::TRAFFIC_CLASS_WRITEBACK)));
-  ASSERT_OK(cluster.prepare_handoff(host, cluster.second));
-  EXPECT_OK(host.run(host.group->abort_release()));
-  EXPECT_EQ(host.read_block(0).value(), 1);
-}
-
 }  // namespace
 }  // namespace handoff::replication

@@ -58,6 +58,7 @@ void parse_daemon_options(const config::Table& table, Fleet& fleet) {
   host.read_size("max_dirty_per_disk", {64 * kKiB, 16 * kTiB});
   host.read_duration("max_dirty_age", {1ms, 24h});
   host.read_size("forwarding_threshold", {0, 16 * kTiB});
+  host.read_duration("max_replica_wait", {1ms, 30s});
   host.read_integer("max_vms", {0, UINT32_MAX});
 
   OptionReader storage(table, NodeRole::kStorage, fleet);
