@@ -120,9 +120,10 @@ void LogLeader::check_replicas_before(uint64_t sequence) {
   }
 }
 
-// Ends after an interval without a switchover or guest record.
+// Ends after an interval without a switchover or guest record, unless a lagging replica may become necessary.
 Task<> LogLeader::check_urgent_records() {
-  while (due_sequence_ != window_.get_last_urgent_sequence()) {
+  while (due_sequence_ != window_.get_last_urgent_sequence() ||
+         (is_commit_overdue() && std::ranges::any_of(senders_, &ReplicaSender::is_lagging))) {
     const uint64_t urgent_sequence = window_.get_last_urgent_sequence();
     co_await sleep_for(kDeadlineCheckInterval);
     due_sequence_ = urgent_sequence;

@@ -56,13 +56,25 @@ bool ReplicaSender::has_pending_requests() const {
   return std::ranges::any_of(loads_, [](const Load& load) { return load.request_count > 0; });
 }
 
+bool ReplicaSender::is_lagging() const {
+  return window_.get_size_between(replica_->matched_sequence, window_.get_committed_sequence()) >
+         kMaxUrgentBacklogBytes;
+}
+
+// Whether the other replicas are likely to commit without this one.
+bool ReplicaSender::has_other_quorum() const {
+  return replicas_.has_quorum([&](const Replica& peer) {
+    const ReplicaSender& sender = leader_.get_sender(peer);
+    return &sender != this && !sender.is_paused_ && !sender.rejection_ && !sender.is_lagging() &&
+           peer.shard->is_responsive() && !peer.shard->are_appends_stalled();
+  });
+}
+
 // The backlog of a lagging replica stays off the urgent connections unless a commit appears to need it.
 wire::TrafficClass ReplicaSender::get_traffic_class(uint64_t sequence) const {
   const wire::TrafficClass inherited_class = window_.get_inherited_class(sequence);
-  const bool is_lagging = window_.get_size_between(replica_->matched_sequence,
-                                                   window_.get_committed_sequence()) > kMaxUrgentBacklogBytes;
-  return is_lagging && !leader_.is_commit_overdue() ? std::max(inherited_class, wire::TRAFFIC_CLASS_WRITEBACK)
-                                                    : inherited_class;
+  const bool is_deferred = is_lagging() && (!leader_.is_commit_overdue() || has_other_quorum());
+  return is_deferred ? std::max(inherited_class, wire::TRAFFIC_CLASS_WRITEBACK) : inherited_class;
 }
 
 bool ReplicaSender::can_send(Channel channel) const {
@@ -316,12 +328,7 @@ wire::CatchUpUrgency ReplicaSender::get_catch_up_urgency() const {
   if (!is_guest_waiting && leader_.find_last_uncommitted_record() == nullptr) {
     return wire::CATCH_UP_URGENCY_NONE;
   }
-  const bool has_other_quorum = replicas_.has_quorum([&](const Replica& peer) {
-    const ReplicaSender& sender = leader_.get_sender(peer);
-    return &sender != this && !sender.is_paused_ && !sender.rejection_ && peer.shard->is_responsive() &&
-           !peer.shard->are_appends_stalled();
-  });
-  if (has_other_quorum) {
+  if (has_other_quorum()) {
     return wire::CATCH_UP_URGENCY_NONE;
   }
   return is_guest_waiting ? wire::CATCH_UP_URGENCY_GUEST : wire::CATCH_UP_URGENCY_WRITEBACK;

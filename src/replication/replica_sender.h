@@ -23,6 +23,7 @@ class ReplicaSender {
   uint64_t get_unneeded_sequence() const;
   // Whether the replica has, or is not expected to receive soon, all records and the commit sequence.
   bool is_settled() const;
+  bool is_lagging() const;
 
   // Starts the requests that the replica needs and the limits allow.
   void send_requests();
@@ -45,6 +46,7 @@ class ReplicaSender {
   };
 
   bool has_pending_requests() const;
+  bool has_other_quorum() const;
   wire::TrafficClass get_traffic_class(uint64_t sequence) const;
   bool can_send(Channel channel) const;
   bool is_payload_in_transit(uint64_t sequence) const;

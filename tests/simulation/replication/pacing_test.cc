@@ -34,18 +34,25 @@ class SlowReplicaTest : public testing::Test, protected ReplicationCluster {
         simulation.run_until([&] { return committed_block_count_ == kHostCount * kBlocksPerHost; }, 3s));
   }
 
-  // The first record of a destination raises what the slow server has queued for its log to the highest
-  // class.
-  Duration measure_bystander_during_handoffs() {
+  // Returns the longest of the bystander's writes, one of which follows each action.
+  double measure_bystander_milliseconds(const std::function<void(Host&)>& action) {
     Duration longest = 0s;
     for (Host& host : hosts_) {
-      Host& destination =
-          destinations_.emplace_back(simulation.add_node(host.node.get_name() + "-destination"));
-      EXPECT_OK(complete_handoff(host, destination));
+      action(host);
       simulation.run_for(100ms);
       longest = std::max(longest, measure_time([&] { EXPECT_OK(first.write_block(0, 1)); }));
     }
-    return longest;
+    return to_milliseconds(longest);
+  }
+
+  // The first record of a destination raises what the slow server has queued for its log to the highest
+  // class.
+  double measure_bystander_during_handoffs() {
+    return measure_bystander_milliseconds([&](Host& host) {
+      Host& destination =
+          destinations_.emplace_back(simulation.add_node(host.node.get_name() + "-destination"));
+      EXPECT_OK(complete_handoff(host, destination));
+    });
   }
 
   void expect_complete_slow_replicas() {
@@ -59,6 +66,8 @@ class SlowReplicaTest : public testing::Test, protected ReplicationCluster {
     }
   }
 
+  std::deque<Host> hosts_;
+
  private:
   Task<> write_back(VolumeStore& disk) {
     constexpr auto kTrafficClass = wire::TRAFFIC_CLASS_WRITEBACK;
@@ -70,14 +79,13 @@ class SlowReplicaTest : public testing::Test, protected ReplicationCluster {
     }
   }
 
-  std::deque<Host> hosts_;
   std::deque<Host> destinations_;
   uint64_t committed_block_count_ = 0;
 };
 
 TEST_F(SlowReplicaTest, WritebackThatOutrunsItDoesNotStallOtherGuests) {
   finish_writeback();
-  EXPECT_LT(to_milliseconds(measure_bystander_during_handoffs()), 100);
+  EXPECT_LT(measure_bystander_during_handoffs(), 100);
   expect_complete_slow_replicas();
 }
 
@@ -86,8 +94,27 @@ TEST_F(SlowReplicaTest, ResendsAfterAnOutageDoNotStallOtherGuests) {
   finish_writeback();
   storage.get_node(2).thaw();
   simulation.run_for(100ms);
-  EXPECT_LT(to_milliseconds(measure_bystander_during_handoffs()), 100);
+  EXPECT_LT(measure_bystander_during_handoffs(), 100);
   expect_complete_slow_replicas();
+}
+
+TEST_F(SlowReplicaTest, SlowCommitsOfTheOtherReplicasDoNotMakeItsBacklogUrgent) {
+  finish_writeback();
+  storage.get_node(0).get_disk().get_options().sync_latency = 40ms;
+  EXPECT_LT(measure_bystander_milliseconds([](Host& host) { EXPECT_OK(host.write_block(0, 2)); }), 100);
+}
+
+TEST_F(SlowReplicaTest, BacklogBecomesUrgentWhenAnotherReplicaFreezes) {
+  finish_writeback();
+  storage.get_node(0).freeze();
+  // The device needs 500 ms for this backlog, and 8 s for all.
+  EXPECT_OK(hosts_.front().write_block(0, 2, 1s));
+}
+
+TEST_F(SlowReplicaTest, BacklogBecomesUrgentWhenAnotherDeviceStalls) {
+  finish_writeback();
+  storage.get_node(0).get_disk().set_stalled(true);
+  EXPECT_OK(hosts_.front().write_block(0, 2, 1s));
 }
 
 TEST(PacingTest, WritebackKeepsSlowHealthyReplicaCurrent) {
