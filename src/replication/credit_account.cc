@@ -69,6 +69,9 @@ Task<> CreditAccount::request_credit(uint64_t size) {
   request.set_traffic_class(wire::TRAFFIC_CLASS_WRITEBACK);
   request.set_byte_count(size);
   const TimePoint send_time = get_time();
+  // Bulk appends wait for this request, so no other traffic would reveal that the connection is dead.
+  TaskScope connection_monitor;
+  connection_monitor.spawn(shard_.monitor_connection(kBulkChannel));
   // The request queues behind the earlier bulk records, so a replica's link paces them as its device does.
   const auto reply = co_await shard_.call(wire::kRequestCredit, request, kBulkChannel, kCreditTimeout);
   answered_.notify_all();

@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kRecentReplyAge = 10ms;
 constexpr Duration kSilenceTimeout = 20ms;
 constexpr Duration kAppendStallTimeout = 250ms;
+constexpr Duration kConnectionPingInterval = 2s;
+// Equals the timeout of an append, because the ping may queue behind appends.
+constexpr Duration kConnectionPingTimeout = 4s;
 
 }  // namespace
 
@@ -90,6 +93,13 @@ Task<> ShardClient::wait_until_reachable() {
   }
 }
 
+Task<> ShardClient::monitor_connection(Channel channel) {
+  while (true) {
+    co_await sleep_for(kConnectionPingInterval);
+    std::ignore = co_await send_ping(channel, kConnectionPingTimeout);
+  }
+}
+
 void ShardClient::record_reply(const wire::ServerStamp& stamp) {
   if (stamp.durable_counter() >= witness_.durable_counter()) {
     witness_.set_durable_counter(stamp.durable_counter());
@@ -122,10 +132,10 @@ void ShardClient::start_health_check() {
 }
 
 // A probe of a log that does not exist is answered without waiting for the device.
-Task<Result<>> ShardClient::send_ping(Channel channel) {
+Task<Result<>> ShardClient::send_ping(Channel channel, Duration timeout) {
   wire::ProbeRequest request;
   request.set_log_id(align_down(std::numeric_limits<int64_t>::max(), server_.shard_count()) + shard_index_);
-  CO_RETURN_IF_ERROR(co_await call(wire::kProbe, std::move(request), channel));
+  CO_RETURN_IF_ERROR(co_await call(wire::kProbe, std::move(request), channel, timeout));
   co_return {};
 }
 

@@ -64,6 +64,8 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
   // False from a failed ping until the next reply.
   bool is_reachable() const { return health_ != Health::kUnreachable; }
   Task<> wait_until_reachable();
+  // Pings on `channel` until it is cancelled, so that a call with a long timeout fails on a dead connection.
+  Task<> monitor_connection(Channel channel);
   // Both as of the last reply.
   bool is_full() const { return is_full_; }
   uint64_t get_bulk_record_size() const { return bulk_record_size_; }
@@ -84,7 +86,7 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
   void record_failure();
   void set_health(Health health);
   void start_health_check();
-  Task<Result<>> send_ping(Channel channel);
+  Task<Result<>> send_ping(Channel channel, Duration timeout = kControlTimeout);
   Task<> ping_until_reachable();
   Task<Result<>> measure_round_trip();
   Task<> detect_silence();

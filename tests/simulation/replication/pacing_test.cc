@@ -141,6 +141,35 @@ TEST(PacingTest, WritebackKeepsReplicaWithSlowLinkCurrent) {
   EXPECT_EQ(cluster.first.pool->get_counters().catch_up_count, 0);
 }
 
+// Server 2 has received a credit request on an established connection, and has not answered it.
+class UnansweredCreditRequestTest : public testing::Test, protected ReplicationCluster {
+ protected:
+  UnansweredCreditRequestTest() : ReplicationCluster(1, {.shard_count = 1}) {}
+
+  void SetUp() override {
+    ASSERT_OK(acquire_group(first));
+    ASSERT_OK(first.run(first.write_back(2)));
+    simulation.run_for(2s);
+    storage.get_node(2).freeze();
+    ASSERT_OK(first.run(first.write_back(4)));
+    simulation.run_for(200ms);
+  }
+};
+
+TEST_F(UnansweredCreditRequestTest, ServerJoinsTheQuorumAfterAPowerLoss) {
+  storage.get_node(2).cut_power();
+  simulation.run_for(1s);
+  storage.restart_server(2);
+  simulation.run_for(2s);
+  storage.get_node(1).kill();
+  EXPECT_OK(first.run(first.write_back(4), 2s));
+}
+
+TEST_F(UnansweredCreditRequestTest, RecordsAreNotRetainedForAnUnreachableServer) {
+  simulation.run_for(10s);
+  EXPECT_EQ(first.pool->get_counters().retained_bytes, 0);
+}
+
 TEST(PacingTest, FullPoolRefusesDataAndAllowsAbort) {
   ReplicationCluster cluster(1, {.shard_count = 1, .capacity_bytes = 256 * kMiB});
   Host& host = cluster.first;
