@@ -13,6 +13,8 @@ from promise_check.client import generate_base_image
 from promise_check.disk_operator import HOSTS, DiskOperator
 from promise_check.faults import FaultInjector
 from promise_check.model import BASE_VERSION, ExportHistory, Request, find_violations
+from promise_check.slow_server import (FAULT_FREE_SECONDS, MAX_REPLICA_WAITS, StorageCounters,
+                                       create_slow_server_arguments)
 
 SEEDS = [int(seed) for seed in os.environ.get("HANDOFF_PROMISE_SEEDS", "1").split()]
 DURATION_SECONDS = float(os.environ.get("HANDOFF_PROMISE_SECONDS", 30))
@@ -21,36 +23,60 @@ DISK_COUNT = 6
 BURST_DISK_INDEXES = (4, 5)
 
 
-def start_random_cluster(cluster, generator, **run_options):
+def start_random_cluster(cluster, generator, max_replica_wait=None, **run_options):
     arguments = ["--hosts", len(HOSTS), "--storage", generator.choice([3, 4, 5]),
                  "--storage-option", f"sync-latency={generator.choice(['0s', '2ms'])}",
                  "--controller-option", f"storage-down-timeout={generator.choice(['2s', '10m'])}"]
     for host in HOSTS:
         arguments += ["--node-option", f"{host}:cache-size={generator.choice(['1M', '4M', '64M'])}",
                       "--node-option", f"{host}:max-dirty-age={generator.choice(['20ms', '30s', '30s'])}"]
+    if max_replica_wait:
+        arguments += create_slow_server_arguments(generator, max_replica_wait)
     cluster.start(*arguments, **run_options).import_image("base", generate_base_image())
+
+
+def print_counts(seed, counts_by_label):
+    for label, counts in counts_by_label.items():
+        print(f"seed={seed}, {label}:", *(f"{kind}={count}" for kind, count in sorted(counts.items())))
+
+
+def run_faults_with_slow_server(faults, seed):
+    counters = StorageCounters()
+
+    def sample_counters():
+        counters.sample_nodes(faults.get_running_nodes())
+
+    time.sleep(FAULT_FREE_SECONDS)
+    sample_counters()
+    print_counts(seed, {f"{name} before faults": sums for name, sums in counters.compute_totals().items()})
+    faults.run_until(time.monotonic() + DURATION_SECONDS, sample_counters)
+    sample_counters()
+    print_counts(seed, counters.compute_totals())
 
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_promises_hold_under_random_commands_and_faults(make_cluster, seed):
     generator = random.Random(seed)
     cluster = make_cluster()
-    start_random_cluster(cluster, generator)
+    max_replica_wait = MAX_REPLICA_WAITS.get(seed % 4)
+    start_random_cluster(cluster, generator, max_replica_wait)
     # Each disk has a process, because its clients saturate one interpreter.
     with multiprocessing.Manager() as manager, multiprocessing.Pool(DISK_COUNT) as pool:
-        faults = FaultInjector(cluster, generator, manager.dict())
+        faults = FaultInjector(cluster, generator, manager.dict(), has_slow_server=bool(max_replica_wait))
         faults_ended = manager.Event()
         operators = [DiskOperator(cluster, f"disk-{index}", random.Random(generator.random()),
                                   faults.recovery_times, has_bursts=index in BURST_DISK_INDEXES)
                      for index in range(DISK_COUNT)]
         results = [pool.apply_async(operator.run_until, [faults_ended]) for operator in operators]
-        faults.run_until(time.monotonic() + DURATION_SECONDS)
+        if max_replica_wait:
+            run_faults_with_slow_server(faults, seed)
+        else:
+            faults.run_until(time.monotonic() + DURATION_SECONDS)
         faults_ended.set()
         violations, counts = zip(*(result.get(timeout=600 + DURATION_SECONDS) for result in results))
 
     burst_counts = sum((counts[index] for index in BURST_DISK_INDEXES), collections.Counter())
-    for label, totals in [("all disks", sum(counts, faults.counts)), ("disks with bursts", burst_counts)]:
-        print(f"seed={seed}, {label}:", *(f"{kind}={count}" for kind, count in sorted(totals.items())))
+    print_counts(seed, {"all disks": sum(counts, faults.counts), "disks with bursts": burst_counts})
     assert not any(violations), "\n".join(map(str, sum(violations, [])[:20]))
     faults.get_running_nodes()
     cluster.wait_until_replicas_match()

@@ -21,15 +21,17 @@ def log_event(cluster, text):
 
 
 class FaultInjector:
-    def __init__(self, cluster, generator, recovery_times):
+    def __init__(self, cluster, generator, recovery_times, has_slow_server=False):
         """recovery_times maps a node to the end of its latest fault, or to infinity during a fault."""
         self.cluster = cluster
         self.generator = generator
         self.recovery_times = recovery_times
+        self.has_slow_server = has_slow_server
         self.counts = collections.Counter()
 
-    def run_until(self, end_time):
+    def run_until(self, end_time, before_round=lambda: None):
         while time.monotonic() < end_time:
+            before_round()
             self.run_round()
             time.sleep(self.generator.uniform(0, 3))
 
@@ -79,10 +81,17 @@ class FaultInjector:
         log_event(self.cluster, f"recovered {list(signals)}")
         self.recovery_times.update(dict.fromkeys(signals, time.monotonic()))
 
+    def are_wiped_replicas_replaced(self):
+        return all(server["state"] == "up" or server["replica_count"] == 0
+                   for server in self.cluster.wait_for_success("storage", "list")["servers"])
+
     def wipe_server(self, name):
-        # The fault model allows one server without its data at a time.
-        wait_until(lambda: all(server["state"] == "up" or server["replica_count"] == 0
-                               for server in self.cluster.wait_for_success("storage", "list")["servers"]),
+        # The fault model allows one server without its data at a time. A rebuild on a device that is slower
+        # than the writes has no time bound until the load ends.
+        if self.has_slow_server and not self.are_wiped_replicas_replaced():
+            self.counts["skipped_wipe"] += 1
+            return
+        wait_until(self.are_wiped_replicas_replaced,
                    "the replicas of the previously wiped server are replaced")
         log_event(self.cluster, f"fault wipe {name}")
         self.counts["wipe"] += 1
