@@ -125,3 +125,37 @@ urgency rose twice. No link or device is capped, so the check says little about 
 
 On separate machines, all 4 pauses above 300 ms (4.1 to 4.8 s) were among the 7,200 handoffs in one step. Storage failed after the
 admission, and a source that has sent commit cannot abort. The longest of the 7,300 pauses in two steps was 84 ms.
+
+## The fifth check
+
+It followed [credit for every bulk record](slow-replicas.md), at commit `0016fc4`. Even seeds now have a slow storage server;
+[the fault model](../docs/fault-model.md#results) has the method and the totals. No run found a violation.
+
+**The defect** came from reading the change. Appends used to reveal a dead bulk connection. Now they wait for a credit request, whose
+timeout is 30 s. The simulated cases freeze or partition a server with such a request pending:
+
+| Simulated | `9017126` | `0016fc4` | With pings |
+|---|---|---|---|
+| 4 MiB of writeback after that server lost power and restarted, and another died | 1.5 ms | 26.8 s | Under 2 s |
+| Records retained for a partitioned server | Under 5 s | 25 to 30 s | Under 10 s |
+
+The host now pings the bulk connection every 2 s while a credit request is pending. The regression tests are `UnansweredCreditRequestTest`.
+A shorter credit timeout was not built, because a congested server may legitimately delay a grant.
+
+An interval of 1 s was tried first, and both `SlowReplicaTest` cases of `0016fc4` then exceeded their 100 ms. They depend on the seed: over 16 seeds,
+6 of 32 runs exceeded it without pings (up to 227 ms) and 9 with them (up to 227 ms). All 32 took 446 to 578 ms at `9017126`.
+
+| 8 seeds each, sums of the slow server's counters | `--max-replica-wait` 2 s | 1 ms |
+|---|---|---|
+| Copies from peers in the 10 s before the first fault | 101; 35 MiB | 131; 89 MiB |
+| Copies in the whole run | 1,215; 747 MiB | 1,276; 916 MiB |
+| Wait for credit | 1,447 s | 2,545 s |
+
+The other servers waited 7 s for credit in total. The counters are sampled between faults, so they are lower bounds.
+
+**A wrong guess in the test.** Before a wipe, the fault injector waited up to 120 s for the previous rebuild. Two of the first four runs failed
+about 120 s after their last fault, with the slow server wiped and its rebuild unfinished. In a repetition that server wrote about 3 of its 4 MiB/s and kept
+installing copies, while the other servers accepted several times as much. No promise bounds that rebuild, so these runs now skip the wipe, 9 times
+in 16 runs. They still require every replica to be healthy and identical after the load.
+
+A sender that is paused for a catch-up still accumulates the grants of `acquire_bulk_credit`, and could spend them at once on a resend. That was not measured.
