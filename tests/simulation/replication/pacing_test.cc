@@ -107,14 +107,15 @@ TEST_F(SlowReplicaTest, SlowCommitsOfTheOtherReplicasDoNotMakeItsBacklogUrgent) 
 TEST_F(SlowReplicaTest, BacklogBecomesUrgentWhenAnotherReplicaFreezes) {
   finish_writeback();
   storage.get_node(0).freeze();
-  // The device needs 500 ms for this backlog, and 8 s for all.
-  EXPECT_OK(hosts_.front().write_block(0, 2, 1s));
+  // The device needs 500 ms for this backlog. The host's next grant is too late to start it.
+  EXPECT_OK(hosts_.back().write_block(0, 2, 650ms));
 }
 
 TEST_F(SlowReplicaTest, BacklogBecomesUrgentWhenAnotherDeviceStalls) {
   finish_writeback();
   storage.get_node(0).get_disk().set_stalled(true);
-  EXPECT_OK(hosts_.front().write_block(0, 2, 1s));
+  // Detecting the stall adds 250 ms.
+  EXPECT_OK(hosts_.back().write_block(0, 2, 850ms));
 }
 
 TEST(PacingTest, WritebackKeepsSlowHealthyReplicaCurrent) {
