@@ -288,7 +288,10 @@ void ReplicaSender::cancel_requests() {
 
 void ReplicaSender::restart_from(uint64_t sent_sequence) {
   cancel_requests();
-  is_paused_ = false;
+  // Grants that accumulated during the pause would allow a burst.
+  if (std::exchange(is_paused_, false)) {
+    replica_->credit = 0;
+  }
   sent_sequence_ = sent_sequence;
   send_requests();
 }
