@@ -36,7 +36,7 @@ In A, urgent appends have a p99 of 165 ms without credits and 6.5 ms in every ot
 - Granting below the service rate was the first idea for headroom. It only slows a single host. The backlog limit
   already bounds the queue, so the gain is above 1.
 - The small limit wins on a fast device, but takes a slow sync for congestion: small batches lower the measured rate, which
-  lowers the limit. 3 MiB avoids that collapse.
+  lowers the limit. 3 MiB avoided that collapse, and was [later lowered](slow-replicas.md).
 
 ## Interaction with the engine's batch size
 

@@ -30,6 +30,12 @@ device lets 2 ms of transfer pass at once after an idle time. On a saturated dev
 Writing an urgent batch before its predecessor is durable would save an **estimated** 0.5 ms. It was not built, because recovery
 relies on only the last batch being torn.
 
+With [a shorter backlog](slow-replicas.md), that p99 is 2.9 ms before the full storm and about 8 ms during it. We **estimate** that the lost burst explains 2 ms, the two batches
+2.4 ms, and other flushes the rest. Twice the earlier value leaves under 1 ms for waiting, or batches of about 20 KiB, whose header blocks would alone make the drain miss its goal.
+
+In the 64-disk storm, the longest pauses (22 to 30 ms) are commits. Batches there had a median of 624 KiB and 2.9 ms, and the slowest took 24 ms inside the write and the sync. None waited for a
+segment. The drain wrote 1.2 to 1.6 GiB/s. fio wrote 0.9 GiB/s to new files with syncs, and 1.4 GiB/s without syncs, mostly overwriting.
+
 ## Throughput and latency without a storm
 
 Sequential writeback of 8 disks and 4 KiB write + flush, through NBD. Each change was removed alone, in three alternating runs.

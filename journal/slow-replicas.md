@@ -40,6 +40,33 @@ On real processes, a quarter of the flush storm with C gave these figures, in on
 
 The last variant was dropped: a second handoff would have to wait for those records in its pause.
 
+## What separate machines added
+
+Two runs of `kiwara.toml` on 87 machines followed, at `0016fc4`. Their result files and histories were lost with the machines, so **neither was checked**. The
+servers' counters and a part of each summary remain. Two servers and a draining host lost 22 to 51% of their CPU time to other tenants, and the slowest server wrote about 30 MiB/s.
+
+| Run | Drain over floor | p50 / p99 of the phases, ms | Slowest server's switchover appends, worst mean of a second |
+|---|---|---|---|
+| Two steps | 1.85 | Acquire 16 / 100; commit 13 / 96 | 984 ms |
+| One step, `--max-replica-wait 500ms` | 1.41 | Commit 15 / 38 | 44 ms |
+
+In the first run, that server was still flooded for 7 s: it received about 30 MiB/s with few grants and few writeback appends. We infer that commits often took over 15 ms, which made a lagging replica's
+whole backlog urgent. The fifth variant above addresses that, and had been dropped because simulated commits take 4 ms. A test with commits of 40 ms gives a bystander
+363 ms without the rule, and under 20 ms with it. Whether the flood or the slow host caused that run's p99 is unknown.
+
+With the rule (`2d6f34b`), a quarter of the wave ran on 21 machines, with 2 of the 6 servers' disks limited to 30 MiB/s. One audited run each:
+
+| | Pause p99, ms | Longest stall, migrating / bystander, ms | Bystander flush p99, ms | Drain, s |
+|---|---|---|---|---|
+| `9017126` | 73 | 2,547 / 2,925 | 247 | 30.5 |
+| `2d6f34b` | 44 | 84 / 113 | 73 | 31.1 |
+
+## What remains
+
+A handoff still raises its log's share of the granted backlog. When one host receives all grants, that is the whole 1 MiB, which explains the
+[seeds of `SlowReplicaTest`](promise-check.md#the-fifth-check) with 227 ms on a device of 4 MiB/s. Queueing raised records behind other urgent ones was not built: a flush
+behind its own writeback would then wait for the whole guest queue once for each record.
+
 ## How long to wait
 
 With B, a shorter wait is safe. Simulated with 24 servers and 64 VMs per host, which write 18 GiB. Cells are the drain over the floor, and the MiB read from devices.
