@@ -40,7 +40,8 @@ A VM's shard is a hash of its ID. Eight disks on eight shards therefore put thre
   which every kernel permits. Connections between machines keep the system's algorithm.
 - Offloaded sends cost more CPU time in total, so only a shard that is over half busy uses them.
 - The first access to a huge page that the hypervisor has not backed yet took 4-8 ms, and was 36% of the storage shards' time in
-  one profile. Another thread therefore faults pages in ahead of their use.
+  one profile. Another thread therefore faults pages in ahead of their use. The cache's first page was left out at first, and the first guests on an empty
+  host paused for 11 to 18 ms in two runs of `dirty-sweep`. With that page faulted in at the start, they paused for at most 2.5 ms in one run.
 - Regions at first started with 2 MiB of small pages, to keep idle shards small. Without that prefix, the first and second pass of
   sequential writeback on 8 disks rose from 422/528 and 480/541 to 659/739 and 577/754 MiB/s, alternating. A bulk region of
   256 MiB gained no more.

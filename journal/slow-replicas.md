@@ -61,6 +61,21 @@ With the rule (`2d6f34b`), a quarter of the wave ran on 21 machines, with 2 of t
 | `9017126` | 73 | 2,547 / 2,925 | 247 | 30.5 |
 | `2d6f34b` | 44 | 84 / 113 | 73 | 31.1 |
 
+## Effect on a healthy pool
+
+The full flush storm ran alternately on an idle machine. The second run of `0016fc4` lost 1,137 s of CPU time to other tenants. Without it, the change is within the noise,
+so the gain in the quarter storm above was not confirmed.
+
+| | Pause p99 / max, ms | Drain over floor | Bystander flush p99, ms |
+|---|---|---|---|
+| `9017126` | 12 / 19, 12 / 39, 12 / 42 | 1.31, 1.33, 1.31 | 13, 14, 14 |
+| `0016fc4` | 11 / 22, 23 / 38, 12 / 29 | 1.31, 1.63, 1.30 | 12, 26, 14 |
+
+| Through NBD, 8 disks, alternating | Sequential writeback, MiB/s | Scattered, kIOPS |
+|---|---|---|
+| `9017126` | 848, 783, 787 | 79, 89, 82 |
+| `0afbb23` | 859, 767, 861 | 85, 78, 84 |
+
 ## What remains
 
 A handoff still raises its log's share of the granted backlog. When one host receives all grants, that is the whole 1 MiB, which explains the
