@@ -251,6 +251,27 @@ void MigrationManager::set_idle(const v1::Migration& migration, bool is_idle) {
   }
 }
 
+// A destination that does not answer may have the guest and be restarting its daemon. Ending the migration
+// would remove the only record of that, and the VM would be restarted elsewhere.
+Task<std::optional<wire::GroupStatus>> MigrationManager::find_owner(Group& group) {
+  const Host& destination = *inventory_.hosts.at(group.migration->destination_host());
+  const TimePoint deadline = get_time() + context_.options.host_restart_timeout;
+  while (true) {
+    std::optional<wire::GroupStatus> owner_status = co_await groups_.refresh_group(group);
+    if (owner_status || destination.is_timed_out || get_time() >= deadline) {
+      co_return owner_status;
+    }
+    if (const auto host_status = co_await host_client_.fetch_status(destination.get_name())) {
+      const wire::GroupStatus* status = find_group_status(**host_status, group.get_id());
+      if (status == nullptr || status->state() == wire::GROUP_STATE_INCOMING ||
+          status->state() == wire::GROUP_STATE_CLOSING) {
+        co_return std::nullopt;
+      }
+    }
+    co_await sleep_for(kRetryInterval);
+  }
+}
+
 // Also corrects a FAILED outcome if one of the two hosts turns out to own the group.
 Task<> MigrationManager::record_ownership(Group& group, wire::MigrationStatus& status) {
   const v1::Migration& migration = *group.migration;
@@ -270,7 +291,7 @@ Task<> MigrationManager::record_ownership(Group& group, wire::MigrationStatus& s
       co_await groups_.refresh_group(group);
     }
   } else if (status.outcome() == wire::MIGRATION_OUTCOME_FAILED) {
-    const std::optional<wire::GroupStatus> owner_status = co_await groups_.refresh_group(group);
+    const std::optional<wire::GroupStatus> owner_status = co_await find_owner(group);
     if (owner_status && group.record.owner().host() == migration.destination_host()) {
       status.set_outcome(wire::MIGRATION_OUTCOME_COMPLETED);
     } else if (owner_status && owner_status->migration_id() == 0) {

@@ -52,6 +52,7 @@ class MigrationManager {
   Task<Result<wire::Empty>> send_cancellation(const Group& group);
   Task<wire::MigrationStatus> poll_source(const Group& group, Result<wire::MigrationStatus> status);
   void set_idle(const v1::Migration& migration, bool is_idle);
+  Task<std::optional<wire::GroupStatus>> find_owner(Group& group);
   Task<> record_ownership(Group& group, wire::MigrationStatus& status);
   void finish_migration(Group& group, wire::MigrationStatus status);
 

@@ -304,6 +304,21 @@ TEST_P(CommitFailureTest, VmSurvivesACrashOfTheSourceAfterCommitArrived) {
   EXPECT_TRUE(is_served_on(vm, destination));
 }
 
+TEST_P(CommitFailureTest, VmSurvivesAGracefulRestartOfTheDestinationAfterTheOutcomeWasLost) {
+  const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration);
+  topology.partition_nodes({&source.get_node()}, controllers.get_nodes());
+  ASSERT_TRUE(simulation.run_until([&] { return vm.guests.back()->is_running(); }));
+  simulation.run_for(100ms);
+  stop_gracefully(destination);
+  source.get_node().restart();
+  topology.heal_partitions();
+  simulation.run_for(kOutageDuration);
+  destination.get_node().restart();
+
+  EXPECT_THAT(finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
+  EXPECT_TRUE(is_served_on(vm, destination));
+}
+
 TEST_P(CommitFailureTest, VmRestartsIfTheDestinationCrashesBeforeItsCommitReplyArrives) {
   restarts = VmRestarts::kAllowed;
   const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration);
