@@ -31,6 +31,8 @@ Shifting the last record of each log by one block makes the check of the extents
 At the real bandwidth, the complete runs meet the goals ([figures](../docs/scale.md#the-5-tib-storm)), so the divisors caused the 159 ms. The mechanism was not isolated at those
 divisors; the queues are bounded in bytes, so they last longer on a slower link.
 
+The full 5 TiB passed twice: 1.10 times the floor at `9017126` and 1.11 at `0016fc4`, both with a p99 of 11 ms. An earlier run's process ended at 3.6 TiB.
+
 The pause is two commits, and each waits in the queue of a server's link, which is as fast as its device. With 100 hosts and 80 GiB, small messages waited
 there 3 to 6 ms at the median and 7 to 10 ms at p99, and under 1.3 ms in the other direction. That queue of up to 30 MB for one port is more than TCP would leave
 in a switch, so the default model limits the shared part to 2 ms. It lowered that run's p99 from 29 to 14 ms. It ignores loss, so the truth may lie on either side.
