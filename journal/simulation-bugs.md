@@ -33,6 +33,7 @@ None was a wrong read, a lost flushed write or a VM that ran twice. A seed repro
 | 11 | The loss of one server left a log unavailable forever if another had missed the log's creation: the repair needed a quorum before it would create the missing replica. | 1 of 3,500 seeds; `SurvivesTheLossOfAServerAfterAnotherMissedTheCreationOfTheLogs` | Without a quorum, create missing replicas first. That is as safe as a late delivery of the original creation. |
 | 12 | A failed `StartVm` cancelled the pending automatic restart of a crashed guest. The fix of bug 9 had covered only attached VMs. | 1 of 4,800 seeds; `FailedStartKeepsAPendingAutomaticRestart` | Only the creation of a VM has no previous intent. |
 | 13 | A handoff completed without a controller, the source restarted, and the destination was in a graceful restart. The controller ended the migration as failed, forgot the destination, and rebooted the VM elsewhere. | 1 of 4,200 seeds (1200044); `VmSurvivesAGracefulRestartOfTheDestinationAfterTheOutcomeWasLost` | The migration stays pending until the destination answers or times out. |
+| 14 | An attach that had timed out took effect later. A detach before that host's next report succeeded, and left the disk attached. | 1 of 4,200 seeds (1202061); `DetachFindsTheOwnerBeforeItsHostHasReportedIt` | After an unanswered attach, a detach asks storage for the owner. |
 
 ## What made the search sensitive
 

@@ -164,6 +164,14 @@ Task<Result<v1::Disk>> detach_disk(Term& term, const v1::DetachDiskRequest& requ
   CO_RETURN_IF_ERROR(check_host_filter(term, request));
   CO_ASSIGN_OR_RETURN(const GroupLock group, co_await lock_standalone_disk(term, request.name()));
   co_await term.groups.refresh_group(*group);
+  if (!is_attached(group->record) && group->record.has_unanswered_open()) {
+    // That command may have taken effect. The probe finds a live owner that has not reported the disk yet.
+    const auto mode = co_await term.authority.select_open_mode(*group, kLeaseExpiryTimeout);
+    co_await term.groups.refresh_group(*group);
+    if (!is_attached(group->record)) {
+      CO_RETURN_IF_ERROR(mode);
+    }
+  }
   const stored::Group record = group->record;
   const auto is_selected = [&](const std::string& host) {
     return request.host().empty() || request.host() == host;

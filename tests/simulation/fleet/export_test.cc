@@ -222,5 +222,19 @@ TEST_F(ExportTest, GracefulRestartDuringAStorageOutageKeepsTheExport) {
   EXPECT_EQ(get_value(connect(attachment).read_block(0)), 'a');
 }
 
+TEST(UnansweredAttachTest, DetachFindsTheOwnerBeforeItsHostHasReportedIt) {
+  TestFleet fleet;
+  fleet.create_disk(kDiskName, kGiB, /*has_base_image=*/false);
+  Node& host = fleet.source.get_node();
+  host.freeze();
+  ASSERT_FALSE(fleet.run(fleet.start_attach(kDiskName, fleet.source.get_name(), v1::ATTACH_MODE_ACQUIRE)));
+  host.thaw();
+  fleet.simulation.run_for(20ms);
+  ASSERT_EQ(fleet.fetch_status(fleet.source).groups_size(), 1);
+
+  ASSERT_OK(fleet.run(fleet.call_with_name("DetachDisk", kDiskName)));
+  EXPECT_EQ(fleet.fetch_status(fleet.source).groups_size(), 0);
+}
+
 }  // namespace
 }  // namespace handoff::sim
