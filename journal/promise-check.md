@@ -159,3 +159,5 @@ installing copies, while the other servers accepted several times as much. No pr
 in 16 runs. They still require every replica to be healthy and identical after the load.
 
 A sender that is paused for a catch-up still accumulates the grants of `acquire_bulk_credit`, and could spend them at once on a resend. That was not measured.
+
+Those grants are now discarded when the sender resumes. After the last fixes, at `019582e`, seeds 132400 to 132407 ran for 2 minutes each without a violation. Four had a slow server.
