@@ -21,12 +21,10 @@ namespace {
 using test::require_success;
 
 constexpr size_t kVmsPerHost = 30;
-
 constexpr size_t kVmsPerClone = 4;
 // Disks of 64 to 96 GiB, which is 1 PB for 12,000 VMs.
 constexpr size_t kLogsPerDisk = 3;
 constexpr uint64_t kServerCapacity = 100 * kTiB;
-
 // A full buffer of 6 MB at each switch port.
 constexpr Duration kSwitchQueueDelay = 2ms;
 constexpr uint64_t kBystanderRegionSize = 2 * kBlockSize;
