@@ -5,7 +5,6 @@
 namespace handoff::replication {
 namespace {
 
-constexpr Duration kAppendTimeout = 4s;
 // The transfer continues after a timeout, and the next request joins it.
 constexpr Duration kCatchUpTimeout = 10s;
 constexpr Duration kQuorumCheckInterval = 15ms;

@@ -13,8 +13,6 @@ constexpr Duration kRecentReplyAge = 10ms;
 constexpr Duration kSilenceTimeout = 20ms;
 constexpr Duration kAppendStallTimeout = 250ms;
 constexpr Duration kConnectionPingInterval = 2s;
-// Equals the timeout of an append, because the ping may queue behind appends.
-constexpr Duration kConnectionPingTimeout = 4s;
 
 }  // namespace
 
@@ -96,7 +94,7 @@ Task<> ShardClient::wait_until_reachable() {
 Task<> ShardClient::monitor_connection(Channel channel) {
   while (true) {
     co_await sleep_for(kConnectionPingInterval);
-    std::ignore = co_await send_ping(channel, kConnectionPingTimeout);
+    std::ignore = co_await send_ping(channel, kAppendTimeout);
   }
 }
 

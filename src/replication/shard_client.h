@@ -18,6 +18,8 @@ Channel get_channel(wire::TrafficClass traffic_class);
 
 // For requests without bulk data.
 inline constexpr Duration kControlTimeout = 1s;
+// For an append, and for a ping that may queue behind appends.
+inline constexpr Duration kAppendTimeout = 4s;
 
 // The connections to one shard of one storage server, its witness and its health.
 class ShardClient : public std::enable_shared_from_this<ShardClient> {
