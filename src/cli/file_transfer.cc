@@ -62,12 +62,12 @@ Command make_import_command() {
           .parameters = {make_name_parameter("image"),
                          {"FILE", kPathType, "Regular file or block device", Arity::kRequired},
                          {"--format", make_choice_type(client::list_image_formats()),
-                          "Format of FILE (default: by its signature)"}},
+                          "Format of FILE (default: by its extension, or else raw)"}},
           .examples = {"debian-12 debian-12.qcow2", "backup /dev/vg0/root --format raw"},
           .run = import_image,
           .notes =
-              "Holes and zero blocks use no space. An image that refers to other files is refused.\n"
-              "Pass --format raw for a raw file that a guest has written: it may begin with any signature."};
+              "Holes and zero blocks use no space. An image that is damaged, is in use or refers to other\n"
+              "files is refused. So is, without --format, one whose signature contradicts its name."};
 }
 
 Command make_export_command(const ObjectKind& object_kind, client::VolumeKind volume_kind) {
@@ -78,9 +78,10 @@ Command make_export_command(const ObjectKind& object_kind, client::VolumeKind vo
                          {"--force", kFlagType, "Replace FILE if it exists"}},
           .examples = {fmt::format("{0} {0}.raw", object_kind.example_key)},
           .run = std::bind_front(export_volume, volume_kind),
-          .notes = volume_kind == client::VolumeKind::kDisk
-                       ? "The export of an attached disk is not a snapshot, and may lack unflushed writes."
-                       : ""};
+          .notes =
+              volume_kind == client::VolumeKind::kDisk
+                  ? "It has every flushed write of an attached disk, and fails if the disk changes meanwhile."
+                  : ""};
 }
 
 }  // namespace handoff::cli

@@ -1,7 +1,11 @@
 #include "client/image_format.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <array>
+#include <filesystem>
+#include <span>
 
 #include "common/names.h"
 
@@ -55,14 +59,21 @@ std::string_view find_vhd_reference(std::string_view header) {
 
 struct Signature {
   std::string_view format;
-  size_t offset;
+  // A negative offset counts from the end of the file.
+  int offset;
   std::string_view bytes;
   // nullptr if QEMU itself refuses the format's differencing images.
   std::string_view (*find_reference)(std::string_view header) = nullptr;
+
+  bool matches_file(const ImageFile& file) const {
+    const std::string_view part = offset >= 0 ? file.header : file.footer;
+    const size_t start = offset >= 0 ? offset : part.size() + offset;
+    return start < part.size() && part.substr(start).starts_with(bytes);
+  }
 };
 
 // The first match wins.
-constexpr auto kSignatures = std::to_array<Signature>({
+constexpr auto kImageSignatures = std::to_array<Signature>({
     {"qcow", 0, "QFI\xfb\0\0\0\1"sv, find_qcow_reference},
     {"qcow2", 0, "QFI\xfb", find_qcow_reference},
     {"qed", 0, "QED\0"sv, find_qed_reference},
@@ -72,14 +83,66 @@ constexpr auto kSignatures = std::to_array<Signature>({
     {"vmdk", 0, "COWD", find_vmdk_reference},
     {"vmdk", 0, "# Disk DescriptorFile", find_vmdk_reference},
     {"vpc", 0, "conectix", find_vhd_reference},
+    {"vpc", -512, "conectix"},
     {kRawFormat, 0, ""},
 });
+
+// Containers that are not decoded, and whose bytes are not those of the disk inside.
+constexpr auto kContainerSignatures = std::to_array<Signature>({
+    {"7z", 0, "7z\xbc\xaf\x27\x1c"},
+    {"bochs", 0, "Bochs Virtual HD Image"},
+    {"bzip2", 0, "BZh"},
+    {"cpio", 0, "07070"},
+    {"dmg", -512, "koly"},
+    {"gzip", 0, "\x1f\x8b\x08"},
+    {"lz4", 0, "\x04\x22\x4d\x18"},
+    {"lzip", 0, "LZIP"},
+    {"lzma", 0, "\x5d\0\0"sv},
+    {"lzop", 0, "\x89LZO"},
+    {"parallels", 0, "WithoutFreeSpace"},
+    {"parallels", 0, "WithouFreSpacExt"},
+    {"rar", 0, "Rar!\x1a\x07"},
+    {"tar", 257, "ustar"},
+    {"vma", 0, "VMA\0"sv},
+    {"xz", 0, "\xfd\x37zXZ\0"sv},
+    {"zip", 0, "PK\x03\x04"},
+    {"zstd", 0, "\x28\xb5\x2f\xfd"},
+});
+
+const Signature* find_signature(std::span<const Signature> signatures, const ImageFile& file,
+                                std::string_view format = "") {
+  const auto match = std::ranges::find_if(signatures, [&](const Signature& signature) {
+    return (format.empty() || signature.format == format) && signature.matches_file(file);
+  });
+  return match == signatures.end() ? nullptr : &*match;
+}
+
+// A raw file can hold any signature, so the contents alone never select another format.
+Result<std::string_view> infer_format(const ImageFile& file) {
+  const std::string_view named_format = get_format_of_path(file.path);
+  const std::string_view signature_format = find_signature(kImageSignatures, file)->format;
+  if (const Signature* const container = find_signature(kContainerSignatures, file);
+      container != nullptr && signature_format == kRawFormat) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the file has a {} signature; extract or convert the disk image first, or pass --format "
+        "raw to import these bytes unchanged",
+        container->format);
+  }
+  if (signature_format != named_format) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the format is ambiguous, because the file name implies {0} and the contents look like "
+                      "{1}; pass --format {0} or --format {1}",
+                      named_format, signature_format);
+  }
+  return named_format;
+}
 
 }  // namespace
 
 std::vector<std::string> list_image_formats() {
   std::vector<std::string> formats;
-  for (const Signature& signature : kSignatures) {
+  for (const Signature& signature : kImageSignatures) {
     if (formats.empty() || formats.back() != signature.format) {
       formats.emplace_back(signature.format);
     }
@@ -87,17 +150,27 @@ std::vector<std::string> list_image_formats() {
   return formats;
 }
 
-Result<std::string_view> identify_image_format(std::string_view header, std::string_view requested_format) {
-  std::string padded_header(header);
-  padded_header.resize(kImageHeaderSize);
-  const auto* signature = std::ranges::find_if(kSignatures, [&](const Signature& candidate) {
-    return (requested_format.empty() || candidate.format == requested_format) &&
-           padded_header.compare(candidate.offset, candidate.bytes.size(), candidate.bytes) == 0;
-  });
-  if (signature == kSignatures.end()) {
+std::string_view get_format_of_path(std::string_view path) {
+  const std::string extension = absl::AsciiStrToLower(std::filesystem::path(path).extension().string());
+  for (const Signature& signature : kImageSignatures) {
+    if (extension == fmt::format(".{}", signature.format)) {
+      return signature.format;
+    }
+  }
+  return extension == ".vhd" ? "vpc" : kRawFormat;
+}
+
+Result<std::string_view> identify_image_format(const ImageFile& file, std::string_view requested_format) {
+  if (requested_format.empty()) {
+    ASSIGN_OR_RETURN(requested_format, infer_format(file));
+  }
+  const Signature* const signature = find_signature(kImageSignatures, file, requested_format);
+  if (signature == nullptr) {
     return make_error(ErrorCode::kInvalidArgument, "the file does not have the format {}",
                       quote_text(requested_format));
   }
+  std::string padded_header(file.header);
+  padded_header.resize(kImageHeaderSize);
   const std::string_view reference =
       signature->find_reference != nullptr ? signature->find_reference(padded_header) : "";
   if (!reference.empty()) {

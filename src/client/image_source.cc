@@ -14,7 +14,8 @@ using uring::check_system_call;
 
 class RawSource final : public ImageSource {
  public:
-  RawSource(uring::SharedDescriptor file, uint64_t size) : file_(std::move(file)), size_(size) {}
+  RawSource(uring::SharedDescriptor file, uint64_t size, timespec modification_time)
+      : file_(std::move(file)), size_(size), modification_time_(modification_time) {}
 
   uint64_t get_size() const override { return size_; }
 
@@ -46,18 +47,36 @@ class RawSource final : public ImageSource {
     return data;
   }
 
+  Result<> check_is_unchanged() override {
+    // QEMU locks this byte of a file or device that it may write.
+    constexpr off_t kQemuWriteLockOffset = 101;
+    struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = kQemuWriteLockOffset, .l_len = 1};
+    if (fcntl(file_->get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "another process has locked the file for writing; stop the VM that uses it");
+    }
+    struct stat status{};
+    RETURN_IF_ERROR(check_system_call(fstat(file_->get(), &status), "stat", "the file"));
+    if (status.st_mtim.tv_sec != modification_time_.tv_sec ||
+        status.st_mtim.tv_nsec != modification_time_.tv_nsec) {
+      return make_error(ErrorCode::kFailedPrecondition, "the file was modified during the import");
+    }
+    return {};
+  }
+
  private:
   const uring::SharedDescriptor file_;
   const uint64_t size_;
+  const timespec modification_time_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<ImageSource>> open_image_source(const std::string& path,
                                                        std::string_view requested_format) {
-  // Without O_NONBLOCK, opening a FIFO would wait for a writer.
-  const auto file =
-      std::make_shared<const uring::Descriptor>(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  // Without O_NONBLOCK, opening a FIFO would wait for a writer. O_EXCL refuses a mounted block device.
+  const auto file = std::make_shared<const uring::Descriptor>(
+      open(path.c_str(), O_RDONLY | O_NONBLOCK | O_EXCL | O_CLOEXEC));
   RETURN_IF_ERROR(check_system_call(file->get(), "open", "the file"));
   struct stat status{};
   RETURN_IF_ERROR(check_system_call(fstat(file->get(), &status), "stat", "the file"));
@@ -66,16 +85,23 @@ Result<std::unique_ptr<ImageSource>> open_image_source(const std::string& path,
   }
   const off_t size = lseek(file->get(), 0, SEEK_END);
   RETURN_IF_ERROR(check_system_call(size, "seek in", "the file"));
+  if (size == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "the file is empty: size=0");
+  }
 
-  auto raw_source = std::make_unique<RawSource>(file, size);
+  auto raw_source = std::make_unique<RawSource>(file, size, status.st_mtim);
+  RETURN_IF_ERROR(raw_source->check_is_unchanged());
   ASSIGN_OR_RETURN(const Buffer header,
                    raw_source->read_range({0, std::min<uint64_t>(size, kImageHeaderSize)}));
-  ASSIGN_OR_RETURN(const std::string_view format,
-                   identify_image_format(header.as_string_view(), requested_format));
+  const uint64_t footer_size = std::min<uint64_t>(size, kSectorSize);
+  ASSIGN_OR_RETURN(const Buffer footer, raw_source->read_range({size - footer_size, footer_size}));
+  ASSIGN_OR_RETURN(
+      const std::string_view format,
+      identify_image_format({path, header.as_string_view(), footer.as_string_view()}, requested_format));
   if (format == kRawFormat) {
     return raw_source;
   }
-  return open_qemu_nbd_source(*file, format);
+  return open_qemu_nbd_source(std::move(raw_source), *file, format);
 }
 
 }  // namespace handoff::client

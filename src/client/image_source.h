@@ -19,6 +19,8 @@ class ImageSource {
   // Precondition: `offset` is sector-aligned, less than the size, and does not decrease between calls.
   virtual Result<uint64_t> find_next_data(uint64_t offset) = 0;
   virtual Result<Buffer> read_range(ByteRange range) = 0;
+  // Fails if the file may have been written since it was opened.
+  virtual Result<> check_is_unchanged() = 0;
 };
 
 // Opens a regular file or a block device. requested_format is as for identify_image_format.

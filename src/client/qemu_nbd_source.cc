@@ -4,6 +4,7 @@
 #include <deque>
 #include <filesystem>
 
+#include "client/image_check.h"
 #include "common/scope_exit.h"
 #include "io/combinators.h"
 #include "io/file_util.h"
@@ -20,7 +21,8 @@ constexpr Duration kConnectRetryInterval = 5ms;
 
 class QemuNbdSource final : public ImageSource {
  public:
-  explicit QemuNbdSource(std::unique_ptr<ShardGroup> shards) : shards_(std::move(shards)) {}
+  QemuNbdSource(std::unique_ptr<ImageSource> raw_source, std::unique_ptr<ShardGroup> shards)
+      : raw_source_(std::move(raw_source)), shards_(std::move(shards)) {}
 
   ~QemuNbdSource() override {
     shards_->run_and_wait(0, [this]() -> Task<> {
@@ -39,7 +41,9 @@ class QemuNbdSource final : public ImageSource {
       std::error_code ignored;
       std::filesystem::remove_all(directory, ignored);
     });
-    return run_request([&] { return start_server(file.get(), format, directory); });
+    const QemuImage image{std::string(format), file.get()};
+    RETURN_IF_ERROR(run_request([&] { return start_server(image, directory); }));
+    return shards_->run_and_wait(0, [&] { return check_image(image, *raw_source_, directory); });
   }
 
   uint64_t get_size() const override { return size_; }
@@ -64,6 +68,8 @@ class QemuNbdSource final : public ImageSource {
     return concatenate_buffers(buffers);
   }
 
+  Result<> check_is_unchanged() override { return raw_source_->check_is_unchanged(); }
+
  private:
   template <typename Function>
   auto run_request(Function function) -> decltype(function().await_resume()) {
@@ -71,17 +77,11 @@ class QemuNbdSource final : public ImageSource {
         0, [&] { return run_with_timeout(function(), kRequestTimeout, "a request to qemu-nbd"); });
   }
 
-  // QEMU gets the descriptor that was checked instead of a path, which it would parse and could race with.
-  Task<Result<>> start_server(int descriptor, std::string_view format, std::string directory) {
+  Task<Result<>> start_server(QemuImage image, std::string directory) {
     const std::string socket_path = directory + "/nbd.sock";
     const std::string log_path = directory + "/qemu-nbd.log";
-    const std::string image =
-        fmt::format(R"(json:{{"driver":"{}","backing":null,"file":{{"filename":"/proc/self/fd/{}"}}}})",
-                    format, descriptor);
-    CO_ASSIGN_OR_RETURN(
-        server_, Subprocess::start({.arguments = {"qemu-nbd", "--read-only", "--socket", socket_path, image},
-                                    .output_path = log_path,
-                                    .inherited_descriptors = {descriptor}}));
+    CO_ASSIGN_OR_RETURN(server_,
+                        image.start_program({"qemu-nbd", "--read-only", "--socket", socket_path}, log_path));
     const Result<> connected = co_await connect_to_server(socket_path);
     if (connected) {
       co_return {};
@@ -89,7 +89,7 @@ class QemuNbdSource final : public ImageSource {
     CO_ASSIGN_OR_RETURN(const Buffer log,
                         co_await read_file(shards_->get_runtime(0).get_file_system(), log_path));
     co_return make_error(
-        ErrorCode::kInvalidArgument, "cannot decode the {} image: {}", format,
+        ErrorCode::kInvalidArgument, "cannot decode the {} image: {}", image.format,
         log.empty() ? connected.error().message : boost::trim_copy(std::string(log.as_string_view())));
   }
 
@@ -106,6 +106,7 @@ class QemuNbdSource final : public ImageSource {
     co_return make_error(ErrorCode::kUnavailable, "qemu-nbd exited");
   }
 
+  const std::unique_ptr<ImageSource> raw_source_;
   const std::unique_ptr<ShardGroup> shards_;
   // Used only on the shard.
   std::unique_ptr<Subprocess> server_;
@@ -118,10 +119,11 @@ class QemuNbdSource final : public ImageSource {
 
 }  // namespace
 
-Result<std::unique_ptr<ImageSource>> open_qemu_nbd_source(const uring::Descriptor& file,
+Result<std::unique_ptr<ImageSource>> open_qemu_nbd_source(std::unique_ptr<ImageSource> raw_source,
+                                                          const uring::Descriptor& file,
                                                           std::string_view format) {
   ASSIGN_OR_RETURN(auto shards, ShardGroup::start({}));
-  auto source = std::make_unique<QemuNbdSource>(std::move(shards));
+  auto source = std::make_unique<QemuNbdSource>(std::move(raw_source), std::move(shards));
   RETURN_IF_ERROR(source->open_file(file, format));
   return source;
 }

@@ -7,6 +7,7 @@
 #include "api/controller.grpc.pb.h"
 #include "api/status.h"
 #include "client/atomic_file.h"
+#include "client/image_format.h"
 #include "client/image_source.h"
 #include "common/units.h"
 
@@ -136,6 +137,7 @@ class ImageUpload {
       }
       RETURN_IF_ERROR(options.report_progress(progress));
     }
+    RETURN_IF_ERROR(source.check_is_unchanged());
     request.set_finish(true);
     return send_request(request);
   }
@@ -190,6 +192,11 @@ Result<> read_volume(const ApiClient& client, const v1::ExportVolumeRequest& req
 }
 
 Result<TransferProgress> export_volume(const ApiClient& client, const ExportOptions& options) {
+  // An import would otherwise decode what a guest has written.
+  if (const std::string_view format = get_format_of_path(options.path); format != kRawFormat) {
+    return make_error(ErrorCode::kInvalidArgument, "{}: an export is raw, but the file name implies {}",
+                      options.path, format);
+  }
   ASSIGN_OR_RETURN(const auto file, AtomicFile::create(options.path, options.may_overwrite));
   TransferProgress progress;
   ASSIGN_OR_RETURN(progress.size, get_volume_size(client, options));

@@ -20,7 +20,7 @@ struct ImportOptions {
   std::string name;
   // A regular file or a block device.
   std::string path;
-  // A name from client/image_format.h. If empty, the file's header determines it.
+  // A name from client/image_format.h. If empty, the file's name and signature must agree on one.
   std::string format;
   TransferCallback report_progress = [](const TransferProgress&) { return Result<>(); };
 };

@@ -23,7 +23,7 @@ def test_every_format_imports_sparsely_and_exports_the_same_bytes(cluster, scrat
     for image_format in ["raw", "qcow2", "qcow", "qed", "vdi", "vhdx", "vmdk", "vpc"]:
         path = raw_path
         if image_format != "raw":
-            path = scratch_directory / f'json:a,b="c" {image_format}'
+            path = scratch_directory / f'json:a,b="c".{image_format}'
             options = {"qcow2": ["-c"], "vpc": ["-o", "force_size=on"]}.get(image_format, [])
             converted_path = scratch_directory / "converted"
             run_program("qemu-img", "convert", "-f", "raw", "-O", image_format, *options,
@@ -66,7 +66,7 @@ def test_an_image_that_refers_to_other_files_is_refused_without_opening_them(clu
     ]):
         directory = scratch_directory / str(index)
         directory.mkdir()
-        image_path, other_path = directory / "image", directory / "other"
+        image_path, other_path = directory / f"image.{image_format}", directory / "other"
         run_program("qemu-img", "create", "-f", image_format, other_path, "1M")
         run_program("qemu-img", "create", "-f", image_format, "-o", options.format(other=other_path),
                     image_path, "1M")
@@ -83,10 +83,10 @@ def test_an_image_that_refers_to_other_files_is_refused_without_opening_them(clu
 def test_bad_files_are_refused(cluster, scratch_directory):
     os.mkfifo(scratch_directory / "fifo")
     (scratch_directory / "empty").touch()
-    corrupt_path = scratch_directory / "corrupt"
+    corrupt_path = scratch_directory / "corrupt.qcow2"
     corrupt_path.write_bytes(b"QFI\xfb\0\0\0\3" + bytes(1000))
     for name, expected_text in [("missing", "No such file"), (".", "regular file"), ("fifo", "regular file"),
-                                ("empty", "size=0"), ("corrupt", "qemu-nbd: Failed")]:
+                                ("empty", "size=0"), ("corrupt.qcow2", "qemu-nbd: Failed")]:
         message = cluster.expect_error("image", "import", "a", scratch_directory / name)
         assert str(scratch_directory / name) in message and expected_text in message
     assert "vdi" in cluster.expect_error("image", "import", "a", corrupt_path, "--format=vdi")

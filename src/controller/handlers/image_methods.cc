@@ -6,6 +6,8 @@
 namespace handoff::controller {
 namespace {
 
+constexpr Duration kExportCheckInterval = 1s;
+
 v1::Image describe_image(const Image& image) {
   v1::Image description;
   description.set_name(image.record.name());
@@ -107,8 +109,21 @@ Task<Result<>> export_volume(Term& term, ApiStream& stream) {
   CO_RETURN_IF_ERROR(co_await stream.read_message(request));
   CO_ASSIGN_OR_RETURN(const wire::DiskLayout layout, co_await prepare_export(term, request));
   CO_ASSIGN_OR_RETURN(std::vector<ByteRange> ranges, decode_ranges(request, layout.overlay().size()));
-  co_return co_await export_ranges(term.storage_pool, layout, std::move(ranges),
-                                   std::bind_front(&ApiStream::write_message, &stream));
+  const auto check_is_unchanged = [&]() -> Task<Result<>> {
+    co_return request.has_image() ? Result<>()
+                                  : co_await check_volume_is_unchanged(term.logs, layout.overlay());
+  };
+  // Only the last check is needed for correctness. The others end a long export early.
+  TimePoint next_check_time = get_time() + kExportCheckInterval;
+  const auto write_chunk = [&](const v1::DataChunk& chunk) -> Task<Result<>> {
+    if (get_time() >= next_check_time) {
+      CO_RETURN_IF_ERROR(co_await check_is_unchanged());
+      next_check_time = get_time() + kExportCheckInterval;
+    }
+    co_return co_await stream.write_message(chunk);
+  };
+  CO_RETURN_IF_ERROR(co_await export_ranges(term.storage_pool, layout, std::move(ranges), write_chunk));
+  co_return co_await check_is_unchanged();
 }
 
 }  // namespace

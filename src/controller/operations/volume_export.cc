@@ -163,6 +163,21 @@ Task<Result<>> find_committed_positions(const Context& context, LogManager& logs
   co_return {};
 }
 
+Task<Result<>> check_volume_is_unchanged(LogManager& logs, const wire::VolumeLayout& overlay) {
+  for (int index = 0; index < overlay.logs_size(); ++index) {
+    const uint64_t log_id = overlay.logs(index).log_id();
+    CO_ASSIGN_OR_RETURN(const auto replies, co_await logs.probe_log(log_id));
+    if (repair::get_most_advanced_position(replies) >
+        wire::decode_position(overlay.sealed_positions(index))) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "the disk was written or acquired during the export, which would mix old and new "
+                           "data; stop its VM or detach it first: log_id={}",
+                           log_id);
+    }
+  }
+  co_return {};
+}
+
 Task<Result<>> export_ranges(replication::StoragePool& pool, wire::DiskLayout disk,
                              std::vector<ByteRange> ranges, ChunkSink sink) {
   std::vector<Layer> layers{Layer(pool, disk.overlay())};

@@ -12,6 +12,10 @@ using ChunkSink = std::function<Task<Result<>>(const v1::DataChunk&)>;
 Task<Result<>> find_committed_positions(const Context& context, LogManager& logs,
                                         wire::VolumeLayout& overlay);
 
+// Fails with kFailedPrecondition if a record after overlay.sealed_positions may have committed. Otherwise all
+// reads since find_committed_positions saw one state of the volume.
+Task<Result<>> check_volume_is_unchanged(LogManager& logs, const wire::VolumeLayout& overlay);
+
 // Passes the data in `ranges` to `sink` in ascending order, omitting zero and unallocated extents. It reads
 // the base image where the overlay is unallocated. Precondition: `ranges` are valid for the overlay.
 Task<Result<>> export_ranges(replication::StoragePool& pool, wire::DiskLayout disk,
