@@ -5,6 +5,8 @@
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 
+#include "common/guards.h"
+#include "common/threshold.h"
 #include "io/file_util.h"
 #include "storage/engine/context.h"
 #include "storage/engine/rocksdb_environment.h"
@@ -12,12 +14,15 @@
 namespace handoff::engine {
 namespace {
 
-constexpr size_t kBlockCacheSize = 64 * kMiB;
+constexpr Threshold kTableBlockSize{4 * kKiB, 128};
+constexpr Threshold kTableFileSize{64 * kMiB, kKiB};
+constexpr Threshold kBaseLevelSize{64 * kMiB, 8 * kKiB};
+constexpr Threshold kBlockCacheSize{64 * kMiB, 16 * kKiB};
 // Also bounds the write-ahead log that a restart replays.
-constexpr size_t kMemtableSize = 16 * kMiB;
+constexpr Threshold kMemtableSize{16 * kMiB, 64 * kKiB};
 // A seek steps over every tombstone before the next entry, so this many cause a flush and a compaction.
-constexpr size_t kMaxTombstoneCount = 32768;
-constexpr size_t kMaxCacheOnlySkipCount = 512;
+constexpr Threshold kMaxTombstoneCount{32768, 128};
+constexpr Threshold kMaxCacheOnlySkipCount{512, 32};
 
 Result<> convert_status(const rocksdb::Status& status) {
   if (status.ok()) {
@@ -33,6 +38,7 @@ Result<> convert_status(const rocksdb::Status& status) {
 rocksdb::Options make_options() {
   rocksdb::BlockBasedTableOptions table_options;
   table_options.block_cache = rocksdb::NewLRUCache(kBlockCacheSize, /*num_shard_bits=*/3);
+  table_options.block_size = kTableBlockSize;
   rocksdb::Options options;
   options.env = get_rocksdb_environment();
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
@@ -42,7 +48,8 @@ rocksdb::Options make_options() {
   options.write_buffer_size = kMemtableSize;
   options.level0_file_num_compaction_trigger = 2;
   options.level_compaction_dynamic_level_bytes = true;
-  options.max_bytes_for_level_base = 4 * kMemtableSize;
+  options.max_bytes_for_level_base = kBaseLevelSize;
+  options.target_file_size_base = kTableFileSize;
   options.compression = rocksdb::kNoCompression;
   options.max_background_jobs = 4;
   options.max_file_opening_threads = 4;
@@ -68,6 +75,9 @@ class RocksDbCursor final : public KeyValueCursor {
     rocksdb::ReadOptions options;
     options.snapshot = snapshot;
     options.iterate_upper_bound = &upper_bound_;
+    // The index has no range deletions. In RocksDB 7.8, the code that handles them drops the status of
+    // a level's next table file, so a cache miss or a read error there looks like the end of the level.
+    options.ignore_range_deletions = is_guard_enabled("index_iterator_status");
     if (mode == ReadMode::kCacheOnly) {
       options.read_tier = rocksdb::kBlockCacheTier;
       options.max_skippable_internal_keys = kMaxCacheOnlySkipCount;
