@@ -17,10 +17,30 @@ Task<Result<>> create_log(rpc::ClientPool& pool, wire::LogLayout log) {
   co_return {};
 }
 
-Task<Result<>> delete_log(rpc::ClientPool& pool, wire::LogLayout log) {
+Task<Result<uint64_t>> delete_log(rpc::ClientPool& pool, wire::LogLayout log) {
   const ReplicaCaller caller(pool, log);
   const auto delete_replica = [&](const auto& server) { return caller.call(server, wire::kDeleteLog); };
-  CO_RETURN_IF_ERROR(co_await call_quorum(log.membership(), delete_replica, kGracePeriod));
+  CO_ASSIGN_OR_RETURN(const auto replies,
+                      co_await call_quorum(log.membership(), delete_replica, kGracePeriod));
+  co_return get_max_promised_epoch(replies);
+}
+
+Task<Result<>> raise_promised_epoch(rpc::ClientPool& pool, wire::LogLayout log, uint64_t epoch,
+                                    wire::Holder holder) {
+  const ReplicaCaller caller(pool, log);
+  wire::FenceRequest request;
+  request.set_membership_number(log.membership().number());
+  request.set_epoch(epoch);
+  request.set_max_promised_epoch(epoch - 1);
+  *request.mutable_holder() = std::move(holder);
+  const auto fence_replica = [&](wire::StorageServer server) -> Task<Result<wire::LogResponse>> {
+    CO_ASSIGN_OR_RETURN(auto response, co_await caller.call(std::move(server), wire::kFence, request));
+    if (response.status() == wire::LOG_STATUS_STALE_EPOCH || response.status() == wire::LOG_STATUS_DELETED) {
+      response.set_status(wire::LOG_STATUS_OK);
+    }
+    co_return std::move(response);
+  };
+  CO_RETURN_IF_ERROR(co_await call_quorum(log.membership(), fence_replica, kGracePeriod));
   co_return {};
 }
 

@@ -17,8 +17,13 @@ namespace handoff::repair {
 // synchronize_log creates those that are missing.
 Task<Result<>> create_log(rpc::ClientPool& pool, wire::LogLayout log);
 
-// Deletes the log permanently on every server that answers. Succeeds if those form a quorum.
-Task<Result<>> delete_log(rpc::ClientPool& pool, wire::LogLayout log);
+// Deletes the log permanently on every server that answers. Succeeds if those form a quorum, and returns the
+// highest epoch that they had promised. No higher epoch of the log has reached a quorum, or ever will.
+Task<Result<uint64_t>> delete_log(rpc::ClientPool& pool, wire::LogLayout log);
+
+// Makes a quorum promise `epoch` or a higher one, unless the log is deleted. `holder` must never append.
+Task<Result<>> raise_promised_epoch(rpc::ClientPool& pool, wire::LogLayout log, uint64_t epoch,
+                                    wire::Holder holder);
 
 // Removes one orphaned replica. excluding_membership_number is 0 if the log was deleted, and otherwise the
 // number of a stored membership that does not list `server`.

@@ -69,6 +69,16 @@ Result<> check_response(const wire::StorageServer& server, const Result<wire::Lo
   return {};
 }
 
+uint64_t get_max_promised_epoch(const ReplicaReplies& replies) {
+  uint64_t epoch = 0;
+  for (const ReplicaReply& reply : replies) {
+    if (reply.is_ok()) {
+      epoch = std::max(epoch, reply.response->state().promised_epoch());
+    }
+  }
+  return epoch;
+}
+
 wire::Position get_most_advanced_position(const ReplicaReplies& replies) {
   wire::Position position;
   for (const ReplicaReply& reply : replies) {

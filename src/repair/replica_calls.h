@@ -38,6 +38,9 @@ Task<Result<ReplicaReplies>> call_quorum(wire::Membership membership, ReplicaCal
 // Converts every status but OK into an error.
 Result<> check_response(const wire::StorageServer& server, const Result<wire::LogResponse>& response);
 
+// Returns the highest promised epoch in the OK replies.
+uint64_t get_max_promised_epoch(const ReplicaReplies& replies);
+
 // Returns the highest last position in the OK replies.
 wire::Position get_most_advanced_position(const ReplicaReplies& replies);
 

@@ -43,7 +43,7 @@ Task<Result<>> CatchUpPass::install_snapshot() {
   if (is_snapshot_newer()) {
     const wire::Position committed = wire::decode_position(snapshot_.committed());
     // Otherwise a leader of a lower epoch could truncate the copied records.
-    replica_.raise_epoch(snapshot_.last().epoch());
+    replica_.adopt_copied_epoch(snapshot_.last().epoch());
     if (replica_.commit_position(committed)) {
       CO_RETURN_IF_ERROR(replica_.merge_records(committed, std::move(tail), wire::TRAFFIC_CLASS_GUEST));
     } else if (import_) {

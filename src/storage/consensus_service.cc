@@ -130,7 +130,8 @@ wire::LogStatus ConsensusService::admit_fence(const wire::FenceRequest& request)
       replica.get_promised_epoch() == request.epoch() && replica.is_held_by(request.holder());
   const bool has_later_record = request.has_max_record_epoch() &&
                                 replica.get_log().get_last_position().epoch > request.max_record_epoch();
-  if ((replica.get_promised_epoch() > request.max_promised_epoch() || has_later_record) && !is_repetition) {
+  if (((replica.get_promised_epoch() > request.max_promised_epoch() || has_later_record) && !is_repetition) ||
+      replica.is_promised_to_other(request.epoch(), request.holder())) {
     return wire::LOG_STATUS_STALE_EPOCH;
   }
   replica.promise_epoch(request.epoch(), request.holder());
@@ -144,7 +145,8 @@ Result<wire::LogStatus> ConsensusService::admit_append(const wire::AppendRequest
     return status;
   }
   Replica& replica = *replicas_.find_entry(request.log_id());
-  if (request.epoch() < replica.get_promised_epoch()) {
+  if (request.epoch() < replica.get_promised_epoch() ||
+      replica.is_written_by_other(request.epoch(), request.holder())) {
     if (is_guard_enabled("epoch_check")) {
       return wire::LOG_STATUS_STALE_EPOCH;
     }

@@ -47,14 +47,21 @@ Task<Result<wire::LogResponse>> MembershipService::handle_set_membership(
 
 Task<Result<wire::LogResponse>> MembershipService::handle_delete_log(const wire::DeleteLogRequest& request) {
   wire::LogStatus status = wire::LOG_STATUS_OK;
+  std::optional<uint64_t> final_epoch;
   if (request.excluding_membership_number() == 0) {
-    replicas_.get_or_add_entry(request.log_id()).convert_to_tombstone(0);
+    Replica& replica = replicas_.get_or_add_entry(request.log_id());
+    replica.convert_to_tombstone(0);
+    final_epoch = replica.get_promised_epoch();
   } else {
     status = remove_replica(request.log_id(), request.excluding_membership_number());
   }
   CO_RETURN_IF_ERROR(
       co_await context_.engine.wait_until_durable(request.log_id(), wire::TRAFFIC_CLASS_GUEST));
-  co_return co_await replicas_.make_response(request.log_id(), status);
+  CO_ASSIGN_OR_RETURN(wire::LogResponse response, co_await replicas_.make_response(request.log_id(), status));
+  if (final_epoch) {
+    response.mutable_state()->set_promised_epoch(*final_epoch);
+  }
+  co_return std::move(response);
 }
 
 Task<Result<wire::ListLogsResponse>> MembershipService::handle_list_logs(

@@ -30,6 +30,18 @@ bool Replica::is_held_by(const wire::Holder& holder) const {
          attributes_.holder().host_name() == holder.host_name();
 }
 
+// A promise that was copied from a peer has no holder. It is free only until its epoch has a record.
+bool Replica::is_promised_to_other(uint64_t epoch, const wire::Holder& holder) const {
+  return epoch == get_promised_epoch() && !is_held_by(holder) &&
+         (!is_held_by({}) || get_log().get_last_position().epoch == epoch);
+}
+
+// By adopt_copied_epoch, the holder of an epoch that has a record is its writer.
+bool Replica::is_written_by_other(uint64_t epoch, const wire::Holder& holder) const {
+  return epoch == get_promised_epoch() && !is_held_by(holder) && !is_held_by({}) &&
+         get_log().get_last_position().epoch == epoch;
+}
+
 void Replica::promise_epoch(uint64_t epoch, const wire::Holder& holder) {
   HANDOFF_CHECK(epoch >= get_promised_epoch(), "log_id={} epoch={} promised_epoch={}", log_id_, epoch,
                 get_promised_epoch());
@@ -47,6 +59,12 @@ void Replica::promise_epoch(uint64_t epoch, const wire::Holder& holder) {
 
 void Replica::raise_epoch(uint64_t epoch) {
   if (epoch > get_promised_epoch()) {
+    promise_epoch(epoch, {});
+  }
+}
+
+void Replica::adopt_copied_epoch(uint64_t epoch) {
+  if (epoch >= get_promised_epoch() && epoch > get_log().get_last_position().epoch) {
     promise_epoch(epoch, {});
   }
 }

@@ -15,6 +15,10 @@ class Replica {
   uint64_t get_promised_epoch() const { return attributes_.promised_epoch(); }
   uint64_t get_membership_number() const { return attributes_.membership().number(); }
   bool is_held_by(const wire::Holder& holder) const;
+  // Whether a fence by `holder` would be the second one for `epoch`.
+  bool is_promised_to_other(uint64_t epoch, const wire::Holder& holder) const;
+  // Whether an append by `holder` would make it the second writer of `epoch`.
+  bool is_written_by_other(uint64_t epoch, const wire::Holder& holder) const;
   bool is_tombstone() const { return !attributes_.has_membership(); }
   bool is_deleted() const { return is_tombstone() && attributes_.excluding_membership_number() == 0; }
   // False for a learner and a tombstone.
@@ -24,6 +28,9 @@ class Replica {
   void promise_epoch(uint64_t epoch, const wire::Holder& holder);
   // Promises `epoch` without a holder, if it is above the promised epoch.
   void raise_epoch(uint64_t epoch);
+  // Must precede the copy of a peer's records up to `epoch`. It drops a holder that has not appended in that
+  // epoch, which may have lost the election to the writer of those records.
+  void adopt_copied_epoch(uint64_t epoch);
   // The next set_membership stores it.
   void set_label(const std::string& label) { attributes_.set_label(label); }
   void set_membership(const wire::Membership& membership);

@@ -3,6 +3,7 @@
 #include "controller/state/layouts.h"
 #include "controller/state/replica_placement.h"
 #include "io/combinators.h"
+#include "protocol/limits.h"
 #include "repair/repair.h"
 
 namespace handoff::controller {
@@ -118,6 +119,7 @@ void LogManager::delete_volume(const stored::Volume& volume) {
 
 Task<Result<>> LogManager::delete_log_at_quorum(uint64_t log_id) {
   wire::LogLayout layout;
+  uint64_t final_epoch = 0;
   // A concurrent replacement can create a quorum that the previous round has not reached.
   while (find_live_log(log_id) &&
          inventory_.logs.at(log_id).record.membership_number() != layout.membership().number()) {
@@ -126,9 +128,37 @@ Task<Result<>> LogManager::delete_log_at_quorum(uint64_t log_id) {
     record.set_is_deletion_started(true);
     inventory_.save_record(record);
     co_await inventory_.sync();
-    CO_RETURN_IF_ERROR(co_await repair::delete_log(context_.clients, layout));
+    CO_ASSIGN_OR_RETURN(const uint64_t promised_epoch, co_await repair::delete_log(context_.clients, layout));
+    final_epoch = std::max(final_epoch, promised_epoch);
   }
+  CO_RETURN_IF_ERROR(co_await fence_released_disks(log_id, final_epoch));
   delete_log(log_id);
+  co_return {};
+}
+
+// A delayed command can acquire the group between the controller's acquisition and the deletion. The next
+// ownership log starts empty, so it knows neither that owner's lease nor, until the owner has recovered the
+// data logs, its epoch.
+Task<Result<>> LogManager::fence_released_disks(uint64_t log_id, uint64_t final_epoch) {
+  const auto log = find_live_log(log_id);
+  const auto group = inventory_.find_group(log ? (*log)->record.group_id() : 0);
+  if (!group) {
+    co_return {};
+  }
+  wire::Holder holder;
+  holder.set_host_name(context_.options.name);
+  std::vector<Task<Result<>>> fences;
+  for (const std::string& disk_name : (*group)->record.disks()) {
+    const stored::Disk& disk = inventory_.disks.at(disk_name).record;
+    if (disk.released_epoch() < final_epoch) {
+      fences.push_back(repair::raise_promised_epoch(
+          context_.clients, build_log_layout(inventory_, disk.volume().log_ids(0)), final_epoch, holder));
+    }
+  }
+  if (!fences.empty()) {
+    CO_RETURN_IF_ERROR(co_await run_all(std::move(fences)));
+    co_await sleep_for(wire::kLeaseDuration);
+  }
   co_return {};
 }
 

@@ -22,7 +22,8 @@ class LogManager {
   // Marks the log as deleted, if it exists. Its replicas are deleted in the background.
   void delete_log(uint64_t log_id);
   void delete_volume(const stored::Volume& volume);
-  // Like delete_log, but on success no host can use the log any more.
+  // Deletes an ownership log. On success no holder of one of its epochs can serve the group's disks, and
+  // their next owner gets a higher epoch.
   Task<Result<>> delete_log_at_quorum(uint64_t log_id);
 
   // Returns the OK replies, at least a quorum. Fails with kNotFound if a server has deleted the log.
@@ -35,6 +36,7 @@ class LogManager {
 
  private:
   Task<Result<>> create_log(uint64_t log_id);
+  Task<Result<>> fence_released_disks(uint64_t log_id, uint64_t final_epoch);
   Task<Result<>> delete_replicas(uint64_t log_id);
 
   const Context& context_;

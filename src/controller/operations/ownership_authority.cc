@@ -13,14 +13,6 @@ namespace {
 constexpr Duration kLeaseProbeInterval = 100ms;
 constexpr Duration kStorageTimeout = 30s;
 
-uint64_t get_max_promised_epoch(const repair::ReplicaReplies& replies) {
-  uint64_t epoch = 0;
-  for (const repair::ReplicaReply& reply : replies) {
-    epoch = std::max(epoch, reply.response->state().promised_epoch());
-  }
-  return epoch;
-}
-
 }  // namespace
 
 // A group's first owner starts its epoch on every data log before it serves, so a disk that is still at
@@ -31,7 +23,7 @@ Task<Result<>> OwnershipAuthority::check_disks_are_unclaimed(const Group& group)
   for (const std::string& disk_name : group.record.disks()) {
     const stored::Disk& disk = inventory_.disks.at(disk_name).record;
     const auto replies = co_await logs_.probe_log(disk.volume().log_ids(0));
-    if (replies ? get_max_promised_epoch(*replies) <= disk.released_epoch()
+    if (replies ? repair::get_max_promised_epoch(*replies) <= disk.released_epoch()
                 : replies.error().code == ErrorCode::kNotFound) {
       continue;
     }
@@ -92,15 +84,16 @@ Task<Result<>> OwnershipAuthority::create_missing_logs(Group& group) {
 
 Task<Result<OwnershipAuthority::LeaseState>> OwnershipAuthority::probe_leases(Group& group) {
   const uint64_t log_id = group.record.ownership_log_id();
-  if (const auto log = logs_.find_live_log(log_id); log && (*log)->record.is_deletion_started()) {
-    CO_RETURN_IF_ERROR(co_await logs_.delete_log_at_quorum(log_id));
-  }
   if (!has_ownership_log(inventory_, group.record) || !inventory_.logs.at(log_id).record.is_created()) {
     co_return LeaseState{.is_detached = true};
   }
   const auto replies = co_await logs_.probe_log(log_id);
   if (!replies && replies.error().code == ErrorCode::kNotFound) {
+    const bool is_expected = is_deletion_started(group) || !has_ownership_log(inventory_, group.record);
     CO_RETURN_IF_ERROR(co_await logs_.delete_log_at_quorum(log_id));
+    if (is_expected) {
+      co_return LeaseState{.is_detached = true};
+    }
     record_detachment(group.record);
     group.record.set_should_run(false);
     inventory_.save_group(group);
@@ -111,7 +104,7 @@ Task<Result<OwnershipAuthority::LeaseState>> OwnershipAuthority::probe_leases(Gr
   }
   CO_RETURN_IF_ERROR(replies);
 
-  LeaseState leases{.promised_epoch = get_max_promised_epoch(*replies),
+  LeaseState leases{.promised_epoch = repair::get_max_promised_epoch(*replies),
                     .owner_epoch = repair::get_most_advanced_position(*replies).epoch};
   std::vector<uint64_t> expired_server_ids;
   for (const repair::ReplicaReply& reply : *replies) {
@@ -135,6 +128,11 @@ Task<Result<OwnershipAuthority::LeaseState>> OwnershipAuthority::probe_leases(Gr
         return contains_value(expired_server_ids, server.server_id());
       });
   co_return leases;
+}
+
+bool OwnershipAuthority::is_deletion_started(const Group& group) const {
+  const auto log = logs_.find_live_log(group.record.ownership_log_id());
+  return log && (*log)->record.is_deletion_started();
 }
 
 Task<Result<uint64_t>> OwnershipAuthority::read_owner_epoch(Group& group) {
@@ -163,6 +161,14 @@ Task<bool> OwnershipAuthority::have_holders_dropped(Group& group, const LeaseSta
 }
 
 Task<Result<wire::OpenMode>> OwnershipAuthority::select_open_mode(Group& group, Duration timeout) {
+  // A request of an interrupted deletion may still arrive, so the log must not get a new owner.
+  if (is_deletion_started(group)) {
+    CO_RETURN_IF_ERROR(co_await delete_ownership_log(group));
+  }
+  co_return co_await wait_for_open_mode(group, timeout);
+}
+
+Task<Result<wire::OpenMode>> OwnershipAuthority::wait_for_open_mode(Group& group, Duration timeout) {
   const TimePoint deadline = get_time() + timeout;
   while (true) {
     const bool is_last_probe = get_time() >= deadline;
@@ -185,8 +191,8 @@ Task<Result<wire::OpenMode>> OwnershipAuthority::select_open_mode(Group& group, 
   }
 }
 
-Task<Result<std::unique_ptr<replication::OwnershipGroup>>> OwnershipAuthority::acquire_group(Group& group) {
-  CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await select_open_mode(group, kLeaseExpiryTimeout));
+Task<Result<std::unique_ptr<replication::OwnershipGroup>>> OwnershipAuthority::acquire_group(
+    Group& group, wire::OpenMode mode) {
   CO_RETURN_IF_ERROR(co_await create_missing_logs(group));
   auto ownership = std::make_unique<replication::OwnershipGroup>(
       context_.storage_pool, build_group_layout(inventory_, group.record));
@@ -196,7 +202,8 @@ Task<Result<std::unique_ptr<replication::OwnershipGroup>>> OwnershipAuthority::a
 }
 
 Task<Result<>> OwnershipAuthority::force_detachment(Group& group) {
-  CO_ASSIGN_OR_RETURN(const auto ownership, co_await acquire_group(group));
+  CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await select_open_mode(group, kLeaseExpiryTimeout));
+  CO_ASSIGN_OR_RETURN(const auto ownership, co_await acquire_group(group, mode));
   const uint64_t epoch = ownership->get_epoch();
   CO_RETURN_IF_ERROR(co_await run_with_timeout(ownership->detach(), kStorageTimeout, "detachment"));
   group.record.set_epoch(epoch);
@@ -206,18 +213,18 @@ Task<Result<>> OwnershipAuthority::force_detachment(Group& group) {
 }
 
 Task<Result<>> OwnershipAuthority::delete_ownership_log(Group& group) {
-  if (has_ownership_log(inventory_, group.record)) {
-    // Without this acquisition, a delayed command that has just fenced the ownership log could go on to use
-    // the same epoch on the data logs as the first owner of the next group.
-    CO_ASSIGN_OR_RETURN(const auto ownership, co_await acquire_group(group));
-    for (const std::string& disk_name : group.record.disks()) {
-      stored::Disk& disk = inventory_.disks.at(disk_name).record;
-      disk.set_released_epoch(ownership->get_epoch());
-      inventory_.save_record(disk);
-    }
-    CO_RETURN_IF_ERROR(co_await logs_.delete_log_at_quorum(group.record.ownership_log_id()));
+  CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await wait_for_open_mode(group, kLeaseExpiryTimeout));
+  if (!has_ownership_log(inventory_, group.record)) {
+    co_return {};
   }
-  co_return {};
+  // The acquisition recovers the data logs, and its lease refuses delayed commands during the deletion.
+  CO_ASSIGN_OR_RETURN(const auto ownership, co_await acquire_group(group, mode));
+  for (const std::string& disk_name : group.record.disks()) {
+    stored::Disk& disk = inventory_.disks.at(disk_name).record;
+    disk.set_released_epoch(ownership->get_epoch());
+    inventory_.save_record(disk);
+  }
+  co_return co_await logs_.delete_log_at_quorum(group.record.ownership_log_id());
 }
 
 }  // namespace handoff::controller

@@ -28,7 +28,8 @@ class OwnershipAuthority {
   Task<Result<>> check_disks_are_unused(Group& group);
 
   // Returns the mode that acquires the group without displacing a live owner. Fails with
-  // kFailedPrecondition, naming the owner, if there still is one after `timeout`.
+  // kFailedPrecondition, naming the owner, if there still is one after `timeout`. It first repeats an
+  // interrupted delete_ownership_log.
   Task<Result<wire::OpenMode>> select_open_mode(Group& group, Duration timeout);
 
   // Returns the epoch of the latest ownership record.
@@ -52,9 +53,11 @@ class OwnershipAuthority {
   };
 
   Task<Result<>> check_disks_are_unclaimed(const Group& group);
+  bool is_deletion_started(const Group& group) const;
   Task<Result<LeaseState>> probe_leases(Group& group);
+  Task<Result<wire::OpenMode>> wait_for_open_mode(Group& group, Duration timeout);
   Task<bool> have_holders_dropped(Group& group, const LeaseState& leases);
-  Task<Result<std::unique_ptr<replication::OwnershipGroup>>> acquire_group(Group& group);
+  Task<Result<std::unique_ptr<replication::OwnershipGroup>>> acquire_group(Group& group, wire::OpenMode mode);
 
   const Context& context_;
   Inventory& inventory_;

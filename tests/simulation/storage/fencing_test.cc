@@ -1,3 +1,5 @@
+#include "repair/repair.h"
+#include "repair/replica_calls.h"
 #include "tests/guards/removable_guards.h"
 #include "tests/simulation/storage/test_host.h"
 
@@ -77,6 +79,47 @@ TEST_F(FencingTest, AppendOfElectionWinnerReplacesHolder) {
   first_host.replicate_record({0}, kOldWrite);
   EXPECT_EQ(get_state(0).holder().host_name(), "host-0");
   EXPECT_EQ(second_host.fence_replica(0, 3).status(), wire::LOG_STATUS_STALE_EPOCH);
+}
+
+// The recovery of a data log accepts a promise of its own epoch, which a membership change may have copied.
+wire::FenceRequest make_recovery_fence(uint64_t epoch) {
+  wire::FenceRequest request = TestHost::make_fence(epoch);
+  request.set_max_promised_epoch(epoch);
+  return request;
+}
+
+TEST_F(FencingTest, RecoveryFenceRejectsSecondHolderOfAnEpoch) {
+  EXPECT_EQ(first_host.call(0, wire::kFence, make_recovery_fence(3)).status(), wire::LOG_STATUS_OK);
+  EXPECT_EQ(second_host.call(0, wire::kFence, make_recovery_fence(3)).status(), wire::LOG_STATUS_STALE_EPOCH);
+  EXPECT_EQ(first_host.call(0, wire::kFence, make_recovery_fence(3)).status(), wire::LOG_STATUS_OK);
+}
+
+TEST_F(FencingTest, CopiedPromiseAcceptsARecoveryFenceOnlyBeforeItsEpochHasARecord) {
+  const repair::ReplicaCaller caller(pool, log);
+  ASSERT_OK(admin.run(caller.set_membership(storage.get_server(0), log.membership(), 3)));
+  EXPECT_EQ(first_host.call(0, wire::kFence, make_recovery_fence(3)).status(), wire::LOG_STATUS_OK);
+
+  first_host.replicate_record({0, 1}, kOldWrite);
+  ASSERT_EQ(admin.run(repair::synchronize_log(pool, log)).value().catch_up_count, 1U);
+  EXPECT_EQ(second_host.call(2, wire::kFence, make_recovery_fence(3)).status(), wire::LOG_STATUS_STALE_EPOCH);
+}
+
+TEST_F(FencingTest, ReplicaThatVotedForTheLoserAcceptsTheWinnerAfterACatchUp) {
+  ASSERT_EQ(second_host.fence_replica(2, 3).status(), wire::LOG_STATUS_OK);
+  first_host.replicate_record({0, 1}, kOldWrite);
+  ASSERT_EQ(admin.run(repair::synchronize_log(pool, log)).value().catch_up_count, 1U);
+  EXPECT_EQ(first_host.append_record(2, kDelayedWrite), wire::LOG_STATUS_OK);
+}
+
+TEST_F(FencingTest, RejectsSecondWriterOfAnEpochAfterPowerLoss) {
+  ASSERT_EQ(first_host.fence_replica(0, 3).status(), wire::LOG_STATUS_OK);
+  first_host.replicate_record({0}, kOldWrite);
+  storage.get_node(0).cut_power();
+  restart_server(0);
+
+  EXPECT_EQ(second_host.append_record(0, {.epoch = 3, .seed = 2}), wire::LOG_STATUS_STALE_EPOCH);
+  EXPECT_EQ(second_host.append_record(0, kDelayedWrite), wire::LOG_STATUS_STALE_EPOCH);
+  EXPECT_EQ(first_host.append_record(0, kDelayedWrite), wire::LOG_STATUS_OK);
 }
 
 class AuthenticatedFencingTest : public StorageTest {
