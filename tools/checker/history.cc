@@ -33,6 +33,22 @@ bool split_log(std::string_view log, std::vector<RecordedCopy>& copies) {
   return true;
 }
 
+bool stops_before_first_request(const RecordedCopy& copy) {
+  Event event;
+  for (Decoder decoder(copy.encoded_events); decoder.has_input() && event.kind != EventKind::kSubmit;) {
+    decoder(event);
+    if (event.kind == EventKind::kStop) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// A copy has the first_counter of its successor only if it stopped before its first request.
+auto get_sort_key(const RecordedCopy& copy) {
+  return std::tuple(copy.info.first_counter, !stops_before_first_request(copy), copy.info.start_time);
+}
+
 }  // namespace
 
 History History::load_files(const std::vector<std::string>& paths) {
@@ -61,9 +77,7 @@ void History::add_log(std::string_view log, const std::string& log_name, bool is
   for (RecordedCopy& copy : copies) {
     copy.is_truncated = is_truncated;
     RecordedBoot& boot = boots_[copy.info.boot_id];
-    const auto position =
-        std::ranges::upper_bound(boot, copy.info.first_counter, {},
-                                 [](const RecordedCopy& other) { return other.info.first_counter; });
+    const auto position = std::ranges::upper_bound(boot, get_sort_key(copy), {}, get_sort_key);
     boot.insert(position, std::move(copy));
   }
 }

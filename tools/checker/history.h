@@ -14,7 +14,7 @@ struct RecordedCopy {
   bool is_truncated = false;
 };
 
-// The copies of one boot of a VM, ordered by first_counter. Never empty.
+// The copies of one boot of a VM, each after the copy that it resumed from. Never empty.
 using RecordedBoot = std::vector<RecordedCopy>;
 
 // The merged event logs of any number of hosts.

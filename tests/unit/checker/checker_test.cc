@@ -234,6 +234,30 @@ TEST_F(CheckerTest, ReportsMissingCopyAndOffersNoAudit) {
   EXPECT_TRUE(get_report().audits.empty());
 }
 
+TEST_F(CheckerTest, ChecksAGuestThatMigratedBeforeItsFirstRequestInEitherLogOrder) {
+  time_ = 10s;
+  CopyBuilder source = boot_vm("idle");
+  source.record_event({.kind = EventKind::kStop});
+  // The destination's clock is behind the source's.
+  guest::MemoryHistorySink destination_sink([] { return Duration(5s); });
+  CopyBuilder destination = source.resume_on_host("host-1", destination_sink);
+  destination.read_sectors(0, {destination.write_sectors(0)});
+  destination.record_event({.kind = EventKind::kPauseEnd});
+  const auto expect_violations = [&](const std::vector<ViolationKind>& expected) {
+    for (const auto& [first, second] : {std::pair(&sink_, &destination_sink), {&destination_sink, &sink_}}) {
+      History history;
+      history.add_log(first->get_log());
+      history.add_log(second->get_log());
+      EXPECT_EQ(get_kinds(check_history(history).violations), expected);
+    }
+  };
+  expect_violations({});
+  destination.read_sectors(0, {kZeros});
+  expect_violations({kStaleRead});
+  source.write_sectors(1);
+  expect_violations({kTwoCopiesServed});
+}
+
 TEST_F(CheckerTest, ReportsUnrecordedWrite) {
   boot_vm().read_sectors(0, {vm_.get_written_data(3)});
   EXPECT_THAT(find_violations(), ElementsAre(kIncompleteHistory));

@@ -59,11 +59,12 @@ class CopyBuilder {
   void discard_sector(uint64_t sector) { complete_request(submit_request(Operation::kDiscard, sector)); }
   void flush_disk() { complete_request(submit_request({.operation = Operation::kFlush})); }
 
-  CopyBuilder resume_on_host(const std::string& host_name) const {
+  CopyBuilder resume_on_host(const std::string& host_name) const { return resume_on_host(host_name, sink_); }
+  CopyBuilder resume_on_host(const std::string& host_name, guest::HistorySink& sink) const {
     CopyInfo info = info_;
     info.host_name = host_name;
     info.first_counter = next_counter_;
-    return {sink_, info};
+    return {sink, info};
   }
 
  private:
