@@ -55,7 +55,8 @@ Result<Output> start_cluster(Invocation& invocation) {
   ASSIGN_OR_RETURN(Output output, get_local_status(local_cluster));
   const std::string path = local_cluster.get_config_path();
   return output.set_field("config", path)
-      .set_text(fmt::format("# The cluster is ready. To use it:\nexport HANDOFF_CONFIG='{}'\n",
+      .set_text(fmt::format("# The cluster is ready. It has one machine, whose loss loses its data. To use "
+                            "it:\nexport HANDOFF_CONFIG='{}'\n",
                             boost::replace_all_copy(path, "'", "'\\''")));
 }
 

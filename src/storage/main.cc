@@ -1,6 +1,7 @@
 #include "common/names.h"
 #include "daemon/daemon.h"
 #include "storage/engine/rocksdb_store.h"
+#include "storage/machine_name.h"
 #include "storage/server.h"
 
 namespace handoff::storage {
@@ -19,6 +20,7 @@ Task<Result<>> run_server(daemon::Context& context, ServerOptions options) {
                          kMinShardCapacity / kMiB, options.capacity_bytes, common.shard_count);
   }
   options.name = common.name;
+  options.machine = read_machine_name();
   options.data_directory = common.data_directory;
   options.listen_address = common.listen_address;
   options.advertise_address = common.advertise_address;
@@ -39,7 +41,7 @@ void declare_options(daemon::OptionSet& set, ServerOptions& options) {
   set.add_size("capacity", options.capacity_bytes,
                "Size limit of the data log; 0 uses the file system's free space");
   set.add_string("failure-domain", options.failure_domain,
-                 "A log's replicas are in distinct failure domains (default: --name)");
+                 "A log's replicas are in distinct failure domains (default: this machine)");
   set.add_bandwidth("scrub-rate", options.scrub_bytes_per_second,
                     "Read rate of the background checksum verification");
   engine::DeviceLimits& limits = options.device_limits;

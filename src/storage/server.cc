@@ -241,7 +241,8 @@ Task<> Server::delete_retained_data(uint64_t server_id) {
 wire::StorageStatus Server::build_status(std::span<const ShardReport> reports) const {
   wire::StorageStatus status;
   *status.mutable_server() = identity_;
-  status.set_failure_domain(options_.failure_domain.empty() ? options_.name : options_.failure_domain);
+  status.set_failure_domain(options_.failure_domain.empty() ? options_.machine : options_.failure_domain);
+  status.set_machine(options_.machine);
   status.set_is_quarantined(is_quarantined_);
   status.set_max_bytes_per_second(options_.device_limits.bytes_per_second);
   status.mutable_retained_server_ids()->Add(retained_server_ids_.begin(), retained_server_ids_.end());

@@ -16,8 +16,10 @@ struct ServerOptions {
   std::string listen_address;
   // Empty selects the bound address.
   std::string advertise_address;
-  // Empty selects `name`.
+  // Empty selects `machine`.
   std::string failure_domain;
+  // Empty if it is unknown. The server is then alone in its default failure domain.
+  std::string machine;
   std::vector<std::string> controller_addresses;
   // For all shards together. With 0, only the file system limits the size.
   uint64_t capacity_bytes = 0;

@@ -86,6 +86,10 @@ SimulatedStorage::~SimulatedStorage() {
 
 Node& SimulatedStorage::get_node(size_t server_index) { return servers_.at(server_index)->node; }
 
+storage::ServerOptions& SimulatedStorage::get_options(size_t server_index) {
+  return servers_.at(server_index)->options;
+}
+
 std::vector<Node*> SimulatedStorage::get_nodes() {
   std::vector<Node*> nodes;
   nodes.reserve(servers_.size());

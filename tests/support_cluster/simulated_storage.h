@@ -8,6 +8,7 @@
 #include "protocol/report.pb.h"
 #include "protocol/storage.pb.h"
 #include "rpc/client_pool.h"
+#include "storage/server_options.h"
 #include "tests/simulator/simulation.h"
 #include "tests/support_storage/simulated_store.h"
 
@@ -54,6 +55,8 @@ class SimulatedStorage {
   // Precondition: `server` came from this object.
   size_t get_server_index(const wire::StorageServer& server) const;
   bool is_serving(size_t server_index) const;
+  // A change takes effect at the server's next start.
+  storage::ServerOptions& get_options(size_t server_index);
 
   // Both run until the server is serving.
   void wait_until_serving(size_t server_index);

@@ -1,5 +1,6 @@
 #include "controller/handlers/cluster_summary.h"
 
+#include "controller/handlers/pool_status.h"
 #include "controller/operations/term.h"
 #include "controller/state/group_record.h"
 #include "protocol/enum_names.h"
@@ -88,6 +89,7 @@ v1::ClusterStatus summarize_cluster(const Term& term) {
     status.set_provisioned_bytes(status.provisioned_bytes() + disk.record.volume().size());
   }
   *status.mutable_replica_health() = term.repair.compute_health();
+  add_pool_status(inventory, status);
   status.set_vm_count(inventory.vms.size());
   status.set_disk_count(inventory.disks.size());
   status.set_image_count(
@@ -108,8 +110,15 @@ void add_term_metrics(const Term& term, MetricsSnapshot& metrics) {
             status.storage_capacity_bytes());
   add_gauge("storage_used_bytes", "Used space of the storage servers that are up.",
             status.storage_used_bytes());
+  add_gauge("storage_live_bytes", "Used space without garbage.", status.storage_live_bytes());
+  add_gauge("storage_machines", "Machines that run storage servers.", status.storage_machine_count());
+  add_gauge("misplaced_logs", "Logs with two replicas in one failure domain.", health.misplaced_log_count());
+  for (const v1::FullStorageServer& server : status.full_storage_servers()) {
+    metrics.add_gauge("handoff_controller_full_server_vms", "VMs with a replica on a server that is full.",
+                      server.vm_count(), {{"server", server.name()}});
+  }
   add_gauge("logs", "Replicated logs.", health.log_count());
-  add_gauge("degraded_logs", "Logs with a quorum, but with an unhealthy replica.",
+  add_gauge("degraded_logs", "Logs with a quorum, but with an unhealthy or misplaced replica.",
             health.degraded_log_count());
   add_gauge("unavailable_logs", "Logs without a healthy quorum.", health.unavailable_log_count());
   add_gauge("repairing_logs", "Logs with a queued or running repair.", health.repairing_log_count());

@@ -1,6 +1,7 @@
 #include "controller/operations/storage_repair.h"
 
 #include "common/log.h"
+#include "controller/state/failure_domains.h"
 #include "controller/state/layouts.h"
 #include "repair/repair.h"
 
@@ -9,6 +10,7 @@ namespace {
 
 // Storage servers pace the transfers themselves, in the repair traffic class.
 constexpr size_t kMaxConcurrentRepairCount = 64;
+constexpr size_t kMaxConcurrentRebalanceCount = 16;
 
 }  // namespace
 
@@ -16,13 +18,25 @@ StorageRepair::StorageRepair(const Context& context, LogManager& logs)
     : context_(context),
       inventory_(context.inventory),
       logs_(logs),
-      repairs_("log repair", kMaxConcurrentRepairCount, 30s,
-               std::bind_front(&StorageRepair::repair_log, this)) {
+      queues_{make_queue("log repair", kMaxConcurrentRepairCount, kSynchronization),
+              make_queue("replica rebuild", kMaxConcurrentRepairCount, kRebuild),
+              make_queue("replica evacuation", kMaxConcurrentRepairCount, kEvacuation),
+              make_queue("rebalance", kMaxConcurrentRebalanceCount, kRebalance)} {
   for (const auto& [log_id, log] : inventory_.logs) {
     if (!log.record.next_member_ids().empty() || !log.record.nonmember_ids().empty() ||
         log.record.has_planned_move()) {
       request_repair(log_id);
     }
+  }
+}
+
+WorkQueue StorageRepair::make_queue(std::string name, size_t max_concurrency, Stage stage) {
+  return {std::move(name), max_concurrency, 30s, std::bind_front(&StorageRepair::repair_log, this, stage)};
+}
+
+void StorageRepair::retry_repairs() {
+  for (WorkQueue& queue : queues_) {
+    queue.retry_all();
   }
 }
 
@@ -43,6 +57,22 @@ size_t StorageRepair::start_rebalance() {
   return moves.size();
 }
 
+void StorageRepair::start_shedding(const MovePlan& moves) {
+  for (const auto& [log_id, move] : moves) {
+    shedding_moves_.try_emplace(log_id, move);
+    request_repair(log_id);
+  }
+}
+
+bool StorageRepair::is_shedding(uint64_t server_id) const {
+  return std::ranges::any_of(shedding_moves_,
+                             [&](const auto& entry) { return entry.second.source_server_id == server_id; });
+}
+
+bool StorageRepair::is_repairing(uint64_t log_id) const {
+  return std::ranges::any_of(queues_, [&](const WorkQueue& queue) { return queue.contains(log_id); });
+}
+
 bool StorageRepair::is_healthy_replica(const Log& log, uint64_t server_id) const {
   return inventory_.servers.at(server_id).is_up() && !contains_value(log.lagging_server_ids, server_id);
 }
@@ -57,7 +87,10 @@ bool StorageRepair::has_healthy_quorum(const Log& log, const std::set<uint64_t>&
 
 v1::ReplicaHealth StorageRepair::compute_health() const {
   v1::ReplicaHealth health;
-  health.set_repairing_log_count(repairs_.size());
+  for (const WorkQueue& queue : queues_) {
+    health.set_repairing_log_count(health.repairing_log_count() + queue.size());
+  }
+  const FailureDomains domains(inventory_);
   const bool are_all_members_up = std::ranges::all_of(inventory_.servers, [](const auto& entry) {
     return entry.second.is_up() || entry.second.log_ids.empty();
   });
@@ -66,9 +99,12 @@ v1::ReplicaHealth StorageRepair::compute_health() const {
       continue;
     }
     health.set_log_count(health.log_count() + 1);
+    const bool is_misplaced = domains.is_misplaced(log.record);
+    health.set_misplaced_log_count(health.misplaced_log_count() + (is_misplaced ? 1 : 0));
     if ((are_all_members_up && log.lagging_server_ids.empty()) ||
         std::ranges::all_of(log.indexed_server_ids,
                             [&](uint64_t id) { return is_healthy_replica(log, id); })) {
+      health.set_degraded_log_count(health.degraded_log_count() + (is_misplaced ? 1 : 0));
       continue;
     }
     if (has_healthy_quorum(log, {})) {
@@ -80,15 +116,25 @@ v1::ReplicaHealth StorageRepair::compute_health() const {
   return health;
 }
 
-Task<Result<>> StorageRepair::repair_log(uint64_t log_id) {
-  Result<> result = co_await run_repair_steps(log_id);
-  if (!logs_.find_live_log(log_id)) {
+Task<Result<>> StorageRepair::repair_log(Stage stage, uint64_t log_id) {
+  const auto [active, is_first] = active_logs_.try_emplace(log_id);
+  if (!is_first) {
+    active->second.insert(stage);
     co_return {};
   }
-  co_return result;
+  Result<> result = co_await run_repair_steps(stage, log_id);
+  const std::set<Stage> next_stages = std::move(active_logs_.extract(active).mapped());
+  const bool is_deleted = !logs_.find_live_log(log_id);
+  if (is_deleted || (!result && !next_stages.contains(kEvacuation))) {
+    shedding_moves_.erase(log_id);
+  }
+  for (const Stage next_stage : next_stages) {
+    queues_[next_stage].enqueue(log_id);
+  }
+  co_return is_deleted ? Result<>() : result;
 }
 
-Task<Result<>> StorageRepair::run_repair_steps(uint64_t log_id) {
+Task<Result<>> StorageRepair::run_repair_steps(Stage stage, uint64_t log_id) {
   if (const auto log = logs_.find_live_log(log_id); log && (*log)->record.is_deletion_started()) {
     co_return co_await logs_.delete_log_at_quorum(log_id);
   }
@@ -103,7 +149,7 @@ Task<Result<>> StorageRepair::run_repair_steps(uint64_t log_id) {
     result = co_await remove_nonmember_replicas(log_id);
   }
   // A member that cannot catch up must not prevent the replacement of another.
-  CO_RETURN_IF_ERROR(co_await move_replica(log_id));
+  CO_RETURN_IF_ERROR(co_await move_replica(stage, log_id));
   co_return result;
 }
 
@@ -140,39 +186,55 @@ Task<Result<>> StorageRepair::synchronize_replicas(uint64_t log_id) {
   co_return {};
 }
 
-Result<std::optional<ReplicaMove>> StorageRepair::select_next_move(stored::Log& log) {
+Result<std::optional<StorageRepair::StagedMove>> StorageRepair::select_next_move(Log& log) {
+  stored::Log& record = log.record;
   // A member that is not up goes first, because replacing it restores redundancy.
   for (const bool is_up : {false, true}) {
-    for (const uint64_t server_id : log.member_ids()) {
+    for (const uint64_t server_id : record.member_ids()) {
       const StorageServer& server = inventory_.servers.at(server_id);
       if (server.needs_replacement && server.is_up() == is_up) {
         ASSIGN_OR_RETURN(const uint64_t new_server_id,
                          select_replacement(inventory_, context_.runtime, log, server_id));
-        return ReplicaMove{server_id, new_server_id};
+        return StagedMove{{server_id, new_server_id}, is_up ? kEvacuation : kRebuild};
       }
     }
   }
-  if (!log.has_planned_move()) {
+  if (const auto move = select_domain_repair(inventory_, context_.runtime, log)) {
+    return StagedMove{*move, kEvacuation};
+  }
+  if (const auto entry = shedding_moves_.find(record.id()); entry != shedding_moves_.end()) {
+    const ReplicaMove move = entry->second;
+    if (is_valid_move(inventory_, log, move) && inventory_.servers.at(move.destination_server_id).is_up()) {
+      return StagedMove{move, kEvacuation};
+    }
+    shedding_moves_.erase(entry);
+  }
+  if (!record.has_planned_move()) {
     return std::nullopt;
   }
-  const ReplicaMove move{log.planned_move().source_server_id(), log.planned_move().destination_server_id()};
+  const ReplicaMove move{record.planned_move().source_server_id(),
+                         record.planned_move().destination_server_id()};
   if (is_valid_move(inventory_, log, move)) {
     if (const StorageServer& destination = inventory_.servers.at(move.destination_server_id);
         !destination.is_up()) {
       return make_error(ErrorCode::kUnavailable, "the destination of a move, {}, is down",
                         destination.get_name());
     }
-    return move;
+    return StagedMove{move, kRebalance};
   }
-  log.clear_planned_move();
-  inventory_.save_record(log);
+  record.clear_planned_move();
+  inventory_.save_record(record);
   return std::nullopt;
 }
 
-Task<Result<>> StorageRepair::move_replica(uint64_t log_id) {
+Task<Result<>> StorageRepair::move_replica(Stage stage, uint64_t log_id) {
   CO_ASSIGN_OR_RETURN(Log* const log, logs_.find_live_log(log_id));
-  CO_ASSIGN_OR_RETURN(const std::optional<ReplicaMove> move, select_next_move(log->record));
+  CO_ASSIGN_OR_RETURN(const std::optional<StagedMove> move, select_next_move(*log));
   if (!move) {
+    co_return {};
+  }
+  if (move->stage != stage) {
+    active_logs_.at(log_id).insert(move->stage);
     co_return {};
   }
   if (!contains_value(log->record.nonmember_ids(), move->destination_server_id)) {
@@ -180,8 +242,13 @@ Task<Result<>> StorageRepair::move_replica(uint64_t log_id) {
     inventory_.save_record(log->record);
   }
   StorageServer& destination = inventory_.servers.at(move->destination_server_id);
+  const uint64_t log_bytes = estimate_log_bytes(inventory_, *log);
   ++destination.learner_count;
-  const ScopeExit remove_learner([&destination] { --destination.learner_count; });
+  destination.learner_bytes += log_bytes;
+  const ScopeExit remove_learner([&destination, log_bytes] {
+    --destination.learner_count;
+    destination.learner_bytes -= log_bytes;
+  });
   CO_ASSIGN_OR_RETURN(const wire::LogLayout layout, co_await get_durable_layout(log_id));
   CO_RETURN_IF_ERROR(co_await repair::replace_member(
       context_.clients, layout, move->source_server_id, destination.get_descriptor(),

@@ -3,6 +3,7 @@
 #include "controller/operations/drain_scheduler.h"
 #include "controller/operations/image_manager.h"
 #include "controller/operations/log_adopter.h"
+#include "controller/operations/placement_monitor.h"
 #include "controller/operations/storage_registry.h"
 
 namespace handoff::controller {
@@ -34,6 +35,7 @@ struct Term {
   StorageRepair repair{context, logs};
   ReplicaScanner scanner{context, logs, repair, [this] { log_adopter.request_adoption(); }};
   StorageRegistry storage_registry{context, layout_publisher, repair, scanner};
+  PlacementMonitor placement_monitor{context, repair};
   OwnershipAuthority authority{context, host_client, logs};
   GroupManager groups{context, host_client, authority};
   RecordRebuilder rebuilder{context, logs, repair, groups};

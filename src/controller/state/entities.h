@@ -72,12 +72,16 @@ struct StorageServer {
   std::map<uint64_t, size_t> data_log_counts;
   // Replicas that are being moved to the server.
   size_t learner_count = 0;
+  uint64_t learner_bytes = 0;
 
   const wire::StorageServer& get_descriptor() const { return record.status().server(); }
   uint64_t get_id() const { return get_descriptor().server_id(); }
   const std::string& get_name() const { return get_descriptor().name(); }
   uint64_t get_shard_index(uint64_t log_id) const {
     return log_id % std::max(get_descriptor().shard_count(), 1U);
+  }
+  uint64_t get_live_bytes() const {
+    return record.status().has_live_bytes() ? record.status().live_bytes() : record.status().used_bytes();
   }
   bool is_retired() const { return record.is_superseded() || record.status().is_quarantined(); }
   bool is_up() const { return state == v1::NODE_STATE_UP; }
@@ -89,6 +93,8 @@ struct Log {
   std::vector<uint64_t> lagging_server_ids;
   // The servers whose log_ids contain this log.
   std::vector<uint64_t> indexed_server_ids;
+  // As a member last listed it.
+  std::optional<uint64_t> live_bytes;
 };
 
 struct Image {

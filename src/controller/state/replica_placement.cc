@@ -1,88 +1,167 @@
 #include "controller/state/replica_placement.h"
 
+#include "controller/state/failure_domains.h"
+
 namespace handoff::controller {
 namespace {
 
-constexpr double kFullFraction = 0.9;
+// Shares of a server's capacity. Live data above the first makes the server shed replicas. Above the second,
+// garbage collection can barely keep the reserve free.
+constexpr double kFillingFraction = 0.75;
+constexpr double kNearlyFullFraction = 0.85;
+// A shed replica leaves its destination at least this much emptier than its source was, so it never returns.
+constexpr double kMinSheddingGain = 0.05;
 // Placing a replica compares this many servers, so that its cost does not grow with the pool.
 constexpr size_t kSampleSize = 32;
 
-using DomainSet = std::set<std::string_view>;
+enum class Fullness { kNormal, kFilling, kNearlyFull };
 
-const std::string& get_failure_domain(const StorageServer& server) {
-  const std::string& domain = server.record.status().failure_domain();
-  return domain.empty() ? server.get_name() : domain;
+enum class Purpose {
+  kNewLog,
+  // Prefers servers with few incoming transfers, so that all servers share a rebuild.
+  kReplacement,
+  // Compares all servers.
+  kBalancing,
+};
+
+double get_capacity_bytes(const StorageServer& server) {
+  return std::max<double>(1, server.record.status().capacity_bytes());
 }
 
-bool is_nearly_full(const StorageServer& server) {
-  return server.record.status().used_bytes() > kFullFraction * server.record.status().capacity_bytes();
+Fullness classify_fullness(const StorageServer& server, double live_fraction) {
+  if (server.record.status().is_full() || live_fraction > kNearlyFullFraction) {
+    return Fullness::kNearlyFull;
+  }
+  return live_fraction > kFillingFraction ? Fullness::kFilling : Fullness::kNormal;
 }
 
-DomainSet list_other_domains(const Inventory& inventory, const stored::Log& log,
-                             uint64_t excluded_server_id) {
-  DomainSet domains;
-  for (const uint64_t server_id : log.member_ids()) {
-    if (server_id != excluded_server_id) {
-      domains.insert(get_failure_domain(inventory.servers.at(server_id)));
+std::vector<uint64_t> list_peer_ids(const stored::Log& log, uint64_t server_id) {
+  std::vector<uint64_t> peer_ids(log.member_ids().begin(), log.member_ids().end());
+  std::erase(peer_ids, server_id);
+  return peer_ids;
+}
+
+std::vector<const Log*> list_logs_by_descending_size(const Inventory& inventory,
+                                                     const StorageServer& server) {
+  std::vector<const Log*> logs;
+  logs.reserve(server.log_ids.size());
+  for (const uint64_t log_id : server.log_ids) {
+    logs.push_back(&inventory.logs.at(log_id));
+  }
+  std::ranges::sort(logs, std::greater(),
+                    [](const Log* log) { return std::pair(log->live_bytes, log->record.id()); });
+  return logs;
+}
+
+// Disks are thin, so each replica counts for some future growth: for a new log as much as the mean replica.
+double compute_growth_bytes(const Inventory& inventory, Purpose purpose) {
+  double live_bytes = 0;
+  double replica_count = 1;
+  for (const auto& [server_id, server] : inventory.servers) {
+    if (!server.log_ids.empty()) {
+      live_bytes += server.get_live_bytes();
+      replica_count += server.log_ids.size();
     }
   }
-  return domains;
+  return std::max<double>(kMiB, live_bytes / replica_count / (purpose == Purpose::kNewLog ? 1 : 8));
 }
 
 class ServerSelector {
  public:
-  ServerSelector(const Inventory& inventory, Runtime& runtime, size_t sample_size = kSampleSize)
-      : inventory_(inventory), runtime_(runtime), sample_size_(sample_size) {}
+  ServerSelector(const Inventory& inventory, Runtime& runtime, Purpose purpose)
+      : inventory_(inventory),
+        runtime_(runtime),
+        purpose_(purpose),
+        sample_size_(purpose == Purpose::kBalancing ? inventory.servers.size() : kSampleSize),
+        growth_bytes_(compute_growth_bytes(inventory, purpose)) {}
 
-  // Replicas per byte of capacity, with the planned moves and extra_count more replicas.
-  double compute_load(const StorageServer& server, double extra_count) const {
-    const auto change = planned_changes_.find(server.get_id());
-    const double planned_count = change == planned_changes_.end() ? 0 : change->second;
-    return (server.log_ids.size() + server.learner_count + planned_count + extra_count) /
-           std::max<double>(1, server.record.status().capacity_bytes());
+  const FailureDomains& get_domains() const { return domains_; }
+
+  // With the running and planned moves, and added_bytes more.
+  double compute_live_fraction(const StorageServer& server, double added_bytes) const {
+    return (server.get_live_bytes() + server.learner_bytes + get_planned_change(server).bytes + added_bytes) /
+           get_capacity_bytes(server);
   }
 
-  void add_planned_move(const ReplicaMove& move) {
-    --planned_changes_[move.source_server_id];
-    ++planned_changes_[move.destination_server_id];
+  // The live fraction with the growth of all replicas, and added_count more replicas of log_bytes each.
+  double compute_load(const StorageServer& server, double added_count = 0, uint64_t log_bytes = 0) const {
+    const double count =
+        server.log_ids.size() + server.learner_count + get_planned_change(server).count + added_count;
+    return compute_live_fraction(server, count * growth_bytes_ + added_count * log_bytes);
   }
 
-  // Returns nullptr if every server is excluded. The sample grows until it has a server that is up and not
-  // nearly full.
-  const StorageServer* select_server(const DomainSet& excluded_domains,
-                                     const std::vector<uint64_t>& excluded_ids) const {
+  Fullness get_fullness(const StorageServer& server, uint64_t added_bytes) const {
+    return classify_fullness(server, compute_live_fraction(server, added_bytes));
+  }
+
+  void add_planned_move(const ReplicaMove& move, uint64_t log_bytes) {
+    for (const auto& [server_id, sign] :
+         {std::pair(move.source_server_id, -1.0), std::pair(move.destination_server_id, 1.0)}) {
+      planned_changes_[server_id].count += sign;
+      planned_changes_[server_id].bytes += sign * log_bytes;
+    }
+  }
+
+  // Selects the server of a replica whose other replicas are on peer_ids. Returns nullptr if no server is
+  // allowed. The sample grows until it has a server without a drawback.
+  template <typename Predicate>
+  const StorageServer* select_server(std::span<const uint64_t> peer_ids, uint64_t log_bytes,
+                                     Predicate is_allowed) const {
+    constexpr std::tuple kNoDrawback(size_t{0}, false, Fullness::kNormal);
     const StorageServer* best_server = nullptr;
-    std::tuple<bool, bool, double> best_rank;
+    std::tuple<std::tuple<size_t, bool, Fullness>, size_t, double> best_rank;
     size_t sampled_count = 0;
     auto entry = select_sample_start();
     for (size_t index = 0; index < inventory_.servers.size(); ++index, ++entry) {
       entry = entry == inventory_.servers.end() ? inventory_.servers.begin() : entry;
       const auto& [server_id, server] = *entry;
-      if (server.is_retired() || server.record.is_decommissioning() ||
-          contains_value(excluded_ids, server_id) || excluded_domains.contains(get_failure_domain(server))) {
+      if (server.is_retired() || server.record.is_decommissioning() || contains_value(peer_ids, server_id) ||
+          !is_allowed(server)) {
         continue;
       }
+      const std::tuple drawbacks(domains_.count_conflicts(server, peer_ids), !server.is_up(),
+                                 get_fullness(server, log_bytes));
       // The random fraction varies the replica sets, so that many servers share a rebuild.
       const double random_fraction = runtime_.generate_random() % 1024 / 1024.0;
-      const std::tuple rank(!server.is_up(), is_nearly_full(server), compute_load(server, random_fraction));
+      const decltype(best_rank) rank(
+          drawbacks, purpose_ == Purpose::kReplacement ? server.learner_count : 0,
+          compute_load(server, random_fraction) + log_bytes / get_capacity_bytes(server));
       if (best_server == nullptr || rank < best_rank) {
         best_server = &server;
         best_rank = rank;
       }
-      if (++sampled_count >= sample_size_ && best_server->is_up() && !is_nearly_full(*best_server)) {
+      if (++sampled_count >= sample_size_ && std::get<0>(best_rank) == kNoDrawback) {
         break;
       }
     }
     return best_server;
   }
 
-  const StorageServer* select_replacement(const stored::Log& log, uint64_t old_server_id) const {
-    const auto* server =
-        select_server(list_other_domains(inventory_, log, old_server_id), list_member_ids(log));
-    return server != nullptr && server->is_up() ? server : nullptr;
+  // The replacement is up, satisfies is_allowed, and shares its domain with no more members than the old one.
+  template <typename Predicate>
+  const StorageServer* select_replacement(const Log& log, uint64_t old_server_id,
+                                          Predicate is_allowed) const {
+    const std::vector<uint64_t> member_ids = list_member_ids(log.record);
+    const std::vector<uint64_t> peer_ids = list_peer_ids(log.record, old_server_id);
+    const size_t max_conflict_count =
+        domains_.count_conflicts(inventory_.servers.at(old_server_id), peer_ids);
+    return select_server(peer_ids, estimate_log_bytes(inventory_, log), [&](const StorageServer& server) {
+      return server.is_up() && !contains_value(member_ids, server.get_id()) &&
+             domains_.count_conflicts(server, peer_ids) <= max_conflict_count && is_allowed(server);
+    });
   }
 
  private:
+  struct Change {
+    double count = 0;
+    double bytes = 0;
+  };
+
+  Change get_planned_change(const StorageServer& server) const {
+    const auto change = planned_changes_.find(server.get_id());
+    return change == planned_changes_.end() ? Change() : change->second;
+  }
+
   // Server IDs are random, so consecutive entries are a random sample.
   decltype(Inventory::servers)::const_iterator select_sample_start() const {
     const auto& servers = inventory_.servers;
@@ -96,24 +175,33 @@ class ServerSelector {
 
   const Inventory& inventory_;
   Runtime& runtime_;
+  const Purpose purpose_;
   const size_t sample_size_;
-  std::map<uint64_t, int64_t> planned_changes_;
+  const double growth_bytes_;
+  const FailureDomains domains_{inventory_};
+  std::map<uint64_t, Change> planned_changes_;
 };
 
 }  // namespace
 
 Result<std::vector<uint64_t>> select_replica_set(const Inventory& inventory, Runtime& runtime) {
-  const ServerSelector selector(inventory, runtime);
+  const ServerSelector selector(inventory, runtime, Purpose::kNewLog);
+  const FailureDomains& domains = selector.get_domains();
   std::vector<uint64_t> server_ids;
-  DomainSet domains;
   size_t up_count = 0;
+  const auto is_allowed = [&](const StorageServer& server) {
+    const size_t max_conflict_count = domains.has_two_machines() && server_ids.size() == 2 ? 1 : 0;
+    return domains.count_conflicts(server, server_ids) <= max_conflict_count &&
+           std::ranges::none_of(server_ids, [&](uint64_t peer_id) {
+             return FailureDomains::have_same_label(server, inventory.servers.at(peer_id));
+           });
+  };
   while (server_ids.size() < kReplicaCount) {
-    const StorageServer* server = selector.select_server(domains, {});
+    const StorageServer* server = selector.select_server(server_ids, 0, is_allowed);
     if (server == nullptr) {
       break;
     }
     server_ids.push_back(server->get_id());
-    domains.insert(get_failure_domain(*server));
     up_count += server->is_up() ? 1 : 0;
   }
   if (server_ids.size() < kReplicaCount || 2 * up_count <= kReplicaCount) {
@@ -142,55 +230,138 @@ uint64_t select_data_log_id(const Inventory& inventory, std::span<const uint64_t
   return random_id + (std::ranges::min_element(log_counts) - log_counts.begin());
 }
 
-Result<uint64_t> select_replacement(const Inventory& inventory, Runtime& runtime, const stored::Log& log,
+uint64_t estimate_log_bytes(const Inventory& inventory, const Log& log) {
+  if (log.live_bytes || log.record.member_ids().empty()) {
+    return log.live_bytes.value_or(0);
+  }
+  const StorageServer& member = inventory.servers.at(log.record.member_ids(0));
+  return member.get_live_bytes() / std::max<size_t>(1, member.log_ids.size());
+}
+
+Result<uint64_t> select_replacement(const Inventory& inventory, Runtime& runtime, const Log& log,
                                     uint64_t old_server_id) {
-  const StorageServer* server = ServerSelector(inventory, runtime).select_replacement(log, old_server_id);
+  const StorageServer* server = ServerSelector(inventory, runtime, Purpose::kReplacement)
+                                    .select_replacement(log, old_server_id, [](const auto&) { return true; });
   if (server == nullptr) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "no storage server in an unused failure domain can replace {}: log_id={}",
-                      inventory.servers.at(old_server_id).get_name(), log.id());
+                      inventory.servers.at(old_server_id).get_name(), log.record.id());
   }
   return server->get_id();
 }
 
-bool is_valid_move(const Inventory& inventory, const stored::Log& log, const ReplicaMove& move) {
-  const StorageServer& destination = inventory.servers.at(move.destination_server_id);
-  return !is_nearly_full(destination) && !destination.needs_replacement &&
-         contains_value(log.member_ids(), move.source_server_id) &&
-         !contains_value(log.member_ids(), move.destination_server_id) &&
-         !list_other_domains(inventory, log, move.source_server_id).contains(get_failure_domain(destination));
+std::optional<ReplicaMove> select_domain_repair(const Inventory& inventory, Runtime& runtime,
+                                                const Log& log) {
+  if (!FailureDomains(inventory).is_misplaced(log.record)) {
+    return std::nullopt;
+  }
+  const ServerSelector selector(inventory, runtime, Purpose::kReplacement);
+  const FailureDomains& domains = selector.get_domains();
+  // A member that is down moves first, and otherwise the one with the highest load.
+  std::vector<uint64_t> member_ids(log.record.member_ids().begin(), log.record.member_ids().end());
+  std::ranges::sort(member_ids, {}, [&](uint64_t server_id) {
+    const StorageServer& member = inventory.servers.at(server_id);
+    return std::pair(member.is_up(), -selector.compute_load(member));
+  });
+  const uint64_t log_bytes = estimate_log_bytes(inventory, log);
+  for (const uint64_t member_id : member_ids) {
+    const std::vector<uint64_t> peer_ids = list_peer_ids(log.record, member_id);
+    const size_t conflict_count = domains.count_conflicts(inventory.servers.at(member_id), peer_ids);
+    const auto is_improvement = [&](const StorageServer& server) {
+      return domains.count_conflicts(server, peer_ids) < conflict_count &&
+             selector.get_fullness(server, log_bytes) != Fullness::kNearlyFull;
+    };
+    if (const StorageServer* destination = selector.select_replacement(log, member_id, is_improvement)) {
+      return ReplicaMove{member_id, destination->get_id()};
+    }
+  }
+  return std::nullopt;
 }
 
-std::map<uint64_t, ReplicaMove> plan_rebalance(const Inventory& inventory, Runtime& runtime) {
+bool is_valid_move(const Inventory& inventory, const Log& log, const ReplicaMove& move) {
+  const StorageServer& destination = inventory.servers.at(move.destination_server_id);
+  const double live_bytes =
+      destination.get_live_bytes() + destination.learner_bytes + estimate_log_bytes(inventory, log);
+  const FailureDomains domains(inventory);
+  const std::vector<uint64_t> peer_ids = list_peer_ids(log.record, move.source_server_id);
+  return classify_fullness(destination, live_bytes / get_capacity_bytes(destination)) !=
+             Fullness::kNearlyFull &&
+         !destination.needs_replacement && contains_value(log.record.member_ids(), move.source_server_id) &&
+         !contains_value(log.record.member_ids(), move.destination_server_id) &&
+         domains.count_conflicts(destination, peer_ids) <=
+             domains.count_conflicts(inventory.servers.at(move.source_server_id), peer_ids);
+}
+
+MovePlan plan_rebalance(const Inventory& inventory, Runtime& runtime) {
   struct Source {
     const StorageServer* server;
-    std::set<uint64_t>::const_iterator next_log_id;
+    std::vector<const Log*> logs;
+    size_t next_index = 0;
   };
   std::vector<Source> sources;
   for (const auto& [server_id, server] : inventory.servers) {
     if (server.is_up() && !server.needs_replacement) {
-      sources.push_back({&server, server.log_ids.begin()});
+      sources.push_back({&server, list_logs_by_descending_size(inventory, server)});
     }
   }
-  ServerSelector selector(inventory, runtime, inventory.servers.size());
-  const auto is_improvement = [&](const StorageServer& source, const StorageServer* destination) {
-    return destination != nullptr && destination->is_up() && !is_nearly_full(*destination) &&
-           selector.compute_load(*destination, 1) < selector.compute_load(source, -0.5);
-  };
-  std::map<uint64_t, ReplicaMove> moves;
+  ServerSelector selector(inventory, runtime, Purpose::kBalancing);
+  MovePlan moves;
   while (!sources.empty()) {
     const auto source = std::ranges::max_element(
-        sources, {}, [&](const Source& candidate) { return selector.compute_load(*candidate.server, 0); });
+        sources, {}, [&](const Source& candidate) { return selector.compute_load(*candidate.server); });
     const StorageServer& server = *source->server;
-    if (source->next_log_id == server.log_ids.end() ||
-        !is_improvement(server, selector.select_server({}, {}))) {
+    const auto make_improvement_check = [&](uint64_t log_bytes) {
+      return [&selector, log_bytes,
+              max_load = selector.compute_load(server, -0.5, log_bytes)](const StorageServer& destination) {
+        return destination.is_up() && selector.compute_load(destination, 1, log_bytes) < max_load &&
+               selector.get_fullness(destination, log_bytes) != Fullness::kNearlyFull;
+      };
+    };
+    if (source->next_index == source->logs.size() ||
+        selector.select_server({}, 0, make_improvement_check(0)) == nullptr) {
       sources.erase(source);
       continue;
     }
-    const stored::Log& log = inventory.logs.at(*source->next_log_id++).record;
-    const StorageServer* destination = selector.select_replacement(log, server.get_id());
-    if (!moves.contains(log.id()) && is_improvement(server, destination)) {
-      selector.add_planned_move(moves[log.id()] = {server.get_id(), destination->get_id()});
+    const Log& log = *source->logs[source->next_index++];
+    const uint64_t log_bytes = estimate_log_bytes(inventory, log);
+    const StorageServer* destination =
+        selector.select_replacement(log, server.get_id(), make_improvement_check(log_bytes));
+    if (destination != nullptr && !moves.contains(log.record.id())) {
+      selector.add_planned_move(moves[log.record.id()] = {server.get_id(), destination->get_id()}, log_bytes);
+    }
+  }
+  return moves;
+}
+
+bool is_filling(const StorageServer& server) {
+  return classify_fullness(server, server.get_live_bytes() / get_capacity_bytes(server)) != Fullness::kNormal;
+}
+
+MovePlan plan_shedding(const Inventory& inventory, Runtime& runtime, const StorageServer& server) {
+  const std::vector<const Log*> logs = list_logs_by_descending_size(inventory, server);
+  // The server's own total still includes the replicas that have just left it.
+  double live_fraction = 0;
+  for (const Log* log : logs) {
+    live_fraction += log->live_bytes.value_or(0) / get_capacity_bytes(server);
+  }
+  const double target_fraction = server.record.status().is_full()
+                                     ? std::min(kFillingFraction, live_fraction - kMinSheddingGain)
+                                     : kFillingFraction;
+  ServerSelector selector(inventory, runtime, Purpose::kBalancing);
+  MovePlan moves;
+  for (const Log* log : logs) {
+    const uint64_t log_bytes = log->live_bytes.value_or(0);
+    if (live_fraction <= target_fraction || log_bytes == 0) {
+      break;
+    }
+    const auto has_space = [&](const StorageServer& destination) {
+      return selector.get_fullness(destination, log_bytes) != Fullness::kNearlyFull &&
+             selector.compute_live_fraction(destination, log_bytes) <= live_fraction - kMinSheddingGain;
+    };
+    if (const StorageServer* destination = selector.select_replacement(*log, server.get_id(), has_space)) {
+      selector.add_planned_move(moves[log->record.id()] = {server.get_id(), destination->get_id()},
+                                log_bytes);
+      live_fraction -= log_bytes / get_capacity_bytes(server);
     }
   }
   return moves;

@@ -1,6 +1,6 @@
 #pragma once
 
-// Chooses storage servers so that replica counts are proportional to capacity, and the replicas of a log
+// Chooses storage servers so that their data is proportional to their capacity, and the replicas of a log
 // are in distinct failure domains.
 
 #include "controller/state/inventory.h"
@@ -27,14 +27,27 @@ Result<std::vector<uint64_t>> select_replica_set(const Inventory& inventory, Run
 uint64_t select_data_log_id(const Inventory& inventory, std::span<const uint64_t> server_ids,
                             uint64_t random_id);
 
+// Without a listed size, the result is the mean of a member's replicas.
+uint64_t estimate_log_bytes(const Inventory& inventory, const Log& log);
+
 // Returns a server that is up and can replace the member old_server_id.
-Result<uint64_t> select_replacement(const Inventory& inventory, Runtime& runtime, const stored::Log& log,
+Result<uint64_t> select_replacement(const Inventory& inventory, Runtime& runtime, const Log& log,
                                     uint64_t old_server_id);
 
-// Whether a move that was planned earlier is still possible, once its destination is up.
-bool is_valid_move(const Inventory& inventory, const stored::Log& log, const ReplicaMove& move);
+// Returns a move that leaves fewer replicas of `log` in one failure domain, if there is one.
+std::optional<ReplicaMove> select_domain_repair(const Inventory& inventory, Runtime& runtime, const Log& log);
 
-// Returns at most one move for each log; the key is the log ID.
-std::map<uint64_t, ReplicaMove> plan_rebalance(const Inventory& inventory, Runtime& runtime);
+// Whether a move that was planned earlier is still possible, once its destination is up.
+bool is_valid_move(const Inventory& inventory, const Log& log, const ReplicaMove& move);
+
+// At most one move for each log. The key is the log ID.
+using MovePlan = std::map<uint64_t, ReplicaMove>;
+
+MovePlan plan_rebalance(const Inventory& inventory, Runtime& runtime);
+
+// Whether `server` must shed replicas to emptier servers.
+bool is_filling(const StorageServer& server);
+// Precondition: the sizes of the server's logs are current.
+MovePlan plan_shedding(const Inventory& inventory, Runtime& runtime, const StorageServer& server);
 
 }  // namespace handoff::controller

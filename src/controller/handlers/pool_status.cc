@@ -1,0 +1,62 @@
+#include "controller/handlers/pool_status.h"
+
+#include "controller/state/failure_domains.h"
+#include "controller/state/replica_placement.h"
+
+namespace handoff::controller {
+namespace {
+
+constexpr int kMaxListedNameCount = 100;
+
+v1::FullStorageServer describe_full_server(const Inventory& inventory, const StorageServer& server) {
+  std::set<std::string> disk_names;
+  std::set<std::string> vm_names;
+  for (const uint64_t log_id : server.log_ids) {
+    const auto disk = inventory.disks.find(inventory.logs.at(log_id).record.disk());
+    if (disk == inventory.disks.end()) {
+      continue;
+    }
+    disk_names.insert(disk->first);
+    if (const auto group = inventory.find_group(disk->second.group_id); group && (*group)->record.has_vm()) {
+      vm_names.insert((*group)->get_name());
+    }
+  }
+  const auto copy_first_names = [](const std::set<std::string>& names, auto* field) {
+    field->Add(names.begin(), std::ranges::next(names.begin(), kMaxListedNameCount, names.end()));
+  };
+  v1::FullStorageServer description;
+  description.set_name(server.get_name());
+  description.set_disk_count(disk_names.size());
+  copy_first_names(disk_names, description.mutable_disks());
+  description.set_vm_count(vm_names.size());
+  copy_first_names(vm_names, description.mutable_vms());
+  return description;
+}
+
+}  // namespace
+
+void add_pool_status(const Inventory& inventory, v1::ClusterStatus& status) {
+  status.set_storage_machine_count(count_storage_machines(inventory));
+  if (status.storage_machine_count() == 1) {
+    status.add_warnings("all storage servers are on one machine: its loss loses all data");
+  }
+  if (const uint64_t log_count = status.replica_health().misplaced_log_count(); log_count > 0) {
+    status.add_warnings(
+        fmt::format("{} logs have two replicas in one failure domain; they move if {} domains have servers "
+                    "with free space",
+                    log_count, kReplicaCount));
+  }
+  for (const auto& [name, server] : inventory.list_visible_servers()) {
+    if (!server->is_up()) {
+      continue;
+    }
+    status.set_storage_live_bytes(status.storage_live_bytes() + server->get_live_bytes());
+    if (server->record.status().is_full()) {
+      const auto& full_server = *status.add_full_storage_servers() = describe_full_server(inventory, *server);
+      status.add_warnings(fmt::format("storage server {} is full: flushes of {} disks of {} VMs fail", name,
+                                      full_server.disk_count(), full_server.vm_count()));
+    }
+  }
+}
+
+}  // namespace handoff::controller
