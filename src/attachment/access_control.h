@@ -1,6 +1,5 @@
 #pragma once
 
-#include <list>
 #include <memory>
 #include <type_traits>
 
@@ -38,25 +37,6 @@ class AccessControl {
     while (owner_request_count_ > 0) {
       co_await owner_requests_ended_.wait();
     }
-  }
-
-  // Makes the pending calls of run_flush fail.
-  void interrupt_flushes() {
-    for (const Future<Result<>>& result : pending_flushes_) {
-      result.set_value(make_error(ErrorCode::kIoError, "the flush was interrupted to resume the guest"));
-    }
-  }
-
-  // An incoming disk has no dirty data, so its flush succeeds like a read.
-  Task<Result<>> run_flush(size_t disk_index) {
-    const auto position = pending_flushes_.emplace(pending_flushes_.end());
-    const ScopeExit remove_flush([&] { pending_flushes_.erase(position); });
-    TaskScope scope;
-    scope.spawn([this, disk_index, result = *position]() -> Task<> {
-      result.set_value(co_await run_request(disk_index, RequestKind::kRead,
-                                            [](cache::CachedDisk& disk) { return disk.flush(); }));
-    });
-    co_return co_await position->wait();
   }
 
   // Runs operation(cache::CachedDisk&) when the mode and the lease allow it.
@@ -100,7 +80,6 @@ class AccessControl {
   size_t owner_request_count_ = 0;
   Condition mode_changed_;
   Condition owner_requests_ended_;
-  std::list<Future<Result<>>> pending_flushes_;
 };
 
 }  // namespace handoff::attachment

@@ -55,6 +55,19 @@ void Attachment::remove_exports() {
   }
 }
 
+// A read gets ENOSPC, which storage never causes for a read, so that a hypervisor can repeat it and still
+// report EIO to the guest.
+void Attachment::interrupt_requests(bool should_include_reads) {
+  const std::string message = "the request was interrupted to resume the guest";
+  for (const hypervisor::DiskAttachment& disk : exports_) {
+    nbd::Server& server = environment_.nbd_server;
+    server.fail_requests(disk.export_name, nbd::RequestKind::kWrite, {ErrorCode::kIoError, message});
+    if (should_include_reads) {
+      server.fail_requests(disk.export_name, nbd::RequestKind::kRead, {ErrorCode::kNoSpace, message});
+    }
+  }
+}
+
 template <typename Factory>
 Task<Result<>> Attachment::create_vm(wire::VmSpec spec, Factory create) {
   CO_RETURN_IF_ERROR(validate_name("VM", spec.name()));
@@ -66,7 +79,7 @@ Task<Result<>> Attachment::create_vm(wire::VmSpec spec, Factory create) {
   vm_spec_ = spec;
   CO_ASSIGN_OR_RETURN(
       vm_, co_await create(*driver->second, VmConfig{std::move(spec), exports_, get_ownership().get_epoch(),
-                                                     [this] { access_.interrupt_flushes(); }}));
+                                                     [this] { interrupt_requests(false); }}));
   co_return {};
 }
 

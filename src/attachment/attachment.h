@@ -40,6 +40,7 @@ class Attachment {
   void destroy_vm() { vm_.reset(); }
 
  private:
+  void interrupt_requests(bool should_include_reads);
   template <typename Factory>
   Task<Result<>> create_vm(wire::VmSpec spec, Factory create);
 

@@ -22,7 +22,10 @@ Task<Result<>> ExportedDisk::write_zeroes(ByteRange range, bool force_unit_acces
                              [=](CachedDisk& disk) { return disk.write_zeroes(range, force_unit_access); });
 }
 
-Task<Result<>> ExportedDisk::flush() { return access_.run_flush(disk_index_); }
+// An incoming disk has no dirty data, so its flush succeeds like a read.
+Task<Result<>> ExportedDisk::flush() {
+  return access_.run_request(disk_index_, RequestKind::kRead, [](CachedDisk& disk) { return disk.flush(); });
+}
 
 Task<Result<std::vector<Extent>>> ExportedDisk::get_block_status(ByteRange range) {
   return access_.run_request(disk_index_, RequestKind::kRead,

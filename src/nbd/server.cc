@@ -54,6 +54,14 @@ void Server::remove_export(const std::string& name) {
   const auto removed = exports_.extract(name);
 }
 
+void Server::fail_requests(const std::string& name, RequestKind kind, const Error& error) {
+  if (const auto entry = exports_.find(name); entry != exports_.end()) {
+    for (ServerSession* session : entry->second.sessions.sessions) {
+      session->fail_requests(kind, error);
+    }
+  }
+}
+
 Task<> Server::accept_connections() {
   while (true) {
     Result<std::unique_ptr<Stream>> stream = co_await listener_->accept();
@@ -81,19 +89,16 @@ Task<> Server::negotiate_connection(std::unique_ptr<Connection> connection) {
   if (entry == exports_.end() || entry->second.device->get_size() != negotiated->export_size) {
     co_return;
   }
-  // A session at its request limit does not read, so it may not have noticed that its client is gone.
-  // Its writes must not execute after those of the reconnected client.
   ConnectionList& connections = entry->second.connections;
-  connections.remove_if([](const auto& other) { return other->channel.stream->is_peer_closed(); });
   const auto position = connections.insert(connections.end(), std::move(connection));
   (*position)->scope.spawn(serve_connection(entry->second, position, std::move(*negotiated)));
 }
 
 Task<> Server::serve_connection(Export& target, ConnectionList::iterator connection,
                                 NegotiatedOptions negotiated) {
-  const Result<> result =
-      co_await ServerSession((*connection)->channel, *target.device, std::move(negotiated), options_)
-          .serve_requests();
+  const Result<> result = co_await ServerSession((*connection)->channel, *target.device, target.sessions,
+                                                 std::move(negotiated), options_)
+                              .serve_requests();
   if (!result) {
     log_connection_error(result.error());
   }

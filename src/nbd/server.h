@@ -16,9 +16,27 @@ struct ServerOptions {
   // Further connections are closed as soon as they are accepted.
   size_t max_connection_count = 4096;
   Duration handshake_timeout = 30s;
-  // At either per-connection limit, the server stops reading requests until earlier ones are answered.
+  // At either limit, the server stops reading requests until the replies to earlier ones are sent. The first
+  // is per connection, and the second per export.
   size_t max_in_flight_requests = 256;
   uint64_t max_in_flight_bytes = 64 * kMiB;
+  // A connection is closed if its client leaves a payload incomplete or replies unread for this long, while
+  // another connection waits for the export's max_in_flight_bytes.
+  Duration stall_timeout = 10s;
+};
+
+// kRead includes block status. kWrite is every other command, which includes flush.
+enum class RequestKind { kRead, kWrite };
+
+class ServerSession;
+
+// What the sessions of one export share.
+struct SessionGroup {
+  // Both from oldest to newest.
+  std::list<ServerSession*> sessions;
+  std::list<ServerSession*> capacity_waiters;
+  uint64_t in_flight_bytes = 0;
+  Condition changed;
 };
 
 // Serves named exports on one socket. It runs on one shard, and calls the devices on that shard.
@@ -34,6 +52,9 @@ class Server {
   // Closes the export's connections and cancels their requests. Has no effect if `name` is unknown.
   // Must not be called from inside an operation of the export's device.
   void remove_export(const std::string& name);
+  // Cancels the export's unanswered requests of `kind`, and answers them with `error`. A cancelled write may
+  // have taken effect. The conditions of remove_export apply.
+  void fail_requests(const std::string& name, RequestKind kind, const Error& error);
 
   size_t get_connection_count() const { return connection_count_; }
 
@@ -43,6 +64,7 @@ class Server {
 
   struct Export {
     std::shared_ptr<BlockDevice> device;
+    SessionGroup sessions;
     ConnectionList connections;
   };
 

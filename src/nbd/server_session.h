@@ -6,22 +6,49 @@
 
 namespace handoff::nbd {
 
-// The transmission phase of one connection. Destruction cancels the requests in flight, so that the
-// write of a lost connection cannot wait in the device and overwrite a reconnected client's later write.
+// The transmission phase of one connection. Destruction cancels the requests in flight.
+//
+// A client repeats the unanswered writes of a lost connection on another one, and then writes newer data. A
+// session therefore starts a write only when every closed connection of the export has ended its writes.
 class ServerSession {
  public:
-  ServerSession(Channel& channel, BlockDevice& device, NegotiatedOptions negotiated,
-                const ServerOptions& options)
-      : channel_(channel), device_(device), negotiated_(std::move(negotiated)), options_(options) {}
+  ServerSession(Channel& channel, BlockDevice& device, SessionGroup& group, NegotiatedOptions negotiated,
+                const ServerOptions& options);
+  ~ServerSession();
+  ServerSession(const ServerSession&) = delete;
+  ServerSession& operator=(const ServerSession&) = delete;
 
   // Returns success after NBD_CMD_DISC, once every earlier request is answered.
   Task<Result<>> serve_requests();
+  // Cancels the unanswered requests of `kind`, and answers them with `error`.
+  void fail_requests(RequestKind kind, const Error& error);
 
  private:
-  bool has_capacity(uint64_t request_bytes) const;
-  Task<Result<>> wait_for_capacity(uint64_t request_bytes);
+  struct Request {
+    RequestHeader header;
+    bool is_answered = false;
+  };
+
+  struct RequestSet {
+    std::list<Request> requests;
+    TaskScope tasks;
+  };
+
+  Task<Result<>> receive_requests(std::vector<RequestHeader>& deferred_reads);
+  Task<Result<Buffer>> receive_payload(size_t size);
+  bool check_input_closed();
+  bool has_pending_writes() const;
+  bool is_behind_closed_session();
+  bool has_connection_capacity() const;
+  bool has_export_capacity(uint64_t request_bytes) const;
+  Task<> wait_for_capacity(uint64_t request_bytes);
+  void close_stalled_sessions();
+  void reserve_bytes(uint64_t byte_count);
+  void release_bytes(uint64_t byte_count);
+  RequestSet& get_request_set(RequestKind kind) { return kind == RequestKind::kRead ? reads_ : writes_; }
+  void start_request(const RequestHeader& request, Buffer payload);
   ErrorNumber validate_request(const RequestHeader& request) const;
-  Task<> execute_request(RequestHeader request, Buffer payload);
+  Task<> execute_request(RequestSet& set, std::list<Request>::iterator position, Buffer payload);
 
   void send_reply(const RequestHeader& request, const Result<>& result);
   void send_reply(const RequestHeader& request, Result<BufferList> data);
@@ -31,12 +58,20 @@ class ServerSession {
 
   Channel& channel_;
   BlockDevice& device_;
+  SessionGroup& group_;
   NegotiatedOptions negotiated_;
   const ServerOptions& options_;
-  size_t in_flight_count_ = 0;
+  // This session's part of SessionGroup::in_flight_bytes.
   uint64_t in_flight_bytes_ = 0;
-  Condition request_completed_;
-  TaskScope requests_;
+  // The client sends no more data, so the remaining input is bounded by the socket's buffer.
+  bool is_input_closed_ = false;
+  bool has_received_disconnect_ = false;
+  bool has_output_failed_ = false;
+  // Since when the client has left a payload incomplete, or replies unread. Otherwise kNoDeadline.
+  TimePoint payload_wait_start_time_ = kNoDeadline;
+  TimePoint reply_wait_start_time_ = kNoDeadline;
+  RequestSet reads_;
+  RequestSet writes_;
 };
 
 }  // namespace handoff::nbd

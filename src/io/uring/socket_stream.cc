@@ -93,8 +93,8 @@ class SocketStream final : public Stream {
   }
 
   bool is_peer_closed() const override {
-    pollfd entry{.fd = connection_->socket.descriptor->get()};
-    return poll(&entry, 1, 0) == 1 && (entry.revents & POLLHUP) != 0;
+    pollfd entry{.fd = connection_->socket.descriptor->get(), .events = POLLRDHUP};
+    return poll(&entry, 1, 0) == 1 && (entry.revents & (POLLHUP | POLLRDHUP)) != 0;
   }
 
  private:

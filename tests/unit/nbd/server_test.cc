@@ -1,3 +1,4 @@
+#include "io/combinators.h"
 #include "nbd/protocol.h"
 #include "tests/unit/nbd/server_fixture.h"
 
@@ -155,8 +156,110 @@ TEST_F(NbdServerTest, StopsReadingFromAClientThatIgnoresReplies) {
     send_request({.command = kCommandRead, .length = kMiB});
   }
   simulation.run_for(1s);
-  EXPECT_GE(device->read_count, 8);
-  EXPECT_LE(device->read_count, 12);
+  EXPECT_GE(device->read_count, 2);
+  EXPECT_LE(device->read_count, 4);
+}
+
+TEST_F(NbdServerTest, ConnectionsOfAnExportShareOneByteLimit) {
+  std::vector<std::unique_ptr<Channel>> channels;
+  for (size_t index = 0; index < kOptions.max_connection_count; ++index) {
+    start_transmission();
+    channels.push_back(std::move(channel));
+  }
+  for (const auto& stalled : channels) {
+    stalled->writer.enqueue(encode_fields(RequestHeader{.command = kCommandRead, .length = 32 * kMiB}));
+  }
+  simulation.run_for(1s);
+  EXPECT_EQ(device->read_count, 1);
+}
+
+TEST_F(NbdServerTest, ClosesAStalledConnectionOnlyIfAnotherOneWaitsForItsCapacity) {
+  for (const uint16_t command : {kCommandRead, kCommandWrite}) {
+    start_transmission();
+    send_request({.command = command, .length = 32 * kMiB});
+    if (command == kCommandRead) {
+      send_request({.command = command, .length = 32 * kMiB});
+    }
+    simulation.run_for(10 * kOptions.stall_timeout);
+    EXPECT_EQ(server.get_connection_count(), 1);
+
+    auto client = open_client().value();
+    ASSERT_OK(
+        simulation.run(run_with_timeout(client->write(0, block, false), kOptions.stall_timeout, "write")));
+    client.reset();
+    simulation.run_for(1s);
+    EXPECT_EQ(server.get_connection_count(), 0);
+  }
+}
+
+// The second connection exists before the first is closed, and the first does not read at its limit.
+TEST_F(NbdServerTest, WriteOfAClosedConnectionDoesNotOverwriteALaterWrite) {
+  for (const size_t earlier_write_count : {size_t{0}, kOptions.max_in_flight_requests + 1}) {
+    for (const bool sends_disconnect : {false, true}) {
+      SCOPED_TRACE(
+          fmt::format("earlier_write_count={} sends_disconnect={}", earlier_write_count, sends_disconnect));
+      const auto client = open_client().value();
+      ASSERT_OK(simulation.run(client->flush()));
+      start_transmission();
+      device->write_delay = 1s;
+      for (size_t index = 0; index <= earlier_write_count; ++index) {
+        send_request({.command = kCommandWrite,
+                      .offset = (earlier_write_count - index) * kBlockSize,
+                      .length = kBlockSize},
+                     sim::generate_test_data(kBlockSize, 2));
+      }
+      if (sends_disconnect) {
+        send_request({.command = kCommandDisconnect});
+      }
+      simulation.run_for(10ms);
+      channel.reset();
+      simulation.run_for(10ms);
+
+      device->write_delay = 0s;
+      ASSERT_OK(simulation.run(client->write(0, block, true)));
+      simulation.run_for(10s);
+      EXPECT_TRUE(read_bytes(*client, {0, kBlockSize}) == block.as_string_view());
+    }
+  }
+}
+
+// The replies to the first writes fail, and a new connection arrives, before the last writes are read.
+TEST_F(NbdServerTest, WritesBeforeDisconnectCompleteAlthoughTheClientHasClosed) {
+  constexpr uint64_t kWriteCount = 20;
+  for (const Duration reconnect_delay : {0s, 60s}) {
+    const Buffer data = sim::generate_test_data(kBlockSize, 2 + reconnect_delay / 1s);
+    device->write_delay = 1s;
+    start_transmission();
+    for (uint64_t index = 0; index < kWriteCount; ++index) {
+      send_request({.command = kCommandWrite, .offset = index * kBlockSize, .length = kBlockSize}, data);
+    }
+    send_request({.command = kCommandDisconnect});
+    simulation.run_for(10ms);
+    channel.reset();
+    simulation.run_for(reconnect_delay + 10ms);
+
+    const auto client = open_client().value();
+    for (uint64_t index = 0; index < kWriteCount; ++index) {
+      EXPECT_TRUE(read_bytes(*client, {index * kBlockSize, kBlockSize}) == data.as_string_view()) << index;
+    }
+  }
+}
+
+TEST_F(NbdServerTest, FailRequestsAnswersAndCancelsOnlyTheSelectedKind) {
+  device->write_delay = 1s;
+  start_transmission();
+  send_request({.command = kCommandWrite, .cookie = 7, .length = kBlockSize}, block);
+  simulation.run_for(10ms);
+  server.fail_requests("disk", RequestKind::kRead, {ErrorCode::kNoSpace, "interrupted"});
+  EXPECT_EQ(device->in_flight_write_count, 1);
+  server.fail_requests("disk", RequestKind::kWrite, {ErrorCode::kIoError, "interrupted"});
+  EXPECT_EQ(device->in_flight_write_count, 0);
+  const auto reply = receive_field<SimpleReply>();
+  EXPECT_EQ(reply.cookie, 7);
+  EXPECT_EQ(reply.error, kEio);
+
+  send_request({.command = kCommandWrite, .cookie = 8, .length = kBlockSize}, block);
+  EXPECT_EQ(receive_field<SimpleReply>().cookie, 8);
 }
 
 // MemoryBlockDevice aborts if an invalid range reaches it.
