@@ -39,8 +39,6 @@ class Step {
   }
 
   Result<> advance_hosts() {
-    // All cordons come first, so that no VM moves to another host of the same wave.
-    RETURN_IF_ERROR(apply_to_hosts(&Step::cordon_host));
     RETURN_IF_ERROR(apply_to_hosts(&Step::advance_host));
     admit_pending_hosts();
     return {};
@@ -71,13 +69,6 @@ class Step {
     }
   }
 
-  Result<> cordon_host(v1::RolloutHost& host) {
-    if (host.state() == v1::ROLLOUT_HOST_STATE_DRAINING && host.drain_id() == 0) {
-      RETURN_IF_ERROR(client_.call(client::kCordonHost, make_name_request(host.name())));
-    }
-    return {};
-  }
-
   Result<> advance_host(v1::RolloutHost& host) {
     switch (host.state()) {
       case v1::ROLLOUT_HOST_STATE_DRAINING:
@@ -99,6 +90,7 @@ class Step {
   Result<> start_drain(v1::RolloutHost& host) {
     v1::DrainRequest request = rollout_.drain_options();
     request.add_hosts(host.name());
+    request.set_rollout(rollout_.name());
     for (const v1::RolloutHost& other : rollout_.hosts()) {
       if (other.state() == v1::ROLLOUT_HOST_STATE_DONE) {
         request.add_preferred_destinations(other.name());
@@ -246,9 +238,6 @@ class Step {
   }
 
   Result<> return_to_service(v1::RolloutHost& host, v1::RolloutHostState state, const std::string& reason) {
-    if (!host.was_cordoned()) {
-      RETURN_IF_ERROR(client_.call(client::kUncordonHost, make_name_request(host.name())));
-    }
     end_attempt(host, state, reason);
     return {};
   }

@@ -115,22 +115,30 @@ def test_failed_hosts_stay_cordoned_and_count_against_the_wave_size(cluster, com
     assert cluster.list_cordoned_hosts() == ["host-1"]
 
 
-def test_a_host_that_acquires_a_disk_after_its_drain_is_not_rebooted(cluster, command):
+def test_a_host_cannot_acquire_a_disk_between_its_drain_and_its_return(cluster, command):
+    def expect_held_host():
+        assert "rollout-1 holds host host-0" in cluster.expect_error("host", "uncordon", "host-0")
+        assert "cordoned" in cluster.expect_error("disk", "attach", "data", "--host", "host-0")
+
+    hold = command.create_flag("hold", "host-0")
     cluster.create_workload_vm("web")
+    cluster.run_json("disk", "create", "data", "--size", "1M")
     cluster.run_json("host", "cordon", "host-1", "host-2")
-    with start_runner(cluster, "start", "host-0", "host-1", *command.arguments) as runner:
-        wait_for_states(cluster, "draining", "pending")
+    with start_runner(cluster, "start", "host-0", *command.arguments) as runner:
+        wait_for_states(cluster, "draining")
         assert cluster.run_json("rollout", "pause")["state"] == "paused"
         cluster.run_json("host", "uncordon", "host-2")
         wait_until(lambda: "paused" in cluster.run_json("rollout", "status")["hosts"][0]["reason"],
                    "the drain has ended")
-        cluster.run_json("host", "uncordon", "host-0")
-        cluster.attach_new_disk("data", "host-0")
-        cluster.run_json("host", "cordon", "host-0")
+        expect_held_host()
         assert command.list_hosts() == []
-        cluster.run_json("rollout", "resume", *command.log_arguments, exit_code=None)
-        rollout = json.loads(runner.communicate()[0])
-    assert "disk_count=1" in rollout["hosts"][0]["reason"] and command.list_hosts() == ["host-1"]
+        with start_runner(cluster, "resume", *command.log_arguments):
+            command.wait_for_run("host-0")
+            expect_held_host()
+            cluster.run_json("host", "cordon", "host-0")
+            hold.unlink()
+            assert runner.wait() == 0
+    assert cluster.list_cordoned_hosts() == HOSTS[:2]
 
 
 def test_cancel_ends_the_drains_of_an_interrupted_rollout_for_good(cluster, command):

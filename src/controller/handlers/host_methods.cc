@@ -1,4 +1,5 @@
 #include "controller/handlers/handler_support.h"
+#include "controller/state/cordons.h"
 
 namespace handoff::controller {
 namespace {
@@ -45,20 +46,24 @@ Task<Result<v1::Host>> get_host(Term& term, const v1::NameRequest& request) {
   co_return description;
 }
 
-template <bool kIsCordoned>
-Result<v1::Host> set_cordoned(Term& term, const v1::NameRequest& request) {
+Result<v1::Host> cordon_host(Term& term, const v1::NameRequest& request) {
   ASSIGN_OR_RETURN(const auto host, term.inventory.find_host(request.name()));
-  if (!kIsCordoned) {
-    RETURN_IF_ERROR(term.drains.check_not_draining(request.name()));
-  }
-  host->record.set_is_cordoned(kIsCordoned);
-  term.inventory.save_host(*host);
+  add_cordon(term.inventory, *host, kOperatorOwner);
+  return describe_host(*host);
+}
+
+Result<v1::Host> uncordon_host(Term& term, const v1::NameRequest& request) {
+  ASSIGN_OR_RETURN(const auto host, term.inventory.find_host(request.name()));
+  RETURN_IF_ERROR(check_no_rollout_holds(term.inventory, request.name()));
+  RETURN_IF_ERROR(term.drains.check_not_draining(request.name()));
+  clear_cordons(term.inventory, *host);
   return describe_host(*host);
 }
 
 Result<wire::Empty> delete_host(Term& term, const v1::NameRequest& request) {
   ASSIGN_OR_RETURN(const auto host, term.inventory.find_host(request.name()));
   RETURN_IF_ERROR(term.drains.check_not_draining(request.name()));
+  RETURN_IF_ERROR(check_no_rollout_holds(term.inventory, request.name()));
   if (!host->is_timed_out) {
     return make_error(ErrorCode::kFailedPrecondition, "host {} is not down; drain it and stop it first",
                       request.name());
@@ -78,8 +83,8 @@ Result<wire::Empty> delete_host(Term& term, const v1::NameRequest& request) {
 void add_host_methods(ApiRouter& router) {
   router.add_method("ListHosts", list_hosts);
   router.add_method("GetHost", get_host);
-  router.add_method("CordonHost", set_cordoned<true>);
-  router.add_method("UncordonHost", set_cordoned<false>);
+  router.add_method("CordonHost", cordon_host);
+  router.add_method("UncordonHost", uncordon_host);
   router.add_method("DeleteHost", delete_host);
 }
 

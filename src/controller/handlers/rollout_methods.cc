@@ -1,5 +1,8 @@
+#include "api/rollout_state.h"
 #include "common/names.h"
 #include "controller/handlers/handler_support.h"
+#include "controller/state/cordons.h"
+#include "protocol/enum_names.h"
 
 namespace handoff::controller {
 namespace {
@@ -38,6 +41,9 @@ Result<> check_update(const Rollout& current, const v1::Rollout& update) {
 Result<v1::Rollout> put_rollout(Term& term, const v1::PutRolloutRequest& request) {
   const v1::Rollout& update = request.rollout();
   RETURN_IF_ERROR(validate_name("rollout", update.name()));
+  if (update.name() == kOperatorOwner) {
+    return make_error(ErrorCode::kInvalidArgument, "the rollout name {} is reserved", kOperatorOwner);
+  }
   RETURN_IF_ERROR(check_message_size(update, kMiB));
   RETURN_IF_ERROR(check_limit("lease_duration_ns", request.lease_duration_ns(), kMaxLeaseDuration.count()));
   auto& rollouts = term.inventory.rollouts;
@@ -51,10 +57,13 @@ Result<v1::Rollout> put_rollout(Term& term, const v1::PutRolloutRequest& request
   } else if (request.lease_duration_ns() != 0) {
     rollout.lease_expiry_time = get_time() + Duration(request.lease_duration_ns());
   }
+  // A failover after any prefix of these writes leaves a state that restore_cordon_owners completes.
+  release_rollout_cordons(term.inventory, rollout.record, update);
   rollout.record = update;
   rollout.record.set_revision(update.revision() + 1);
   rollout.record = describe_rollout(rollout);
   term.inventory.save_record(rollout.record);
+  add_rollout_cordons(term.inventory, rollout.record);
   return (rollouts[update.name()] = std::move(rollout)).record;
 }
 
@@ -73,6 +82,16 @@ Result<v1::Rollout> get_rollout(Term& term, const v1::NameRequest& request) {
 Result<wire::Empty> delete_rollout(Term& term, const v1::NameRequest& request) {
   ASSIGN_OR_RETURN(const Rollout* const rollout, term.inventory.find_rollout(request.name()));
   RETURN_IF_ERROR(check_lease_has_expired(*rollout));
+  const auto& hosts = rollout->record.hosts();
+  if (const auto host = std::ranges::find_if(hosts, rollout::is_out_of_service); host != hosts.end()) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "host {0} of {1} is {2}: see 'handoff rollout resume {1}' and 'handoff rollout cancel {1}'",
+        host->name(), request.name(), wire::get_enum_name(host->state()));
+  }
+  v1::Rollout cancelled = rollout->record;
+  cancelled.set_is_cancelled(true);
+  release_rollout_cordons(term.inventory, rollout->record, cancelled);
   term.inventory.erase_record(rollout->record);
   term.inventory.rollouts.erase(request.name());
   return wire::Empty();

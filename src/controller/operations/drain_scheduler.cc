@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "controller/operations/drain_report.h"
+#include "controller/state/cordons.h"
 #include "protocol/enum_names.h"
 
 namespace handoff::controller {
@@ -38,11 +39,13 @@ DrainScheduler::DrainScheduler(const Context& context, HostClient& host_client,
 }
 
 Result<std::shared_ptr<Drain>> DrainScheduler::start_drain(const v1::DrainRequest& request) {
+  RETURN_IF_ERROR(check_drain_owner(inventory_, request));
   for (const auto& [drain_id, active] : active_drains_) {
     const v1::Drain& record = active.drain->record;
     const auto& names = record.request().hosts();
     if (record.state() == v1::DRAIN_STATE_RUNNING &&
         std::equal(names.begin(), names.end(), request.hosts().begin(), request.hosts().end())) {
+      cordon_drained_hosts(inventory_, request);
       return active.drain;
     }
   }
@@ -54,10 +57,9 @@ Result<std::shared_ptr<Drain>> DrainScheduler::start_drain(const v1::DrainReques
   inventory_.cluster.set_last_drain_id(drain_id);
   inventory_.save_record(inventory_.cluster);
   auto drain = inventory_.drains[drain_id] = std::make_shared<Drain>();
+  cordon_drained_hosts(inventory_, request);
   for (const std::string& name : request.hosts()) {
-    Host& host = *inventory_.hosts.at(name);
-    host.record.set_is_cordoned(true);
-    inventory_.save_host(host);
+    const Host& host = *inventory_.hosts.at(name);
     stored::DrainHost& record = drain->hosts[name];
     record.set_drain_id(drain_id);
     *record.mutable_status() = make_drain_host(host);

@@ -76,6 +76,10 @@ Task<Result<>> HostRegistry::check_name_is_free(const wire::HostStatus& status) 
 void HostRegistry::update_host(Host& host, const wire::HostStatus& status, bool is_first_report) {
   stored::Host record = make_host_record(status);
   record.set_is_cordoned(host.record.is_cordoned());
+  *record.mutable_cordon_owners() = host.record.cordon_owners();
+  const bool has_crashed = host.record.incarnation() != 0 && !host.record.is_restarting() &&
+                           host.record.incarnation() != status.incarnation();
+  record.set_crash_count(host.record.crash_count() + (has_crashed ? 1 : 0));
   if (!google::protobuf::util::MessageDifferencer::Equals(record, host.record)) {
     host.record = std::move(record);
     context_.inventory.save_host(host);

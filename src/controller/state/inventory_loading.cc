@@ -1,5 +1,6 @@
 // Builds the inventory and its indexes from stored records.
 
+#include "controller/state/cordons.h"
 #include "controller/state/inventory.h"
 
 namespace handoff::controller {
@@ -35,6 +36,7 @@ Task<Result<>> Inventory::load_records(MetadataStore& store) {
       co_return make_error(ErrorCode::kCorruption, "etcd has no group for disk {}", name);
     }
   }
+  restore_cordon_owners(*this);
   if (cluster.format_version() == 0) {
     cluster.set_format_version(kFormatVersion);
     save_record(cluster);

@@ -1,0 +1,28 @@
+#pragma once
+
+// What the runner and the controller derive from a rollout's record.
+
+#include "api/rollout.pb.h"
+
+namespace handoff::rollout {
+
+// True while the host is draining, executing or waiting for health.
+bool is_out_of_service(const v1::RolloutHost& host);
+// Also true while it is soaking or unhealthy.
+bool is_in_progress(const v1::RolloutHost& host);
+size_t count_hosts(const v1::Rollout& rollout, v1::RolloutHostState state);
+// Returns how many more hosts may leave service.
+size_t count_free_slots(const v1::Rollout& rollout);
+// False if only an operator can make the rollout continue, or nothing remains.
+bool has_remaining_work(const v1::Rollout& rollout);
+// True if every host is done or skipped.
+bool is_completed(const v1::Rollout& rollout);
+// True if the rollout will never touch a host again.
+bool is_closed(const v1::Rollout& rollout);
+
+// Returns "running", "paused", "interrupted", "cancelling", "cancelled", "incomplete" or "completed".
+std::string get_state_name(const v1::Rollout& rollout);
+// For example "3/8 done, 2 draining, 1 failed".
+std::string format_progress(const v1::Rollout& rollout);
+
+}  // namespace handoff::rollout

@@ -1,0 +1,104 @@
+#include "controller/state/record_keys.h"
+#include "tests/simulation/controller/controller_test.h"
+
+namespace handoff::sim {
+namespace {
+
+using enum ErrorCode;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+class CordonTest : public ControllerTest {
+ protected:
+  // Stores the rollout "night", in which host-0 has `state` and host-1 is pending.
+  void put_rollout(const std::string& state, const std::string& fields = "") {
+    revision_ =
+        call<v1::Rollout>("PutRollout", fmt::format("rollout {{ name: 'night' revision: {} wave_size: 1 {} "
+                                                    "hosts {{ name: 'host-0' state: ROLLOUT_HOST_STATE_{} }} "
+                                                    "hosts {{ name: 'host-1' }} }}",
+                                                    revision_, fields, state))
+            .revision();
+  }
+
+  std::vector<std::string> list_owners(const std::string& name = "host-0") {
+    const bool is_cordoned = get_host(name).is_cordoned();
+    stored::Host host;
+    host.ParseFromString(controllers.get_store().create_backup().at("/handoff/hosts/" + name));
+    EXPECT_EQ(is_cordoned, !host.cordon_owners().empty());
+    return {host.cordon_owners().begin(), host.cordon_owners().end()};
+  }
+
+ private:
+  uint64_t revision_ = 0;
+};
+
+TEST_F(CordonTest, RolloutHoldsItsHostUntilItReturnsToService) {
+  for (const char* state : {"DRAINING", "EXECUTING", "WAITING_FOR_HEALTH"}) {
+    put_rollout(state);
+    restart_leader();
+    EXPECT_THAT(list_owners(), ElementsAre("night"));
+    EXPECT_TRUE(is_refused("UncordonHost", "name: 'host-0'", kFailedPrecondition, "night holds host host-0"));
+    EXPECT_TRUE(is_refused("DeleteHost", "name: 'host-0'", kFailedPrecondition, "night holds host host-0"));
+    EXPECT_TRUE(is_refused("DeleteRollout", "name: 'night'", kFailedPrecondition, "host-0"));
+  }
+  put_rollout("SOAKING");
+  EXPECT_THAT(list_owners(), IsEmpty());
+}
+
+TEST_F(CordonTest, RolloutRemovesOnlyItsOwnCordon) {
+  for (const auto& [method, request] :
+       {std::pair("CordonHost", "name: 'host-0'"), {"StartDrain", "hosts: 'host-0'"}}) {
+    put_rollout("DRAINING");
+    run_drain("hosts: 'host-0' rollout: 'night'");
+    EXPECT_THAT(list_owners(), ElementsAre("night"));
+    call(method, request);
+    simulation.run_for(1s);
+    put_rollout("DONE");
+    EXPECT_THAT(list_owners(), ElementsAre("operator"));
+    call("UncordonHost", "name: 'host-0'");
+    EXPECT_THAT(list_owners(), IsEmpty());
+  }
+  EXPECT_TRUE(
+      is_refused("StartDrain", "hosts: 'host-0' rollout: 'night'", kFailedPrecondition, "not cordoned"));
+}
+
+TEST_F(CordonTest, CordonOfAFailedHostPassesToTheOperator) {
+  const std::function<void()> releases[] = {[&] { put_rollout("SKIPPED"); },
+                                            [&] { put_rollout("FAILED", "is_cancelled: true"); }};
+  for (const auto& release_host : releases) {
+    put_rollout("FAILED");
+    EXPECT_TRUE(is_refused("UncordonHost", "name: 'host-0'", kFailedPrecondition, "--skip host-0"));
+    release_host();
+    EXPECT_THAT(list_owners(), ElementsAre("operator"));
+    call("UncordonHost", "name: 'host-0'");
+  }
+}
+
+TEST_F(CordonTest, DeletedRolloutLeavesItsFailedHostCordoned) {
+  put_rollout("FAILED");
+  call("DeleteRollout", "name: 'night'");
+  EXPECT_THAT(list_owners(), ElementsAre("operator"));
+}
+
+TEST_F(CordonTest, CordonsThatWereStoredWithoutOwnersReceiveThem) {
+  call("CordonHost", "name: 'host-2'");
+  call("PutRollout",
+       "rollout { name: 'night' hosts { name: 'host-0' state: ROLLOUT_HOST_STATE_EXECUTING } "
+       "hosts { name: 'host-1' state: ROLLOUT_HOST_STATE_EXECUTING was_cordoned: true } }");
+  MemoryMetadataStore::Backup backup = controllers.get_store().create_backup();
+  for (auto& [key, value] : backup) {
+    if (stored::Host host; key.starts_with("/handoff/hosts/") && host.ParseFromString(value)) {
+      host.clear_cordon_owners();
+      value = host.SerializeAsString();
+    }
+  }
+  restore_backup(backup);
+  EXPECT_THAT(list_owners("host-0"), ElementsAre("night"));
+  EXPECT_THAT(list_owners("host-1"), UnorderedElementsAre("night", "operator"));
+  EXPECT_THAT(list_owners("host-2"), ElementsAre("operator"));
+  EXPECT_THAT(list_owners("host-3"), IsEmpty());
+}
+
+}  // namespace
+}  // namespace handoff::sim
