@@ -9,6 +9,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not serve metrics."
           runbook: dead-host
+      - alert: HandoffCertificateExpiresSoon
+        expr: handoff_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          runbook: expiring-certificates
       - alert: HandoffNoLeader
         expr: absent(handoff_controller_is_leader == 1)
         for: 1m

@@ -8,7 +8,6 @@
 #include <mutex>
 
 #include "io/uring/socket_address.h"
-#include "security/certificate_authority.h"
 
 #if __has_feature(address_sanitizer)
 #include <sanitizer/lsan_interface.h>
@@ -31,12 +30,11 @@ void exit_without_finalizers(int exit_code, void* /*argument*/) {
 
 void select_system_resolver() { setenv("GRPC_DNS_RESOLVER", "native", /*replace=*/0); }
 
-Result<grpc::SslCredentialsOptions> read_tls_files(const security::TlsFiles& files) {
-  grpc::SslCredentialsOptions options;
-  ASSIGN_OR_RETURN(options.pem_root_certs, security::read_pem_file(files.ca));
-  ASSIGN_OR_RETURN(options.pem_cert_chain, security::read_pem_file(files.certificate));
-  ASSIGN_OR_RETURN(options.pem_private_key, security::read_pem_file(files.key));
-  return options;
+void watch_tls_files(const security::TlsFiles& files, grpc::experimental::TlsCredentialsOptions& options) {
+  options.set_certificate_provider(std::make_shared<grpc::experimental::FileWatcherCertificateProvider>(
+      files.key, files.certificate, files.ca, security::kTlsReloadInterval.count()));
+  options.watch_root_certs();
+  options.watch_identity_key_cert_pairs();
 }
 
 Result<> check_local_address(const std::string& address) {
@@ -61,8 +59,9 @@ Result<std::shared_ptr<grpc::Channel>> create_channel(const std::string& address
     RETURN_IF_ERROR(check_local_address(address));
     return grpc::CreateCustomChannel(address, grpc::InsecureChannelCredentials(), arguments);
   }
-  ASSIGN_OR_RETURN(const auto options, read_tls_files(*tls));
-  return grpc::CreateCustomChannel(address, grpc::SslCredentials(options), arguments);
+  grpc::experimental::TlsChannelCredentialsOptions options;
+  watch_tls_files(*tls, options);
+  return grpc::CreateCustomChannel(address, grpc::experimental::TlsCredentials(options), arguments);
 }
 
 }  // namespace handoff::api

@@ -20,7 +20,8 @@ void select_system_resolver();
 
 // The remaining functions block: they read files and resolve host names.
 
-Result<grpc::SslCredentialsOptions> read_tls_files(const security::TlsFiles& files);
+// Makes new connections use the current contents of `files`. gRPC reports no error for an invalid file.
+void watch_tls_files(const security::TlsFiles& files, grpc::experimental::TlsCredentialsOptions& options);
 
 // Fails unless `address` is a loopback or "unix:" address, the only ones that are allowed without TLS.
 Result<> check_local_address(const std::string& address);

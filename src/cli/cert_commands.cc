@@ -43,6 +43,11 @@ std::vector<CertificateSubject> list_subjects(const Invocation& invocation) {
   return subjects;
 }
 
+std::chrono::days get_validity(const Invocation& invocation) {
+  return std::chrono::days(
+      invocation.get_integer("--days").value_or(security::CertificateRequest().validity.count()));
+}
+
 // Appends the paths of the files that it creates to created_paths.
 Result<Output> create_files(bool is_new_authority, const Invocation& invocation,
                             std::vector<std::string>& created_paths) {
@@ -57,10 +62,8 @@ Result<Output> create_files(bool is_new_authority, const Invocation& invocation,
       .set_field("certificates", std::vector<std::string>())
       .set_columns("certificates",
                    {{"ROLE", "role"}, {"NAME", "name"}, {"CERTIFICATE", "cert"}, {"KEY", "key"}});
-  const std::chrono::days validity(
-      invocation.get_integer("--days").value_or(security::CertificateRequest().validity.count()));
   for (const CertificateSubject& subject : list_subjects(invocation)) {
-    RETURN_IF_ERROR(directory.issue_certificate(subject, validity));
+    RETURN_IF_ERROR(directory.issue_certificate(subject, get_validity(invocation)));
     const security::TlsFiles files = directory.get_tls_files(subject);
     created_paths.insert(created_paths.end(), {files.certificate, files.key});
     output.append_row("certificates", Output()
@@ -87,9 +90,20 @@ Result<Output> issue_certificates(bool is_new_authority, Invocation& invocation)
   return output;
 }
 
+Result<Output> renew_certificates(Invocation& invocation) {
+  const CertificateDirectory directory(invocation.get_string("--dir"));
+  ASSIGN_OR_RETURN(const std::vector<std::string> paths,
+                   directory.renew_certificates(get_validity(invocation)));
+  return Output().set_field("certificates", paths);
+}
+
+Parameters make_common_parameters() {
+  return {{"--dir", kPathType, "Directory of the authority and the certificates", Arity::kRequired},
+          {"--days", make_integer_type(1, kMaxValidityDays), "Validity of the certificates (default: 730)"}};
+}
+
 Parameters make_certificate_parameters() {
-  Parameters parameters{
-      {"--dir", kPathType, "Directory of the authority and the certificates", Arity::kRequired}};
+  Parameters parameters = make_common_parameters();
   for (const cluster::NodeRole role : cluster::kNodeRoles) {
     parameters.push_back(
         {fmt::format("--{}", get_role_name(role)), make_value_type("NAME[=ADDRESS,...]", parse_node),
@@ -98,8 +112,7 @@ Parameters make_certificate_parameters() {
   return concatenate_parameters(
       parameters,
       {{"--operator", kNameType, "Issue a certificate for this user of the API", Arity::kZeroOrMore},
-       {"--monitor", kNameType, "Issue a certificate that can only read metrics", Arity::kZeroOrMore},
-       {"--days", make_integer_type(1, kMaxValidityDays), "Validity of the certificates (default: 730)"}});
+       {"--monitor", kNameType, "Issue a certificate that can only read metrics", Arity::kZeroOrMore}});
 }
 
 }  // namespace
@@ -126,6 +139,13 @@ CommandGroup make_cert_commands() {
            .examples = {"--dir tls --host host-1=10.0.2.2 --host host-2=10.0.2.3"},
            .run = std::bind_front(issue_certificates, false),
            .notes = notes},
+          {.verb = "renew",
+           .help = "Replace every certificate in a directory by one with the same key and a new expiry date",
+           .parameters = make_common_parameters(),
+           .examples = {"--dir tls"},
+           .run = renew_certificates,
+           .notes =
+               "Copy each DIR/ROLE/NAME.crt to its node. The daemons and etcd use it without a restart."},
       }};
 }
 

@@ -10,6 +10,7 @@
 #include "api/status.h"
 #include "common/log.h"
 #include "common/units.h"
+#include "security/certificate_validity.h"
 
 namespace handoff::client {
 namespace {
@@ -57,6 +58,10 @@ Result<> probe_leader(const std::shared_ptr<grpc::Channel>& channel, Duration ti
 
 Result<std::unique_ptr<ApiClient>> ApiClient::create(const ClientConfig& config) {
   HANDOFF_CHECK(!config.controller_addresses.empty(), "controller_addresses is empty");
+  // A controller that rejects the certificate would only close the connection.
+  if (config.tls) {
+    RETURN_IF_ERROR(security::check_tls_files(*config.tls));
+  }
   std::unique_ptr<ApiClient> client(new ApiClient(config));
   for (const std::string& address : config.controller_addresses) {
     ASSIGN_OR_RETURN(client->channels_.emplace_back(), api::create_channel(address, config.tls));

@@ -1,5 +1,8 @@
 #include "cluster/certificate_directory.h"
 
+#include <algorithm>
+#include <filesystem>
+
 #include "cluster/private_directory.h"
 #include "common/names.h"
 
@@ -46,6 +49,36 @@ Result<> CertificateDirectory::issue_certificate(const CertificateSubject& subje
   RETURN_IF_ERROR(create_private_directory(fmt::format("{}/{}", path_, subject.get_role_name())));
   const security::TlsFiles files = get_tls_files(subject);
   return security::save_credentials(credentials, files.certificate, files.key);
+}
+
+Result<std::vector<std::string>> CertificateDirectory::renew_certificates(std::chrono::days validity) const {
+  ASSIGN_OR_RETURN(const auto authority,
+                   security::load_credentials(get_authority_certificate_path(), get_authority_key_path()));
+  std::vector<std::string> paths;
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator entry(path_, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (entry.depth() == 1 && entry->path().extension() == ".crt") {
+      paths.push_back(entry->path());
+    }
+  }
+  if (error) {
+    return make_system_error(error.value(), "list " + path_);
+  }
+  std::ranges::sort(paths);
+  std::vector<std::string> certificates;
+  for (const std::string& path : paths) {
+    ASSIGN_OR_RETURN(const std::string previous, security::read_pem_file(path));
+    auto certificate = security::renew_certificate(authority, previous, validity);
+    if (!certificate) {
+      return make_error(certificate.error().code, "{}: {}", path, certificate.error().message);
+    }
+    certificates.push_back(std::move(*certificate));
+  }
+  for (size_t index = 0; index < paths.size(); ++index) {
+    RETURN_IF_ERROR(security::replace_certificate(certificates[index], paths[index]));
+  }
+  return paths;
 }
 
 }  // namespace handoff::cluster

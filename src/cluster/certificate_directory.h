@@ -40,6 +40,8 @@ class CertificateDirectory {
   Result<> create_authority() const;
   Result<> issue_certificate(const CertificateSubject& subject,
                              std::chrono::days validity = security::CertificateRequest().validity) const;
+  // Replaces every ROLE/NAME.crt, and returns their paths. It replaces none if one is not from the authority.
+  Result<std::vector<std::string>> renew_certificates(std::chrono::days validity) const;
 
  private:
   std::string path_;

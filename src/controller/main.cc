@@ -1,4 +1,7 @@
+#include <grpc/support/log.h>
+
 #include "api/channel.h"
+#include "common/log.h"
 #include "controller/controller.h"
 #include "controller/etcd/etcd_store.h"
 #include "controller/grpc/api_server.h"
@@ -39,6 +42,7 @@ Task<Result<>> run_controller(const ProgramOptions& options, daemon::Context& co
 int main(int argc, char** argv) {
   using namespace handoff;
   api::select_system_resolver();
+  gpr_set_log_function([](gpr_log_func_args* line) { log_warning("gRPC: {:?}", line->message); });
   controller::ProgramOptions options;
   daemon::Definition definition{
       .program_name = "handoff-controller",

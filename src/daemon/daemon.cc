@@ -1,7 +1,11 @@
 #include "daemon/daemon.h"
 
+#include <google/protobuf/stubs/logging.h>
+
 #include <cstdlib>
 
+#include "common/log_thread.h"
+#include "daemon/certificate_watcher.h"
 #include "daemon/command_line.h"
 #include "daemon/metrics_server.h"
 #include "daemon/process_context.h"
@@ -13,6 +17,15 @@ namespace {
 
 constexpr int kUsageExitCode = 2;
 
+void log_protobuf_message(google::protobuf::LogLevel level, const char* /*file*/, int /*line*/,
+                          const std::string& message) {
+  if (level == google::protobuf::LOGLEVEL_FATAL) {
+    log_fatal_error("protobuf: " + message);
+  } else {
+    log_warning("protobuf: {:?}", message);
+  }
+}
+
 // Returns nullptr without --metrics-listen.
 Result<std::unique_ptr<MetricsServer>> start_metrics_server(ProcessContext& context) {
   const CommonOptions& options = context.get_options();
@@ -21,8 +34,8 @@ Result<std::unique_ptr<MetricsServer>> start_metrics_server(ProcessContext& cont
   }
   MetricsServer::Handlers handlers{.check_health = [&context] { return context.check_health(); },
                                    .collect_metrics = [&context] { return context.collect_metrics(); }};
-  ASSIGN_OR_RETURN(auto server,
-                   MetricsServer::start(options.metrics_address, options.tls, std::move(handlers)));
+  ASSIGN_OR_RETURN(auto server, MetricsServer::start(options.metrics_address, context.get_tls_context(),
+                                                     std::move(handlers)));
   log_info("serving metrics: address={}", server->get_address());
   return server;
 }
@@ -30,6 +43,8 @@ Result<std::unique_ptr<MetricsServer>> start_metrics_server(ProcessContext& cont
 Result<> run_process(const Definition& definition, const CommonOptions& options) {
   set_log_level(options.log_level);
   RETURN_IF_ERROR(prepare_process());
+  start_log_thread();
+  google::protobuf::SetLogHandler(log_protobuf_message);
   // Declared before the shards, so that the lock is held until their last write has finished.
   uring::SharedDescriptor lock;
   ASSIGN_OR_RETURN(auto shards, ShardGroup::start({.shard_count = options.shard_count,
@@ -42,6 +57,7 @@ Result<> run_process(const Definition& definition, const CommonOptions& options)
   log_info("starting {}: name={} data_dir={} shard_count={}", definition.program_name, options.name,
            options.data_directory, options.shard_count);
 
+  const CertificateWatcher certificate_watcher(shards->get_tls_context());
   ProcessContext context(options, std::move(shards));
   const SignalWatcher signal_watcher([&context] { context.request_shutdown(); });
   ASSIGN_OR_RETURN(const auto metrics_server, start_metrics_server(context));
@@ -62,10 +78,11 @@ int run_daemon(int argc, const char* const* argv, const Definition& definition) 
     return EXIT_SUCCESS;
   }
   if (const Result<> status = run_process(definition, command_line->options); !status) {
-    fmt::print(stderr, "{}: {}\n", definition.program_name, status.error().message);
+    log_fatal_error(fmt::format("{}: {}", definition.program_name, status.error().message));
     return EXIT_FAILURE;
   }
   log_info("stopped {}: name={}", definition.program_name, command_line->options.name);
+  flush_log();
   return EXIT_SUCCESS;
 }
 

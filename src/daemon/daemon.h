@@ -25,6 +25,8 @@ class Context {
   // `collector` runs on shard 0 for each scrape. It is removed, and its running scrapes are cancelled, by
   // the next call (which may pass nullptr), by a shutdown request and when the main coroutine returns.
   virtual void set_metrics_collector(std::function<Task<MetricsSnapshot>()> collector) = 0;
+  // When the current certificate or its authority expires, since the Unix epoch; 0 without TLS.
+  virtual int64_t get_certificate_expiry_time_ns() const = 0;
 
   // The address to give to peers: --advertise, or else `bound_address`.
   std::string get_advertised_address(const std::string& bound_address) const {

@@ -5,6 +5,7 @@
 #include "daemon/prometheus_format.h"
 #include "io/uring/socket_address.h"
 #include "io/uring/system_call.h"
+#include "security/tls_credentials.h"
 
 namespace handoff::daemon {
 namespace {
@@ -12,8 +13,30 @@ namespace {
 constexpr size_t kWorkerThreadCount = 2;
 constexpr time_t kSocketTimeoutSeconds = 2;
 
+// Each connection uses the credentials that are current when its handshake starts.
+class TlsServer final : public httplib::SSLServer {
+ public:
+  explicit TlsServer(security::TlsContext tls)
+      : SSLServer([this](SSL_CTX& context) {
+          SSL_CTX_set_verify(&context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+          SSL_CTX_set_num_tickets(&context, 0);
+          SSL_CTX_set_client_hello_cb(&context, select_credentials, this);
+          return SSL_CTX_set_min_proto_version(&context, TLS1_3_VERSION) == 1;
+        }),
+        tls_(std::move(tls)) {}
+
+ private:
+  static int select_credentials(SSL* ssl, int* /*alert*/, void* server) {
+    const auto credentials = static_cast<TlsServer*>(server)->tls_.get_credentials();
+    return SSL_set_SSL_CTX(ssl, credentials->context.get()) != nullptr ? SSL_CLIENT_HELLO_SUCCESS
+                                                                       : SSL_CLIENT_HELLO_ERROR;
+  }
+
+  const security::TlsContext tls_;
+};
+
 Result<std::unique_ptr<httplib::Server>> create_server(const uring::SocketAddress& address,
-                                                       const std::optional<security::TlsFiles>& tls) {
+                                                       const std::optional<security::TlsContext>& tls) {
   if (address.is_unix()) {
     return make_error(ErrorCode::kInvalidArgument, "metrics address {} is not HOST:PORT",
                       address.to_string());
@@ -27,15 +50,7 @@ Result<std::unique_ptr<httplib::Server>> create_server(const uring::SocketAddres
         "metrics address {} is not a loopback address, so it requires --tls-ca, --tls-cert and --tls-key",
         address.to_string());
   }
-  auto server =
-      std::make_unique<httplib::SSLServer>(tls->certificate.c_str(), tls->key.c_str(), tls->ca.c_str());
-  if (!server->is_valid()) {
-    return make_error(ErrorCode::kInvalidArgument, "cannot load TLS certificate {} with key {}",
-                      tls->certificate, tls->key);
-  }
-  SSL_CTX_set_min_proto_version(server->ssl_context(), TLS1_3_VERSION);
-  SSL_CTX_set_num_tickets(server->ssl_context(), 0);
-  return server;
+  return std::make_unique<TlsServer>(*tls);
 }
 
 void set_response(httplib::Response& response, int status, const std::string& body) {
@@ -95,7 +110,7 @@ Result<std::string> bind_server(httplib::Server& server, const uring::SocketAddr
 }  // namespace
 
 Result<std::unique_ptr<MetricsServer>> MetricsServer::start(const std::string& address,
-                                                            const std::optional<security::TlsFiles>& tls,
+                                                            const std::optional<security::TlsContext>& tls,
                                                             Handlers handlers) {
   ASSIGN_OR_RETURN(const auto socket_addresses, uring::resolve_address(address));
   ASSIGN_OR_RETURN(auto server, create_server(socket_addresses.front(), tls));

@@ -7,7 +7,7 @@
 
 #include "common/metrics.h"
 #include "common/result.h"
-#include "security/tls_files.h"
+#include "security/tls_context.h"
 
 namespace httplib {
 class Server;
@@ -26,7 +26,7 @@ class MetricsServer {
 
   // A loopback `address` serves plain HTTP. Any other requires `tls`, and a certificate from each client.
   static Result<std::unique_ptr<MetricsServer>> start(const std::string& address,
-                                                      const std::optional<security::TlsFiles>& tls,
+                                                      const std::optional<security::TlsContext>& tls,
                                                       Handlers handlers);
   // Waits for the requests in progress.
   ~MetricsServer();

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "common/log_thread.h"
 #include "common/units.h"
 
 namespace handoff::daemon {
@@ -66,7 +67,19 @@ Result<> ProcessContext::check_health() {
 }
 
 Result<MetricsSnapshot> ProcessContext::collect_metrics() {
-  return run_query([this] { return collector_(); });
+  ASSIGN_OR_RETURN(MetricsSnapshot metrics, run_query([this] { return collector_(); }));
+  metrics.add_counter("handoff_dropped_log_lines_total", "Log lines that stderr did not accept in time.",
+                      get_dropped_log_line_count());
+  if (get_tls_context()) {
+    metrics.add_gauge("handoff_certificate_expiry_timestamp_seconds",
+                      "When the daemon's certificate or its authority expires.",
+                      static_cast<double>(get_certificate_expiry_time_ns()) / 1e9);
+  }
+  return metrics;
+}
+
+int64_t ProcessContext::get_certificate_expiry_time_ns() const {
+  return get_tls_context() ? get_tls_context()->get_expiry_time_ns() : 0;
 }
 
 Result<MetricsSnapshot> ProcessContext::run_query(std::function<Task<MetricsSnapshot>()> query) {

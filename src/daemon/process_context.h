@@ -18,6 +18,8 @@ class ProcessContext final : public Context {
   const std::vector<Runtime*>& get_runtimes() const override { return runtimes_; }
   Task<> wait_for_shutdown() override;
   void set_metrics_collector(std::function<Task<MetricsSnapshot>()> collector) override;
+  int64_t get_certificate_expiry_time_ns() const override;
+  const std::optional<security::TlsContext>& get_tls_context() const { return shards_->get_tls_context(); }
 
   // The remaining methods are for threads other than the shards.
   Result<> run_main(const std::function<Task<Result<>>(Context&)>& main_function);

@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "common/log.h"
+#include "common/log_thread.h"
 #include "io/uring/system_call.h"
 
 namespace handoff::daemon {
@@ -53,7 +54,7 @@ SignalWatcher::SignalWatcher(std::function<void()> request_shutdown)
         log_info("shutdown requested by signal");
         request_shutdown();
         if (wait_for_signal()) {
-          log_error("second signal: exiting before the shutdown is complete");
+          log_fatal_error("second signal: exiting before the shutdown is complete");
           std::_Exit(EXIT_FAILURE);
         }
       }) {}

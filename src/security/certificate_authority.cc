@@ -71,20 +71,31 @@ struct CertificateAndKey {
   KeyPointer key;
 };
 
+// Sets a new serial number, and a validity period that starts now.
+Result<> start_validity(X509* certificate, std::chrono::days validity) {
+  if (validity.count() < 1 || validity > kAuthorityValidity) {
+    return make_error(ErrorCode::kInvalidArgument, "validity must be 1 to {} days: validity={}",
+                      kAuthorityValidity.count(), validity.count());
+  }
+  const OpenSslPointer<BIGNUM, BN_free> serial_number(BN_new());
+  return check_success(
+      serial_number &&
+          BN_rand(serial_number.get(), kSerialNumberBitCount, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) &&
+          BN_to_ASN1_INTEGER(serial_number.get(), X509_get_serialNumber(certificate)) &&
+          X509_gmtime_adj(X509_getm_notBefore(certificate), -kMaxClockSkew.count()) &&
+          X509_gmtime_adj(X509_getm_notAfter(certificate), std::chrono::seconds(validity).count()),
+      "set certificate validity");
+}
+
 Result<CertificateAndKey> create_unsigned_certificate(std::chrono::days validity) {
   CertificateAndKey subject{CertificatePointer(X509_new()),
                             KeyPointer(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"))};
   X509* certificate = subject.certificate.get();
-  const OpenSslPointer<BIGNUM, BN_free> serial_number(BN_new());
-  RETURN_IF_ERROR(
-      check_success(certificate != nullptr && subject.key && serial_number, "generate P-256 key"));
+  RETURN_IF_ERROR(check_success(certificate != nullptr && subject.key, "generate P-256 key"));
   RETURN_IF_ERROR(check_success(
-      BN_rand(serial_number.get(), kSerialNumberBitCount, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) &&
-          BN_to_ASN1_INTEGER(serial_number.get(), X509_get_serialNumber(certificate)) &&
-          X509_set_version(certificate, X509_VERSION_3) && X509_set_pubkey(certificate, subject.key.get()) &&
-          X509_gmtime_adj(X509_getm_notBefore(certificate), -kMaxClockSkew.count()) &&
-          X509_gmtime_adj(X509_getm_notAfter(certificate), std::chrono::seconds(validity).count()),
+      X509_set_version(certificate, X509_VERSION_3) && X509_set_pubkey(certificate, subject.key.get()),
       "initialize certificate"));
+  RETURN_IF_ERROR(start_validity(certificate, validity));
   RETURN_IF_ERROR(add_extension(certificate, nullptr, NID_subject_key_identifier, "hash"));
   return subject;
 }
@@ -98,18 +109,20 @@ Result<std::string> encode_pem(Write write) {
   return std::string(text, length);
 }
 
-Result<Credentials> sign_certificate(const CertificateAndKey& subject, const CertificateAndKey& issuer) {
-  X509* certificate = subject.certificate.get();
+Result<std::string> sign_and_encode(X509* certificate, const CertificateAndKey& issuer) {
   RETURN_IF_ERROR(
       check_success(X509_set_issuer_name(certificate, X509_get_subject_name(issuer.certificate.get())),
                     "set certificate issuer"));
   RETURN_IF_ERROR(check_success(X509_sign(certificate, issuer.key.get(), EVP_sha256()), "sign certificate"));
-  const auto write_certificate = [&](BIO* output) { return PEM_write_bio_X509(output, certificate); };
+  return encode_pem([&](BIO* output) { return PEM_write_bio_X509(output, certificate); });
+}
+
+Result<Credentials> sign_certificate(const CertificateAndKey& subject, const CertificateAndKey& issuer) {
   const auto write_key = [&](BIO* output) {
     return PEM_write_bio_PrivateKey(output, subject.key.get(), nullptr, nullptr, 0, nullptr, nullptr);
   };
   Credentials credentials;
-  ASSIGN_OR_RETURN(credentials.certificate_pem, encode_pem(write_certificate));
+  ASSIGN_OR_RETURN(credentials.certificate_pem, sign_and_encode(subject.certificate.get(), issuer));
   ASSIGN_OR_RETURN(credentials.key_pem, encode_pem(write_key));
   return credentials;
 }
@@ -138,10 +151,6 @@ Result<Credentials> create_certificate_authority(const std::string& name) {
 }
 
 Result<Credentials> issue_certificate(const Credentials& authority, const CertificateRequest& request) {
-  if (request.validity.count() < 1 || request.validity > kAuthorityValidity) {
-    return make_error(ErrorCode::kInvalidArgument, "validity must be 1 to {} days: validity={}",
-                      kAuthorityValidity.count(), request.validity.count());
-  }
   ASSIGN_OR_RETURN(const CertificateAndKey issuer, parse_authority(authority));
   ASSIGN_OR_RETURN(const CertificateAndKey subject, create_unsigned_certificate(request.validity));
   X509* certificate = subject.certificate.get();
@@ -157,6 +166,16 @@ Result<Credentials> issue_certificate(const Credentials& authority, const Certif
   RETURN_IF_ERROR(
       add_extension(certificate, issuer.certificate.get(), NID_authority_key_identifier, "keyid,issuer"));
   return sign_certificate(subject, issuer);
+}
+
+Result<std::string> renew_certificate(const Credentials& authority, std::string_view certificate_pem,
+                                      std::chrono::days validity) {
+  ASSIGN_OR_RETURN(const CertificateAndKey issuer, parse_authority(authority));
+  ASSIGN_OR_RETURN(const CertificatePointer certificate, parse_certificate(certificate_pem));
+  RETURN_IF_ERROR(
+      check_success(X509_verify(certificate.get(), issuer.key.get()), "verify the authority's signature"));
+  RETURN_IF_ERROR(start_validity(certificate.get(), validity));
+  return sign_and_encode(certificate.get(), issuer);
 }
 
 }  // namespace handoff::security

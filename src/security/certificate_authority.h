@@ -34,9 +34,14 @@ Result<Credentials> create_certificate_authority(const std::string& name);
 // The certificate is valid for both TLS servers and TLS clients.
 Result<Credentials> issue_certificate(const Credentials& authority, const CertificateRequest& request);
 
+// Returns a copy of a certificate from `authority` with a new validity period. Its key stays the same.
+Result<std::string> renew_certificate(const Credentials& authority, std::string_view certificate_pem,
+                                      std::chrono::days validity);
+
 // Writes the key with mode 0600. Never replaces a file: returns kAlreadyExists if either path exists.
 Result<> save_credentials(const Credentials& credentials, const std::string& certificate_path,
                           const std::string& key_path);
+Result<> replace_certificate(const std::string& certificate_pem, const std::string& path);
 Result<Credentials> load_credentials(const std::string& certificate_path, const std::string& key_path);
 
 // Returns the contents of a PEM file, for libraries that take text instead of a path.

@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
 #include <fstream>
 
@@ -58,6 +59,13 @@ Result<> save_credentials(const Credentials& credentials, const std::string& cer
   return result;
 }
 
+Result<> replace_certificate(const std::string& certificate_pem, const std::string& path) {
+  const std::string temporary_path = path + ".tmp";
+  unlink(temporary_path.c_str());
+  RETURN_IF_ERROR(create_file(temporary_path, certificate_pem, kCertificateMode));
+  return rename(temporary_path.c_str(), path.c_str()) == 0 ? Result<>() : make_file_error("replace", path);
+}
+
 Result<Credentials> load_credentials(const std::string& certificate_path, const std::string& key_path) {
   Credentials credentials;
   ASSIGN_OR_RETURN(credentials.certificate_pem, read_pem_file(certificate_path));
@@ -66,15 +74,19 @@ Result<Credentials> load_credentials(const std::string& certificate_path, const 
 }
 
 Result<std::string> read_pem_file(const std::string& path) {
-  std::string text(kMaxPemFileSize + 1, '\0');
+  std::string text;
   std::ifstream file(path, std::ios::binary);
-  if (file.read(text.data(), std::ssize(text))) {
+  for (std::array<char, kBlockSize> block; file && text.size() <= kMaxPemFileSize;) {
+    file.read(block.data(), block.size());
+    text.append(block.data(), file.gcount());
+  }
+  if (text.size() > kMaxPemFileSize) {
     return make_error(ErrorCode::kLimitExceeded, "PEM file {} exceeds {} bytes", path, kMaxPemFileSize);
   }
   if (!file.eof()) {
     return make_file_error("read", path);
   }
-  return text.substr(0, file.gcount());
+  return text;
 }
 
 }  // namespace handoff::security

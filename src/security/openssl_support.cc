@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/pem.h>
+#include <openssl/ssl.h>
 
 #include <system_error>
 
@@ -67,6 +68,21 @@ Result<KeyPointer> parse_private_key(std::string_view pem) {
     return make_openssl_error(ErrorCode::kInvalidArgument, "parse PEM private key");
   }
   return key;
+}
+
+Result<> load_tls_files(SSL_CTX* context, const TlsFiles& files) {
+  if (context == nullptr || SSL_CTX_load_verify_file(context, files.ca.c_str()) != 1) {
+    return make_openssl_error(ErrorCode::kInvalidArgument, "load TLS CA " + files.ca);
+  }
+  if (SSL_CTX_use_certificate_chain_file(context, files.certificate.c_str()) != 1) {
+    return make_openssl_error(ErrorCode::kInvalidArgument, "load TLS certificate " + files.certificate);
+  }
+  SSL_CTX_set_default_passwd_cb(context, refuse_password_request);
+  if (SSL_CTX_use_PrivateKey_file(context, files.key.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context) != 1) {
+    return make_openssl_error(ErrorCode::kInvalidArgument, "load TLS key " + files.key);
+  }
+  return {};
 }
 
 Result<PeerIdentity> get_certificate_identity(const X509& certificate) {

@@ -7,6 +7,7 @@
 
 #include "common/result.h"
 #include "io/network.h"
+#include "security/tls_files.h"
 
 namespace handoff::security {
 
@@ -29,6 +30,9 @@ int refuse_password_request(char* password, int capacity, int is_writing, void* 
 
 Result<CertificatePointer> parse_certificate(std::string_view pem);
 Result<KeyPointer> parse_private_key(std::string_view pem);
+
+// Fails unless `context` exists and the key matches the certificate.
+Result<> load_tls_files(SSL_CTX* context, const TlsFiles& files);
 
 Result<PeerIdentity> get_certificate_identity(const X509& certificate);
 

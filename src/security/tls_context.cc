@@ -1,85 +1,71 @@
 #include "security/tls_context.h"
 
-#include <openssl/ssl.h>
-#include <openssl/x509v3.h>
-
 #include <array>
+#include <mutex>
 
-#include "common/clock.h"
-#include "security/openssl_support.h"
-#include "security/ticket_cache.h"
-#include "security/tls_handshake.h"
-#include "security/traffic_key.h"
+#include "security/certificate_authority.h"
+#include "security/peer_identity.h"
+#include "security/tls_credentials.h"
 
 namespace handoff::security {
 namespace {
 
-// As strong as the certificates and the cipher. A system's default may be P-384, which costs milliseconds.
-constexpr const char* kKeyExchangeGroups = "X25519";
-// For this long after a full handshake, its two processes may connect without exchanging certificates.
-constexpr std::chrono::seconds kTicketLifetime = 2h;
-constexpr std::array<unsigned char, 7> kSessionContext{'h', 'a', 'n', 'd', 'o', 'f', 'f'};
+using FileContents = std::array<std::string, 3>;
 
-Result<> load_files(SSL_CTX* context, const TlsFiles& files) {
-  SSL_CTX_set_default_passwd_cb(context, refuse_password_request);
-  if (SSL_CTX_load_verify_file(context, files.ca.c_str()) != 1) {
-    return make_openssl_error(ErrorCode::kInvalidArgument, "load TLS CA " + files.ca);
-  }
-  if (SSL_CTX_use_certificate_chain_file(context, files.certificate.c_str()) != 1) {
-    return make_openssl_error(ErrorCode::kInvalidArgument, "load TLS certificate " + files.certificate);
-  }
-  if (SSL_CTX_use_PrivateKey_file(context, files.key.c_str(), SSL_FILETYPE_PEM) != 1 ||
-      SSL_CTX_check_private_key(context) != 1) {
-    return make_openssl_error(ErrorCode::kInvalidArgument, "load TLS key " + files.key);
-  }
-  if (const auto identity = get_certificate_identity(*SSL_CTX_get0_certificate(context)); !identity) {
-    return make_error(ErrorCode::kInvalidArgument, "load TLS certificate {}: {}", files.certificate,
-                      identity.error().message);
-  }
-  return {};
+Result<FileContents> read_files(const TlsFiles& files) {
+  FileContents contents;
+  ASSIGN_OR_RETURN(contents[0], read_pem_file(files.ca));
+  ASSIGN_OR_RETURN(contents[1], read_pem_file(files.certificate));
+  ASSIGN_OR_RETURN(contents[2], read_pem_file(files.key));
+  return contents;
 }
 
-// OpenSSL decodes a certificate's extensions at their first use, which would modify certificates that
-// concurrent handshakes share.
-void decode_extensions(SSL_CTX* context) {
-  X509_get_extension_flags(SSL_CTX_get0_certificate(context));
-  const auto* objects = X509_STORE_get0_objects(SSL_CTX_get_cert_store(context));
-  for (int index = 0; index < sk_X509_OBJECT_num(objects); ++index) {
-    if (X509* certificate = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(objects, index))) {
-      X509_get_extension_flags(certificate);
-    }
-  }
+Result<PeerIdentity> get_identity(const TlsCredentials& credentials) {
+  return get_certificate_identity(*SSL_CTX_get0_certificate(credentials.context.get()));
 }
 
 }  // namespace
 
-TlsContext::TlsContext(std::shared_ptr<SSL_CTX> context)
-    : context_(std::move(context)), tickets_(std::make_shared<TicketCache>()) {}
+struct TlsContext::State {
+  TlsFiles files;
+  std::mutex mutex;
+  // Read before `credentials`, so that a change in between causes another reload.
+  FileContents contents;
+  std::shared_ptr<TlsCredentials> credentials;
+};
 
 Result<TlsContext> TlsContext::load(const TlsFiles& files) {
-  RETURN_IF_ERROR(TrafficKey::check_processor_support());
-  std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
-  SSL_CTX* context = owner.get();
-  if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
-      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1 ||
-      SSL_CTX_set1_groups_list(context, kKeyExchangeGroups) != 1 ||
-      SSL_CTX_set_session_id_context(context, kSessionContext.data(), kSessionContext.size()) != 1) {
-    return make_openssl_error(ErrorCode::kInternal, "create TLS 1.3 context");
-  }
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  // A ticket refers to an entry of the server's cache. A self-contained one would include the client's
-  // certificate, and decoding that is the most expensive part of a handshake.
-  SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
-  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_SERVER);
-  SSL_CTX_sess_set_cache_size(context, TicketCache::kMaxTicketCount);
-  SSL_CTX_set_timeout(context, kTicketLifetime.count());
-  SSL_CTX_set_num_tickets(context, 1);
-  // The CA certificate, which the peer has, is not sent.
-  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
-  SSL_CTX_set_keylog_callback(context, TlsHandshake::store_secret);
-  RETURN_IF_ERROR(load_files(context, files));
-  decode_extensions(context);
-  return TlsContext(std::move(owner));
+  auto state = std::make_shared<State>();
+  state->files = files;
+  // load_tls_credentials reports an unreadable file, with its purpose.
+  state->contents = read_files(files).value_or(FileContents());
+  ASSIGN_OR_RETURN(state->credentials, load_tls_credentials(files));
+  return TlsContext(std::move(state));
 }
+
+Result<bool> TlsContext::reload_files() const {
+  ASSIGN_OR_RETURN(FileContents contents, read_files(state_->files));
+  if (const std::lock_guard lock(state_->mutex); contents == state_->contents) {
+    return false;
+  }
+  ASSIGN_OR_RETURN(auto credentials, load_tls_credentials(state_->files));
+  RETURN_IF_ERROR(credentials->validity.check_is_accepted());
+  ASSIGN_OR_RETURN(const PeerIdentity identity, get_identity(*credentials));
+  ASSIGN_OR_RETURN(const PeerIdentity expected_identity, get_identity(*get_credentials()));
+  RETURN_IF_ERROR(check_peer_identity(identity, expected_identity));
+  const std::lock_guard lock(state_->mutex);
+  state_->contents = std::move(contents);
+  state_->credentials.swap(credentials);
+  return true;
+}
+
+std::shared_ptr<TlsCredentials> TlsContext::get_credentials() const {
+  const std::lock_guard lock(state_->mutex);
+  return state_->credentials;
+}
+
+int64_t TlsContext::get_expiry_time_ns() const { return get_credentials()->validity.expiry_time_ns; }
+
+Result<> TlsContext::check_certificate() const { return get_credentials()->validity.check_is_accepted(); }
 
 }  // namespace handoff::security

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <openssl/types.h>
-
 #include <memory>
 
 #include "common/result.h"
@@ -9,22 +7,29 @@
 
 namespace handoff::security {
 
-class TicketCache;
+struct TlsCredentials;
 
-// The configuration of mutual TLS 1.3, for both clients and servers. Threads may share it.
+// The current credentials of a node. Thread-safe; copies share their state.
 class TlsContext {
  public:
-  // Fails unless the key matches the certificate and the certificate has a role and a name.
+  // Blocks. See load_tls_credentials. It accepts an expired certificate, which can be renewed later.
   static Result<TlsContext> load(const TlsFiles& files);
 
-  SSL_CTX* get_native_handle() const { return context_.get(); }
-  TicketCache& get_tickets() const { return *tickets_; }
+  // Blocks. If the files have changed, later handshakes use them, and the result is true. Fails without an
+  // effect if they are inconsistent, if peers would reject them, or if they name another node.
+  Result<bool> reload_files() const;
+
+  std::shared_ptr<TlsCredentials> get_credentials() const;
+  int64_t get_expiry_time_ns() const;
+  // Fails, naming the file and the cause, if peers reject the current certificate.
+  Result<> check_certificate() const;
 
  private:
-  explicit TlsContext(std::shared_ptr<SSL_CTX> context);
+  struct State;
 
-  std::shared_ptr<SSL_CTX> context_;
-  std::shared_ptr<TicketCache> tickets_;
+  explicit TlsContext(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+  std::shared_ptr<State> state_;
 };
 
 }  // namespace handoff::security

@@ -1,8 +1,12 @@
 #pragma once
 
+#include <chrono>
 #include <string>
 
 namespace handoff::security {
+
+// How often a process checks its TLS files for a renewal.
+inline constexpr std::chrono::seconds kTlsReloadInterval{2};
 
 // Paths of the PEM files with which one daemon or operator authenticates.
 struct TlsFiles {

@@ -5,7 +5,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "common/log.h"
-#include "security/ticket_cache.h"
+#include "security/tls_credentials.h"
 
 namespace handoff::security {
 namespace {
@@ -29,7 +29,7 @@ uint64_t count_records(BIO* output) {
 }  // namespace
 
 TlsHandshake::TlsHandshake(TlsContext context)
-    : context_(std::move(context)), ssl_(SSL_new(context_.get_native_handle())) {
+    : credentials_(context.get_credentials()), ssl_(SSL_new(credentials_->context.get())) {
   BIO* input = BIO_new(BIO_s_mem());
   BIO* output = BIO_new(BIO_s_mem());
   HANDOFF_CHECK(ssl_ && input != nullptr && output != nullptr, "out of memory for a TLS handshake");
@@ -42,7 +42,7 @@ TlsHandshake::TlsHandshake(TlsContext context, std::string server_address)
     : TlsHandshake(std::move(context)) {
   server_address_ = std::move(server_address);
   SSL_set_connect_state(ssl_.get());
-  SSL_set_session(ssl_.get(), context_.get_tickets().find_ticket(server_address_).get());
+  SSL_set_session(ssl_.get(), credentials_->tickets.find_ticket(server_address_).get());
 }
 
 // The line is "<label> <client random> <secret>", the last two in hexadecimal.
@@ -70,7 +70,7 @@ void TlsHandshake::write_input(std::span<const std::byte> input) {
 Result<size_t> TlsHandshake::process_input(std::span<const std::byte> input) {
   write_input(input);
   if (Result<> result = advance_handshake(); !result) {
-    context_.get_tickets().erase_ticket(server_address_);
+    credentials_->tickets.erase_ticket(server_address_);
     return Failure(std::move(result.error()));
   }
   BIO* input_bio = SSL_get_rbio(ssl_.get());
@@ -129,8 +129,8 @@ void TlsHandshake::store_ticket(std::span<const std::byte> record) {
   char unused_byte = 0;
   const int result = SSL_read(ssl_.get(), &unused_byte, 1);
   if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) {
-    context_.get_tickets().store_ticket(server_address_,
-                                        TicketPointer(SSL_SESSION_dup(SSL_get0_session(ssl_.get()))));
+    credentials_->tickets.store_ticket(server_address_,
+                                       TicketPointer(SSL_SESSION_dup(SSL_get0_session(ssl_.get()))));
   }
   ERR_clear_error();
 }

@@ -48,7 +48,7 @@ class TlsHandshake {
   Result<> advance_handshake();
   Result<> create_session();
 
-  TlsContext context_;
+  std::shared_ptr<TlsCredentials> credentials_;
   std::string server_address_;
   OpenSslPointer<SSL, SSL_free> ssl_;
   std::unique_ptr<TrafficKey> client_key_;

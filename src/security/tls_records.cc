@@ -25,6 +25,7 @@ constexpr size_t kRecordOverhead = sizeof(RecordHeader) + kTrailerSize;
 // One AES-GCM key may protect about 2^24 records.
 constexpr uint64_t kRecordsPerKey = 1 << 16;
 constexpr std::array<uint8_t, 5> kKeyUpdateMessage{SSL3_MT_KEY_UPDATE, 0, 0, 1, SSL_KEY_UPDATE_NOT_REQUESTED};
+constexpr std::array<uint8_t, 5> kKeyUpdateRequest{SSL3_MT_KEY_UPDATE, 0, 0, 1, SSL_KEY_UPDATE_REQUESTED};
 
 // The receive buffer doubles whenever a read fills it, and shrinks while reads use under a quarter of it.
 constexpr size_t kMinReceiveCapacity = 2 * kKiB;
@@ -47,12 +48,13 @@ Failure make_record_error(std::string_view cause) {
 
 }  // namespace
 
-Buffer RecordEncoder::encode_records(std::span<const TrafficKey::Bytes> fragments) {
+Buffer RecordEncoder::encode_records(std::span<const TrafficKey::Bytes> fragments,
+                                     bool is_key_update_requested) {
   size_t remaining_size = 0;
   for (const TrafficKey::Bytes fragment : fragments) {
     remaining_size += fragment.size();
   }
-  const bool needs_key_update = key_->get_record_count() >= kRecordsPerKey;
+  const bool needs_key_update = is_key_update_requested || key_->get_record_count() >= kRecordsPerKey;
   const size_t record_count = align_up(remaining_size, kMaxContentSize) / kMaxContentSize;
   Buffer records = Buffer::allocate(remaining_size + record_count * kRecordOverhead +
                                     (needs_key_update ? kKeyUpdateMessage.size() + kRecordOverhead : 0));
@@ -153,8 +155,10 @@ Result<std::span<std::byte>> RecordDecoder::decode_record(std::span<std::byte> r
   if (content_type == SSL3_RT_APPLICATION_DATA) {
     return content;
   }
+  const bool is_request = std::ranges::equal(content, std::as_bytes(std::span(kKeyUpdateRequest)));
   if (content_type == SSL3_RT_HANDSHAKE &&
-      std::ranges::equal(content, std::as_bytes(std::span(kKeyUpdateMessage)))) {
+      (is_request || std::ranges::equal(content, std::as_bytes(std::span(kKeyUpdateMessage))))) {
+    is_key_update_requested_ |= is_request;
     key_->update_key();
     return {};
   }

@@ -16,7 +16,7 @@ class RecordEncoder {
   explicit RecordEncoder(std::unique_ptr<TrafficKey> key) : key_(std::move(key)) {}
 
   // Returns the concatenation of `fragments` in the smallest number of records.
-  Buffer encode_records(std::span<const TrafficKey::Bytes> fragments);
+  Buffer encode_records(std::span<const TrafficKey::Bytes> fragments, bool is_key_update_requested = false);
 
  private:
   // Encrypts record_fragments_ and clears it. Returns the end of the record.
@@ -26,8 +26,8 @@ class RecordEncoder {
   std::vector<TrafficKey::Bytes> record_fragments_;
 };
 
-// Accepts application data, a KeyUpdate that requests no answer, and on a client a ticket as the first
-// record. Any other record ends the stream.
+// Accepts application data, a KeyUpdate, and on a client a ticket as the first record. Any other record ends
+// the stream.
 class RecordDecoder {
  public:
   // Gets the encrypted record. Null on a server.
@@ -44,6 +44,8 @@ class RecordDecoder {
   Buffer prepare_input();
   // Adopts the first `size` bytes of that space.
   void commit_input(size_t size);
+  // Returns whether the peer has requested a KeyUpdate since the last call.
+  bool take_key_update_request() { return std::exchange(is_key_update_requested_, false); }
 
  private:
   // Returns the size of the first buffered record, or of a header while that is incomplete.
@@ -62,6 +64,7 @@ class RecordDecoder {
   size_t target_capacity_;
   // The undelivered part of the last decrypted record.
   std::span<std::byte> plaintext_;
+  bool is_key_update_requested_ = false;
   std::optional<Error> error_;
 };
 

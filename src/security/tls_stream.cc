@@ -52,7 +52,8 @@ Task<Result<>> write_plaintext(std::shared_ptr<Connection> connection, BufferLis
       batch_size += size;
       if (batch_size == std::min(remaining_size, kMaxBatchSize)) {
         CO_RETURN_IF_ERROR(co_await connection->transport->write_all(
-            {std::exchange(connection->unsent_ticket, {}), connection->encoder.encode_records(batch)}));
+            {std::exchange(connection->unsent_ticket, {}),
+             connection->encoder.encode_records(batch, connection->decoder.take_key_update_request())}));
         remaining_size -= std::exchange(batch_size, 0);
         batch.clear();
       }

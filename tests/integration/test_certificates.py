@@ -38,10 +38,10 @@ def test_only_an_operator_certificate_of_the_cluster_can_use_the_api(cluster, tm
     tls_directory = cluster.directory / "tls"
     address = cluster.get_nodes()["controller-0"]["address"]
 
-    def make_cli(stem):
+    def make_cli(stem, ca_directory=tls_directory):
         text = f'controllers = ["{address}"]\nfailover_timeout = "2s"\n'
         if stem:
-            text += f'tls_ca = "{tls_directory}/ca.crt"\ntls_cert = "{stem}.crt"\ntls_key = "{stem}.key"\n'
+            text += f'tls_ca = "{ca_directory}/ca.crt"\ntls_cert = "{stem}.crt"\ntls_key = "{stem}.key"\n'
         (tmp_path / "client.toml").write_text("\ufeff" + text, newline="\r\n")
         return Cli(tmp_path / "client.toml")
 
@@ -49,8 +49,16 @@ def test_only_an_operator_certificate_of_the_cluster_can_use_the_api(cluster, tm
     assert make_cli(tls_directory / "operator/alice").run_json("disk", "list") == {"disks": []}
     assert "role=host" in make_cli(tls_directory / "host/host-0").expect_error("disk", "list")
     cli.run_json("cert", "init", "--dir", tmp_path / "other", "--operator", "alice")
-    assert address in make_cli(tmp_path / "other/operator/alice").expect_error("disk", "list")
+    assert "not from the configured authority" in make_cli(tmp_path / "other/operator/alice").expect_error(
+        "disk", "list")
+    # A client that trusts both authorities passes its own check, so the controller must reject it.
+    with open(tmp_path / "other/ca.crt", "a") as authorities:
+        authorities.write((tls_directory / "ca.crt").read_text())
+    assert address in make_cli(tmp_path / "other/operator/alice", tmp_path / "other").expect_error(
+        "disk", "list")
     assert address in make_cli(None).expect_error("disk", "list")
+    address = address.replace("127.0.0.1", "[::ffff:127.0.0.1]")
+    assert "Hostname Verification" in make_cli(tls_directory / "operator/alice").expect_error("disk", "list")
 
 
 def test_etcd_accepts_only_controller_certificates(cluster):

@@ -88,11 +88,10 @@ Result<std::shared_ptr<grpc::ServerCredentials>> make_credentials(
     RETURN_IF_ERROR(api::check_local_address(address));
     return grpc::InsecureServerCredentials();
   }
-  ASSIGN_OR_RETURN(const auto files, api::read_tls_files(*tls));
-  grpc::SslServerCredentialsOptions options(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
-  options.pem_root_certs = files.pem_root_certs;
-  options.pem_key_cert_pairs.push_back({files.pem_private_key, files.pem_cert_chain});
-  return grpc::SslServerCredentials(options);
+  grpc::experimental::TlsServerCredentialsOptions options(nullptr);
+  api::watch_tls_files(*tls, options);
+  options.set_cert_request_type(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
+  return grpc::experimental::TlsServerCredentials(options);
 }
 
 class GrpcApiServer : public ApiServer {

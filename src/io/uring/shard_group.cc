@@ -79,6 +79,7 @@ class UringRuntime final : public Runtime {
 }  // namespace
 
 struct ShardGroup::State {
+  std::optional<security::TlsContext> tls;
   std::vector<std::unique_ptr<LoopThread>> threads;
   std::optional<uring::PeerTransport> peer_transport;
   std::vector<std::unique_ptr<UringRuntime>> runtimes;
@@ -101,6 +102,7 @@ Result<std::unique_ptr<ShardGroup>> ShardGroup::start(const ShardGroupOptions& o
     loops.push_back(&thread->get_loop());
     state.threads.push_back(std::move(thread));
   }
+  state.tls = tls;
   state.peer_transport.emplace(loops, std::move(tls));
   for (size_t index = 0; index < options.shard_count; ++index) {
     state.runtimes.push_back(std::make_unique<UringRuntime>(*loops[index], index, *state.peer_transport));
@@ -117,6 +119,8 @@ ShardGroup::~ShardGroup() {
 }
 
 size_t ShardGroup::get_shard_count() const { return state_->runtimes.size(); }
+
+const std::optional<security::TlsContext>& ShardGroup::get_tls_context() const { return state_->tls; }
 
 Runtime& ShardGroup::get_runtime(size_t shard_index) {
   HANDOFF_CHECK(shard_index < get_shard_count(), "shard_index={} shard_count={}", shard_index,

@@ -9,7 +9,7 @@
 #include "common/clock.h"
 #include "common/result.h"
 #include "io/runtime.h"
-#include "security/tls_files.h"
+#include "security/tls_context.h"
 
 namespace handoff {
 
@@ -36,6 +36,7 @@ class ShardGroup {
   size_t get_shard_count() const;
   Runtime& get_runtime(size_t shard_index);
   std::vector<Runtime*> get_runtimes();
+  const std::optional<security::TlsContext>& get_tls_context() const;
 
   // Runs the coroutine `function()` on a shard, and blocks until it returns its result.
   // Precondition: the calling thread is not an event loop.

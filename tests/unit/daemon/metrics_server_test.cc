@@ -14,7 +14,11 @@ using testing::ContainsRegex;
 using testing::HasSubstr;
 
 Result<std::unique_ptr<MetricsServer>> start_server(
-    const std::string& address, const std::optional<security::TlsFiles>& tls = std::nullopt) {
+    const std::string& address, const std::optional<security::TlsFiles>& files = std::nullopt) {
+  std::optional<security::TlsContext> tls;
+  if (files) {
+    ASSIGN_OR_RETURN(tls, security::TlsContext::load(*files));
+  }
   return MetricsServer::start(
       address, tls,
       {.check_health = [] { return Result<>(); },

@@ -2,6 +2,7 @@
 
 #include "security/tls_records.h"
 
+#include "security/tls_credentials.h"
 #include "security/tls_handshake.h"
 #include "tests/support/test_authority.h"
 #include "tests/unit/uring/shard_fixture.h"
@@ -83,7 +84,7 @@ class TlsRecordsTest : public testing::TestWithParam<TlsSide> {
 
   const TlsContext context_ =
       require_success(TlsContext::load(test::TestAuthority().issue_files({Role::kHost, "host-0"})));
-  const OpenSslPointer<SSL, SSL_free> peer_{SSL_new(context_.get_native_handle())};
+  const OpenSslPointer<SSL, SSL_free> peer_{SSL_new(context_.get_credentials()->context.get())};
   std::optional<RecordEncoder> encoder_;
   std::optional<RecordDecoder> decoder_;
 };
@@ -157,9 +158,16 @@ TEST_P(TlsRecordsTest, RejectsARecordAfterAMissingOne) {
   expect_error_message(decode_all(encrypt_with_peer("second")), ErrorCode::kUnavailable, "bad record mac");
 }
 
-TEST_P(TlsRecordsTest, RejectsAKeyUpdateThatRequestsAnAnswer) {
+TEST_P(TlsRecordsTest, AnswersARequestForAKeyUpdate) {
   ASSERT_EQ(SSL_key_update(peer_.get(), SSL_KEY_UPDATE_REQUESTED), 1);
-  expect_error_message(decode_all(encrypt_with_peer("data")), ErrorCode::kUnavailable, "unexpected record");
+  EXPECT_EQ(require_success(decode_all(encrypt_with_peer("data"))), "data");
+  const Buffer data = Buffer::copy_from("x");
+  const std::array<TrafficKey::Bytes, 1> fragments{data.as_span()};
+  const Buffer answer = encoder_->encode_records(fragments, decoder_->take_key_update_request());
+  const Buffer next = encoder_->encode_records(fragments, decoder_->take_key_update_request());
+  EXPECT_GT(answer.size(), next.size());
+  EXPECT_EQ(decrypt_with_peer(answer), "x");
+  EXPECT_EQ(decrypt_with_peer(next), "x");
 }
 
 TEST_P(TlsRecordsTest, ReportsAnAlert) {

@@ -3,6 +3,7 @@
 #include <openssl/ssl.h>
 
 #include "security/ticket_cache.h"
+#include "security/tls_credentials.h"
 #include "tests/support/test_authority.h"
 #include "tests/unit/uring/shard_fixture.h"
 
@@ -46,7 +47,9 @@ class TlsStreamTest : public test::ShardFixture {
         co_await test::check_transfer(**handshake.client, **handshake.server, {Buffer::copy_from("b")}));
   }
 
-  long get_resumption_count() const { return SSL_CTX_sess_hits(server_context_.get_native_handle()); }
+  long get_resumption_count() const {
+    return SSL_CTX_sess_hits(server_context_.get_credentials()->context.get());
+  }
 
   // The context trusts authority_, but its certificate comes from another authority.
   TlsContext create_untrusted_context() const {
@@ -103,7 +106,7 @@ TEST_F(TlsStreamTest, ServerRejectsAClientOfAnotherAuthority) {
 
 TEST_F(TlsStreamTest, ServerRejectsAClientWithoutACertificate) {
   // The client's EC key matches no allowed signature algorithm, so it sends no certificate.
-  ASSERT_EQ(SSL_CTX_set1_client_sigalgs_list(client_context_.get_native_handle(), "ed25519"), 1);
+  ASSERT_EQ(SSL_CTX_set1_client_sigalgs_list(client_context_.get_credentials()->context.get(), "ed25519"), 1);
   run_task([&]() -> Task<> {
     expect_error_message((co_await perform_handshake()).server, ErrorCode::kProtocolError,
                          "did not return a certificate");
@@ -112,7 +115,7 @@ TEST_F(TlsStreamTest, ServerRejectsAClientWithoutACertificate) {
 
 TEST_F(TlsStreamTest, ServerRejectsAnExpiredCertificate) {
   const auto verification_time = std::chrono::system_clock::now() + CertificateRequest().validity + 24h;
-  X509_VERIFY_PARAM_set_time(SSL_CTX_get0_param(server_context_.get_native_handle()),
+  X509_VERIFY_PARAM_set_time(SSL_CTX_get0_param(server_context_.get_credentials()->context.get()),
                              std::chrono::system_clock::to_time_t(verification_time));
   run_task([&]() -> Task<> {
     expect_error_message((co_await perform_handshake()).server, ErrorCode::kPermissionDenied, "expired");
@@ -125,7 +128,7 @@ TEST_F(TlsStreamTest, ResumesASessionRepeatedlyWithoutIssuingAnotherTicket) {
       co_await connect_and_transfer();
       EXPECT_EQ(get_resumption_count(), index);
     }
-    EXPECT_EQ(SSL_CTX_sess_number(server_context_.get_native_handle()), 1);
+    EXPECT_EQ(SSL_CTX_sess_number(server_context_.get_credentials()->context.get()), 1);
     expect_error_message((co_await perform_handshake({Role::kStorage, "storage-1"})).client,
                          ErrorCode::kPermissionDenied, "expected_name=storage-1");
   });
@@ -147,15 +150,16 @@ TEST_F(TlsStreamTest, ATicketDoesNotOutliveTheCertificate) {
   run_task([&]() -> Task<> {
     co_await connect_and_transfer();
     // The ticket shares the decoded certificate with its copies.
-    X509* certificate = SSL_SESSION_get0_peer(client_context_.get_tickets().find_ticket("server").get());
+    X509* certificate =
+        SSL_SESSION_get0_peer(client_context_.get_credentials()->tickets.find_ticket("server").get());
     CO_ASSERT_TRUE(X509_gmtime_adj(X509_getm_notAfter(certificate), -1) != nullptr);
     expect_error_message((co_await perform_handshake()).client, ErrorCode::kPermissionDenied, "expired");
-    EXPECT_EQ(client_context_.get_tickets().find_ticket("server"), nullptr);
+    EXPECT_EQ(client_context_.get_credentials()->tickets.find_ticket("server"), nullptr);
   });
 }
 
 TEST_F(TlsStreamTest, ConnectsToAServerThatIssuesNoTickets) {
-  SSL_CTX_set_num_tickets(server_context_.get_native_handle(), 0);
+  SSL_CTX_set_num_tickets(server_context_.get_credentials()->context.get(), 0);
   run_task([&] { return connect_and_transfer(); });
 }
 
