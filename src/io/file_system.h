@@ -50,12 +50,16 @@ class FileSystem {
 
   virtual Task<Result<std::unique_ptr<File>>> open_file(std::string path, OpenOptions options) = 0;
   virtual Task<Result<>> rename_path(std::string old_path, std::string new_path) = 0;
+  // Also removes an empty directory.
   virtual Task<Result<>> remove_file(std::string path) = 0;
   virtual Task<Result<>> create_directories(std::string path) = 0;
   virtual Task<Result<>> sync_directory(std::string path) = 0;
   // Returns the entry names in sorted order.
   virtual Task<Result<std::vector<std::string>>> list_directory(std::string path) = 0;
   virtual Task<Result<SpaceUsage>> get_space_usage(std::string path) = 0;
+  // Waits until no file in the directory is open for direct I/O or has such an operation in progress. A
+  // direct write outlives its cancellation, and even its process. A missing directory is no error.
+  virtual Task<Result<>> wait_for_direct_io(std::string /*path*/) { co_return {}; }
 };
 
 }  // namespace handoff

@@ -116,7 +116,7 @@ class Server::Connection {
 Result<std::string> Server::listen(const std::string& address) {
   ASSIGN_OR_RETURN(std::unique_ptr<Listener> listener, runtime_.get_network().listen_for_peers(address));
   std::string bound_address = listener->get_address();
-  tasks_.spawn(accept_connections(std::move(listener)));
+  accept_from(std::move(listener));
   return bound_address;
 }
 
@@ -138,7 +138,7 @@ Result<const Server::RegisteredMethod*> Server::find_method(uint16_t method_id,
   return &entry->second;
 }
 
-Task<> Server::accept_connections(std::unique_ptr<Listener> listener) {
+Task<> Server::accept_connections(std::shared_ptr<Listener> listener) {
   while (true) {
     Result<std::unique_ptr<Stream>> stream = co_await listener->accept();
     if (!stream) {

@@ -45,6 +45,10 @@ class Server {
 
   // Starts accepting connections, and returns the bound address.
   Result<std::string> listen(const std::string& address);
+  // Accepts connections from a listener that may outlive the server.
+  void accept_from(std::shared_ptr<Listener> listener) {
+    tasks_.spawn(accept_connections(std::move(listener)));
+  }
 
  private:
   class Connection;
@@ -59,7 +63,7 @@ class Server {
   void add_method(uint16_t method_id, RegisteredMethod method);
   Result<const RegisteredMethod*> find_method(uint16_t method_id,
                                               const std::optional<PeerIdentity>& peer) const;
-  Task<> accept_connections(std::unique_ptr<Listener> listener);
+  Task<> accept_connections(std::shared_ptr<Listener> listener);
   Task<> serve_connection(std::unique_ptr<Stream> stream);
 
   Runtime& runtime_;

@@ -119,9 +119,12 @@ Task<Result<>> Server::open_data_directory() {
 }
 
 Task<Result<>> Server::open_shards(const ServerIdentity& identity, bool is_new) {
-  return shards_.start([this, identity, is_new](size_t index) {
-    return Shard::open(*runtimes_[index], throttle_, device_activity_, options_,
-                       {identity, index, directory_.get_shard_path(identity.server_id(), index), is_new});
+  return shards_.start([this, identity, is_new](size_t index) -> Task<Result<std::unique_ptr<Shard>>> {
+    const ShardLocation location{identity, index, directory_.get_shard_path(identity.server_id(), index),
+                                 is_new};
+    CO_RETURN_IF_ERROR(
+        co_await runtimes_[index]->get_file_system().wait_for_direct_io(location.directory + "/data"));
+    co_return co_await Shard::open(*runtimes_[index], throttle_, device_activity_, options_, location);
   });
 }
 

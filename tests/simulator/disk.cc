@@ -121,7 +121,10 @@ Task<Result<>> Disk::rename_path(std::string old_path, std::string new_path) {
 
 Task<Result<>> Disk::remove_file(std::string path) {
   CO_RETURN_IF_ERROR(co_await delay_operation(options_.write_latency));
-  CO_ASSIGN_OR_RETURN(const ResolvedPath resolved, resolve_existing_path(path, InodeType::kFile));
+  CO_ASSIGN_OR_RETURN(const ResolvedPath resolved, resolve_existing_path(path));
+  if (!resolved.inode->get_entries().empty()) {
+    co_return make_system_error(ENOTEMPTY, path);
+  }
   resolved.parent->update_entries({{resolved.name, nullptr}});
   used_bytes_ = root_->get_tree_size();
   co_return {};

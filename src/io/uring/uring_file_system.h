@@ -17,6 +17,7 @@ class UringFileSystem final : public FileSystem {
   Task<Result<>> sync_directory(std::string path) override;
   Task<Result<std::vector<std::string>>> list_directory(std::string path) override;
   Task<Result<SpaceUsage>> get_space_usage(std::string path) override;
+  Task<Result<>> wait_for_direct_io(std::string path) override;
 
  private:
   EventLoop& loop_;

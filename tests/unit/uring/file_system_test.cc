@@ -27,6 +27,22 @@ TEST_F(UringFileSystemTest, WritesMoreBuffersThanIovMax) {
   });
 }
 
+// The kernel keeps a description open in the same way for a request that outlives its process.
+TEST_F(UringFileSystemTest, WaitsForDirectIoUntilTheLastReferenceIsClosed) {
+  run_task([&]() -> Task<> {
+    const std::string directory = directory_.get_path();
+    CO_ASSERT_OK_AND_ASSIGN(const auto buffered, co_await file_system_.open_file(path_, {.create = true}));
+    CO_ASSERT_OK(co_await file_system_.wait_for_direct_io(directory));
+    CO_ASSERT_OK(co_await file_system_.wait_for_direct_io(directory + "/missing"));
+
+    CO_ASSERT_OK_AND_ASSIGN(auto direct, co_await file_system_.open_file(path_, {.direct = true}));
+    EXPECT_ERROR(co_await run_with_timeout(file_system_.wait_for_direct_io(directory), 100ms, "wait"),
+                 ErrorCode::kTimeout);
+    direct.reset();
+    EXPECT_OK(co_await file_system_.wait_for_direct_io(directory));
+  });
+}
+
 TEST_F(UringFileSystemTest, CompletesMoreConcurrentOperationsThanTheRingHolds) {
   run_task([&]() -> Task<> {
     CO_ASSERT_OK_AND_ASSIGN(const auto file, co_await file_system_.open_file(path_, {.create = true}));
