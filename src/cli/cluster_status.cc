@@ -46,6 +46,7 @@ Output make_node_row(const cluster::Node& node, const v1::Node* report) {
       .set_field("name", node.name)
       .set_field("role", std::string(get_role_name(node.role)))
       .set_field("state", get_node_state(node, report))
+      .set_field("reason", report == nullptr ? "" : report->reason())
       .set_field("address", node.api_address.empty() ? node.listen_address : node.api_address)
       .set_field("is_leader", report != nullptr && report->is_leader())
       .set_field("pid", node.pid ? Output::Value(static_cast<uint64_t>(*node.pid)) : nullptr)
@@ -77,11 +78,8 @@ Output combine_status(const std::vector<cluster::Node>& nodes, Result<v1::Cluste
 }  // namespace
 
 Result<Output> get_cluster_status(client::ClientConfig config) {
-  Columns columns{{"NAME", "name"},
-                  {"ROLE", "role"},
-                  {"STATE", "state"},
-                  {"LEADER", "is_leader"},
-                  {"ADDRESS", "address"}};
+  Columns columns{{"NAME", "name"},        {"ROLE", "role"},       {"STATE", "state"},
+                  {"LEADER", "is_leader"}, {"ADDRESS", "address"}, {"REASON", "reason"}};
   if (!cluster::is_existing_path(config.local_cluster_directory)) {
     ASSIGN_OR_RETURN(const v1::ClusterStatus status, query_controller(config, std::nullopt));
     return Output(status).set_columns("nodes", columns);
@@ -90,7 +88,7 @@ Result<Output> get_cluster_status(client::ClientConfig config) {
   ASSIGN_OR_RETURN(const std::vector<cluster::Node> nodes, local_cluster.list_nodes());
   config.failover_timeout = std::min(config.failover_timeout, kLocalStatusTimeout);
   const Result<> control_plane = check_control_plane_runs(nodes);
-  columns.push_back({"PID", "pid"});
+  columns.insert(columns.end() - 1, {"PID", "pid"});
   return combine_status(nodes, control_plane ? query_controller(config, kLocalStatusTimeout)
                                              : Failure(control_plane.error()))
       .set_columns("nodes", columns);

@@ -14,7 +14,8 @@ Columns make_host_columns() {
           {"CACHED", "cache.cached_bytes"},
           {"DIRTY", "cache.dirty_bytes"},
           {"ADDRESS", "address"},
-          {"LABELS", "labels"}};
+          {"LABELS", "labels"},
+          {"REASON", "reason"}};
 }
 
 Result<Output> drain_hosts(Invocation& invocation) {
@@ -97,7 +98,7 @@ CommandGroup make_host_commands() {
                                 make_stats_output),
               make_list_command("List hosts", client::kListHosts, make_host_columns()),
               host.make_command("show", "Show a host, and whether it is safe to reboot", client::kGetHost),
-              host.make_delete_command("Remove a host that is down and empty from the inventory",
+              host.make_delete_command("Remove a host that is down and empty; if it returns, it is cordoned",
                                        client::kDeleteHost),
           }};
 }

@@ -49,13 +49,18 @@ std::invoke_result_t<Function&, Term&> Controller::run_in_term(Function function
 
 Controller::Controller(Runtime& runtime, MetadataStore& store, ControllerOptions options)
     : runtime_(runtime), store_(store), options_(std::move(options)), server_(runtime) {
+  using HostReply = rpc::Reply<wire::HostReportResponse>;
   server_.register_handler(
-      wire::kReportHost, [this](rpc::Call<wire::HostStatus> call) -> Task<Result<rpc::Reply<wire::Empty>>> {
+      wire::kReportHost, [this](rpc::Call<wire::HostStatus> call) -> Task<Result<HostReply>> {
         CO_RETURN_IF_ERROR(check_reporter(call.peer, call.message.name()));
-        CO_RETURN_IF_ERROR(co_await run_in_term([status = std::move(call.message)](Term& term) mutable {
-          return term.host_registry.handle_report(std::move(status));
-        }));
-        co_return rpc::Reply<wire::Empty>();
+        CO_ASSIGN_OR_RETURN(auto response,
+                            co_await run_in_term([status = std::move(call.message)](Term& term) mutable {
+                              return term.host_registry.handle_report(std::move(status));
+                            }));
+        if (!election_->is_lease_valid()) {
+          response.clear_run_lease_ns();
+        }
+        co_return HostReply{std::move(response)};
       });
   using StorageReply = rpc::Reply<wire::StorageReportResponse>;
   server_.register_handler(

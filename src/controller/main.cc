@@ -58,6 +58,9 @@ int main(int argc, char** argv) {
   flags.add_duration("node-timeout", options.controller.node_timeout,
                      "A node that has not reported for this long is down, and its VMs are restarted",
                      {2s, 24h});
+  flags.add_duration("takeover-grace-period", options.controller.takeover_grace_period,
+                     "Time for a down host to return after a wider outage, before its VMs are restarted",
+                     {1s, 1h});
   flags.add_duration("host-restart-timeout", options.controller.host_restart_timeout,
                      "The node timeout of a host that has announced a graceful restart", {2s, 24h});
   flags.add_duration("storage-down-timeout", options.controller.storage_down_timeout,

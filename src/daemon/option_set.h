@@ -44,6 +44,9 @@ class OptionSet {
   // A string that `store_value` parses and stores.
   void add_custom(std::string name, std::string default_text, std::string help, Validator store_value);
 
+  // Replaces the default that --help shows for the option that was added last.
+  void set_default_text(std::string text) { options_.back().default_text = std::move(text); }
+
   const std::vector<Option>& get_options() const { return options_; }
 
  private:

@@ -140,7 +140,7 @@ Task<Result<wire::MigrationStatus>> get_migration(GroupTable& table, wire::GetMi
 }
 
 Task<Result<wire::Empty>> cancel_migration(GroupTable& table, wire::CancelMigrationRequest request) {
-  const std::string reason = "cancelled on request";
+  const std::string reason = request.reason().empty() ? "cancelled on request" : request.reason();
   if (auto* outgoing = find_outgoing(table, request.group_id(), request.migration_id())) {
     outgoing->cancel(reason);
   } else {

@@ -35,7 +35,12 @@ Result<HostedGroup*> GroupTable::add_group(const wire::GroupLayout& layout,
 
 void GroupTable::add_status(wire::HostStatus& status) const {
   for (const auto& [group_id, group] : groups_) {
-    *status.add_groups() = group->get_status();
+    wire::GroupStatus& group_status = *status.add_groups() = group->get_status();
+    if (group_status.state() == wire::GROUP_STATE_OWNED) {
+      const replication::IoStall stall = group->get_attachment().get_ownership().describe_io_stall();
+      group_status.set_io_stall_reason(stall.reason);
+      status.mutable_unreachable_server_ids()->Add(stall.server_ids.begin(), stall.server_ids.end());
+    }
     if (group->get_outgoing() != nullptr) {
       *status.add_migrations() = group->get_outgoing()->get_status();
     }

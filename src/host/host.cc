@@ -37,6 +37,7 @@ Host::Host(const std::vector<Runtime*>& runtimes, HostOptions options)
       options_(std::move(options)),
       cache_pool_(options_.cache, runtimes),
       controller_(*runtimes[0], options_.controller_addresses),
+      storage_check_(*runtimes[0]),
       shards_(runtimes) {
   identity_.set_name(options_.name);
   identity_.set_boot_id(options_.boot_id);
@@ -171,7 +172,9 @@ Task<Result<wire::HostStatus>> Host::collect_status() {
     cache::add_stats(*total.mutable_cache(), status.cache());
     total.mutable_groups()->MergeFrom(status.groups());
     total.mutable_migrations()->MergeFrom(status.migrations());
+    total.mutable_unreachable_server_ids()->MergeFrom(status.unreachable_server_ids());
   }
+  storage_check_.add_status(total);
   // Read last: a status that lacks a suspended group must have this flag.
   total.set_is_restarting(identity_.is_restarting());
   co_return total;
@@ -189,7 +192,9 @@ Task<Result<wire::HostStatus>> Host::fence_commands() {
 
 Task<Result<>> Host::send_report() {
   CO_ASSIGN_OR_RETURN(wire::HostStatus status, co_await collect_status());
-  CO_RETURN_IF_ERROR(co_await controller_.call(wire::kReportHost, std::move(status), kReportTimeout));
+  CO_ASSIGN_OR_RETURN(const wire::HostReportResponse response,
+                      co_await controller_.call(wire::kReportHost, std::move(status), kReportTimeout));
+  storage_check_.ping_servers(response.check_servers());
   co_return {};
 }
 

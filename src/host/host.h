@@ -1,6 +1,7 @@
 #pragma once
 
 #include "host/host_shard.h"
+#include "host/storage_check.h"
 #include "io/sharded.h"
 #include "protocol/controller_client.h"
 
@@ -35,6 +36,7 @@ class Host {
   wire::HostStatus identity_;
   cache::CachePool cache_pool_;
   wire::ControllerClient controller_;
+  StorageCheck storage_check_;
   Sharded<HostShard> shards_;
   TaskScope reporter_;
 };

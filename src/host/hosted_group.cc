@@ -104,6 +104,9 @@ wire::GroupStatus HostedGroup::get_status() const {
   }
   status.set_is_vm_running(state_ == wire::GROUP_STATE_OWNED && attachment_.get_vm() != nullptr && !vm_exit_);
   status.set_is_vm_powered_off(vm_exit_ && vm_exit_->is_guest_shutdown);
+  if (vm_exit_) {
+    status.set_vm_reason(vm_exit_->reason);
+  }
   if (incoming_ || outgoing_) {
     status.set_migration_id(incoming_ ? incoming_->get_id().migration_id() : outgoing_->get_id());
   }

@@ -1,3 +1,5 @@
+#include <unistd.h>
+
 #include "common/names.h"
 #include "daemon/daemon.h"
 #include "host/clean_stop_file.h"
@@ -19,6 +21,16 @@ Result<std::pair<std::string, std::string>> parse_label(const std::string& text)
   return label;
 }
 
+constexpr uint64_t kDefaultVmMemory = UINT64_MAX;
+
+// Leaves the cache with its metadata, and a twentieth of the machine for the kernel and the hypervisors.
+uint64_t compute_default_vm_memory(uint64_t cache_bytes) {
+  const uint64_t machine_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  const uint64_t reserved_bytes = cache_bytes + cache_bytes / 4 + machine_bytes / 20;
+  // 0 would be unlimited.
+  return std::max<uint64_t>(1, align_down(machine_bytes - std::min(machine_bytes, reserved_bytes), kMiB));
+}
+
 void declare_options(daemon::OptionSet& set, HostOptions& options, std::vector<std::string>& labels) {
   set.add_size("cache-size", options.cache.capacity_bytes, "Memory for the cache of all disks",
                {1 * kMiB, 16 * kTiB});
@@ -32,8 +44,10 @@ void declare_options(daemon::OptionSet& set, HostOptions& options, std::vector<s
                "Above this much dirty data, a migrating disk sends one copy, which the replicas forward");
   set.add_duration("max-replica-wait", options.max_replica_wait,
                    "Time for which writeback waits for a slow replica that no quorum needs", {1ms, 30s});
+  options.vm_memory_capacity_bytes = kDefaultVmMemory;
   set.add_size("vm-memory", options.vm_memory_capacity_bytes,
                "Memory that placement may assign to VMs; 0 is unlimited");
+  set.set_default_text("95% of RAM less 1.25 times the cache");
   set.add_integer("max-vms", options.max_vm_count, "VMs that placement may assign; 0 is unlimited",
                   {0, UINT32_MAX});
   set.add_path("socket-dir", options.socket_directory,
@@ -62,6 +76,9 @@ Task<Result<>> run_host(daemon::Context& context, HostOptions options, DriverOpt
   options.data_directory = common.data_directory;
   if (options.socket_directory.empty()) {
     options.socket_directory = common.data_directory;
+  }
+  if (options.vm_memory_capacity_bytes == kDefaultVmMemory) {
+    options.vm_memory_capacity_bytes = compute_default_vm_memory(options.cache.capacity_bytes);
   }
   for (const std::string& text : labels) {
     options.labels.insert(*parse_label(text));

@@ -8,7 +8,7 @@
 
 namespace handoff::wire {
 
-inline constexpr rpc::Method<HostStatus, Empty> kReportHost{400, "ReportHost", {Role::kHost}};
+inline constexpr rpc::Method<HostStatus, HostReportResponse> kReportHost{400, "ReportHost", {Role::kHost}};
 inline constexpr rpc::Method<StorageStatus, StorageReportResponse> kReportStorage{
     401, "ReportStorage", {Role::kStorage}};
 

@@ -14,6 +14,13 @@ struct Vote;
 
 enum class InDoubtOutcome { kDestinationResumed, kReacquired, kLost };
 
+struct IoStall {
+  // Empty if requests are served.
+  std::string reason;
+  // The unreachable servers of a log without a quorum.
+  std::vector<uint64_t> server_ids;
+};
+
 // One host's view of the disks of one VM; docs/protocol.md gives the rules. It starts without ownership,
 // when only reads are possible, and can become the owner once. At most one operation that changes the
 // ownership may run at a time. Each may be cancelled, and the group must outlive its tasks.
@@ -75,6 +82,8 @@ class OwnershipGroup {
   Task<Result<>> wait_until_serving();
   // Returns the cause once another holder has displaced this one. A release or detach is not a loss.
   Task<Error> wait_until_lost();
+  // Says why an owner's requests wait. It sends no request.
+  IoStall describe_io_stall() const;
 
   // For admission. The first and the last start a new measurement in the background if the last one is not
   // recent. The time to commit a small record, for the slowest log.

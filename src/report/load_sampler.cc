@@ -36,7 +36,9 @@ Result<> LoadSampler::take_sample() {
   }
   for (const v1::Host& host : hosts.hosts()) {
     const wire::CacheStats& cache = host.cache();
-    sample.dirty_bytes += host.state() == v1::NODE_STATE_UP ? cache.dirty_bytes() : 0;
+    sample.dirty_bytes += host.state() == v1::NODE_STATE_UP || host.state() == v1::NODE_STATE_UNHEALTHY
+                              ? cache.dirty_bytes()
+                              : 0;
     sample.writeback_bytes_per_second +=
         update_counter("write/" + host.name(), cache.storage_write_bytes()) / interval;
     sample.storage_read_bytes_per_second +=

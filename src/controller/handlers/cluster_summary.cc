@@ -2,6 +2,7 @@
 
 #include "controller/handlers/pool_status.h"
 #include "controller/operations/term.h"
+#include "controller/state/crash_backoff.h"
 #include "controller/state/group_record.h"
 #include "protocol/enum_names.h"
 
@@ -25,6 +26,13 @@ void add_state_metrics(const Term& term, const v1::ClusterStatus& status, Metric
       metrics.add_gauge("handoff_controller_nodes", "Hosts and storage servers by state.",
                         std::count_if(status.nodes().begin(), status.nodes().end(), is_match),
                         {{"role", role}, {"state", wire::get_enum_name(static_cast<v1::NodeState>(state))}});
+    }
+  }
+  for (const auto& [name, host] : term.inventory.hosts) {
+    if (host->state == v1::NODE_STATE_UNHEALTHY) {
+      const bool is_storage = host->diagnosis.cause == HostHealth::Cause::kStorage;
+      metrics.add_gauge("handoff_controller_host_unhealthy", "1 for each host in the state unhealthy.", 1,
+                        {{"host", name}, {"cause", is_storage ? "storage" : "vm_failures"}});
     }
   }
   std::array<uint64_t, v1::VmState_ARRAYSIZE> vm_counts{};
@@ -64,9 +72,19 @@ v1::VmState get_vm_state(const Term& term, const Group& group) {
   if (!group.record.has_owner() || !group.record.opening_host().empty()) {
     return v1::VM_STATE_STARTING;
   }
-  const bool is_host_down =
-      term.inventory.hosts.at(group.record.owner().host())->state == v1::NODE_STATE_DOWN;
-  return is_host_down ? v1::VM_STATE_UNKNOWN : v1::VM_STATE_RUNNING;
+  const Host& host = *term.inventory.hosts.at(group.record.owner().host());
+  if (host.state == v1::NODE_STATE_DOWN) {
+    return v1::VM_STATE_UNKNOWN;
+  }
+  return host.stall_reasons.contains(group.get_id()) ? v1::VM_STATE_STALLED : v1::VM_STATE_RUNNING;
+}
+
+std::string get_vm_reason(const Term& term, const Group& group) {
+  const auto host = term.inventory.find_host(group.record.owner().host()).value_or(nullptr);
+  if (host && host->is_reporting() && host->stall_reasons.contains(group.get_id())) {
+    return host->stall_reasons.at(group.get_id());
+  }
+  return group.reason.empty() && group.record.should_run() ? describe_crashes(group) : group.reason;
 }
 
 v1::ClusterStatus summarize_cluster(const Term& term) {
@@ -84,6 +102,7 @@ v1::ClusterStatus summarize_cluster(const Term& term) {
   }
   for (const auto& [name, host] : inventory.hosts) {
     add_node(status, "host", host->record, host->state);
+    status.mutable_nodes()->rbegin()->set_reason(host->describe_state());
   }
   for (const auto& [name, disk] : inventory.disks) {
     status.set_provisioned_bytes(status.provisioned_bytes() + disk.record.volume().size());

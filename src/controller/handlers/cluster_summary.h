@@ -10,6 +10,7 @@ struct Group;
 struct Term;
 
 v1::VmState get_vm_state(const Term& term, const Group& group);
+std::string get_vm_reason(const Term& term, const Group& group);
 
 // The next two take time proportional to the number of disks.
 

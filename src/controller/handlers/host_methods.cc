@@ -9,6 +9,7 @@ v1::Host describe_host(const Host& host) {
   description.set_name(host.get_name());
   description.set_address(host.record.address());
   description.set_state(host.state);
+  description.set_reason(host.describe_state());
   description.set_is_cordoned(host.record.is_cordoned());
   *description.mutable_labels() = host.record.labels();
   description.set_incarnation(host.record.incarnation());
@@ -73,7 +74,11 @@ Result<wire::Empty> delete_host(Term& term, const v1::NameRequest& request) {
     return make_error(ErrorCode::kFailedPrecondition, "{} {} is still recorded on host {}", group.get_kind(),
                       group.get_name(), request.name());
   }
-  term.inventory.erase_record(host->record);
+  stored::Host tombstone;
+  tombstone.set_name(request.name());
+  tombstone.set_is_deleted(true);
+  term.inventory.save_record(tombstone);
+  term.inventory.deleted_host_names.insert(request.name());
   term.inventory.hosts.erase(request.name());
   return wire::Empty();
 }

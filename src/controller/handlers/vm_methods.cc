@@ -1,5 +1,6 @@
 #include "controller/handlers/cluster_summary.h"
 #include "controller/handlers/handler_support.h"
+#include "controller/state/crash_backoff.h"
 #include "controller/state/group_record.h"
 
 namespace handoff::controller {
@@ -19,7 +20,8 @@ v1::Vm describe_vm(const Term& term, const Group& group) {
   description.set_epoch(record.epoch());
   description.set_migration_id(group.migration ? group.migration->id() : 0);
   description.set_restart_count(record.restart_count());
-  description.set_reason(group.reason);
+  description.set_reason(get_vm_reason(term, group));
+  description.set_last_crash(record.last_crash());
   description.set_create_time_ns(record.create_time_ns());
   return description;
 }
@@ -63,10 +65,11 @@ Task<Result<std::shared_ptr<Group>>> create_vm_group(Term& term, stored::Group r
 Task<Result<>> start_locked_vm(Term& term, Group& group, std::string host_name, bool was_started) {
   group.record.set_should_run(true);
   group.record.set_needs_restart(false);
+  reset_crash_backoff(group);
   if (!host_name.empty()) {
     group.record.set_preferred_host(host_name);
   }
-  Result<> result = co_await term.groups.start_vm(group, host_name, kLeaseExpiryTimeout);
+  Result<> result = co_await term.groups.start_vm(group, host_name, StartCause::kCommand);
   if (!result) {
     group.record.set_should_run(was_started || is_attached(group.record));
     group.reason = sanitize_reason(result.error().message);

@@ -21,7 +21,8 @@ std::string LeaderElection::format_leader_value(uint64_t commit_count) const {
 Task<Result<>> LeaderElection::acquire_leadership(bool replaces_own_name) {
   const TimePoint grant_time = get_time();
   CO_ASSIGN_OR_RETURN(lease_id_, co_await store_.grant_lease(kLeaderLeaseDuration));
-  tasks_.spawn(renew_lease_periodically(grant_time + kLeaderLeaseDuration));
+  lease_expiry_time_ = grant_time + kLeaderLeaseDuration;
+  tasks_.spawn(renew_lease_periodically());
 
   const std::string registration_key = std::string(kControllerPrefix) + name_;
   Transaction registration{registration_key, std::nullopt, {{registration_key, address_, lease_id_}}};
@@ -42,15 +43,17 @@ Task<Result<>> LeaderElection::acquire_leadership(bool replaces_own_name) {
   co_return Failure(co_await loss_.wait());
 }
 
-Task<> LeaderElection::renew_lease_periodically(TimePoint expiry_time) {
+Task<> LeaderElection::renew_lease_periodically() {
   while (true) {
     co_await sleep_for(kRenewalInterval);
     const TimePoint send_time = get_time();
-    const Result<> renewal = co_await run_with_timeout(
-        store_.renew_lease(lease_id_), std::max<Duration>(0s, expiry_time - send_time), "lease renewal");
+    const Result<> renewal =
+        co_await run_with_timeout(store_.renew_lease(lease_id_),
+                                  std::max<Duration>(0s, lease_expiry_time_ - send_time), "lease renewal");
     if (renewal) {
-      expiry_time = send_time + kLeaderLeaseDuration;
-    } else if (renewal.error().code == ErrorCode::kNotFound || get_time() + kRenewalInterval >= expiry_time) {
+      lease_expiry_time_ = send_time + kLeaderLeaseDuration;
+    } else if (renewal.error().code == ErrorCode::kNotFound ||
+               get_time() + kRenewalInterval >= lease_expiry_time_) {
       loss_.set_value(renewal.error());
       co_return;
     }
@@ -59,6 +62,7 @@ Task<> LeaderElection::renew_lease_periodically(TimePoint expiry_time) {
 
 Task<> LeaderElection::release_lease() {
   tasks_.cancel_all();
+  lease_expiry_time_ = TimePoint::min();
   if (lease_id_ != 0) {
     // After a failure the lease expires by itself.
     std::ignore = co_await run_with_timeout(store_.revoke_lease(lease_id_), 1s, "lease revocation");

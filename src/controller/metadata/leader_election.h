@@ -18,6 +18,8 @@ class LeaderElection {
   // leader of the same name at once, because that is an earlier process of this controller.
   Task<Result<>> acquire_leadership(bool replaces_own_name);
   Task<Error> wait_until_lost() const { return loss_.wait(); }
+  // Whether etcd cannot have expired the lease yet. A process that was frozen learns of a loss only later.
+  bool is_lease_valid() const { return !loss_.is_ready() && get_time() < lease_expiry_time_; }
   // Lets a standby take over without waiting for the lease to expire.
   Task<> release_lease();
 
@@ -29,13 +31,14 @@ class LeaderElection {
   Task<Result<std::vector<StoreMember>>> list_controllers();
 
  private:
-  Task<> renew_lease_periodically(TimePoint expiry_time);
+  Task<> renew_lease_periodically();
   std::string format_leader_value(uint64_t commit_count) const;
 
   MetadataStore& store_;
   std::string name_;
   std::string address_;
   int64_t lease_id_ = 0;
+  TimePoint lease_expiry_time_ = TimePoint::min();
   uint64_t commit_count_ = 0;
   Future<Error> loss_;
   TaskScope tasks_;

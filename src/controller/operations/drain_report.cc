@@ -53,7 +53,7 @@ HostMap copy_hosts(const HostMap& hosts) {
 
 Result<> plan_move(HostSelector& selector, HostNameSet& changed_names, const Group& group, const Host& source,
                    v1::DrainPlan& plan) {
-  if (!group.record.has_vm() || !source.is_up()) {
+  if (!group.record.has_vm() || !source.is_reporting() || source.stall_reasons.contains(group.get_id())) {
     return Failure(Error{ErrorCode::kFailedPrecondition, describe_blocking_group(group, source)});
   }
   ASSIGN_OR_RETURN(const auto destination, selector.select_host(group.demand));
@@ -89,11 +89,14 @@ std::string describe_blocking_group(const Group& group, const Host& host) {
   if (!group.record.has_vm()) {
     return fmt::format("the standalone disk is exported by host {}; transfer or detach it", host.get_name());
   }
+  if (host.is_reporting() && host.stall_reasons.contains(group.get_id())) {
+    return "the VM is stalled: " + host.stall_reasons.at(group.get_id());
+  }
   if (!group.reason.empty()) {
     return group.reason;
   }
   return fmt::format("the VM is still on host {}{}", host.get_name(),
-                     host.is_up() ? "" : ", which is not up");
+                     host.is_reporting() ? "" : ", which is not up");
 }
 
 v1::DrainHost make_drain_host(const Host& host) {
@@ -180,7 +183,7 @@ Task<v1::DrainPlan> plan_drain(const Inventory& inventory, const v1::DrainReques
     co_await sleep_for(0s);
     const Host& source = *current_hosts.at(name);
     v1::DrainHost& status = *plan.add_hosts() = make_drain_host(source);
-    if (!source.is_up()) {
+    if (!source.is_reporting()) {
       add_blocker(status, "host", name, "the host is not up");
     }
     for (const uint64_t group_id : source.group_ids) {

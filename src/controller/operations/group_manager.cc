@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kOpenTimeout = 2min;
 constexpr Duration kCloseTimeout = 2min;
+constexpr size_t kMaxStartHostCount = 3;
 
 struct Observation {
   std::string host_name;
@@ -129,6 +130,12 @@ Task<Result<wire::GroupStatus>> GroupManager::open_group(Group& group, std::stri
   CO_ASSIGN_OR_RETURN(const auto host, inventory_.find_host(host_name));
   CO_RETURN_IF_ERROR(check_destination(*host, group.demand));
   const bool is_incoming = mode == wire::OPEN_MODE_INCOMING;
+  // That host has a run lease, so its guest may run although its storage lease has expired.
+  if (const auto owner = inventory_.find_host(group.record.owner().host());
+      group.record.has_vm() && owner && *owner != host && !(*owner)->is_timed_out) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "vm {} is on host {}, which reports again",
+                         group.get_name(), (*owner)->get_name());
+  }
   if (is_incoming) {
     record_incoming(group.record, host_name, {});
   } else {
@@ -160,20 +167,69 @@ Task<Result<wire::GroupStatus>> GroupManager::open_group(Group& group, std::stri
 Result<std::string> GroupManager::select_start_host(const Group& group) const {
   const PlacementHints hints{.failure_counts = group.failure_counts,
                              .preferred_host = group.record.preferred_host()};
-  ASSIGN_OR_RETURN(const auto host, inventory_.host_selector.select_host(group.demand, hints));
-  return host->get_name();
+  const auto selected = inventory_.host_selector.select_host(group.demand, hints);
+  if (selected) {
+    return (*selected)->get_name();
+  }
+  // A VM that does not run loses nothing on a host where others have failed.
+  const auto get_rank = [&](const Host& host) {
+    const auto failures = group.failure_counts.find(host.get_name());
+    return std::pair(failures == group.failure_counts.end() ? 0 : failures->second, host.load.vm_count);
+  };
+  const Host* fallback = nullptr;
+  for (const auto& [name, host] : inventory_.hosts) {
+    if (host->state == v1::NODE_STATE_UNHEALTHY && check_destination(*host, group.demand) &&
+        (fallback == nullptr || get_rank(*host) < get_rank(*fallback))) {
+      fallback = host.get();
+    }
+  }
+  return fallback != nullptr ? Result<std::string>(fallback->get_name()) : Failure(selected.error());
 }
 
-Task<Result<>> GroupManager::start_vm(Group& group, std::string host_name, Duration lease_timeout) {
+Task<Result<wire::OpenMode>> GroupManager::select_start_mode(Group& group, StartCause cause) {
+  const Duration lease_timeout = cause == StartCause::kCommand ? kLeaseExpiryTimeout : 0s;
   CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await authority_.select_open_mode(group, lease_timeout));
-  if (host_name.empty()) {
-    CO_ASSIGN_OR_RETURN(host_name, select_start_host(group));
+  if (cause == StartCause::kReconciliation && mode == wire::OPEN_MODE_TAKEOVER_IF_EXPIRED) {
+    // Not the recorded owner, which is the source if the outcome of a migration was lost.
+    CO_ASSIGN_OR_RETURN(std::string owner_name, co_await authority_.read_owner_name(group));
+    CO_RETURN_IF_ERROR(co_await takeover_gate_.check_takeover(group, std::move(owner_name)));
   }
-  if (const auto status = co_await open_group(group, host_name, mode); !status) {
-    ++group.failure_counts[host_name];
-    co_return Failure(status.error());
+  co_return mode;
+}
+
+Task<Result<>> GroupManager::start_vm(Group& group, std::string host_name, StartCause cause) {
+  // The key is the host's name.
+  std::map<std::string, Error> failures;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await select_start_mode(group, cause));
+    // A host that cannot boot the VM detaches it. Any other failure would recur on the next host.
+    if (!failures.empty() && mode != wire::OPEN_MODE_ACQUIRE) {
+      co_return Failure(failures.at(group.boot_host));
+    }
+    CO_ASSIGN_OR_RETURN(group.boot_host, host_name.empty() ? select_start_host(group) : host_name);
+    if (failures.contains(group.boot_host)) {
+      co_return Failure(failures.at(group.boot_host));
+    }
+    const auto status = co_await open_group(group, group.boot_host, mode);
+    if (status) {
+      break;
+    }
+    ++group.failure_counts[group.boot_host];
+    failures.emplace(group.boot_host, status.error());
+    if (!host_name.empty() || is_transient(status.error()) || is_attached(group.record) ||
+        failures.size() == kMaxStartHostCount) {
+      co_return Failure(status.error());
+    }
   }
-  group.failure_counts.clear();
+  for (const auto& [failed_name, error] : failures) {
+    if (const auto host = inventory_.find_host(failed_name)) {
+      (*host)->health.record_vm_failure(group.get_name(), error.message);
+    }
+  }
+  if (group.crash_count == 0) {
+    group.failure_counts.clear();
+  }
+  group.boot_time = get_time();
   group.reason.clear();
   co_return {};
 }

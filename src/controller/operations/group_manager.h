@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/operations/ownership_authority.h"
+#include "controller/operations/takeover_gate.h"
 
 namespace handoff::controller {
 
@@ -21,11 +22,19 @@ class GroupLock {
   Semaphore::Permit permit_;
 };
 
+// A command waits for a lease to expire, and not for the TakeoverGate.
+enum class StartCause { kCommand, kReconciliation };
+
 // Opens and closes groups on hosts. Every method that takes a Group& requires its lock.
 class GroupManager {
  public:
-  GroupManager(const Context& context, HostClient& host_client, OwnershipAuthority& authority)
-      : context_(context), inventory_(context.inventory), host_client_(host_client), authority_(authority) {}
+  GroupManager(const Context& context, HostClient& host_client, OwnershipAuthority& authority,
+               TakeoverGate& takeover_gate)
+      : context_(context),
+        inventory_(context.inventory),
+        host_client_(host_client),
+        authority_(authority),
+        takeover_gate_(takeover_gate) {}
 
   // Passes on the error of `group`. Fails with kNotFound if the group is erased during the wait, and with
   // kFailedPrecondition if it is migrating.
@@ -37,8 +46,9 @@ class GroupManager {
 
   // Checks the host and reserves its capacity before the first suspension.
   Task<Result<wire::GroupStatus>> open_group(Group& group, std::string host_name, wire::OpenMode mode);
-  // Starts the VM unless a live owner has it. If host_name is empty, it prefers the VM's last host.
-  Task<Result<>> start_vm(Group& group, std::string host_name, Duration lease_timeout);
+  // Starts the VM unless a live owner has it. If host_name is empty, it prefers the VM's last host, and tries
+  // others if that fails.
+  Task<Result<>> start_vm(Group& group, std::string host_name, StartCause cause);
 
   Task<Result<>> close_on_host(Group& group, std::string host_name, bool discard_if_full = false);
   // Ends the ownership, also that of a crashed host. Incoming exports remain.
@@ -57,12 +67,14 @@ class GroupManager {
   Task<Result<>> send_close(const Group& group, std::string host_name, Duration timeout,
                             bool discard_if_full = false);
   Task<Result<wire::GroupStatus>> send_open(Group& group, std::string host_name, wire::OpenMode mode);
+  Task<Result<wire::OpenMode>> select_start_mode(Group& group, StartCause cause);
   Result<std::string> select_start_host(const Group& group) const;
 
   const Context& context_;
   Inventory& inventory_;
   HostClient& host_client_;
   OwnershipAuthority& authority_;
+  TakeoverGate& takeover_gate_;
 };
 
 }  // namespace handoff::controller

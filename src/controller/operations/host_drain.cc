@@ -64,7 +64,8 @@ bool HostDrain::has_free_slot(TimePoint& wake_time) const {
 }
 
 bool HostDrain::is_movable(const Group& group) const {
-  if (!group.record.should_run() || group.record.owner().host() != host_->get_name() || !host_->is_up()) {
+  if (!group.record.should_run() || group.record.owner().host() != host_->get_name() ||
+      !host_->is_reporting()) {
     return false;
   }
   const auto attempts = attempts_.find(group.get_name());

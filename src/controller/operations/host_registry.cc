@@ -4,6 +4,8 @@
 
 #include "common/log.h"
 #include "common/names.h"
+#include "controller/state/cordons.h"
+#include "controller/state/storage_sample.h"
 #include "protocol/enum_names.h"
 
 namespace handoff::controller {
@@ -25,45 +27,76 @@ stored::Host make_host_record(const wire::HostStatus& status) {
 
 }  // namespace
 
-HostRegistry::HostRegistry(const Context& context, HostClient& host_client, Reconciler& reconciler)
-    : context_(context), host_client_(host_client), reconciler_(reconciler) {
+HostRegistry::HostRegistry(const Context& context, HostClient& host_client, TakeoverGate& takeover_gate,
+                           Reconciler& reconciler)
+    : context_(context), host_client_(host_client), takeover_gate_(takeover_gate), reconciler_(reconciler) {
   tasks_.spawn(detect_timeouts());
 }
 
-Task<Result<>> HostRegistry::handle_report(wire::HostStatus status) {
+Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostStatus status) {
   CO_RETURN_IF_ERROR(validate_name("host", status.name()));
   CO_RETURN_IF_ERROR(check_message_size(make_host_record(status)));
   CO_RETURN_IF_ERROR(co_await check_name_is_free(status));
 
   std::shared_ptr<Host>& host = context_.inventory.hosts[status.name()];
-  ReportHistory& history = histories_[status.name()];
+  ReportOrder& order = report_orders_[status.name()];
   if (!host) {
     host = std::make_shared<Host>();
-    history = {};
+    order = {};
+    if (context_.inventory.deleted_host_names.erase(status.name()) > 0) {
+      log_warning("a deleted host has rejoined, and is cordoned: host={}", status.name());
+      host->record.set_name(status.name());
+      add_cordon(context_.inventory, *host, kOperatorOwner);
+    }
   }
   const bool is_same_incarnation = status.incarnation() == host->record.incarnation();
-  const bool is_outdated = is_same_incarnation ? status.status_sequence() < history.last_sequence
-                                               : status.incarnation() == history.previous_incarnation;
+  const bool is_outdated = is_same_incarnation ? status.status_sequence() < order.last_sequence
+                                               : status.incarnation() == order.previous_incarnation;
   if (is_outdated && host->state != v1::NODE_STATE_DOWN) {
-    co_return {};
+    co_return wire::HostReportResponse();
   }
   if (!is_same_incarnation) {
-    history.previous_incarnation = host->record.incarnation();
+    order.previous_incarnation = host->record.incarnation();
     host->cache.Clear();
+    host->health = {};
   }
-  update_host(*host, status, !history.last_sequence);
-  history.last_time = get_time();
-  history.last_sequence = status.status_sequence();
-  if (host->is_up()) {
+  if (host->reports.record_report()) {
+    takeover_gate_.notify_host_returned();
+  }
+  update_host(*host, status, !order.last_sequence);
+  order.last_sequence = status.status_sequence();
+  if (host->is_reporting()) {
     reconciler_.compare_report(*host, status);
   }
-  co_return {};
+  wire::HostReportResponse response = make_response(*host, status);
+  if (status.is_restarting()) {
+    // The next leader must also apply the longer timeout.
+    co_await context_.inventory.sync();
+  }
+  co_return std::move(response);
+}
+
+wire::HostReportResponse HostRegistry::make_response(const Host& host, const wire::HostStatus& status) const {
+  wire::HostReportResponse response;
+  response.set_run_lease_ns(get_timeout(host).count());
+  for (const wire::GroupStatus& reported : status.groups()) {
+    const auto group = context_.inventory.find_group(reported.group_id());
+    if (group &&
+        ((*group)->record.epoch() > reported.epoch() ||
+         (!(*group)->record.opening_host().empty() && (*group)->record.opening_host() != host.get_name()))) {
+      response.add_excluded_group_ids(reported.group_id());
+    }
+  }
+  for (const StorageServer* server : sample_servers(context_.inventory, host.get_name())) {
+    *response.add_check_servers() = server->get_descriptor();
+  }
+  return response;
 }
 
 // Two live processes with one name would each appear to have lost the other's VMs.
 Task<Result<>> HostRegistry::check_name_is_free(const wire::HostStatus& status) {
   const auto host = context_.inventory.find_host(status.name());
-  if (host && (*host)->is_up() && (*host)->record.address() != status.address()) {
+  if (host && (*host)->is_reporting() && (*host)->record.address() != status.address()) {
     const auto current = co_await host_client_.fetch_status(status.name());
     if (current && (*current)->incarnation() != status.incarnation()) {
       co_return make_error(ErrorCode::kAlreadyExists, "host {} is already running at {}", status.name(),
@@ -91,19 +124,37 @@ void HostRegistry::update_host(Host& host, const wire::HostStatus& status, bool 
   host.cache = status.cache();
   host.update_known_status(status);
   host.is_timed_out = false;
-  const v1::NodeState state = status.is_restarting() ? v1::NODE_STATE_RESTARTING : v1::NODE_STATE_UP;
+  update_state(host, status);
+}
+
+void HostRegistry::update_state(Host& host, const wire::HostStatus& status) {
+  host.stall_reasons.clear();
+  for (const wire::GroupStatus& group : status.groups()) {
+    if (!group.io_stall_reason().empty()) {
+      host.stall_reasons[group.group_id()] = sanitize_reason(group.io_stall_reason());
+    }
+  }
+  host.health.record_unreachable_servers(list_denying_servers(context_.inventory, status));
+  host.diagnosis = status.is_restarting() ? HostHealth::Diagnosis() : host.health.diagnose_host();
+  v1::NodeState state = status.is_restarting() ? v1::NODE_STATE_RESTARTING : v1::NODE_STATE_UP;
+  if (host.diagnosis.cause != HostHealth::Cause::kNone) {
+    state = v1::NODE_STATE_UNHEALTHY;
+  }
   if (std::exchange(host.state, state) != state) {
-    log_info("host state changed: host={} state={}", host.get_name(), wire::get_enum_name(state));
+    log_info("host state changed: host={} state={} reason={:?}", host.get_name(), wire::get_enum_name(state),
+             host.describe_state());
     context_.inventory.notify_host_changed(host.get_name());
   }
+}
+
+Duration HostRegistry::get_timeout(const Host& host) const {
+  return host.record.is_restarting() ? context_.options.host_restart_timeout : context_.options.node_timeout;
 }
 
 Task<> HostRegistry::detect_timeouts() {
   while (true) {
     for (const auto& [name, host] : context_.inventory.hosts) {
-      const Duration timeout = host->record.is_restarting() ? context_.options.host_restart_timeout
-                                                            : context_.options.node_timeout;
-      if (!host->is_timed_out && get_time() > histories_[name].last_time + timeout) {
+      if (!host->is_timed_out && get_time() > host->reports.get_last_report_time() + get_timeout(*host)) {
         log_warning("host is down: host={} group_count={}", name, host->group_ids.size());
         host->is_timed_out = true;
         host->timed_out.notify_all();

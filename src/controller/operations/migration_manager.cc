@@ -74,7 +74,7 @@ Result<std::shared_ptr<v1::Migration>> MigrationManager::start_migration(
     return make_error(ErrorCode::kFailedPrecondition, "{} {} is already on host {}", group.get_kind(),
                       group.get_name(), source_name);
   }
-  if (!inventory_.hosts.at(source_name)->is_up()) {
+  if (!inventory_.hosts.at(source_name)->is_reporting()) {
     return make_error(ErrorCode::kFailedPrecondition, "source host {} is not up", source_name);
   }
   ASSIGN_OR_RETURN(const auto destination, inventory_.find_host(prototype.destination_host()));

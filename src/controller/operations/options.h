@@ -10,6 +10,8 @@ struct ControllerOptions {
   std::string name;
   // A node that has not reported for this long is down, and a host's VMs are restarted.
   Duration node_timeout = 5s;
+  // The time that a down host gets to return after storage has, or after a host that vanished with it.
+  Duration takeover_grace_period = 10s;
   // Replaces node_timeout for a host that has announced a graceful restart.
   Duration host_restart_timeout = 60s;
   // The replicas of a storage server that has not reported for this long are rebuilt on other servers.

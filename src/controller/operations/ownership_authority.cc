@@ -113,6 +113,7 @@ Task<Result<OwnershipAuthority::LeaseState>> OwnershipAuthority::probe_leases(Gr
       wire::OwnershipRecord ownership;
       leases.is_detached =
           ownership.ParseFromString(state.metadata()) && ownership.state() == wire::OWNERSHIP_STATE_DETACHED;
+      leases.owner_name = ownership.host_name();
     }
     if (state.previous_leases_remaining_ns() > 0) {
       leases.holders.insert("");
@@ -138,6 +139,11 @@ bool OwnershipAuthority::is_deletion_started(const Group& group) const {
 Task<Result<uint64_t>> OwnershipAuthority::read_owner_epoch(Group& group) {
   CO_ASSIGN_OR_RETURN(const LeaseState leases, co_await probe_leases(group));
   co_return leases.owner_epoch;
+}
+
+Task<Result<std::string>> OwnershipAuthority::read_owner_name(Group& group) {
+  CO_ASSIGN_OR_RETURN(const LeaseState leases, co_await probe_leases(group));
+  co_return leases.owner_name;
 }
 
 // One heartbeat renews all leases of a holder, so a lease can stay live although its group is gone.

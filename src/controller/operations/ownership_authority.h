@@ -35,6 +35,9 @@ class OwnershipAuthority {
   // Returns the epoch of the latest ownership record.
   Task<Result<uint64_t>> read_owner_epoch(Group& group);
 
+  // Returns the writer of the latest ownership record.
+  Task<Result<std::string>> read_owner_name(Group& group);
+
   // Detaches the group in place of an owner that has crashed, which also recovers its logs.
   Task<Result<>> force_detachment(Group& group);
 
@@ -48,6 +51,7 @@ class OwnershipAuthority {
     bool is_expired_at_quorum = false;
     uint64_t promised_epoch = 0;
     uint64_t owner_epoch = 0;
+    std::string owner_name;
     // The host names of the live leases. An empty name stands for an unknown holder.
     std::set<std::string> holders;
   };

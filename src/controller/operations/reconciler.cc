@@ -2,6 +2,7 @@
 
 #include <boost/container_hash/hash.hpp>
 
+#include "controller/state/crash_backoff.h"
 #include "controller/state/group_record.h"
 
 namespace handoff::controller {
@@ -94,10 +95,15 @@ Task<Result<>> Reconciler::reconcile_vm(Group& group) {
   }
   if (owner_status && has_guest_exited(*owner_status)) {
     record.set_should_run(record.should_run() && !owner_status->is_vm_powered_off());
+    // needs_restart is already set if the detachment is being repeated.
+    if (record.should_run() && !record.needs_restart()) {
+      record_crash(group, *inventory_.hosts.at(record.owner().host()),
+                   sanitize_reason("the guest's process ended: " + owner_status->vm_reason()));
+    }
     record.set_needs_restart(record.should_run());
     inventory_.save_record(record);
     group.reason =
-        owner_status->is_vm_powered_off() ? "the guest powered itself off" : "the guest's process ended";
+        owner_status->is_vm_powered_off() ? "the guest powered itself off" : describe_crashes(group);
     CO_RETURN_IF_ERROR(co_await groups_.detach_group(group));
   }
   if (!record.should_run()) {
@@ -111,7 +117,11 @@ Task<Result<>> Reconciler::reconcile_vm(Group& group) {
     co_return {};
   }
   record.set_needs_restart(record.needs_restart() || record.has_owner() || record.is_abandoned());
-  co_return co_await groups_.start_vm(group, "", 0s);
+  if (get_time() < group.restart_time) {
+    co_return make_error(ErrorCode::kUnavailable, "the restart waits in a backoff: the VM {}",
+                         describe_crashes(group));
+  }
+  co_return co_await groups_.start_vm(group, "", StartCause::kReconciliation);
 }
 
 }  // namespace handoff::controller

@@ -85,7 +85,7 @@ void StorageRegistry::update_record(StorageServer& server, wire::StorageStatus s
 
   ReportHistory& history = histories_[server.get_id()];
   history.has_reported = true;
-  history.last_report_time = get_time();
+  server.reports.record_report();
   if (has_moved || has_returned || is_newly_quarantined ||
       get_time() >= history.last_save_time + kCounterSaveInterval) {
     history.last_save_time = get_time();
@@ -121,7 +121,7 @@ void StorageRegistry::save_server(StorageServer& server) {
 
 void StorageRegistry::update_state(StorageServer& server) {
   const ReportHistory& history = histories_[server.get_id()];
-  const Duration report_age = get_time() - history.last_report_time;
+  const Duration report_age = get_time() - server.reports.get_last_report_time();
   v1::NodeState state = v1::NODE_STATE_DOWN;
   if (server.is_retired()) {
     state = server.record.status().is_quarantined() ? v1::NODE_STATE_QUARANTINED : v1::NODE_STATE_SUPERSEDED;

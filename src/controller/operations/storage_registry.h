@@ -17,7 +17,6 @@ class StorageRegistry {
  private:
   struct ReportHistory {
     bool has_reported = false;
-    TimePoint last_report_time = get_time();
     TimePoint last_save_time = get_time();
   };
 

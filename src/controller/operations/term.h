@@ -37,12 +37,13 @@ struct Term {
   StorageRegistry storage_registry{context, layout_publisher, repair, scanner};
   PlacementMonitor placement_monitor{context, repair};
   OwnershipAuthority authority{context, host_client, logs};
-  GroupManager groups{context, host_client, authority};
+  TakeoverGate takeover_gate{context};
+  GroupManager groups{context, host_client, authority, takeover_gate};
   RecordRebuilder rebuilder{context, logs, repair, groups};
   GroupAdopter adopter{context, host_client, rebuilder};
   LogAdopter log_adopter{context, rebuilder};
   Reconciler reconciler{context, groups, adopter};
-  HostRegistry host_registry{context, host_client, reconciler};
+  HostRegistry host_registry{context, host_client, takeover_gate, reconciler};
   MigrationManager migrations{
       context, host_client, groups, reconciler,
       [this](const v1::Migration& migration) { drains.record_migration_end(migration); }};

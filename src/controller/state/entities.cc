@@ -11,6 +11,18 @@ void Host::update_known_status(const wire::HostStatus& status) {
   }
 }
 
+std::string Host::describe_state() const {
+  switch (state) {
+    case v1::NODE_STATE_DOWN:
+      return fmt::format("it has not reported for at least {}s",
+                         (get_time() - reports.get_last_report_time()) / 1s);
+    case v1::NODE_STATE_RESTARTING:
+      return "its daemon is restarting";
+    default:
+      return diagnosis.reason;
+  }
+}
+
 void HostLoad::add_demand(const Demand& demand, int sign) {
   vm_count += sign * demand.vm_count;
   disk_count += sign * demand.disk_count;

@@ -8,8 +8,10 @@
 
 #include "api/node.pb.h"
 #include "api/rollout.pb.h"
+#include "controller/state/host_health.h"
 #include "controller/state/migration_limit.h"
 #include "controller/state/records.pb.h"
+#include "controller/state/report_history.h"
 #include "io/sync.h"
 
 namespace handoff::controller {
@@ -39,6 +41,12 @@ struct Host {
   // The host has stopped reporting. A new leader starts with the state DOWN, but without this flag.
   bool is_timed_out = false;
   Condition timed_out;
+  ReportHistory reports;
+  HostHealth health;
+  // As of the last report. It has a cause if and only if that report made the state UNHEALTHY.
+  HostHealth::Diagnosis diagnosis;
+  // GroupStatus.io_stall_reason of the stalled groups in the last report, by group ID.
+  std::map<uint64_t, std::string> stall_reasons;
   wire::HostStatusId known_status;
   wire::CacheStats cache;
   // The groups that the host has or is about to receive, and the sum of their demands.
@@ -54,6 +62,10 @@ struct Host {
 
   const std::string& get_name() const { return record.name(); }
   bool is_up() const { return state == v1::NODE_STATE_UP; }
+  // Whether it executes commands, healthy or not.
+  bool is_reporting() const { return is_up() || state == v1::NODE_STATE_UNHEALTHY; }
+  // Returns why the state is not UP, or an empty string.
+  std::string describe_state() const;
   void update_known_status(const wire::HostStatus& status);
 };
 
@@ -64,6 +76,7 @@ using HostNameSet = std::set<std::string>;
 struct StorageServer {
   stored::StorageServer record;
   v1::NodeState state = v1::NODE_STATE_DOWN;
+  ReportHistory reports;
   // Its replicas must move to other servers.
   bool needs_replacement = false;
   // The logs that are not deleted and whose membership lists the server.
@@ -118,9 +131,15 @@ struct Group {
   std::shared_ptr<v1::Migration> migration;
   // Hosts whose reports disagree with the record.
   std::set<std::string> conflicting_hosts;
-  // Why the VM does not run, and how often each host has failed to start it.
+  // Why the VM does not run, and how often it has recently failed to start or crashed on each host.
   std::string reason;
   std::map<std::string, int> failure_counts;
+  // The last boot in this term.
+  std::string boot_host;
+  TimePoint boot_time = TimePoint::min();
+  // The length of the current series of crashes, and the end of its backoff.
+  int crash_count = 0;
+  TimePoint restart_time = TimePoint::min();
   // The hosts whose group_ids and load include this group.
   std::set<std::string> hosts;
   Demand demand;

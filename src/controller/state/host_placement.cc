@@ -1,6 +1,7 @@
 #include "controller/state/host_placement.h"
 
 #include "common/units.h"
+#include "protocol/enum_names.h"
 
 namespace handoff::controller {
 namespace {
@@ -39,9 +40,9 @@ bool PlacementPolicy::accepts_host(const Host& host) const {
 }
 
 Result<> check_destination(const Host& host, const Demand& demand) {
-  if (!host.is_up()) {
-    return make_error(ErrorCode::kFailedPrecondition, "host {} is {}", host.get_name(),
-                      host.state == v1::NODE_STATE_RESTARTING ? "restarting" : "down");
+  if (!host.is_reporting() || host.diagnosis.cause == HostHealth::Cause::kStorage) {
+    return make_error(ErrorCode::kFailedPrecondition, "host {} is {}: {}", host.get_name(),
+                      wire::get_enum_name(host.state), host.describe_state());
   }
   if (host.record.is_cordoned()) {
     return make_error(ErrorCode::kFailedPrecondition, "host {} is cordoned", host.get_name());

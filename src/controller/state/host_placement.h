@@ -24,7 +24,8 @@ struct PlacementHints {
   std::string excluded_host;
 };
 
-// Fails, naming the cause, unless the host is up, is not cordoned and has capacity for `demand`.
+// Fails, naming the cause, unless the host reports, reaches storage, is not cordoned and has capacity for
+// `demand`. Unlike a selector, it accepts a host that is unhealthy because VMs have failed on it.
 Result<> check_destination(const Host& host, const Demand& demand);
 
 // Keeps the hosts that a policy accepts sorted by their rank as a destination.

@@ -65,6 +65,7 @@ class Inventory {
 
   stored::Cluster cluster;
   HostMap hosts;
+  HostNameSet deleted_host_names;
   std::map<uint64_t, StorageServer> servers;
   std::map<uint64_t, Log> logs;
   std::map<std::string, Image> images;

@@ -55,6 +55,10 @@ Result<> Inventory::insert_record(stored::Cluster record) {
 }
 
 Result<> Inventory::insert_record(stored::Host record) {
+  if (record.is_deleted()) {
+    deleted_host_names.insert(record.name());
+    return {};
+  }
   auto& host = hosts[record.name()] = std::make_shared<Host>();
   host->record = std::move(record);
   return {};

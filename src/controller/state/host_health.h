@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "io/executor.h"
+
+namespace handoff::controller {
+
+// The evidence that a reporting host is unfit for VMs.
+class HostHealth {
+ public:
+  enum class Cause { kNone, kStorage, kVmFailures };
+
+  struct Diagnosis {
+    Cause cause = Cause::kNone;
+    std::string reason;
+  };
+
+  // Called for each report, with the servers that deny the host a quorum although they reach the controller.
+  void record_unreachable_servers(std::vector<std::string> server_names);
+  // Precondition: the VM ran on another host before the failure, or started on one after it.
+  void record_vm_failure(const std::string& vm_name, const std::string& cause);
+  // Forgets expired failures.
+  Diagnosis diagnose_host();
+
+ private:
+  std::vector<std::string> unreachable_server_names_;
+  std::optional<TimePoint> storage_failure_time_;
+  // The key is the VM's name.
+  std::map<std::string, TimePoint> vm_failure_times_;
+  std::string last_vm_failure_;
+};
+
+}  // namespace handoff::controller

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/host.pb.h"
+#include "rpc/client.h"
+
+namespace handoff::host {
+
+// Pings the storage servers that the controller names, on connections of its own.
+class StorageCheck {
+ public:
+  explicit StorageCheck(Runtime& runtime) : runtime_(runtime) {}
+
+  // Starts one ping of each server that has none pending, and forgets the other servers.
+  void ping_servers(const google::protobuf::RepeatedPtrField<wire::StorageServer>& servers);
+  // Adds the servers whose last ping failed.
+  void add_status(wire::HostStatus& status) const;
+
+ private:
+  struct Target {
+    Target(Runtime& runtime, const Endpoint& endpoint) : client(runtime, endpoint) {}
+
+    rpc::Client client;
+    bool has_failed = false;
+    TaskScope ping;
+  };
+
+  Runtime& runtime_;
+  // By server ID and address.
+  std::map<std::pair<uint64_t, std::string>, Target> targets_;
+};
+
+}  // namespace handoff::host

@@ -1,0 +1,106 @@
+#include "tests/simulation/controller/controller_test.h"
+
+namespace handoff::sim {
+namespace {
+
+using testing::HasSubstr;
+
+// Each host has one VM, which is named after it.
+class TakeoverTest : public ControllerTest {
+ protected:
+  TakeoverTest() : ControllerTest({.host_count = 6}) {
+    for (const SimulatedHost& host : hosts) {
+      create_vm(host.get_name(), host.get_name());
+    }
+  }
+
+  void isolate_hosts(size_t host_count) {
+    for (size_t index = 0; index < host_count; ++index) {
+      topology.isolate_node(hosts[index].get_node());
+    }
+  }
+
+  void expect_no_restart() {
+    simulation.run_for(30s);
+    for (const SimulatedHost& host : hosts) {
+      EXPECT_EQ(guests.boot_counts[host.get_name()], 1) << host.get_name();
+      EXPECT_TRUE(is_running_as_recorded(host.get_name())) << host.get_name();
+    }
+  }
+
+  Topology& topology = simulation.get_topology();
+};
+
+TEST_F(TakeoverTest, NetworkOutageRestartsNoVm) {
+  for (Duration outage = 4s; outage < 13s; outage += 700ms) {
+    for (const Duration host_lag : {0s, 1s, 8s}) {
+      isolate_hosts(hosts.size());
+      std::ranges::for_each(storage.get_nodes(), [&](Node* node) { topology.isolate_node(*node); });
+      simulation.run_for(outage);
+      std::ranges::for_each(storage.get_nodes(), [&](Node* node) { topology.reconnect_node(*node); });
+      topology.reconnect_node(hosts[0].get_node());
+      simulation.run_for(host_lag);
+      topology.heal_partitions();
+      expect_no_restart();
+    }
+  }
+}
+
+TEST_F(TakeoverTest, HostGetsAGracePeriodAfterStorageReturns) {
+  isolate_hosts(1);
+  std::ranges::for_each(storage.get_nodes(), &Node::freeze);
+  simulation.run_for(1min);
+  std::ranges::for_each(storage.get_nodes(), &Node::thaw);
+  simulation.run_for(9s);
+  EXPECT_EQ(guests.boot_counts["host-0"], 1);
+  EXPECT_THAT(get_vm("host-0").reason(), HasSubstr("storage servers"));
+  simulation.run_for(5s);
+  EXPECT_EQ(guests.boot_counts["host-0"], 2);
+}
+
+TEST_F(TakeoverTest, RackThatVanishesIsTakenOverMoreSlowly) {
+  isolate_hosts(4);
+  simulation.run_for(30s);
+  EXPECT_THAT(get_vm("host-0").reason(), HasSubstr("4 hosts vanished"));
+  topology.heal_partitions();
+  expect_no_restart();
+
+  isolate_hosts(4);
+  simulation.run_for(40s);
+  EXPECT_EQ(guests.boot_counts["host-0"], 2);
+  EXPECT_EQ(guests.boot_counts["host-3"], 2);
+}
+
+TEST_F(TakeoverTest, FirstHostToReturnDoesNotReceiveTheVmsOfTheOthers) {
+  isolate_hosts(hosts.size());
+  simulation.run_for(5min);
+  for (const SimulatedHost& host : hosts) {
+    topology.reconnect_node(host.get_node());
+    simulation.run_for(5s);
+  }
+  expect_no_restart();
+}
+
+TEST_F(TakeoverTest, DrainedHostsAndAFlappingServerDoNotDelayATakeover) {
+  ASSERT_EQ(run_drain("hosts: ['host-4', 'host-5'] allowed_destinations: 'host-3'").state(),
+            v1::DRAIN_STATE_COMPLETED);
+  storage.get_node(0).freeze();
+  simulation.run_for(10s);
+  storage.get_node(0).thaw();
+  for (const size_t index : {0, 4, 5}) {
+    hosts[index].get_node().cut_power();
+  }
+  EXPECT_TRUE(wait_until([&] { return is_running_as_recorded("host-0"); }, 7s));
+}
+
+TEST_F(TakeoverTest, OperatorDoesNotWaitForTheGracePeriod) {
+  for (const size_t index : {0, 1, 2}) {
+    hosts[index].get_node().cut_power();
+  }
+  simulation.run_for(7s);
+  EXPECT_EQ(call<v1::Vm>("StartVm", "name: 'host-0' host: 'host-5'").state(), v1::VM_STATE_RUNNING);
+  EXPECT_EQ(guests.boot_counts["host-1"], 1);
+}
+
+}  // namespace
+}  // namespace handoff::sim
