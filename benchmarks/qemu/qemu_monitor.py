@@ -42,6 +42,11 @@ class Monitor:
             if event["event"] == name and event.get("data", {}).get("status") == status:
                 return float(event["timestamp"]["seconds"] + event["timestamp"]["microseconds"] / 1e6)
 
+    def list_event_names(self) -> list[str]:
+        """Returns the events so far that wait_for_event has not discarded."""
+        self.execute_command("query-status")
+        return [event["event"] for event in self._events]
+
     def _receive_message(self) -> dict[str, Any]:
         line = self._reader.readline()
         if not line:

@@ -78,8 +78,10 @@ Task<Result<>> Attachment::create_vm(wire::VmSpec spec, Factory create) {
   }
   vm_spec_ = spec;
   CO_ASSIGN_OR_RETURN(
-      vm_, co_await create(*driver->second, VmConfig{std::move(spec), exports_, get_ownership().get_epoch(),
-                                                     [this] { interrupt_requests(false); }}));
+      vm_, co_await create(*driver->second,
+                           VmConfig{std::move(spec), exports_, get_ownership().get_epoch(),
+                                    [this](bool can_retry_reads) { interrupt_requests(can_retry_reads); }}));
+  vm_->complete_spec(*vm_spec_);
   co_return {};
 }
 

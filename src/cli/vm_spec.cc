@@ -98,6 +98,10 @@ void fill_qemu_spec(const Invocation& invocation, wire::QemuSpec& spec) {
   spec.set_kernel_path(get_absolute_path(invocation, "--kernel"));
   spec.set_initrd_path(get_absolute_path(invocation, "--initrd"));
   spec.set_kernel_arguments(invocation.get_string("--append"));
+  wire::QemuMachine& machine = *spec.mutable_machine();
+  machine.set_type(invocation.get_string("--machine"));
+  machine.set_cpu_model(invocation.get_string("--cpu"));
+  machine.set_accelerator(invocation.get_string("--accelerator"));
   for (const std::string& text : invocation.get_strings("--network")) {
     const size_t separator = text.find(',');
     wire::NetworkDevice& device = *spec.add_network_devices();
@@ -111,6 +115,9 @@ Parameters make_qemu_parameters() {
   return {{"--kernel", path_type, "qemu: kernel that exists on every host (default: boot the first disk)"},
           {"--initrd", path_type, "qemu: initial RAM disk that exists on every host"},
           {"--append", kTextType, "qemu: kernel command line"},
+          {"--cpu", kNameType, "qemu: CPU model (default: that of the host of the first boot)"},
+          {"--machine", kNameType, "qemu: machine type, such as pc-q35-7.2 (default: likewise)"},
+          {"--accelerator", make_choice_type({"kvm", "tcg"}), "qemu: KVM or emulation (default: likewise)"},
           {"--network", {"BRIDGE[,MAC]", kTextType.validate}, "qemu: network device", Arity::kZeroOrMore}};
 }
 

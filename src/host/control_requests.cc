@@ -155,13 +155,15 @@ Task<Result<wire::Empty>> cancel_migration(GroupTable& table, wire::CancelMigrat
 }
 
 Task<Result<wire::ReadConsoleResponse>> read_console(GroupTable& table, wire::ReadConsoleRequest request) {
-  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(request.group_id()));
-  const auto read_output =
-      [offset = request.offset()](VirtualMachine& vm) -> Task<Result<wire::ReadConsoleResponse>> {
-    wire::ReadConsoleResponse response;
-    CO_ASSIGN_OR_RETURN(*response.mutable_output(), co_await vm.read_console(offset));
-    response.set_offset(std::max(offset, vm.get_console_start_offset()));
-    co_return response;
+  const Result<HostedGroup*> found = table.find_group(request.group_id());
+  if (!found || (*found)->get_attachment().get_vm() == nullptr) {
+    if (auto console = table.get_consoles().read_console(request.group_id(), request.offset())) {
+      co_return std::move(*console);
+    }
+  }
+  CO_ASSIGN_OR_RETURN(HostedGroup * group, found);
+  const auto read_output = [offset = request.offset()](VirtualMachine& vm) {
+    return read_vm_console(vm, offset);
   };
   co_return co_await run_with_timeout(group->call_vm<wire::ReadConsoleResponse>(read_output).wait(),
                                       kVmCallTimeout, "reading the console");

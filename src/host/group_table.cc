@@ -27,7 +27,7 @@ Result<HostedGroup*> GroupTable::add_group(const wire::GroupLayout& layout,
   if (groups_.contains(group_id)) {
     return make_error(ErrorCode::kUnavailable, "the host still has the group: group_id={}", group_id);
   }
-  auto group = std::make_unique<HostedGroup>(environment_, history_, layout,
+  auto group = std::make_unique<HostedGroup>(environment_, history_, consoles_, layout,
                                              attachment_id.value_or(environment_.runtime.generate_random()),
                                              [this, group_id] { groups_.extract(group_id); });
   return groups_.emplace(group_id, std::move(group)).first->second.get();

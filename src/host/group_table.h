@@ -20,6 +20,7 @@ class GroupTable {
   void set_fence(const wire::HostStatusId& first_accepted) { fence_ = first_accepted; }
   bool is_stopping() const { return is_stopping_; }
   MigrationHistory& get_history() { return history_; }
+  const ConsoleArchive& get_consoles() const { return consoles_; }
 
   // Adds the groups and their migrations to `status`.
   void add_status(wire::HostStatus& status) const;
@@ -29,6 +30,7 @@ class GroupTable {
  private:
   attachment::Environment environment_;
   MigrationHistory history_;
+  ConsoleArchive consoles_;
   std::optional<wire::HostStatusId> fence_;
   bool is_stopping_ = false;
   std::map<uint64_t, std::unique_ptr<HostedGroup>> groups_;

@@ -105,12 +105,18 @@ Task<Result<Reply<wire::GroupStatus>>> commit_handoff(GroupTable& table, Call<wi
 }
 
 // Needs no token, because the source may abort before it has the response to its prepare request.
-Task<Result<Reply<wire::Empty>>> abort_handoff(GroupTable& table, Call<wire::HandoffId> call) {
+Task<Result<Reply<wire::AbortResponse>>> abort_handoff(GroupTable& table, Call<wire::HandoffId> call) {
+  const std::string default_cause = "the source aborted the handoff";
+  std::string cause = table.get_history().find_incoming_failure(call.message.migration_id());
   IncomingMigration* incoming = find_any_incoming(table, call.message.group_id());
   if (incoming != nullptr && incoming->get_id().migration_id() == call.message.migration_id()) {
-    incoming->request_abort({ErrorCode::kCancelled, "the source aborted the handoff"});
+    incoming->request_abort({ErrorCode::kCancelled, default_cause});
+    const Result<> result = co_await incoming->get_resume_result().wait();
+    cause = result ? "" : result.error().message;
   }
-  co_return Reply<wire::Empty>{};
+  Reply<wire::AbortResponse> reply;
+  reply.message.set_cause(cause == default_cause ? "" : cause);
+  co_return reply;
 }
 
 }  // namespace

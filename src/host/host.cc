@@ -161,6 +161,7 @@ size_t Host::get_shard_index(uint64_t group_id) const {
 Task<Result<wire::HostStatus>> Host::collect_status() {
   identity_.set_status_sequence(identity_.status_sequence() + 1);
   wire::HostStatus total = identity_;
+  options_.add_driver_status(total);
   const auto collect = [](HostShard& shard) -> Task<Result<wire::HostStatus>> {
     wire::HostStatus status;
     shard.groups.add_status(status);

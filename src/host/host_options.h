@@ -27,6 +27,8 @@ struct HostOptions {
   // For placement. 0 means no limit.
   uint64_t vm_memory_capacity_bytes = 0;
   uint64_t max_vm_count = 0;
+  // Adds what the drivers support. Called on shard 0.
+  std::function<void(wire::HostStatus&)> add_driver_status = [](wire::HostStatus& /*status*/) {};
   // Called once on each shard.
   std::function<attachment::Hypervisors(Runtime& runtime, size_t shard_index)> create_hypervisors;
 };

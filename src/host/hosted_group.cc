@@ -17,10 +17,11 @@ constexpr Duration kFlushRetryInterval = 500ms;
 }  // namespace
 
 HostedGroup::HostedGroup(const attachment::Environment& environment, MigrationHistory& history,
-                         const wire::GroupLayout& layout, uint64_t attachment_id,
+                         ConsoleArchive& consoles, const wire::GroupLayout& layout, uint64_t attachment_id,
                          std::function<void()> destroy)
     : runtime_(environment.runtime),
       history_(history),
+      consoles_(consoles),
       destroy_(std::move(destroy)),
       group_id_(layout.group_id()),
       attachment_(environment, layout, attachment_id) {}
@@ -104,6 +105,12 @@ wire::GroupStatus HostedGroup::get_status() const {
   }
   status.set_is_vm_running(state_ == wire::GROUP_STATE_OWNED && attachment_.get_vm() != nullptr && !vm_exit_);
   status.set_is_vm_powered_off(vm_exit_ && vm_exit_->is_guest_shutdown);
+  if (attachment_.get_vm() != nullptr) {
+    attachment_.get_vm()->add_condition(status);
+    if (attachment_.get_vm_spec()->has_qemu()) {
+      *status.mutable_machine() = attachment_.get_vm_spec()->qemu().machine();
+    }
+  }
   if (vm_exit_) {
     status.set_vm_reason(vm_exit_->reason);
   }
@@ -171,6 +178,9 @@ Task<> HostedGroup::run_incoming() {
   log_info("incoming migration ended: migration_id={} group_id={} epoch={} error={:?}",
            incoming_->get_id().migration_id(), group_id_, attachment_.get_ownership().get_epoch(),
            result ? "" : result.error().message);
+  if (!result) {
+    history_.add_incoming_failure(incoming_->get_id().migration_id(), result.error().message);
+  }
   incoming_.reset();
   if (result) {
     co_return co_await serve_as_owner();
@@ -252,6 +262,11 @@ Task<> HostedGroup::watch_vm() {
 Task<> HostedGroup::stop_clients_and_flush() {
   state_ = wire::GROUP_STATE_CLOSING;
   vm_tasks_.cancel_all();
+  if (attachment_.get_vm() != nullptr && attachment_.get_vm_spec()->has_qemu()) {
+    if (auto console = co_await read_vm_console(*attachment_.get_vm(), 0)) {
+      consoles_.save_console(group_id_, std::move(*console));
+    }
+  }
   attachment_.destroy_vm();
   attachment_.remove_exports();
   for (Result<> flushed; !(flushed = co_await attachment_.get_disks().flush());) {

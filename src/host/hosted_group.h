@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "host/clean_stop.pb.h"
+#include "host/console_archive.h"
 #include "host/migration_history.h"
 #include "migration/incoming_migration.h"
 #include "migration/outgoing_migration.h"
@@ -17,7 +18,7 @@ namespace handoff::host {
 class HostedGroup {
  public:
   // `destroy` must destroy this object. It is called from the group's own task when its life cycle ends.
-  HostedGroup(const attachment::Environment& environment, MigrationHistory& history,
+  HostedGroup(const attachment::Environment& environment, MigrationHistory& history, ConsoleArchive& consoles,
               const wire::GroupLayout& layout, uint64_t attachment_id, std::function<void()> destroy);
   ~HostedGroup();
   HostedGroup(const HostedGroup&) = delete;
@@ -85,6 +86,7 @@ class HostedGroup {
 
   Runtime& runtime_;
   MigrationHistory& history_;
+  ConsoleArchive& consoles_;
   std::function<void()> destroy_;
   uint64_t group_id_;
   wire::GroupState state_ = wire::GROUP_STATE_OPENING;

@@ -85,11 +85,13 @@ Task<Result<>> run_host(daemon::Context& context, HostOptions options, DriverOpt
   }
   Drivers drivers(context.get_runtimes(), options, driver_options);
   options.create_hypervisors = std::bind_front(&Drivers::create_hypervisors, &drivers);
+  options.add_driver_status = std::bind_front(&Drivers::add_status, &drivers);
 
   FileSystem& file_system = context.get_runtimes()[0]->get_file_system();
   CO_RETURN_IF_ERROR(co_await file_system.create_directories(options.socket_directory));
   CO_ASSIGN_OR_RETURN(CleanStop clean_stop, co_await take_clean_stop(file_system, options.data_directory));
   drivers.remove_orphaned_vms(clean_stop);
+  drivers.start_probes();
   Host host(context.get_runtimes(), std::move(options));
   const Result<> served = co_await serve_until_shutdown(context, host, std::move(clean_stop));
   CO_RETURN_IF_ERROR(co_await host.stop_shards());

@@ -36,6 +36,17 @@ const wire::MigrationStatus* MigrationHistory::find_outcome(uint64_t migration_i
   return found == outcomes_.end() ? nullptr : &found->second;
 }
 
+void MigrationHistory::add_incoming_failure(uint64_t migration_id, std::string cause) {
+  incoming_failures_.emplace_front(migration_id, std::move(cause));
+  incoming_failures_.resize(std::min(incoming_failures_.size(), kMaxOutcomeCount));
+}
+
+std::string MigrationHistory::find_incoming_failure(uint64_t migration_id) const {
+  const auto found = std::ranges::find_if(incoming_failures_,
+                                          [&](const auto& entry) { return entry.first == migration_id; });
+  return found == incoming_failures_.end() ? "" : found->second;
+}
+
 void MigrationHistory::add_metrics(MetricsSnapshot& snapshot) const {
   for (const auto& [outcome, count] : outcome_counts_) {
     snapshot.add_counter("handoff_host_migrations_total", "Outgoing migration attempts.",

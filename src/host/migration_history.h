@@ -17,11 +17,15 @@ class MigrationHistory {
   const wire::MigrationStatus* find_outcome(uint64_t migration_id) const;
   // `co_await` yields false if no outcome was added before `deadline`.
   [[nodiscard]] Waiter wait_for_outcome(TimePoint deadline) { return outcome_added_.wait_until(deadline); }
+  // Why incoming migrations have failed, for a source whose request arrives afterwards. Empty if unknown.
+  void add_incoming_failure(uint64_t migration_id, std::string cause);
+  std::string find_incoming_failure(uint64_t migration_id) const;
   void add_metrics(MetricsSnapshot& snapshot) const;
 
  private:
   std::map<uint64_t, wire::MigrationStatus> outcomes_;
   std::deque<uint64_t> insertion_order_;
+  std::deque<std::pair<uint64_t, std::string>> incoming_failures_;
   Condition outcome_added_;
   std::map<wire::MigrationOutcome, uint64_t> outcome_counts_;
   Histogram pauses_;

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -9,7 +10,7 @@
 #include "common/result.h"
 #include "io/network.h"
 #include "io/sync.h"
-#include "protocol/vm.pb.h"
+#include "protocol/host.pb.h"
 
 namespace handoff::hypervisor {
 
@@ -28,8 +29,17 @@ struct VmConfig {
   std::vector<DiskAttachment> disks;
   // For boot_vm: the ownership epoch, which is higher at every later boot on any of the disks.
   uint64_t epoch = 0;
-  // Answers the pending flushes of all disks with an I/O error. No data is discarded.
-  std::function<void()> interrupt_flushes;
+  // Answers pending disk requests with an error, after which the hypervisor repeats them. No data is
+  // discarded. A read may fail only if can_retry_reads is true, and only with kNoSpace.
+  std::function<void(bool can_retry_reads)> interrupt_requests;
+};
+
+// The intervals of a memory copy in which the hypervisor kept the guest from running.
+struct Interruptions {
+  // Of those that have ended.
+  Duration longest_duration{};
+  // Of one that has not ended, or that runs into the stop.
+  std::optional<TimePoint> start_time;
 };
 
 struct PrecopyOptions {
@@ -39,6 +49,8 @@ struct PrecopyOptions {
   uint64_t max_bytes_per_second = 0;
   Duration pause_deadline{};
   Duration converge_timeout{};
+  // Updated by the driver.
+  std::shared_ptr<Interruptions> interruptions = std::make_shared<Interruptions>();
 };
 
 struct VmExit {
@@ -73,11 +85,18 @@ class VirtualMachine {
   // Inside the pause, just before the point of no return: fails or hangs if resume would.
   virtual Task<Result<>> check_responsive() = 0;
   // Returns when the pause has ended. On a guest that is running, it only ends the memory transfer.
+  // On a source, kTimeout means that the hypervisor does not answer. The VM then resumes once it does.
   virtual Task<Result<>> resume() = 0;
 
   // Of an incoming VM: the stream that receives guest memory, or null if the driver sends none.
   virtual std::shared_ptr<Stream> get_memory_stream() const { return nullptr; }
-  // Asks the guest to shut down, and does not wait for it.
+  // Adds to `spec` what this copy chose and what the next host must reproduce.
+  virtual void complete_spec(wire::VmSpec& /*spec*/) const {}
+  // Sets vm_condition and vm_reason.
+  virtual void add_condition(wire::GroupStatus& /*status*/) const {}
+  // Returns the hypervisor's most recent error messages as one line.
+  virtual std::string read_error_output() const { return ""; }
+  // Asks the guest to shut down, and does not wait for it. kUnavailable means that a handoff has stopped it.
   virtual Task<Result<>> press_power_button() {
     co_return make_error(ErrorCode::kFailedPrecondition, "the VM's driver has no power button");
   }

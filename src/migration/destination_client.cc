@@ -36,9 +36,15 @@ Task<Result<Response>> DestinationClient::call_destination(const rpc::Method<Req
 
 Task<Result<>> DestinationClient::prepare_handoff(wire::PrepareRequest request) {
   request.set_migration_id(id_.migration_id());
+  const bool has_machine = request.vm().qemu().machine().has_boot();
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await call_destination(wire::kPrepareHandoff, std::move(request), kPrepareTimeout));
   id_ = response.id();
+  if (has_machine && !response.has_machine()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "destination {}: its handoff-host is too old to keep the VM's hardware",
+                         client_.get_endpoint().expected_peer.name);
+  }
   co_return {};
 }
 
@@ -72,8 +78,9 @@ Task<Result<wire::GroupStatus>> DestinationClient::commit_handoff(wire::CommitRe
   return call_destination(wire::kCommitHandoff, std::move(request), kRequestTimeout);
 }
 
-Task<> DestinationClient::abort_handoff() {
-  std::ignore = co_await call_destination(wire::kAbortHandoff, id_, kAbortTimeout);
+Task<std::string> DestinationClient::abort_handoff() {
+  const auto response = co_await call_destination(wire::kAbortHandoff, id_, kAbortTimeout);
+  co_return response ? response->cause() : "";
 }
 
 }  // namespace handoff::migration

@@ -20,7 +20,8 @@ class DestinationClient {
   Task<Result<>> acquire_ownership(wire::AcquireRequest request, Duration timeout);
   Task<Result<wire::GroupStatus>> commit_handoff(wire::CommitRequest request);
   // Best effort: a destination that misses it aborts after its idle timeout.
-  Task<> abort_handoff();
+  // Returns the destination's own error, or an empty string.
+  Task<std::string> abort_handoff();
 
  private:
   template <typename Request, typename Response>

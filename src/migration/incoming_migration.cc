@@ -38,6 +38,11 @@ Task<Result<>> IncomingMigration::run() {
     resumed_.set_value(result);
     co_return result;
   }
+  // A hypervisor that rejects the memory stream closes it before it exits.
+  const std::string output = attachment_.get_vm() == nullptr ? "" : attachment_.get_vm()->read_error_output();
+  if (result.error().message.find(output) == std::string::npos) {
+    result.error().message += "; the incoming VM reported: " + output;
+  }
   fail_pending_requests(result.error());
   attachment_.destroy_vm();
   std::ignore =
@@ -116,6 +121,9 @@ Task<Result<wire::PrepareResponse>> IncomingMigration::prepare_attachment() {
   CO_RETURN_IF_ERROR(co_await attachment_.get_ownership().connect());
   if (request_.has_vm()) {
     CO_RETURN_IF_ERROR(co_await attachment_.create_incoming_vm(request_.vm()));
+    if (request_.vm().has_qemu()) {
+      *response.mutable_machine() = attachment_.get_vm_spec()->qemu().machine();
+    }
     if (auto stream = attachment_.get_vm()->get_memory_stream()) {
       memory_receiver_ = std::make_shared<MemoryReceiver>(std::move(stream));
     }

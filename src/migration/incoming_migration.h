@@ -22,6 +22,7 @@ class IncomingMigration {
   bool has_started_acquiring() const { return acquire_requested_.is_ready(); }
 
   Future<Result<wire::PrepareResponse>> get_prepare_result() const { return prepared_; }
+  Future<Result<>> get_resume_result() const { return resumed_; }
   Result<wire::CacheUpdateResult> update_cache(const wire::UpdateCacheRequest& request,
                                                const Buffer& payload);
   // The receiver is closed when this object is destroyed.

@@ -72,7 +72,12 @@ Task<wire::MigrationOutcome> OutgoingMigration::run() {
                   fmt::format("{}; the abort failed: {}", decision.reason, resumed.error().message)};
     }
     record_pause();
-    co_await destination_.abort_handoff();
+    const std::string cause = co_await destination_.abort_handoff();
+    if (decision.outcome == wire::MIGRATION_OUTCOME_ABORTED &&
+        decision.reason.find(cause) == std::string::npos) {
+      decision.reason += fmt::format("; on destination {}: {}", request_.destination_host(), cause);
+    }
+    decision.reason += resume_delay_note_;
   }
   record_phase_duration();
   status_.set_outcome(decision.outcome);
@@ -153,7 +158,8 @@ Task<Result<>> OutgoingMigration::converge_disks_and_memory() {
     spawn_step(vm->precopy_memory({.memory_stream = destination_.open_memory_stream(),
                                    .max_bytes_per_second = options.max_bytes_per_second(),
                                    .pause_deadline = Duration(options.pause_deadline_ns()),
-                                   .converge_timeout = Duration(options.converge_timeout_ns())}),
+                                   .converge_timeout = Duration(options.converge_timeout_ns()),
+                                   .interruptions = interruptions_}),
                memory_copied);
   }
   CO_RETURN_IF_ERROR(co_await admission_.wait_until_converged());
@@ -255,9 +261,19 @@ Task<Result<>> OutgoingMigration::resume_on_source() {
   std::vector<Task<Result<>>> tasks;
   tasks.push_back(attachment_.get_ownership().abort_release());
   if (attachment_.get_vm() != nullptr) {
-    tasks.push_back(attachment_.get_vm()->resume());
+    tasks.push_back(resume_vm());
   }
   return run_all(std::move(tasks));
+}
+
+// An unresponsive hypervisor must neither keep the migration pending nor cost the VM.
+Task<Result<>> OutgoingMigration::resume_vm() {
+  const Result<> resumed = co_await attachment_.get_vm()->resume();
+  if (!resumed && resumed.error().code == ErrorCode::kTimeout) {
+    resume_delay_note_ = "; " + resumed.error().message;
+    co_return {};
+  }
+  co_return resumed;
 }
 
 Task<> OutgoingMigration::enter_phase(wire::MigrationPhase phase) {
@@ -277,9 +293,9 @@ void OutgoingMigration::record_phase_duration() {
 }
 
 void OutgoingMigration::record_pause() {
-  if (pause_start_time_) {
-    status_.set_pause_ns((get_time() - *pause_start_time_).count());
-  }
+  const TimePoint now = get_time();
+  const TimePoint start_time = interruptions_->start_time.value_or(pause_start_time_.value_or(now));
+  status_.set_pause_ns(std::max(now - start_time, interruptions_->longest_duration).count());
 }
 
 // A rehearsal's hold inside the pause extends the deadline, so that the handoff continues after it.

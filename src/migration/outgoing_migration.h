@@ -43,6 +43,7 @@ class OutgoingMigration {
   Task<Decision> repeat_commit(Future<std::string> first_failure);
   Task<Decision> consult_storage(Future<std::string> first_failure);
   Task<Result<>> resume_on_source();
+  Task<Result<>> resume_vm();
   Task<> enter_phase(wire::MigrationPhase phase);
   void record_phase_duration();
   void record_pause();
@@ -55,6 +56,9 @@ class OutgoingMigration {
   wire::MigrationStatus status_;
   TimePoint phase_start_time_ = get_time();
   std::optional<TimePoint> pause_start_time_;
+  std::shared_ptr<hypervisor::Interruptions> interruptions_ = std::make_shared<hypervisor::Interruptions>();
+  // Appended to the reason if the guest had not resumed when the abort ended.
+  std::string resume_delay_note_;
   Future<TimePoint> guest_stopped_;
   wire::CommitRequest commit_request_;
   // Set once: COMPLETED means commit, and every other outcome means abort.

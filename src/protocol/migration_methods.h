@@ -15,7 +15,7 @@ inline constexpr rpc::Method<UpdateCacheRequest, CacheUpdateResult> kUpdateCache
 inline constexpr rpc::Method<HandoffId, Empty> kCheckHandoff{302, "CheckHandoff", {Role::kHost}};
 inline constexpr rpc::Method<AcquireRequest, Empty> kAcquireHandoff{303, "AcquireHandoff", {Role::kHost}};
 inline constexpr rpc::Method<CommitRequest, GroupStatus> kCommitHandoff{304, "CommitHandoff", {Role::kHost}};
-inline constexpr rpc::Method<HandoffId, Empty> kAbortHandoff{305, "AbortHandoff", {Role::kHost}};
+inline constexpr rpc::Method<HandoffId, AbortResponse> kAbortHandoff{305, "AbortHandoff", {Role::kHost}};
 inline constexpr rpc::Method<WriteMemoryStreamRequest, Empty> kWriteMemoryStream{
     306, "WriteMemoryStream", {Role::kHost}};
 inline constexpr rpc::Method<HandoffId, ReadMemoryStreamResponse> kReadMemoryStream{

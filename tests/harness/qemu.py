@@ -21,9 +21,22 @@ def get_guest_directory():
     return Path(run_program(get_program_path("handoff-build-guest")).stdout.strip())
 
 
-def start_qemu_cluster(cluster, *arguments, **run_options):
+@functools.cache
+def get_qemu10_program():
+    return Path(run_program(Path(__file__).parents[2] / "scripts/unpack-qemu10.sh").stdout.strip())
+
+
+def write_qemu_program(path, version=7, arguments=""):
+    """Writes a value for the host option qemu-program: an observed QEMU 7 or 10 with more arguments."""
+    program = get_qemu10_program() if version == 10 else "qemu-system-x86_64"
+    path.write_text(f'#!/bin/sh\nQEMU_PROGRAM={program} exec {OBSERVED_QEMU} {arguments} "$@"\n')
+    path.chmod(0o755)
+    return path
+
+
+def start_qemu_cluster(cluster, *arguments, program=OBSERVED_QEMU, **run_options):
     """Starts 2 hosts, and imports the guest's disk as the image "base"."""
-    cluster.start("--hosts", 2, "--host-option", f"qemu-program={OBSERVED_QEMU}", *arguments, **run_options)
+    cluster.start("--hosts", 2, "--host-option", f"qemu-program={program}", *arguments, **run_options)
     cluster.run_json("image", "import", "base", get_guest_directory() / "root.img")
     return cluster
 
@@ -49,20 +62,20 @@ def list_qemu_processes(cluster):
         with contextlib.suppress(OSError):
             if match := re.search(r"\0-pidfile\0([^\0]+)/pid\0", Path(f"/proc/{pid}/cmdline").read_text()):
                 processes.append(QemuProcess(pid, Path(match[1])))
-    return processes
+    return [process for process in processes if process.directory.name != "probe"]
 
 
 class QemuGuest:
     """A VM named "linux", which boots on host-0. `settings` are kernel arguments of the verifier."""
 
-    def __init__(self, cluster, image="base", driver="qemu", **settings):
+    def __init__(self, cluster, image="base", driver="qemu", options=("--memory", "160M"), **settings):
         self.cluster = cluster
         directory = get_guest_directory()
         cluster.run_json("disk", "create", "root", "--size", "128M", "--base", image)
         cluster.run_json("disk", "create", "raw", "--size", "1G")
         arguments = ["console=ttyS0 quiet no_timer_check", *(f"{key}={settings[key]}" for key in settings)]
         cluster.run_json("vm", "create", "linux", "--host", "host-0", "--disk", "raw", "root",
-                         "--driver", driver, "--memory", "160M", "--kernel", directory / "vmlinuz",
+                         "--driver", driver, *options, "--kernel", directory / "vmlinuz",
                          "--initrd", directory / "initrd", "--append", " ".join(arguments))
         self.boot_id = None
         self.wait_for_boot()

@@ -156,7 +156,7 @@ def test_memory_that_does_not_converge_is_refused_or_throttled(make_cluster):
 
     migration = wait_until(get_refusal_after_admission, "a migration passes disk admission")
     assert re.search(r"memory did not converge .* dirty_rate=\S+ transfer_rate=\S+", migration["reason"])
-    assert not migration["pause_ms"]
+    assert "STOP" not in source.list_event_names()
     guest.assert_runs_only_on("host-0")
 
     migration_id = guest.start_migration("host-1", "--bandwidth=10M", "--converge-timeout=5m")

@@ -6,7 +6,8 @@ set -euo pipefail
 PATH=$PATH:/usr/sbin
 
 # In dependency order.
-readonly MODULES=(virtio_ring virtio virtio_pci_legacy_dev virtio_pci_modern_dev virtio_pci virtio_blk evdev button)
+readonly MODULES=(virtio_ring virtio virtio_pci_legacy_dev virtio_pci_modern_dev virtio_pci virtio_blk evdev button
+  pvpanic pvpanic-mmio failover net_failover virtio_net)
 
 script=$(realpath "$0")
 verifier=$(dirname "$script")/handoff-verifier
@@ -39,7 +40,9 @@ build_initrd() {
   mkdir -p initramfs/{dev,proc,mnt,modules}
   cp "$verifier" initramfs/init
   local index
-  for index in "${!MODULES[@]}"; do cp "${MODULES[index]}.ko" "initramfs/modules/$index-${MODULES[index]}.ko"; done
+  for index in "${!MODULES[@]}"; do
+    cp "${MODULES[index]}.ko" "initramfs/modules/$((100 + index))-${MODULES[index]}.ko"
+  done
   (cd initramfs && find . | cpio --quiet -o -H newc -R 0:0) >initrd
 }
 

@@ -1,7 +1,9 @@
 // The init process of the QEMU test guest. docs/qemu.md lists its kernel arguments and its output.
 
+#include <arpa/inet.h>
 #include <fcntl.h>
 #include <linux/input.h>
+#include <net/if.h>
 #include <poll.h>
 #include <sys/mount.h>
 #include <sys/reboot.h>
@@ -11,6 +13,7 @@
 
 #include <chrono>
 #include <cstdio>
+#include <cstring>
 #include <fstream>
 #include <set>
 #include <thread>
@@ -32,6 +35,26 @@ uint64_t get_setting(const char* name, uint64_t default_value) {
   return text == nullptr ? default_value : std::stoull(text);
 }
 
+void set_write_through(const std::string& disk_name) {
+  std::filesystem::create_directory("/sys");
+  check_result(mount("sys", "/sys", "sysfs", 0, nullptr), "mount /sys");
+  const std::string path = "/sys/block/" + disk_name + "/cache_type";
+  if (!(std::ofstream(path) << "write through" << std::flush)) {
+    throw std::runtime_error("cannot write " + path);
+  }
+}
+
+// The kernel then answers pings.
+void configure_network(const char* address_text) {
+  const auto descriptor = static_cast<int>(check_result(socket(AF_INET, SOCK_DGRAM, 0), "create a socket"));
+  const sockaddr_in address{.sin_family = AF_INET, .sin_addr = {inet_addr(address_text)}};
+  ifreq request{.ifr_ifrn = {"eth0"}};
+  std::memcpy(&request.ifr_addr, &address, sizeof(address));
+  check_result(ioctl(descriptor, SIOCSIFADDR, &request), "set the address of eth0");
+  request.ifr_flags = IFF_UP;
+  check_result(ioctl(descriptor, SIOCSIFFLAGS, &request), "start eth0");
+}
+
 void initialize_system() {
   check_result(mount("dev", "/dev", "devtmpfs", 0, nullptr), "mount /dev");
   check_result(mount("proc", "/proc", "proc", 0, nullptr), "mount /proc");
@@ -40,7 +63,14 @@ void initialize_system() {
     const long descriptor = check_result(open(path.c_str(), O_RDONLY), "open " + path.string());
     check_result(syscall(SYS_finit_module, descriptor, "", 0), "load " + path.string());
   }
-  const std::string device = std::filesystem::exists("/dev/vdb") ? "/dev/vdb" : "/dev/vda";
+  if (const char* address = secure_getenv("address")) {
+    configure_network(address);
+  }
+  const std::string disk_name = std::filesystem::exists("/dev/vdb") ? "vdb" : "vda";
+  if (get_setting("write_through", 0) != 0) {
+    set_write_through(disk_name);
+  }
+  const std::string device = "/dev/" + disk_name;
   check_result(mount(device.c_str(), "/mnt", "ext4", MS_NOATIME, "errors=panic"), "mount " + device);
 }
 
@@ -110,7 +140,6 @@ void run_guest() {
   verify_disks(open_power_button());
   check_result(umount("/mnt"), "unmount /mnt");
   std::puts("verifier: unmounted");
-  // The console of a VM that is powered off cannot be read.
   while (get_setting("power_off", 0) == 0) {
     pause();
   }

@@ -26,10 +26,14 @@ void declare_driver_options(daemon::OptionSet& set, DriverOptions& options) {
   set.add_string("libvirt-uri", options.qemu.libvirt_uri,
                  "Local libvirt for VMs with --driver libvirt, such as qemu:///session");
   set.add_string("qemu-program", options.qemu.program, "QEMU system emulator: a path, or a name in PATH");
+  set.add_path("qemu-bridge-helper", options.qemu.bridge_helper, "Program that adds guests to bridges");
   set.add_string("qemu-accelerator", options.qemu.accelerator,
-                 "kvm, or tcg for software emulation; the same on all hosts", validate_accelerator);
-  set.add_string("qemu-cpu", options.qemu.cpu_model, "CPU model of QEMU guests; the same on all hosts",
+                 "kvm, or tcg for software emulation: the default for a VM's first boot",
+                 validate_accelerator);
+  set.add_string("qemu-cpu", options.qemu.cpu_model, "Default CPU model for a VM's first boot",
                  std::bind_front(validate_name, "CPU model"));
+  set.add_string("qemu-machine", options.qemu.machine_type, "Default machine type for a VM's first boot",
+                 std::bind_front(validate_name, "machine type"));
 }
 
 void Drivers::remove_orphaned_vms(const CleanStop& clean_stop) const {
@@ -45,7 +49,8 @@ attachment::Hypervisors Drivers::create_hypervisors(Runtime& runtime, size_t sha
   hypervisors[wire::VmSpec::kWorkload] =
       workload::create_driver(runtime, guest_process_.get_address(shard_index),
                               [this, shard_index] { return guest_process_.ensure_running(shard_index); });
-  hypervisors[wire::VmSpec::kQemu] = qemu::create_driver(runtime, qemu_options_, qemu_directory_);
+  hypervisors[wire::VmSpec::kQemu] =
+      qemu::create_driver(runtime, qemu_options_, qemu_probe_, qemu_directory_);
   return hypervisors;
 }
 

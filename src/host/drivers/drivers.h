@@ -3,7 +3,7 @@
 #include "daemon/option_set.h"
 #include "host/clean_stop.pb.h"
 #include "host/drivers/guest_process.h"
-#include "hypervisor/qemu/options.h"
+#include "hypervisor/qemu/support_probe.h"
 
 namespace handoff::host {
 
@@ -20,10 +20,15 @@ class Drivers {
   Drivers(const std::vector<Runtime*>& runtimes, const HostOptions& host, const DriverOptions& options)
       : guest_process_(runtimes, host, options.guest_process),
         qemu_options_(options.qemu),
-        qemu_directory_(host.socket_directory + "/qemu") {}
+        qemu_directory_(host.socket_directory + "/qemu"),
+        qemu_probe_(*runtimes[0], qemu_options_, qemu_directory_) {}
 
   // Kills the VMs of earlier host processes that `clean_stop` does not list.
   void remove_orphaned_vms(const CleanStop& clean_stop) const;
+  // Call it after remove_orphaned_vms.
+  void start_probes() { qemu_probe_.start(); }
+  // Implements HostOptions::add_driver_status.
+  void add_status(wire::HostStatus& status) const { *status.mutable_qemu() = qemu_probe_.get_support(); }
   // Implements HostOptions::create_hypervisors.
   attachment::Hypervisors create_hypervisors(Runtime& runtime, size_t shard_index);
 
@@ -31,6 +36,7 @@ class Drivers {
   GuestProcess guest_process_;
   qemu::Options qemu_options_;
   std::string qemu_directory_;
+  qemu::SupportProbe qemu_probe_;
 };
 
 }  // namespace handoff::host

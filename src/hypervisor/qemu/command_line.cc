@@ -46,18 +46,20 @@ void add_disk(Arguments& arguments, const hypervisor::DiskAttachment& disk, size
                           {"export", disk.export_name},
                           {"discard", "unmap"},
                           {"reconnect-delay", kReconnectDelay.count()}}));
-  // With werror=stop, QEMU repeats a failed write or flush, and the guest sees no error.
+  // QEMU repeats a failed write or flush, and a read that failed with ENOSPC. The guest sees no error.
   add_option(arguments, "-device",
              format_json({{"driver", "virtio-blk-pci"},
                           {"drive", node_name},
                           {"bootindex", disk_index + 1},
-                          {"werror", "stop"}}));
+                          {"werror", "stop"},
+                          {"rerror", "enospc"}}));
 }
 
-void add_network_device(Arguments& arguments, const wire::VmSpec& spec, int device_index) {
+void add_network_device(Arguments& arguments, const wire::VmSpec& spec, int device_index,
+                        int tap_descriptor) {
   const std::string id = fmt::format("network{}", device_index);
-  const std::string& bridge = spec.qemu().network_devices(device_index).bridge();
-  add_option(arguments, "-netdev", format_json({{"type", "bridge"}, {"id", id}, {"br", bridge}}));
+  add_option(arguments, "-netdev",
+             format_json({{"type", "tap"}, {"id", id}, {"fd", std::to_string(tap_descriptor)}}));
   // No option ROM: its size can differ between hosts, which would fail the migration.
   add_option(arguments, "-device",
              format_json({{"driver", "virtio-net-pci"},
@@ -79,6 +81,16 @@ Result<Arguments> make_common_arguments(const hypervisor::VmConfig& config,
   add_option(arguments, "-mon", "chardev=control,mode=control");
   add_option(arguments, "-chardev", fmt::format("ringbuf,id={},size={}", kConsoleDevice, kConsoleSize));
   add_option(arguments, "-serial", fmt::format("chardev:{}", kConsoleDevice));
+  const wire::QemuBoot& boot = spec.qemu().machine().boot();
+  if (boot.host_cpu_digest() == 0) {
+    // Otherwise QEMU only warns about the CPU features that the host lacks.
+    add_option(arguments, "-global", "x86_64-cpu.enforce=on");
+  }
+  if (boot.device_set_version() >= 1) {
+    // QEMU reports a panic and lets the guest continue, so that its own reboot or crash dump works.
+    add_option(arguments, "-device", "pvpanic");
+    add_option(arguments, "-action", "panic=none");
+  }
   RETURN_IF_ERROR(add_boot_file(arguments, "-kernel", spec.qemu().kernel_path()));
   RETURN_IF_ERROR(add_boot_file(arguments, "-initrd", spec.qemu().initrd_path()));
   if (!spec.qemu().kernel_arguments().empty()) {
@@ -94,21 +106,23 @@ Result<Arguments> make_common_arguments(const hypervisor::VmConfig& config,
 }
 
 Result<Arguments> make_command_line(const Options& options, const hypervisor::VmConfig& config,
-                                    const InstanceDirectory& directory, bool is_incoming) {
+                                    const InstanceDirectory& directory, bool is_incoming,
+                                    const std::vector<int>& tap_descriptors) {
   const wire::VmSpec& spec = config.spec;
+  const wire::QemuMachine& machine = spec.qemu().machine();
   ASSIGN_OR_RETURN(const Arguments common_arguments, make_common_arguments(config, directory, is_incoming));
   // -no-shutdown preserves a power-off that happens while handoff-host restarts.
   Arguments arguments{options.program, "-S", "-nodefaults", "-no-user-config", "-no-shutdown"};
   add_option(arguments, "-name", "guest=" + spec.name());
-  add_option(arguments, "-machine", std::string(kMachineType));
-  add_option(arguments, "-accel", options.accelerator);
-  add_option(arguments, "-cpu", options.cpu_model);
+  add_option(arguments, "-machine", machine.type());
+  add_option(arguments, "-accel", machine.accelerator());
+  add_option(arguments, "-cpu", machine.cpu_model());
   add_option(arguments, "-smp", std::to_string(spec.vcpu_count()));
-  add_option(arguments, "-m", fmt::format("{}K", get_memory_kibibytes(options, spec)));
+  add_option(arguments, "-m", fmt::format("{}K", get_memory_kibibytes(spec)));
   add_option(arguments, "-display", "none");
   add_option(arguments, "-sandbox", "on,obsolete=deny");
   for (int index = 0; index < spec.qemu().network_devices_size(); ++index) {
-    add_network_device(arguments, spec, index);
+    add_network_device(arguments, spec, index, tap_descriptors.at(index));
   }
   std::ranges::copy(common_arguments, std::back_inserter(arguments));
   return arguments;

@@ -16,7 +16,9 @@ Result<std::vector<std::string>> make_common_arguments(const hypervisor::VmConfi
                                                        const InstanceDirectory& directory, bool is_incoming);
 
 // Returns the command line of a QEMU whose guest is stopped, or kInvalidArgument for a bad config.spec.
+// The process must inherit tap_descriptors, one for each network device.
 Result<std::vector<std::string>> make_command_line(const Options& options, const hypervisor::VmConfig& config,
-                                                   const InstanceDirectory& directory, bool is_incoming);
+                                                   const InstanceDirectory& directory, bool is_incoming,
+                                                   const std::vector<int>& tap_descriptors = {});
 
 }  // namespace handoff::qemu

@@ -14,22 +14,32 @@ Task<Result<>> Console::fetch_output() {
 
 Task<Result<>> Console::read_ring_buffer() {
   const Json arguments{{"device", kConsoleDevice}, {"size", kConsoleSize}, {"format", "base64"}};
-  CO_ASSIGN_OR_RETURN(const Json encoded, co_await monitor_.execute_command("ringbuf-read", arguments));
+  CO_ASSIGN_OR_RETURN(const Json encoded,
+                      co_await monitor_.execute_command("ringbuf-read", arguments, kNoCommandTimeout));
   std::string new_output;
   if (!absl::Base64Unescape(get_string(encoded, ""), &new_output)) {
     co_return make_error(ErrorCode::kProtocolError, "the response to ringbuf-read is not base64");
   }
-  std::string& output = *history_.mutable_output();
-  output += new_output;
-  const size_t excess_size = output.size() - std::min(output.size(), kConsoleSize);
-  output.erase(0, excess_size);
-  history_.set_start_offset(history_.start_offset() + excess_size);
+  output_ += new_output;
+  const size_t excess_size = output_.size() - std::min(output_.size(), kConsoleSize);
+  output_.erase(0, excess_size);
+  start_offset_ += excess_size;
   co_return {};
 }
 
 std::string Console::get_output(uint64_t offset) const {
-  const uint64_t index = offset - std::min(offset, history_.start_offset());
-  return index < history_.output().size() ? history_.output().substr(index) : "";
+  const uint64_t index = offset - std::min(offset, start_offset_);
+  return index < output_.size() ? output_.substr(index) : "";
+}
+
+void Console::save_history(GuestState& state) const {
+  state.set_console_start_offset(start_offset_);
+  state.set_console_output(output_);
+}
+
+void Console::load_history(const GuestState& state) {
+  start_offset_ = state.console_start_offset();
+  output_ = state.console_output();
 }
 
 }  // namespace handoff::qemu

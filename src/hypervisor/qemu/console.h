@@ -15,15 +15,17 @@ class Console {
   Task<Result<>> fetch_output();
   // Returns the history from `offset`, or all of it if that offset has been discarded.
   std::string get_output(uint64_t offset) const;
+  uint64_t get_start_offset() const { return start_offset_; }
 
-  const ConsoleHistory& get_history() const { return history_; }
-  void set_history(ConsoleHistory history) { history_ = std::move(history); }
+  void save_history(GuestState& state) const;
+  void load_history(const GuestState& state);
 
  private:
   Task<Result<>> read_ring_buffer();
 
   QmpClient& monitor_;
-  ConsoleHistory history_;
+  uint64_t start_offset_ = 0;
+  std::string output_;
   TaskScope fetches_;
 };
 

@@ -33,8 +33,8 @@ std::string escape_xml(const std::string& text) {
 }
 
 // libvirt rounds the RAM size to 1 MiB. QEMU uses the last of repeated options.
-std::vector<std::string> make_memory_override(const Options& options, const wire::VmSpec& spec) {
-  const uint64_t kibibytes = get_memory_kibibytes(options, spec);
+std::vector<std::string> make_memory_override(const wire::VmSpec& spec) {
+  const uint64_t kibibytes = get_memory_kibibytes(spec);
   if (kibibytes * kKiB == spec.memory_bytes()) {
     return {};
   }
@@ -45,11 +45,11 @@ std::vector<std::string> make_memory_override(const Options& options, const wire
 
 }  // namespace
 
-Result<std::string> make_domain_xml(const Options& options, const hypervisor::VmConfig& config,
-                                    const InstanceDirectory& directory, bool is_incoming) {
+Result<std::string> make_domain_xml(const hypervisor::VmConfig& config, const InstanceDirectory& directory,
+                                    bool is_incoming) {
   const wire::VmSpec& spec = config.spec;
   ASSIGN_OR_RETURN(auto arguments, make_common_arguments(config, directory, is_incoming));
-  std::ranges::move(make_memory_override(options, spec), std::back_inserter(arguments));
+  std::ranges::move(make_memory_override(spec), std::back_inserter(arguments));
   // Hides the domain's UUID, which differs on each host, from the guest.
   arguments.insert(arguments.end(), {"-uuid", "00000000-0000-0000-0000-000000000000"});
   std::string argument_elements;
@@ -66,11 +66,12 @@ Result<std::string> make_domain_xml(const Options& options, const hypervisor::Vm
     interfaces += fmt::format(kInterfaceTemplate, spec.qemu().network_devices(index).bridge(),
                               get_mac_address(spec, index));
   }
-  return fmt::format(kDomainTemplate, fmt::arg("type", options.accelerator == "kvm" ? "kvm" : "qemu"),
+  const wire::QemuMachine& machine = spec.qemu().machine();
+  return fmt::format(kDomainTemplate, fmt::arg("type", machine.accelerator() == "kvm" ? "kvm" : "qemu"),
                      fmt::arg("name", spec.name()),
                      fmt::arg("instance", std::filesystem::path(directory.path).filename().string()),
                      fmt::arg("memory_bytes", spec.memory_bytes()), fmt::arg("vcpu_count", spec.vcpu_count()),
-                     fmt::arg("cpu_model", options.cpu_model), fmt::arg("machine", kMachineType),
+                     fmt::arg("cpu_model", machine.cpu_model()), fmt::arg("machine", machine.type()),
                      fmt::arg("interfaces", interfaces), fmt::arg("arguments", argument_elements));
 }
 

@@ -2,14 +2,13 @@
 
 #include "hypervisor/hypervisor.h"
 #include "hypervisor/qemu/instance_directory.h"
-#include "hypervisor/qemu/options.h"
 #include "io/file_system.h"
 
 namespace handoff::qemu {
 
 // Returns the XML of a domain with a second monitor, through which the driver controls it.
-Result<std::string> make_domain_xml(const Options& options, const hypervisor::VmConfig& config,
-                                    const InstanceDirectory& directory, bool is_incoming);
+Result<std::string> make_domain_xml(const hypervisor::VmConfig& config, const InstanceDirectory& directory,
+                                    bool is_incoming);
 
 // Makes libvirt start a paused, transient domain. libvirt removes it when its process ends.
 Task<Result<>> create_domain(FileSystem& file_system, std::string libvirt_uri, std::string xml,

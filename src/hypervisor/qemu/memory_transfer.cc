@@ -1,7 +1,6 @@
 #include "hypervisor/qemu/memory_transfer.h"
 
 #include "common/sizes.h"
-#include "hypervisor/qemu/memory_convergence.h"
 
 namespace handoff::qemu {
 namespace {
@@ -15,13 +14,20 @@ constexpr Duration kSetupTimeout = 30s;
 // QEMU's default is 128 MiB/s.
 constexpr uint64_t kUnlimitedBytesPerSecond = 1 * kTiB;
 constexpr Duration kMaxEventAge = 1min;
+// A freeze is reported at most this much too short.
+constexpr Duration kFreezeProbeInterval = 10ms;
+// If QEMU sends nothing for longer, it is synchronizing its dirty bitmap or waiting for its bandwidth limit.
+constexpr Duration kMaxSendGap = 1ms;
 constexpr size_t kRelayBufferSize = 256 * kKiB;
 
-MemoryProgress parse_progress(const Json& status) {
-  return {.pass_number = get_integer(status, "/ram/dirty-sync-count"),
-          .transferred_bytes = get_integer(status, "/ram/transferred"),
-          .dirty_bytes_per_second =
-              get_integer(status, "/ram/dirty-pages-rate") * get_integer(status, "/ram/page-size"),
+MemoryProgress parse_progress(const Json& status, Duration send_duration) {
+  const uint64_t page_size = get_integer(status, "/ram/page-size");
+  return {.sync_count = get_integer(status, "/ram/dirty-sync-count"),
+          .copied_bytes =
+              (get_integer(status, "/ram/normal") + get_integer(status, "/ram/duplicate")) * page_size,
+          .remaining_bytes = get_integer(status, "/ram/remaining"),
+          .send_duration = send_duration,
+          .dirty_bytes_per_second = get_integer(status, "/ram/dirty-pages-rate") * page_size,
           .throttle_percentage = get_integer(status, "/cpu-throttle-percentage")};
 }
 
@@ -33,15 +39,19 @@ TimePoint get_event_time(const Json& event) {
   return get_time() - std::clamp<Duration>(age, 0s, kMaxEventAge);
 }
 
-// Returns only with an error, which may be the end of `input`.
-Task<Result<>> copy_stream(Stream& input, Stream& output) {
+// Returns only with an error, which may be the end of `input`. Adds the time in which bytes flowed to
+// busy_duration.
+Task<Result<>> copy_stream(Stream& input, Stream& output, Duration& busy_duration) {
   Buffer buffer;
   while (true) {
     if (buffer.size() < kRelayBufferSize / 2) {
       buffer = Buffer::allocate(kRelayBufferSize);
     }
+    const TimePoint read_time = get_time();
     CO_ASSIGN_OR_RETURN(const size_t size, co_await input.read_some(buffer));
+    const TimePoint start_time = std::max(read_time, get_time() - kMaxSendGap);
     CO_RETURN_IF_ERROR(co_await output.write_all(BufferList(1, buffer.slice(0, size))));
+    busy_duration += get_time() - start_time;
     buffer = buffer.slice(size, buffer.size() - size);
   }
 }
@@ -61,8 +71,11 @@ Task<Result<>> enable_capabilities(QmpClient& monitor, std::vector<std::string> 
 
 Task<Result<>> MemoryTransfer::copy_until_switchover(Future<TimePoint> stop_time) {
   stop_time_ = std::move(stop_time);
-  MemoryConvergence convergence(options_.pause_deadline, options_.converge_timeout, get_time());
-  CO_RETURN_IF_ERROR(co_await start_migration(convergence.get_downtime_limit()));
+  has_started_ = true;
+  MemoryConvergence convergence(options_.pause_deadline, options_.converge_timeout,
+                                options_.max_bytes_per_second, get_time());
+  CO_RETURN_IF_ERROR(co_await start_migration(convergence));
+  freeze_probe_.spawn(measure_freezes());
   while (!co_await switchover_reached_.wait_until(get_time() + kProgressInterval)) {
     const Duration progress_timeout =
         is_active_ ? std::max(kMinProgressTimeout, options_.pause_deadline) : kSetupTimeout;
@@ -72,7 +85,10 @@ Task<Result<>> MemoryTransfer::copy_until_switchover(Future<TimePoint> stop_time
       break;
     }
     const Duration previous_limit = convergence.get_downtime_limit();
-    CO_RETURN_IF_ERROR(convergence.record_progress(parse_progress(status), get_time()));
+    const MemoryProgress progress = parse_progress(status, send_duration_);
+    throttle_duration_ = get_throttle_duration(progress.throttle_percentage);
+    record_interruption(throttle_duration_);
+    CO_RETURN_IF_ERROR(convergence.record_progress(progress, get_time()));
     if (convergence.get_downtime_limit() != previous_limit) {
       CO_RETURN_IF_ERROR(co_await set_downtime_limit(convergence.get_downtime_limit()));
     }
@@ -89,11 +105,14 @@ Task<Result<>> MemoryTransfer::send_final_pass() {
 }
 
 void MemoryTransfer::handle_event(const Json& event) {
+  if (!has_started_) {
+    return;
+  }
   const std::string name = get_string(event, "/event");
   const std::string status = name == "MIGRATION" ? get_string(event, "/data/status") : "";
   // A guest that a disk error had already stopped gets no STOP event.
-  if (name == "STOP" || status == "pre-switchover") {
-    stop_time_.set_value(get_event_time(event));
+  if ((name == "STOP" || status == "pre-switchover") && !stop_time_.is_ready()) {
+    record_stop(get_event_time(event));
   }
   if (status == "active") {
     is_active_ = true;
@@ -107,15 +126,41 @@ void MemoryTransfer::handle_event(const Json& event) {
   }
 }
 
-Task<Result<>> MemoryTransfer::start_migration(Duration downtime_limit) {
+// QEMU's global lock, which its monitor needs, also blocks the guest's timers, interrupts and devices.
+Task<> MemoryTransfer::measure_freezes() {
+  while (!stop_time_.is_ready()) {
+    const TimePoint start_time = options_.interruptions->start_time.emplace(get_time());
+    std::ignore = co_await monitor_.execute_command("query-status", Json::object(), kNoCommandTimeout);
+    options_.interruptions->start_time.reset();
+    if (get_time() - start_time > kFreezeProbeInterval) {
+      record_interruption(get_time() - start_time + throttle_duration_);
+    }
+    co_await sleep_for(kFreezeProbeInterval);
+  }
+}
+
+void MemoryTransfer::record_interruption(Duration duration) const {
+  options_.interruptions->longest_duration = std::max(options_.interruptions->longest_duration, duration);
+}
+
+// QEMU's last synchronization waits for a throttled vCPU, so the stop follows a throttling interval.
+void MemoryTransfer::record_stop(TimePoint stop_time) {
+  freeze_probe_.cancel_all();
+  std::optional<TimePoint>& start_time = options_.interruptions->start_time;
+  start_time = std::min(start_time.value_or(stop_time), stop_time) - throttle_duration_;
+  stop_time_.set_value(stop_time);
+}
+
+Task<Result<>> MemoryTransfer::start_migration(const MemoryConvergence& convergence) {
   CO_RETURN_IF_ERROR(co_await enable_capabilities(
       monitor_, std::vector<std::string>{"pause-before-switchover", "auto-converge"}));
   const uint64_t limit = options_.max_bytes_per_second;
   const Json parameters{
       {"max-bandwidth", limit == 0 ? kUnlimitedBytesPerSecond : std::min(limit, kUnlimitedBytesPerSecond)},
-      {"cpu-throttle-increment", 20}};
+      {"cpu-throttle-increment", 20},
+      {"max-cpu-throttle", convergence.get_max_throttle_percentage()}};
   CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate-set-parameters", parameters));
-  CO_RETURN_IF_ERROR(co_await set_downtime_limit(downtime_limit));
+  CO_RETURN_IF_ERROR(co_await set_downtime_limit(convergence.get_downtime_limit()));
   relays_.spawn(relay_connection());
   CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate", {{"uri", listener_->get_address()}}));
   co_return {};
@@ -133,13 +178,13 @@ Task<> MemoryTransfer::relay_connection() {
     co_return report_failure(stream.error());
   }
   local_stream_ = std::move(*stream);
-  relays_.spawn(relay_bytes(*local_stream_, *options_.memory_stream));
-  relays_.spawn(relay_bytes(*options_.memory_stream, *local_stream_));
+  relays_.spawn(relay_bytes(*local_stream_, *options_.memory_stream, send_duration_));
+  relays_.spawn(relay_bytes(*options_.memory_stream, *local_stream_, receive_duration_));
 }
 
 // QEMU decides whether the end of the stream is a failure.
-Task<> MemoryTransfer::relay_bytes(Stream& input, Stream& output) {
-  const Result<> result = co_await copy_stream(input, output);
+Task<> MemoryTransfer::relay_bytes(Stream& input, Stream& output, Duration& busy_duration) {
+  const Result<> result = co_await copy_stream(input, output, busy_duration);
   relay_error_ = relay_error_.value_or(result.error());
   local_stream_->close();
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "hypervisor/hypervisor.h"
+#include "hypervisor/qemu/memory_convergence.h"
 #include "hypervisor/qemu/qmp_client.h"
 
 namespace handoff::qemu {
@@ -19,15 +20,20 @@ class MemoryTransfer {
   Task<Result<>> copy_until_switchover(Future<TimePoint> stop_time);
   // After success, QEMU no longer resumes the guest by itself.
   Task<Result<>> send_final_pass();
+  bool has_started() const { return has_started_; }
+  bool has_stopped_guest() const { return stop_time_.is_ready(); }
   bool has_started_final_pass() const { return has_started_final_pass_; }
 
   void handle_event(const Json& event);
 
  private:
-  Task<Result<>> start_migration(Duration downtime_limit);
+  Task<> measure_freezes();
+  void record_interruption(Duration duration) const;
+  void record_stop(TimePoint stop_time);
+  Task<Result<>> start_migration(const MemoryConvergence& convergence);
   Task<Result<>> set_downtime_limit(Duration downtime_limit);
   Task<> relay_connection();
-  Task<> relay_bytes(Stream& input, Stream& output);
+  Task<> relay_bytes(Stream& input, Stream& output, Duration& busy_duration);
   void report_failure(const Error& error);
 
   QmpClient& monitor_;
@@ -36,12 +42,18 @@ class MemoryTransfer {
   std::unique_ptr<Stream> local_stream_;
   // The first error of the relay. It is also set when the destination closes a complete stream.
   std::optional<Error> relay_error_;
+  // For how long each direction of the relay has carried bytes.
+  Duration send_duration_{};
+  Duration receive_duration_{};
+  Duration throttle_duration_{};
+  bool has_started_ = false;
   bool is_active_ = false;
   bool has_started_final_pass_ = false;
   Future<TimePoint> stop_time_;
   Future<Result<>> switchover_reached_;
   Future<Result<>> completed_;
   TaskScope relays_;
+  TaskScope freeze_probe_;
 };
 
 }  // namespace handoff::qemu

@@ -20,9 +20,10 @@ Process::~Process() {
   directory_.kill_process_and_remove_files();
 }
 
-Result<> Process::start(std::vector<std::string> arguments) {
+Result<> Process::start(std::vector<std::string> arguments, std::vector<int> inherited_descriptors) {
   ASSIGN_OR_RETURN(subprocess_, Subprocess::start({.arguments = std::move(arguments),
                                                    .output_path = directory_.get_log_path(),
+                                                   .inherited_descriptors = std::move(inherited_descriptors),
                                                    .die_with_parent = false}));
   return enable_kill_on_close();
 }

@@ -15,7 +15,7 @@ class Process {
   Process(const Process&) = delete;
   Process& operator=(const Process&) = delete;
 
-  Result<> start(std::vector<std::string> arguments);
+  Result<> start(std::vector<std::string> arguments, std::vector<int> inherited_descriptors = {});
   // Takes over the running process of the directory.
   Result<> adopt();
   Result<> detach();

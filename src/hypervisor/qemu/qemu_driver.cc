@@ -2,13 +2,17 @@
 
 #include <csignal>
 #include <filesystem>
+#include <fstream>
 #include <set>
 
 #include "common/log.h"
 #include "hypervisor/qemu/command_line.h"
 #include "hypervisor/qemu/libvirt_domain.h"
+#include "hypervisor/qemu/machine_selection.h"
+#include "hypervisor/qemu/monitor_connection.h"
 #include "hypervisor/qemu/qemu_vm.h"
-#include "io/combinators.h"
+#include "hypervisor/qemu/tap_device.h"
+#include "hypervisor/qemu/vm_spec.h"
 
 namespace handoff::qemu {
 namespace {
@@ -16,38 +20,37 @@ namespace {
 using hypervisor::VirtualMachine;
 using hypervisor::VmConfig;
 
-constexpr Duration kStartTimeout = 30s;
-constexpr Duration kConnectRetryInterval = 5ms;
-
-Task<Result<std::unique_ptr<Stream>>> connect_to_monitor(Network& network, Process& process) {
-  const Future<std::string> exit_description;
-  TaskScope scope;
-  scope.spawn([&]() -> Task<> { exit_description.set_value(co_await process.wait_for_exit()); });
-  while (true) {
-    if (auto stream = co_await network.connect("unix:" + process.get_directory().get_monitor_path());
-        stream || !is_transient(stream.error())) {
-      co_return std::move(stream);
-    }
-    if (const auto description = co_await exit_description.wait_until(get_time() + kConnectRetryInterval)) {
-      co_return make_error(ErrorCode::kFailedPrecondition, "{}", *description);
-    }
+Result<std::vector<std::string>> read_arguments(const InstanceDirectory& directory) {
+  ASSIGN_OR_RETURN(const uring::ProcessHandle process, directory.find_process());
+  std::ifstream file(fmt::format("/proc/{}/cmdline", process.get_identity().pid));
+  std::vector<std::string> arguments;
+  for (std::string argument; std::getline(file, argument, '\0');) {
+    arguments.push_back(argument);
   }
+  return arguments;
 }
 
 class QemuDriver final : public hypervisor::Hypervisor {
  public:
-  QemuDriver(Runtime& runtime, Options options, std::string directory)
-      : runtime_(runtime), options_(std::move(options)), directory_(std::move(directory)) {}
+  QemuDriver(Runtime& runtime, Options options, const SupportProbe& probe, std::string directory)
+      : runtime_(runtime), options_(std::move(options)), probe_(probe), directory_(std::move(directory)) {}
 
   Task<Result<std::unique_ptr<VirtualMachine>>> boot_vm(VmConfig config) override {
+    wire::QemuSpec& spec = *config.spec.mutable_qemu();
+    const wire::QemuSupport support = co_await probe_.wait_for_support();
+    CO_ASSIGN_OR_RETURN(*spec.mutable_machine(), select_boot_machine(support, spec));
     CO_ASSIGN_OR_RETURN(auto vm, co_await start_vm(std::move(config), /*is_incoming=*/false));
     CO_RETURN_IF_ERROR(co_await vm->initialize_new());
     co_return std::move(vm);
   }
 
   Task<Result<std::unique_ptr<VirtualMachine>>> create_incoming_vm(VmConfig config) override {
+    wire::QemuSpec& spec = *config.spec.mutable_qemu();
+    const bool is_unrecorded = !spec.machine().has_boot();
+    const wire::QemuSupport support = co_await probe_.wait_for_support();
+    CO_ASSIGN_OR_RETURN(*spec.mutable_machine(), select_incoming_machine(support, spec));
     CO_ASSIGN_OR_RETURN(auto vm, co_await start_vm(std::move(config), /*is_incoming=*/true));
-    CO_RETURN_IF_ERROR(co_await vm->initialize_incoming());
+    CO_RETURN_IF_ERROR(co_await vm->initialize_incoming(is_unrecorded));
     co_return std::move(vm);
   }
 
@@ -60,8 +63,14 @@ class QemuDriver final : public hypervisor::Hypervisor {
     }
     auto process = std::make_unique<Process>(InstanceDirectory{state.instance_directory()});
     CO_RETURN_IF_ERROR(process->adopt());
+    const bool is_unrecorded = !config.spec.qemu().machine().has_boot();
+    if (is_unrecorded) {
+      CO_ASSIGN_OR_RETURN(const auto arguments, read_arguments(process->get_directory()));
+      const wire::QemuSupport support = co_await probe_.wait_for_support();
+      *config.spec.mutable_qemu()->mutable_machine() = parse_machine(support, arguments);
+    }
     CO_ASSIGN_OR_RETURN(auto vm, co_await connect_to_vm(std::move(config), std::move(process)));
-    CO_RETURN_IF_ERROR(co_await vm->initialize_adopted(state.console()));
+    vm->initialize_adopted(state, is_unrecorded);
     co_return std::move(vm);
   }
 
@@ -71,35 +80,49 @@ class QemuDriver final : public hypervisor::Hypervisor {
     auto process = std::make_unique<Process>(directory);
     CO_RETURN_IF_ERROR(co_await runtime_.get_file_system().create_directories(directory.path));
     if (config.spec.qemu().uses_libvirt()) {
-      CO_ASSIGN_OR_RETURN(std::string xml, make_domain_xml(options_, config, directory, is_incoming));
+      CO_ASSIGN_OR_RETURN(std::string xml, make_domain_xml(config, directory, is_incoming));
       CO_RETURN_IF_ERROR(co_await create_domain(runtime_.get_file_system(), options_.libvirt_uri,
                                                 std::move(xml), directory));
       CO_RETURN_IF_ERROR(process->adopt());
     } else {
-      CO_ASSIGN_OR_RETURN(auto arguments, make_command_line(options_, config, directory, is_incoming));
-      CO_RETURN_IF_ERROR(process->start(std::move(arguments)));
+      CO_RETURN_IF_ERROR(co_await start_process(*process, config, is_incoming));
     }
     co_return co_await connect_to_vm(std::move(config), std::move(process));
+  }
+
+  Task<Result<>> start_process(Process& process, const VmConfig& config, bool is_incoming) const {
+    CO_RETURN_IF_ERROR(validate_spec(config.spec));
+    std::vector<uring::SharedDescriptor> taps;
+    std::vector<int> tap_descriptors;
+    for (const wire::NetworkDevice& device : config.spec.qemu().network_devices()) {
+      CO_ASSIGN_OR_RETURN(auto tap, co_await open_tap_device(options_.bridge_helper, device.bridge(),
+                                                             process.get_directory()));
+      tap_descriptors.push_back(taps.emplace_back(std::move(tap))->get());
+    }
+    CO_ASSIGN_OR_RETURN(auto arguments, make_command_line(options_, config, process.get_directory(),
+                                                          is_incoming, tap_descriptors));
+    co_return process.start(std::move(arguments), tap_descriptors);
   }
 
   Task<Result<std::unique_ptr<QemuVm>>> connect_to_vm(VmConfig config, std::unique_ptr<Process> process) {
     Network& network = runtime_.get_network();
     CO_ASSIGN_OR_RETURN(auto stream,
-                        co_await run_with_timeout(connect_to_monitor(network, *process), kStartTimeout,
-                                                  "connecting to QEMU's monitor"));
+                        co_await connect_to_monitor(network, process->get_directory().get_monitor_path(),
+                                                    process->wait_for_exit()));
     co_return std::make_unique<QemuVm>(network, std::move(config), std::move(process), std::move(stream));
   }
 
   Runtime& runtime_;
   Options options_;
+  const SupportProbe& probe_;
   std::string directory_;
 };
 
 }  // namespace
 
 std::unique_ptr<hypervisor::Hypervisor> create_driver(Runtime& runtime, Options options,
-                                                      std::string directory) {
-  return std::make_unique<QemuDriver>(runtime, std::move(options), std::move(directory));
+                                                      const SupportProbe& probe, std::string directory) {
+  return std::make_unique<QemuDriver>(runtime, std::move(options), probe, std::move(directory));
 }
 
 void remove_orphaned_instances(const std::string& directory,

@@ -1,15 +1,14 @@
 #pragma once
 
 #include "hypervisor/hypervisor.h"
-#include "hypervisor/qemu/options.h"
-#include "io/runtime.h"
+#include "hypervisor/qemu/support_probe.h"
 
 namespace handoff::qemu {
 
 // Each QEMU process gets a subdirectory of `directory`, which the shards of one host may share.
 // `runtime` must belong to a ShardGroup.
 std::unique_ptr<hypervisor::Hypervisor> create_driver(Runtime& runtime, Options options,
-                                                      std::string directory);
+                                                      const SupportProbe& probe, std::string directory);
 
 // Kills the processes that an earlier handoff-host left in `directory`, except those of detached_states.
 // Call it before any VM is created.

@@ -1,20 +1,31 @@
 #include "hypervisor/qemu/qemu_vm.h"
 
 #include "common/log.h"
+#include "common/units.h"
+#include "hypervisor/qemu/support_probe.h"
+#include "hypervisor/qemu/write_cache.h"
+#include "io/combinators.h"
 
 namespace handoff::qemu {
 namespace {
 
 constexpr Duration kStatusPollInterval = 1ms;
-constexpr Duration kFlushInterruptInterval = 20ms;
-constexpr Duration kWriteRetryInterval = 100ms;
+constexpr Duration kWatchInterval = 1s;
+constexpr Duration kInterruptDelay = 20ms;
+constexpr Duration kRequestRetryInterval = 100ms;
 // From the end of the monitor connection to the exit of the process.
 constexpr Duration kExitTimeout = 2s;
 // A migration that is in pre-switchover for this long after an abort has not received migrate-continue.
 constexpr Duration kContinueTimeout = 2s;
+constexpr Duration kResumeTimeout = 10s;
+constexpr Duration kConsoleTimeout = 2s;
 
 bool has_migration_ended(const std::string& status) {
   return status.empty() || status == "completed" || status == "failed" || status == "cancelled";
+}
+
+hypervisor::VmExit make_guest_shutdown() {
+  return {.is_guest_shutdown = true, .reason = "the guest powered itself off"};
 }
 
 }  // namespace
@@ -26,16 +37,19 @@ QemuVm::QemuVm(Network& network, hypervisor::VmConfig config, std::unique_ptr<Pr
       process_(std::move(process)),
       monitor_(std::move(monitor_stream), std::bind_front(&QemuVm::handle_event, this)) {
   tasks_.spawn([this]() -> Task<> { exit_.set_value({.reason = co_await process_->wait_for_exit()}); });
-  tasks_.spawn(retry_failed_writes());
+  tasks_.spawn(retry_failed_requests());
 }
 
 Task<Result<>> QemuVm::initialize_new() {
-  CO_RETURN_IF_ERROR(co_await run_command("qmp_capabilities"));
-  co_return co_await run_command("cont");
+  CO_RETURN_IF_ERROR(co_await initialize_monitor());
+  CO_RETURN_IF_ERROR(co_await run_command("cont"));
+  tasks_.spawn(watch_guest());
+  co_return {};
 }
 
-Task<Result<>> QemuVm::initialize_incoming() {
-  CO_RETURN_IF_ERROR(co_await run_command("qmp_capabilities"));
+Task<Result<>> QemuVm::initialize_incoming(bool is_unrecorded) {
+  is_source_unrecorded_ = is_unrecorded;
+  CO_RETURN_IF_ERROR(co_await initialize_monitor());
   CO_RETURN_IF_ERROR(co_await enable_capabilities(monitor_, {}));
   const std::string address = process_->get_directory().get_incoming_memory_address();
   CO_RETURN_IF_ERROR(co_await run_command("migrate-incoming", {{"uri", address}}));
@@ -44,22 +58,46 @@ Task<Result<>> QemuVm::initialize_incoming() {
 }
 
 // Does not wait for QEMU, which may be blocked in a flush until the caller serves the disks.
-Task<Result<>> QemuVm::initialize_adopted(ConsoleHistory console_history) {
-  console_.set_history(std::move(console_history));
-  tasks_.spawn([this]() -> Task<> {
-    std::ignore = co_await run_command("qmp_capabilities");
-    const std::string status = (co_await query_status("query-status")).value_or("");
-    if (status == "shutdown") {
-      exit_.set_value({.is_guest_shutdown = true, .reason = "the guest powered itself off"});
-    } else if (status == "io-error") {
-      write_failed_.set_value(true);
+void QemuVm::initialize_adopted(const DetachedState& state, bool is_unrecorded) {
+  load_guest_state(state.guest());
+  can_retry_reads_ = state.can_retry_reads();
+  abort_.spawn([this, is_unrecorded]() -> Task<> {
+    std::ignore = co_await run_command("qmp_capabilities", Json::object(), kNoCommandTimeout);
+    if (is_unrecorded) {
+      // An earlier migration may have turned the write caches on.
+      std::ignore = co_await reapply_write_cache_modes(monitor_);
     }
+    // The previous handoff-host may have stopped before QEMU answered its abort.
+    std::ignore = co_await wait_for_migration_end();
+    const std::string status = (co_await query_status("query-status")).value_or("");
+    if (status == "io-error" || status == "postmigrate") {
+      request_failed_.set_value(true);
+    }
+    tasks_.spawn(watch_guest());
   });
+}
+
+Task<Result<>> QemuVm::initialize_monitor() {
+  CO_RETURN_IF_ERROR(co_await run_command("qmp_capabilities"));
+  CO_ASSIGN_OR_RETURN(const Json version, co_await monitor_.execute_command("query-version"));
+  const wire::QemuMachine& machine = config_.spec.qemu().machine();
+  if (machine.accelerator() == "tcg" && !machine.boot().has_memory_padding() &&
+      needs_memory_padding(version)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "QEMU was replaced by an older version; restart handoff-host");
+  }
   co_return {};
 }
 
 // QEMU chooses when it stops the guest, so the copy starts only after admission.
 Task<Result<>> QemuVm::precopy_memory(hypervisor::PrecopyOptions options) {
+  for (const TimePoint deadline = get_time() + kResumeTimeout; !abort_.empty();) {
+    if (get_time() > deadline) {
+      co_return make_error(ErrorCode::kTimeout, "QEMU has not answered its earlier commands within {}",
+                           format_duration(kResumeTimeout));
+    }
+    co_await sleep_for(kInterruptDelay);
+  }
   CO_ASSIGN_OR_RETURN(auto listener,
                       network_.listen(process_->get_directory().get_outgoing_memory_address()));
   transfer_ = std::make_unique<MemoryTransfer>(monitor_, std::move(listener), std::move(options));
@@ -68,7 +106,7 @@ Task<Result<>> QemuVm::precopy_memory(hypervisor::PrecopyOptions options) {
 
 Task<Result<std::string>> QemuVm::stop_for_switchover(Future<TimePoint> stop_time) {
   // The first fetch leaves little output for the second, which overlaps QEMU's flush.
-  CO_RETURN_IF_ERROR(co_await console_.fetch_output());
+  CO_RETURN_IF_ERROR(co_await run_with_timeout(console_.fetch_output(), kResumeTimeout, "a command to QEMU"));
   const Future<Result<>> last_fetch;
   TaskScope scope;
   scope.spawn([&]() -> Task<> {
@@ -76,57 +114,89 @@ Task<Result<std::string>> QemuVm::stop_for_switchover(Future<TimePoint> stop_tim
     last_fetch.set_value(co_await console_.fetch_output());
   });
   CO_RETURN_IF_ERROR(co_await transfer_->copy_until_switchover(stop_time));
+  CO_ASSIGN_OR_RETURN(const auto write_through_disks, co_await list_write_through_disks(monitor_));
   CO_RETURN_IF_ERROR(co_await last_fetch.wait());
-  co_return console_.get_history().SerializeAsString();
+  GuestState state = save_guest_state();
+  state.mutable_write_through_disks()->Assign(write_through_disks.begin(), write_through_disks.end());
+  co_return state.SerializeAsString();
 }
 
 Task<Result<>> QemuVm::load_state(std::string state) {
-  ConsoleHistory history;
-  if (!history.ParseFromString(state)) {
+  GuestState guest;
+  if (!guest.ParseFromString(state)) {
     co_return make_error(ErrorCode::kProtocolError, "vm_state is malformed: size={}", state.size());
   }
-  console_.set_history(std::move(history));
+  load_guest_state(guest);
   // QEMU exits if it cannot load the stream.
   co_await memory_loaded_.wait();
-  co_return {};
+  if (is_source_unrecorded_) {
+    co_return co_await reapply_write_cache_modes(monitor_);
+  }
+  std::vector<std::string> node_names(guest.write_through_disks().begin(), guest.write_through_disks().end());
+  co_return co_await disable_write_caches(monitor_, std::move(node_names));
 }
 
 Task<Result<>> QemuVm::resume() {
   if (std::exchange(incoming_stream_, nullptr)) {
-    co_return co_await run_command("cont");
+    CO_RETURN_IF_ERROR(co_await run_command("cont"));
+    tasks_.spawn(watch_guest());
+    co_return {};
   }
-  const bool has_started_final_pass = transfer_ && transfer_->has_started_final_pass();
-  transfer_.reset();
-  TaskScope interrupter;
-  interrupter.spawn(interrupt_flushes_periodically());
+  if (!transfer_) {
+    co_return {};
+  }
   // If migrate_cancel interrupts the final pass, QEMU 7.2 can resume the guest with inactive disks, and
-  // aborts at its next write. Closing the stream has already made that pass fail, which reactivates them.
-  if (!has_started_final_pass) {
-    std::ignore = co_await monitor_.execute_command("migrate_cancel");
-  }
-  CO_RETURN_IF_ERROR(co_await wait_for_migration_end());
-  CO_RETURN_IF_ERROR(co_await ensure_guest_runs());
-  // The destination announces the guest's MAC addresses when it has loaded the state, before any commit.
-  co_return co_await run_command("announce-self",
-                                 {{"initial", 50}, {"max", 550}, {"rounds", 5}, {"step", 100}});
+  // aborts at its next write. Closing the stream makes that pass fail, which reactivates them.
+  const bool should_cancel = !transfer_->has_started_final_pass();
+  transfer_.reset();
+  const Future<Result<>> result;
+  abort_.spawn([this, should_cancel, result]() -> Task<> {
+    result.set_value(co_await abort_migration(should_cancel));
+  });
+  co_return (co_await result.wait_until(get_time() + kResumeTimeout))
+      .value_or(make_error(ErrorCode::kTimeout, "QEMU has not resumed the guest within {}",
+                           format_duration(kResumeTimeout)));
 }
 
+// The button's state migrates only if it is set before the stop, whose event precedes a later response.
+Task<Result<>> QemuVm::press_power_button() {
+  const auto check_not_switching = [this]() -> Result<> {
+    if (transfer_ && transfer_->has_stopped_guest()) {
+      return make_error(ErrorCode::kUnavailable, "the guest is paused for a handoff");
+    }
+    return {};
+  };
+  CO_RETURN_IF_ERROR(check_not_switching());
+  // Fails unless the guest is suspended.
+  std::ignore = co_await monitor_.execute_command("system_wakeup");
+  CO_RETURN_IF_ERROR(co_await run_command("system_powerdown"));
+  co_return check_not_switching();
+}
+
+// The history remains readable if QEMU has exited or does not answer.
 Task<Result<std::string>> QemuVm::read_console(uint64_t offset) {
-  CO_RETURN_IF_ERROR(co_await console_.fetch_output());
+  if (!is_detached_ && monitor_.get_response_delay() < kConsoleTimeout) {
+    std::ignore = co_await run_with_timeout(console_.fetch_output(), kConsoleTimeout, "reading the console");
+  }
   co_return console_.get_output(offset);
 }
 
 Result<std::string> QemuVm::detach() {
   RETURN_IF_ERROR(process_->detach());
+  is_detached_ = true;
+  abort_.cancel_all();
+  tasks_.cancel_all();
   DetachedState state;
   state.set_instance_directory(process_->get_directory().path);
-  *state.mutable_console() = console_.get_history();
+  *state.mutable_guest() = save_guest_state();
+  state.set_can_retry_reads(can_retry_reads_);
   return state.SerializeAsString();
 }
 
 // If QEMU has exited, the error has its last output.
-Task<Result<>> QemuVm::run_command(std::string command, Json arguments) {
-  const Result<Json> result = co_await monitor_.execute_command(std::move(command), std::move(arguments));
+Task<Result<>> QemuVm::run_command(std::string command, Json arguments, Duration timeout) {
+  const Result<Json> result =
+      co_await monitor_.execute_command(std::move(command), std::move(arguments), timeout);
   if (result) {
     co_return {};
   }
@@ -138,17 +208,36 @@ Task<Result<>> QemuVm::run_command(std::string command, Json arguments) {
   co_return Failure(result.error());
 }
 
-// Retries after a timeout, because the caller's failure would destroy a VM that only waits for storage.
 Task<Result<std::string>> QemuVm::query_status(std::string command) {
-  while (true) {
-    const Result<Json> result = co_await monitor_.execute_command(command);
-    if (result) {
-      co_return get_string(*result, "/status");
-    }
-    if (result.error().code != ErrorCode::kTimeout) {
-      co_return Failure(result.error());
-    }
+  CO_ASSIGN_OR_RETURN(const Json result, co_await monitor_.execute_command(std::move(command), Json::object(),
+                                                                           kNoCommandTimeout));
+  co_return get_string(result, "/status");
+}
+
+GuestState QemuVm::save_guest_state() const {
+  GuestState state;
+  console_.save_history(state);
+  state.set_has_panicked(condition_.has_panicked());
+  return state;
+}
+
+void QemuVm::load_guest_state(const GuestState& state) {
+  console_.load_history(state);
+  condition_.set_panicked(state.has_panicked());
+}
+
+// Has no deadline, because a failure would destroy a VM that only waits for storage or for a CPU.
+Task<Result<>> QemuVm::abort_migration(bool should_cancel) {
+  TaskScope interrupter;
+  interrupter.spawn(interrupt_blocking_requests());
+  if (should_cancel) {
+    std::ignore = co_await monitor_.execute_command("migrate_cancel", Json::object(), kNoCommandTimeout);
   }
+  CO_RETURN_IF_ERROR(co_await wait_for_migration_end());
+  CO_RETURN_IF_ERROR(co_await ensure_guest_runs());
+  // The destination announces the guest's MAC addresses when it has loaded the state, before any commit.
+  const Json announcement{{"initial", 50}, {"max", 550}, {"rounds", 5}, {"step", 100}};
+  co_return co_await run_command("announce-self", announcement, kNoCommandTimeout);
 }
 
 Task<Result<>> QemuVm::wait_for_migration_end() {
@@ -170,7 +259,7 @@ Task<Result<>> QemuVm::ensure_guest_runs() {
   while (true) {
     CO_ASSIGN_OR_RETURN(const std::string status, co_await query_status("query-status"));
     if (status == "postmigrate" || status == "paused" || status == "io-error") {
-      CO_RETURN_IF_ERROR(co_await run_command("cont"));
+      CO_RETURN_IF_ERROR(co_await run_command("cont", Json::object(), kNoCommandTimeout));
     } else if (status == "finish-migrate") {
       co_await sleep_for(kStatusPollInterval);
     } else {
@@ -179,24 +268,43 @@ Task<Result<>> QemuVm::ensure_guest_runs() {
   }
 }
 
-// QEMU flushes its disks whenever it stops the guest, and answers no command until then. If storage is
-// stalled, only an error reply lets the guest continue.
-Task<> QemuVm::interrupt_flushes_periodically() const {
+// Whenever QEMU stops the guest, it waits for the disks' requests, flushes, and answers no command until
+// then. If storage is stalled, only error replies let the guest continue.
+Task<> QemuVm::interrupt_blocking_requests() {
   while (true) {
-    co_await sleep_for(kFlushInterruptInterval);
-    config_.interrupt_flushes();
+    const Duration delay = monitor_.get_response_delay();
+    if (delay >= kInterruptDelay) {
+      has_interrupted_requests_ = true;
+      config_.interrupt_requests(can_retry_reads_);
+    }
+    co_await sleep_for(delay < kInterruptDelay ? kInterruptDelay - delay : kInterruptDelay);
   }
 }
 
-Task<> QemuVm::retry_failed_writes() {
+Task<> QemuVm::retry_failed_requests() {
   while (true) {
-    co_await write_failed_.wait();
-    co_await sleep_for(kWriteRetryInterval);
-    // During a handoff, only resume may start the guest.
-    if (!transfer_ && !incoming_stream_) {
-      write_failed_ = {};
-      std::ignore = co_await run_command("cont");
+    co_await request_failed_.wait();
+    if (!std::exchange(has_interrupted_requests_, false)) {
+      co_await sleep_for(kRequestRetryInterval);
     }
+    // During the memory copy and the pause, only resume may start the guest.
+    if (!(transfer_ && transfer_->has_started()) && !incoming_stream_) {
+      request_failed_ = {};
+      TaskScope interrupter;
+      interrupter.spawn(interrupt_blocking_requests());
+      std::ignore = co_await run_command("cont", Json::object(), kNoCommandTimeout);
+    }
+  }
+}
+
+// Also fetches the console, which would otherwise be lost if QEMU crashed.
+Task<> QemuVm::watch_guest() {
+  while (const Result<std::string> run_state = co_await condition_.update_run_state()) {
+    if (*run_state == "shutdown") {
+      exit_.set_value(make_guest_shutdown());
+    }
+    std::ignore = co_await console_.fetch_output();
+    co_await sleep_for(kWatchInterval);
   }
 }
 
@@ -204,10 +312,11 @@ void QemuVm::handle_event(const Json& event) {
   const std::string name = get_string(event, "/event");
   log_debug("QEMU event: vm={} event={} status={}", config_.spec.name(), name,
             get_string(event, "/data/status"));
+  condition_.handle_event(event);
   if (name == "SHUTDOWN" && get_string(event, "/data/reason") == "guest-shutdown") {
-    exit_.set_value({.is_guest_shutdown = true, .reason = "the guest powered itself off"});
+    exit_.set_value(make_guest_shutdown());
   } else if (name == "BLOCK_IO_ERROR" && get_string(event, "/data/action") == "stop") {
-    write_failed_.set_value(true);
+    request_failed_.set_value(true);
   } else if (transfer_) {
     transfer_->handle_event(event);
   } else if (name == "MIGRATION" && get_string(event, "/data/status") == "completed") {

@@ -33,6 +33,12 @@ uint64_t get_integer(const Json& message, const std::string& path) {
   return value != nullptr && value->is_number_unsigned() ? value->get<uint64_t>() : 0;
 }
 
+const Json::array_t& get_array(const Json& message, const std::string& path) {
+  static const Json::array_t kEmptyArray;
+  const Json* value = find_value(message, path);
+  return value != nullptr && value->is_array() ? value->get_ref<const Json::array_t&>() : kEmptyArray;
+}
+
 QmpClient::QmpClient(std::unique_ptr<Stream> stream, std::function<void(const Json&)> handle_event)
     : stream_(std::move(stream)), writer_(*stream_), handle_event_(std::move(handle_event)) {
   receiver_.spawn([this]() -> Task<> {
@@ -45,6 +51,9 @@ QmpClient::QmpClient(std::unique_ptr<Stream> stream, std::function<void(const Js
 
 Task<Result<Json>> QmpClient::execute_command(std::string command, Json arguments, Duration timeout) {
   CO_RETURN_IF_ERROR(connection_status_);
+  if (pending_responses_.empty()) {
+    wait_start_time_ = get_time();
+  }
   const uint64_t id = ++last_command_id_;
   const Future<Result<Json>> response = pending_responses_[id];
   const ScopeExit remove_response([this, id] { pending_responses_.erase(id); });
@@ -66,6 +75,10 @@ Task<Result<Json>> QmpClient::execute_command(std::string command, Json argument
                          result->error().message);
   }
   co_return std::move(*result);
+}
+
+Duration QmpClient::get_response_delay() const {
+  return pending_responses_.empty() ? Duration() : get_time() - wait_start_time_;
 }
 
 Task<Result<>> QmpClient::receive_messages() {
@@ -91,6 +104,7 @@ Result<> QmpClient::dispatch_message(std::string_view line) {
     handle_event_(message);
     return {};
   }
+  wait_start_time_ = get_time();
   const auto pending = pending_responses_.find(get_integer(message, "/id"));
   if (pending == pending_responses_.end()) {
     return {};

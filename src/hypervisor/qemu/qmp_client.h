@@ -17,6 +17,12 @@ std::string format_json(const Json& value);
 std::string get_string(const Json& message, const std::string& path);
 uint64_t get_integer(const Json& message, const std::string& path);
 
+// Returns the elements of the array at `path`, or none.
+const Json::array_t& get_array(const Json& message, const std::string& path = "");
+
+// For a caller that has its own deadline, or that reports the wait.
+inline constexpr Duration kNoCommandTimeout = std::chrono::days(3650);
+
 // A connection to a QEMU monitor.
 class QmpClient {
  public:
@@ -27,6 +33,8 @@ class QmpClient {
   // cancellation. An error response is kFailedPrecondition.
   Task<Result<Json>> execute_command(std::string command, Json arguments = Json::object(),
                                      Duration timeout = 30s);
+  // Returns for how long QEMU has answered no command although one is awaited.
+  Duration get_response_delay() const;
 
  private:
   Task<Result<>> receive_messages();
@@ -37,6 +45,8 @@ class QmpClient {
   std::function<void(const Json&)> handle_event_;
   uint64_t last_command_id_ = 0;
   std::map<uint64_t, Future<Result<Json>>> pending_responses_;
+  // The last response, or the last command that was sent while none was awaited.
+  TimePoint wait_start_time_;
   Result<> connection_status_;
   TaskScope receiver_;
 };

@@ -48,6 +48,18 @@ Result<> validate_network_device(const wire::NetworkDevice& device) {
   return {};
 }
 
+Result<> validate_machine(const wire::QemuMachine& machine) {
+  RETURN_IF_ERROR(validate_name("machine type", machine.type()));
+  RETURN_IF_ERROR(validate_name("CPU model", machine.cpu_model()));
+  RETURN_IF_ERROR(validate_name("accelerator", machine.accelerator()));
+  if (machine.boot().device_set_version() > kDeviceSetVersion) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the VM was booted by a newer handoff-host: device_set_version={} max_version={}",
+                      machine.boot().device_set_version(), kDeviceSetVersion);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> validate_spec(const wire::VmSpec& spec) {
@@ -61,6 +73,7 @@ Result<> validate_spec(const wire::VmSpec& spec) {
                       spec.memory_bytes(), format_size(kMinMemorySize));
   }
   const wire::QemuSpec& qemu = spec.qemu();
+  RETURN_IF_ERROR(validate_machine(qemu.machine()));
   RETURN_IF_ERROR(validate_optional_path("kernel_path", qemu.kernel_path()));
   RETURN_IF_ERROR(validate_optional_path("initrd_path", qemu.initrd_path()));
   RETURN_IF_ERROR(validate_text("kernel_arguments", qemu.kernel_arguments()));
@@ -73,9 +86,8 @@ Result<> validate_spec(const wire::VmSpec& spec) {
   return {};
 }
 
-uint64_t get_memory_kibibytes(const Options& options, const wire::VmSpec& spec) {
-  // Under TCG, QEMU before 9.0 can miss dirty pages if the RAM size is a multiple of 256 KiB.
-  return spec.memory_bytes() / kKiB + (options.accelerator == "tcg" ? 8 : 0);
+uint64_t get_memory_kibibytes(const wire::VmSpec& spec) {
+  return spec.memory_bytes() / kKiB + (spec.qemu().machine().boot().has_memory_padding() ? 8 : 0);
 }
 
 std::string get_mac_address(const wire::VmSpec& spec, int device_index) {

@@ -18,6 +18,10 @@ hypervisor::VmConfig make_config(const std::string& spec_text) {
   config.spec.set_name("vm");
   config.spec.set_vcpu_count(1);
   config.spec.set_memory_bytes(256 * kMiB);
+  wire::QemuMachine& machine = *config.spec.mutable_qemu()->mutable_machine();
+  machine.set_type("pc-q35-7.2");
+  machine.set_cpu_model("qemu64");
+  machine.set_accelerator("tcg");
   EXPECT_TRUE(google::protobuf::TextFormat::MergeFromString(spec_text, &config.spec));
   return config;
 }
@@ -39,17 +43,27 @@ TEST(QemuCommandLineTest, PathsAndKernelArgumentsStayText) {
             config.disks[0].socket_path);
   EXPECT_THAT(find_option(arguments, "-chardev"), testing::EndsWith("path=/a,,logfile=b/qmp"));
 
-  ASSERT_OK_AND_ASSIGN(const std::string xml, make_domain_xml({}, config, directory, false));
+  ASSERT_OK_AND_ASSIGN(const std::string xml, make_domain_xml(config, directory, false));
   EXPECT_THAT(xml, HasSubstr(R"(value="-drive a,b=&quot;/&gt;&lt;c&amp;")"));
 }
 
-TEST(QemuCommandLineTest, OnlyEmulationChangesTheMemorySize) {
-  ASSERT_OK_AND_ASSIGN(const auto emulated, make_command_line({}, make_config(""), {"/a"}, false));
-  ASSERT_OK_AND_ASSIGN(const auto accelerated,
-                       make_command_line({.accelerator = "kvm"}, make_config(""), {"/a"}, false));
-  EXPECT_EQ(find_option(emulated, "-m"), "262152K");
-  EXPECT_EQ(find_option(accelerated, "-m"), "262144K");
-  EXPECT_EQ(find_option(accelerated, "-accel"), "kvm");
+TEST(QemuCommandLineTest, TheMachineOfTheVmOverridesTheDefaultsOfTheHost) {
+  const auto config = make_config(R"(qemu { machine {
+      type: "pc-q35-6.0" cpu_model: "Nehalem" accelerator: "kvm" boot { device_set_version: 1 } } })");
+  ASSERT_OK_AND_ASSIGN(const auto arguments, make_command_line({}, config, {"/a"}, false));
+  EXPECT_EQ(find_option(arguments, "-machine"), "pc-q35-6.0");
+  EXPECT_EQ(find_option(arguments, "-cpu"), "Nehalem");
+  EXPECT_EQ(find_option(arguments, "-global"), "x86_64-cpu.enforce=on");
+  EXPECT_EQ(find_option(arguments, "-accel"), "kvm");
+  EXPECT_EQ(find_option(arguments, "-m"), "262144K");
+  EXPECT_EQ(find_option(arguments, "-device"), "pvpanic");
+}
+
+TEST(QemuCommandLineTest, AGuestOfAnOlderBootKeepsItsMemorySizeAndDevices) {
+  const auto config = make_config("qemu { machine { boot { has_memory_padding: true } } }");
+  ASSERT_OK_AND_ASSIGN(const auto arguments, make_command_line({}, config, {"/a"}, true));
+  EXPECT_EQ(find_option(arguments, "-m"), "262152K");
+  EXPECT_EQ(find_option(arguments, "-device"), "");
 }
 
 TEST(QemuCommandLineTest, EachNetworkDeviceHasItsOwnAddress) {
@@ -68,7 +82,9 @@ TEST(QemuCommandLineTest, EachNetworkDeviceHasItsOwnAddress) {
 TEST(QemuCommandLineTest, RefusesBadSpecs) {
   for (const char* text :
        {"name: 'a,process=b'", "vcpu_count: 0", "vcpu_count: 256", "memory_bytes: 100000001",
-        "qemu { kernel_path: 'relative' }", "qemu { kernel_path: '/' }", "qemu { initrd_path: '/a' }",
+        "qemu { machine { cpu_model: 'qemu64,+avx' } }", "qemu { machine { type: 'q35,firmware=/a' } }",
+        "qemu { machine { boot { device_set_version: 2 } } }", "qemu { kernel_path: 'relative' }",
+        "qemu { kernel_path: '/' }", "qemu { initrd_path: '/a' }",
         R"(qemu { kernel_path: '/proc/self/exe' kernel_arguments: 'a\0b' })",
         "qemu { network_devices { bridge: 'a b' } }",
         "qemu { network_devices { bridge: 'abcdefghijklmnop' } }",

@@ -1,0 +1,102 @@
+#include "hypervisor/qemu/machine_selection.h"
+
+#include <gmock/gmock.h>
+#include <google/protobuf/text_format.h>
+
+#include "protocol/qemu_machine.h"
+#include "tests/simulator/assertions.h"
+
+namespace handoff::qemu {
+namespace {
+
+using testing::HasSubstr;
+
+template <typename Message>
+Message parse_message(const std::string& text) {
+  Message message;
+  EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &message)) << text;
+  return message;
+}
+
+wire::QemuSupport make_support(bool needs_memory_padding = false, uint64_t host_cpu_digest = 7) {
+  auto support = parse_message<wire::QemuSupport>(R"(
+      default_machine { type: "pc-q35-7.2" cpu_model: "qemu64" accelerator: "tcg" }
+      machine_types: ["pc-q35-7.1", "pc-q35-7.2"]
+      accelerators { name: "tcg" cpu_models: ["qemu64", "Nehalem", "max"] }
+      accelerators { name: "kvm" error: "no /dev/kvm" })");
+  support.set_needs_memory_padding(needs_memory_padding);
+  support.mutable_accelerators(0)->set_host_cpu_digest(host_cpu_digest);
+  return support;
+}
+
+Result<wire::QemuMachine> boot_machine(const wire::QemuSupport& support, const std::string& machine_text) {
+  return select_boot_machine(support, parse_message<wire::QemuSpec>("machine {" + machine_text + "}"));
+}
+
+TEST(MachineSelectionTest, ABootFillsOnlyWhatTheVmLeavesOpen) {
+  ASSERT_OK_AND_ASSIGN(const auto machine, boot_machine(make_support(), "cpu_model: 'Nehalem'"));
+  EXPECT_EQ(machine.cpu_model(), "Nehalem");
+  EXPECT_EQ(machine.type(), "pc-q35-7.2");
+  EXPECT_EQ(machine.accelerator(), "tcg");
+  EXPECT_EQ(machine.boot().host_cpu_digest(), 0);
+}
+
+TEST(MachineSelectionTest, ARefusalNamesWhatTheHostLacks) {
+  for (const auto& [text, expected_cause] : {std::pair{"cpu_model: 'Haswell'", "Haswell"},
+                                             {"type: 'q35'", "machine type"},
+                                             {"accelerator: 'kvm'", "no /dev/kvm"},
+                                             {"accelerator: 'xen'", "xen"}}) {
+    const auto machine = boot_machine(make_support(), text);
+    ASSERT_TRUE(sim::check_error(machine, ErrorCode::kFailedPrecondition)) << text;
+    EXPECT_THAT(machine.error().message, HasSubstr(expected_cause));
+  }
+}
+
+TEST(MachineSelectionTest, AGuestWithoutPaddingReachesAnOlderQemuOnlyByABoot) {
+  const auto old_host = make_support(/*needs_memory_padding=*/true);
+  const auto new_host = make_support();
+  ASSERT_OK_AND_ASSIGN(const auto padded, boot_machine(old_host, ""));
+  ASSERT_OK_AND_ASSIGN(const auto unpadded, boot_machine(new_host, padded.ShortDebugString()));
+  EXPECT_TRUE(padded.boot().has_memory_padding());
+  EXPECT_FALSE(unpadded.boot().has_memory_padding());
+
+  EXPECT_OK(wire::check_machine_support(new_host, padded));
+  EXPECT_ERROR(wire::check_machine_support(old_host, unpadded), ErrorCode::kFailedPrecondition);
+  ASSERT_OK_AND_ASSIGN(const auto rebooted, boot_machine(old_host, unpadded.ShortDebugString()));
+  EXPECT_TRUE(rebooted.boot().has_memory_padding());
+}
+
+TEST(MachineSelectionTest, AModelWithTheHostsFeaturesMovesOnlyBetweenEqualHosts) {
+  ASSERT_OK_AND_ASSIGN(const auto machine, boot_machine(make_support(), "cpu_model: 'max'"));
+  EXPECT_OK(wire::check_machine_support(make_support(), machine));
+  EXPECT_ERROR(wire::check_machine_support(make_support(false, /*host_cpu_digest=*/9), machine),
+               ErrorCode::kFailedPrecondition);
+}
+
+TEST(MachineSelectionTest, AHostThatReportsNoSupportGetsOnlyVmsWithoutAMachine) {
+  EXPECT_OK(wire::check_machine_support({}, {}));
+  EXPECT_ERROR(wire::check_machine_support({}, make_support().default_machine()),
+               ErrorCode::kFailedPrecondition);
+}
+
+TEST(MachineSelectionTest, AGuestOfAnOlderSourceHasPaddingAndTheFirstDeviceSet) {
+  ASSERT_OK_AND_ASSIGN(const auto machine, select_incoming_machine(make_support(), {}));
+  EXPECT_TRUE(machine.boot().has_memory_padding());
+  EXPECT_EQ(machine.boot().device_set_version(), 0);
+}
+
+TEST(MachineSelectionTest, AnAdoptedGuestKeepsTheMachineOfItsCommandLine) {
+  const wire::QemuMachine machine =
+      parse_machine(make_support(), {"qemu", "-machine", "pc-q35-7.1,usb=off", "-accel", "tcg", "-cpu",
+                                     "Haswell", "-machine", "memory-backend=ram"});
+  EXPECT_EQ(machine.type(), "pc-q35-7.1");
+  EXPECT_EQ(machine.cpu_model(), "Haswell");
+  EXPECT_TRUE(machine.boot().has_memory_padding());
+  // QEMU had dropped the features that the host lacks, and does so again on an equal host.
+  EXPECT_OK(wire::check_machine_support(make_support(), machine));
+  EXPECT_ERROR(wire::check_machine_support(make_support(false, /*host_cpu_digest=*/9), machine),
+               ErrorCode::kFailedPrecondition);
+}
+
+}  // namespace
+}  // namespace handoff::qemu
