@@ -7,15 +7,6 @@
 namespace handoff::cache {
 namespace {
 
-std::vector<wire::Position> decode_positions(
-    const google::protobuf::RepeatedPtrField<wire::LogPosition>& encoded) {
-  std::vector<wire::Position> positions;
-  for (const wire::LogPosition& position : encoded) {
-    positions.push_back(wire::decode_position(position));
-  }
-  return positions;
-}
-
 Result<std::vector<Extent>> decode_list(std::string_view field_name, const wire::ExtentList& list,
                                         uint64_t volume_size, bool is_data_expected) {
   ASSIGN_OR_RETURN(auto extents, wire::decode_extents(list, volume_size));
@@ -65,7 +56,7 @@ Result<wire::CacheUpdateResult> UpdateReceiver::apply_update(const wire::CacheUp
 Result<UpdateReceiver::DecodedUpdate> UpdateReceiver::decode_update(const wire::CacheUpdate& update,
                                                                     size_t payload_size) const {
   const wire::DiskDelta& delta = update.delta();
-  DecodedUpdate decoded{decode_positions(delta.from()), decode_positions(delta.to()),
+  DecodedUpdate decoded{wire::decode_positions(delta.from()), wire::decode_positions(delta.to()),
                         delta.is_everything_changed()};
   RETURN_IF_ERROR(validate_positions(decoded));
   const uint64_t size = store_.get_geometry().size;

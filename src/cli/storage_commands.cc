@@ -30,8 +30,10 @@ Result<Output> verify_storage(Invocation& invocation) {
                    invocation.call(client::kVerifyStorage, request));
   Output output(verification);
   if (verification.mismatched_log_count() > 0) {
-    output.set_error({ErrorCode::kCorruption,
-                      fmt::format("the replicas of {} logs differ", verification.mismatched_log_count())});
+    output.set_error(
+        {ErrorCode::kCorruption, fmt::format("the replicas of {} logs differed or were corrupt; run the "
+                                             "command again to see what was not repaired",
+                                             verification.mismatched_log_count())});
   } else if (verification.unverified_log_count() > 0) {
     output.set_error({ErrorCode::kUnavailable,
                       fmt::format("{} logs could not be compared", verification.unverified_log_count())});
@@ -73,7 +75,7 @@ CommandGroup make_storage_commands() {
            .run = rebalance_storage,
            .notes = "'handoff cluster status' shows the moves as replica_health.repairing_log_count."},
           {.verb = "verify",
-           .help = "Compare replicas byte for byte; exit with 0 only if all were compared and match",
+           .help = "Compare and repair replicas; exit with 0 only if all were compared and matched",
            .parameters = {{"--disk", kNameType, "Only this disk"}, {"--image", kNameType, "Only this image"}},
            .examples = {"", "--disk web-root"},
            .run = verify_storage},

@@ -26,7 +26,7 @@ ExtentList encode_extents(std::span<const Extent> extents) {
   return list;
 }
 
-Result<std::vector<Extent>> decode_extents(const ExtentList& list, uint64_t size) {
+Result<std::vector<Extent>> decode_extents(const ExtentList& list, uint64_t size, ExtentKind max_kind) {
   const int count = list.offsets_size();
   if (list.lengths_size() != count || list.kinds_size() != count) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -38,7 +38,7 @@ Result<std::vector<Extent>> decode_extents(const ExtentList& list, uint64_t size
   for (int index = 0; index < count; ++index) {
     const ByteRange range{list.offsets(index), list.lengths(index)};
     RETURN_IF_ERROR(validate_range(range, size));
-    if (list.kinds(index) > static_cast<uint32_t>(ExtentKind::kZero)) {
+    if (list.kinds(index) > static_cast<uint32_t>(max_kind)) {
       return make_error(ErrorCode::kInvalidArgument, "unknown extent kind: index={} kind={}", index,
                         list.kinds(index));
     }

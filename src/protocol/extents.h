@@ -16,7 +16,8 @@ void add_extent(ExtentList& list, const Extent& extent);
 ExtentList encode_extents(std::span<const Extent> extents);
 
 // Fails unless the extents are valid ranges of a volume of `size` bytes, sorted and disjoint.
-Result<std::vector<Extent>> decode_extents(const ExtentList& list, uint64_t size = kMaxDiskSize);
+Result<std::vector<Extent>> decode_extents(const ExtentList& list, uint64_t size = kMaxDiskSize,
+                                           ExtentKind max_kind = ExtentKind::kZero);
 
 // Returns the total length of the data extents.
 uint64_t get_payload_size(std::span<const Extent> extents);

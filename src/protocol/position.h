@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <vector>
 
 #include "protocol/layout.pb.h"
 
@@ -24,6 +25,24 @@ inline LogPosition encode_position(Position position) {
   encoded.set_epoch(position.epoch);
   encoded.set_sequence(position.sequence);
   return encoded;
+}
+
+using PositionList = google::protobuf::RepeatedPtrField<LogPosition>;
+
+inline std::vector<Position> decode_positions(const PositionList& list) {
+  std::vector<Position> positions;
+  for (const LogPosition& position : list) {
+    positions.push_back(decode_position(position));
+  }
+  return positions;
+}
+
+inline PositionList encode_positions(const std::vector<Position>& positions) {
+  PositionList list;
+  for (const Position position : positions) {
+    *list.Add() = encode_position(position);
+  }
+  return list;
 }
 
 }  // namespace handoff::wire

@@ -29,8 +29,7 @@ inline constexpr rpc::Method<SetMembershipRequest, LogResponse> kSetMembership{
 inline constexpr rpc::Method<DeleteLogRequest, LogResponse> kDeleteLog{110, "DeleteLog", {Role::kController}};
 inline constexpr rpc::Method<ListLogsRequest, ListLogsResponse> kListLogs{
     111, "ListLogs", {Role::kController, Role::kOperator}};
-inline constexpr rpc::Method<DigestRequest, DigestResponse> kComputeDigest{
-    112, "ComputeDigest", {Role::kController, Role::kOperator}};
+// 112 is retired.
 inline constexpr rpc::Method<ForwardPayloadRequest, ForwardPayloadResponse> kForwardPayload{
     113, "ForwardPayload", {Role::kHost, Role::kController}};
 

@@ -1,57 +1,42 @@
-#include "io/combinators.h"
+#include "common/log.h"
+#include "protocol/repair_methods.h"
 #include "repair/repair.h"
 #include "repair/replica_calls.h"
 
 namespace handoff::repair {
 namespace {
 
-constexpr Duration kDigestTimeout = 60s;
-
-Task<Result<ReplicaDigest>> compute_digest(const ReplicaCaller& caller, wire::StorageServer server,
-                                           wire::Position position) {
-  ReplicaDigest total{.server_id = server.server_id()};
-  wire::DigestRequest request;
-  *request.mutable_minimum() = wire::encode_position(position);
-  while (request.offset() < kMaxDiskSize) {
-    CO_ASSIGN_OR_RETURN(const auto page,
-                        co_await caller.call(server, wire::kComputeDigest, request, kDigestTimeout));
-    if (page.status() != wire::LOG_STATUS_OK || wire::decode_position(page.position()) != position) {
-      co_return make_error(
-          ErrorCode::kUnavailable,
-          "replica is at another position: server={} status={} sequence={} expected_sequence={}",
-          server.name(), wire::LogStatus_Name(page.status()), page.position().sequence(), position.sequence);
-    }
-    total.digest += page.digest();
-    total.data_bytes += page.data_bytes();
-    request.set_offset(page.next_offset());
-  }
-  co_return total;
-}
+constexpr Duration kGracePeriod = 250ms;
+constexpr Duration kComparisonTimeout = 60s;
 
 }  // namespace
 
-Task<Result<ReplicaComparison>> compare_replicas(rpc::ClientPool& pool, wire::LogLayout log) {
+Task<Result<ComparisonReport>> compare_replicas(rpc::ClientPool& pool, wire::LogLayout log) {
   const ReplicaCaller caller(pool, log.log_id());
-  CO_ASSIGN_OR_RETURN(const auto replies, co_await caller.probe_members(log.membership(), kCallTimeout));
-  for (const ReplicaReply& reply : replies) {
-    if (const Result<> result = check_response(reply.server, reply.response); !result) {
-      co_return make_error(ErrorCode::kUnavailable, "cannot compare replicas: log_id={}: {}", log.log_id(),
-                           result.error().message);
+  CO_ASSIGN_OR_RETURN(ReplicaReplies replies, co_await caller.probe_members(log.membership(), kGracePeriod));
+  ComparisonReport report{.position = infer_committed_position(log.membership(), replies)};
+  // The rotation spreads the work over the servers.
+  std::ranges::rotate(replies, replies.begin() + static_cast<ptrdiff_t>(log.log_id() % replies.size()));
+  const auto member = std::ranges::find_if(replies, [&](const ReplicaReply& reply) {
+    return reply.is_ok() && reply.get_last_position() >= report.position;
+  });
+  HANDOFF_CHECK(member != replies.end(), "no replica has the committed position: log_id={}", log.log_id());
+  wire::CompareReplicasRequest request;
+  *request.mutable_minimum() = wire::encode_position(report.position);
+  while (request.offset() < kMaxDiskSize) {
+    request.set_length(kMaxDiskSize - request.offset());
+    CO_ASSIGN_OR_RETURN(const auto page, co_await caller.call(member->server, wire::kCompareReplicas, request,
+                                                              kComparisonTimeout));
+    if (page.next_offset() <= request.offset()) {
+      co_return make_error(ErrorCode::kProtocolError, "comparison made no progress: offset={} next_offset={}",
+                           request.offset(), page.next_offset());
     }
+    for (const wire::ComparisonFinding& finding : page.findings()) {
+      wire::add_finding(report.findings, finding);
+    }
+    request.set_offset(page.next_offset());
   }
-  ReplicaComparison comparison{.position = infer_committed_position(log.membership(), replies),
-                               .is_identical = true};
-  std::vector<Task<Result<ReplicaDigest>>> tasks;
-  tasks.reserve(replies.size());
-  for (const ReplicaReply& reply : replies) {
-    tasks.push_back(compute_digest(caller, reply.server, comparison.position));
-  }
-  for (Result<ReplicaDigest>& result : co_await collect_results(std::move(tasks))) {
-    CO_ASSIGN_OR_RETURN(const ReplicaDigest replica, std::move(result));
-    comparison.replicas.push_back(replica);
-    comparison.is_identical &= replica.digest == comparison.replicas.front().digest;
-  }
-  co_return std::move(comparison);
+  co_return std::move(report);
 }
 
 }  // namespace handoff::repair

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/position.h"
+#include "protocol/repair.pb.h"
 #include "protocol/storage.pb.h"
 #include "rpc/client_pool.h"
 
@@ -70,22 +71,15 @@ struct ReplicaSummary {
 // Returns the replicas on all shards of `server`, learners included, in ascending log_id order.
 Task<Result<std::vector<ReplicaSummary>>> list_logs(rpc::ClientPool& pool, wire::StorageServer server);
 
-struct ReplicaDigest {
-  uint64_t server_id = 0;
-  // Covers the offset, kind and bytes of every allocated sector, and the metadata value.
-  uint64_t digest = 0;
-  uint64_t data_bytes = 0;
-};
-
-struct ReplicaComparison {
+struct ComparisonReport {
+  // The committed position that every compared replica included.
   wire::Position position;
-  // One for each member.
-  std::vector<ReplicaDigest> replicas;
-  bool is_identical = false;
+  // Empty if all members were compared and are identical.
+  std::vector<wire::ComparisonFinding> findings;
 };
 
-// Makes every member read all of its data, and compares the digests. Fails with kUnavailable if a member is
-// down, or if the members do not stay at one position because the log is being written.
-Task<Result<ReplicaComparison>> compare_replicas(rpc::ClientPool& pool, wire::LogLayout log);
+// Makes the members compare all of their data and repair what differs, also while the log is being written.
+// Fails if no quorum answers, or if the member that compares does.
+Task<Result<ComparisonReport>> compare_replicas(rpc::ClientPool& pool, wire::LogLayout log);
 
 }  // namespace handoff::repair

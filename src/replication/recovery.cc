@@ -11,7 +11,8 @@ Result<> add_tail_records(LogTail& tail, const rpc::Reply<wire::ReadTailResponse
   const Buffer payload = concatenate_buffers(reply.payload);
   uint64_t offset = 0;
   for (const wire::LogRecord& header : reply.message.records()) {
-    ASSIGN_OR_RETURN(const auto extents, wire::decode_extents(header.extents()));
+    ASSIGN_OR_RETURN(const auto extents,
+                     wire::decode_extents(header.extents(), kMaxDiskSize, ExtentKind::kLost));
     const uint64_t size = std::min(wire::get_payload_size(extents), payload.size() - offset);
     const uint64_t expected_sequence = tail.get_last_position().sequence + 1;
     Record& record = tail.records.emplace_back();
@@ -65,6 +66,13 @@ Task<Result<LogTail>> read_tail(const Poll& poll, const Vote& source) {
   co_return std::move(tail);
 }
 
+bool is_intact(const Result<LogTail>& tail) {
+  return tail && std::ranges::none_of(tail->records, [](const Record& record) {
+           return std::ranges::count(record.header.extents().kinds(),
+                                     static_cast<uint32_t>(ExtentKind::kLost)) > 0;
+         });
+}
+
 }  // namespace
 
 Task<Recovery> recover_log(ReplicaSet& replicas, Fence fence, VotePredicate is_preferred) {
@@ -77,6 +85,9 @@ Task<Recovery> recover_log(ReplicaSet& replicas, Fence fence, VotePredicate is_p
     return is_usable(vote) && (!is_preferred || is_preferred(vote));
   };
   std::optional<Error> tail_error;
+  // The last resort, which costs the corrupt sectors instead of the log. A peer's intact copy repairs them
+  // later.
+  std::optional<Recovery> damaged_recovery;
   while (true) {
     Poll poll = co_await fence_replicas(replicas, fence, is_sufficient);
     if (is_preferred && poll.has_quorum(is_sufficient)) {
@@ -84,22 +95,31 @@ Task<Recovery> recover_log(ReplicaSet& replicas, Fence fence, VotePredicate is_p
     }
     std::erase_if(poll.votes, [&](const Vote& vote) { return vote.is_accepted && !is_usable(vote); });
     if (!poll.has_quorum(&Vote::is_accepted)) {
+      if (damaged_recovery) {
+        co_return std::move(*damaged_recovery);
+      }
       Failure failure = tail_error ? Failure(*tail_error) : poll.make_quorum_error();
       co_return Recovery{std::move(poll), std::move(failure)};
     }
     const Vote& source = *poll.find_most_advanced();
     Result<LogTail> tail = co_await read_tail(poll, source);
     for (const Vote& copy : poll.votes) {
-      if (!tail && &copy != &source && copy.is_accepted &&
+      if (!is_intact(tail) && &copy != &source && copy.is_accepted &&
           copy.get_last_position() == source.get_last_position()) {
-        tail = co_await read_tail(poll, copy);
+        if (Result<LogTail> other = co_await read_tail(poll, copy); other || !tail) {
+          tail = std::move(other);
+        }
       }
     }
-    if (tail) {
+    if (is_intact(tail)) {
       co_return Recovery{std::move(poll), std::move(tail)};
     }
-    tail_error = tail.error();
     excluded_server_ids.insert(source.replica->server.server_id());
+    if (!tail) {
+      tail_error = tail.error();
+    } else if (!damaged_recovery) {
+      damaged_recovery.emplace(Recovery{std::move(poll), std::move(tail)});
+    }
   }
 }
 

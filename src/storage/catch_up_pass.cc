@@ -1,6 +1,8 @@
 #include "storage/catch_up_pass.h"
 
+#include "common/log.h"
 #include "io/combinators.h"
+#include "storage/page_comparison.h"
 #include "storage/peer_methods.h"
 #include "storage/record_codec.h"
 
@@ -8,6 +10,7 @@ namespace handoff::storage {
 namespace {
 
 constexpr Duration kDeviceTimeout = 30s;
+constexpr Duration kCursorSaveInterval = 2s;
 
 }  // namespace
 
@@ -17,28 +20,58 @@ Task<Result<>> CatchUpPass::begin_export() {
   CO_ASSIGN_OR_RETURN(auto reply, co_await context_.call_peer(source_, log_id_, wire::kBeginExport, request,
                                                               wire::TRAFFIC_CLASS_GUEST));
   snapshot_ = std::move(reply.message);
-  if (is_snapshot_newer() && !replica_.commit_position(wire::decode_position(snapshot_.committed()))) {
+  const AppliedHistory history{wire::decode_position(snapshot_.committed()),
+                               wire::decode_positions(snapshot_.epoch_ends())};
+  if (const wire::Position applied = replica_.get_log().applied; history.excludes_position(applied)) {
+    log_error(
+        "replica has applied records that a later epoch lost, and is copied anew: log_id={} position=({}, "
+        "{}) "
+        "source={}",
+        log_id_, applied.epoch, applied.sequence, source_.name());
+    ++context_.statistics.divergent_range_count;
+    replica_.discard_data();
+  }
+  if (is_snapshot_newer() && !replica_.commit_position(history.position)) {
     CO_ASSIGN_OR_RETURN(import_, context_.engine.begin_import(log_id_));
-    after_sequence_ = replica_.get_log().applied.sequence;
+    applied_sequence_ = replica_.get_log().applied.sequence;
+    if (replica_.is_partly_copied()) {
+      initial_cursor_ = replica_.get_attributes().copy_cursor();
+    }
     next_offset_ = 0;
   }
   co_return {};
 }
 
 Task<Result<bool>> CatchUpPass::copy_pages(wire::TrafficClass traffic_class, uint64_t max_cost) {
+  TimePoint save_time = get_time() + kCursorSaveInterval;
   engine::ExtentData page;
-  while (next_offset_ < kMaxDiskSize && cost_ < max_cost) {
+  Result<> fetched;
+  while (fetched && next_offset_ < kMaxDiskSize && cost_ < max_cost) {
+    const uint64_t written_offset = next_offset_;
     std::vector<Task<Result<>>> tasks;
-    tasks.push_back(stage_page(traffic_class, std::exchange(page, {})));
+    tasks.push_back(write_page(traffic_class, std::exchange(page, {})));
     tasks.push_back(fetch_page(traffic_class, page));
-    CO_RETURN_IF_ERROR(co_await run_all(std::move(tasks)));
+    const std::vector<Result<>> results = co_await collect_results(std::move(tasks));
+    CO_RETURN_IF_ERROR(results.front());
+    fetched = results.back();
+    if (get_time() >= save_time) {
+      CO_RETURN_IF_ERROR(co_await save_cursor(written_offset));
+      save_time = get_time() + kCursorSaveInterval;
+    }
   }
-  CO_RETURN_IF_ERROR(co_await stage_page(traffic_class, std::move(page)));
+  CO_RETURN_IF_ERROR(co_await write_page(traffic_class, std::move(page)));
+  if (next_offset_ < kMaxDiskSize) {
+    CO_RETURN_IF_ERROR(co_await save_cursor(next_offset_));
+  }
+  CO_RETURN_IF_ERROR(fetched);
   co_return next_offset_ >= kMaxDiskSize;
 }
 
 Task<Result<>> CatchUpPass::install_snapshot() {
   CO_ASSIGN_OR_RETURN(std::vector<engine::Record> tail, co_await fetch_tail());
+  if (import_) {
+    CO_RETURN_IF_ERROR(co_await flush_pages());
+  }
   // From this check to the mutations there is no suspension.
   if (is_snapshot_newer()) {
     const wire::Position committed = wire::decode_position(snapshot_.committed());
@@ -47,7 +80,11 @@ Task<Result<>> CatchUpPass::install_snapshot() {
     if (replica_.commit_position(committed)) {
       CO_RETURN_IF_ERROR(replica_.merge_records(committed, std::move(tail), wire::TRAFFIC_CLASS_GUEST));
     } else if (import_) {
-      CO_RETURN_IF_ERROR(import_->install(committed, snapshot_.metadata(), std::move(tail)));
+      replica_.record_copy(committed.sequence);
+      const engine::LogState state{.applied = committed,
+                                   .metadata = snapshot_.metadata(),
+                                   .epoch_ends = wire::decode_positions(snapshot_.epoch_ends())};
+      CO_RETURN_IF_ERROR(import_->install({state, std::move(tail)}));
     } else {
       co_return make_error(ErrorCode::kUnavailable, "replica was recreated during the transfer");
     }
@@ -77,7 +114,8 @@ Task<Result<>> CatchUpPass::fetch_page(wire::TrafficClass traffic_class, engine:
   }
   wire::ReadExportPageRequest request;
   request.set_export_id(snapshot_.export_id());
-  request.set_after_sequence(after_sequence_);
+  const bool is_before_cursor = next_offset_ < initial_cursor_.offset();
+  request.set_after_sequence(is_before_cursor ? initial_cursor_.sequence() : applied_sequence_);
   request.set_offset(next_offset_);
   request.set_traffic_class(traffic_class);
   // A page is written whole, so a larger one would delay urgent commits.
@@ -85,19 +123,23 @@ Task<Result<>> CatchUpPass::fetch_page(wire::TrafficClass traffic_class, engine:
                                                          : wire::kMaxRecordPayloadSize);
   CO_ASSIGN_OR_RETURN(const auto reply, co_await context_.call_peer(source_, log_id_, wire::kReadExportPage,
                                                                     request, traffic_class));
-  CO_ASSIGN_OR_RETURN(page, decode_page(reply));
   if (reply.message.next_offset() <= next_offset_) {
     co_return make_error(ErrorCode::kProtocolError, "export made no progress: offset={} next_offset={}",
                          next_offset_, reply.message.next_offset());
   }
-  next_offset_ = reply.message.next_offset();
+  CO_ASSIGN_OR_RETURN(page, decode_page(reply));
+  next_offset_ =
+      std::min(reply.message.next_offset(), is_before_cursor ? initial_cursor_.offset() : kMaxDiskSize);
   cost_ += compute_page_cost(page);
   co_return {};
 }
 
-Task<Result<>> CatchUpPass::stage_page(wire::TrafficClass traffic_class, engine::ExtentData page) {
+Task<Result<>> CatchUpPass::write_page(wire::TrafficClass traffic_class, engine::ExtentData page) {
   if (page.extents.empty()) {
     co_return {};
+  }
+  if (!replica_.is_partly_copied()) {
+    store_cursor(0);
   }
   const uint64_t cost = compute_page_cost(page);
   CO_RETURN_IF_ERROR(co_await context_.credits.acquire_credit(source_.name(), traffic_class, cost));
@@ -108,7 +150,29 @@ Task<Result<>> CatchUpPass::stage_page(wire::TrafficClass traffic_class, engine:
   const auto operation = context_.credits.track_operation(wire::TRAFFIC_CLASS_REPAIR, cost);
   context_.statistics.catch_up_bytes += get_total_size(page.payload);
   co_return co_await run_with_timeout(import_->add_page(std::move(page), traffic_class), kDeviceTimeout,
-                                      "staging a page");
+                                      "writing a page");
+}
+
+Task<Result<>> CatchUpPass::flush_pages() {
+  return run_with_timeout(import_->flush_pages(), kDeviceTimeout, "storing copied pages");
+}
+
+Task<Result<>> CatchUpPass::save_cursor(uint64_t offset) {
+  CO_RETURN_IF_ERROR(co_await flush_pages());
+  if (offset >= initial_cursor_.offset() && replica_.is_partly_copied()) {
+    store_cursor(offset);
+  }
+  co_return {};
+}
+
+void CatchUpPass::store_cursor(uint64_t offset) {
+  if (!replica_.is_tombstone()) {
+    CopyCursor cursor;
+    cursor.set_applied_sequence(applied_sequence_);
+    cursor.set_offset(offset);
+    cursor.set_sequence(snapshot_.committed().sequence());
+    replica_.set_copy_cursor(cursor);
+  }
 }
 
 Task<Result<std::vector<engine::Record>>> CatchUpPass::fetch_tail() {

@@ -22,10 +22,13 @@ Task<Result<wire::LogResponse>> CatchUpService::handle_catch_up(const wire::Catc
   const uint64_t log_id = request.log_id();
   if (replicas_.check_replica(log_id) == wire::LOG_STATUS_OK) {
     const TimePoint deadline = get_time() + kMaxResponseDelay;
-    // A running transfer may have an older snapshot or a failed source, so one more follows it.
-    const bool was_running = transfers_.contains(log_id);
+    // A running transfer may have an older snapshot, or another source that fails, so one more follows it.
+    const auto running = transfers_.find(log_id);
+    const bool was_running = running != transfers_.end();
+    const bool has_same_source =
+        was_running && running->second.request.source().server_id() == request.source().server_id();
     std::optional<Result<>> result = co_await get_or_start_transfer(request).wait_until(deadline);
-    if (was_running && result) {
+    if (was_running && result && (*result || !has_same_source)) {
       result = co_await get_or_start_transfer(request).wait_until(deadline);
     }
     if (!result) {
@@ -95,6 +98,10 @@ Task<Result<>> CatchUpService::run_transfer(wire::CatchUpRequest request) {
       transfer.traffic_class = wire::TRAFFIC_CLASS_GUEST;
     }
     previous_cost = *cost;
+  }
+  // A learner is about to replace a member, which may be the last one with a version that the source lacks.
+  if (Replica& replica = *replicas_.find_entry(transfer.log_id); !replica.is_member()) {
+    co_return co_await verifier_.verify_replica(replica);
   }
   co_return {};
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "storage/catch_up_pass.h"
-#include "storage/replica_table.h"
+#include "storage/copy_verifier.h"
 
 namespace handoff::storage {
 
@@ -11,7 +11,8 @@ namespace handoff::storage {
 // if a guest is waiting.
 class CatchUpService {
  public:
-  CatchUpService(ShardContext& context, ReplicaTable& replicas) : context_(context), replicas_(replicas) {}
+  CatchUpService(ShardContext& context, ReplicaTable& replicas, CopyVerifier& verifier)
+      : context_(context), replicas_(replicas), verifier_(verifier) {}
 
   // Returns kTimeout while the transfer continues, and kUnavailable if it failed.
   Task<Result<wire::LogResponse>> handle_catch_up(const wire::CatchUpRequest& request);
@@ -42,6 +43,7 @@ class CatchUpService {
 
   ShardContext& context_;
   ReplicaTable& replicas_;
+  CopyVerifier& verifier_;
   // Indexed by urgency. A long transfer without urgency exchanges its permit for one of the next limit.
   std::array<Semaphore, wire::CatchUpUrgency_ARRAYSIZE> transfer_limits_{Semaphore(32), Semaphore(32),
                                                                          Semaphore(32)};

@@ -1,5 +1,6 @@
 #include "storage/export_service.h"
 
+#include "common/ranges.h"
 #include "protocol/extents.h"
 #include "storage/record_codec.h"
 
@@ -20,13 +21,15 @@ Task<Result<wire::BeginExportResponse>> ExportService::handle_begin(const wire::
   if (exports_.size() >= kMaxExportCount) {
     co_return make_error(ErrorCode::kLimitExceeded, "too many exports: export_count={}", exports_.size());
   }
-  CO_ASSIGN_OR_RETURN(auto snapshot, context_.engine.begin_export(request.log_id()));
-  const engine::LogState& state = snapshot->get_state();
+  CO_ASSIGN_OR_RETURN(engine::LogExport exported, co_await context_.engine.export_log(request.log_id()));
+  auto snapshot = std::make_shared<const engine::LogExport>(std::move(exported));
+  const engine::LogState& state = snapshot->state;
   wire::BeginExportResponse response;
   response.set_export_id(context_.runtime.generate_random());
   *response.mutable_committed() = wire::encode_position(state.applied);
   *response.mutable_last() = wire::encode_position(state.get_last_position());
   response.set_metadata(state.metadata);
+  *response.mutable_epoch_ends() = wire::encode_positions(state.epoch_ends);
   exports_[response.export_id()] = {request.log_id(), std::move(snapshot), get_time() + kIdleTimeout};
   if (expiry_scope_.empty()) {
     expiry_scope_.spawn(expire_exports());
@@ -42,11 +45,20 @@ Task<Result<rpc::Reply<wire::ExtentPage>>> ExportService::handle_read_page(
   if (is_bulk_class(request.traffic_class())) {
     permit = co_await context_.page_read_mutex.acquire();
   }
-  auto result = co_await source.snapshot->read_page(request.after_sequence(), request.offset(),
-                                                    request.max_data_size());
+  const wire::Position position = source.snapshot->state.applied;
+  const engine::LogState& log = *context_.engine.find_log(source.log_id);
+  if (log.applied < position) {
+    co_return make_error(ErrorCode::kNotFound, "replica was dropped during its export: log_id={}",
+                         source.log_id);
+  }
+  engine::LogPage page{.next_offset = kMaxDiskSize};
+  if (request.after_sequence() < position.sequence) {
+    const engine::PageQuery query{make_range(request.offset(), kMaxDiskSize), request.after_sequence(),
+                                  std::max(request.max_data_size(), kBlockSize)};
+    CO_ASSIGN_OR_RETURN(page, co_await context_.engine.read_page(source.log_id, query));
+  }
   permit.reset();
-  CO_ASSIGN_OR_RETURN(engine::ExportPage page,
-                      scrubber_.check_read(source.log_id, request.offset(), std::move(result)));
+  scrubber_.repair_lost_extents(source.log_id, page.data.extents);
   // The cost is known only now, so the credit delays the peer's next request.
   const uint64_t cost = compute_page_cost(page.data);
   CO_RETURN_IF_ERROR(co_await context_.credits.acquire_credit({}, request.traffic_class(), cost));
@@ -58,9 +70,11 @@ Task<Result<rpc::Reply<wire::ExtentPage>>> ExportService::handle_read_page(
 Task<Result<rpc::Reply<wire::ReadTailResponse>>> ExportService::handle_read_tail(
     const wire::ReadExportTailRequest& request) {
   CO_ASSIGN_OR_RETURN(const OpenExport source, get_export(request.export_id()));
-  co_return co_await encode_tail(
-      source.snapshot->get_state(), request.first_sequence(),
-      [&](uint64_t sequence) { return source.snapshot->read_tail_record(sequence); });
+  const engine::LogExport& snapshot = *source.snapshot;
+  const auto read_record = [&](uint64_t sequence) -> Task<Result<engine::Record>> {
+    co_return snapshot.tail.at(sequence - snapshot.state.applied.sequence - 1);
+  };
+  co_return co_await encode_tail(snapshot.state, request.first_sequence(), read_record);
 }
 
 Task<Result<wire::EndExportResponse>> ExportService::handle_end(const wire::EndExportRequest& request) {

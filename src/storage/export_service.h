@@ -5,7 +5,7 @@
 
 namespace handoff::storage {
 
-// The source side of a catch-up: snapshots of replicas that a peer reads page by page.
+// The source side of a catch-up: a snapshot of a replica's position and tail, and pages of its live data.
 class ExportService {
  public:
   ExportService(ShardContext& context, ReplicaTable& replicas, Scrubber& scrubber)
@@ -20,7 +20,7 @@ class ExportService {
  private:
   struct OpenExport {
     uint64_t log_id;
-    std::shared_ptr<engine::Export> snapshot;
+    std::shared_ptr<const engine::LogExport> snapshot;
     TimePoint expiry_time;
   };
 

@@ -15,8 +15,9 @@ inline constexpr rpc::Method<ReadExportTailRequest, ReadTailResponse> kReadExpor
     152, "ReadExportTail", {Role::kStorage}, rpc::TimeoutKind::kIdle};
 inline constexpr rpc::Method<EndExportRequest, EndExportResponse> kEndExport{
     153, "EndExport", {Role::kStorage}};
-inline constexpr rpc::Method<ReadVersionedRequest, ExtentPage> kReadVersioned{
-    154, "ReadVersioned", {Role::kStorage}, rpc::TimeoutKind::kIdle};
+// 154 is retired.
+inline constexpr rpc::Method<ReadPageRequest, ExtentPage> kReadPage{
+    160, "ReadPage", {Role::kStorage}, rpc::TimeoutKind::kIdle};
 inline constexpr rpc::Method<RecordCountersRequest, RecordCountersResponse> kRecordCounters{
     155, "RecordCounters", {Role::kStorage}};
 inline constexpr rpc::Method<StagePayloadRequest, StagePayloadResponse> kStagePayload{

@@ -1,24 +1,28 @@
 #include "storage/read_service.h"
 
+#include "common/ranges.h"
 #include "protocol/extents.h"
 #include "protocol/limits.h"
-#include "storage/digest.h"
 #include "storage/record_codec.h"
 
 namespace handoff::storage {
-namespace {
-
-constexpr int kDigestReadsPerPage = 16;
-constexpr uint64_t kDigestReadSize = kMiB;
-
-}  // namespace
 
 Task<Result<rpc::Reply<wire::ReadResponse>>> ReadService::handle_read(const wire::ReadRequest& request) {
-  const ByteRange range{request.offset(), request.length()};
+  ByteRange range{request.offset(), request.length()};
   CO_RETURN_IF_ERROR(wire::validate_range(range));
+  if (range.length > wire::kMaxReadSize && !request.allocation_only()) {
+    co_return make_error(ErrorCode::kLimitExceeded, "read is too large: length={} (max {})", range.length,
+                         wire::kMaxReadSize);
+  }
   rpc::Reply<wire::ReadResponse> reply;
   wire::ReadResponse& response = reply.message;
   response.set_status(admit_read(request.log_id(), request.epoch(), request.minimum()));
+  if (response.status() == wire::LOG_STATUS_OK && !replicas_.find_entry(request.log_id())->is_verified()) {
+    const Result<ByteRange> confirmed = co_await confirm_range(request);
+    range = confirmed.value_or(range);
+    response.set_status(confirmed ? admit_read(request.log_id(), request.epoch(), request.minimum())
+                                  : wire::LOG_STATUS_BEHIND);
+  }
   if (const Replica* replica = replicas_.find_entry(request.log_id())) {
     response.set_membership_number(replica->get_membership_number());
   }
@@ -46,8 +50,7 @@ Task<Result<rpc::Reply<wire::ReadTailResponse>>> ReadService::handle_read_tail(
   };
   // A commit, truncation or catch-up during the reads invalidates them.
   for (int attempt_count = 0; attempt_count < 4; ++attempt_count) {
-    if (const wire::LogStatus status = admit_read(log_id, request.epoch(), {});
-        status != wire::LOG_STATUS_OK) {
+    if (const wire::LogStatus status = check_epoch(log_id, request.epoch()); status != wire::LOG_STATUS_OK) {
       CO_RETURN_IF_ERROR(co_await replicas_.wait_for_attributes(log_id));
       rpc::Reply<wire::ReadTailResponse> rejection;
       rejection.message.set_status(status);
@@ -71,79 +74,47 @@ Task<Result<rpc::Reply<wire::ReadTailResponse>>> ReadService::handle_read_tail(
   co_return make_error(ErrorCode::kUnavailable, "the tail changed during every read: log_id={}", log_id);
 }
 
-Task<Result<rpc::Reply<wire::ExtentPage>>> ReadService::handle_read_versioned(
-    const wire::ReadVersionedRequest& request) {
-  if (const wire::LogStatus status = admit_read(request.log_id(), 0, request.minimum());
-      status != wire::LOG_STATUS_OK) {
-    co_return make_error(ErrorCode::kUnavailable, "replica is not readable: log_id={} status={}",
-                         request.log_id(), wire::LogStatus_Name(status));
-  }
-  CO_ASSIGN_OR_RETURN(auto data, co_await read_range(request.log_id(), {request.offset(), request.length()},
-                                                     wire::TRAFFIC_CLASS_REPAIR));
-  co_return encode_page(std::move(data));
+Task<Result<ByteRange>> ReadService::confirm_range(const wire::ReadRequest& request) {
+  Replica& replica = *replicas_.find_entry(request.log_id());
+  ByteRange remainder{request.offset(), request.length()};
+  do {
+    CO_ASSIGN_OR_RETURN(
+        const ByteRange prefix,
+        co_await verifier_.check_read(replica, remainder, wire::decode_position(request.minimum())));
+    remainder = make_range(prefix.end(), remainder.end());
+  } while (remainder.length > 0 && !request.allocation_only());
+  co_return make_range(request.offset(), remainder.offset);
 }
 
-Task<Result<wire::DigestResponse>> ReadService::handle_compute_digest(const wire::DigestRequest& request) {
-  CO_RETURN_IF_ERROR(wire::validate_range({request.offset(), kSectorSize}));
-  wire::DigestResponse page;
-  page.set_status(admit_read(request.log_id(), 0, request.minimum()));
-  if (page.status() != wire::LOG_STATUS_OK) {
-    co_return std::move(page);
-  }
-  const engine::LogState& log = *context_.engine.find_log(request.log_id());
-  page.set_digest(request.offset() == 0 ? compute_metadata_digest(log.metadata) : 0);
-  page.set_next_offset(request.offset());
-  for (int read_count = 0; read_count < kDigestReadsPerPage && page.next_offset() < kMaxDiskSize;
-       ++read_count) {
-    CO_RETURN_IF_ERROR(co_await extend_digest(request.log_id(), page));
-  }
-  *page.mutable_position() = wire::encode_position(log.applied);
-  co_return std::move(page);
-}
-
-wire::LogStatus ReadService::admit_read(uint64_t log_id, uint64_t epoch, const wire::LogPosition& minimum) {
+wire::LogStatus ReadService::check_epoch(uint64_t log_id, uint64_t epoch) {
   if (const wire::LogStatus status = replicas_.check_member(log_id); status != wire::LOG_STATUS_OK) {
     return status;
   }
-  Replica& replica = *replicas_.find_entry(log_id);
-  if (epoch != 0 && epoch < replica.get_promised_epoch()) {
-    return wire::LOG_STATUS_STALE_EPOCH;
-  }
-  return replica.commit_position(wire::decode_position(minimum)) ? wire::LOG_STATUS_OK
-                                                                 : wire::LOG_STATUS_BEHIND;
+  return epoch != 0 && epoch < replicas_.find_entry(log_id)->get_promised_epoch()
+             ? wire::LOG_STATUS_STALE_EPOCH
+             : wire::LOG_STATUS_OK;
+}
+
+wire::LogStatus ReadService::admit_read(uint64_t log_id, uint64_t epoch, const wire::LogPosition& minimum) {
+  const wire::LogStatus status = check_epoch(log_id, epoch);
+  return status == wire::LOG_STATUS_OK &&
+                 !replicas_.find_entry(log_id)->make_readable(wire::decode_position(minimum))
+             ? wire::LOG_STATUS_BEHIND
+             : status;
 }
 
 Task<Result<engine::ExtentData>> ReadService::read_range(uint64_t log_id, ByteRange range,
                                                          wire::TrafficClass traffic_class) {
-  if (range.length > wire::kMaxReadSize) {
-    co_return make_error(ErrorCode::kLimitExceeded, "read is too large: length={} (max {})", range.length,
-                         wire::kMaxReadSize);
-  }
   const auto operation =
       context_.credits.track_operation(traffic_class, wire::compute_transfer_cost(range.length, 1));
-  co_return scrubber_.check_read(log_id, range.offset, co_await context_.engine.read(log_id, range));
-}
-
-Task<Result<>> ReadService::extend_digest(uint64_t log_id, wire::DigestResponse& page) {
-  const ByteRange remainder{page.next_offset(), kMaxDiskSize - page.next_offset()};
-  CO_ASSIGN_OR_RETURN(const auto extents, co_await context_.engine.read_allocation(log_id, remainder));
-  for (const Extent& extent : extents) {
-    if (extent.kind != ExtentKind::kData) {
-      page.set_digest(page.digest() +
-                      (extent.kind == ExtentKind::kZero ? compute_zero_digest(extent.range) : 0));
-      page.set_next_offset(extent.range.end());
-      continue;
-    }
-    const ByteRange range{extent.range.offset, std::min(kDigestReadSize, kMaxDiskSize - extent.range.offset)};
-    CO_ASSIGN_OR_RETURN(const auto data, co_await read_range(log_id, range, wire::TRAFFIC_CLASS_REPAIR));
-    const uint64_t byte_count = get_total_size(data.payload);
-    page.set_digest(page.digest() + compute_data_digest(data));
-    page.set_data_bytes(page.data_bytes() + byte_count);
-    page.set_next_offset(range.end());
-    co_return co_await context_.credits.acquire_credit(
-        {}, wire::TRAFFIC_CLASS_REPAIR, wire::compute_transfer_cost(byte_count, data.extents.size()));
+  Result<engine::ExtentData> data = co_await context_.engine.read(log_id, range);
+  // To the host, a sector that the device cannot read is the same as one that fails its checksum.
+  if (!data && (data.error().code == ErrorCode::kCorruption || data.error().code == ErrorCode::kIoError) &&
+      context_.engine.get_status()) {
+    data.error().code = ErrorCode::kCorruption;
+    scrubber_.schedule_repair(log_id, range);
   }
-  co_return {};
+  co_return std::move(data);
 }
 
 }  // namespace handoff::storage

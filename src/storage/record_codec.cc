@@ -24,7 +24,8 @@ Result<> check_payload_crc32c(uint32_t actual_crc, uint32_t expected_crc) {
 Result<engine::Record> decode_record(const wire::LogRecord& message, const Buffer& remaining_payload) {
   engine::Record record;
   record.header.position = wire::decode_position(message.position());
-  ASSIGN_OR_RETURN(record.header.extents, wire::decode_extents(message.extents()));
+  ASSIGN_OR_RETURN(record.header.extents,
+                   wire::decode_extents(message.extents(), kMaxDiskSize, ExtentKind::kLost));
   const std::vector<Extent>& extents = record.header.extents;
   const uint64_t payload_size = wire::get_payload_size(extents);
   if (extents.size() > wire::kMaxRecordExtentCount || payload_size > wire::kMaxRecordPayloadSize ||
@@ -132,20 +133,36 @@ rpc::Reply<wire::ExtentPage> encode_page(engine::ExtentData data) {
   return {std::move(message), std::move(data.payload)};
 }
 
+Result<std::vector<engine::VersionedExtent>> decode_page_extents(const wire::ExtentPage& page) {
+  ASSIGN_OR_RETURN(const auto extents, wire::decode_extents(page.extents(), kMaxDiskSize, ExtentKind::kLost));
+  if (std::ssize(extents) != page.sequences_size()) {
+    return make_error(ErrorCode::kProtocolError, "inconsistent page: extent_count={} sequence_count={}",
+                      extents.size(), page.sequences_size());
+  }
+  std::vector<engine::VersionedExtent> versioned;
+  versioned.reserve(extents.size());
+  for (int index = 0; index < std::ssize(extents); ++index) {
+    versioned.push_back({extents[index].range, extents[index].kind, page.sequences(index)});
+  }
+  return versioned;
+}
+
+uint64_t get_data_size(std::span<const engine::VersionedExtent> extents) {
+  uint64_t size = 0;
+  for (const engine::VersionedExtent& extent : extents) {
+    size += extent.kind == ExtentKind::kData ? extent.range.length : 0;
+  }
+  return size;
+}
+
 Result<engine::ExtentData> decode_page(const rpc::Reply<wire::ExtentPage>& page) {
-  ASSIGN_OR_RETURN(const std::vector<Extent> extents, wire::decode_extents(page.message.extents()));
-  if (std::ssize(extents) != page.message.sequences_size() ||
-      wire::get_payload_size(extents) != get_total_size(page.payload)) {
-    return make_error(ErrorCode::kProtocolError,
-                      "inconsistent page: extent_count={} sequence_count={} payload_size={}", extents.size(),
-                      page.message.sequences_size(), get_total_size(page.payload));
+  ASSIGN_OR_RETURN(auto extents, decode_page_extents(page.message));
+  if (get_data_size(extents) != get_total_size(page.payload)) {
+    return make_error(ErrorCode::kProtocolError, "inconsistent page: data_size={} payload_size={}",
+                      get_data_size(extents), get_total_size(page.payload));
   }
   RETURN_IF_ERROR(check_payload_crc32c(compute_crc32c(page.payload), page.message.payload_crc32c()));
-  engine::ExtentData data{.payload = page.payload};
-  for (int index = 0; index < std::ssize(extents); ++index) {
-    data.extents.push_back({extents[index].range, extents[index].kind, page.message.sequences(index)});
-  }
-  return data;
+  return engine::ExtentData{std::move(extents), page.payload};
 }
 
 }  // namespace handoff::storage

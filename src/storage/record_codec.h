@@ -3,6 +3,7 @@
 // Conversion between wire messages and engine values. The decoders validate all of their input.
 
 #include <functional>
+#include <span>
 
 #include "common/result.h"
 #include "io/task.h"
@@ -28,5 +29,8 @@ Task<Result<rpc::Reply<wire::ReadTailResponse>>> encode_tail(const engine::LogSt
 
 rpc::Reply<wire::ExtentPage> encode_page(engine::ExtentData data);
 Result<engine::ExtentData> decode_page(const rpc::Reply<wire::ExtentPage>& page);
+Result<std::vector<engine::VersionedExtent>> decode_page_extents(const wire::ExtentPage& page);
+// Returns the total length of the data extents.
+uint64_t get_data_size(std::span<const engine::VersionedExtent> extents);
 
 }  // namespace handoff::storage

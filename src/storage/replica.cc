@@ -23,6 +23,10 @@ Replica::Replica(ShardContext& context, uint64_t log_id, ReplicaAttributes attri
       attributes_(std::move(attributes)),
       is_member_(lists_server(attributes_.membership(), context.server_id)) {
   update_counts(1);
+  if (!attributes_.has_copied_sequence()) {
+    attributes_.set_copied_sequence(is_tombstone() ? 0 : get_log().applied.sequence);
+  }
+  update_unverified_logs();
 }
 
 bool Replica::is_held_by(const wire::Holder& holder) const {
@@ -84,6 +88,8 @@ void Replica::convert_to_tombstone(uint64_t excluding_membership_number) {
   attributes_.clear_membership();
   attributes_.clear_holder();
   attributes_.clear_label();
+  attributes_.clear_copy_cursor();
+  reset_verification(0);
   attributes_.set_excluding_membership_number(excluding_membership_number);
   // In this order, a crash never leaves a member that has lost its records.
   store_attributes();
@@ -95,7 +101,8 @@ bool Replica::contains_position(wire::Position position) const {
   if (const engine::RecordHeader* record = log.find_record(position.sequence)) {
     return record->position == position;
   }
-  return position.sequence < log.applied.sequence || position == log.applied;
+  return (position.sequence < log.applied.sequence && position.epoch <= log.applied.epoch) ||
+         position == log.applied;
 }
 
 bool Replica::commit_position(wire::Position position) {
@@ -117,8 +124,9 @@ Result<bool> Replica::merge_records(wire::Position previous, std::vector<engine:
     if (contains_position(position)) {
       continue;
     }
-    if (position.sequence == log.applied.sequence) {
-      // The sender is a deposed leader whose successor has not yet fenced this replica.
+    if (position.sequence <= log.applied.sequence) {
+      // The sender is a deposed leader whose successor has not yet fenced this replica, or the replica has
+      // forked.
       return false;
     }
     if (position.sequence <= log.get_last_position().sequence) {
@@ -142,6 +150,58 @@ Task<> Replica::wait_for_admission(wire::TrafficClass traffic_class) {
     admitted_.notify_all();
   });
   co_await admitted_.wait();
+}
+
+bool Replica::is_partly_copied() const {
+  return attributes_.has_copy_cursor() &&
+         attributes_.copy_cursor().applied_sequence() == get_log().applied.sequence;
+}
+
+void Replica::set_copy_cursor(const CopyCursor& cursor) {
+  *attributes_.mutable_copy_cursor() = cursor;
+  store_attributes();
+}
+
+void Replica::record_copy(uint64_t copied_sequence) {
+  if (is_verified()) {
+    attributes_.set_verified_sequence(get_log().applied.sequence);
+  }
+  attributes_.set_copied_sequence(copied_sequence);
+  store_attributes();
+}
+
+void Replica::discard_data() {
+  attributes_.clear_copy_cursor();
+  reset_verification(0);
+  store_attributes();
+  context_.engine.drop_data(log_id_);
+}
+
+void Replica::mark_unverified() {
+  reset_verification(get_log().applied.sequence);
+  store_attributes();
+}
+
+void Replica::finish_verification(const Verification& verification) {
+  if (verification.generation == verification_generation_ &&
+      verification.position.sequence > attributes_.verified_sequence()) {
+    attributes_.set_verified_sequence(verification.position.sequence);
+    store_attributes();
+  }
+}
+
+void Replica::reset_verification(uint64_t copied_sequence) {
+  ++verification_generation_;
+  attributes_.set_verified_sequence(0);
+  attributes_.set_copied_sequence(copied_sequence);
+}
+
+void Replica::update_unverified_logs() {
+  if (is_verified()) {
+    context_.unverified_log_ids.erase(log_id_);
+  } else if (context_.unverified_log_ids.insert(log_id_).second) {
+    context_.unverified_log_added.notify_all();
+  }
 }
 
 Result<> Replica::start_lease() {
@@ -201,6 +261,7 @@ void Replica::update_counts(int sign) {
 void Replica::store_attributes() {
   is_member_ = lists_server(attributes_.membership(), context_.server_id);
   context_.engine.set_attributes(log_id_, attributes_.SerializeAsString());
+  update_unverified_logs();
 }
 
 TimePoint Replica::get_lease_expiry_time() const {

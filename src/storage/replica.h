@@ -11,6 +11,7 @@ class Replica {
  public:
   Replica(ShardContext& context, uint64_t log_id, ReplicaAttributes attributes);
 
+  uint64_t get_log_id() const { return log_id_; }
   const ReplicaAttributes& get_attributes() const { return attributes_; }
   uint64_t get_promised_epoch() const { return attributes_.promised_epoch(); }
   uint64_t get_membership_number() const { return attributes_.membership().number(); }
@@ -37,16 +38,43 @@ class Replica {
   void convert_to_tombstone(uint64_t excluding_membership_number);
 
   const engine::LogState& get_log() const { return *context_.engine.find_log(log_id_); }
-  // True also for every position below the committed one.
+  // True also for every position of this or an earlier epoch below the committed one.
   bool contains_position(wire::Position position) const;
   // Makes a committed position readable. Returns false if the replica lacks it.
   bool commit_position(wire::Position position);
+  // Like commit_position, but also returns false while the replica is partly copied.
+  bool make_readable(wire::Position position) { return commit_position(position) && !is_partly_copied(); }
   // Skips repetitions, truncates the tail at a conflict and appends the rest. Returns false, without effect,
   // if the replica lacks `previous`. Precondition: `records` passed decode_records.
   Result<bool> merge_records(wire::Position previous, std::vector<engine::Record> records,
                              wire::TrafficClass traffic_class);
   // Waits until the engine has capacity. Calls return in call order: an urgent one releases earlier ones.
   Task<> wait_for_admission(wire::TrafficClass traffic_class);
+
+  // A catch-up has written some of its extents. The replica's position is still a true lower bound.
+  bool is_partly_copied() const;
+  void set_copy_cursor(const CopyCursor& cursor);
+  // Must precede the installation of a copy. The replica is unverified afterwards.
+  void record_copy(uint64_t copied_sequence);
+  // Empties a replica whose applied records are not in the log's history.
+  void discard_data();
+
+  struct Verification {
+    wire::Position position;
+    uint64_t after_sequence = 0;
+    uint64_t generation = 0;
+  };
+
+  bool is_verified() const { return attributes_.verified_sequence() >= attributes_.copied_sequence(); }
+  // Has all of the replica's versions compared with its peers.
+  void mark_unverified();
+  Verification begin_verification() const {
+    return {get_log().applied, attributes_.verified_sequence(), verification_generation_};
+  }
+  // Keeps two comparisons from repairing the same damage.
+  Semaphore& get_repair_mutex() { return repair_mutex_; }
+  // Has no effect after a mark_unverified or discard_data.
+  void finish_verification(const Verification& verification);
 
   // Renews the holder's lease now and with each of its heartbeats.
   Result<> start_lease();
@@ -62,6 +90,8 @@ class Replica {
   // Adds the replica to the counts of its context. A `sign` of -1 removes it.
   void update_counts(int sign);
   void store_attributes();
+  void update_unverified_logs();
+  void reset_verification(uint64_t copied_sequence);
   TimePoint get_lease_expiry_time() const;
   void stop_renewals();
   void report_change_to_holder();
@@ -70,6 +100,8 @@ class Replica {
   uint64_t log_id_;
   ReplicaAttributes attributes_;
   bool is_member_;
+  uint64_t verification_generation_ = 0;
+  Semaphore repair_mutex_{1};
 
   bool is_renewing_ = false;
   bool is_lease_dropped_ = false;

@@ -1,9 +1,8 @@
 #include "storage/scrubber.h"
 
 #include "common/log.h"
-#include "protocol/limits.h"
-#include "storage/peer_methods.h"
-#include "storage/record_codec.h"
+#include "common/ranges.h"
+#include "protocol/extents.h"
 
 namespace handoff::storage {
 namespace {
@@ -12,103 +11,188 @@ namespace {
 constexpr size_t kMaxScheduledRepairCount = 256;
 // Also paces the scan of an index that has little data.
 constexpr uint64_t kMinPageCost = 16 * kKiB;
+// A CompareReplicasRequest starts no page after this time.
+constexpr Duration kMaxComparisonDuration = 1s;
+
+// Returns the smallest range that contains the lost extents.
+std::optional<ByteRange> find_lost_span(std::span<const engine::VersionedExtent> extents) {
+  std::optional<ByteRange> span;
+  for (const engine::VersionedExtent& extent : extents) {
+    if (extent.kind == ExtentKind::kLost) {
+      span = make_range(span.value_or(extent.range).offset, extent.range.end());
+    }
+  }
+  return span;
+}
 
 }  // namespace
 
-void Scrubber::start_passes(uint64_t bytes_per_second) { scope_.spawn(run_passes(bytes_per_second)); }
+Scrubber::Scrubber(ShardContext& context, ReplicaTable& replicas) : context_(context), replicas_(replicas) {
+  scope_.spawn(retry_damaged_ranges());
+}
 
-void Scrubber::schedule_repair(uint64_t log_id, uint64_t offset) {
+void Scrubber::start_passes(uint64_t bytes_per_second) {
+  bytes_per_second_ = bytes_per_second;
+  scope_.spawn(run_passes());
+}
+
+Task<Result<wire::CompareReplicasResponse>> Scrubber::handle_compare(
+    const wire::CompareReplicasRequest& request) {
+  ByteRange range{request.offset(), request.length()};
+  CO_RETURN_IF_ERROR(wire::validate_range(range));
+  CO_ASSIGN_OR_RETURN(Replica* const replica, find_member(request.log_id()));
+  ReplicaComparison comparison(
+      context_, *replica,
+      {.minimum = wire::decode_position(request.minimum()), .should_forward = !request.is_forwarded()});
+  co_await comparison.probe_peers();
+  const TimePoint deadline = get_time() + kMaxComparisonDuration;
+  do {
+    CO_RETURN_IF_ERROR(co_await comparison.repair_prefix(range));
+  } while (range.length > 0 && get_time() < deadline);
+  wire::CompareReplicasResponse response;
+  response.set_next_offset(range.offset);
+  response.mutable_findings()->Add(comparison.get_findings().begin(), comparison.get_findings().end());
+  co_return std::move(response);
+}
+
+Task<Result<rpc::Reply<wire::ExtentPage>>> Scrubber::handle_read_page(const wire::ReadPageRequest& request) {
+  CO_ASSIGN_OR_RETURN(Replica* const replica, find_member(request.log_id()));
+  CO_ASSIGN_OR_RETURN(auto reply, co_await read_replica_page(context_, *replica, request));
+  // What a peer's scrubber reads here counts toward this shard's rate.
+  if (request.traffic_class() == wire::TRAFFIC_CLASS_PREFETCH && bytes_per_second_ > 0) {
+    charge_scrub_cost(reply.message.sector_crc32cs_size() * kSectorSize);
+  }
+  co_return std::move(reply);
+}
+
+void Scrubber::schedule_repair(uint64_t log_id, ByteRange range) {
   if (scheduled_repairs_.size() >= kMaxScheduledRepairCount ||
-      !scheduled_repairs_.emplace(log_id, offset).second) {
+      !scheduled_repairs_.emplace(log_id, range.offset).second) {
     return;
   }
-  scope_.spawn([this, log_id, offset]() -> Task<> {
-    const Semaphore::Permit permit = co_await repair_mutex_.acquire();
-    uint64_t verified_bytes = 0;
-    for (uint64_t next_offset = offset; next_offset < kMaxDiskSize && verified_bytes < wire::kMaxReadSize;) {
-      const auto page = co_await scrub_page(log_id, next_offset);
-      if (!page) {
-        break;
-      }
-      verified_bytes += page->verified_bytes;
-      next_offset = page->next_offset;
-    }
-    scheduled_repairs_.erase({log_id, offset});
+  scope_.spawn([this, log_id, range]() -> Task<> {
+    co_await repair_ranges(log_id, std::vector(1, range));
+    scheduled_repairs_.erase({log_id, range.offset});
   });
 }
 
-Task<> Scrubber::run_passes(uint64_t bytes_per_second) {
+void Scrubber::repair_lost_extents(uint64_t log_id, std::span<const engine::VersionedExtent> extents) {
+  if (const std::optional<ByteRange> span = find_lost_span(extents)) {
+    schedule_repair(log_id, *span);
+  }
+}
+
+Task<> Scrubber::repair_damaged_ranges(uint64_t log_id) {
+  return repair_ranges(log_id, context_.damaged_ranges.list_ranges(log_id));
+}
+
+Result<Replica*> Scrubber::find_member(uint64_t log_id) {
+  if (const wire::LogStatus status = replicas_.check_member(log_id); status != wire::LOG_STATUS_OK) {
+    return make_error(ErrorCode::kNotFound, "no replica to compare: log_id={} status={}", log_id,
+                      wire::LogStatus_Name(status));
+  }
+  return replicas_.find_entry(log_id);
+}
+
+Task<> Scrubber::repair_ranges(uint64_t log_id, std::vector<ByteRange> ranges) {
+  if (ranges.empty()) {
+    co_return;
+  }
+  const Semaphore::Permit permit = co_await repair_mutex_.acquire();
+  Replica& replica = *replicas_.find_entry(log_id);
+  if (replica.is_tombstone()) {
+    context_.damaged_ranges.remove_ranges(log_id, kWholeDisk);
+    co_return;
+  }
+  ReplicaComparison comparison(context_, replica, {.minimum = replica.get_log().applied});
+  co_await comparison.probe_peers();
+  for (ByteRange& range : ranges) {
+    while (range.length > 0) {
+      if (const Result<uint64_t> cost = co_await comparison.repair_prefix(range); !cost) {
+        log_warning("cannot repair a range: log_id={} offset={} error={}", log_id, range.offset,
+                    cost.error().message);
+        co_return;
+      }
+    }
+  }
+}
+
+// A peer with an intact copy may return, and an overwrite ends the damage.
+Task<> Scrubber::retry_damaged_ranges() {
+  while (true) {
+    co_await sleep_for(kDamageRetryInterval);
+    for (const uint64_t log_id : context_.damaged_ranges.list_log_ids(SIZE_MAX)) {
+      co_await repair_damaged_ranges(log_id);
+    }
+  }
+}
+
+Task<> Scrubber::run_passes() {
   co_await sleep_for(kFirstPassDelay);
   while (true) {
     const TimePoint next_pass_time = get_time() + kMinPassInterval;
     std::vector<uint64_t> log_ids;
     for (const auto& [log_id, replica] : replicas_.get_entries()) {
-      if (!replica.is_tombstone()) {
+      if (replica.is_member()) {
         log_ids.push_back(log_id);
       }
     }
     // A random start covers every log even if the server restarts more often than a pass completes.
     const size_t first_index = static_cast<uint32_t>(context_.runtime.generate_random());
     for (size_t index = 0; index < log_ids.size(); ++index) {
-      co_await scrub_log(log_ids[(first_index + index) % log_ids.size()], bytes_per_second);
+      const uint64_t log_id = log_ids[(first_index + index) % log_ids.size()];
+      if (const Result<> result = co_await scrub_log(log_id); !result) {
+        log_info("scrub ended early: log_id={} error={}", log_id, result.error().message);
+      }
     }
     co_await sleep_until(next_pass_time);
   }
 }
 
-Task<> Scrubber::scrub_log(uint64_t log_id, uint64_t bytes_per_second) {
-  for (uint64_t offset = 0; offset < kMaxDiskSize;) {
-    const auto page = co_await scrub_page(log_id, offset);
-    if (!page) {
-      log_info("scrub ended early: log_id={} offset={} error={}", log_id, offset, page.error().message);
-      co_return;
-    }
-    offset = page->next_offset;
-    const uint64_t cost = std::max(page->verified_bytes, kMinPageCost);
-    co_await sleep_for(Duration(1s) * static_cast<int64_t>(cost) / static_cast<int64_t>(bytes_per_second));
-    // If the credit queue is full, the scrub rate is the only limit.
-    std::ignore = co_await context_.credits.acquire_credit({}, wire::TRAFFIC_CLASS_PREFETCH, cost);
+// One member compares the log's replicas. The others only verify their own checksums.
+Task<Result<>> Scrubber::scrub_log(uint64_t log_id) {
+  CO_ASSIGN_OR_RETURN(Replica* const replica, find_member(log_id));
+  const auto& members = replica->get_attributes().membership().members();
+  std::optional<ReplicaComparison> comparison;
+  if (members[static_cast<int>(log_id % members.size())].server_id() == context_.server_id) {
+    comparison.emplace(context_, *replica,
+                       ComparisonOptions{.minimum = replica->get_log().applied,
+                                         .traffic_class = wire::TRAFFIC_CLASS_PREFETCH,
+                                         .max_data_size = context_.engine.get_batch_target_size()});
+    co_await comparison->probe_peers();
   }
+  for (ByteRange range = kWholeDisk; range.length > 0;) {
+    while (get_time() < next_page_time_) {
+      co_await sleep_until(next_page_time_);
+    }
+    Task<Result<uint64_t>> page =
+        comparison ? comparison->repair_prefix(range) : scrub_local_prefix(log_id, range);
+    CO_ASSIGN_OR_RETURN(const uint64_t cost, co_await page);
+    charge_scrub_cost(cost);
+  }
+  co_return {};
 }
 
-Task<Result<engine::ScrubResult>> Scrubber::scrub_page(uint64_t log_id, uint64_t offset) {
-  CO_ASSIGN_OR_RETURN(auto page, co_await context_.engine.scrub(log_id, {offset, kMaxDiskSize - offset}));
-  context_.statistics.scrubbed_bytes += page.verified_bytes;
-  for (const engine::VersionedExtent& extent : page.corrupt_extents) {
-    co_await repair_range(log_id, extent.range);
+Task<Result<uint64_t>> Scrubber::scrub_local_prefix(uint64_t log_id, ByteRange& range) {
+  // A larger read would delay urgent commits, like a larger batch.
+  const engine::PageQuery query{.range = range, .max_data_size = context_.engine.get_batch_target_size()};
+  CO_ASSIGN_OR_RETURN(const engine::LogPage page, co_await context_.engine.read_page(log_id, query));
+  range = make_range(page.next_offset, range.end());
+  const uint64_t data_size = get_total_size(page.data.payload);
+  context_.statistics.scrubbed_bytes += data_size;
+  if (const std::optional<ByteRange> span = find_lost_span(page.data.extents)) {
+    co_await repair_ranges(log_id, std::vector(1, *span));
   }
-  co_return std::move(page);
+  // If the credit queue is full, the scrub rate is the only limit.
+  std::ignore = co_await context_.credits.acquire_credit({}, wire::TRAFFIC_CLASS_PREFETCH,
+                                                         compute_page_cost(page.data));
+  co_return data_size;
 }
 
-Task<> Scrubber::repair_range(uint64_t log_id, ByteRange range) {
-  ++context_.statistics.corrupt_range_count;
-  for (const wire::StorageServer& peer :
-       wire::list_servers(replicas_.find_entry(log_id)->get_attributes().membership())) {
-    if (peer.server_id() == context_.server_id) {
-      continue;
-    }
-    if (const auto repaired_size = co_await copy_range(log_id, range, peer);
-        repaired_size && *repaired_size == range.length) {
-      ++context_.statistics.repaired_range_count;
-      log_warning("repaired a corrupt range: log_id={} offset={} length={} source={}", log_id, range.offset,
-                  range.length, peer.name());
-      co_return;
-    }
-  }
-  log_error("no reachable peer has this version of a corrupt range: log_id={} offset={} length={}", log_id,
-            range.offset, range.length);
-}
-
-Task<Result<uint64_t>> Scrubber::copy_range(uint64_t log_id, ByteRange range, wire::StorageServer peer) {
-  wire::ReadVersionedRequest request;
-  request.set_log_id(log_id);
-  *request.mutable_minimum() = wire::encode_position(context_.engine.find_log(log_id)->applied);
-  request.set_offset(range.offset);
-  request.set_length(range.length);
-  CO_ASSIGN_OR_RETURN(const auto reply, co_await context_.call_peer(peer, log_id, wire::kReadVersioned,
-                                                                    request, wire::TRAFFIC_CLASS_GUEST));
-  CO_ASSIGN_OR_RETURN(engine::ExtentData data, decode_page(reply));
-  co_return co_await context_.engine.repair(log_id, std::move(data));
+void Scrubber::charge_scrub_cost(uint64_t cost) {
+  next_page_time_ = std::max(next_page_time_, get_time()) +
+                    Duration(1s) * static_cast<int64_t>(std::max(cost, kMinPageCost)) /
+                        static_cast<int64_t>(bytes_per_second_);
 }
 
 }  // namespace handoff::storage

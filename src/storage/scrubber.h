@@ -2,40 +2,46 @@
 
 #include <set>
 
-#include "storage/replica_table.h"
+#include "protocol/repair.pb.h"
+#include "storage/replica_comparison.h"
 
 namespace handoff::storage {
 
-// Finds extents that fail their checksum, and restores them from the log's other replicas.
+// Finds sectors that fail their checksum or differ between a log's replicas, and has them repaired.
 class Scrubber {
  public:
   static constexpr Duration kFirstPassDelay = 1min;
   static constexpr Duration kMinPassInterval = 1h;
+  static constexpr Duration kDamageRetryInterval = 30s;
 
-  Scrubber(ShardContext& context, ReplicaTable& replicas) : context_(context), replicas_(replicas) {}
+  Scrubber(ShardContext& context, ReplicaTable& replicas);
 
   // Starts the periodic verification of all data. Precondition: bytes_per_second > 0.
   void start_passes(uint64_t bytes_per_second);
 
-  // Returns `result`. If it is kCorruption, schedules the repair of the data of one read from `offset` on.
-  template <typename T>
-  Result<T> check_read(uint64_t log_id, uint64_t offset, Result<T> result) {
-    if (!result && result.error().code == ErrorCode::kCorruption) {
-      schedule_repair(log_id, offset);
-    }
-    return result;
-  }
+  Task<Result<wire::CompareReplicasResponse>> handle_compare(const wire::CompareReplicasRequest& request);
+  Task<Result<rpc::Reply<wire::ExtentPage>>> handle_read_page(const wire::ReadPageRequest& request);
+
+  void schedule_repair(uint64_t log_id, ByteRange range);
+  // Schedules the repair of the lost extents among `extents`.
+  void repair_lost_extents(uint64_t log_id, std::span<const engine::VersionedExtent> extents);
+  // Compares the log's entries of ShardContext::damaged_ranges again.
+  Task<> repair_damaged_ranges(uint64_t log_id);
 
  private:
-  void schedule_repair(uint64_t log_id, uint64_t offset);
-  Task<> run_passes(uint64_t bytes_per_second);
-  Task<> scrub_log(uint64_t log_id, uint64_t bytes_per_second);
-  Task<Result<engine::ScrubResult>> scrub_page(uint64_t log_id, uint64_t offset);
-  Task<> repair_range(uint64_t log_id, ByteRange range);
-  Task<Result<uint64_t>> copy_range(uint64_t log_id, ByteRange range, wire::StorageServer peer);
+  Result<Replica*> find_member(uint64_t log_id);
+  Task<> repair_ranges(uint64_t log_id, std::vector<ByteRange> ranges);
+  Task<> retry_damaged_ranges();
+  Task<> run_passes();
+  Task<Result<>> scrub_log(uint64_t log_id);
+  // Returns the size of the data that was read.
+  Task<Result<uint64_t>> scrub_local_prefix(uint64_t log_id, ByteRange& range);
+  void charge_scrub_cost(uint64_t cost);
 
   ShardContext& context_;
   ReplicaTable& replicas_;
+  uint64_t bytes_per_second_ = 0;
+  TimePoint next_page_time_ = TimePoint::min();
   // Log ID and offset.
   std::set<std::pair<uint64_t, uint64_t>> scheduled_repairs_;
   Semaphore repair_mutex_{1};

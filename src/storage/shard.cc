@@ -2,6 +2,7 @@
 
 #include "common/names.h"
 #include "io/file_util.h"
+#include "protocol/repair_methods.h"
 #include "protocol/storage_methods.h"
 #include "storage/peer_methods.h"
 
@@ -75,6 +76,7 @@ Shard::Shard(Runtime& runtime, ShardLocation location, std::unique_ptr<FileSyste
 
 Task<Result<>> Shard::serve_until_failure() {
   serving_.set_value(true);
+  verifier_.start_verifying();
   co_return Failure(co_await failure_.wait());
 }
 
@@ -87,6 +89,8 @@ ShardReport Shard::make_report() const {
                      .credit_waits = context_.credits.get_wait_histogram(),
                      .statistics = context_.statistics,
                      .engine = engine_->get_statistics()};
+  report.unverified_replica_count = context_.unverified_log_ids.size();
+  report.damaged_log_ids = context_.damaged_ranges.list_log_ids(ShardReport::kMaxDamagedLogCount);
   for (const auto& [peer, log_count] : context_.shared_log_counts) {
     report.peers.insert(report.peers.end(), peer);
   }
@@ -160,8 +164,8 @@ void Shard::register_handlers() {
   add_handler(wire::kListLogs, membership_, &MembershipService::handle_list_logs);
   add_handler(wire::kRead, reads_, &ReadService::handle_read);
   add_handler(wire::kReadTail, reads_, &ReadService::handle_read_tail);
-  add_handler(wire::kReadVersioned, reads_, &ReadService::handle_read_versioned);
-  add_handler(wire::kComputeDigest, reads_, &ReadService::handle_compute_digest);
+  add_handler(wire::kReadPage, scrubber_, &Scrubber::handle_read_page);
+  add_handler(wire::kCompareReplicas, scrubber_, &Scrubber::handle_compare);
   add_handler(wire::kBeginExport, exports_, &ExportService::handle_begin);
   add_handler(wire::kReadExportPage, exports_, &ExportService::handle_read_page);
   add_handler(wire::kReadExportTail, exports_, &ExportService::handle_read_tail);

@@ -60,12 +60,13 @@ class Shard {
   ShardContext context_;
   ReplicaTable replicas_{context_};
   Scrubber scrubber_{context_, replicas_};
+  CopyVerifier verifier_{context_, replicas_, scrubber_};
   ConsensusService consensus_{context_, replicas_};
   ForwardingService forwarding_{context_, replicas_};
   MembershipService membership_{context_, replicas_};
-  ReadService reads_{context_, replicas_, scrubber_};
+  ReadService reads_{context_, replicas_, scrubber_, verifier_};
   ExportService exports_{context_, replicas_, scrubber_};
-  CatchUpService catch_up_{context_, replicas_};
+  CatchUpService catch_up_{context_, replicas_, verifier_};
   // Peers use only that of shard 0.
   WitnessTable witnesses_{context_.runtime.get_file_system(), location_.directory + "/witnesses"};
   rpc::Server server_{context_.runtime};

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <set>
+
 #include "protocol/membership.h"
 #include "rpc/client_pool.h"
 #include "storage/credit_scheduler.h"
+#include "storage/damaged_ranges.h"
 #include "storage/engine/engine.h"
 #include "storage/lease_table.h"
 #include "storage/payload_table.h"
@@ -28,6 +31,7 @@ struct ShardStatistics {
   uint64_t forwarded_bytes = 0;
   uint64_t scrubbed_bytes = 0;
   uint64_t corrupt_range_count = 0;
+  uint64_t divergent_range_count = 0;
   uint64_t repaired_range_count = 0;
   std::array<Histogram, wire::TrafficClass_ARRAYSIZE> append_latencies;
 };
@@ -45,6 +49,10 @@ struct ShardContext {
   // Replica maintains both, so that the periodic report visits no replica.
   int64_t replica_count = 0;
   std::map<PeerAddress, int64_t> shared_log_counts{};
+  // Maintained by Replica, for CopyVerifier.
+  std::set<uint64_t> unverified_log_ids{};
+  Condition unverified_log_added{};
+  DamagedRanges damaged_ranges{};
   // Paced catch-ups keep one page in the device queue in each direction, which bounds the delay of the rest.
   Semaphore page_read_mutex{1};
   Semaphore page_write_mutex{1};

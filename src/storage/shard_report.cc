@@ -31,7 +31,14 @@ void add_shard_metrics(MetricsSnapshot& metrics, const ShardReport& report) {
   add_counter("forwarded_bytes", "Record payload copied to peers.", statistics.forwarded_bytes);
   add_counter("scrubbed_bytes", "Data verified by the scrubber.", statistics.scrubbed_bytes);
   add_counter("corrupt_ranges", "Ranges that failed their checksum.", statistics.corrupt_range_count);
-  add_counter("repaired_ranges", "Corrupt ranges restored from a peer.", statistics.repaired_range_count);
+  add_counter("divergent_ranges", "Ranges in which a replica lacked or contradicted its peers' data.",
+              statistics.divergent_range_count);
+  add_counter("repaired_ranges", "Corrupt or divergent ranges restored from a peer.",
+              statistics.repaired_range_count);
+  add_gauge("unverified_replicas", "Replicas whose copied data is not yet compared with two peers.",
+            report.unverified_replica_count);
+  add_gauge("damaged_logs", "Logs with sectors that no reachable peer could repair.",
+            report.damaged_log_ids.size());
   metrics.add_duration_histogram("handoff_storage_credit_wait_seconds", "Wait for bulk credit.",
                                  report.credit_waits);
   for (size_t index = 0; index < wire::TrafficClass_ARRAYSIZE; ++index) {
@@ -60,6 +67,10 @@ void add_shard_totals(wire::StorageStatus& status, std::span<const ShardReport> 
                                            report.statistics.stale_epoch_rejection_count);
     status.set_corrupt_range_count(status.corrupt_range_count() + report.statistics.corrupt_range_count);
     status.set_repaired_range_count(status.repaired_range_count() + report.statistics.repaired_range_count);
+    status.set_divergent_range_count(status.divergent_range_count() +
+                                     report.statistics.divergent_range_count);
+    status.set_unverified_replica_count(status.unverified_replica_count() + report.unverified_replica_count);
+    status.mutable_damaged_log_ids()->Add(report.damaged_log_ids.begin(), report.damaged_log_ids.end());
 
     const uint64_t free_bytes = engine.capacity_bytes - std::min(engine.capacity_bytes, engine.used_bytes);
     total_free_bytes += free_bytes;

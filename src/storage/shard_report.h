@@ -11,6 +11,8 @@ namespace handoff::storage {
 
 // A copy of one shard's figures, for use on shard 0.
 struct ShardReport {
+  static constexpr size_t kMaxDamagedLogCount = 64;
+
   uint64_t durable_counter = 0;
   // The value of durable_counter when the shard started.
   uint64_t recovered_counter = 0;
@@ -22,6 +24,8 @@ struct ShardReport {
   engine::EngineStatistics engine;
   // The other servers in the replicas' memberships.
   std::set<PeerAddress> peers;
+  uint64_t unverified_replica_count = 0;
+  std::vector<uint64_t> damaged_log_ids;
 };
 
 // Sets the counters and sizes of `status`. configured_capacity is 0 if only the file system limits the size.

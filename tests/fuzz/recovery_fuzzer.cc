@@ -111,12 +111,8 @@ Task<> read_logs(Engine& engine) {
   for (const uint64_t log_id : engine.list_logs(0, 4)) {
     require_success_or_corruption(co_await engine.read(log_id, {0, 128 * kKiB}));
     require_success(co_await engine.read_allocation(log_id, {0, kMaxDiskSize}));
-    require_success_or_corruption(co_await engine.scrub(log_id, {0, kMaxDiskSize}));
-    const auto snapshot = require_success(engine.begin_export(log_id));
-    require_success_or_corruption(co_await snapshot->read_page(0, 0, kMiB));
-    for (const auto& record : snapshot->get_state().tail) {
-      require_success_or_corruption(co_await snapshot->read_tail_record(record->position.sequence));
-    }
+    require_success(co_await engine.read_page(log_id, {.max_data_size = kMiB}));
+    require_success(co_await engine.export_log(log_id));
   }
 }
 

@@ -4,6 +4,7 @@
 #include "common/checksum.h"
 #include "protocol/membership.h"
 #include "protocol/position.h"
+#include "protocol/repair_methods.h"
 #include "protocol/storage_methods.h"
 #include "storage/peer_methods.h"
 #include "tests/fuzz/fuzz_input.h"
@@ -157,7 +158,8 @@ class StorageFuzzer {
         send_request(wire::kListLogs, "");
         break;
       default:
-        send_request(wire::kComputeDigest, "minimum {{ {} }}", state_.last().ShortDebugString());
+        send_request(wire::kCompareReplicas, "length: 1048576 minimum {{ {} }}",
+                     state_.last().ShortDebugString());
     }
   }
 
@@ -177,7 +179,7 @@ class StorageFuzzer {
         send_request(wire::kEndExport, "export_id: {}", export_id_);
         break;
       case 4:
-        send_request(wire::kReadVersioned, "length: 131072");
+        send_request(wire::kReadPage, "length: 131072 content: PAGE_CONTENT_CHECKSUMS");
         break;
       default:
         send_request(wire::kRecordCounters, "name: 'storage-9' server_id: 9 start_id: 1 durable_counters: 5");

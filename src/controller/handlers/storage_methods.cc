@@ -143,6 +143,27 @@ Result<std::vector<uint64_t>> list_logs_to_verify(Inventory& inventory,
   return log_ids;
 }
 
+std::string describe_finding(const wire::ComparisonFinding& finding) {
+  const std::string bytes =
+      fmt::format("{} bytes from offset {} on", finding.byte_count(), finding.first_offset());
+  switch (finding.kind()) {
+    case wire::FINDING_KIND_MISSING:
+      return fmt::format("{} lacked {}", finding.server_name(), bytes);
+    case wire::FINDING_KIND_CORRUPT:
+      return fmt::format("{} had {} corrupt", finding.server_name(), bytes);
+    case wire::FINDING_KIND_DIFFERENT:
+      return fmt::format("{} differed from the majority in {}", finding.server_name(), bytes);
+    case wire::FINDING_KIND_LOST:
+      return fmt::format("{} have no intact copy, and read as EIO until they are overwritten", bytes);
+    case wire::FINDING_KIND_CONFLICT:
+      return finding.cause().empty() ? bytes + " differ without a majority" : finding.cause();
+    case wire::FINDING_KIND_FORKED:
+      return fmt::format("{} has records that a later epoch lost", finding.server_name());
+    default:
+      return fmt::format("{} was not compared: {}", finding.server_name(), finding.cause());
+  }
+}
+
 Task<> verify_log(Term& term, v1::StorageVerification& verification, uint64_t log_id) {
   const auto log = term.logs.find_live_log(log_id);
   if (!log || !(*log)->record.is_created()) {
@@ -154,20 +175,24 @@ Task<> verify_log(Term& term, v1::StorageVerification& verification, uint64_t lo
   // The comparison reports any replica that this fails to update.
   std::ignore = co_await repair::synchronize_log(term.clients, layout);
   const auto comparison = co_await repair::compare_replicas(term.clients, layout);
-  verification.set_log_count(verification.log_count() + 1);
-  if (comparison && comparison->is_identical) {
+  if (!term.logs.find_live_log(log_id)) {
     co_return;
   }
+  verification.set_log_count(verification.log_count() + 1);
+  if (comparison && comparison->findings.empty()) {
+    co_return;
+  }
+  bool is_mismatched = false;
   if (comparison) {
-    verification.set_mismatched_log_count(verification.mismatched_log_count() + 1);
-    for (const repair::ReplicaDigest& replica : comparison->replicas) {
-      problem += fmt::format(" digest[{}]={:x}", term.inventory.servers.at(replica.server_id).get_name(),
-                             replica.digest);
+    for (const wire::ComparisonFinding& finding : comparison->findings) {
+      is_mismatched |= finding.kind() != wire::FINDING_KIND_NOT_COMPARED;
+      problem += (problem.ends_with(':') ? " " : "; ") + describe_finding(finding);
     }
   } else {
-    verification.set_unverified_log_count(verification.unverified_log_count() + 1);
     problem += " " + comparison.error().message;
   }
+  verification.set_mismatched_log_count(verification.mismatched_log_count() + (is_mismatched ? 1 : 0));
+  verification.set_unverified_log_count(verification.unverified_log_count() + (is_mismatched ? 0 : 1));
   if (verification.problems_size() < kMaxListedProblemCount) {
     verification.add_problems(sanitize_reason(problem));
   }

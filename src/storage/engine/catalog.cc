@@ -65,6 +65,8 @@ Result<> Catalog::apply_operation(const format::Operation& operation, Address pa
     log.tail_payloads.resize(log.state.tail.size());
   } else if (operation.install().import_id() != 0 && !key.is_import()) {
     install_import(key, operation.install());
+  } else if (operation.advance().import_id() != 0 && !key.is_import()) {
+    adopt_import_state(key, operation.advance());
   } else if (operation.has_drop()) {
     drop_data(key);
   } else {
@@ -160,9 +162,7 @@ void Catalog::assign_extents(const StoredLog& log, std::span<const VersionedExte
 }
 
 void Catalog::install_import(LogKey key, const format::Install& install) {
-  const LogKey import_key{install.import_id(), key.log_id};
-  StoredLog staged = std::move(get_or_create_log(import_key));
-  logs_.erase(import_key);
+  const MapId staged_map_id = get_or_create_log({install.import_id(), key.log_id}).map_ids.front();
   StoredLog& log = logs_.at(key);
   if (log.state.applied.sequence == 0) {
     drop_data(key);
@@ -170,9 +170,18 @@ void Catalog::install_import(LogKey key, const format::Install& install) {
   } else {
     layered_logs_.insert(key);
   }
-  log.map_ids.push_back(staged.map_ids.front());
+  log.map_ids.push_back(staged_map_id);
+  adopt_import_state(key, install);
+}
+
+void Catalog::adopt_import_state(LogKey key, const format::Install& install) {
+  const LogKey import_key{install.import_id(), key.log_id};
+  StoredLog staged = std::move(get_or_create_log(import_key));
+  logs_.erase(import_key);
+  StoredLog& log = logs_.at(key);
   log.state.applied = wire::decode_position(install.applied());
   log.state.metadata = install.metadata();
+  log.state.epoch_ends = wire::decode_positions(install.epoch_ends());
   log.state.tail = std::move(staged.state.tail);
   log.tail_payloads = std::move(staged.tail_payloads);
 }

@@ -66,6 +66,7 @@ class Catalog {
   void assign_extents(const StoredLog& log, std::span<const VersionedExtent> extents,
                       const StoredExtent& payload);
   void install_import(LogKey key, const format::Install& install);
+  void adopt_import_state(LogKey key, const format::Install& install);
   void drop_data(LogKey key);
 
   ExtentIndex& index_;

@@ -17,6 +17,7 @@ std::string encode_log(const StoredLog& log) {
   value.set_attributes(log.state.attributes);
   *value.mutable_applied() = wire::encode_position(log.state.applied);
   value.set_metadata(log.state.metadata);
+  *value.mutable_epoch_ends() = wire::encode_positions(log.state.epoch_ends);
   for (size_t index = 0; index < log.state.tail.size(); ++index) {
     format::TailRecord& record = *value.add_tail();
     *record.mutable_record() = encode_record(*log.state.tail[index]);
@@ -33,6 +34,7 @@ Result<StoredLog> decode_log(const format::LogValue& value) {
   StoredLog log{.log_id = value.log_id(),
                 .state = {value.attributes(), wire::decode_position(value.applied()), value.metadata()},
                 .map_ids = {value.map_ids().begin(), value.map_ids().end()}};
+  log.state.epoch_ends = wire::decode_positions(value.epoch_ends());
   for (const format::TailRecord& record : value.tail()) {
     ASSIGN_OR_RETURN(StoredExtent payload,
                      decode_extent_value(record.payload(), record.payload().sector_count() * kSectorSize));

@@ -98,37 +98,38 @@ class LogStructuredEngine final : public Engine {
   Task<Result<Record>> read_tail_record(uint64_t log_id, uint64_t sequence) override {
     CO_ASSIGN_OR_RETURN(Record record, co_await access_log(log_id, read_stored_record, sequence, sequence));
     const RecordHeader* current = find_log(log_id)->find_record(sequence);
-    if (current == nullptr || *current != record.header) {
+    if (current == nullptr || current->position != record.header.position) {
       co_return make_error(ErrorCode::kNotFound, "record has left the tail: log_id={} sequence={}", log_id,
                            sequence);
     }
     co_return record;
   }
 
-  Result<std::unique_ptr<Export>> begin_export(uint64_t log_id) override {
+  Task<Result<LogPage>> read_page(uint64_t log_id, PageQuery query) override {
+    return access_log(log_id, read_log_page, query);
+  }
+
+  Task<Result<LogExport>> export_log(uint64_t log_id) override {
     const StoredLog* log = core_.catalog.find_log({.log_id = log_id});
     if (log == nullptr) {
-      return make_unknown_log_error(log_id);
+      co_return make_unknown_log_error(log_id);
     }
-    return create_export(core_, *log);
+    co_return co_await retry_if_relocated(core_, [&] { return export_stored_log(core_, *log); });
   }
 
   Result<std::unique_ptr<Import>> begin_import(uint64_t log_id) override {
     if (!logs_.contains(log_id)) {
       return make_unknown_log_error(log_id);
     }
-    return create_import(core_, admission_, get_log(log_id));
+    return create_import({core_, admission_, checkpointer_, get_log(log_id)});
   }
 
-  Task<Result<ScrubResult>> scrub(uint64_t log_id, ByteRange range) override {
-    return access_log(log_id, scrub_range, range);
-  }
-
-  Task<Result<uint64_t>> repair(uint64_t log_id, ExtentData data) override {
-    CO_ASSIGN_OR_RETURN(const uint64_t matched_bytes,
-                        co_await access_log(log_id, repair_extents, std::move(data)));
-    CO_RETURN_IF_ERROR(co_await checkpointer_.force_checkpoint());
-    co_return matched_bytes;
+  Task<Result<>> repair(uint64_t log_id, ExtentData data, uint64_t sequence) override {
+    if (!logs_.contains(log_id)) {
+      co_return make_unknown_log_error(log_id);
+    }
+    co_return co_await repair_extents({core_, admission_, checkpointer_, get_log(log_id)}, std::move(data),
+                                      sequence);
   }
 
   uint64_t get_durable_counter() const override { return core_.writer.get_head().durable_counter; }

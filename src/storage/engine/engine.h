@@ -7,35 +7,23 @@
 
 namespace handoff::engine {
 
-// A snapshot of one log's durable state. It keeps overwritten data; if that fills the pool,
-// reads fail with kUnavailable. Calls may overlap and be repeated. It must not outlive its engine.
-class Export {
- public:
-  virtual ~Export() = default;
-
-  virtual const LogState& get_state() const = 0;
-  // Returns the next data and zero extents from `offset` whose sequence exceeds after_sequence: at most
-  // kMaxRecordExtentCount extents and max_data_size bytes, which is kept between one block and
-  // kMaxRecordPayloadSize.
-  virtual Task<Result<ExportPage>> read_page(uint64_t after_sequence, uint64_t offset,
-                                             uint64_t max_data_size) = 0;
-  // Returns kNotFound unless `sequence` is in get_state().tail.
-  virtual Task<Result<Record>> read_tail_record(uint64_t sequence) = 0;
-};
-
-// Extents staged on disk, invisible until install(). Destruction or a crash before that discards them.
+// Writes a peer's extents over a log's applied data, which therefore needs no room for a second copy. The
+// log keeps its position until install(), and meanwhile has sectors that are newer than that position. Every
+// method fails with kFailedPrecondition once the log has applied a record or was dropped since begin_import.
 // It must not outlive its engine.
 class Import {
  public:
   virtual ~Import() = default;
 
-  // Stages one page of an Export. Calls may overlap. Returns kNoSpace while the engine is full.
+  // Precondition: the extents are committed, and newer than the log's position. Calls may overlap.
+  // Returns kNoSpace while the engine is full.
   virtual Task<Result<>> add_page(ExtentData page,
                                   wire::TrafficClass traffic_class = wire::TRAFFIC_CLASS_REPAIR) = 0;
-  // A mutation that is atomic across a crash: overlays the staged extents on the log's applied data, and
-  // replaces its position, metadata value and tail. Returns kFailedPrecondition if an add_page has not
-  // succeeded, if the log was dropped after begin_import, or if it has applied more than `applied`.
-  virtual Result<> install(wire::Position applied, std::string metadata, std::vector<Record> tail) = 0;
+  // Makes the pages that were added survive a crash.
+  virtual Task<Result<>> flush_pages() = 0;
+  // A mutation that is atomic across a crash: replaces the log's state, except for its attributes. Returns
+  // kFailedPrecondition if a page has failed or is not flushed, or if the log has applied more than `source`.
+  virtual Result<> install(LogExport source) = 0;
 };
 
 // The durable store of one shard's logs. docs/storage-format.md describes the design.
@@ -74,24 +62,25 @@ class Engine {
   virtual bool has_capacity(wire::TrafficClass traffic_class) const = 0;
   virtual Task<Result<>> wait_for_capacity(wire::TrafficClass traffic_class) = 0;
 
-  // Reads return the data of one applied position, at least that at the call. The errors are kCorruption
-  // for a checksum mismatch, kInvalidArgument for a bad range, and kNotFound for a log that is unknown or
-  // is dropped during the call. Extents are contiguous from range.offset, unallocated ones included.
+  // Reads return each sector's version at the applied position of the call, or a later committed one. The
+  // errors are kCorruption for a checksum mismatch or a lost extent, kInvalidArgument for a bad range, and
+  // kNotFound for a log that is unknown or is dropped during the call. Extents are contiguous from
+  // range.offset, unallocated ones included.
   virtual Task<Result<ExtentData>> read(uint64_t log_id, ByteRange range) = 0;
-  // Covers a non-empty prefix of `range`. Adjacent extents differ in kind.
+  // Covers a non-empty prefix of `range`. Adjacent extents differ in kind. A lost extent counts as data.
   virtual Task<Result<std::vector<Extent>>> read_allocation(uint64_t log_id, ByteRange range) = 0;
-  // Returns kNotFound if `sequence` is not in the tail, or leaves it during the call.
+  virtual Task<Result<LogPage>> read_page(uint64_t log_id, PageQuery query) = 0;
+  // Returns kNotFound if `sequence` is not in the tail, or leaves it during the call. Data that fails its
+  // checksum becomes a lost extent of the result.
   virtual Task<Result<Record>> read_tail_record(uint64_t log_id, uint64_t sequence) = 0;
+  // Returns a durable state of the log, with all of its tail records.
+  virtual Task<Result<LogExport>> export_log(uint64_t log_id) = 0;
 
-  // Both return kNotFound for an unknown log. The export is a snapshot of find_durable_log().
-  virtual Result<std::unique_ptr<Export>> begin_export(uint64_t log_id) = 0;
+  // Returns kNotFound for an unknown log.
   virtual Result<std::unique_ptr<Import>> begin_import(uint64_t log_id) = 0;
-
-  // Verifies the applied data of a non-empty prefix of `range`: at most kMaxRecordPayloadSize bytes.
-  virtual Task<Result<ScrubResult>> scrub(uint64_t log_id, ByteRange range) = 0;
-  // Durably rewrites the sectors whose local sequence equals that in `data`, the result of a peer's read.
-  // Returns the number of bytes that matched.
-  virtual Task<Result<uint64_t>> repair(uint64_t log_id, ExtentData data) = 0;
+  // Durably replaces sectors with `data`, which a peer read at `sequence` or later. A sector is kept if its
+  // local version is newer than both `sequence` and the peer's.
+  virtual Task<Result<>> repair(uint64_t log_id, ExtentData data, uint64_t sequence) = 0;
 
   // The number of syncs that made a mutation durable. Neither a restart nor background work changes it.
   virtual uint64_t get_durable_counter() const = 0;

@@ -66,10 +66,6 @@ void copy_extents(const ExtentMap& source, ByteRange range, ExtentMap& destinati
   });
 }
 
-void apply_deltas(const IndexView& view, MapId map_id, ByteRange range, ExtentMap& destination) {
-  visit_deltas(view, map_id, [&](const ExtentMap& changes) { copy_extents(changes, range, destination); });
-}
-
 Result<ScannedMaps> scan_store(const KeyValueSnapshot& snapshot, const ScanQuery& query, ReadMode mode) {
   ScannedMaps scanned{.range = query.range};
   for (const MapId map_id : query.map_ids) {
@@ -156,18 +152,14 @@ Result<ExtentMaps> find_entries_at(const KeyValueSnapshot& snapshot, const Exten
 
 }  // namespace
 
-ExtentMaps IndexView::copy_changes(std::span<const MapId> map_ids) const {
-  ExtentMaps changes;
-  for (const MapId map_id : map_ids) {
-    apply_deltas(*this, map_id, kWholeDisk, changes[map_id]);
-  }
-  return changes;
+void IndexView::apply_changes(MapId map_id, ByteRange range, ExtentMap& destination) const {
+  visit_deltas(*this, map_id, [&](const ExtentMap& changes) { copy_extents(changes, range, destination); });
 }
 
 std::vector<StoredExtent> IndexView::get_current_parts(MapId map_id, const StoredExtent& extent) const {
   ExtentMap current;
   current.assign(extent);
-  apply_deltas(*this, map_id, extent.range, current);
+  apply_changes(map_id, extent.range, current);
   std::vector<StoredExtent> parts;
   current.visit_extents(extent.range, [&](const StoredExtent& part) {
     if (part.kind == extent.kind && part.sequence == extent.sequence) {

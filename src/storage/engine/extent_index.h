@@ -39,8 +39,8 @@ struct IndexView {
   std::shared_ptr<const KeyValueSnapshot> snapshot;
   std::shared_ptr<IndexDelta> first_delta;
 
-  // Returns the changes of these maps that `snapshot` lacks.
-  ExtentMaps copy_changes(std::span<const MapId> map_ids) const;
+  // Assigns to `destination` the map's changes that overlap `range` and that `snapshot` lacks.
+  void apply_changes(MapId map_id, ByteRange range, ExtentMap& destination) const;
   // Returns the parts of `extent` whose version is current. Precondition: it was current at some time
   // during this view's lifetime.
   std::vector<StoredExtent> get_current_parts(MapId map_id, const StoredExtent& extent) const;

@@ -1,7 +1,6 @@
 #include "storage/engine/extent_io.h"
 
 #include "io/combinators.h"
-#include "protocol/extents.h"
 #include "storage/engine/record_format.h"
 
 namespace handoff::engine {
@@ -122,6 +121,11 @@ Task<std::vector<Result<Buffer>>> read_each_extent(Core& core, std::span<const S
 }
 
 Task<Result<ExtentData>> read_extent_data(Core& core, std::span<const StoredExtent> extents) {
+  if (const auto lost = std::ranges::find(extents, ExtentKind::kLost, &StoredExtent::kind);
+      lost != extents.end()) {
+    co_return make_error(ErrorCode::kCorruption, "this replica has no intact copy: offset={} length={}",
+                         lost->range.offset, lost->range.length);
+  }
   ExtentData data{.extents = {extents.begin(), extents.end()}};
   for (Result<Buffer>& result : co_await read_each_extent(core, extents)) {
     CO_ASSIGN_OR_RETURN(Buffer buffer, std::move(result));
@@ -132,19 +136,6 @@ Task<Result<ExtentData>> read_extent_data(Core& core, std::span<const StoredExte
   }
   CO_RETURN_IF_ERROR(core.status);
   co_return data;
-}
-
-Task<Result<Record>> read_stored_record(Core& core, const StoredLog& log, uint64_t sequence) {
-  const RecordHeader* header = log.state.find_record(sequence);
-  if (header == nullptr) {
-    co_return make_error(ErrorCode::kNotFound, "record is not in the tail: sequence={} applied={} last={}",
-                         sequence, log.state.applied.sequence, log.state.get_last_position().sequence);
-  }
-  Record record{*header};
-  const StoredExtent payload = log.tail_payloads[sequence - log.state.applied.sequence - 1];
-  CO_ASSIGN_OR_RETURN(const ExtentData data, co_await read_extent_data(core, {&payload, 1}));
-  record.payload = concatenate_buffers(data.payload).slice(0, wire::get_payload_size(record.header.extents));
-  co_return record;
 }
 
 void rewrite_extents(Core& core, const RewriteTarget& target, IndexView view, MapId map_id,

@@ -9,11 +9,8 @@ namespace handoff::engine {
 // Returns the verified data of each extent; an empty buffer for one without data. kUnavailable means that
 // the location is outdated.
 Task<std::vector<Result<Buffer>>> read_each_extent(Core& core, std::span<const StoredExtent> extents);
-// Like read_each_extent, but fails if any extent does.
+// Like read_each_extent, but fails if any extent does or is lost.
 Task<Result<ExtentData>> read_extent_data(Core& core, std::span<const StoredExtent> extents);
-
-// Returns kNotFound unless `sequence` is in the tail. `log` is not used after the first suspension.
-Task<Result<Record>> read_stored_record(Core& core, const StoredLog& log, uint64_t sequence);
 
 // A log of the engine's catalog, or of a snapshot.
 struct RewriteTarget {

@@ -5,81 +5,131 @@
 namespace handoff::engine {
 namespace {
 
+using AssignExtents = std::function<void(std::vector<StoredExtent>)>;
+
+// Waits until the index has every record that the log has applied, and has a single map. Returns that map.
+Task<Result<MapId>> wait_for_base_map(const ImportTarget& target) {
+  CO_ASSIGN_OR_RETURN(const StoredLog* stored,
+                      co_await target.log.wait_for_stored_log(target.log.get_state().applied.sequence));
+  CO_RETURN_IF_ERROR(co_await target.core.wait_until([&] { return stored->map_ids.size() == 1; }));
+  co_return stored->map_ids.front();
+}
+
+// Appends the payload of `data` to the data log. Calls assign_extents when it is durable, also if the task
+// was cancelled. Replay ignores the operation, so only a checkpoint makes the index entries durable.
+Task<Result<>> write_extents(const ImportTarget& target, const ExtentData& data,
+                             wire::TrafficClass traffic_class, AssignExtents assign_extents) {
+  const uint64_t data_size = get_total_size(data.payload);
+  CO_RETURN_IF_ERROR(target.admission.admit_data(data_size, SpaceLevel::kFull));
+  std::vector<VersionedExtent> data_extents = data.extents;
+  std::erase_if(data_extents, [](const VersionedExtent& extent) { return extent.kind != ExtentKind::kData; });
+  format::Operation operation = make_operation({.log_id = target.log.get_log_id()});
+  *operation.mutable_rewrite() = encode_versioned_extents(data_extents);
+  // A stream of its own, so that an urgent page does not wait for garbage collection or other transfers.
+  const uint64_t stream_id = target.core.runtime.generate_random() | 1;
+  target.core.writer.submit_operation(
+      stream_id, std::move(operation), data.payload, traffic_class,
+      [extents = data.extents, assign_extents = std::move(assign_extents)](const format::Operation& written,
+                                                                           Address address) {
+        assign_extents(locate_extents(extents, locate_payload(written, address)));
+      });
+  co_return co_await target.core.writer.wait_until_durable(stream_id, traffic_class);
+}
+
+// The log's state when an import began. A record that is applied later may overwrite newer imported data.
+struct ImportOrigin {
+  const OpenLog& log;
+  uint64_t drop_count = log.get_drop_count();
+  uint64_t sequence = log.get_state().applied.sequence;
+
+  Result<> check_is_current() const {
+    if (log.get_drop_count() == drop_count && log.get_state().applied.sequence == sequence) {
+      return {};
+    }
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "log has changed during an import: log_id={} sequence={} initial_sequence={}",
+                      log.get_log_id(), log.get_state().applied.sequence, sequence);
+  }
+};
+
 class LogImport final : public Import {
  public:
-  LogImport(Core& core, Admission& admission, OpenLog& log)
-      : core_(core),
-        admission_(admission),
-        log_(log),
-        key_{core.runtime.generate_random() | 1, log.get_log_id()},
-        initial_drop_count_(log.get_drop_count()) {}
-
-  ~LogImport() override {
-    if (has_staged_extents_ && !is_installed_) {
-      format::Operation operation = make_operation(key_);
-      operation.set_drop(true);
-      submit_operation(std::move(operation), {});
-    }
-  }
+  explicit LogImport(ImportTarget target) : target_(target), origin_{target.log} {}
 
   Task<Result<>> add_page(ExtentData page, wire::TrafficClass traffic_class) override {
-    HANDOFF_CHECK(!is_installed_, "import_id={} is already installed", key_.import_id);
-    ++incomplete_page_count_;
-    const uint64_t data_size = get_total_size(page.payload);
-    CO_RETURN_IF_ERROR(validate_payload(page.extents, data_size));
-    if (!page.extents.empty()) {
-      CO_RETURN_IF_ERROR(co_await admission_.wait_for_capacity(traffic_class));
-      CO_RETURN_IF_ERROR(admission_.admit_data(data_size, SpaceLevel::kFull));
-      format::Operation operation = make_operation(key_);
-      *operation.mutable_stage() = encode_versioned_extents(page.extents);
-      submit_operation(std::move(operation), page.payload);
-      has_staged_extents_ = true;
-      CO_RETURN_IF_ERROR(co_await core_.writer.wait_until_durable(key_.import_id, traffic_class));
-    }
-    --incomplete_page_count_;
-    co_return {};
+    ++started_count_;
+    CO_RETURN_IF_ERROR(validate_payload(page.extents, get_total_size(page.payload)));
+    CO_RETURN_IF_ERROR(co_await target_.admission.wait_for_capacity(traffic_class));
+    CO_ASSIGN_OR_RETURN(const MapId map_id, co_await wait_for_base_map(target_));
+    const auto assign_extents = [&index = target_.core.index, origin = origin_,
+                                 map_id](std::vector<StoredExtent> extents) {
+      if (origin.check_is_current()) {
+        for (StoredExtent& extent : extents) {
+          index.assign_extent(map_id, std::move(extent));
+        }
+      }
+    };
+    CO_RETURN_IF_ERROR(co_await write_extents(target_, page, traffic_class, assign_extents));
+    ++written_count_;
+    co_return origin_.check_is_current();
   }
 
-  Result<> install(wire::Position applied, std::string metadata, std::vector<Record> tail) override {
-    HANDOFF_CHECK(!is_installed_, "import_id={} is already installed", key_.import_id);
-    const bool was_dropped = log_.get_drop_count() != initial_drop_count_;
-    const uint64_t local_sequence = log_.get_state().applied.sequence;
-    if (incomplete_page_count_ > 0 || was_dropped || local_sequence > applied.sequence) {
-      return make_error(
-          ErrorCode::kFailedPrecondition,
-          "import cannot be installed: incomplete_page_count={} was_dropped={} sequence={} local_sequence={}",
-          incomplete_page_count_, was_dropped, applied.sequence, local_sequence);
+  Task<Result<>> flush_pages() override {
+    if (const size_t page_count = written_count_; flushed_count_ < page_count) {
+      CO_RETURN_IF_ERROR(co_await target_.checkpointer.force_checkpoint());
+      flushed_count_ = std::max(flushed_count_, page_count);
+    }
+    co_return origin_.check_is_current();
+  }
+
+  Result<> install(LogExport source) override {
+    const wire::Position applied = source.state.applied;
+    RETURN_IF_ERROR(origin_.check_is_current());
+    if (flushed_count_ < started_count_ || origin_.sequence > applied.sequence) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "import cannot be installed: unflushed_page_count={} sequence={} local_sequence={}",
+                        started_count_ - flushed_count_, applied.sequence, origin_.sequence);
     }
     uint64_t sequence = applied.sequence;
     uint64_t data_size = 0;
-    for (const Record& record : tail) {
+    for (const Record& record : source.tail) {
       RETURN_IF_ERROR(validate_record(record, ++sequence));
       data_size += record.payload.size();
     }
-    RETURN_IF_ERROR(admission_.admit_data(data_size, SpaceLevel::kExhausted));
-    log_.install_import(key_.import_id, applied, std::move(metadata), std::move(tail));
-    is_installed_ = true;
+    RETURN_IF_ERROR(target_.admission.admit_data(data_size, SpaceLevel::kExhausted));
+    target_.log.install_import(target_.core.runtime.generate_random() | 1, std::move(source));
     return {};
   }
 
  private:
-  void submit_operation(format::Operation operation, const BufferList& payload) {
-    core_.writer.submit_operation(
-        key_.import_id, std::move(operation), payload, wire::TRAFFIC_CLASS_REPAIR,
-        [&core = core_](const format::Operation& written, Address payload_address) {
-          core.fault_on_error(core.catalog.apply_operation(written, payload_address));
-        });
-  }
-
-  Core& core_;
-  Admission& admission_;
-  OpenLog& log_;
-  LogKey key_;
-  uint64_t initial_drop_count_;
-  size_t incomplete_page_count_ = 0;
-  bool has_staged_extents_ = false;
-  bool is_installed_ = false;
+  ImportTarget target_;
+  ImportOrigin origin_;
+  // Of pages.
+  size_t started_count_ = 0;
+  size_t written_count_ = 0;
+  size_t flushed_count_ = 0;
 };
+
+// Returns the parts of `extent` over which `local` has no version that is newer than it and than `sequence`.
+std::vector<StoredExtent> subtract_newer_versions(const StoredExtent& extent, const ExtentMap& local,
+                                                  uint64_t sequence) {
+  std::vector<StoredExtent> parts;
+  uint64_t offset = extent.range.offset;
+  const auto add_part = [&](uint64_t end_offset) {
+    if (offset < end_offset) {
+      parts.push_back(extent.clip_to(offset, end_offset));
+    }
+  };
+  local.visit_extents(extent.range, [&](const StoredExtent& version) {
+    if (version.sequence > std::max(sequence, extent.sequence)) {
+      add_part(version.range.offset);
+      offset = version.range.end();
+    }
+    return true;
+  });
+  add_part(extent.range.end());
+  return parts;
+}
 
 // Each step leaves the combination of the log's maps unchanged, so none needs to be logged.
 Task<Result<>> merge_lowest_imported_map(Core& core, LogKey key) {
@@ -109,8 +159,51 @@ Task<Result<>> merge_lowest_imported_map(Core& core, LogKey key) {
 
 }  // namespace
 
-std::unique_ptr<Import> create_import(Core& core, Admission& admission, OpenLog& log) {
-  return std::make_unique<LogImport>(core, admission, log);
+std::unique_ptr<Import> create_import(ImportTarget target) { return std::make_unique<LogImport>(target); }
+
+Task<Result<>> repair_extents(ImportTarget target, ExtentData data, uint64_t sequence) {
+  CO_RETURN_IF_ERROR(validate_payload(data.extents, get_total_size(data.payload)));
+  if (data.extents.empty()) {
+    co_return {};
+  }
+  Core& core = target.core;
+  const OpenLog& log = target.log;
+  const uint64_t drop_count = log.get_drop_count();
+  CO_RETURN_IF_ERROR(co_await target.admission.wait_for_capacity(wire::TRAFFIC_CLASS_REPAIR));
+  CO_ASSIGN_OR_RETURN(const MapId map_id, co_await wait_for_base_map(target));
+
+  // The view collects the changes that follow the scan.
+  const IndexView view = core.index.get_view();
+  const ByteRange span = make_range(data.extents.front().range.offset, data.extents.back().range.end());
+  ExtentMap local;
+  for (ByteRange range = span; range.length > 0;) {
+    const ScanQuery query{
+        .map_ids = {map_id}, .range = range, .max_data_size = kMaxDiskSize, .min_sequence = sequence + 1};
+    CO_ASSIGN_OR_RETURN(ScanResult scan, co_await scan_extents(core, view, query));
+    for (StoredExtent& extent : scan.extents) {
+      local.assign(std::move(extent));
+    }
+    range = make_range(scan.end_offset, span.end());
+  }
+  auto assign_extents = [&core, &log, drop_count, map_id, view, sequence,
+                         local = std::move(local)](const std::vector<StoredExtent>& extents) mutable {
+    if (log.get_drop_count() != drop_count) {
+      return;
+    }
+    for (const StoredExtent& extent : extents) {
+      view.apply_changes(map_id, extent.range, local);
+      for (StoredExtent& part : subtract_newer_versions(extent, local, sequence)) {
+        core.index.assign_extent(map_id, std::move(part));
+      }
+    }
+  };
+  CO_RETURN_IF_ERROR(
+      co_await write_extents(target, data, wire::TRAFFIC_CLASS_REPAIR, std::move(assign_extents)));
+  if (log.get_drop_count() != drop_count) {
+    co_return make_error(ErrorCode::kNotFound, "log was dropped during a repair: log_id={}",
+                         log.get_log_id());
+  }
+  co_return co_await target.checkpointer.force_checkpoint();
 }
 
 Task<Result<>> merge_imported_maps(Core& core) {

@@ -1,14 +1,25 @@
 #pragma once
 
+// Writes a peer's extents into a log. engine.h states the contracts.
+
 #include "storage/engine/admission.h"
 #include "storage/engine/engine.h"
 #include "storage/engine/open_log.h"
 
 namespace handoff::engine {
 
-std::unique_ptr<Import> create_import(Core& core, Admission& admission, OpenLog& log);
+struct ImportTarget {
+  Core& core;
+  Admission& admission;
+  Checkpointer& checkpointer;
+  OpenLog& log;
+};
 
-// Moves the extents of installed imports into their logs' base maps. Returns only if the engine faults.
+std::unique_ptr<Import> create_import(ImportTarget target);
+Task<Result<>> repair_extents(ImportTarget target, ExtentData data, uint64_t sequence);
+
+// Moves the extents of maps that an Install operation has placed over a log into its base map. Returns only
+// if the engine faults.
 Task<Result<>> merge_imported_maps(Core& core);
 
 }  // namespace handoff::engine

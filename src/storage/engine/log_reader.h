@@ -1,6 +1,6 @@
 #pragma once
 
-// Reads, scrub, repair and export of a log's durable state. engine.h states the contracts.
+// Reads of a log's durable state. engine.h states the contracts.
 
 #include "storage/engine/core.h"
 #include "storage/engine/engine.h"
@@ -9,10 +9,10 @@ namespace handoff::engine {
 
 Task<Result<ExtentData>> read_range(Core& core, const StoredLog& log, ByteRange range);
 Task<Result<std::vector<Extent>>> read_range_allocation(Core& core, const StoredLog& log, ByteRange range);
-Task<Result<ScrubResult>> scrub_range(Core& core, const StoredLog& log, ByteRange range);
-// The repair is durable only after the next checkpoint.
-Task<Result<uint64_t>> repair_extents(Core& core, const StoredLog& log, ExtentData data);
-std::unique_ptr<Export> create_export(Core& core, const StoredLog& log);
+Task<Result<LogPage>> read_log_page(Core& core, const StoredLog& log, PageQuery query);
+// Returns kNotFound unless `sequence` is in the tail. `log` is not used after the first suspension.
+Task<Result<Record>> read_stored_record(Core& core, const StoredLog& log, uint64_t sequence);
+Task<Result<LogExport>> export_stored_log(Core& core, StoredLog log);
 
 // Repeats the task that `read` returns for as long as a segment is released between its lookup and its read.
 template <typename Function>

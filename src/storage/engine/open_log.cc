@@ -6,7 +6,7 @@ namespace handoff::engine {
 namespace {
 
 bool is_tail_removal(const format::Operation& operation) {
-  return operation.has_truncate_after() || operation.has_drop() || operation.has_install();
+  return operation.has_truncate_after() || operation.has_drop() || operation.has_advance();
 }
 
 }  // namespace
@@ -48,20 +48,21 @@ void OpenLog::drop_data() {
   ++drop_count_;
 }
 
-void OpenLog::install_import(uint64_t import_id, wire::Position applied, std::string metadata,
-                             std::vector<Record> tail) {
+void OpenLog::install_import(uint64_t import_id, LogExport source) {
   state_.tail.clear();
-  for (Record& record : tail) {
+  for (Record& record : source.tail) {
     submit_record({import_id, key_.log_id}, std::move(record), wire::TRAFFIC_CLASS_REPAIR);
   }
   format::Operation operation = make_operation(key_);
-  format::Install& install = *operation.mutable_install();
+  format::Install& install = *operation.mutable_advance();
   install.set_import_id(import_id);
-  *install.mutable_applied() = wire::encode_position(applied);
-  install.set_metadata(metadata);
+  *install.mutable_applied() = wire::encode_position(source.state.applied);
+  install.set_metadata(source.state.metadata);
+  *install.mutable_epoch_ends() = wire::encode_positions(source.state.epoch_ends);
   submit_operation(std::move(operation));
-  state_.applied = applied;
-  state_.metadata = std::move(metadata);
+  state_.applied = source.state.applied;
+  state_.metadata = std::move(source.state.metadata);
+  state_.epoch_ends = std::move(source.state.epoch_ends);
 }
 
 Task<Result<const StoredLog*>> OpenLog::wait_for_stored_log(uint64_t sequence) {

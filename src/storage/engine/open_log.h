@@ -20,8 +20,7 @@ class OpenLog {
   void truncate_tail(uint64_t last_sequence);
   void advance_commit(uint64_t sequence);
   void drop_data();
-  void install_import(uint64_t import_id, wire::Position applied, std::string metadata,
-                      std::vector<Record> tail);
+  void install_import(uint64_t import_id, LogExport source);
 
   // Waits until the catalog has the records up to `sequence`, and no truncation, drop or import is pending.
   Task<Result<const StoredLog*>> wait_for_stored_log(uint64_t sequence);

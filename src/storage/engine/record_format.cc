@@ -17,7 +17,7 @@ format::Record encode_record(const RecordHeader& header) {
 
 Result<RecordHeader> decode_record(const format::Record& record) {
   RecordHeader header{.position = wire::decode_position(record.position())};
-  ASSIGN_OR_RETURN(header.extents, wire::decode_extents(record.extents()));
+  ASSIGN_OR_RETURN(header.extents, wire::decode_extents(record.extents(), kMaxDiskSize, ExtentKind::kLost));
   if (record.has_metadata()) {
     header.metadata = record.metadata();
   }
@@ -75,7 +75,7 @@ Result<StoredExtent> decode_extent_value(const format::ExtentValue& value, uint6
       value.address(),
       {value.checksums().begin(), value.checksums().end()}};
   if (end_offset > kMaxDiskSize || value.sector_count() > end_offset / kSectorSize ||
-      value.kind() > static_cast<uint32_t>(ExtentKind::kZero) ||
+      value.kind() > static_cast<uint32_t>(ExtentKind::kLost) ||
       (extent.kind == ExtentKind::kData &&
        extent.checksums.size() != extent.get_blocks().length / kBlockSize)) {
     return make_error(ErrorCode::kCorruption,
@@ -96,8 +96,7 @@ Result<uint64_t> validate_extents(std::span<const VersionedExtent> extents) {
   uint64_t previous_end = 0;
   for (const VersionedExtent& extent : extents) {
     RETURN_IF_ERROR(wire::validate_range(extent.range));
-    if (extent.range.offset < previous_end ||
-        (extent.kind != ExtentKind::kData && extent.kind != ExtentKind::kZero)) {
+    if (extent.range.offset < previous_end || extent.kind == ExtentKind::kUnallocated) {
       return make_error(ErrorCode::kInvalidArgument,
                         "extent is unsorted, overlapping or unallocated: offset={}", extent.range.offset);
     }

@@ -58,6 +58,8 @@ struct LogState {
   std::string metadata;
   // tail[index] has the sequence applied.sequence + 1 + index.
   std::deque<std::shared_ptr<const RecordHeader>> tail;
+  // The last applied position of each recent epoch before applied.epoch, in ascending order.
+  std::vector<wire::Position> epoch_ends;
 
   wire::Position get_last_position() const { return tail.empty() ? applied : tail.back()->position; }
   // Returns the metadata value as of the last record.
@@ -84,17 +86,26 @@ struct ExtentData {
   BufferList payload;
 };
 
-struct ExportPage {
+struct PageQuery {
+  ByteRange range{0, kMaxDiskSize};
+  // Extents up to this sequence are left out.
+  uint64_t after_sequence = 0;
+  // Kept between one block and kMaxRecordPayloadSize. With 0, only the index is read, and there is no
+  // payload.
+  uint64_t max_data_size = 0;
+};
+
+struct LogPage {
+  // At most kMaxRecordExtentCount allocated extents. Data that fails its checksum is a lost extent.
   ExtentData data;
-  // Where the next page starts; kMaxDiskSize after the last page. Any page may be empty.
+  // The end of the prefix of the range that the page covers. The prefix is not empty, but the page may be.
   uint64_t next_offset = 0;
 };
 
-struct ScrubResult {
-  std::vector<VersionedExtent> corrupt_extents;
-  uint64_t verified_bytes = 0;
-  // The end of the verified prefix of the range.
-  uint64_t next_offset = 0;
+struct LogExport {
+  LogState state;
+  // The records that follow state.applied.
+  std::vector<Record> tail;
 };
 
 struct EngineStatistics {

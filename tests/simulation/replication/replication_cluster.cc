@@ -182,7 +182,15 @@ void ReplicationCluster::expect_identical_replicas() {
   for (const wire::LogLayout* log : list_logs()) {
     ASSERT_OK_AND_ASSIGN(const auto comparison, storage.get_admin_node().run(repair::compare_replicas(
                                                     storage.get_admin_pool(), *log)));
-    EXPECT_TRUE(comparison.is_identical) << "log_id=" << log->log_id();
+    for (const wire::ComparisonFinding& finding : comparison.findings) {
+      ADD_FAILURE() << "log_id=" << log->log_id() << " " << finding.ShortDebugString();
+    }
+  }
+  // A repair in the background would otherwise hide a difference.
+  for (size_t index = 0; index < storage.get_server_count(); ++index) {
+    if (storage.is_serving(index)) {
+      EXPECT_EQ(storage.get_status(index).divergent_range_count(), 0U) << "server_index=" << index;
+    }
   }
 }
 

@@ -44,17 +44,18 @@ TEST_F(CatchUpTest, CopiesExtentsDiscardsAndTailOfUnattachedLog) {
   EXPECT_TRUE(check_replicas_are_identical());
 }
 
-TEST_F(CatchUpTest, PartialTransferIsInvisibleAndDoesNotSurvivePowerLoss) {
+TEST_F(CatchUpTest, PartlyCopiedReplicaServesNoReadAndAcceptsNoLaterRecord) {
   const TestWrite last = write_records({0, 1}, 24);
   spawn_synchronization(log);
   wait_for_transfer(8 * kMiB);
-  EXPECT_TRUE(first_host.check_data(2, {.seed = 0}, wire::Position()));
+  EXPECT_EQ(first_host.call(2, wire::kRead, TestHost::make_read({})).status(), wire::LOG_STATUS_BEHIND);
   EXPECT_EQ(first_host.append_record(2, {.previous = last.get_position()}), wire::LOG_STATUS_BEHIND);
 
   storage.get_node(2).cut_power();
   simulation.run_for(1min);
   restart_server(2);
-  EXPECT_TRUE(first_host.check_data(2, {.seed = 0}, wire::Position()));
+  EXPECT_EQ(first_host.call(2, wire::kRead, TestHost::make_read({})).status(), wire::LOG_STATUS_BEHIND);
+  EXPECT_EQ(get_state(2).last().sequence(), 0U);
   EXPECT_OK(admin.run(repair::synchronize_log(pool, log)));
   EXPECT_TRUE(check_replicas_are_identical());
 }

@@ -51,9 +51,12 @@ TEST_F(ScrubTest, ComparisonFindsDifferentBytesAtEqualPositions) {
   first_host.replicate_record({0, 1}, {.seed = 1});
   first_host.replicate_record({2}, {.seed = 2});
   ASSERT_OK_AND_ASSIGN(const auto comparison, admin.run(repair::compare_replicas(pool, log)));
-  EXPECT_FALSE(comparison.is_identical);
-  EXPECT_EQ(comparison.replicas[0].digest, comparison.replicas[1].digest);
-  EXPECT_EQ(comparison.replicas[2].data_bytes, kBlockSize);
+  ASSERT_EQ(comparison.findings.size(), 1U);
+  EXPECT_EQ(comparison.findings[0].kind(), wire::FINDING_KIND_DIFFERENT);
+  EXPECT_EQ(comparison.findings[0].server_name(), "storage-2");
+  EXPECT_EQ(comparison.findings[0].byte_count(), kBlockSize);
+  EXPECT_TRUE(first_host.check_data(2, {.seed = 1}));
+  EXPECT_TRUE(check_replicas_are_identical());
 }
 
 TEST_F(ScrubTest, ComparisonCommitsNoRecordThatALaterEpochMayDiscard) {

@@ -130,7 +130,10 @@ wire::ReplicaState StorageTest::get_state(size_t server_index) {
 
 testing::AssertionResult StorageTest::check_replicas_are_identical() {
   const auto comparison = admin.run(repair::compare_replicas(pool, log));
-  return comparison ? testing::AssertionResult(comparison->is_identical) : sim::check_success(comparison);
+  if (comparison && !comparison->findings.empty()) {
+    return testing::AssertionFailure() << comparison->findings.front().ShortDebugString();
+  }
+  return sim::check_success(comparison);
 }
 
 }  // namespace handoff::storage

@@ -10,25 +10,43 @@ using EngineCorruptionTest = EngineFixture;
 constexpr ByteRange kRange{0, 2 * kBlockSize};
 constexpr ByteRange kOtherRange{kMiB, kBlockSize};
 
-TEST_F(EngineCorruptionTest, ScrubFindsCorruptDataAndRepairReplacesTheSameVersion) {
+TEST_F(EngineCorruptionTest, PageShowsCorruptBlocksAndRepairKeepsNewerVersions) {
   ASSERT_OK(write_data(kRange, 1));
   ASSERT_OK(write_data(kOtherRange, 2));
   ASSERT_OK_AND_ASSIGN(const ExtentData peer_data, node.run(engine->read(kLogId, {0, 64 * kKiB})));
   corrupt_data(1);
   EXPECT_ERROR(node.run(engine->read(kLogId, kRange)), ErrorCode::kCorruption);
   EXPECT_OK(node.run(engine->read(kLogId, {kBlockSize, kBlockSize})));
-  ASSERT_OK_AND_ASSIGN(const ScrubResult scrubbed, node.run(engine->scrub(kLogId, {0, kMaxDiskSize})));
-  EXPECT_THAT(scrubbed.corrupt_extents,
-              testing::ElementsAre(VersionedExtent{{0, kBlockSize}, ExtentKind::kData, 1}));
-  EXPECT_EQ(scrubbed.next_offset, kMaxDiskSize);
+  ASSERT_OK_AND_ASSIGN(const LogPage page, node.run(engine->read_page(kLogId, {.max_data_size = kMiB})));
+  EXPECT_THAT(page.data.extents,
+              testing::ElementsAre(VersionedExtent{{0, kBlockSize}, ExtentKind::kLost, 1},
+                                   VersionedExtent{{kBlockSize, kBlockSize}, ExtentKind::kData, 1},
+                                   VersionedExtent{kOtherRange, ExtentKind::kData, 2}));
+  EXPECT_EQ(get_total_size(page.data.payload), 2 * kBlockSize);
+  EXPECT_EQ(page.next_offset, kMaxDiskSize);
 
-  const ExtentData newer_data{{{kRange, ExtentKind::kData, 3}}, {sim::generate_test_data(kRange.length, 3)}};
-  EXPECT_EQ(node.run(engine->repair(kLogId, newer_data)).value(), 0);
-  EXPECT_ERROR(node.run(engine->read(kLogId, kRange)), ErrorCode::kCorruption);
-  EXPECT_ERROR(node.run(engine->repair(kLogId, {peer_data.extents})), ErrorCode::kInvalidArgument);
-  EXPECT_EQ(node.run(engine->repair(kLogId, peer_data)).value(), kRange.length);
+  const ExtentData repairs{{peer_data.extents.front()}, peer_data.payload};
+  EXPECT_ERROR(node.run(engine->repair(kLogId, {repairs.extents}, 2)), ErrorCode::kInvalidArgument);
+  ASSERT_OK(write_data({kBlockSize, kBlockSize}, 3));
+  ASSERT_OK(node.run(engine->repair(kLogId, repairs, 2)));
   ASSERT_OK(restart_engine());
-  EXPECT_TRUE(has_data(kRange, 1));
+  ASSERT_OK_AND_ASSIGN(const ExtentData repaired, node.run(engine->read(kLogId, {0, kBlockSize})));
+  EXPECT_TRUE(concatenate_buffers(repaired.payload).as_string_view() ==
+              sim::generate_test_data(kRange.length, 1).as_string_view().substr(0, kBlockSize));
+  engine->advance_commit(kLogId, 3);
+  EXPECT_TRUE(has_data({kBlockSize, kBlockSize}, 3));
+}
+
+TEST_F(EngineCorruptionTest, LostExtentIsAnErrorUntilItIsOverwritten) {
+  ASSERT_OK(write_data(kRange, 1));
+  ASSERT_OK(node.run(engine->repair(kLogId, {{{{0, kSectorSize}, ExtentKind::kLost, 1}}}, 1)));
+  ASSERT_OK(restart_engine());
+  EXPECT_ERROR(node.run(engine->read(kLogId, kRange)), ErrorCode::kCorruption);
+  EXPECT_OK(node.run(engine->read(kLogId, {kSectorSize, kBlockSize})));
+  EXPECT_THAT(node.run(engine->read_allocation(kLogId, kRange)).value(),
+              testing::ElementsAre(Extent{kRange}));
+  ASSERT_OK(write_data(kRange, 2));
+  EXPECT_TRUE(has_data(kRange, 2));
 }
 
 TEST_F(EngineCorruptionTest, KeepsALastRecordWhosePayloadIsCorrupt) {
@@ -37,7 +55,10 @@ TEST_F(EngineCorruptionTest, KeepsALastRecordWhosePayloadIsCorrupt) {
   corrupt_data(1);
   ASSERT_OK(restart_engine());
   EXPECT_EQ(engine->find_log(kLogId)->get_last_position().sequence, 1);
-  EXPECT_ERROR(node.run(engine->read_tail_record(kLogId, 1)), ErrorCode::kCorruption);
+  ASSERT_OK_AND_ASSIGN(const Record record, node.run(engine->read_tail_record(kLogId, 1)));
+  EXPECT_THAT(record.header.extents,
+              testing::ElementsAre(Extent{{0, kBlockSize}, ExtentKind::kLost},
+                                   Extent{{kBlockSize, kBlockSize}, ExtentKind::kData}));
 }
 
 TEST_F(EngineCorruptionTest, CorruptionRightBeforeACrashLowersTheDurableCounter) {

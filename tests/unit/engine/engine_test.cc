@@ -165,18 +165,18 @@ TEST_F(EngineTest, CopiesAFragmentedLogInPages) {
   ASSERT_OK_AND_ASSIGN(const auto allocation, node.run(engine->read_allocation(kLogId, {0, kMaxDiskSize})));
   EXPECT_LE(allocation.back().range.end(), kRecordSpan);
 
-  ASSERT_OK_AND_ASSIGN(auto snapshot, engine->begin_export(kLogId));
+  ASSERT_OK_AND_ASSIGN(const LogExport snapshot, node.run(engine->export_log(kLogId)));
   ASSERT_OK_AND_ASSIGN(auto import, engine->begin_import(kOtherLogId));
-  engine->drop_data(kLogId);
-  simulation.run_for(10s);
   for (uint64_t offset = 0; offset < kMaxDiskSize;) {
-    ASSERT_OK_AND_ASSIGN(const ExportPage page, node.run(snapshot->read_page(0, offset, kMiB)));
+    ASSERT_OK_AND_ASSIGN(const LogPage page,
+                         node.run(engine->read_page(kLogId, {{offset, kMaxDiskSize - offset}, 0, kMiB})));
     ASSERT_OK(node.run(import->add_page(page.data)));
     offset = page.next_offset;
   }
-  ASSERT_OK(import->install(snapshot->get_state().applied, "", {}));
+  EXPECT_ERROR(import->install(snapshot), ErrorCode::kFailedPrecondition);
+  ASSERT_OK(node.run(import->flush_pages()));
+  ASSERT_OK(import->install(snapshot));
   ASSERT_OK(wait_until_durable(kOtherLogId));
-  snapshot.reset();
   import.reset();
 
   ASSERT_OK(restart_engine());
@@ -191,15 +191,21 @@ TEST_F(EngineTest, CopiesAFragmentedLogInPages) {
 TEST_F(EngineTest, RefusesAnImportThatIsIncompleteOrOutdated) {
   ASSERT_OK(write_data(kBlock, 1));
   ASSERT_OK_AND_ASSIGN(auto import, engine->begin_import(kLogId));
-  EXPECT_ERROR(import->install({}, "", {}), ErrorCode::kFailedPrecondition);
-  EXPECT_ERROR(import->install({1, 5}, "", {Record{{{1, 7}}}}), ErrorCode::kInvalidArgument);
+  EXPECT_ERROR(import->install({}), ErrorCode::kFailedPrecondition);
+  EXPECT_ERROR(import->install({{.applied = {1, 5}}, {Record{{{1, 7}}}}}), ErrorCode::kInvalidArgument);
   EXPECT_ERROR(node.run(import->add_page({.extents = {{kBlock}}})), ErrorCode::kInvalidArgument);
-  EXPECT_ERROR(import->install({1, 5}, "", {}), ErrorCode::kFailedPrecondition);
+  EXPECT_ERROR(import->install({{.applied = {1, 5}}}), ErrorCode::kFailedPrecondition);
   EXPECT_TRUE(has_data(kBlock, 1));
 
   ASSERT_OK_AND_ASSIGN(import, engine->begin_import(kLogId));
+  ASSERT_OK(write_data(kBlock, 2));
+  EXPECT_ERROR(node.run(import->add_page({{{kBlock, ExtentKind::kZero, 4}}})),
+               ErrorCode::kFailedPrecondition);
+  EXPECT_TRUE(has_data(kBlock, 2));
+
+  ASSERT_OK_AND_ASSIGN(import, engine->begin_import(kLogId));
   engine->drop_data(kLogId);
-  EXPECT_ERROR(import->install({1, 5}, "", {}), ErrorCode::kFailedPrecondition);
+  EXPECT_ERROR(import->install({{.applied = {1, 5}}}), ErrorCode::kFailedPrecondition);
 }
 
 }  // namespace

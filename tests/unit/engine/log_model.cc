@@ -13,7 +13,7 @@ constexpr ByteRange kModelRange{0, kSectorCount* kSectorSize};
 
 bool are_states_equal(const LogState& left, const LogState& right) {
   return left.attributes == right.attributes && left.applied == right.applied &&
-         left.metadata == right.metadata &&
+         left.metadata == right.metadata && left.epoch_ends == right.epoch_ends &&
          std::ranges::equal(left.tail, right.tail, [](const auto& a, const auto& b) { return *a == *b; });
 }
 
@@ -56,8 +56,11 @@ Task<> LogModel::verify_recovered_state(Engine& engine) {
   CO_ASSERT_OK_AND_ASSIGN(const ExtentData data, co_await engine.read(log_id_, kModelRange));
   Sectors sectors(kSectorCount);
   apply_data(data, sectors);
-  CO_ASSERT_TRUE(sectors == contents_[state_.applied.epoch]);
+  CO_ASSERT_TRUE(matches_contents(sectors, state_.applied.epoch));
   co_await verify_tail(engine);
+  if (imported_sectors_.contains(state_.applied.epoch)) {
+    drop_data(engine);
+  }
 }
 
 Task<> LogModel::run_mutations(Engine& engine) {
@@ -84,6 +87,7 @@ Task<> LogModel::run_reads(Engine& engine) {
     co_await sleep_for(generate_below(1000) * 1us);
     const ByteRange range = generate_range();
     const size_t first_index = applied_epochs_.size() - 1;
+    const wire::Position initial_position = state_.applied;
     const size_t initial_drop_count = drop_count_;
     const auto was_dropped = [&](const auto& result) {
       return !result && result.error().code == ErrorCode::kNotFound && drop_count_ != initial_drop_count;
@@ -102,13 +106,19 @@ Task<> LogModel::run_reads(Engine& engine) {
         std::any_of(applied_epochs_.begin() + first_index, applied_epochs_.end(), [&](uint64_t epoch) {
           Sectors sectors = contents_[epoch];
           apply_data(*data, sectors);
-          return sectors == contents_[epoch];
+          return matches_contents(sectors, epoch);
         }));
     ++coverage_.read_count;
-    if (generate_below(20) == 0) {
-      const Result<uint64_t> repaired_bytes = co_await engine.repair(log_id_, *data);
-      CO_ASSERT_TRUE(repaired_bytes || was_dropped(repaired_bytes));
-      coverage_.repaired_bytes += repaired_bytes.value_or(0);
+    // A drop starts another history, to which the data does not belong.
+    if (generate_below(20) == 0 && drop_count_ == initial_drop_count &&
+        !imported_sectors_.contains(initial_position.epoch) &&
+        !imported_sectors_.contains(state_.applied.epoch)) {
+      ExtentData repairs = *data;
+      std::erase_if(repairs.extents,
+                    [](const VersionedExtent& extent) { return extent.kind == ExtentKind::kUnallocated; });
+      const Result<> repaired = co_await engine.repair(log_id_, repairs, initial_position.sequence);
+      CO_ASSERT_TRUE(repaired || was_dropped(repaired) || repaired.error().code == ErrorCode::kNoSpace);
+      coverage_.repaired_bytes += repaired ? get_total_size(repairs.payload) : 0;
     }
   }
 }
@@ -176,13 +186,12 @@ Record LogModel::generate_record(wire::Position previous) {
 Task<> LogModel::apply_random_mutation(Engine& engine) {
   const uint64_t choice = generate_below(400);
   if (choice == 0) {
-    engine.drop_data(log_id_);
-    state_ = {.attributes = state_.attributes};
-    applied_epochs_.push_back(0);
-    ++drop_count_;
-  } else if (choice < 15) {
+    co_return drop_data(engine);
+  }
+  if (choice < 15) {
     co_return co_await import_random_data(engine);
-  } else if (choice < 35) {
+  }
+  if (choice < 35) {
     state_.attributes = std::to_string(random_()) + std::string(generate_below(6000), 'a');
     engine.set_attributes(log_id_, state_.attributes);
   } else if (choice < 60 && !state_.tail.empty()) {
@@ -205,6 +214,26 @@ Task<> LogModel::apply_random_mutation(Engine& engine) {
   }
 }
 
+void LogModel::drop_data(Engine& engine) {
+  engine.drop_data(log_id_);
+  state_ = {.attributes = state_.attributes};
+  applied_epochs_.push_back(0);
+  recoverable_states_.push_back(state_);
+  ++drop_count_;
+}
+
+bool LogModel::matches_contents(const Sectors& sectors, uint64_t epoch) const {
+  const auto [first, last] = imported_sectors_.equal_range(epoch);
+  for (size_t index = 0; index < kSectorCount; ++index) {
+    if (sectors[index] != contents_[epoch][index] &&
+        std::none_of(first, last, [&](const auto& entry) { return entry.second[index] == sectors[index]; })) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// The model cannot continue the history of an unfinished import, so it drops the log then.
 Task<> LogModel::import_random_data(Engine& engine) {
   CO_ASSERT_OK_AND_ASSIGN(const auto import, engine.begin_import(log_id_));
   const uint64_t sequence = state_.applied.sequence + 1 + generate_below(5);
@@ -212,26 +241,26 @@ Task<> LogModel::import_random_data(Engine& engine) {
   for (uint64_t page_sequence = state_.applied.sequence + 2; page_sequence <= sequence; ++page_sequence) {
     const ExtentData page = generate_data(page_sequence);
     apply_data(page, sectors);
+    imported_sectors_.emplace(state_.applied.epoch, sectors);
     if (const Result<> added = co_await import->add_page(page); !added) {
       EXPECT_ERROR(added, ErrorCode::kNoSpace);
-      co_return;
+      co_return drop_data(engine);
     }
   }
-  if (generate_below(4) == 0) {
-    co_return;
-  }
-  LogState imported{state_.attributes, {contents_.size(), sequence}, std::to_string(random_())};
+  CO_ASSERT_OK(co_await import->flush_pages());
+  LogExport imported{{state_.attributes, {contents_.size(), sequence}, std::to_string(random_())}};
+  imported.state.epoch_ends = {state_.applied};
   contents_.push_back(std::move(sectors));
-  std::vector<Record> tail(generate_below(4));
-  for (Record& record : tail) {
-    record = generate_record(imported.get_last_position());
-    imported.tail.push_back(std::make_shared<RecordHeader>(record.header));
+  imported.tail.resize(generate_below(4));
+  for (Record& record : imported.tail) {
+    record = generate_record(imported.state.get_last_position());
+    imported.state.tail.push_back(std::make_shared<RecordHeader>(record.header));
   }
-  if (const Result<> installed = import->install(imported.applied, imported.metadata, tail); !installed) {
+  if (const Result<> installed = import->install(imported); !installed) {
     EXPECT_ERROR(installed, ErrorCode::kNoSpace);
-    co_return;
+    co_return drop_data(engine);
   }
-  state_ = imported;
+  state_ = imported.state;
   applied_epochs_.push_back(state_.applied.epoch);
   recoverable_states_.push_back(state_);
   ++coverage_.install_count;
@@ -246,36 +275,39 @@ Task<> LogModel::verify_tail(Engine& engine) {
 }
 
 Task<> LogModel::verify_export(Engine& engine) {
-  CO_ASSERT_OK_AND_ASSIGN(const auto snapshot, engine.begin_export(log_id_));
-  const LogState& state = snapshot->get_state();
+  CO_ASSERT_OK_AND_ASSIGN(const LogExport snapshot, co_await engine.export_log(log_id_));
+  CO_ASSERT_TRUE(snapshot.tail.size() == snapshot.state.tail.size());
+  for (size_t index = 0; index < snapshot.tail.size(); ++index) {
+    verify_record(snapshot.tail[index], *snapshot.state.tail[index]);
+  }
   const uint64_t after_sequence =
-      state.applied.sequence - std::min(state.applied.sequence, generate_below(100));
-  // Only a capacity limit lets the engine reclaim an export's segments.
-  const auto was_reclaimed = [&](const auto& result) {
-    return !result && result.error().code == ErrorCode::kUnavailable &&
-           engine.get_statistics().capacity_bytes <= 16 * kMiB;
-  };
-  co_await sleep_for(generate_below(40) * 1ms);
-  Sectors sectors(kSectorCount);
+      state_.applied.sequence - std::min(state_.applied.sequence, generate_below(100));
+  const size_t initial_drop_count = drop_count_;
   for (uint64_t offset = 0; offset < kMaxDiskSize;) {
-    const Result<ExportPage> page = co_await snapshot->read_page(after_sequence, offset, kMiB);
-    if (was_reclaimed(page)) {
+    const size_t first_index = applied_epochs_.size() - 1;
+    const Result<LogPage> page =
+        co_await engine.read_page(log_id_, {{offset, kMaxDiskSize - offset}, after_sequence, kMiB});
+    if (drop_count_ != initial_drop_count) {
       co_return;
     }
     CO_ASSERT_OK(page);
-    apply_data(page->data, sectors);
-    offset = page->next_offset;
-  }
-  Sectors expected = contents_[state.applied.epoch];
-  std::ranges::replace_if(
-      expected, [&](const Sector& sector) { return sector.sequence <= after_sequence; }, Sector());
-  CO_ASSERT_TRUE(sectors == expected);
-  for (const auto& header : state.tail) {
-    const Result<Record> record = co_await snapshot->read_tail_record(header->position.sequence);
-    if (!was_reclaimed(record)) {
-      CO_ASSERT_OK(record);
-      verify_record(*record, *header);
+    CO_ASSERT_TRUE(
+        std::any_of(applied_epochs_.begin() + first_index, applied_epochs_.end(), [&](uint64_t epoch) {
+          // Within the page, the newer sectors must come from the page.
+          Sectors sectors = contents_[epoch];
+          for (uint64_t index = offset / kSectorSize;
+               index < std::min(kSectorCount, page->next_offset / kSectorSize); ++index) {
+            if (sectors[index].sequence > after_sequence) {
+              sectors[index] = {.value = 1};
+            }
+          }
+          apply_data(page->data, sectors);
+          return matches_contents(sectors, epoch);
+        }));
+    for (const VersionedExtent& extent : page->data.extents) {
+      CO_ASSERT_TRUE(extent.sequence > after_sequence);
     }
+    offset = page->next_offset;
   }
   ++coverage_.export_count;
 }

@@ -46,6 +46,9 @@ class LogModel {
   ExtentData generate_data(uint64_t sequence);
   Record generate_record(wire::Position previous);
   Task<> apply_random_mutation(Engine& engine);
+  void drop_data(Engine& engine);
+  // Whether each sector is that of the epoch, or of an import that began there.
+  bool matches_contents(const Sectors& sectors, uint64_t epoch) const;
   Task<> import_random_data(Engine& engine);
   Task<> verify_tail(Engine& engine);
   Task<> verify_export(Engine& engine);
@@ -61,6 +64,8 @@ class LogModel {
   // Both are indexed by epoch.
   std::vector<Sectors> contents_;
   std::map<uint64_t, Buffer> payloads_;
+  // The contents after each page of an import, by the epoch at which it began.
+  std::multimap<uint64_t, Sectors> imported_sectors_;
   // The history of state_.applied.epoch.
   std::vector<uint64_t> applied_epochs_{0};
   size_t drop_count_ = 0;

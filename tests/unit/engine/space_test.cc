@@ -128,38 +128,23 @@ TEST_F(EngineFixture, RecordsOfTheMaximumSizeFillSmallSegments) {
   EXPECT_LT(engine->get_statistics().used_bytes, 1.03 * kDataSize);
 }
 
-TEST_P(EngineSpaceTest, ExportSurvivesTheReuseOfEverySegment) {
-  // As with the default options, a record is smaller than a segment.
-  constexpr uint64_t kExportSize = 3 * kWriteSize;
-  ASSERT_OK(write_data({0, kExportSize}, 1, kOtherLogId));
-  const Record tail_record = make_next_record(*engine, kOtherLogId, {get_range(0)}, 2);
-  ASSERT_OK(engine->append_record(kOtherLogId, tail_record, wire::TRAFFIC_CLASS_GUEST));
-  ASSERT_OK(wait_until_durable(kOtherLogId));
-  ASSERT_OK_AND_ASSIGN(const auto snapshot, engine->begin_export(kOtherLogId));
-  ASSERT_OK(write_data(get_range(1), 3, kOtherLogId));
-
-  std::mt19937_64 random(1);
-  for (uint64_t seed = 0; seed < 4 * kCapacity / kWriteSize; ++seed) {
-    ASSERT_OK(write_data(get_range(random() % (kCapacity * 3 / 5 / kWriteSize)), seed));
-    ASSERT_FALSE(engine->is_full()) << seed;
-  }
-  EXPECT_ERROR(node.run(disk.open_file("/data/0000000001.segment", {})), ErrorCode::kNotFound);
-  ASSERT_OK_AND_ASSIGN(const ExportPage page, node.run(snapshot->read_page(0, 0, kMiB)));
-  EXPECT_TRUE(concatenate_buffers(page.data.payload).as_string_view() ==
-              sim::generate_test_data(kExportSize, 1).as_string_view());
-  ASSERT_OK_AND_ASSIGN(const Record record, node.run(snapshot->read_tail_record(2)));
-  EXPECT_TRUE(record.payload.as_string_view() == tail_record.payload.as_string_view());
-}
-
-TEST_P(EngineSpaceTest, ExportFailsInsteadOfKeepingThePoolFull) {
-  for (uint64_t index = 0; !engine->is_full(); ++index) {
+TEST_P(EngineSpaceTest, ImportNeedsNoRoomForASecondCopy) {
+  constexpr uint64_t kWriteCount = kCapacity * 3 / 5 / kWriteSize;
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
     ASSERT_OK(write_data(get_range(index), index));
   }
-  ASSERT_OK_AND_ASSIGN(const auto snapshot, engine->begin_export(kLogId));
-  engine->drop_data(kLogId);
-  simulation.run_for(2s);
-  EXPECT_FALSE(engine->is_full());
-  EXPECT_ERROR(node.run(snapshot->read_page(0, 0, kMiB)), ErrorCode::kUnavailable);
+  ASSERT_OK_AND_ASSIGN(const auto import, engine->begin_import(kLogId));
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
+    const uint64_t sequence = kWriteCount + 1 + index;
+    ASSERT_OK(node.run(import->add_page({{{get_range(index), ExtentKind::kData, sequence}},
+                                         {sim::generate_test_data(kWriteSize, sequence)}})));
+    ASSERT_FALSE(engine->is_full()) << index;
+  }
+  ASSERT_OK(node.run(import->flush_pages()));
+  ASSERT_OK(import->install({{.applied = {1, 2 * kWriteCount}}}));
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
+    EXPECT_TRUE(has_data(get_range(index), kWriteCount + 1 + index));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Limits, EngineSpaceTest, testing::Bool());

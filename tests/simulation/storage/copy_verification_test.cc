@@ -1,0 +1,367 @@
+#include "repair/repair.h"
+#include "storage/engine/index_format.h"
+#include "storage/scrubber.h"
+#include "storage/state.pb.h"
+#include "tests/simulation/storage/test_host.h"
+
+namespace handoff::storage {
+namespace {
+
+using engine::KeyType;
+using engine::KeyValueUpdate;
+
+constexpr uint64_t kRecordCount = 8;
+
+struct IndexDamage {
+  // Removes the extents that end after this offset, as a copy from a corrupt index table omits them.
+  uint64_t max_end_offset = kMaxDiskSize;
+  // Removes the attributes that format version 1 did not have at first.
+  bool should_remove_verification = false;
+};
+
+std::string remove_verification(std::string_view encoded_log) {
+  engine::format::LogValue log;
+  ReplicaAttributes attributes;
+  EXPECT_TRUE(log.ParseFromString(std::string(encoded_log)));
+  if (log.log_id() != kFormatMarkerLogId) {
+    EXPECT_TRUE(attributes.ParseFromString(log.attributes()));
+    attributes.clear_copied_sequence();
+    attributes.clear_verified_sequence();
+    log.set_attributes(attributes.SerializeAsString());
+  }
+  return log.SerializeAsString();
+}
+
+Task<Result<std::unique_ptr<engine::KeyValueStore>>> open_damaged_index(Runtime& runtime,
+                                                                        std::string directory,
+                                                                        IndexDamage damage) {
+  CO_ASSIGN_OR_RETURN(auto store, co_await engine::open_simulated_store(runtime, std::move(directory)));
+  std::vector<KeyValueUpdate> updates;
+  const auto snapshot = store->get_snapshot();
+  const auto cursor = snapshot->create_cursor("\xff", engine::ReadMode::kBlocking);
+  for (cursor->seek(""); cursor->is_valid(); cursor->advance()) {
+    const std::string key(cursor->get_key());
+    if (key.front() == static_cast<char>(KeyType::kExtent) &&
+        key.substr(9) > engine::encode_extent_key(0, damage.max_end_offset).substr(9)) {
+      updates.push_back({key});
+    } else if (key.front() == static_cast<char>(KeyType::kLog) && damage.should_remove_verification) {
+      updates.push_back({key, remove_verification(cursor->get_value())});
+    }
+  }
+  if (!updates.empty()) {
+    CO_RETURN_IF_ERROR(co_await store->write_batch(std::move(updates)));
+  }
+  co_return std::move(store);
+}
+
+struct IndexDamageHolder {
+  IndexDamage next_damage;
+};
+
+class CopyVerificationTest : protected IndexDamageHolder, public StorageTest {
+ protected:
+  CopyVerificationTest()
+      : StorageTest({.server_count = 4,
+                     .device_bytes_per_second = 100 * kMiB,
+                     .open_index = [this](Runtime& runtime, std::string directory) {
+                       return open_damaged_index(runtime, std::move(directory), next_damage);
+                     }}) {}
+
+  // The record that write_records gives this sequence.
+  static TestWrite get_write(uint64_t sequence) {
+    return {.previous = {sequence == 1 ? 0U : 3U, sequence - 1},
+            .seed = 99 + sequence,
+            .range = {(sequence - 1) * kMiB, kMiB}};
+  }
+
+  // Also applies all records, and waits until the indexes have them.
+  void write_committed_records(const std::vector<size_t>& server_indexes, uint64_t count = kRecordCount) {
+    last = write_records(server_indexes, count).get_position();
+    for (const size_t index : server_indexes) {
+      EXPECT_TRUE(first_host.check_data(index, get_write(count)));
+    }
+    simulation.run_for(5s);
+  }
+
+  void restart_with_damage(size_t server_index, IndexDamage damage) {
+    storage.get_node(server_index).kill();
+    next_damage = damage;
+    restart_server(server_index);
+    next_damage = {};
+  }
+
+  void expect_all_data(size_t server_index) {
+    for (uint64_t sequence = 1; sequence <= last.sequence; ++sequence) {
+      EXPECT_TRUE(first_host.check_data(server_index, get_write(sequence), last))
+          << "server_index=" << server_index << " sequence=" << sequence;
+    }
+  }
+
+  // A refusal is not a wrong answer.
+  void expect_no_wrong_data(size_t server_index) {
+    for (uint64_t sequence = last.sequence; sequence > 0; --sequence) {
+      const TestWrite write = get_write(sequence);
+      wire::ReadRequest request = TestHost::make_read(last, write.range);
+      ASSERT_OK_AND_ASSIGN(const auto reply, first_host.try_call(server_index, wire::kRead, request));
+      EXPECT_TRUE(reply.message.status() == wire::LOG_STATUS_BEHIND ||
+                  concatenate_buffers(reply.payload).as_string_view() == write.get_data().as_string_view())
+          << "server_index=" << server_index << " sequence=" << sequence;
+      request.set_allocation_only(true);
+      const wire::ReadResponse allocation = first_host.call(server_index, wire::kRead, request);
+      EXPECT_EQ(
+          std::ranges::count(allocation.extents().kinds(), static_cast<uint32_t>(ExtentKind::kUnallocated)),
+          0);
+    }
+  }
+
+  Task<Result<wire::Membership>> replace_server(size_t old_index, size_t new_index) {
+    return repair::replace_member(pool, log, storage.get_server(old_index).server_id(),
+                                  storage.get_server(new_index),
+                                  [this](wire::Membership next) -> Task<Result<>> {
+                                    *log.mutable_membership() = std::move(next);
+                                    first_host.log = second_host.log = log;
+                                    co_return {};
+                                  });
+  }
+
+  Result<wire::LogResponse> catch_up_from(size_t server_index, size_t source_index) {
+    wire::CatchUpRequest request;
+    *request.mutable_source() = storage.get_server(source_index);
+    ASSIGN_OR_RETURN(auto reply, second_host.try_call(server_index, wire::kCatchUp, request));
+    return std::move(reply.message);
+  }
+
+  void corrupt_block(size_t server_index, const TestWrite& write) {
+    ASSERT_GT(storage.get_node(server_index)
+                  .get_disk()
+                  .corrupt_pattern(write.get_data().as_string_view().substr(0, 32)),
+              0U);
+  }
+
+  wire::Position last;
+};
+
+TEST_F(CopyVerificationTest, RebuildIsCompleteWhicheverSourceHasLostIndexEntries) {
+  write_committed_records({0, 1, 2});
+  const size_t source_index = log.log_id() % 3;
+  restart_with_damage(source_index, {.max_end_offset = 3 * kMiB});
+  ASSERT_OK(admin.run(replace_server(source_index, 3)));
+  for (const size_t index : {0, 1, 2}) {
+    storage.get_node(index).kill();
+  }
+  expect_all_data(3);
+  EXPECT_GT(storage.get_status(3).divergent_range_count(), 0U);
+}
+
+TEST_F(CopyVerificationTest, RebuildTakesWhatOnlyTheReplacedMemberHas) {
+  write_committed_records({0, 1, 2});
+  const size_t complete_index = (log.log_id() + 1) % 3;
+  for (const size_t index : {(complete_index + 1) % 3, (complete_index + 2) % 3}) {
+    restart_with_damage(index, {.max_end_offset = 3 * kMiB});
+  }
+  ASSERT_OK(admin.run(replace_server(complete_index, 3)));
+  simulation.run_for(10s);
+  for (const size_t index : {(complete_index + 1) % 3, (complete_index + 2) % 3, size_t{3}}) {
+    expect_all_data(index);
+  }
+}
+
+TEST_F(CopyVerificationTest, CatchUpFromIncompleteSourceIsVerifiedWhenTheThirdMemberReturns) {
+  write_committed_records({0, 1});
+  storage.get_node(1).kill();
+  restart_with_damage(0, {.max_end_offset = 3 * kMiB});
+  ASSERT_OK(catch_up_from(2, 0));
+  simulation.run_for(30s);
+  EXPECT_EQ(storage.get_status(2).unverified_replica_count(), 1U);
+
+  restart_server(1);
+  simulation.run_for(15s);
+  EXPECT_EQ(storage.get_status(2).unverified_replica_count(), 0U);
+  expect_all_data(2);
+  expect_all_data(0);
+}
+
+class UpgradeVerificationTest : public CopyVerificationTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(UpgradeVerificationTest, IncompleteReplicasGiveNoWrongAnswerAndAreRepaired) {
+  write_committed_records({0, 1, 2});
+  const size_t incomplete_count = GetParam();
+  for (size_t index = 3; index-- > 0;) {
+    restart_with_damage(index, {index < incomplete_count ? (index + 1) * kMiB : kMaxDiskSize, true});
+    expect_no_wrong_data(index);
+  }
+  simulation.run_for(20s);
+  for (const size_t index : {0, 1, 2}) {
+    EXPECT_EQ(storage.get_status(index).unverified_replica_count(), 0U);
+    EXPECT_EQ(storage.get_status(index).divergent_range_count() > 0, index < incomplete_count);
+    expect_all_data(index);
+  }
+  storage.get_node(0).cut_power();
+  restart_server(0);
+  EXPECT_EQ(storage.get_status(0).unverified_replica_count(), 0U);
+  expect_all_data(0);
+  EXPECT_TRUE(check_replicas_are_identical());
+}
+
+INSTANTIATE_TEST_SUITE_P(IncompleteCounts, UpgradeVerificationTest, testing::Values(1, 2));
+
+TEST_F(CopyVerificationTest, UnverifiedReplicaAnswersWhileOnePeerIsDown) {
+  write_committed_records({0, 1, 2});
+  storage.get_node(2).cut_power();
+  restart_with_damage(0, {.should_remove_verification = true});
+  restart_with_damage(1, {2 * kMiB, true});
+  expect_all_data(0);
+  expect_no_wrong_data(1);
+}
+
+TEST_F(CopyVerificationTest, ScrubRepairsDifferentBytesAndMissingExtentsOnEveryMember) {
+  for (const size_t wrong_index : {0, 1, 2}) {
+    const TestWrite write{
+        .previous = last, .range = {wrong_index * kMiB, kBlockSize}, .commit_sequence = last.sequence + 1};
+    TestWrite wrong_write = write;
+    wrong_write.seed = 2;
+    first_host.replicate_record({(wrong_index + 1) % 3, (wrong_index + 2) % 3}, write);
+    first_host.replicate_record({wrong_index}, wrong_write);
+    last = write.get_position();
+  }
+  first_host.replicate_record({0, 1, 2}, {last, 3, 1, {3 * kMiB, kBlockSize}, last.sequence + 1});
+  simulation.run_for(5s);
+  restart_with_damage(0, {.max_end_offset = 3 * kMiB});
+  simulation.run_for(Scrubber::kFirstPassDelay + 5s);
+  for (const size_t index : {0, 1, 2}) {
+    EXPECT_GT(storage.get_status(index).divergent_range_count(), 0U);
+    for (const uint64_t offset : {0 * kMiB, 1 * kMiB, 2 * kMiB, 3 * kMiB}) {
+      EXPECT_TRUE(first_host.check_data(index, {.range = {offset, kBlockSize}}, last));
+    }
+  }
+}
+
+TEST_F(CopyVerificationTest, ConflictWithoutMajorityIsReportedAndKept) {
+  for (const size_t index : {0, 1, 2}) {
+    first_host.replicate_record({index}, {.seed = index + 1, .commit_sequence = 1});
+  }
+  simulation.run_for(Scrubber::kFirstPassDelay + 5s);
+  EXPECT_EQ(storage.get_status(log.log_id() % 3).damaged_log_ids_size(), 1);
+  for (const size_t index : {0, 1, 2}) {
+    EXPECT_TRUE(first_host.check_data(index, {.seed = index + 1}));
+  }
+}
+
+class ForkTest : public CopyVerificationTest, public testing::WithParamInterface<uint64_t> {};
+
+// Two replicas lost acknowledged records, and continued in a later epoch.
+TEST_P(ForkTest, ReplicaWithLostRecordsServesNoLaterEpochAndIsCopiedAnew) {
+  write_committed_records({0, 1, 2}, 2);
+  wire::Position previous = last;
+  for (uint64_t index = 0; index < 4; ++index) {
+    const TestWrite write{previous, 3, 50 + index, {index * kMiB, kBlockSize}, previous.sequence + 1};
+    first_host.replicate_record({2}, write);
+    previous = write.get_position();
+  }
+  TestWrite write;
+  previous = last;
+  for (uint64_t index = 0; index < GetParam(); ++index) {
+    write = {previous, 6, 70 + index, {3 * kMiB + index * kBlockSize, kBlockSize}, previous.sequence + 1};
+    second_host.replicate_record({0, 1}, write);
+    EXPECT_EQ(second_host.append_record(2, write), wire::LOG_STATUS_BEHIND);
+    previous = write.get_position();
+  }
+  EXPECT_FALSE(second_host.check_data(2, write));
+
+  ASSERT_OK(admin.run(repair::synchronize_log(pool, log)));
+  EXPECT_TRUE(check_replicas_are_identical());
+  EXPECT_TRUE(second_host.check_data(2, get_write(1), previous));
+  EXPECT_TRUE(second_host.check_data(2, {.seed = 70, .range = {3 * kMiB, kBlockSize}}, previous));
+  EXPECT_EQ(storage.get_status(2).divergent_range_count(), 1U);
+}
+
+INSTANTIATE_TEST_SUITE_P(LaterRecordCounts, ForkTest, testing::Values(1, 4, 9));
+
+TEST_F(CopyVerificationTest, ComparisonOfALogInUseFindsOnlyRealDamage) {
+  write_committed_records({0, 1, 2}, 24);
+  corrupt_block(2, get_write(24));
+  first_host.node.spawn([&](Runtime&) -> Task<> {
+    while (true) {
+      const TestWrite write{
+          last, 3, last.sequence, {last.sequence * 37 % 4096 * kBlockSize, kBlockSize}, last.sequence};
+      for (const size_t index : {0, 1, 2}) {
+        CO_ASSERT_OK(co_await first_host.start_append(index, write));
+      }
+      last = write.get_position();
+    }
+  });
+  ASSERT_OK_AND_ASSIGN(const auto report, admin.run(repair::compare_replicas(pool, log)));
+  ASSERT_EQ(report.findings.size(), 1U);
+  EXPECT_EQ(report.findings[0].kind(), wire::FINDING_KIND_CORRUPT);
+  EXPECT_EQ(report.findings[0].server_name(), "storage-2");
+  EXPECT_EQ(report.findings[0].first_offset(), 23 * kMiB);
+  const uint64_t initial_sequence = last.sequence;
+  EXPECT_TRUE(check_replicas_are_identical());
+  EXPECT_GT(last.sequence, initial_sequence + 10);
+  first_host.node.kill();
+}
+
+TEST_F(CopyVerificationTest, ComparisonTimeFollowsTheDataAndNotItsSpread) {
+  std::vector<Duration> durations;
+  for (const uint64_t stride : {kBlockSize, kGiB}) {
+    first_host.log = log = storage.create_log({0, 1, 2});
+    for (uint64_t index = 0; index < 512; ++index) {
+      first_host.replicate_record({0, 1, 2},
+                                  {{index == 0 ? 0U : 3U, index}, 3, 1, {index * stride, kBlockSize}, index});
+    }
+    const Duration start_time = simulation.get_elapsed_time();
+    EXPECT_TRUE(check_replicas_are_identical());
+    durations.push_back(simulation.get_elapsed_time() - start_time);
+  }
+  EXPECT_LT(durations[1], 2 * durations[0]);
+}
+
+TEST_F(CopyVerificationTest, BlockWithoutIntactCopyCostsOnlyThatBlockUntilAPeerReturns) {
+  write_committed_records({0, 1});
+  storage.get_node(1).kill();
+  const TestWrite write = get_write(3);
+  corrupt_block(0, write);
+  ASSERT_OK_AND_ASSIGN(const auto response, catch_up_from(2, 0));
+  EXPECT_EQ(wire::decode_position(response.state().last()), last);
+  const ByteRange remainder{write.range.offset + kBlockSize, kMiB - kBlockSize};
+  for (const size_t index : {0, 2}) {
+    EXPECT_ERROR(first_host.try_call(index, wire::kRead, TestHost::make_read(last, write.range)),
+                 ErrorCode::kCorruption);
+    ASSERT_OK_AND_ASSIGN(const auto reply,
+                         first_host.try_call(index, wire::kRead, TestHost::make_read(last, remainder)));
+    EXPECT_TRUE(concatenate_buffers(reply.payload).as_string_view() ==
+                write.get_data().as_string_view().substr(kBlockSize));
+    simulation.run_for(5s);
+    EXPECT_EQ(storage.get_status(index).damaged_log_ids_size(), 1);
+  }
+
+  restart_server(1);
+  simulation.run_for(Scrubber::kDamageRetryInterval + 1s);
+  for (const size_t index : {0, 2}) {
+    EXPECT_EQ(storage.get_status(index).damaged_log_ids_size(), 0);
+    expect_all_data(index);
+  }
+}
+
+TEST_F(CopyVerificationTest, RebuildSucceedsWithALostBlockAndAnOverwriteEndsTheDamage) {
+  write_committed_records({0, 1, 2});
+  for (const size_t index : {0, 1, 2}) {
+    corrupt_block(index, get_write(3));
+  }
+  ASSERT_OK(admin.run(replace_server(0, 3)));
+  ASSERT_OK_AND_ASSIGN(const auto report, admin.run(repair::compare_replicas(pool, log)));
+  ASSERT_EQ(report.findings.size(), 1U);
+  EXPECT_EQ(report.findings[0].kind(), wire::FINDING_KIND_LOST);
+  EXPECT_EQ(report.findings[0].first_offset(), 2 * kMiB);
+  EXPECT_EQ(report.findings[0].byte_count(), kBlockSize);
+
+  first_host.replicate_record({1, 2, 3}, {last, 3, 5, {2 * kMiB, kBlockSize}, last.sequence + 1});
+  simulation.run_for(Scrubber::kDamageRetryInterval + 1s);
+  for (const size_t index : {1, 2, 3}) {
+    EXPECT_EQ(storage.get_status(index).damaged_log_ids_size(), 0);
+  }
+  EXPECT_TRUE(check_replicas_are_identical());
+}
+
+}  // namespace
+}  // namespace handoff::storage
