@@ -44,6 +44,10 @@ Result<> invoke_method(const std::shared_ptr<grpc::Channel>& channel, std::strin
   void* tag = nullptr;
   bool is_ok = false;
   queue.Next(&tag, &is_ok);
+  // gRPC reports these for a call that a stopping server has not passed to its handler, or has not answered.
+  if (status.error_code() == grpc::CANCELLED || status.error_code() == grpc::UNKNOWN) {
+    return make_error(ErrorCode::kUnavailable, "the controller ended the call: {}", status.error_message());
+  }
   return api::decode_status(status);
 }
 

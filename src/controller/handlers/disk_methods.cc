@@ -69,7 +69,7 @@ void erase_disk(Term& term, Group& group) {
   term.inventory.erase_group(group);
 }
 
-Task<Result<v1::Disk>> create_disk(Term& term, const v1::CreateDiskRequest& request) {
+Task<Result<v1::Disk>> create_disk_and_logs(Term& term, const v1::CreateDiskRequest& request) {
   CO_ASSIGN_OR_RETURN(const uint64_t size, validate_new_disk(term.inventory, request));
   stored::Disk record;
   record.set_name(request.name());
@@ -91,6 +91,10 @@ Task<Result<v1::Disk>> create_disk(Term& term, const v1::CreateDiskRequest& requ
     co_return Failure(creation.error());
   }
   co_return describe_disk(term.inventory, term.inventory.disks.at(request.name()));
+}
+
+Task<Result<v1::Disk>> create_disk(Term& term, const v1::CreateDiskRequest& request) {
+  return term.disk_creations.run_exclusively(request.name(), create_disk_and_logs(term, request));
 }
 
 Result<v1::DiskList> list_disks(Term& term, const v1::ListRequest& request) {
@@ -162,7 +166,9 @@ Task<Result<v1::Attachment>> attach_disk(Term& term, const v1::AttachDiskRequest
 
 Task<Result<v1::Disk>> detach_disk(Term& term, const v1::DetachDiskRequest& request) {
   CO_RETURN_IF_ERROR(check_host_filter(term, request));
-  CO_ASSIGN_OR_RETURN(const GroupLock group, co_await lock_standalone_disk(term, request.name()));
+  CO_ASSIGN_OR_RETURN(const GroupLock group,
+                      co_await term.groups.lock_migrating_group(find_standalone_disk(term, request.name())));
+  CO_RETURN_IF_ERROR(co_await term.migrations.end_migration(*group, "the disk is being detached"));
   co_await term.groups.refresh_group(*group);
   if (!is_attached(group->record) && group->record.has_unanswered_open()) {
     // That command may have taken effect. The probe finds a live owner that has not reported the disk yet.

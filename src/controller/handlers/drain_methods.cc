@@ -5,7 +5,6 @@
 namespace handoff::controller {
 namespace {
 
-constexpr uint32_t kDefaultMaxAttempts = 8;
 constexpr uint32_t kMaxCount = 10'000;
 constexpr Duration kMaxTimeout = 30 * 24h;
 // A host that answers later than this contributes the dirty bytes of its last report.

@@ -16,14 +16,18 @@ Result<> validate_migration_options(const wire::MigrationOptions& options) {
   return check_limit("hold_duration_ns", options.hold_duration_ns(), kMaxDuration.count());
 }
 
-Task<Result<GroupLock>> lock_standalone_disk(Term& term, std::string disk_name) {
-  CO_ASSIGN_OR_RETURN(const auto group, term.inventory.find_disk_group(disk_name));
+Result<std::shared_ptr<Group>> find_standalone_disk(Term& term, const std::string& disk_name) {
+  ASSIGN_OR_RETURN(auto group, term.inventory.find_disk_group(disk_name));
   if (group->record.has_vm()) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "disk {} belongs to vm {}{}", disk_name,
-                         group->get_name(),
-                         group->record.has_owner() ? " on host " + group->record.owner().host() : "");
+    return make_error(ErrorCode::kFailedPrecondition, "disk {} belongs to vm {}{}", disk_name,
+                      group->get_name(),
+                      group->record.has_owner() ? " on host " + group->record.owner().host() : "");
   }
-  co_return co_await term.groups.lock_group(group);
+  return group;
+}
+
+Task<Result<GroupLock>> lock_standalone_disk(Term& term, std::string disk_name) {
+  co_return co_await term.groups.lock_group(find_standalone_disk(term, disk_name));
 }
 
 Task<Result<>> check_disk_is_detached(Term& term, Group& group) {

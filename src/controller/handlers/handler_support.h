@@ -42,7 +42,8 @@ Result<> check_host_filter(const Term& term, const auto& request) {
   return {};
 }
 
-// Locks the group of a disk that belongs to no VM.
+// Both fail if the disk belongs to a VM.
+Result<std::shared_ptr<Group>> find_standalone_disk(Term& term, const std::string& disk_name);
 Task<Result<GroupLock>> lock_standalone_disk(Term& term, std::string disk_name);
 // Fails, naming the host, if the standalone disk has an owner or an incoming export. Also fails if only
 // storage knows of an owner.

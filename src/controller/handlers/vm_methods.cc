@@ -84,6 +84,7 @@ Task<Result<>> stop_locked_vm(Term& term, Group& group, bool discard_if_full = f
   group.record.set_should_run(false);
   group.reason.clear();
   term.inventory.save_group(group);
+  CO_RETURN_IF_ERROR(co_await term.migrations.end_migration(group, "the VM is being stopped"));
   co_await term.groups.refresh_group(group);
   Result<> result = co_await term.groups.detach_group(group, discard_if_full);
   if (!result) {
@@ -98,7 +99,7 @@ Task<Result<>> delete_stopped_vm(Term& term, Group& group) {
   co_return {};
 }
 
-Task<Result<v1::Vm>> create_vm(Term& term, const v1::CreateVmRequest& request) {
+Task<Result<v1::Vm>> create_and_start_vm(Term& term, const v1::CreateVmRequest& request) {
   CO_ASSIGN_OR_RETURN(stored::Group record, make_vm_record(term, request));
   CO_ASSIGN_OR_RETURN(const GroupLock group,
                       co_await term.groups.lock_group(co_await create_vm_group(term, std::move(record))));
@@ -110,6 +111,10 @@ Task<Result<v1::Vm>> create_vm(Term& term, const v1::CreateVmRequest& request) {
     CO_RETURN_IF_ERROR(start);
   }
   co_return describe_vm(term, *group);
+}
+
+Task<Result<v1::Vm>> create_vm(Term& term, const v1::CreateVmRequest& request) {
+  return term.vm_creations.run_exclusively(request.spec().name(), create_and_start_vm(term, request));
 }
 
 Result<v1::VmList> list_vms(Term& term, const v1::ListRequest& request) {
@@ -150,14 +155,14 @@ Task<Result<v1::Vm>> start_vm(Term& term, const v1::StartVmRequest& request) {
 
 Task<Result<v1::Vm>> stop_vm(Term& term, const v1::NameRequest& request) {
   CO_ASSIGN_OR_RETURN(const GroupLock group,
-                      co_await term.groups.lock_group(term.inventory.find_vm(request.name())));
+                      co_await term.groups.lock_migrating_group(term.inventory.find_vm(request.name())));
   CO_RETURN_IF_ERROR(co_await stop_locked_vm(term, *group));
   co_return describe_vm(term, *group);
 }
 
 Task<Result<wire::Empty>> delete_vm(Term& term, const v1::NameRequest& request) {
   CO_ASSIGN_OR_RETURN(const GroupLock group,
-                      co_await term.groups.lock_group(term.inventory.find_vm(request.name())));
+                      co_await term.groups.lock_migrating_group(term.inventory.find_vm(request.name())));
   CO_RETURN_IF_ERROR(co_await stop_locked_vm(term, *group, /*discard_if_full=*/true));
   CO_RETURN_IF_ERROR(co_await delete_stopped_vm(term, *group));
   co_return wire::Empty();

@@ -1,6 +1,7 @@
 #include "controller/operations/drain_report.h"
 
 #include "common/histogram.h"
+#include "controller/state/capacity_reservations.h"
 #include "controller/state/replica_placement.h"
 
 namespace handoff::controller {
@@ -51,12 +52,33 @@ HostMap copy_hosts(const HostMap& hosts) {
   return copies;
 }
 
-Result<> plan_move(HostSelector& selector, HostNameSet& changed_names, const Group& group, const Host& source,
-                   v1::DrainPlan& plan) {
-  if (!group.record.has_vm() || !source.is_reporting() || source.stall_reasons.contains(group.get_id())) {
+bool is_movable(const Group& group, const Host& source) {
+  return group.record.has_vm() && source.is_reporting() && !source.stall_reasons.contains(group.get_id());
+}
+
+CapacityReservations::Claims list_claims(const Inventory& inventory, const v1::DrainRequest& request,
+                                         const PlacementPolicy& policy) {
+  CapacityReservations::Claims claims;
+  for (const std::string& name : request.hosts()) {
+    const Host& source = *inventory.hosts.at(name);
+    for (const uint64_t group_id : source.group_ids) {
+      if (const Group& group = *inventory.groups.at(group_id); is_movable(group, source)) {
+        claims.push_back({&group, &policy});
+      }
+    }
+  }
+  return claims;
+}
+
+Result<> plan_move(HostSelector& selector, CapacityReservations& reservations, HostNameSet& changed_names,
+                   const Group& group, const Host& source, v1::DrainPlan& plan) {
+  if (!is_movable(group, source)) {
     return Failure(Error{ErrorCode::kFailedPrecondition, describe_blocking_group(group, source)});
   }
-  ASSIGN_OR_RETURN(const auto destination, selector.select_host(group.demand));
+  const PlacementHints hints{
+      .is_allowed = [&](const Host& host) { return reservations.has_unreserved_capacity(host, group); }};
+  ASSIGN_OR_RETURN(const auto destination, selector.select_host(group.demand, hints));
+  reservations.release_reservation(group);
   destination->load.add_demand(group.demand);
   changed_names.insert(destination->get_name());
   v1::PlannedMove& move = *plan.add_moves();
@@ -91,6 +113,10 @@ std::string describe_blocking_group(const Group& group, const Host& host) {
   }
   if (host.is_reporting() && host.stall_reasons.contains(group.get_id())) {
     return "the VM is stalled: " + host.stall_reasons.at(group.get_id());
+  }
+  if (group.migration) {
+    return fmt::format("migration {} has no outcome yet: {}", group.migration->id(),
+                       group.migration->status().reason());
   }
   if (!group.reason.empty()) {
     return group.reason;
@@ -176,6 +202,8 @@ Task<v1::DrainPlan> plan_drain(const Inventory& inventory, const v1::DrainReques
   const HostMap current_hosts = inventory.hosts;
   const HostMap planned_hosts = copy_hosts(current_hosts);
   const auto changed_names = std::make_shared<HostNameSet>();
+  CapacityReservations reservations;
+  reservations.reserve_capacity(planned_hosts, {list_claims(inventory, request, policy)});
   HostSelector selector(planned_hosts, changed_names, std::move(policy));
   Duration duration = compute_drain_floor(inventory, request);
   for (const std::string& name : request.hosts()) {
@@ -188,7 +216,8 @@ Task<v1::DrainPlan> plan_drain(const Inventory& inventory, const v1::DrainReques
     }
     for (const uint64_t group_id : source.group_ids) {
       const Group& group = *inventory.groups.at(group_id);
-      if (const Result<> move = plan_move(selector, *changed_names, group, source, plan); !move) {
+      if (const Result<> move = plan_move(selector, reservations, *changed_names, group, source, plan);
+          !move) {
         add_blocker(status, group.get_kind(), group.get_name(), move.error().message);
       }
     }

@@ -10,13 +10,47 @@ namespace {
 
 // Only the base-image counter depends on this interval. Everything else notifies.
 constexpr Duration kMaxIdleDuration = 1s;
+// Limits the cost of VMs that fit nowhere, each of which asks for new reservations.
+constexpr Duration kMinReservationInterval = 250ms;
+
+// Returns the options in text format, without what only identifies the hosts or the caller.
+std::string format_options(v1::DrainRequest request, bool includes_preferences) {
+  request.clear_hosts();
+  request.clear_selector();
+  request.clear_rollout();
+  if (!includes_preferences) {
+    request.clear_preferred_destinations();
+  }
+  if (request.options().ByteSizeLong() == 0) {
+    request.clear_options();
+  }
+  if (request.max_attempts() == kDefaultMaxAttempts) {
+    request.clear_max_attempts();
+  }
+  std::sort(request.mutable_allowed_destinations()->begin(), request.mutable_allowed_destinations()->end());
+  std::sort(request.mutable_preferred_destinations()->begin(),
+            request.mutable_preferred_destinations()->end());
+  return request.ShortDebugString();
+}
+
+// A request without options only asks for the drain. A rollout derives its preferences from its progress.
+Result<> check_is_repetition(const v1::Drain& drain, const v1::DrainRequest& request) {
+  const std::string running_options = format_options(drain.request(), request.rollout().empty());
+  const std::string requested_options = format_options(request, request.rollout().empty());
+  if (!requested_options.empty() && requested_options != running_options) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "drain {} is draining the same hosts with other options; wait for it or cancel it: "
+                      "running={{{}}} requested={{{}}}",
+                      drain.id(), running_options, requested_options);
+  }
+  return {};
+}
 
 }  // namespace
 
-DrainScheduler::ActiveDrain::ActiveDrain(Inventory& inventory, std::shared_ptr<Drain> activated_drain)
-    : drain(std::move(activated_drain)),
-      destinations(inventory.hosts, inventory.watch_hosts(), make_placement_policy(drain->record.request())) {
-}
+DrainScheduler::ActiveDrain::ActiveDrain(Inventory& inventory, SharedReservations& reservations,
+                                         std::shared_ptr<Drain> activated_drain)
+    : drain(std::move(activated_drain)), destinations(inventory, reservations, drain->record.request()) {}
 
 DrainScheduler::DrainScheduler(const Context& context, HostClient& host_client,
                                const HostRegistry& host_registry, MigrationManager& migrations)
@@ -45,6 +79,7 @@ Result<std::shared_ptr<Drain>> DrainScheduler::start_drain(const v1::DrainReques
     const auto& names = record.request().hosts();
     if (record.state() == v1::DRAIN_STATE_RUNNING &&
         std::equal(names.begin(), names.end(), request.hosts().begin(), request.hosts().end())) {
+      RETURN_IF_ERROR(check_is_repetition(record, request));
       cordon_drained_hosts(inventory_, request);
       return active.drain;
     }
@@ -78,7 +113,10 @@ Result<std::shared_ptr<Drain>> DrainScheduler::start_drain(const v1::DrainReques
 
 void DrainScheduler::activate_drain(const std::shared_ptr<Drain>& drain) {
   const v1::Drain& record = drain->record;
-  ActiveDrain& active = active_drains_.try_emplace(record.id(), inventory_, drain).first->second;
+  ActiveDrain& active =
+      active_drains_.try_emplace(record.id(), inventory_, reservations_, drain).first->second;
+  reservations_.is_outdated = true;
+  next_reservation_time_ = TimePoint::min();
   active.counted_base_read_bytes = host_registry_.get_base_read_bytes();
   if (record.request().timeout_ns() != 0) {
     const Duration elapsed(std::max<int64_t>(0, context_.get_wall_time_ns() - record.start_time_ns()));
@@ -97,6 +135,7 @@ void DrainScheduler::activate_drain(const std::shared_ptr<Drain>& drain) {
 void DrainScheduler::stop_drain(Drain& drain, v1::DrainState state) {
   if (drain.record.state() == v1::DRAIN_STATE_RUNNING) {
     drain.record.set_state(state);
+    reservations_.is_outdated = true;
     inventory_.save_record(drain.record);
     examine_all_hosts(drain);
   }
@@ -175,7 +214,9 @@ Task<> DrainScheduler::schedule_forever() {
         update_source(active, name);
       }
     }
+    update_reservations(wake_time);
     start_migrations(examined_names);
+    update_reservations(wake_time);
     for (auto& [drain_id, active] : active_drains_) {
       update_drain(active, examined_names);
     }
@@ -183,6 +224,28 @@ Task<> DrainScheduler::schedule_forever() {
     co_await inventory_.placement_changed.wait_until(
         timers_.empty() ? wake_time : std::min(wake_time, timers_.begin()->first));
   }
+}
+
+void DrainScheduler::update_reservations(TimePoint& wake_time) {
+  if (!reservations_.is_outdated) {
+    return;
+  }
+  if (get_time() < next_reservation_time_) {
+    wake_time = std::min(wake_time, next_reservation_time_);
+    return;
+  }
+  std::vector<CapacityReservations::Claims> claims_by_drain;
+  for (const auto& [drain_id, active] : active_drains_) {
+    if (active.drain->record.state() == v1::DRAIN_STATE_RUNNING) {
+      claims_by_drain.emplace_back();
+      for (const auto& [name, host] : active.hosts) {
+        host.add_claims(claims_by_drain.back());
+      }
+    }
+  }
+  reservations_.capacity.reserve_capacity(inventory_.hosts, std::move(claims_by_drain));
+  reservations_.is_outdated = false;
+  next_reservation_time_ = get_time() + kMinReservationInterval;
 }
 
 void DrainScheduler::update_source(ActiveDrain& active, const std::string& name) {
@@ -246,7 +309,9 @@ void DrainScheduler::update_drain(ActiveDrain& active, const HostNameSet& examin
   for (const std::string& name : examined_names) {
     if (const auto host = active.hosts.find(name); host != active.hosts.end()) {
       if (record.state() != v1::DRAIN_STATE_RUNNING) {
-        host->second.cancel_migrations();
+        TimePoint wake_time = kNoDeadline;
+        host->second.cancel_migrations(wake_time);
+        set_timer(name, wake_time);
       }
       host->second.check_completion();
     }

@@ -7,6 +7,7 @@
 namespace handoff::controller {
 
 inline constexpr size_t kMaxFinishedDrainCount = 100;
+inline constexpr uint32_t kDefaultMaxAttempts = 8;
 
 // Runs the active drains. Whenever a migration slot may have become free, it gives it to the draining host
 // that has the fewest migrations. It examines a host only when that has changed or its timer has expired.
@@ -15,6 +16,7 @@ class DrainScheduler {
   DrainScheduler(const Context& context, HostClient& host_client, const HostRegistry& host_registry,
                  MigrationManager& migrations);
 
+  // Returns a running drain of the same hosts instead, unless the request has other options.
   // Preconditions: request.hosts exist and are sorted, and the defaults are filled in.
   Result<std::shared_ptr<Drain>> start_drain(const v1::DrainRequest& request);
   // Cancels the drain's migrations. It then ends in `state`, unless every host is empty by then.
@@ -31,10 +33,11 @@ class DrainScheduler {
 
  private:
   struct ActiveDrain {
-    ActiveDrain(Inventory& inventory, std::shared_ptr<Drain> activated_drain);
+    ActiveDrain(Inventory& inventory, SharedReservations& reservations,
+                std::shared_ptr<Drain> activated_drain);
 
     std::shared_ptr<Drain> drain;
-    HostSelector destinations;
+    DrainDestinations destinations;
     TimePoint deadline = kNoDeadline;
     uint64_t counted_base_read_bytes = 0;
     // The hosts that are not finished.
@@ -46,6 +49,8 @@ class DrainScheduler {
   void activate_drain(const std::shared_ptr<Drain>& drain);
   HostDrain* find_host_drain(const v1::Migration& migration);
   Task<> schedule_forever();
+  // Lowers wake_time to the time of an update that it postpones.
+  void update_reservations(TimePoint& wake_time);
   void examine_all_hosts(const Drain& drain);
   void update_source(ActiveDrain& active, const std::string& name);
   void set_timer(const std::string& name, TimePoint wake_time);
@@ -59,6 +64,8 @@ class DrainScheduler {
   HostClient& host_client_;
   const HostRegistry& host_registry_;
   MigrationManager& migrations_;
+  SharedReservations reservations_;
+  TimePoint next_reservation_time_ = TimePoint::min();
   std::map<uint64_t, ActiveDrain> active_drains_;
   std::shared_ptr<HostNameSet> changed_names_ = inventory_.watch_hosts();
   // When each host must be examined again. An outdated entry only causes an extra examination.

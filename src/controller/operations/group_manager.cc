@@ -30,13 +30,18 @@ GroupLock::~GroupLock() {
   }
 }
 
-Task<Result<GroupLock>> GroupManager::lock_group(Result<std::shared_ptr<Group>> group) {
+Task<Result<GroupLock>> GroupManager::lock_migrating_group(Result<std::shared_ptr<Group>> group) {
   CO_RETURN_IF_ERROR(group);
   GroupLock lock(inventory_, *group, co_await (*group)->mutex.acquire());
   if (lock->is_erased) {
     co_return make_error(ErrorCode::kNotFound, "a concurrent command deleted or reassigned {} {}",
                          lock->get_kind(), lock->get_name());
   }
+  co_return std::move(lock);
+}
+
+Task<Result<GroupLock>> GroupManager::lock_group(Result<std::shared_ptr<Group>> group) {
+  CO_ASSIGN_OR_RETURN(GroupLock lock, co_await lock_migrating_group(std::move(group)));
   if (lock->migration) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "{} {} is migrating from host {} to host {}: migration_id={}", lock->get_kind(),
@@ -193,6 +198,11 @@ Task<Result<wire::OpenMode>> GroupManager::select_start_mode(Group& group, Start
     // Not the recorded owner, which is the source if the outcome of a migration was lost.
     CO_ASSIGN_OR_RETURN(std::string owner_name, co_await authority_.read_owner_name(group));
     CO_RETURN_IF_ERROR(co_await takeover_gate_.check_takeover(group, std::move(owner_name)));
+  }
+  if (const auto owner = inventory_.find_host(group.record.owner().host());
+      owner && !(*owner)->is_timed_out) {
+    co_return make_error(ErrorCode::kUnavailable, "vm {} is on host {}, which reports again",
+                         group.get_name(), (*owner)->get_name());
   }
   co_return mode;
 }

@@ -5,7 +5,7 @@
 
 namespace handoff::controller {
 
-// Exclusive access to a group that exists and has no migration in progress.
+// Exclusive access to a group that exists. No migration starts while it is held.
 class GroupLock {
  public:
   GroupLock(Inventory& inventory, std::shared_ptr<Group> group, Semaphore::Permit permit)
@@ -39,6 +39,8 @@ class GroupManager {
   // Passes on the error of `group`. Fails with kNotFound if the group is erased during the wait, and with
   // kFailedPrecondition if it is migrating.
   Task<Result<GroupLock>> lock_group(Result<std::shared_ptr<Group>> group);
+  // Also locks a migrating group. The caller must end the migration before it commands a host.
+  Task<Result<GroupLock>> lock_migrating_group(Result<std::shared_ptr<Group>> group);
 
   // Updates the record from fresh statuses of the hosts that may have the group: the highest epoch wins.
   // Returns the owner's status, if it answered. The group's migration may call this without the lock.

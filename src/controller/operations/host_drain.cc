@@ -1,6 +1,7 @@
 #include "controller/operations/host_drain.h"
 
 #include "common/log.h"
+#include "common/units.h"
 #include "controller/operations/drain_report.h"
 #include "protocol/enum_names.h"
 
@@ -36,7 +37,7 @@ void count_outcome(v1::MigrationCounts& counts, wire::MigrationOutcome outcome) 
 }  // namespace
 
 HostDrain::HostDrain(const Context& context, HostClient& host_client, MigrationManager& migrations,
-                     Drain& drain, HostSelector& destinations, const std::string& host_name,
+                     Drain& drain, DrainDestinations& destinations, const std::string& host_name,
                      double start_phase)
     : context_(context),
       host_client_(host_client),
@@ -83,10 +84,13 @@ HostDrain::StartResult HostDrain::start_next_migration(TimePoint& wake_time) {
     }
     VmAttempts& attempts = attempts_[group.get_name()];
     if (attempts.retry_time <= now) {
-      if (!errors_by_memory.contains(group.demand.memory_bytes)) {
-        const Result<> start = start_migration(group, attempts);
+      if (!errors_by_memory.contains(group.demand.memory_bytes) || destinations_.has_reservation(group)) {
+        const Result<> start = start_migration(group, attempts, wake_time);
         if (start || start.error().code == ErrorCode::kLimitExceeded) {
           attempts.capacity_deadline.reset();
+          if (!start && attempts.count == 0) {
+            attempts.reason = start.error().message;
+          }
           return start ? StartResult::kStarted : StartResult::kDestinationsBusy;
         }
         errors_by_memory.emplace(group.demand.memory_bytes, start.error());
@@ -101,8 +105,17 @@ HostDrain::StartResult HostDrain::start_next_migration(TimePoint& wake_time) {
   return StartResult::kNothingToStart;
 }
 
-Result<> HostDrain::start_migration(Group& group, const VmAttempts& attempts) {
-  ASSIGN_OR_RETURN(const auto destination, destinations_.select_host(group.demand, attempts.hints));
+void HostDrain::add_claims(CapacityReservations::Claims& claims) const {
+  for (const uint64_t group_id : host_->group_ids) {
+    const Group& group = *context_.inventory.groups.at(group_id);
+    if (!group.migration && is_movable(group)) {
+      claims.push_back({&group, &destinations_.get_policy()});
+    }
+  }
+}
+
+Result<> HostDrain::start_migration(Group& group, const VmAttempts& attempts, TimePoint& wake_time) {
+  ASSIGN_OR_RETURN(const auto destination, destinations_.select_host(group, attempts.hints, wake_time));
   wire::MigrationOptions options = request_.options();
   if (request_.max_bytes_per_second() != 0) {
     const uint64_t share_count = std::min<uint64_t>(request_.max_per_source(), host_->load.vm_count);
@@ -128,6 +141,7 @@ void HostDrain::track_migration(const v1::Migration& migration) {
   attempts.is_left_behind = attempts.count >= request_.max_attempts() || migration.is_cancel_requested();
   if (is_pending(migration)) {
     migration_ids_.insert(migration.id());
+    destinations_.record_start(*context_.inventory.groups.at(migration.status().group_id()));
     if (migration_ids_.size() > window_size_) {
       window_size_ = migration_ids_.size();
       next_growth_time_ = get_time() + kWindowGrowthInterval;
@@ -146,6 +160,7 @@ void HostDrain::track_migration(const v1::Migration& migration) {
 
 void HostDrain::record_end(const v1::Migration& migration) {
   track_migration(migration);
+  destinations_.record_end(migration.status().outcome() == wire::MIGRATION_OUTCOME_COMPLETED);
   count_outcome(*record_.mutable_migrations(), migration.status().outcome());
   if (migration.status().pause_ns() > 0 && record_.pauses_ns_size() < kMaxPauseCount) {
     record_.add_pauses_ns(migration.status().pause_ns());
@@ -153,9 +168,17 @@ void HostDrain::record_end(const v1::Migration& migration) {
   context_.inventory.save_record(record_);
 }
 
-void HostDrain::cancel_migrations() {
+void HostDrain::cancel_migrations(TimePoint& wake_time) {
+  cancellation_deadline_ = std::min(cancellation_deadline_, get_time() + kBlockerTimeout);
+  if (get_time() < cancellation_deadline_) {
+    wake_time = std::min(wake_time, cancellation_deadline_);
+  }
+  const std::string reason = drain_.state() == v1::DRAIN_STATE_TIMED_OUT
+                                 ? fmt::format("drain {} reached its timeout of {}", drain_.id(),
+                                               format_duration(Duration(request_.timeout_ns())))
+                                 : fmt::format("drain {} was cancelled", drain_.id());
   for (const uint64_t migration_id : migration_ids_) {
-    migrations_.cancel_migration(*context_.inventory.migrations.at(migration_id));
+    migrations_.cancel_migration(*context_.inventory.migrations.at(migration_id), reason);
   }
 }
 
@@ -173,8 +196,10 @@ bool HostDrain::has_pending_work() const {
     const Group& group = *context_.inventory.groups.at(group_id);
     return group.migration || is_movable(group);
   };
-  return !migration_ids_.empty() || (drain_.state() == v1::DRAIN_STATE_RUNNING &&
-                                     std::ranges::any_of(host_->group_ids, is_moving_or_movable));
+  // A migration can ignore its cancellation for as long as storage is unavailable.
+  return (!migration_ids_.empty() && get_time() < cancellation_deadline_) ||
+         (drain_.state() == v1::DRAIN_STATE_RUNNING &&
+          std::ranges::any_of(host_->group_ids, is_moving_or_movable));
 }
 
 void HostDrain::check_completion() {
@@ -194,7 +219,7 @@ bool HostDrain::list_blockers(const Result<HostStatusPointer>& host_status, v1::
   for (const uint64_t group_id : host_->group_ids) {
     const Group& group = *context_.inventory.groups.at(group_id);
     const auto attempts = group.record.has_vm() ? attempts_.find(group.get_name()) : attempts_.end();
-    const bool has_attempts = attempts != attempts_.end();
+    const bool has_attempts = attempts != attempts_.end() && group.record.should_run() && !group.migration;
     add_blocker(status, group.get_kind(), group.get_name(),
                 has_attempts && !attempts->second.reason.empty() ? attempts->second.reason
                                                                  : describe_blocking_group(group, *host_));

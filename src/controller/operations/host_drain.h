@@ -1,7 +1,7 @@
 #pragma once
 
+#include "controller/operations/drain_destinations.h"
 #include "controller/operations/migration_manager.h"
-#include "controller/state/host_placement.h"
 
 namespace handoff::controller {
 
@@ -13,13 +13,16 @@ class HostDrain {
   // `drain` and `destinations` must outlive this object. start_phase, in [0, 1), staggers the hosts of a
   // drain.
   HostDrain(const Context& context, HostClient& host_client, MigrationManager& migrations, Drain& drain,
-            HostSelector& destinations, const std::string& host_name, double start_phase);
+            DrainDestinations& destinations, const std::string& host_name, double start_phase);
 
   // Lowers wake_time to the end of a backoff that delays a VM.
   StartResult start_next_migration(TimePoint& wake_time);
   // If nothing is left to migrate, asks the host in the background whether it is empty.
   void check_completion();
-  void cancel_migrations();
+  // Lowers wake_time to the deadline after which the host is finished although a migration has no outcome.
+  void cancel_migrations(TimePoint& wake_time);
+  // Adds the VMs that still need a destination.
+  void add_claims(CapacityReservations::Claims& claims) const;
 
   // Derives the retry state of a VM from its latest migration, which an earlier leader may have started.
   void track_migration(const v1::Migration& migration);
@@ -45,7 +48,7 @@ class HostDrain {
   };
 
   bool is_movable(const Group& group) const;
-  Result<> start_migration(Group& group, const VmAttempts& attempts);
+  Result<> start_migration(Group& group, const VmAttempts& attempts, TimePoint& wake_time);
   Task<> confirm_completion();
   // Returns whether a blocker may disappear without an operator.
   bool list_blockers(const Result<HostStatusPointer>& host_status, v1::DrainHost& status) const;
@@ -56,7 +59,7 @@ class HostDrain {
   MigrationManager& migrations_;
   const v1::Drain& drain_;
   const v1::DrainRequest& request_;
-  HostSelector& destinations_;
+  DrainDestinations& destinations_;
   stored::DrainHost& record_;
   std::shared_ptr<Host> host_;
   // The key is the VM's name.
@@ -66,6 +69,7 @@ class HostDrain {
   // wave coincide. An explicit max_per_source is its initial value.
   size_t window_size_;
   TimePoint next_growth_time_;
+  TimePoint cancellation_deadline_ = kNoDeadline;
   TaskScope confirmation_;
 };
 

@@ -84,9 +84,11 @@ Result<stored::Image*> ImageManager::allocate_image(const v1::ImageHeader& heade
     return make_error(ErrorCode::kInvalidArgument, "the size of an image must be 1 byte to {}: size={}",
                       format_size(kMaxDiskSize), header.size());
   }
+  if (inventory_.find_image(header.name())) {
+    return make_error(ErrorCode::kAlreadyExists, "image {} already exists", header.name());
+  }
   if (inventory_.images.contains(header.name())) {
-    return make_error(ErrorCode::kAlreadyExists, "image {} {}", header.name(),
-                      inventory_.find_image(header.name()) ? "already exists" : "is being imported");
+    return make_error(ErrorCode::kFailedPrecondition, "image {} is being imported", header.name());
   }
   const auto batch = inventory_.begin_batch();
   stored::Image record;

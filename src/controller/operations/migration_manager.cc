@@ -19,6 +19,7 @@ constexpr Duration kRetryInterval = 200ms;
 constexpr Duration kDestinationBackoff = 5s;
 // For a source that reports but does not answer.
 constexpr Duration kSourceTimeout = 30s;
+constexpr Duration kCancellationTimeout = 2 * kSourceTimeout;
 
 wire::MigrationStatus make_final_status(const v1::Migration& migration, wire::MigrationOutcome outcome,
                                         const std::string& reason) {
@@ -113,12 +114,27 @@ void MigrationManager::activate_migration(std::shared_ptr<Group> group,
   tasks_.spawn(run_migration(active, std::move(start_options)));
 }
 
-void MigrationManager::cancel_migration(v1::Migration& migration) {
+void MigrationManager::cancel_migration(v1::Migration& migration, const std::string& reason) {
   if (is_pending(migration) && !migration.is_cancel_requested()) {
     migration.set_is_cancel_requested(true);
+    migration.set_cancel_reason(reason);
     inventory_.save_record(migration);
     active_migrations_.at(migration.id()).cancel_requested.set_value(true);
   }
+}
+
+Task<Result<>> MigrationManager::end_migration(Group& group, std::string reason) {
+  if (const std::shared_ptr<v1::Migration> migration = group.migration) {
+    cancel_migration(*migration, reason);
+    co_await wait_for_outcome(migration, get_time() + kCancellationTimeout);
+    if (is_pending(*migration)) {
+      co_return make_error(ErrorCode::kTimeout,
+                           "migration {} of {} {} was cancelled, but has no outcome after {}: {}",
+                           migration->id(), group.get_kind(), group.get_name(),
+                           format_duration(kCancellationTimeout), migration->status().reason());
+    }
+  }
+  co_return {};
 }
 
 Task<> MigrationManager::wait_for_outcome(std::shared_ptr<v1::Migration> migration, TimePoint deadline) {
@@ -204,6 +220,7 @@ Task<Result<wire::Empty>> MigrationManager::send_cancellation(const Group& group
   wire::CancelMigrationRequest request;
   request.set_migration_id(group.migration->id());
   request.set_group_id(group.get_id());
+  request.set_reason(group.migration->cancel_reason());
   return host_client_.call(group.migration->source_host(), wire::kCancelMigration, request);
 }
 
@@ -328,8 +345,13 @@ void MigrationManager::finish_migration(Group& group, wire::MigrationStatus stat
     inventory_.notify_host_changed(destination.get_name());
   }
   // Without an owner, no host's report would ever mention the group.
-  if (!is_completed || destination.is_timed_out || !group.record.has_owner()) {
+  if (!is_completed || destination.is_timed_out || !group.record.has_owner() ||
+      migration->is_cancel_requested()) {
     reconciler_.request_reconciliation(group.get_id());
+  }
+  if (status.outcome() == wire::MIGRATION_OUTCOME_CANCELLED &&
+      status.phase() == wire::MIGRATION_PHASE_QUEUED && !migration->cancel_reason().empty()) {
+    status.set_reason(migration->cancel_reason());
   }
   record_progress(*migration, std::move(status));
   log_info("migration ended: migration_id={} {}={} source={} destination={} epoch={} outcome={} reason={}",

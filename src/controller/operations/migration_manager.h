@@ -28,7 +28,10 @@ class MigrationManager {
   // Precondition: the group has no migration, and no other operation holds its lock.
   Result<std::shared_ptr<v1::Migration>> start_migration(Group& group, v1::Migration prototype,
                                                          const wire::MigrationOptions& options);
-  void cancel_migration(v1::Migration& migration);
+  // An empty `reason` stands for an operator's CancelMigration.
+  void cancel_migration(v1::Migration& migration, const std::string& reason = "");
+  // Cancels the group's migration, if it has one, and waits for its outcome. Fails with kTimeout.
+  Task<Result<>> end_migration(Group& group, std::string reason);
   // Returns when the migration has an outcome, or at `deadline` with the source's current progress.
   Task<> wait_for_outcome(std::shared_ptr<v1::Migration> migration, TimePoint deadline);
   // Precondition: the migration has an outcome.

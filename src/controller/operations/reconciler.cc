@@ -113,6 +113,10 @@ Task<Result<>> Reconciler::reconcile_vm(Group& group) {
     co_return make_error(ErrorCode::kUnavailable, "host {} is starting the VM", record.opening_host());
   }
   if (record.has_owner() && !inventory_.hosts.at(record.owner().host())->is_timed_out) {
+    if (record.needs_restart()) {
+      record.clear_needs_restart();
+      inventory_.save_record(record);
+    }
     group.reason.clear();
     co_return {};
   }

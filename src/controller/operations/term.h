@@ -3,6 +3,7 @@
 #include "controller/operations/drain_scheduler.h"
 #include "controller/operations/image_manager.h"
 #include "controller/operations/log_adopter.h"
+#include "controller/operations/name_locks.h"
 #include "controller/operations/placement_monitor.h"
 #include "controller/operations/storage_registry.h"
 
@@ -48,6 +49,8 @@ struct Term {
       context, host_client, groups, reconciler,
       [this](const v1::Migration& migration) { drains.record_migration_end(migration); }};
   DrainScheduler drains{context, host_client, host_registry, migrations};
+  NameLocks disk_creations;
+  NameLocks vm_creations;
   // Owns the handlers of API calls and reports.
   std::shared_ptr<TaskScope> calls = std::make_shared<TaskScope>();
 };

@@ -10,16 +10,6 @@ namespace {
 constexpr double kImageAffinityBonus = 2.5;
 constexpr double kFullMemoryScore = 64;
 
-bool has_capacity(const Host& host, const Demand& demand) {
-  const auto is_within_limit = [](int64_t value, uint64_t limit) {
-    return limit == 0 || std::cmp_less_equal(value, limit);
-  };
-  return demand.vm_count == 0 ||
-         (is_within_limit(host.load.vm_count + demand.vm_count, host.record.max_vm_count()) &&
-          is_within_limit(host.load.memory_bytes + demand.memory_bytes,
-                          host.record.vm_memory_capacity_bytes()));
-}
-
 double compute_load_score(const Host& host) {
   const double capacity = host.record.vm_memory_capacity_bytes();
   const double memory_score = capacity == 0 ? 0 : kFullMemoryScore * host.load.memory_bytes / capacity;
@@ -33,6 +23,16 @@ double compute_affinity_bonus(const Host& host, const Demand& demand) {
 }
 
 }  // namespace
+
+bool has_capacity(const Host& host, const Demand& demand) {
+  const auto is_within_limit = [](int64_t value, uint64_t limit) {
+    return limit == 0 || std::cmp_less_equal(value, limit);
+  };
+  return demand.vm_count == 0 ||
+         (is_within_limit(host.load.vm_count + demand.vm_count, host.record.max_vm_count()) &&
+          is_within_limit(host.load.memory_bytes + demand.memory_bytes,
+                          host.record.vm_memory_capacity_bytes()));
+}
 
 bool PlacementPolicy::accepts_host(const Host& host) const {
   return host.is_up() && !host.record.is_cordoned() && !excluded_hosts.contains(host.get_name()) &&
@@ -76,9 +76,10 @@ Result<std::shared_ptr<Host>> HostSelector::select_host(const Demand& demand, co
     Rank rank = entry.rank;
     rank.failure_count = failures == hints.failure_counts.end() ? 0 : failures->second;
     rank.is_not_preferred &= name != hints.preferred_host;
+    rank.is_not_preferred |= hints.skips_busy_preferred_hosts && rank.is_at_migration_limit;
     rank.score -= compute_affinity_bonus(*entry.host, demand);
     if (name != hints.excluded_host && has_capacity(*entry.host, demand) &&
-        (best_entry == nullptr || rank < best_rank)) {
+        (best_entry == nullptr || rank < best_rank) && (!hints.is_allowed || hints.is_allowed(*entry.host))) {
       best_entry = &entry;
       best_rank = rank;
     }
@@ -112,7 +113,8 @@ Result<std::shared_ptr<Host>> HostSelector::select_host(const Demand& demand, co
                       format_size(demand.memory_bytes), entries_.size() - entries_.count(hints.excluded_host),
                       hosts_.size());
   }
-  if (best_rank.is_at_migration_limit) {
+  if (hints.incoming_limit.value_or(policy_.incoming_limit)
+          .is_reached(best_entry->host->incoming_migrations)) {
     return make_error(ErrorCode::kLimitExceeded,
                       "every destination host is at its limit of incoming migrations");
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "common/result.h"
 #include "controller/state/entities.h"
 
@@ -22,7 +24,16 @@ struct PlacementHints {
   std::map<std::string, int> failure_counts;
   std::string preferred_host;
   std::string excluded_host;
+  // If set, a host must satisfy it.
+  std::function<bool(const Host&)> is_allowed;
+  // A host at the policy's incoming_limit ranks as not preferred.
+  bool skips_busy_preferred_hosts = false;
+  // Replaces the policy's limit for the best host, but not for the ranking.
+  std::optional<MigrationLimit> incoming_limit;
 };
+
+// Whether `demand` is within the host's limits of VMs and memory.
+bool has_capacity(const Host& host, const Demand& demand);
 
 // Fails, naming the cause, unless the host reports, reaches storage, is not cordoned and has capacity for
 // `demand`. Unlike a selector, it accepts a host that is unhealthy because VMs have failed on it.

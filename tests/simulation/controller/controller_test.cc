@@ -15,6 +15,7 @@ ControllerTest::ControllerTest(FleetOptions options)
                            .shard_count = 1,
                            .has_identities = true,
                            .controller_addresses = controllers.get_addresses()}) {
+  options.vm_memory_capacities.resize(options.host_count);
   for (size_t index = 0; index < options.host_count; ++index) {
     const std::string name = fmt::format("host-{}", index);
     const auto create_hypervisors = [this, name](Runtime&, size_t) {
@@ -27,6 +28,7 @@ ControllerTest::ControllerTest(FleetOptions options)
                                          .controller_addresses = controllers.get_addresses(),
                                          .cache = {.capacity_bytes = 4 * kMiB},
                                          .labels = {{"rack", std::to_string(index / 2)}},
+                                         .vm_memory_capacity_bytes = options.vm_memory_capacities[index],
                                          .max_vm_count = options.max_vm_count,
                                          .create_hypervisors = create_hypervisors});
   }

@@ -15,6 +15,8 @@ struct FleetOptions {
   size_t server_count = 3;
   uint64_t max_vm_count = 0;
   uint64_t seed = 1;
+  // By host index. The other hosts have no limit.
+  std::vector<uint64_t> vm_memory_capacities;
 };
 
 // Production controllers, hosts and storage servers. Host i is "host-i" and has the label rack=<i / 2>.

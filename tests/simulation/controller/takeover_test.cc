@@ -24,6 +24,7 @@ class TakeoverTest : public ControllerTest {
     simulation.run_for(30s);
     for (const SimulatedHost& host : hosts) {
       EXPECT_EQ(guests.boot_counts[host.get_name()], 1) << host.get_name();
+      EXPECT_EQ(get_vm(host.get_name()).restart_count(), 0) << host.get_name();
       EXPECT_TRUE(is_running_as_recorded(host.get_name())) << host.get_name();
     }
   }

@@ -97,6 +97,22 @@ TEST_F(VmTest, RefusedCreationLeavesNoVm) {
   EXPECT_EQ(call<v1::Vm>("CreateVm", request + "host: 'host-2'").state(), v1::VM_STATE_RUNNING);
 }
 
+TEST_F(VmTest, RepeatedCreationWaitsForTheFirstOne) {
+  call("CreateDisk", "name: 'd' size: 4096");
+  const std::string request = "spec { name: 'vm' workload {} } disks: 'd' ";
+  hosts[0].get_node().freeze();
+  start_call("CreateVm", request + "host: 'host-0'");
+  simulation.run_for(1s);
+  EXPECT_OK(try_call("CreateVm", request + "host: 'host-1'"));
+  simulation.run_for(1min);
+  EXPECT_TRUE(is_running_as_recorded("vm"));
+
+  std::ranges::for_each(storage.get_nodes(), &Node::freeze);
+  start_call("CreateDisk", "name: 'e' size: 4096");
+  simulation.run_for(1s);
+  EXPECT_NE(try_call("CreateDisk", "name: 'e' size: 4096").error().code, kAlreadyExists);
+}
+
 TEST_F(VmTest, RestartsTheVmsOfADeadHostElsewhere) {
   create_vm("vm", "host-0");
   EXPECT_TRUE(is_refused("DeleteHost", "name: 'host-0'", kFailedPrecondition, "not down"));
@@ -201,7 +217,7 @@ TEST_F(VmTest, CancelsAMigration) {
   const std::string id = fmt::format("id: {} ", call<v1::Migration>("MigrateVm", "name: 'vm'").id());
   EXPECT_EQ(call<v1::Migration>("GetMigration", id + "wait_ns: 100000000").status().phase(),
             wire::MIGRATION_PHASE_CONVERGE);
-  EXPECT_TRUE(is_refused("StopVm", "name: 'vm'", kFailedPrecondition, "migrating"));
+  EXPECT_TRUE(is_refused("MigrateVm", "name: 'vm'", kFailedPrecondition, "migrating"));
   EXPECT_TRUE(is_refused("DeleteMigration", id, kFailedPrecondition, "not ended"));
   EXPECT_EQ(call<v1::Migration>("CancelMigration", id + "wait_ns: 100000000").status().outcome(),
             wire::MIGRATION_OUTCOME_CANCELLED);
