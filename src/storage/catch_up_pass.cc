@@ -31,6 +31,14 @@ Task<Result<>> CatchUpPass::begin_export() {
     ++context_.statistics.divergent_range_count;
     replica_.discard_data();
   }
+  // The copy replaces the tail, which may hold the last intact copy of a committed record.
+  const auto& tail = replica_.get_log().tail;
+  const auto last_committed = std::find_if(tail.rbegin(), tail.rend(), [&](const auto& record) {
+    return history.includes_position(record->position);
+  });
+  if (last_committed != tail.rend()) {
+    replica_.commit_position((*last_committed)->position);
+  }
   if (is_snapshot_newer() && !replica_.commit_position(history.position)) {
     CO_ASSIGN_OR_RETURN(import_, context_.engine.begin_import(log_id_));
     applied_sequence_ = replica_.get_log().applied.sequence;

@@ -92,6 +92,13 @@ void compare_versions(std::span<const Version> versions, uint64_t sequence, Byte
 
 }  // namespace
 
+bool AppliedHistory::includes_position(wire::Position other) const {
+  const auto ends_later = [&](wire::Position end) {
+    return end.epoch == other.epoch && end.sequence >= other.sequence;
+  };
+  return ends_later(position) || std::ranges::any_of(epoch_ends, ends_later);
+}
+
 bool AppliedHistory::excludes_position(wire::Position other) const {
   if (other.sequence == 0 || other.epoch >= position.epoch) {
     return false;

@@ -17,6 +17,8 @@ struct AppliedHistory {
   wire::Position position;
   std::vector<wire::Position> epoch_ends;
 
+  // Returns true if the record at `other` is certainly in this history.
+  bool includes_position(wire::Position other) const;
   // Returns true if `other` is of an earlier epoch, and is certainly not a prefix of this history.
   bool excludes_position(wire::Position other) const;
 };

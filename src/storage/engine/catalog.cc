@@ -171,6 +171,7 @@ void Catalog::install_import(LogKey key, const format::Install& install) {
     layered_logs_.insert(key);
   }
   log.map_ids.push_back(staged_map_id);
+  log.unversioned_sequence = install.applied().sequence();
   adopt_import_state(key, install);
 }
 

@@ -28,6 +28,8 @@ struct StoredLog {
   std::deque<StoredExtent> tail_payloads;
   // The base map, and over it the installed imports that are not yet merged into it.
   std::vector<MapId> map_ids;
+  // Index entries up to this sequence may be missing from the range versions.
+  uint64_t unversioned_sequence = 0;
 
   Result<> add_tail_record(const format::Record& record, StoredExtent payload);
 };

@@ -1,6 +1,7 @@
 #include "storage/engine/checkpoint_format.h"
 
 #include "storage/engine/index_format.h"
+#include "storage/engine/range_versions.h"
 #include "storage/engine/record_format.h"
 
 namespace handoff::engine {
@@ -17,6 +18,7 @@ std::string encode_log(const StoredLog& log) {
   value.set_attributes(log.state.attributes);
   *value.mutable_applied() = wire::encode_position(log.state.applied);
   value.set_metadata(log.state.metadata);
+  value.set_unversioned_sequence(log.unversioned_sequence);
   *value.mutable_epoch_ends() = wire::encode_positions(log.state.epoch_ends);
   for (size_t index = 0; index < log.state.tail.size(); ++index) {
     format::TailRecord& record = *value.add_tail();
@@ -34,6 +36,8 @@ Result<StoredLog> decode_log(const format::LogValue& value) {
   StoredLog log{.log_id = value.log_id(),
                 .state = {value.attributes(), wire::decode_position(value.applied()), value.metadata()},
                 .map_ids = {value.map_ids().begin(), value.map_ids().end()}};
+  log.unversioned_sequence =
+      value.has_unversioned_sequence() ? value.unversioned_sequence() : value.applied().sequence();
   log.state.epoch_ends = wire::decode_positions(value.epoch_ends());
   for (const format::TailRecord& record : value.tail()) {
     ASSIGN_OR_RETURN(StoredExtent payload,
@@ -86,6 +90,9 @@ class IndexUpdater {
     old_keys_.clear();
     new_entries_ = {};
     for (const auto& [end_offset, change] : changes) {
+      if (change.kind == ExtentKind::kUnallocated && change.range == kWholeDisk) {
+        RETURN_IF_ERROR(delete_range_versions(*input_.view.snapshot, map_id, output_.updates));
+      }
       ASSIGN_OR_RETURN(const uint64_t loaded_end, load_overlapping_entries(cursor, change));
       new_entries_.assign(change.clip_to(0, loaded_end));
       if (loaded_end < end_offset) {
@@ -93,7 +100,7 @@ class IndexUpdater {
       }
     }
     emit_entries(map_id);
-    return {};
+    return raise_range_versions(*input_.view.snapshot, map_id, new_entries_, output_.updates);
   }
 
   void update_segments() {

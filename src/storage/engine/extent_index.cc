@@ -1,6 +1,6 @@
 #include "storage/engine/extent_index.h"
 
-#include "storage/engine/index_format.h"
+#include "storage/engine/range_versions.h"
 
 namespace handoff::engine {
 namespace {
@@ -72,14 +72,17 @@ Result<ScannedMaps> scan_store(const KeyValueSnapshot& snapshot, const ScanQuery
     const bool is_lowest_map = scanned.maps.empty();
     ExtentMap& map = scanned.maps.emplace_back();
     ScanBudget budget(query, scanned.range, kMaxRejectedStoreCount);
+    const auto visitor = [&](const StoredExtent& extent) {
+      const bool should_return = is_selected(query, extent);
+      if (should_return || !is_lowest_map) {
+        map.assign(extent);
+      }
+      return budget.count_extent(extent, should_return || !is_lowest_map);
+    };
     RETURN_IF_ERROR(
-        ExtentCursor(snapshot, map_id, mode).visit_extents(scanned.range, [&](const StoredExtent& extent) {
-          const bool should_return = is_selected(query, extent);
-          if (should_return || !is_lowest_map) {
-            map.assign(extent);
-          }
-          return budget.count_extent(extent, should_return || !is_lowest_map);
-        }));
+        is_lowest_map && query.uses_range_versions
+            ? visit_recent_extents(snapshot, map_id, mode, scanned.range, query.min_sequence, visitor)
+            : ExtentCursor(snapshot, map_id, mode).visit_extents(scanned.range, visitor));
   }
   return scanned;
 }

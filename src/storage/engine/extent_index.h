@@ -25,6 +25,8 @@ struct ScanQuery {
   uint64_t max_data_size = wire::kMaxRecordPayloadSize;
   // Extents with a lower sequence are left out.
   uint64_t min_sequence = 0;
+  // Skips the ranges of the first map whose version is below min_sequence.
+  bool uses_range_versions = false;
 };
 
 struct ScanResult {

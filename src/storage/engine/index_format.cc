@@ -15,7 +15,8 @@ void append_integer(std::string& key, uint64_t value) {
   key.append(reinterpret_cast<const char*>(&value), sizeof(value));
 }
 
-// Returns 0 for a key that is too short.
+}  // namespace
+
 uint64_t get_last_integer(std::string_view key) {
   const auto* end = reinterpret_cast<const unsigned char*>(key.data() + key.size());
   return key.size() < sizeof(uint64_t) ? 0 : boost::endian::load_big_u64(end - sizeof(uint64_t));
@@ -30,16 +31,14 @@ Result<> parse_value(const KeyValueCursor& cursor, google::protobuf::MessageLite
   return {};
 }
 
-}  // namespace
-
 std::string encode_key(KeyType type, uint64_t id) {
   std::string key(1, static_cast<char>(type));
   append_integer(key, id);
   return key;
 }
 
-std::string encode_extent_key(MapId map_id, uint64_t end_offset) {
-  std::string key = encode_key(KeyType::kExtent, map_id);
+std::string encode_extent_key(MapId map_id, uint64_t end_offset, KeyType type) {
+  std::string key = encode_key(type, map_id);
   append_integer(key, end_offset);
   return key;
 }

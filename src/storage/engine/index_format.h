@@ -8,17 +8,21 @@
 
 namespace handoff::engine {
 
-// A key is this byte, a big-endian ID, and for an extent its big-endian end offset.
+// A key is this byte, a big-endian ID, and for an extent or a range its big-endian end offset.
 enum class KeyType : char {
   kCheckpoint = 'C',
   kExtent = 'E',
   kImport = 'I',
   kLog = 'L',
+  kRange = 'R',
   kSegment = 'S',
 };
 
 std::string encode_key(KeyType type, uint64_t id);
-std::string encode_extent_key(MapId map_id, uint64_t end_offset);
+std::string encode_extent_key(MapId map_id, uint64_t end_offset, KeyType type = KeyType::kExtent);
+// Returns the last integer of a key, or 0 for a key that is too short.
+uint64_t get_last_integer(std::string_view key);
+Result<> parse_value(const KeyValueCursor& cursor, google::protobuf::MessageLite& message);
 
 // Calls `visitor` with the ID of each key of `type`, after parsing its value into `message`.
 Result<> visit_messages(const KeyValueSnapshot& snapshot, KeyType type,

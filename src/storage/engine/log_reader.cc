@@ -138,9 +138,12 @@ Task<Result<LogPage>> read_log_page(Core& core, const StoredLog& log, PageQuery 
   const bool has_payload = query.max_data_size > 0;
   const uint64_t page_size =
       std::clamp(align_down(query.max_data_size, kBlockSize), kBlockSize, wire::kMaxRecordPayloadSize);
-  const ScanQuery scan_query{.range = query.range,
-                             .max_data_size = has_payload ? page_size : kMaxDiskSize,
-                             .min_sequence = query.after_sequence + 1};
+  const ScanQuery scan_query{
+      .range = query.range,
+      .max_data_size = has_payload ? page_size : kMaxDiskSize,
+      .min_sequence = query.after_sequence + 1,
+      // A scan of everything does not depend on the range versions.
+      .uses_range_versions = query.after_sequence >= std::max<uint64_t>(log.unversioned_sequence, 1)};
   CO_ASSIGN_OR_RETURN(const ScanResult scan, co_await scan_log(core, log, scan_query));
   LogPage page{{.extents = {scan.extents.begin(), scan.extents.end()}}, scan.end_offset};
   // Lost extents split their neighbors, so a shorter prefix may be needed to stay within the limit.

@@ -102,6 +102,26 @@ TEST_F(RecoveryTest, CorruptTailRecordIsRecoveredFromItsOtherCopyAndRepaired) {
   EXPECT_EQ(storage.get_status(0).repaired_range_count(), 1);
 }
 
+TEST_F(RecoveryTest, CorruptOnlyCopyOfATailRecordCostsOneBlockUntilItsOtherCopyReturns) {
+  constexpr uint64_t kVersion = 0x0101010101010101 * 'v';
+  ASSERT_OK(first.write_block(1, 5));
+  storage.get_node(2).kill();
+  ASSERT_OK(first.write_block(0, kVersion));
+  crash_host(first);
+  storage.get_node(1).kill();
+  ASSERT_LT(get_replica_state(0, get_data_log()).committed().sequence(), get_last_sequence(0));
+  ASSERT_GT(storage.get_node(0).get_disk().corrupt_pattern(std::string(256, 'v')), 0);
+  storage.restart_server(2);
+  ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
+  EXPECT_EQ(second.read_block(1).value(), 5);
+  EXPECT_FALSE(second.read_block(0, 1s));
+
+  storage.restart_server(1);
+  simulation.run_for(1min);
+  storage.get_node(1).kill();
+  EXPECT_EQ(second.read_block(0).value(), kVersion);
+}
+
 TEST_F(RecoveryTest, LosesAcknowledgedRecordWithoutTailRecovery) {
   leave_acknowledged_tail();
   const ScopedGuardRemoval removal("tail_recovery");

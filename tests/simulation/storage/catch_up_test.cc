@@ -60,6 +60,64 @@ TEST_F(CatchUpTest, PartlyCopiedReplicaServesNoReadAndAcceptsNoLaterRecord) {
   EXPECT_TRUE(check_replicas_are_identical());
 }
 
+class ResumedCatchUpTest : public StorageTest {
+ protected:
+  static constexpr uint64_t kRecordCount = 48;
+
+  ResumedCatchUpTest() : StorageTest({.device_bytes_per_second = 4 * kMiB, .scrub_bytes_per_second = 0}) {}
+
+  // Makes server 2 copy about half of the log from server 0.
+  void start_catch_up() {
+    last = write_records({0, 1}, kRecordCount);
+    second_host.node.spawn([this](Runtime&) -> Task<> { std::ignore = co_await call_catch_up(0); });
+    simulation.run_for(7s);
+    first_bytes = get_copied_bytes();
+    ASSERT_GT(first_bytes, 16 * kMiB);
+    ASSERT_LT(first_bytes, 32 * kMiB);
+  }
+
+  // Overwrites a block that is already copied, and continues from server 1.
+  void finish_catch_up() {
+    const TestWrite overwrite{last.get_position(), 3, 7, {0, kBlockSize}, kRecordCount + 1};
+    first_host.replicate_record({1}, overwrite);
+    first_host.replicate_record({1}, {overwrite.get_position(), 3, 8, {kMiB, kBlockSize}, kRecordCount + 1});
+    ASSERT_OK(second_host.node.run(call_catch_up(1)));
+    EXPECT_TRUE(first_host.check_data(2, overwrite));
+    for (uint64_t index = 2; index < kRecordCount; ++index) {
+      EXPECT_TRUE(first_host.check_data(2, {.seed = 100 + index, .range = {index * kMiB, kMiB}},
+                                        overwrite.get_position()));
+    }
+  }
+
+  Task<Result<rpc::Reply<wire::LogResponse>>> call_catch_up(size_t source_index) {
+    wire::CatchUpRequest request;
+    *request.mutable_source() = storage.get_server(source_index);
+    return second_host.start_call(2, wire::kCatchUp, request);
+  }
+
+  uint64_t get_copied_bytes() { return storage.get_status(2).appended_bytes(); }
+
+  TestWrite last;
+  uint64_t first_bytes = 0;
+};
+
+TEST_F(ResumedCatchUpTest, ContinuesFromAnotherSource) {
+  start_catch_up();
+  storage.get_node(0).kill();
+  simulation.run_for(1s);
+  finish_catch_up();
+  EXPECT_LT(get_copied_bytes(), (kRecordCount + 1) * kMiB);
+}
+
+TEST_F(ResumedCatchUpTest, ContinuesAfterPowerLoss) {
+  start_catch_up();
+  storage.get_node(2).cut_power();
+  restart_server(2);
+  finish_catch_up();
+  // The cursor is stored every 2 s.
+  EXPECT_LT(first_bytes + get_copied_bytes(), (kRecordCount + 10) * kMiB);
+}
+
 TEST_F(CatchUpTest, IgnoresLongerLogOfEarlierEpoch) {
   const TestWrite newer{.epoch = 6, .seed = 9};
   first_host.replicate_record({0}, {});
