@@ -124,7 +124,7 @@ Result<> run_steps(RunContext& context, const std::string& scratch_directory) {
     RETURN_IF_ERROR(context.cancellation.sleep_until(report_time));
     sampler.reset();
     context.report_progress("restarting the storage servers without their device caps");
-    RETURN_IF_ERROR(context.testbed.remove_device_caps(context.scenario.fleet));
+    RETURN_IF_ERROR(context.testbed.restart_storage_servers(context.scenario.fleet));
   }
   RETURN_IF_ERROR(check_qemu_file_systems(context, scratch_directory));
   RETURN_IF_ERROR(verify_replicas(context));

@@ -45,6 +45,14 @@ RequestGenerator::RequestGenerator(const wire::CreateGuestRequest& config)
     const uint64_t request_size = get_initial_dirty_request_size();
     initial_dirty_request_count_ = align_up(max_dirty_size, request_size) / request_size * disks_.size();
   }
+  for (const wire::AgingPass& pass : spec_.aging_passes()) {
+    for (size_t index = 0; index < disks_.size(); ++index) {
+      const uint64_t count =
+          align_up(disks_[index].working_set.get_size(), pass.stride_bytes()) / pass.stride_bytes();
+      aging_passes_.push_back({&pass, index, ScatteredOrder(count)});
+      initial_dirty_request_count_ += count;
+    }
+  }
 }
 
 // The other regions follow the hot set if the disk has room, so that only base_write_share overrides it.
@@ -116,6 +124,15 @@ std::vector<Request> RequestGenerator::generate_resume_probes(const wire::GuestS
 }
 
 Request RequestGenerator::generate_initial_dirty_write(uint64_t index) const {
+  for (const DiskAgingPass& pass : aging_passes_) {
+    if (index < pass.order.get_count()) {
+      const uint64_t offset = pass.order.get_index(index) * pass.spec->stride_bytes();
+      return make_request(
+          Operation::kWrite, Purpose::kInitialDirty, pass.disk_index,
+          disks_[pass.disk_index].working_set.map_range(offset, pass.spec->bytes(), kSectorSize));
+    }
+    index -= pass.order.get_count();
+  }
   const size_t disk_index = index % disks_.size();
   const uint64_t rank = index / disks_.size();
   const WorkingSet& set = disks_[disk_index].initial_dirty_set;

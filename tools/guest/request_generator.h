@@ -25,6 +25,7 @@ class RequestGenerator {
   // Returns a read of the latest written data, and a write.
   std::vector<checker::Request> generate_resume_probes(const wire::GuestState& state) const;
 
+  // The writes of the aging passes come first.
   uint64_t get_initial_dirty_request_count() const { return initial_dirty_request_count_; }
   checker::Request generate_initial_dirty_write(uint64_t index) const;
 
@@ -33,6 +34,12 @@ class RequestGenerator {
     WorkingSet working_set;
     WorkingSet initial_dirty_set;
     std::optional<WorkingSet> base_hot_set;
+  };
+
+  struct DiskAgingPass {
+    const wire::AgingPass* spec;
+    size_t disk_index;
+    ScatteredOrder order;
   };
 
   DiskRegions make_regions(const wire::GuestDisk& disk) const;
@@ -45,6 +52,7 @@ class RequestGenerator {
   double total_size_weight_ = 0;
   uint64_t chunk_size_;
   std::vector<DiskRegions> disks_;
+  std::vector<DiskAgingPass> aging_passes_;
   uint64_t initial_dirty_request_count_ = 0;
 };
 

@@ -7,20 +7,21 @@
 
 namespace handoff::guest {
 
-WorkingSet::WorkingSet(ByteRange region, uint64_t size, uint64_t chunk_size)
-    : region_(region),
-      size_(std::min(size, region.length)),
-      chunk_size_(size_ == region.length ? size_ : chunk_size),
-      rank_multiplier_(static_cast<uint64_t>(static_cast<double>(get_block_count()) / std::numbers::phi)) {
-  while (std::gcd(rank_multiplier_, get_block_count()) != 1) {
-    ++rank_multiplier_;
+ScatteredOrder::ScatteredOrder(uint64_t count)
+    : count_(count), multiplier_(static_cast<uint64_t>(static_cast<double>(count) / std::numbers::phi)) {
+  while (std::gcd(multiplier_, count_) != 1) {
+    ++multiplier_;
   }
 }
 
-uint64_t WorkingSet::get_block_offset(uint64_t rank) const {
-  return static_cast<uint64_t>(static_cast<unsigned __int128>(rank) * rank_multiplier_ % get_block_count()) *
-         kBlockSize;
+uint64_t ScatteredOrder::get_index(uint64_t rank) const {
+  return static_cast<uint64_t>(static_cast<unsigned __int128>(rank) * multiplier_ % count_);
 }
+
+WorkingSet::WorkingSet(ByteRange region, uint64_t size, uint64_t chunk_size)
+    : region_(region),
+      size_(std::min(size, region.length)),
+      chunk_size_(size_ == region.length ? size_ : chunk_size) {}
 
 ByteRange WorkingSet::map_range(uint64_t offset, uint64_t length, uint64_t alignment) const {
   const uint64_t chunk_index = offset / chunk_size_;

@@ -9,6 +9,7 @@ namespace handoff::workload {
 namespace {
 
 constexpr uint64_t kMaxRequestSize = 1 * kMiB;
+constexpr uint64_t kMaxAgingStride = 64 * kKiB;
 constexpr int kMaxSizeCount = 64;
 constexpr uint64_t kMaxDurationNs = Duration(24h).count();
 
@@ -74,6 +75,21 @@ Result<> validate_sizes(const wire::WorkloadSpec& spec) {
   return check_range("alignment_bytes", spec.alignment_bytes(), kSectorSize, kMaxRequestSize);
 }
 
+Result<> validate_aging(const wire::WorkloadSpec& spec) {
+  RETURN_IF_ERROR(check_range("aging_passes.count", spec.aging_passes_size(), 0, kMaxSizeCount));
+  for (const wire::AgingPass& pass : spec.aging_passes()) {
+    RETURN_IF_ERROR(check_range("aging_passes.bytes", pass.bytes(), kSectorSize, kMaxAgingStride));
+    RETURN_IF_ERROR(
+        check_range("aging_passes.stride_bytes", pass.stride_bytes(), pass.bytes(), kMaxAgingStride));
+    if (!std::has_single_bit(pass.bytes()) || !std::has_single_bit(pass.stride_bytes())) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "workload fields aging_passes.bytes={} and stride_bytes={} must be powers of two",
+                        pass.bytes(), pass.stride_bytes());
+    }
+  }
+  return {};
+}
+
 Result<> validate_timing(const wire::WorkloadSpec& spec) {
   RETURN_IF_ERROR(check_range("requests_per_second", spec.requests_per_second(), 0, 1e7));
   RETURN_IF_ERROR(check_range("burst_factor", spec.burst_factor(), 1, 1000));
@@ -109,6 +125,7 @@ Result<wire::WorkloadSpec> resolve_spec(const wire::WorkloadSpec& spec) {
     add_default_sizes(resolved);
   }
   RETURN_IF_ERROR(validate_sizes(resolved));
+  RETURN_IF_ERROR(validate_aging(resolved));
   RETURN_IF_ERROR(validate_timing(resolved));
   RETURN_IF_ERROR(validate_distributions(resolved));
   return resolved;

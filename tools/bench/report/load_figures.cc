@@ -1,3 +1,4 @@
+#include "common/threshold.h"
 #include "tools/bench/report/sections.h"
 
 namespace handoff::bench {
@@ -119,6 +120,45 @@ Json describe_storage(const RunRecord& record) {
           {"stale_epoch_rejections", get_total(&StorageStatus::stale_epoch_rejection_count)}};
 }
 
+// How long drains ran while a storage server was wiped or being rebuilt.
+double sum_drain_seconds_during_rebuilds(const Scenario& scenario, const RunRecord& record) {
+  double seconds = 0;
+  for (const FaultEvent& event : record.fault_events()) {
+    if (scenario.faults.at(event.fault_index()).kind != FaultKind::kWipe ||
+        !std::ranges::any_of(event.targets(), [](const auto& name) { return name.starts_with("storage"); })) {
+      continue;
+    }
+    for (const DrainPeriod& period : list_drain_periods(record)) {
+      seconds += std::max(0.0, get_seconds({std::max(period.window.start_time, event.start_time_ns()),
+                                            std::min(period.window.end_time, event.end_time_ns())}));
+    }
+  }
+  return seconds;
+}
+
+Json describe_pool(const Scenario& scenario, const RunRecord& record) {
+  StorageStatus pool;
+  for (const Sample& sample : record.samples()) {
+    if (sample.time_ns() <= record.warmup_end_time_ns() && sample.has_storage()) {
+      pool = sample.storage();
+    }
+  }
+  const double appended_bytes =
+      sum_counter(record, select_counter(&StorageStatus::appended_bytes), {{0, record.warmup_end_time_ns()}})
+          .amount;
+  const Counter relocated_bytes = select_counter(&StorageStatus::relocated_bytes);
+  return {
+      {"max_shard_extent_count", make_figure(pool.capacity_bytes() > 0, pool.max_shard_extent_count())},
+      {"live_ratio", divide_figures(pool.live_bytes(), pool.capacity_bytes())},
+      {"used_ratio", divide_figures(pool.used_bytes(), pool.capacity_bytes())},
+      {"overwrite_ratio", divide_figures(appended_bytes, pool.live_bytes())},
+      {"relocated_bytes", sum_counter(record, relocated_bytes).get_total()},
+      {"drain_relocated_bytes", sum_counter(record, relocated_bytes, list_move_windows(record)).get_total()},
+      {"drain_during_rebuild_seconds", sum_drain_seconds_during_rebuilds(scenario, record)},
+      // The daemons of the run's own cluster inherit the seed.
+      {"threshold_seed", make_figure(record.name_prefix().empty(), get_threshold_seed())}};
+}
+
 Json describe_usage(const RunRecord& record, const std::string& role) {
   const bool is_measured = record.role_usage().contains(role);
   const RoleUsage usage = is_measured ? record.role_usage().at(role) : RoleUsage();
@@ -147,12 +187,14 @@ Json describe_sample(const RunRecord& record, int index) {
 
 }  // namespace
 
-void add_load_figures(const RunRecord& record, Json& result) {
+void add_load_figures(const Evidence& evidence, Json& result) {
+  const RunRecord& record = evidence.record;
   result["base_refetch_bytes"] = sum_counter(record, select_counter(&CacheStats::base_storage_read_bytes),
                                              {get_window_since_first_move(record)})
                                      .get_total();
   result["cache"] = describe_cache(record);
   result["storage"] = describe_storage(record);
+  result["pool"] = describe_pool(evidence.scenario, record);
   for (const char* role : {"etcd", "controller", "storage", "host", "guest"}) {
     result["resources"][role] = describe_usage(record, role);
   }

@@ -86,7 +86,7 @@ Json make_result(const Evidence& evidence) {
   add_guest_figures(evidence, result);
   add_migration_figures(evidence.record, result);
   add_drain_figures(evidence, result);
-  add_load_figures(evidence.record, result);
+  add_load_figures(evidence, result);
   result["faults"] = Json::array();
   for (size_t index = 0; index < evidence.scenario.faults.size(); ++index) {
     result["faults"].push_back(describe_fault(evidence, index));

@@ -13,7 +13,7 @@ namespace handoff::bench {
 void add_guest_figures(const Evidence& evidence, Json& result);
 void add_migration_figures(const RunRecord& record, Json& result);
 void add_drain_figures(const Evidence& evidence, Json& result);
-void add_load_figures(const RunRecord& record, Json& result);
+void add_load_figures(const Evidence& evidence, Json& result);
 // Evaluates the expectations, so it runs last.
 void add_verdict(const Evidence& evidence, Json& result);
 

@@ -36,6 +36,10 @@ constexpr std::pair<std::string_view, std::string_view> kRows[] = {
      "{storage.read_bytes_per_second.before} before, {storage.read_bytes_per_second.during} during"},
     {"Storage writes",
      "amplification {storage.write_amplification}, {storage.stale_epoch_rejections} stale-epoch rejections"},
+    {"Pool at time 0",
+     "live/capacity {pool.live_ratio}, written/live {pool.overwrite_ratio}, {pool.max_shard_extent_count} "
+     "extents in a shard"},
+    {"  During the moves", "{pool.drain_relocated_bytes} relocated by garbage collection"},
     {"Checked",
      "{checks.checked_read_count} reads, {checks.audited_bytes} on {checks.audited_disk_count} disks, the "
      "replicas of {checks.compared_log_count} logs"},

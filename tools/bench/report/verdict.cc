@@ -61,6 +61,8 @@ Json describe_checks(const Evidence& evidence) {
            make_figure(is_audited, audit.checked_read_count + record.qemu().checked_read_count())},
           {"audited_disk_count", make_figure(is_audited, audit.audited_disk_count)},
           {"audited_bytes", make_figure(is_audited, audit.audited_bytes)},
+          {"cold_read_count", make_figure(is_audited, audit.cold_read_count)},
+          {"cold_read_bytes", make_figure(is_audited, audit.cold_read_bytes)},
           {"file_system_count", record.qemu().checked_file_system_count()},
           {"compared_log_count", make_figure(record.has_replicas(), record.replicas().log_count())}};
 }

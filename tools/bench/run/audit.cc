@@ -1,6 +1,7 @@
 #include "tools/bench/run/audit.h"
 
 #include "client/volume_transfer.h"
+#include "tools/bench/run/cold_audit.h"
 
 namespace handoff::bench {
 namespace {
@@ -57,8 +58,6 @@ class RangeChecker {
 
 Result<> audit_disk(RunContext& context, const checker::DiskAudit& audit,
                     Synchronized<AuditReport>& shared_report) {
-  // Every other VM was running when it was stopped, so its host has flushed it.
-  const bool is_stuck = context.record.lock()->stuck_vms().contains(audit.get_vm_name());
   const std::vector<checker::AuditRange> all_ranges = audit.get_written_ranges();
   for (size_t first = 0; first < all_ranges.size(); first += kMaxRangesPerRequest) {
     const auto ranges =
@@ -72,8 +71,7 @@ Result<> audit_disk(RunContext& context, const checker::DiskAudit& audit,
       entry.set_length(range.length);
       total_length += range.length;
     }
-    RangeChecker range_checker(audit, is_stuck ? checker::AuditMode::kCrash : checker::AuditMode::kCleanStop,
-                               ranges);
+    RangeChecker range_checker(audit, get_audit_mode(context, audit), ranges);
     RETURN_IF_ERROR(client::read_volume(context.client, request, [&](const v1::DataChunk& chunk) -> Result<> {
       RETURN_IF_ERROR(context.cancellation.check_cancelled());
       return range_checker.add_chunk(chunk);
@@ -113,6 +111,12 @@ checker::ViolationList find_unrecorded_vms(const RunContext& context, const chec
 
 }  // namespace
 
+// Every VM that is not stuck was running when it was stopped, so its host has flushed it.
+checker::AuditMode get_audit_mode(RunContext& context, const checker::DiskAudit& audit) {
+  return context.record.lock()->stuck_vms().contains(audit.get_vm_name()) ? checker::AuditMode::kCrash
+                                                                          : checker::AuditMode::kCleanStop;
+}
+
 AuditReport audit_run(RunContext& context, const checker::History& history) {
   context.report_progress("checking the guests' history");
   const checker::CheckReport check = checker::check_history(history, make_check_options(context));
@@ -125,10 +129,13 @@ AuditReport audit_run(RunContext& context, const checker::History& history) {
   }
   report.lock()->violations.merge(find_unrecorded_vms(context, history));
   context.report_progress("auditing {} disks", check.audits.size());
-  const Result<> audited = run_concurrently(check.audits.size(), kAuditThreadCount, [&](size_t index) {
+  Result<> audited = run_concurrently(check.audits.size(), kAuditThreadCount, [&](size_t index) {
     const checker::DiskAudit& audit = check.audits[index];
     return add_error_context(audit_disk(context, audit, report), "audit disk " + audit.get_disk().name);
   });
+  if (audited && context.scenario.has_cold_audit) {
+    audited = run_cold_audit(context, check.audits, report);
+  }
   if (!audited) {
     report.lock()->error = audited.error();
   }

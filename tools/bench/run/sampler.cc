@@ -14,7 +14,9 @@ constexpr std::array kCacheCounters{"storage_read_bytes", "storage_write_bytes",
                                     "base_evicted_bytes", "read_hit_count",      "read_miss_count",
                                     "guest_read_bytes",   "guest_write_bytes",   "invalidated_bytes",
                                     "warmed_bytes"};
-constexpr std::array kStorageCounters{"read_bytes", "device_written_bytes", "stale_epoch_rejection_count"};
+constexpr std::array kStorageCounters{"read_bytes", "device_written_bytes", "stale_epoch_rejection_count",
+                                      "appended_bytes", "relocated_bytes"};
+constexpr std::array kStorageGauges{"capacity_bytes", "used_bytes", "live_bytes"};
 
 // Adds current - previous to `total`, for each of the uint64 fields.
 void add_increases(Message& total, const Message& current, const Message& previous,
@@ -108,7 +110,11 @@ Result<> Sampler::sample_storage(Sample& sample) {
         status.read_bytes() < previous.read_bytes()) {
       previous.Clear();
     }
-    add_increases(*sample.mutable_storage(), status, previous, kStorageCounters);
+    wire::StorageStatus& total = *sample.mutable_storage();
+    add_increases(total, status, previous, kStorageCounters);
+    add_increases(total, status, wire::StorageStatus(), kStorageGauges);
+    total.set_max_shard_extent_count(
+        std::max(total.max_shard_extent_count(), status.max_shard_extent_count()));
     previous = status;
   }
   return {};

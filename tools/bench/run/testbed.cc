@@ -138,7 +138,7 @@ Result<> Testbed::start_nodes(const std::set<std::string>& names) const {
   return {};
 }
 
-Result<> Testbed::remove_device_caps(const Fleet& fleet) const {
+Result<> Testbed::restart_storage_servers(const Fleet& fleet) const {
   for (const std::string& name : fleet.list_node_names(NodeRole::kStorage)) {
     RETURN_IF_ERROR(local_cluster_->stop_node(name));
   }
@@ -154,6 +154,11 @@ Result<> Testbed::check_capabilities(const Scenario& scenario) const {
                         "{}: the fault {} needs a cluster that the run starts itself; omit --config",
                         scenario.path, get_fault_name(fault.kind));
     }
+  }
+  if (!is_exclusive() && scenario.has_cold_audit) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{}: cold_audit needs a cluster that the run starts itself; omit --config",
+                      scenario.path);
   }
   if (!local_cluster_ && std::ranges::any_of(scenario.moves, &Move::should_reboot)) {
     return make_error(ErrorCode::kFailedPrecondition,

@@ -37,8 +37,8 @@ class Testbed {
   // Precondition of each: is_exclusive(), and the scenario has a fault that needs it.
   FaultNetwork& get_network() const { return *network_; }
   WallClocks& get_wall_clocks() const { return *wall_clocks_; }
-  // Precondition of both: is_exclusive(). The first restarts the storage servers.
-  Result<> remove_device_caps(const Fleet& fleet) const;
+  // Precondition of both: is_exclusive(). The first also removes the device caps.
+  Result<> restart_storage_servers(const Fleet& fleet) const;
   std::string get_history_directory() const { return runtime_directory_->get_path() + "/history"; }
 
  private:

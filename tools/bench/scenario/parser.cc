@@ -23,6 +23,7 @@ void parse_run(const config::Table& table, Scenario& scenario) {
   scenario.cooldown_duration = table.get_duration("cooldown", 3s, kDurationRange);
   scenario.step_timeout = table.get_duration("step_timeout", 2min, {1s, kDurationRange.max});
   scenario.allows_io_errors = table.get_bool("allow_io_errors", false);
+  scenario.has_cold_audit = table.get_bool("cold_audit", false);
   scenario.needs_two_steps = table.get_bool("two_steps", false);
   scenario.external_fault_duration = table.get_duration("external_fault_duration", 0s, kDurationRange);
 }

@@ -150,6 +150,8 @@ struct Scenario {
   // Of each wait for the cluster, such as for a VM to run again.
   Duration step_timeout{};
   bool allows_io_errors = false;
+  // The audit also reads through restarted storage servers and empty host caches.
+  bool has_cold_audit = false;
   // The default of the moves, and for the migrations that faults start.
   bool needs_two_steps = false;
   // Another tool injects faults for this long after the warm-up.

@@ -77,6 +77,11 @@ wire::WorkloadSpec parse_workload(const config::Table& table, const Fleet& fleet
   spec.set_initial_dirty_bytes(table.get_size("initial_dirty", 0, {0, kMaxDiskSize}));
   spec.set_scatter_initial_dirty(table.get_bool("scatter_initial_dirty", false));
   spec.set_precopy_duration_ns(parse_nanoseconds(table, "precopy_duration", fleet.precopy_duration.count()));
+  for (const config::Table& entry : table.get_tables("aging")) {
+    wire::AgingPass& pass = *spec.add_aging_passes();
+    pass.set_bytes(entry.get_size("size", config::kRequired, kRequestSizeRange));
+    pass.set_stride_bytes(entry.get_size("stride", pass.bytes(), kRequestSizeRange));
+  }
   parse_request_sizes(table, spec);
   parse_request_timing(table, spec);
   if (const auto resolved = workload::resolve_spec(spec); !resolved) {
