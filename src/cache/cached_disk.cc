@@ -69,6 +69,8 @@ Task<Result<std::vector<Extent>>> CachedDisk::get_block_status(ByteRange range) 
   return components_->reader.get_block_status(range);
 }
 
+Task<Result<>> CachedDisk::check_free_space() { return components_->writeback.check_free_space(); }
+
 void CachedDisk::start_convergence(uint64_t max_bytes_per_second) {
   if (is_guard_enabled("convergence")) {
     components_->writer.start_convergence(max_bytes_per_second);

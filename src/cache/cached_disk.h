@@ -26,6 +26,8 @@ class CachedDisk final : public BlockDevice {
   Task<Result<>> write_zeroes(ByteRange range, bool force_unit_access) override;
   Task<Result<>> flush() override;
   Task<Result<std::vector<Extent>>> get_block_status(ByteRange range) override;
+  // Fails with kNoSpace if a full server would refuse some of the dirty data. It does not wait for storage.
+  Task<Result<>> check_free_space();
 
   // Source of a handoff.
 

@@ -81,10 +81,11 @@ Task<Result<>> DiskWriter::wait_for_blocks(ByteRange range) {
     co_await writeback_.get_progress_condition().wait_until(get_time() + kCapacityPollInterval);
     CO_RETURN_IF_ERROR(writeback_.get_status());
     if (get_time() >= probe_time) {
-      // Reports a full pool even if the dirty data that blocks this write belongs to other disks.
+      // Reports a full pool even if the dirty data that blocks this write belongs to other disks or logs.
       const size_t log_index = store_.get_geometry().get_log_index(range.offset);
       CO_RETURN_IF_ERROR(
           co_await store_.acquire_credit(log_index, kSectorSize, 1, wire::TRAFFIC_CLASS_GUEST));
+      CO_RETURN_IF_ERROR(co_await writeback_.check_free_space());
       probe_time = get_time() + kSpaceProbeInterval;
     }
   }

@@ -157,6 +157,16 @@ Task<Result<>> Writeback::prepare_append(size_t log_index, Backlog amount, wire:
   co_return credit ? status_ : credit;
 }
 
+Task<Result<>> Writeback::check_free_space() {
+  for (size_t log_index = 0; log_index < logs_.size(); ++log_index) {
+    if (dirty_blocks_.get_queue_status(log_index).block_count > 0) {
+      CO_RETURN_IF_ERROR(
+          co_await store_.acquire_credit(log_index, kSectorSize, 1, wire::TRAFFIC_CLASS_GUEST));
+    }
+  }
+  co_return {};
+}
+
 std::string Writeback::get_obstacle() const {
   const bool is_dirty = dirty_blocks_.get_backlog().block_count > 0;
   return is_dirty && !last_data_credit_ ? last_data_credit_.error().message : "";

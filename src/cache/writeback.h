@@ -20,6 +20,8 @@ class Writeback {
   // Commits every write that preceded the call.
   Task<Result<>> flush_all(wire::TrafficClass traffic_class);
   Task<Result<>> flush_range(ByteRange range);
+  // Fails with kNoSpace if a full server would refuse some of the dirty data.
+  Task<Result<>> check_free_space();
   // Appends the zero extents before it returns, which orders them against earlier and later writes.
   Task<Result<>> write_zeroes(ByteRange range, bool force_unit_access);
 

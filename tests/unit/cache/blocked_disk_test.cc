@@ -1,0 +1,59 @@
+#include <deque>
+
+#include "io/combinators.h"
+#include "tests/unit/cache/cache_fixture.h"
+
+namespace handoff::cache {
+namespace {
+
+class BlockedDiskTest : public CacheFixture {
+ protected:
+  static constexpr uint64_t kLimitBlockCount = 4096;
+
+  // Writes until a write fails or has waited for 10 s.
+  void write_until_blocked(TestDisk& disk) {
+    for (uint64_t block_index = 0; block_index <= kLimitBlockCount; block_index += 4) {
+      const ByteRange range = get_block_range(block_index, 4);
+      if (!disk.run_task(run_with_timeout(disk.disk.write(range.offset, encode_sectors(range, 1), false), 10s,
+                                          "a write"))) {
+        return;
+      }
+    }
+    ADD_FAILURE() << "the disk exceeded the host's dirty limit";
+  }
+
+  void expect_progress(TestDisk& disk) {
+    const ByteRange range = get_block_range(0, 2 * kLimitBlockCount);
+    ASSERT_OK(disk.run_task(
+        run_with_timeout(disk.disk.write(range.offset, encode_sectors(range, 2), false), 10s, "a write")));
+    ASSERT_OK(disk.flush_disk());
+    EXPECT_THAT(TestDisk(host, other_volume).read_versions(range), has_version(2));
+  }
+
+  TestHost small_host = create_host({.max_dirty_bytes = kLimitBlockCount * kBlockSize});
+};
+
+TEST_F(BlockedDiskTest, FullServerDoesNotStopADiskThatIsAttachedLater) {
+  TestDisk blocked(small_host, volume);
+  blocked.store.is_full = true;
+  write_until_blocked(blocked);
+  TestDisk healthy(small_host, other_volume, nullptr, 1);
+  expect_progress(healthy);
+}
+
+TEST_F(BlockedDiskTest, ManyDisksWithoutAQuorumDoNotStopAnother) {
+  TestDisk healthy(small_host, other_volume);
+  std::deque<TestDisk> blocked_disks;
+  for (size_t index = 0; index < 32; ++index) {
+    blocked_disks.emplace_back(small_host, volume, nullptr, index % 2)
+        .store.commit_control.hold_completions();
+  }
+  for (TestDisk& disk : blocked_disks) {
+    write_until_blocked(disk);
+  }
+  EXPECT_LE(small_host.get_stats().dirty_bytes(), kLimitBlockCount * kBlockSize);
+  expect_progress(healthy);
+}
+
+}  // namespace
+}  // namespace handoff::cache
