@@ -21,15 +21,30 @@ size_t count_hosts(const v1::Rollout& rollout, v1::RolloutHostState state) {
   return std::ranges::count(rollout.hosts(), state, &v1::RolloutHost::state);
 }
 
+size_t get_slot_count(const v1::Rollout& rollout) {
+  const size_t tested_count = std::ranges::count_if(rollout.hosts(), [](const v1::RolloutHost& host) {
+    return host.state() == v1::ROLLOUT_HOST_STATE_DONE && !host.is_untested();
+  });
+  return std::min<size_t>(rollout.wave_size(), tested_count + 1);
+}
+
 size_t count_free_slots(const v1::Rollout& rollout) {
   const size_t used_count = std::ranges::count_if(rollout.hosts(), is_in_progress) +
                             count_hosts(rollout, v1::ROLLOUT_HOST_STATE_FAILED);
-  return rollout.wave_size() - std::min<size_t>(rollout.wave_size(), used_count);
+  const size_t slot_count = get_slot_count(rollout);
+  return slot_count - std::min(slot_count, used_count);
+}
+
+std::string find_stop_reason(const v1::Rollout& rollout) {
+  if (rollout.is_cancelled()) {
+    return "the rollout was cancelled";
+  }
+  return rollout.is_expired() ? "the end time has passed (see --end-time)" : "";
 }
 
 bool has_remaining_work(const v1::Rollout& rollout) {
   return std::ranges::any_of(rollout.hosts(), is_in_progress) ||
-         (!rollout.is_cancelled() && !rollout.is_expired() && count_free_slots(rollout) > 0 &&
+         (find_stop_reason(rollout).empty() && count_free_slots(rollout) > 0 &&
           count_hosts(rollout, v1::ROLLOUT_HOST_STATE_PENDING) > 0);
 }
 

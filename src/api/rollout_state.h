@@ -6,13 +6,20 @@
 
 namespace handoff::rollout {
 
+// The owner of every cordon that is not a rollout's.
+inline constexpr char kOperatorOwner[] = "operator";
+
 // True while the host is draining, executing or waiting for health.
 bool is_out_of_service(const v1::RolloutHost& host);
 // Also true while it is soaking or unhealthy.
 bool is_in_progress(const v1::RolloutHost& host);
 size_t count_hosts(const v1::Rollout& rollout, v1::RolloutHostState state);
+// Returns how many hosts may be in progress or failed: one more than have soaked, and at most wave_size.
+size_t get_slot_count(const v1::Rollout& rollout);
 // Returns how many more hosts may leave service.
 size_t count_free_slots(const v1::Rollout& rollout);
+// Returns why no drain or command will start any more, or an empty string.
+std::string find_stop_reason(const v1::Rollout& rollout);
 // False if only an operator can make the rollout continue, or nothing remains.
 bool has_remaining_work(const v1::Rollout& rollout);
 // True if every host is done or skipped.

@@ -23,7 +23,7 @@ struct CommandGroup {
   std::string noun;
   std::string help;
   std::vector<Command> commands;
-  // `handoff NOUN --OPTION...` runs the first command.
+  // `handoff NOUN` without a verb runs the first command.
   bool has_default_command = false;
 };
 

@@ -72,7 +72,20 @@ void insert_default_verb(const std::vector<CommandGroup>& groups, std::vector<co
   }
   const std::string_view word = arguments[verb_index];
   const auto group = std::ranges::find(groups, std::string_view(arguments[noun_index]), &CommandGroup::noun);
-  if (group != groups.end() && group->has_default_command && word.starts_with("--") && word != "--help") {
+  if (group == groups.end() || !group->has_default_command || word == "--help") {
+    return;
+  }
+  const auto is_verb = [&](const Command& command) {
+    return command.verb == word || std::ranges::count(command.aliases, word) > 0;
+  };
+  // Without this, a misspelled verb would be reported as a missing option.
+  const auto is_required_option = [&](std::string_view argument) {
+    return std::ranges::any_of(group->commands.front().parameters, [&](const Parameter& parameter) {
+      return parameter.arity == Arity::kRequired && parameter.name == argument.substr(0, argument.find('='));
+    });
+  };
+  if (word.starts_with("--") || (std::ranges::none_of(group->commands, is_verb) &&
+                                 std::ranges::any_of(arguments, is_required_option))) {
     arguments.insert(arguments.begin() + verb_index, group->commands.front().verb.c_str());
   }
 }
@@ -130,9 +143,9 @@ class CommandLine {
     }
     if (group.has_default_command) {
       const Command& command = group.commands.front();
-      group_parser->footer(fmt::format(
-          "'{1}' may be omitted before an option. 'handoff {0} {1} --help' lists the options.\n\n{2}",
-          group.noun, command.verb, format_footer(group, command)));
+      group_parser->footer(
+          fmt::format("'{1}' may be omitted. 'handoff {0} {1} --help' lists the options.\n\n{2}", group.noun,
+                      command.verb, format_footer(group, command)));
     }
   }
 

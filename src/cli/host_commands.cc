@@ -9,6 +9,7 @@ Columns make_host_columns() {
   return {{"NAME", "name"},
           {"STATE", "state"},
           {"CORDONED", "is_cordoned"},
+          {"CORDONED-BY", "cordon_owners"},
           {"VMS", "vm_count"},
           {"DISKS", "disk_count"},
           {"CACHED", "cache.cached_bytes"},

@@ -1,4 +1,6 @@
+#include "api/channel.h"
 #include "cli/drain_control.h"
+#include "cli/end_time.h"
 #include "cli/rollout_control.h"
 #include "cli/standard_commands.h"
 #include "rollout/record.h"
@@ -9,6 +11,25 @@ namespace {
 
 constexpr Duration kDefaultCommandTimeout = 1h;
 constexpr Duration kDefaultHealthTimeout = 15min;
+constexpr Duration kDefaultSoakDuration = 5min;
+constexpr Duration kLocalSoakDuration = 3s;
+
+// Hosts on other machines can reach controllers that a client reaches through loopback, so they decide.
+Result<Duration> get_default_soak_duration(const client::ApiClient& client) {
+  ASSIGN_OR_RETURN(const v1::HostList list, client.list_all(client::kListHosts));
+  const auto is_local = [](const v1::Host& host) {
+    return api::check_local_address(host.address()).has_value();
+  };
+  return std::ranges::all_of(list.hosts(), is_local) ? kLocalSoakDuration : kDefaultSoakDuration;
+}
+
+Result<std::string> get_rollout_name(Invocation& invocation) {
+  if (invocation.has_argument("NAME")) {
+    return invocation.get_string("NAME");
+  }
+  ASSIGN_OR_RETURN(const client::ApiClient* const client, invocation.get_client());
+  return rollout::find_default_rollout(*client);
+}
 
 Result<v1::Rollout> make_record(Invocation& invocation) {
   v1::Rollout record;
@@ -22,6 +43,12 @@ Result<v1::Rollout> make_record(Invocation& invocation) {
     return invocation.make_usage_error(
         "--exec must not be empty, and --exec-timeout and --health-timeout must not be 0");
   }
+  record.set_health_command(invocation.get_string("--health-exec"));
+  if (invocation.has_argument("--health-exec") && record.health_command().empty()) {
+    return invocation.make_usage_error("--health-exec must not be empty");
+  }
+  record.set_start_deadline_time_ns(get_end_time_ns(invocation).value_or(0));
+  record.set_allows_controller_outage(invocation.has_argument("--allow-controller-outage"));
   ASSIGN_OR_RETURN(const client::ClientConfig config, invocation.load_config());
   const std::string condition = invocation.get_string("--wait-for");
   if (condition == "exit") {
@@ -36,6 +63,8 @@ Result<v1::Rollout> make_record(Invocation& invocation) {
   for (const std::string& name : host_names) {
     record.add_hosts()->set_name(name);
   }
+  ASSIGN_OR_RETURN(const Duration soak_duration, get_default_soak_duration(*client));
+  record.set_soak_duration_ns(invocation.get_duration("--soak").value_or(soak_duration).count());
   options.clear_hosts();
   options.clear_selector();
   return record;
@@ -63,31 +92,45 @@ Result<Output> start_rollout(Invocation& invocation) {
     return plan_first_wave(invocation, record);
   }
   return store_and_run(
-      invocation, /*requires_lease=*/true, [&](const client::ApiClient& client) -> Result<v1::Rollout> {
+      invocation, OtherRunnerPolicy::kFail, [&](const client::ApiClient& client) -> Result<v1::Rollout> {
         ASSIGN_OR_RETURN(const v1::Rollout stored, rollout::find_or_create_rollout(client, record));
         return rollout::update_rollout(client, stored.name(), [&](v1::Rollout& current) {
           rollout::copy_options(record, current);
-          return rollout::prepare_resumption(current, {}, {});
+          return rollout::prepare_resumption(current);
         });
       });
 }
 
 Result<Output> resume_rollout(Invocation& invocation) {
-  return store_and_run(invocation, /*requires_lease=*/false, [&](const client::ApiClient& client) {
-    return rollout::update_rollout(client, invocation.get_string("NAME"), [&](v1::Rollout& record) {
-      return rollout::prepare_resumption(record, invocation.get_strings("--retry"),
-                                         invocation.get_strings("--skip"));
-    });
-  });
+  const std::optional<int64_t> end_time_ns = get_end_time_ns(invocation);
+  return store_and_run(
+      invocation, OtherRunnerPolicy::kWait, [&](const client::ApiClient& client) -> Result<v1::Rollout> {
+        ASSIGN_OR_RETURN(const std::string name, get_rollout_name(invocation));
+        ASSIGN_OR_RETURN(const Duration soak_duration, get_default_soak_duration(client));
+        return rollout::update_rollout(client, name, [&](v1::Rollout& record) {
+          if (!record.has_soak_duration_ns()) {
+            record.set_soak_duration_ns(soak_duration.count());
+          }
+          rollout::set_start_deadline(record, end_time_ns.value_or(record.start_deadline_time_ns()));
+          return rollout::prepare_resumption(
+              record, {invocation.get_strings("--retry"), invocation.get_strings("--skip"),
+                       invocation.get_strings("--assume-ended")});
+        });
+      });
 }
 
 Result<Output> cancel_rollout(Invocation& invocation) {
-  return store_and_run(invocation, /*requires_lease=*/false, [&](const client::ApiClient& client) {
-    return rollout::update_rollout(client, invocation.get_string("NAME"), [](v1::Rollout& record) {
-      record.set_is_cancelled(true);
-      return Result<>();
-    });
-  });
+  return store_and_run(
+      invocation, OtherRunnerPolicy::kReturn, [&](const client::ApiClient& client) -> Result<v1::Rollout> {
+        ASSIGN_OR_RETURN(const std::string name, get_rollout_name(invocation));
+        return rollout::update_rollout(client, name, [](v1::Rollout& record) -> Result<> {
+          if (rollout::is_completed(record) && !record.is_cancelled()) {
+            return make_error(ErrorCode::kFailedPrecondition, "{} is completed", record.name());
+          }
+          record.set_is_cancelled(true);
+          return {};
+        });
+      });
 }
 
 Result<Output> pause_rollout(Invocation& invocation) {
@@ -100,14 +143,15 @@ Result<Output> pause_rollout(Invocation& invocation) {
     record.set_is_paused(true);
     return {};
   };
-  ASSIGN_OR_RETURN(const auto record,
-                   rollout::update_rollout(*client, invocation.get_string("NAME"), set_paused));
+  ASSIGN_OR_RETURN(const std::string name, get_rollout_name(invocation));
+  ASSIGN_OR_RETURN(const auto record, rollout::update_rollout(*client, name, set_paused));
   return make_rollout_output(record);
 }
 
 Result<Output> show_rollout(Invocation& invocation) {
   ASSIGN_OR_RETURN(const client::ApiClient* const client, invocation.get_client());
-  ASSIGN_OR_RETURN(const v1::Rollout record, rollout::load_rollout(*client, invocation.get_string("NAME")));
+  ASSIGN_OR_RETURN(const std::string name, get_rollout_name(invocation));
+  ASSIGN_OR_RETURN(const v1::Rollout record, rollout::load_rollout(*client, name));
   return make_rollout_output(record);
 }
 
@@ -133,7 +177,15 @@ Command make_start_command() {
        "Shell command that patches and reboots $HANDOFF_HOST",
        Arity::kRequired},
       {"--wave-size", make_integer_type(1, UINT16_MAX),
-       "Hosts that may be out of service at once (default: 1)"},
+       "Hosts that may be in progress at once, after a start with one (default: 1)"},
+      {"--soak", kDurationType,
+       "Time for which each patched host must run VMs (default: 5m; 3s in a local cluster)"},
+      {"--health-exec",
+       {"COMMAND", kTextType.validate},
+       "Shell command that is repeated until it succeeds, before a host returns to service"},
+      make_end_time_parameter(),
+      {"--allow-controller-outage", kFlagType,
+       "Also patch a machine without which no controller or no etcd quorum is up"},
       {"--wait-for", make_choice_type({"reboot", "restart", "exit"}),
        "What the command causes: a reboot of the machine, a restart of handoff-host, or neither "
        "(default: reboot; restart in a local cluster)"},
@@ -141,7 +193,7 @@ Command make_start_command() {
       {"--health-timeout", kDurationType, "Time for a host to return after its command (default: 15m)"},
       {"--dry-run", kFlagType, "Show the hosts and the plan of the first wave, and change nothing"}};
   return {.verb = "start",
-          .help = "Drain each host, run a command for it, wait until it is healthy, and uncordon it",
+          .help = "Drain each host, run a command for it, wait until it is healthy, uncordon it and test it",
           .parameters = add_runner_parameters(concatenate_parameters(parameters, make_drain_parameters())),
           .examples =
               {R"(--wave-size 40 --exec 'ssh "$HANDOFF_HOST" sudo patch-and-reboot')",
@@ -158,7 +210,7 @@ Command make_start_command() {
 
 CommandGroup make_rollout_commands() {
   const ObjectKind kind{"rollout", "rollout-1"};
-  const Parameter name{"NAME", kNameType, "Name of the rollout (default: the latest)"};
+  const Parameter name{"NAME", kNameType, "Name of the rollout (default: the unfinished one, or the latest)"};
   return {
       .noun = "rollout",
       .help = "Rolling maintenance of hosts",
@@ -181,11 +233,13 @@ CommandGroup make_rollout_commands() {
             .parameters = add_runner_parameters(
                 {name,
                  {"--retry", kNameType, "Run the command again for these failed hosts", Arity::kZeroOrMore},
-                 {"--skip", kNameType, "Omit these hosts; a failed one stays cordoned", Arity::kZeroOrMore}}),
+                 {"--skip", kNameType, "Omit these hosts; a failed one stays cordoned", Arity::kZeroOrMore},
+                 {"--assume-ended", kNameType, "Fail these hosts, whose command on another machine has ended",
+                  Arity::kZeroOrMore},
+                 make_end_time_parameter()}),
             .examples = {"", "rollout-1 --retry host-3 --skip host-7"},
             .run = resume_rollout,
-            .notes =
-                "If another process still runs the rollout, it continues there and this command returns."},
+            .notes = "If another process still runs the rollout, this command follows it to its end."},
            {.verb = "cancel",
             .help = "End a rollout for good: cancel its drains, and let started commands finish",
             .parameters = add_runner_parameters({name}),

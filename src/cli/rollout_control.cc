@@ -32,6 +32,8 @@ class RolloutProgress {
       summary += "; " + delay_reason;
     } else if (!rows.empty() && !rows.front().back().empty()) {
       summary += fmt::format("; {}: {}", rows.front().front(), rows.front().back());
+    } else if (!record.reason().empty()) {
+      summary += "; " + record.reason();
     }
     display_.update_status(summary, align_rows(rows));
   }
@@ -73,7 +75,7 @@ Parameters add_runner_parameters(Parameters parameters) {
 }
 
 Result<Output> store_and_run(
-    Invocation& invocation, bool requires_lease,
+    Invocation& invocation, OtherRunnerPolicy policy,
     const std::function<Result<v1::Rollout>(const client::ApiClient&)>& store_record) {
   ASSIGN_OR_RETURN(const client::ApiClient* const client, invocation.get_client());
   ASSIGN_OR_RETURN(const std::string log_directory, create_log_directory(invocation));
@@ -85,7 +87,8 @@ Result<Output> store_and_run(
     progress.show_rollout(record, delay_reason);
     return check_interrupt();
   };
-  const Result<v1::Rollout> record = rollout::run_rollout(*client, initial, {log_directory, report_progress});
+  const Result<v1::Rollout> record = rollout::run_rollout(
+      *client, initial, {log_directory, policy == OtherRunnerPolicy::kWait, report_progress});
   if (!record) {
     return make_error(record.error().code,
                       "{}; started drains and commands continue: see 'handoff rollout {} {}'",
@@ -93,14 +96,15 @@ Result<Output> store_and_run(
   }
   Output output = make_rollout_output(*record);
   if (rollout::has_remaining_work(*record)) {
-    if (requires_lease) {
+    if (policy == OtherRunnerPolicy::kFail) {
       output.set_error({ErrorCode::kFailedPrecondition,
                         fmt::format("{} is being run by {}", record->name(), record->runner())});
     }
   } else if (!rollout::is_completed(*record) && !initial.is_cancelled()) {
     output.set_error({ErrorCode::kFailedPrecondition,
-                      fmt::format("{} is {}: {}", record->name(), rollout::get_state_name(*record),
-                                  rollout::format_progress(*record))});
+                      fmt::format("{} is {}: {}{}{}", record->name(), rollout::get_state_name(*record),
+                                  rollout::format_progress(*record), record->reason().empty() ? "" : "; ",
+                                  record->reason())});
   }
   report.write_page(*record, output);
   return output;
@@ -110,7 +114,8 @@ Output make_rollout_output(const v1::Rollout& record) {
   Output output(record);
   output.set_field("state", rollout::get_state_name(record))
       .set_field("progress", rollout::format_progress(record))
-      .hide_in_text({"revision", "drain_options", "is_paused", "is_cancelled", "lease_remaining_ms"})
+      .hide_in_text(
+          {"revision", "drain_options", "is_paused", "is_cancelled", "is_expired", "lease_remaining_ms"})
       .set_columns("hosts",
                    {{"HOST", "name"}, {"STATE", "state"}, {"DRAIN", "drain_id"}, {"REASON", "reason"}});
   return output;

@@ -2,11 +2,11 @@
 
 #include <google/protobuf/util/time_util.h>
 
+#include "api/rollout_state.h"
 #include "client/drain_format.h"
 #include "client/wall_time.h"
 #include "common/units.h"
 #include "protocol/enum_names.h"
-#include "rollout/record.h"
 
 namespace handoff::report {
 namespace {
@@ -29,11 +29,18 @@ bool is_part_of(const v1::Migration& migration, const v1::Drain& drain) {
   return migration.drain_id() == drain.id();
 }
 
+bool serves_soak(const v1::Migration& migration, const v1::Rollout& rollout) {
+  const auto host = std::ranges::find(rollout.hosts(), migration.destination_host(), &v1::RolloutHost::name);
+  return host != rollout.hosts().end() && host->soak_start_time_ns() != 0 &&
+         migration.start_time_ns() >= host->soak_start_time_ns() &&
+         (host->end_time_ns() == 0 || migration.start_time_ns() <= host->end_time_ns());
+}
+
 // The record has only each host's latest drain. Its earlier ones are recognized by their time.
 bool is_part_of(const v1::Migration& migration, const v1::Rollout& rollout) {
   const auto host = std::ranges::find(rollout.hosts(), migration.source_host(), &v1::RolloutHost::name);
   if (migration.drain_id() == 0 || host == rollout.hosts().end()) {
-    return false;
+    return migration.drain_id() == 0 && serves_soak(migration, rollout);
   }
   return migration.drain_id() == host->drain_id() ||
          (migration.drain_id() < host->drain_id() && migration.start_time_ns() >= rollout.start_time_ns());
@@ -74,7 +81,8 @@ void add_host_spans(int64_t origin_ns, const v1::RolloutHost& host, std::vector<
       std::tuple(is_blocked ? "blocked drain" : "drain", is_blocked ? Color::kAmber : Color::kBlue,
                  host.start_time_ns(), host.command_start_time_ns()),
       std::tuple("command", Color::kPurple, host.command_start_time_ns(), host.command_end_time_ns()),
-      std::tuple("waiting for health", Color::kGreen, host.command_end_time_ns(), host.end_time_ns())};
+      std::tuple("waiting for health", Color::kGreen, host.command_end_time_ns(), host.soak_start_time_ns()),
+      std::tuple("soak", Color::kGray, host.soak_start_time_ns(), host.end_time_ns())};
   for (const auto& [name, color, start_time_ns, end_time_ns] : stages) {
     if (start_time_ns != 0) {
       const TimeRange range =

@@ -1,5 +1,7 @@
 #include "rollout/store.h"
 
+#include <fmt/ranges.h>
+
 #include <charconv>
 
 #include "client/name_order.h"
@@ -32,15 +34,27 @@ std::set<std::string> list_host_names(const v1::Rollout& rollout) {
 }  // namespace
 
 Result<v1::Rollout> load_rollout(const client::ApiClient& client, const std::string& name) {
-  if (!name.empty()) {
-    return client.call(client::kGetRollout, client::make_name_request(name));
-  }
+  return client.call(client::kGetRollout, client::make_name_request(name));
+}
+
+Result<std::string> find_default_rollout(const client::ApiClient& client) {
   ASSIGN_OR_RETURN(const v1::RolloutList list, client.list_all(client::kListRollouts));
   if (list.rollouts().empty()) {
     return make_error(ErrorCode::kNotFound, "the cluster has no rollout");
   }
-  return *std::ranges::max_element(
-      list.rollouts(), {}, [](const v1::Rollout& rollout) { return parse_sequence_number(rollout.name()); });
+  std::vector<std::string> open_names;
+  for (const v1::Rollout& rollout : list.rollouts()) {
+    if (!is_closed(rollout)) {
+      open_names.push_back(rollout.name());
+    }
+  }
+  if (open_names.size() > 1) {
+    return make_error(ErrorCode::kFailedPrecondition, "several rollouts are unfinished; name one of {}",
+                      fmt::join(open_names, ", "));
+  }
+  const auto get_number = [](const v1::Rollout& rollout) { return parse_sequence_number(rollout.name()); };
+  return open_names.empty() ? std::ranges::max_element(list.rollouts(), {}, get_number)->name()
+                            : open_names[0];
 }
 
 Result<v1::Rollout> save_rollout(const client::ApiClient& client, const v1::Rollout& rollout,

@@ -11,6 +11,8 @@ v1::Host describe_host(const Host& host) {
   description.set_state(host.state);
   description.set_reason(host.describe_state());
   description.set_is_cordoned(host.record.is_cordoned());
+  *description.mutable_cordon_owners() = host.record.cordon_owners();
+  description.set_crash_count(host.record.crash_count());
   *description.mutable_labels() = host.record.labels();
   description.set_incarnation(host.record.incarnation());
   description.set_vm_count(host.load.vm_count);

@@ -1,6 +1,5 @@
 #include "controller/state/cordons.h"
 
-#include "api/rollout_state.h"
 #include "common/names.h"
 #include "protocol/enum_names.h"
 

@@ -3,11 +3,12 @@
 // A host is cordoned while it has an owner's cordon. The operator's commands set the operator's cordon. A
 // rollout's cordons follow its record, so a runner changes them only through that compare-and-swap.
 
+#include "api/rollout_state.h"
 #include "controller/state/inventory.h"
 
 namespace handoff::controller {
 
-inline constexpr char kOperatorOwner[] = "operator";
+using rollout::kOperatorOwner;
 
 // Both save the host if it changes.
 void add_cordon(Inventory& inventory, Host& host, const std::string& owner);

@@ -1,5 +1,6 @@
 #include "io/uring/socket_address.h"
 
+#include <ifaddrs.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <sys/un.h>
@@ -91,16 +92,20 @@ const char* SocketAddress::get_unix_path() const {
   return reinterpret_cast<const sockaddr_un&>(storage).sun_path;
 }
 
+std::string SocketAddress::format_ip_address() const {
+  std::array<char, NI_MAXHOST> host{};
+  getnameinfo(as_sockaddr(), length, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
+  return host.data();
+}
+
 std::string SocketAddress::to_string() const {
   if (is_unix()) {
     return fmt::format("{}{}", kUnixPrefix, get_unix_path());
   }
-  std::array<char, NI_MAXHOST> host{};
   std::array<char, NI_MAXSERV> port{};
-  getnameinfo(as_sockaddr(), length, host.data(), host.size(), port.data(), port.size(),
-              NI_NUMERICHOST | NI_NUMERICSERV);
-  return storage.ss_family == AF_INET6 ? fmt::format("[{}]:{}", host.data(), port.data())
-                                       : fmt::format("{}:{}", host.data(), port.data());
+  getnameinfo(as_sockaddr(), length, nullptr, 0, port.data(), port.size(), NI_NUMERICSERV);
+  return storage.ss_family == AF_INET6 ? fmt::format("[{}]:{}", format_ip_address(), port.data())
+                                       : fmt::format("{}:{}", format_ip_address(), port.data());
 }
 
 Result<std::vector<SocketAddress>> parse_numeric_address(const std::string& address) {
@@ -109,6 +114,30 @@ Result<std::vector<SocketAddress>> parse_numeric_address(const std::string& addr
 
 Result<std::vector<SocketAddress>> resolve_address(const std::string& address) {
   return look_up_address(address, 0);
+}
+
+Result<std::vector<std::string>> list_interface_addresses() {
+  ifaddrs* interfaces = nullptr;
+  if (getifaddrs(&interfaces) != 0) {
+    return make_system_error(errno, "list the network interfaces");
+  }
+  std::vector<std::string> addresses;
+  for (const ifaddrs* entry = interfaces; entry != nullptr; entry = entry->ifa_next) {
+    const int family = entry->ifa_addr == nullptr ? AF_UNSPEC : entry->ifa_addr->sa_family;
+    if (family != AF_INET && family != AF_INET6) {
+      continue;
+    }
+    SocketAddress address;
+    address.length = family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6);
+    std::memcpy(&address.storage, entry->ifa_addr, address.length);
+    // Each TAP device of a VM has a link-local address.
+    const auto& ipv6_address = reinterpret_cast<const sockaddr_in6&>(address.storage).sin6_addr;
+    if (!address.is_local() && !(family == AF_INET6 && IN6_IS_ADDR_LINKLOCAL(&ipv6_address))) {
+      addresses.push_back(address.format_ip_address());
+    }
+  }
+  freeifaddrs(interfaces);
+  return addresses;
 }
 
 }  // namespace handoff::uring

@@ -21,6 +21,8 @@ struct SocketAddress {
   bool is_local() const;
   // Precondition: is_unix().
   const char* get_unix_path() const;
+  // Precondition: !is_unix().
+  std::string format_ip_address() const;
   std::string to_string() const;
 };
 
@@ -29,5 +31,8 @@ Result<std::vector<SocketAddress>> parse_numeric_address(const std::string& addr
 
 // Also accepts a host name, and blocks while it is resolved. The result is never empty.
 Result<std::vector<SocketAddress>> resolve_address(const std::string& address);
+
+// Returns the IP addresses of this machine, except the loopback ones.
+Result<std::vector<std::string>> list_interface_addresses();
 
 }  // namespace handoff::uring

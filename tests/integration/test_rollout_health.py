@@ -1,0 +1,179 @@
+"""A rollout stops after a bad patch, and waits while the cluster cannot spare a machine."""
+
+import json
+import signal
+
+import pytest
+
+from harness.deployment import Deployment
+from harness.polling import wait_until
+from harness.rollouts import (GatedCommand, get_host_states, list_rollout_hosts, start_runner,
+                              wait_for_reason, wait_for_states)
+
+SHORT_NODE_TIMEOUT = ("--controller-option", "node-timeout=3s")
+
+
+def read_failed_result(runner):
+    rollout = json.loads(runner.communicate()[0])
+    assert runner.returncode == 1 and rollout["state"] == "incomplete"
+    return rollout["hosts"]
+
+
+def test_the_wave_doubles_from_one_canary(make_cluster):
+    cluster = make_cluster().start("--hosts", 8)
+    gate = GatedCommand(cluster)
+    with start_runner(cluster, "--wave-size", 4, *gate.arguments) as runner:
+        for first_index, count in [(0, 1), (1, 2), (3, 4), (7, 1)]:
+            wait_for_states(cluster, *(["done"] * first_index + ["executing"] * count + ["pending"] * 8)[:8])
+            for index in range(first_index, first_index + count):
+                gate.end_run(f"host-{index}")
+        assert runner.wait() == 0
+
+
+def test_a_canary_that_cannot_start_guests_is_the_only_patched_host(cluster):
+    cluster.run_json("disk", "create", "root", "--size", "1M")
+    cluster.run_json("vm", "create", "guest", "--host", "host-1", "--disk", "root", "--driver", "qemu",
+                     "--memory", "16M")
+    program = cluster.directory / "broken-qemu"
+    program.write_text('#!/bin/sh\ncase "$*" in *-incoming*) echo "missing library" >&2; exit 127;; esac\n'
+                       'exec qemu-system-x86_64 "$@"\n')
+    program.chmod(0o700)
+    gate = GatedCommand(cluster, wait_for="restart")
+    with start_runner(cluster, "--wave-size", 3, *gate.arguments) as runner:
+        gate.wait_for_run("host-0")
+        cluster.kill_nodes("host-0")
+        cluster.start("--node-option", f"host-0:qemu-program={program}")
+        gate.end_run("host-0")
+        assert "did not accept vm guest" in read_failed_result(runner)[0]["reason"]
+    assert gate.list_hosts() == cluster.list_cordoned_hosts() == ["host-0"]
+    assert cluster.run_json("vm", "show", "guest")["restart_count"] == 0
+
+
+def test_a_canary_that_crashes_under_a_vm_is_the_only_patched_host(cluster):
+    cluster.create_workload_vm("web", host="host-2")
+    gate = GatedCommand(cluster, soak="1h")
+    with start_runner(cluster, "--wave-size", 3, *gate.arguments) as runner:
+        gate.end_run("host-0")
+        wait_until(lambda: cluster.run_json("vm", "show", "web")["host"] == "host-0", "the canary has a VM")
+        cluster.kill_nodes("host-0")
+        cluster.start()
+        assert "crashed" in read_failed_result(runner)[0]["reason"]
+    assert gate.list_hosts() == cluster.list_cordoned_hosts() == ["host-0"]
+
+
+def test_a_done_host_that_goes_down_stops_the_rollout_unless_it_recovers(make_cluster):
+    cluster = make_cluster().start("--hosts", 3, *SHORT_NODE_TIMEOUT)
+    gate = GatedCommand(cluster)
+    with start_runner(cluster, *gate.arguments) as runner:
+        gate.end_run("host-0")
+        gate.wait_for_run("host-1")
+        cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+        wait_for_states(cluster, "unhealthy", "executing", "pending")
+        cluster.start()
+        wait_for_states(cluster, "done", "executing", "pending")
+        cluster.kill_nodes("host-0")
+        wait_for_states(cluster, "unhealthy", "executing", "pending")
+        gate.end_run("host-1")
+        assert [host["state"] for host in read_failed_result(runner)] == ["failed", "done", "pending"]
+    assert cluster.list_cordoned_hosts() == []
+
+
+def test_the_exit_code_shows_a_host_that_died_too_recently_to_be_reported_as_down(make_cluster):
+    cluster = make_cluster().start("--hosts", 2, "--controller-option", "node-timeout=1h")
+    gate = GatedCommand(cluster)
+    with start_runner(cluster, *gate.arguments) as runner:
+        gate.end_run("host-0")
+        gate.wait_for_run("host-1")
+        cluster.kill_nodes("host-0")
+        gate.end_run("host-1")
+        assert "does not answer" in read_failed_result(runner)[0]["reason"]
+    cluster.kill_nodes("host-1")
+    assert "1 failed" in cluster.expect_error("rollout", "resume", "--skip", "host-0", *gate.log_arguments)
+
+
+def test_a_host_returns_to_service_only_after_its_health_command(cluster, tmp_path):
+    arguments = ["rollout", "--exec", "true", "--wait-for", "exit", "--soak", 0, "--log-dir", tmp_path,
+                 "--health-exec", f'echo >>{tmp_path}/tries; test -e {tmp_path}/"$HANDOFF_HOST"']
+    [host] = cluster.run_json(*arguments, "host-2", "--health-timeout", "1s", exit_code=1)["hosts"]
+    assert "health command" in host["reason"]
+    (tmp_path / "tries").write_text("")
+    with start_runner(cluster, *arguments[1:], "host-0") as runner:
+        wait_until(lambda: len((tmp_path / "tries").read_text()) >= 2, "the health command is repeated")
+        assert cluster.list_cordoned_hosts() == ["host-0", "host-2"]
+        (tmp_path / "host-0").touch()
+        assert runner.wait() == 0
+
+
+def test_no_host_starts_while_storage_is_at_risk(make_cluster):
+    cluster = make_cluster().start(*SHORT_NODE_TIMEOUT)
+    cluster.create_workload_vm("web")
+    gate = GatedCommand(cluster)
+    cluster.kill_nodes("storage-0")
+    wait_until(lambda: cluster.run_json("cluster", "status")["replica_health"]["degraded_log_count"],
+               "logs are degraded")
+    with start_runner(cluster, "host-0", *gate.arguments) as runner:
+        wait_for_states(cluster, "pending")
+        wait_until(lambda: "at risk" in cluster.run_json("rollout", "status")["reason"], "the rollout waits")
+        assert get_host_states(cluster) == ["pending"]
+        gate.end_run("host-0")
+        cluster.start()
+        assert runner.wait() == 0
+
+
+@pytest.fixture
+def start_converged_cluster(request, installed_prefix, tmp_path):
+    """Starts a deployment whose two hosts are on the first two machines of `group`."""
+    def start_cluster(group):
+        cluster = Deployment(installed_prefix, tmp_path)
+        request.node.clusters = [cluster]
+        request.addfinalizer(cluster.destroy)
+        cluster.addresses["HOSTS"] = cluster.addresses[group][:2]
+        cluster.create_configs()
+        cluster.start()
+        return cluster
+
+    return start_cluster
+
+
+def test_machines_that_share_a_storage_quorum_are_patched_one_after_another(start_converged_cluster):
+    cluster = start_converged_cluster("STORAGE")
+    cluster.run_json("disk", "create", "data", "--size", "1M")
+    gate = GatedCommand(cluster)
+    with start_runner(cluster, "host-0", *gate.arguments) as first_runner:
+        gate.wait_for_run("host-0")
+        assert list_rollout_hosts(cluster)[0]["colocated_nodes"] == ["storage/storage-0"]
+        with start_runner(cluster, "host-1", *gate.arguments) as second_runner:
+            wait_for_reason(cluster, "storage cannot spare storage-0, storage-1", "rollout-2")
+            cluster.stop_nodes("storage-0")
+            wait_until(lambda: cluster.run_json("storage", "show", "storage-0")["state"] == "down",
+                       "the server is down")
+            gate.end_run("host-0")
+            wait_for_reason(cluster, "storage/storage-0 is not up", "rollout-1")
+            wait_for_reason(cluster, "storage is at risk", "rollout-2")
+            assert gate.list_hosts() == ["host-0"]
+            gate.end_run("host-1")
+            cluster.start()
+            assert (first_runner.wait(), second_runner.wait()) == (0, 0)
+
+
+def test_a_machine_that_the_control_plane_needs_is_patched_only_on_request(start_converged_cluster):
+    def get_blocking_reason():
+        rollout = cluster.run_json("rollout", "host-0", *gate.arguments, "--health-timeout=1s", exit_code=1)
+        [host] = rollout["hosts"]
+        assert host["state"] == "blocked" and gate.list_hosts() == cluster.list_cordoned_hosts() == []
+        return host["reason"]
+
+    def restart_all_except(name):
+        cluster.start()
+        cluster.stop_nodes(name)
+        wait_until(lambda: [node["state"] for node in cluster.wait_for_success("cluster", "status")["nodes"]]
+                   .count("up") == len(cluster.processes), "the other nodes are up")
+
+    cluster = start_converged_cluster("CONTROL")
+    gate = GatedCommand(cluster)
+    gate.end_run("host-0")
+    restart_all_except("etcd-2")
+    assert "etcd would lose its quorum without etcd-0" in get_blocking_reason()
+    restart_all_except("controller-1")
+    assert "no controller would be up without controller-0" in get_blocking_reason()
+    cluster.run_json("rollout", "host-0", *gate.arguments, "--allow-controller-outage")
