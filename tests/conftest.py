@@ -2,7 +2,9 @@
 
 import contextlib
 import itertools
+import os
 import shutil
+import zlib
 
 import pytest
 
@@ -20,6 +22,18 @@ def pytest_runtest_makereport(item):
     if report.failed:
         for cluster in getattr(item, "clusters", []):
             report.sections.append((f"logs in {cluster.directory}", cluster.format_log_tails()))
+
+
+@pytest.fixture(autouse=True)
+def threshold_seed(request, monkeypatch):
+    """Shrinks the size thresholds of all programs, by a seed that depends on the test's name.
+
+    HANDOFF_THRESHOLD_SEED selects the seed instead. 0, like the marker default_thresholds, shrinks nothing.
+    """
+    seed = int(os.environ.get("HANDOFF_THRESHOLD_SEED", zlib.crc32(request.node.name.encode())))
+    seed = 0 if request.node.get_closest_marker("default_thresholds") else seed
+    monkeypatch.setenv("HANDOFF_THRESHOLD_SEED", str(seed))
+    print(f"HANDOFF_THRESHOLD_SEED={seed}")
 
 
 @pytest.fixture

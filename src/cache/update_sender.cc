@@ -1,5 +1,6 @@
 #include "cache/update_sender.h"
 
+#include "common/threshold.h"
 #include "protocol/extents.h"
 
 namespace handoff::cache {
@@ -12,8 +13,8 @@ constexpr std::array<uint8_t, 4> kMinReadCountByPass = {4, 2, 1, 0};
 constexpr size_t kUnreadPassIndex = kMinReadCountByPass.size() - 1;
 
 // These bound the size of one update and the time to produce it.
-constexpr size_t kMaxScannedBlockCount = 32768;
-constexpr size_t kMaxListedExtentCount = 4096;
+constexpr Threshold kMaxScannedBlockCount{32768, 64};
+constexpr Threshold kMaxListedExtentCount{4096, 16};
 
 // Removes and returns up to max_size bytes of the first range. Precondition: `ranges` is not empty.
 ByteRange take_front(std::deque<ByteRange>& ranges, uint64_t max_size) {

@@ -2,13 +2,14 @@
 
 #include <algorithm>
 
+#include "common/threshold.h"
 #include "protocol/extents.h"
 
 namespace handoff::replication {
 namespace {
 
 // About 1.5 MiB when encoded.
-constexpr size_t kMaxRangeCount = 131072;
+constexpr Threshold kMaxRangeCount{131072, 128};
 
 }  // namespace
 

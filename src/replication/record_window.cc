@@ -1,11 +1,12 @@
 #include "replication/record_window.h"
 
 #include "common/sizes.h"
+#include "common/threshold.h"
 
 namespace handoff::replication {
 namespace {
 
-constexpr uint64_t kMaxRetainedBytesPerLog = 32 * kMiB;
+constexpr Threshold kMaxRetainedBytesPerLog{32 * kMiB, 2 * kMiB};
 constexpr uint64_t kMaxRetainedBytesPerPool = 128 * kMiB;
 // Estimates of the memory that a record needs besides its payload.
 constexpr uint64_t kRecordOverhead = 512;

@@ -54,10 +54,16 @@ def run_faults_with_slow_server(faults, seed):
     print_counts(seed, counters.compute_totals())
 
 
+def find_highest_file_numbers(cluster):
+    """Each shard numbers its segments consecutively, and likewise all files of its index."""
+    return {suffix: max(int(path.stem) for path in (cluster.directory / "data").rglob(f"*.{suffix}"))
+            for suffix in ("segment", "sst")}
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 def test_promises_hold_under_random_commands_and_faults(make_cluster, seed):
     generator = random.Random(seed)
-    cluster = make_cluster()
+    cluster = make_cluster(program_directory="test-bin" if "HANDOFF_REMOVED_GUARD" in os.environ else "bin")
     max_replica_wait = MAX_REPLICA_WAITS.get(seed % 4)
     start_random_cluster(cluster, generator, max_replica_wait)
     # Each disk has a process, because its clients saturate one interpreter.
@@ -80,9 +86,10 @@ def test_promises_hold_under_random_commands_and_faults(make_cluster, seed):
     assert not any(violations), "\n".join(map(str, sum(violations, [])[:20]))
     faults.get_running_nodes()
     cluster.wait_until_replicas_match()
+    print_counts(seed, {"highest file numbers": find_highest_file_numbers(cluster)})
 
 
-@pytest.mark.parametrize("guard", ["revalidation", "final_flush"])
+@pytest.mark.parametrize("guard", ["revalidation", "final_flush", "index_iterator_status"])
 def test_the_check_fails_without_a_guard(make_cluster, request, guard):
     cluster = make_cluster(program_directory="test-bin")
     start_random_cluster(cluster, random.Random(1), environment={"HANDOFF_REMOVED_GUARD": guard})
@@ -93,7 +100,7 @@ def test_the_check_fails_without_a_guard(make_cluster, request, guard):
         operator.run_step()
         return "wrong_read" in dict(find_violations(operator.list_complete_histories()))
 
-    wait_until(has_wrong_read_after_step, "the model reports a wrong read")
+    wait_until(has_wrong_read_after_step, "the model reports a wrong read", timeout_seconds=600)
 
 
 def make_history(*steps, is_released=False):

@@ -22,10 +22,14 @@ SEGMENT_SECTOR_COUNT = (32 << 30) // SECTOR_SIZE
 REGIONS = [range(0, 2003), range(2003, 4003), range(SEGMENT_SECTOR_COUNT - 1001, SEGMENT_SECTOR_COUNT + 999)]
 OPERATION_WEIGHTS = {"read": 45, "write": 40, "trim": 3, "zero": 3, "block_status": 4, "flush": 0.5}
 SECTOR_COUNTS = (1, 1, 2, 7, 8, 8, 8, 9, 16, 32, 128, 300)
-# An optional fourth connection sends bursts of concurrent requests of up to 2 MiB to this region.
+# An optional connection sends bursts of concurrent requests of up to 2 MiB to this region.
 BURST_REGION = range(4003, 4003 + 16384)
 BURST_QUEUE_DEPTHS = (4, 16, 64)
 BURST_INTERVALS_SECONDS = (0, 0, 0.02, 0.5)
+# The other regions are overwritten within a second. This one gets only small writes, so its extents live long
+# enough to reach the lowest level of the index and to be relocated by garbage collection.
+COLD_REGION = range(32768, 32768 + 16384)
+COLD_WRITE_SECTOR_COUNTS = (1, 1, 2, 8)
 
 
 def encode_sector(disk_name, sector, version):
@@ -70,7 +74,7 @@ class ExportClient:
         self.disk_name = disk_name
         self.history = history
         self.version_counter = version_counter
-        self.regions = REGIONS + [BURST_REGION] * has_bursts
+        self.regions = REGIONS + [COLD_REGION] + [BURST_REGION] * has_bursts
         self.stop_event = threading.Event()
         self.executor = ThreadPoolExecutor(len(self.regions))
         self.futures = [self.executor.submit(self.run_connection, region, random.Random(f"{seed} {region}"))
@@ -101,8 +105,10 @@ class ExportClient:
         next_sector = region.start
         while not self.stop_event.wait(generator.expovariate(500)) and export.aio_is_ready():
             operation = select_operation(generator)
-            sector_count = generator.choice(SECTOR_COUNTS)
-            if generator.random() < 0.3 or next_sector + sector_count > region.stop:
+            is_cold_write = region is COLD_REGION and operation not in ("read", "block_status")
+            sector_count = generator.choice(COLD_WRITE_SECTOR_COUNTS if is_cold_write else SECTOR_COUNTS)
+            is_random = generator.random() < (0.9 if region is COLD_REGION else 0.3)
+            if is_random or next_sector + sector_count > region.stop:
                 next_sector = generator.randint(region.start, region.stop - sector_count)
             self.start_request(export, operation, next_sector, sector_count, is_fua=generator.random() < 0.03)
             wait_for_replies(export)

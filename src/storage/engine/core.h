@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/threshold.h"
 #include "storage/engine/catalog.h"
 #include "storage/engine/log_writer.h"
 
@@ -22,7 +23,10 @@ struct LogSnapshot {
 // The components on which reads, checkpoints, garbage collection and transfers operate.
 struct Core : Context {
   Core(Runtime& runtime, FileSystem& file_system, std::unique_ptr<KeyValueStore> store, EngineOptions options)
-      : Context{runtime, file_system, std::move(options)}, store(std::move(store)) {}
+      : Context{runtime, file_system, std::move(options)}, store(std::move(store)) {
+    this->options.max_segment_size = Threshold{this->options.max_segment_size, 512 * kKiB};
+    this->options.checkpoint_extent_count = Threshold{this->options.checkpoint_extent_count, 128};
+  }
 
   // True while the index has fewer changes in memory than `factor` checkpoints write.
   bool is_index_backlog_below(size_t factor) const {

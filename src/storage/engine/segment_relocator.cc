@@ -1,12 +1,13 @@
 #include "storage/engine/segment_relocator.h"
 
+#include "common/threshold.h"
 #include "storage/engine/record_format.h"
 
 namespace handoff::engine {
 namespace {
 
 // The extents that one index lookup checks.
-constexpr size_t kMaxCandidateCount = 4096;
+constexpr Threshold kMaxCandidateCount{4096, 16};
 
 template <typename T>
 bool check_readable(const Result<T>& result) {
