@@ -8,6 +8,7 @@
 #include "common/sizes.h"
 #include "io/sync.h"
 #include "io/uring/event_loop.h"
+#include "io/uring/retry.h"
 #include "io/uring/system_call.h"
 #include "io/uring/write_cursor.h"
 
@@ -39,10 +40,11 @@ Task<Result<size_t>> read_range(SharedFile file, uint64_t offset, Buffer destina
   size_t read_size = 0;
   while (read_size < destination.size()) {
     Buffer remainder = destination.slice(read_size, std::min(destination.size() - read_size, kGiB));
-    const int result = co_await file->ring.submit([&, file,
-                                                   buffer = std::move(remainder)](io_uring_sqe* entry) {
-      io_uring_prep_read(entry, file->descriptor->get(), buffer.data(), buffer.size(), offset + read_size);
-    });
+    const int result =
+        co_await submit_with_retry(file->ring, [&, file, buffer = std::move(remainder)](io_uring_sqe* entry) {
+          io_uring_prep_read(entry, file->descriptor->get(), buffer.data(), buffer.size(),
+                             offset + read_size);
+        });
     CO_RETURN_IF_ERROR(check_result(result, "read", *file));
     read_size += result;
     // A direct read ends inside a sector only at the end of the file, and cannot continue from there.
@@ -56,7 +58,8 @@ Task<Result<size_t>> read_range(SharedFile file, uint64_t offset, Buffer destina
 Task<Result<>> write_range(SharedFile file, uint64_t offset, BufferList buffers, int flags) {
   const auto cursor = std::make_shared<WriteCursor>(std::move(buffers));
   while (!cursor->is_finished()) {
-    const int result = co_await file->ring.submit([file, cursor, offset, flags](io_uring_sqe* entry) {
+    const int result = co_await submit_with_retry(file->ring, [file, cursor, offset,
+                                                               flags](io_uring_sqe* entry) {
       const std::span vectors = cursor->get_next_vectors();
       io_uring_prep_writev2(entry, file->descriptor->get(), vectors.data(), vectors.size(), offset, flags);
     });
@@ -72,7 +75,7 @@ Task<Result<>> write_range(SharedFile file, uint64_t offset, BufferList buffers,
 Task<> run_requested_syncs(SharedFile file) {
   while (const std::optional<Future<int>> result = std::exchange(file->next_sync, std::nullopt)) {
     if (file->sync_result == 0) {
-      file->sync_result = co_await file->ring.submit([file](io_uring_sqe* entry) {
+      file->sync_result = co_await submit_with_retry(file->ring, [file](io_uring_sqe* entry) {
         io_uring_prep_fsync(entry, file->descriptor->get(), IORING_FSYNC_DATASYNC);
       });
     }
@@ -95,7 +98,7 @@ Task<Result<>> allocate_space(SharedFile file, uint64_t size) {
   if (size == 0) {
     co_return {};
   }
-  const int result = co_await file->ring.submit([file, size](io_uring_sqe* entry) {
+  const int result = co_await submit_with_retry(file->ring, [file, size](io_uring_sqe* entry) {
     io_uring_prep_fallocate(entry, file->descriptor->get(), 0, 0, static_cast<off_t>(size));
   });
   co_return check_result(result, "fallocate", *file);

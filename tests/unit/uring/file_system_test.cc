@@ -1,5 +1,8 @@
+#include <fcntl.h>
 #include <sys/stat.h>
 
+#include "io/uring/event_loop.h"
+#include "io/uring/retry.h"
 #include "tests/unit/uring/shard_fixture.h"
 
 namespace handoff::test {
@@ -40,6 +43,26 @@ TEST_F(UringFileSystemTest, WaitsForDirectIoUntilTheLastReferenceIsClosed) {
                  ErrorCode::kTimeout);
     direct.reset();
     EXPECT_OK(co_await file_system_.wait_for_direct_io(directory));
+  });
+}
+
+TEST_F(UringFileSystemTest, RepeatsAnOperationAfterEagain) {
+  run_task([&]() -> Task<> {
+    std::array<int, 2> numbers{};
+    CO_ASSERT_TRUE(pipe2(numbers.data(), O_CLOEXEC) == 0);
+    const uring::Descriptor read_end(numbers[0]);
+    const uring::Descriptor write_end(numbers[1]);
+    int attempt_count = 0;
+    char byte = 0;
+    const auto prepare_read = [&](io_uring_sqe* entry) {
+      if (++attempt_count == 3) {
+        EXPECT_EQ(write(write_end.get(), "x", 1), 1);
+      }
+      io_uring_prep_read(entry, read_end.get(), &byte, 1, 0);
+      entry->rw_flags = RWF_NOWAIT;
+    };
+    EXPECT_EQ(co_await uring::submit_with_retry(uring::EventLoop::get_current().get_ring(), prepare_read), 1);
+    EXPECT_EQ(attempt_count, 3);
   });
 }
 
