@@ -4,6 +4,7 @@
 #include "io/file_util.h"
 #include "protocol/repair_methods.h"
 #include "protocol/storage_methods.h"
+#include "storage/engine/index_reserve.h"
 #include "storage/peer_methods.h"
 
 namespace handoff::storage {
@@ -44,7 +45,9 @@ Task<Result<std::unique_ptr<Shard>>> Shard::open(Runtime& runtime, engine::Devic
   std::unique_ptr<FileSystem> file_system =
       engine::create_throttled_file_system(runtime.get_file_system(), throttle);
   CO_RETURN_IF_ERROR(co_await create_directories_durably(runtime.get_file_system(), location.directory));
-  CO_ASSIGN_OR_RETURN(auto index, co_await options.open_index(runtime, location.directory + "/index"));
+  CO_ASSIGN_OR_RETURN(auto index, co_await engine::open_index_using_reserve(runtime, options.open_index,
+                                                                            location.directory + "/index",
+                                                                            location.directory + "/data"));
   const engine::EngineOptions engine_options{.directory = location.directory + "/data",
                                              .capacity_bytes = options.capacity_bytes / shard_count,
                                              .device_activity = std::move(device_activity)};

@@ -1,12 +1,13 @@
 #include "storage/engine/checkpointer.h"
 
+#include "common/threshold.h"
 #include "storage/engine/checkpoint_format.h"
 
 namespace handoff::engine {
 namespace {
 
 // Replay costs one or two reads for each batch.
-constexpr uint64_t kIntervalBatchCount = 1024;
+constexpr Threshold kIntervalBatchCount{1024, 32};
 constexpr uint64_t kIntervalSegmentCount = 4;
 constexpr Duration kMaxChangeAge = 2s;
 constexpr Duration kMaxChangeAgeOnLowSpace = 100ms;
@@ -19,6 +20,7 @@ void Checkpointer::start_checkpointing(SegmentUsage indexed_bytes) {
   started_mark_ = durable_mark_ = get_log_mark();
   is_forced_ = true;
   scope_.spawn(core_.supervise_task(write_checkpoints()));
+  scope_.spawn(core_.supervise_task(core_.store->monitor_integrity()));
 }
 
 void Checkpointer::notify_change() {

@@ -10,6 +10,7 @@ namespace handoff::engine {
 
 // A key is this byte, a big-endian ID, and for an extent or a range its big-endian end offset.
 enum class KeyType : char {
+  kBatchNumber = 'B',
   kCheckpoint = 'C',
   kExtent = 'E',
   kImport = 'I',

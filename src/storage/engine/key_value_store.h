@@ -53,10 +53,14 @@ class KeyValueStore {
  public:
   virtual ~KeyValueStore() = default;
 
-  // Applies `updates` in order, atomically and durably. Calls must not overlap.
+  // Applies `updates` in order, atomically and durably. Calls must not overlap. After kNoSpace the write may
+  // still be in progress, and the next call must have the same updates.
   virtual Task<Result<>> write_batch(std::vector<KeyValueUpdate> updates) = 0;
   // Precondition: no write_batch is in progress.
   virtual std::shared_ptr<const KeyValueSnapshot> get_snapshot() = 0;
+  // Verifies the stored data in the background. Returns the first error of that, of any cursor, or of the
+  // store's own maintenance. A store that has no such errors returns success at once.
+  virtual Task<Result<>> monitor_integrity() { co_return {}; }
 };
 
 // Opens or creates the store in a directory of its own: open_rocksdb_store or open_simulated_store.

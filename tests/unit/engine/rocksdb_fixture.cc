@@ -1,5 +1,6 @@
 #include "tests/unit/engine/rocksdb_fixture.h"
 
+#include <algorithm>
 #include <fstream>
 
 namespace handoff::engine {

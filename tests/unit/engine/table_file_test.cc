@@ -1,7 +1,9 @@
 // An index with many table files in one level.
 
+#include <algorithm>
 #include <thread>
 
+#include "io/combinators.h"
 #include "tests/guards/removable_guards.h"
 #include "tests/simulator/assertions.h"
 #include "tests/unit/engine/rocksdb_fixture.h"
@@ -61,8 +63,8 @@ class TableFileTest : public RocksDbFixture {
     size_t missed_count = 0;
     for (const std::filesystem::path& path : list_files(".sst")) {
       flip_bit(path, 0);
-      EXPECT_OK(reopen_store());
-      const Result<KeyValueMap> entries = read_all_entries();
+      const Result<> opened = reopen_store();
+      const Result<KeyValueMap> entries = opened ? read_all_entries() : Failure(opened.error());
       missed_count += entries || entries.error().code != ErrorCode::kCorruption ? 1 : 0;
       flip_bit(path, 0);
     }
@@ -80,6 +82,16 @@ TEST_F(TableFileTest, BothChecksFailWithoutTheGuard) {
   const ScopedGuardRemoval removal("index_iterator_status");
   EXPECT_GT(count_wrong_cache_only_steps(), 0U);
   EXPECT_GT(count_scans_that_miss_corruption(), 0U);
+}
+
+TEST_F(TableFileTest, VerificationFindsCorruptionThatNoReadTouches) {
+  const auto monitor_integrity = [&](Duration timeout) {
+    return group->run_and_wait(
+        0, [&] { return run_with_timeout(store->monitor_integrity(), timeout, "monitor"); });
+  };
+  EXPECT_ERROR(monitor_integrity(1500ms), ErrorCode::kTimeout);
+  flip_bit(list_files(".sst").back(), 200);
+  EXPECT_ERROR(monitor_integrity(1min), ErrorCode::kCorruption);
 }
 
 // A compaction that skipped the unreadable file would delete it, and restoring the bit would restore no key.
