@@ -27,7 +27,7 @@ void BaseImage::start_read(ByteRange range, const ReadTarget& target, PendingRea
   if (target.is_counted) {
     record_use(range);
   }
-  shard_.get_base_layer().start_read(shard_, image_, range, target, pending);
+  shard_.get_base_layer().start_read(shard_, fills_, image_, range, target, pending);
 }
 
 void BaseImage::fill_range(ByteRange range, const std::byte* data, BlockList& free_blocks) {

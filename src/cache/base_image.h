@@ -34,6 +34,8 @@ class BaseImage {
   BaseLayer::Image image_;
   RangeSet recent_uses_;
   RangeSet older_uses_;
+  // A fill ends with its disk, because only a disk receives the changes of the image's layout.
+  TaskScope fills_;
 };
 
 }  // namespace handoff::cache

@@ -14,7 +14,7 @@ struct BaseLayer::FillCompletion {
     stripe.fills.erase(fill);
     lock.unlock();
     if (!result) {
-      result = make_error(ErrorCode::kCancelled, "the shard that was reading the base image has stopped");
+      result = make_error(ErrorCode::kCancelled, "the disk that was reading the base image was closed");
     }
     for (const auto& [runtime, future] : waiters) {
       runtime->post([future, value = *result] { future.set_value(value); });
@@ -52,8 +52,8 @@ void BaseLayer::read_cached(const Image& image, ByteRange range, const ReadTarge
   }
 }
 
-void BaseLayer::start_read(CacheShard& shard, const Image& image, ByteRange range, const ReadTarget& target,
-                           PendingReads& pending) {
+void BaseLayer::start_read(CacheShard& shard, TaskScope& scope, const Image& image, ByteRange range,
+                           const ReadTarget& target, PendingReads& pending) {
   const uint64_t image_size = image.store->get_geometry().size;
   while (range.length > 0) {
     const ByteRange chunk = take_aligned_prefix(range, kChunkSize);
@@ -67,7 +67,7 @@ void BaseLayer::start_read(CacheShard& shard, const Image& image, ByteRange rang
       if (fill == stripe.fills.end()) {
         fill = stripe.fills.insert(fill, Fill{image.address, fill_range});
         auto completion = std::make_unique<FillCompletion>(stripe, fill);
-        shard.get_scope().spawn(run_fill(shard, image, target.is_counted, std::move(completion)));
+        scope.spawn(run_fill(shard, image, target.is_counted, std::move(completion)));
       }
       PendingRead read{intersect_ranges(needed, fill->range)};
       fill->waiters.emplace_back(&shard.get_runtime(), read.result);

@@ -30,9 +30,9 @@ class BaseLayer {
   // Copies the cached parts of `range` to `target`, and appends the others to `missing`.
   void read_cached(const Image& image, ByteRange range, const ReadTarget& target, RangeList& missing);
   // Copies the cached parts of `range` to `target`, and joins or starts fills for the others.
-  // A fill fails with kCancelled if the shard that runs it is destroyed.
-  void start_read(CacheShard& shard, const Image& image, ByteRange range, const ReadTarget& target,
-                  PendingReads& pending);
+  // A fill fails with kCancelled if the `scope` that runs it is destroyed.
+  void start_read(CacheShard& shard, TaskScope& scope, const Image& image, ByteRange range,
+                  const ReadTarget& target, PendingReads& pending);
   // See BlockTable::fill_range.
   void fill_range(const Image& image, ByteRange range, const std::byte* data, bool is_counted,
                   BlockList& free_blocks);

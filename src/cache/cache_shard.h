@@ -48,7 +48,6 @@ class CacheShard {
   BaseLayer& get_base_layer() { return *pool_.base_layer_; }
   Runtime& get_runtime() { return *slot_.runtime; }
   // For tasks that outlive the disk that started them.
-  TaskScope& get_scope() { return scope_; }
 
   // Returns an empty table that takes part in eviction until retire_table.
   BlockTable& create_table();

@@ -121,9 +121,15 @@ Task<Result<>> DiskReader::finish_read(Misses misses, ReadTarget target) {
                   });
     read_holes(gaps, target, misses.base);
   }
-  for (const PendingRead& read : misses.base) {
-    CO_ASSIGN_OR_RETURN(const auto contents, co_await read.result.wait());
-    visit_extents(contents.extents, contents.data.data(), read.range,
+  for (size_t index = 0; index < misses.base.size(); ++index) {
+    const PendingRead read = misses.base[index];
+    const FillResult contents = co_await read.result.wait();
+    if (!contents && contents.error().code == ErrorCode::kCancelled) {
+      base_.start_read(read.range, target, misses.base);
+      continue;
+    }
+    CO_RETURN_IF_ERROR(contents);
+    visit_extents(contents->extents, contents->data.data(), read.range,
                   [&](Extent extent, const std::byte* data) { target.store_range(extent.range, data); });
   }
   co_return {};

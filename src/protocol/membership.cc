@@ -52,6 +52,12 @@ Endpoint get_log_endpoint(const StorageServer& server, uint64_t log_id) {
   return {server.address(), log_id % server.shard_count(), {Role::kStorage, server.name()}};
 }
 
+void assign_address_version(StorageServer& reported, const StorageServer& recorded, int64_t wall_time_ns) {
+  const uint64_t version = recorded.address_version();
+  const bool is_current = version != 0 && reported.address() == recorded.address();
+  reported.set_address_version(is_current ? version : std::max<int64_t>(version + 1, wall_time_ns));
+}
+
 Result<> validate_server(const StorageServer& server) {
   if (server.server_id() == 0 || server.shard_count() == 0 || server.address().empty()) {
     return make_error(ErrorCode::kInvalidArgument,

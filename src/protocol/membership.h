@@ -25,6 +25,10 @@ bool has_quorum(const Membership& membership, Predicate predicate) {
 // Returns the shard of `server` that serves log_id. Precondition: `server` is valid.
 Endpoint get_log_endpoint(const StorageServer& server, uint64_t log_id);
 
+// Sets the address_version of a server that has reported `reported`. A new version is at least wall_time_ns,
+// so that it also exceeds the versions that a restored etcd backup lacks.
+void assign_address_version(StorageServer& reported, const StorageServer& recorded, int64_t wall_time_ns);
+
 // These check messages from the network before other code relies on their fields.
 Result<> validate_server(const StorageServer& server);
 Result<> validate_membership(const Membership& membership);

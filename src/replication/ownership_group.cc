@@ -64,7 +64,8 @@ std::vector<wire::Position> OwnershipGroup::get_committed_positions(size_t disk_
 
 wire::GroupLayout OwnershipGroup::get_layout() const {
   wire::GroupLayout layout = layout_;
-  *layout.mutable_ownership_log()->mutable_membership() = ownership_log_->get_replicas().get_membership();
+  *layout.mutable_ownership_log()->mutable_membership() =
+      ownership_log_->get_replicas().describe_membership();
   for (int index = 0; index < layout.disks_size(); ++index) {
     disks_[index]->copy_memberships_to(*layout.mutable_disks(index)->mutable_overlay());
     if (images_[index]) {
@@ -135,11 +136,12 @@ void OwnershipGroup::end_ownership(State final_state, std::string_view cause) {
   }
 }
 
-std::string OwnershipGroup::encode_record(wire::OwnershipState state) const {
+std::string OwnershipGroup::encode_record(wire::OwnershipState state, bool is_vm_stopped) const {
   wire::OwnershipRecord record;
   record.set_state(state);
   record.set_host_name(context_.holder.host_name());
   record.set_epoch(epoch_);
+  record.set_is_vm_stopped(is_vm_stopped);
   record.set_migration_id(incoming_migration_id_);
   return record.SerializeAsString();
 }
@@ -256,10 +258,11 @@ Task<> OwnershipGroup::settle_logs() {
   }
 }
 
-Task<Result<>> OwnershipGroup::detach() {
+Task<Result<>> OwnershipGroup::detach(bool is_vm_stopped) {
   if (state_ != State::kUnowned) {
     CO_RETURN_IF_ERROR(co_await drain_logs("detach"));
-    const auto detached = ownership_log_->append_metadata(encode_record(wire::OWNERSHIP_STATE_DETACHED));
+    const auto detached =
+        ownership_log_->append_metadata(encode_record(wire::OWNERSHIP_STATE_DETACHED, is_vm_stopped));
     CO_RETURN_IF_ERROR(co_await detached.wait());
   }
   const ScopeExit end_detached([this] { end_ownership(State::kEnded, "the group was detached"); });

@@ -47,7 +47,7 @@ class OwnershipGroup {
   // epoch exceeds max_owner_epoch.
   Task<Result<>> acquire(wire::OpenMode mode, uint64_t max_owner_epoch = UINT64_MAX);
   // Stops serving, waits for the appended records and ends ownership. The next attach waits for no lease.
-  Task<Result<>> detach();
+  Task<Result<>> detach(bool is_vm_stopped = false);
 
   // The following operations retry through storage failures: the caller sets the deadline.
 
@@ -118,7 +118,7 @@ class OwnershipGroup {
   Result<> check_state(std::string_view operation, std::initializer_list<State> expected_states) const;
   void start_serving();
   void end_ownership(State final_state, std::string_view cause);
-  std::string encode_record(wire::OwnershipState state) const;
+  std::string encode_record(wire::OwnershipState state, bool is_vm_stopped = false) const;
   Task<Result<>> run_acquisition(wire::OpenMode mode, uint64_t max_owner_epoch);
   Task<Result<>> start_recovered_epoch(uint64_t epoch, LogTail ownership_tail,
                                        Duration straggler_timeout = {});

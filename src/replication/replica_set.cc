@@ -47,6 +47,16 @@ bool ReplicaSet::adopt_membership(const wire::Membership& membership) {
   return true;
 }
 
+wire::Membership ReplicaSet::describe_membership() const {
+  wire::Membership membership = membership_;
+  for (auto* servers : {membership.mutable_members(), membership.mutable_next_members()}) {
+    for (wire::StorageServer& server : *servers) {
+      server = (*find_replica(server.server_id()))->server;
+    }
+  }
+  return membership;
+}
+
 void ReplicaSet::update_layout(const wire::LogLayout& layout) {
   if (layout.log_id() != log_id_) {
     return;
@@ -55,7 +65,6 @@ void ReplicaSet::update_layout(const wire::LogLayout& layout) {
   for (const wire::StorageServer& server : wire::list_servers(layout.membership())) {
     const auto replica = find_replica(server.server_id());
     if (replica != replicas_.end() && wire::validate_server(server)) {
-      (*replica)->server.set_address(server.address());
       (*replica)->shard->update_address(server);
     }
   }
@@ -73,9 +82,8 @@ void ReplicaSet::set_membership(const wire::Membership& membership) {
     // If a membership was skipped, the server's replica may have been removed and created again.
     const bool is_same_replica =
         existing != replicas_.end() && membership.number() == membership_.number() + 1;
-    replicas.push_back(is_same_replica
-                           ? *existing
-                           : std::make_shared<Replica>(server, get_shard(context_, server, log_id_)));
+    const auto shard = get_shard(context_, server, log_id_);
+    replicas.push_back(is_same_replica ? *existing : std::make_shared<Replica>(shard->get_server(), shard));
   }
   membership_ = membership;
   replicas_ = std::move(replicas);

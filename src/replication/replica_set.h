@@ -11,7 +11,8 @@ namespace handoff::replication {
 
 // Operations share ownership of a replica, because a membership change may remove it at any time.
 struct Replica {
-  wire::StorageServer server;
+  // The descriptor of `shard`, which has the current address.
+  const wire::StorageServer& server;
   std::shared_ptr<ShardClient> shard;
   // The last record of this holder's current epoch that the replica has acknowledged, or 0.
   uint64_t matched_sequence = 0;
@@ -31,6 +32,8 @@ class ReplicaSet {
   PoolContext& get_context() const { return context_; }
   uint64_t get_log_id() const { return log_id_; }
   const wire::Membership& get_membership() const { return membership_; }
+  // Returns the membership with the servers' current addresses.
+  wire::Membership describe_membership() const;
   const ReplicaList& get_replicas() const { return replicas_; }
 
   // Adopts `membership` and returns true if it is valid and has a higher number.

@@ -46,7 +46,7 @@ void ReplicatedVolume::update_layout(const wire::VolumeLayout& layout) {
 
 void ReplicatedVolume::copy_memberships_to(wire::VolumeLayout& layout) const {
   for (int index = 0; index < layout.logs_size(); ++index) {
-    *layout.mutable_logs(index)->mutable_membership() = logs_[index]->get_replicas().get_membership();
+    *layout.mutable_logs(index)->mutable_membership() = logs_[index]->get_replicas().describe_membership();
   }
 }
 

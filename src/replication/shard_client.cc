@@ -41,9 +41,13 @@ void ShardClient::create_clients() {
 }
 
 void ShardClient::update_address(const wire::StorageServer& server) {
-  if (!is_reachable() && server.address() != server_.address()) {
-    server_.set_address(server.address());
-    create_clients();
+  if (server.address_version() > server_.address_version()) {
+    server_.set_address_version(server.address_version());
+    if (server.address() != server_.address()) {
+      server_.set_address(server.address());
+      has_opened_connections_ = false;
+      create_clients();
+    }
   }
   if (!is_reachable()) {
     start_health_check();

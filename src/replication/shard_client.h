@@ -46,7 +46,8 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
   }
 
   Key get_key() const { return {server_.server_id(), shard_index_}; }
-  // Adopts the address of `server` only if the current address is unreachable, since either may be outdated.
+  const wire::StorageServer& get_server() const { return server_; }
+  // Adopts the address of `server` if its version is higher.
   void update_address(const wire::StorageServer& server);
   // Connects every channel in the background.
   void open_connections();

@@ -54,14 +54,16 @@ Result<v1::Image> get_image(Term& term, const v1::NameRequest& request) {
   return describe_image(*image);
 }
 
-Result<wire::Empty> delete_image(Term& term, const v1::NameRequest& request) {
-  ASSIGN_OR_RETURN(const Image* const image, term.inventory.find_image(request.name()));
+Task<Result<wire::Empty>> delete_image(Term& term, const v1::NameRequest& request) {
+  CO_RETURN_IF_ERROR(term.inventory.find_image(request.name()));
+  CO_RETURN_IF_ERROR(co_await term.log_adopter.complete_inventory());
+  CO_ASSIGN_OR_RETURN(const Image* const image, term.inventory.find_image(request.name()));
   if (!image->clone_names.empty()) {
-    return make_error(ErrorCode::kFailedPrecondition, "image {} is the base of disk {}: clone_count={}",
-                      request.name(), *image->clone_names.begin(), image->clone_names.size());
+    co_return make_error(ErrorCode::kFailedPrecondition, "image {} is the base of disk {}: clone_count={}",
+                         request.name(), *image->clone_names.begin(), image->clone_names.size());
   }
   term.images.delete_image(request.name());
-  return wire::Empty();
+  co_return wire::Empty();
 }
 
 Result<std::vector<ByteRange>> decode_ranges(const v1::ExportVolumeRequest& request, uint64_t size) {

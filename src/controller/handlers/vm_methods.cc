@@ -81,7 +81,7 @@ Task<Result<>> start_locked_vm(Term& term, Group& group, std::string host_name, 
 
 // After a failure the reconciler keeps trying to stop the VM.
 Task<Result<>> stop_locked_vm(Term& term, Group& group, bool discard_if_full = false) {
-  group.record.set_should_run(false);
+  record_stop(group.record);
   group.reason.clear();
   term.inventory.save_group(group);
   CO_RETURN_IF_ERROR(co_await term.migrations.end_migration(group, "the VM is being stopped"));

@@ -42,8 +42,12 @@ Task<Result<>> GroupAdopter::adopt_group(std::string host_name, wire::GroupStatu
   CO_RETURN_IF_ERROR(wire::validate_layout(description.layout()));
   CO_RETURN_IF_ERROR(check_message_size(status));
 
+  const auto add_servers = [this](const wire::LogLayout& log) {
+    inventory_.add_absent_servers(log.membership());
+  };
   // A host that was partitioned can still have a group that has been deleted.
   const wire::LogLayout& log = description.layout().ownership_log();
+  add_servers(log);
   CO_RETURN_IF_ERROR(co_await rebuilder_.probe_log(log));
 
   stored::Group record;
@@ -52,6 +56,8 @@ Task<Result<>> GroupAdopter::adopt_group(std::string host_name, wire::GroupStatu
   std::vector<MissingDisk> missing_disks;
   for (const wire::DiskLayout& disk : description.layout().disks()) {
     if (!rebuilder_.has_disk(disk.name(), disk.overlay().volume_id())) {
+      std::ranges::for_each(disk.overlay().logs(), add_servers);
+      std::ranges::for_each(disk.base().logs(), add_servers);
       CO_ASSIGN_OR_RETURN(missing_disks.emplace_back(), describe_missing_disk(disk));
     }
     record.add_disks(disk.name());

@@ -194,6 +194,9 @@ Result<std::string> GroupManager::select_start_host(const Group& group) const {
 Task<Result<wire::OpenMode>> GroupManager::select_start_mode(Group& group, StartCause cause) {
   const Duration lease_timeout = cause == StartCause::kCommand ? kLeaseExpiryTimeout : 0s;
   CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await authority_.select_open_mode(group, lease_timeout));
+  if (cause == StartCause::kReconciliation && mode == wire::OPEN_MODE_ACQUIRE) {
+    CO_RETURN_IF_ERROR(co_await authority_.adopt_unknown_stop(group));
+  }
   if (cause == StartCause::kReconciliation && mode == wire::OPEN_MODE_TAKEOVER_IF_EXPIRED) {
     // Not the recorded owner, which is the source if the outcome of a migration was lost.
     CO_ASSIGN_OR_RETURN(std::string owner_name, co_await authority_.read_owner_name(group));
@@ -278,7 +281,8 @@ Task<Result<>> GroupManager::detach_group(Group& group, bool discard_if_full) {
       CO_RETURN_IF_ERROR(co_await close_on_host(group, host_name, discard_if_full));
     }
   }
-  if (group.record.has_owner() || group.record.is_abandoned()) {
+  if (group.record.has_owner() || group.record.is_abandoned() ||
+      (group.record.has_unrecorded_stop() && has_ownership_log(inventory_, group.record))) {
     co_return co_await authority_.force_detachment(group);
   }
   co_return {};

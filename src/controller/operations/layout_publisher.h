@@ -10,15 +10,19 @@ class LayoutPublisher {
  public:
   LayoutPublisher(const Context& context, HostClient& host_client);
 
-  // Precondition: the caller is not inside a batch, because an image may have any number of clones.
   void publish_log(const stored::Log& log);
+  void publish_group(uint64_t group_id);
+  // Publishes the groups in the first report of a host process. That covers the changes which a previous
+  // leader did not deliver, and those after the host had saved its layouts for a restart.
+  void handle_report(const wire::HostStatus& status);
 
  private:
-  void mark_stale(uint64_t group_id);
   Task<Result<>> send_layout(uint64_t group_id);
 
   Inventory& inventory_;
   HostClient& host_client_;
+  // By host name.
+  std::map<std::string, uint64_t> incarnations_;
   WorkQueue updates_;
 };
 

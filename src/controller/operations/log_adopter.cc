@@ -14,9 +14,23 @@ constexpr size_t kMaxConcurrentCallCount = 16;
 LogAdopter::LogAdopter(const Context& context, RecordRebuilder& rebuilder)
     : context_(context),
       rebuilder_(rebuilder),
-      adoptions_("log adoption", 1, 30s, [this](uint64_t /*id*/) { return adopt_logs(); }) {}
+      adoptions_("log adoption", 1, 30s, [this](uint64_t /*id*/) { return adopt_logs(); }) {
+  adoptions_.enqueue(0);
+}
+
+Task<Result<>> LogAdopter::complete_inventory() {
+  const Result<> adoption = co_await adopt_logs();
+  if (!adoption) {
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "storage may have data that the controller has no record of, as after an etcd restore: {}",
+        adoption.error().message);
+  }
+  co_return {};
+}
 
 Task<Result<>> LogAdopter::adopt_logs() {
+  const Semaphore::Permit lock = co_await mutex_.acquire();
   const ScopeExit clear_logs([this] {
     unknown_logs_.clear();
     unclaimed_disks_.clear();
@@ -27,6 +41,7 @@ Task<Result<>> LogAdopter::adopt_logs() {
       unclaimed_disks_[log.label.disk().volume().id()] = log.label;
     }
   }
+  Result<> result;
   // A disk needs its base image, and is adopted by itself only if no group has claimed it.
   for (const auto kind : {stored::LogLabel::kImage, stored::LogLabel::kGroup, stored::LogLabel::kDisk}) {
     std::vector<uint64_t> log_ids;
@@ -35,15 +50,31 @@ Task<Result<>> LogAdopter::adopt_logs() {
         log_ids.push_back(log_id);
       }
     }
-    co_await run_for_each(std::move(log_ids), kMaxConcurrentCallCount, [this](uint64_t log_id) -> Task<> {
+    co_await run_for_each(std::move(log_ids), kMaxConcurrentCallCount, [&](uint64_t log_id) -> Task<> {
       const Result<> adoption = co_await adopt_log(unknown_logs_.at(log_id));
       if (!adoption && adoption.error().code != ErrorCode::kNotFound &&
           !context_.inventory.logs.contains(log_id)) {
         log_warning("cannot adopt an unknown log: log_id={} error={}", log_id, adoption.error().message);
+        result = result ? adoption : result;
       }
     });
   }
-  co_return {};
+  context_.inventory.is_complete = result.has_value();
+  co_return result;
+}
+
+// Returns kNotFound if the deletion of the log's volume was interrupted.
+Task<Failure> LogAdopter::explain_missing_log(uint64_t log_id) const {
+  const repair::ReplicaCaller caller(context_.clients, log_id);
+  for (const auto& [server_id, server] : context_.inventory.servers) {
+    if (server.is_up()) {
+      const auto response = co_await caller.call(server.get_descriptor(), wire::kProbe);
+      if (response && response->status() == wire::LOG_STATUS_DELETED) {
+        co_return make_error(ErrorCode::kNotFound, "log {} was deleted", log_id);
+      }
+    }
+  }
+  co_return make_error(ErrorCode::kFailedPrecondition, "no server has log {} of a volume", log_id);
 }
 
 Task<Result<wire::VolumeLayout>> LogAdopter::probe_volume(const stored::Volume& volume,
@@ -55,7 +86,7 @@ Task<Result<wire::VolumeLayout>> LogAdopter::probe_volume(const stored::Volume& 
   for (const uint64_t log_id : volume.log_ids()) {
     const auto log = unknown_logs_.find(log_id);
     if (log == unknown_logs_.end()) {
-      co_return make_error(ErrorCode::kFailedPrecondition, "no server has log {} of the volume", log_id);
+      co_return co_await explain_missing_log(log_id);
     }
     CO_ASSIGN_OR_RETURN(const auto replies, co_await rebuilder_.probe_log(log->second.layout));
     *layout.add_logs() = log->second.layout;
@@ -76,8 +107,7 @@ Task<Result<>> LogAdopter::adopt_log(const UnknownLog& log) {
 
 Task<Result<>> LogAdopter::adopt_image(const stored::Image& image) {
   if (unknown_logs_.contains(image.import_log_id())) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "the import of image {} did not finish",
-                         image.name());
+    co_return make_error(ErrorCode::kNotFound, "the import of image {} did not finish", image.name());
   }
   CO_ASSIGN_OR_RETURN(const auto layout, co_await probe_volume(image.volume(), /*is_sealed=*/true));
   co_return rebuilder_.add_image(image, layout);
@@ -97,8 +127,17 @@ Task<Result<>> LogAdopter::adopt_disk(const stored::LogLabel& label) {
   if (!unclaimed_disks_.contains(label.disk().volume().id())) {
     co_return {};
   }
-  CO_ASSIGN_OR_RETURN(MissingDisk disk, co_await probe_disk(label));
-  co_return rebuilder_.add_disk(std::move(disk));
+  auto disk = co_await probe_disk(label);
+  if (!disk && disk.error().code == ErrorCode::kFailedPrecondition) {
+    // The creation of a disk that has never had an owner may have been interrupted. It has no data.
+    const auto replies =
+        co_await rebuilder_.probe_log(unknown_logs_.at(label.disk().volume().log_ids(0)).layout);
+    if (replies && repair::get_max_promised_epoch(*replies) == 0) {
+      co_return {};
+    }
+  }
+  CO_RETURN_IF_ERROR(disk);
+  co_return rebuilder_.add_disk(std::move(*disk));
 }
 
 Task<Result<>> LogAdopter::adopt_group(const UnknownLog& log) {

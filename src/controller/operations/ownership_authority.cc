@@ -113,6 +113,7 @@ Task<Result<OwnershipAuthority::LeaseState>> OwnershipAuthority::probe_leases(Gr
       wire::OwnershipRecord ownership;
       leases.is_detached =
           ownership.ParseFromString(state.metadata()) && ownership.state() == wire::OWNERSHIP_STATE_DETACHED;
+      leases.is_vm_stopped = ownership.is_vm_stopped();
       leases.owner_name = ownership.host_name();
     }
     if (state.previous_leases_remaining_ns() > 0) {
@@ -207,11 +208,27 @@ Task<Result<std::unique_ptr<replication::OwnershipGroup>>> OwnershipAuthority::a
   co_return std::move(ownership);
 }
 
+Task<Result<>> OwnershipAuthority::adopt_unknown_stop(Group& group) {
+  CO_ASSIGN_OR_RETURN(const LeaseState leases, co_await probe_leases(group));
+  if (!leases.is_vm_stopped || leases.owner_epoch <= group.record.epoch()) {
+    co_return {};
+  }
+  group.record.set_should_run(false);
+  group.record.set_epoch(leases.owner_epoch);
+  record_detachment(group.record);
+  inventory_.save_group(group);
+  co_return make_error(ErrorCode::kFailedPrecondition, "vm {} was stopped after the etcd backup was made",
+                       group.get_name());
+}
+
 Task<Result<>> OwnershipAuthority::force_detachment(Group& group) {
   CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await select_open_mode(group, kLeaseExpiryTimeout));
   CO_ASSIGN_OR_RETURN(const auto ownership, co_await acquire_group(group, mode));
   const uint64_t epoch = ownership->get_epoch();
-  CO_RETURN_IF_ERROR(co_await run_with_timeout(ownership->detach(), kStorageTimeout, "detachment"));
+  const bool is_vm_stopped = group.record.has_vm() && !group.record.should_run();
+  CO_RETURN_IF_ERROR(
+      co_await run_with_timeout(ownership->detach(is_vm_stopped), kStorageTimeout, "detachment"));
+  group.record.clear_has_unrecorded_stop();
   group.record.set_epoch(epoch);
   record_detachment(group.record);
   inventory_.save_group(group);

@@ -38,7 +38,12 @@ class OwnershipAuthority {
   // Returns the writer of the latest ownership record.
   Task<Result<std::string>> read_owner_name(Group& group);
 
-  // Detaches the group in place of an owner that has crashed, which also recovers its logs.
+  // Fails, and records the VM as stopped, if it was stopped after the etcd backup from which its record
+  // stems.
+  Task<Result<>> adopt_unknown_stop(Group& group);
+
+  // Detaches the group in place of an owner that has crashed, which also recovers its logs. The ownership
+  // record says whether the VM is meant to run.
   Task<Result<>> force_detachment(Group& group);
 
   // Deletes the ownership log, so that no delayed command can acquire the group once its disks belong to
@@ -48,6 +53,7 @@ class OwnershipAuthority {
  private:
   struct LeaseState {
     bool is_detached = false;
+    bool is_vm_stopped = false;
     bool is_expired_at_quorum = false;
     uint64_t promised_epoch = 0;
     uint64_t owner_epoch = 0;

@@ -21,20 +21,23 @@ size_t compute_report_hash(const wire::HostStatus& status) {
 
 }  // namespace
 
-Reconciler::Reconciler(const Context& context, GroupManager& groups, GroupAdopter& adopter)
+Reconciler::Reconciler(const Context& context, GroupManager& groups, GroupAdopter& adopter,
+                       LayoutPublisher& layout_publisher)
     : inventory_(context.inventory),
       groups_(groups),
       adopter_(adopter),
+      layout_publisher_(layout_publisher),
       reconciliations_("reconciliation", kMaxConcurrentReconciliationCount, 2s,
                        std::bind_front(&Reconciler::reconcile_group, this)) {
   for (const auto& [name, group] : inventory_.vms) {
-    if (group->record.should_run() != group->record.has_owner()) {
+    if (group->record.should_run() != group->record.has_owner() || group->record.has_unrecorded_stop()) {
       request_reconciliation(group->get_id());
     }
   }
 }
 
 void Reconciler::compare_report(Host& host, const wire::HostStatus& status) {
+  layout_publisher_.handle_report(status);
   const size_t report_hash = compute_report_hash(status);
   if (report_hash == host.matching_report_hash) {
     return;
@@ -73,6 +76,12 @@ Task<Result<>> Reconciler::reconcile_group(uint64_t group_id) {
     co_return {};  // The group is erased, or its migration will request another reconciliation.
   }
   Group& group = **lock;
+  // A host that has the group unexpectedly has missed the changes of its layout.
+  const ScopeExit publish_layout([&, has_conflict = !group.conflicting_hosts.empty()] {
+    if (has_conflict) {
+      layout_publisher_.publish_group(group_id);
+    }
+  });
   if (!group.record.has_vm()) {
     co_await groups_.refresh_group(group);
     co_return {};
@@ -94,7 +103,9 @@ Task<Result<>> Reconciler::reconcile_vm(Group& group) {
     inventory_.save_record(record);
   }
   if (owner_status && has_guest_exited(*owner_status)) {
-    record.set_should_run(record.should_run() && !owner_status->is_vm_powered_off());
+    if (owner_status->is_vm_powered_off()) {
+      record_stop(record);
+    }
     // needs_restart is already set if the detachment is being repeated.
     if (record.should_run() && !record.needs_restart()) {
       record_crash(group, *inventory_.hosts.at(record.owner().host()),

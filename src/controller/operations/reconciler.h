@@ -10,7 +10,8 @@ namespace handoff::controller {
 // reconciliation, which takes the group's lock and asks the hosts again.
 class Reconciler {
  public:
-  Reconciler(const Context& context, GroupManager& groups, GroupAdopter& adopter);
+  Reconciler(const Context& context, GroupManager& groups, GroupAdopter& adopter,
+             LayoutPublisher& layout_publisher);
 
   // Takes time proportional to the number of groups on `host`.
   void compare_report(Host& host, const wire::HostStatus& status);
@@ -24,6 +25,7 @@ class Reconciler {
   Inventory& inventory_;
   GroupManager& groups_;
   GroupAdopter& adopter_;
+  LayoutPublisher& layout_publisher_;
   WorkQueue reconciliations_;
 };
 

@@ -97,16 +97,22 @@ Task<Result<>> RecordRebuilder::add_group(stored::Group record, wire::LogLayout 
   for (const MissingDisk& disk : missing_disks) {
     CO_RETURN_IF_ERROR(check_disk(disk));
   }
+  if (record.has_vm() && inventory_.vms.contains(record.vm().name())) {
+    co_return make_error(ErrorCode::kAlreadyExists, "the name of vm {} was reused; delete the recorded vm",
+                         record.vm().name());
+  }
   CO_RETURN_IF_ERROR(groups_.validate_new_group(record));
   if (record.has_owner()) {
     CO_RETURN_IF_ERROR(inventory_.find_host(record.owner().host()));
   }
   CO_RETURN_IF_ERROR(check_log_is_new(ownership_log));
   record.set_ownership_log_id(ownership_log.log_id());
-  const auto batch = inventory_.begin_batch();
+  // All disks of a VM do not fit in one transaction. If only some are committed, their epochs keep commands
+  // from using them, and the next leader adopts the group.
   for (MissingDisk& disk : missing_disks) {
     CO_RETURN_IF_ERROR(add_disk(std::move(disk)));
   }
+  const auto batch = inventory_.begin_batch();
   CO_ASSIGN_OR_RETURN(const auto group, groups_.merge_groups(std::move(record)));
   log_warning("rebuilt a group that etcd lacked: {}={}", group->get_kind(), group->get_name());
   stored::Log prototype;

@@ -27,8 +27,7 @@ class RecordRebuilder {
   // Precondition: the disk belongs to no live ownership log.
   Result<> add_disk(MissingDisk disk);
   // Takes the disks from the groups in which the backup has them. If the backup has this group already, from
-  // before its first opening, only the ownership log is added. missing_disks are added only together with the
-  // group, because a disk without its ownership log could get a second owner.
+  // before its first opening, only the ownership log is added. missing_disks are added only if the group is.
   Task<Result<>> add_group(stored::Group record, wire::LogLayout ownership_log,
                            std::vector<MissingDisk> missing_disks);
 

@@ -139,8 +139,11 @@ Task<> ReplicaScanner::adopt_membership(const StorageServer& server, uint64_t lo
     co_return;
   }
   const wire::Membership& membership = response->state().membership();
-  if (membership.number() > (*log)->record.membership_number() && wire::validate_membership(membership) &&
-      logs_.set_membership(**log, membership)) {
+  if (membership.number() <= (*log)->record.membership_number() || !wire::validate_membership(membership)) {
+    co_return;
+  }
+  context_.inventory.add_absent_servers(membership);
+  if (logs_.set_membership(**log, membership)) {
     log_warning("adopted a membership that etcd did not record: log_id={} number={}", log_id,
                 membership.number());
     repair_.request_repair(log_id);

@@ -68,6 +68,7 @@ void StorageRegistry::update_record(StorageServer& server, wire::StorageStatus s
   const wire::StorageStatus& previous = server.record.status();
   wire::raise_counters(*status.mutable_durable_counters(), previous.durable_counters());
   status.set_is_quarantined(status.is_quarantined() || previous.is_quarantined());
+  wire::assign_address_version(*status.mutable_server(), previous.server(), context_.get_wall_time_ns());
   const bool has_moved = status.server().SerializeAsString() != previous.server().SerializeAsString();
   const bool has_returned = server.record.is_superseded() && !status.is_quarantined();
   const bool is_newly_quarantined = status.is_quarantined() && !previous.is_quarantined();
@@ -152,6 +153,8 @@ void StorageRegistry::update_state(StorageServer& server) {
 Task<> StorageRegistry::detect_timeouts() {
   while (true) {
     for (auto& [server_id, server] : inventory_.servers) {
+      // Inventory::add_absent_servers adds servers without a report.
+      ids_by_name_[server.get_name()].insert(server_id);
       update_state(server);
     }
     co_await sleep_for(kTimeoutCheckInterval);

@@ -34,7 +34,7 @@ struct Term {
   LogManager logs{context, layout_publisher};
   ImageManager images{context, logs};
   StorageRepair repair{context, logs};
-  ReplicaScanner scanner{context, logs, repair, [this] { log_adopter.request_adoption(); }};
+  ReplicaScanner scanner{context, logs, repair, [this] { log_adopter.handle_unknown_log(); }};
   StorageRegistry storage_registry{context, layout_publisher, repair, scanner};
   PlacementMonitor placement_monitor{context, repair};
   OwnershipAuthority authority{context, host_client, logs};
@@ -43,7 +43,7 @@ struct Term {
   RecordRebuilder rebuilder{context, logs, repair, groups};
   GroupAdopter adopter{context, host_client, rebuilder};
   LogAdopter log_adopter{context, rebuilder};
-  Reconciler reconciler{context, groups, adopter};
+  Reconciler reconciler{context, groups, adopter, layout_publisher};
   HostRegistry host_registry{context, host_client, takeover_gate, reconciler};
   MigrationManager migrations{
       context, host_client, groups, reconciler,

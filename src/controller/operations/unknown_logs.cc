@@ -1,5 +1,7 @@
 #include "controller/operations/unknown_logs.h"
 
+#include <fmt/format.h>
+
 #include "controller/operations/work_queue.h"
 #include "repair/repair.h"
 #include "repair/replica_calls.h"
@@ -26,7 +28,8 @@ Task<bool> collect_unknown_logs(const Context& context, const StorageServer& ser
     if (!response) {
       co_return false;
     }
-    if (response->status() != wire::LOG_STATUS_OK) {
+    if (!response->has_state() || !wire::validate_membership(response->state().membership()) ||
+        context.inventory.logs.contains(replica.log_id)) {
       continue;
     }
     UnknownLog& log = logs[replica.log_id];
@@ -43,26 +46,43 @@ Task<bool> collect_unknown_logs(const Context& context, const StorageServer& ser
 
 }  // namespace
 
-Task<Result<UnknownLogs>> find_unknown_logs(const Context& context) {
+Task<LogSearch> search_unknown_logs(const Context& context) {
+  Inventory& inventory = context.inventory;
   std::vector<uint64_t> server_ids;
-  for (const auto& [server_id, server] : context.inventory.servers) {
-    if (!server.is_retired()) {
+  for (const auto& [server_id, server] : inventory.servers) {
+    if (server.is_up()) {
       server_ids.push_back(server_id);
     }
   }
-  UnknownLogs logs;
-  size_t unsearched_count = 0;
+  LogSearch search;
+  std::set<uint64_t> searched_ids;
   co_await run_for_each(server_ids, kMaxConcurrentListingCount, [&](uint64_t server_id) -> Task<> {
-    const StorageServer& server = context.inventory.servers.at(server_id);
-    const bool is_searched = server.is_up() && co_await collect_unknown_logs(context, server, logs);
-    unsearched_count += is_searched ? 0 : 1;
+    if (co_await collect_unknown_logs(context, inventory.servers.at(server_id), search.logs)) {
+      searched_ids.insert(server_id);
+    }
   });
-  // Every log is on two servers or more. A disk whose ownership log was missed could get a second owner.
-  if (unsearched_count > 1) {
-    co_return make_error(ErrorCode::kUnavailable, "{} storage servers did not list their logs",
-                         unsearched_count);
+  for (const auto& [log_id, log] : search.logs) {
+    inventory.add_absent_servers(log.layout.membership());
   }
-  co_return std::move(logs);
+  std::vector<std::string> unsearched_names;
+  for (const auto& [server_id, server] : inventory.servers) {
+    if (!server.is_retired() && !searched_ids.contains(server_id)) {
+      unsearched_names.push_back(server.get_name());
+    }
+  }
+  // Every log is on two servers or more. A disk whose ownership log was missed could get a second owner.
+  if (unsearched_names.size() > 1 && !inventory.is_complete) {
+    search.completeness = make_error(
+        ErrorCode::kUnavailable, "{} storage servers did not list their logs: {}", unsearched_names.size(),
+        sanitize_reason(fmt::to_string(fmt::join(unsearched_names, ", "))));
+  }
+  co_return std::move(search);
+}
+
+Task<Result<UnknownLogs>> find_unknown_logs(const Context& context) {
+  LogSearch search = co_await search_unknown_logs(context);
+  CO_RETURN_IF_ERROR(search.completeness);
+  co_return std::move(search.logs);
 }
 
 }  // namespace handoff::controller

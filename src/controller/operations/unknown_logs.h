@@ -14,7 +14,15 @@ struct UnknownLog {
 // The key is the log's ID.
 using UnknownLogs = std::map<uint64_t, UnknownLog>;
 
-// Lists the replicas of all servers. Fails with kUnavailable if it could have missed a log.
+struct LogSearch {
+  UnknownLogs logs;
+  // kUnavailable if the search could have missed a log.
+  Result<> completeness;
+};
+
+// Lists the replicas of all servers, and records the servers that only those replicas name.
+Task<LogSearch> search_unknown_logs(const Context& context);
+// The same. Fails unless the search is complete.
 Task<Result<UnknownLogs>> find_unknown_logs(const Context& context);
 
 }  // namespace handoff::controller

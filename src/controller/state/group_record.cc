@@ -57,6 +57,11 @@ void record_detachment(stored::Group& group) {
   group.set_is_abandoned(false);
 }
 
+void record_stop(stored::Group& group) {
+  group.set_has_unrecorded_stop(group.has_unrecorded_stop() || (group.should_run() && group.epoch() != 0));
+  group.set_should_run(false);
+}
+
 bool is_recorded(const stored::Group& group, const std::string& host, const wire::GroupStatus& status) {
   const auto is_equal = [&](const stored::Export& entry) {
     return entry.host() == host && std::equal(entry.nbd_uris().begin(), entry.nbd_uris().end(),

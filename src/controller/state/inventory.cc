@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/names.h"
+#include "protocol/membership.h"
 
 namespace handoff::controller {
 namespace {
@@ -110,6 +111,18 @@ void Inventory::notify_host_changed(const std::string& name) {
     }
   }
   placement_changed.notify_all();
+}
+
+void Inventory::add_absent_servers(const wire::Membership& membership) {
+  for (const wire::StorageServer& descriptor : wire::list_servers(membership)) {
+    if (!servers.contains(descriptor.server_id())) {
+      stored::StorageServer record;
+      *record.mutable_status()->mutable_server() = descriptor;
+      record.set_is_superseded(find_server(descriptor.name()).has_value());
+      save_record(record);
+      servers[descriptor.server_id()].record = std::move(record);
+    }
+  }
 }
 
 void Inventory::save_host(const Host& host) {

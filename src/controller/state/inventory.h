@@ -51,6 +51,9 @@ class Inventory {
   // Must follow each change of a host that placement or a drain depends on. The save methods call it.
   void notify_host_changed(const std::string& name);
 
+  // Records the members that have never reported, as servers that are down. A restored backup lacks those
+  // that were added after it. Precondition: `membership` is valid, and the caller is not inside a batch.
+  void add_absent_servers(const wire::Membership& membership);
   void save_host(const Host& host);
   void save_log(Log& log);
   // Precondition: the base image exists.
@@ -75,6 +78,10 @@ class Inventory {
   std::map<uint64_t, std::shared_ptr<v1::Migration>> migrations;
   std::map<uint64_t, std::shared_ptr<Drain>> drains;
   std::map<std::string, Rollout> rollouts;
+
+  // A search of the servers in this term has found no log whose record is missing, and no scan has seen one
+  // since. Until then, the records may be those of an old backup.
+  bool is_complete = false;
 
   // Has the default policy.
   HostSelector host_selector;

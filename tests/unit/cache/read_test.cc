@@ -54,12 +54,13 @@ TEST_F(CacheReadTest, BaseMissesCoalesceAcrossShardsAndSurviveTheRequestingDisk)
   TestDisk waiter(host, other_volume, second_base, 1);
   const auto read = waiter.start_task(waiter.read_versions_async(get_block_range(5)));
   simulation.run_for(10ms);
-
-  requester.reset();
-  base->read_control.release_completions();
-  EXPECT_THAT(waiter.run_task(read.wait()), has_version(kBaseVersion));
   EXPECT_THAT(base->reads, SizeIs(1));
   EXPECT_THAT(second_base->reads, IsEmpty());
+
+  // The requester's read never completes, as when its layout is outdated.
+  requester.reset();
+  EXPECT_THAT(waiter.run_task(read.wait()), has_version(kBaseVersion));
+  EXPECT_THAT(second_base->reads, SizeIs(1));
 }
 
 TEST_F(CacheReadTest, ImagesDoNotShareBlocks) {

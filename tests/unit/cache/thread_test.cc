@@ -43,7 +43,7 @@ TEST(CacheThreadTest, ShardsShareMemoryDirtyBudgetAndBaseLayer) {
     const auto run_shard = [&, index]() -> Task<> {
       CacheShard shard(pool, index);
       co_await run_guest(shard, image, index);
-      // Other shards may still wait for this shard's fills.
+      // Other shards may still post to this shard.
       for (++finished_count; finished_count < kShardCount;) {
         co_await sleep_for(1ms);
       }

@@ -1,0 +1,131 @@
+#include "protocol/limits.h"
+#include "tests/simulation/controller/controller_test.h"
+
+namespace handoff::sim {
+namespace {
+
+using enum ErrorCode;
+
+class RestoreTest : public ControllerTest {
+ protected:
+  RestoreTest() : ControllerTest({.server_count = 4}) {}
+
+  MemoryMetadataStore::Backup create_backup() { return controllers.get_store().create_backup(); }
+  int count_disks() { return call<v1::DiskList>("ListDisks").disks_size(); }
+};
+
+TEST_F(RestoreTest, RebuildsRecordsWhoseServerIsDeadAndUnknown) {
+  auto backup = create_backup();
+  ASSERT_EQ(std::erase_if(backup,
+                          [](const auto& entry) {
+                            return entry.first.starts_with("/handoff/servers/") &&
+                                   entry.second.find("storage-3") != std::string::npos;
+                          }),
+            1);
+  for (int index = 0; index < 8; ++index) {
+    call("CreateDisk", fmt::format("name: 'd{}' size: 4096", index));
+  }
+  create_vms("host-0", 8);
+  storage.get_node(3).kill();
+  restore_backup(backup);
+  EXPECT_FALSE(call<v1::StorageRebootCheck>("CheckStorageReboot", "names: 'storage-0'").is_safe());
+  EXPECT_EQ(count_disks(), 16);
+  EXPECT_EQ(call<v1::StorageServer>("GetStorageServer", "name: 'storage-3'").state(), v1::NODE_STATE_DOWN);
+
+  storage.get_node(3).get_disk().wipe();
+  storage.restart_server(3);
+  EXPECT_TRUE(wait_until([&] {
+    const auto check = try_call<v1::StorageRebootCheck>("CheckStorageReboot", "names: 'storage-0'");
+    return check && check->is_safe();
+  }));
+}
+
+TEST_F(RestoreTest, RefusesCommandsWhileAnUnrecordedDiskExists) {
+  import_image("base");
+  call("CreateDisk", "name: 'd' size: 4096");
+  const auto backup = create_backup();
+  call("DeleteDisk", "name: 'd'");
+  call("CreateDisk", "name: 'd' base_image: 'base'");
+  restore_backup(backup);
+  const std::string cause = "the name of disk d was reused";
+  EXPECT_TRUE(is_refused("DeleteImage", "name: 'base'", kFailedPrecondition, cause));
+  EXPECT_TRUE(is_refused("CheckStorageReboot", "names: 'storage-0'", kFailedPrecondition, cause));
+  EXPECT_TRUE(is_refused("DecommissionStorageServer", "name: 'storage-0'", kFailedPrecondition, cause));
+  EXPECT_TRUE(is_refused("VerifyStorage", "", kFailedPrecondition, cause));
+  call("DeleteDisk", "name: 'd'");
+  EXPECT_TRUE(is_refused("DeleteImage", "name: 'base'", kFailedPrecondition, "is the base of disk d"));
+  call("DecommissionStorageServer", "name: 'storage-0'");
+}
+
+TEST_F(RestoreTest, KeepsAnImageWhileItsClonesCannotBeFound) {
+  import_image("base");
+  const auto backup = create_backup();
+  call("CreateDisk", "name: 'clone' base_image: 'base'");
+  storage.get_node(0).kill();
+  storage.get_node(1).kill();
+  restore_backup(backup);
+  EXPECT_TRUE(is_refused("DeleteImage", "name: 'base'", kFailedPrecondition, "did not list their logs"));
+}
+
+TEST_F(RestoreTest, KeepsAServerThatOnlyUnrecordedLogsList) {
+  const auto backup = create_backup();
+  for (int index = 0; index < 8; ++index) {
+    call("CreateDisk", fmt::format("name: 'd{}' size: 4096", index));
+  }
+  storage.get_node(0).kill();
+  storage.get_node(1).kill();
+  restore_backup(backup);
+  EXPECT_TRUE(
+      is_refused("DeleteStorageServer", "name: 'storage-0'", kFailedPrecondition, "without a record"));
+}
+
+TEST_F(RestoreTest, RebuildsTheLargestVmWheneverTheControllerCrashes) {
+  const auto backup = create_backup();
+  std::string request = "spec { name: 'vm' workload {} }";
+  for (size_t index = 0; index < wire::kMaxDisksPerGroup; ++index) {
+    call("CreateDisk", fmt::format("name: 'd{}' size: {}", index, kTiB));
+    request += fmt::format(" disks: 'd{}'", index);
+  }
+  call("CreateVm", request);
+  restore_backup(backup);
+  ASSERT_TRUE(wait_until([&] { return try_call("GetVm", "name: 'vm'") && is_running_as_recorded("vm"); }));
+
+  // The state after a crash between the disks' transactions and that of the VM.
+  controllers.get_store().restore_backup(backup);
+  MemoryMetadataStore::Backup partial_backup;
+  simulation.get_default_node().spawn([&](Runtime&) -> Task<> {
+    while (!partial_backup.contains("/handoff/disks/d0")) {
+      co_await sleep_for(100us);
+      partial_backup = create_backup();
+    }
+  });
+  restore_backup(backup);
+  simulation.run_for(10s);
+  ASSERT_LT(partial_backup.size(), create_backup().size());
+  restore_backup(partial_backup);
+  EXPECT_FALSE(try_call("AttachDisk", "name: 'd0' host: 'host-1'"));
+  EXPECT_TRUE(wait_until([&] { return try_call("GetVm", "name: 'vm'") && is_running_as_recorded("vm"); }));
+  EXPECT_EQ(guests.boot_counts["vm"], 1);
+}
+
+TEST_F(RestoreTest, StartsOnlyTheVmsThatWereMeantToRun) {
+  for (const char* name : {"stopped", "restarted"}) {
+    create_vm(name, "host-0");
+  }
+  create_vm("crashed", "host-1");
+  const auto backup = create_backup();
+  call("StopVm", "name: 'stopped'");
+  call("StopVm", "name: 'restarted'");
+  call("StartVm", "name: 'restarted' host: 'host-1'");
+  hosts[1].get_node().kill();
+  restore_backup(backup);
+  EXPECT_TRUE(
+      wait_until([&] { return is_running_as_recorded("crashed") && is_running_as_recorded("restarted"); }));
+  EXPECT_EQ(get_vm("stopped").state(), v1::VM_STATE_STOPPED);
+  EXPECT_EQ(guests.boot_counts["stopped"], 1);
+  call("StartVm", "name: 'stopped'");
+  EXPECT_TRUE(is_running_as_recorded("stopped"));
+}
+
+}  // namespace
+}  // namespace handoff::sim
