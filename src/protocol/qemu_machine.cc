@@ -1,7 +1,10 @@
 #include "protocol/qemu_machine.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
+#include "common/checksum.h"
 #include "common/names.h"
 
 namespace handoff::wire {
@@ -68,6 +71,18 @@ Result<> check_machine_support(const QemuSupport& support, const QemuMachine& ma
                       support.version());
   }
   return check_cpu_support(*accelerator, required);
+}
+
+std::string get_mac_address(const VmSpec& spec, int device_index) {
+  const std::string& configured_address = spec.qemu().network_devices(device_index).mac_address();
+  if (!configured_address.empty()) {
+    return configured_address;
+  }
+  const std::string digest =
+      compute_sha256(BufferList(1, Buffer::copy_from(fmt::format("{}/{}", spec.name(), device_index))));
+  const std::vector<uint8_t> bytes(digest.begin(), digest.begin() + 5);
+  // The first byte marks the address as unicast and locally administered.
+  return fmt::format("52:{:02x}", fmt::join(bytes, ":"));
 }
 
 }  // namespace handoff::wire

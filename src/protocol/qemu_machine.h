@@ -15,4 +15,7 @@ const QemuAccelerator* find_accelerator(const QemuSupport& support, const std::s
 // running guest if machine.boot is present, and otherwise from a boot. It succeeds if support.is_pending.
 Result<> check_machine_support(const QemuSupport& support, const QemuMachine& machine);
 
+// Returns the device's configured address, or one that depends only on the VM's name and device_index.
+std::string get_mac_address(const VmSpec& spec, int device_index);
+
 }  // namespace handoff::wire

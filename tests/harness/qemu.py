@@ -68,9 +68,10 @@ def list_qemu_processes(cluster):
 class QemuGuest:
     """A VM named "linux", which boots on host-0. `settings` are kernel arguments of the verifier."""
 
-    def __init__(self, cluster, image="base", driver="qemu", options=("--memory", "160M"), **settings):
+    def __init__(self, cluster, image="base", driver="qemu", options=("--memory", "160M"), directory=None,
+                 **settings):
         self.cluster = cluster
-        directory = get_guest_directory()
+        directory = directory or get_guest_directory()
         cluster.run_json("disk", "create", "root", "--size", "128M", "--base", image)
         cluster.run_json("disk", "create", "raw", "--size", "1G")
         arguments = ["console=ttyS0 quiet no_timer_check", *(f"{key}={settings[key]}" for key in settings)]

@@ -36,6 +36,7 @@ Task<Result<v1::Host>> get_host(Term& term, const v1::NameRequest& request) {
   const bool was_cordoned = host->record.is_cordoned();
   const auto status = co_await term.host_client.fetch_status(request.name());
   v1::Host description = describe_host(*host);
+  *description.mutable_qemu() = host->record.qemu();
   if (status) {
     description.set_is_fresh(true);
     description.set_boot_id((*status)->boot_id());

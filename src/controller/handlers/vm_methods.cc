@@ -6,6 +6,8 @@
 namespace handoff::controller {
 namespace {
 
+constexpr Duration kPowerButtonTimeout = 20s;
+constexpr Duration kPowerButtonRetryInterval = 50ms;
 constexpr uint64_t kMaxVcpuCount = 1024;
 constexpr uint64_t kMaxMemorySize = 16 * kTiB;
 
@@ -32,6 +34,9 @@ Result<stored::Group> make_vm_record(Term& term, const v1::CreateVmRequest& requ
   record.set_id(term.context.generate_id());
   *record.mutable_disks() = request.disks();
   *record.mutable_vm() = spec;
+  if (spec.qemu().machine().has_boot()) {
+    record.mutable_vm()->mutable_qemu()->mutable_machine()->clear_boot();
+  }
   record.set_should_run(!request.is_stopped());
   record.set_preferred_host(request.host());
   record.set_create_time_ns(term.context.get_wall_time_ns());
@@ -176,21 +181,37 @@ Result<std::shared_ptr<Group>> find_running_vm(Term& term, const std::string& na
   return group;
 }
 
+// A guest that a handoff has paused gets the button on whichever host resumes it.
 Task<Result<v1::Vm>> shut_down_vm(Term& term, const v1::NameRequest& request) {
-  CO_ASSIGN_OR_RETURN(const auto group, find_running_vm(term, request.name()));
-  wire::PressPowerButtonRequest host_request;
-  host_request.set_group_id(group->get_id());
-  CO_RETURN_IF_ERROR(
-      co_await term.host_client.call(group->record.owner().host(), wire::kPressPowerButton, host_request));
-  co_return describe_vm(term, *group);
+  for (const TimePoint deadline = get_time() + kPowerButtonTimeout;;) {
+    CO_ASSIGN_OR_RETURN(const auto group, find_running_vm(term, request.name()));
+    wire::PressPowerButtonRequest host_request;
+    host_request.set_group_id(group->get_id());
+    const bool was_migrating = group->migration != nullptr;
+    const auto pressed =
+        co_await term.host_client.call(group->record.owner().host(), wire::kPressPowerButton, host_request);
+    if (pressed) {
+      co_return describe_vm(term, *group);
+    }
+    if (!(was_migrating || group->migration) || get_time() > deadline) {
+      co_return Failure(pressed.error());
+    }
+    co_await sleep_for(kPowerButtonRetryInterval);
+  }
 }
 
+// The last host of a stopped VM keeps its console.
 Task<Result<wire::ReadConsoleResponse>> read_console(Term& term, const v1::ReadConsoleRequest& request) {
-  CO_ASSIGN_OR_RETURN(const auto group, find_running_vm(term, request.name()));
+  CO_ASSIGN_OR_RETURN(const auto group, term.inventory.find_vm(request.name()));
   wire::ReadConsoleRequest host_request;
   host_request.set_group_id(group->get_id());
   host_request.set_offset(request.offset());
-  co_return co_await term.host_client.call(group->record.owner().host(), wire::kReadConsole, host_request);
+  auto response = co_await term.host_client.call(group->record.last_host(), wire::kReadConsole, host_request);
+  if (!response && !group->record.has_owner()) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "vm {} is not running, and no host has its console",
+                         request.name());
+  }
+  co_return response;
 }
 
 }  // namespace

@@ -133,7 +133,7 @@ Task<Result<wire::GroupStatus>> GroupManager::send_open(Group& group, std::strin
 Task<Result<wire::GroupStatus>> GroupManager::open_group(Group& group, std::string host_name,
                                                          wire::OpenMode mode) {
   CO_ASSIGN_OR_RETURN(const auto host, inventory_.find_host(host_name));
-  CO_RETURN_IF_ERROR(check_destination(*host, group.demand));
+  CO_RETURN_IF_ERROR(check_destination(*host, get_boot_demand(group)));
   const bool is_incoming = mode == wire::OPEN_MODE_INCOMING;
   // That host has a run lease, so its guest may run although its storage lease has expired.
   if (const auto owner = inventory_.find_host(group.record.owner().host());
@@ -172,7 +172,8 @@ Task<Result<wire::GroupStatus>> GroupManager::open_group(Group& group, std::stri
 Result<std::string> GroupManager::select_start_host(const Group& group) const {
   const PlacementHints hints{.failure_counts = group.failure_counts,
                              .preferred_host = group.record.preferred_host()};
-  const auto selected = inventory_.host_selector.select_host(group.demand, hints);
+  const Demand demand = get_boot_demand(group);
+  const auto selected = inventory_.host_selector.select_host(demand, hints);
   if (selected) {
     return (*selected)->get_name();
   }
@@ -183,7 +184,7 @@ Result<std::string> GroupManager::select_start_host(const Group& group) const {
   };
   const Host* fallback = nullptr;
   for (const auto& [name, host] : inventory_.hosts) {
-    if (host->state == v1::NODE_STATE_UNHEALTHY && check_destination(*host, group.demand) &&
+    if (host->state == v1::NODE_STATE_UNHEALTHY && check_destination(*host, demand) &&
         (fallback == nullptr || get_rank(*host) < get_rank(*fallback))) {
       fallback = host.get();
     }

@@ -75,8 +75,9 @@ bool HostDrain::is_movable(const Group& group) const {
 
 HostDrain::StartResult HostDrain::start_next_migration(TimePoint& wake_time) {
   const TimePoint now = get_time();
-  // A placement that fails may examine every host, so its failure is reused for the VMs of the same size.
-  std::map<int64_t, Error> errors_by_memory;
+  // A placement that fails may examine every host, so its failure is reused for the VMs of the same size and
+  // machine.
+  std::map<std::pair<int64_t, std::string>, Error> errors_by_demand;
   for (const uint64_t group_id : host_->group_ids) {
     Group& group = *context_.inventory.groups.at(group_id);
     if (group.is_busy() || !group.record.opening_host().empty() || !is_movable(group)) {
@@ -84,7 +85,8 @@ HostDrain::StartResult HostDrain::start_next_migration(TimePoint& wake_time) {
     }
     VmAttempts& attempts = attempts_[group.get_name()];
     if (attempts.retry_time <= now) {
-      if (!errors_by_memory.contains(group.demand.memory_bytes) || destinations_.has_reservation(group)) {
+      const std::pair key(group.demand.memory_bytes, group.record.vm().qemu().machine().SerializeAsString());
+      if (!errors_by_demand.contains(key) || destinations_.has_reservation(group)) {
         const Result<> start = start_migration(group, attempts, wake_time);
         if (start || start.error().code == ErrorCode::kLimitExceeded) {
           attempts.capacity_deadline.reset();
@@ -93,9 +95,9 @@ HostDrain::StartResult HostDrain::start_next_migration(TimePoint& wake_time) {
           }
           return start ? StartResult::kStarted : StartResult::kDestinationsBusy;
         }
-        errors_by_memory.emplace(group.demand.memory_bytes, start.error());
+        errors_by_demand.emplace(key, start.error());
       }
-      attempts.reason = errors_by_memory.at(group.demand.memory_bytes).message;
+      attempts.reason = errors_by_demand.at(key).message;
       attempts.capacity_deadline = attempts.capacity_deadline.value_or(now + kBlockerTimeout);
       attempts.is_left_behind = now >= *attempts.capacity_deadline;
       attempts.retry_time = now + kCapacityRetryInterval;

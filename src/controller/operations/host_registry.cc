@@ -22,6 +22,7 @@ stored::Host make_host_record(const wire::HostStatus& status) {
   record.set_vm_memory_capacity_bytes(status.vm_memory_capacity_bytes());
   record.set_max_vm_count(status.max_vm_count());
   record.set_is_restarting(status.is_restarting());
+  *record.mutable_qemu() = status.qemu();
   return record;
 }
 
@@ -129,7 +130,11 @@ void HostRegistry::update_host(Host& host, const wire::HostStatus& status, bool 
 
 void HostRegistry::update_state(Host& host, const wire::HostStatus& status) {
   host.stall_reasons.clear();
+  host.vm_conditions.clear();
   for (const wire::GroupStatus& group : status.groups()) {
+    if (group.vm_condition() != wire::VM_CONDITION_NORMAL) {
+      host.vm_conditions[group.group_id()] = {group.vm_condition(), sanitize_reason(group.vm_reason())};
+    }
     if (!group.io_stall_reason().empty()) {
       host.stall_reasons[group.group_id()] = sanitize_reason(group.io_stall_reason());
     }

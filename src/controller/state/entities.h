@@ -22,6 +22,13 @@ struct Demand {
   int64_t disk_count = 0;
   int64_t memory_bytes = 0;
   std::vector<uint64_t> image_ids;
+  // Of a QEMU VM.
+  std::optional<wire::QemuMachine> machine;
+};
+
+struct VmCondition {
+  wire::VmCondition condition;
+  std::string reason;
 };
 
 struct HostLoad {
@@ -47,6 +54,8 @@ struct Host {
   HostHealth::Diagnosis diagnosis;
   // GroupStatus.io_stall_reason of the stalled groups in the last report, by group ID.
   std::map<uint64_t, std::string> stall_reasons;
+  // Likewise, of the VMs whose condition is not normal.
+  std::map<uint64_t, VmCondition> vm_conditions;
   wire::HostStatusId known_status;
   wire::CacheStats cache;
   // The groups that the host has or is about to receive, and the sum of their demands.

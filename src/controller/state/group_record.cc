@@ -28,6 +28,9 @@ void record_owner(stored::Group& group, const std::string& host, const wire::Gro
   group.set_last_host(host);
   group.set_preferred_host(host);
   group.set_is_abandoned(false);
+  if (group.vm().has_qemu() && status.has_machine()) {
+    *group.mutable_vm()->mutable_qemu()->mutable_machine() = status.machine();
+  }
   if (group.opening_host() == host) {
     group.clear_opening_host();
     group.set_restart_count(group.restart_count() + (group.needs_restart() ? 1 : 0));
@@ -69,7 +72,8 @@ bool is_recorded(const stored::Group& group, const std::string& host, const wire
   };
   switch (status.state()) {
     case wire::GROUP_STATE_OWNED:
-      return is_equal(group.owner()) && status.epoch() == group.epoch() && group.opening_host() != host;
+      return is_equal(group.owner()) && status.epoch() == group.epoch() && group.opening_host() != host &&
+             (!status.has_machine() || group.vm().qemu().machine().has_boot());
     case wire::GROUP_STATE_INCOMING:
       // The exports that a migration opens belong to the migration.
       return group.has_vm() || status.migration_id() != 0 ||

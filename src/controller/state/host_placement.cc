@@ -2,6 +2,7 @@
 
 #include "common/units.h"
 #include "protocol/enum_names.h"
+#include "protocol/qemu_machine.h"
 
 namespace handoff::controller {
 namespace {
@@ -9,6 +10,18 @@ namespace {
 // Scores are in units of VMs. journal/vm-placement.md has the measurements behind the bonus.
 constexpr double kImageAffinityBonus = 2.5;
 constexpr double kFullMemoryScore = 64;
+
+Result<> check_machine(const Host& host, const Demand& demand) {
+  if (!demand.machine) {
+    return {};
+  }
+  Result<> result = wire::check_machine_support(host.record.qemu(), *demand.machine);
+  if (!result) {
+    result.error().message =
+        fmt::format("host {} cannot run the VM: {}", host.get_name(), result.error().message);
+  }
+  return result;
+}
 
 double compute_load_score(const Host& host) {
   const double capacity = host.record.vm_memory_capacity_bytes();
@@ -39,6 +52,14 @@ bool PlacementPolicy::accepts_host(const Host& host) const {
          (allowed_hosts.empty() || allowed_hosts.contains(host.get_name()));
 }
 
+Demand get_boot_demand(const Group& group) {
+  Demand demand = group.demand;
+  if (demand.machine) {
+    demand.machine->clear_boot();
+  }
+  return demand;
+}
+
 Result<> check_destination(const Host& host, const Demand& demand) {
   if (!host.is_reporting() || host.diagnosis.cause == HostHealth::Cause::kStorage) {
     return make_error(ErrorCode::kFailedPrecondition, "host {} is {}: {}", host.get_name(),
@@ -55,7 +76,7 @@ Result<> check_destination(const Host& host, const Demand& demand) {
                       host.record.max_vm_count(), format_size(host.load.memory_bytes),
                       format_size(host.record.vm_memory_capacity_bytes()));
   }
-  return {};
+  return check_machine(host, demand);
 }
 
 HostSelector::HostSelector(const HostMap& hosts, std::shared_ptr<HostNameSet> changed_names,
@@ -70,6 +91,7 @@ Result<std::shared_ptr<Host>> HostSelector::select_host(const Demand& demand, co
   apply_changes();
   const Entry* best_entry = nullptr;
   Rank best_rank;
+  Result<> last_machine_check;
   const auto consider_host = [&](const Entry& entry) {
     const std::string& name = entry.host->get_name();
     const auto failures = hints.failure_counts.find(name);
@@ -79,7 +101,8 @@ Result<std::shared_ptr<Host>> HostSelector::select_host(const Demand& demand, co
     rank.is_not_preferred |= hints.skips_busy_preferred_hosts && rank.is_at_migration_limit;
     rank.score -= compute_affinity_bonus(*entry.host, demand);
     if (name != hints.excluded_host && has_capacity(*entry.host, demand) &&
-        (best_entry == nullptr || rank < best_rank) && (!hints.is_allowed || hints.is_allowed(*entry.host))) {
+        (best_entry == nullptr || rank < best_rank) && (!hints.is_allowed || hints.is_allowed(*entry.host)) &&
+        (last_machine_check = check_machine(*entry.host, demand))) {
       best_entry = &entry;
       best_rank = rank;
     }
@@ -106,6 +129,10 @@ Result<std::shared_ptr<Host>> HostSelector::select_host(const Demand& demand, co
   }
   search_ranking(kAnyImage, 0);
 
+  if (best_entry == nullptr && !last_machine_check) {
+    return make_error(ErrorCode::kFailedPrecondition, "no destination host with capacity is compatible; {}",
+                      last_machine_check.error().message);
+  }
   if (best_entry == nullptr) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "no destination host has capacity for a VM with {} of memory: {} of {} hosts are up, "

@@ -35,6 +35,9 @@ struct PlacementHints {
 // Whether `demand` is within the host's limits of VMs and memory.
 bool has_capacity(const Host& host, const Demand& demand);
 
+// Returns the demand of a VM that is about to boot, and so does not depend on its previous boot.
+Demand get_boot_demand(const Group& group);
+
 // Fails, naming the cause, unless the host reports, reaches storage, is not cordoned and has capacity for
 // `demand`. Unlike a selector, it accepts a host that is unhealthy because VMs have failed on it.
 Result<> check_destination(const Host& host, const Demand& demand);

@@ -190,6 +190,9 @@ void Inventory::erase_group(Group& group) {
 }
 
 void Inventory::index_group(Group& group) {
+  if (group.record.vm().has_qemu()) {
+    group.demand.machine = group.record.vm().qemu().machine();
+  }
   std::set<std::string> host_names{group.record.owner().host(), group.record.opening_host()};
   for (const stored::Export& incoming : group.record.incoming()) {
     host_names.insert(incoming.host());

@@ -15,8 +15,6 @@ constexpr Duration kInterruptDelay = 20ms;
 constexpr Duration kRequestRetryInterval = 100ms;
 // From the end of the monitor connection to the exit of the process.
 constexpr Duration kExitTimeout = 2s;
-// A migration that is in pre-switchover for this long after an abort has not received migrate-continue.
-constexpr Duration kContinueTimeout = 2s;
 constexpr Duration kResumeTimeout = 10s;
 constexpr Duration kConsoleTimeout = 2s;
 
@@ -241,14 +239,15 @@ Task<Result<>> QemuVm::abort_migration(bool should_cancel) {
 }
 
 Task<Result<>> QemuVm::wait_for_migration_end() {
-  const TimePoint continue_deadline = get_time() + kContinueTimeout;
   while (true) {
     CO_ASSIGN_OR_RETURN(const std::string status, co_await query_status("query-migrate"));
     if (has_migration_ended(status)) {
       co_return {};
     }
-    if (status == "pre-switchover" && get_time() > continue_deadline) {
-      std::ignore = co_await monitor_.execute_command("migrate_cancel");
+    // The final pass fails on the closed stream. An earlier migrate-continue may be about to start it, so
+    // migrate_cancel would not be safe.
+    if (status == "pre-switchover") {
+      std::ignore = co_await monitor_.execute_command("migrate-continue", {{"state", status}});
     }
     co_await sleep_for(kStatusPollInterval);
   }

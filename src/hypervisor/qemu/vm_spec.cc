@@ -1,9 +1,7 @@
 #include "hypervisor/qemu/vm_spec.h"
 
 #include <absl/strings/ascii.h>
-#include <fmt/format.h>
 #include <net/if.h>
-#include <openssl/sha.h>
 
 #include <regex>
 
@@ -88,18 +86,6 @@ Result<> validate_spec(const wire::VmSpec& spec) {
 
 uint64_t get_memory_kibibytes(const wire::VmSpec& spec) {
   return spec.memory_bytes() / kKiB + (spec.qemu().machine().boot().has_memory_padding() ? 8 : 0);
-}
-
-std::string get_mac_address(const wire::VmSpec& spec, int device_index) {
-  const std::string& configured_address = spec.qemu().network_devices(device_index).mac_address();
-  if (!configured_address.empty()) {
-    return configured_address;
-  }
-  const std::string key = fmt::format("{}/{}", spec.name(), device_index);
-  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(reinterpret_cast<const uint8_t*>(key.data()), key.size(), digest.data());
-  // The first byte marks the address as unicast and locally administered.
-  return fmt::format("52:{:02x}", fmt::join(digest.begin(), digest.begin() + 5, ":"));
 }
 
 }  // namespace handoff::qemu

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "common/result.h"
-#include "protocol/vm.pb.h"
+#include "protocol/qemu_machine.h"
 
 namespace handoff::qemu {
 
@@ -15,8 +15,5 @@ Result<> validate_spec(const wire::VmSpec& spec);
 
 // Returns the RAM size to pass to QEMU.
 uint64_t get_memory_kibibytes(const wire::VmSpec& spec);
-
-// Returns the device's configured address, or one that depends only on the VM's name and device_index.
-std::string get_mac_address(const wire::VmSpec& spec, int device_index);
 
 }  // namespace handoff::qemu

@@ -72,7 +72,7 @@ TEST(QemuCommandLineTest, EachNetworkDeviceHasItsOwnAddress) {
                           .spec;
   ASSERT_OK(validate_spec(spec));
   const std::string first_address = get_mac_address(spec, 0);
-  EXPECT_THAT(first_address, testing::MatchesRegex("52(:[0-9a-f]{2}){5}"));
+  EXPECT_EQ(first_address, "52:19:4a:af:6f:7c");
   EXPECT_NE(get_mac_address(spec, 1), first_address);
   EXPECT_EQ(get_mac_address(spec, 2), "52:54:00:12:34:56");
   spec.set_name("other");

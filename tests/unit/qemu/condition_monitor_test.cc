@@ -1,0 +1,62 @@
+#include "hypervisor/qemu/condition_monitor.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/simulator/assertions.h"
+#include "tests/simulator/simulation.h"
+#include "tests/simulator/test_data.h"
+
+namespace handoff::qemu {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::string_view kWriteError =
+    R"({"event": "BLOCK_IO_ERROR", "data": {"action": "stop", "operation": "write", "node-name": "disk1", )"
+    R"("reason": "No space left on device"}})";
+
+class ConditionMonitorTest : public testing::Test {
+ protected:
+  // QEMU sends `event`, and then answers the update with run_state.
+  wire::GroupStatus update_condition(std::string_view run_state,
+                                     std::string_view event = R"({"event": ""})") {
+    EXPECT_OK(simulation_.run([&](Runtime& /*runtime*/) {
+      qemu_writer_.enqueue(Buffer::copy_from(fmt::format(
+          "{}\n{}\n", event, format_json({{"id", ++command_count_}, {"return", {{"status", run_state}}}}))));
+      return condition_.update_run_state();
+    }));
+    wire::GroupStatus status;
+    condition_.add_condition(status);
+    return status;
+  }
+
+  sim::Simulation simulation_;
+  sim::StreamPair streams_ =
+      sim::connect_nodes(simulation_.get_default_node(), simulation_.get_default_node());
+  StreamWriter qemu_writer_{*streams_.server};
+  QmpClient client_{std::move(streams_.client),
+                    [this](const Json& event) { condition_.handle_event(event); }};
+  ConditionMonitor condition_{client_, {"/nonexistent"}};
+  uint64_t command_count_ = 0;
+};
+
+TEST_F(ConditionMonitorTest, AnIoErrorIsReportedOnlyWhileItRecurs) {
+  EXPECT_EQ(update_condition("io-error", kWriteError).vm_condition(), wire::VM_CONDITION_NORMAL);
+  const wire::GroupStatus status = update_condition("running", kWriteError);
+  EXPECT_EQ(status.vm_condition(), wire::VM_CONDITION_IO_ERROR);
+  EXPECT_THAT(status.vm_reason(), HasSubstr("write on disk1 keeps failing: No space left on device"));
+  EXPECT_EQ(update_condition("running").vm_condition(), wire::VM_CONDITION_NORMAL);
+}
+
+TEST_F(ConditionMonitorTest, AnErrorOfTheAcceleratorIsReported) {
+  EXPECT_EQ(update_condition("internal-error").vm_condition(), wire::VM_CONDITION_INTERNAL_ERROR);
+}
+
+TEST_F(ConditionMonitorTest, TheRunStatesOfAHandoffAreNormal) {
+  for (const char* run_state : {"inmigrate", "finish-migrate", "postmigrate", "running"}) {
+    EXPECT_EQ(update_condition(run_state).vm_condition(), wire::VM_CONDITION_NORMAL) << run_state;
+  }
+}
+
+}  // namespace
+}  // namespace handoff::qemu
