@@ -70,6 +70,9 @@ Result<MetricsSnapshot> ProcessContext::collect_metrics() {
   ASSIGN_OR_RETURN(MetricsSnapshot metrics, run_query([this] { return collector_(); }));
   metrics.add_counter("handoff_dropped_log_lines_total", "Log lines that stderr did not accept in time.",
                       get_dropped_log_line_count());
+  metrics.add_gauge("handoff_longest_event_loop_turn_seconds",
+                    "The longest event-loop turn of any shard in the current or the previous minute.",
+                    std::chrono::duration<double>(shards_->get_longest_turn()).count());
   if (get_tls_context()) {
     metrics.add_gauge("handoff_certificate_expiry_timestamp_seconds",
                       "When the daemon's certificate or its authority expires.",

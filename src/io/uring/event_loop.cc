@@ -47,7 +47,10 @@ void EventLoop::run() {
   background_scope_.spawn(run_posted_functions());
   while (!is_stopping_ || blocking_count_ > 0) {
     poller_.wait_for_events(*ring_);
+    const TimePoint start_time = get_time();
     executor_.run_ready_tasks(kMaxResumeCount);
+    const TimePoint end_time = get_time();
+    longest_turn_.record(end_time, end_time - start_time);
   }
   background_scope_.cancel_all();
   ring_.reset();

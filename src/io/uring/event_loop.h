@@ -7,6 +7,7 @@
 #include <type_traits>
 #include <vector>
 
+#include "common/recent_maximum.h"
 #include "io/executor.h"
 #include "io/uring/busy_poller.h"
 #include "io/uring/descriptor.h"
@@ -15,7 +16,8 @@
 
 namespace handoff::uring {
 
-// Drives one Executor and one Ring on the thread that created it. Other threads may call only post().
+// Drives one Executor and one Ring on the thread that created it. Other threads may call only post() and
+// get_longest_turn().
 class EventLoop final : private Clock {
  public:
   static Result<std::unique_ptr<EventLoop>> create(Duration max_poll_duration);
@@ -33,6 +35,8 @@ class EventLoop final : private Clock {
   Ring& get_ring() { return *ring_; }
   // True if the thread has recently been working, not polling or sleeping, for most of the time.
   bool is_busy();
+  // A turn runs the coroutines that are ready, and delays every other event of this loop.
+  Duration get_longest_turn() const { return longest_turn_.get_maximum(get_time()); }
   // For cleanup that outlives its object. The tasks are cancelled when the loop stops.
   TaskScope& get_background_scope() { return background_scope_; }
 
@@ -60,6 +64,7 @@ class EventLoop final : private Clock {
   std::unique_ptr<Ring> ring_;
   Executor executor_{*this};
   BusyPoller poller_;
+  RecentMaximum longest_turn_;
   TimePoint sample_time_;
   Duration sampled_work_duration_ = 0s;
   bool is_busy_ = false;

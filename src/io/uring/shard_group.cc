@@ -137,6 +137,14 @@ std::vector<Runtime*> ShardGroup::get_runtimes() {
   return runtimes;
 }
 
+Duration ShardGroup::get_longest_turn() const {
+  Duration longest_turn = 0s;
+  for (const auto& thread : state_->threads) {
+    longest_turn = std::max(longest_turn, thread->get_loop().get_longest_turn());
+  }
+  return longest_turn;
+}
+
 void ShardGroup::run_task(size_t shard_index, const std::function<Task<>()>& function) {
   HANDOFF_CHECK(!uring::EventLoop::is_loop_thread(), "run_and_wait would block an event loop");
   const auto promise = std::make_shared<std::promise<void>>();

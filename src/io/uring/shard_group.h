@@ -36,6 +36,8 @@ class ShardGroup {
   size_t get_shard_count() const;
   Runtime& get_runtime(size_t shard_index);
   std::vector<Runtime*> get_runtimes();
+  // The longest event-loop turn of any shard in the current or the previous minute.
+  Duration get_longest_turn() const;
   const std::optional<security::TlsContext>& get_tls_context() const;
 
   // Runs the coroutine `function()` on a shard, and blocks until it returns its result.

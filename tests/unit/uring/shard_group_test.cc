@@ -17,6 +17,15 @@ TEST_F(ShardGroupTest, RejectsZeroShards) {
   EXPECT_ERROR(ShardGroup::start({.shard_count = 0}), ErrorCode::kInvalidArgument);
 }
 
+TEST_F(ShardGroupTest, ReportsTheLongestTurnOfAnyShard) {
+  group_->run_and_wait(2, []() -> Task<> {
+    std::this_thread::sleep_for(50ms);
+    // The turn is recorded when it has ended.
+    co_await sleep_for(10ms);
+  });
+  EXPECT_GE(group_->get_longest_turn(), 50ms);
+}
+
 TEST_F(ShardGroupTest, TimersNeverExpireEarly) {
   run_task([]() -> Task<> {
     co_await sleep_until(TimePoint::min());
