@@ -24,5 +24,8 @@ against hosts that return one by one. A grace period after any node's return wou
 The gate therefore asks about the VM's own quorum, and about the hosts whose reports stopped together with its host's.
 
 The first design checked before the lease probe. That probe is the call that blocks during the outage and succeeds at its end, so
-the check must follow it. It applies to the writer of the last ownership record and not to the recorded owner, which is the wrong
-host when a migration's outcome was lost.
+the check must follow it. It first applied only to the writer of the last ownership record, and only if that host was down. Random
+outages during migrations still rebooted a guest in 5 of 300 simulated seeds. In three, the writer was a destination that had given
+up, and the source was about to reacquire. In two, the handoff had completed after the controller had declared it failed, and a second
+outage expired the lease of a destination that was up but not recorded. The gate now covers the writer and the recorded owner, and a
+host that is not down must confirm that it lacks the VM.

@@ -1,5 +1,7 @@
 #include "tests/fault_simulation/run_config.h"
 
+#include "tests/fault_simulation/outage_faults.h"
+
 namespace handoff::sim {
 namespace {
 
@@ -51,8 +53,8 @@ GuestOptions generate_guest_options(Scheduler& random) {
 
 std::vector<FaultKind> list_fault_kinds() {
   std::vector<FaultKind> kinds;
-  for (const auto list :
-       {list_process_faults, list_network_faults, list_disk_faults, list_operator_actions}) {
+  for (const auto list : {list_process_faults, list_network_faults, list_disk_faults, list_operator_actions,
+                          list_outage_faults}) {
     std::ranges::copy(list(), std::back_inserter(kinds));
   }
   return kinds;

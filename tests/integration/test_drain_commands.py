@@ -86,3 +86,14 @@ def test_the_wait_continues_across_a_controller_crash(cluster):
         cluster.start()
         assert json.loads(process.communicate()[0])["state"] == "completed"
     assert get_vm_hosts(cluster)["web"] != "host-0"
+
+
+def test_placement_respects_the_memory_of_the_machine_by_default(make_cluster):
+    cluster = make_cluster().start("--hosts", 2, "--node-option", "host-0:vm-memory=0")
+    machine_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    assert 0 < cluster.run_json("host", "show", "host-1")["vm_memory_capacity_bytes"] < machine_bytes
+    cluster.run_json("disk", "create", "root", "--size", "16M")
+    cluster.run_json("vm", "create", "large", "--disk", "root", "--driver", "workload", "--host", "host-0",
+                     "--memory", machine_bytes)
+    plan = cluster.run_json("host", "drain", "host-0", "--dry-run", exit_code=1)
+    assert "capacity" in plan["blockers"][0]["reason"]

@@ -198,10 +198,13 @@ Task<Result<wire::OpenMode>> GroupManager::select_start_mode(Group& group, Start
   if (cause == StartCause::kReconciliation && mode == wire::OPEN_MODE_ACQUIRE) {
     CO_RETURN_IF_ERROR(co_await authority_.adopt_unknown_stop(group));
   }
-  if (cause == StartCause::kReconciliation && mode == wire::OPEN_MODE_TAKEOVER_IF_EXPIRED) {
-    // Not the recorded owner, which is the source if the outcome of a migration was lost.
+  if (cause == StartCause::kReconciliation && mode != wire::OPEN_MODE_ACQUIRE) {
+    // If the outcome of a migration was lost, these are its destination and its source. Either may have the
+    // VM.
     CO_ASSIGN_OR_RETURN(std::string owner_name, co_await authority_.read_owner_name(group));
-    CO_RETURN_IF_ERROR(co_await takeover_gate_.check_takeover(group, std::move(owner_name)));
+    for (const std::string& name : std::set{owner_name, group.record.owner().host()}) {
+      CO_RETURN_IF_ERROR(co_await takeover_gate_.check_takeover(group, name));
+    }
   }
   if (const auto owner = inventory_.find_host(group.record.owner().host());
       owner && !(*owner)->is_timed_out) {

@@ -15,10 +15,19 @@ constexpr Duration kOutageCacheDuration = 250ms;
 
 }  // namespace
 
-Task<Result<>> TakeoverGate::check_takeover(const Group& group, std::string host_name) {
+Task<Result<>> TakeoverGate::check_takeover(Group& group, std::string host_name) {
   const auto host = inventory_.find_host(host_name).value_or(nullptr);
-  if (!host || !host->is_timed_out) {
+  if (!host) {
     co_return {};
+  }
+  if (!host->is_timed_out) {
+    CO_ASSIGN_OR_RETURN(const auto host_status, co_await host_client_.fetch_status(host_name));
+    const wire::GroupStatus* status = find_group_status(*host_status, group.get_id());
+    if (status == nullptr || status->state() == wire::GROUP_STATE_INCOMING) {
+      co_return {};
+    }
+    group.conflicting_hosts.insert(host_name);
+    co_return make_error(ErrorCode::kUnavailable, "host {} still has the VM", host_name);
   }
   CO_RETURN_IF_ERROR(check_grace_periods(group, *host));
   if (co_await is_group_confirmed(group, *host) || !host->is_timed_out) {
@@ -29,6 +38,11 @@ Task<Result<>> TakeoverGate::check_takeover(const Group& group, std::string host
 
 Result<> TakeoverGate::check_grace_periods(const Group& group, const Host& host) {
   const Duration grace_period = context_.options.takeover_grace_period;
+  if (get_time() < term_start_time_ + grace_period) {
+    return make_error(ErrorCode::kUnavailable,
+                      "host {} is down; the restart waits until the controller has led for {}",
+                      host.get_name(), format_duration(grace_period));
+  }
   const auto is_steady = [&](const wire::StorageServer& server) {
     return inventory_.servers.at(server.server_id()).reports.is_uninterrupted_for(grace_period);
   };

@@ -8,11 +8,12 @@ namespace handoff::controller {
 // safe, but after a network outage they have also expired for every host that is about to return.
 class TakeoverGate {
  public:
-  explicit TakeoverGate(const Context& context) : context_(context), inventory_(context.inventory) {}
+  TakeoverGate(const Context& context, HostClient& host_client)
+      : context_(context), inventory_(context.inventory), host_client_(host_client) {}
 
-  // Fails with the reason to wait, unless the host is up or unknown. Precondition: the caller holds the
-  // group's lock, and the group has an ownership log.
-  Task<Result<>> check_takeover(const Group& group, std::string host_name);
+  // Succeeds if the host is unknown, confirms that it does not hold the group, or has been down long enough.
+  // Precondition: the caller holds the group's lock, and the group has an ownership log.
+  Task<Result<>> check_takeover(Group& group, std::string host_name);
   void notify_host_returned() { outages_expiry_time_ = TimePoint::min(); }
 
  private:
@@ -28,6 +29,9 @@ class TakeoverGate {
 
   const Context& context_;
   Inventory& inventory_;
+  HostClient& host_client_;
+  // An outage may have caused the election, unless the cluster is new.
+  TimePoint term_start_time_ = inventory_.hosts.empty() ? TimePoint::min() : get_time();
   // The key is the earliest start of an interruption in the outage.
   std::map<TimePoint, Outage> outages_;
   TimePoint outages_expiry_time_ = TimePoint::min();

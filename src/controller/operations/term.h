@@ -38,7 +38,7 @@ struct Term {
   StorageRegistry storage_registry{context, layout_publisher, repair, scanner};
   PlacementMonitor placement_monitor{context, repair};
   OwnershipAuthority authority{context, host_client, logs};
-  TakeoverGate takeover_gate{context};
+  TakeoverGate takeover_gate{context, host_client};
   GroupManager groups{context, host_client, authority, takeover_gate};
   RecordRebuilder rebuilder{context, logs, repair, groups};
   GroupAdopter adopter{context, host_client, rebuilder};

@@ -59,6 +59,52 @@ TEST_F(TakeoverTest, HostGetsAGracePeriodAfterStorageReturns) {
   EXPECT_EQ(guests.boot_counts["host-0"], 2);
 }
 
+TEST_F(TakeoverTest, HostGetsAGracePeriodAfterAnOutageThatIncludedEtcd) {
+  controllers.get_store().is_available = false;
+  isolate_hosts(1);
+  std::ranges::for_each(storage.get_nodes(), &Node::freeze);
+  simulation.run_for(1min);
+  std::ranges::for_each(storage.get_nodes(), &Node::thaw);
+  controllers.get_store().is_available = true;
+  simulation.run_for(9s);
+  topology.heal_partitions();
+  expect_no_restart();
+}
+
+TEST_F(TakeoverTest, SourceGetsAGracePeriodAfterItsDestinationHasGivenUp) {
+  call("MigrateVm",
+       "name: 'host-0' destination_host: 'host-1' options { needs_two_steps: true pause_deadline_ns: "
+       "2000000000 hold_phase: MIGRATION_PHASE_COMMIT hold_duration_ns: 1000000000 }");
+  simulation.run_for(500ms);
+  isolate_hosts(hosts.size());
+  simulation.run_for(20s);
+  for (size_t index = 1; index < hosts.size(); ++index) {
+    topology.reconnect_node(hosts[index].get_node());
+  }
+  simulation.run_for(5s);
+  topology.heal_partitions();
+  expect_no_restart();
+}
+
+TEST_F(TakeoverTest, UnrecordedOwnerWithoutALeaseKeepsItsVm) {
+  call("MigrateVm",
+       "name: 'host-0' destination_host: 'host-1' options { converge_timeout_ns: 60000000000 hold_phase: "
+       "MIGRATION_PHASE_CONVERGE hold_duration_ns: 10000000000 }");
+  simulation.run_for(1s);
+  // The controller gives up on the migration, which then completes.
+  topology.partition_nodes({&hosts[0].get_node(), &hosts[1].get_node()}, controllers.get_nodes());
+  simulation.run_for(12s);
+  ASSERT_EQ(guests.running_guests.find("host-0")->second.host_name, "host-1");
+  topology.partition_nodes({&hosts[1].get_node()}, storage.get_nodes());
+  for (Node* controller : controllers.get_nodes()) {
+    topology.unblock_link(*controller, hosts[0].get_node());
+    topology.unblock_link(hosts[0].get_node(), *controller);
+  }
+  simulation.run_for(8s);
+  topology.heal_partitions();
+  expect_no_restart();
+}
+
 TEST_F(TakeoverTest, RackThatVanishesIsTakenOverMoreSlowly) {
   isolate_hosts(4);
   simulation.run_for(30s);

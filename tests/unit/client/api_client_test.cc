@@ -28,7 +28,7 @@ class MockController : public v1::Controller::Service {
   std::string get_address() const { return fmt::format("127.0.0.1:{}", port_); }
 
   Status CheckLeader(ServerContext*, const wire::Empty*, wire::Empty*) override {
-    return is_leader ? Status::OK : Status(grpc::UNAVAILABLE, "not the leader");
+    return is_leader ? Status::OK : Status(failure_code, "not the leader");
   }
 
   Status CreateDisk(ServerContext*, const v1::CreateDiskRequest*, v1::Disk*) override {
@@ -44,6 +44,7 @@ class MockController : public v1::Controller::Service {
   }
 
   std::atomic<bool> is_leader = false;
+  std::atomic<grpc::StatusCode> failure_code = grpc::UNAVAILABLE;
   std::atomic<int> call_count = 0;
   // The call with this number fails. If there is a successor, it becomes the leader at that moment.
   std::atomic<int> failing_call_number = 0;
@@ -58,7 +59,7 @@ class MockController : public v1::Controller::Service {
       is_leader = false;
       successor.load()->is_leader = true;
     }
-    return {grpc::UNAVAILABLE, "injected failure"};
+    return {failure_code, "injected failure"};
   }
 
   int port_ = 0;
@@ -101,6 +102,15 @@ TEST_F(ApiClientTest, ContinuesAListOnTheNextLeader) {
   ASSERT_EQ(list.vms_size(), kPageCount);
   EXPECT_EQ(list.vms(2).name(), "aaa");
   EXPECT_EQ(standby_.call_count, 2);
+}
+
+TEST_F(ApiClientTest, TreatsTheCancellationsOfAStoppingControllerAsAFailover) {
+  leader_.failure_code = grpc::CANCELLED;
+  standby_.failure_code = grpc::UNKNOWN;
+  leader_.failing_call_number = 1;
+  leader_.successor = &standby_;
+  EXPECT_TRUE(create_client()->call(kListVms));
+  EXPECT_EQ(standby_.call_count, 1);
 }
 
 TEST_F(ApiClientTest, NamesEveryControllerIfThereIsNoLeader) {
