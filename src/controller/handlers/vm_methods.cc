@@ -74,7 +74,12 @@ Task<Result<>> start_locked_vm(Term& term, Group& group, std::string host_name, 
   if (!host_name.empty()) {
     group.record.set_preferred_host(host_name);
   }
-  Result<> result = co_await term.groups.start_vm(group, host_name, StartCause::kCommand);
+  // A VM that was started passed this check then, or predates it.
+  Result<> result =
+      was_started ? Result<>() : term.inventory.mac_addresses.check_addresses_are_free(group.record);
+  if (result) {
+    result = co_await term.groups.start_vm(group, host_name, StartCause::kCommand);
+  }
   if (!result) {
     group.record.set_should_run(was_started || is_attached(group.record));
     group.reason = sanitize_reason(result.error().message);

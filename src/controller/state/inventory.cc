@@ -185,6 +185,7 @@ void Inventory::erase_group(Group& group) {
   set_group_hosts(group, {});
   erase_record(group.record);
   if (group.record.has_vm()) {
+    mac_addresses.remove_group(group);
     vms.erase(group.get_name());
   }
 }

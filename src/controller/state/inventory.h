@@ -2,6 +2,7 @@
 
 #include "controller/metadata/metadata_writer.h"
 #include "controller/state/host_placement.h"
+#include "controller/state/mac_address_index.h"
 #include "controller/state/record_keys.h"
 
 namespace handoff::controller {
@@ -83,6 +84,7 @@ class Inventory {
   // since. Until then, the records may be those of an old backup.
   bool is_complete = false;
 
+  MacAddressIndex mac_addresses;
   // Has the default policy.
   HostSelector host_selector;
   // Notified by notify_host_changed.

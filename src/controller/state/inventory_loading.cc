@@ -127,6 +127,7 @@ Result<> Inventory::insert_record(stored::Group record) {
   groups[group->get_id()] = group;
   if (group->record.has_vm()) {
     vms[group->get_name()] = group;
+    mac_addresses.add_group(*group);
   }
   index_group(*group);
   return {};

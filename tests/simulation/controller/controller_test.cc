@@ -21,6 +21,7 @@ ControllerTest::ControllerTest(FleetOptions options)
     const auto create_hypervisors = [this, name](Runtime&, size_t) {
       attachment::Hypervisors hypervisors;
       hypervisors[wire::VmSpec::kWorkload] = create_idle_hypervisor(guests, name);
+      hypervisors[wire::VmSpec::kQemu] = create_idle_hypervisor(guests, name);
       return hypervisors;
     };
     hosts.emplace_back(simulation, 1,
