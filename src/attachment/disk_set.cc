@@ -30,6 +30,8 @@ cache::WritebackStatus DiskSet::get_writeback_status() const {
 
 Task<Result<>> DiskSet::flush() { return run_on_caches(&cache::CachedDisk::flush); }
 
+Task<Result<>> DiskSet::check_free_space() { return run_on_caches(&cache::CachedDisk::check_free_space); }
+
 Task<Result<>> DiskSet::flush_for_switchover() {
   return run_on_caches(&cache::CachedDisk::flush_for_switchover);
 }

@@ -21,6 +21,7 @@ class DiskSet {
   // Returns the sum over all disks.
   cache::WritebackStatus get_writeback_status() const;
   Task<Result<>> flush();
+  Task<Result<>> check_free_space();
   Task<Result<>> flush_for_switchover();
 
  private:

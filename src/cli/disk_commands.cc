@@ -52,6 +52,7 @@ Result<Output> detach_disk(Invocation& invocation) {
   request.set_name(invocation.get_string("NAME"));
   request.set_host(invocation.get_string("--host"));
   request.set_allow_takeover(invocation.has_argument("--takeover"));
+  request.set_discard_unflushed(invocation.has_argument("--discard-unflushed"));
   ASSIGN_OR_RETURN(const v1::Disk disk, invocation.call(client::kDetachDisk, request));
   return make_disk_output(disk);
 }
@@ -97,7 +98,8 @@ CommandGroup make_disk_commands() {
                .parameters = {name,
                               {"--host", kNameType, "Remove only this host's export"},
                               {"--takeover", kFlagType,
-                               "Fence an owner that is down, losing its unflushed writes"}},
+                               "Fence an owner that is down, losing its unflushed writes"},
+                              make_discard_parameter()},
                .examples = {"data"},
                .run = detach_disk},
               make_export_command(disk, client::VolumeKind::kDisk),

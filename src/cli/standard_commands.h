@@ -14,6 +14,15 @@ inline Parameter make_id_parameter(const std::string& noun) {
   return {"ID", make_integer_type(1, UINT64_MAX), "ID of the " + noun, Arity::kRequired};
 }
 
+inline Parameter make_discard_parameter() {
+  return {"--discard-unflushed", kFlagType,
+          "Drop the acknowledged writes that a full storage server refuses"};
+}
+
+inline Output make_deletion_output(const std::string& noun) {
+  return Output().set_field("is_deleted", true).set_text("deleted the " + noun + "\n");
+}
+
 // A kind of object that is identified by a name or an ID.
 struct ObjectKind {
   std::string noun;
@@ -38,9 +47,7 @@ struct ObjectKind {
   template <typename Request>
   Command make_delete_command(std::string help, const client::Method<Request, wire::Empty>& method) const {
     return make_command("delete", std::move(help), method,
-                        [text = "deleted the " + noun + "\n"](const wire::Empty&) -> Output {
-                          return Output().set_field("is_deleted", true).set_text(text);
-                        });
+                        [noun = noun](const wire::Empty&) { return make_deletion_output(noun); });
   }
 
  private:

@@ -112,6 +112,14 @@ Command make_create_command() {
           .notes = "A workload VM overwrites the contents of its disks."};
 }
 
+Result<Output> delete_vm(Invocation& invocation, const std::string& noun) {
+  v1::DeleteVmRequest request;
+  request.set_name(invocation.get_string("NAME"));
+  request.set_discard_unflushed(invocation.has_argument("--discard-unflushed"));
+  RETURN_IF_ERROR(invocation.call(client::kDeleteVm, request));
+  return make_deletion_output(noun);
+}
+
 }  // namespace
 
 CommandGroup make_vm_commands() {
@@ -158,7 +166,11 @@ CommandGroup make_vm_commands() {
            .run = show_console},
           make_list_command("List VMs", client::kListVms, columns, make_host_filter()),
           vm.make_command("show", "Show a VM", client::kGetVm),
-          vm.make_delete_command("Stop and delete a VM; its disks remain", client::kDeleteVm),
+          {.verb = "delete",
+           .help = "Stop and delete a VM; its disks remain",
+           .parameters = {make_name_parameter(vm.noun), make_discard_parameter()},
+           .examples = {vm.example_key},
+           .run = [noun = vm.noun](Invocation& invocation) { return delete_vm(invocation, noun); }},
       }};
 }
 

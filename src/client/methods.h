@@ -67,7 +67,7 @@ inline constexpr Method<v1::NameRequest, v1::Vm> kGetVm{{"GetVm", Retry::kOnFail
 inline constexpr Method<v1::StartVmRequest, v1::Vm> kStartVm{{"StartVm", Retry::kNever, 5min}};
 inline constexpr Method<v1::NameRequest, v1::Vm> kStopVm{{"StopVm", Retry::kOnFailover, 1h}};
 inline constexpr Method<v1::NameRequest, v1::Vm> kShutDownVm{{"ShutDownVm", Retry::kOnFailover}};
-inline constexpr Method<v1::NameRequest, wire::Empty> kDeleteVm{{"DeleteVm", Retry::kNever, 1h}};
+inline constexpr Method<v1::DeleteVmRequest, wire::Empty> kDeleteVm{{"DeleteVm", Retry::kNever, 1h}};
 inline constexpr Method<v1::ReadConsoleRequest, wire::ReadConsoleResponse> kReadConsole{
     {"ReadConsole", Retry::kOnFailover}};
 

@@ -56,8 +56,27 @@ Task<Result<>> close_if_present(GroupTable& table, uint64_t group_id) {
     co_return *result;
   }
   CO_ASSIGN_OR_RETURN(const HostedGroup* closing, table.find_group(group_id));
-  co_return make_error(ErrorCode::kTimeout, "the disks are still being detached: {}",
-                       closing->get_close_obstacle());
+  const Error& obstacle = closing->get_close_obstacle();
+  if (obstacle.code == ErrorCode::kNoSpace) {
+    co_return make_error(
+        obstacle.code,
+        "{}; the host keeps the unflushed writes, and releases the disks once it has written "
+        "them. Free space, or drop them with --discard-unflushed",
+        obstacle.message);
+  }
+  co_return make_error(ErrorCode::kTimeout, "the disks are still being detached: {}", obstacle.message);
+}
+
+// A close would remove the exports, through which a discard can free the space that it needs.
+Task<Result<>> refuse_close_if_full(HostedGroup& group) {
+  const auto result = co_await group.check_free_space().wait_until(get_time() + kCloseResponseTimeout);
+  if (result && !*result && result->error().code == ErrorCode::kNoSpace) {
+    co_return make_error(ErrorCode::kNoSpace,
+                         "{}; the disk stays attached. Free space, or drop its unflushed writes with "
+                         "--discard-unflushed",
+                         result->error().message);
+  }
+  co_return {};
 }
 
 }  // namespace
@@ -91,6 +110,9 @@ Task<Result<wire::GroupStatus>> open_group(GroupTable& table, wire::OpenGroupReq
 }
 
 Task<Result<wire::Empty>> close_group(GroupTable& table, wire::CloseGroupRequest request) {
+  if (const auto group = table.find_group(request.group_id()); group && !request.discard_if_full()) {
+    CO_RETURN_IF_ERROR(co_await refuse_close_if_full(**group));
+  }
   // The next start reopens a suspended group, although it has left the table.
   if (table.is_stopping()) {
     co_return make_error(ErrorCode::kUnavailable,

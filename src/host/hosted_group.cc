@@ -93,6 +93,18 @@ Future<std::optional<SuspendedGroup>> HostedGroup::request_suspend() {
   return suspended_;
 }
 
+Future<Result<>> HostedGroup::check_free_space() {
+  Future<Result<>> result;
+  if (state_ == wire::GROUP_STATE_OWNED && !attachment_.get_vm_spec()) {
+    vm_tasks_.spawn([this, result]() -> Task<> {
+      result.set_value(co_await attachment_.get_disks().check_free_space());
+    });
+  } else {
+    result.set_value({});
+  }
+  return result;
+}
+
 wire::GroupStatus HostedGroup::get_status() const {
   wire::GroupStatus status;
   status.set_group_id(group_id_);
@@ -271,12 +283,12 @@ Task<> HostedGroup::stop_clients_and_flush() {
   attachment_.remove_exports();
   for (Result<> flushed; !(flushed = co_await attachment_.get_disks().flush());) {
     if (should_discard_if_full_ && flushed.error().code == ErrorCode::kNoSpace) {
-      log_warning("discarding the unflushed writes of a deleted VM: group_id={} dirty_bytes={} cause={:?}",
+      log_warning("discarding the unflushed writes on request: group_id={} dirty_bytes={} cause={:?}",
                   group_id_, attachment_.get_disks().get_writeback_status().dirty_bytes,
                   flushed.error().message);
       break;
     }
-    close_obstacle_ = flushed.error().message;
+    close_obstacle_ = flushed.error();
     co_await sleep_for(kFlushRetryInterval);
   }
 }

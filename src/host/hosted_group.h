@@ -43,7 +43,10 @@ class HostedGroup {
 
   Future<Result<>> get_open_result() const { return opened_; }
   // Why a close has not finished.
-  const std::string& get_close_obstacle() const { return close_obstacle_; }
+  const Error& get_close_obstacle() const { return close_obstacle_; }
+  // kNoSpace if this is an owned standalone disk whose dirty data a full server would refuse. The future gets
+  // no value if the group closes meanwhile.
+  Future<Result<>> check_free_space();
 
   wire::GroupStatus get_status() const;
   wire::OpenGroupRequest get_definition() const;
@@ -98,7 +101,7 @@ class HostedGroup {
   // A suspended group waits for storage, and has served no request yet.
   bool is_reacquiring_ = false;
   std::optional<hypervisor::VmExit> vm_exit_;
-  std::string close_obstacle_ = "storage has not committed the remaining writes";
+  Error close_obstacle_{ErrorCode::kTimeout, "storage has not committed the remaining writes"};
   Condition transition_requested_;
   Future<bool> host_stopping_;
   Future<Result<>> opened_;
@@ -107,7 +110,7 @@ class HostedGroup {
   attachment::Attachment attachment_;
   std::unique_ptr<migration::IncomingMigration> incoming_;
   std::unique_ptr<migration::OutgoingMigration> outgoing_;
-  // Calls on the VM, which must end before it is destroyed.
+  // Calls on the VM and the disks, which must end before a close.
   TaskScope vm_tasks_;
   TaskScope ownership_watch_;
   TaskScope life_cycle_;

@@ -190,7 +190,7 @@ Task<Result<v1::Disk>> detach_disk(Term& term, const v1::DetachDiskRequest& requ
                            "--takeover loses the unflushed writes",
                            request.name(), record.owner().host());
     }
-    CO_RETURN_IF_ERROR(co_await term.groups.detach_group(*group));
+    CO_RETURN_IF_ERROR(co_await term.groups.detach_group(*group, request.discard_unflushed()));
   }
   for (const stored::Export& incoming : record.incoming()) {
     if (is_selected(incoming.host())) {

@@ -170,10 +170,10 @@ Task<Result<v1::Vm>> stop_vm(Term& term, const v1::NameRequest& request) {
   co_return describe_vm(term, *group);
 }
 
-Task<Result<wire::Empty>> delete_vm(Term& term, const v1::NameRequest& request) {
+Task<Result<wire::Empty>> delete_vm(Term& term, const v1::DeleteVmRequest& request) {
   CO_ASSIGN_OR_RETURN(const GroupLock group,
                       co_await term.groups.lock_migrating_group(term.inventory.find_vm(request.name())));
-  CO_RETURN_IF_ERROR(co_await stop_locked_vm(term, *group, /*discard_if_full=*/true));
+  CO_RETURN_IF_ERROR(co_await stop_locked_vm(term, *group, request.discard_unflushed()));
   CO_RETURN_IF_ERROR(co_await delete_stopped_vm(term, *group));
   co_return wire::Empty();
 }

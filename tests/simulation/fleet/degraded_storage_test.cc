@@ -212,7 +212,7 @@ TEST(DegradedStorageTest, FullPoolLosesNothingAndAllowsAbortAndDeletion) {
   EXPECT_OK(fleet.get_verdict());
 }
 
-TEST(DegradedStorageTest, VmWithDirtyDataCanBeDeletedFromAFullPool) {
+TEST(DegradedStorageTest, DeletionOfAVmDropsDirtyDataOnlyOnRequest) {
   TestFleet fleet({.storage = {.shard_count = 1, .capacity_bytes = 64 * kMiB}});
   GuestOptions options = kIdleGuest;
   options.region_size = kGiB;
@@ -225,8 +225,41 @@ TEST(DegradedStorageTest, VmWithDirtyDataCanBeDeletedFromAFullPool) {
               HasSubstr("is full"));
   EXPECT_GT(fleet.fetch_status(fleet.source).cache().dirty_bytes(), 0);
 
-  EXPECT_OK(fleet.run(fleet.call_with_name("DeleteVm", vm.name)));
+  const uint64_t dirty_bytes = fleet.fetch_status(fleet.source).cache().dirty_bytes();
+  EXPECT_THAT(check_success(fleet.run(fleet.call_with_name("DeleteVm", vm.name))).message(),
+              HasSubstr("--discard-unflushed"));
+  EXPECT_EQ(fleet.fetch_status(fleet.source).cache().dirty_bytes(), dirty_bytes);
+
+  v1::DeleteVmRequest request;
+  request.set_name(vm.name);
+  request.set_discard_unflushed(true);
+  EXPECT_OK(fleet.run(fleet.controllers.call_unary<wire::Empty>("DeleteVm", request)));
   EXPECT_OK(fleet.run(fleet.call_with_name("DeleteDisk", disk_name)));
+}
+
+TEST(DegradedStorageTest, RefusedDetachmentKeepsTheExport) {
+  TestFleet fleet({.storage = {.shard_count = 1, .capacity_bytes = 64 * kMiB}});
+  fleet.create_disk(kDiskName, kGiB, /*has_base_image=*/false);
+  DiskClient filler = fleet.connect(fleet.attach_disk(fleet.source));
+  const uint64_t block_count = fill_pool(fleet, filler);
+  EXPECT_ERROR(fleet.run(fleet.call_with_name("DetachDisk", kDiskName)), ErrorCode::kNoSpace);
+
+  ASSERT_OK(filler.discard_blocks(0, block_count / 2));
+  EXPECT_TRUE(fleet.wait_until([&] { return filler.flush().has_value(); }, 30s, 1s));
+  EXPECT_EQ(TestFleet::get_value(filler.read_block(block_count - 1)), 'a');
+  EXPECT_OK(fleet.run(fleet.call_with_name("DetachDisk", kDiskName)));
+}
+
+TEST(DegradedStorageTest, DetachmentDropsDirtyDataOnRequest) {
+  TestFleet fleet({.storage = {.shard_count = 1, .capacity_bytes = 64 * kMiB}});
+  fleet.create_disk(kDiskName, kGiB, /*has_base_image=*/false);
+  DiskClient filler = fleet.connect(fleet.attach_disk(fleet.source));
+  fill_pool(fleet, filler);
+  v1::DetachDiskRequest request;
+  request.set_name(kDiskName);
+  request.set_discard_unflushed(true);
+  EXPECT_OK(fleet.run(fleet.controllers.call_unary<wire::Empty>("DetachDisk", request)));
+  EXPECT_OK(fleet.run(fleet.call_with_name("DeleteDisk", kDiskName)));
 }
 
 }  // namespace

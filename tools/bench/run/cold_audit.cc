@@ -80,7 +80,9 @@ Result<> run_cold_audit(RunContext& context, std::span<const checker::DiskAudit>
                         Synchronized<AuditReport>& report) {
   context.report_progress("restarting the storage servers, and reading {} disks through NBD", audits.size());
   for (const PlannedVm& vm : context.plan.vms) {
-    RETURN_IF_ERROR(context.call_api(client::kDeleteVm, client::make_name_request(vm.name)));
+    v1::DeleteVmRequest request;
+    request.set_name(vm.name);
+    RETURN_IF_ERROR(context.call_api(client::kDeleteVm, request));
   }
   RETURN_IF_ERROR(context.testbed.restart_storage_servers(context.scenario.fleet));
   RETURN_IF_ERROR(context.wait_until([&] { return check_replica_health(context); }));

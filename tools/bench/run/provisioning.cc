@@ -71,12 +71,17 @@ Result<> start_vm(RunContext& context, const PlannedVm& vm, bool may_use_other_h
   return add_error_context(started, "start vm " + vm.name);
 }
 
-Result<> delete_resource(const client::ApiClient& client,
-                         const client::Method<v1::NameRequest, wire::Empty>& method,
+template <typename Request>
+Result<> delete_resource(const client::ApiClient& client, const client::Method<Request, wire::Empty>& method,
                          const std::string& name) {
+  Request request;
+  request.set_name(name);
+  if constexpr (requires { request.discard_unflushed(); }) {
+    request.set_discard_unflushed(true);
+  }
   const Cancellation uninterruptible([] { return Result<>(); });
   return uninterruptible.wait_until(kDeletionTimeout, [&] {
-    const auto result = client.call(method, client::make_name_request(name), kDeletionTimeout);
+    const auto result = client.call(method, request, kDeletionTimeout);
     const bool is_absent = !result && result.error().code == ErrorCode::kNotFound;
     return is_absent ? Result<>() : add_error_context(result, "delete " + name);
   });
