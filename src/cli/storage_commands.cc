@@ -50,8 +50,10 @@ CommandGroup make_storage_commands() {
                         {"DECOMMISSIONING", "is_decommissioning"},
                         {"DOMAIN", "failure_domain"},
                         {"REPLICAS", "replica_count"},
+                        {"LIVE", "live_bytes"},
                         {"USED", "used_bytes"},
                         {"CAPACITY", "capacity_bytes"},
+                        {"FULL", "is_full"},
                         {"ADDRESS", "address"}};
   return {
       "storage",

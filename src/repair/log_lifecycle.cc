@@ -68,6 +68,7 @@ Task<Result<std::vector<ReplicaSummary>>> list_logs(rpc::ClientPool& pool, wire:
       for (const wire::LogSummary& log : page) {
         logs.push_back({log.log_id(), log.membership_number(), wire::decode_position(log.committed()),
                         wire::decode_position(log.last())});
+        logs.back().live_bytes = log.has_live_bytes() ? std::optional(log.live_bytes()) : std::nullopt;
       }
       request.set_after_log_id(logs.back().log_id);
     }

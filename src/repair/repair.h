@@ -66,6 +66,7 @@ struct ReplicaSummary {
   uint64_t membership_number = 0;
   wire::Position committed;
   wire::Position last;
+  std::optional<uint64_t> live_bytes;
 };
 
 // Returns the replicas on all shards of `server`, learners included, in ascending log_id order.

@@ -79,6 +79,9 @@ Task<Result<wire::ListLogsResponse>> MembershipService::handle_list_logs(
       summary.set_promised_epoch(probe.state().promised_epoch());
       *summary.mutable_committed() = probe.state().committed();
       *summary.mutable_last() = probe.state().last();
+      if (const auto live_bytes = context_.engine.get_live_bytes(entry->first)) {
+        summary.set_live_bytes(*live_bytes);
+      }
     }
   }
   co_return std::move(response);

@@ -249,7 +249,7 @@ wire::StorageStatus Server::build_status(std::span<const ShardReport> reports) c
   status.set_is_quarantined(is_quarantined_);
   status.set_max_bytes_per_second(options_.device_limits.bytes_per_second);
   status.mutable_retained_server_ids()->Add(retained_server_ids_.begin(), retained_server_ids_.end());
-  add_shard_totals(status, reports, options_.capacity_bytes);
+  add_shard_totals(status, reports);
   return status;
 }
 

@@ -49,7 +49,7 @@ Task<Result<std::unique_ptr<Shard>>> Shard::open(Runtime& runtime, engine::Devic
                                                                             location.directory + "/index",
                                                                             location.directory + "/data"));
   const engine::EngineOptions engine_options{.directory = location.directory + "/data",
-                                             .capacity_bytes = options.capacity_bytes / shard_count,
+                                             .capacity_bytes = options.capacity_bytes,
                                              .device_activity = std::move(device_activity)};
   CO_ASSIGN_OR_RETURN(auto engine,
                       co_await engine::open_engine(runtime, *file_system, std::move(index), engine_options));
@@ -92,6 +92,7 @@ ShardReport Shard::make_report() const {
                      .credit_waits = context_.credits.get_wait_histogram(),
                      .statistics = context_.statistics,
                      .engine = engine_->get_statistics()};
+  report.is_full = engine_->is_full();
   report.unverified_replica_count = context_.unverified_log_ids.size();
   report.damaged_log_ids = context_.damaged_ranges.list_log_ids(ShardReport::kMaxDamagedLogCount);
   for (const auto& [peer, log_count] : context_.shared_log_counts) {

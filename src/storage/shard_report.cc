@@ -51,10 +51,7 @@ void add_shard_metrics(MetricsSnapshot& metrics, const ShardReport& report) {
 
 }  // namespace
 
-void add_shard_totals(wire::StorageStatus& status, std::span<const ShardReport> reports,
-                      uint64_t configured_capacity) {
-  uint64_t total_free_bytes = 0;
-  uint64_t shared_free_bytes = std::numeric_limits<uint64_t>::max();
+void add_shard_totals(wire::StorageStatus& status, std::span<const ShardReport> reports) {
   for (const ShardReport& report : reports) {
     const engine::EngineStatistics& engine = report.engine;
     status.add_durable_counters(report.durable_counter);
@@ -71,15 +68,12 @@ void add_shard_totals(wire::StorageStatus& status, std::span<const ShardReport> 
                                      report.statistics.divergent_range_count);
     status.set_unverified_replica_count(status.unverified_replica_count() + report.unverified_replica_count);
     status.mutable_damaged_log_ids()->Add(report.damaged_log_ids.begin(), report.damaged_log_ids.end());
-
-    const uint64_t free_bytes = engine.capacity_bytes - std::min(engine.capacity_bytes, engine.used_bytes);
-    total_free_bytes += free_bytes;
-    // Where the file system is the limit, every shard reports the same free space.
-    if (configured_capacity == 0 || engine.capacity_bytes < configured_capacity / reports.size()) {
-      shared_free_bytes = std::min(shared_free_bytes, free_bytes);
-    }
+    status.set_capacity_bytes(std::max(status.capacity_bytes(), engine.capacity_bytes));
+    status.set_live_bytes(status.live_bytes() + engine.live_bytes);
+    status.set_is_full(status.is_full() || report.is_full);
+    status.set_max_shard_extent_count(std::max(status.max_shard_extent_count(), engine.data_extent_count));
+    status.set_relocated_bytes(status.relocated_bytes() + engine.relocated_bytes);
   }
-  status.set_capacity_bytes(status.used_bytes() + std::min(total_free_bytes, shared_free_bytes));
 }
 
 MetricsSnapshot build_metrics(const wire::StorageStatus& status, std::span<const ShardReport> reports) {
@@ -87,6 +81,8 @@ MetricsSnapshot build_metrics(const wire::StorageStatus& status, std::span<const
   for (const ShardReport& report : reports) {
     add_shard_metrics(metrics, report);
   }
+  metrics.add_gauge("handoff_storage_full", "1 while the server accepts no new data.",
+                    status.is_full() ? 1 : 0);
   metrics.add_gauge("handoff_storage_capacity_bytes", "Limit of the data log.",
                     static_cast<double>(status.capacity_bytes()));
   metrics.add_gauge("handoff_storage_quarantined", "1 until a quarantined server has rejoined.",

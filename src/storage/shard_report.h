@@ -22,6 +22,7 @@ struct ShardReport {
   Histogram credit_waits;
   ShardStatistics statistics;
   engine::EngineStatistics engine;
+  bool is_full = false;
   // The other servers in the replicas' memberships.
   std::set<PeerAddress> peers;
   uint64_t unverified_replica_count = 0;
@@ -29,8 +30,7 @@ struct ShardReport {
 };
 
 // Sets the counters and sizes of `status`. configured_capacity is 0 if only the file system limits the size.
-void add_shard_totals(wire::StorageStatus& status, std::span<const ShardReport> reports,
-                      uint64_t configured_capacity);
+void add_shard_totals(wire::StorageStatus& status, std::span<const ShardReport> reports);
 
 // `status` is the result of add_shard_totals for `reports`.
 MetricsSnapshot build_metrics(const wire::StorageStatus& status, std::span<const ShardReport> reports);

@@ -133,10 +133,12 @@ Task<Result<v1::StorageRebootCheck>> check_reboot(Term& term, const v1::CheckSto
   co_return check;
 }
 
-Result<v1::RebalancePlan> rebalance_storage(Term& term, const wire::Empty& /*request*/) {
+Task<Result<v1::RebalancePlan>> rebalance_storage(Term& term, const wire::Empty& /*request*/) {
+  // The scan updates the sizes of the logs.
+  co_await term.scanner.request_scan().wait();
   v1::RebalancePlan plan;
   plan.set_move_count(term.repair.start_rebalance());
-  return plan;
+  co_return plan;
 }
 
 Result<std::vector<uint64_t>> list_logs_to_verify(Inventory& inventory,

@@ -23,9 +23,13 @@ class PlacementMonitor {
 
   std::vector<ServerProperties> list_server_properties() const;
   Task<> repair_misplaced_logs();
+  Task<> watch_space();
+  void log_fullness_change(const StorageServer& server);
+  Task<> shed_replicas(uint64_t server_id);
 
   const Context& context_;
   StorageRepair& repair_;
+  std::set<uint64_t> full_server_ids_;
   TaskScope tasks_;
 };
 

@@ -160,6 +160,9 @@ void ReplicaScanner::check_replicas(const StorageServer& server, const Listing& 
     const bool is_lagging = replica == listing.end() || replica->log_id != log_id ||
                             replica->membership_number < expected->membership_number ||
                             replica->last < expected->position;
+    if (!is_lagging && replica->live_bytes) {
+      context_.inventory.logs.at(log_id).live_bytes = replica->live_bytes;
+    }
     if (!is_lagging && !expected->has_lagging_member) {
       continue;
     }

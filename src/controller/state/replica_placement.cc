@@ -76,6 +76,8 @@ class ServerSelector {
         growth_bytes_(compute_growth_bytes(inventory, purpose)) {}
 
   const FailureDomains& get_domains() const { return domains_; }
+  double get_growth_bytes() const { return growth_bytes_; }
+  void set_growth_bytes(double growth_bytes) { growth_bytes_ = growth_bytes; }
 
   // With the running and planned moves, and added_bytes more.
   double compute_live_fraction(const StorageServer& server, double added_bytes) const {
@@ -177,10 +179,53 @@ class ServerSelector {
   Runtime& runtime_;
   const Purpose purpose_;
   const size_t sample_size_;
-  const double growth_bytes_;
+  double growth_bytes_;
   const FailureDomains domains_{inventory_};
   std::map<uint64_t, Change> planned_changes_;
 };
+
+// Moves the logs whose sizes satisfy is_selected, from the servers with the highest load, the largest first.
+template <typename Predicate>
+void add_balancing_moves(const Inventory& inventory, ServerSelector& selector, Predicate is_selected,
+                         MovePlan& moves) {
+  struct Source {
+    const StorageServer* server;
+    std::vector<const Log*> logs;
+    size_t next_index = 0;
+  };
+  std::vector<Source> sources;
+  for (const auto& [server_id, server] : inventory.servers) {
+    if (server.is_up() && !server.needs_replacement) {
+      sources.push_back({&server, list_logs_by_descending_size(inventory, server)});
+      std::erase_if(sources.back().logs,
+                    [&](const Log* log) { return !is_selected(estimate_log_bytes(inventory, *log)); });
+    }
+  }
+  while (!sources.empty()) {
+    const auto source = std::ranges::max_element(
+        sources, {}, [&](const Source& candidate) { return selector.compute_load(*candidate.server); });
+    const StorageServer& server = *source->server;
+    const auto make_improvement_check = [&](uint64_t log_bytes) {
+      return [&selector, log_bytes,
+              max_load = selector.compute_load(server, -0.5, log_bytes)](const StorageServer& destination) {
+        return destination.is_up() && selector.compute_load(destination, 1, log_bytes) < max_load &&
+               selector.get_fullness(destination, log_bytes) != Fullness::kNearlyFull;
+      };
+    };
+    if (source->next_index == source->logs.size() ||
+        selector.select_server({}, 0, make_improvement_check(0)) == nullptr) {
+      sources.erase(source);
+      continue;
+    }
+    const Log& log = *source->logs[source->next_index++];
+    const uint64_t log_bytes = estimate_log_bytes(inventory, log);
+    const StorageServer* destination =
+        selector.select_replacement(log, server.get_id(), make_improvement_check(log_bytes));
+    if (destination != nullptr && !moves.contains(log.record.id())) {
+      selector.add_planned_move(moves[log.record.id()] = {server.get_id(), destination->get_id()}, log_bytes);
+    }
+  }
+}
 
 }  // namespace
 
@@ -292,49 +337,28 @@ bool is_valid_move(const Inventory& inventory, const Log& log, const ReplicaMove
              domains.count_conflicts(inventory.servers.at(move.source_server_id), peer_ids);
 }
 
+// The large logs balance the bytes. The others, which may still grow, then balance the replica counts.
 MovePlan plan_rebalance(const Inventory& inventory, Runtime& runtime) {
-  struct Source {
-    const StorageServer* server;
-    std::vector<const Log*> logs;
-    size_t next_index = 0;
-  };
-  std::vector<Source> sources;
-  for (const auto& [server_id, server] : inventory.servers) {
-    if (server.is_up() && !server.needs_replacement) {
-      sources.push_back({&server, list_logs_by_descending_size(inventory, server)});
-    }
-  }
   ServerSelector selector(inventory, runtime, Purpose::kBalancing);
+  const double growth_bytes = selector.get_growth_bytes();
+  const auto is_large = [&](uint64_t log_bytes) { return log_bytes > growth_bytes; };
   MovePlan moves;
-  while (!sources.empty()) {
-    const auto source = std::ranges::max_element(
-        sources, {}, [&](const Source& candidate) { return selector.compute_load(*candidate.server); });
-    const StorageServer& server = *source->server;
-    const auto make_improvement_check = [&](uint64_t log_bytes) {
-      return [&selector, log_bytes,
-              max_load = selector.compute_load(server, -0.5, log_bytes)](const StorageServer& destination) {
-        return destination.is_up() && selector.compute_load(destination, 1, log_bytes) < max_load &&
-               selector.get_fullness(destination, log_bytes) != Fullness::kNearlyFull;
-      };
-    };
-    if (source->next_index == source->logs.size() ||
-        selector.select_server({}, 0, make_improvement_check(0)) == nullptr) {
-      sources.erase(source);
-      continue;
-    }
-    const Log& log = *source->logs[source->next_index++];
-    const uint64_t log_bytes = estimate_log_bytes(inventory, log);
-    const StorageServer* destination =
-        selector.select_replacement(log, server.get_id(), make_improvement_check(log_bytes));
-    if (destination != nullptr && !moves.contains(log.record.id())) {
-      selector.add_planned_move(moves[log.record.id()] = {server.get_id(), destination->get_id()}, log_bytes);
-    }
-  }
+  selector.set_growth_bytes(0);
+  add_balancing_moves(inventory, selector, is_large, moves);
+  selector.set_growth_bytes(growth_bytes);
+  add_balancing_moves(inventory, selector, std::not_fn(is_large), moves);
   return moves;
 }
 
-bool is_filling(const StorageServer& server) {
-  return classify_fullness(server, server.get_live_bytes() / get_capacity_bytes(server)) != Fullness::kNormal;
+bool needs_shedding(const Inventory& inventory, const StorageServer& server) {
+  const double live_fraction = server.get_live_bytes() / get_capacity_bytes(server);
+  const auto is_emptier = [&](const auto& entry) {
+    const StorageServer& other = entry.second;
+    return other.is_up() && !other.needs_replacement &&
+           other.get_live_bytes() / get_capacity_bytes(other) < live_fraction - kMinSheddingGain;
+  };
+  return server.is_up() && classify_fullness(server, live_fraction) != Fullness::kNormal &&
+         std::ranges::any_of(inventory.servers, is_emptier);
 }
 
 MovePlan plan_shedding(const Inventory& inventory, Runtime& runtime, const StorageServer& server) {

@@ -45,8 +45,8 @@ using MovePlan = std::map<uint64_t, ReplicaMove>;
 
 MovePlan plan_rebalance(const Inventory& inventory, Runtime& runtime);
 
-// Whether `server` must shed replicas to emptier servers.
-bool is_filling(const StorageServer& server);
+// Whether `server` is filling, and another server is clearly emptier.
+bool needs_shedding(const Inventory& inventory, const StorageServer& server);
 // Precondition: the sizes of the server's logs are current.
 MovePlan plan_shedding(const Inventory& inventory, Runtime& runtime, const StorageServer& server);
 

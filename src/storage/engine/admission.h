@@ -10,7 +10,7 @@ class Admission {
   Admission(Core& core, const Checkpointer& checkpointer, const GarbageCollector& collector)
       : core_(core), checkpointer_(checkpointer), collector_(collector) {}
 
-  bool has_capacity(wire::TrafficClass traffic_class) const;
+  bool has_capacity(wire::TrafficClass traffic_class, uint64_t slack_bytes = 0) const;
   // Waiters with the same limits proceed in arrival order.
   Task<Result<>> wait_for_capacity(wire::TrafficClass traffic_class);
   bool is_full() const;

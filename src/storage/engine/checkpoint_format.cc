@@ -55,6 +55,7 @@ std::string encode_root(const CheckpointInput& input, const ExtentMaps& deferred
   root.set_replay_address(input.head.address);
   root.set_durable_counter(input.head.durable_counter);
   root.set_last_map_id(input.last_map_id);
+  root.set_has_map_usage(input.has_map_usage);
   for (const auto& [map_id, map] : deferred_extents) {
     for (const auto& [end_offset, extent] : map) {
       format::DeferredExtent& deferred = *root.add_deferred_extents();
@@ -87,6 +88,7 @@ class IndexUpdater {
 
   Result<> update_map(MapId map_id, const ExtentMap& changes) {
     ExtentCursor cursor(*input_.view.snapshot, map_id, ReadMode::kBlocking);
+    map_usage_change_ = &output_.map_usage_changes[map_id];
     old_keys_.clear();
     new_entries_ = {};
     for (const auto& [end_offset, change] : changes) {
@@ -103,18 +105,22 @@ class IndexUpdater {
     return raise_range_versions(*input_.view.snapshot, map_id, new_entries_, output_.updates);
   }
 
-  void update_segments() {
-    output_.indexed_bytes = *input_.indexed_bytes;
+  Result<> update_segments() {
+    output_.live_byte_changes = input_.live_byte_changes;
+    CounterUpdater updater(*input_.view.snapshot, KeyType::kSegment, output_.updates);
+    format::SegmentValue value;
     for (const auto& [segment_id, difference] : usage_differences_) {
-      format::SegmentValue value;
-      value.set_indexed_bytes(output_.indexed_bytes[segment_id] += difference);
-      KeyValueUpdate& update = output_.updates.emplace_back(encode_key(KeyType::kSegment, segment_id));
-      if (value.indexed_bytes() == 0) {
-        output_.indexed_bytes.erase(segment_id);
-      } else {
-        update.value = value.SerializeAsString();
+      RETURN_IF_ERROR(updater.read_value(segment_id, value));
+      if (std::cmp_less(value.indexed_bytes(), -difference)) {
+        return make_error(ErrorCode::kCorruption,
+                          "the index undercounts a segment: segment_id={} indexed_bytes={} difference={}",
+                          segment_id, value.indexed_bytes(), difference);
       }
+      value.set_indexed_bytes(value.indexed_bytes() + difference);
+      updater.write_value(segment_id, value);
+      output_.live_byte_changes[segment_id] += difference;
     }
+    return {};
   }
 
  private:
@@ -162,12 +168,15 @@ class IndexUpdater {
   void count_usage(const StoredExtent& entry, int64_t sign) {
     if (entry.kind == ExtentKind::kData) {
       usage_differences_[get_segment_id(entry.address)] += sign * static_cast<int64_t>(entry.range.length);
+      map_usage_change_->add_usage({static_cast<int64_t>(entry.range.length), 1}, sign);
     }
   }
 
   const CheckpointInput& input_;
   CheckpointUpdate& output_;
-  std::map<SegmentId, int64_t> usage_differences_;
+  SegmentUsage usage_differences_;
+  // Of the current map.
+  MapUsage* map_usage_change_ = nullptr;
   size_t deleted_count_ = 0;
   // The entries of the current map that are replaced, and their replacements.
   std::vector<uint64_t> old_keys_;
@@ -191,8 +200,12 @@ Result<> update_index(const CheckpointInput& input, CheckpointUpdate& output) {
       RETURN_IF_ERROR(updater.update_map(map_id, changes));
     }
   }
-  updater.update_segments();
-  return {};
+  RETURN_IF_ERROR(updater.update_segments());
+  MapUsages stored_changes = input.map_usage_corrections;
+  for (const auto& [map_id, change] : output.map_usage_changes) {
+    stored_changes[map_id].add_usage(change);
+  }
+  return update_map_usage(*input.view.snapshot, stored_changes, output.updates);
 }
 
 }  // namespace
@@ -238,10 +251,6 @@ Result<CheckpointUpdate> compute_checkpoint_update(const CheckpointInput& input)
   }
   output.updates.push_back(
       {encode_key(KeyType::kCheckpoint, 0), encode_root(input, output.deferred_extents)});
-  output.live_bytes = output.indexed_bytes;
-  for (const auto& [segment_id, byte_count] : input.tail_bytes) {
-    output.live_bytes[segment_id] += byte_count;
-  }
   return output;
 }
 

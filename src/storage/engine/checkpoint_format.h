@@ -4,6 +4,7 @@
 
 #include "storage/engine/batch_format.h"
 #include "storage/engine/catalog.h"
+#include "storage/engine/map_usage.h"
 #include "storage/engine/segment_pool.h"
 
 namespace handoff::engine {
@@ -28,9 +29,10 @@ struct CheckpointInput {
   std::map<LogKey, std::optional<StoredLog>> changed_logs;
   // From ExtentIndex::begin_checkpoint.
   IndexView view;
-  // As of the previous checkpoint.
-  std::shared_ptr<const SegmentUsage> indexed_bytes;
-  SegmentUsage tail_bytes;
+  // The changes of the segments' live bytes that do not result from this checkpoint's index entries.
+  SegmentUsage live_byte_changes;
+  MapUsages map_usage_corrections;
+  bool has_map_usage = false;
   // The index entries that discards may delete. The rest of the discards is deferred to later checkpoints.
   size_t max_deleted_count = 0;
 };
@@ -38,9 +40,10 @@ struct CheckpointInput {
 struct CheckpointUpdate {
   std::vector<KeyValueUpdate> updates;
   ExtentMaps deferred_extents;
-  SegmentUsage indexed_bytes;
-  // The sum of indexed_bytes and tail_bytes.
-  SegmentUsage live_bytes;
+  // Includes those of the input.
+  SegmentUsage live_byte_changes;
+  // Without the corrections.
+  MapUsages map_usage_changes;
 };
 
 Result<CheckpointUpdate> compute_checkpoint_update(const CheckpointInput& input);

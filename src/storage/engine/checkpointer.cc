@@ -16,7 +16,7 @@ constexpr Duration kNoSpaceRetryInterval = 250ms;
 }  // namespace
 
 void Checkpointer::start_checkpointing(SegmentUsage indexed_bytes) {
-  indexed_bytes_ = std::make_shared<const SegmentUsage>(std::move(indexed_bytes));
+  live_byte_changes_ = std::move(indexed_bytes);
   started_mark_ = durable_mark_ = get_log_mark();
   is_forced_ = true;
   scope_.spawn(core_.supervise_task(write_checkpoints()));
@@ -56,13 +56,19 @@ Task<Result<>> Checkpointer::write_checkpoint() {
   is_forced_ = false;
   first_change_time_ = kNoDeadline;
   started_mark_ = get_log_mark();
+  SegmentUsage live_byte_changes = std::exchange(live_byte_changes_, {});
+  for (const auto& [segment_id, byte_count] : get_tail_usage(core_.catalog.get_logs())) {
+    live_byte_changes[segment_id] += byte_count;
+    live_byte_changes_[segment_id] = -byte_count;
+  }
   auto input = std::make_shared<const CheckpointInput>(
       CheckpointInput{.head = core_.writer.get_head(),
                       .last_map_id = core_.catalog.get_last_map_id(),
                       .changed_logs = core_.catalog.take_changed_logs(),
                       .view = core_.index.begin_checkpoint(),
-                      .indexed_bytes = indexed_bytes_,
-                      .tail_bytes = get_tail_usage(core_.catalog.get_logs()),
+                      .live_byte_changes = std::move(live_byte_changes),
+                      .map_usage_corrections = core_.map_usage.take_corrections(),
+                      .has_map_usage = core_.map_usage.is_complete(),
                       .max_deleted_count = kBulkBacklogFactor * core_.options.checkpoint_extent_count});
   CheckpointUpdate update;
   while (true) {
@@ -78,8 +84,9 @@ Task<Result<>> Checkpointer::write_checkpoint() {
     co_await sleep_for(kNoSpaceRetryInterval);
   }
   core_.index.finish_checkpoint(core_.store->get_snapshot(), std::move(update.deferred_extents));
-  indexed_bytes_ = std::make_shared<const SegmentUsage>(std::move(update.indexed_bytes));
-  core_.segments.set_references(std::move(update.live_bytes), get_segment_id(input->head.address));
+  core_.map_usage.apply_changes(update.map_usage_changes);
+  co_await core_.segments.update_references(std::move(update.live_byte_changes),
+                                            get_segment_id(input->head.address));
   durable_mark_ = started_mark_;
   ++core_.statistics.checkpoint_count;
   core_.progress.notify_all();

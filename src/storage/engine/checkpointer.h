@@ -37,7 +37,8 @@ class Checkpointer {
   bool is_log_growth_below(LogMark mark, size_t factor) const;
 
   Core& core_;
-  std::shared_ptr<const SegmentUsage> indexed_bytes_;
+  // What the next checkpoint adds to the segments' live bytes, besides its index entries and tail records.
+  SegmentUsage live_byte_changes_;
   LogMark started_mark_;
   LogMark durable_mark_;
   uint64_t started_count_ = 0;

@@ -22,6 +22,8 @@ struct Context {
   Condition progress;
   Semaphore scattered_reads{kScatteredReadDepth};
 
+  DeviceSpace& get_device_space() const { return options.device_activity->space; }
+
   // Faults the engine permanently if `result` is an error.
   void fault_on_error(const Result<>& result) {
     if (status && !result) {

@@ -3,22 +3,9 @@
 #include "common/threshold.h"
 #include "storage/engine/catalog.h"
 #include "storage/engine/log_writer.h"
+#include "storage/engine/map_usage.h"
 
 namespace handoff::engine {
-
-// A private copy of one log, for an export. Garbage collection relocates its data like that of the catalog.
-struct LogSnapshot {
-  struct RetainedSegment {
-    std::shared_ptr<File> file;
-    // The copies that were written there for this snapshot.
-    uint64_t copied_bytes = 0;
-  };
-
-  ExtentIndex index;
-  Catalog catalog{index};
-  // The segments to which the snapshot may refer.
-  std::map<SegmentId, RetainedSegment> segments;
-};
 
 // The components on which reads, checkpoints, garbage collection and transfers operate.
 struct Core : Context {
@@ -38,7 +25,7 @@ struct Core : Context {
   Catalog catalog{index};
   SegmentPool segments{*this};
   LogWriter writer{*this, segments};
-  std::vector<std::shared_ptr<LogSnapshot>> snapshots;
+  MapUsageTable map_usage;
 };
 
 // Factors for is_index_backlog_below. Bulk traffic stops first, so that it delays nothing else.

@@ -24,6 +24,9 @@ class LogStructuredEngine final : public Engine {
     for (const auto& [key, log] : core_.catalog.get_logs()) {
       logs_.try_emplace(key.log_id, core_, key.log_id, log.state);
     }
+    const auto snapshot = core_.index.get_view().snapshot;
+    CO_RETURN_IF_ERROR(co_await core_.map_usage.load_usage(core_.runtime, snapshot));
+    scope_.spawn(core_.supervise_task(complete_map_usage(snapshot)));
     checkpointer_.start_checkpointing(std::move(indexed_bytes));
     collector_.start_collecting();
     scope_.spawn(core_.supervise_task(merge_imported_maps(core_)));
@@ -136,11 +139,17 @@ class LogStructuredEngine final : public Engine {
   bool is_full() const override { return admission_.is_full(); }
   uint64_t get_batch_target_size() const override { return core_.writer.get_target_size(); }
 
+  std::optional<uint64_t> get_live_bytes(uint64_t log_id) const override {
+    const StoredLog* log = core_.catalog.find_log({.log_id = log_id});
+    return log == nullptr ? std::nullopt : core_.map_usage.sum_data_bytes(log->map_ids);
+  }
+
   EngineStatistics get_statistics() const override {
     EngineStatistics statistics = core_.statistics;
     statistics.capacity_bytes = core_.segments.get_capacity_bytes();
     statistics.used_bytes = core_.segments.get_used_bytes();
     statistics.log_count = logs_.size();
+    statistics.data_extent_count = core_.map_usage.get_extent_count();
     return statistics;
   }
 
@@ -151,6 +160,11 @@ class LogStructuredEngine final : public Engine {
   }
 
  private:
+  Task<Result<>> complete_map_usage(std::shared_ptr<const KeyValueSnapshot> snapshot) {
+    CO_RETURN_IF_ERROR(co_await core_.map_usage.complete_usage(core_.runtime, std::move(snapshot)));
+    co_return core_.map_usage.has_corrections() ? co_await checkpointer_.force_checkpoint() : Result<>();
+  }
+
   OpenLog& get_log(uint64_t log_id) {
     const auto entry = logs_.find(log_id);
     HANDOFF_CHECK(entry != logs_.end(), "log_id={} is unknown", log_id);

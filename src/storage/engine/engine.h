@@ -88,6 +88,8 @@ class Engine {
   virtual bool is_full() const = 0;
   // The payload that the device transfers in about 1 ms. A larger record delays other logs' commits.
   virtual uint64_t get_batch_target_size() const = 0;
+  // The log's applied data, as of the last checkpoint. nullopt while an upgraded index is being counted.
+  virtual std::optional<uint64_t> get_live_bytes(uint64_t log_id) const = 0;
   virtual EngineStatistics get_statistics() const = 0;
   // The error of a failed write or sync. It is permanent, and every later wait and read returns it.
   virtual const Result<>& get_status() const = 0;

@@ -94,21 +94,13 @@ class ExtentReader {
   size_t started_count_ = 0;
 };
 
-// The snapshot stays alive until on_durable has run.
-void submit_rewrite(Core& core, const RewriteTarget& target, const ExtentData& data,
-                    wire::TrafficClass traffic_class,
+void submit_rewrite(Core& core, LogKey key, const ExtentData& data, wire::TrafficClass traffic_class,
                     std::function<void(const StoredExtent& payload)> on_durable) {
-  format::Operation operation = make_operation(target.key);
+  format::Operation operation = make_operation(key);
   *operation.mutable_rewrite() = encode_versioned_extents(data.extents);
-  auto complete_rewrite = [&core, snapshot = target.snapshot, on_durable = std::move(on_durable)](
-                              const format::Operation& written, Address address) {
-    const StoredExtent payload = locate_payload(written, address);
-    on_durable(payload);
-    if (snapshot) {
-      LogSnapshot::RetainedSegment& segment = snapshot->segments[get_segment_id(address)];
-      segment.file = core.segments.find_segment(get_segment_id(address))->file;
-      segment.copied_bytes += payload.range.length;
-    }
+  auto complete_rewrite = [on_durable = std::move(on_durable)](const format::Operation& written,
+                                                               Address address) {
+    on_durable(locate_payload(written, address));
   };
   core.writer.submit_operation(kBackgroundStreamId, std::move(operation), data.payload, traffic_class,
                                std::move(complete_rewrite));
@@ -138,13 +130,12 @@ Task<Result<ExtentData>> read_extent_data(Core& core, std::span<const StoredExte
   co_return data;
 }
 
-void rewrite_extents(Core& core, const RewriteTarget& target, IndexView view, MapId map_id,
-                     const ExtentData& data, wire::TrafficClass traffic_class) {
+void rewrite_extents(Core& core, LogKey key, IndexView view, MapId map_id, const ExtentData& data,
+                     wire::TrafficClass traffic_class) {
   if (data.extents.empty()) {
     return;
   }
-  ExtentIndex& index = target.snapshot ? target.snapshot->index : core.index;
-  auto update_index = [&index, view = std::move(view), map_id,
+  auto update_index = [&index = core.index, view = std::move(view), map_id,
                        extents = data.extents](const StoredExtent& payload) {
     for (const StoredExtent& extent : locate_extents(extents, payload)) {
       for (StoredExtent& part : view.get_current_parts(map_id, extent)) {
@@ -152,16 +143,15 @@ void rewrite_extents(Core& core, const RewriteTarget& target, IndexView view, Ma
       }
     }
   };
-  submit_rewrite(core, target, data, traffic_class, std::move(update_index));
+  submit_rewrite(core, key, data, traffic_class, std::move(update_index));
 }
 
-void rewrite_tail_record(Core& core, const RewriteTarget& target, Address old_address, const ExtentData& data,
+void rewrite_tail_record(Core& core, LogKey key, Address old_address, const ExtentData& data,
                          wire::TrafficClass traffic_class) {
-  Catalog& catalog = target.snapshot ? target.snapshot->catalog : core.catalog;
-  const auto update_catalog = [&catalog, key = target.key, old_address](const StoredExtent& payload) {
+  const auto update_catalog = [&catalog = core.catalog, key, old_address](const StoredExtent& payload) {
     catalog.relocate_tail_payload(key, old_address, payload.address);
   };
-  submit_rewrite(core, target, data, traffic_class, update_catalog);
+  submit_rewrite(core, key, data, traffic_class, update_catalog);
 }
 
 }  // namespace handoff::engine

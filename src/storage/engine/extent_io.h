@@ -12,18 +12,12 @@ Task<std::vector<Result<Buffer>>> read_each_extent(Core& core, std::span<const S
 // Like read_each_extent, but fails if any extent does or is lost.
 Task<Result<ExtentData>> read_extent_data(Core& core, std::span<const StoredExtent> extents);
 
-// A log of the engine's catalog, or of a snapshot.
-struct RewriteTarget {
-  std::shared_ptr<LogSnapshot> snapshot;
-  LogKey key;
-};
-
 // Submits a new copy of data extents that a scan of `view` returned, on the background stream. Once it is
 // durable, the index points to it wherever the version has not changed.
-void rewrite_extents(Core& core, const RewriteTarget& target, IndexView view, MapId map_id,
-                     const ExtentData& data, wire::TrafficClass traffic_class);
+void rewrite_extents(Core& core, LogKey key, IndexView view, MapId map_id, const ExtentData& data,
+                     wire::TrafficClass traffic_class);
 // The same for the tail record whose payload is at old_address.
-void rewrite_tail_record(Core& core, const RewriteTarget& target, Address old_address, const ExtentData& data,
+void rewrite_tail_record(Core& core, LogKey key, Address old_address, const ExtentData& data,
                          wire::TrafficClass traffic_class);
 
 }  // namespace handoff::engine

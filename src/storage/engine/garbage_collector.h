@@ -13,19 +13,21 @@ class GarbageCollector {
 
   void start_collecting() { scope_.spawn(core_.supervise_task(run_passes())); }
 
-  // The size of the current pass's copies, less the segments that it has already freed.
+  // These describe all engines of the device.
+
+  // The size of the running passes' copies, less the segments that they have already freed.
   int64_t get_duplicated_bytes() const;
+  // True if a pass is running, or one will start when space is low.
+  bool can_reclaim_space() const;
   // True if appends must wait so that target_free_bytes stay free. False if nothing can be reclaimed.
-  bool is_behind_appends(uint64_t target_free_bytes) const;
+  // They may exceed their share by slack_bytes.
+  bool is_behind_appends(int64_t target_free_bytes, int64_t slack_bytes) const;
 
  private:
   struct Victim {
-    double live_fraction;
     SegmentId segment_id;
     uint64_t live_bytes;
     uint64_t size;
-
-    friend auto operator<=>(const Victim&, const Victim&) = default;
   };
 
   // A segment that a pass could not empty, for example because of corrupt data.
@@ -38,25 +40,38 @@ class GarbageCollector {
     std::vector<Victim> victims;
     uint64_t live_bytes = 0;
     uint64_t garbage_bytes = 0;
-    // Throttled appends must leave this much free, apart from their share of the reclaimed space.
-    uint64_t required_free_bytes = 0;
     EngineStatistics initial_statistics;
   };
 
   Task<Result<>> run_passes();
   Task<Result<bool>> run_pass();
-  Task<Result<>> relocate_victims(std::shared_ptr<LogSnapshot> snapshot);
+  Task<Result<>> relocate_victims();
   bool needs_index_scan(SegmentId segment_id) const;
-  SegmentUsage get_referenced_bytes() const;
-  std::vector<Victim> find_victims() const;
-  std::optional<Pass> plan_pass() const;
+  bool is_device_busy();
+  std::vector<Victim> find_victims(double max_live_fraction, size_t max_count) const;
+  std::vector<Victim> select_victims();
+  std::optional<Pass> plan_pass();
+  void set_pass(std::optional<Pass> pass);
+  void publish_progress();
+  int64_t get_own_duplicated_bytes() const;
+  int64_t get_own_advance_bytes() const;
+  int64_t get_spendable_bytes() const;
   uint64_t get_relocated_bytes() const;
 
   Core& core_;
   Checkpointer& checkpointer_;
+  DeviceSpace& space_ = core_.get_device_space();
   std::optional<Pass> pass_;
   uint64_t examined_checkpoint_count_ = 0;
   std::map<SegmentId, Retry> retries_;
+  // The last sample of DeviceSpace::appended_bytes, and what it showed.
+  TimePoint load_sample_time_ = get_time();
+  int64_t sampled_appended_bytes_ = 0;
+  bool was_device_busy_ = false;
+  SumTerm reclaiming_count_{space_.reclaiming_count};
+  SumTerm pass_count_{space_.pass_count};
+  SumTerm duplicated_bytes_{space_.duplicated_bytes};
+  SumTerm advance_bytes_{space_.advance_bytes};
   TaskScope scope_;
 };
 

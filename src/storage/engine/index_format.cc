@@ -55,6 +55,25 @@ Result<> visit_messages(const KeyValueSnapshot& snapshot, KeyType type,
   return cursor->get_status();
 }
 
+CounterUpdater::CounterUpdater(const KeyValueSnapshot& snapshot, KeyType type,
+                               std::vector<KeyValueUpdate>& updates)
+    : type_(type),
+      cursor_(snapshot.create_cursor(std::string(1, static_cast<char>(type) + 1), ReadMode::kBlocking)),
+      updates_(updates) {}
+
+Result<> CounterUpdater::read_value(uint64_t id, google::protobuf::MessageLite& message) {
+  const std::string key = encode_key(type_, id);
+  cursor_->seek(key);
+  message.Clear();
+  return cursor_->is_valid() && cursor_->get_key() == key ? parse_value(*cursor_, message)
+                                                          : cursor_->get_status();
+}
+
+void CounterUpdater::write_value(uint64_t id, const google::protobuf::MessageLite& message) {
+  std::string value = message.SerializeAsString();
+  updates_.push_back({encode_key(type_, id), value.empty() ? std::nullopt : std::optional(std::move(value))});
+}
+
 ExtentCursor::ExtentCursor(const KeyValueSnapshot& snapshot, MapId map_id, ReadMode mode)
     : map_id_(map_id), cursor_(snapshot.create_cursor(encode_key(KeyType::kExtent, map_id + 1), mode)) {}
 

@@ -17,6 +17,7 @@ enum class KeyType : char {
   kLog = 'L',
   kRange = 'R',
   kSegment = 'S',
+  kMapUsage = 'U',
 };
 
 std::string encode_key(KeyType type, uint64_t id);
@@ -29,6 +30,22 @@ Result<> parse_value(const KeyValueCursor& cursor, google::protobuf::MessageLite
 Result<> visit_messages(const KeyValueSnapshot& snapshot, KeyType type,
                         google::protobuf::MessageLite& message,
                         const std::function<Result<>(uint64_t id)>& visitor);
+
+// Reads and replaces values of one key type.
+class CounterUpdater {
+ public:
+  CounterUpdater(const KeyValueSnapshot& snapshot, KeyType type, std::vector<KeyValueUpdate>& updates);
+
+  // Parses the stored value into `message`, or clears it if there is none.
+  Result<> read_value(uint64_t id, google::protobuf::MessageLite& message);
+  // Deletes the key if `message` is empty.
+  void write_value(uint64_t id, const google::protobuf::MessageLite& message);
+
+ private:
+  KeyType type_;
+  std::unique_ptr<KeyValueCursor> cursor_;
+  std::vector<KeyValueUpdate>& updates_;
+};
 
 // Reads one map's entries in ascending order.
 class ExtentCursor {

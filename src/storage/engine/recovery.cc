@@ -117,7 +117,7 @@ Task<Result<LogHead>> create_checkpoint(Core& core) {
   }
   const CheckpointInput input{.head = {.store_id = core.runtime.generate_random()},
                               .view = core.index.get_view(),
-                              .indexed_bytes = std::make_shared<SegmentUsage>()};
+                              .has_map_usage = true};
   CO_ASSIGN_OR_RETURN(CheckpointUpdate update, compute_checkpoint_update(input));
   CO_RETURN_IF_ERROR(co_await core.store->write_batch(std::move(update.updates)));
   co_return input.head;

@@ -15,8 +15,10 @@ constexpr SegmentId kSpareSegmentCount = 2;
 constexpr size_t kMaxIdleFileCount = 16;
 constexpr Duration kFreeFileTimeout = 3s;
 constexpr size_t kMaxConcurrentOpenCount = 64;
-// For conditions without a notification: a full file system, and references to a file.
+// Other engines and programs change the free space without a notification.
 constexpr Duration kPollInterval = 250ms;
+// Bounds the time for which a checkpoint occupies the event loop.
+constexpr size_t kSegmentsPerStep = 256;
 
 std::string get_file_name(SegmentId segment_id) { return fmt::format("{:010}.segment", segment_id); }
 
@@ -82,6 +84,7 @@ void SegmentPool::set_head_address(Address head_address) {
     request_maintenance();
   }
   head_address_ = head_address;
+  used_bytes_.set_value(static_cast<int64_t>(get_used_bytes()));
 }
 
 Task<Result<Buffer>> SegmentPool::read_blocks(Address address, uint64_t length) {
@@ -105,16 +108,62 @@ Task<Result<Buffer>> SegmentPool::read_blocks(Address address, uint64_t length) 
   co_return blocks;
 }
 
-void SegmentPool::set_references(SegmentUsage live_bytes, SegmentId replay_segment_id) {
-  live_bytes_ = std::move(live_bytes);
-  replay_segment_id_ = replay_segment_id;
+Task<> SegmentPool::update_references(SegmentUsage live_byte_changes, SegmentId replay_segment_id) {
   should_release_index_reserve_ = false;
-  context_.statistics.live_bytes = 0;
-  for (const auto& [segment_id, byte_count] : live_bytes_) {
-    context_.statistics.live_bytes += byte_count;
+  size_t step_count = 0;
+  while (!live_byte_changes.empty()) {
+    const auto change = live_byte_changes.extract(live_byte_changes.begin());
+    const SegmentId segment_id = change.key();
+    const auto entry = segments_.find(segment_id);
+    HANDOFF_CHECK(entry != segments_.end(), "a released segment is referenced: segment_id={}", segment_id);
+    if (segment_id < replay_segment_id_) {
+      remove_collectable_segment(segment_id);
+    }
+    entry->second.live_bytes += change.mapped();
+    context_.statistics.live_bytes += change.mapped();
+    if (segment_id < replay_segment_id_) {
+      add_collectable_segment(segment_id);
+    }
+    if (++step_count % kSegmentsPerStep == 0) {
+      co_await sleep_for(0s);
+    }
   }
-  release_segments();
+  while (replay_segment_id_ < replay_segment_id) {
+    const auto entry = segments_.lower_bound(replay_segment_id_);
+    if (entry == segments_.end() || entry->first >= replay_segment_id) {
+      replay_segment_id_ = replay_segment_id;
+      break;
+    }
+    replay_segment_id_ = entry->first + 1;
+    add_collectable_segment(entry->first);
+    if (++step_count % kSegmentsPerStep == 0) {
+      co_await sleep_for(0s);
+    }
+  }
   request_maintenance();
+}
+
+// Releases the segment instead if it has no live data.
+void SegmentPool::add_collectable_segment(SegmentId segment_id) {
+  const Segment& segment = segments_.at(segment_id);
+  if (segment.live_bytes > 0) {
+    collectable_.emplace(segment.get_live_fraction(), segment_id);
+    // While an import is being merged, two maps can refer to the same bytes.
+    garbage_bytes_ += segment.size - std::min(segment.size, segment.live_bytes);
+    return;
+  }
+  free_files_.push_back({segment_id, segment.size, get_time()});
+  free_file_bytes_ += segment.size;
+  sealed_bytes_ -= segment.size;
+  ++released_count_;
+  segments_.erase(segment_id);
+  used_bytes_.set_value(static_cast<int64_t>(get_used_bytes()));
+}
+
+void SegmentPool::remove_collectable_segment(SegmentId segment_id) {
+  const Segment& segment = segments_.at(segment_id);
+  collectable_.erase({segment.get_live_fraction(), segment_id});
+  garbage_bytes_ -= segment.size - std::min(segment.size, segment.live_bytes);
 }
 
 void SegmentPool::release_index_reserve() {
@@ -124,22 +173,24 @@ void SegmentPool::release_index_reserve() {
 
 uint64_t SegmentPool::get_capacity_bytes() const {
   const uint64_t configured_bytes = context_.options.capacity_bytes;
-  return configured_bytes == 0 ? physical_capacity_bytes_
-                               : std::min(physical_capacity_bytes_, configured_bytes);
+  const uint64_t physical_bytes = context_.get_device_space().physical_capacity_bytes;
+  return configured_bytes == 0 ? physical_bytes : std::min(physical_bytes, configured_bytes);
 }
 
 uint64_t SegmentPool::get_free_bytes() const {
-  return std::max(get_capacity_bytes(), get_used_bytes()) - get_used_bytes();
+  const uint64_t used_bytes = context_.get_device_space().used_bytes;
+  return std::max(get_capacity_bytes(), used_bytes) - used_bytes;
 }
 
 uint64_t SegmentPool::get_reserve_bytes() const {
-  const uint64_t reserve_bytes = std::max(2 * get_new_segment_size(), get_capacity_bytes() / 50);
+  const uint64_t reserve_bytes =
+      std::max(2 * get_engine_count() * get_new_segment_size(), get_capacity_bytes() / 50);
   const uint64_t configured_bytes = context_.options.capacity_bytes;
   return configured_bytes == 0 ? reserve_bytes : std::min(reserve_bytes, configured_bytes / 16 + 1);
 }
 
 uint64_t SegmentPool::get_new_segment_size() const {
-  const uint64_t size = std::min(get_used_bytes() / 8, get_capacity_bytes() / 128);
+  const uint64_t size = std::min(get_used_bytes() / 8, get_capacity_bytes() / get_engine_count() / 128);
   const uint64_t payload_size = std::max(align_down(size, kMiB), kInitialSegmentSize);
   // Without room for the batch headers, records of 1 MiB would leave almost 1 MiB of each segment unused.
   return std::min(payload_size + payload_size / 128, context_.options.max_segment_size);
@@ -164,14 +215,15 @@ Task<Result<>> SegmentPool::open_segment(SegmentId segment_id, uint64_t allocate
     CO_RETURN_IF_ERROR(co_await context_.file_system.sync_directory(context_.options.directory));
   }
   CO_ASSIGN_OR_RETURN(const uint64_t size, co_await file->get_size());
-  segments_[segment_id] = {std::move(file), align_down(size, kBlockSize)};
+  Segment& segment = segments_[segment_id];
+  segment.file = std::move(file);
+  segment.size = align_down(size, kBlockSize);
   co_return {};
 }
 
 Task<Result<>> SegmentPool::run_maintenance() {
   while (context_.status) {
     is_maintenance_requested_ = false;
-    const bool has_retained_segment = release_segments();
     const Result<> prepared = co_await prepare_segments();
     CO_RETURN_IF_ERROR(ignore_exhaustion(prepared));
     CO_RETURN_IF_ERROR(ignore_exhaustion(co_await update_index_reserve()));
@@ -179,13 +231,15 @@ Task<Result<>> SegmentPool::run_maintenance() {
     if (removal_time <= get_time()) {
       // One file at a time, so that the writer does not run out of prepared segments.
       const std::string path = get_path(free_files_.front().segment_id);
+      free_file_bytes_ -= free_files_.front().size;
       free_files_.pop_front();
       CO_RETURN_IF_ERROR(co_await context_.file_system.remove_file(path));
     }
     CO_RETURN_IF_ERROR(co_await refresh_available_bytes());
     context_.progress.notify_all();
     if (!is_maintenance_requested_ && removal_time > get_time()) {
-      const bool should_poll = has_retained_segment || !prepared || is_space_below(SpaceLevel::kLow);
+      const bool should_poll =
+          !prepared || is_space_below(SpaceLevel::kLow) || (get_engine_count() > 1 && !free_files_.empty());
       co_await maintenance_requested_.wait_until(
           std::min(removal_time, should_poll ? get_time() + kPollInterval : kNoDeadline));
     }
@@ -224,6 +278,7 @@ Task<Result<>> SegmentPool::prepare_segments() {
 Task<Result<>> SegmentPool::prepare_segment(SegmentId segment_id, uint64_t min_size) {
   if (!free_files_.empty()) {
     const std::string path = get_path(free_files_.back().segment_id);
+    free_file_bytes_ -= free_files_.back().size;
     free_files_.pop_back();
     CO_RETURN_IF_ERROR(co_await context_.file_system.rename_path(path, get_path(segment_id)));
   }
@@ -251,47 +306,27 @@ Task<Result<>> SegmentPool::update_index_reserve() {
   co_return {};
 }
 
-Task<Result<>> SegmentPool::refresh_available_bytes() {
-  CO_ASSIGN_OR_RETURN(const SpaceUsage usage,
-                      co_await context_.file_system.get_space_usage(context_.options.directory));
-  available_bytes_ = usage.available_bytes;
-  uint64_t total_bytes = available_bytes_ + sealed_bytes_;
+void SegmentPool::publish_allocated_bytes() {
+  uint64_t total_bytes = sealed_bytes_ + free_file_bytes_;
   for (auto entry = segments_.lower_bound(get_segment_id(head_address_)); entry != segments_.end(); ++entry) {
     total_bytes += entry->second.size;
   }
-  for (const FreeFile& file : free_files_) {
-    total_bytes += file.size;
-  }
-  physical_capacity_bytes_ =
-      total_bytes - std::min(total_bytes, (kSpareSegmentCount + 1) * get_new_segment_size());
+  allocated_bytes_.set_value(
+      static_cast<int64_t>(total_bytes - (kSpareSegmentCount + 1) * get_new_segment_size()));
+}
+
+Task<Result<>> SegmentPool::refresh_available_bytes() {
+  publish_allocated_bytes();
+  CO_ASSIGN_OR_RETURN(const SpaceUsage usage,
+                      co_await context_.file_system.get_space_usage(context_.options.directory));
+  available_bytes_ = usage.available_bytes;
+  context_.get_device_space().physical_capacity_bytes = std::max<int64_t>(
+      0, static_cast<int64_t>(available_bytes_) + context_.get_device_space().allocated_bytes);
   co_return {};
 }
 
 bool SegmentPool::is_file_system_low() const {
   return available_bytes_ < static_cast<uint64_t>(SpaceLevel::kLow) * get_reserve_bytes();
-}
-
-bool SegmentPool::release_segments() {
-  bool has_retained_segment = false;
-  auto live = live_bytes_.begin();
-  for (auto entry = segments_.begin(); entry != segments_.end() && entry->first < replay_segment_id_;) {
-    const auto& [segment_id, segment] = *entry;
-    if (live != live_bytes_.end() && live->first <= segment_id) {
-      HANDOFF_CHECK(live->first == segment_id, "a released segment is referenced: segment_id={}",
-                    live->first);
-      ++live;
-      ++entry;
-    } else if (segment.file.use_count() > 1 && !is_space_below(SpaceLevel::kExhausted)) {
-      has_retained_segment = true;
-      ++entry;
-    } else {
-      free_files_.push_back({segment_id, segment.size, get_time()});
-      sealed_bytes_ -= segment.size;
-      ++released_count_;
-      entry = segments_.erase(entry);
-    }
-  }
-  return has_retained_segment;
 }
 
 void SegmentPool::request_maintenance() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "storage/engine/context.h"
 #include "storage/engine/extent_map.h"
@@ -8,13 +9,16 @@
 namespace handoff::engine {
 
 struct Segment {
-  // Another reference to the file delays the segment's reuse, unless the space is exhausted.
   std::shared_ptr<File> file;
   uint64_t size = 0;
+  // What the last checkpoint refers to.
+  uint64_t live_bytes = 0;
+
+  double get_live_fraction() const { return static_cast<double>(live_bytes) / std::max<uint64_t>(size, 1); }
 };
 
-// A byte count for each segment. Segments with 0 are absent.
-using SegmentUsage = std::map<SegmentId, uint64_t>;
+// A byte count, or the change of one, for each segment. Segments with 0 may be absent.
+using SegmentUsage = std::map<SegmentId, int64_t>;
 
 // Thresholds of free space. The values are multiples of SegmentPool::get_reserve_bytes().
 enum class SpaceLevel {
@@ -22,6 +26,7 @@ enum class SpaceLevel {
   kFull = 2,       // Clients are told to stop.
   kThrottled = 3,  // Appends are limited to the rate of reclamation.
   kLow = 4,        // Garbage collection also takes segments that are mostly live.
+  kHeadroom = 6,   // It does so while the device is not busy, which keeps room for a flush storm.
 };
 
 // The files of the data log. In the background it prepares the next segments, and recycles or deletes
@@ -45,11 +50,14 @@ class SegmentPool {
   // released before the read completes.
   Task<Result<Buffer>> read_blocks(Address address, uint64_t length);
 
-  // Adopts the references of a durable checkpoint. It also needs every segment from replay_segment_id on.
-  void set_references(SegmentUsage live_bytes, SegmentId replay_segment_id);
-  const SegmentUsage& get_live_bytes() const { return live_bytes_; }
+  // Applies the changes of a durable checkpoint, which also needs every segment from replay_segment_id on,
+  // and releases the segments that it does not need. Calls must not overlap.
+  Task<> update_references(SegmentUsage live_byte_changes, SegmentId replay_segment_id);
+  // The segments before the replay segment, by ascending live fraction.
+  const std::set<std::pair<double, SegmentId>>& get_collectable_segments() const { return collectable_; }
+  // Of those segments.
+  uint64_t get_garbage_bytes() const { return garbage_bytes_; }
   uint64_t get_released_count() const { return released_count_; }
-  SegmentId get_replay_segment_id() const { return replay_segment_id_; }
   // True if a checkpoint would let more segments be examined for reclamation.
   bool has_uncheckpointed_segments() const { return get_segment_id(head_address_) > replay_segment_id_; }
 
@@ -57,6 +65,7 @@ class SegmentPool {
   void release_index_reserve();
 
   uint64_t get_used_bytes() const { return sealed_bytes_ + get_segment_offset(head_address_); }
+  // These three are of the whole device.
   uint64_t get_free_bytes() const;
   uint64_t get_capacity_bytes() const;
   uint64_t get_reserve_bytes() const;
@@ -80,14 +89,18 @@ class SegmentPool {
   Task<Result<>> refresh_available_bytes();
   TimePoint get_removal_time(bool is_space_needed) const;
   bool is_file_system_low() const;
-  // Returns true if a reference to a file kept an unreferenced segment.
-  bool release_segments();
+  uint64_t get_engine_count() const { return context_.get_device_space().engine_count; }
+  void add_collectable_segment(SegmentId segment_id);
+  void remove_collectable_segment(SegmentId segment_id);
+  void publish_allocated_bytes();
   void request_maintenance();
 
   Context& context_;
   std::map<SegmentId, Segment> segments_;
   std::deque<FreeFile> free_files_;
-  SegmentUsage live_bytes_;
+  uint64_t free_file_bytes_ = 0;
+  std::set<std::pair<double, SegmentId>> collectable_;
+  uint64_t garbage_bytes_ = 0;
   SegmentId replay_segment_id_ = 0;
   uint64_t released_count_ = 0;
   Address head_address_ = 0;
@@ -95,11 +108,12 @@ class SegmentPool {
   Address required_address_ = 0;
   // The total size of the segments before the head's.
   uint64_t sealed_bytes_ = 0;
-  // What the file system allows, less the space of the segments that are prepared in advance.
-  uint64_t physical_capacity_bytes_ = 0;
   // The file system's free space.
   uint64_t available_bytes_ = 0;
   uint64_t index_reserve_bytes_ = 0;
+  SumTerm engine_count_{context_.get_device_space().engine_count, 1};
+  SumTerm used_bytes_{context_.get_device_space().used_bytes};
+  SumTerm allocated_bytes_{context_.get_device_space().allocated_bytes};
   bool should_release_index_reserve_ = false;
   bool is_maintenance_requested_ = false;
   Condition maintenance_requested_;

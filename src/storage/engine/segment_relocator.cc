@@ -50,7 +50,7 @@ Task<Result<>> SegmentRelocator::relocate_by_index_scan(SegmentId segment_id) {
   CO_RETURN_IF_ERROR(co_await relocate_tail_records(segment_id));
   // One lookup for each map, because a lookup keeps the index's changes in memory.
   std::vector<Candidates> lookups;
-  for (const auto& [key, log] : catalog_.get_logs()) {
+  for (const auto& [key, log] : core_.catalog.get_logs()) {
     for (const MapId map_id : log.map_ids) {
       Candidates& candidates = lookups.emplace_back();
       candidates.owners[map_id] = key;
@@ -70,7 +70,7 @@ Task<Result<>> SegmentRelocator::wait_until_durable() {
 
 Task<Result<>> SegmentRelocator::relocate_tail_records(SegmentId segment_id) {
   std::vector<std::tuple<LogKey, std::shared_ptr<const RecordHeader>, StoredExtent>> records;
-  for (const auto& [key, log] : catalog_.get_logs()) {
+  for (const auto& [key, log] : core_.catalog.get_logs()) {
     for (size_t index = 0; index < log.tail_payloads.size(); ++index) {
       const StoredExtent& payload = log.tail_payloads[index];
       if (payload.range.length > 0 && get_segment_id(payload.address) == segment_id) {
@@ -81,7 +81,7 @@ Task<Result<>> SegmentRelocator::relocate_tail_records(SegmentId segment_id) {
   for (const auto& [key, header, payload] : records) {
     const Result<Buffer> data = (co_await read_each_extent(core_, {&payload, 1})).front();
     if (check_readable(data)) {
-      rewrite_tail_record(core_, {snapshot_, key}, payload.address, {get_versioned_extents(*header), {*data}},
+      rewrite_tail_record(core_, key, payload.address, {get_versioned_extents(*header), {*data}},
                           get_traffic_class());
       CO_RETURN_IF_ERROR(co_await limit_queued_pages(data->size()));
     }
@@ -101,8 +101,8 @@ Result<> SegmentRelocator::add_candidates(const format::Operation& operation, Ca
   candidates.extent_count += extents.size();
   // The data of an import that no longer exists may have been installed.
   const LogKey target = get_target(operation);
-  const LogKey owner = catalog_.find_log(target) != nullptr ? target : LogKey{.log_id = target.log_id};
-  if (const StoredLog* log = catalog_.find_log(owner); log != nullptr && !extents.empty()) {
+  const LogKey owner = core_.catalog.find_log(target) != nullptr ? target : LogKey{.log_id = target.log_id};
+  if (const StoredLog* log = core_.catalog.find_log(owner); log != nullptr && !extents.empty()) {
     for (const MapId map_id : log->map_ids) {
       candidates.owners[map_id] = owner;
       for (const VersionedExtent& extent : extents) {
@@ -114,7 +114,7 @@ Result<> SegmentRelocator::add_candidates(const format::Operation& operation, Ca
 }
 
 Task<Result<>> SegmentRelocator::relocate_candidates(Candidates candidates, ByteRange addresses) {
-  const IndexView view = index_.get_view();
+  const IndexView view = core_.index.get_view();
   CO_ASSIGN_OR_RETURN(const ExtentMaps live_maps,
                       co_await find_extents_at(core_, view, std::move(candidates.ranges), addresses));
   for (const Page& page : split_into_pages(live_maps)) {
@@ -129,8 +129,7 @@ Task<Result<>> SegmentRelocator::relocate_candidates(Candidates candidates, Byte
       }
     }
     for (const auto& [map_id, data] : copies) {
-      rewrite_extents(core_, {snapshot_, candidates.owners.at(map_id)}, view, map_id, data,
-                      get_traffic_class());
+      rewrite_extents(core_, candidates.owners.at(map_id), view, map_id, data, get_traffic_class());
     }
     CO_RETURN_IF_ERROR(co_await limit_queued_pages(copied_bytes));
   }

@@ -9,9 +9,7 @@ namespace handoff::engine {
 // or a write replaces it.
 class SegmentRelocator {
  public:
-  // With a null snapshot, the live data is that of the engine's catalog.
-  SegmentRelocator(Core& core, std::shared_ptr<LogSnapshot> snapshot)
-      : core_(core), snapshot_(std::move(snapshot)) {}
+  explicit SegmentRelocator(Core& core) : core_(core) {}
 
   // The last copies may still be queued on return.
   Task<Result<>> relocate_segment(SegmentId segment_id);
@@ -44,9 +42,6 @@ class SegmentRelocator {
   wire::TrafficClass get_traffic_class() const;
 
   Core& core_;
-  std::shared_ptr<LogSnapshot> snapshot_;
-  const ExtentIndex& index_ = snapshot_ ? snapshot_->index : core_.index;
-  const Catalog& catalog_ = snapshot_ ? snapshot_->catalog : core_.catalog;
   // Completes when the copies before the last unawaited_bytes_ are durable.
   std::optional<Task<Result<>>> previous_page_;
   uint64_t unawaited_bytes_ = 0;

@@ -13,6 +13,7 @@
 #include "common/clock.h"
 #include "common/extent.h"
 #include "protocol/position.h"
+#include "storage/engine/device_space.h"
 
 namespace handoff::engine {
 
@@ -22,12 +23,14 @@ struct DeviceActivity {
   std::atomic<TimePoint> urgent_time = TimePoint::min();
   // The large batches that are being transferred.
   std::atomic<int> transfer_count = 0;
+  DeviceSpace space;
 };
 
 struct EngineOptions {
   // Holds the data log's files, and nothing else. Created if it is missing.
   std::string directory;
-  // The limit for this shard's data log. With 0, only the file system's free space limits it.
+  // The limit for the data logs of all engines that share device_activity. With 0, only the file system's
+  // free space limits them.
   uint64_t capacity_bytes = 0;
   // A multiple of kBlockSize, at most 1 GiB. Segments start at 4 MiB and grow with the stored data.
   uint64_t max_segment_size = 64 * kMiB;
@@ -109,13 +112,15 @@ struct LogExport {
 };
 
 struct EngineStatistics {
-  // The configured capacity, or less if the file system has less.
+  // Of the whole device: the configured capacity, or less if the file system has less.
   uint64_t capacity_bytes = 0;
   // Includes garbage that is not yet collected.
   uint64_t used_bytes = 0;
   // Referenced data, as of the last checkpoint.
   uint64_t live_bytes = 0;
   uint64_t log_count = 0;
+  // In the index, as of the last checkpoint.
+  uint64_t data_extent_count = 0;
   // The remaining fields are counters since the engine was opened.
   uint64_t appended_bytes = 0;
   uint64_t read_bytes = 0;

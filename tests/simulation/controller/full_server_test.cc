@@ -1,0 +1,91 @@
+#include "tests/simulation/controller/controller_test.h"
+
+namespace handoff::sim {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// Four servers, of which storage-3 receives no replica until a test recommissions it.
+class FullServerTest : public ControllerTest {
+ protected:
+  FullServerTest() : ControllerTest({.host_count = 1, .server_count = 4}) {
+    call("DecommissionStorageServer", "name: 'storage-3'");
+  }
+
+  void set_capacity(size_t server_index, uint64_t capacity_bytes) {
+    storage.get_options(server_index).capacity_bytes = capacity_bytes;
+    storage.restart_server(server_index);
+    simulation.run_for(2s);
+  }
+  v1::Attachment attach_new_disk(const std::string& name) {
+    call("CreateDisk", fmt::format("name: '{}' size: {}", name, kGiB));
+    return call<v1::Attachment>("AttachDisk", fmt::format("name: '{}' host: 'host-0'", name));
+  }
+  // Writes one MiB every 200 ms.
+  Result<> fill_disk(const v1::Attachment& attachment, uint64_t size) {
+    for (uint64_t offset = 0; offset < size; offset += kMiB) {
+      RETURN_IF_ERROR(write_disk(attachment, offset, std::string(kMiB, 'a')));
+      simulation.run_for(200ms);
+    }
+    return {};
+  }
+  v1::ClusterStatus get_status() { return call<v1::ClusterStatus>("GetClusterStatus"); }
+  uint64_t get_live_bytes(size_t index) {
+    return call<v1::StorageServer>("GetStorageServer", fmt::format("name: 'storage-{}'", index))
+        .status()
+        .live_bytes();
+  }
+};
+
+TEST_F(FullServerTest, StatusNamesTheServerAndANewServerEndsTheOutage) {
+  set_capacity(0, 64 * kMiB);
+  create_vm("web", "host-0");
+  const v1::Attachment attachment = attach_new_disk("data");
+  EXPECT_ERROR(fill_disk(attachment, 64 * kMiB), ErrorCode::kNoSpace);
+  ASSERT_TRUE(wait_until([&] { return !get_status().full_storage_servers().empty(); }));
+  const v1::ClusterStatus status = get_status();
+  EXPECT_EQ(status.full_storage_servers(0).name(), "storage-0");
+  EXPECT_THAT(status.full_storage_servers(0).disks(), ElementsAre("data", "web"));
+  EXPECT_THAT(status.full_storage_servers(0).vms(), ElementsAre("web"));
+  EXPECT_THAT(status.warnings(), Contains(HasSubstr("storage-0 is full")));
+
+  call("RecommissionStorageServer", "name: 'storage-3'");
+  ASSERT_TRUE(wait_until([&] { return get_status().full_storage_servers().empty(); }));
+  EXPECT_OK(fill_disk(attachment, 70 * kMiB));
+}
+
+TEST_F(FullServerTest, FillingServerShedsReplicasBeforeItIsFull) {
+  set_capacity(0, 128 * kMiB);
+  std::vector<v1::Attachment> attachments;
+  for (int index = 0; index < 8; ++index) {
+    attachments.push_back(attach_new_disk(fmt::format("d{}", index)));
+  }
+  call("RecommissionStorageServer", "name: 'storage-3'");
+  for (const v1::Attachment& attachment : attachments) {
+    for (uint64_t offset = 0; offset < 20 * kMiB; offset += kMiB) {
+      ASSERT_OK(write_disk(attachment, offset, std::string(kMiB, 'a')));
+      simulation.run_for(1s);
+    }
+  }
+  simulation.run_for(10s);
+  EXPECT_THAT(get_live_bytes(0), testing::AllOf(testing::Gt(64 * kMiB), testing::Le(96 * kMiB)));
+  EXPECT_THAT(call<v1::StorageVerification>("VerifyStorage").problems(), testing::IsEmpty());
+}
+
+TEST_F(FullServerTest, RebalanceEqualizesBytes) {
+  for (int index = 0; index < 24; ++index) {
+    ASSERT_OK(fill_disk(attach_new_disk(fmt::format("d{}", index)), index % 6 == 0 ? 16 * kMiB : 0));
+  }
+  simulation.run_for(5s);
+  call("RecommissionStorageServer", "name: 'storage-3'");
+  call("RebalanceStorage");
+  simulation.run_for(20s);
+  for (size_t index = 0; index < 4; ++index) {
+    EXPECT_EQ(get_live_bytes(index), 48 * kMiB) << index;
+  }
+}
+
+}  // namespace
+}  // namespace handoff::sim
