@@ -49,7 +49,7 @@ bool has_remaining_work(const v1::Rollout& rollout) {
 }
 
 bool is_completed(const v1::Rollout& rollout) {
-  return std::ranges::all_of(rollout.hosts(), [](const v1::RolloutHost& host) {
+  return !rollout.is_cancelled() && std::ranges::all_of(rollout.hosts(), [](const v1::RolloutHost& host) {
     return host.state() == v1::ROLLOUT_HOST_STATE_DONE || host.state() == v1::ROLLOUT_HOST_STATE_SKIPPED;
   });
 }

@@ -22,7 +22,7 @@ size_t count_free_slots(const v1::Rollout& rollout);
 std::string find_stop_reason(const v1::Rollout& rollout);
 // False if only an operator can make the rollout continue, or nothing remains.
 bool has_remaining_work(const v1::Rollout& rollout);
-// True if every host is done or skipped.
+// True if every host is done or skipped. A cancellation omits the soak, so it rules this out.
 bool is_completed(const v1::Rollout& rollout);
 // True if the rollout will never touch a host again.
 bool is_closed(const v1::Rollout& rollout);

@@ -124,7 +124,7 @@ Result<Output> cancel_rollout(Invocation& invocation) {
       invocation, OtherRunnerPolicy::kReturn, [&](const client::ApiClient& client) -> Result<v1::Rollout> {
         ASSIGN_OR_RETURN(const std::string name, get_rollout_name(invocation));
         return rollout::update_rollout(client, name, [](v1::Rollout& record) -> Result<> {
-          if (rollout::is_completed(record) && !record.is_cancelled()) {
+          if (rollout::is_completed(record)) {
             return make_error(ErrorCode::kFailedPrecondition, "{} is completed", record.name());
           }
           record.set_is_cancelled(true);
