@@ -1,5 +1,7 @@
 #include "controller/state/crash_backoff.h"
 
+#include <fmt/core.h>
+
 namespace handoff::controller {
 namespace {
 
