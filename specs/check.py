@@ -25,6 +25,7 @@ MODEL_BOUNDS = {
     "membership": ["FIRST_HOST_EPOCH=1", "FIRST_HOST_EPOCH=2"],
     "lease": ["LEASE_DURATION=6"],
     "lease_quorum": ["LEASE_DURATION=2"],
+    "lease_guest": [""],
 }
 
 

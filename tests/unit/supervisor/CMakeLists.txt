@@ -1,0 +1,2 @@
+handoff_add_test(supervisor_test handoff_supervisor handoff_simulator)
+add_dependencies(supervisor_test handoff-supervisor-test-build)
