@@ -7,7 +7,7 @@ elsewhere, and a surviving copy would keep its memory and answer on the network.
 |---|---|
 | `PR_SET_PDEATHSIG` | Not built: only the child can clear it, so a graceful restart would kill the guest. |
 | Kill leftovers at the next start | Built, but not enough alone: a host that stays down keeps its copies. It covers a stop that detached its guests but wrote no `clean-stop` file. |
-| A watchdog process for each VM | Not built: one more process that can itself be killed. |
+| A watchdog process for each VM | Not built: one more process that can itself be killed. A [supervisor](run-leases.md) was added later for a daemon that is frozen. |
 | A pipe whose ends have `O_ASYNC`, `F_SETSIG` set to `SIGKILL`, and QEMU as owner | Chosen. The host holds both ends, and the kernel signals QEMU when it closes the first. Clearing `O_ASYNC` detaches, and a later host arms a new pipe for a process that is not its child. |
 
 A process is found again through the lock on its PID file (`F_GETLK`), not the file's contents, so a reboot or a reused PID

@@ -12,16 +12,17 @@
 #define INITIAL_EPOCH 3
 
 mtype = { epoch_check, fence_condition, repetition_holder, election_offset, commit_quorum, lease_wait,
-          reacquisition_check, resumed_record, in_doubt_pause };
+          reacquisition_check, resumed_record, in_doubt_pause, revocation_before_serving };
 mtype = { second_handoff, abort_in_doubt, abort_discards_resumed, destination_reacquires, owner_reacquires,
-          attach_after_detach, takeover_during_handoff };
+          attach_after_detach, takeover_during_handoff, abort_ignores_resumed };
 
 /* In the order in which one epoch can write them, so that a later record has a higher value. */
 #define OWNED 1
 #define PREPARED 2
 #define SURRENDERED 3
 #define RESUMED 4
-#define DETACHED 5
+#define REVOKED 5  /* A SURRENDERED record that follows RESUMED. */
+#define DETACHED 6
 #define RECORD(epoch, kind) ((epoch) * 8 + (kind))
 #define GET_EPOCH(record) ((record) / 8)
 #define GET_KIND(record) ((record) % 8)
@@ -38,6 +39,7 @@ typedef Host {
   byte source = NO_HOST;   /* The source of the handoff that gave it the group. */
   bit has_outgoing_handoff;
   bit is_in_doubt;
+  bit is_commit_revoked;
   bit is_guest_running;
   bit is_cache_stale       /* For checking only: another host has served since this one filled its cache. */
 };
@@ -71,7 +73,9 @@ hidden byte other;
 
 /* OwnershipGroup::end_if_displaced */
 #define IS_DISPLACED (GET_EPOCH(self.recovered) > EPOCH && !(self.has_outgoing_handoff && \
-  (self.recovered == RECORD(EPOCH + 1, PREPARED) || self.recovered == RECORD(EPOCH + 1, SURRENDERED))))
+  (self.recovered == RECORD(EPOCH + 1, PREPARED) || self.recovered == RECORD(EPOCH + 1, SURRENDERED) || \
+   self.recovered == RECORD(EPOCH + 1, REVOKED) || \
+   (self.is_commit_revoked && GET_EPOCH(self.recovered) == EPOCH + 1))))
 
 /* ConsensusService::admit_fence */
 #define ACCEPTS_FENCE \
@@ -107,6 +111,7 @@ inline claim_epoch(epoch) {
 inline start_recovered_epoch() {
   claim_epoch(self.fence_epoch);
   self.has_outgoing_handoff = false;
+  self.is_commit_revoked = false;
   send_record(self.fence_epoch, OWNED, acquiring)
 }
 
@@ -198,9 +203,20 @@ proctype run_host(byte host_index) {
        COVER(second_handoff, self.source == 1 && EPOCH == INITIAL_EPOCH + 2);
        start_serving() }
 
+  /* The source revokes its commit. The SURRENDERED record follows only if RESUMED has committed. */
+  :: d_step { (self.state == resuming || (self.state == owned && !GUARD(revocation_before_serving))) &&
+              GET_KIND(self.record) == RESUMED ->
+       send_record(EPOCH, (IS_COMMITTED -> REVOKED : RESUMED), surrendered) }
+  /* The reply, which may be lost. */
+  :: d_step { self.state == surrendered && hosts[self.source].state == released &&
+              hosts[self.source].record < self.record && hosts[self.source].is_in_doubt ->
+       hosts[self.source].is_in_doubt = false;
+       hosts[self.source].is_commit_revoked = true }
+
   /* The end of an abort or a reacquisition. */
   :: d_step { self.state == reacquiring && COUNT(voted) >= 2 &&
               (!IS_DISPLACED || !GUARD(reacquisition_check)) ->
+       COVER(abort_ignores_resumed, self.recovered == RECORD(EPOCH + 1, RESUMED) && self.is_commit_revoked);
        start_recovered_epoch() }
   od
 }

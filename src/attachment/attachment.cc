@@ -15,6 +15,7 @@ Attachment::Attachment(const Environment& environment, const wire::GroupLayout& 
     : environment_(environment),
       attachment_id_(attachment_id),
       access_(std::make_shared<DiskSet>(environment, layout)) {
+  observe_storage_lease();
   for (const wire::DiskLayout& disk : layout.disks()) {
     const size_t disk_index = exports_.size();
     exports_.push_back({.disk_name = disk.name(),
@@ -47,6 +48,11 @@ std::vector<std::string> Attachment::get_nbd_uris() const {
 void Attachment::reset_to_incoming() {
   access_.replace_disks(std::make_shared<DiskSet>(environment_, get_ownership().get_layout()));
   access_.set_mode(AccessMode::kIncoming);
+  observe_storage_lease();
+}
+
+void Attachment::observe_storage_lease() {
+  get_ownership().set_lease_observer(std::bind_front(&RunLease::record_storage_lease, &run_lease_));
 }
 
 void Attachment::remove_exports() {
@@ -80,7 +86,8 @@ Task<Result<>> Attachment::create_vm(wire::VmSpec spec, Factory create) {
   CO_ASSIGN_OR_RETURN(
       vm_, co_await create(*driver->second,
                            VmConfig{std::move(spec), exports_, get_ownership().get_epoch(),
-                                    [this](bool can_retry_reads) { interrupt_requests(can_retry_reads); }}));
+                                    [this](bool can_retry_reads) { interrupt_requests(can_retry_reads); },
+                                    run_lease_.get_deadline()}));
   vm_->complete_spec(*vm_spec_);
   co_return {};
 }
@@ -90,6 +97,7 @@ Task<Result<>> Attachment::boot_vm(wire::VmSpec spec) {
 }
 
 Task<Result<>> Attachment::create_incoming_vm(wire::VmSpec spec) {
+  run_lease_.begin_incoming();
   return create_vm(std::move(spec), std::mem_fn(&Hypervisor::create_incoming_vm));
 }
 

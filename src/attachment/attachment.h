@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "attachment/access_control.h"
+#include "attachment/run_lease.h"
 
 namespace handoff::attachment {
 
@@ -23,6 +24,7 @@ class Attachment {
   AccessControl& get_access() { return access_; }
   DiskSet& get_disks() const { return access_.get_disks(); }
   replication::OwnershipGroup& get_ownership() const { return get_disks().get_ownership(); }
+  RunLease& get_run_lease() { return run_lease_; }
   std::vector<std::string> get_nbd_uris() const;
 
   // After a failed incoming handoff: replaces the disks by unowned, empty ones, and keeps the connections.
@@ -40,12 +42,14 @@ class Attachment {
   void destroy_vm() { vm_.reset(); }
 
  private:
+  void observe_storage_lease();
   void interrupt_requests(bool should_include_reads);
   template <typename Factory>
   Task<Result<>> create_vm(wire::VmSpec spec, Factory create);
 
   const Environment& environment_;
   uint64_t attachment_id_;
+  RunLease run_lease_;
   AccessControl access_;
   std::vector<hypervisor::DiskAttachment> exports_;
   std::optional<wire::VmSpec> vm_spec_;

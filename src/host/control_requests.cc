@@ -87,6 +87,7 @@ Task<Result<wire::GroupStatus>> open_group(GroupTable& table, wire::OpenGroupReq
   if (!wire::OpenMode_IsValid(mode)) {
     co_return make_error(ErrorCode::kInvalidArgument, "unknown open mode: mode={}", static_cast<int>(mode));
   }
+  CO_RETURN_IF_ERROR(CommandDeadline(request).check_not_expired());
   Result<HostedGroup*> group = table.find_group(group_id);
   // No source revalidates an incoming cache in this case, so it is discarded with its exports.
   if (group && mode != wire::OPEN_MODE_INCOMING &&
@@ -113,6 +114,7 @@ Task<Result<wire::Empty>> close_group(GroupTable& table, wire::CloseGroupRequest
   if (const auto group = table.find_group(request.group_id()); group && !request.discard_if_full()) {
     CO_RETURN_IF_ERROR(co_await refuse_close_if_full(**group));
   }
+  CO_RETURN_IF_ERROR(CommandDeadline(request).check_not_expired());
   // The next start reopens a suspended group, although it has left the table.
   if (table.is_stopping()) {
     co_return make_error(ErrorCode::kUnavailable,
@@ -143,6 +145,7 @@ Task<Result<wire::MigrationStatus>> start_migration(GroupTable& table, wire::Sta
   if (auto known = find_migration(table, group_id, request.migration_id())) {
     co_return known;
   }
+  CO_RETURN_IF_ERROR(CommandDeadline(request).check_not_expired());
   CO_RETURN_IF_ERROR(wire::validate_layout(request.layout()));
   CO_RETURN_IF_ERROR(validate_name("host", request.destination_host()));
   CO_RETURN_IF_ERROR(migration::resolve_options(*request.mutable_options()));
@@ -192,6 +195,7 @@ Task<Result<wire::ReadConsoleResponse>> read_console(GroupTable& table, wire::Re
 }
 
 Task<Result<wire::Empty>> press_power_button(GroupTable& table, wire::PressPowerButtonRequest request) {
+  CO_RETURN_IF_ERROR(CommandDeadline(request).check_not_expired());
   CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(request.group_id()));
   CO_RETURN_IF_ERROR(
       co_await run_with_timeout(group->call_vm<void>(&VirtualMachine::press_power_button).wait(),

@@ -33,6 +33,12 @@ Result<HostedGroup*> GroupTable::add_group(const wire::GroupLayout& layout,
   return groups_.emplace(group_id, std::move(group)).first->second.get();
 }
 
+void GroupTable::record_controller_lease(const ControllerLease& lease) {
+  for (const auto& [group_id, group] : groups_) {
+    group->record_controller_lease(lease);
+  }
+}
+
 void GroupTable::add_status(wire::HostStatus& status) const {
   for (const auto& [group_id, group] : groups_) {
     wire::GroupStatus& group_status = *status.add_groups() = group->get_status();

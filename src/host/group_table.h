@@ -18,6 +18,7 @@ class GroupTable {
   Result<HostedGroup*> add_group(const wire::GroupLayout& layout, const wire::HostStatusId& known_status,
                                  std::optional<uint64_t> attachment_id = std::nullopt);
   void set_fence(const wire::HostStatusId& first_accepted) { fence_ = first_accepted; }
+  void record_controller_lease(const ControllerLease& lease);
   bool is_stopping() const { return is_stopping_; }
   MigrationHistory& get_history() { return history_; }
   const ConsoleArchive& get_consoles() const { return consoles_; }

@@ -12,6 +12,7 @@ using rpc::Reply;
 
 constexpr Duration kSupersedeTimeout = 1s;
 constexpr Duration kSupersedePollInterval = 5ms;
+constexpr Duration kMaxCommitTimeout = 72h;
 
 IncomingMigration* find_any_incoming(GroupTable& table, uint64_t group_id) {
   const Result<HostedGroup*> group = table.find_group(group_id);
@@ -99,9 +100,28 @@ Task<Result<Reply<wire::Empty>>> acquire_handoff(GroupTable& table, Call<wire::A
 
 Task<Result<Reply<wire::GroupStatus>>> commit_handoff(GroupTable& table, Call<wire::CommitRequest> call) {
   CO_ASSIGN_OR_RETURN(IncomingMigration * incoming, find_incoming(table, call.message.id()));
-  CO_RETURN_IF_ERROR(co_await incoming->request_commit(call.message).wait());
+  const Duration timeout(std::min<uint64_t>(call.message.timeout_ns(), kMaxCommitTimeout.count()));
+  const std::optional<Result<>> resumed = co_await incoming->request_commit(call.message)
+                                              .wait_until(timeout > 0s ? get_time() + timeout : kNoDeadline);
+  if (!resumed) {
+    Reply<wire::GroupStatus> reply;
+    reply.message.set_state(wire::GROUP_STATE_INCOMING);
+    co_return reply;
+  }
+  CO_RETURN_IF_ERROR(*resumed);
   CO_ASSIGN_OR_RETURN(const HostedGroup* group, table.find_group(call.message.id().group_id()));
   co_return Reply<wire::GroupStatus>{group->get_status()};
+}
+
+Task<Result<Reply<wire::RevokeCommitResponse>>> revoke_commit(GroupTable& table, Call<wire::HandoffId> call) {
+  const uint64_t token = call.message.destination_token();
+  if (const auto incoming = find_incoming(table, call.message);
+      incoming && (*incoming)->try_revoke_commit()) {
+    table.get_history().add_revocation(token);
+  }
+  Reply<wire::RevokeCommitResponse> reply;
+  reply.message.set_is_revoked(table.get_history().has_revocation(token));
+  co_return reply;
 }
 
 // Needs no token, because the source may abort before it has the response to its prepare request.
@@ -139,6 +159,7 @@ void register_handoff_requests(rpc::Server& server, GroupTable& table,
   server.register_handler(wire::kCheckHandoff, std::bind_front(check_handoff, std::ref(table)));
   server.register_handler(wire::kAcquireHandoff, std::bind_front(acquire_handoff, std::ref(table)));
   server.register_handler(wire::kCommitHandoff, std::bind_front(commit_handoff, std::ref(table)));
+  server.register_handler(wire::kRevokeCommit, std::bind_front(revoke_commit, std::ref(table)));
   server.register_handler(wire::kAbortHandoff, std::bind_front(abort_handoff, std::ref(table)));
 }
 

@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kReportTimeout = 1s;
 constexpr Duration kReportRetryInterval = 250ms;
+constexpr Duration kMaxRunLease = 24h;
 
 template <typename Request>
 uint64_t get_group_id(const Request& request) {
@@ -28,6 +29,19 @@ template <typename Response>
 Task<Result<rpc::Reply<Response>>> wrap_in_reply(Task<Result<Response>> task) {
   CO_ASSIGN_OR_RETURN(Response response, co_await task);
   co_return rpc::Reply<Response>{std::move(response)};
+}
+
+ControllerLease make_controller_lease(const wire::HostStatus& status,
+                                      const wire::HostReportResponse& response) {
+  const Duration duration(std::min<uint64_t>(response.run_lease_ns(), kMaxRunLease.count()));
+  ControllerLease lease{TimePoint(Duration(status.time_ns())) + wire::subtract_drift_margin(duration)};
+  for (const wire::GroupStatus& group : status.groups()) {
+    lease.group_epochs[group.group_id()] = group.epoch();
+  }
+  for (const uint64_t group_id : response.excluded_group_ids()) {
+    lease.group_epochs.erase(group_id);
+  }
+  return lease;
 }
 
 }  // namespace
@@ -74,6 +88,7 @@ Task<Result<>> Host::suspend_groups() {
     co_return co_await shard.groups.suspend_groups();
   };
   CleanStop clean_stop;
+  *clean_stop.mutable_settings() = get_client_settings(options_, shards_.size());
   for (auto& result : co_await collect_results(shards_.call_all(*runtimes_[0], suspend_shard))) {
     CO_ASSIGN_OR_RETURN(const auto groups, std::move(result));
     clean_stop.mutable_groups()->Add(groups.begin(), groups.end());
@@ -103,7 +118,7 @@ Task<Result<std::unique_ptr<HostShard>>> Host::create_shard(size_t shard_index, 
   const auto is_local_group = [this, shard_index](uint64_t group_id) {
     return get_shard_index(group_id) == shard_index;
   };
-  const std::string socket_path = fmt::format("{}/nbd-{}.sock", options_.socket_directory, shard_index);
+  const std::string socket_path = options_.socket_directory + "/" + get_nbd_socket_name(shard_index);
   CO_ASSIGN_OR_RETURN(auto nbd_listener, runtime.get_network().listen("unix:" + socket_path));
   auto shard = std::make_unique<HostShard>(runtime, shard_index, options_, cache_pool_, socket_path,
                                            std::move(nbd_listener));
@@ -161,6 +176,7 @@ size_t Host::get_shard_index(uint64_t group_id) const {
 Task<Result<wire::HostStatus>> Host::collect_status() {
   identity_.set_status_sequence(identity_.status_sequence() + 1);
   wire::HostStatus total = identity_;
+  total.set_time_ns(get_time().time_since_epoch().count());
   options_.add_driver_status(total);
   const auto collect = [](HostShard& shard) -> Task<Result<wire::HostStatus>> {
     wire::HostStatus status;
@@ -192,11 +208,16 @@ Task<Result<wire::HostStatus>> Host::fence_commands() {
 }
 
 Task<Result<>> Host::send_report() {
-  CO_ASSIGN_OR_RETURN(wire::HostStatus status, co_await collect_status());
+  CO_ASSIGN_OR_RETURN(const wire::HostStatus status, co_await collect_status());
   CO_ASSIGN_OR_RETURN(const wire::HostReportResponse response,
-                      co_await controller_.call(wire::kReportHost, std::move(status), kReportTimeout));
+                      co_await controller_.call(wire::kReportHost, status, kReportTimeout));
   storage_check_.ping_servers(response.check_servers());
-  co_return {};
+  const auto record_lease =
+      [lease = make_controller_lease(status, response)](HostShard& shard) -> Task<Result<>> {
+    shard.groups.record_controller_lease(lease);
+    co_return {};
+  };
+  co_return co_await run_all(shards_.call_all(*runtimes_[0], record_lease));
 }
 
 Task<> Host::send_periodic_reports() {

@@ -11,6 +11,8 @@
 
 namespace handoff::host {
 
+inline std::string get_nbd_socket_name(size_t shard_index) { return fmt::format("nbd-{}.sock", shard_index); }
+
 struct HostOptions {
   std::string name;
   std::string boot_id;

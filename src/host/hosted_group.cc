@@ -33,10 +33,12 @@ HostedGroup::~HostedGroup() {
 }
 
 void HostedGroup::open_as_owner(wire::OpenGroupRequest request) {
+  open_deadline_ = CommandDeadline(request);
   life_cycle_.spawn(run_open(acquire_and_boot(std::move(request))));
 }
 
 void HostedGroup::open_suspended(SuspendedGroup suspended) {
+  attachment_.get_run_lease().inherit_deadline(TimePoint(Duration(suspended.run_deadline_ns())));
   life_cycle_.spawn(run_open(reacquire_and_adopt(std::move(suspended))));
 }
 
@@ -105,6 +107,14 @@ Future<Result<>> HostedGroup::check_free_space() {
   return result;
 }
 
+void HostedGroup::record_controller_lease(const ControllerLease& lease) {
+  open_deadline_.record_controller_lease(lease.end_time);
+  const auto reported = lease.group_epochs.find(group_id_);
+  if (reported != lease.group_epochs.end() && reported->second == attachment_.get_ownership().get_epoch()) {
+    attachment_.get_run_lease().record_controller_lease(lease.end_time);
+  }
+}
+
 wire::GroupStatus HostedGroup::get_status() const {
   wire::GroupStatus status;
   status.set_group_id(group_id_);
@@ -143,14 +153,16 @@ wire::OpenGroupRequest HostedGroup::get_definition() const {
 
 Task<Result<>> HostedGroup::acquire_and_boot(wire::OpenGroupRequest request) {
   const uint64_t max_owner_epoch = request.has_max_owner_epoch() ? request.max_owner_epoch() : UINT64_MAX;
-  CO_RETURN_IF_ERROR(
-      co_await run_with_timeout(attachment_.get_ownership().acquire(request.mode(), max_owner_epoch),
-                                kAcquireTimeout, "acquiring the disks"));
+  const auto check_deadline = [this] { return open_deadline_.check_not_expired(); };
+  CO_RETURN_IF_ERROR(co_await run_with_timeout(
+      attachment_.get_ownership().acquire(request.mode(), max_owner_epoch, check_deadline), kAcquireTimeout,
+      "acquiring the disks"));
   start_serving();
   if (request.has_vm()) {
+    CO_RETURN_IF_ERROR(check_deadline());
     CO_RETURN_IF_ERROR(co_await attachment_.boot_vm(request.vm()));
   }
-  co_return {};
+  co_return check_deadline();
 }
 
 Task<Result<>> HostedGroup::reacquire_and_adopt(SuspendedGroup suspended) {
@@ -306,7 +318,12 @@ Task<Result<>> HostedGroup::close_attachment() {
 
 Task<> HostedGroup::suspend_attachment() {
   std::optional<SuspendedGroup> suspended = suspend_clients();
-  std::ignore = co_await close_attachment();
+  if (suspended && suspended->definition().has_vm()) {
+    // A detach would end the storage lease that the guest's run deadline relies on.
+    co_await stop_clients_and_flush();
+  } else {
+    std::ignore = co_await close_attachment();
+  }
   if (suspended) {
     suspended->set_epoch(attachment_.get_ownership().get_epoch());
   }
@@ -322,6 +339,8 @@ std::optional<SuspendedGroup> HostedGroup::suspend_clients() {
       return std::nullopt;
     }
     suspended.set_detached_vm_state(std::move(*state));
+    suspended.set_run_deadline_ns(
+        attachment_.get_run_lease().get_deadline()->get_time().time_since_epoch().count());
   }
   *suspended.mutable_definition() = get_definition();
   suspended.set_attachment_id(attachment_.get_id());

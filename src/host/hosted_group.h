@@ -1,16 +1,25 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 
 #include "host/clean_stop.pb.h"
+#include "host/command_deadline.h"
 #include "host/console_archive.h"
 #include "host/migration_history.h"
 #include "migration/incoming_migration.h"
 #include "migration/outgoing_migration.h"
 
 namespace handoff::host {
+
+// The controller's answer to a report: it does not mark this host as down before end_time.
+struct ControllerLease {
+  TimePoint end_time;
+  // The reported epochs of the groups that it does not restart elsewhere before then, by group ID.
+  std::map<uint64_t, uint64_t> group_epochs;
+};
 
 // The life cycle of one group on this host: from an open or an incoming handoff, through ownership, to a
 // close, an outgoing handoff or the loss of ownership. One task performs the transitions in sequence;
@@ -40,6 +49,8 @@ class HostedGroup {
   // Like request_close, but leaves the VM running if its driver allows that.
   // The value is nullopt if there is nothing for the next incarnation to reopen.
   Future<std::optional<SuspendedGroup>> request_suspend();
+
+  void record_controller_lease(const ControllerLease& lease);
 
   Future<Result<>> get_open_result() const { return opened_; }
   // Why a close has not finished.
@@ -100,6 +111,7 @@ class HostedGroup {
   bool should_discard_if_full_ = false;
   // A suspended group waits for storage, and has served no request yet.
   bool is_reacquiring_ = false;
+  CommandDeadline open_deadline_;
   std::optional<hypervisor::VmExit> vm_exit_;
   Error close_obstacle_{ErrorCode::kTimeout, "storage has not committed the remaining writes"};
   Condition transition_requested_;

@@ -89,7 +89,12 @@ Task<Result<>> run_host(daemon::Context& context, HostOptions options, DriverOpt
 
   FileSystem& file_system = context.get_runtimes()[0]->get_file_system();
   CO_RETURN_IF_ERROR(co_await file_system.create_directories(options.socket_directory));
-  CO_ASSIGN_OR_RETURN(CleanStop clean_stop, co_await take_clean_stop(file_system, options.data_directory));
+  const auto check_options = [&, shard_count = context.get_runtimes().size()](const CleanStop& record) {
+    return record.has_settings() ? check_client_settings(record, get_client_settings(options, shard_count))
+                                 : drivers.check_suspended_vms(record, shard_count);
+  };
+  CO_ASSIGN_OR_RETURN(CleanStop clean_stop,
+                      co_await take_clean_stop(file_system, options.data_directory, check_options));
   drivers.remove_orphaned_vms(clean_stop);
   drivers.start_probes();
   Host host(context.get_runtimes(), std::move(options));

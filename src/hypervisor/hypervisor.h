@@ -8,6 +8,7 @@
 
 #include "common/clock.h"
 #include "common/result.h"
+#include "hypervisor/run_deadline.h"
 #include "io/network.h"
 #include "io/sync.h"
 #include "protocol/host.pb.h"
@@ -32,6 +33,8 @@ struct VmConfig {
   // Answers pending disk requests with an error, after which the hypervisor repeats them. No data is
   // discarded. A read may fail only if can_retry_reads is true, and only with kNoSpace.
   std::function<void(bool can_retry_reads)> interrupt_requests;
+  // Already set when the driver is called.
+  std::shared_ptr<RunDeadline> run_deadline;
 };
 
 // The intervals of a memory copy in which the hypervisor kept the guest from running.
@@ -82,7 +85,7 @@ class VirtualMachine {
 
   // Returns when the guest is ready to run. It must not run before resume.
   virtual Task<Result<>> load_state(std::string state) = 0;
-  // Inside the pause, just before the point of no return: fails or hangs if resume would.
+  // Fails or hangs if resume would. A destination calls it just before the point of no return.
   virtual Task<Result<>> check_responsive() = 0;
   // Returns when the pause has ended. On a guest that is running, it only ends the memory transfer.
   // On a source, kTimeout means that the hypervisor does not answer. The VM then resumes once it does.

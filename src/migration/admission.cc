@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/guards.h"
+#include "common/scope_exit.h"
 #include "common/units.h"
 #include "io/combinators.h"
 
@@ -17,6 +18,8 @@ constexpr int kMaxIdleRetryCount = 5;
 // deadline: a short latency spike is waited out, and storage that is always slower still gets migrations.
 constexpr Duration kInitialPauseBudget = 20ms;
 constexpr int kBudgetGrowthDivisor = 20;
+constexpr Duration kRecheckInterval = 25ms;
+constexpr Duration kDestinationRecheckInterval = 100ms;
 
 std::string describe_writeback(const cache::WritebackStatus& status) {
   return fmt::format("dirty={} dirty_rate={} writeback_rate={}{}", format_size(status.dirty_bytes),
@@ -82,11 +85,51 @@ Task<Result<>> Admission::wait_until_pause_fits(int step_count) {
   }
 }
 
+Task<Result<>> Admission::maintain_admission(hypervisor::VirtualMachine& vm, PausableStream& memory_stream) {
+  const ScopeExit end_pause([&] {
+    memory_stream.set_paused(false);
+    wait_reason_.clear();
+  });
+  // A memory copy that has started is not worth repeating for a pause that still fits the largest budget.
+  const Duration budget = pause_deadline_ / 2;
+  Result<> destination_check;
+  TaskScope scope;
+  scope.spawn([&]() -> Task<> {
+    while (true) {
+      co_await sleep_for(kDestinationRecheckInterval);
+      destination_check = co_await check_destination();
+    }
+  });
+  for (TimePoint admission_time = get_time();;) {
+    co_await sleep_for(kRecheckInterval);
+    wait_reason_ = find_pause_obstacle(2, budget, std::nullopt);
+    if (wait_reason_.empty() && !destination_check) {
+      wait_reason_ = destination_check.error().message;
+    }
+    memory_stream.set_paused(!wait_reason_.empty());
+    if (wait_reason_.empty()) {
+      admission_time = get_time();
+    } else if (get_time() - admission_time >= timeout_) {
+      co_return make_error(ErrorCode::kLimitExceeded, "the memory copy was paused for {}: {}",
+                           format_duration(timeout_), wait_reason_);
+    }
+    // QEMU can wait for the requests of a stopped guest before it reports the stop.
+    if (disks_.get_ownership().get_commit_latency() > budget &&
+        !co_await run_with_timeout(vm.check_responsive(), budget, "a command")) {
+      co_return make_error(ErrorCode::kTimeout, "the hypervisor does not answer, and {}", wait_reason_);
+    }
+  }
+}
+
+Task<Result<>> Admission::check_destination() {
+  return run_with_timeout(destination_.check_handoff(), pause_deadline_ / 2,
+                          "the destination's check of its storage servers");
+}
+
 // Returns the result of the check. find_pause_obstacle reports a failure of the flush.
 Task<Result<>> Admission::flush_and_check_destination() {
   std::vector<Task<Result<>>> tasks;
-  tasks.push_back(run_with_timeout(destination_.check_handoff(), pause_deadline_ / 2,
-                                   "the destination's check of its storage servers"));
+  tasks.push_back(check_destination());
   // Leaves the pause only what the guest writes during this flush.
   if (disks_.get_writeback_status().is_converged && is_guard_enabled("final_flush")) {
     tasks.push_back(run_with_timeout(disks_.flush(), pause_deadline_ / 2, "flush"));
@@ -94,7 +137,8 @@ Task<Result<>> Admission::flush_and_check_destination() {
   co_return (co_await collect_results(std::move(tasks))).front();
 }
 
-std::string Admission::find_pause_obstacle(int step_count, Duration budget, TimePoint start_time) {
+std::string Admission::find_pause_obstacle(int step_count, Duration budget,
+                                           std::optional<TimePoint> start_time) {
   replication::OwnershipGroup& ownership = disks_.get_ownership();
   if (!ownership.can_serve() || !ownership.is_quorum_reachable()) {
     return "a quorum of storage servers is unreachable";
@@ -113,7 +157,7 @@ std::string Admission::find_pause_obstacle(int step_count, Duration budget, Time
         format_duration(estimate), format_duration(budget), format_duration(commit_latency),
         format_duration(round_trip_time), describe_writeback(status));
   }
-  return ownership.is_commit_latency_recent(start_time) ? "" : "measuring the commit latency";
+  return !start_time || ownership.is_commit_latency_recent(*start_time) ? "" : "measuring the commit latency";
 }
 
 }  // namespace handoff::migration

@@ -4,6 +4,7 @@
 
 #include "attachment/disk_set.h"
 #include "migration/cache_sender.h"
+#include "migration/memory_sender.h"
 
 namespace handoff::migration {
 
@@ -25,12 +26,18 @@ class Admission {
   // commit.
   Task<Result<>> wait_until_pause_fits(int step_count);
 
+  // For a hypervisor that chooses when it stops the guest: repeats the admission until it is cancelled. While
+  // that fails, it pauses memory_stream, so that the copy cannot reach the stop.
+  Task<Result<>> maintain_admission(hypervisor::VirtualMachine& vm, PausableStream& memory_stream);
+
   // The current obstacle with its figures, or an empty string.
   const std::string& get_wait_reason() const { return wait_reason_; }
 
  private:
+  Task<Result<>> check_destination();
   Task<Result<>> flush_and_check_destination();
-  std::string find_pause_obstacle(int step_count, Duration budget, TimePoint start_time);
+  // With start_time, the commit latency must have been measured since about then.
+  std::string find_pause_obstacle(int step_count, Duration budget, std::optional<TimePoint> start_time);
 
   attachment::DiskSet& disks_;
   DestinationClient& destination_;

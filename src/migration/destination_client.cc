@@ -1,7 +1,6 @@
 #include "migration/destination_client.h"
 
 #include "common/checksum.h"
-#include "migration/memory_sender.h"
 
 namespace handoff::migration {
 namespace {
@@ -48,7 +47,7 @@ Task<Result<>> DestinationClient::prepare_handoff(wire::PrepareRequest request) 
   co_return {};
 }
 
-std::shared_ptr<Stream> DestinationClient::open_memory_stream() const {
+std::shared_ptr<PausableStream> DestinationClient::open_memory_stream() const {
   return create_memory_sender(runtime_, client_.get_endpoint(), id_);
 }
 
@@ -76,6 +75,12 @@ Task<Result<>> DestinationClient::acquire_ownership(wire::AcquireRequest request
 Task<Result<wire::GroupStatus>> DestinationClient::commit_handoff(wire::CommitRequest request) {
   *request.mutable_id() = id_;
   return call_destination(wire::kCommitHandoff, std::move(request), kRequestTimeout);
+}
+
+Task<Result<bool>> DestinationClient::revoke_commit() {
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await call_destination(wire::kRevokeCommit, id_, kRequestTimeout));
+  co_return response.is_revoked();
 }
 
 Task<std::string> DestinationClient::abort_handoff() {

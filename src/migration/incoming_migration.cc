@@ -33,6 +33,12 @@ Task<Result<>> IncomingMigration::run() {
   steps_.spawn([this]() -> Task<> { decision_.set_value(co_await run_until_commit()); });
   Result<> result = co_await decision_.wait();
   steps_.cancel_all();
+  if (result && !recorded_.is_ready()) {
+    steps_.spawn([this]() -> Task<> { recorded_.set_value(co_await record_resumed()); });
+  }
+  if (result) {
+    result = co_await recorded_.wait();
+  }
   if (result) {
     result = co_await resume_as_owner();
     resumed_.set_value(result);
@@ -79,7 +85,8 @@ Future<Result<>> IncomingMigration::request_check() {
   last_request_time_ = get_time();
   check_.cancel_all();
   std::exchange(checked_, {}).set_value(make_error(ErrorCode::kCancelled, "a later check has started"));
-  check_.spawn([this]() -> Task<> { checked_.set_value(co_await attachment_.get_ownership().connect()); });
+  check_.spawn(
+      [this]() -> Task<> { checked_.set_value(co_await attachment_.get_ownership().check_fitness()); });
   return checked_;
 }
 
@@ -98,6 +105,17 @@ Future<Result<>> IncomingMigration::request_commit(const wire::CommitRequest& re
 }
 
 void IncomingMigration::request_abort(Error cause) { decision_.set_value(Failure(std::move(cause))); }
+
+bool IncomingMigration::try_revoke_commit() {
+  if (recorded_.is_ready() || !attachment_.get_ownership().check_can_surrender()) {
+    return false;
+  }
+  const Error cause{ErrorCode::kCancelled, "the source revoked the commit"};
+  steps_.cancel_all();
+  request_abort(cause);
+  recorded_.set_value(Failure(cause));
+  return true;
+}
 
 Task<Result<>> IncomingMigration::run_until_commit() {
   CO_ASSIGN_OR_RETURN(auto response,
@@ -118,7 +136,7 @@ Task<Result<>> IncomingMigration::run_until_commit() {
 Task<Result<wire::PrepareResponse>> IncomingMigration::prepare_attachment() {
   wire::PrepareResponse response;
   *response.mutable_id() = id_;
-  CO_RETURN_IF_ERROR(co_await attachment_.get_ownership().connect());
+  CO_RETURN_IF_ERROR(co_await attachment_.get_ownership().check_fitness());
   if (request_.has_vm()) {
     CO_RETURN_IF_ERROR(co_await attachment_.create_incoming_vm(request_.vm()));
     if (request_.vm().has_qemu()) {
@@ -161,12 +179,15 @@ Task<Result<>> IncomingMigration::acquire_ownership(wire::AcquireRequest request
   co_return co_await run_all(std::move(tasks));
 }
 
-Task<Result<>> IncomingMigration::resume_as_owner() {
+Task<Result<>> IncomingMigration::record_resumed() {
   replication::OwnershipGroup& ownership = attachment_.get_ownership();
-  CO_RETURN_IF_ERROR(co_await (committed_release_ ? ownership.resume_released(*committed_release_)
-                                                  : ownership.record_resumed()));
+  return committed_release_ ? ownership.resume_released(*committed_release_) : ownership.record_resumed();
+}
+
+Task<Result<>> IncomingMigration::resume_as_owner() {
   attachment_.get_access().set_mode(attachment::AccessMode::kOwner);
   if (attachment_.get_vm() != nullptr) {
+    attachment_.get_run_lease().end_incoming();
     CO_RETURN_IF_ERROR(co_await attachment_.get_vm()->resume());
   }
   co_return {};

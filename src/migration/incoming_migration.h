@@ -33,11 +33,14 @@ class IncomingMigration {
   Future<Result<>> request_commit(const wire::CommitRequest& request);
   // Aborts permanently, unless the commit has been accepted.
   void request_abort(Error cause);
+  // Also aborts after the commit, while the RESUMED record is in flight. Returns false if that is too late.
+  bool try_revoke_commit();
 
  private:
   Task<Result<>> run_until_commit();
   Task<Result<wire::PrepareResponse>> prepare_attachment();
   Task<Result<>> acquire_ownership(wire::AcquireRequest request);
+  Task<Result<>> record_resumed();
   Task<Result<>> resume_as_owner();
   Task<> enforce_idle_timeout();
   Task<> abort_on_vm_exit();
@@ -57,8 +60,10 @@ class IncomingMigration {
   std::optional<wire::Release> committed_release_;
   // Set once: success means commit, and an error means that this destination aborts.
   Future<Result<>> decision_;
+  // Set once after a commit: an error means that this destination never serves.
+  Future<Result<>> recorded_;
   Future<Result<>> resumed_;
-  // Everything that runs before the decision.
+  // Everything that runs before the decision, and then the wait for the RESUMED record.
   TaskScope steps_;
   TaskScope check_;
 };

@@ -18,7 +18,7 @@ constexpr Duration kTargetQueueDelay = 2ms;
 constexpr size_t kMinWindowSize = 128 * kKiB;
 constexpr size_t kMaxWindowSize = 16 * kMiB;
 
-class MemorySender final : public Stream {
+class MemorySender final : public PausableStream {
  public:
   MemorySender(Runtime& runtime, Endpoint destination, wire::HandoffId id)
       : client_(runtime, std::move(destination)), id_(std::move(id)) {}
@@ -44,12 +44,17 @@ class MemorySender final : public Stream {
             send_chunk(std::exchange(write_offset_, write_offset_ + size), buffer.slice(0, size)));
         buffer = buffer.slice(size, buffer.size() - size);
         in_flight_bytes_ += size;
-        while (status_ && in_flight_bytes_ >= window_size_) {
+        while (status_ && (is_paused_ || in_flight_bytes_ >= window_size_)) {
           co_await window_opened_.wait();
         }
       }
     }
     co_return status_;
+  }
+
+  void set_paused(bool is_paused) override {
+    is_paused_ = is_paused;
+    window_opened_.notify_all();
   }
 
   void close() override { fail_stream({ErrorCode::kUnavailable, "the memory stream is closed"}); }
@@ -89,6 +94,7 @@ class MemorySender final : public Stream {
   rpc::Client client_;
   wire::HandoffId id_;
   Result<> status_;
+  bool is_paused_ = false;
   std::string unread_bytes_;
   uint64_t write_offset_ = 0;
   size_t in_flight_bytes_ = 0;
@@ -100,7 +106,8 @@ class MemorySender final : public Stream {
 
 }  // namespace
 
-std::shared_ptr<Stream> create_memory_sender(Runtime& runtime, Endpoint destination, wire::HandoffId id) {
+std::shared_ptr<PausableStream> create_memory_sender(Runtime& runtime, Endpoint destination,
+                                                     wire::HandoffId id) {
   return std::make_shared<MemorySender>(runtime, std::move(destination), std::move(id));
 }
 

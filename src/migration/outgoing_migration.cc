@@ -6,6 +6,7 @@
 #include "io/combinators.h"
 #include "io/race.h"
 #include "protocol/enum_names.h"
+#include "protocol/limits.h"
 
 namespace handoff::migration {
 namespace {
@@ -155,7 +156,8 @@ Task<Result<>> OutgoingMigration::converge_disks_and_memory() {
   hypervisor::VirtualMachine* vm = attachment_.get_vm();
   const Future<bool> memory_copied;
   if (vm != nullptr) {
-    spawn_step(vm->precopy_memory({.memory_stream = destination_.open_memory_stream(),
+    memory_stream_ = destination_.open_memory_stream();
+    spawn_step(vm->precopy_memory({.memory_stream = memory_stream_,
                                    .max_bytes_per_second = options.max_bytes_per_second(),
                                    .pause_deadline = Duration(options.pause_deadline_ns()),
                                    .converge_timeout = Duration(options.converge_timeout_ns()),
@@ -172,12 +174,24 @@ Task<Result<>> OutgoingMigration::converge_disks_and_memory() {
   co_return {};
 }
 
+Task<Result<>> OutgoingMigration::maintain_admission_until_stop() {
+  const auto wait_for_stop = [this]() -> Task<Result<>> {
+    co_await guest_stopped_.wait();
+    co_return {};
+  };
+  co_return co_await race_tasks(wait_for_stop(),
+                                admission_.maintain_admission(*attachment_.get_vm(), *memory_stream_));
+}
+
 Task<Result<std::string>> OutgoingMigration::pause_guest() {
   if (attachment_.get_vm() == nullptr) {
     guest_stopped_.set_value(get_time());
     co_return "";
   }
   status_.set_reason("waiting for the hypervisor to copy memory and stop the guest");
+  if (is_guard_enabled("admission_until_stop")) {
+    spawn_step(maintain_admission_until_stop());
+  }
   co_return co_await attachment_.get_vm()->stop_for_switchover(guest_stopped_);
 }
 
@@ -222,16 +236,53 @@ Task<Result<>> OutgoingMigration::enforce_pause_deadline() {
 
 // From here on the destination may run the guest, so only its answer or storage can decide the outcome.
 Task<OutgoingMigration::Decision> OutgoingMigration::commit_handoff() {
+  const Decision decision = co_await wait_for_commit_outcome();
+  if (decision.outcome != wire::MIGRATION_OUTCOME_PENDING) {
+    co_return decision;
+  }
+  // The destination has just answered, so it can probably be told to give up, which needs no storage.
+  if (attachment_.get_ownership().can_revoke_commit() && co_await revoke_commit()) {
+    attachment_.get_ownership().record_commit_revocation();
+    co_return Decision{wire::MIGRATION_OUTCOME_ABORTED,
+                       fmt::format("the destination's hypervisor or its storage did not commit the handoff "
+                                   "within the pause deadline of {}",
+                                   format_duration(get_pause_timeout()))};
+  }
+  is_commit_revocable_ = false;
+  co_return co_await wait_for_commit_outcome();
+}
+
+// Storage is not consulted meanwhile: it may show the RESUMED record of a destination that has given up.
+Task<bool> OutgoingMigration::revoke_commit() {
+  for (const TimePoint deadline = get_time() + wire::kLeaseDuration; get_time() < deadline;) {
+    if (const Result<bool> is_revoked = co_await destination_.revoke_commit()) {
+      co_return *is_revoked;
+    }
+    co_await sleep_for(kCommitRetryInterval);
+  }
+  co_return false;
+}
+
+// The outcome is PENDING if the destination answers at the pause deadline that it has not resumed.
+Task<OutgoingMigration::Decision> OutgoingMigration::wait_for_commit_outcome() {
   const Future<std::string> first_failure;
   co_return co_await race_tasks(repeat_commit(first_failure), consult_storage(first_failure));
 }
 
 Task<OutgoingMigration::Decision> OutgoingMigration::repeat_commit(Future<std::string> first_failure) {
-  Result<wire::GroupStatus> group = co_await destination_.commit_handoff(commit_request_);
+  const auto send_commit = [this] {
+    const Duration remaining = *pause_start_time_ + get_pause_timeout() - get_time();
+    commit_request_.set_timeout_ns(is_commit_revocable_ ? std::max<Duration>(remaining, 1ms).count() : 0);
+    return destination_.commit_handoff(commit_request_);
+  };
+  Result<wire::GroupStatus> group = co_await send_commit();
   while (!group) {
     first_failure.set_value(group.error().message);
     co_await sleep_for(kCommitRetryInterval);
-    group = co_await destination_.commit_handoff(commit_request_);
+    group = co_await send_commit();
+  }
+  if (group->state() == wire::GROUP_STATE_INCOMING) {
+    co_return Decision{wire::MIGRATION_OUTCOME_PENDING, ""};
   }
   *status_.mutable_destination_group() = std::move(*group);
   co_return Decision{wire::MIGRATION_OUTCOME_COMPLETED, ""};

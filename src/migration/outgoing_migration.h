@@ -36,10 +36,13 @@ class OutgoingMigration {
   Task<Result<>> run_until_commit();
   Task<Result<>> prepare_destination();
   Task<Result<>> converge_disks_and_memory();
+  Task<Result<>> maintain_admission_until_stop();
   Task<Result<std::string>> pause_guest();
   Task<Result<>> transfer_ownership(std::string vm_state, TimePoint admission_time);
   Task<Result<>> enforce_pause_deadline();
   Task<Decision> commit_handoff();
+  Task<Decision> wait_for_commit_outcome();
+  Task<bool> revoke_commit();
   Task<Decision> repeat_commit(Future<std::string> first_failure);
   Task<Decision> consult_storage(Future<std::string> first_failure);
   Task<Result<>> resume_on_source();
@@ -61,9 +64,11 @@ class OutgoingMigration {
   std::string resume_delay_note_;
   Future<TimePoint> guest_stopped_;
   wire::CommitRequest commit_request_;
+  bool is_commit_revocable_ = true;
   // Set once: COMPLETED means commit, and every other outcome means abort.
   Future<Decision> decision_;
   DestinationClient destination_;
+  std::shared_ptr<PausableStream> memory_stream_;
   CacheSender cache_sender_;
   Admission admission_;
   // Everything that runs before the decision.

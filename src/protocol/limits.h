@@ -12,6 +12,14 @@ inline constexpr Duration kHeartbeatInterval = 500ms;
 // A holder stops serving this long before its lease ends, which covers a clock rate difference of 10%.
 inline constexpr Duration kLeaseDriftMargin = 300ms;
 inline constexpr Duration kReportInterval = 1s;
+// A command takes effect only within this time after the host status that it names.
+inline constexpr Duration kCommandLifetime = 5s;
+
+// The part of another machine's `duration` that has certainly not elapsed there, when it has elapsed here.
+constexpr Duration subtract_drift_margin(Duration duration) { return duration - duration / 10; }
+
+// Larger than a jumbo frame.
+inline constexpr uint64_t kPathCheckSize = 10 * kKiB;
 
 inline constexpr uint64_t kMaxRecordPayloadSize = 1 * kMiB;
 inline constexpr uint64_t kMaxRecordExtentCount = 2048;

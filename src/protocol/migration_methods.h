@@ -20,6 +20,8 @@ inline constexpr rpc::Method<WriteMemoryStreamRequest, Empty> kWriteMemoryStream
     306, "WriteMemoryStream", {Role::kHost}};
 inline constexpr rpc::Method<HandoffId, ReadMemoryStreamResponse> kReadMemoryStream{
     307, "ReadMemoryStream", {Role::kHost}};
+inline constexpr rpc::Method<HandoffId, RevokeCommitResponse> kRevokeCommit{
+    308, "RevokeCommit", {Role::kHost}};
 
 // Selects the shard that serves a group on every host. The multiplication spreads IDs of any stride.
 constexpr uint64_t get_group_shard_key(uint64_t group_id) { return group_id * 0x9e3779b97f4a7c15 >> 32; }

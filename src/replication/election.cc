@@ -94,7 +94,7 @@ Task<Result<std::vector<Poll>>> probe_logs(std::span<ReplicatedLog* const> logs,
 }
 
 Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::OpenMode mode,
-                                    uint64_t max_owner_epoch) {
+                                    uint64_t max_owner_epoch, std::function<Result<>()> check_request) {
   ReplicaSet& replicas = logs.front()->get_replicas();
   uint64_t observed_epoch = 0;
   Failure failure = make_error(ErrorCode::kFailedPrecondition,
@@ -108,6 +108,7 @@ Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::
     observed_epoch =
         std::ranges::max_element(polls, {}, &Poll::get_max_promised_epoch)->get_max_promised_epoch();
     if (!should_yield) {
+      CO_RETURN_IF_ERROR(check_request ? check_request() : Result<>());
       Fence fence = make_election_fence(observed_epoch);
       // Only a forced takeover may displace a competitor that has become the owner since the probe.
       fence.max_record_epoch = mode == wire::OPEN_MODE_TAKEOVER

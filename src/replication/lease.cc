@@ -79,8 +79,8 @@ void ReplicaLease::report_dropped() {
   }
 }
 
-bool ReplicaLease::is_valid(TimePoint now) const {
-  return now < renewal_time_ + (wire::kLeaseDuration - wire::kLeaseDriftMargin);
+TimePoint ReplicaLease::get_end_time() const {
+  return renewal_time_ + (wire::kLeaseDuration - wire::kLeaseDriftMargin);
 }
 
 void ReplicaLease::record_accepted_append(AppendStamp stamp) {

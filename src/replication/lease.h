@@ -51,7 +51,8 @@ class ReplicaLease {
   ReplicaLease(const ReplicaLease&) = delete;
   ReplicaLease& operator=(const ReplicaLease&) = delete;
 
-  bool is_valid(TimePoint now) const;
+  // The replica counts toward the lease before this time.
+  TimePoint get_end_time() const;
   // False until the replica has accepted an append, and again after a heartbeat listed the log as changed.
   bool is_renewable() const { return is_renewable_; }
 

@@ -155,10 +155,19 @@ const Record* LogLeader::find_last_uncommitted_record() const {
 
 bool LogLeader::is_settled() const { return std::ranges::all_of(senders_, &ReplicaSender::is_settled); }
 
-bool LogLeader::has_lease() const {
-  const TimePoint now = get_time();
+bool LogLeader::has_lease_until(TimePoint time) const {
   return replicas_.has_quorum(
-      [&](const Replica& replica) { return get_sender(replica).has_valid_lease(now); });
+      [&](const Replica& replica) { return time <= get_sender(replica).get_lease_end_time(); });
+}
+
+TimePoint LogLeader::get_lease_end_time() const {
+  TimePoint end_time = TimePoint::min();
+  for (const auto& sender : senders_) {
+    if (const TimePoint time = sender->get_lease_end_time(); time > end_time && has_lease_until(time)) {
+      end_time = time;
+    }
+  }
+  return end_time;
 }
 
 std::vector<wire::LogResponse> LogLeader::list_rejections() const {

@@ -36,7 +36,8 @@ class LogLeader {
   void announce_commit();
   bool is_settled() const;
 
-  bool has_lease() const;
+  bool has_lease() const { return has_lease_until(get_time() + 1ns); }
+  TimePoint get_lease_end_time() const;
   std::vector<wire::LogResponse> list_rejections() const;
   bool has_accepting_quorum() const;
   // The latency of the last switchover or guest record, or its age if that is higher and it is uncommitted.
@@ -51,6 +52,7 @@ class LogLeader {
   friend class ReplicaSender;
 
   const ReplicaSender& get_sender(const Replica& replica) const;
+  bool has_lease_until(TimePoint time) const;
   void end_epoch();
   void update_senders();
   void send_requests();

@@ -5,6 +5,7 @@
 #include "common/scope_exit.h"
 #include "io/combinators.h"
 #include "replication/election.h"
+#include "replication/path_check.h"
 #include "replication/replicated_volume.h"
 
 namespace handoff::replication {
@@ -39,7 +40,12 @@ OwnershipGroup::OwnershipGroup(StoragePool& pool, wire::GroupLayout layout)
     : context_(*pool.context_), layout_(std::move(layout)) {
   LogObserver observer;
   observer.on_rejection = [this] { schedule_rejection_check(); };
-  observer.on_lease_renewal = [this] { changed_.notify_all(); };
+  observer.on_lease_renewal = [this] {
+    if (lease_observer_) {
+      lease_observer_(ownership_log_->find_leader()->get_lease_end_time());
+    }
+    changed_.notify_all();
+  };
   ownership_log_ = std::make_unique<ReplicatedLog>(context_, layout_.ownership_log(), observer);
   logs_.push_back(ownership_log_.get());
   for (const wire::DiskLayout& disk : layout_.disks()) {
@@ -146,14 +152,27 @@ std::string OwnershipGroup::encode_record(wire::OwnershipState state, bool is_vm
   return record.SerializeAsString();
 }
 
-Task<Result<>> OwnershipGroup::connect() {
-  for (ReplicatedLog* log : logs_) {
-    open_connections(*log);
-  }
+std::vector<ReplicatedLog*> OwnershipGroup::list_used_logs() const {
+  std::vector<ReplicatedLog*> logs = logs_;
   for (const auto& image : images_) {
     if (image) {
-      std::ranges::for_each(image->get_logs(), [](const auto& log) { open_connections(*log); });
+      std::ranges::transform(image->get_logs(), std::back_inserter(logs),
+                             [](const auto& log) { return log.get(); });
     }
+  }
+  return logs;
+}
+
+Task<Result<>> OwnershipGroup::check_fitness() {
+  std::vector<Task<Result<>>> checks;
+  checks.push_back(connect());
+  checks.push_back(verify_paths(list_used_logs()));
+  return run_all(std::move(checks));
+}
+
+Task<Result<>> OwnershipGroup::connect() {
+  for (ReplicatedLog* log : list_used_logs()) {
+    open_connections(*log);
   }
   CO_ASSIGN_OR_RETURN(const auto polls, co_await probe_logs(logs_));
   if (state_ == State::kUnowned) {
@@ -165,7 +184,8 @@ Task<Result<>> OwnershipGroup::connect() {
   co_return {};
 }
 
-Task<Result<>> OwnershipGroup::acquire(wire::OpenMode mode, uint64_t max_owner_epoch) {
+Task<Result<>> OwnershipGroup::acquire(wire::OpenMode mode, uint64_t max_owner_epoch,
+                                       std::function<Result<>()> check_request) {
   CO_RETURN_IF_ERROR(check_state("acquire", {State::kUnowned}));
   if (mode != wire::OPEN_MODE_ACQUIRE && mode != wire::OPEN_MODE_TAKEOVER &&
       mode != wire::OPEN_MODE_TAKEOVER_IF_EXPIRED) {
@@ -182,18 +202,21 @@ Task<Result<>> OwnershipGroup::acquire(wire::OpenMode mode, uint64_t max_owner_e
       end_ownership(State::kEnded, "the acquisition did not complete");
     }
   });
-  CO_RETURN_IF_ERROR(co_await run_with_timeout(run_acquisition(mode, max_owner_epoch), kAcquisitionTimeout,
-                                               "starting a new epoch on a quorum of storage servers"));
+  CO_RETURN_IF_ERROR(
+      co_await run_with_timeout(run_acquisition(mode, max_owner_epoch, std::move(check_request)),
+                                kAcquisitionTimeout, "starting a new epoch on a quorum of storage servers"));
   CO_RETURN_IF_ERROR(check_state("acquire", {State::kAcquiring}));
   start_serving();
   co_return {};
 }
 
-Task<Result<>> OwnershipGroup::run_acquisition(wire::OpenMode mode, uint64_t max_owner_epoch) {
+Task<Result<>> OwnershipGroup::run_acquisition(wire::OpenMode mode, uint64_t max_owner_epoch,
+                                               std::function<Result<>()> check_request) {
   for (ReplicatedLog* log : logs_) {
     open_connections(*log);
   }
-  CO_ASSIGN_OR_RETURN(Election election, co_await win_election(logs_, mode, max_owner_epoch));
+  CO_ASSIGN_OR_RETURN(Election election,
+                      co_await win_election(logs_, mode, max_owner_epoch, std::move(check_request)));
   co_return co_await start_recovered_epoch(election.epoch, std::move(election.ownership_tail),
                                            kElectionStragglerTimeout);
 }
@@ -204,6 +227,7 @@ Task<Result<>> OwnershipGroup::start_recovered_epoch(uint64_t epoch, LogTail own
                                                      Duration straggler_timeout) {
   epoch_ = epoch;
   outgoing_migration_id_.reset();
+  is_commit_revoked_ = false;
   const auto owned = ownership_log_->start_epoch(epoch, std::move(ownership_tail),
                                                  encode_record(wire::OWNERSHIP_STATE_OWNED));
   CO_RETURN_IF_ERROR(co_await owned.wait());

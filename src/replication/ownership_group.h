@@ -42,10 +42,14 @@ class OwnershipGroup {
 
   // Opens all connections and learns the memberships. Fails unless a quorum of every log answers.
   Task<Result<>> connect();
+  // connect(), and also fails unless a quorum of every log, base images included, exchanges full-size
+  // packets.
+  Task<Result<>> check_fitness();
   // Attaches or takes over. A refusal is kFailedPrecondition and names the owner. Fails if no quorum
   // answers. After a failure or cancellation, use a new group. OPEN_MODE_TAKEOVER displaces no owner whose
-  // epoch exceeds max_owner_epoch.
-  Task<Result<>> acquire(wire::OpenMode mode, uint64_t max_owner_epoch = UINT64_MAX);
+  // epoch exceeds max_owner_epoch. check_request, if set, must succeed immediately before the fence.
+  Task<Result<>> acquire(wire::OpenMode mode, uint64_t max_owner_epoch = UINT64_MAX,
+                         std::function<Result<>()> check_request = {});
   // Stops serving, waits for the appended records and ends ownership. The next attach waits for no lease.
   Task<Result<>> detach(bool is_vm_stopped = false);
 
@@ -64,20 +68,28 @@ class OwnershipGroup {
   // Source that sent commit and got no answer. It fences the destination only once that has surrendered or
   // its lease has expired. Ownership has ended unless the result is kReacquired.
   Task<InDoubtOutcome> resolve_in_doubt();
+  // Source: whether nothing is in progress that would end the ownership on finding a RESUMED record.
+  bool can_revoke_commit() const { return state_ == State::kReleased; }
+  // Source whose destination has promised never to serve: abort_release() then ignores its RESUMED record.
+  void record_commit_revocation() { is_commit_revoked_ = true; }
 
   // Destination: starts release.epoch + 1 on every log and sets the read floors. Serves nothing yet.
   Task<Result<>> acquire_released(wire::Release release);
   // Prepared destination: commits the RESUMED record and starts serving. After a failure or cancellation
-  // the record may still commit, so the only safe continuations are to call it again or destroy the group.
+  // the record may still commit, which ends the ownership of a source that has not revoked its commit.
   Task<Result<>> record_resumed();
   // Destination: acquire_released and record_resumed in one commit. The epoch starts of the data logs may
   // commit after it returns.
   Task<Result<>> resume_released(wire::Release release);
-  // Destination that has not called record_resumed(): gives up permanently. Valid at any earlier point.
+  // Destination that has not started to serve or to reacquire: gives up permanently.
   Task<Result<>> surrender();
+  Result<> check_can_surrender() const;
 
   // Whether this is the owner, has not released, and has a valid lease now.
   bool can_serve() const;
+  // After each renewal, `observer` gets the time before which no takeover can finish its lease wait. Only a
+  // detach shortens that time.
+  void set_lease_observer(std::function<void(TimePoint)> observer) { lease_observer_ = std::move(observer); }
   // Waits through release, abort and lease loss. Fails with kNotOwner once ownership has ended or is lost.
   Task<Result<>> wait_until_serving();
   // Returns the cause once another holder has displaced this one. A release or detach is not a loss.
@@ -116,10 +128,13 @@ class OwnershipGroup {
   bool has_ended() const { return state_ == State::kEnded || state_ == State::kLost; }
   void set_state(State state);
   Result<> check_state(std::string_view operation, std::initializer_list<State> expected_states) const;
+  // logs_ and the logs of the base images.
+  std::vector<ReplicatedLog*> list_used_logs() const;
   void start_serving();
   void end_ownership(State final_state, std::string_view cause);
   std::string encode_record(wire::OwnershipState state, bool is_vm_stopped = false) const;
-  Task<Result<>> run_acquisition(wire::OpenMode mode, uint64_t max_owner_epoch);
+  Task<Result<>> run_acquisition(wire::OpenMode mode, uint64_t max_owner_epoch,
+                                 std::function<Result<>()> check_request);
   Task<Result<>> start_recovered_epoch(uint64_t epoch, LogTail ownership_tail,
                                        Duration straggler_timeout = {});
   Task<> wait_for_reacquisition();
@@ -161,6 +176,8 @@ class OwnershipGroup {
   // Set from the release until the abort's ownership record.
   std::optional<uint64_t> outgoing_migration_id_;
   bool has_destination_resumed_ = false;
+  bool is_commit_revoked_ = false;
+  std::function<void(TimePoint)> lease_observer_;
   Error end_error_{};
   // Notified when the state changes or the lease is renewed.
   Condition changed_;

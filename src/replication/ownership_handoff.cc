@@ -34,6 +34,7 @@ Result<std::vector<wire::Position>> decode_final_positions(const wire::Release& 
 Task<Result<wire::Release>> OwnershipGroup::release(uint64_t migration_id, std::string destination_host) {
   CO_RETURN_IF_ERROR(co_await drain_logs("release"));
   outgoing_migration_id_ = migration_id;
+  is_commit_revoked_ = false;
   wire::Release release;
   release.set_migration_id(migration_id);
   release.set_epoch(epoch_);
@@ -165,18 +166,22 @@ Task<Result<>> OwnershipGroup::serve_when_committed(Future<Result<>> resumed_rec
   co_return check_state("resume", {State::kOwned});
 }
 
+Result<> OwnershipGroup::check_can_surrender() const {
+  return check_state("surrender", {State::kUnowned, State::kPreparing, State::kPrepared, State::kResuming});
+}
+
 Task<Result<>> OwnershipGroup::surrender() {
   if (has_ended()) {
     co_return {};
   }
-  CO_RETURN_IF_ERROR(check_state("surrender", {State::kUnowned, State::kPreparing, State::kPrepared}));
+  CO_RETURN_IF_ERROR(check_can_surrender());
   const ScopeExit end_surrendered([this] { end_ownership(State::kEnded, "it gave up the handoff"); });
   if (state_ == State::kUnowned) {
     co_return {};
   }
   set_state(State::kReleasing);
-  // The PREPARED record must commit first, so that a second use of the release is detected. A failure means
-  // that another holder has fenced this one, which makes the record unnecessary.
+  // The epoch's first record must commit now, so that a second use of the release is detected. A failure
+  // means that another holder has fenced this one, which makes the record unnecessary.
   const Record* prepared = ownership_log_->find_leader()->find_last_uncommitted_record();
   if (prepared == nullptr || co_await prepared->completion.wait()) {
     std::ignore =

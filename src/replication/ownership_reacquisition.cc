@@ -93,7 +93,7 @@ Task<> OwnershipGroup::supersede_failed_takeover() {
 
 // Whether `vote` ends with the destination's RESUMED record, and does not show that it has committed.
 bool OwnershipGroup::is_unconfirmed_resume(const Vote& vote) const {
-  return vote.state.last().epoch() == epoch_ + kHandoffEpochOffset &&
+  return !is_commit_revoked_ && vote.state.last().epoch() == epoch_ + kHandoffEpochOffset &&
          vote.state.committed().sequence() < vote.state.last().sequence() &&
          decode_ownership_record(vote).state() == wire::OWNERSHIP_STATE_RESUMED;
 }
@@ -111,7 +111,7 @@ bool OwnershipGroup::end_if_displaced(const Poll& poll) {
   const wire::OwnershipRecord record = decode_ownership_record(*vote);
   if (outgoing_migration_id_) {
     if (record.epoch() == epoch_ + kHandoffEpochOffset &&
-        (record.state() == wire::OWNERSHIP_STATE_PREPARED ||
+        (is_commit_revoked_ || record.state() == wire::OWNERSHIP_STATE_PREPARED ||
          record.state() == wire::OWNERSHIP_STATE_SURRENDERED)) {
       return false;
     }

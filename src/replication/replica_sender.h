@@ -16,7 +16,7 @@ class ReplicaSender {
   ~ReplicaSender() { replica_->matched_sequence = 0; }
 
   const Replica& get_replica() const { return *replica_; }
-  bool has_valid_lease(TimePoint now) const { return lease_ && lease_->is_valid(now); }
+  TimePoint get_lease_end_time() const { return lease_ ? lease_->get_end_time() : TimePoint::min(); }
   // The response with which the replica permanently refused this epoch, if it did.
   const std::optional<wire::LogResponse>& get_rejection() const { return rejection_; }
   // The window need not keep the records up to this sequence for this replica.

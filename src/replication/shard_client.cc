@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "io/backoff.h"
+#include "protocol/limits.h"
 #include "protocol/membership.h"
 
 namespace handoff::replication {
@@ -13,6 +14,7 @@ constexpr Duration kRecentReplyAge = 10ms;
 constexpr Duration kSilenceTimeout = 20ms;
 constexpr Duration kAppendStallTimeout = 250ms;
 constexpr Duration kConnectionPingInterval = 2s;
+constexpr Duration kMaxPathVerificationAge = 1s;
 
 }  // namespace
 
@@ -95,6 +97,19 @@ Task<> ShardClient::wait_until_reachable() {
   }
 }
 
+Task<Result<>> ShardClient::verify_path() {
+  if (path_verification_time_ + kMaxPathVerificationAge <= get_time() && path_check_.empty()) {
+    path_result_ = {};
+    path_check_.spawn([this]() -> Task<> {
+      const TimePoint send_time = get_time();
+      const Result<> result = co_await send_ping(kGuestChannel, kAppendTimeout, wire::kPathCheckSize);
+      path_verification_time_ = result ? send_time : TimePoint::min();
+      path_result_.set_value(result);
+    });
+  }
+  return path_result_.wait();
+}
+
 Task<> ShardClient::monitor_connection(Channel channel) {
   while (true) {
     co_await sleep_for(kConnectionPingInterval);
@@ -134,9 +149,10 @@ void ShardClient::start_health_check() {
 }
 
 // A probe of a log that does not exist is answered without waiting for the device.
-Task<Result<>> ShardClient::send_ping(Channel channel, Duration timeout) {
+Task<Result<>> ShardClient::send_ping(Channel channel, Duration timeout, size_t padding_size) {
   wire::ProbeRequest request;
   request.set_log_id(align_down(std::numeric_limits<int64_t>::max(), server_.shard_count()) + shard_index_);
+  request.mutable_padding()->resize(padding_size);
   CO_RETURN_IF_ERROR(co_await call(wire::kProbe, std::move(request), channel, timeout));
   co_return {};
 }

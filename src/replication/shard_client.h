@@ -67,6 +67,8 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
   // False from a failed ping until the next reply.
   bool is_reachable() const { return health_ != Health::kUnreachable; }
   Task<> wait_until_reachable();
+  // Succeeds if a request and a reply of full-size packets have just been exchanged. Callers share exchanges.
+  Task<Result<>> verify_path();
   // Pings on `channel` until it is cancelled, so that a call with a long timeout fails on a dead connection.
   Task<> monitor_connection(Channel channel);
   // Both as of the last reply.
@@ -89,7 +91,7 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
   void record_failure();
   void set_health(Health health);
   void start_health_check();
-  Task<Result<>> send_ping(Channel channel, Duration timeout = kControlTimeout);
+  Task<Result<>> send_ping(Channel channel, Duration timeout = kControlTimeout, size_t padding_size = 0);
   Task<> ping_until_reachable();
   Task<Result<>> measure_round_trip();
   Task<> detect_silence();
@@ -108,9 +110,13 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
   TimePoint forwarding_resume_time_ = TimePoint::min();
   Duration round_trip_time_ = 0s;
   TimePoint append_wait_start_time_ = kNoDeadline;
+  // The start of the last successful exchange of verify_path, and the result of the latest one.
+  TimePoint path_verification_time_ = TimePoint::min();
+  Future<Result<>> path_result_;
   Condition health_updated_;
   TaskScope connection_tasks_;
   TaskScope health_check_;
+  TaskScope path_check_;
 };
 
 }  // namespace handoff::replication

@@ -34,6 +34,7 @@ struct PendingCall : intrusive::list_base_hook<>, intrusive::set_base_hook<> {
   size_t request_size = 0;
   TimePoint start_time;
   std::optional<Result<Frame>> reply;
+  bool is_answered = false;
   Condition completed;
 
   bool is_unsent() const { return intrusive::list_base_hook<>::is_linked(); }
@@ -202,6 +203,7 @@ class Client::Connection {
     }
     const auto call = calls_.find(frame.header.call_id);
     if (kind != FrameKind::kPong && call != calls_.end()) {
+      call->is_answered = true;
       complete_call(
           *call, kind == FrameKind::kError ? Result<Frame>(Failure(parse_error(frame))) : std::move(frame));
     }
@@ -274,6 +276,9 @@ Task<Result<BufferList>> Client::exchange_messages(Connection& connection, CallP
   if (!call.reply) {
     co_return make_error(ErrorCode::kTimeout, "{} to {} timed out after {:.0f} ms", parameters.method_name,
                          connection.get_endpoint().address, to_milliseconds(parameters.timeout));
+  }
+  if (parameters.is_answered != nullptr) {
+    *parameters.is_answered = call.is_answered;
   }
   CO_ASSIGN_OR_RETURN(Frame reply, std::move(*call.reply));
   CO_RETURN_IF_ERROR(parse_message(reply.message, response));

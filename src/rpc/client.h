@@ -25,13 +25,14 @@ class Client {
   //   kLimitExceeded  the request or the reply is too large, or the send queue is full.
   // After kUnavailable, kTimeout or cancellation the request may still be executed, even after a later
   // request. Otherwise handlers start in the order in which the calls started (were first awaited).
-  // A request that is unsent when its call ends is dropped.
+  // A request that is unsent when its call ends is dropped. *is_answered, if given, is set to true once the
+  // handler's reply or error has arrived.
   template <typename Request, typename Response>
   Task<Result<Reply<Response>>> call(const Method<Request, Response>& method,
                                      std::type_identity_t<Request> request, Duration timeout,
-                                     BufferList payload = {}) {
+                                     BufferList payload = {}, bool* is_answered = nullptr) {
     return run_call<Request, Response>(
-        connection_, {method.id, method.name, timeout, method.timeout_kind, std::move(payload)},
+        connection_, {method.id, method.name, timeout, method.timeout_kind, std::move(payload), is_answered},
         std::move(request));
   }
 
@@ -46,6 +47,7 @@ class Client {
     Duration timeout;
     TimeoutKind timeout_kind;
     BufferList payload;
+    bool* is_answered;
   };
 
   template <typename Request, typename Response>

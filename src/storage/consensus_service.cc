@@ -31,6 +31,7 @@ Task<Result<wire::LogResponse>> ConsensusService::handle_probe(const wire::Probe
   CO_ASSIGN_OR_RETURN(
       wire::LogResponse response,
       co_await replicas_.make_response(request.log_id(), replicas_.check_member(request.log_id())));
+  response.set_padding(request.padding());
   if (request.include_label() && response.has_state()) {
     response.set_label(replicas_.find_entry(request.log_id())->get_attributes().label());
   }

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import time
 
 import pytest
 
@@ -24,10 +25,10 @@ def guest(make_cluster):
     guest.assert_file_system_is_clean()
 
 
-def start_slow_memory_copy(guest):
+def start_slow_memory_copy(guest, pause_deadline="3s"):
     """Returns the migration ID and the source's monitor once QEMU is sending memory."""
     source = guest.find_process("host-0").connect_monitor()
-    migration_id = guest.start_migration("host-1", "--bandwidth", "2M", pause_deadline="3s")
+    migration_id = guest.start_migration("host-1", "--bandwidth", "2M", pause_deadline=pause_deadline)
     source.wait_for_event("MIGRATION", "active")
     return migration_id, source
 
@@ -119,8 +120,36 @@ def freeze_storage_quorum(cluster):
         os.kill(pid, signal.SIGCONT)
 
 
+def start_cluster_that_stops_guests_in_an_outage(make_cluster):
+    """Otherwise only an outage that begins just before the stop would reach it."""
+    return start_qemu_cluster(make_cluster(program_directory="test-bin"),
+                              environment={"HANDOFF_REMOVED_GUARD": "admission_until_stop"})
+
+
+def test_the_memory_copy_waits_for_the_end_of_a_storage_outage(guest):
+    migration_id, source = start_slow_memory_copy(guest, pause_deadline="30s")
+    with freeze_storage_quorum(guest.cluster):
+        wait_until(lambda: "quorum" in guest.get_migration(migration_id)["reason"], "the copy is paused")
+        source.execute_command("migrate-set-parameters", {"max-bandwidth": 1 << 40})
+        time.sleep(3)
+        assert source.execute_command("query-status")["running"]
+        assert source.execute_command("query-migrate")["status"] == "active"
+    guest.wait_for_outcome(migration_id, "completed")
+    guest.assert_runs_only_on("host-1")
+
+
+def test_the_source_resumes_the_guest_if_storage_stalls_at_the_commit(guest):
+    source = guest.find_process("host-0").connect_monitor()
+    migration_id = guest.hold_migration("host-1", "commit", SHORT_HOLD, pause_deadline="3s")
+    with freeze_storage_quorum(guest.cluster):
+        source.wait_for_event("RESUME")
+    assert "did not commit" in guest.wait_for_outcome(migration_id, "aborted")["reason"]
+    guest.assert_runs_only_on("host-0")
+
+
 def test_an_idle_guest_resumes_while_storage_withholds_the_flush_at_its_stop(make_cluster):
-    guest = QemuGuest(start_qemu_cluster(make_cluster()), dirty_mib=1, interval_ms=1_000_000)
+    cluster = start_cluster_that_stops_guests_in_an_outage(make_cluster)
+    guest = QemuGuest(cluster, dirty_mib=1, interval_ms=1_000_000)
     migration_id, source = start_slow_memory_copy(guest)
     with freeze_storage_quorum(guest.cluster):
         source.execute_command("migrate-set-parameters", {"max-bandwidth": 1 << 40})
@@ -131,10 +160,14 @@ def test_an_idle_guest_resumes_while_storage_withholds_the_flush_at_its_stop(mak
     guest.assert_file_system_is_clean()
 
 
-def test_a_busy_guest_sees_no_error_if_storage_stalls_at_its_stop(guest):
+def test_a_busy_guest_resumes_and_sees_no_error_if_storage_stalls_at_its_stop(make_cluster):
+    guest = QemuGuest(start_cluster_that_stops_guests_in_an_outage(make_cluster))
     migration_id, source = start_slow_memory_copy(guest)
     with freeze_storage_quorum(guest.cluster):
         source.execute_command("migrate-set-parameters", {"max-bandwidth": 1 << 40})
-        wait_until(lambda: "abort" in str(guest.get_migration(migration_id)), "the source aborts")
+        source.wait_for_event("RESUME")
+        wait_until(lambda: source.execute_command("query-status")["running"], "the guest runs")
     guest.wait_for_outcome(migration_id, "aborted")
     guest.assert_runs_only_on("host-0")
+    guest.migrate_to("host-1")
+    guest.assert_file_system_is_clean()

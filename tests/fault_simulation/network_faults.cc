@@ -89,6 +89,10 @@ Task<> lose_segments(FaultContext& context) {
   return degrade_link(context, {.loss_probability = 0.1}, "loss");
 }
 
+Task<> drop_large_packets(FaultContext& context) {
+  return degrade_link(context, {.max_delivered_size = 1400}, "loss of large packets");
+}
+
 Task<> reset_connections(FaultContext& context) {
   return degrade_link(context, {.reset_probability = 0.1}, "resets");
 }
@@ -122,6 +126,7 @@ std::vector<FaultKind> list_network_faults() {
       {.name = "minority_partition", .inject = separate_host_with_one_server, .may_restart_vms = true},
       {.name = "delay", .inject = delay_segments},
       {.name = "loss", .inject = lose_segments},
+      {.name = "mtu_black_hole", .inject = drop_large_packets, .may_restart_vms = true},
       {.name = "connection_reset", .inject = reset_connections},
       {.name = "request_duplication", .inject = replay_host_requests},
       {.name = "command_duplication", .inject = replay_controller_commands, .may_restart_vms = true},

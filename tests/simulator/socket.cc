@@ -130,22 +130,29 @@ void Socket::send_segment(SegmentType type, Buffer data) {
 
 void Socket::deliver_segments() {
   if (topology_.is_blocked(inbound_link_)) {
-    if (!std::exchange(is_delivery_deferred_, true)) {
-      topology_.defer_until_change([self = self_.lock()] {
-        self->is_delivery_deferred_ = false;
-        self->deliver_segments();
-      });
-    }
-    return;
+    return defer_delivery();
   }
   Scheduler& scheduler = topology_.get_scheduler();
   while (!in_flight_segments_.empty() &&
          in_flight_segments_.front().arrival_time <= scheduler.get_elapsed_time()) {
-    if (scheduler.generate_bool(topology_.get_link_options(inbound_link_).reset_probability)) {
+    const LinkOptions& options = topology_.get_link_options(inbound_link_);
+    if (in_flight_segments_.front().data.size() > options.max_delivered_size) {
+      return defer_delivery();
+    }
+    if (scheduler.generate_bool(options.reset_probability)) {
       reset();
     }
     receive_first_segment();
     readable_.notify_all();
+  }
+}
+
+void Socket::defer_delivery() {
+  if (!std::exchange(is_delivery_deferred_, true)) {
+    topology_.defer_until_change([self = self_.lock()] {
+      self->is_delivery_deferred_ = false;
+      self->deliver_segments();
+    });
   }
 }
 

@@ -51,6 +51,7 @@ class Socket : public detail::ListHook {
 
   void send_segment(SegmentType type, Buffer data = {});
   void deliver_segments();
+  void defer_delivery();
   void receive_first_segment();
   void close_silently();
   void release_window(size_t size);

@@ -13,6 +13,7 @@ constexpr LinkOptions kLoopbackOptions{.delay = 5us, .jitter = 5us};
 
 void Topology::set_link_options(Node& source, Node& destination, std::optional<LinkOptions> options) {
   get_link(source, destination).options = options;
+  notify_change();
 }
 
 void Topology::block_link(Node& source, Node& destination) {

@@ -25,6 +25,8 @@ struct LinkOptions {
   Duration retransmission_delay = 200ms;
   // The probability that a segment resets its connection instead of arriving.
   double reset_probability = 0;
+  // A larger segment, and the stream behind it, is held as on a path that drops large packets.
+  size_t max_delivered_size = SIZE_MAX;
   // write_all blocks while this many bytes of the stream are unread.
   size_t window_size = kMiB;
   // Without a value, a link is one FIFO queue of unlimited size. Otherwise connections share it as under TCP:

@@ -169,6 +169,7 @@ Task<Result<v1::Migration>> Fleet::migrate_vm(const VmOracle& vm, std::string de
 }
 
 Task<Result<wire::GroupStatus>> Fleet::take_over_vm(const VmOracle& vm, const SimulatedHost& host) {
+  vms.at(vm.name).bypassed_host_names.insert(host.get_name());
   CO_ASSIGN_OR_RETURN(const auto disk, co_await call_with_name<v1::Disk>("GetDisk", get_disk_name(vm, 0)));
   wire::OpenGroupRequest request;
   *request.mutable_layout() = disk.layout();

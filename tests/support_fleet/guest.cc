@@ -33,7 +33,7 @@ Guest::Guest(Scheduler& scheduler, Runtime& runtime, std::string host_name, VmOr
 Guest::~Guest() { std::erase(vm_.guests, this); }
 
 void Guest::boot(uint64_t epoch) {
-  execution_ = vm_.record_boot(epoch);
+  execution_ = vm_.record_boot(epoch, host_name_);
   resume();
 }
 
@@ -61,7 +61,14 @@ void Guest::resume() {
   if (state_ != State::kExited) {
     state_ = State::kRunning;
     start_burst();
+    vm_.check_single_execution();
   }
+}
+
+void Guest::set_run_deadline(TimePoint deadline) {
+  was_fenced_ = was_fenced();
+  run_deadline_ = deadline;
+  vm_.check_single_execution();
 }
 
 void Guest::exit(bool is_guest_shutdown) {

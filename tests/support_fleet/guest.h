@@ -22,6 +22,13 @@ class Guest {
   VmOracle& get_vm() const { return vm_; }
   const std::string& get_host_name() const { return host_name_; }
   bool is_running() const { return state_ == State::kRunning; }
+  // Whether it runs and the supervisor has not stopped it. Its requests continue regardless, because the host
+  // must refuse them by itself.
+  bool is_executing() const { return is_running() && executor_.get_time() < run_deadline_; }
+  // Whether the supervisor has ever stopped it while it ran.
+  bool was_fenced() const { return was_fenced_ || (is_running() && !is_executing()); }
+  void set_run_deadline(TimePoint deadline);
+  uint64_t get_boot_epoch() const { return execution_.boot_epoch; }
   GuestDisk& get_disk(size_t disk_index) { return disks_.at(disk_index); }
 
   void boot(uint64_t epoch);
@@ -56,6 +63,8 @@ class Guest {
   std::string host_name_;
   VmOracle& vm_;
   State state_ = State::kIncoming;
+  TimePoint run_deadline_ = TimePoint::min();
+  bool was_fenced_ = false;
   ExecutionId execution_;
   std::deque<GuestDisk> disks_;
   size_t in_flight_count_ = 0;

@@ -10,19 +10,40 @@ using hypervisor::VmConfig;
 
 constexpr Duration kMaxStepDuration = 200us;
 constexpr Duration kOrphanLifetime = 1s;
+constexpr uint64_t kMemoryChunkSize = 64 * kKiB;
+constexpr Duration kMemoryChunkInterval = 10ms;
+
+class DiscardingStream final : public Stream {
+ public:
+  Task<Result<size_t>> read_some(Buffer /*destination*/) override {
+    co_return make_error(ErrorCode::kUnavailable, "the simulated hypervisor sends no data");
+  }
+  Task<Result<>> write_all(BufferList /*buffers*/) override { co_return {}; }
+  void close() override {}
+};
 
 class SimulatedVm final : public VirtualMachine {
  public:
   SimulatedVm(Scheduler& scheduler, Node& node, SurvivingGuests& survivors, std::string key,
-              std::unique_ptr<Guest> guest)
+              std::unique_ptr<Guest> guest, std::shared_ptr<hypervisor::RunDeadline> run_deadline)
       : scheduler_(scheduler),
         node_(node),
         survivors_(survivors),
         key_(std::move(key)),
-        guest_(std::move(guest)) {}
+        guest_(std::move(guest)),
+        run_deadline_(std::move(run_deadline)) {
+    const auto update_deadline = [this] { guest_->set_run_deadline(run_deadline_->get_time()); };
+    update_deadline();
+    run_deadline_->set_observer(update_deadline);
+  }
 
   ~SimulatedVm() override {
+    run_deadline_->set_observer(nullptr);
     const bool has_host_crashed = !node_.is_running();
+    if (has_host_crashed && !is_detached_) {
+      // The kernel kills such a guest. It survives here only to show that its requests are refused.
+      guest_->set_run_deadline(TimePoint::min());
+    }
     for (size_t index = 0; has_host_crashed && index < guest_->get_vm().disks.size(); ++index) {
       guest_->get_disk(index).record_host_crash();
     }
@@ -31,13 +52,20 @@ class SimulatedVm final : public VirtualMachine {
     }
   }
 
-  Task<Result<>> precopy_memory(hypervisor::PrecopyOptions /*options*/) override {
+  Task<Result<>> precopy_memory(hypervisor::PrecopyOptions options) override {
+    memory_stream_ = std::move(options.memory_stream);
     guest_->start_burst();
     co_await sleep_for(guest_->get_vm().options.precopy_duration);
     co_return co_await run_step("precopy_memory");
   }
 
   Task<Result<std::string>> stop_for_switchover(Future<TimePoint> stop_time) override {
+    const std::shared_ptr<Stream> stream = std::exchange(memory_stream_, nullptr);
+    for (uint64_t offset = 0; offset < guest_->get_vm().options.memory_size; offset += kMemoryChunkSize) {
+      CO_RETURN_IF_ERROR(
+          co_await stream->write_all(BufferList(1, Buffer::allocate_zeroed(kMemoryChunkSize))));
+      co_await sleep_for(kMemoryChunkInterval);
+    }
     stop_time.set_value(get_time());
     const ExecutionId saved = co_await guest_->save_state();
     CO_RETURN_IF_ERROR(co_await run_step("stop_for_switchover"));
@@ -56,7 +84,10 @@ class SimulatedVm final : public VirtualMachine {
 
   Task<Result<>> check_responsive() override { return run_step("check_responsive"); }
 
+  std::shared_ptr<Stream> get_memory_stream() const override { return std::make_shared<DiscardingStream>(); }
+
   Task<Result<>> resume() override {
+    memory_stream_.reset();
     if (scheduler_.generate_bool(guest_->get_vm().options.start_failure_probability)) {
       guest_->exit();
     }
@@ -96,6 +127,8 @@ class SimulatedVm final : public VirtualMachine {
   SurvivingGuests& survivors_;
   std::string key_;
   std::unique_ptr<Guest> guest_;
+  std::shared_ptr<hypervisor::RunDeadline> run_deadline_;
+  std::shared_ptr<Stream> memory_stream_;
   bool is_detached_ = false;
 };
 
@@ -110,6 +143,11 @@ class SimulatedHypervisor final : public hypervisor::Hypervisor {
         survivors_(survivors),
         orphans_(std::exchange(survivors, {})) {
     cleanup_.spawn([this]() -> Task<> {
+      // A real host kills the guests that it does not adopt before its first report.
+      co_await sleep_for(1us);
+      for (const auto& [key, orphan] : orphans_) {
+        orphan->set_run_deadline(TimePoint::min());
+      }
       co_await sleep_for(kOrphanLifetime);
       orphans_.clear();
     });
@@ -120,8 +158,10 @@ class SimulatedHypervisor final : public hypervisor::Hypervisor {
     if (scheduler_.generate_bool(guest->get_vm().options.start_failure_probability)) {
       co_return make_error(ErrorCode::kIoError, "injected hypervisor failure: step=boot_vm");
     }
-    guest->boot(config.epoch);
-    co_return wrap_guest(config, std::move(guest));
+    Guest& booting = *guest;
+    auto vm = wrap_guest(config, std::move(guest));
+    booting.boot(config.epoch);
+    co_return std::move(vm);
   }
 
   Task<Result<std::unique_ptr<VirtualMachine>>> create_incoming_vm(VmConfig config) override {
@@ -146,7 +186,7 @@ class SimulatedHypervisor final : public hypervisor::Hypervisor {
 
   std::unique_ptr<VirtualMachine> wrap_guest(const VmConfig& config, std::unique_ptr<Guest> guest) {
     return std::make_unique<SimulatedVm>(scheduler_, node_, survivors_, config.disks.front().export_name,
-                                         std::move(guest));
+                                         std::move(guest), config.run_deadline);
   }
 
   Scheduler& scheduler_;

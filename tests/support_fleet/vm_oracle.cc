@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "tests/support_fleet/guest.h"
 
 namespace handoff::sim {
 
@@ -13,7 +14,10 @@ VmOracle::VmOracle(std::string vm_name, GuestOptions guest_options, uint64_t fir
   }
 }
 
-ExecutionId VmOracle::record_boot(uint64_t epoch) {
+ExecutionId VmOracle::record_boot(uint64_t epoch, const std::string& host_name) {
+  if (bypassed_host_names.contains(host_name)) {
+    last_bypassing_epoch_ = std::max(last_bypassing_epoch_, epoch);
+  }
   const ExecutionId id{.boot_epoch = epoch};
   if (!resume_counts_.emplace(epoch, 0).second) {
     report_violation(fmt::format("two boots have the same epoch: epoch={}", epoch));
@@ -38,6 +42,20 @@ bool VmOracle::is_latest_boot(ExecutionId id) const {
 
 bool VmOracle::is_latest_execution(ExecutionId id) const {
   return is_latest_boot(id) && id.resume_count == resume_counts_.rbegin()->second;
+}
+
+void VmOracle::check_single_execution() {
+  const Guest* executing = nullptr;
+  for (const Guest* guest : guests) {
+    if (!guest->is_executing() || guest->get_boot_epoch() < last_bypassing_epoch_) {
+      continue;
+    }
+    if (const Guest* other = std::exchange(executing, guest)) {
+      report_violation(fmt::format("two copies execute at once: hosts={},{} boot_epochs={},{}",
+                                   other->get_host_name(), guest->get_host_name(), other->get_boot_epoch(),
+                                   guest->get_boot_epoch()));
+    }
+  }
 }
 
 void VmOracle::report_violation(const std::string& description) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "io/sync.h"
@@ -41,6 +42,8 @@ struct GuestOptions {
   // whether its host still serves it.
   bool reads_while_stopped = true;
   Duration precopy_duration = 2ms;
+  // Sent through the memory stream after admission and before the stop, as QEMU does.
+  uint64_t memory_size = 0;
   // Without it, the commit request may include the acquire request.
   bool has_final_memory = true;
   // Of each hypervisor step whose failure must only abort the handoff.
@@ -56,15 +59,18 @@ struct ExecutionId {
 };
 
 // Everything that is known about one VM. It is outside the nodes, so it survives their faults.
-// It checks P4: a saved state is resumed at most once, and only the newest execution is served.
+// It checks P4: a saved state is resumed at most once, only the newest execution is served, and no two boots
+// execute at once.
 class VmOracle {
  public:
   VmOracle(std::string vm_name, GuestOptions guest_options, uint64_t first_disk_id);
 
-  ExecutionId record_boot(uint64_t epoch);
+  ExecutionId record_boot(uint64_t epoch, const std::string& host_name);
   ExecutionId record_resume(ExecutionId saved);
   bool is_latest_boot(ExecutionId id) const;
   bool is_latest_execution(ExecutionId id) const;
+  // Reports a violation if copies of two boots are executing.
+  void check_single_execution();
   size_t get_boot_count() const { return resume_counts_.size(); }
 
   // Keeps the first violation.
@@ -83,6 +89,8 @@ class VmOracle {
   Duration max_request_latency{};
   // The final check then starts the VM instead of expecting the controller to do so.
   bool is_stopped_by_operator = false;
+  // A boot on these hosts may be unknown to the controller, whose lease then does not exclude it.
+  std::set<std::string> bypassed_host_names;
   // Notified when a hypervisor starts a step of a handoff, on last_step_node.
   Condition step_started;
   Node* last_step_node = nullptr;
@@ -90,6 +98,7 @@ class VmOracle {
  private:
   // The key is the epoch of a boot.
   std::map<uint64_t, uint64_t> resume_counts_;
+  uint64_t last_bypassing_epoch_ = 0;
   Result<> verdict_;
 };
 

@@ -20,6 +20,12 @@ struct Observation {
   wire::GroupStatus status;
 };
 
+Task<bool> is_opening(HostClient& host_client, std::string host_name, uint64_t group_id) {
+  const auto host_status = co_await host_client.fetch_status(std::move(host_name));
+  const wire::GroupStatus* status = host_status ? find_group_status(**host_status, group_id) : nullptr;
+  co_return status != nullptr && status->state() == wire::GROUP_STATE_OPENING;
+}
+
 }  // namespace
 
 GroupLock::~GroupLock() {
@@ -124,10 +130,18 @@ Task<Result<wire::GroupStatus>> GroupManager::send_open(Group& group, std::strin
     *request.mutable_vm() = group.record.vm();
   }
   co_await inventory_.sync();
-  CO_ASSIGN_OR_RETURN(
-      auto status, co_await host_client_.call(host_name, wire::kOpenGroup, std::move(request), kOpenTimeout));
-  CO_RETURN_IF_ERROR(check_message_size(status));
-  co_return status;
+  const TimePoint deadline = get_time() + kOpenTimeout;
+  while (true) {
+    auto status = co_await host_client_.call(host_name, wire::kOpenGroup, request, kOpenTimeout);
+    if (status) {
+      CO_RETURN_IF_ERROR(check_message_size(*status));
+    }
+    // The host continues an open whose connection was lost. A repetition waits for its result.
+    if (status || !is_transient(status.error()) || mode == wire::OPEN_MODE_INCOMING ||
+        get_time() >= deadline || !co_await is_opening(host_client_, host_name, group.get_id())) {
+      co_return status;
+    }
+  }
 }
 
 Task<Result<wire::GroupStatus>> GroupManager::open_group(Group& group, std::string host_name,
@@ -157,8 +171,6 @@ Task<Result<wire::GroupStatus>> GroupManager::open_group(Group& group, std::stri
     const auto owner_status = co_await refresh_group(group);
     if (owner_status && group.record.owner().host() == host_name) {
       status = *owner_status;
-    } else {
-      status.error().message += "; the host may still execute the command";
     }
   } else if (is_incoming) {
     record_absence(group.record, host_name);

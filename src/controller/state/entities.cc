@@ -1,6 +1,7 @@
 #include "controller/state/entities.h"
 
 #include "protocol/host_methods.h"
+#include "protocol/limits.h"
 
 namespace handoff::controller {
 
@@ -8,6 +9,8 @@ void Host::update_known_status(const wire::HostStatus& status) {
   if (status.incarnation() != known_status.incarnation() ||
       status.status_sequence() > known_status.status_sequence()) {
     known_status = wire::get_status_id(status);
+    known_status_time_ns = status.has_time_ns() ? std::optional(status.time_ns()) : std::nullopt;
+    command_expiry_time = get_time() + wire::kCommandLifetime;
   }
 }
 

@@ -57,6 +57,9 @@ struct Host {
   // Likewise, of the VMs whose condition is not normal.
   std::map<uint64_t, VmCondition> vm_conditions;
   wire::HostStatusId known_status;
+  // Its time_ns, and when the commands that name that time have certainly expired.
+  std::optional<int64_t> known_status_time_ns;
+  TimePoint command_expiry_time;
   wire::CacheStats cache;
   // The groups that the host has or is about to receive, and the sum of their demands.
   std::set<uint64_t> group_ids;

@@ -3,6 +3,7 @@
 #include "common/names.h"
 #include "hypervisor/qemu/qemu_driver.h"
 #include "hypervisor/workload/workload_driver.h"
+#include "protocol/migration_methods.h"
 
 namespace handoff::host {
 namespace {
@@ -34,6 +35,23 @@ void declare_driver_options(daemon::OptionSet& set, DriverOptions& options) {
                  std::bind_front(validate_name, "CPU model"));
   set.add_string("qemu-machine", options.qemu.machine_type, "Default machine type for a VM's first boot",
                  std::bind_front(validate_name, "machine type"));
+}
+
+Result<> Drivers::check_suspended_vms(const CleanStop& clean_stop, size_t shard_count) const {
+  for (const SuspendedGroup& group : clean_stop.groups()) {
+    const size_t shard_index =
+        wire::get_group_shard_key(group.definition().layout().group_id()) % shard_count;
+    if (group.definition().has_vm() &&
+        !qemu::is_detached_vm_reachable(qemu_directory_, group.detached_vm_state(),
+                                        get_nbd_socket_name(shard_index))) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "vm {} still runs and uses the sockets of another socket_dir or number of shards; start "
+          "with the previous values, and drain the host before you change them",
+          group.definition().vm().name());
+    }
+  }
+  return {};
 }
 
 void Drivers::remove_orphaned_vms(const CleanStop& clean_stop) const {

@@ -21,8 +21,13 @@ class Drivers {
       : guest_process_(runtimes, host, options.guest_process),
         qemu_options_(options.qemu),
         qemu_directory_(host.socket_directory + "/qemu"),
-        qemu_probe_(*runtimes[0], qemu_options_, qemu_directory_) {}
+        qemu_probe_(*runtimes[0], qemu_options_, qemu_directory_) {
+    qemu_options_.supervisor_socket_path = host.socket_directory + "/supervisor.sock";
+  }
 
+  // For a record without settings: fails if its running VMs were started with another socket_dir or
+  // shard_count.
+  Result<> check_suspended_vms(const CleanStop& clean_stop, size_t shard_count) const;
   // Kills the VMs of earlier host processes that `clean_stop` does not list.
   void remove_orphaned_vms(const CleanStop& clean_stop) const;
   // Call it after remove_orphaned_vms.

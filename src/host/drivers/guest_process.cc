@@ -6,6 +6,7 @@
 #include "io/combinators.h"
 #include "io/cross_shard.h"
 #include "io/uring/spawn_process.h"
+#include "supervisor/oom_score.h"
 
 namespace handoff::host {
 namespace {
@@ -65,6 +66,7 @@ Result<> GuestProcess::start_process() {
     std::filesystem::remove(path, error);
   }
   ASSIGN_OR_RETURN(process_, Subprocess::start(command_));
+  supervisor::prefer_as_oom_victim(process_->get_identity().pid);
   tasks_->spawn(watch_process());
   return {};
 }

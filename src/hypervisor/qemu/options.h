@@ -13,6 +13,7 @@ struct Options {
   std::string machine_type = "pc-q35-7.2";
   // If empty, the host refuses VMs that use libvirt.
   std::string libvirt_uri;
+  std::string supervisor_socket_path;
 };
 
 }  // namespace handoff::qemu

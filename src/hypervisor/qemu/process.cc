@@ -1,14 +1,10 @@
 #include "hypervisor/qemu/process.h"
 
-#include <fcntl.h>
-
 #include <csignal>
 
-#include "io/uring/system_call.h"
+#include "supervisor/oom_score.h"
 
 namespace handoff::qemu {
-
-using uring::check_system_call;
 
 Process::~Process() {
   if (is_detached_) {
@@ -25,19 +21,26 @@ Result<> Process::start(std::vector<std::string> arguments, std::vector<int> inh
                                                    .output_path = directory_.get_log_path(),
                                                    .inherited_descriptors = std::move(inherited_descriptors),
                                                    .die_with_parent = false}));
-  return enable_kill_on_close();
+  return kill_pipe_.arm(subprocess_->get_identity().pid);
 }
 
 Result<> Process::adopt() {
   ASSIGN_OR_RETURN(const uring::ProcessHandle process, directory_.find_process());
   ASSIGN_OR_RETURN(subprocess_, Subprocess::adopt(process.get_identity()));
-  return enable_kill_on_close();
+  return kill_pipe_.arm(subprocess_->get_identity().pid);
+}
+
+Result<> Process::supervise(std::string supervisor_socket_path,
+                            std::shared_ptr<hypervisor::RunDeadline> deadline) {
+  supervisor::prefer_as_oom_victim(subprocess_->get_identity().pid);
+  ASSIGN_OR_RETURN(supervision_,
+                   supervisor::Supervision::start({std::move(supervisor_socket_path)},
+                                                  subprocess_->get_identity(), std::move(deadline)));
+  return {};
 }
 
 Result<> Process::detach() {
-  for (const uring::SharedDescriptor& end : kill_pipe_) {
-    RETURN_IF_ERROR(check_system_call(fcntl(end->get(), F_SETFL, 0), "clear O_ASYNC for", directory_.path));
-  }
+  RETURN_IF_ERROR(kill_pipe_.disarm());
   is_detached_ = true;
   return {};
 }
@@ -52,23 +55,6 @@ Task<std::string> Process::wait_for_exit() {
   }
   const std::string output = directory_.read_log_tail();
   co_return output.empty() ? description : description + ": " + output;
-}
-
-// When one end of a pipe is closed, the kernel sends the O_ASYNC signal of the other end to that end's owner.
-// Unlike PR_SET_PDEATHSIG, this can be revoked for a graceful restart and set on an adopted process.
-Result<> Process::enable_kill_on_close() {
-  std::array<int, 2> ends{};
-  RETURN_IF_ERROR(check_system_call(pipe2(ends.data(), O_CLOEXEC), "create a pipe for", directory_.path));
-  kill_pipe_ = {std::make_shared<uring::Descriptor>(ends[0]), std::make_shared<uring::Descriptor>(ends[1])};
-  const std::array<std::pair<int, int>, 3> settings{
-      {{F_SETOWN, subprocess_->get_identity().pid}, {F_SETSIG, SIGKILL}, {F_SETFL, O_ASYNC}}};
-  for (const int end : ends) {
-    for (const auto& [command, value] : settings) {
-      RETURN_IF_ERROR(
-          check_system_call(fcntl(end, command, value), "configure the pipe of", directory_.path));
-    }
-  }
-  return {};
 }
 
 }  // namespace handoff::qemu

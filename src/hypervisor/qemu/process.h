@@ -1,8 +1,8 @@
 #pragma once
 
-#include <array>
-
 #include "hypervisor/qemu/instance_directory.h"
+#include "supervisor/kill_pipe.h"
+#include "supervisor/supervision.h"
 
 namespace handoff::qemu {
 
@@ -18,6 +18,8 @@ class Process {
   Result<> start(std::vector<std::string> arguments, std::vector<int> inherited_descriptors = {});
   // Takes over the running process of the directory.
   Result<> adopt();
+  // After start or adopt. `deadline` stays in force after detach.
+  Result<> supervise(std::string supervisor_socket_path, std::shared_ptr<hypervisor::RunDeadline> deadline);
   Result<> detach();
 
   const InstanceDirectory& get_directory() const { return directory_; }
@@ -25,11 +27,10 @@ class Process {
   Task<std::string> wait_for_exit();
 
  private:
-  Result<> enable_kill_on_close();
-
   InstanceDirectory directory_;
   std::unique_ptr<Subprocess> subprocess_;
-  std::array<uring::SharedDescriptor, 2> kill_pipe_;
+  supervisor::KillPipe kill_pipe_;
+  std::unique_ptr<supervisor::Supervision> supervision_;
   bool is_detached_ = false;
 };
 

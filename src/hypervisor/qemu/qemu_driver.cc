@@ -105,6 +105,7 @@ class QemuDriver final : public hypervisor::Hypervisor {
   }
 
   Task<Result<std::unique_ptr<QemuVm>>> connect_to_vm(VmConfig config, std::unique_ptr<Process> process) {
+    CO_RETURN_IF_ERROR(process->supervise(options_.supervisor_socket_path, config.run_deadline));
     Network& network = runtime_.get_network();
     CO_ASSIGN_OR_RETURN(auto stream,
                         co_await connect_to_monitor(network, process->get_directory().get_monitor_path(),
@@ -123,6 +124,17 @@ class QemuDriver final : public hypervisor::Hypervisor {
 std::unique_ptr<hypervisor::Hypervisor> create_driver(Runtime& runtime, Options options,
                                                       const SupportProbe& probe, std::string directory) {
   return std::make_unique<QemuDriver>(runtime, std::move(options), probe, std::move(directory));
+}
+
+bool is_detached_vm_reachable(const std::string& directory, const std::string& detached_state,
+                              const std::string& socket_name) {
+  DetachedState state;
+  const auto arguments =
+      read_arguments({state.ParseFromString(detached_state) ? state.instance_directory() : ""});
+  return !arguments || (state.instance_directory().starts_with(directory + "/") &&
+                        std::ranges::any_of(*arguments, [&](const std::string& argument) {
+                          return argument.find("/" + socket_name) != std::string::npos;
+                        }));
 }
 
 void remove_orphaned_instances(const std::string& directory,

@@ -10,6 +10,10 @@ namespace handoff::qemu {
 std::unique_ptr<hypervisor::Hypervisor> create_driver(Runtime& runtime, Options options,
                                                       const SupportProbe& probe, std::string directory);
 
+// False if the VM's process runs, but is not in `directory` or does not use the NBD socket socket_name.
+bool is_detached_vm_reachable(const std::string& directory, const std::string& detached_state,
+                              const std::string& socket_name);
+
 // Kills the processes that an earlier handoff-host left in `directory`, except those of detached_states.
 // Call it before any VM is created.
 void remove_orphaned_instances(const std::string& directory, const std::vector<std::string>& detached_states);

@@ -1,5 +1,6 @@
 // What the NBD clients of a standalone disk observe across transfers, takeovers and host restarts.
 
+#include "tests/guards/removable_guards.h"
 #include "tests/simulation/fleet/test_fleet.h"
 
 namespace handoff::sim {
@@ -223,6 +224,8 @@ TEST_F(ExportTest, GracefulRestartDuringAStorageOutageKeepsTheExport) {
 }
 
 TEST(UnansweredAttachTest, DetachFindsTheOwnerBeforeItsHostHasReportedIt) {
+  // Lets the attach take effect unknown to the controller, as it does when only its response is lost.
+  const ScopedGuardRemoval removal("command_deadline");
   TestFleet fleet;
   fleet.create_disk(kDiskName, kGiB, /*has_base_image=*/false);
   Node& host = fleet.source.get_node();

@@ -78,11 +78,14 @@ TEST_P(PhaseFailureTest, DestinationFailureLeavesTheVmRunningOnTheSource) {
 TEST_P(PhaseFailureTest, StorageQuorumFailureCompletesNoHandoffAndKeepsTheVm) {
   fail_node(storage.get_node(0), failure);
   fail_node(storage.get_node(1), failure);
+  simulation.run_for(kMaxAbortedPause);
+  EXPECT_TRUE(vm.guests.front()->is_running());
   simulation.run_for(kOutageDuration);
 
   for (const Guest* guest : vm.guests) {
     const bool is_source = guest->get_host_name() == source.get_name();
-    EXPECT_EQ(guest->is_running(), is_source && phase != wire::MIGRATION_PHASE_COMMIT);
+    EXPECT_EQ(guest->is_running(), is_source);
+    EXPECT_FALSE(guest->was_fenced());
   }
 }
 

@@ -78,6 +78,7 @@ INSTANTIATE_TEST_SUITE_P(
                     Mutation{"read_floor", {"delay"}}, Mutation{"commit_quorum", {"minority_partition"}},
                     Mutation{"tail_recovery", {"host_kill"}}, Mutation{"lease_check", {"isolation"}},
                     Mutation{"lease_wait", {"takeover"}}, Mutation{"lease_change_check", {"takeover"}},
+                    Mutation{"run_deadline", {"isolation", "host_freeze"}},
                     Mutation{"resumed_record", {"host_power_loss", "isolation"}},
                     Mutation{"reacquisition_check", {"host_power_loss"}},
                     Mutation{"epoch_check", {"isolation", "request_duplication"}}),

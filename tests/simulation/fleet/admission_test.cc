@@ -1,0 +1,147 @@
+// What must hold on both hosts before a guest is stopped, and the pause deadline if it ceases to hold.
+
+#include "protocol/limits.h"
+#include "tests/simulation/fleet/test_fleet.h"
+
+namespace handoff::sim {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Duration kHoldDuration = 20ms;
+constexpr LinkOptions kSmallPacketsOnly{.max_delivered_size = 1400};
+
+class AdmissionTest : public testing::Test, protected TestFleet {
+ protected:
+  explicit AdmissionTest(const FleetConfig& config = {}) : TestFleet(config) {}
+  void TearDown() override { EXPECT_OK(check_recovery(*this, VmRestarts::kForbidden)); }
+
+  // Half of the copy remains, which takes 1 s. The converge timeout is 2 s.
+  uint64_t start_memory_copy() {
+    vm.options.memory_size = 200 * 64 * kKiB;
+    const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_ADMIT, 1ms);
+    simulation.run_for(1s);
+    return migration_id;
+  }
+
+  void freeze_quorum() {
+    storage.get_node(0).freeze();
+    storage.get_node(1).freeze();
+  }
+
+  void expect_no_pause(const wire::MigrationStatus& status, const std::string& expected_reason) {
+    EXPECT_NE(status.outcome(), wire::MIGRATION_OUTCOME_COMPLETED);
+    EXPECT_THAT(status.reason(), HasSubstr(expected_reason));
+    EXPECT_EQ(status.pause_ns(), 0);
+  }
+
+  VmOracle& vm = create_vm(0, {.max_request_interval = 100ms});
+};
+
+TEST_F(AdmissionTest, MemoryCopyWaitsForTheEndOfAStorageOutage) {
+  const uint64_t migration_id = start_memory_copy();
+  freeze_quorum();
+  EXPECT_FALSE(wait_until([&] { return !vm.guests.front()->is_executing(); }, 1800ms, 1ms));
+  ASSERT_EQ(fetch_status(source).migrations_size(), 1);
+  EXPECT_THAT(fetch_status(source).migrations(0).reason(), HasSubstr("quorum"));
+  end_faults();
+
+  const wire::MigrationStatus status = finish_migration(migration_id);
+  EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
+  EXPECT_LT(Duration(status.pause_ns()), 100ms);
+}
+
+TEST_F(AdmissionTest, MemoryCopyIsRefusedIfTheDestinationLosesStorage) {
+  const uint64_t migration_id = start_memory_copy();
+  topology.partition_nodes({&destination.get_node()}, storage.get_nodes());
+
+  expect_no_pause(finish_migration(migration_id), "the memory copy was paused for 2s");
+}
+
+TEST_F(AdmissionTest, DestinationWhosePathDropsLargePacketsGetsNoVm) {
+  for (const bool is_inbound : {false, true}) {
+    const auto set_options = [&](std::optional<LinkOptions> options) {
+      for (Node* server : storage.get_nodes()) {
+        Node& host = destination.get_node();
+        topology.set_link_options(is_inbound ? *server : host, is_inbound ? host : *server, options);
+      }
+    };
+    set_options(kSmallPacketsOnly);
+    expect_no_pause(migrate_to(vm, destination), "no quorum of storage servers exchanges full-size packets");
+    set_options(std::nullopt);
+    simulation.run_for(30s);
+  }
+}
+
+TEST_F(AdmissionTest, OnePathThatDropsLargePacketsDelaysNoMigration) {
+  topology.set_link_options(destination.get_node(), storage.get_node(0), kSmallPacketsOnly);
+  const Duration start_time = simulation.get_scheduler().get_elapsed_time();
+
+  EXPECT_THAT(migrate_to(vm, destination), has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
+  EXPECT_LT(simulation.get_scheduler().get_elapsed_time() - start_time, 1s);
+  topology.set_link_options(destination.get_node(), storage.get_node(0), std::nullopt);
+}
+
+class LargePoolAdmissionTest : public AdmissionTest {
+ protected:
+  LargePoolAdmissionTest() : AdmissionTest({.storage = {.server_count = 6}}) {}
+};
+
+TEST_F(LargePoolAdmissionTest, DestinationThatCannotReachTheBaseImageGetsNoVm) {
+  const wire::GroupLayout layout =
+      get_value(run(call_with_name<v1::Disk>("GetDisk", get_disk_name(vm, 0)))).layout();
+  const auto& overlay_members = layout.disks(0).overlay().logs(0).membership().members();
+  for (Node* server : storage.get_nodes()) {
+    if (std::ranges::count(overlay_members, server->get_name(), &wire::StorageServer::name) == 0) {
+      topology.partition_nodes({&destination.get_node()}, {server});
+    }
+  }
+
+  expect_no_pause(migrate_to(vm, destination), "no quorum of storage servers exchanges full-size packets");
+}
+
+// The parameter is GuestOptions::has_final_memory.
+class RevocationTest : public AdmissionTest, public testing::WithParamInterface<bool> {
+ protected:
+  RevocationTest() {
+    vm.options.has_final_memory = GetParam();
+    migration_id = hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, GetParam() ? kHoldDuration : 5ms);
+  }
+
+  void block_replies_to_destination() {
+    for (Node* server : storage.get_nodes()) {
+      topology.block_link(*server, destination.get_node());
+    }
+  }
+
+  uint64_t migration_id = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(, RevocationTest, testing::Bool());
+
+TEST_P(RevocationTest, SourceKeepsTheVmAlthoughTheRevokedRecordCommits) {
+  block_replies_to_destination();
+  simulation.run_for(kHoldDuration + 260ms);
+  EXPECT_TRUE(vm.guests.front()->is_executing());
+
+  const wire::MigrationStatus status = finish_migration(migration_id);
+  EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_ABORTED));
+  EXPECT_THAT(status.reason(), HasSubstr("storage did not commit"));
+  EXPECT_TRUE(is_served_on(vm, source));
+}
+
+TEST_P(RevocationTest, LostReplyToTheRevocationIsRepeated) {
+  block_replies_to_destination();
+  ASSERT_TRUE(simulation.run_until([&] { return vm.guests.size() == 1; }));
+  topology.reset_connections(source.get_node(), destination.get_node());
+  topology.partition_nodes({&source.get_node()}, {&destination.get_node()});
+  simulation.run_for(1s);
+  EXPECT_FALSE(vm.guests.front()->is_running());
+  topology.heal_partitions();
+
+  EXPECT_THAT(finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_ABORTED));
+  EXPECT_TRUE(is_served_on(vm, source));
+}
+
+}  // namespace
+}  // namespace handoff::sim

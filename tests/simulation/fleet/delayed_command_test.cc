@@ -1,0 +1,69 @@
+// A command that was reported as failed takes no effect later.
+
+#include "protocol/limits.h"
+#include "tests/simulation/fleet/test_fleet.h"
+
+namespace handoff::sim {
+namespace {
+
+class DelayedCommandTest : public testing::Test, protected TestFleet {
+ protected:
+  DiskClient attach_and_write() {
+    create_disk(kDiskName, kMiB, /*has_base_image=*/false);
+    // The controller then has a connection to each host, on which a command can wait.
+    attach_disk(destination);
+    EXPECT_OK(run(call_with_name("DetachDisk", kDiskName)));
+    DiskClient client = connect(attach_disk(source));
+    EXPECT_OK(client.write_blocks(0, 'a'));
+    return client;
+  }
+
+  void expect_undisturbed_owner(DiskClient& client) {
+    end_faults();
+    simulation.run_for(20s);
+    EXPECT_OK(client.flush());
+    EXPECT_EQ(client.read_block(0), 'a');
+    EXPECT_EQ(fetch_status(destination).groups_size(), 0);
+  }
+
+  Task<Result<v1::Attachment>> start_takeover() {
+    return start_attach(kDiskName, destination.get_name(), v1::ATTACH_MODE_TAKEOVER);
+  }
+};
+
+TEST_F(DelayedCommandTest, TakeoverThatWaitedInAFrozenHostDisplacesNoOwner) {
+  DiskClient client = attach_and_write();
+  destination.get_node().freeze();
+  EXPECT_FALSE(run(start_takeover()));
+  expect_undisturbed_owner(client);
+}
+
+TEST_F(DelayedCommandTest, TakeoverWhoseHostFreezesBeforeTheFenceDisplacesNoOwner) {
+  DiskClient client = attach_and_write();
+  for (Node* server : storage.get_nodes()) {
+    topology.set_link_options(*server, destination.get_node(), LinkOptions{.delay = 100ms});
+  }
+  get_operator_node().spawn([&](Runtime&) -> Task<> {
+    while ((co_await call_host(destination, wire::kGetHostStatus))->groups().empty()) {
+      co_await sleep_for(1ms);
+    }
+    destination.get_node().freeze();
+  });
+  EXPECT_FALSE(run(start_takeover()));
+  expect_undisturbed_owner(client);
+}
+
+TEST_F(DelayedCommandTest, DetachThatWaitedInTheNetworkClosesNoExport) {
+  DiskClient client = attach_and_write();
+  for (Node* controller : controllers.get_nodes()) {
+    topology.set_link_options(*controller, source.get_node(), LinkOptions{.delay = 8s});
+  }
+  EXPECT_FALSE(run(call_with_name("DetachDisk", kDiskName)));
+  for (Node* controller : controllers.get_nodes()) {
+    topology.set_link_options(*controller, source.get_node(), std::nullopt);
+  }
+  expect_undisturbed_owner(client);
+}
+
+}  // namespace
+}  // namespace handoff::sim
