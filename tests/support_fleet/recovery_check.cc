@@ -1,5 +1,8 @@
 #include "tests/support_fleet/recovery_check.h"
 
+#include <algorithm>
+#include <regex>
+
 #include "common/units.h"
 #include "repair/repair.h"
 
@@ -101,6 +104,14 @@ Task<Result<v1::StorageVerification>> compare_all_replicas(Fleet& fleet) {
   CO_ASSIGN_OR_RETURN(auto verification, co_await fleet.call_api<v1::StorageVerification>("VerifyStorage"));
   if (verification.unverified_log_count() > 0 && verification.mismatched_log_count() == 0) {
     co_return make_unmet_condition("replicas cannot be compared: {}", verification.ShortDebugString());
+  }
+  // The verification repairs the injected corruption that no read has found, so a repetition must be clean.
+  const auto is_only_corruption = [](const std::string& problem) {
+    return std::regex_match(problem, std::regex("[^;]* corrupt(;[^;]* corrupt)*"));
+  };
+  if (verification.mismatched_log_count() > 0 &&
+      std::ranges::all_of(verification.problems(), is_only_corruption)) {
+    co_return make_unmet_condition("replicas have corrupt blocks: {}", verification.ShortDebugString());
   }
   co_return verification;
 }
