@@ -1,6 +1,7 @@
 #include "storage/catch_up_pass.h"
 
 #include "common/log.h"
+#include "common/ranges.h"
 #include "io/combinators.h"
 #include "storage/page_comparison.h"
 #include "storage/peer_methods.h"
@@ -75,6 +76,30 @@ Task<Result<bool>> CatchUpPass::copy_pages(wire::TrafficClass traffic_class, uin
   co_return next_offset_ >= kMaxDiskSize;
 }
 
+Task<Result<>> CatchUpPass::copy_discards() {
+  wire::ReadPageRequest request;
+  request.set_log_id(log_id_);
+  *request.mutable_minimum() = snapshot_.committed();
+  request.set_content(wire::PAGE_CONTENT_VERSIONS);
+  request.set_traffic_class(wire::TRAFFIC_CLASS_REPAIR);
+  while (import_ && request.offset() < kMaxDiskSize) {
+    const auto [range, sequence] = get_copied_sequence(request.offset());
+    request.set_length(range.length);
+    request.set_after_sequence(sequence);
+    CO_ASSIGN_OR_RETURN(const auto reply, co_await context_.call_peer(source_, log_id_, wire::kReadPage,
+                                                                      request, request.traffic_class()));
+    if (reply.message.next_offset() <= request.offset()) {
+      co_return make_error(ErrorCode::kProtocolError, "page made no progress: offset={} next_offset={}",
+                           request.offset(), reply.message.next_offset());
+    }
+    CO_ASSIGN_OR_RETURN(auto extents, decode_page_extents(reply.message));
+    std::erase_if(extents, [](const auto& extent) { return extent.kind != ExtentKind::kZero; });
+    CO_RETURN_IF_ERROR(co_await write_page(request.traffic_class(), {std::move(extents)}));
+    request.set_offset(reply.message.next_offset());
+  }
+  co_return {};
+}
+
 Task<Result<>> CatchUpPass::install_snapshot() {
   CO_ASSIGN_OR_RETURN(std::vector<engine::Record> tail, co_await fetch_tail());
   if (import_) {
@@ -116,14 +141,21 @@ bool CatchUpPass::is_snapshot_newer() const {
          wire::decode_position(snapshot_.last()) > replica_.get_log().get_last_position();
 }
 
+std::pair<ByteRange, uint64_t> CatchUpPass::get_copied_sequence(uint64_t offset) const {
+  if (offset < initial_cursor_.offset()) {
+    return {make_range(offset, initial_cursor_.offset()), initial_cursor_.sequence()};
+  }
+  return {make_range(offset, kMaxDiskSize), applied_sequence_};
+}
+
 Task<Result<>> CatchUpPass::fetch_page(wire::TrafficClass traffic_class, engine::ExtentData& page) {
   if (replica_.is_tombstone()) {
     co_return make_error(ErrorCode::kNotFound, "replica was removed during the transfer");
   }
   wire::ReadExportPageRequest request;
   request.set_export_id(snapshot_.export_id());
-  const bool is_before_cursor = next_offset_ < initial_cursor_.offset();
-  request.set_after_sequence(is_before_cursor ? initial_cursor_.sequence() : applied_sequence_);
+  const auto [range, sequence] = get_copied_sequence(next_offset_);
+  request.set_after_sequence(sequence);
   request.set_offset(next_offset_);
   request.set_traffic_class(traffic_class);
   // A page is written whole, so a larger one would delay urgent commits.
@@ -136,8 +168,7 @@ Task<Result<>> CatchUpPass::fetch_page(wire::TrafficClass traffic_class, engine:
                          next_offset_, reply.message.next_offset());
   }
   CO_ASSIGN_OR_RETURN(page, decode_page(reply));
-  next_offset_ =
-      std::min(reply.message.next_offset(), is_before_cursor ? initial_cursor_.offset() : kMaxDiskSize);
+  next_offset_ = std::min(reply.message.next_offset(), range.end());
   cost_ += compute_page_cost(page);
   co_return {};
 }

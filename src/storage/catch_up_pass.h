@@ -16,6 +16,8 @@ class CatchUpPass {
   Task<Result<>> begin_export();
   // Copies changed extents until get_cost() reaches max_cost. Returns whether none remain.
   Task<Result<bool>> copy_pages(wire::TrafficClass traffic_class, uint64_t max_cost);
+  // Copies only the zero extents, so that a full server frees the space that a later pass needs.
+  Task<Result<>> copy_discards();
   // Copies the tail, and durably installs the snapshot if it is still more advanced than the replica.
   Task<Result<>> install_snapshot();
   // Releases the peer's snapshot. The task may outlive this object.
@@ -26,6 +28,8 @@ class CatchUpPass {
 
  private:
   bool is_snapshot_newer() const;
+  // The range from `offset` on in which the replica has the versions up to one sequence, and that sequence.
+  std::pair<ByteRange, uint64_t> get_copied_sequence(uint64_t offset) const;
   Task<Result<>> fetch_page(wire::TrafficClass traffic_class, engine::ExtentData& page);
   Task<Result<>> write_page(wire::TrafficClass traffic_class, engine::ExtentData page);
   Task<Result<>> flush_pages();

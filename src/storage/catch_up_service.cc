@@ -88,6 +88,9 @@ Task<Result<>> CatchUpService::run_transfer(wire::CatchUpRequest request) {
     CO_RETURN_IF_ERROR(co_await pass.begin_export());
     auto result = co_await run_pass(transfer, pass);
     scope_.spawn(pass.end_export());
+    if (!result && result.error().code == ErrorCode::kNoSpace) {
+      CO_RETURN_IF_ERROR(co_await pass.copy_discards());
+    }
     CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> cost, std::move(result));
     if (!cost) {
       co_await acquire_long_permit(transfer);
