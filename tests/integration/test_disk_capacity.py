@@ -49,11 +49,11 @@ def small_pool(make_cluster):
     return make_cluster().start("--storage-option", "capacity=64M", "--storage-option", "shards=1")
 
 
-def fill_pool(export):
+def fill_pool(export, max_chunk_count=128):
     """Writes and flushes until ENOSPC. Returns the acknowledged chunks, of which the last is unflushed."""
     chunks = []
     with pytest.raises(nbd.Error) as failure:
-        for index in range(128):
+        for index in range(max_chunk_count):
             chunks.append(random.randbytes(MIB))
             export.pwrite(chunks[-1], index * MIB)
             export.flush()
@@ -107,3 +107,20 @@ def test_a_full_pool_loses_nothing_and_allows_abort_and_delete(small_pool):
     export = connect_to_export(small_pool.run_json("disk", "attach", "data", "--host", "host-1"))
     assert b"".join(export.pread(MIB, offset) for offset in range(0, len(expected), MIB)) == expected
     small_pool.wait_until_replicas_match()
+
+
+def test_shards_share_the_capacity_and_a_disk_can_be_deleted_when_it_is_full(make_cluster):
+    cluster = make_cluster().start("--storage-option", "capacity=256M", "--storage-option", "shards=4")
+    export = connect_to_export(cluster.attach_new_disk("data", size="1G"))
+    assert len(fill_pool(export, 256)) > 0.75 * 256
+    wait_until(lambda: len(cluster.run_json("cluster", "status")["full_storage_servers"]) == 3, "status is current")
+    status = cluster.run_json("cluster", "status")
+    assert status["full_storage_servers"][0]["disks"] == ["data"]
+    assert status["storage_machine_count"] == 1 and "one machine" in status["warnings"][0]
+
+    export.pwrite(random.randbytes(32 * MIB), 512 * MIB)
+    assert not try_flush(export)
+    assert "--discard-unflushed" in cluster.run_json("disk", "detach", "data", exit_code=1)["error"]["message"]
+    cluster.run_json("disk", "detach", "data", "--discard-unflushed")
+    cluster.run_json("disk", "delete", "data")
+    wait_until(lambda: not cluster.run_json("cluster", "status")["full_storage_servers"], "the space is reclaimed")
