@@ -113,14 +113,19 @@ def test_shards_share_the_capacity_and_a_disk_can_be_deleted_when_it_is_full(mak
     cluster = make_cluster().start("--storage-option", "capacity=256M", "--storage-option", "shards=4")
     export = connect_to_export(cluster.attach_new_disk("data", size="1G"))
     assert len(fill_pool(export, 256)) > 0.75 * 256
-    wait_until(lambda: len(cluster.run_json("cluster", "status")["full_storage_servers"]) == 3, "status is current")
-    status = cluster.run_json("cluster", "status")
+
+    def get_status():
+        return cluster.run_json("cluster", "status")
+
+    wait_until(lambda: len(get_status()["full_storage_servers"]) == 3, "all servers are reported as full")
+    status = get_status()
     assert status["full_storage_servers"][0]["disks"] == ["data"]
     assert status["storage_machine_count"] == 1 and "one machine" in status["warnings"][0]
 
     export.pwrite(random.randbytes(32 * MIB), 512 * MIB)
     assert not try_flush(export)
-    assert "--discard-unflushed" in cluster.run_json("disk", "detach", "data", exit_code=1)["error"]["message"]
+    refusal = cluster.run_json("disk", "detach", "data", exit_code=1)
+    assert "--discard-unflushed" in refusal["error"]["message"]
     cluster.run_json("disk", "detach", "data", "--discard-unflushed")
     cluster.run_json("disk", "delete", "data")
-    wait_until(lambda: not cluster.run_json("cluster", "status")["full_storage_servers"], "the space is reclaimed")
+    wait_until(lambda: not get_status()["full_storage_servers"], "the space is reclaimed")

@@ -53,6 +53,16 @@ std::vector<const Log*> list_logs_by_descending_size(const Inventory& inventory,
   return logs;
 }
 
+// Of the members of `log`.
+double compute_highest_live_fraction(const Inventory& inventory, const stored::Log& log) {
+  double live_fraction = 0;
+  for (const uint64_t server_id : log.member_ids()) {
+    const StorageServer& member = inventory.servers.at(server_id);
+    live_fraction = std::max(live_fraction, member.get_live_bytes() / get_capacity_bytes(member));
+  }
+  return live_fraction;
+}
+
 // Disks are thin, so each replica counts for some future growth: for a new log as much as the mean replica.
 double compute_growth_bytes(const Inventory& inventory, Purpose purpose) {
   double live_bytes = 0;
@@ -285,12 +295,23 @@ uint64_t estimate_log_bytes(const Inventory& inventory, const Log& log) {
 
 Result<uint64_t> select_replacement(const Inventory& inventory, Runtime& runtime, const Log& log,
                                     uint64_t old_server_id) {
-  const StorageServer* server = ServerSelector(inventory, runtime, Purpose::kReplacement)
-                                    .select_replacement(log, old_server_id, [](const auto&) { return true; });
+  const ServerSelector selector(inventory, runtime, Purpose::kReplacement);
+  const StorageServer& old_server = inventory.servers.at(old_server_id);
+  // A replica that filled its destination would stop every disk there. In a pool of equal servers, the
+  // replacement for a whole server must be able to become as full as its peers.
+  const double max_live_fraction =
+      std::max(kNearlyFullFraction, compute_highest_live_fraction(inventory, log.record));
+  const uint64_t log_bytes = estimate_log_bytes(inventory, log);
+  const auto has_space = [&](const StorageServer& server) {
+    return log_bytes == 0 || (!server.record.status().is_full() &&
+                              selector.compute_live_fraction(server, log_bytes) <= max_live_fraction);
+  };
+  const StorageServer* server = selector.select_replacement(log, old_server_id, has_space);
   if (server == nullptr) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "no storage server in an unused failure domain can replace {}: log_id={}",
-                      inventory.servers.at(old_server_id).get_name(), log.record.id());
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "no storage server with free space in an unused failure domain can replace {}: log_id={}",
+        old_server.get_name(), log.record.id());
   }
   return server->get_id();
 }

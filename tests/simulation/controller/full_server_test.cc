@@ -74,6 +74,23 @@ TEST_F(FullServerTest, FillingServerShedsReplicasBeforeItIsFull) {
   EXPECT_THAT(call<v1::StorageVerification>("VerifyStorage").problems(), testing::IsEmpty());
 }
 
+TEST_F(FullServerTest, RebuildDoesNotFillItsDestination) {
+  set_capacity(3, 64 * kMiB);
+  std::vector<v1::Attachment> attachments;
+  for (int index = 0; index < 4; ++index) {
+    ASSERT_OK(fill_disk(attachments.emplace_back(attach_new_disk(fmt::format("d{}", index))), 20 * kMiB));
+  }
+  call("RecommissionStorageServer", "name: 'storage-3'");
+  storage.get_node(0).kill();
+  simulation.run_for(10min);
+  EXPECT_FALSE(wait_until([&] { return !get_status().full_storage_servers().empty(); }));
+  EXPECT_EQ(get_live_bytes(3), 40 * kMiB);
+  EXPECT_EQ(get_status().replica_health().degraded_log_count(), 2);
+  for (const v1::Attachment& attachment : attachments) {
+    EXPECT_OK(fill_disk(attachment, kMiB));
+  }
+}
+
 TEST_F(FullServerTest, RebalanceEqualizesBytes) {
   for (int index = 0; index < 24; ++index) {
     ASSERT_OK(fill_disk(attach_new_disk(fmt::format("d{}", index)), index % 6 == 0 ? 16 * kMiB : 0));
