@@ -29,4 +29,37 @@ These were decided by counterexample, not by measurement. `QuarantineTest` has t
 ## Decision
 
 Hosts, peers and the controller are all witnesses. A server serves once the controller or a peer has answered, and repeats the
-check for as long as it runs. `docs/storage.md` lists what remains undetected.
+check for as long as it runs.
+
+## Second round: a quarantine without a new ID
+
+### Problem
+
+A quarantine retired the whole server ID, so two of them ended a log for good, even if only the identity files were lost. A copy of a
+directory made the *original* look rolled back. And witnesses lag by up to 1 s, or 6 s across a crash, so a short rollback lost
+flushed writes whenever the other server with those writes was slow to start.
+
+### Options
+
+1. **An ID for each shard.** It limits the damage, but still needs a full copy and twice the space after a rollback, and changes every
+   membership and the placement.
+2. **Let a peer or the controller that stayed up vouch.** Wrong: its counter is up to 1 s old, and a snapshot, three writes and a kill
+   fit into 10 ms. Only a witness that sees every acknowledgement can vouch: the log's owner, or memory on the same machine.
+3. **No restarted replica votes until all members have answered.** Safe, but one dead server and one crashed process would stop every
+   guest for 10 minutes. The owner's append and the boot record keep those cases running.
+4. **A boot record that quarantines on a mismatch.** A cold backup of a whole cluster, restored on the same machine, would then
+   quarantine everything. It only withholds its confirmation.
+5. **A generation field in every witness.** Putting it in the counter's high bits lets hosts, peers and controllers of version 1,
+   which keep the highest counter, work unchanged.
+6. **Reinstate from the peers without a membership change.** A leader can hold the lost acknowledgement of a record that no peer has
+   yet, and commit it later with one more. The model's guard `skipped_number` shows this.
+7. **Name the start from the reply to the new membership.** This was the first implementation, and the model refuted it: the peers
+   reply, a host commits with the replica, the replica is rolled back, and then replies. The start must be from before the new number.
+8. **Replace a damaged engine at once.** Two servers with an unmounted or unreadable shard would then both discard intact data. The
+   controller allows it when the logs do not need the shard.
+9. **Refuse a second daemon because the first has reported recently.** That also refuses a wiped server for 5 s at each replacement,
+   and cannot tell a copy with the same address. The controller asks the recorded address who is there.
+
+### Decision
+
+Trust is a property of a replica, and the server keeps its ID. `docs/quarantine.md` has the rules.

@@ -23,6 +23,8 @@ MODEL_BOUNDS = {
     "deletion": ["IS_CONTROLLER_CORRECT=1", "IS_CONTROLLER_CORRECT=0"],
     "log": ["MAX_EPOCH=3 MAX_LOG_LENGTH=3"],
     "membership": ["FIRST_HOST_EPOCH=1", "FIRST_HOST_EPOCH=2"],
+    "rollback": ["HAS_SECOND_RECORD=1 RESTARTING_SERVER=0", "HAS_SECOND_RECORD=0 RESTARTING_SERVER=0",
+                 "HAS_SECOND_RECORD=0 RESTARTING_SERVER=1"],
     "lease": ["LEASE_DURATION=6"],
     "lease_quorum": ["LEASE_DURATION=2"],
     "lease_guest": [""],

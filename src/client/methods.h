@@ -39,6 +39,8 @@ inline constexpr Method<v1::NameRequest, v1::StorageServer> kDecommissionStorage
     {"DecommissionStorageServer", Retry::kOnFailover}};
 inline constexpr Method<v1::NameRequest, v1::StorageServer> kRecommissionStorageServer{
     {"RecommissionStorageServer", Retry::kOnFailover}};
+inline constexpr Method<v1::NameRequest, v1::StorageServer> kDeclareStorageServerLost{
+    {"DeclareStorageServerLost", Retry::kOnFailover}};
 inline constexpr Method<v1::NameRequest, wire::Empty> kDeleteStorageServer{
     {"DeleteStorageServer", Retry::kNever}};
 inline constexpr Method<v1::CheckStorageRebootRequest, v1::StorageRebootCheck> kCheckStorageReboot{

@@ -32,5 +32,7 @@ inline constexpr rpc::Method<ListLogsRequest, ListLogsResponse> kListLogs{
 // 112 is retired.
 inline constexpr rpc::Method<ForwardPayloadRequest, ForwardPayloadResponse> kForwardPayload{
     113, "ForwardPayload", {Role::kHost, Role::kController}};
+inline constexpr rpc::Method<IdentifyRequest, IdentifyResponse> kIdentify{
+    170, "Identify", {Role::kController}};
 
 }  // namespace handoff::wire

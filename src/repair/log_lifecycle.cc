@@ -11,7 +11,7 @@ constexpr Duration kGracePeriod = 100ms;
 Task<Result<>> create_log(rpc::ClientPool& pool, wire::LogLayout log) {
   const ReplicaCaller caller(pool, log);
   const auto create_replica = [&](const auto& server) {
-    return caller.create_replica(server, log.membership());
+    return caller.create_replica(server, log.membership(), /*is_new_log=*/true);
   };
   CO_RETURN_IF_ERROR(co_await call_quorum(log.membership(), create_replica, kGracePeriod));
   co_return {};
@@ -67,7 +67,7 @@ Task<Result<std::vector<ReplicaSummary>>> list_logs(rpc::ClientPool& pool, wire:
       }
       for (const wire::LogSummary& log : page) {
         logs.push_back({log.log_id(), log.membership_number(), wire::decode_position(log.committed()),
-                        wire::decode_position(log.last())});
+                        wire::decode_position(log.last()), log.trust()});
         logs.back().live_bytes = log.has_live_bytes() ? std::optional(log.live_bytes()) : std::nullopt;
       }
       request.set_after_log_id(logs.back().log_id);

@@ -66,6 +66,7 @@ struct ReplicaSummary {
   uint64_t membership_number = 0;
   wire::Position committed;
   wire::Position last;
+  wire::ReplicaTrust trust = wire::REPLICA_TRUST_CONFIRMED;
   std::optional<uint64_t> live_bytes;
 };
 

@@ -8,11 +8,26 @@ namespace {
 template <typename Predicate>
 bool has_reply_quorum(const wire::Membership& membership, const ReplicaReplies& replies,
                       Predicate predicate) {
-  return wire::has_quorum(membership, [&](const wire::StorageServer& server) {
-    return std::ranges::any_of(replies, [&](const ReplicaReply& reply) {
-      return reply.server.server_id() == server.server_id() && std::invoke(predicate, reply);
-    });
+  return wire::has_trusted_quorum(membership, [&](const wire::StorageServer& server) {
+    const auto reply = std::ranges::find(replies, server.server_id(),
+                                         [](const ReplicaReply& other) { return other.server.server_id(); });
+    if (reply == replies.end()) {
+      return wire::Contribution::kNone;
+    }
+    return std::invoke(predicate, *reply) ? wire::get_vote_contribution(reply->response->state())
+           : reply->is_ok()               ? wire::Contribution::kNone
+                                          : reply->get_contribution();
   });
+}
+
+}  // namespace
+
+wire::Contribution ReplicaReply::get_contribution() const {
+  if (is_ok()) {
+    return wire::get_vote_contribution(response->state());
+  }
+  return has_status(wire::LOG_STATUS_QUARANTINED) ? wire::Contribution::kAbstention
+                                                  : wire::Contribution::kNone;
 }
 
 Failure make_quorum_error(const wire::Membership& membership, const ReplicaReplies& replies) {
@@ -20,13 +35,16 @@ Failure make_quorum_error(const wire::Membership& membership, const ReplicaRepli
   for (const ReplicaReply& reply : replies) {
     if (const Result<> result = check_response(reply.server, reply.response); !result) {
       causes += "; " + result.error().message;
+    } else if (reply.get_contribution() == wire::Contribution::kUnconfirmedVote) {
+      causes += fmt::format(
+          "; {}: unconfirmed since its restart, and waits for the other replicas or for 'handoff storage "
+          "declare-lost'",
+          reply.server.name());
     }
   }
   return make_error(ErrorCode::kUnavailable, "no quorum of replicas: membership_number={}{}",
                     membership.number(), causes);
 }
-
-}  // namespace
 
 Task<Result<ReplicaReplies>> call_quorum(wire::Membership membership, ReplicaCall call, Duration grace_period,
                                          bool (ReplicaReply::*is_counted)() const) {
@@ -117,8 +135,10 @@ Task<Result<ReplicaReplies>> ReplicaCaller::probe_members(const wire::Membership
 }
 
 Task<Result<wire::LogResponse>> ReplicaCaller::create_replica(const wire::StorageServer& server,
-                                                              const wire::Membership& membership) const {
+                                                              const wire::Membership& membership,
+                                                              bool is_new_log) const {
   wire::CreateLogRequest request;
+  request.set_is_new_log(is_new_log);
   *request.mutable_membership() = membership;
   request.set_label(label_);
   return call(server, wire::kCreateLog, std::move(request));

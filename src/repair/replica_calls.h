@@ -8,6 +8,7 @@
 #include "protocol/membership.h"
 #include "protocol/position.h"
 #include "protocol/storage_methods.h"
+#include "protocol/trust.h"
 #include "rpc/client_pool.h"
 
 namespace handoff::repair {
@@ -20,9 +21,10 @@ struct ReplicaReply {
 
   bool has_status(wire::LogStatus status) const { return response && response->status() == status; }
   bool is_ok() const { return has_status(wire::LOG_STATUS_OK); }
-  // A server ID never forgets a replica, so a member without one has never voted and may start empty.
+  // Such a replica may be created empty: its shard knows whether it can have forgotten one.
   bool is_missing() const { return has_status(wire::LOG_STATUS_UNKNOWN_LOG) && !response->has_state(); }
   bool is_ok_or_missing() const { return is_ok() || is_missing(); }
+  wire::Contribution get_contribution() const;
   // Precondition: `response` has a value.
   wire::Position get_last_position() const { return wire::decode_position(response->state().last()); }
 };
@@ -34,6 +36,8 @@ using ReplicaCall = std::function<Task<Result<wire::LogResponse>>(const wire::St
 // of a quorum satisfy is_counted. Fails, naming each server's error, without such a quorum.
 Task<Result<ReplicaReplies>> call_quorum(wire::Membership membership, ReplicaCall call, Duration grace_period,
                                          bool (ReplicaReply::*is_counted)() const = &ReplicaReply::is_ok);
+
+Failure make_quorum_error(const wire::Membership& membership, const ReplicaReplies& replies);
 
 // Converts every status but OK into an error.
 Result<> check_response(const wire::StorageServer& server, const Result<wire::LogResponse>& response);
@@ -68,7 +72,8 @@ class ReplicaCaller {
 
   Task<Result<ReplicaReplies>> probe_members(const wire::Membership& membership, Duration grace_period) const;
   Task<Result<wire::LogResponse>> create_replica(const wire::StorageServer& server,
-                                                 const wire::Membership& membership) const;
+                                                 const wire::Membership& membership,
+                                                 bool is_new_log = false) const;
   Task<Result<wire::LogResponse>> set_membership(const wire::StorageServer& server,
                                                  const wire::Membership& membership,
                                                  uint64_t promised_epoch = 0) const;

@@ -37,11 +37,14 @@ Task<Result<bool>> synchronize_replica(const ReplicaCaller& caller, const wire::
     reply.response = co_await caller.call(reply.server, wire::kProbe);
   }
   CO_RETURN_IF_ERROR(check_response(reply.server, reply.response));
-  if (reply.get_last_position() >= target) {
-    co_return false;
+  const bool is_behind = reply.get_last_position() < target;
+  if (is_behind) {
+    CO_RETURN_IF_ERROR(co_await caller.catch_up_replica(reply.server, replies));
   }
-  CO_RETURN_IF_ERROR(co_await caller.catch_up_replica(reply.server, replies));
-  co_return true;
+  if (reply.get_contribution() != wire::Contribution::kConfirmedVote) {
+    co_return make_error(ErrorCode::kUnavailable, "the replica on {} is unconfirmed", reply.server.name());
+  }
+  co_return is_behind;
 }
 
 }  // namespace

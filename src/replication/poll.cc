@@ -1,6 +1,8 @@
 #include "replication/poll.h"
 
+#include "common/guards.h"
 #include "io/backoff.h"
+#include "protocol/trust.h"
 
 namespace handoff::replication {
 namespace {
@@ -24,6 +26,15 @@ void add_reply(Poll& poll, ReplicaSet& replicas, const std::shared_ptr<Replica>&
   poll.is_deleted |= status == wire::LOG_STATUS_DELETED;
   if (status == wire::LOG_STATUS_OK || status == wire::LOG_STATUS_STALE_EPOCH) {
     poll.votes.push_back({replica, status == wire::LOG_STATUS_OK, reply->message.state()});
+  }
+  if (status == wire::LOG_STATUS_QUARANTINED) {
+    poll.quarantined_server_ids.insert(replica->server.server_id());
+  }
+  if (status == wire::LOG_STATUS_OK && reply->message.state().trust() != wire::REPLICA_TRUST_CONFIRMED) {
+    poll.failures += fmt::format(
+        "; {}: unconfirmed since its restart, and waits for the other replicas or for 'handoff storage "
+        "declare-lost'",
+        replica->server.name());
   }
   if (status != wire::LOG_STATUS_OK) {
     poll.failures += fmt::format("; {}: {}", replica->server.name(), wire::LogStatus_Name(status));
@@ -86,8 +97,15 @@ bool Poll::has_quorum() const {
 }
 
 bool Poll::has_quorum(const VotePredicate& predicate) const {
-  return wire::has_quorum(membership, [&](const wire::StorageServer& server) {
-    return has_matching_vote(*this, server, predicate);
+  return wire::has_trusted_quorum(membership, [&](const wire::StorageServer& server) {
+    for (const Vote& vote : votes) {
+      if (vote.replica->server.server_id() == server.server_id() && predicate(vote)) {
+        return is_guard_enabled("unconfirmed_vote") ? wire::get_vote_contribution(vote.state)
+                                                    : wire::Contribution::kConfirmedVote;
+      }
+    }
+    return quarantined_server_ids.contains(server.server_id()) ? wire::Contribution::kAbstention
+                                                               : wire::Contribution::kNone;
   });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 
 #include "replication/replica_set.h"
@@ -23,11 +24,12 @@ struct Poll {
   uint64_t log_id = 0;
   wire::Membership membership;
   std::vector<Vote> votes;
+  std::set<uint64_t> quarantined_server_ids;
   bool is_deleted = false;
   // Why replicas did not vote, for error messages.
   std::string failures;
 
-  // Whether a quorum voted, or voted and satisfies `predicate`.
+  // Whether a quorum voted, or voted and satisfies `predicate`. wire::has_trusted_quorum has the rule.
   bool has_quorum() const;
   bool has_quorum(const VotePredicate& predicate) const;
   // Whether every quorum contains a replica that has promised a higher epoch than `epoch`.

@@ -169,6 +169,12 @@ Result<wire::LogStatus> ConsensusService::admit_append(const wire::AppendRequest
   if (!is_merged) {
     return wire::LOG_STATUS_BEHIND;
   }
+  // The owner vouches for the replica: its witness has passed, and the verified log reaches into its epoch.
+  const auto& verified =
+      request.records().empty() ? request.previous() : request.records().rbegin()->position();
+  if (verified.epoch() == request.epoch()) {
+    replica.confirm();
+  }
   context_.engine.advance_commit(request.log_id(), commit_sequence);
   RETURN_IF_ERROR(replica.start_lease());
   return wire::LOG_STATUS_OK;

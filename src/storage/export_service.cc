@@ -14,7 +14,7 @@ constexpr Duration kIdleTimeout = 30s;
 
 Task<Result<wire::BeginExportResponse>> ExportService::handle_begin(const wire::BeginExportRequest& request) {
   if (const wire::LogStatus status = replicas_.check_member(request.log_id());
-      status != wire::LOG_STATUS_OK) {
+      status != wire::LOG_STATUS_OK && status != wire::LOG_STATUS_QUARANTINED) {
     co_return make_error(ErrorCode::kNotFound, "no replica to export: log_id={} status={}", request.log_id(),
                          wire::LogStatus_Name(status));
   }

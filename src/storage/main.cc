@@ -1,5 +1,6 @@
 #include "common/names.h"
 #include "daemon/daemon.h"
+#include "io/race.h"
 #include "storage/engine/rocksdb_store.h"
 #include "storage/machine_name.h"
 #include "storage/server.h"
@@ -25,13 +26,19 @@ Task<Result<>> run_server(daemon::Context& context, ServerOptions options) {
   options.listen_address = common.listen_address;
   options.advertise_address = common.advertise_address;
   options.controller_addresses = common.controller_addresses;
+  options.open_boot_record = open_shared_boot_record;
   options.open_index = engine::open_rocksdb_store;
 
   Server server(context.get_runtimes(), std::move(options));
   Result<> result = co_await server.start();
   if (result) {
     context.set_metrics_collector([&server] { return server.collect_metrics(); });
-    co_await context.wait_for_shutdown();
+    const auto wait_for_shutdown = [&context]() -> Task<Result<>> {
+      co_await context.wait_for_shutdown();
+      co_return {};
+    };
+    result = co_await race_tasks(wait_for_shutdown(), server.wait_for_refusal());
+    context.set_metrics_collector(nullptr);
   }
   co_await server.stop();
   co_return std::move(result);

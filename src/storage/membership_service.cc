@@ -29,7 +29,7 @@ Task<Result<wire::LogResponse>> MembershipService::handle_create_log(const wire:
     co_return make_error(ErrorCode::kLimitExceeded, "the label is too large: size={} max_size={}",
                          request.label().size(), wire::kMaxLabelSize);
   }
-  co_return co_await replicas_.make_response(request.log_id(), create_replica(request));
+  co_return co_await make_vote(request.log_id(), create_replica(request));
 }
 
 Task<Result<wire::LogResponse>> MembershipService::handle_set_membership(
@@ -42,7 +42,30 @@ Task<Result<wire::LogResponse>> MembershipService::handle_set_membership(
     // The replica may have been removed during the wait.
     CO_ASSIGN_OR_RETURN(status, adopt_membership(request));
   }
-  co_return co_await replicas_.make_response(request.log_id(), status);
+  if (status == wire::LOG_STATUS_OK && request.has_reinstatement()) {
+    CO_RETURN_IF_ERROR(reinstate_replica(request.log_id(), request.reinstatement()));
+  }
+  co_return co_await make_vote(request.log_id(), status);
+}
+
+Task<Result<wire::LogResponse>> MembershipService::make_vote(uint64_t log_id, wire::LogStatus status) {
+  const bool is_quarantined = status == wire::LOG_STATUS_OK && replicas_.find_entry(log_id)->is_quarantined();
+  return replicas_.make_response(log_id, is_quarantined ? wire::LOG_STATUS_QUARANTINED : status);
+}
+
+Result<> MembershipService::reinstate_replica(uint64_t log_id, const wire::Reinstatement& reinstatement) {
+  Replica& replica = *replicas_.find_entry(log_id);
+  if (reinstatement.start_id() != context_.history.get_start_id() ||
+      (replica.is_quarantined() && !reinstatement.ends_quarantine()) ||
+      replica.get_log().get_last_position() < wire::decode_position(reinstatement.minimum())) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the replica may have lost state during its reinstatement: log_id={}", log_id);
+  }
+  if (replica.is_quarantined()) {
+    replica.assume_full_lease();
+  }
+  replica.confirm();
+  return {};
 }
 
 Task<Result<wire::LogResponse>> MembershipService::handle_delete_log(const wire::DeleteLogRequest& request) {
@@ -77,6 +100,7 @@ Task<Result<wire::ListLogsResponse>> MembershipService::handle_list_logs(
       summary.set_log_id(entry->first);
       summary.set_membership_number(probe.state().membership().number());
       summary.set_promised_epoch(probe.state().promised_epoch());
+      summary.set_trust(probe.state().trust());
       *summary.mutable_committed() = probe.state().committed();
       *summary.mutable_last() = probe.state().last();
       if (const auto live_bytes = context_.engine.get_live_bytes(entry->first)) {
@@ -98,9 +122,14 @@ wire::LogStatus MembershipService::create_replica(const wire::CreateLogRequest& 
   if (membership.number() < replica.get_attributes().excluding_membership_number()) {
     return wire::LOG_STATUS_STALE_MEMBERSHIP;
   }
+  // A member that lacks the replica of an existing log may have forgotten it.
+  const bool may_have_voted =
+      !request.is_new_log() && std::ranges::count(wire::list_servers(membership), context_.server_id,
+                                                  &wire::StorageServer::server_id) > 0;
+  replica.set_trust_mark(may_have_voted ? TrustMark() : context_.history.get_mark());
   replica.set_label(request.label());
   replica.set_membership(membership);
-  if (membership.number() > 1) {
+  if (membership.number() > 1 || replica.get_trust() != wire::REPLICA_TRUST_CONFIRMED) {
     replica.assume_full_lease();
   }
   return wire::LOG_STATUS_OK;

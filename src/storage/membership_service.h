@@ -15,6 +15,9 @@ class MembershipService {
   Task<Result<wire::ListLogsResponse>> handle_list_logs(const wire::ListLogsRequest& request);
 
  private:
+  // Like ReplicaTable::make_response, but a quarantined replica does not answer OK.
+  Task<Result<wire::LogResponse>> make_vote(uint64_t log_id, wire::LogStatus status);
+  Result<> reinstate_replica(uint64_t log_id, const wire::Reinstatement& reinstatement);
   wire::LogStatus create_replica(const wire::CreateLogRequest& request);
   Result<wire::LogStatus> adopt_membership(const wire::SetMembershipRequest& request);
   wire::LogStatus remove_replica(uint64_t log_id, uint64_t excluding_membership_number);

@@ -23,6 +23,7 @@ Replica::Replica(ShardContext& context, uint64_t log_id, ReplicaAttributes attri
       attributes_(std::move(attributes)),
       is_member_(lists_server(attributes_.membership(), context.server_id)) {
   update_counts(1);
+  update_untrusted_logs();
   if (!attributes_.has_copied_sequence()) {
     attributes_.set_copied_sequence(is_tombstone() ? 0 : get_log().applied.sequence);
   }
@@ -44,6 +45,43 @@ bool Replica::is_promised_to_other(uint64_t epoch, const wire::Holder& holder) c
 bool Replica::is_written_by_other(uint64_t epoch, const wire::Holder& holder) const {
   return epoch == get_promised_epoch() && !is_held_by(holder) && !is_held_by({}) &&
          get_log().get_last_position().epoch == epoch;
+}
+
+void Replica::confirm() {
+  if (get_trust() != wire::REPLICA_TRUST_CONFIRMED) {
+    set_trust_mark(context_.history.get_mark());
+    store_attributes();
+  }
+}
+
+void Replica::quarantine(std::string_view cause) {
+  log_error("quarantined: log_id={} cause={}", log_id_, cause);
+  report_change_to_holder();
+  attributes_.set_is_quarantined(true);
+  store_attributes();
+}
+
+void Replica::set_trust_mark(const TrustMark& mark) {
+  *attributes_.mutable_trust_mark() = mark;
+  attributes_.clear_is_quarantined();
+}
+
+wire::ReplicaTrust Replica::compute_trust(const ReplicaAttributes& attributes) const {
+  const TrustMark& mark = context_.history.get_mark();
+  if (attributes.is_quarantined() || attributes.trust_mark().generation() != mark.generation()) {
+    return wire::REPLICA_TRUST_QUARANTINED;
+  }
+  return attributes.trust_mark().unvouched_start_count() == mark.unvouched_start_count()
+             ? wire::REPLICA_TRUST_CONFIRMED
+             : wire::REPLICA_TRUST_UNCONFIRMED;
+}
+
+void Replica::update_untrusted_logs() {
+  if (is_member_ && get_trust() != wire::REPLICA_TRUST_CONFIRMED) {
+    context_.untrusted_log_ids.insert(log_id_);
+  } else {
+    context_.untrusted_log_ids.erase(log_id_);
+  }
 }
 
 void Replica::promise_epoch(uint64_t epoch, const wire::Holder& holder) {
@@ -88,6 +126,7 @@ void Replica::convert_to_tombstone(uint64_t excluding_membership_number) {
   attributes_.clear_membership();
   attributes_.clear_holder();
   attributes_.clear_label();
+  attributes_.clear_trust_mark();
   attributes_.clear_copy_cursor();
   reset_verification(0);
   attributes_.set_excluding_membership_number(excluding_membership_number);
@@ -230,6 +269,7 @@ wire::ReplicaState Replica::get_durable_state() const {
   HANDOFF_CHECK(log != nullptr && attributes.ParseFromString(log->attributes), "log_id={}", log_id_);
   wire::ReplicaState state;
   state.set_promised_epoch(attributes.promised_epoch());
+  state.set_trust(compute_trust(attributes));
   state.mutable_holder()->Swap(attributes.mutable_holder());
   state.mutable_membership()->Swap(attributes.mutable_membership());
   *state.mutable_committed() = wire::encode_position(log->applied);
@@ -261,6 +301,7 @@ void Replica::update_counts(int sign) {
 void Replica::store_attributes() {
   is_member_ = lists_server(attributes_.membership(), context_.server_id);
   context_.engine.set_attributes(log_id_, attributes_.SerializeAsString());
+  update_untrusted_logs();
   update_unverified_logs();
 }
 

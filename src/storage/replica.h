@@ -25,6 +25,15 @@ class Replica {
   // False for a learner and a tombstone.
   bool is_member() const { return is_member_; }
 
+  wire::ReplicaTrust get_trust() const { return compute_trust(attributes_); }
+  bool is_quarantined() const { return get_trust() == wire::REPLICA_TRUST_QUARANTINED; }
+  // For a replica that has everything that it may have acknowledged.
+  void confirm();
+  // Must precede the loss of acknowledged state. The replica does not vote until it is confirmed.
+  void quarantine(std::string_view cause);
+  // The next set_membership stores it. An empty mark is trusted only by a shard that has never had a doubt.
+  void set_trust_mark(const TrustMark& mark);
+
   // A change of either value displaces the holder. Precondition: epoch >= get_promised_epoch().
   void promise_epoch(uint64_t epoch, const wire::Holder& holder);
   // Promises `epoch` without a holder, if it is above the promised epoch.
@@ -90,6 +99,8 @@ class Replica {
   // Adds the replica to the counts of its context. A `sign` of -1 removes it.
   void update_counts(int sign);
   void store_attributes();
+  wire::ReplicaTrust compute_trust(const ReplicaAttributes& attributes) const;
+  void update_untrusted_logs();
   void update_unverified_logs();
   void reset_verification(uint64_t copied_sequence);
   TimePoint get_lease_expiry_time() const;

@@ -4,7 +4,7 @@ namespace handoff::storage {
 
 Result<> ReplicaTable::load_replicas() {
   for (const uint64_t log_id : context_.engine.list_logs(0, std::numeric_limits<size_t>::max())) {
-    if (log_id == kFormatMarkerLogId) {
+    if (is_reserved_log_id(log_id)) {
       continue;
     }
     const engine::LogState& log = *context_.engine.find_log(log_id);
@@ -44,8 +44,14 @@ wire::LogStatus ReplicaTable::check_replica(uint64_t log_id) {
 
 wire::LogStatus ReplicaTable::check_member(uint64_t log_id) {
   const wire::LogStatus status = check_replica(log_id);
-  return status == wire::LOG_STATUS_OK && !find_entry(log_id)->is_member() ? wire::LOG_STATUS_UNKNOWN_LOG
-                                                                           : status;
+  if (status != wire::LOG_STATUS_OK) {
+    return status;
+  }
+  const Replica& replica = *find_entry(log_id);
+  if (!replica.is_member()) {
+    return wire::LOG_STATUS_UNKNOWN_LOG;
+  }
+  return replica.is_quarantined() ? wire::LOG_STATUS_QUARANTINED : wire::LOG_STATUS_OK;
 }
 
 Task<Result<wire::LogResponse>> ReplicaTable::make_response(uint64_t log_id, wire::LogStatus status) {

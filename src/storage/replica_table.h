@@ -1,14 +1,10 @@
 #pragma once
 
-#include <limits>
 #include <map>
 
 #include "storage/replica.h"
 
 namespace handoff::storage {
-
-// Not a replica: the attributes of this engine log bind the engine to its server and shard.
-inline constexpr uint64_t kFormatMarkerLogId = std::numeric_limits<uint64_t>::max();
 
 // The replicas and tombstones of one shard. An entry is never removed, so references stay valid.
 class ReplicaTable {
@@ -26,7 +22,7 @@ class ReplicaTable {
 
   // Returns OK for a member or a learner, and otherwise UNKNOWN_LOG or DELETED.
   wire::LogStatus check_replica(uint64_t log_id);
-  // Like check_replica, but a learner is UNKNOWN_LOG.
+  // Like check_replica, but a learner is UNKNOWN_LOG, and a member may be QUARANTINED.
   wire::LogStatus check_member(uint64_t log_id);
 
   // Returns `status` and the replica's state, once the attributes that led to `status` are durable.

@@ -1,7 +1,9 @@
 #include "storage/server.h"
 
 #include "common/log.h"
+#include "common/names.h"
 #include "io/combinators.h"
+#include "protocol/cluster_id.h"
 #include "protocol/limits.h"
 #include "protocol/report_methods.h"
 
@@ -13,23 +15,6 @@ constexpr Duration kStartupReportTimeout = 1500ms;
 constexpr Duration kWitnessRetryInterval = 100ms;
 constexpr size_t kPeerCountPerReport = 4;
 constexpr Duration kRetryInterval = 5s;
-// Limits the number of IDs that a failing device consumes.
-constexpr Duration kMinRejoinInterval = 10s;
-
-// Calls `report` once per interval until it fails.
-Task<> repeat_report(std::function<Task<Result<>>()> report, Future<Error> failure) {
-  Result<> result;
-  for (TimePoint next_time = get_time() + wire::kReportInterval; result; result = co_await report()) {
-    co_await sleep_until(next_time);
-    next_time = get_time() + wire::kReportInterval;
-  }
-  failure.set_value(result.error());
-}
-
-Task<Result<>> ignore_timeout(Task<Result<>> task, Duration timeout) {
-  Result<> result = co_await run_with_timeout(std::move(task), timeout, "report");
-  co_return !result && result.error().code == ErrorCode::kTimeout ? Result<>() : std::move(result);
-}
 
 }  // namespace
 
@@ -40,15 +25,29 @@ Server::Server(const std::vector<Runtime*>& runtimes, ServerOptions options)
       directory_(runtime_.get_file_system(), options_.data_directory),
       controller_(runtime_, options_.controller_addresses),
       throttle_(options_.device_limits),
-      shards_(runtimes),
-      bound_address_(options_.listen_address) {}
+      shards_(runtimes) {}
 
 Task<Result<>> Server::start() {
-  Result<> status = co_await open_data_directory();
-  if (!status && status.error().code != ErrorCode::kCorruption) {
-    co_return std::move(status);
+  CO_RETURN_IF_ERROR(co_await load_identity());
+  CO_RETURN_IF_ERROR(co_await open_shards());
+  CO_ASSIGN_OR_RETURN(retained_server_ids_, co_await directory_.list_retained_ids());
+  // All shards pass the same address, also if its port is 0.
+  const auto listen = [address =
+                           options_.listen_address](ShardSupervisor& shard) -> Task<Result<std::string>> {
+    co_return shard.listen(address);
+  };
+  std::string bound_address;
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    CO_ASSIGN_OR_RETURN(bound_address, co_await shards_.call(runtime_, index, listen));
   }
-  scope_.spawn(supervise_shards(std::move(status)));
+  descriptor_.set_server_id(identity_.server_id());
+  descriptor_.set_name(options_.name);
+  descriptor_.set_address(options_.advertise_address.empty() ? bound_address : options_.advertise_address);
+  descriptor_.set_shard_count(identity_.shard_count());
+  scope_.spawn([this]() -> Task<> {
+    refusal_.set_value((co_await run_until_refused()).error());
+    is_serving_ = false;
+  });
   co_return {};
 }
 
@@ -56,201 +55,248 @@ Task<> Server::stop() {
   is_serving_ = false;
   scope_.cancel_all();
   deletion_scope_.cancel_all();
-  co_await close_shards();
+  identity_scope_.cancel_all();
+  std::ignore = co_await shards_.stop();
 }
 
-Task<wire::StorageStatus> Server::collect_status() {
-  co_return build_status((co_await collect_reports()).value_or(std::vector<ShardReport>()));
-}
+Task<wire::StorageStatus> Server::collect_status() { co_return build_status(co_await collect_reports()); }
 
 Task<MetricsSnapshot> Server::collect_metrics() {
-  const auto reports = (co_await collect_reports()).value_or(std::vector<ShardReport>());
+  const std::vector<ShardReport> reports = co_await collect_reports();
   co_return build_metrics(build_status(reports), reports);
 }
 
-Task<Result<ServerIdentity>> Server::prepare_new_identity() {
-  if (unformatted_server_id_ == 0) {
-    unformatted_server_id_ = std::max<uint64_t>(runtime_.generate_random(), 1);
-  } else {
-    CO_RETURN_IF_ERROR(co_await directory_.delete_shard_files(unformatted_server_id_));
+Task<Result<>> Server::load_identity() {
+  Result<ServerIdentity> stored = co_await directory_.load_identity();
+  if (!stored && stored.error().code == ErrorCode::kNotFound) {
+    identity_.set_format_version(kFormatVersion);
+    identity_.set_server_id(std::max<uint64_t>(runtime_.generate_random(), 1));
+    identity_.set_shard_count(shards_.size());
+    identity_.set_is_formatting(true);
+    co_return co_await directory_.write_identity(identity_);
   }
-  ServerIdentity identity;
-  identity.set_format_version(kFormatVersion);
-  identity.set_server_id(unformatted_server_id_);
-  identity.set_shard_count(shards_.size());
-  co_return std::move(identity);
-}
-
-Task<Result<>> Server::open_data_directory() {
-  Result<ServerIdentity> stored = co_await directory_.read_identity();
-  const bool is_new = !stored && stored.error().code == ErrorCode::kNotFound;
-  if (is_new) {
-    stored = co_await prepare_new_identity();
-  }
-  CO_ASSIGN_OR_RETURN(const ServerIdentity identity, std::move(stored));
-  if (identity.shard_count() != shards_.size()) {
+  CO_ASSIGN_OR_RETURN(identity_, std::move(stored));
+  if (identity_.shard_count() != shards_.size()) {
     co_return make_error(ErrorCode::kFailedPrecondition, "{} was formatted with --shards {}, not {}",
-                         options_.data_directory, identity.shard_count(), shards_.size());
+                         options_.data_directory, identity_.shard_count(), shards_.size());
   }
-  if (!is_new) {
-    // A corrupt recovery quarantines this ID.
-    identity_.set_server_id(identity.server_id());
+  if (!identity_.name().empty() && identity_.name() != options_.name) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "{} is the data directory of storage server {}, or a copy of it; {} needs its own "
+                         "or an empty one",
+                         options_.data_directory, quote_text(identity_.name()), options_.name);
   }
-  CO_RETURN_IF_ERROR(co_await open_shards(identity, is_new));
-  if (is_new) {
-    unformatted_server_id_ = 0;
-    CO_RETURN_IF_ERROR(co_await directory_.write_identity(identity));
-  }
-  CO_ASSIGN_OR_RETURN(retained_server_ids_, co_await directory_.list_quarantined_ids());
-  std::erase(retained_server_ids_, identity.server_id());
-  // All shards pass the same address, also if its port is 0.
-  const auto listen = [address = bound_address_](Shard& shard) -> Task<Result<std::string>> {
-    co_return shard.listen(address);
-  };
-  for (size_t index = 0; index < shards_.size(); ++index) {
-    CO_ASSIGN_OR_RETURN(bound_address_, co_await shards_.call(runtime_, index, listen));
-  }
-  identity_.set_server_id(identity.server_id());
-  identity_.set_name(options_.name);
-  identity_.set_address(options_.advertise_address.empty() ? bound_address_ : options_.advertise_address);
-  identity_.set_shard_count(identity.shard_count());
-  is_quarantined_ = false;
   co_return {};
 }
 
-Task<Result<>> Server::open_shards(const ServerIdentity& identity, bool is_new) {
-  return shards_.start([this, identity, is_new](size_t index) -> Task<Result<std::unique_ptr<Shard>>> {
-    const ShardLocation location{identity, index, directory_.get_shard_path(identity.server_id(), index),
-                                 is_new};
-    CO_RETURN_IF_ERROR(
-        co_await runtimes_[index]->get_file_system().wait_for_direct_io(location.directory + "/data"));
-    co_return co_await Shard::open(*runtimes_[index], throttle_, device_activity_, options_, location);
-  });
+Task<Result<>> Server::open_shards() {
+  CO_RETURN_IF_ERROR(co_await shards_.start([this, identity = identity_](size_t index) {
+    return ShardSupervisor::create(
+        *runtimes_[index], throttle_, device_activity_, options_,
+        {identity, index, directory_.get_shard_path(identity.server_id(), index), identity.is_formatting()},
+        incarnation_);
+  }));
+  if (!identity_.is_formatting()) {
+    co_return {};
+  }
+  identity_.clear_is_formatting();
+  co_return co_await directory_.write_identity(identity_);
 }
 
-Task<> Server::close_shards() { std::ignore = co_await shards_.stop(); }
-
-Task<Result<std::vector<ShardReport>>> Server::collect_reports() {
-  const auto make_report = [](Shard& shard) -> Task<Result<ShardReport>> { co_return shard.make_report(); };
-  std::vector<ShardReport> reports(shards_.size());
+Task<std::vector<ShardReport>> Server::collect_reports() {
+  const auto make_report = [](ShardSupervisor& shard) -> Task<Result<ShardReport>> {
+    co_return shard.make_report();
+  };
+  std::vector<ShardReport> reports;
   for (size_t index = 0; index < shards_.size(); ++index) {
-    CO_ASSIGN_OR_RETURN(reports[index], co_await shards_.call(runtime_, index, make_report));
+    Result<ShardReport> report = co_await shards_.call(runtime_, index, make_report);
+    if (!report) {
+      co_return std::vector<ShardReport>();
+    }
+    reports.push_back(std::move(*report));
   }
   co_return std::move(reports);
 }
 
-Task<> Server::supervise_shards(Result<> status) {
-  TimePoint next_rejoin_time = get_time();
+Task<> Server::call_shards(std::function<void(ShardSupervisor&)> function) {
+  const auto call_shard = [function](ShardSupervisor& shard) -> Task<Result<>> {
+    function(shard);
+    co_return {};
+  };
+  // A call fails only while the server stops.
+  std::ignore = co_await run_all(shards_.call_all(runtime_, call_shard));
+}
+
+wire::StorageStatus Server::build_status(std::span<const ShardReport> reports) const {
+  wire::StorageStatus status;
+  *status.mutable_server() = descriptor_;
+  status.set_cluster_id(identity_.cluster_id());
+  status.set_incarnation(incarnation_);
+  status.set_failure_domain(options_.failure_domain.empty() ? options_.machine : options_.failure_domain);
+  status.set_machine(options_.machine);
+  status.set_max_bytes_per_second(options_.device_limits.bytes_per_second);
+  status.mutable_retained_server_ids()->Add(retained_server_ids_.begin(), retained_server_ids_.end());
+  status.mutable_damaged_directories()->Add(damaged_directories_.begin(), damaged_directories_.end());
+  add_shard_totals(status, reports);
+  add_shard_states(status, reports);
+  return status;
+}
+
+Task<Result<>> Server::run_until_refused() {
+  CO_RETURN_IF_ERROR(co_await consult_witnesses());
+  co_await call_shards(&ShardSupervisor::start_serving);
+  is_serving_ = true;
+  log_info("serving: name={} server_id={:016x} address={}", descriptor_.name(), descriptor_.server_id(),
+           descriptor_.address());
+  TaskScope scope;
+  scope.spawn(repeat_peer_report());
+  co_return co_await repeat_controller_report();
+}
+
+Task<Result<>> Server::repeat_controller_report() {
+  for (TimePoint next_time = get_time() + wire::kReportInterval;;) {
+    co_await sleep_until(next_time);
+    next_time = get_time() + wire::kReportInterval;
+    CO_RETURN_IF_ERROR(co_await report_to_controller());
+  }
+}
+
+Task<> Server::repeat_peer_report() {
   while (true) {
-    if (status) {
-      status = co_await serve_until_failure();
-    }
-    co_await quarantine_identity(status.error());
-    do {
-      co_await sleep_until(next_rejoin_time);
-      next_rejoin_time = get_time() + kMinRejoinInterval;
-      if (status = co_await open_data_directory(); !status) {
-        log_error("cannot rejoin: error={}", status.error().message);
-        co_await close_shards();
-      }
-    } while (!status && status.error().code != ErrorCode::kCorruption);
+    co_await sleep_for(wire::kReportInterval);
+    co_await report_to_peers(kPeerCountPerReport);
   }
 }
 
 // A replica is part of a quorum only together with a peer, so this wait costs no availability unless the
 // peers are partitioned from each other and from the controller.
-Task<Result<>> Server::consult_witnesses(WitnessExchange& exchange) {
+Task<Result<>> Server::consult_witnesses() {
+  // At a new address the directory may be a copy, whose counters would make the original look rolled back.
+  // Nobody uses that address until the controller has published it.
+  const bool needs_admission = !options_.controller_addresses.empty() && !identity_.address().empty() &&
+                               identity_.address() != descriptor_.address();
   for (bool is_first_attempt = true;; is_first_attempt = false) {
-    std::vector<Task<Result<>>> checks;
-    checks.push_back(ignore_timeout(report_to_controller(exchange), kStartupReportTimeout));
-    checks.push_back(report_to_peers(exchange, std::numeric_limits<size_t>::max()));
-    CO_RETURN_IF_ERROR(co_await run_all(std::move(checks)));
-    if (exchange.can_serve()) {
-      co_return {};
+    const Result<> reported =
+        co_await run_with_timeout(report_to_controller(), kStartupReportTimeout, "report");
+    if (!reported && reported.error().code != ErrorCode::kTimeout) {
+      co_return reported;
+    }
+    if (is_admitted_ || !needs_admission) {
+      const bool has_peer_answered = co_await report_to_peers(std::numeric_limits<size_t>::max());
+      if (is_admitted_ || has_peer_answered) {
+        co_return {};
+      }
     }
     if (is_first_attempt) {
-      log_warning("not serving until a controller or a peer answers: name={}", options_.name);
+      log_warning("not serving until {}: name={}",
+                  needs_admission ? "a controller accepts the new address" : "a controller or a peer answers",
+                  options_.name);
     }
     co_await sleep_for(kWitnessRetryInterval);
   }
 }
 
-Task<Result<>> Server::serve_until_failure() {
-  WitnessExchange exchange(runtime_, controller_);
-  CO_RETURN_IF_ERROR(co_await consult_witnesses(exchange));
-  is_serving_ = true;
-  log_info("serving: name={} server_id={:016x} address={}", identity_.name(), identity_.server_id(),
-           identity_.address());
-  const Future<Error> failure;
-  TaskScope scope;
-  for (Task<Result<>>& call : shards_.call_all(runtime_, std::mem_fn(&Shard::serve_until_failure))) {
-    scope.spawn([failure, owned_call = std::move(call)]() mutable -> Task<> {
-      failure.set_value((co_await owned_call).error());
-    });
+Task<Result<>> Server::report_to_controller() {
+  const wire::StorageStatus status = co_await collect_status();
+  auto response = co_await controller_.call(wire::kReportStorage, status, WitnessExchange::kCallTimeout);
+  if (!response) {
+    co_return response.error().code == ErrorCode::kFailedPrecondition ? Failure(response.error())
+                                                                      : Result<>();
   }
-  scope.spawn(repeat_report([&] { return report_to_controller(exchange); }, failure));
-  scope.spawn(repeat_report([&] { return report_to_peers(exchange, kPeerCountPerReport); }, failure));
-  co_return Failure(co_await failure.wait());
-}
-
-Task<Result<>> Server::report_to_controller(WitnessExchange& exchange) {
-  CO_ASSIGN_OR_RETURN(const auto reports, co_await collect_reports());
-  CO_ASSIGN_OR_RETURN(const auto response,
-                      co_await exchange.report_to_controller(build_status(reports), reports));
-  const auto releasable = std::ranges::find_first_of(retained_server_ids_, response.releasable_server_ids());
-  if (releasable != retained_server_ids_.end() && deletion_scope_.empty()) {
-    deletion_scope_.spawn(delete_retained_data(*releasable));
+  const Result<> same_cluster =
+      wire::check_cluster_id(options_.data_directory, identity_.cluster_id(), response->cluster_id());
+  // If this server has been serving, it is the controller that has changed, and guests must not lose storage.
+  if (!same_cluster && is_serving_) {
+    if (!std::exchange(has_foreign_controller_, true)) {
+      log_error("ignoring the controller: error={}", same_cluster.error().message);
+    }
+    co_return {};
   }
+  CO_RETURN_IF_ERROR(same_cluster);
+  if (response->is_quarantined()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "server_id={:016x} is quarantined, and only a newer controller can reinstate it",
+                         identity_.server_id());
+  }
+  co_await apply_response(std::move(*response));
   co_return {};
 }
 
-Task<Result<>> Server::report_to_peers(WitnessExchange& exchange, size_t max_peer_count) {
-  CO_ASSIGN_OR_RETURN(const auto reports, co_await collect_reports());
-  co_return co_await exchange.report_to_peers(identity_, reports, max_peer_count);
-}
-
-Task<> Server::quarantine_identity(Error cause) {
-  log_error("quarantined: name={} server_id={:016x} cause={}", options_.name, identity_.server_id(),
-            cause.message);
-  is_serving_ = false;
-  is_quarantined_ = true;
-  co_await close_shards();
-  while (true) {
-    const Result<> stored = co_await directory_.quarantine_identity(identity_.server_id());
-    // If this report is skipped or lost, the controller learns the same from retained_server_ids.
-    if (wire::validate_server(identity_)) {
-      std::ignore =
-          co_await controller_.call(wire::kReportStorage, build_status({}), WitnessExchange::kCallTimeout);
+Task<> Server::apply_response(wire::StorageReportResponse response) {
+  response.mutable_witnesses()->MergeFrom(wire::make_witnesses(response.witnessed_counters()));
+  co_await check_witnesses(response.witnesses());
+  is_admitted_ = true;
+  has_foreign_controller_ = false;
+  if (identity_scope_.empty()) {
+    identity_scope_.spawn(store_admission(response.cluster_id()));
+  }
+  for (const uint32_t shard_index : response.resettable_shard_indexes()) {
+    const auto request_reset = [](ShardSupervisor& shard) -> Task<Result<>> {
+      shard.request_reset();
+      co_return {};
+    };
+    if (shard_index < shards_.size()) {
+      std::ignore = co_await shards_.call(runtime_, shard_index, request_reset);
     }
-    if (stored) {
-      co_return;
-    }
-    log_error("cannot store the quarantine: error={}", stored.error().message);
-    co_await sleep_for(kRetryInterval);
+  }
+  if (deletion_scope_.empty()) {
+    deletion_scope_.spawn([this, response = std::move(response)]() -> Task<> {
+      if (const Result<> deleted = co_await delete_released_files(response); !deleted) {
+        log_warning("cannot list or delete quarantined files: error={}", deleted.error().message);
+        co_await sleep_for(kRetryInterval);
+      }
+    });
   }
 }
 
-Task<> Server::delete_retained_data(uint64_t server_id) {
-  if (const Result<> result = co_await directory_.delete_quarantined_data(server_id); !result) {
-    log_warning("cannot delete quarantined data: server_id={:016x} error={}", server_id,
-                result.error().message);
+Task<bool> Server::report_to_peers(size_t max_peer_count) {
+  const std::vector<ShardReport> reports = co_await collect_reports();
+  const auto witnesses = co_await peers_.report_to_peers(build_status(reports), reports, max_peer_count);
+  if (witnesses) {
+    co_await check_witnesses(*witnesses);
+  }
+  co_return witnesses.has_value();
+}
+
+Task<> Server::check_witnesses(wire::Witnesses witnesses) {
+  const auto shared = std::make_shared<const wire::Witnesses>(std::move(witnesses));
+  return call_shards([shared](ShardSupervisor& shard) { shard.check_witnesses(*shared); });
+}
+
+Task<> Server::store_admission(uint64_t cluster_id) {
+  ServerIdentity identity = identity_;
+  identity.set_name(descriptor_.name());
+  identity.set_address(descriptor_.address());
+  identity.set_cluster_id(std::max(identity.cluster_id(), cluster_id));
+  if (identity.SerializeAsString() == identity_.SerializeAsString()) {
+    co_return;
+  }
+  if (const Result<> stored = co_await directory_.write_identity(identity); !stored) {
+    log_warning("cannot update the identity file: error={}", stored.error().message);
     co_await sleep_for(kRetryInterval);
     co_return;
   }
-  log_info("deleted quarantined data that no log needs: server_id={:016x}", server_id);
-  std::erase(retained_server_ids_, server_id);
+  identity_ = std::move(identity);
 }
 
-wire::StorageStatus Server::build_status(std::span<const ShardReport> reports) const {
-  wire::StorageStatus status;
-  *status.mutable_server() = identity_;
-  status.set_failure_domain(options_.failure_domain.empty() ? options_.machine : options_.failure_domain);
-  status.set_machine(options_.machine);
-  status.set_is_quarantined(is_quarantined_);
-  status.set_max_bytes_per_second(options_.device_limits.bytes_per_second);
-  status.mutable_retained_server_ids()->Add(retained_server_ids_.begin(), retained_server_ids_.end());
-  add_shard_totals(status, reports);
-  return status;
+// Also updates the lists of the next report, which must not wait for the device.
+Task<Result<>> Server::delete_released_files(wire::StorageReportResponse response) {
+  for (const uint64_t server_id : response.releasable_server_ids()) {
+    if (std::ranges::count(retained_server_ids_, server_id) > 0) {
+      CO_RETURN_IF_ERROR(co_await directory_.delete_retained_data(server_id));
+      log_info("deleted quarantined data that no log needs: server_id={:016x}", server_id);
+      std::erase(retained_server_ids_, server_id);
+    }
+  }
+  for (const std::string& name : response.releasable_directories()) {
+    if (std::ranges::count(damaged_directories_, name) > 0) {
+      const std::string path = fmt::format("{}/{}", directory_.get_server_path(identity_.server_id()), name);
+      CO_RETURN_IF_ERROR(co_await directory_.delete_files(path));
+      log_info("deleted quarantined data that no log needs: path={}", path);
+    }
+  }
+  CO_ASSIGN_OR_RETURN(damaged_directories_, co_await directory_.list_damaged_shards(identity_.server_id()));
+  co_return {};
 }
 
 }  // namespace handoff::storage

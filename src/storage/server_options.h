@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/sizes.h"
+#include "storage/boot_record.h"
 #include "storage/engine/key_value_store.h"
 #include "storage/engine/throttled_file_system.h"
 
@@ -27,6 +28,8 @@ struct ServerOptions {
   uint64_t scrub_bytes_per_second = 16 * kMiB;
   engine::DeviceLimits device_limits;
   engine::KeyValueStoreOpener open_index;
+  // Without it, a restart of the process counts as a reboot.
+  BootRecordOpener open_boot_record;
 };
 
 }  // namespace handoff::storage

@@ -4,29 +4,52 @@
 #include "io/file_util.h"
 #include "protocol/repair_methods.h"
 #include "protocol/storage_methods.h"
+#include "protocol/witnesses.h"
 #include "storage/engine/index_reserve.h"
 #include "storage/peer_methods.h"
 
 namespace handoff::storage {
 namespace {
 
-// The marker tells a formatted engine from one that was deleted and then created empty.
-Task<Result<>> check_format_marker(engine::Engine& engine, const ShardLocation& location) {
-  const std::string marker = fmt::format("{:016x} {}/{}", location.identity.server_id(), location.shard_index,
-                                         location.identity.shard_count());
+std::string make_format_marker(const ShardLocation& location) {
+  return fmt::format("{:016x} {}/{}", location.identity.server_id(), location.shard_index,
+                     location.identity.shard_count());
+}
+
+// Opening an engine would create what is missing, where the operator may yet put it back.
+Task<Result<>> prepare_directory(FileSystem& file_system, const ShardLocation& location) {
   if (location.is_new) {
-    engine.set_attributes(kFormatMarkerLogId, marker);
-    co_return co_await engine.wait_until_durable(kFormatMarkerLogId, wire::TRAFFIC_CLASS_SWITCHOVER);
+    co_return co_await create_directories_durably(file_system, location.directory);
   }
-  if (const engine::LogState* log = engine.find_log(kFormatMarkerLogId);
-      log == nullptr || log->attributes != marker) {
+  for (const std::string& path : {location.directory + "/index", location.directory + "/data"}) {
+    if (const auto names = co_await file_system.list_directory(path);
+        names ? names->empty() : names.error().code == ErrorCode::kNotFound) {
+      co_return make_error(ErrorCode::kCorruption, "{} is empty or missing", path);
+    }
+  }
+  co_return co_await file_system.wait_for_direct_io(location.directory + "/data");
+}
+
+// The marker tells a formatted engine from one that was deleted and then created empty. It is written last.
+Task<Result<ShardHistory>> start_history(engine::Engine& engine, const ShardLocation& location,
+                                         BootRecord& boot_record, uint64_t start_id,
+                                         std::optional<uint64_t> lost_counter) {
+  const engine::LogState* marker = engine.find_log(kFormatMarkerLogId);
+  if (!location.is_new && (marker == nullptr || marker->attributes != make_format_marker(location))) {
     co_return make_error(ErrorCode::kCorruption, "{} is empty or belongs to another shard",
                          location.directory);
   }
-  co_return {};
+  auto history = co_await ShardHistory::add_start(engine, boot_record, start_id, lost_counter);
+  if (history && location.is_new) {
+    engine.set_attributes(kFormatMarkerLogId, make_format_marker(location));
+    CO_RETURN_IF_ERROR(
+        co_await engine.wait_until_durable(kFormatMarkerLogId, wire::TRAFFIC_CLASS_SWITCHOVER));
+  }
+  co_return std::move(history);
 }
 
-// Only a controller may act under a name that is not in its certificate.
+}  // namespace
+
 Result<> check_sender_name(const std::string& name, const std::optional<PeerIdentity>& peer) {
   RETURN_IF_ERROR(validate_name("sender", name));
   if (peer && peer->role != Role::kController && peer->name != name) {
@@ -36,15 +59,15 @@ Result<> check_sender_name(const std::string& name, const std::optional<PeerIden
   return {};
 }
 
-}  // namespace
-
 Task<Result<std::unique_ptr<Shard>>> Shard::open(Runtime& runtime, engine::DeviceThrottle& throttle,
                                                  std::shared_ptr<engine::DeviceActivity> device_activity,
-                                                 ServerOptions options, ShardLocation location) {
+                                                 ServerOptions options, ShardLocation location,
+                                                 BootRecord& boot_record,
+                                                 std::optional<uint64_t> lost_counter) {
   const uint64_t shard_count = location.identity.shard_count();
   std::unique_ptr<FileSystem> file_system =
       engine::create_throttled_file_system(runtime.get_file_system(), throttle);
-  CO_RETURN_IF_ERROR(co_await create_directories_durably(runtime.get_file_system(), location.directory));
+  CO_RETURN_IF_ERROR(co_await prepare_directory(runtime.get_file_system(), location));
   CO_ASSIGN_OR_RETURN(auto index, co_await engine::open_index_using_reserve(runtime, options.open_index,
                                                                             location.directory + "/index",
                                                                             location.directory + "/data"));
@@ -53,12 +76,13 @@ Task<Result<std::unique_ptr<Shard>>> Shard::open(Runtime& runtime, engine::Devic
                                              .device_activity = std::move(device_activity)};
   CO_ASSIGN_OR_RETURN(auto engine,
                       co_await engine::open_engine(runtime, *file_system, std::move(index), engine_options));
-  CO_RETURN_IF_ERROR(co_await check_format_marker(*engine, location));
+  CO_ASSIGN_OR_RETURN(
+      ShardHistory history,
+      co_await start_history(*engine, location, boot_record, runtime.generate_random() | 1, lost_counter));
 
   std::unique_ptr<Shard> shard(
-      new Shard(runtime, std::move(location), std::move(file_system), std::move(engine)));
+      new Shard(runtime, std::move(location), std::move(file_system), std::move(engine), std::move(history)));
   CO_RETURN_IF_ERROR(shard->replicas_.load_replicas());
-  co_await shard->witnesses_.load_entries();
   if (options.scrub_bytes_per_second > 0) {
     shard->scrubber_.start_passes(std::max<uint64_t>(options.scrub_bytes_per_second / shard_count, 1));
   }
@@ -66,26 +90,32 @@ Task<Result<std::unique_ptr<Shard>>> Shard::open(Runtime& runtime, engine::Devic
 }
 
 Shard::Shard(Runtime& runtime, ShardLocation location, std::unique_ptr<FileSystem> file_system,
-             std::unique_ptr<engine::Engine> engine)
+             std::unique_ptr<engine::Engine> engine, ShardHistory history)
     : location_(std::move(location)),
       file_system_(std::move(file_system)),
       engine_(std::move(engine)),
-      start_id_(runtime.generate_random() | 1),
-      recovered_counter_(engine_->get_durable_counter()),
-      context_{runtime, *engine_, location_.identity.server_id()} {
+      history_(std::move(history)),
+      context_{runtime, *engine_, location_.identity.server_id(), history_} {
   register_handlers();
   scope_.spawn([this]() -> Task<> { failure_.set_value(co_await engine_->wait_for_fault()); });
 }
 
-Task<Result<>> Shard::serve_until_failure() {
+void Shard::start_serving() {
   serving_.set_value(true);
   verifier_.start_verifying();
-  co_return Failure(co_await failure_.wait());
+}
+
+wire::ServerWitness Shard::get_witness() const {
+  wire::ServerWitness witness;
+  witness.set_shard_index(location_.shard_index);
+  witness.set_start_id(history_.get_start_id());
+  witness.set_durable_counter(history_.get_durable_counter());
+  return witness;
 }
 
 ShardReport Shard::make_report() const {
-  ShardReport report{.durable_counter = engine_->get_durable_counter(),
-                     .recovered_counter = recovered_counter_,
+  ShardReport report{.witness = get_witness(),
+                     .recovered_counter = history_.get_recovered_counter(),
                      .replica_count = static_cast<uint64_t>(context_.replica_count),
                      .lease_holder_count = context_.leases.get_holder_count(),
                      .waiting_credit_count = context_.credits.get_waiting_count(),
@@ -95,6 +125,7 @@ ShardReport Shard::make_report() const {
   report.is_full = engine_->is_full();
   report.unverified_replica_count = context_.unverified_log_ids.size();
   report.damaged_log_ids = context_.damaged_ranges.list_log_ids(ShardReport::kMaxDamagedLogCount);
+  report.untrusted_replica_count = context_.untrusted_log_ids.size();
   for (const auto& [peer, log_count] : context_.shared_log_counts) {
     report.peers.insert(report.peers.end(), peer);
   }
@@ -138,7 +169,7 @@ void Shard::add_handler(const rpc::Method<Request, Response>& method, Service& s
         }
         CO_RETURN_IF_ERROR(check_call(call));
         auto result = co_await start_handler(call);
-        CO_RETURN_IF_ERROR(check_quarantine());
+        CO_RETURN_IF_ERROR(check_failure());
         CO_ASSIGN_OR_RETURN(auto response, std::move(result));
         rpc::Reply<Response> reply{std::move(response)};
         if constexpr (requires { reply.message.status(); }) {
@@ -146,10 +177,10 @@ void Shard::add_handler(const rpc::Method<Request, Response>& method, Service& s
               reply.message.status() == wire::LOG_STATUS_STALE_EPOCH ? 1 : 0;
         }
         wire::ServerStamp& stamp = *reply.message.mutable_stamp();
-        stamp.set_durable_counter(engine_->get_durable_counter());
+        stamp.set_durable_counter(history_.issue_counter());
         stamp.set_is_full(engine_->is_full());
         stamp.set_bulk_record_size(engine_->get_batch_target_size());
-        stamp.set_start_id(start_id_);
+        stamp.set_start_id(history_.get_start_id());
         co_return std::move(reply);
       });
 }
@@ -175,18 +206,11 @@ void Shard::register_handlers() {
   add_handler(wire::kReadExportTail, exports_, &ExportService::handle_read_tail);
   add_handler(wire::kEndExport, exports_, &ExportService::handle_end);
   add_handler(wire::kCatchUp, catch_up_, &CatchUpService::handle_catch_up);
-  server_.register_handler(wire::kRecordCounters,
-                           [this](rpc::Call<wire::RecordCountersRequest> call)
-                               -> Task<Result<rpc::Reply<wire::RecordCountersResponse>>> {
-                             CO_RETURN_IF_ERROR(check_sender_name(call.message.name(), call.peer));
-                             CO_ASSIGN_OR_RETURN(auto response, witnesses_.record_counters(call.message));
-                             co_return rpc::Reply<wire::RecordCountersResponse>{std::move(response)};
-                           });
 }
 
 Result<> Shard::check_log_id(uint64_t log_id) const {
   const uint32_t shard_count = location_.identity.shard_count();
-  if (log_id == 0 || log_id == kFormatMarkerLogId || log_id % shard_count != location_.shard_index) {
+  if (is_reserved_log_id(log_id) || log_id % shard_count != location_.shard_index) {
     return make_error(
         ErrorCode::kInvalidArgument,
         "log_id is reserved or belongs to another shard: log_id={} shard_index={} shard_count={}", log_id,
@@ -201,22 +225,33 @@ Result<> Shard::check_witness(const wire::ServerWitness& witness) {
                       "request is for another server: server_id={:x} actual_server_id={:x}",
                       witness.server_id(), context_.server_id);
   }
-  const bool is_from_earlier_start = witness.start_id() != 0 && witness.start_id() != start_id_;
-  const uint64_t counter = is_from_earlier_start ? recovered_counter_ : engine_->get_durable_counter();
-  if (witness.durable_counter() > counter) {
-    failure_.set_value(
-        {ErrorCode::kCorruption,
-         fmt::format("a client witnessed a rollback: shard_index={} durable_counter={} witnessed_counter={}",
-                     location_.shard_index, counter, witness.durable_counter())});
-  } else if (!engine_->get_status()) {
+  if (!engine_->get_status()) {
     failure_.set_value(engine_->get_status().error());
   }
-  return check_quarantine();
+  return check_counter(witness);
 }
 
-Result<> Shard::check_quarantine() const {
+Result<> Shard::check_counter(const wire::ServerWitness& witness) {
+  const uint64_t witnessed_counter = witness.durable_counter();
+  if (const uint64_t counter = history_.get_final_counter(witness.start_id()); witnessed_counter > counter) {
+    // One bad request must not use up the generations.
+    if (wire::get_generation(witnessed_counter - counter) > wire::kMaxGeneration / 16) {
+      return make_error(ErrorCode::kInvalidArgument, "no shard has issued witnessed_counter={}",
+                        witnessed_counter);
+    }
+    lost_counter_ = std::max(lost_counter_.value_or(0), witnessed_counter);
+    history_.invalidate_boot_record();
+    failure_.set_value({ErrorCode::kCorruption,
+                        fmt::format("a witness proves a rollback: durable_counter={} witnessed_counter={}",
+                                    counter, witnessed_counter)});
+  }
+  return check_failure();
+}
+
+Result<> Shard::check_failure() const {
   if (failure_.is_ready()) {
-    return make_error(ErrorCode::kNotFound, "server is quarantined: server_id={:x}", context_.server_id);
+    return make_error(ErrorCode::kUnavailable, "shard is being quarantined: shard_index={}",
+                      location_.shard_index);
   }
   return {};
 }

@@ -9,7 +9,6 @@
 #include "storage/read_service.h"
 #include "storage/server_options.h"
 #include "storage/shard_report.h"
-#include "storage/witness_table.h"
 
 namespace handoff::storage {
 
@@ -21,24 +20,36 @@ struct ShardLocation {
   bool is_new = false;
 };
 
+// Only a controller may act under a name that is not in its certificate.
+Result<> check_sender_name(const std::string& name, const std::optional<PeerIdentity>& peer);
+
 // One event loop's part of a storage server: its engine, its replicas and the checks common to all requests.
 // It must be used and destroyed on that event loop.
 class Shard {
  public:
-  // Returns kCorruption if the shard's state is damaged or missing. `throttle` must outlive the shard.
+  // Returns kCorruption if the shard's state is damaged or missing. `throttle` and boot_record must outlive
+  // the shard. ShardHistory::add_start describes lost_counter.
   static Task<Result<std::unique_ptr<Shard>>> open(Runtime& runtime, engine::DeviceThrottle& throttle,
                                                    std::shared_ptr<engine::DeviceActivity> device_activity,
-                                                   ServerOptions options, ShardLocation location);
+                                                   ServerOptions options, ShardLocation location,
+                                                   BootRecord& boot_record,
+                                                   std::optional<uint64_t> lost_counter);
 
-  // Returns the bound address. Requests other than RecordCounters wait for serve_until_failure.
-  Result<std::string> listen(const std::string& address) { return server_.listen(address); }
-  // Returns only an error: the engine fault or witnessed rollback after which it refuses every request.
-  Task<Result<>> serve_until_failure();
+  // The requests that the shard has registered wait for start_serving.
+  rpc::Server& get_server() { return server_; }
+  void start_serving();
+  // Returns the engine fault or witnessed rollback after which the shard refuses every request.
+  Task<Error> wait_for_failure() const { return failure_.wait(); }
+  // Fails the shard if `witness` has seen state that it lacks.
+  Result<> check_counter(const wire::ServerWitness& witness);
+  // The highest counter of such witnesses.
+  std::optional<uint64_t> get_lost_counter() const { return lost_counter_; }
+  wire::ServerWitness get_witness() const;
   ShardReport make_report() const;
 
  private:
   Shard(Runtime& runtime, ShardLocation location, std::unique_ptr<FileSystem> file_system,
-        std::unique_ptr<engine::Engine> engine);
+        std::unique_ptr<engine::Engine> engine, ShardHistory history);
 
   void register_handlers();
   template <typename Request, typename Response, typename Service, typename Handler>
@@ -47,13 +58,13 @@ class Shard {
   Result<> check_call(const rpc::Call<Request>& call);
   Result<> check_log_id(uint64_t log_id) const;
   Result<> check_witness(const wire::ServerWitness& witness);
-  Result<> check_quarantine() const;
+  Result<> check_failure() const;
 
   ShardLocation location_;
   std::unique_ptr<FileSystem> file_system_;
   std::unique_ptr<engine::Engine> engine_;
-  uint64_t start_id_;
-  uint64_t recovered_counter_;
+  ShardHistory history_;
+  std::optional<uint64_t> lost_counter_;
   Future<bool> serving_;
   Future<Error> failure_;
 
@@ -67,8 +78,6 @@ class Shard {
   ReadService reads_{context_, replicas_, scrubber_, verifier_};
   ExportService exports_{context_, replicas_, scrubber_};
   CatchUpService catch_up_{context_, replicas_, verifier_};
-  // Peers use only that of shard 0.
-  WitnessTable witnesses_{context_.runtime.get_file_system(), location_.directory + "/witnesses"};
   rpc::Server server_{context_.runtime};
   TaskScope scope_;
 };

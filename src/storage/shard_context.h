@@ -9,6 +9,7 @@
 #include "storage/engine/engine.h"
 #include "storage/lease_table.h"
 #include "storage/payload_table.h"
+#include "storage/shard_history.h"
 
 namespace handoff::storage {
 
@@ -41,14 +42,16 @@ struct ShardContext {
   Runtime& runtime;
   engine::Engine& engine;
   uint64_t server_id;
+  const ShardHistory& history;
   rpc::ClientPool peers{runtime};
   LeaseTable leases{runtime};
   CreditScheduler credits{};
   PayloadTable payloads{};
   ShardStatistics statistics{};
-  // Replica maintains both, so that the periodic report visits no replica.
+  // Replica maintains these, so that the periodic report visits no replica.
   int64_t replica_count = 0;
   std::map<PeerAddress, int64_t> shared_log_counts{};
+  std::set<uint64_t> untrusted_log_ids{};
   // Maintained by Replica, for CopyVerifier.
   std::set<uint64_t> unverified_log_ids{};
   Condition unverified_log_added{};

@@ -5,6 +5,8 @@
 namespace handoff::storage {
 namespace {
 
+constexpr size_t kMaxTotalCauseSize = 4 * kKiB;
+
 void add_shard_metrics(MetricsSnapshot& metrics, const ShardReport& report) {
   const auto add_counter = [&](std::string_view name, std::string_view help, uint64_t value) {
     metrics.add_counter(fmt::format("handoff_storage_{}_total", name), help, static_cast<double>(value));
@@ -22,7 +24,7 @@ void add_shard_metrics(MetricsSnapshot& metrics, const ShardReport& report) {
   add_counter("read_bytes", "Data read from the engine.", report.engine.read_bytes);
   add_counter("device_written_bytes", "Bytes written to the data log.", report.engine.device_written_bytes);
   add_counter("relocated_bytes", "Data moved by garbage collection.", report.engine.relocated_bytes);
-  add_counter("syncs", "Syncs of the data log.", report.durable_counter - report.recovered_counter);
+  add_counter("syncs", "Syncs of the data log.", report.witness.durable_counter() - report.recovered_counter);
   add_counter("stale_epoch_rejections", "Requests answered with STALE_EPOCH.",
               statistics.stale_epoch_rejection_count);
   add_counter("heartbeats", "Lease heartbeats received.", statistics.heartbeat_count);
@@ -53,8 +55,10 @@ void add_shard_metrics(MetricsSnapshot& metrics, const ShardReport& report) {
 
 void add_shard_totals(wire::StorageStatus& status, std::span<const ShardReport> reports) {
   for (const ShardReport& report : reports) {
+    if (report.fault) {
+      continue;
+    }
     const engine::EngineStatistics& engine = report.engine;
-    status.add_durable_counters(report.durable_counter);
     status.set_log_count(status.log_count() + report.replica_count);
     status.set_used_bytes(status.used_bytes() + engine.used_bytes);
     status.set_read_bytes(status.read_bytes() + engine.read_bytes);
@@ -76,6 +80,25 @@ void add_shard_totals(wire::StorageStatus& status, std::span<const ShardReport> 
   }
 }
 
+void add_shard_states(wire::StorageStatus& status, std::span<const ShardReport> reports) {
+  for (size_t index = 0; index < reports.size(); ++index) {
+    const ShardReport& report = reports[index];
+    status.add_durable_counters(report.witness.durable_counter());
+    status.set_untrusted_replica_count(status.untrusted_replica_count() + report.untrusted_replica_count);
+    if (!report.fault) {
+      *status.add_witnesses() = report.witness;
+      continue;
+    }
+    wire::OfflineShard& shard = *status.add_offline_shards();
+    shard.set_shard_index(index);
+    shard.set_is_damaged(report.fault->code == ErrorCode::kCorruption);
+    // The controller limits the size of a report, and a protobuf string must be valid UTF-8.
+    std::string cause = report.fault->message.substr(0, kMaxTotalCauseSize / reports.size());
+    std::ranges::replace_if(cause, [](char character) { return character < ' ' || character > '~'; }, '?');
+    shard.set_cause(std::move(cause));
+  }
+}
+
 MetricsSnapshot build_metrics(const wire::StorageStatus& status, std::span<const ShardReport> reports) {
   MetricsSnapshot metrics;
   for (const ShardReport& report : reports) {
@@ -85,10 +108,12 @@ MetricsSnapshot build_metrics(const wire::StorageStatus& status, std::span<const
                     status.is_full() ? 1 : 0);
   metrics.add_gauge("handoff_storage_capacity_bytes", "Limit of the data log.",
                     static_cast<double>(status.capacity_bytes()));
-  metrics.add_gauge("handoff_storage_quarantined", "1 until a quarantined server has rejoined.",
-                    status.is_quarantined() ? 1 : 0);
-  metrics.add_gauge("handoff_storage_retained_identities", "Quarantined server IDs whose data is kept.",
-                    status.retained_server_ids_size());
+  metrics.add_gauge("handoff_storage_quarantined", "Shards that are offline.", status.offline_shards_size());
+  metrics.add_gauge("handoff_storage_untrusted_replicas", "Replicas that are unconfirmed or quarantined.",
+                    static_cast<double>(status.untrusted_replica_count()));
+  metrics.add_gauge("handoff_storage_retained_identities",
+                    "Replaced engines and earlier server IDs whose files are kept.",
+                    status.retained_server_ids_size() + status.damaged_directories_size());
   return metrics;
 }
 

@@ -13,8 +13,10 @@ namespace handoff::storage {
 struct ShardReport {
   static constexpr size_t kMaxDamagedLogCount = 64;
 
-  uint64_t durable_counter = 0;
-  // The value of durable_counter when the shard started.
+  // If it is set, the shard is offline and has no other figure.
+  std::optional<Error> fault;
+  wire::ServerWitness witness;
+  // The durable counter when the shard started.
   uint64_t recovered_counter = 0;
   uint64_t replica_count = 0;
   uint64_t lease_holder_count = 0;
@@ -25,6 +27,7 @@ struct ShardReport {
   bool is_full = false;
   // The other servers in the replicas' memberships.
   std::set<PeerAddress> peers;
+  uint64_t untrusted_replica_count = 0;
   uint64_t unverified_replica_count = 0;
   std::vector<uint64_t> damaged_log_ids;
 };
@@ -32,7 +35,10 @@ struct ShardReport {
 // Sets the counters and sizes of `status`. configured_capacity is 0 if only the file system limits the size.
 void add_shard_totals(wire::StorageStatus& status, std::span<const ShardReport> reports);
 
-// `status` is the result of add_shard_totals for `reports`.
+// Sets the witnesses, the offline shards and the untrusted replicas of `status`.
+void add_shard_states(wire::StorageStatus& status, std::span<const ShardReport> reports);
+
+// `status` is the result of both functions for `reports`.
 MetricsSnapshot build_metrics(const wire::StorageStatus& status, std::span<const ShardReport> reports);
 
 }  // namespace handoff::storage

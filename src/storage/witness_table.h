@@ -3,7 +3,7 @@
 #include <map>
 
 #include "io/executor.h"
-#include "io/file_system.h"
+#include "protocol/witnesses.h"
 #include "storage/peer.pb.h"
 
 namespace handoff::storage {
@@ -21,7 +21,7 @@ class WitnessTable {
 
  private:
   struct Entry {
-    wire::RecordCountersRequest highest;
+    wire::Witnesses witnesses;
     TimePoint update_time;
   };
 
@@ -31,8 +31,8 @@ class WitnessTable {
 
   FileSystem& file_system_;
   std::string path_;
-  // By name, server_id and start_id. TLS authenticates the name, so that a peer cannot quarantine another.
-  std::map<std::tuple<std::string, uint64_t, uint64_t>, Entry> entries_;
+  // By name and server_id. TLS authenticates the name, so that a peer cannot quarantine another.
+  std::map<std::pair<std::string, uint64_t>, Entry> entries_;
   bool has_unsaved_changes_ = false;
   TaskScope save_scope_;
 };

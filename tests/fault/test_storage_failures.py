@@ -50,7 +50,7 @@ def test_a_server_that_lost_a_flushed_write_is_rebuilt_from_the_only_copy(cluste
     cluster.signal_nodes(signal.SIGCONT, "storage-1")
     assert connect_to_export(cluster.wait_for_success(*takeover)).pread(MIB, 0) == expected
     cluster.wait_until_replicas_match()
-    assert cluster.run_json("storage", "show", "storage-0")["server_id"] != old_id
+    assert (cluster.run_json("storage", "show", "storage-0")["server_id"] == old_id) == (damage == "rollback")
     cluster.kill_nodes("storage-1")
     assert read_without_cache(cluster, MIB) == expected
 

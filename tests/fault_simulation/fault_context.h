@@ -4,6 +4,12 @@
 
 namespace handoff::sim {
 
+struct Damage {
+  wire::StorageServer server;
+  // The fault has ended, and the controller sees all of its effects. Otherwise only a wipe repairs it.
+  bool is_visible = false;
+};
+
 // What the faults of one run share.
 struct FaultContext {
   template <typename Range>
@@ -15,6 +21,9 @@ struct FaultContext {
     return preferred_host != nullptr && random.generate_bool(0.5) ? *preferred_host
                                                                   : select_node(fleet.get_host_nodes());
   }
+  Node& get_node(const Damage& damage) {
+    return fleet.storage.get_node(fleet.storage.get_server_index(damage.server));
+  }
   VmOracle& select_vm() { return select_element(fleet.vms).second; }
   // From a fraction of a round trip to beyond the lease and the timeouts of a handoff.
   Duration generate_fault_duration() {
@@ -25,12 +34,13 @@ struct FaultContext {
   Task<> hold_fault(std::string description);
 
   Fleet& fleet;
+  Duration storage_down_timeout;
   Scheduler& random = fleet.simulation.get_scheduler();
   Topology& topology = fleet.simulation.get_topology();
   // The host whose handoff step triggered the latest fault.
   Node* preferred_host = nullptr;
-  // The promises cover the loss of one server's data, so no other is damaged until these have been replaced.
-  std::vector<wire::StorageServer> damaged_identities;
+  // The promises cover the loss of one server's data, so no other is damaged until this has been repaired.
+  std::deque<Damage> damages;
   Semaphore damage_mutex{1};
 };
 
@@ -44,9 +54,13 @@ struct FaultKind {
   bool is_exclusive = false;
 };
 
+// Adds a damage of the only server whose data may be damaged now.
+Task<Damage*> add_damage(FaultContext& context);
+
 std::vector<FaultKind> list_process_faults();
 std::vector<FaultKind> list_network_faults();
 std::vector<FaultKind> list_disk_faults();
+std::vector<FaultKind> list_identity_faults();
 std::vector<FaultKind> list_operator_actions();
 
 }  // namespace handoff::sim

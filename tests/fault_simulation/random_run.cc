@@ -124,7 +124,7 @@ class RandomRun {
 
   const RunConfig& config_;
   Fleet fleet_;
-  FaultContext context_{fleet_};
+  FaultContext context_{fleet_, config_.fleet.controller.storage_down_timeout};
   Scheduler& random_ = context_.random;
   bool may_restart_vms_ = false;
   RunReport report_;

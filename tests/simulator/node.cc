@@ -93,6 +93,7 @@ void Node::kill() { end_process(has_power() ? State::kKilled : State::kPoweredOf
 void Node::cut_power(PowerLossMode mode) {
   end_process(State::kPoweredOff);
   disk_.apply_power_loss(mode);
+  ++boot_index_;
 }
 
 void Node::restart() {

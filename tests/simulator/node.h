@@ -95,6 +95,8 @@ class Node {
   void thaw();
 
   bool is_running() const { return state_ == State::kRunning; }
+  // The number of power losses so far.
+  uint64_t get_boot_index() const { return boot_index_; }
   bool has_power() const { return state_ != State::kPoweredOff; }
 
   // Accumulated only while it has a value, because that takes two system calls per iteration.
@@ -122,6 +124,7 @@ class Node {
   std::string name_;
   NodeOptions options_;
   State state_ = State::kRunning;
+  uint64_t boot_index_ = 0;
   NodeClock clock_;
   Disk disk_;
   std::unique_ptr<SocketTable> sockets_;

@@ -21,6 +21,10 @@ std::optional<PeerIdentity> make_identity(const SimulatedStorageOptions& options
 struct SimulatedStorage::Server {
   // Like a service manager, it starts the server again after a failed start.
   Task<> run_process() {
+    options.open_boot_record = [this](uint64_t server_id, size_t shard_index) {
+      auto& record = boot_records[{node.get_boot_index(), server_id, shard_index}];
+      return record = record ? record : std::make_shared<storage::BootRecord>();
+    };
     while (true) {
       storage::Server server(node.get_runtimes(), options);
       instance = &server;
@@ -28,10 +32,11 @@ struct SimulatedStorage::Server {
         last_identity = get_identity();
         instance = nullptr;
       });
-      const Result<> result = co_await server.start();
+      Result<> result = co_await server.start();
       if (result) {
-        co_await sleep_until(kNoDeadline);
+        result = co_await server.wait_for_refusal();
       }
+      start_error = result.error();
       log_warning("storage server did not start: name={} error={}", options.name, result.error().message);
       co_await server.stop();
       co_await sleep_for(1s);
@@ -47,6 +52,9 @@ struct SimulatedStorage::Server {
   storage::ServerOptions options;
   storage::Server* instance = nullptr;
   wire::StorageServer last_identity{};
+  std::optional<Error> start_error{};
+  // By boot index, server ID and shard index.
+  std::map<std::tuple<uint64_t, uint64_t, size_t>, std::shared_ptr<storage::BootRecord>> boot_records{};
 };
 
 SimulatedStorage::SimulatedStorage(Simulation& simulation, SimulatedStorageOptions options)
@@ -99,6 +107,10 @@ std::vector<Node*> SimulatedStorage::get_nodes() {
   return nodes;
 }
 
+const storage::ServerOptions& SimulatedStorage::get_options(size_t server_index) const {
+  return servers_.at(server_index)->options;
+}
+
 wire::StorageServer SimulatedStorage::get_server(size_t server_index) const {
   return servers_.at(server_index)->get_identity();
 }
@@ -111,6 +123,10 @@ size_t SimulatedStorage::get_server_index(const wire::StorageServer& server) con
 bool SimulatedStorage::is_serving(size_t server_index) const {
   const storage::Server* instance = servers_.at(server_index)->instance;
   return instance != nullptr && instance->is_serving();
+}
+
+std::optional<Error> SimulatedStorage::get_start_error(size_t server_index) const {
+  return servers_.at(server_index)->start_error;
 }
 
 void SimulatedStorage::wait_until_serving(size_t server_index) {

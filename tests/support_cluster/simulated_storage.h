@@ -50,11 +50,14 @@ class SimulatedStorage {
   size_t get_server_count() const { return servers_.size(); }
   Node& get_node(size_t server_index);
   std::vector<Node*> get_nodes();
-  // The identity under which the server last served. A wipe or a quarantine changes its server_id.
+  const storage::ServerOptions& get_options(size_t server_index) const;
+  // The identity under which the server last served. A wipe changes its server_id.
   wire::StorageServer get_server(size_t server_index) const;
   // Precondition: `server` came from this object.
   size_t get_server_index(const wire::StorageServer& server) const;
   bool is_serving(size_t server_index) const;
+  // Why the process last exited by itself.
+  std::optional<Error> get_start_error(size_t server_index) const;
   // A change takes effect at the server's next start.
   storage::ServerOptions& get_options(size_t server_index);
 

@@ -206,6 +206,7 @@ void Fleet::end_faults() {
   }
   for (Node* node : get_all_nodes()) {
     node->get_disk().set_stalled(false);
+    node->get_disk().set_failed(false);
     node->get_disk().get_options() = node->get_options().disk;
     node->thaw();
     if (!node->is_running()) {

@@ -175,6 +175,17 @@ Task<Result<>> check_drains_have_ended(Fleet& fleet) {
   co_return {};
 }
 
+// The runbook's procedure for a second daemon that took a server's place during its absence, and has ended.
+Task<Result<>> give_up_stray_server(Fleet& fleet, std::string name) {
+  CO_ASSIGN_OR_RETURN(const auto server,
+                      co_await fleet.call_with_name<v1::StorageServer>("GetStorageServer", name));
+  if (server.status().server().address().starts_with(name + ":")) {
+    co_return {};
+  }
+  CO_RETURN_IF_ERROR(co_await fleet.call_with_name("DeclareStorageServerLost", name));
+  co_return make_unmet_condition("a server has not taken its place back: {}", server.ShortDebugString());
+}
+
 Task<Result<>> check_progress(Fleet& fleet, VmRestarts restarts) {
   // A drain request that waited in a frozen controller cordons its host only now.
   CO_RETURN_IF_ERROR(co_await retry_until_success([&] { return check_drains_have_ended(fleet); }));
@@ -183,6 +194,8 @@ Task<Result<>> check_progress(Fleet& fleet, VmRestarts restarts) {
   }
   for (const Node* server : fleet.storage.get_nodes()) {
     CO_RETURN_IF_ERROR(co_await run_command(fleet, "RecommissionStorageServer", server->get_name()));
+    CO_RETURN_IF_ERROR(
+        co_await retry_until_success([&] { return give_up_stray_server(fleet, server->get_name()); }));
   }
   std::vector<Task<Result<>>> vm_checks;
   for (auto& [name, vm] : fleet.vms) {

@@ -57,6 +57,18 @@ Result<v1::StorageServer> set_decommissioning(Term& term, const v1::NameRequest&
   return describe_server(*server);
 }
 
+Result<v1::StorageServer> declare_server_lost(Term& term, const v1::NameRequest& request) {
+  ASSIGN_OR_RETURN(StorageServer* const server, term.inventory.find_server(request.name()));
+  if (server->is_up() && server->record.status().offline_shards().empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "storage server {} has reported within the node timeout, and has no offline shard",
+                      request.name());
+  }
+  server->record.set_is_declared_lost(true);
+  term.storage_registry.save_server(*server);
+  return describe_server(*server);
+}
+
 Task<Result<v1::StorageServer>> decommission_server(Term& term, const v1::NameRequest& request) {
   CO_RETURN_IF_ERROR(term.inventory.find_server(request.name()));
   CO_RETURN_IF_ERROR(co_await term.log_adopter.complete_inventory());
@@ -236,6 +248,7 @@ void add_storage_methods(ApiRouter& router) {
   router.add_method("GetStorageServer", get_server);
   router.add_method("DecommissionStorageServer", decommission_server);
   router.add_method("RecommissionStorageServer", set_decommissioning<false>);
+  router.add_method("DeclareStorageServerLost", declare_server_lost);
   router.add_method("DeleteStorageServer", delete_server);
   router.add_method("CheckStorageReboot", check_reboot);
   router.add_method("RebalanceStorage", rebalance_storage);

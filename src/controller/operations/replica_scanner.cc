@@ -104,6 +104,13 @@ Task<bool> ReplicaScanner::handle_unexpected_replica(const StorageServer& server
     co_await adopt_membership(server, replica.log_id);
     co_return false;
   }
+  // A rollback has brought back a replica that was removed.
+  if (replica.trust != wire::REPLICA_TRUST_CONFIRMED &&
+      !contains_value((*log)->indexed_server_ids, server.get_id()) &&
+      !contains_value((*log)->record.nonmember_ids(), server.get_id())) {
+    (*log)->record.add_nonmember_ids(server.get_id());
+    context_.inventory.save_record((*log)->record);
+  }
   if (contains_value((*log)->record.nonmember_ids(), server.get_id())) {
     repair_.request_repair(replica.log_id);
   }
@@ -159,7 +166,8 @@ void ReplicaScanner::check_replicas(const StorageServer& server, const Listing& 
     const auto replica = std::ranges::lower_bound(listing, log_id, {}, &repair::ReplicaSummary::log_id);
     const bool is_lagging = replica == listing.end() || replica->log_id != log_id ||
                             replica->membership_number < expected->membership_number ||
-                            replica->last < expected->position;
+                            replica->last < expected->position ||
+                            replica->trust != wire::REPLICA_TRUST_CONFIRMED;
     if (!is_lagging && replica->live_bytes) {
       context_.inventory.logs.at(log_id).live_bytes = replica->live_bytes;
     }

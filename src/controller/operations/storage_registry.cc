@@ -2,15 +2,15 @@
 
 #include "common/log.h"
 #include "common/names.h"
-#include "protocol/durable_counters.h"
+#include "controller/operations/storage_admission.h"
+#include "protocol/cluster_id.h"
 #include "protocol/enum_names.h"
+#include "protocol/witnesses.h"
 
 namespace handoff::controller {
 namespace {
 
 constexpr Duration kTimeoutCheckInterval = 250ms;
-// A new leader witnesses counters that are at most this old.
-constexpr Duration kCounterSaveInterval = 5s;
 
 }  // namespace
 
@@ -31,47 +31,64 @@ Task<Result<wire::StorageReportResponse>> StorageRegistry::handle_report(wire::S
   CO_RETURN_IF_ERROR(validate_name("storage server", status.server().name()));
   CO_RETURN_IF_ERROR(wire::validate_server(status.server()));
   CO_RETURN_IF_ERROR(check_message_size(status));
-  CO_RETURN_IF_ERROR(check_name_is_free(status));
+  CO_RETURN_IF_ERROR(wire::validate_witnesses(status.witnesses(), status.server().shard_count()));
+  stored::Cluster& cluster = inventory_.cluster;
+  if (cluster.cluster_id() == 0) {
+    cluster.set_cluster_id(status.cluster_id() != 0 ? status.cluster_id() : context_.generate_id());
+    inventory_.save_record(cluster);
+  }
+  wire::StorageReportResponse response;
+  response.set_cluster_id(cluster.cluster_id());
+  if (!wire::check_cluster_id("the server", status.cluster_id(), cluster.cluster_id())) {
+    co_return response;
+  }
+  CO_RETURN_IF_ERROR(co_await check_storage_admission(context_, status));
 
+  const bool adopts_cluster_id = status.cluster_id() == 0 && status.incarnation() != 0;
   StorageServer& server = inventory_.servers[status.server().server_id()];
   update_record(server, std::move(status));
   ids_by_name_[server.get_name()].insert(server.get_id());
-  wire::StorageReportResponse response;
   *response.mutable_witnessed_counters() = server.record.status().durable_counters();
+  *response.mutable_witnesses() = server.record.witnesses();
   response.set_is_quarantined(server.record.status().is_quarantined());
   if (!server.record.is_superseded()) {
     retire_predecessors(server, response);
   }
-  if (response.is_quarantined() || !response.releasable_server_ids().empty()) {
+  shard_recovery_.handle_report(server, response);
+  if (adopts_cluster_id || response.is_quarantined() || !response.releasable_server_ids().empty() ||
+      !response.releasable_directories().empty()) {
     co_await inventory_.sync();
   }
   co_return response;
 }
 
-// A superseded ID may return, because its data directory may only have been unmounted.
-Result<> StorageRegistry::check_name_is_free(const wire::StorageStatus& status) {
-  const auto server = inventory_.servers.find(status.server().server_id());
-  if (server == inventory_.servers.end() || server->second.state != v1::NODE_STATE_SUPERSEDED ||
-      status.is_quarantined()) {
-    return {};
+void StorageRegistry::update_witnesses(StorageServer& server, wire::StorageStatus& status) {
+  const wire::StorageStatus& previous = server.record.status();
+  wire::raise_counters(*status.mutable_durable_counters(), previous.durable_counters());
+  for (const wire::ServerWitness& witness : status.witnesses()) {
+    wire::merge_witness(*server.record.mutable_witnesses(), witness);
   }
-  const auto successor = inventory_.find_server(status.server().name());
-  if (successor && (*successor)->is_up()) {
-    return make_error(
-        ErrorCode::kAlreadyExists, "storage server {} is already running at {} with server_id={:x}",
-        status.server().name(), (*successor)->get_descriptor().address(), (*successor)->get_id());
+  if (status.incarnation() == 0) {
+    status.set_is_quarantined(status.is_quarantined() || previous.is_quarantined());
+  } else if (previous.is_quarantined()) {
+    // Version 1 quarantined the whole ID. Counters of a later generation make each shard do so.
+    for (uint64_t& counter : *status.mutable_durable_counters()) {
+      counter += uint64_t{1} << wire::kGenerationShift;
+    }
   }
-  return {};
 }
 
 void StorageRegistry::update_record(StorageServer& server, wire::StorageStatus status) {
   const wire::StorageStatus& previous = server.record.status();
-  wire::raise_counters(*status.mutable_durable_counters(), previous.durable_counters());
-  status.set_is_quarantined(status.is_quarantined() || previous.is_quarantined());
+  update_witnesses(server, status);
   wire::assign_address_version(*status.mutable_server(), previous.server(), context_.get_wall_time_ns());
   const bool has_moved = status.server().SerializeAsString() != previous.server().SerializeAsString();
   const bool has_returned = server.record.is_superseded() && !status.is_quarantined();
+  const bool has_restarted = status.incarnation() != previous.incarnation();
   const bool is_newly_quarantined = status.is_quarantined() && !previous.is_quarantined();
+  if (status.offline_shards().empty()) {
+    server.record.set_is_declared_lost(false);
+  }
   *server.record.mutable_status() = std::move(status);
   if (has_returned) {
     server.record.set_is_superseded(false);
@@ -87,8 +104,8 @@ void StorageRegistry::update_record(StorageServer& server, wire::StorageStatus s
   ReportHistory& history = histories_[server.get_id()];
   history.has_reported = true;
   server.reports.record_report();
-  if (has_moved || has_returned || is_newly_quarantined ||
-      get_time() >= history.last_save_time + kCounterSaveInterval) {
+  if (has_moved || has_returned || has_restarted || is_newly_quarantined ||
+      get_time() >= history.last_save_time + wire::kWitnessSaveInterval) {
     history.last_save_time = get_time();
     inventory_.save_record(server.record);
   }
@@ -109,7 +126,7 @@ void StorageRegistry::retire_predecessors(const StorageServer& server,
       status.set_is_quarantined(status.is_quarantined() || is_retained);
       save_server(other);
     }
-    if (is_retained && other.log_ids.empty()) {
+    if (is_retained && other.log_ids.empty() && inventory_.is_complete) {
       response.add_releasable_server_ids(other_id);
     }
   }
@@ -127,18 +144,26 @@ void StorageRegistry::update_state(StorageServer& server) {
   if (server.is_retired()) {
     state = server.record.status().is_quarantined() ? v1::NODE_STATE_QUARANTINED : v1::NODE_STATE_SUPERSEDED;
   } else if (history.has_reported && report_age <= context_.options.node_timeout) {
-    state = v1::NODE_STATE_UP;
+    const bool is_offline = server.record.status().offline_shards_size() >=
+                            static_cast<int64_t>(server.get_descriptor().shard_count());
+    state = is_offline ? v1::NODE_STATE_QUARANTINED : v1::NODE_STATE_UP;
   }
+  const Duration absence =
+      state == v1::NODE_STATE_DOWN ? report_age : shard_recovery_.get_offline_duration(server.get_id());
+  const bool is_lost = server.is_retired() || absence > context_.options.storage_down_timeout ||
+                       (state == v1::NODE_STATE_DOWN && server.record.is_declared_lost());
+  // A device that keeps failing is replaced without waiting for the down timeout.
   const bool needs_replacement =
-      server.is_retired() || server.record.is_decommissioning() ||
-      (state == v1::NODE_STATE_DOWN && report_age > context_.options.storage_down_timeout);
-  if (state == server.state && needs_replacement == server.needs_replacement) {
+      is_lost || server.record.is_decommissioning() ||
+      (state == v1::NODE_STATE_QUARANTINED && absence > 2 * context_.options.node_timeout);
+  if (state == server.state && needs_replacement == server.needs_replacement && is_lost == server.is_lost) {
     return;
   }
   log_info("storage server state changed: server={} server_id={:x} state={} needs_replacement={}",
            server.get_name(), server.get_id(), wire::get_enum_name(state), needs_replacement);
   server.state = state;
   server.needs_replacement = needs_replacement;
+  server.is_lost = is_lost;
   if (needs_replacement) {
     for (const uint64_t log_id : server.log_ids) {
       repair_.request_repair(log_id);

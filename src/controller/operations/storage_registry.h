@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/operations/replica_scanner.h"
+#include "controller/operations/shard_recovery.h"
 
 namespace handoff::controller {
 
@@ -20,7 +20,7 @@ class StorageRegistry {
     TimePoint last_save_time = get_time();
   };
 
-  Result<> check_name_is_free(const wire::StorageStatus& status);
+  static void update_witnesses(StorageServer& server, wire::StorageStatus& status);
   void update_record(StorageServer& server, wire::StorageStatus status);
   void retire_predecessors(const StorageServer& server, wire::StorageReportResponse& response);
   void update_state(StorageServer& server);
@@ -31,6 +31,7 @@ class StorageRegistry {
   LayoutPublisher& layout_publisher_;
   StorageRepair& repair_;
   ReplicaScanner& scanner_;
+  ShardRecovery shard_recovery_{context_, repair_, scanner_};
   std::map<uint64_t, ReportHistory> histories_;
   // Also has the former names of a renamed server.
   std::map<std::string, std::set<uint64_t>> ids_by_name_;

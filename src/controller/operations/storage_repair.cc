@@ -3,7 +3,7 @@
 #include "common/log.h"
 #include "controller/state/failure_domains.h"
 #include "controller/state/layouts.h"
-#include "repair/repair.h"
+#include "repair/reinstatement.h"
 
 namespace handoff::controller {
 namespace {
@@ -139,10 +139,14 @@ Task<Result<>> StorageRepair::run_repair_steps(Stage stage, uint64_t log_id) {
     co_return co_await logs_.delete_log_at_quorum(log_id);
   }
   CO_RETURN_IF_ERROR(co_await logs_.create_logs({log_id}));
+  // A failure leaves an untrusted replica, which the synchronization reports.
+  if (const Result<> reinstated = co_await reinstate_replicas(log_id); !reinstated) {
+    log_debug("replicas were not reinstated: log_id={} error={}", log_id, reinstated.error().message);
+  }
   CO_ASSIGN_OR_RETURN(const wire::LogLayout layout, co_await get_durable_layout(log_id));
   if (!layout.membership().next_members().empty()) {
     CO_RETURN_IF_ERROR(co_await repair::finish_replacement(
-        context_.clients, layout, std::bind_front(&StorageRepair::store_membership, this, log_id)));
+        context_.clients, layout, std::bind_front(&StorageRepair::store_membership, this, log_id, 1)));
   }
   Result<> result = co_await synchronize_replicas(log_id);
   if (result) {
@@ -161,9 +165,10 @@ Task<Result<wire::LogLayout>> StorageRepair::get_durable_layout(uint64_t log_id)
 }
 
 // The comparison is in memory: only the leader writes, and every transaction is fenced on its leadership.
-Task<Result<>> StorageRepair::store_membership(uint64_t log_id, wire::Membership membership) {
+Task<Result<>> StorageRepair::store_membership(uint64_t log_id, uint64_t increment,
+                                               wire::Membership membership) {
   CO_ASSIGN_OR_RETURN(Log* const log, logs_.find_live_log(log_id));
-  if (membership.number() != log->record.membership_number() + 1) {
+  if (membership.number() != log->record.membership_number() + increment) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "membership changed: log_id={} number={} next_number={}", log_id,
                          log->record.membership_number(), membership.number());
@@ -171,6 +176,23 @@ Task<Result<>> StorageRepair::store_membership(uint64_t log_id, wire::Membership
   CO_RETURN_IF_ERROR(logs_.set_membership(*log, membership));
   co_await inventory_.sync();
   co_return {};
+}
+
+Task<Result<>> StorageRepair::reinstate_replicas(uint64_t log_id) {
+  CO_ASSIGN_OR_RETURN(const wire::LogLayout layout, co_await get_durable_layout(log_id));
+  repair::AbsentServers absent;
+  for (const wire::StorageServer& member : wire::list_servers(layout.membership())) {
+    const StorageServer& server = inventory_.servers.at(member.server_id());
+    if (server.state == v1::NODE_STATE_DOWN) {
+      absent.down_ids.insert(server.get_id());
+    }
+    if (server.is_lost) {
+      absent.lost_ids.insert(server.get_id());
+    }
+  }
+  co_return co_await repair::reinstate_replicas(
+      context_.clients, layout, std::move(absent),
+      std::bind_front(&StorageRepair::store_membership, this, log_id, 2));
 }
 
 Task<Result<>> StorageRepair::synchronize_replicas(uint64_t log_id) {
@@ -252,7 +274,7 @@ Task<Result<>> StorageRepair::move_replica(Stage stage, uint64_t log_id) {
   CO_ASSIGN_OR_RETURN(const wire::LogLayout layout, co_await get_durable_layout(log_id));
   CO_RETURN_IF_ERROR(co_await repair::replace_member(
       context_.clients, layout, move->source_server_id, destination.get_descriptor(),
-      std::bind_front(&StorageRepair::store_membership, this, log_id)));
+      std::bind_front(&StorageRepair::store_membership, this, log_id, 1)));
   log_info("replica moved: log_id={} source={} destination={}", log_id,
            inventory_.servers.at(move->source_server_id).get_name(), destination.get_name());
   request_repair(log_id);

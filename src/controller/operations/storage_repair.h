@@ -46,7 +46,8 @@ class StorageRepair {
   Task<Result<>> repair_log(Stage stage, uint64_t log_id);
   Task<Result<>> run_repair_steps(Stage stage, uint64_t log_id);
   Task<Result<wire::LogLayout>> get_durable_layout(uint64_t log_id);
-  Task<Result<>> store_membership(uint64_t log_id, wire::Membership membership);
+  Task<Result<>> store_membership(uint64_t log_id, uint64_t increment, wire::Membership membership);
+  Task<Result<>> reinstate_replicas(uint64_t log_id);
   Task<Result<>> synchronize_replicas(uint64_t log_id);
   Result<std::optional<StagedMove>> select_next_move(Log& log);
   Task<Result<>> move_replica(Stage stage, uint64_t log_id);

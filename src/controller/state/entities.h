@@ -91,6 +91,8 @@ struct StorageServer {
   ReportHistory reports;
   // Its replicas must move to other servers.
   bool needs_replacement = false;
+  // No unconfirmed replica waits for it.
+  bool is_lost = false;
   // The logs that are not deleted and whose membership lists the server.
   std::set<uint64_t> log_ids;
   // How many of them hold the data of a volume, by shard index.

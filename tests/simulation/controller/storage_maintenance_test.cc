@@ -111,20 +111,6 @@ TEST_F(StorageMaintenanceTest, RemovesReplicasThatWereDeletedWhileTheirServerWas
   EXPECT_TRUE(wait_until([&] { return count_replicas(0) == 0; }));
 }
 
-TEST_F(StorageMaintenanceTest, RebuildsARolledBackServerAndReleasesItsOldData) {
-  create_disks();
-  const uint64_t old_server_id = get_server(0).status().server().server_id();
-  const auto snapshot = storage.get_node(0).get_disk().take_snapshot();
-  write_disks('b');
-  simulation.run_for(2s);
-  storage.get_node(0).kill();
-  storage.get_node(0).get_disk().restore_snapshot(snapshot);
-  storage.restart_server(0);
-  ASSERT_TRUE(wait_until([&] { return get_server(0).status().server().server_id() != old_server_id; }));
-  expect_full_redundancy();
-  EXPECT_TRUE(wait_until([&] { return storage.get_status(0).retained_server_ids().empty(); }));
-}
-
 TEST_F(StorageMaintenanceTest, DecommissionsThroughRepeatedControllerCrashes) {
   create_disks();
   call("DecommissionStorageServer", "name: 'storage-0'");

@@ -2,6 +2,8 @@
 
 #include "io/file_util.h"
 #include "protocol/report_methods.h"
+#include "protocol/witnesses.h"
+#include "repair/reinstatement.h"
 #include "repair/replica_calls.h"
 #include "rpc/server.h"
 #include "tests/simulation/storage/test_host.h"
@@ -38,16 +40,15 @@ class QuarantineTest : public StorageTest {
 
   wire::StorageReportResponse answer_report(const wire::StorageStatus& status) {
     wire::StorageReportResponse response;
-    if (may_release_data) {
+    if (status.server().server_id() != original.server_id()) {
       *response.mutable_releasable_server_ids() = status.retained_server_ids();
+      return response;
     }
-    if (status.server().server_id() == original.server_id()) {
-      has_quarantine_report |= status.is_quarantined();
-      for (int index = 0; index < status.durable_counters_size(); ++index) {
-        witnessed_counters[index] = std::max(witnessed_counters[index], status.durable_counters(index));
-        response.add_witnessed_counters(witnessed_counters[index]);
-      }
+    last_status = status;
+    for (const wire::ServerWitness& witness : status.witnesses()) {
+      wire::merge_witness(*controller_response.mutable_witnesses(), witness);
     }
+    response = controller_response;
     return response;
   }
 
@@ -69,25 +70,56 @@ class QuarantineTest : public StorageTest {
     storage.wait_until_serving(0);
   }
 
-  bool has_rejoined() {
-    return storage.is_serving(0) && storage.get_server(0).server_id() != original.server_id();
-  }
-
   Result<wire::LogResponse> probe_original_server() {
     return admin.run(repair::ReplicaCaller(pool, log.log_id()).call(original, wire::kProbe));
   }
 
-  // Expects that the original server_id answers no request from now on, and that an empty server replaces it.
+  bool has_status(wire::LogStatus status) {
+    const auto response = probe_original_server();
+    return response && response->status() == status;
+  }
+
+  [[nodiscard]] bool wait_for_status(wire::LogStatus status, Duration timeout = 30s) {
+    for (const Duration deadline = simulation.get_elapsed_time() + timeout; !has_status(status);) {
+      if (simulation.get_elapsed_time() >= deadline) {
+        return false;
+      }
+      simulation.run_for(10ms);
+    }
+    return true;
+  }
+
+  // Expects that the replica never votes from now on, also after a restart.
   void expect_quarantine() {
-    for (const Duration deadline = simulation.get_elapsed_time() + 30s; !has_rejoined();) {
-      ASSERT_FALSE(probe_original_server());
+    for (const Duration deadline = simulation.get_elapsed_time() + 30s;; simulation.run_for(100us)) {
       ASSERT_LT(simulation.get_elapsed_time(), deadline);
-      simulation.run_for(100us);
+      if (const auto response = probe_original_server()) {
+        ASSERT_EQ(response->status(), wire::LOG_STATUS_QUARANTINED);
+        break;
+      }
     }
     restart_server(0);
     simulation.run_for(1s);
-    EXPECT_ERROR(probe_original_server(), ErrorCode::kNotFound);
-    EXPECT_EQ(second_host.fence_replica(0, 6).status(), wire::LOG_STATUS_UNKNOWN_LOG);
+    EXPECT_EQ(second_host.fence_replica(0, 99).status(), wire::LOG_STATUS_QUARANTINED);
+    EXPECT_EQ(second_host.append_record(0, {.previous = {3, 1}}), wire::LOG_STATUS_QUARANTINED);
+    EXPECT_FALSE(second_host.check_data(0, kFirstWrite));
+  }
+
+  Result<> reinstate_replicas(repair::AbsentServers absent = {}) {
+    return admin.run(repair::reinstate_replicas(pool, log, std::move(absent),
+                                                [this](wire::Membership membership) -> Task<Result<>> {
+                                                  *log.mutable_membership() = membership;
+                                                  first_host.log = second_host.log = log;
+                                                  co_return {};
+                                                }));
+  }
+
+  std::string get_shard_path() const { return fmt::format("/storage/{:016x}/shard-1", original.server_id()); }
+
+  void expect_recovered_replica() {
+    ASSERT_TRUE(wait_for_status(wire::LOG_STATUS_OK));
+    EXPECT_EQ(get_state(0).trust(), wire::REPLICA_TRUST_CONFIRMED);
+    EXPECT_TRUE(second_host.check_data(0, kLostWrite));
   }
 
   // Advances the counter of the log's shard beyond its value before the rollback.
@@ -101,32 +133,56 @@ class QuarantineTest : public StorageTest {
   sim::Node& controller = simulation.add_node("controller");
   const wire::StorageServer original = storage.get_server(0);
   sim::DiskSnapshot snapshot;
-  std::map<int, uint64_t> witnessed_counters;
-  bool has_quarantine_report = false;
-  bool may_release_data = false;
+  wire::StorageStatus last_status;
+  wire::StorageReportResponse controller_response;
 };
 
 TEST_F(QuarantineTest, WipedServerNeitherVotesNorDeniesData) {
   node.kill();
   node.get_disk().wipe();
-  node.restart();
-  expect_quarantine();
+  restart_server(0);
+  EXPECT_ERROR(probe_original_server(), ErrorCode::kNotFound);
+  EXPECT_EQ(second_host.fence_replica(0, 6).status(), wire::LOG_STATUS_UNKNOWN_LOG);
 }
 
-TEST_F(QuarantineTest, ServerWithoutOneShardDirectoryDoesNotKeepItsId) {
-  node.kill();
-  ASSERT_OK(simulation.run(
-      node.get_disk().rename_path(fmt::format("/storage/{:016x}/shard-1", original.server_id()), "/moved")));
-  node.restart();
-  expect_quarantine();
+TEST_F(QuarantineTest, OnlyTheShardWithoutFilesIsOfflineUntilTheyReturn) {
+  const wire::LogLayout other_log = storage.create_log({0, 1, 2});
+  for (const std::string& path :
+       {get_shard_path(), get_shard_path() + "/index", get_shard_path() + "/data"}) {
+    node.kill();
+    ASSERT_OK(simulation.run(node.get_disk().rename_path(path, "/moved")));
+    restart_server(0);
+    simulation.run_for(1min);
+    EXPECT_ERROR(probe_original_server(), ErrorCode::kUnavailable);
+    EXPECT_EQ(storage.probe_replica(0, other_log.log_id()).value().status(), wire::LOG_STATUS_OK);
+    ASSERT_OK(simulation.run(node.get_disk().rename_path("/moved", path)));
+    expect_recovered_replica();
+  }
 }
 
-TEST_F(QuarantineTest, ServerWithInvalidIdentityFileRejoins) {
+TEST_F(QuarantineTest, RestoresAnInvalidIdentityFile) {
+  for (const char* text : {"server_id: ?", "", "format_version: 1 server_id: 5 shard_count: 2"}) {
+    node.kill();
+    ASSERT_OK(simulation.run(replace_file(node.get_disk(), "/storage/identity", Buffer::copy_from(text))));
+    restart_server(0);
+    expect_recovered_replica();
+  }
   node.kill();
-  ASSERT_OK(
-      simulation.run(replace_file(node.get_disk(), "/storage/identity", Buffer::copy_from("server_id: ?"))));
-  node.restart();
-  expect_quarantine();
+  ASSERT_OK(simulation.run(node.get_disk().remove_file("/storage/identity")));
+  restart_server(0);
+  expect_recovered_replica();
+}
+
+TEST_F(QuarantineTest, PowerLossDuringTheFormatLeavesNoOfflineShard) {
+  for (Duration delay = 0us; delay < 30ms; delay += 300us) {
+    node.kill();
+    node.get_disk().wipe();
+    node.restart();
+    simulation.run_for(delay);
+    node.cut_power();
+    restart_server(0);
+    ASSERT_TRUE(storage.get_status(0).offline_shards().empty());
+  }
 }
 
 TEST_F(QuarantineTest, PeersDetectRollbackBeforeServerAnswers) {
@@ -141,7 +197,7 @@ TEST_F(QuarantineTest, ControllerDetectsRollbackBeforeServerAnswers) {
   simulation.run_for(4s);
   roll_back_server();
   expect_quarantine();
-  EXPECT_TRUE(has_quarantine_report);
+  EXPECT_EQ(last_status.untrusted_replica_count(), 1);
 }
 
 TEST_F(QuarantineTest, HostDetectsRollbackAfterOtherClientsAdvancedTheCounter) {
@@ -151,12 +207,90 @@ TEST_F(QuarantineTest, HostDetectsRollbackAfterOtherClientsAdvancedTheCounter) {
   expect_quarantine();
 }
 
+TEST_F(QuarantineTest, HostDetectsRollbackThatOutlastedASecondRestart) {
+  roll_back_undetected();
+  advance_counter();
+  restart_server(0);
+  EXPECT_FALSE(first_host.try_call(0, wire::kProbe));
+  expect_quarantine();
+}
+
+TEST_F(QuarantineTest, HostDetectsRollbackAcrossAStart) {
+  restart_server(0);
+  first_host.replicate_record({0}, {.previous = {3, 2}});
+  roll_back_undetected();
+  advance_counter();
+  EXPECT_FALSE(first_host.try_call(0, wire::kProbe));
+  expect_quarantine();
+}
+
+TEST_F(QuarantineTest, UndetectedRollbackIsUnconfirmedAcrossRestarts) {
+  roll_back_undetected();
+  EXPECT_EQ(get_state(0).trust(), wire::REPLICA_TRUST_UNCONFIRMED);
+  restart_server(0);
+  EXPECT_EQ(get_state(0).trust(), wire::REPLICA_TRUST_UNCONFIRMED);
+}
+
+TEST_F(QuarantineTest, RebootLeavesAReplicaUnconfirmedUntilItsOwnerAppends) {
+  restart_server(0);
+  EXPECT_EQ(get_state(0).trust(), wire::REPLICA_TRUST_CONFIRMED);
+  node.cut_power();
+  restart_server(0);
+  ASSERT_EQ(second_host.fence_replica(0, 3 + 3).status(), wire::LOG_STATUS_OK);
+  EXPECT_EQ(get_state(0).trust(), wire::REPLICA_TRUST_UNCONFIRMED);
+  second_host.replicate_record({0}, {.previous = {3, 2}, .epoch = 6});
+  EXPECT_EQ(get_state(0).trust(), wire::REPLICA_TRUST_CONFIRMED);
+}
+
+TEST_F(QuarantineTest, UnconfirmedReplicaWaitsForTheMemberThatMayKnowMore) {
+  roll_back_undetected();
+  simulation.get_topology().heal_partitions();
+  storage.get_node(1).kill();
+  EXPECT_ERROR(reinstate_replicas(), ErrorCode::kUnavailable);
+  EXPECT_ERROR(admin.run(repair::synchronize_log(pool, log)), ErrorCode::kUnavailable);
+  restart_server(1);
+  simulation.run_for(2s);
+  EXPECT_OK(reinstate_replicas());
+  expect_recovered_replica();
+}
+
+TEST_F(QuarantineTest, QuarantinedReplicaIsReinstatedOnlyByBothPeers) {
+  ASSERT_EQ(second_host.fence_replica(1, 6).status(), wire::LOG_STATUS_OK);
+  simulation.run_for(2s);
+  roll_back_server();
+  expect_quarantine();
+  storage.get_node(1).kill();
+  EXPECT_ERROR(reinstate_replicas({.lost_ids = {storage.get_server(1).server_id()}}),
+               ErrorCode::kUnavailable);
+  restart_server(1);
+  EXPECT_OK(reinstate_replicas());
+  expect_recovered_replica();
+  EXPECT_EQ(get_state(0).promised_epoch(), 6);
+  EXPECT_EQ(get_state(0).membership().number(), 3);
+  // Its witness of the lost state causes no second quarantine.
+  EXPECT_EQ(first_host.call(0, wire::kProbe).status(), wire::LOG_STATUS_OK);
+}
+
+TEST_F(QuarantineTest, ReinstatementFailsIfTheServerRestartsDuringIt) {
+  simulation.run_for(2s);
+  roll_back_server();
+  expect_quarantine();
+  const auto restart_during_store = [this](wire::Membership) -> Task<Result<>> {
+    node.restart();
+    co_await sleep_for(1s);
+    co_return {};
+  };
+  EXPECT_ERROR(admin.run(repair::reinstate_replicas(pool, log, {}, restart_during_store)),
+               ErrorCode::kFailedPrecondition);
+  EXPECT_TRUE(has_status(wire::LOG_STATUS_QUARANTINED));
+}
+
 TEST_F(QuarantineTest, PeerThatWasUnreachableAtStartDetectsRollbackLater) {
   simulation.run_for(2s);
   roll_back_undetected();
   advance_counter();
   simulation.get_topology().heal_partitions();
-  EXPECT_TRUE(simulation.run_until([&] { return has_rejoined(); }, 10s));
+  EXPECT_TRUE(wait_for_status(wire::LOG_STATUS_QUARANTINED, 10s));
 }
 
 TEST_F(QuarantineTest, ServerThatReachesNoWitnessDoesNotAnswer) {
@@ -206,8 +340,8 @@ TEST_F(QuarantineTest, CorruptWitnessFileQuarantinesNoServer) {
     restart_server(1);
     restart_server(0);
   }
-  EXPECT_EQ(storage.get_server(0).server_id(), original.server_id());
-  EXPECT_EQ(storage.get_server(1).server_id(), peer_id);
+  EXPECT_EQ(storage.get_status(0).untrusted_replica_count(), 0);
+  EXPECT_EQ(storage.get_status(1).untrusted_replica_count(), 0);
 }
 
 TEST_F(QuarantineTest, PowerLossIsNotMistakenForRollback) {
@@ -220,13 +354,18 @@ TEST_F(QuarantineTest, PowerLossIsNotMistakenForRollback) {
     restart_server(0);
   }
   simulation.run_for(3s);
-  EXPECT_EQ(storage.get_server(0).server_id(), original.server_id());
+  EXPECT_TRUE(has_status(wire::LOG_STATUS_OK));
 }
 
-TEST_F(QuarantineTest, FailedSyncIsNeverAcknowledged) {
+TEST_F(QuarantineTest, FailedSyncIsNeverAcknowledgedAndLosesNothing) {
   node.get_disk().fail_next_sync();
   EXPECT_FALSE(first_host.node.run(first_host.start_append(0, {.previous = {3, 2}})));
-  expect_quarantine();
+  expect_recovered_replica();
+  const TestWrite next{.previous = {3, 2}};
+  first_host.replicate_record({0}, next);
+  node.cut_power();
+  restart_server(0);
+  EXPECT_TRUE(first_host.check_data(0, next));
 }
 
 TEST_F(QuarantineTest, ReportsFailedDeviceAndRejoinsWhenItRecovers) {
@@ -234,48 +373,76 @@ TEST_F(QuarantineTest, ReportsFailedDeviceAndRejoinsWhenItRecovers) {
   node.get_disk().set_failed(true);
   EXPECT_FALSE(first_host.node.run(first_host.start_append(0, {.previous = {3, 2}})));
   simulation.run_for(20s);
-  EXPECT_TRUE(has_quarantine_report);
-  EXPECT_FALSE(storage.is_serving(0));
+  ASSERT_FALSE(last_status.offline_shards().empty());
+  EXPECT_FALSE(last_status.offline_shards(0).is_damaged());
+  EXPECT_FALSE(probe_original_server());
   node.get_disk().set_failed(false);
-  EXPECT_TRUE(simulation.run_until([&] { return has_rejoined(); }, 30s));
+  expect_recovered_replica();
 }
 
-TEST_F(QuarantineTest, KeepsQuarantinedDataUntilControllerReleasesIt) {
-  const std::string data_path = fmt::format("/storage/{:016x}/shard-1/data", original.server_id());
-  start_controller();
-  simulation.run_for(3s);
-  roll_back_server();
-  simulation.run_for(1min);
-  EXPECT_THAT(storage.get_status(0).retained_server_ids(), testing::ElementsAre(original.server_id()));
-  EXPECT_FALSE(node.run(node.get_disk().list_directory(data_path)).value().empty());
-
-  may_release_data = true;
-  simulation.run_for(3s);
-  EXPECT_TRUE(storage.get_status(0).retained_server_ids().empty());
-  EXPECT_TRUE(node.run(node.get_disk().list_directory(data_path)).value().empty());
+TEST_F(QuarantineTest, DeviceThatReturnsWithoutAcknowledgedWritesIsQuarantined) {
+  isolate_from_peers();
+  node.get_disk().restore_snapshot(snapshot);
+  EXPECT_FALSE(second_host.try_call(0, wire::kFence, TestHost::make_fence(6)));
+  ASSERT_TRUE(wait_for_status(wire::LOG_STATUS_QUARANTINED));
 }
 
-TEST_F(QuarantineTest, DeletesReleasedDataOfACorruptIdentity) {
-  const std::string data_path = fmt::format("/storage/{:016x}/shard-1/data", original.server_id());
-  may_release_data = true;
+TEST_F(QuarantineTest, KeepsADamagedEngineUntilTheControllerReleasesIt) {
   start_controller();
   node.kill();
-  ASSERT_OK(node.get_disk().corrupt_byte("/storage/identity", 0));
-  node.restart();
-  simulation.run_for(10s);
-  EXPECT_TRUE(node.run(node.get_disk().list_directory(data_path)).value().empty());
+  ASSERT_OK(node.get_disk().corrupt_byte(get_shard_path() + "/index/entries", 0));
+  restart_server(0);
+  simulation.run_for(1min);
+  ASSERT_EQ(last_status.offline_shards_size(), 1);
+  EXPECT_TRUE(last_status.offline_shards(0).is_damaged());
+
+  controller_response.add_resettable_shard_indexes(1);
+  ASSERT_TRUE(wait_for_status(wire::LOG_STATUS_UNKNOWN_LOG));
+  // The replica that it may have forgotten does not start as a voter.
+  EXPECT_EQ(
+      admin.run(repair::ReplicaCaller(pool, log).create_replica(original, log.membership())).value().status(),
+      wire::LOG_STATUS_QUARANTINED);
+  EXPECT_OK(reinstate_replicas());
+  expect_recovered_replica();
+  simulation.run_for(1min);
+  ASSERT_EQ(last_status.damaged_directories_size(), 1);
+  const std::string path =
+      fmt::format("/storage/{:016x}/{}", original.server_id(), last_status.damaged_directories(0));
+  EXPECT_FALSE(node.run(node.get_disk().list_directory(path + "/data")).value().empty());
+
+  *controller_response.mutable_releasable_directories() = last_status.damaged_directories();
+  simulation.run_for(3s);
+  EXPECT_TRUE(last_status.damaged_directories().empty());
+  EXPECT_ERROR(node.run(node.get_disk().list_directory(path)), ErrorCode::kNotFound);
 }
 
-TEST_F(QuarantineTest, FailedRejoinsDoNotAccumulateDirectories) {
-  simulation.run_for(2s);
+TEST_F(QuarantineTest, DeletesAnIdThatVersion1RetainedOnceTheControllerReleasesIt) {
+  node.kill();
+  ASSERT_OK(simulation.run(node.get_disk().rename_path(
+      "/storage/identity", fmt::format("/storage/quarantined-{:016x}", original.server_id()))));
+  restart_server(0);
+  simulation.run_for(1min);
+  EXPECT_THAT(storage.get_status(0).retained_server_ids(), testing::ElementsAre(original.server_id()));
+  EXPECT_OK(node.run(node.get_disk().list_directory(get_shard_path())));
+  start_controller();
+  simulation.run_for(3s);
+  EXPECT_TRUE(storage.get_status(0).retained_server_ids().empty());
+  EXPECT_ERROR(node.run(node.get_disk().list_directory(get_shard_path())), ErrorCode::kNotFound);
+}
+
+TEST_F(QuarantineTest, FailedResetsDoNotAccumulateDirectories) {
+  start_controller();
+  node.kill();
   sim::Disk& disk = node.get_disk();
+  ASSERT_OK(disk.corrupt_byte(get_shard_path() + "/index/entries", 0));
+  restart_server(0);
   disk.get_options().capacity_bytes = disk.get_used_bytes();
-  disk.fail_next_sync();
-  EXPECT_FALSE(first_host.node.run(first_host.start_append(0, {.previous = {3, 2}})));
+  controller_response.add_resettable_shard_indexes(1);
   simulation.run_for(5min);
-  EXPECT_THAT(node.run(disk.list_directory("/storage")).value(), testing::SizeIs(3));
+  EXPECT_THAT(node.run(disk.list_directory(get_parent_directory(get_shard_path()))).value(),
+              testing::SizeIs(testing::Le(3)));
   disk.get_options().capacity_bytes = kTiB;
-  EXPECT_TRUE(simulation.run_until([&] { return has_rejoined(); }, 30s));
+  EXPECT_TRUE(wait_for_status(wire::LOG_STATUS_UNKNOWN_LOG));
 }
 
 }  // namespace

@@ -2,7 +2,9 @@
 
 #include "storage/server.h"
 
+#include <filesystem>
 #include <fstream>
+#include <random>
 
 #include "io/uring/shard_group.h"
 #include "protocol/membership.h"
@@ -64,7 +66,7 @@ TEST_F(ServerTest, RefusesNewerFormatVersion) {
   EXPECT_ERROR(run_server(2, create_logs), ErrorCode::kFailedPrecondition);
 }
 
-TEST_F(ServerTest, RejoinsEmptyOnTheSameAddressAfterQuarantine) {
+TEST_F(ServerTest, QuarantinesOnlyTheWitnessedShardAndKeepsItsAddress) {
   EXPECT_OK(run_server(2, [](Server& server, rpc::ClientPool& pool) -> Task<> {
     co_await create_logs(server, pool);
     const wire::StorageServer original = server.get_identity();
@@ -76,14 +78,24 @@ TEST_F(ServerTest, RejoinsEmptyOnTheSameAddressAfterQuarantine) {
 
     for (const TimePoint deadline = get_time() + 60s;; co_await sleep_for(10ms)) {
       CO_ASSERT_TRUE(get_time() < deadline);
-      const bool has_new_id = server.get_identity().server_id() != original.server_id();
-      if (const auto logs = co_await repair::list_logs(pool, server.get_identity()); logs && has_new_id) {
-        EXPECT_TRUE(logs->empty());
-        EXPECT_EQ(server.get_identity().address(), original.address());
+      if (const auto logs = co_await repair::list_logs(pool, original)) {
+        CO_ASSERT_TRUE(logs->size() == 2);
+        EXPECT_EQ(logs->at(0).trust, wire::REPLICA_TRUST_QUARANTINED);
+        EXPECT_EQ(logs->at(1).trust, wire::REPLICA_TRUST_CONFIRMED);
         co_return;
       }
     }
   }));
+}
+
+TEST(BootRecordTest, OutlivesItsMapping) {
+  const uint64_t server_id = std::random_device()();
+  const std::string path = fmt::format("/dev/shm/handoff-storage-{:016x}-0", server_id);
+  open_shared_boot_record(server_id, 0).value()->durable_counter = 7;
+  EXPECT_EQ(open_shared_boot_record(server_id, 0).value()->durable_counter, 7U);
+  ASSERT_TRUE(std::filesystem::remove(path));
+  EXPECT_EQ(open_shared_boot_record(server_id, 0).value()->durable_counter, 0U);
+  std::filesystem::remove(path);
 }
 
 }  // namespace

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "protocol/membership.h"
+#include "protocol/storage.pb.h"
+
+namespace handoff::wire {
+
+// What one member contributes to a decision that depends on the state of a log.
+enum class Contribution {
+  // It has not answered, or its answer does not count. It may know more than those that do.
+  kNone,
+  // It is quarantined, or the operator or the down timeout has given it up.
+  kAbstention,
+  kUnconfirmedVote,
+  kConfirmedVote,
+};
+
+inline Contribution get_vote_contribution(const ReplicaState& state) {
+  return state.trust() == REPLICA_TRUST_CONFIRMED ? Contribution::kConfirmedVote
+                                                  : Contribution::kUnconfirmedVote;
+}
+
+// An unconfirmed replica may have forgotten what it shared with one other member, so it completes a quorum
+// only if no member is left out. get_contribution is (const StorageServer&) -> Contribution.
+template <typename Function>
+bool has_trusted_quorum(const Membership& membership, Function get_contribution) {
+  const auto is_at_least = [&](Contribution minimum) {
+    return [&, minimum](const StorageServer& server) { return get_contribution(server) >= minimum; };
+  };
+  return has_quorum(membership, is_at_least(Contribution::kConfirmedVote)) ||
+         (has_quorum(membership, is_at_least(Contribution::kUnconfirmedVote)) &&
+          std::ranges::all_of(membership.members(), is_at_least(Contribution::kAbstention)) &&
+          std::ranges::all_of(membership.next_members(), is_at_least(Contribution::kAbstention)));
+}
+
+}  // namespace handoff::wire

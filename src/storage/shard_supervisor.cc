@@ -1,0 +1,182 @@
+#include "storage/shard_supervisor.h"
+
+#include "common/log.h"
+#include "protocol/storage_methods.h"
+#include "storage/data_directory.h"
+#include "storage/peer_methods.h"
+
+namespace handoff::storage {
+namespace {
+
+constexpr Duration kReopenInterval = 5s;
+
+std::shared_ptr<BootRecord> open_boot_record(const ServerOptions& options, const ShardLocation& location) {
+  if (options.open_boot_record) {
+    auto record = options.open_boot_record(location.identity.server_id(), location.shard_index);
+    if (record) {
+      return std::move(*record);
+    }
+    log_warning("every restart will leave the replicas unconfirmed: error={}", record.error().message);
+  }
+  return std::make_shared<BootRecord>();
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<ShardSupervisor>>> ShardSupervisor::create(
+    Runtime& runtime, engine::DeviceThrottle& throttle,
+    std::shared_ptr<engine::DeviceActivity> device_activity, ServerOptions options, ShardLocation location,
+    uint64_t incarnation) {
+  std::unique_ptr<ShardSupervisor> supervisor(new ShardSupervisor(
+      runtime, throttle, std::move(device_activity), std::move(options), std::move(location), incarnation));
+  const bool is_new = supervisor->location_.is_new;
+  const Result<> opened = co_await supervisor->open_shard();
+  if (!opened && (is_new || opened.error().code == ErrorCode::kFailedPrecondition)) {
+    co_return Failure(opened.error());
+  }
+  supervisor->set_fault(opened);
+  co_await supervisor->peer_witnesses_.load_entries();
+  co_return std::move(supervisor);
+}
+
+ShardSupervisor::ShardSupervisor(Runtime& runtime, engine::DeviceThrottle& throttle,
+                                 std::shared_ptr<engine::DeviceActivity> device_activity,
+                                 ServerOptions options, ShardLocation location, uint64_t incarnation)
+    : runtime_(runtime),
+      throttle_(throttle),
+      device_activity_(std::move(device_activity)),
+      options_(std::move(options)),
+      location_(std::move(location)),
+      incarnation_(incarnation),
+      boot_record_(open_boot_record(options_, location_)) {}
+
+Result<std::string> ShardSupervisor::listen(const std::string& address) {
+  ASSIGN_OR_RETURN(listener_, runtime_.get_network().listen_for_peers(address));
+  scope_.spawn(supervise_shard());
+  return listener_->get_address();
+}
+
+void ShardSupervisor::start_serving() {
+  is_serving_ = true;
+  if (shard_) {
+    shard_->start_serving();
+  }
+}
+
+ShardReport ShardSupervisor::make_report() const {
+  return shard_ ? shard_->make_report() : ShardReport{.fault = fault_};
+}
+
+void ShardSupervisor::check_witnesses(const wire::Witnesses& witnesses) {
+  for (const wire::ServerWitness& witness : witnesses) {
+    if (witness.shard_index() != location_.shard_index) {
+      continue;
+    }
+    wire::merge_witness(witnesses_, witness);
+    if (shard_) {
+      std::ignore = shard_->check_counter(witness);
+    }
+  }
+}
+
+void ShardSupervisor::request_reset() { reset_request_.set_value(true); }
+
+Task<Result<>> ShardSupervisor::open_shard() {
+  CO_ASSIGN_OR_RETURN(shard_, co_await Shard::open(runtime_, throttle_, device_activity_, options_, location_,
+                                                   *boot_record_, lost_counter_));
+  location_.is_new = false;
+  lost_counter_.reset();
+  for (const wire::ServerWitness& witness : witnesses_) {
+    std::ignore = shard_->check_counter(witness);
+  }
+  if (is_serving_) {
+    shard_->start_serving();
+  }
+  co_return {};
+}
+
+Task<Result<>> ShardSupervisor::reset_shard() {
+  // After a failed reset, the directory has nothing of value.
+  const DataDirectory directory(runtime_.get_file_system(), options_.data_directory);
+  CO_RETURN_IF_ERROR(location_.is_new ? co_await directory.delete_files(location_.directory)
+                                      : co_await directory.retain_damaged_shard(location_.directory,
+                                                                                runtime_.generate_random()));
+  location_.is_new = true;
+  lost_counter_ = lost_counter_.value_or(0);
+  for (const wire::ServerWitness& witness : witnesses_) {
+    lost_counter_ = std::max(*lost_counter_, witness.durable_counter());
+  }
+  log_warning("replacing the engine of a damaged shard: name={} shard_index={}", options_.name,
+              location_.shard_index);
+  co_return co_await open_shard();
+}
+
+Task<> ShardSupervisor::supervise_shard() {
+  while (true) {
+    if (shard_) {
+      set_fault(co_await serve_until_failure());
+    }
+    reset_request_ = {};
+    if (fault_) {
+      co_await wait_while_offline();
+    }
+    set_fault(co_await (reset_request_.is_ready() || location_.is_new ? reset_shard() : open_shard()));
+  }
+}
+
+// Returns no error after a rollback, because the engine is intact.
+Task<Result<>> ShardSupervisor::serve_until_failure() {
+  accept_requests(shard_->get_server());
+  const Error failure = co_await shard_->wait_for_failure();
+  lost_counter_ = shard_->get_lost_counter();
+  wire::merge_witness(witnesses_, shard_->get_witness());
+  shard_.reset();
+  if (!lost_counter_) {
+    co_return Failure(failure);
+  }
+  log_error("quarantined: name={} shard_index={} cause={}", options_.name, location_.shard_index,
+            failure.message);
+  co_return {};
+}
+
+Task<> ShardSupervisor::wait_while_offline() {
+  rpc::Server server(runtime_);
+  server.register_handler(
+      wire::kProbe, [this](rpc::Call<wire::ProbeRequest>) -> Task<Result<rpc::Reply<wire::LogResponse>>> {
+        co_return make_error(ErrorCode::kUnavailable, "shard {} is offline: {}", location_.shard_index,
+                             fault_->message);
+      });
+  accept_requests(server);
+  co_await reset_request_.wait_until(get_time() + kReopenInterval);
+}
+
+void ShardSupervisor::accept_requests(rpc::Server& server) {
+  server.register_handler(
+      wire::kIdentify,
+      [this](rpc::Call<wire::IdentifyRequest>) -> Task<Result<rpc::Reply<wire::IdentifyResponse>>> {
+        rpc::Reply<wire::IdentifyResponse> reply;
+        reply.message.set_server_id(location_.identity.server_id());
+        reply.message.set_incarnation(incarnation_);
+        co_return std::move(reply);
+      });
+  server.register_handler(wire::kRecordCounters,
+                          [this](rpc::Call<wire::RecordCountersRequest> call)
+                              -> Task<Result<rpc::Reply<wire::RecordCountersResponse>>> {
+                            CO_RETURN_IF_ERROR(check_sender_name(call.message.name(), call.peer));
+                            CO_ASSIGN_OR_RETURN(auto response, peer_witnesses_.record_counters(call.message));
+                            co_return rpc::Reply<wire::RecordCountersResponse>{std::move(response)};
+                          });
+  server.accept_from(listener_);
+}
+
+void ShardSupervisor::set_fault(const Result<>& status) {
+  if (status && fault_) {
+    log_info("shard is online again: name={} shard_index={}", options_.name, location_.shard_index);
+  } else if (!status && (!fault_ || fault_->code != status.error().code)) {
+    log_error("quarantined: name={} shard_index={} is_offline=true cause={}", options_.name,
+              location_.shard_index, status.error().message);
+  }
+  fault_ = status ? std::nullopt : std::optional(status.error());
+}
+
+}  // namespace handoff::storage

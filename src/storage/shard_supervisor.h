@@ -1,0 +1,64 @@
+#pragma once
+
+#include "storage/shard.h"
+#include "storage/witness_table.h"
+
+namespace handoff::storage {
+
+// Keeps one shard open. After a fault it closes the shard, reports it as offline, and opens it again. It also
+// answers the requests that concern the whole server. It must be used and destroyed on its event loop.
+class ShardSupervisor {
+ public:
+  // Fails only if a new shard cannot be formatted, or with kFailedPrecondition. Any other error leaves the
+  // shard offline. `throttle` must outlive the result.
+  static Task<Result<std::unique_ptr<ShardSupervisor>>> create(
+      Runtime& runtime, engine::DeviceThrottle& throttle,
+      std::shared_ptr<engine::DeviceActivity> device_activity, ServerOptions options, ShardLocation location,
+      uint64_t incarnation);
+
+  // Returns the bound address. Requests about logs wait for start_serving.
+  Result<std::string> listen(const std::string& address);
+  void start_serving();
+  ShardReport make_report() const;
+
+  // Quarantines the shard's replicas, now or when it is next opened, if a witness of it proves a rollback.
+  void check_witnesses(const wire::Witnesses& witnesses);
+  // Replaces the engine of an offline shard with an empty one, and keeps the old files.
+  void request_reset();
+
+ private:
+  ShardSupervisor(Runtime& runtime, engine::DeviceThrottle& throttle,
+                  std::shared_ptr<engine::DeviceActivity> device_activity, ServerOptions options,
+                  ShardLocation location, uint64_t incarnation);
+
+  Task<Result<>> open_shard();
+  Task<Result<>> reset_shard();
+  Task<> supervise_shard();
+  Task<Result<>> serve_until_failure();
+  Task<> wait_while_offline();
+  void accept_requests(rpc::Server& server);
+  void set_fault(const Result<>& status);
+
+  Runtime& runtime_;
+  engine::DeviceThrottle& throttle_;
+  std::shared_ptr<engine::DeviceActivity> device_activity_;
+  ServerOptions options_;
+  ShardLocation location_;
+  uint64_t incarnation_;
+  std::shared_ptr<BootRecord> boot_record_;
+  // What the controller, the peers and this process know of the shard.
+  wire::Witnesses witnesses_;
+  // The highest counter of state that is lost, until a new generation has recorded that.
+  std::optional<uint64_t> lost_counter_;
+  std::optional<Error> fault_;
+  bool is_serving_ = false;
+  Future<bool> reset_request_;
+  // Peers use only that of shard 0.
+  WitnessTable peer_witnesses_{runtime_.get_file_system(), location_.directory + "/witnesses"};
+  // It outlives each Shard, so that the address stays bound.
+  std::shared_ptr<Listener> listener_;
+  std::unique_ptr<Shard> shard_;
+  TaskScope scope_;
+};
+
+}  // namespace handoff::storage

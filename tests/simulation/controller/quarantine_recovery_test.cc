@@ -1,0 +1,170 @@
+// How the controller ends quarantines, and what waits for a replica that may know more.
+
+#include "protocol/witnesses.h"
+#include "tests/simulation/controller/storage_pool_test.h"
+
+namespace handoff::sim {
+namespace {
+
+class QuarantineRecoveryTest : public StoragePoolTest {
+ protected:
+  // Only storage-1, which stays down, has the last block. No witness has seen storage-0 acknowledge it.
+  void roll_back_unwitnessed(bool should_restart_controllers) {
+    storage.get_node(2).kill();
+    const DiskSnapshot snapshot = storage.get_node(0).get_disk().take_snapshot();
+    write_block('b');
+    storage.get_node(1).kill();
+    hosts[0].get_node().kill();
+    restore_server(0, snapshot);
+    storage.get_node(2).restart();
+    if (should_restart_controllers) {
+      std::ranges::for_each(controllers.get_nodes(), &Node::restart);
+    }
+    simulation.run_for(20s);
+  }
+
+  Result<v1::Attachment> take_over_disk() {
+    return try_call<v1::Attachment>("AttachDisk", "name: 'data' host: 'host-1' mode: ATTACH_MODE_TAKEOVER");
+  }
+
+  void damage_index(size_t index) {
+    storage.get_node(index).kill();
+    ASSERT_OK(storage.get_node(index).get_disk().corrupt_byte(get_shard_path(index) + "/index/entries", 0));
+  }
+};
+
+class UnwitnessedRollbackTest : public QuarantineRecoveryTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(UnwitnessedRollbackTest, TakeoverWaitsForTheReplicaThatKnowsMore) {
+  roll_back_unwitnessed(GetParam());
+  const auto refused = take_over_disk();
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, testing::HasSubstr("storage-0: unconfirmed"));
+  EXPECT_GT(get_health().unavailable_log_count(), 0);
+  storage.restart_server(1);
+  simulation.run_for(1s);
+  EXPECT_OK(take_over_disk());
+  expect_intact_disk();
+}
+
+INSTANTIATE_TEST_SUITE_P(, UnwitnessedRollbackTest, testing::Bool());
+
+TEST_F(QuarantineRecoveryTest, DownTimeoutEndsTheWait) {
+  roll_back_unwitnessed(false);
+  simulation.run_for(9min);
+  EXPECT_FALSE(take_over_disk());
+  simulation.run_for(1min);
+  EXPECT_OK(take_over_disk());
+}
+
+TEST_F(QuarantineRecoveryTest, OperatorEndsTheWaitAndTheReturningReplicaAgrees) {
+  roll_back_unwitnessed(false);
+  EXPECT_TRUE(is_refused("DeclareStorageServerLost", "name: 'storage-0'", ErrorCode::kFailedPrecondition,
+                         "has reported"));
+  call("DeclareStorageServerLost", "name: 'storage-1'");
+  simulation.run_for(1s);
+  ASSERT_OK_AND_ASSIGN(attachment, take_over_disk());
+  block.assign(4096, 'a');
+  storage.restart_server(1);
+  expect_intact_disk();
+}
+
+TEST_F(QuarantineRecoveryTest, RunningOwnerContinuesOnTwoServersAfterAPowerLossWithoutControllers) {
+  std::ranges::for_each(controllers.get_nodes(), &Node::kill);
+  for (Node* node : storage.get_nodes()) {
+    node->cut_power();
+  }
+  storage.get_node(0).restart();
+  storage.restart_server(1);
+  const Duration start_time = simulation.get_elapsed_time();
+  write_block('b');
+  EXPECT_LT(simulation.get_elapsed_time() - start_time, 10s);
+}
+
+TEST_F(QuarantineRecoveryTest, RestartedProcessNeedsNoThirdReplica) {
+  storage.get_node(1).kill();
+  hosts[0].get_node().kill();
+  storage.restart_server(0);
+  simulation.run_for(20s);
+  EXPECT_OK(take_over_disk());
+}
+
+TEST_F(QuarantineRecoveryTest, RebootedServerIsConfirmedWhileAllMembersAreUp) {
+  call("DetachDisk", "name: 'data'");
+  storage.get_node(0).cut_power();
+  storage.restart_server(0);
+  simulation.run_for(3s);
+  storage.get_node(1).kill();
+  EXPECT_OK(take_over_disk());
+}
+
+TEST_F(QuarantineRecoveryTest, RolledBackServerIsReinstatedInPlace) {
+  const uint64_t server_id = storage.get_server(0).server_id();
+  const DiskSnapshot snapshot = storage.get_node(0).get_disk().take_snapshot();
+  call("CreateDisk", "name: 'forgotten' size: 1048576");
+  write_block('b');
+  simulation.run_for(2s);
+  for (uint64_t generation = 1; generation <= 2; ++generation) {
+    restore_server(0, snapshot);
+    simulation.run_for(5s);
+    EXPECT_EQ(wire::get_generation(get_server(0).status().durable_counters(0)), generation);
+    EXPECT_EQ(get_server(0).status().untrusted_replica_count(), 0);
+  }
+  EXPECT_EQ(get_server(0).status().server().server_id(), server_id);
+  EXPECT_EQ(count_replicas(0), count_replicas(1));
+  storage.get_node(1).kill();
+  write_block('c');
+  storage.restart_server(1);
+  expect_intact_disk();
+}
+
+TEST_F(QuarantineRecoveryTest, DamagedShardIsRebuiltBeforeItsFilesAreDeleted) {
+  damage_index(0);
+  // The copies cannot complete.
+  simulation.get_topology().partition_nodes({&storage.get_node(0)},
+                                            {&storage.get_node(1), &storage.get_node(2)});
+  storage.restart_server(0);
+  simulation.run_for(2min);
+  EXPECT_EQ(get_server(0).status().damaged_directories_size(), 1);
+  EXPECT_GT(get_health().degraded_log_count(), 0);
+  simulation.get_topology().heal_partitions();
+  expect_intact_disk();
+  EXPECT_TRUE(wait_until([&] { return get_server(0).status().damaged_directories().empty(); }));
+}
+
+TEST_F(QuarantineRecoveryTest, ShardsThatLogsDependOnStayUntouchedUntilTheirCauseIsGone) {
+  storage.get_node(2).kill();
+  write_block('b');
+  simulation.run_for(10s);
+  for (const size_t index : {0, 1}) {
+    damage_index(index);
+    storage.get_node(index).restart();
+  }
+  storage.get_node(2).restart();
+  simulation.run_for(5min);
+  EXPECT_EQ(get_server(0).state(), v1::NODE_STATE_QUARANTINED);
+  EXPECT_THAT(get_server(1).status().offline_shards(0).cause(), testing::HasSubstr("checksum mismatch"));
+  EXPECT_EQ(get_health().unavailable_log_count(), 2);
+  // The second flip restores the bit.
+  damage_index(0);
+  storage.restart_server(0);
+  simulation.run_for(40s);
+  expect_intact_disk();
+}
+
+TEST_F(QuarantineRecoveryTest, AllServersRejoinAfterTheirDevicesRecover) {
+  for (Node* node : storage.get_nodes()) {
+    node->get_disk().set_failed(true);
+  }
+  start_call("CreateDisk", "name: 'other' size: 1048576");
+  simulation.run_for(1min);
+  EXPECT_EQ(get_server(2).state(), v1::NODE_STATE_QUARANTINED);
+  for (Node* node : storage.get_nodes()) {
+    node->get_disk().set_failed(false);
+  }
+  simulation.run_for(10s);
+  expect_intact_disk();
+}
+
+}  // namespace
+}  // namespace handoff::sim
