@@ -94,7 +94,8 @@ TEST_F(RestoreTest, RebuildsTheLargestVmWheneverTheControllerCrashes) {
   controllers.get_store().restore_backup(backup);
   MemoryMetadataStore::Backup partial_backup;
   simulation.get_default_node().spawn([&](Runtime&) -> Task<> {
-    while (!partial_backup.contains("/handoff/disks/d0")) {
+    while (std::ranges::none_of(
+        partial_backup, [](const auto& entry) { return entry.first.starts_with("/handoff/disks/"); })) {
       co_await sleep_for(100us);
       partial_backup = create_backup();
     }
@@ -103,7 +104,9 @@ TEST_F(RestoreTest, RebuildsTheLargestVmWheneverTheControllerCrashes) {
   simulation.run_for(10s);
   ASSERT_LT(partial_backup.size(), create_backup().size());
   restore_backup(partial_backup);
-  EXPECT_FALSE(try_call("AttachDisk", "name: 'd0' host: 'host-1'"));
+  for (size_t index = 0; index < wire::kMaxDisksPerGroup; ++index) {
+    EXPECT_FALSE(try_call("AttachDisk", fmt::format("name: 'd{}' host: 'host-1'", index)));
+  }
   EXPECT_TRUE(wait_until([&] { return try_call("GetVm", "name: 'vm'") && is_running_as_recorded("vm"); }));
   EXPECT_EQ(guests.boot_counts["vm"], 1);
 }
