@@ -28,10 +28,19 @@ void CapacityReservations::reserve_capacity(const HostMap& hosts, std::vector<Cl
 
 bool CapacityReservations::pack_claims(const HostMap& hosts, std::vector<Claims> claims_by_priority) {
   *this = {};
-  // By unreserved memory.
+  std::vector<const PlacementPolicy*> policies;
+  for (const Claims& claims : claims_by_priority) {
+    for (const Claim& claim : claims) {
+      if (policies.empty() || policies.back() != claim.policy) {
+        policies.push_back(claim.policy);
+      }
+    }
+  }
+  // By unreserved memory. Every claim would have to skip a host that no policy accepts.
   std::multimap<int64_t, const Host*> open_hosts;
   for (const auto& [name, host] : hosts) {
-    if (PlacementPolicy().accepts_host(*host) && has_capacity(*host, {.vm_count = 1})) {
+    if (has_capacity(*host, {.vm_count = 1}) &&
+        std::ranges::any_of(policies, [&](const auto* policy) { return policy->accepts_host(*host); })) {
       open_hosts.emplace(get_free_memory_bytes(*host), host.get());
     }
   }

@@ -101,10 +101,12 @@ Result<std::shared_ptr<Host>> HostSelector::select_host(const Demand& demand, co
     rank.is_not_preferred |= hints.skips_busy_preferred_hosts && rank.is_at_migration_limit;
     rank.score -= compute_affinity_bonus(*entry.host, demand);
     if (name != hints.excluded_host && has_capacity(*entry.host, demand) &&
-        (best_entry == nullptr || rank < best_rank) && (!hints.is_allowed || hints.is_allowed(*entry.host)) &&
-        (last_machine_check = check_machine(*entry.host, demand))) {
-      best_entry = &entry;
-      best_rank = rank;
+        (best_entry == nullptr || rank < best_rank) && (!hints.is_allowed || hints.is_allowed(*entry.host))) {
+      last_machine_check = check_machine(*entry.host, demand);
+      if (last_machine_check) {
+        best_entry = &entry;
+        best_rank = rank;
+      }
     }
   };
   const auto search_ranking = [&](uint64_t key, double max_bonus) {
