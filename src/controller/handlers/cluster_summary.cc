@@ -135,7 +135,7 @@ v1::ClusterStatus summarize_cluster(const Term& term) {
     status.set_provisioned_bytes(status.provisioned_bytes() + disk.record.volume().size());
   }
   *status.mutable_replica_health() = term.repair.compute_health();
-  add_pool_status(inventory, status);
+  add_pool_status(term, status);
   status.set_vm_count(inventory.vms.size());
   status.set_disk_count(inventory.disks.size());
   status.set_image_count(

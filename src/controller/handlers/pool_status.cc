@@ -35,7 +35,13 @@ v1::FullStorageServer describe_full_server(const Inventory& inventory, const Sto
 
 }  // namespace
 
-void add_pool_status(const Inventory& inventory, v1::ClusterStatus& status) {
+void add_pool_status(const Term& term, v1::ClusterStatus& status) {
+  const Inventory& inventory = term.inventory;
+  const RebuildProgress& rebuild = term.placement_monitor.get_rebuild_progress();
+  status.set_rebuild_remaining_bytes(rebuild.get_remaining_bytes());
+  if (const std::optional<Duration> remaining_time = rebuild.estimate_remaining_time()) {
+    status.set_rebuild_remaining_ns(remaining_time->count());
+  }
   status.set_storage_machine_count(count_storage_machines(inventory));
   if (status.storage_machine_count() == 1) {
     status.add_warnings("all storage servers are on one machine: its loss loses all data");

@@ -53,6 +53,7 @@ Task<> PlacementMonitor::repair_misplaced_logs() {
 Task<> PlacementMonitor::watch_space() {
   while (true) {
     co_await sleep_for(wire::kReportInterval);
+    rebuild_progress_.take_sample(context_.inventory);
     std::vector<uint64_t> server_ids;
     for (const auto& [server_id, server] : context_.inventory.servers) {
       log_fullness_change(server);

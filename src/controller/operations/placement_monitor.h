@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/operations/rebuild_progress.h"
 #include "controller/operations/storage_repair.h"
 
 namespace handoff::controller {
@@ -9,6 +10,8 @@ namespace handoff::controller {
 class PlacementMonitor {
  public:
   PlacementMonitor(const Context& context, StorageRepair& repair);
+
+  const RebuildProgress& get_rebuild_progress() const { return rebuild_progress_; }
 
  private:
   // What decides whether a log is misplaced, and whether a server can take one of its replicas.
@@ -30,6 +33,7 @@ class PlacementMonitor {
   const Context& context_;
   StorageRepair& repair_;
   std::set<uint64_t> full_server_ids_;
+  RebuildProgress rebuild_progress_;
   TaskScope tasks_;
 };
 

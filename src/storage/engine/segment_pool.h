@@ -26,7 +26,7 @@ enum class SpaceLevel {
   kFull = 2,       // Clients are told to stop.
   kThrottled = 3,  // Appends are limited to the rate of reclamation.
   kLow = 4,        // Garbage collection also takes segments that are mostly live.
-  kHeadroom = 6,   // It does so while the device is not busy, which keeps room for a flush storm.
+  kHeadroom = 7,   // It does so while the device is not busy, which keeps room for a flush storm.
 };
 
 // The files of the data log. In the background it prepares the next segments, and recycles or deletes

@@ -91,6 +91,24 @@ TEST_F(FullServerTest, RebuildDoesNotFillItsDestination) {
   }
 }
 
+TEST_F(FullServerTest, StatusShowsTheProgressOfARebuild) {
+  storage.get_options(3).device_limits.bytes_per_second = 2 * kMiB;
+  storage.restart_server(3);
+  for (int index = 0; index < 16; ++index) {
+    ASSERT_OK(fill_disk(attach_new_disk(fmt::format("d{}", index)), 6 * kMiB));
+  }
+  simulation.run_for(1min);
+  call("RecommissionStorageServer", "name: 'storage-3'");
+  call("DecommissionStorageServer", "name: 'storage-0'");
+  simulation.run_for(2s);
+  EXPECT_EQ(get_status().rebuild_remaining_bytes(), 96 * kMiB);
+  EXPECT_FALSE(get_status().has_rebuild_remaining_ns());
+  ASSERT_TRUE(wait_until([&] { return get_status().rebuild_remaining_bytes() <= 48 * kMiB; }));
+  EXPECT_THAT(Duration(get_status().rebuild_remaining_ns()),
+              testing::AllOf(testing::Gt(1s), testing::Lt(1min)));
+  EXPECT_TRUE(wait_until([&] { return get_status().rebuild_remaining_bytes() == 0; }));
+}
+
 TEST_F(FullServerTest, RebalanceEqualizesBytes) {
   for (int index = 0; index < 24; ++index) {
     ASSERT_OK(fill_disk(attach_new_disk(fmt::format("d{}", index)), index % 6 == 0 ? 16 * kMiB : 0));

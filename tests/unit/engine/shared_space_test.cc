@@ -85,7 +85,7 @@ TEST_P(SharedSpaceTest, IdleTimeRestoresTheHeadroom) {
   const EngineStatistics before = engine->get_statistics();
   ASSERT_OK(node.run(write_ranges(*other_engine, count_writes(0.03))));
   EXPECT_EQ(engine->get_statistics().relocated_bytes, before.relocated_bytes);
-  EXPECT_LT(before.used_bytes, 0.89 * before.capacity_bytes);
+  EXPECT_LT(before.used_bytes, 0.87 * before.capacity_bytes);
 }
 
 INSTANTIATE_TEST_SUITE_P(Limits, SharedSpaceTest, testing::Bool());
