@@ -62,10 +62,10 @@ Result<Output> migrate_vm(Invocation& invocation) {
 }
 
 // Returns the next part of the output, and advances the request's offset past it.
-Result<std::string> read_console(Invocation& invocation, v1::ReadConsoleRequest& request) {
-  ASSIGN_OR_RETURN(const wire::ReadConsoleResponse response, invocation.call(client::kReadConsole, request));
+Result<wire::ReadConsoleResponse> read_console(Invocation& invocation, v1::ReadConsoleRequest& request) {
+  ASSIGN_OR_RETURN(wire::ReadConsoleResponse response, invocation.call(client::kReadConsole, request));
   request.set_offset(response.offset() + response.output().size());
-  return response.output();
+  return response;
 }
 
 Result<Output> follow_console(Invocation& invocation, v1::ReadConsoleRequest request) {
@@ -73,9 +73,12 @@ Result<Output> follow_console(Invocation& invocation, v1::ReadConsoleRequest req
     return invocation.make_usage_error("--follow and --json exclude each other");
   }
   while (std::cout) {
-    ASSIGN_OR_RETURN(const std::string part, read_console(invocation, request));
-    std::cout << part << std::flush;
-    std::this_thread::sleep_for(part.empty() ? kConsolePollInterval : 0s);
+    ASSIGN_OR_RETURN(const wire::ReadConsoleResponse part, read_console(invocation, request));
+    std::cout << part.output() << std::flush;
+    if (part.is_final()) {
+      return make_error(ErrorCode::kFailedPrecondition, "vm {} is not running", request.name());
+    }
+    std::this_thread::sleep_for(part.output().empty() ? kConsolePollInterval : 0s);
   }
   return make_error(ErrorCode::kIoError, "cannot write to standard output");
 }
@@ -88,11 +91,11 @@ Result<Output> show_console(Invocation& invocation) {
   }
   std::string text;
   while (text.size() < kMaxConsoleSize) {
-    ASSIGN_OR_RETURN(const std::string part, read_console(invocation, request));
-    if (part.empty()) {
+    ASSIGN_OR_RETURN(const wire::ReadConsoleResponse part, read_console(invocation, request));
+    if (part.output().empty()) {
       break;
     }
-    text += part;
+    text += part.output();
   }
   return Output().set_field("output", text).set_text(text);
 }

@@ -34,6 +34,7 @@ std::optional<wire::ReadConsoleResponse> ConsoleArchive::read_console(uint64_t g
   wire::ReadConsoleResponse response = found->second;
   response.mutable_output()->erase(0, offset - std::min(offset, response.offset()));
   response.set_offset(std::max(offset, response.offset()));
+  response.set_is_final(true);
   return response;
 }
 

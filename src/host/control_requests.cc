@@ -194,6 +194,18 @@ Task<Result<wire::ReadConsoleResponse>> read_console(GroupTable& table, wire::Re
                                       kVmCallTimeout, "reading the console");
 }
 
+Task<Result<wire::GetResponseDelayResponse>> get_response_delay(GroupTable& table,
+                                                                wire::GetResponseDelayRequest request) {
+  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(request.group_id()));
+  const auto wait_for_delay = [](VirtualMachine& vm) -> Task<Result<wire::GetResponseDelayResponse>> {
+    wire::GetResponseDelayResponse response;
+    response.set_delay_ns((co_await vm.wait_for_response_delay()).count());
+    co_return response;
+  };
+  co_return co_await run_with_timeout(group->call_vm<wire::GetResponseDelayResponse>(wait_for_delay).wait(),
+                                      kVmCallTimeout, "waiting for the guest's response");
+}
+
 Task<Result<wire::Empty>> press_power_button(GroupTable& table, wire::PressPowerButtonRequest request) {
   CO_RETURN_IF_ERROR(CommandDeadline(request).check_not_expired());
   CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(request.group_id()));

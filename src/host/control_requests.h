@@ -14,6 +14,8 @@ Task<Result<wire::MigrationStatus>> start_migration(GroupTable& table, wire::Sta
 Task<Result<wire::MigrationStatus>> get_migration(GroupTable& table, wire::GetMigrationRequest request);
 Task<Result<wire::Empty>> cancel_migration(GroupTable& table, wire::CancelMigrationRequest request);
 Task<Result<wire::ReadConsoleResponse>> read_console(GroupTable& table, wire::ReadConsoleRequest request);
+Task<Result<wire::GetResponseDelayResponse>> get_response_delay(GroupTable& table,
+                                                                wire::GetResponseDelayRequest request);
 Task<Result<wire::Empty>> press_power_button(GroupTable& table, wire::PressPowerButtonRequest request);
 
 }  // namespace handoff::host

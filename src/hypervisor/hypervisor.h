@@ -93,6 +93,9 @@ class VirtualMachine {
 
   // Of an incoming VM: the stream that receives guest memory, or null if the driver sends none.
   virtual std::shared_ptr<Stream> get_memory_stream() const { return nullptr; }
+  // Of a copy that has resumed as a destination: returns how much later its guest served the network again,
+  // or 0 if that is unknown. It returns within 2 s of the resume.
+  virtual Task<Duration> wait_for_response_delay() { co_return Duration(); }
   // Adds to `spec` what this copy chose and what the next host must reproduce.
   virtual void complete_spec(wire::VmSpec& /*spec*/) const {}
   // Sets vm_condition and vm_reason.

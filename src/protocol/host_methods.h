@@ -25,6 +25,8 @@ inline constexpr rpc::Method<DescribeGroupRequest, OpenGroupRequest> kDescribeGr
     208, "DescribeGroup", {Role::kController}};
 inline constexpr rpc::Method<PressPowerButtonRequest, Empty> kPressPowerButton{
     209, "PressPowerButton", {Role::kController}};
+inline constexpr rpc::Method<GetResponseDelayRequest, GetResponseDelayResponse> kGetResponseDelay{
+    220, "GetResponseDelay", {Role::kController}};
 // Like kGetHostStatus. From then on, the host refuses a new group whose request knew only an earlier status,
 // so a delayed command cannot reach a host that was reported safe to reboot.
 inline constexpr rpc::Method<Empty, HostStatus> kFenceCommands{210, "FenceCommands", {Role::kController}};

@@ -79,3 +79,17 @@ def test_a_domain_survives_a_graceful_restart_but_not_a_crash_or_cluster_down(gu
 
     cluster.stop()
     wait_for_domains(libvirt_uri, 0)
+
+
+def test_a_domain_keeps_its_write_cache_mode_and_survives_its_panic(libvirt_uri, make_cluster):
+    cluster = start_qemu_cluster(make_cluster(), "--host-option", f"libvirt-uri={libvirt_uri}")
+    guest = QemuGuest(cluster, driver="libvirt", write_through=1, unknown_nmi_panic=1)
+    guest.migrate_to("host-1")
+    virsh = ["virsh", "-c", libvirt_uri]
+    name = wait_for_domains(libvirt_uri, 1)[0]
+    blocks = run_program(*virsh, "qemu-monitor-command", "--hmp", name, "info block").stdout
+    assert blocks.count("writethrough") == 1
+
+    run_program(*virsh, "inject-nmi", name)
+    wait_until(lambda: guest.get_vm()["state"] == "panicked", "the panic is reported")
+    assert guest.get_vm()["restart_count"] == 0

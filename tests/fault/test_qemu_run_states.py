@@ -92,3 +92,5 @@ def test_a_shutdown_during_the_pause_reaches_the_guest(make_cluster, outcome):
     guest.wait_for_outcome(migration_id, outcome)
     wait_for_state(guest.cluster, "linux", "stopped")
     assert "verifier: unmounted" in guest.read_console()
+    follower = guest.cluster.run_text("vm", "console", "linux", "--follow", exit_code=1)
+    assert "verifier: unmounted" in follower.stdout and "not running" in follower.stderr

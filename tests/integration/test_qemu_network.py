@@ -1,6 +1,7 @@
 """Guest networking in a cluster that runs as an unprivileged user, as under the systemd units."""
 
 import os
+import re
 import shutil
 import subprocess
 import tempfile
@@ -76,7 +77,10 @@ def test_a_guest_of_an_unprivileged_host_answers_pings_across_migrations(cluster
                       directory=cluster.home / "guest", address=GUEST_ADDRESS)
     for host in ("host-1", "host-0"):
         wait_until(cluster.is_guest_reachable, "the guest answers")
-        guest.migrate_to(host)
+        migration = guest.migrate_to(host)
+        # The source's figure ends at the resume, and the controller's at the guest's first response.
+        source_log = (cluster.directory / f"logs/{migration['source_host']}.log").read_text()
+        assert migration["pause_ms"] > float(re.search(r"pause_ms=(\S+)", source_log)[1]) + 1
     wait_until(cluster.is_guest_reachable, "the guest answers")
 
     status = Path(f"/proc/{list_qemu_processes(cluster)[0].pid}/status").read_text()

@@ -173,6 +173,7 @@ Task<> MigrationManager::run_migration(ActiveMigration active,
   wire::MigrationStatus status = co_await poll_source(group, co_await first_request);
   cancellation.cancel_all();
   co_await record_ownership(group, status);
+  co_await add_response_delay(group, status);
   finish_migration(group, std::move(status));
   active.ended.set_value(true);
 }
@@ -290,6 +291,20 @@ Task<std::optional<wire::GroupStatus>> MigrationManager::find_owner(Group& group
 }
 
 // Also corrects a FAILED outcome if one of the two hosts turns out to own the group.
+// The pause of a guest with a network lasts until it answers again, which only the destination sees.
+Task<> MigrationManager::add_response_delay(const Group& group, wire::MigrationStatus& status) {
+  if (status.outcome() != wire::MIGRATION_OUTCOME_COMPLETED ||
+      group.record.vm().qemu().network_devices().empty()) {
+    co_return;
+  }
+  wire::GetResponseDelayRequest request;
+  request.set_group_id(group.get_id());
+  if (const auto response =
+          co_await host_client_.call(group.migration->destination_host(), wire::kGetResponseDelay, request)) {
+    status.set_pause_ns(status.pause_ns() + response->delay_ns());
+  }
+}
+
 Task<> MigrationManager::record_ownership(Group& group, wire::MigrationStatus& status) {
   const v1::Migration& migration = *group.migration;
   const bool is_completed = status.outcome() == wire::MIGRATION_OUTCOME_COMPLETED;

@@ -56,6 +56,7 @@ class MigrationManager {
   Task<wire::MigrationStatus> poll_source(const Group& group, Result<wire::MigrationStatus> status);
   void set_idle(const v1::Migration& migration, bool is_idle);
   Task<std::optional<wire::GroupStatus>> find_owner(Group& group);
+  Task<> add_response_delay(const Group& group, wire::MigrationStatus& status);
   Task<> record_ownership(Group& group, wire::MigrationStatus& status);
   void finish_migration(Group& group, wire::MigrationStatus status);
 

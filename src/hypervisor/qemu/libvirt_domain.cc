@@ -6,9 +6,12 @@
 
 #include "hypervisor/qemu/command_line.h"
 #include "hypervisor/qemu/vm_spec.h"
+#include "io/combinators.h"
 
 namespace handoff::qemu {
 namespace {
+
+constexpr Duration kCreateTimeout = 1min;
 
 // The name is unique, because libvirt may still be removing the domain of the VM's previous attachment.
 constexpr std::string_view kDomainTemplate =
@@ -20,6 +23,7 @@ constexpr std::string_view kDomainTemplate =
 <cpu mode="custom" check="none"><model fallback="forbid">{cpu_model}</model></cpu>
 <os><type arch="x86_64" machine="{machine}">hvm</type></os>
 <features><acpi/></features>
+<on_crash>preserve</on_crash>
 <devices><controller type="usb" model="none"/><memballoon model="none"/>{interfaces}</devices>
 <qemu:commandline>{arguments}</qemu:commandline>
 </domain>)";
@@ -88,7 +92,8 @@ Task<Result<>> create_domain(FileSystem& file_system, std::string libvirt_uri, s
                       Subprocess::start({.arguments = {"virsh", "--quiet", "--connect", libvirt_uri, "create",
                                                        "--paused", xml_path},
                                          .output_path = directory.get_log_path()}));
-  CO_ASSIGN_OR_RETURN(const ExitStatus status, co_await virsh->wait_for_exit());
+  CO_ASSIGN_OR_RETURN(const ExitStatus status,
+                      co_await run_with_timeout(virsh->wait_for_exit(), kCreateTimeout, "virsh create"));
   if (status.exit_code != 0) {
     co_return make_error(ErrorCode::kFailedPrecondition, "virsh create failed: {}",
                          directory.read_log_tail());

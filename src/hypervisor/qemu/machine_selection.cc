@@ -58,7 +58,7 @@ Result<wire::QemuMachine> select_boot_machine(const wire::QemuSupport& support, 
 
 Result<wire::QemuMachine> select_incoming_machine(const wire::QemuSupport& support,
                                                   const wire::QemuSpec& spec) {
-  const wire::QemuMachine machine =
+  wire::QemuMachine machine =
       spec.machine().has_boot() ? spec.machine() : add_unrecorded_boot(support, support.default_machine());
   RETURN_IF_ERROR(check_support(support, machine));
   return machine;

@@ -49,6 +49,7 @@ Task<Result<>> QemuVm::initialize_incoming(bool is_unrecorded) {
   is_source_unrecorded_ = is_unrecorded;
   CO_RETURN_IF_ERROR(co_await initialize_monitor());
   CO_RETURN_IF_ERROR(co_await enable_capabilities(monitor_, {}));
+  co_await response_probe_.find_network_device();
   const std::string address = process_->get_directory().get_incoming_memory_address();
   CO_RETURN_IF_ERROR(co_await run_command("migrate-incoming", {{"uri", address}}));
   CO_ASSIGN_OR_RETURN(incoming_stream_, co_await network_.connect(address));
@@ -127,6 +128,7 @@ Task<Result<>> QemuVm::load_state(std::string state) {
   load_guest_state(guest);
   // QEMU exits if it cannot load the stream.
   co_await memory_loaded_.wait();
+  co_await response_probe_.read_initial_count();
   if (is_source_unrecorded_) {
     co_return co_await reapply_write_cache_modes(monitor_);
   }
@@ -137,6 +139,7 @@ Task<Result<>> QemuVm::load_state(std::string state) {
 Task<Result<>> QemuVm::resume() {
   if (std::exchange(incoming_stream_, nullptr)) {
     CO_RETURN_IF_ERROR(co_await run_command("cont"));
+    response_probe_.start();
     tasks_.spawn(watch_guest());
     co_return {};
   }

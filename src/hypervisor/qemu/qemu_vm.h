@@ -4,6 +4,7 @@
 #include "hypervisor/qemu/console.h"
 #include "hypervisor/qemu/memory_transfer.h"
 #include "hypervisor/qemu/process.h"
+#include "hypervisor/qemu/response_probe.h"
 
 namespace handoff::qemu {
 
@@ -28,6 +29,7 @@ class QemuVm final : public hypervisor::VirtualMachine {
   Task<Result<>> check_responsive() override { return run_command("query-status"); }
   Task<Result<>> resume() override;
   std::shared_ptr<Stream> get_memory_stream() const override { return incoming_stream_; }
+  Task<Duration> wait_for_response_delay() override { return response_probe_.wait_for_delay(); }
   void complete_spec(wire::VmSpec& spec) const override { spec = config_.spec; }
   void add_condition(wire::GroupStatus& status) const override { condition_.add_condition(status); }
   std::string read_error_output() const override { return process_->get_directory().read_log_tail(); }
@@ -58,6 +60,7 @@ class QemuVm final : public hypervisor::VirtualMachine {
   QmpClient monitor_;
   Console console_{monitor_};
   ConditionMonitor condition_{monitor_, process_->get_directory()};
+  ResponseProbe response_probe_{monitor_, config_.spec.qemu().uses_libvirt()};
   // Set on a destination until resume.
   std::shared_ptr<Stream> incoming_stream_;
   bool is_source_unrecorded_ = false;
