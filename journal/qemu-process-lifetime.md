@@ -30,3 +30,7 @@ On a loaded machine, `test_destination_qemu_fails_in_each_phase` once ended with
 during the final pass, and 50 ms after the abort the source QEMU failed its assertion `!(bs->open_flags & BDRV_O_INACTIVE)`.
 The inferred cause is that our `migrate_cancel` arrived inside that pass, before it inactivated the disks, so QEMU resumed the
 guest without activating them again. After `migrate-continue` the driver now only closes the stream, and lets the pass fail.
+
+The driver still cancelled a migration that stayed in `pre-switchover` for 2 s, in case `migrate-continue` had been lost. A
+source that was frozen for longer executed both commands in succession, and failed the same assertion. It now repeats
+`migrate-continue` instead.

@@ -1,15 +1,24 @@
 #!/usr/bin/env bash
 # Builds, starts a local cluster, drains hosts under verified load, prints the result and stops.
-# With --qemu as the first argument, the VMs are Linux guests under QEMU.
+# With --qemu as the first argument, the VMs are small Linux guests under QEMU. With --debian, they are Debian
+# guests that run PostgreSQL on a private network, which needs root or sudo.
 set -euo pipefail
-cd "$(dirname "$0")/.."
+# shellcheck source=scripts/common.sh
+source "$(dirname "$0")/common.sh"
 
-scenario=scenarios/demo.toml
-if [[ ${1:-} == --qemu ]]; then
-  scenario=scenarios/qemu-demo.toml
-  shift
-fi
+run_debian_demo() {
+  local qemu guest=${XDG_CACHE_HOME:-$HOME/.cache}/handoff/debian
+  install_packages tools/debian_demo/packages.txt
+  qemu=$(scripts/unpack-qemu10.sh)
+  run_as_root tools/debian_demo/build-image.sh "$guest"
+  run_as_root scripts/run-with-bridge.sh br0 192.168.77.1/24 /usr/bin/python3 -B tools/debian_demo/demo.py \
+    --handoff "$PWD/build/bin/handoff" --guest "$guest" --qemu "$qemu" "$@"
+}
 
 scripts/build.sh
 unset HANDOFF_CONFIG
-exec build/bin/handoff bench run "$scenario" "$@"
+case ${1:-} in
+  --debian) run_debian_demo "${@:2}" ;;
+  --qemu) exec build/bin/handoff bench run scenarios/qemu-demo.toml "${@:2}" ;;
+  *) exec build/bin/handoff bench run scenarios/demo.toml "$@" ;;
+esac
