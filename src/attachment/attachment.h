@@ -25,6 +25,7 @@ class Attachment {
   DiskSet& get_disks() const { return access_.get_disks(); }
   replication::OwnershipGroup& get_ownership() const { return get_disks().get_ownership(); }
   RunLease& get_run_lease() { return run_lease_; }
+  const RunLease& get_run_lease() const { return run_lease_; }
   std::vector<std::string> get_nbd_uris() const;
 
   // After a failed incoming handoff: replaces the disks by unowned, empty ones, and keeps the connections.

@@ -8,6 +8,8 @@
 
 namespace handoff::attachment {
 
+bool RunLease::has_expired() const { return get_time() >= deadline_->get_time(); }
+
 // The first report ends the controller's long timeout for a restart, and with it the earlier process's lease.
 // The usual timeout that replaces it is longer than a storage lease.
 void RunLease::inherit_deadline(TimePoint deadline) {
@@ -21,7 +23,7 @@ void RunLease::record_storage_lease(TimePoint end_time) {
 
 // After the deadline a replacement may have booted, which only storage is certain to know.
 void RunLease::record_controller_lease(TimePoint end_time) {
-  if (get_time() < deadline_->get_time()) {
+  if (!has_expired()) {
     extend_deadline(end_time);
   }
 }

@@ -11,6 +11,7 @@ namespace handoff::attachment {
 class RunLease {
  public:
   const std::shared_ptr<hypervisor::RunDeadline>& get_deadline() const { return deadline_; }
+  bool has_expired() const;
 
   // An incoming copy needs no lease, because its hypervisor executes no guest code.
   void begin_incoming() { deadline_->set_time(kNoDeadline); }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "common/guards.h"
 #include "common/result.h"
 #include "io/executor.h"
@@ -10,7 +12,6 @@ namespace handoff::host {
 // The time until which the controller certainly has not reported a command as failed for lack of an answer.
 class CommandDeadline {
  public:
-  CommandDeadline() = default;
   template <typename Request>
   explicit CommandDeadline(const Request& request) {
     if (request.has_status_time_ns() && is_guard_enabled("command_deadline")) {

@@ -87,7 +87,8 @@ Task<Result<wire::GroupStatus>> open_group(GroupTable& table, wire::OpenGroupReq
   if (!wire::OpenMode_IsValid(mode)) {
     co_return make_error(ErrorCode::kInvalidArgument, "unknown open mode: mode={}", static_cast<int>(mode));
   }
-  CO_RETURN_IF_ERROR(CommandDeadline(request).check_not_expired());
+  const std::shared_ptr<const CommandDeadline> deadline = table.track_deadline(CommandDeadline(request));
+  CO_RETURN_IF_ERROR(deadline->check_not_expired());
   Result<HostedGroup*> group = table.find_group(group_id);
   // No source revalidates an incoming cache in this case, so it is discarded with its exports.
   if (group && mode != wire::OPEN_MODE_INCOMING &&
@@ -102,7 +103,7 @@ Task<Result<wire::GroupStatus>> open_group(GroupTable& table, wire::OpenGroupReq
     if (mode == wire::OPEN_MODE_INCOMING) {
       (*group)->open_as_incoming();
     } else {
-      (*group)->open_as_owner(std::move(request));
+      (*group)->open_as_owner(std::move(request), deadline);
     }
   }
   CO_RETURN_IF_ERROR(co_await (*group)->get_open_result().wait());
@@ -111,10 +112,11 @@ Task<Result<wire::GroupStatus>> open_group(GroupTable& table, wire::OpenGroupReq
 }
 
 Task<Result<wire::Empty>> close_group(GroupTable& table, wire::CloseGroupRequest request) {
+  const std::shared_ptr<const CommandDeadline> deadline = table.track_deadline(CommandDeadline(request));
   if (const auto group = table.find_group(request.group_id()); group && !request.discard_if_full()) {
     CO_RETURN_IF_ERROR(co_await refuse_close_if_full(**group));
   }
-  CO_RETURN_IF_ERROR(CommandDeadline(request).check_not_expired());
+  CO_RETURN_IF_ERROR(deadline->check_not_expired());
   // The next start reopens a suspended group, although it has left the table.
   if (table.is_stopping()) {
     co_return make_error(ErrorCode::kUnavailable,

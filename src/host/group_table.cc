@@ -33,7 +33,19 @@ Result<HostedGroup*> GroupTable::add_group(const wire::GroupLayout& layout,
   return groups_.emplace(group_id, std::move(group)).first->second.get();
 }
 
+std::shared_ptr<const CommandDeadline> GroupTable::track_deadline(CommandDeadline deadline) {
+  std::erase_if(deadlines_, [](const auto& entry) { return entry.expired(); });
+  auto tracked = std::make_shared<CommandDeadline>(deadline);
+  deadlines_.push_back(tracked);
+  return tracked;
+}
+
 void GroupTable::record_controller_lease(const ControllerLease& lease) {
+  for (const auto& entry : deadlines_) {
+    if (const auto deadline = entry.lock()) {
+      deadline->record_controller_lease(lease.end_time);
+    }
+  }
   for (const auto& [group_id, group] : groups_) {
     group->record_controller_lease(lease);
   }

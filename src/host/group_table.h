@@ -19,6 +19,8 @@ class GroupTable {
                                  std::optional<uint64_t> attachment_id = std::nullopt);
   void set_fence(const wire::HostStatusId& first_accepted) { fence_ = first_accepted; }
   void record_controller_lease(const ControllerLease& lease);
+  // Controller leases extend the returned deadline while it exists.
+  std::shared_ptr<const CommandDeadline> track_deadline(CommandDeadline deadline);
   bool is_stopping() const { return is_stopping_; }
   MigrationHistory& get_history() { return history_; }
   const ConsoleArchive& get_consoles() const { return consoles_; }
@@ -33,6 +35,7 @@ class GroupTable {
   MigrationHistory history_;
   ConsoleArchive consoles_;
   std::optional<wire::HostStatusId> fence_;
+  std::vector<std::weak_ptr<CommandDeadline>> deadlines_;
   bool is_stopping_ = false;
   std::map<uint64_t, std::unique_ptr<HostedGroup>> groups_;
 };

@@ -32,9 +32,9 @@ HostedGroup::~HostedGroup() {
   closed_.set_value({});
 }
 
-void HostedGroup::open_as_owner(wire::OpenGroupRequest request) {
-  open_deadline_ = CommandDeadline(request);
-  life_cycle_.spawn(run_open(acquire_and_boot(std::move(request))));
+void HostedGroup::open_as_owner(wire::OpenGroupRequest request,
+                                std::shared_ptr<const CommandDeadline> deadline) {
+  life_cycle_.spawn(run_open(acquire_and_boot(std::move(request), std::move(deadline))));
 }
 
 void HostedGroup::open_suspended(SuspendedGroup suspended) {
@@ -108,7 +108,6 @@ Future<Result<>> HostedGroup::check_free_space() {
 }
 
 void HostedGroup::record_controller_lease(const ControllerLease& lease) {
-  open_deadline_.record_controller_lease(lease.end_time);
   const auto reported = lease.group_epochs.find(group_id_);
   if (reported != lease.group_epochs.end() && reported->second == attachment_.get_ownership().get_epoch()) {
     attachment_.get_run_lease().record_controller_lease(lease.end_time);
@@ -133,6 +132,13 @@ wire::GroupStatus HostedGroup::get_status() const {
       *status.mutable_machine() = attachment_.get_vm_spec()->qemu().machine();
     }
   }
+  if (status.is_vm_running() && attachment_.get_vm_spec()->has_qemu() &&
+      attachment_.get_run_lease().has_expired()) {
+    status.set_vm_condition(wire::VM_CONDITION_PAUSED);
+    status.set_vm_reason(
+        "the supervisor stopped the guest, because its host reached neither storage nor a controller; it "
+        "continues when the host regains the disks");
+  }
   if (vm_exit_) {
     status.set_vm_reason(vm_exit_->reason);
   }
@@ -151,9 +157,10 @@ wire::OpenGroupRequest HostedGroup::get_definition() const {
   return definition;
 }
 
-Task<Result<>> HostedGroup::acquire_and_boot(wire::OpenGroupRequest request) {
+Task<Result<>> HostedGroup::acquire_and_boot(wire::OpenGroupRequest request,
+                                             std::shared_ptr<const CommandDeadline> deadline) {
   const uint64_t max_owner_epoch = request.has_max_owner_epoch() ? request.max_owner_epoch() : UINT64_MAX;
-  const auto check_deadline = [this] { return open_deadline_.check_not_expired(); };
+  const auto check_deadline = [command = std::move(deadline)] { return command->check_not_expired(); };
   CO_RETURN_IF_ERROR(co_await run_with_timeout(
       attachment_.get_ownership().acquire(request.mode(), max_owner_epoch, check_deadline), kAcquireTimeout,
       "acquiring the disks"));

@@ -34,7 +34,7 @@ class HostedGroup {
   HostedGroup& operator=(const HostedGroup&) = delete;
 
   // A new group needs exactly one of these three calls, or receive_handoff.
-  void open_as_owner(wire::OpenGroupRequest request);
+  void open_as_owner(wire::OpenGroupRequest request, std::shared_ptr<const CommandDeadline> deadline);
   void open_as_incoming();
   void open_suspended(SuspendedGroup suspended);
 
@@ -82,7 +82,8 @@ class HostedGroup {
   }
 
  private:
-  Task<Result<>> acquire_and_boot(wire::OpenGroupRequest request);
+  Task<Result<>> acquire_and_boot(wire::OpenGroupRequest request,
+                                  std::shared_ptr<const CommandDeadline> deadline);
   Task<Result<>> reacquire_and_adopt(SuspendedGroup suspended);
   void start_serving();
   Task<> run_open(Task<Result<>> open);
@@ -111,7 +112,6 @@ class HostedGroup {
   bool should_discard_if_full_ = false;
   // A suspended group waits for storage, and has served no request yet.
   bool is_reacquiring_ = false;
-  CommandDeadline open_deadline_;
   std::optional<hypervisor::VmExit> vm_exit_;
   Error close_obstacle_{ErrorCode::kTimeout, "storage has not committed the remaining writes"};
   Condition transition_requested_;

@@ -60,12 +60,14 @@ Task<Result<bool>> CacheSender::send_round() {
   co_return has_more;
 }
 
-Task<> CacheSender::wait_until_warm() {
+Task<> CacheSender::wait_until_warm(Duration timeout) {
   requested_round_ = started_round_count_ + 1;
   round_requested_.notify_all();
-  while (last_warm_round_ < requested_round_) {
-    co_await update_ended_.wait();
+  const TimePoint deadline = get_time() + timeout;
+  while (last_warm_round_ < requested_round_ && get_time() < deadline) {
+    co_await update_ended_.wait_until(deadline);
   }
+  last_warm_round_ = std::max(last_warm_round_, requested_round_);
 }
 
 Duration CacheSender::get_round_trip_time() const {

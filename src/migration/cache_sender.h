@@ -16,7 +16,8 @@ class CacheSender {
   // Sends rounds until stop_rounds is called or a round fails.
   Task<Result<>> send_rounds();
   // Returns when a round that started after this call has left no hot block unsent.
-  Task<> wait_until_warm();
+  // A guest can write faster than a limited link warms, so it also returns after `timeout`.
+  Task<> wait_until_warm(Duration timeout);
   // Starts no further update.
   void stop_rounds();
   // Waits for the update in flight, then adds the last update of each disk to `request`.

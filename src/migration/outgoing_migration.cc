@@ -170,7 +170,7 @@ Task<Result<>> OutgoingMigration::converge_disks_and_memory() {
     co_await memory_copied.wait();
   }
   status_.set_reason("warming the destination's cache");
-  co_await cache_sender_.wait_until_warm();
+  co_await cache_sender_.wait_until_warm(Duration(options.converge_timeout_ns()));
   co_return {};
 }
 

@@ -1,5 +1,7 @@
 #include "replication/path_check.h"
 
+#include <set>
+
 #include "io/combinators.h"
 #include "replication/poll.h"
 

@@ -6,6 +6,8 @@
 #include <csignal>
 #include <list>
 #include <map>
+#include <utility>
+#include <vector>
 
 #include "io/uring/process_handle.h"
 #include "supervisor/kill_pipe.h"

@@ -58,11 +58,12 @@ def test_only_the_loss_of_both_storage_and_the_controller_stops_a_guest(make_clu
     for pid in controller_pids:
         os.kill(pid, signal.SIGSTOP)
     wait_until(lambda: is_process_stopped(process.pid), "the supervisor stops the guest")
-    continue_processes(storage_pids)
-    wait_until(lambda: not is_process_stopped(process.pid), "the guest continues")
     continue_processes(controller_pids)
+    wait_until(lambda: "supervisor" in cluster.wait_for_success("vm", "show", "linux")["reason"],
+               "the VM's reason names the supervisor")
+    assert is_process_stopped(process.pid)
+    continue_processes(storage_pids)
 
-    cluster.wait_for_success("vm", "show", "linux")
     guest.assert_runs_only_on("host-0")
     guest.assert_file_system_is_clean()
 

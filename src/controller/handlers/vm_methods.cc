@@ -65,8 +65,7 @@ Task<Result<std::shared_ptr<Group>>> create_vm_group(Term& term, stored::Group r
   co_return term.groups.merge_groups(std::move(record));
 }
 
-// After a failure a stopped VM stays stopped, unless a host may have started it. The reconciler continues
-// with any other VM.
+// After a failure a stopped VM stays stopped. The reconciler continues with any other VM.
 Task<Result<>> start_locked_vm(Term& term, Group& group, std::string host_name, bool was_started) {
   group.record.set_should_run(true);
   group.record.set_needs_restart(false);
@@ -81,7 +80,7 @@ Task<Result<>> start_locked_vm(Term& term, Group& group, std::string host_name, 
     result = co_await term.groups.start_vm(group, host_name, StartCause::kCommand);
   }
   if (!result) {
-    group.record.set_should_run(was_started || is_attached(group.record));
+    group.record.set_should_run(was_started);
     group.reason = sanitize_reason(result.error().message);
     term.inventory.save_group(group);
     term.reconciler.request_reconciliation(group.get_id());
@@ -89,15 +88,33 @@ Task<Result<>> start_locked_vm(Term& term, Group& group, std::string host_name, 
   co_return result;
 }
 
-// After a failure the reconciler keeps trying to stop the VM.
+// Whether the owner's host is known to have ended the guest.
+Task<bool> has_stop_begun(Term& term, const Group& group) {
+  if (!group.record.has_owner()) {
+    co_return true;
+  }
+  const auto host_status = co_await term.host_client.fetch_status(group.record.owner().host());
+  const wire::GroupStatus* status = host_status ? find_group_status(**host_status, group.get_id()) : nullptr;
+  co_return host_status && (status == nullptr || status->state() == wire::GROUP_STATE_CLOSING);
+}
+
+// After a failure the reconciler completes a stop that has begun. Any other VM keeps running.
 Task<Result<>> stop_locked_vm(Term& term, Group& group, bool discard_if_full = false) {
+  const stored::Group previous = group.record;
   record_stop(group.record);
   group.reason.clear();
   term.inventory.save_group(group);
-  CO_RETURN_IF_ERROR(co_await term.migrations.end_migration(group, "the VM is being stopped"));
-  co_await term.groups.refresh_group(group);
-  Result<> result = co_await term.groups.detach_group(group, discard_if_full);
+  Result<> result = co_await term.migrations.end_migration(group, "the VM is being stopped");
+  if (result) {
+    co_await term.groups.refresh_group(group);
+    result = co_await term.groups.detach_group(group, discard_if_full);
+  }
   if (!result) {
+    if (!co_await has_stop_begun(term, group)) {
+      group.record.set_should_run(previous.should_run());
+      group.record.set_has_unrecorded_stop(previous.has_unrecorded_stop());
+      term.inventory.save_group(group);
+    }
     term.reconciler.request_reconciliation(group.get_id());
   }
   co_return result;

@@ -82,6 +82,22 @@ TEST_F(AdmissionTest, OnePathThatDropsLargePacketsDelaysNoMigration) {
   topology.set_link_options(destination.get_node(), storage.get_node(0), std::nullopt);
 }
 
+TEST(WarmingTest, SlowWarmingDelaysAMigrationOnlyForTheConvergeTimeout) {
+  TestFleet fleet;
+  fleet.create_disk(kDiskName, kGiB, /*has_base_image=*/false);
+  DiskClient client = fleet.connect(fleet.attach_disk(fleet.source));
+  ASSERT_OK(client.write_blocks(0, 'a', kMiB / kBlockSize));
+  ASSERT_OK(client.flush());
+  wire::MigrationOptions options;
+  options.set_max_bytes_per_second(40 * kKiB);
+  options.set_converge_timeout_ns(Duration(2s).count());
+  const Duration start_time = fleet.simulation.get_elapsed_time();
+  const auto transfer = fleet.run(fleet.start_transfer(kDiskName, fleet.destination.get_name(), options));
+
+  EXPECT_THAT(fleet.finish_migration(transfer.value().id()), has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
+  EXPECT_LT(fleet.simulation.get_elapsed_time() - start_time, 3s);
+}
+
 class LargePoolAdmissionTest : public AdmissionTest {
  protected:
   LargePoolAdmissionTest() : AdmissionTest({.storage = {.server_count = 6}}) {}

@@ -65,5 +65,34 @@ TEST_F(DelayedCommandTest, DetachThatWaitedInTheNetworkClosesNoExport) {
   expect_undisturbed_owner(client);
 }
 
+TEST_F(DelayedCommandTest, FailedStopOrDeletionLeavesTheVmRunning) {
+  const VmOracle& vm = create_vm(0, kIdleGuest);
+  for (const char* method_name : {"StopVm", "DeleteVm"}) {
+    for (Node* controller : controllers.get_nodes()) {
+      topology.partition_nodes({controller}, {&source.get_node()});
+    }
+    EXPECT_FALSE(run(call_with_name(method_name, vm.name)));
+    end_faults();
+    simulation.run_for(30s);
+    EXPECT_TRUE(is_served_on(vm, source));
+    EXPECT_EQ(vm.get_boot_count(), 1);
+  }
+}
+
+TEST_F(DelayedCommandTest, FailedStartLeavesTheVmStopped) {
+  const VmOracle& vm = create_vm(0, kIdleGuest);
+  ASSERT_OK(run(call_with_name("StopVm", vm.name)));
+  for (Node* controller : controllers.get_nodes()) {
+    topology.block_link(*controller, source.get_node());
+  }
+  v1::StartVmRequest request;
+  request.set_name(vm.name);
+  request.set_host(source.get_name());
+  EXPECT_FALSE(run(call_api("StartVm", request)));
+  end_faults();
+  simulation.run_for(30s);
+  EXPECT_EQ(vm.get_boot_count(), 1);
+}
+
 }  // namespace
 }  // namespace handoff::sim
