@@ -9,13 +9,12 @@ namespace handoff::replication {
 namespace {
 
 Task<Result<>> verify_quorum_paths(ReplicaSet& replicas) {
-  const ReplicaList members = replicas.get_replicas();
   std::set<uint64_t> verified_server_ids;
   std::string failures;
-  size_t pending_count = members.size();
+  size_t pending_count = replicas.get_replicas().size();
   Condition finished;
   TaskScope checks;
-  for (const auto& replica : members) {
+  for (const auto& replica : replicas.get_replicas()) {
     checks.spawn([&, replica]() -> Task<> {
       if (const Result<> result = co_await replica->shard->verify_path()) {
         verified_server_ids.insert(replica->server.server_id());

@@ -27,7 +27,7 @@ Result<SharedDescriptor> create_socket() {
 
 Result<SharedDescriptor> replace_listener(const SocketAddress& address) {
   const char* path = address.get_unix_path();
-  ASSIGN_OR_RETURN(const SharedDescriptor listener, create_socket());
+  ASSIGN_OR_RETURN(SharedDescriptor listener, create_socket());
   unlink(path);
   RETURN_IF_ERROR(check_system_call(fchmod(listener->get(), S_IRUSR | S_IWUSR), "fchmod", path));
   RETURN_IF_ERROR(
@@ -40,7 +40,7 @@ Result<SharedDescriptor> replace_listener(const SocketAddress& address) {
 Result<SharedDescriptor> connect_or_start_supervisor(const SupervisorOptions& options) {
   ASSIGN_OR_RETURN(const auto addresses, uring::parse_numeric_address("unix:" + options.socket_path));
   const SocketAddress& address = addresses.front();
-  ASSIGN_OR_RETURN(const SharedDescriptor connection, create_socket());
+  ASSIGN_OR_RETURN(SharedDescriptor connection, create_socket());
   const auto try_connect = [&] { return connect(connection->get(), address.as_sockaddr(), address.length); };
   // Two shards must not both start one.
   static std::mutex mutex;
