@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "controller/state/inventory.h"
 
 namespace handoff::controller {

@@ -1,6 +1,7 @@
 #include "storage/engine/garbage_collector.h"
 
 #include <bit>
+#include <cmath>
 
 #include "io/backoff.h"
 

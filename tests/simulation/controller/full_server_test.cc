@@ -58,9 +58,9 @@ TEST_F(FullServerTest, StatusNamesTheServerAndANewServerEndsTheOutage) {
 
 TEST_F(FullServerTest, FillingServerShedsReplicasBeforeItIsFull) {
   set_capacity(0, 128 * kMiB);
-  std::vector<v1::Attachment> attachments;
-  for (int index = 0; index < 8; ++index) {
-    attachments.push_back(attach_new_disk(fmt::format("d{}", index)));
+  std::vector<v1::Attachment> attachments(8);
+  for (size_t index = 0; index < attachments.size(); ++index) {
+    attachments[index] = attach_new_disk(fmt::format("d{}", index));
   }
   call("RecommissionStorageServer", "name: 'storage-3'");
   for (const v1::Attachment& attachment : attachments) {
