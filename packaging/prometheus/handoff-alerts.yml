@@ -23,14 +23,46 @@ groups:
           summary: "No controller leads. Guests run, but nothing is restarted or repaired."
           runbook: no-leader
       - alert: HandoffHostDown
-        expr: >-
-          handoff_controller_nodes{role="host", state="down"} > 0
-          unless on () max_over_time(handoff_controller_active_drains[30m]) > 0
+        expr: max by (host) (handoff_controller_host_down{is_expected="false"})
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} hosts are down, and no drain ran recently."
+          summary: "Host {{ $labels.host }} is down, and no drain or rollout has just emptied it."
           runbook: dead-host
+      - alert: HandoffHostUnhealthy
+        expr: max by (host, cause) (handoff_controller_host_unhealthy)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Host {{ $labels.host }} is unfit for VMs because of {{ $labels.cause }}."
+          runbook: unhealthy-host
+      - alert: HandoffVmDown
+        expr: max by (vm) (handoff_controller_vm_down{cause="host"})
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "VM {{ $labels.vm }} cannot start, keeps crashing, waits for storage or is on a host that is down."
+          runbook: vm-down
+      - alert: HandoffGuestNotRunning
+        expr: max by (vm) (handoff_controller_vm_down{cause="guest"})
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The guest of VM {{ $labels.vm }} has panicked, is paused or suspended, or its QEMU does not answer."
+          runbook: vm-down
+      - alert: HandoffRolloutStopped
+        expr: max by (rollout, cause) (handoff_controller_rollout_stopped)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.rollout }} is {{ $labels.cause }}, and needs an operator."
+          runbook: stopped-rollout
+      - alert: HandoffRolloutHostFailed
+        expr: max by (rollout, host) (handoff_controller_rollout_failed_host)
+        labels: {severity: warning}
+        annotations:
+          summary: "Host {{ $labels.host }} has failed in {{ $labels.rollout }}."
+          runbook: stopped-rollout
       - alert: HandoffVmStateUnknown
         expr: handoff_controller_vms{state="unknown"} > 0
         for: 2m
@@ -52,6 +84,20 @@ groups:
         annotations:
           summary: "{{ $value }} logs have fewer than 3 current replicas."
           runbook: lost-storage-server
+      - alert: HandoffLogsMisplaced
+        expr: handoff_controller_misplaced_logs > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} logs have two replicas in one failure domain."
+          runbook: lost-storage-server
+      - alert: HandoffTooFewStorageMachines
+        expr: handoff_controller_storage_machines < 3
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Storage runs on {{ $value }} machines, so the loss of one can lose data."
+          runbook: sizing
       - alert: HandoffLogsUnavailable
         expr: handoff_controller_unavailable_logs > 0
         for: 30s
@@ -65,6 +111,26 @@ groups:
         annotations:
           summary: "The device of {{ $labels.instance }} returned data with a wrong checksum."
           runbook: lost-storage-server
+      - alert: HandoffDataDamaged
+        expr: handoff_storage_damaged_logs > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} logs on {{ $labels.instance }} have sectors without an intact copy, or replicas in conflict."
+          runbook: lost-storage-server
+      - alert: HandoffReplicaDiverged
+        expr: increase(handoff_storage_divergent_ranges_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A replica on {{ $labels.instance }} lacked or contradicted its peers' data, and was repaired."
+          runbook: lost-storage-server
+      - alert: HandoffReplicasUnverified
+        expr: handoff_storage_unverified_replicas > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} have not been compared with their peers."
+          runbook: lost-storage-server
       - alert: HandoffPoolFilling
         expr: sum(handoff_storage_live_bytes) / sum(handoff_storage_capacity_bytes) > 0.75
         for: 15m
@@ -72,12 +138,19 @@ groups:
         annotations:
           summary: "The storage pool is {{ $value | humanizePercentage }} full."
           runbook: full-pool
-      - alert: HandoffStorageServerFull
-        expr: handoff_storage_live_bytes / handoff_storage_capacity_bytes > 0.9
-        for: 5m
-        labels: {severity: critical}
+      - alert: HandoffStorageServerFilling
+        expr: handoff_storage_live_bytes / handoff_storage_capacity_bytes > 0.75
+        for: 15m
+        labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is {{ $value | humanizePercentage }} full."
+          runbook: full-pool
+      - alert: HandoffStorageServerFull
+        expr: max by (server) (handoff_controller_full_server_vms)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Storage server {{ $labels.server }} is full, and has replicas of {{ $value }} VMs, which `cluster status` names."
           runbook: full-pool
       - alert: HandoffWritebackStalled
         expr: >-

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/names.h"
+#include "controller/handlers/alert_metrics.h"
 #include "controller/handlers/cluster_summary.h"
 #include "controller/operations/term.h"
 #include "io/cross_shard.h"
@@ -153,6 +154,7 @@ MetricsSnapshot Controller::collect_metrics() const {
     metrics.add_counter("handoff_controller_etcd_transactions_total", "Transactions committed in this term.",
                         writer_->get_transaction_count());
     add_term_metrics(*term_, metrics);
+    add_alert_metrics(*term_, metrics);
   }
   return metrics;
 }

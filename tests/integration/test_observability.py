@@ -11,6 +11,10 @@ import pytest
 from harness.polling import wait_until
 from harness.programs import run_program
 
+# These name an object, and exist only while it has a fault.
+FAULT_SERIES = {f"handoff_controller_{name}" for name in [
+    "host_down", "host_unhealthy", "vm_down", "rollout_stopped", "rollout_failed_host", "full_server_vms"]}
+
 
 class Prometheus:
     def __init__(self, address):
@@ -75,7 +79,9 @@ def test_prometheus_scrapes_every_daemon_and_evaluates_the_alerts(deployment, pr
     documents = deployment.prefix / "share/doc/handoff"
     texts = [rule["query"] for rule in group["rules"]] + [(documents / "observability.md").read_text()]
     used_names = set(re.findall(r"handoff_\w+", " ".join(texts)))
-    assert used_names and used_names <= set(prometheus.call_api("label/__name__/values"))
+    assert used_names - set(prometheus.call_api("label/__name__/values")) == FAULT_SERIES
+    program = (deployment.prefix / "bin/handoff-controller").read_bytes()
+    assert all(name.encode() + b"\0" in program for name in FAULT_SERIES)
     headings = re.findall("^## (.*)", (documents / "runbook.md").read_text().lower(), re.MULTILINE)
     assert {rule["annotations"]["runbook"].replace("-", " ") for rule in group["rules"]} <= set(headings)
 

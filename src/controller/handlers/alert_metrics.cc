@@ -1,0 +1,111 @@
+#include "controller/handlers/alert_metrics.h"
+
+#include "api/rollout_state.h"
+#include "controller/handlers/cluster_summary.h"
+#include "controller/operations/term.h"
+#include "controller/state/crash_backoff.h"
+
+namespace handoff::controller {
+namespace {
+
+// The time for the maintenance that follows a drain.
+constexpr Duration kMaintenanceDuration = 30min;
+// Bounds the response during an outage of the whole fleet.
+constexpr size_t kMaxNamedVmCount = 1000;
+
+// Returns the hosts that are expected to go down, because a drain or a rollout has emptied them.
+HostNameSet list_hosts_in_maintenance(const Term& term) {
+  HostNameSet names;
+  for (const auto& [drain_id, drain] : term.inventory.drains) {
+    for (const auto& [name, host] : drain->hosts) {
+      if (drain->record.request().rollout().empty() && host.status().is_safe_to_reboot() &&
+          Duration(term.context.get_wall_time_ns() - host.status().end_time_ns()) < kMaintenanceDuration) {
+        names.insert(name);
+      }
+    }
+  }
+  for (const auto& [name, rollout] : term.inventory.rollouts) {
+    for (const v1::RolloutHost& host : rollout.record.hosts()) {
+      if (host.state() == v1::ROLLOUT_HOST_STATE_EXECUTING ||
+          host.state() == v1::ROLLOUT_HOST_STATE_WAITING_FOR_HEALTH) {
+        names.insert(host.name());
+      }
+    }
+  }
+  return names;
+}
+
+void add_host_metrics(const Term& term, MetricsSnapshot& metrics) {
+  const HostNameSet maintained_names = list_hosts_in_maintenance(term);
+  for (const auto& [name, host] : term.inventory.hosts) {
+    if (host->state == v1::NODE_STATE_DOWN) {
+      const bool is_expected = host->record.is_cordoned() && maintained_names.contains(name);
+      metrics.add_gauge("handoff_controller_host_down", "1 for each host that is down.", 1,
+                        {{"host", name}, {"is_expected", is_expected ? "true" : "false"}});
+    }
+  }
+}
+
+// The label is coarser than the state, so that an alert stays active while a VM goes from `unknown` to
+// `starting`.
+const char* find_outage_cause(const Term& term, const Group& group) {
+  switch (get_vm_state(term, group)) {
+    case v1::VM_STATE_STOPPED:
+    case v1::VM_STATE_STOPPING:
+    case v1::VM_STATE_MIGRATING:
+      return nullptr;
+    case v1::VM_STATE_RUNNING:
+      // A VM in a crash loop runs at some scrapes.
+      return group.crash_count > 1 && !describe_crashes(group).empty() ? "host" : nullptr;
+    case v1::VM_STATE_STARTING:
+    case v1::VM_STATE_UNKNOWN:
+    case v1::VM_STATE_STALLED:
+      return "host";
+    default:
+      return "guest";
+  }
+}
+
+void add_vm_metrics(const Term& term, MetricsSnapshot& metrics) {
+  std::map<std::string_view, size_t> counts_by_cause;
+  for (const auto& [name, group] : term.inventory.vms) {
+    if (const char* cause = find_outage_cause(term, *group);
+        cause != nullptr && ++counts_by_cause[cause] <= kMaxNamedVmCount) {
+      metrics.add_gauge("handoff_controller_vm_down", "1 for each VM that should run and does not.", 1,
+                        {{"vm", name}, {"cause", cause}});
+    }
+  }
+}
+
+void add_rollout_metrics(const Term& term, MetricsSnapshot& metrics) {
+  for (const auto& [name, rollout] : term.inventory.rollouts) {
+    const v1::Rollout& record = rollout.record;
+    if (rollout::is_closed(record)) {
+      continue;
+    }
+    const bool has_runner = rollout.lease_expiry_time > get_time();
+    const bool is_idle = record.is_paused() && std::ranges::none_of(record.hosts(), rollout::is_in_progress);
+    if (!rollout::has_remaining_work(record) || (!has_runner && !is_idle)) {
+      metrics.add_gauge(
+          "handoff_controller_rollout_stopped", "1 for each unfinished rollout that nothing continues.", 1,
+          {{"rollout", name}, {"cause", rollout::has_remaining_work(record) ? "interrupted" : "incomplete"}});
+    }
+    for (const v1::RolloutHost& host : record.hosts()) {
+      if (host.state() == v1::ROLLOUT_HOST_STATE_FAILED) {
+        metrics.add_gauge("handoff_controller_rollout_failed_host",
+                          "1 for each failed host of an unfinished rollout.", 1,
+                          {{"rollout", name}, {"host", host.name()}});
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void add_alert_metrics(const Term& term, MetricsSnapshot& metrics) {
+  add_host_metrics(term, metrics);
+  add_vm_metrics(term, metrics);
+  add_rollout_metrics(term, metrics);
+}
+
+}  // namespace handoff::controller
