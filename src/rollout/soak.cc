@@ -17,12 +17,16 @@ constexpr Duration kMinUnhealthyTimeout = 10s;
 constexpr Duration kMaxUnhealthyTimeout = 1min;
 // A migration can also fail because of its VM or its source.
 constexpr size_t kMaxOfferedVmCount = 4;
+constexpr char kCrashReason[] = "handoff-host or its machine crashed after the host had returned to service";
 
 Result<std::string> fetch_problem(const client::ApiClient& client, const v1::RolloutHost& host) {
   const Result<v1::Host> status = client.call(client::kGetHost, make_name_request(host.name()));
   if (!status) {
     return is_transient(status.error()) ? Result<std::string>(Failure(status.error()))
                                         : status.error().message;
+  }
+  if (status->crash_count() > host.crash_count_after_command()) {
+    return kCrashReason;
   }
   const std::string problem = describe_unhealthy_host(*status);
   return problem.empty() && !status->is_fresh() ? "handoff-host does not answer" : problem;
@@ -33,7 +37,7 @@ Result<std::string> fetch_problem(const client::ApiClient& client, const v1::Rol
 Result<bool> check_patched_host(Step& step, v1::RolloutHost& host, bool needs_answer) {
   const v1::Host& reported = step.reported_hosts[host.name()];
   if (reported.crash_count() > host.crash_count_after_command()) {
-    fail_host(host, "handoff-host or its machine crashed after the host had returned to service");
+    fail_host(host, kCrashReason);
     return false;
   }
   std::string problem = describe_unhealthy_host(reported);

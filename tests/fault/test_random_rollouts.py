@@ -55,6 +55,7 @@ class PatchNight:
         # For each broken host, the revision of the rollout's record just after the host broke.
         self.break_revisions = {}
         self.frozen_hosts = set()
+        self.crashed_nodes = set()
         self.fault_counts = collections.Counter()
 
     def start_runner(self, *arguments):
@@ -117,7 +118,9 @@ class PatchNight:
             self.start_runner("resume", "rollout-1", *self.gate.log_arguments)
             return
         names = [name for name in self.cluster.get_nodes() if name.startswith(fault)]
-        self.cluster.kill_nodes(self.generator.choice(sorted(set(names) - self.frozen_hosts)))
+        name = self.generator.choice(sorted(set(names) - self.frozen_hosts))
+        self.crashed_nodes.add(name)
+        self.cluster.kill_nodes(name)
         self.cluster.start()
 
     def disturb_command(self):
@@ -139,6 +142,12 @@ class PatchNight:
 
         wait_until(has_ended, "every runner has exited", timeout_seconds=600)
         return self.get_status()
+
+    def retry_failed_hosts(self):
+        names = {host["name"] for host in self.get_status()["hosts"] if host["state"] == "failed"}
+        self.start_runner("resume", *self.gate.log_arguments, *(f"--retry={name}" for name in names))
+        self.run_until_end(has_faults=False)
+        return names
 
     def run_operator(self, generator, should_stop):
         while not should_stop.wait(generator.uniform(0, 0.3)):
@@ -208,8 +217,9 @@ def test_no_host_reboots_with_a_disk_a_bad_patch_stops_and_the_exit_code_is_true
         for host in cluster.run_json("host", "list")["hosts"]:
             if host["cordon_owners"] == ["operator"]:
                 cluster.wait_for_success("host", "uncordon", host["name"])
-        failed_hosts = [host["name"] for host in rollout["hosts"] if host["state"] == "failed"]
-        night.start_runner("resume", *night.gate.log_arguments, *(f"--retry={name}" for name in failed_hosts))
-        assert night.run_until_end(has_faults=False)["state"] == "completed"
-        assert night.runners[-1].returncode == 0
-        assert all(count <= 1 + (name in failed_hosts) for name, count in night.run_counts.items())
+        retried_hosts = night.retry_failed_hosts()
+        # A host that crashed after the last runner had exited fails only now.
+        late_hosts = night.retry_failed_hosts()
+        assert late_hosts <= night.crashed_nodes - retried_hosts
+        assert night.get_status()["state"] == "completed" and night.runners[-1].returncode == 0
+        assert all(1 <= night.run_counts[name] <= 1 + (name in retried_hosts | late_hosts) for name in HOSTS)
