@@ -55,6 +55,8 @@ Host::Host(const std::vector<Runtime*>& runtimes, HostOptions options)
       shards_(runtimes) {
   identity_.set_name(options_.name);
   identity_.set_boot_id(options_.boot_id);
+  identity_.mutable_machine_addresses()->Assign(options_.machine_addresses.begin(),
+                                                options_.machine_addresses.end());
   identity_.set_incarnation(runtimes[0]->generate_random());
   identity_.mutable_labels()->insert(options_.labels.begin(), options_.labels.end());
   identity_.set_vm_memory_capacity_bytes(options_.vm_memory_capacity_bytes);
@@ -164,6 +166,9 @@ void Host::register_control_requests(rpc::Server& server, Runtime& runtime) {
   route_by_group(wire::kGetResponseDelay, get_response_delay);
   server.register_handler(wire::kFenceCommands, [this, &runtime](const rpc::Call<wire::Empty>& /*call*/) {
     return wrap_in_reply(shards_.call(runtime, 0, [this](HostShard& /*shard*/) { return fence_commands(); }));
+  });
+  server.register_handler(wire::kPingServers, [&runtime](const rpc::Call<wire::PingServersRequest>& call) {
+    return wrap_in_reply(ping_servers_once(runtime, call.message));
   });
   server.register_handler(wire::kGetHostStatus, [this, &runtime](const rpc::Call<wire::Empty>& /*call*/) {
     return wrap_in_reply(shards_.call(runtime, 0, [this](HostShard& /*shard*/) { return collect_status(); }));

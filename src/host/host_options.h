@@ -16,6 +16,7 @@ inline std::string get_nbd_socket_name(size_t shard_index) { return fmt::format(
 struct HostOptions {
   std::string name;
   std::string boot_id;
+  std::vector<std::string> machine_addresses;
   std::string listen_address;
   // If empty, the bound address.
   std::string advertise_address;

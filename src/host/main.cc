@@ -6,6 +6,7 @@
 #include "host/drivers/drivers.h"
 #include "host/host.h"
 #include "io/uring/process_handle.h"
+#include "io/uring/socket_address.h"
 
 namespace handoff::host {
 namespace {
@@ -70,6 +71,7 @@ Task<Result<>> run_host(daemon::Context& context, HostOptions options, DriverOpt
   const daemon::CommonOptions& common = context.get_options();
   options.name = common.name;
   options.boot_id = uring::read_boot_id();
+  CO_ASSIGN_OR_RETURN(options.machine_addresses, uring::list_interface_addresses());
   options.listen_address = common.listen_address;
   options.advertise_address = common.advertise_address;
   options.controller_addresses = common.controller_addresses;

@@ -3,9 +3,13 @@
 #include <map>
 
 #include "protocol/host.pb.h"
+#include "protocol/storage_check.pb.h"
 #include "rpc/client.h"
 
 namespace handoff::host {
+
+// Pings each server once, on a new connection.
+Task<Result<wire::PingServersResponse>> ping_servers_once(Runtime& runtime, wire::PingServersRequest request);
 
 // Pings the storage servers that the controller names, on connections of its own.
 class StorageCheck {

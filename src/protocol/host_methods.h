@@ -3,6 +3,7 @@
 // The methods of handoff-host that the controller calls. Method IDs are part of the wire format.
 
 #include "protocol/host.pb.h"
+#include "protocol/storage_check.pb.h"
 #include "rpc/method.h"
 
 namespace handoff::wire {
@@ -30,6 +31,8 @@ inline constexpr rpc::Method<GetResponseDelayRequest, GetResponseDelayResponse> 
 // Like kGetHostStatus. From then on, the host refuses a new group whose request knew only an earlier status,
 // so a delayed command cannot reach a host that was reported safe to reboot.
 inline constexpr rpc::Method<Empty, HostStatus> kFenceCommands{210, "FenceCommands", {Role::kController}};
+inline constexpr rpc::Method<PingServersRequest, PingServersResponse> kPingServers{
+    230, "PingServers", {Role::kController}};
 
 inline HostStatusId get_status_id(const HostStatus& status) {
   HostStatusId id;

@@ -40,6 +40,7 @@ Task<Result<v1::Host>> get_host(Term& term, const v1::NameRequest& request) {
   if (status) {
     description.set_is_fresh(true);
     description.set_boot_id((*status)->boot_id());
+    *description.mutable_machine_addresses() = (*status)->machine_addresses();
     *description.mutable_cache() = (*status)->cache();
     description.set_is_safe_to_reboot(was_cordoned && host->record.is_cordoned() && host->group_ids.empty() &&
                                       (*status)->groups().empty());

@@ -1,4 +1,5 @@
 #include "controller/handlers/handler_support.h"
+#include "controller/operations/storage_reach.h"
 #include "controller/state/layouts.h"
 #include "repair/repair.h"
 
@@ -115,6 +116,7 @@ Task<Result<v1::StorageRebootCheck>> check_reboot(Term& term, const v1::CheckSto
     const std::set<uint64_t>& server_log_ids = term.inventory.servers.at(server_id).log_ids;
     log_ids.insert(server_log_ids.begin(), server_log_ids.end());
   }
+  const std::set<uint64_t> affected_log_ids = log_ids;
   const auto keeps_quorum = [&](uint64_t log_id) {
     const auto log = term.logs.find_live_log(log_id);
     return !log || term.repair.has_healthy_quorum(**log, excluded_ids);
@@ -126,6 +128,12 @@ Task<Result<v1::StorageRebootCheck>> check_reboot(Term& term, const v1::CheckSto
     co_await sleep_for(kCatchUpCheckInterval);
     std::erase_if(log_ids, keeps_quorum);
   }
+  const auto reach_problems = co_await find_logs_out_of_reach(term.inventory, term.host_client, term.repair,
+                                                              affected_log_ids, excluded_ids);
+  for (const auto& [log_id, problem] : reach_problems) {
+    log_ids.insert(log_id);
+  }
+  std::erase_if(log_ids, [&](uint64_t log_id) { return !term.logs.find_live_log(log_id); });
 
   v1::StorageRebootCheck check;
   check.set_is_safe(log_ids.empty());
@@ -140,6 +148,9 @@ Task<Result<v1::StorageRebootCheck>> check_reboot(Term& term, const v1::CheckSto
       state = excluded_ids.contains(server_id) ? "unreachable" : state;
       reason += fmt::format(" {}={}", term.inventory.servers.at(server_id).get_name(),
                             rebooting_ids.contains(server_id) ? "rebooting" : state);
+    }
+    if (reach_problems.contains(*log_id)) {
+      reason += "; " + reach_problems.at(*log_id);
     }
   }
   co_return check;
