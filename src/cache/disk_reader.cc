@@ -42,6 +42,15 @@ Task<std::optional<Buffer>> share_fill_data(const PendingRead& read) {
   co_return contents->data.slice(read.range.offset - fill_range.offset, read.range.length);
 }
 
+// A fill can be larger than `read`, and must not fail it because of another sector.
+Task<FillResult> wait_for_fill(PendingRead read, replication::VolumeStore& store) {
+  FillResult contents = co_await read.result.wait();
+  if (!contents && contents.error().code == ErrorCode::kCorruption) {
+    co_return co_await read_from_storage(store, read.range);
+  }
+  co_return std::move(contents);
+}
+
 }  // namespace
 
 DiskReader::DiskReader(CacheShard& shard, replication::VolumeStore& store, OverlayCache& overlay,
@@ -109,7 +118,7 @@ void DiskReader::read_holes(const OverlayGaps& gaps, const ReadTarget& target, P
 
 Task<Result<>> DiskReader::finish_read(Misses misses, ReadTarget target) {
   for (const PendingRead& read : misses.overlay) {
-    CO_ASSIGN_OR_RETURN(const auto contents, co_await read.result.wait());
+    CO_ASSIGN_OR_RETURN(const auto contents, co_await wait_for_fill(read, store_));
     OverlayGaps gaps;
     visit_extents(contents.extents, contents.data.data(), read.range,
                   [&](Extent extent, const std::byte* data) {
@@ -123,7 +132,7 @@ Task<Result<>> DiskReader::finish_read(Misses misses, ReadTarget target) {
   }
   for (size_t index = 0; index < misses.base.size(); ++index) {
     const PendingRead read = misses.base[index];
-    const FillResult contents = co_await read.result.wait();
+    const FillResult contents = co_await wait_for_fill(read, base_.get_store());
     if (!contents && contents.error().code == ErrorCode::kCancelled) {
       base_.start_read(read.range, target, misses.base);
       continue;

@@ -41,6 +41,34 @@ Result<Output> verify_storage(Invocation& invocation) {
   return output;
 }
 
+Result<Output> recover_storage(Invocation& invocation) {
+  v1::RecoverStorageRequest request;
+  request.set_disk(invocation.get_string("--disk"));
+  request.set_image(invocation.get_string("--image"));
+  request.set_is_dry_run(invocation.has_argument("--dry-run"));
+  request.set_accepts_data_loss(invocation.has_argument("--accept-data-loss"));
+  ASSIGN_OR_RETURN(const v1::StorageRecovery recovery, invocation.call(client::kRecoverStorage, request));
+  Output output(recovery);
+  output.set_columns("logs", {{"SUBJECT", "subject"},
+                              {"VM", "vm"},
+                              {"STATE", "state"},
+                              {"SOURCE", "source"},
+                              {"LOSS", "data_loss"},
+                              {"LOST WRITES", "loss_description"},
+                              {"REASON", "reason"}});
+  if (!request.is_dry_run() && recovery.lossy_log_count() > 0 && !request.accepts_data_loss()) {
+    output.set_error(
+        {ErrorCode::kFailedPrecondition, fmt::format("nothing was changed, because {} logs may lose flushed "
+                                                     "writes; pass --accept-data-loss to recover them",
+                                                     recovery.lossy_log_count())});
+  } else if (recovery.blocked_log_count() + recovery.failed_log_count() > 0) {
+    output.set_error({ErrorCode::kFailedPrecondition,
+                      fmt::format("{} logs are blocked and {} have failed", recovery.blocked_log_count(),
+                                  recovery.failed_log_count())});
+  }
+  return output;
+}
+
 }  // namespace
 
 CommandGroup make_storage_commands() {
@@ -84,6 +112,16 @@ CommandGroup make_storage_commands() {
            .parameters = {{"--disk", kNameType, "Only this disk"}, {"--image", kNameType, "Only this image"}},
            .examples = {"", "--disk web-root"},
            .run = verify_storage},
+          {.verb = "recover",
+           .help = "Rebuild logs that have lost their quorum from their most advanced replica",
+           .parameters = {{"--dry-run", kFlagType, "Only show what would be recovered, and what may be lost"},
+                          {"--accept-data-loss", kFlagType, "Proceed although flushed writes may be lost"},
+                          {"--disk", kNameType, "Only this disk"},
+                          {"--image", kNameType, "Only this image"}},
+           .examples = {"--dry-run", "--disk web-root --accept-data-loss"},
+           .run = recover_storage,
+           .notes =
+               "Use it only if the missing replicas will not return. One that returns later is deleted."},
           server.make_delete_command("Remove a server that is down and empty from the inventory",
                                      client::kDeleteStorageServer),
       }};

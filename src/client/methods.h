@@ -49,6 +49,8 @@ inline constexpr Method<wire::Empty, v1::RebalancePlan> kRebalanceStorage{
     {"RebalanceStorage", Retry::kNever}};
 inline constexpr Method<v1::VerifyStorageRequest, v1::StorageVerification> kVerifyStorage{
     {"VerifyStorage", Retry::kOnFailover, 24h}};
+inline constexpr Method<v1::RecoverStorageRequest, v1::StorageRecovery> kRecoverStorage{
+    {"RecoverStorage", Retry::kNever, 24h}};
 
 inline constexpr Method<v1::ListRequest, v1::ImageList> kListImages{{"ListImages", Retry::kOnFailover}};
 inline constexpr Method<v1::NameRequest, v1::Image> kGetImage{{"GetImage", Retry::kOnFailover}};

@@ -19,11 +19,6 @@ bool is_untrusted(const ReplicaReply& reply) {
          (reply.is_ok() && reply.response->state().trust() != wire::REPLICA_TRUST_CONFIRMED);
 }
 
-const ReplicaReply& find_reply(const ReplicaReplies& replies, const wire::StorageServer& server) {
-  return *std::ranges::find(replies, server.server_id(),
-                            [](const auto& reply) { return reply.server.server_id(); });
-}
-
 class Reinstatement {
  public:
   Reinstatement(rpc::ClientPool& pool, wire::LogLayout log, AbsentServers absent)

@@ -11,6 +11,7 @@ namespace {
 using ServerList = google::protobuf::RepeatedPtrField<wire::StorageServer>;
 
 constexpr Duration kGracePeriod = 100ms;
+constexpr Duration kRestartTimeout = 15s;
 
 bool contains_server(const ServerList& servers, uint64_t server_id) {
   return std::ranges::find(servers, server_id, &wire::StorageServer::server_id) != servers.end();
@@ -60,11 +61,32 @@ Task<> try_remove_replica(rpc::ClientPool& pool, wire::StorageServer server, uin
   }
 }
 
+// Returns true if `server` answers from another start than start_id, within kRestartTimeout.
+Task<bool> wait_for_restart(const ReplicaCaller& caller, wire::StorageServer server, uint64_t start_id) {
+  for (const TimePoint deadline = get_time() + kRestartTimeout; get_time() < deadline;
+       co_await sleep_for(kGracePeriod)) {
+    const auto response = co_await caller.call(server, wire::kProbe);
+    if (response || !is_transient(response.error())) {
+      co_return response && response->stamp().start_id() != start_id;
+    }
+  }
+  co_return false;
+}
+
+// A learner that restarts continues from its cursor.
 Task<Result<>> prepare_learner(const ReplicaCaller& caller, wire::Membership membership,
                                wire::StorageServer learner) {
-  CO_RETURN_IF_ERROR(check_response(learner, co_await caller.create_replica(learner, membership)));
-  CO_ASSIGN_OR_RETURN(const auto sources, co_await caller.probe_members(membership, kGracePeriod));
-  co_return co_await caller.catch_up_replica(learner, sources);
+  Result<wire::LogResponse> created = co_await caller.create_replica(learner, membership);
+  CO_RETURN_IF_ERROR(check_response(learner, created));
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto sources, co_await caller.probe_members(membership, kGracePeriod));
+    Result<> result = co_await caller.catch_up_replica(learner, sources);
+    if (result || !co_await wait_for_restart(caller, learner, created->stamp().start_id())) {
+      co_return result;
+    }
+    created = co_await caller.create_replica(learner, membership);
+    CO_RETURN_IF_ERROR(check_response(learner, created));
+  }
 }
 
 // Gives `server` the joint membership, and the highest epoch and position of the old quorum.

@@ -97,6 +97,23 @@ uint64_t get_max_promised_epoch(const ReplicaReplies& replies) {
   return epoch;
 }
 
+Result<> check_layout_is_current(const wire::LogLayout& log, const ReplicaReplies& replies) {
+  for (const ReplicaReply& reply : replies) {
+    if (reply.has_status(wire::LOG_STATUS_DELETED) ||
+        (reply.response && reply.response->state().membership().number() > log.membership().number())) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "log was deleted or reconfigured: log_id={} membership_number={} server={}",
+                        log.log_id(), log.membership().number(), reply.server.name());
+    }
+  }
+  return {};
+}
+
+const ReplicaReply& find_reply(const ReplicaReplies& replies, const wire::StorageServer& server) {
+  return *std::ranges::find(replies, server.server_id(),
+                            [](const auto& reply) { return reply.server.server_id(); });
+}
+
 wire::Position get_most_advanced_position(const ReplicaReplies& replies) {
   wire::Position position;
   for (const ReplicaReply& reply : replies) {

@@ -45,6 +45,12 @@ Result<> check_response(const wire::StorageServer& server, const Result<wire::Lo
 // Returns the highest promised epoch in the OK replies.
 uint64_t get_max_promised_epoch(const ReplicaReplies& replies);
 
+// Fails if the replicas show that `log` is outdated, in which case no replica may be created.
+Result<> check_layout_is_current(const wire::LogLayout& log, const ReplicaReplies& replies);
+
+// Precondition: `replies` has one from `server`.
+const ReplicaReply& find_reply(const ReplicaReplies& replies, const wire::StorageServer& server);
+
 // Returns the highest last position in the OK replies.
 wire::Position get_most_advanced_position(const ReplicaReplies& replies);
 

@@ -8,26 +8,14 @@ namespace {
 // Also the time that a replica gets to receive the records that are in flight, before it counts as lagging.
 constexpr Duration kGracePeriod = 250ms;
 
-// Fails if the replicas show that `log` is outdated, in which case no replica may be created.
-Result<> check_layout_is_current(const wire::LogLayout& log, const ReplicaReplies& replies) {
-  for (const ReplicaReply& reply : replies) {
-    if (reply.has_status(wire::LOG_STATUS_DELETED) ||
-        (reply.response && reply.response->state().membership().number() > log.membership().number())) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "log was deleted or reconfigured: log_id={} membership_number={} server={}",
-                        log.log_id(), log.membership().number(), reply.server.name());
-    }
-  }
-  return {};
-}
-
 // Returns whether the replica had to catch up.
 Task<Result<bool>> synchronize_replica(const ReplicaCaller& caller, const wire::Membership& membership,
                                        const ReplicaReplies& replies, ReplicaReply reply) {
   if (reply.is_missing()) {
     reply.response = co_await caller.create_replica(reply.server, membership);
   }
-  if (reply.is_ok() &&
+  // A forced recovery that was interrupted can leave a member that is still a learner.
+  if ((reply.is_ok() || reply.has_status(wire::LOG_STATUS_UNKNOWN_LOG)) &&
       reply.response->state().membership().SerializeAsString() != membership.SerializeAsString()) {
     reply.response = co_await caller.set_membership(reply.server, membership);
   }

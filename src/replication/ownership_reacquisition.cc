@@ -57,6 +57,9 @@ void OwnershipGroup::check_rejections() {
       if (rejection.status() == wire::LOG_STATUS_DELETED) {
         return end_ownership(State::kLost, "the disk was deleted");
       }
+      if (rejection.status() == wire::LOG_STATUS_BEHIND) {
+        return end_ownership(State::kLost, "storage was recovered without some of the flushed writes");
+      }
       // A record of a higher epoch proves that a quorum has promised that epoch.
       if (state.last().epoch() > epoch_ || (!leader->has_accepting_quorum() && !is_fenced_by_source)) {
         return end_ownership(State::kLost,

@@ -1,5 +1,6 @@
 #include "replication/replica_sender.h"
 
+#include "io/combinators.h"
 #include "replication/log_leader.h"
 
 namespace handoff::replication {
@@ -17,6 +18,39 @@ constexpr size_t kMaxPendingRequestCount = 64;
 constexpr uint64_t kBacklogCreditSize = 128 * kKiB;
 // A replica that lacks more committed bytes is lagging.
 constexpr uint64_t kMaxUrgentBacklogBytes = 256 * kKiB;
+
+// Every quorum has each committed record, unless an operator has recovered the log from a minority that
+// lacked it.
+Task<bool> check_record_is_lost(ReplicaSet& replicas, uint64_t committed_sequence) {
+  if (replicas.has_quorum(
+          [&](const Replica& replica) { return replica.matched_sequence >= committed_sequence; })) {
+    co_return false;
+  }
+  const uint64_t membership_number = replicas.get_membership().number();
+  std::set<uint64_t> lacking_server_ids;
+  const auto probe_replica = [&](std::shared_ptr<Replica> replica) -> Task<Result<>> {
+    wire::ProbeRequest request;
+    request.set_log_id(replicas.get_log_id());
+    CO_ASSIGN_OR_RETURN(const auto reply, co_await replica->shard->call(wire::kProbe, std::move(request)));
+    const wire::ReplicaState& state = reply.message.state();
+    if (reply.message.status() == wire::LOG_STATUS_OK && state.membership().number() == membership_number &&
+        state.last().sequence() < committed_sequence) {
+      lacking_server_ids.insert(replica->server.server_id());
+    }
+    co_return {};
+  };
+  std::vector<Task<Result<>>> probes;
+  for (const auto& replica : replicas.get_replicas()) {
+    if (replica->shard->is_reachable() && replica->shard->is_responsive()) {
+      probes.push_back(probe_replica(replica));
+    }
+  }
+  // A replica that does not answer is not counted.
+  std::ignore = co_await run_all(std::move(probes));
+  co_return replicas.get_membership().number() ==
+      membership_number&& replicas.has_quorum(
+          [&](const Replica& replica) { return lacking_server_ids.contains(replica.server.server_id()); });
+}
 
 }  // namespace
 
@@ -371,6 +405,13 @@ Task<> ReplicaSender::catch_up_from_peer() {
       failed_source_id_ = request.source().server_id();
     }
   }
+  // The retry does not wait for this check, and cancels it.
+  tasks_.spawn([this]() -> Task<> {
+    if (co_await check_record_is_lost(replicas_, window_.get_base_sequence())) {
+      rejection_.emplace().set_status(wire::LOG_STATUS_BEHIND);
+      leader_.observer_.on_rejection();
+    }
+  });
   co_await wait_before_retry();
 }
 

@@ -50,7 +50,9 @@ void declare_options(daemon::OptionSet& set, ServerOptions& options) {
   set.add_string("failure-domain", options.failure_domain,
                  "A log's replicas are in distinct failure domains (default: this machine)");
   set.add_bandwidth("scrub-rate", options.scrub_bytes_per_second,
-                    "Read rate of the background checksum verification");
+                    "Lowest read rate of the background verification; 0 turns it off");
+  set.add_duration("scrub-period", options.scrub_period,
+                   "The background verification reads all data within this time");
   engine::DeviceLimits& limits = options.device_limits;
   set.add_bandwidth("device-bandwidth", limits.bytes_per_second, "Emulated device bandwidth; 0 is unlimited");
   set.add_integer("device-iops", limits.operations_per_second,

@@ -9,8 +9,6 @@ namespace {
 
 // Further corrupt ranges are found again by the next read or pass.
 constexpr size_t kMaxScheduledRepairCount = 256;
-// Also paces the scan of an index that has little data.
-constexpr uint64_t kMinPageCost = 16 * kKiB;
 // A CompareReplicasRequest starts no page after this time.
 constexpr Duration kMaxComparisonDuration = 1s;
 
@@ -31,8 +29,8 @@ Scrubber::Scrubber(ShardContext& context, ReplicaTable& replicas) : context_(con
   scope_.spawn(retry_damaged_ranges());
 }
 
-void Scrubber::start_passes(uint64_t bytes_per_second) {
-  bytes_per_second_ = bytes_per_second;
+void Scrubber::start_passes(ScrubOptions options) {
+  schedule_.emplace(context_.runtime.get_file_system(), context_.engine, std::move(options));
   scope_.spawn(run_passes());
 }
 
@@ -59,8 +57,8 @@ Task<Result<rpc::Reply<wire::ExtentPage>>> Scrubber::handle_read_page(const wire
   CO_ASSIGN_OR_RETURN(Replica* const replica, find_member(request.log_id()));
   CO_ASSIGN_OR_RETURN(auto reply, co_await read_replica_page(context_, *replica, request));
   // What a peer's scrubber reads here counts toward this shard's rate.
-  if (request.traffic_class() == wire::TRAFFIC_CLASS_PREFETCH && bytes_per_second_ > 0) {
-    charge_scrub_cost(reply.message.sector_crc32cs_size() * kSectorSize);
+  if (request.traffic_class() == wire::TRAFFIC_CLASS_PREFETCH && schedule_) {
+    schedule_->charge_bytes(reply.message.sector_crc32cs_size() * kSectorSize);
   }
   co_return std::move(reply);
 }
@@ -129,28 +127,28 @@ Task<> Scrubber::retry_damaged_ranges() {
 
 Task<> Scrubber::run_passes() {
   co_await sleep_for(kFirstPassDelay);
+  co_await schedule_->load_cursor();
+  const auto& entries = replicas_.get_entries();
   while (true) {
     const TimePoint next_pass_time = get_time() + kMinPassInterval;
-    std::vector<uint64_t> log_ids;
-    for (const auto& [log_id, replica] : replicas_.get_entries()) {
-      if (replica.is_member()) {
-        log_ids.push_back(log_id);
+    const ScrubCursor start = schedule_->get_cursor();
+    for (auto entry = entries.lower_bound(start.log_id()); entry != entries.end();) {
+      const uint64_t log_id = entry->first;
+      if (entry->second.is_member()) {
+        if (const Result<> result = co_await scrub_log(log_id, log_id == start.log_id() ? start.offset() : 0);
+            !result) {
+          log_info("scrub ended early: log_id={} error={}", log_id, result.error().message);
+        }
       }
+      entry = entries.upper_bound(log_id);
     }
-    // A random start covers every log even if the server restarts more often than a pass completes.
-    const size_t first_index = static_cast<uint32_t>(context_.runtime.generate_random());
-    for (size_t index = 0; index < log_ids.size(); ++index) {
-      const uint64_t log_id = log_ids[(first_index + index) % log_ids.size()];
-      if (const Result<> result = co_await scrub_log(log_id); !result) {
-        log_info("scrub ended early: log_id={} error={}", log_id, result.error().message);
-      }
-    }
+    co_await schedule_->finish_pass();
     co_await sleep_until(next_pass_time);
   }
 }
 
 // One member compares the log's replicas. The others only verify their own checksums.
-Task<Result<>> Scrubber::scrub_log(uint64_t log_id) {
+Task<Result<>> Scrubber::scrub_log(uint64_t log_id, uint64_t offset) {
   CO_ASSIGN_OR_RETURN(Replica* const replica, find_member(log_id));
   const auto& members = replica->get_attributes().membership().members();
   std::optional<ReplicaComparison> comparison;
@@ -161,14 +159,11 @@ Task<Result<>> Scrubber::scrub_log(uint64_t log_id) {
                                          .max_data_size = context_.engine.get_batch_target_size()});
     co_await comparison->probe_peers();
   }
-  for (ByteRange range = kWholeDisk; range.length > 0;) {
-    while (get_time() < next_page_time_) {
-      co_await sleep_until(next_page_time_);
-    }
+  for (ByteRange range = make_range(offset, kMaxDiskSize); range.length > 0;) {
     Task<Result<uint64_t>> page =
         comparison ? comparison->repair_prefix(range) : scrub_local_prefix(log_id, range);
     CO_ASSIGN_OR_RETURN(const uint64_t cost, co_await page);
-    charge_scrub_cost(cost);
+    co_await schedule_->advance_cursor(log_id, range.offset, cost);
   }
   co_return {};
 }
@@ -187,12 +182,6 @@ Task<Result<uint64_t>> Scrubber::scrub_local_prefix(uint64_t log_id, ByteRange& 
   std::ignore = co_await context_.credits.acquire_credit({}, wire::TRAFFIC_CLASS_PREFETCH,
                                                          compute_page_cost(page.data));
   co_return data_size;
-}
-
-void Scrubber::charge_scrub_cost(uint64_t cost) {
-  next_page_time_ = std::max(next_page_time_, get_time()) +
-                    Duration(1s) * static_cast<int64_t>(std::max(cost, kMinPageCost)) /
-                        static_cast<int64_t>(bytes_per_second_);
 }
 
 }  // namespace handoff::storage

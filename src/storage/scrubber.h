@@ -4,6 +4,7 @@
 
 #include "protocol/repair.pb.h"
 #include "storage/replica_comparison.h"
+#include "storage/scrub_schedule.h"
 
 namespace handoff::storage {
 
@@ -16,8 +17,9 @@ class Scrubber {
 
   Scrubber(ShardContext& context, ReplicaTable& replicas);
 
-  // Starts the periodic verification of all data. Precondition: bytes_per_second > 0.
-  void start_passes(uint64_t bytes_per_second);
+  // Starts the periodic verification of all data.
+  void start_passes(ScrubOptions options);
+  ScrubProgress get_progress() const { return schedule_ ? schedule_->get_progress() : ScrubProgress(); }
 
   Task<Result<wire::CompareReplicasResponse>> handle_compare(const wire::CompareReplicasRequest& request);
   Task<Result<rpc::Reply<wire::ExtentPage>>> handle_read_page(const wire::ReadPageRequest& request);
@@ -33,15 +35,13 @@ class Scrubber {
   Task<> repair_ranges(uint64_t log_id, std::vector<ByteRange> ranges);
   Task<> retry_damaged_ranges();
   Task<> run_passes();
-  Task<Result<>> scrub_log(uint64_t log_id);
+  Task<Result<>> scrub_log(uint64_t log_id, uint64_t offset);
   // Returns the size of the data that was read.
   Task<Result<uint64_t>> scrub_local_prefix(uint64_t log_id, ByteRange& range);
-  void charge_scrub_cost(uint64_t cost);
 
   ShardContext& context_;
   ReplicaTable& replicas_;
-  uint64_t bytes_per_second_ = 0;
-  TimePoint next_page_time_ = TimePoint::min();
+  std::optional<ScrubSchedule> schedule_;
   // Log ID and offset.
   std::set<std::pair<uint64_t, uint64_t>> scheduled_repairs_;
   Semaphore repair_mutex_{1};

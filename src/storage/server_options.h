@@ -26,6 +26,8 @@ struct ServerOptions {
   uint64_t capacity_bytes = 0;
   // For all shards together. 0 stops the periodic scrub; reads still verify and repair.
   uint64_t scrub_bytes_per_second = 16 * kMiB;
+  // The scrub exceeds that rate if a pass would take longer.
+  Duration scrub_period = 7 * 24h;
   engine::DeviceLimits device_limits;
   engine::KeyValueStoreOpener open_index;
   // Without it, a restart of the process counts as a reboot.

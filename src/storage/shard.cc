@@ -84,7 +84,8 @@ Task<Result<std::unique_ptr<Shard>>> Shard::open(Runtime& runtime, engine::Devic
       new Shard(runtime, std::move(location), std::move(file_system), std::move(engine), std::move(history)));
   CO_RETURN_IF_ERROR(shard->replicas_.load_replicas());
   if (options.scrub_bytes_per_second > 0) {
-    shard->scrubber_.start_passes(std::max<uint64_t>(options.scrub_bytes_per_second / shard_count, 1));
+    shard->scrubber_.start_passes({std::max<uint64_t>(options.scrub_bytes_per_second / shard_count, 1),
+                                   options.scrub_period, shard->location_.directory + "/scrub-cursor"});
   }
   co_return std::move(shard);
 }
@@ -123,6 +124,7 @@ ShardReport Shard::make_report() const {
                      .statistics = context_.statistics,
                      .engine = engine_->get_statistics()};
   report.is_full = engine_->is_full();
+  report.scrub = scrubber_.get_progress();
   report.unverified_replica_count = context_.unverified_log_ids.size();
   report.damaged_log_ids = context_.damaged_ranges.list_log_ids(ShardReport::kMaxDamagedLogCount);
   report.untrusted_replica_count = context_.untrusted_log_ids.size();

@@ -37,6 +37,8 @@ void add_shard_metrics(MetricsSnapshot& metrics, const ShardReport& report) {
               statistics.divergent_range_count);
   add_counter("repaired_ranges", "Corrupt or divergent ranges restored from a peer.",
               statistics.repaired_range_count);
+  add_gauge("scrub_remaining_bytes", "Data that the running scrub pass has yet to read.",
+            report.scrub.remaining_bytes);
   add_gauge("unverified_replicas", "Replicas whose copied data is not yet compared with two peers.",
             report.unverified_replica_count);
   add_gauge("damaged_logs", "Logs with sectors that no reachable peer could repair.",
@@ -71,6 +73,9 @@ void add_shard_totals(wire::StorageStatus& status, std::span<const ShardReport> 
     status.set_divergent_range_count(status.divergent_range_count() +
                                      report.statistics.divergent_range_count);
     status.set_unverified_replica_count(status.unverified_replica_count() + report.unverified_replica_count);
+    status.set_scrub_remaining_bytes(status.scrub_remaining_bytes() + report.scrub.remaining_bytes);
+    status.set_scrub_remaining_ns(
+        std::max<uint64_t>(status.scrub_remaining_ns(), report.scrub.remaining_time.count()));
     status.mutable_damaged_log_ids()->Add(report.damaged_log_ids.begin(), report.damaged_log_ids.end());
     status.set_capacity_bytes(std::max(status.capacity_bytes(), engine.capacity_bytes));
     status.set_live_bytes(status.live_bytes() + engine.live_bytes);

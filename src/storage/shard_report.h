@@ -5,6 +5,7 @@
 
 #include "common/metrics.h"
 #include "protocol/report.pb.h"
+#include "storage/scrub_schedule.h"
 #include "storage/shard_context.h"
 
 namespace handoff::storage {
@@ -28,6 +29,7 @@ struct ShardReport {
   // The other servers in the replicas' memberships.
   std::set<PeerAddress> peers;
   uint64_t untrusted_replica_count = 0;
+  ScrubProgress scrub;
   uint64_t unverified_replica_count = 0;
   std::vector<uint64_t> damaged_log_ids;
 };

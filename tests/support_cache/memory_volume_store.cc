@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "common/log.h"
+#include "common/ranges.h"
 #include "protocol/extents.h"
 #include "protocol/limits.h"
 
@@ -152,6 +153,9 @@ Task<Result<replication::VolumeContents>> MemoryVolumeStore::read(ByteRange rang
   reads.push_back(range);
   replication::VolumeContents contents = volume_.get_contents(range);
   co_await read_control.wait_for_completion();
+  if (intersect_ranges(range, corrupt_range).length > 0) {
+    co_return make_error(ErrorCode::kCorruption, "no intact copy: offset={}", corrupt_range.offset);
+  }
   co_return contents;
 }
 

@@ -93,6 +93,8 @@ class MemoryVolumeStore final : public replication::VolumeStore {
   bool is_full = false;
   uint64_t bulk_record_size = kMiB;
   bool is_owner = true;
+  // A read that overlaps it fails with kCorruption.
+  ByteRange corrupt_range{};
 
   std::vector<ByteRange> reads;
   std::vector<Append> appends;

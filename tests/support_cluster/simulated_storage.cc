@@ -76,6 +76,7 @@ SimulatedStorage::SimulatedStorage(Simulation& simulation, SimulatedStorageOptio
                 .controller_addresses = options.controller_addresses,
                 .capacity_bytes = options.capacity_bytes,
                 .scrub_bytes_per_second = options.scrub_bytes_per_second,
+                .scrub_period = options.scrub_period,
                 .device_limits = {.bytes_per_second = options.device_bytes_per_second},
                 .open_index = options.open_index}}));
     node.start_process([server = servers_.back().get()](Runtime&) { return server->run_process(); });

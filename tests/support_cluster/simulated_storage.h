@@ -22,6 +22,7 @@ struct SimulatedStorageOptions {
   uint64_t device_bytes_per_second = 0;
   uint64_t network_bytes_per_second = 0;
   uint64_t scrub_bytes_per_second = 8 * kMiB;
+  Duration scrub_period = 7 * 24h;
   DiskOptions disk{};
   engine::KeyValueStoreOpener open_index = engine::open_simulated_store;
   // Gives the nodes identities, as TLS does. Clients then need identities too.

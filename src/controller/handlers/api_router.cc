@@ -8,8 +8,8 @@ namespace handoff::controller {
 
 ApiRouter::ApiRouter() {
   for (const auto add_methods :
-       {add_cluster_methods, add_host_methods, add_storage_methods, add_image_methods, add_disk_methods,
-        add_vm_methods, add_migration_methods, add_drain_methods, add_rollout_methods}) {
+       {add_cluster_methods, add_host_methods, add_storage_methods, add_recovery_methods, add_image_methods,
+        add_disk_methods, add_vm_methods, add_migration_methods, add_drain_methods, add_rollout_methods}) {
     add_methods(*this);
   }
 }

@@ -53,6 +53,7 @@ class ApiRouter {
 void add_cluster_methods(ApiRouter& router);
 void add_host_methods(ApiRouter& router);
 void add_storage_methods(ApiRouter& router);
+void add_recovery_methods(ApiRouter& router);
 void add_image_methods(ApiRouter& router);
 void add_disk_methods(ApiRouter& router);
 void add_vm_methods(ApiRouter& router);

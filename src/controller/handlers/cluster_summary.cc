@@ -1,5 +1,6 @@
 #include "controller/handlers/cluster_summary.h"
 
+#include "controller/handlers/damage_status.h"
 #include "controller/handlers/pool_status.h"
 #include "controller/operations/term.h"
 #include "controller/state/crash_backoff.h"
@@ -136,6 +137,7 @@ v1::ClusterStatus summarize_cluster(const Term& term) {
   }
   *status.mutable_replica_health() = term.repair.compute_health();
   add_pool_status(term, status);
+  add_damage_status(inventory, status);
   status.set_vm_count(inventory.vms.size());
   status.set_disk_count(inventory.disks.size());
   status.set_image_count(

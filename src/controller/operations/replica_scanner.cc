@@ -163,6 +163,8 @@ void ReplicaScanner::check_replicas(const StorageServer& server, const Listing& 
     if (expected == nullptr) {
       continue;
     }
+    wire::Position& seen_position = context_.inventory.logs.at(log_id).seen_position;
+    seen_position = std::max(seen_position, expected->position);
     const auto replica = std::ranges::lower_bound(listing, log_id, {}, &repair::ReplicaSummary::log_id);
     const bool is_lagging = replica == listing.end() || replica->log_id != log_id ||
                             replica->membership_number < expected->membership_number ||

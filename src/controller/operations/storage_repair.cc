@@ -116,6 +116,14 @@ v1::ReplicaHealth StorageRepair::compute_health() const {
   return health;
 }
 
+Task<Result<>> StorageRepair::run_exclusively(uint64_t log_id, Task<Result<>> task) {
+  while (!active_logs_.try_emplace(log_id).second) {
+    co_await sleep_for(10ms);
+  }
+  const ScopeExit release_log([this, log_id] { active_logs_.erase(log_id); });
+  co_return co_await task;
+}
+
 Task<Result<>> StorageRepair::repair_log(Stage stage, uint64_t log_id) {
   const auto [active, is_first] = active_logs_.try_emplace(log_id);
   if (!is_first) {
@@ -149,11 +157,12 @@ Task<Result<>> StorageRepair::run_repair_steps(Stage stage, uint64_t log_id) {
         context_.clients, layout, std::bind_front(&StorageRepair::store_membership, this, log_id, 1)));
   }
   Result<> result = co_await synchronize_replicas(log_id);
-  if (result) {
+  const uint64_t learner_id = co_await find_reusable_learner(log_id);
+  if (result && learner_id == 0) {
     result = co_await remove_nonmember_replicas(log_id);
   }
   // A member that cannot catch up must not prevent the replacement of another.
-  CO_RETURN_IF_ERROR(co_await move_replica(stage, log_id));
+  CO_RETURN_IF_ERROR(co_await move_replica(stage, log_id, learner_id));
   co_return result;
 }
 
@@ -249,15 +258,44 @@ Result<std::optional<StorageRepair::StagedMove>> StorageRepair::select_next_move
   return std::nullopt;
 }
 
-Task<Result<>> StorageRepair::move_replica(Stage stage, uint64_t log_id) {
+// A learner whose copy has failed is removed at once, so one that remains was only interrupted.
+Task<uint64_t> StorageRepair::find_reusable_learner(uint64_t log_id) {
+  auto log = logs_.find_live_log(log_id);
+  const auto server_ids = log ? (*log)->record.nonmember_ids() : google::protobuf::RepeatedField<uint64_t>();
+  const repair::ReplicaCaller caller(context_.clients, log_id);
+  for (const uint64_t server_id : server_ids) {
+    const StorageServer& server = inventory_.servers.at(server_id);
+    if (!server.is_up()) {
+      continue;
+    }
+    const auto response = co_await caller.call(server.get_descriptor(), wire::kProbe);
+    log = logs_.find_live_log(log_id);
+    if (!log || !response || response->status() != wire::LOG_STATUS_UNKNOWN_LOG ||
+        response->state().membership().number() != (*log)->record.membership_number()) {
+      continue;
+    }
+    if (const auto move = select_next_move(**log).value_or(std::nullopt);
+        move && (move->destination_server_id == server_id ||
+                 (inventory_.servers.at(move->source_server_id).needs_replacement &&
+                  is_valid_move(inventory_, **log, {move->source_server_id, server_id})))) {
+      co_return server_id;
+    }
+  }
+  co_return 0;
+}
+
+Task<Result<>> StorageRepair::move_replica(Stage stage, uint64_t log_id, uint64_t learner_id) {
   CO_ASSIGN_OR_RETURN(Log* const log, logs_.find_live_log(log_id));
-  CO_ASSIGN_OR_RETURN(const std::optional<StagedMove> move, select_next_move(*log));
+  CO_ASSIGN_OR_RETURN(std::optional<StagedMove> move, select_next_move(*log));
   if (!move) {
     co_return {};
   }
   if (move->stage != stage) {
     active_logs_.at(log_id).insert(move->stage);
     co_return {};
+  }
+  if (learner_id != 0) {
+    move->destination_server_id = learner_id;
   }
   if (!contains_value(log->record.nonmember_ids(), move->destination_server_id)) {
     log->record.add_nonmember_ids(move->destination_server_id);

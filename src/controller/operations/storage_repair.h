@@ -12,6 +12,8 @@ class StorageRepair {
 
   void request_repair(uint64_t log_id) { queues_[kSynchronization].enqueue(log_id); }
   void retry_repairs();
+  // Runs `task` while no stage runs on the log. The caller must request a repair afterwards.
+  Task<Result<>> run_exclusively(uint64_t log_id, Task<Result<>> task);
   // Returns the number of replicas that will move. It replaces the moves that have not started.
   size_t start_rebalance();
   // Each move is attempted once.
@@ -50,7 +52,9 @@ class StorageRepair {
   Task<Result<>> reinstate_replicas(uint64_t log_id);
   Task<Result<>> synchronize_replicas(uint64_t log_id);
   Result<std::optional<StagedMove>> select_next_move(Log& log);
-  Task<Result<>> move_replica(Stage stage, uint64_t log_id);
+  // Returns the server of a learner that can serve the log's next move, or 0.
+  Task<uint64_t> find_reusable_learner(uint64_t log_id);
+  Task<Result<>> move_replica(Stage stage, uint64_t log_id, uint64_t learner_id);
   Task<Result<>> remove_nonmember_replicas(uint64_t log_id);
 
   const Context& context_;

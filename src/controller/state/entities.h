@@ -13,6 +13,7 @@
 #include "controller/state/records.pb.h"
 #include "controller/state/report_history.h"
 #include "io/sync.h"
+#include "protocol/position.h"
 
 namespace handoff::controller {
 
@@ -122,6 +123,8 @@ struct Log {
   std::vector<uint64_t> indexed_server_ids;
   // As a member last listed it.
   std::optional<uint64_t> live_bytes;
+  // The highest committed position that a scan of this controller has found.
+  wire::Position seen_position;
 };
 
 struct Image {

@@ -54,16 +54,17 @@ struct ImportOrigin {
 
 class LogImport final : public Import {
  public:
-  explicit LogImport(ImportTarget target) : target_(target), origin_{target.log} {}
+  explicit LogImport(ImportTarget target)
+      : target_(target), origin_(std::make_shared<ImportOrigin>(ImportOrigin{target.log})) {}
 
   Task<Result<>> add_page(ExtentData page, wire::TrafficClass traffic_class) override {
     ++started_count_;
     CO_RETURN_IF_ERROR(validate_payload(page.extents, get_total_size(page.payload)));
     CO_RETURN_IF_ERROR(co_await target_.admission.wait_for_capacity(traffic_class));
     CO_ASSIGN_OR_RETURN(const MapId map_id, co_await wait_for_base_map(target_));
-    const auto assign_extents = [&index = target_.core.index, origin = origin_,
+    const auto assign_extents = [&index = target_.core.index, weak_origin = std::weak_ptr(origin_),
                                  map_id](std::vector<StoredExtent> extents) {
-      if (origin.check_is_current()) {
+      if (const auto origin = weak_origin.lock(); origin && origin->check_is_current()) {
         for (StoredExtent& extent : extents) {
           index.assign_extent(map_id, std::move(extent));
         }
@@ -71,7 +72,7 @@ class LogImport final : public Import {
     };
     CO_RETURN_IF_ERROR(co_await write_extents(target_, page, traffic_class, assign_extents));
     ++written_count_;
-    co_return origin_.check_is_current();
+    co_return origin_->check_is_current();
   }
 
   Task<Result<>> flush_pages() override {
@@ -79,16 +80,16 @@ class LogImport final : public Import {
       CO_RETURN_IF_ERROR(co_await target_.checkpointer.force_checkpoint());
       flushed_count_ = std::max(flushed_count_, page_count);
     }
-    co_return origin_.check_is_current();
+    co_return origin_->check_is_current();
   }
 
   Result<> install(LogExport source) override {
     const wire::Position applied = source.state.applied;
-    RETURN_IF_ERROR(origin_.check_is_current());
-    if (flushed_count_ < started_count_ || origin_.sequence > applied.sequence) {
+    RETURN_IF_ERROR(origin_->check_is_current());
+    if (flushed_count_ < started_count_ || origin_->sequence > applied.sequence) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "import cannot be installed: unflushed_page_count={} sequence={} local_sequence={}",
-                        started_count_ - flushed_count_, applied.sequence, origin_.sequence);
+                        started_count_ - flushed_count_, applied.sequence, origin_->sequence);
     }
     uint64_t sequence = applied.sequence;
     uint64_t data_size = 0;
@@ -103,7 +104,8 @@ class LogImport final : public Import {
 
  private:
   ImportTarget target_;
-  ImportOrigin origin_;
+  // A page that outlives the import is dropped, because a later import may have written a newer version.
+  std::shared_ptr<ImportOrigin> origin_;
   // Of pages.
   size_t started_count_ = 0;
   size_t written_count_ = 0;

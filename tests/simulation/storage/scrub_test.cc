@@ -66,5 +66,46 @@ TEST_F(ScrubTest, ComparisonCommitsNoRecordThatALaterEpochMayDiscard) {
   EXPECT_EQ(comparison.position, wire::Position());
 }
 
+// The lowest rate would need hours for the 24 MiB.
+class ScrubPeriodTest : public StorageTest {
+ protected:
+  static constexpr Duration kPeriod = 20min;
+
+  ScrubPeriodTest() : StorageTest({.scrub_bytes_per_second = 2 * kKiB, .scrub_period = kPeriod}) {
+    const TestWrite last = write_records({0, 1, 2}, 24);
+    for (const size_t index : {0, 1, 2}) {
+      EXPECT_TRUE(first_host.check_data(index, last));
+    }
+    simulation.run_for(5s);
+    EXPECT_GT(storage.get_node(2).get_disk().corrupt_pattern(last.get_data().as_string_view().substr(0, 32)),
+              0U);
+  }
+};
+
+TEST_F(ScrubPeriodTest, PassEndsWithinThePeriodAndReportsItsProgress) {
+  simulation.run_for(Scrubber::kFirstPassDelay + kPeriod / 4);
+  const wire::StorageStatus status = storage.get_status(1);
+  EXPECT_NEAR(static_cast<double>(status.scrub_remaining_bytes()) / kMiB, 12, 1.5);
+  EXPECT_NEAR(static_cast<double>(status.scrub_remaining_ns()) / Duration(kPeriod).count(), 0.5, 0.1);
+  EXPECT_EQ(storage.get_status(2).repaired_range_count(), 0U);
+  simulation.run_for(kPeriod * 3 / 4);
+  EXPECT_EQ(storage.get_status(2).repaired_range_count(), 1U);
+  for (const size_t index : {0, 1, 2}) {
+    EXPECT_EQ(storage.get_status(index).scrub_remaining_bytes(), 0U);
+  }
+}
+
+TEST_F(ScrubPeriodTest, ReachesTheEndAlthoughTheServersRestartMoreOften) {
+  uint64_t repaired_count = 0;
+  for (int restart_count = 0; restart_count < 5; ++restart_count) {
+    simulation.run_for(Scrubber::kFirstPassDelay + kPeriod / 4);
+    repaired_count += storage.get_status(2).repaired_range_count();
+    for (const size_t index : {0, 1, 2}) {
+      restart_server(index);
+    }
+  }
+  EXPECT_EQ(repaired_count, 1U);
+}
+
 }  // namespace
 }  // namespace handoff::storage

@@ -30,6 +30,20 @@ TEST_F(CacheReadTest, SectorWriteNeedsNoReadAndLeavesSharedBaseBlockUnchanged) {
   EXPECT_THAT(base->reads, SizeIs(1));
 }
 
+TEST_F(CacheReadTest, CorruptSectorFailsNoReadOfItsNeighbors) {
+  volume.set_version({0, kMiB}, 1);
+  TestDisk disk(host, volume, base);
+  disk.store.corrupt_range = {kMiB / 2, kSectorSize};
+  base->corrupt_range = {3 * kMiB / 2, kSectorSize};
+  for (ByteRange range{0, kSectorSize}; range.offset < 2 * kMiB; range.offset += kSectorSize) {
+    if (range.offset % kMiB == kMiB / 2) {
+      EXPECT_ERROR(disk.run_task(disk.disk.read(range)), ErrorCode::kCorruption);
+    } else {
+      ASSERT_THAT(disk.read_versions(range), has_version(range.offset < kMiB ? 1 : kBaseVersion));
+    }
+  }
+}
+
 TEST_F(CacheReadTest, ReadsZerosPastTheEndOfTheBaseImage) {
   TestDisk disk(host, volume, base);
   EXPECT_THAT(disk.read_versions({8 * kMiB - kSectorSize, 2 * kSectorSize}), ElementsAre(kBaseVersion, 0));

@@ -188,6 +188,19 @@ TEST_F(EngineTest, CopiesAFragmentedLogInPages) {
                   .ends_with(sim::generate_test_data(kMiB, 1).as_string_view()));
 }
 
+TEST_F(EngineTest, DropsAPageThatOutlivesItsImport) {
+  ASSERT_OK(write_data(kBlock, 1));
+  ASSERT_OK_AND_ASSIGN(auto import, engine->begin_import(kLogId));
+  disk.set_stalled(true);
+  EXPECT_ERROR(
+      node.run(run_with_timeout(import->add_page({{{kBlock, ExtentKind::kZero, 2}}}), 1ms, "the page")),
+      ErrorCode::kTimeout);
+  import.reset();
+  disk.set_stalled(false);
+  simulation.run_for(1s);
+  EXPECT_TRUE(has_data(kBlock, 1));
+}
+
 TEST_F(EngineTest, RefusesAnImportThatIsIncompleteOrOutdated) {
   ASSERT_OK(write_data(kBlock, 1));
   ASSERT_OK_AND_ASSIGN(auto import, engine->begin_import(kLogId));

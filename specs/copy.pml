@@ -1,0 +1,94 @@
+/*
+ * A catch-up that writes in place: storage/catch_up_pass.cc and storage/engine/log_import.cc.
+ *
+ * The committed history is fixed in advance, and each record writes one sector. A source is any position of it
+ * that does not decrease during a pass. The replica may apply a record, lose its pass or crash at any step.
+ */
+
+#include "checks.pml"
+
+#define SECTOR_COUNT 2
+
+mtype = {
+  cursor_position, cursor_sequence, flush_before_cursor, flush_before_install, origin_check, start_position,
+  has_future_version, installs_after_resuming
+};
+
+/* Indexed by sequence. */
+byte written_sector[RECORD_COUNT + 1];
+
+byte applied, version[SECTOR_COUNT];
+/* The last checkpoint. Replay adds the records up to `applied`, and no page. */
+byte stored_version[SECTOR_COUNT];
+byte cursor_applied, cursor_offset, cursor_as_of;
+
+bool is_copying, has_unflushed_page, has_resumed;
+byte origin, target, source, offset, initial_offset, initial_as_of;
+
+hidden byte sector_index, sequence, found;
+
+/* Sets `found` to the sector's version as of `position`. */
+inline find_version(sector, position) {
+  found = 0;
+  for (sequence : 1 .. RECORD_COUNT) { WHEN(sequence <= position && written_sector[sequence] == sector, found = sequence) }
+}
+
+inline write_checkpoint() {
+  for (sector_index : 0 .. SECTOR_COUNT - 1) { stored_version[sector_index] = version[sector_index] }
+  has_unflushed_page = false
+}
+
+inline end_pass() {
+  is_copying = false; has_resumed = false;
+  origin = 0; target = 0; source = 0; offset = 0; initial_offset = 0; initial_as_of = 0
+}
+
+#define IS_CURRENT (applied == origin || !GUARD(origin_check))
+
+active proctype replica() {
+  byte record;
+  for (record : 1 .. RECORD_COUNT) {
+    if :: written_sector[record] = 0 :: written_sector[record] = 1 fi
+  }
+  do
+  /* Applying a record does not look at the version that it overwrites. */
+  :: d_step { applied < RECORD_COUNT ->
+       applied++; version[written_sector[applied]] = applied; stored_version[written_sector[applied]] = applied }
+  :: atomic { !is_copying && applied < RECORD_COUNT ->
+       select(target : 1 .. RECORD_COUNT);
+       if
+       :: target > applied ->
+          is_copying = true; origin = applied; source = target;
+          WHEN(cursor_applied == applied || !GUARD(cursor_position),
+               initial_offset = cursor_offset; initial_as_of = cursor_as_of; has_resumed = cursor_offset > 0)
+       :: else -> target = 0
+       fi }
+  :: d_step { is_copying && source < RECORD_COUNT -> source++ }
+  :: d_step { is_copying && offset < SECTOR_COUNT && IS_CURRENT ->
+       find_version(offset, source);
+       WHEN(found > (offset < initial_offset -> (GUARD(cursor_sequence) -> initial_as_of : RECORD_COUNT) : origin),
+            version[offset] = found; has_unflushed_page = true);
+       offset++ }
+  :: d_step { write_checkpoint() }
+  :: d_step { is_copying && IS_CURRENT && offset >= initial_offset &&
+              (!has_unflushed_page || !GUARD(flush_before_cursor)) ->
+       cursor_applied = origin; cursor_offset = offset; cursor_as_of = target }
+  :: d_step { is_copying && offset == SECTOR_COUNT && IS_CURRENT && applied <= target &&
+              (!has_unflushed_page || !GUARD(flush_before_install)) ->
+       COVER(installs_after_resuming, has_resumed);
+       applied = (GUARD(start_position) -> target : source);
+       end_pass() }
+  :: d_step { is_copying -> end_pass() }
+  :: d_step {
+       for (sector_index : 0 .. SECTOR_COUNT - 1) { version[sector_index] = stored_version[sector_index] }
+       has_unflushed_page = false;
+       end_pass() }
+  :: d_step {
+       for (sector_index : 0 .. SECTOR_COUNT - 1) {
+         find_version(sector_index, applied);
+         assert(version[sector_index] >= found);
+         COVER(has_future_version, version[sector_index] > applied)
+       }
+       skip }
+  od
+}

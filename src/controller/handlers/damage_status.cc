@@ -1,0 +1,40 @@
+#include "controller/handlers/damage_status.h"
+
+namespace handoff::controller {
+namespace {
+
+constexpr size_t kMaxWarningCount = 20;
+
+}  // namespace
+
+void add_damage_status(const Inventory& inventory, v1::ClusterStatus& status) {
+  v1::ReplicaHealth& health = *status.mutable_replica_health();
+  std::set<uint64_t> damaged_log_ids;
+  for (const auto& [server_id, server] : inventory.servers) {
+    if (!server.is_up()) {
+      continue;
+    }
+    const wire::StorageStatus& report = server.record.status();
+    health.set_unverified_replica_count(health.unverified_replica_count() +
+                                        report.unverified_replica_count());
+    status.set_repaired_range_count(status.repaired_range_count() + report.repaired_range_count());
+    std::ranges::copy_if(report.damaged_log_ids(), std::inserter(damaged_log_ids, damaged_log_ids.end()),
+                         [&](uint64_t log_id) { return server.log_ids.contains(log_id); });
+  }
+  health.set_damaged_log_count(damaged_log_ids.size());
+  std::set<std::string> warnings;
+  for (auto log_id = damaged_log_ids.begin();
+       log_id != damaged_log_ids.end() && warnings.size() < kMaxWarningCount; ++log_id) {
+    const stored::Log& log = inventory.logs.at(*log_id).record;
+    if (log.has_group_id()) {
+      warnings.insert("the replicas of an ownership log differ; run 'handoff storage verify'");
+    } else {
+      warnings.insert(fmt::format(
+          "{0} {1} has sectors that could not be repaired; run 'handoff storage verify --{0} {1}'",
+          log.has_image() ? "image" : "disk", log.has_image() ? log.image() : log.disk()));
+    }
+  }
+  status.mutable_warnings()->Add(warnings.begin(), warnings.end());
+}
+
+}  // namespace handoff::controller

@@ -1,0 +1,95 @@
+#include "controller/handlers/handler_support.h"
+#include "controller/operations/log_recovery.h"
+
+namespace handoff::controller {
+namespace {
+
+constexpr int kMaxListedLogCount = 2000;
+// The survey of a log waits for the timeout of a lost server, and takes no other resource.
+constexpr size_t kMaxConcurrentSurveyCount = 1024;
+constexpr size_t kMaxConcurrentRecoveryCount = 64;
+
+Result<std::vector<uint64_t>> list_covered_logs(Inventory& inventory,
+                                                const v1::RecoverStorageRequest& request) {
+  std::vector<uint64_t> log_ids;
+  if (!request.disk().empty()) {
+    ASSIGN_OR_RETURN(const Disk* const disk, inventory.find_disk(request.disk()));
+    std::ranges::copy(disk->record.volume().log_ids(), std::back_inserter(log_ids));
+    if (const auto group = inventory.find_group(disk->group_id)) {
+      log_ids.push_back((*group)->record.ownership_log_id());
+    }
+  }
+  if (!request.image().empty()) {
+    ASSIGN_OR_RETURN(const Image* const image, inventory.find_image(request.image()));
+    std::ranges::copy(image->record.volume().log_ids(), std::back_inserter(log_ids));
+  }
+  if (log_ids.empty()) {
+    for (const auto& [log_id, log] : inventory.logs) {
+      log_ids.push_back(log_id);
+    }
+  }
+  return log_ids;
+}
+
+v1::StorageRecovery summarize_recoveries(const std::map<uint64_t, LogRecovery>& recoveries) {
+  std::vector<const v1::LogRecovery*> reports;
+  reports.reserve(recoveries.size());
+  for (const auto& [log_id, recovery] : recoveries) {
+    reports.push_back(&recovery.get_report());
+  }
+  // A truncated list keeps the greatest losses.
+  std::ranges::sort(reports, {}, [](const v1::LogRecovery* report) {
+    return std::tuple(-report->data_loss(), std::string_view(report->subject()), report->log_id());
+  });
+  v1::StorageRecovery summary;
+  summary.set_log_count(reports.size());
+  for (const v1::LogRecovery* report : reports) {
+    const auto count_state = [&](v1::RecoveryState state) { return report->state() == state ? 1 : 0; };
+    const bool is_lossy =
+        report->data_loss() != v1::DATA_LOSS_NONE && report->state() != v1::RECOVERY_STATE_BLOCKED;
+    summary.set_recovered_log_count(summary.recovered_log_count() +
+                                    count_state(v1::RECOVERY_STATE_RECOVERED));
+    summary.set_blocked_log_count(summary.blocked_log_count() + count_state(v1::RECOVERY_STATE_BLOCKED));
+    summary.set_failed_log_count(summary.failed_log_count() + count_state(v1::RECOVERY_STATE_FAILED));
+    summary.set_lossy_log_count(summary.lossy_log_count() + (is_lossy ? 1 : 0));
+    if (summary.logs_size() < kMaxListedLogCount) {
+      *summary.add_logs() = *report;
+    }
+  }
+  return summary;
+}
+
+Task<Result<v1::StorageRecovery>> recover_storage(Term& term, const v1::RecoverStorageRequest& request) {
+  if (!term.inventory.is_complete) {
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the inventory is incomplete, so a log's members may be outdated; see 'handoff cluster status'");
+  }
+  CO_ASSIGN_OR_RETURN(std::vector<uint64_t> log_ids, list_covered_logs(term.inventory, request));
+  std::map<uint64_t, LogRecovery> recoveries;
+  co_await run_for_each(std::move(log_ids), kMaxConcurrentSurveyCount, [&](uint64_t log_id) -> Task<> {
+    const auto entry = recoveries.try_emplace(log_id, term.context, term.logs, term.repair, log_id).first;
+    if (!co_await entry->second.plan_recovery()) {
+      recoveries.erase(entry);
+    }
+  });
+  const v1::StorageRecovery plan = summarize_recoveries(recoveries);
+  if (request.is_dry_run() || (plan.lossy_log_count() > 0 && !request.accepts_data_loss())) {
+    co_return plan;
+  }
+  std::vector<uint64_t> planned_ids;
+  for (const auto& [log_id, recovery] : recoveries) {
+    if (recovery.get_report().state() == v1::RECOVERY_STATE_PLANNED) {
+      planned_ids.push_back(log_id);
+    }
+  }
+  co_await run_for_each(std::move(planned_ids), kMaxConcurrentRecoveryCount,
+                        [&](uint64_t log_id) { return recoveries.at(log_id).run_recovery(); });
+  co_return summarize_recoveries(recoveries);
+}
+
+}  // namespace
+
+void add_recovery_methods(ApiRouter& router) { router.add_method("RecoverStorage", recover_storage); }
+
+}  // namespace handoff::controller
