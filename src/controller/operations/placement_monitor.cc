@@ -9,6 +9,8 @@ namespace handoff::controller {
 namespace {
 
 constexpr size_t kMaxConcurrentListingCount = 16;
+// Bounds the time for which the check occupies the event loop.
+constexpr size_t kLogsPerStep = 64;
 
 }  // namespace
 
@@ -40,14 +42,25 @@ Task<> PlacementMonitor::repair_misplaced_logs() {
     }
     checked_properties = std::move(properties);
     next_check_time = get_time() + context_.options.replica_scan_interval;
-    const FailureDomains domains(context_.inventory);
-    for (const auto& [log_id, log] : context_.inventory.logs) {
-      if (!log.record.is_deleted() && domains.is_misplaced(log.record) && !repair_.is_repairing(log_id) &&
-          select_domain_repair(context_.inventory, context_.runtime, log)) {
-        repair_.request_repair(log_id);
-      }
+    for (std::optional<uint64_t> log_id = 0; log_id; log_id = check_logs(*log_id)) {
+      co_await sleep_for(0s);
     }
   }
+}
+
+// Returns the ID at which the next call continues.
+std::optional<uint64_t> PlacementMonitor::check_logs(uint64_t first_log_id) {
+  const Inventory& inventory = context_.inventory;
+  const FailureDomains domains(inventory);
+  auto entry = inventory.logs.lower_bound(first_log_id);
+  for (size_t count = 0; count < kLogsPerStep && entry != inventory.logs.end(); ++count, ++entry) {
+    const auto& [log_id, log] = *entry;
+    if (!log.record.is_deleted() && domains.is_misplaced(log.record) && !repair_.is_repairing(log_id) &&
+        select_domain_repair(inventory, context_.runtime, log)) {
+      repair_.request_repair(log_id);
+    }
+  }
+  return entry == inventory.logs.end() ? std::nullopt : std::optional(entry->first);
 }
 
 Task<> PlacementMonitor::watch_space() {

@@ -26,6 +26,7 @@ class PlacementMonitor {
 
   std::vector<ServerProperties> list_server_properties() const;
   Task<> repair_misplaced_logs();
+  std::optional<uint64_t> check_logs(uint64_t first_log_id);
   Task<> watch_space();
   void log_fullness_change(const StorageServer& server);
   Task<> shed_replicas(uint64_t server_id);

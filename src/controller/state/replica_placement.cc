@@ -11,6 +11,8 @@ constexpr double kFillingFraction = 0.75;
 constexpr double kNearlyFullFraction = 0.85;
 // A shed replica leaves its destination at least this much emptier than its source was, so it never returns.
 constexpr double kMinSheddingGain = 0.05;
+// A rebalance leaves loads that differ by less than this share.
+constexpr double kBalanceTolerance = 0.01;
 // Placing a replica compares this many servers, so that its cost does not grow with the pool.
 constexpr size_t kSampleSize = 32;
 
@@ -158,8 +160,8 @@ class ServerSelector {
     const size_t max_conflict_count =
         domains_.count_conflicts(inventory_.servers.at(old_server_id), peer_ids);
     return select_server(peer_ids, estimate_log_bytes(inventory_, log), [&](const StorageServer& server) {
-      return server.is_up() && !contains_value(member_ids, server.get_id()) &&
-             domains_.count_conflicts(server, peer_ids) <= max_conflict_count && is_allowed(server);
+      return server.is_up() && !contains_value(member_ids, server.get_id()) && is_allowed(server) &&
+             domains_.count_conflicts(server, peer_ids) <= max_conflict_count;
     });
   }
 
@@ -211,28 +213,31 @@ void add_balancing_moves(const Inventory& inventory, ServerSelector& selector, P
                     [&](const Log* log) { return !is_selected(estimate_log_bytes(inventory, *log)); });
     }
   }
-  while (!sources.empty()) {
-    const auto source = std::ranges::max_element(
-        sources, {}, [&](const Source& candidate) { return selector.compute_load(*candidate.server); });
+  const auto get_load = [&](const Source& source) { return selector.compute_load(*source.server); };
+  for (auto active_end = sources.end(); active_end != sources.begin();) {
+    const auto source = std::ranges::max_element(sources.begin(), active_end, {}, get_load);
     const StorageServer& server = *source->server;
-    const auto make_improvement_check = [&](uint64_t log_bytes) {
-      return [&selector, log_bytes,
-              max_load = selector.compute_load(server, -0.5, log_bytes)](const StorageServer& destination) {
-        return destination.is_up() && selector.compute_load(destination, 1, log_bytes) < max_load &&
-               selector.get_fullness(destination, log_bytes) != Fullness::kNearlyFull;
-      };
-    };
-    if (source->next_index == source->logs.size() ||
-        selector.select_server({}, 0, make_improvement_check(0)) == nullptr) {
-      sources.erase(source);
-      continue;
+    const double min_load = get_load(*std::ranges::min_element(sources, {}, get_load));
+    const StorageServer* destination = nullptr;
+    while (destination == nullptr && source->next_index < source->logs.size() &&
+           get_load(*source) > min_load * (1 + kBalanceTolerance)) {
+      const Log& log = *source->logs[source->next_index++];
+      const uint64_t log_bytes = estimate_log_bytes(inventory, log);
+      const double max_load = selector.compute_load(server, -0.5, log_bytes);
+      if (max_load <= min_load || moves.contains(log.record.id())) {
+        continue;
+      }
+      destination = selector.select_replacement(log, server.get_id(), [&](const StorageServer& candidate) {
+        return selector.compute_load(candidate, 1, log_bytes) < max_load &&
+               selector.get_fullness(candidate, log_bytes) != Fullness::kNearlyFull;
+      });
+      if (destination != nullptr) {
+        selector.add_planned_move(moves[log.record.id()] = {server.get_id(), destination->get_id()},
+                                  log_bytes);
+      }
     }
-    const Log& log = *source->logs[source->next_index++];
-    const uint64_t log_bytes = estimate_log_bytes(inventory, log);
-    const StorageServer* destination =
-        selector.select_replacement(log, server.get_id(), make_improvement_check(log_bytes));
-    if (destination != nullptr && !moves.contains(log.record.id())) {
-      selector.add_planned_move(moves[log.record.id()] = {server.get_id(), destination->get_id()}, log_bytes);
+    if (destination == nullptr) {
+      std::iter_swap(source, --active_end);
     }
   }
 }

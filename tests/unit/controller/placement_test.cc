@@ -89,6 +89,44 @@ TEST_F(PlacementTest, FindsTheOnlyUsableServersOfLargePool) {
   }
 }
 
+TEST_F(PlacementTest, RebalanceEqualizesSkewedLogsWithFewMoves) {
+  constexpr size_t kOldServerCount = 190;
+  constexpr size_t kServerCount = 200;
+  std::mt19937_64 random(1);
+  std::lognormal_distribution<double> size_distribution(21, 1.5);
+  for (size_t index = 0; index < kServerCount; ++index) {
+    add_server(std::to_string(index % 10), 32 * kTiB);
+  }
+  const auto add_bytes = [&](uint64_t server_id, int64_t byte_count) {
+    wire::StorageStatus& status = *inventory.servers.at(server_id).record.mutable_status();
+    status.set_live_bytes(status.live_bytes() + byte_count);
+  };
+  for (uint64_t log_id = 1; log_id <= 180'000; ++log_id) {
+    Log& log = inventory.logs[log_id];
+    log.record.set_id(log_id);
+    log.live_bytes = log_id % 3 == 0 ? 0 : std::llround(size_distribution(random));
+    for (uint64_t index = random(); log.record.member_ids_size() < 3; index += 1 + 10 * (random() % 19)) {
+      const uint64_t server_id = 1 + index % kOldServerCount;
+      log.record.add_member_ids(server_id);
+      inventory.servers.at(server_id).log_ids.insert(log_id);
+      add_bytes(server_id, static_cast<int64_t>(*log.live_bytes));
+    }
+  }
+
+  const MovePlan moves = plan_rebalance(inventory, runtime);
+  for (const auto& [log_id, move] : moves) {
+    const Log& log = inventory.logs.at(log_id);
+    ASSERT_TRUE(is_valid_move(inventory, log, move));
+    add_bytes(move.source_server_id, -static_cast<int64_t>(*log.live_bytes));
+    add_bytes(move.destination_server_id, static_cast<int64_t>(*log.live_bytes));
+  }
+  const auto [emptiest, fullest] = std::ranges::minmax_element(
+      inventory.servers, {}, [](const auto& entry) { return entry.second.get_live_bytes(); });
+  EXPECT_LT(fullest->second.get_live_bytes(), 1.1 * emptiest->second.get_live_bytes());
+  // Equal replica counts would take 27,000 moves.
+  EXPECT_LT(moves.size(), 27'000);
+}
+
 TEST_F(PlacementTest, GivesEachShardTheSameNumberOfDataLogs) {
   StorageServer& server = add_server("a");
   server.record.mutable_status()->mutable_server()->set_shard_count(5);
