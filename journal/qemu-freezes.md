@@ -49,3 +49,11 @@ of `scripts/demo.sh --debian` on a loaded machine.
 
 We expected the acknowledgement to come first. Linux sends it from a work queue, and answers pings earlier. The controller asks
 the destination for this delay, because holding the commit's response would prolong the time in which the source is in doubt.
+
+## A freeze before the stop
+
+With ioeventfd, which QEMU 10 also uses under TCG, QEMU waits for the guest's disk requests before it emits `STOP`. If storage
+stalled just then, only a timeout of 1 s on the progress query ended the freeze, and the same timeout aborted the slow collections
+of a large padded guest. The source now fails the pending requests when its probe has been unanswered for the pause deadline,
+which does nothing to a slow collection. In three runs each, the guest was stopped for 0.25, 1.04 and 1.12 s before, and for 0.26
+to 0.31 s after.

@@ -8,7 +8,7 @@ import time
 import pytest
 
 from harness.polling import wait_until
-from harness.qemu import QemuGuest, start_qemu_cluster
+from harness.qemu import QemuGuest, start_qemu_cluster, write_qemu_program
 
 # The destination's QEMU exists from "converge" on. The source's QEMU is in pre-switchover during a hold in
 # "release", and has completed its migration during one in "commit".
@@ -17,9 +17,10 @@ SHORT_HOLD = "4s"
 
 
 @pytest.fixture
-def guest(make_cluster):
+def guest(request, make_cluster, tmp_path):
     """After the test, the guest must still migrate, and its file system must be clean."""
-    guest = QemuGuest(start_qemu_cluster(make_cluster()))
+    program = write_qemu_program(tmp_path / "qemu", version=getattr(request, "param", 7))
+    guest = QemuGuest(start_qemu_cluster(make_cluster(), program=program))
     yield guest
     guest.migrate_to("host-1" if guest.get_vm()["host"] == "host-0" else "host-0")
     guest.assert_file_system_is_clean()
@@ -40,6 +41,7 @@ def enter_phase(guest, phase, hold_duration):
     return guest.hold_migration("host-1", phase, hold_duration, pause_deadline="3s")
 
 
+@pytest.mark.parametrize("guest", [7, 10], indirect=True)
 def test_cancel_in_each_phase(guest):
     for phase in ["prepare", *PHASES]:
         migration_id = enter_phase(guest, phase, "5m")
@@ -120,10 +122,10 @@ def freeze_storage_quorum(cluster):
         os.kill(pid, signal.SIGCONT)
 
 
-def start_cluster_that_stops_guests_in_an_outage(make_cluster):
+def start_cluster_that_stops_guests_in_an_outage(make_cluster, **options):
     """Otherwise only an outage that begins just before the stop would reach it."""
     return start_qemu_cluster(make_cluster(program_directory="test-bin"),
-                              environment={"HANDOFF_REMOVED_GUARD": "admission_until_stop"})
+                              environment={"HANDOFF_REMOVED_GUARD": "admission_until_stop"}, **options)
 
 
 def test_the_memory_copy_waits_for_the_end_of_a_storage_outage(guest):
@@ -160,14 +162,17 @@ def test_an_idle_guest_resumes_while_storage_withholds_the_flush_at_its_stop(mak
     guest.assert_file_system_is_clean()
 
 
-def test_a_busy_guest_resumes_and_sees_no_error_if_storage_stalls_at_its_stop(make_cluster):
-    guest = QemuGuest(start_cluster_that_stops_guests_in_an_outage(make_cluster))
+@pytest.mark.parametrize("version", [7, 10])
+def test_a_busy_guest_resumes_without_an_error_if_storage_stalls_at_its_stop(make_cluster, tmp_path, version):
+    """QEMU 10 waits for the guest's requests before it reports the stop."""
+    program = write_qemu_program(tmp_path / "qemu", version)
+    guest = QemuGuest(start_cluster_that_stops_guests_in_an_outage(make_cluster, program=program))
     migration_id, source = start_slow_memory_copy(guest)
     with freeze_storage_quorum(guest.cluster):
         source.execute_command("migrate-set-parameters", {"max-bandwidth": 1 << 40})
         source.wait_for_event("RESUME")
         wait_until(lambda: source.execute_command("query-status")["running"], "the guest runs")
-    guest.wait_for_outcome(migration_id, "aborted")
+    assert "reached its deadline" in guest.wait_for_outcome(migration_id, "aborted")["reason"]
     guest.assert_runs_only_on("host-0")
     guest.migrate_to("host-1")
     guest.assert_file_system_is_clean()

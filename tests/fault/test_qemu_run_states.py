@@ -10,6 +10,9 @@ from harness.qemu import QemuGuest, list_qemu_processes, start_qemu_cluster
 
 # Prints "S" on the serial port, and enters the ACPI state S3 through PM1a_CNT.
 SUSPENDING_BOOT_SECTOR = bytes.fromhex("baf803 b053 ee ba0406 b80024 ef ebfe").ljust(510, b"\0") + b"\x55\xaa"
+# Fills its disk with copies of the firmware through the BIOS. The disk address packet is at offset 32.
+FILLING_BOOT_SECTOR = (bytes.fromhex("31c0 8ed8 be207c b80043 b280 cd13 668306287c40 ebee").ljust(32, b"\0")
+                       + bytes.fromhex("1000 4000 000000f0 01")).ljust(510, b"\0") + b"\x55\xaa"
 
 
 def wait_for_state(cluster, name, expected_state):
@@ -23,7 +26,7 @@ def wait_for_state(cluster, name, expected_state):
 
 def boot_sector(cluster, contents):
     cluster.import_image("boot", contents.ljust(1 << 20, b"\0"))
-    cluster.run_json("disk", "create", "root", "--size", "1M", "--base", "boot")
+    cluster.run_json("disk", "create", "root", "--size", "1G", "--base", "boot")
     cluster.run_json("vm", "create", "vm", "--disk", "root", "--driver=qemu", "--memory=32M", "--host=host-0")
 
 
@@ -54,6 +57,13 @@ def test_a_suspended_or_paused_guest_is_reported(make_cluster):
     wait_for_state(cluster, "vm", "paused")
 
 
+def test_a_guest_whose_writes_keep_failing_is_reported(make_cluster):
+    cluster = make_cluster().start("--storage-option", "capacity=64M", "--storage-option", "shards=1")
+    boot_sector(cluster, FILLING_BOOT_SECTOR)
+    assert "No space left" in wait_for_state(cluster, "vm", "io_error")
+    cluster.run_json("vm", "delete", "vm")
+
+
 @pytest.mark.parametrize("phase", ["memory copy", "release"])
 def test_an_unresponsive_qemu_ends_its_migration_and_keeps_its_guest(make_cluster, phase):
     guest = QemuGuest(start_qemu_cluster(make_cluster()))
@@ -64,8 +74,6 @@ def test_an_unresponsive_qemu_ends_its_migration_and_keeps_its_guest(make_cluste
         monitor = process.connect_monitor()
         migration_id = guest.start_migration("host-1", "--bandwidth", "2M", pause_deadline="3s")
         monitor.wait_for_event("MIGRATION", "active")
-        wait_until(lambda: monitor.execute_command("query-migrate")["ram"]["transferred"] > 1 << 20,
-                   "the copy makes progress")
     os.kill(process.pid, signal.SIGSTOP)
     migration = guest.wait_for_outcome(migration_id, "aborted")
     assert "has not resumed the guest" in migration["reason"] and migration["pause_ms"] > 10_000

@@ -6,11 +6,6 @@ namespace handoff::qemu {
 namespace {
 
 constexpr Duration kProgressInterval = 100ms;
-// QEMU answers no command while it waits for the disk requests of a stopped guest, and it may do so before
-// it reports the stop.
-constexpr Duration kMinProgressTimeout = 1s;
-// Nor does it answer while it starts to log dirty pages, which takes longer with more RAM.
-constexpr Duration kSetupTimeout = 30s;
 // QEMU's default is 128 MiB/s.
 constexpr uint64_t kUnlimitedBytesPerSecond = 1 * kTiB;
 constexpr Duration kMaxEventAge = 1min;
@@ -69,7 +64,7 @@ Task<Result<>> enable_capabilities(QmpClient& monitor, std::vector<std::string> 
   co_return {};
 }
 
-Task<Result<>> MemoryTransfer::copy_until_switchover(Future<TimePoint> stop_time) {
+Task<Result<>> MemoryTransfer::copy_until_switchover(Future<TimePoint> stop_time, Duration freeze_timeout) {
   stop_time_ = std::move(stop_time);
   has_started_ = true;
   MemoryConvergence convergence(options_.pause_deadline, options_.converge_timeout,
@@ -77,10 +72,8 @@ Task<Result<>> MemoryTransfer::copy_until_switchover(Future<TimePoint> stop_time
   CO_RETURN_IF_ERROR(co_await start_migration(convergence));
   freeze_probe_.spawn(measure_freezes());
   while (!co_await switchover_reached_.wait_until(get_time() + kProgressInterval)) {
-    const Duration progress_timeout =
-        is_active_ ? std::max(kMinProgressTimeout, options_.pause_deadline) : kSetupTimeout;
     CO_ASSIGN_OR_RETURN(const Json status,
-                        co_await monitor_.execute_command("query-migrate", Json::object(), progress_timeout));
+                        co_await monitor_.execute_command("query-migrate", Json::object(), freeze_timeout));
     if (stop_time_.is_ready()) {
       break;
     }
@@ -115,7 +108,7 @@ void MemoryTransfer::handle_event(const Json& event) {
     record_stop(get_event_time(event));
   }
   if (status == "active") {
-    is_active_ = true;
+    activated_.set_value(true);
   } else if (status == "pre-switchover") {
     switchover_reached_.set_value({});
   } else if (status == "completed") {
@@ -143,12 +136,14 @@ void MemoryTransfer::record_interruption(Duration duration) const {
   options_.interruptions->longest_duration = std::max(options_.interruptions->longest_duration, duration);
 }
 
-// QEMU's last synchronization waits for a throttled vCPU, so the stop follows a throttling interval.
-void MemoryTransfer::record_stop(TimePoint stop_time) {
+// QEMU may wait for the guest's disk requests before it reports the stop. If that has used up the pause
+// deadline, the handoff must abort at once. Its last synchronization also waits for a throttled vCPU.
+void MemoryTransfer::record_stop(TimePoint event_time) {
   freeze_probe_.cancel_all();
   std::optional<TimePoint>& start_time = options_.interruptions->start_time;
-  start_time = std::min(start_time.value_or(stop_time), stop_time) - throttle_duration_;
-  stop_time_.set_value(stop_time);
+  const TimePoint freeze_time = std::min(start_time.value_or(event_time), event_time);
+  start_time = freeze_time - throttle_duration_;
+  stop_time_.set_value(get_time() - freeze_time >= options_.pause_deadline ? freeze_time : event_time);
 }
 
 Task<Result<>> MemoryTransfer::start_migration(const MemoryConvergence& convergence) {

@@ -16,8 +16,12 @@ class MemoryTransfer {
   MemoryTransfer(QmpClient& monitor, std::unique_ptr<Listener> listener, hypervisor::PrecopyOptions options)
       : monitor_(monitor), listener_(std::move(listener)), options_(std::move(options)) {}
 
-  // Copies memory until QEMU has stopped the guest and flushed its disks.
-  Task<Result<>> copy_until_switchover(Future<TimePoint> stop_time);
+  // Copies memory until QEMU has stopped the guest and flushed its disks. Fails if QEMU answers no command
+  // for freeze_timeout.
+  Task<Result<>> copy_until_switchover(Future<TimePoint> stop_time, Duration freeze_timeout);
+  // Returns once QEMU has started to log dirty pages.
+  Task<bool> wait_until_active() const { return activated_.wait(); }
+  Duration get_pause_deadline() const { return options_.pause_deadline; }
   // After success, QEMU no longer resumes the guest by itself.
   Task<Result<>> send_final_pass();
   bool has_started() const { return has_started_; }
@@ -29,7 +33,7 @@ class MemoryTransfer {
  private:
   Task<> measure_freezes();
   void record_interruption(Duration duration) const;
-  void record_stop(TimePoint stop_time);
+  void record_stop(TimePoint event_time);
   Task<Result<>> start_migration(const MemoryConvergence& convergence);
   Task<Result<>> set_downtime_limit(Duration downtime_limit);
   Task<> relay_connection();
@@ -47,8 +51,8 @@ class MemoryTransfer {
   Duration receive_duration_{};
   Duration throttle_duration_{};
   bool has_started_ = false;
-  bool is_active_ = false;
   bool has_started_final_pass_ = false;
+  Future<bool> activated_;
   Future<TimePoint> stop_time_;
   Future<Result<>> switchover_reached_;
   Future<Result<>> completed_;

@@ -1,6 +1,7 @@
 #include "hypervisor/qemu/qemu_vm.h"
 
 #include "common/log.h"
+#include "common/sizes.h"
 #include "common/units.h"
 #include "hypervisor/qemu/support_probe.h"
 #include "hypervisor/qemu/write_cache.h"
@@ -15,11 +16,18 @@ constexpr Duration kInterruptDelay = 20ms;
 constexpr Duration kRequestRetryInterval = 100ms;
 // From the end of the monitor connection to the exit of the process.
 constexpr Duration kExitTimeout = 2s;
-constexpr Duration kResumeTimeout = 10s;
+constexpr Duration kResponseTimeout = 10s;
 constexpr Duration kConsoleTimeout = 2s;
 
 bool has_migration_ended(const std::string& status) {
   return status.empty() || status == "completed" || status == "failed" || status == "cancelled";
+}
+
+// With padding, QEMU takes about 1 s for each GiB of dirty pages and each vCPU, and answers no command.
+Duration get_freeze_timeout(const wire::VmSpec& spec) {
+  const bool has_padding = spec.qemu().machine().boot().has_memory_padding();
+  return kResponseTimeout +
+         (has_padding ? static_cast<int64_t>(spec.memory_bytes() / kGiB) * spec.vcpu_count() * 2s : 0s);
 }
 
 hypervisor::VmExit make_guest_shutdown() {
@@ -90,10 +98,10 @@ Task<Result<>> QemuVm::initialize_monitor() {
 
 // QEMU chooses when it stops the guest, so the copy starts only after admission.
 Task<Result<>> QemuVm::precopy_memory(hypervisor::PrecopyOptions options) {
-  for (const TimePoint deadline = get_time() + kResumeTimeout; !abort_.empty();) {
+  for (const TimePoint deadline = get_time() + kResponseTimeout; !abort_.empty();) {
     if (get_time() > deadline) {
       co_return make_error(ErrorCode::kTimeout, "QEMU has not answered its earlier commands within {}",
-                           format_duration(kResumeTimeout));
+                           format_duration(kResponseTimeout));
     }
     co_await sleep_for(kInterruptDelay);
   }
@@ -105,14 +113,19 @@ Task<Result<>> QemuVm::precopy_memory(hypervisor::PrecopyOptions options) {
 
 Task<Result<std::string>> QemuVm::stop_for_switchover(Future<TimePoint> stop_time) {
   // The first fetch leaves little output for the second, which overlaps QEMU's flush.
-  CO_RETURN_IF_ERROR(co_await run_with_timeout(console_.fetch_output(), kResumeTimeout, "a command to QEMU"));
+  CO_RETURN_IF_ERROR(
+      co_await run_with_timeout(console_.fetch_output(), kResponseTimeout, "a command to QEMU"));
   const Future<Result<>> last_fetch;
   TaskScope scope;
   scope.spawn([&]() -> Task<> {
     co_await stop_time.wait();
     last_fetch.set_value(co_await console_.fetch_output());
   });
-  CO_RETURN_IF_ERROR(co_await transfer_->copy_until_switchover(stop_time));
+  scope.spawn([this]() -> Task<> {
+    co_await transfer_->wait_until_active();
+    co_await interrupt_blocking_requests(transfer_->get_pause_deadline());
+  });
+  CO_RETURN_IF_ERROR(co_await transfer_->copy_until_switchover(stop_time, get_freeze_timeout(config_.spec)));
   CO_ASSIGN_OR_RETURN(const auto write_through_disks, co_await list_write_through_disks(monitor_));
   CO_RETURN_IF_ERROR(co_await last_fetch.wait());
   GuestState state = save_guest_state();
@@ -154,9 +167,9 @@ Task<Result<>> QemuVm::resume() {
   abort_.spawn([this, should_cancel, result]() -> Task<> {
     result.set_value(co_await abort_migration(should_cancel));
   });
-  co_return (co_await result.wait_until(get_time() + kResumeTimeout))
+  co_return (co_await result.wait_until(get_time() + kResponseTimeout))
       .value_or(make_error(ErrorCode::kTimeout, "QEMU has not resumed the guest within {}",
-                           format_duration(kResumeTimeout)));
+                           format_duration(kResponseTimeout)));
 }
 
 // The button's state migrates only if it is set before the stop, whose event precedes a later response.
@@ -230,7 +243,7 @@ void QemuVm::load_guest_state(const GuestState& state) {
 // Has no deadline, because a failure would destroy a VM that only waits for storage or for a CPU.
 Task<Result<>> QemuVm::abort_migration(bool should_cancel) {
   TaskScope interrupter;
-  interrupter.spawn(interrupt_blocking_requests());
+  interrupter.spawn(interrupt_blocking_requests(kInterruptDelay));
   if (should_cancel) {
     std::ignore = co_await monitor_.execute_command("migrate_cancel", Json::object(), kNoCommandTimeout);
   }
@@ -272,14 +285,14 @@ Task<Result<>> QemuVm::ensure_guest_runs() {
 
 // Whenever QEMU stops the guest, it waits for the disks' requests, flushes, and answers no command until
 // then. If storage is stalled, only error replies let the guest continue.
-Task<> QemuVm::interrupt_blocking_requests() {
+Task<> QemuVm::interrupt_blocking_requests(Duration min_delay) {
   while (true) {
     const Duration delay = monitor_.get_response_delay();
-    if (delay >= kInterruptDelay) {
+    if (delay >= min_delay) {
       has_interrupted_requests_ = true;
       config_.interrupt_requests(can_retry_reads_);
     }
-    co_await sleep_for(delay < kInterruptDelay ? kInterruptDelay - delay : kInterruptDelay);
+    co_await sleep_for(delay < min_delay ? min_delay - delay : kInterruptDelay);
   }
 }
 
@@ -293,7 +306,7 @@ Task<> QemuVm::retry_failed_requests() {
     if (!(transfer_ && transfer_->has_started()) && !incoming_stream_) {
       request_failed_ = {};
       TaskScope interrupter;
-      interrupter.spawn(interrupt_blocking_requests());
+      interrupter.spawn(interrupt_blocking_requests(kInterruptDelay));
       std::ignore = co_await run_command("cont", Json::object(), kNoCommandTimeout);
     }
   }

@@ -48,7 +48,7 @@ class QemuVm final : public hypervisor::VirtualMachine {
   Task<Result<>> abort_migration(bool should_cancel);
   Task<Result<>> wait_for_migration_end();
   Task<Result<>> ensure_guest_runs();
-  Task<> interrupt_blocking_requests();
+  Task<> interrupt_blocking_requests(Duration min_delay);
   Task<> retry_failed_requests();
   Task<> watch_guest();
   void handle_event(const Json& event);
