@@ -26,5 +26,8 @@ The destination waited for its `RESUMED` record, and the source for the destinat
 | The destination gives up by itself at the deadline | Not built: if its answer is lost and the record commits, the source concludes that it has resumed, and the VM is lost. |
 | The destination answers "not yet", and the source revokes | Chosen. The revocation is sent only over a link that has just worked, is repeated for 3 s, and the source does not consult storage meanwhile. The vCPUs were stopped for 0.9 s with a deadline of 0.85 s. |
 
+With both fixes, 40 migrations of a busy 128 MiB guest had two servers frozen for 4 s at a random time near the stop. The vCPUs
+were stopped for at most 258 ms, with a deadline of 250 ms. Three outages hit the pause itself, 23 paused the copy, and 14 came too late.
+
 The VM is still rebooted if the link fails within that one round trip, stays down for 3 s, and storage commits `RESUMED` but not the
 `SURRENDERED` record behind it. No exchange of messages can close that window.

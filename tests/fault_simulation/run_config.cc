@@ -45,6 +45,7 @@ GuestOptions generate_guest_options(Scheduler& random) {
       .fua_share = select_value(random, {0.0, 0.05, 0.5}),
       .reads_while_stopped = random.generate_bool(0.7),
       .precopy_duration = select_value<Duration>(random, {0ms, 2ms, 2ms, 10ms, 80ms}),
+      .memory_size = select_value<uint64_t>(random, {0, 0, 0, 512 * kKiB}),
       .has_final_memory = random.generate_bool(0.5),
   };
 }
