@@ -42,13 +42,11 @@ std::string get_node_state(const cluster::Node& node, const v1::Node* report) {
 }
 
 Output make_node_row(const cluster::Node& node, const v1::Node* report) {
-  return Output()
+  return Output(report == nullptr ? v1::Node() : *report)
       .set_field("name", node.name)
       .set_field("role", std::string(get_role_name(node.role)))
       .set_field("state", get_node_state(node, report))
-      .set_field("reason", report == nullptr ? "" : report->reason())
       .set_field("address", node.api_address.empty() ? node.listen_address : node.api_address)
-      .set_field("is_leader", report != nullptr && report->is_leader())
       .set_field("pid", node.pid ? Output::Value(static_cast<uint64_t>(*node.pid)) : nullptr)
       .set_field("data_dir", node.data_directory)
       .set_field("log_file", node.log_path)
@@ -78,8 +76,10 @@ Output combine_status(const std::vector<cluster::Node>& nodes, Result<v1::Cluste
 }  // namespace
 
 Result<Output> get_cluster_status(client::ClientConfig config) {
-  Columns columns{{"NAME", "name"},        {"ROLE", "role"},       {"STATE", "state"},
-                  {"LEADER", "is_leader"}, {"ADDRESS", "address"}, {"REASON", "reason"}};
+  Columns columns{{"NAME", "name"},       {"ROLE", "role"},
+                  {"STATE", "state"},     {"LEADER", "is_leader"},
+                  {"ADDRESS", "address"}, {"CERTIFICATE EXPIRES", "certificate_expiry_time"},
+                  {"REASON", "reason"}};
   if (!cluster::is_existing_path(config.local_cluster_directory)) {
     ASSIGN_OR_RETURN(const v1::ClusterStatus status, query_controller(config, std::nullopt));
     return Output(status).set_columns("nodes", columns);

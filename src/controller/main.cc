@@ -22,6 +22,9 @@ Task<Result<>> run_controller(const ProgramOptions& options, daemon::Context& co
   CO_ASSIGN_OR_RETURN(const auto store, connect_to_etcd(runtime, options.etcd_endpoints, common.tls));
   ControllerOptions controller_options = options.controller;
   controller_options.name = common.name;
+  controller_options.get_certificate_expiry_time_ns = [&context] {
+    return context.get_certificate_expiry_time_ns();
+  };
   Controller controller(runtime, *store, controller_options);
   CO_ASSIGN_OR_RETURN(const std::string address, controller.listen(common.listen_address));
   CO_ASSIGN_OR_RETURN(const auto api_server,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "host/cordon_file.h"
 #include "host/host_shard.h"
 #include "host/storage_check.h"
 #include "io/sharded.h"
@@ -26,7 +27,7 @@ class Host {
   void register_control_requests(rpc::Server& server, Runtime& runtime);
   size_t get_shard_index(uint64_t group_id) const;
   Task<Result<wire::HostStatus>> collect_status();
-  Task<Result<wire::HostStatus>> fence_commands();
+  Task<Result<wire::HostStatus>> fence_commands(wire::CordonState cordons);
   Task<Result<>> send_report();
   Task<> send_periodic_reports();
 
@@ -37,6 +38,7 @@ class Host {
   cache::CachePool cache_pool_;
   wire::ControllerClient controller_;
   StorageCheck storage_check_;
+  CordonFile cordons_;
   Sharded<HostShard> shards_;
   TaskScope reporter_;
 };

@@ -32,6 +32,7 @@ struct HostOptions {
   uint64_t max_vm_count = 0;
   // Adds what the drivers support. Called on shard 0.
   std::function<void(wire::HostStatus&)> add_driver_status = [](wire::HostStatus& /*status*/) {};
+  std::function<int64_t()> get_certificate_expiry_time_ns = [] { return 0; };
   // Called once on each shard.
   std::function<attachment::Hypervisors(Runtime& runtime, size_t shard_index)> create_hypervisors;
 };

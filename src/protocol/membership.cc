@@ -58,6 +58,14 @@ void assign_address_version(StorageServer& reported, const StorageServer& record
   reported.set_address_version(is_current ? version : std::max<int64_t>(version + 1, wall_time_ns));
 }
 
+uint64_t sum_address_versions(const Membership& membership) {
+  uint64_t sum = 0;
+  for (const StorageServer& server : membership.members()) {
+    sum += server.address_version();
+  }
+  return sum;
+}
+
 Result<> validate_server(const StorageServer& server) {
   if (server.server_id() == 0 || server.shard_count() == 0 || server.address().empty()) {
     return make_error(ErrorCode::kInvalidArgument,

@@ -29,6 +29,9 @@ Endpoint get_log_endpoint(const StorageServer& server, uint64_t log_id);
 // so that it also exceeds the versions that a restored etcd backup lacks.
 void assign_address_version(StorageServer& reported, const StorageServer& recorded, int64_t wall_time_ns);
 
+// Differs between two copies of a membership if one has an outdated address.
+uint64_t sum_address_versions(const Membership& membership);
+
 // These check messages from the network before other code relies on their fields.
 Result<> validate_server(const StorageServer& server);
 Result<> validate_membership(const Membership& membership);

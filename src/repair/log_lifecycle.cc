@@ -69,6 +69,9 @@ Task<Result<std::vector<ReplicaSummary>>> list_logs(rpc::ClientPool& pool, wire:
         logs.push_back({log.log_id(), log.membership_number(), wire::decode_position(log.committed()),
                         wire::decode_position(log.last()), log.trust()});
         logs.back().live_bytes = log.has_live_bytes() ? std::optional(log.live_bytes()) : std::nullopt;
+        if (log.has_address_version_sum()) {
+          logs.back().address_version_sum = log.address_version_sum();
+        }
       }
       request.set_after_log_id(logs.back().log_id);
     }

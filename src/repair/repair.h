@@ -68,6 +68,7 @@ struct ReplicaSummary {
   wire::Position last;
   wire::ReplicaTrust trust = wire::REPLICA_TRUST_CONFIRMED;
   std::optional<uint64_t> live_bytes;
+  std::optional<uint64_t> address_version_sum;
 };
 
 // Returns the replicas on all shards of `server`, learners included, in ascending log_id order.

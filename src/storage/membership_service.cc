@@ -99,6 +99,7 @@ Task<Result<wire::ListLogsResponse>> MembershipService::handle_list_logs(
       wire::LogSummary& summary = *response.add_logs();
       summary.set_log_id(entry->first);
       summary.set_membership_number(probe.state().membership().number());
+      summary.set_address_version_sum(wire::sum_address_versions(probe.state().membership()));
       summary.set_promised_epoch(probe.state().promised_epoch());
       summary.set_trust(probe.state().trust());
       *summary.mutable_committed() = probe.state().committed();

@@ -134,6 +134,7 @@ wire::StorageStatus Server::build_status(std::span<const ShardReport> reports) c
   status.set_incarnation(incarnation_);
   status.set_failure_domain(options_.failure_domain.empty() ? options_.machine : options_.failure_domain);
   status.set_machine(options_.machine);
+  status.set_certificate_expiry_time_ns(options_.get_certificate_expiry_time_ns());
   status.set_max_bytes_per_second(options_.device_limits.bytes_per_second);
   status.mutable_retained_server_ids()->Add(retained_server_ids_.begin(), retained_server_ids_.end());
   status.mutable_damaged_directories()->Add(damaged_directories_.begin(), damaged_directories_.end());

@@ -32,6 +32,7 @@ struct ServerOptions {
   engine::KeyValueStoreOpener open_index;
   // Without it, a restart of the process counts as a reboot.
   BootRecordOpener open_boot_record;
+  std::function<int64_t()> get_certificate_expiry_time_ns = [] { return 0; };
 };
 
 }  // namespace handoff::storage

@@ -1,3 +1,4 @@
+import datetime
 import os
 import re
 import shutil
@@ -50,6 +51,12 @@ def test_daemons_use_renewed_certificates_without_a_restart(cluster):
     wait_until(lambda: all(read_metric_days(nodes[name]) == 20 for name in DAEMONS), "the daemons reloaded")
     for name in ["controller-0", "etcd-0"]:
         wait_until(lambda: read_served_days(tls_directory, nodes[name]["address"]) == 20, f"{name} reloaded")
+
+    def list_status_days():
+        times = [node["certificate_expiry_time"] for node in map(cluster.get_nodes().get, DAEMONS)]
+        return [get_remaining_days(datetime.datetime.fromisoformat(text).timestamp()) for text in times]
+
+    wait_until(lambda: list_status_days() == [20] * 3, "the status shows the new expiry times")
     cluster.attach_new_disk("data")
     cluster.transfer_disk("data", "host-1")
     assert [node["pid"] for node in cluster.get_nodes().values()] == [node["pid"] for node in nodes.values()]

@@ -21,6 +21,11 @@ Task<Result<v1::ClusterStatus>> get_cluster_status(Term& term, const wire::Empty
   v1::ClusterStatus status;
   add_members(status, "etcd", etcd_members);
   add_members(status, "controller", controllers);
+  for (v1::Node& node : *status.mutable_nodes()) {
+    if (node.role() == "controller" && node.is_leader()) {
+      node.set_certificate_expiry_time_ns(term.context.options.get_certificate_expiry_time_ns());
+    }
+  }
   status.MergeFrom(summarize_cluster(term));
   co_return status;
 }

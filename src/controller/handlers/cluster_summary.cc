@@ -121,6 +121,8 @@ v1::ClusterStatus summarize_cluster(const Term& term) {
   for (const auto& [name, server] : inventory.list_visible_servers()) {
     if (!server->record.is_superseded()) {
       add_node(status, "storage", server->get_descriptor(), server->state);
+      status.mutable_nodes()->rbegin()->set_certificate_expiry_time_ns(
+          server->record.status().certificate_expiry_time_ns());
     }
     if (server->is_up()) {
       status.set_storage_capacity_bytes(status.storage_capacity_bytes() +
@@ -131,6 +133,7 @@ v1::ClusterStatus summarize_cluster(const Term& term) {
   for (const auto& [name, host] : inventory.hosts) {
     add_node(status, "host", host->record, host->state);
     status.mutable_nodes()->rbegin()->set_reason(host->describe_state());
+    status.mutable_nodes()->rbegin()->set_certificate_expiry_time_ns(host->certificate_expiry_time_ns);
   }
   for (const auto& [name, disk] : inventory.disks) {
     status.set_provisioned_bytes(status.provisioned_bytes() + disk.record.volume().size());

@@ -1,5 +1,7 @@
 #include "controller/operations/host_client.h"
 
+#include "controller/state/cordons.h"
+
 namespace handoff::controller {
 
 Task<Result<HostStatusPointer>> HostClient::fetch_status(std::string host_name) {
@@ -22,8 +24,13 @@ Task<> HostClient::serve_status_waiters(std::string host_name) {
 
 Task<Result<HostStatusPointer>> HostClient::request_status(std::string host_name) {
   CO_ASSIGN_OR_RETURN(const auto host, context_.inventory.find_host(host_name));
-  const auto& method = host->record.is_cordoned() ? wire::kFenceCommands : wire::kGetHostStatus;
-  CO_ASSIGN_OR_RETURN(wire::HostStatus status, co_await call(host_name, method, {}));
+  const auto fence_commands = [&]() -> Task<Result<wire::HostStatus>> {
+    const wire::CordonState cordons = describe_cordons(*host);
+    co_await context_.inventory.sync();
+    co_return co_await call(host_name, wire::kFenceCommands, cordons);
+  };
+  auto request = host->record.is_cordoned() ? fence_commands() : call(host_name, wire::kGetHostStatus, {});
+  CO_ASSIGN_OR_RETURN(wire::HostStatus status, co_await request);
   if (status.name() != host_name) {
     co_return make_error(ErrorCode::kUnavailable, "another host answers at the address of host {}",
                          host_name);

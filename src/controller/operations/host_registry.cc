@@ -70,8 +70,11 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
     reconciler_.compare_report(*host, status);
   }
   wire::HostReportResponse response = make_response(*host, status);
-  if (status.is_restarting()) {
-    // The next leader must also apply the longer timeout.
+  if (status.cordons().version() < host->record.cordon_version()) {
+    *response.mutable_cordons() = describe_cordons(*host);
+  }
+  if (status.is_restarting() || response.has_cordons()) {
+    // The next leader must also apply the longer timeout, and must know every version that the host stores.
     co_await context_.inventory.sync();
   }
   co_return std::move(response);
@@ -111,6 +114,7 @@ void HostRegistry::update_host(Host& host, const wire::HostStatus& status, bool 
   stored::Host record = make_host_record(status);
   record.set_is_cordoned(host.record.is_cordoned());
   *record.mutable_cordon_owners() = host.record.cordon_owners();
+  record.set_cordon_version(host.record.cordon_version());
   const bool has_crashed = host.record.incarnation() != 0 && !host.record.is_restarting() &&
                            host.record.incarnation() != status.incarnation();
   record.set_crash_count(host.record.crash_count() + (has_crashed ? 1 : 0));
@@ -122,6 +126,8 @@ void HostRegistry::update_host(Host& host, const wire::HostStatus& status, bool 
   if (!is_first_report && read_bytes > host.cache.base_storage_read_bytes()) {
     base_read_bytes_ += read_bytes - host.cache.base_storage_read_bytes();
   }
+  adopt_cordons(context_.inventory, host, status.cordons());
+  host.certificate_expiry_time_ns = status.certificate_expiry_time_ns();
   host.cache = status.cache();
   host.update_known_status(status);
   host.is_timed_out = false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "common/clock.h"
@@ -8,6 +9,7 @@ namespace handoff::controller {
 
 struct ControllerOptions {
   std::string name;
+  std::function<int64_t()> get_certificate_expiry_time_ns = [] { return 0; };
   // A node that has not reported for this long is down, and a host's VMs are restarted.
   Duration node_timeout = 5s;
   // The time that a down host gets to return after storage has, or after a host that vanished with it.

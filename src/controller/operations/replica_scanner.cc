@@ -62,6 +62,10 @@ void ReplicaScanner::create_expectations() {
                            .has_lagging_member = !log.lagging_server_ids.empty()};
       std::copy_n(log.indexed_server_ids.begin(), std::min(log.indexed_server_ids.size(), kReplicaCount),
                   expected.member_ids.begin());
+      for (const uint64_t server_id : log.record.member_ids()) {
+        expected.address_version_sum +=
+            context_.inventory.servers.at(server_id).get_descriptor().address_version();
+      }
       log_ids_.push_back(log_id);
       expectations_.push_back(expected);
     }
@@ -170,6 +174,10 @@ void ReplicaScanner::check_replicas(const StorageServer& server, const Listing& 
                             replica->membership_number < expected->membership_number ||
                             replica->last < expected->position ||
                             replica->trust != wire::REPLICA_TRUST_CONFIRMED;
+    if (!is_lagging && replica->address_version_sum &&
+        replica->address_version_sum != expected->address_version_sum) {
+      repair_.request_repair(log_id);
+    }
     if (!is_lagging && replica->live_bytes) {
       context_.inventory.logs.at(log_id).live_bytes = replica->live_bytes;
     }

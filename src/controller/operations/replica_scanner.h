@@ -23,13 +23,14 @@ class ReplicaScanner {
   Future<ServerIds> request_scan();
 
  private:
-  // The first three members describe the log at the start of the scan. They spare a healthy replica the
+  // The first four members describe the log at the start of the scan. They spare a healthy replica the
   // lookups in the inventory, which would be most of the cost.
   struct Expectation {
     uint64_t membership_number = 0;
     // Without the new server of a joint membership.
     std::array<uint64_t, kReplicaCount> member_ids{};
     bool has_lagging_member = false;
+    uint64_t address_version_sum = 0;
     wire::Position position;
     wire::Position highest_last_position;
   };

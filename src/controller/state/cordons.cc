@@ -25,12 +25,17 @@ RolloutHostMap list_held_hosts(const v1::Rollout& record) {
   return hosts;
 }
 
+void save_cordons(Inventory& inventory, Host& host) {
+  host.record.set_is_cordoned(!host.record.cordon_owners().empty());
+  host.record.set_cordon_version(host.record.cordon_version() + 1);
+  inventory.save_host(host);
+}
+
 void remove_cordon(Inventory& inventory, Host& host, const std::string& owner) {
   auto& owners = *host.record.mutable_cordon_owners();
   if (const auto entry = std::ranges::find(owners, owner); entry != owners.end()) {
     owners.erase(entry);
-    host.record.set_is_cordoned(!owners.empty());
-    inventory.save_host(host);
+    save_cordons(inventory, host);
   }
 }
 
@@ -39,16 +44,34 @@ void remove_cordon(Inventory& inventory, Host& host, const std::string& owner) {
 void add_cordon(Inventory& inventory, Host& host, const std::string& owner) {
   if (!contains_value(host.record.cordon_owners(), owner)) {
     host.record.add_cordon_owners(owner);
-    host.record.set_is_cordoned(true);
-    inventory.save_host(host);
+    save_cordons(inventory, host);
   }
 }
 
 void clear_cordons(Inventory& inventory, Host& host) {
   if (host.record.is_cordoned()) {
     host.record.clear_cordon_owners();
-    host.record.set_is_cordoned(false);
-    inventory.save_host(host);
+    save_cordons(inventory, host);
+  }
+}
+
+wire::CordonState describe_cordons(const Host& host) {
+  wire::CordonState state;
+  state.set_version(host.record.cordon_version());
+  *state.mutable_owners() = host.record.cordon_owners();
+  return state;
+}
+
+void adopt_cordons(Inventory& inventory, Host& host, const wire::CordonState& reported) {
+  if (reported.version() > host.record.cordon_version()) {
+    host.record.set_cordon_version(reported.version());
+    for (const std::string& owner : reported.owners()) {
+      if (!contains_value(host.record.cordon_owners(), owner)) {
+        // Only an operator can remove the cordon of a rollout whose record was lost too.
+        add_cordon(inventory, host, inventory.rollouts.contains(owner) ? owner : kOperatorOwner);
+      }
+    }
+    save_cordons(inventory, host);
   }
 }
 

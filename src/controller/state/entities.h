@@ -62,6 +62,7 @@ struct Host {
   std::optional<int64_t> known_status_time_ns;
   TimePoint command_expiry_time;
   wire::CacheStats cache;
+  int64_t certificate_expiry_time_ns = 0;
   // The groups that the host has or is about to receive, and the sum of their demands.
   std::set<uint64_t> group_ids;
   HostLoad load;

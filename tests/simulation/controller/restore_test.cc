@@ -111,6 +111,27 @@ TEST_F(RestoreTest, RebuildsTheLargestVmWheneverTheControllerCrashes) {
   EXPECT_EQ(guests.boot_counts["vm"], 1);
 }
 
+TEST_F(RestoreTest, KeepsTheCordonOfAHostThatIsBeingPatched) {
+  create_vms("host-0", 2);
+  call("CordonHost", "name: 'host-3'");
+  const auto backup = create_backup();
+  call("CordonHost", "name: 'host-1'");
+  simulation.run_for(2s);
+  ASSERT_EQ(run_drain("hosts: 'host-0'").state(), v1::DRAIN_STATE_COMPLETED);
+  hosts[0].get_node().cut_power();
+  restore_backup(backup);
+  simulation.run_for(10s);
+  hosts[0].get_node().restart();
+  ASSERT_TRUE(wait_until([&] { return get_host("host-0").state() == v1::NODE_STATE_UP; }));
+  for (const std::string name : {"host-0", "host-1", "host-2", "host-3"}) {
+    EXPECT_EQ(get_host(name).is_cordoned(), name != "host-2") << name;
+  }
+  call("UncordonHost", "name: 'host-0'");
+  restart_leader();
+  simulation.run_for(5s);
+  EXPECT_FALSE(get_host("host-0").is_cordoned());
+}
+
 TEST_F(RestoreTest, StartsOnlyTheVmsThatWereMeantToRun) {
   for (const char* name : {"stopped", "restarted"}) {
     create_vm(name, "host-0");

@@ -54,5 +54,19 @@ TEST_F(StorageAddressTest, AHostLearnsTheMovesThatItMissedDuringARestartAndAFail
   expect_every_log_is_writable();
 }
 
+TEST_F(StorageAddressTest, AServerLearnsTheMoveOfAPeerThatItMissed) {
+  storage.get_node(0).kill();
+  storage.get_options(1).listen_address = "storage-1:7001";
+  storage.get_node(1).kill();
+  storage.restart_server(1);
+  simulation.run_for(20s);
+  restart_leader();
+  storage.restart_server(0);
+  simulation.run_for(10s);
+  const uint64_t log_id = call<v1::Disk>("GetDisk", "name: 'd'").layout().disks(0).overlay().logs(0).log_id();
+  EXPECT_THAT(get_value(storage.probe_replica(0, log_id)).state().membership().DebugString(),
+              testing::HasSubstr("storage-1:7001"));
+}
+
 }  // namespace
 }  // namespace handoff::sim
