@@ -51,7 +51,7 @@ Future<Result<>> CatchUpService::get_or_start_transfer(const wire::CatchUpReques
   }
   const Future<Result<>> result = handle.result;
   if (is_new) {
-    scope_.spawn([this, entry, result]() -> Task<> {
+    scope_.spawn([this, entry, result, pin = replicas_.pin_log(request.log_id())]() -> Task<> {
       Result<> outcome = co_await run_preemptible_transfer(entry->second);
       transfers_.erase(entry);
       result.set_value(std::move(outcome));

@@ -56,7 +56,9 @@ Task<> CopyVerifier::spawn_verifications() {
   while (true) {
     for (const uint64_t log_id : std::set(context_.unverified_log_ids)) {
       if (running_log_ids_.insert(log_id).second) {
-        scope_.spawn(verify_until_done(*replicas_.find_entry(log_id)));
+        scope_.spawn([this, log_id, pin = replicas_.pin_log(log_id)] {
+          return verify_until_done(*replicas_.find_entry(log_id));
+        });
       }
     }
     co_await context_.unverified_log_added.wait();

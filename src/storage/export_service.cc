@@ -30,7 +30,9 @@ Task<Result<wire::BeginExportResponse>> ExportService::handle_begin(const wire::
   *response.mutable_last() = wire::encode_position(state.get_last_position());
   response.set_metadata(state.metadata);
   *response.mutable_epoch_ends() = wire::encode_positions(state.epoch_ends);
-  exports_[response.export_id()] = {request.log_id(), std::move(snapshot), get_time() + kIdleTimeout};
+  exports_.emplace(response.export_id(),
+                   OpenExport{request.log_id(), std::move(snapshot), get_time() + kIdleTimeout,
+                              replicas_.pin_log(request.log_id())});
   if (expiry_scope_.empty()) {
     expiry_scope_.spawn(expire_exports());
   }

@@ -22,6 +22,7 @@ class ExportService {
     uint64_t log_id;
     std::shared_ptr<const engine::LogExport> snapshot;
     TimePoint expiry_time;
+    ReplicaTable::Pin pin;
   };
 
   // Also postpones the expiry.

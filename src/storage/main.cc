@@ -1,3 +1,5 @@
+#include <unistd.h>
+
 #include "common/names.h"
 #include "daemon/daemon.h"
 #include "io/race.h"
@@ -27,6 +29,7 @@ Task<Result<>> run_server(daemon::Context& context, ServerOptions options) {
   options.listen_address = common.listen_address;
   options.advertise_address = common.advertise_address;
   options.controller_addresses = common.controller_addresses;
+  options.max_open_segment_count = sysconf(_SC_OPEN_MAX) / 2;
   options.open_boot_record = open_shared_boot_record;
   options.open_index = engine::open_rocksdb_store;
 

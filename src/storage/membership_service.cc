@@ -93,6 +93,7 @@ Task<Result<wire::ListLogsResponse>> MembershipService::handle_list_logs(
   const auto& entries = replicas_.get_entries();
   for (auto entry = entries.upper_bound(request.after_log_id());
        entry != entries.end() && response.logs_size() < kListPageSize; ++entry) {
+    const ReplicaTable::Pin pin = replicas_.pin_log(entry->first);
     CO_ASSIGN_OR_RETURN(const auto probe,
                         co_await replicas_.make_response(entry->first, wire::LOG_STATUS_OK));
     if (probe.has_state()) {

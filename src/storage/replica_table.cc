@@ -1,28 +1,91 @@
 #include "storage/replica_table.h"
 
+#include "common/threshold.h"
+
 namespace handoff::storage {
+namespace {
+
+// Each batch costs one checkpoint.
+constexpr Threshold kMinArchiveBatchSize{32, 1};
+constexpr size_t kMaxArchiveBatchSize = 512;
+
+}  // namespace
 
 Result<> ReplicaTable::load_replicas() {
   for (const uint64_t log_id : context_.engine.list_logs(0, std::numeric_limits<size_t>::max())) {
-    if (is_reserved_log_id(log_id)) {
-      continue;
-    }
-    const engine::LogState& log = *context_.engine.find_log(log_id);
-    ReplicaAttributes attributes;
-    if (!attributes.ParseFromString(log.attributes) ||
-        (attributes.has_membership() && !wire::validate_membership(attributes.membership()))) {
-      return make_error(ErrorCode::kCorruption, "replica attributes are invalid: log_id={}", log_id);
-    }
-    Replica& replica = entries_.try_emplace(log_id, context_, log_id, std::move(attributes)).first->second;
-    // Only a replica that was never fenced or reconfigured is certain to know of no lease.
-    if (replica.get_promised_epoch() > 0 || replica.get_membership_number() > 1) {
-      replica.assume_full_lease();
-    }
-    if (replica.is_tombstone() && log.get_last_position().sequence > 0) {
-      context_.engine.drop_data(log_id);
+    if (!is_reserved_log_id(log_id)) {
+      RETURN_IF_ERROR(add_stored_entry(log_id));
     }
   }
+  // It ends only after an engine fault, which closes the shard.
+  scope_.spawn([this]() -> Task<> { std::ignore = co_await archive_tombstones(); });
   return {};
+}
+
+Task<Result<>> ReplicaTable::restore_tombstone(uint64_t log_id) {
+  CO_ASSIGN_OR_RETURN(auto attributes, co_await context_.engine.read_archived_attributes(log_id));
+  if (!attributes || entries_.contains(log_id)) {
+    co_return {};
+  }
+  context_.engine.set_attributes(log_id, std::move(*attributes));
+  co_return add_stored_entry(log_id);
+}
+
+Result<> ReplicaTable::add_stored_entry(uint64_t log_id) {
+  ReplicaAttributes attributes;
+  if (!attributes.ParseFromString(context_.engine.find_log(log_id)->attributes) ||
+      (attributes.has_membership() && !wire::validate_membership(attributes.membership()))) {
+    return make_error(ErrorCode::kCorruption, "replica attributes are invalid: log_id={}", log_id);
+  }
+  Replica& replica = entries_.try_emplace(log_id, context_, log_id, std::move(attributes)).first->second;
+  // Only a replica that was never fenced or reconfigured is certain to know of no lease.
+  if (replica.get_promised_epoch() > 0 || replica.get_membership_number() > 1) {
+    replica.assume_full_lease();
+  }
+  if (replica.is_tombstone()) {
+    // A crash may have preceded the drop. A partly copied log has extents even without a record.
+    context_.engine.drop_data(log_id);
+    archive_candidates_.insert(log_id);
+  }
+  return {};
+}
+
+void ReplicaTable::release_pin(uint64_t log_id) {
+  if (const auto entry = pin_counts_.find(log_id); --entry->second == 0) {
+    pin_counts_.erase(entry);
+    if (is_unused_tombstone(log_id)) {
+      archive_candidates_.insert(log_id);
+      candidate_added_.notify_all();
+    }
+  }
+}
+
+bool ReplicaTable::is_unused_tombstone(uint64_t log_id) {
+  const Replica* entry = find_entry(log_id);
+  return entry != nullptr && entry->is_tombstone() && !pin_counts_.contains(log_id);
+}
+
+Task<Result<>> ReplicaTable::archive_tombstones() {
+  while (true) {
+    while (archive_candidates_.size() < kMinArchiveBatchSize) {
+      co_await candidate_added_.wait();
+    }
+    std::map<uint64_t, std::string> batch;
+    while (!archive_candidates_.empty() && batch.size() < kMaxArchiveBatchSize) {
+      const uint64_t log_id = archive_candidates_.extract(archive_candidates_.begin()).value();
+      if (is_unused_tombstone(log_id)) {
+        batch.emplace(log_id, find_entry(log_id)->get_log().attributes);
+      }
+    }
+    CO_RETURN_IF_ERROR(co_await context_.engine.archive_attributes(batch));
+    for (const auto& [log_id, attributes] : batch) {
+      // A tombstone that was used meanwhile is pinned, or is a candidate again.
+      if (is_unused_tombstone(log_id) && !archive_candidates_.contains(log_id)) {
+        entries_.erase(log_id);
+        context_.engine.remove_log(log_id);
+      }
+    }
+  }
 }
 
 Replica* ReplicaTable::find_entry(uint64_t log_id) {

@@ -97,11 +97,12 @@ Task<> Scrubber::repair_ranges(uint64_t log_id, std::vector<ByteRange> ranges) {
     co_return;
   }
   const Semaphore::Permit permit = co_await repair_mutex_.acquire();
-  Replica& replica = *replicas_.find_entry(log_id);
-  if (replica.is_tombstone()) {
+  if (replicas_.check_replica(log_id) != wire::LOG_STATUS_OK) {
     context_.damaged_ranges.remove_ranges(log_id, kWholeDisk);
     co_return;
   }
+  const ReplicaTable::Pin pin = replicas_.pin_log(log_id);
+  Replica& replica = *replicas_.find_entry(log_id);
   ReplicaComparison comparison(context_, replica, {.minimum = replica.get_log().applied});
   co_await comparison.probe_peers();
   for (ByteRange& range : ranges) {
@@ -151,6 +152,7 @@ Task<> Scrubber::run_passes() {
 Task<Result<>> Scrubber::scrub_log(uint64_t log_id, uint64_t offset) {
   CO_ASSIGN_OR_RETURN(Replica* const replica, find_member(log_id));
   const auto& members = replica->get_attributes().membership().members();
+  const ReplicaTable::Pin pin = replicas_.pin_log(log_id);
   std::optional<ReplicaComparison> comparison;
   if (members[static_cast<int>(log_id % members.size())].server_id() == context_.server_id) {
     comparison.emplace(context_, *replica,

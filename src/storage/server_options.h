@@ -28,6 +28,8 @@ struct ServerOptions {
   uint64_t scrub_bytes_per_second = 16 * kMiB;
   // The scrub exceeds that rate if a pass would take longer.
   Duration scrub_period = 7 * 24h;
+  // For all shards together: the segment files that stay open.
+  size_t max_open_segment_count = 512;
   engine::DeviceLimits device_limits;
   engine::KeyValueStoreOpener open_index;
   // Without it, a restart of the process counts as a reboot.

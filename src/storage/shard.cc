@@ -71,9 +71,11 @@ Task<Result<std::unique_ptr<Shard>>> Shard::open(Runtime& runtime, engine::Devic
   CO_ASSIGN_OR_RETURN(auto index, co_await engine::open_index_using_reserve(runtime, options.open_index,
                                                                             location.directory + "/index",
                                                                             location.directory + "/data"));
-  const engine::EngineOptions engine_options{.directory = location.directory + "/data",
-                                             .capacity_bytes = options.capacity_bytes,
-                                             .device_activity = std::move(device_activity)};
+  const engine::EngineOptions engine_options{
+      .directory = location.directory + "/data",
+      .capacity_bytes = options.capacity_bytes,
+      .max_open_segment_count = options.max_open_segment_count / location.identity.shard_count() + 1,
+      .device_activity = std::move(device_activity)};
   CO_ASSIGN_OR_RETURN(auto engine,
                       co_await engine::open_engine(runtime, *file_system, std::move(index), engine_options));
   CO_ASSIGN_OR_RETURN(
@@ -118,6 +120,7 @@ ShardReport Shard::make_report() const {
   ShardReport report{.witness = get_witness(),
                      .recovered_counter = history_.get_recovered_counter(),
                      .replica_count = static_cast<uint64_t>(context_.replica_count),
+                     .resident_tombstone_count = replicas_.get_entries().size() - context_.replica_count,
                      .lease_holder_count = context_.leases.get_holder_count(),
                      .waiting_credit_count = context_.credits.get_waiting_count(),
                      .credit_waits = context_.credits.get_wait_histogram(),
@@ -170,6 +173,13 @@ void Shard::add_handler(const rpc::Method<Request, Response>& method, Service& s
           co_await serving_.wait();
         }
         CO_RETURN_IF_ERROR(check_call(call));
+        std::optional<ReplicaTable::Pin> pin;
+        if constexpr (requires { call.message.log_id(); }) {
+          pin.emplace(replicas_, call.message.log_id());
+          if (replicas_.find_entry(call.message.log_id()) == nullptr) {
+            CO_RETURN_IF_ERROR(co_await replicas_.restore_tombstone(call.message.log_id()));
+          }
+        }
         auto result = co_await start_handler(call);
         CO_RETURN_IF_ERROR(check_failure());
         CO_ASSIGN_OR_RETURN(auto response, std::move(result));

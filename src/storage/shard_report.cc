@@ -16,6 +16,7 @@ void add_shard_metrics(MetricsSnapshot& metrics, const ShardReport& report) {
   };
   const ShardStatistics& statistics = report.statistics;
   add_gauge("replicas", "Replicas, learners included.", report.replica_count);
+  add_gauge("resident_tombstones", "Tombstones that are not yet archived.", report.resident_tombstone_count);
   add_gauge("used_bytes", "Size of the data log, garbage included.", report.engine.used_bytes);
   add_gauge("live_bytes", "Referenced data at the last checkpoint.", report.engine.live_bytes);
   add_gauge("lease_holders", "Lease table entries of all shards.", report.lease_holder_count);

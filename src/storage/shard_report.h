@@ -20,6 +20,7 @@ struct ShardReport {
   // The durable counter when the shard started.
   uint64_t recovered_counter = 0;
   uint64_t replica_count = 0;
+  uint64_t resident_tombstone_count = 0;
   uint64_t lease_holder_count = 0;
   uint64_t waiting_credit_count = 0;
   Histogram credit_waits;

@@ -152,6 +152,8 @@ def get_resource_usage(pid):
     return int(re.search(r"RssAnon:\s+(\d+)", status)[1]), len(os.listdir(f"/proc/{pid}/fd"))
 
 
+# With shrunk thresholds, the caches of open segments and table files would fill during the measurement.
+@pytest.mark.default_thresholds
 def test_memory_and_descriptors_stay_constant_over_1000_failed_migrations(make_cluster):
     def fail_migration(name):
         # The destination is prepared, and then no pause fits the deadline.

@@ -96,6 +96,11 @@ void Catalog::discard_imports() {
   }
 }
 
+void Catalog::remove_log(LogKey key) {
+  drop_data(key);
+  logs_.erase(key);
+}
+
 void Catalog::relocate_tail_payload(LogKey key, Address old_address, Address new_address) {
   const auto entry = logs_.find(key);
   if (entry == logs_.end()) {

@@ -47,6 +47,7 @@ class Catalog {
   // The following changes are not logged. Checkpoints include them, and a crash may undo them.
   void advance_commit(LogKey key, uint64_t sequence);
   void discard_imports();
+  void remove_log(LogKey key);
   // Points the tail record that is stored at old_address, if there still is one, to a copy.
   void relocate_tail_payload(LogKey key, Address old_address, Address new_address);
   // Removes an imported map once it is empty.

@@ -37,6 +37,11 @@ Task<Result<>> Checkpointer::force_checkpoint() {
       [this, count = started_count_] { return core_.statistics.checkpoint_count > count; });
 }
 
+Task<Result<>> Checkpointer::write_with_checkpoint(std::vector<KeyValueUpdate> updates) {
+  std::ranges::move(updates, std::back_inserter(added_updates_));
+  return force_checkpoint();
+}
+
 Task<Result<>> Checkpointer::write_checkpoints() {
   while (core_.status) {
     const TimePoint due_time = compute_due_time();
@@ -70,10 +75,12 @@ Task<Result<>> Checkpointer::write_checkpoint() {
                       .map_usage_corrections = core_.map_usage.take_corrections(),
                       .has_map_usage = core_.map_usage.is_complete(),
                       .max_deleted_count = kBulkBacklogFactor * core_.options.checkpoint_extent_count});
+  const std::vector<KeyValueUpdate> added_updates = std::exchange(added_updates_, {});
   CheckpointUpdate update;
   while (true) {
     CO_ASSIGN_OR_RETURN(
         update, co_await run_on_worker(core_.runtime, [input] { return compute_checkpoint_update(*input); }));
+    std::ranges::copy(added_updates, std::back_inserter(update.updates));
     const Result<> written = co_await core_.store->write_batch(std::move(update.updates));
     is_out_of_space_ = !written && written.error().code == ErrorCode::kNoSpace;
     if (!is_out_of_space_) {

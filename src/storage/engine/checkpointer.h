@@ -16,6 +16,8 @@ class Checkpointer {
   void notify_change();
   // Waits until a checkpoint includes the present state.
   Task<Result<>> force_checkpoint();
+  // Like force_checkpoint, for a checkpoint that also applies `updates`.
+  Task<Result<>> write_with_checkpoint(std::vector<KeyValueUpdate> updates);
 
   // True while a replay would read less than `factor` checkpoint intervals of the data log.
   bool is_replay_backlog_below(size_t factor) const { return is_log_growth_below(durable_mark_, factor); }
@@ -39,6 +41,7 @@ class Checkpointer {
   Core& core_;
   // What the next checkpoint adds to the segments' live bytes, besides its index entries and tail records.
   SegmentUsage live_byte_changes_;
+  std::vector<KeyValueUpdate> added_updates_;
   LogMark started_mark_;
   LogMark durable_mark_;
   uint64_t started_count_ = 0;

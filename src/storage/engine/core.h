@@ -12,6 +12,7 @@ struct Core : Context {
   Core(Runtime& runtime, FileSystem& file_system, std::unique_ptr<KeyValueStore> store, EngineOptions options)
       : Context{runtime, file_system, std::move(options)}, store(std::move(store)) {
     this->options.max_segment_size = Threshold{this->options.max_segment_size, 512 * kKiB};
+    this->options.max_open_segment_count = Threshold{this->options.max_open_segment_count, 2};
     this->options.checkpoint_extent_count = Threshold{this->options.checkpoint_extent_count, 128};
   }
 

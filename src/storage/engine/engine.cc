@@ -1,5 +1,6 @@
 #include "storage/engine/engine.h"
 
+#include "storage/engine/archive.h"
 #include "storage/engine/extent_io.h"
 #include "storage/engine/log_import.h"
 #include "storage/engine/log_reader.h"
@@ -77,6 +78,21 @@ class LogStructuredEngine final : public Engine {
   }
 
   void drop_data(uint64_t log_id) override { get_log(log_id).drop_data(); }
+
+  Task<Result<>> archive_attributes(std::map<uint64_t, std::string> attributes) override {
+    CO_RETURN_IF_ERROR(co_await core_.writer.wait_for_all_streams());
+    co_return co_await checkpointer_.write_with_checkpoint(make_archive_updates(std::move(attributes)));
+  }
+
+  Task<Result<std::optional<std::string>>> read_archived_attributes(uint64_t log_id) override {
+    return read_archive_entry(core_.runtime, core_.index.get_view().snapshot, log_id);
+  }
+
+  void remove_log(uint64_t log_id) override {
+    logs_.erase(log_id);
+    core_.catalog.remove_log({.log_id = log_id});
+    checkpointer_.notify_change();
+  }
 
   Task<Result<>> wait_until_durable(uint64_t log_id, wire::TrafficClass traffic_class) override {
     return core_.writer.wait_until_durable(log_id, traffic_class);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "io/runtime.h"
 #include "protocol/storage.pb.h"
 #include "storage/engine/key_value_store.h"
@@ -35,7 +37,7 @@ class Engine {
  public:
   virtual ~Engine() = default;
 
-  // These return null for an unknown log. A pointer stays valid as long as the engine.
+  // These return null for an unknown log. A pointer stays valid until remove_log.
   virtual const LogState* find_log(uint64_t log_id) const = 0;
   // The state after the durable mutations and any advance_commit, which a crash may undo.
   virtual const LogState* find_durable_log(uint64_t log_id) const = 0;
@@ -54,6 +56,14 @@ class Engine {
   virtual void advance_commit(uint64_t log_id, uint64_t sequence) = 0;
   // Resets everything except the attributes, and reclaims the space in the background.
   virtual void drop_data(uint64_t log_id) = 0;
+
+  // The archive holds attributes by log ID, without using memory. It is independent of the logs. Storing
+  // them first waits until every earlier operation is durable, also that of a cancelled task.
+  virtual Task<Result<>> archive_attributes(std::map<uint64_t, std::string> attributes) = 0;
+  virtual Task<Result<std::optional<std::string>>> read_archived_attributes(uint64_t log_id) = 0;
+  // Forgets a log, which a crash may undo. Preconditions: drop_data has removed its data, and nothing has
+  // used it since before the last archive_attributes.
+  virtual void remove_log(uint64_t log_id) = 0;
 
   // Waits until the log's earlier mutations are durable, and raises their priority to traffic_class.
   virtual Task<Result<>> wait_until_durable(uint64_t log_id, wire::TrafficClass traffic_class) = 0;

@@ -17,6 +17,7 @@ enum class KeyType : char {
   kLog = 'L',
   kRange = 'R',
   kSegment = 'S',
+  kArchive = 'T',
   kMapUsage = 'U',
 };
 

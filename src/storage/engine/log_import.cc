@@ -135,7 +135,7 @@ std::vector<StoredExtent> subtract_newer_versions(const StoredExtent& extent, co
 
 // Each step leaves the combination of the log's maps unchanged, so none needs to be logged.
 Task<Result<>> merge_lowest_imported_map(Core& core, LogKey key) {
-  const std::vector<MapId>& map_ids = core.catalog.find_log(key)->map_ids;
+  const std::vector<MapId> map_ids = core.catalog.find_log(key)->map_ids;
   const MapId base_map_id = map_ids[0];
   const MapId imported_map_id = map_ids[1];
   for (uint64_t offset = 0; offset < kMaxDiskSize;) {
@@ -145,7 +145,8 @@ Task<Result<>> merge_lowest_imported_map(Core& core, LogKey key) {
                           .range = {offset, kMaxDiskSize - offset},
                           .max_data_size = kMaxDiskSize};
     CO_ASSIGN_OR_RETURN(ScanResult scan, co_await scan_extents(core, core.index.get_view(), query));
-    if (map_ids.front() != base_map_id) {
+    if (const StoredLog* log = core.catalog.find_log(key);
+        log == nullptr || log->map_ids.front() != base_map_id) {
       co_return {};  // The log was dropped.
     }
     for (StoredExtent& extent : scan.extents) {

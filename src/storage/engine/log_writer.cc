@@ -63,6 +63,13 @@ Task<Result<>> LogWriter::wait_until_durable(uint64_t stream_id, wire::TrafficCl
   });
 }
 
+Task<Result<>> LogWriter::wait_for_all_streams() {
+  return context_.wait_until([this, ticket = last_ticket_] {
+    return std::ranges::all_of(pending_streams_,
+                               [&](const auto& entry) { return entry.second.durable_ticket >= ticket; });
+  });
+}
+
 Task<Result<>> LogWriter::write_batches() {
   bool is_sealed = true;
   while (true) {

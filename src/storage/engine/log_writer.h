@@ -23,6 +23,8 @@ class LogWriter {
                         wire::TrafficClass traffic_class, DurableCallback on_durable);
   // Waits for the stream's earlier operations, and raises them to traffic_class.
   Task<Result<>> wait_until_durable(uint64_t stream_id, wire::TrafficClass traffic_class);
+  // Waits for the earlier operations of every stream, without raising their priority.
+  Task<Result<>> wait_for_all_streams();
 
   // The end of the batches whose callbacks have run.
   const LogHead& get_head() const { return head_; }

@@ -22,6 +22,8 @@ constexpr Threshold kTableBlockSize{4 * kKiB, 128};
 constexpr Threshold kTableFileSize{64 * kMiB, kKiB};
 constexpr Threshold kBaseLevelSize{64 * kMiB, 8 * kKiB};
 constexpr Threshold kBlockCacheSize{64 * kMiB, 256 * kKiB};
+// An open table file also keeps its block index in memory.
+constexpr Threshold kMaxOpenFileCount{4096, 20};
 // Also bounds the write-ahead log that a restart replays.
 constexpr Threshold kMemtableSize{16 * kMiB, 64 * kKiB};
 // A seek steps over every tombstone before the next entry, so this many cause a flush and a compaction.
@@ -49,6 +51,8 @@ rocksdb::Options make_options() {
   options.target_file_size_base = kTableFileSize;
   options.compression = rocksdb::kNoCompression;
   options.max_background_jobs = 4;
+  options.max_open_files = static_cast<int>(kMaxOpenFileCount);
+  options.table_cache_numshardbits = 0;
   options.max_file_opening_threads = 4;
   // A power loss can leave zeros anywhere in the last record. WriteCounter detects any other loss.
   options.wal_recovery_mode = rocksdb::WALRecoveryMode::kPointInTimeRecovery;

@@ -4,6 +4,7 @@
 
 #include "io/combinators.h"
 #include "io/file_util.h"
+#include "storage/engine/index_reserve.h"
 
 namespace handoff::engine {
 namespace {
@@ -55,6 +56,7 @@ Task<Result<>> SegmentPool::start_maintenance(Address head_address) {
   // A crash may have interrupted the preparation of an empty segment, so it is repeated.
   std::erase_if(segments_, [&](const auto& entry) { return make_address(entry.first, 0) >= head_address; });
   set_head_address(head_address);
+  CO_RETURN_IF_ERROR(co_await get_or_open_file(get_segment_id(head_address)));
   CO_RETURN_IF_ERROR(co_await refresh_available_bytes());
   scope_.spawn(context_.supervise_task(run_maintenance()));
   co_return {};
@@ -78,12 +80,15 @@ Task<Result<>> SegmentPool::wait_for_segment(SegmentId segment_id, uint64_t size
 }
 
 void SegmentPool::set_head_address(Address head_address) {
-  for (auto entry = segments_.lower_bound(get_segment_id(head_address_));
+  const Address previous_address = std::exchange(head_address_, head_address);
+  for (auto entry = segments_.lower_bound(get_segment_id(previous_address));
        entry != segments_.end() && entry->first < get_segment_id(head_address); ++entry) {
     sealed_bytes_ += entry->second.size;
+    if (entry->second.file) {
+      add_open_segment(entry->first);
+    }
     request_maintenance();
   }
-  head_address_ = head_address;
   used_bytes_.set_value(static_cast<int64_t>(get_used_bytes()));
 }
 
@@ -92,10 +97,12 @@ Task<Result<Buffer>> SegmentPool::read_blocks(Address address, uint64_t length) 
   const uint64_t offset = get_segment_offset(address);
   Buffer blocks;
   if (const Segment* segment = find_segment(segment_id); segment && offset + length <= segment->size) {
-    const std::shared_ptr<File> file = segment->file;
-    blocks = Buffer::allocate_aligned(length);
-    CO_ASSIGN_OR_RETURN(const size_t read_size, co_await file->read_at(offset, blocks));
-    blocks = blocks.slice(0, read_size);
+    CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, co_await get_or_open_file(segment_id));
+    if (file) {
+      blocks = Buffer::allocate_aligned(length);
+      CO_ASSIGN_OR_RETURN(const size_t read_size, co_await file->read_at(offset, blocks));
+      blocks = blocks.slice(0, read_size);
+    }
   }
   if (!segments_.contains(segment_id)) {
     co_return make_error(ErrorCode::kUnavailable, "segment has been reclaimed: path={}",
@@ -205,7 +212,7 @@ std::string SegmentPool::get_path(SegmentId segment_id) const {
   return context_.options.directory + "/" + get_file_name(segment_id);
 }
 
-// With a nonzero allocated_size, durably creates or extends the file.
+// With a nonzero allocated_size, durably creates or extends the file, and keeps it open.
 Task<Result<>> SegmentPool::open_segment(SegmentId segment_id, uint64_t allocated_size) {
   const OpenOptions options{.create = allocated_size > 0, .direct = true};
   CO_ASSIGN_OR_RETURN(auto file, co_await context_.file_system.open_file(get_path(segment_id), options));
@@ -216,9 +223,45 @@ Task<Result<>> SegmentPool::open_segment(SegmentId segment_id, uint64_t allocate
   }
   CO_ASSIGN_OR_RETURN(const uint64_t size, co_await file->get_size());
   Segment& segment = segments_[segment_id];
-  segment.file = std::move(file);
+  segment.file = allocated_size > 0 ? std::move(file) : nullptr;
   segment.size = align_down(size, kBlockSize);
   co_return {};
+}
+
+Task<Result<std::shared_ptr<File>>> SegmentPool::get_or_open_file(SegmentId segment_id) {
+  auto entry = segments_.find(segment_id);
+  while (entry != segments_.end() && !entry->second.file) {
+    auto file = co_await context_.file_system.open_file(get_path(segment_id), {.direct = true});
+    if (!file && file.error().code == ErrorCode::kLimitExceeded) {
+      co_await sleep_for(kPollInterval);
+    }
+    entry = segments_.find(segment_id);
+    if (entry == segments_.end() || entry->second.file) {
+      break;
+    }
+    if (file) {
+      entry->second.file = std::move(*file);
+      add_open_segment(segment_id);
+    } else if (file.error().code == ErrorCode::kNotFound) {
+      co_return make_error(ErrorCode::kCorruption, "segment is missing: path={}", get_path(segment_id));
+    } else if (file.error().code != ErrorCode::kLimitExceeded) {
+      co_return Failure(file.error());
+    }
+  }
+  co_return entry != segments_.end() ? entry->second.file : nullptr;
+}
+
+// Closes the file that has been open for the longest time. The writer's files are added again when sealed.
+void SegmentPool::add_open_segment(SegmentId segment_id) {
+  open_segment_ids_.push_back(segment_id);
+  if (open_segment_ids_.size() > context_.options.max_open_segment_count) {
+    const auto oldest = segments_.find(open_segment_ids_.front());
+    open_segment_ids_.pop_front();
+    if (oldest != segments_.end() && oldest->first < get_segment_id(head_address_) &&
+        oldest->first != segment_id) {
+      oldest->second.file.reset();
+    }
+  }
 }
 
 Task<Result<>> SegmentPool::run_maintenance() {
@@ -292,7 +335,7 @@ Task<Result<>> SegmentPool::prepare_segment(SegmentId segment_id, uint64_t min_s
 }
 
 Task<Result<>> SegmentPool::update_index_reserve() {
-  const std::string path = context_.options.directory + "/index-reserve";
+  const std::string path = get_index_reserve_path(context_.options.directory);
   if (should_release_index_reserve_) {
     index_reserve_bytes_ = 0;
     co_return ignore_error(co_await context_.file_system.remove_file(path), ErrorCode::kNotFound);

@@ -9,6 +9,7 @@
 namespace handoff::engine {
 
 struct Segment {
+  // May be null for a segment before the head's.
   std::shared_ptr<File> file;
   uint64_t size = 0;
   // What the last checkpoint refers to.
@@ -82,6 +83,9 @@ class SegmentPool {
 
   std::string get_path(SegmentId segment_id) const;
   Task<Result<>> open_segment(SegmentId segment_id, uint64_t allocated_size);
+  // Returns null if the segment does not exist.
+  Task<Result<std::shared_ptr<File>>> get_or_open_file(SegmentId segment_id);
+  void add_open_segment(SegmentId segment_id);
   Task<Result<>> run_maintenance();
   Task<Result<>> prepare_segments();
   Task<Result<>> prepare_segment(SegmentId segment_id, uint64_t min_size);
@@ -97,6 +101,8 @@ class SegmentPool {
 
   Context& context_;
   std::map<SegmentId, Segment> segments_;
+  // In the order in which their files are closed.
+  std::deque<SegmentId> open_segment_ids_;
   std::deque<FreeFile> free_files_;
   uint64_t free_file_bytes_ = 0;
   std::set<std::pair<double, SegmentId>> collectable_;

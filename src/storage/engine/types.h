@@ -34,6 +34,8 @@ struct EngineOptions {
   uint64_t capacity_bytes = 0;
   // A multiple of kBlockSize, at most 1 GiB. Segments start at 4 MiB and grow with the stored data.
   uint64_t max_segment_size = 64 * kMiB;
+  // The sealed segments whose files stay open; at least 1. A read of another segment opens its file.
+  size_t max_open_segment_count = 256;
   // The number of changed extents that starts an index update. A multiple of it causes backpressure.
   size_t checkpoint_extent_count = 16384;
   std::shared_ptr<DeviceActivity> device_activity = std::make_shared<DeviceActivity>();

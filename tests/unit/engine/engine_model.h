@@ -17,6 +17,7 @@ class EngineModel {
                 .capacity_bytes = random_() % 2 == 0 ? 0 : (2 + random_() % 3) * kMiB,
                 .max_segment_size = 32 * kKiB << random_() % 4,
                 .checkpoint_extent_count = size_t{1} << random_() % 9};
+    options_.max_open_segment_count = seed % 2 == 0 ? 1 : 256;
     for (uint64_t log_id = 1; log_id <= 3; ++log_id) {
       logs_.emplace_back(log_id, random_(), coverage_);
     }

@@ -3,11 +3,13 @@
 #include <sys/resource.h>
 
 #include "common/scope_exit.h"
+#include "io/combinators.h"
 #include "io/executor.h"
 #include "io/uring/shard_group.h"
 #include "storage/engine/engine.h"
 #include "storage/engine/rocksdb_store.h"
 #include "tests/simulator/assertions.h"
+#include "tests/simulator/test_data.h"
 #include "tests/support/temporary_directory.h"
 
 namespace handoff::engine {
@@ -50,6 +52,42 @@ TEST_F(DescriptorLimitTest, DataLogWaitsForItsNextSegment) {
       CO_ASSERT_OK(co_await engine->wait_until_durable(1, wire::TRAFFIC_CLASS_GUEST));
     }
   });
+}
+
+TEST_F(DescriptorLimitTest, DataLogHasMoreSegmentsThanDescriptors) {
+  constexpr uint64_t kSegmentCount = 300;
+  rlimit original{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original), 0);
+  const ScopeExit restore_limit([&] { setrlimit(RLIMIT_NOFILE, &original); });
+  const rlimit limit{.rlim_cur = kSegmentCount - 50, .rlim_max = original.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  const EngineOptions options{.directory = directory.get_child_path("data"),
+                              .max_segment_size = 16 * kKiB,
+                              .max_open_segment_count = 8};
+  const uint64_t size = 12 * kKiB;
+  const auto run_engine = [&]() -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(auto index, co_await open_rocksdb_store(runtime, directory.get_child_path("index")));
+    CO_ASSIGN_OR_RETURN(const auto engine,
+                        co_await open_engine(runtime, runtime.get_file_system(), std::move(index), options));
+    engine->set_attributes(1, "value");
+    for (uint64_t sequence = engine->find_log(1)->get_last_position().sequence + 1; sequence <= kSegmentCount;
+         ++sequence) {
+      const Record record{{{1, sequence}, {{{sequence * size, size}}}},
+                          sim::generate_test_data(size, sequence)};
+      CO_RETURN_IF_ERROR(engine->append_record(1, record, wire::TRAFFIC_CLASS_GUEST));
+      CO_RETURN_IF_ERROR(co_await engine->wait_until_durable(1, wire::TRAFFIC_CLASS_GUEST));
+    }
+    engine->advance_commit(1, kSegmentCount);
+    for (uint64_t sequence = 1; sequence <= kSegmentCount; ++sequence) {
+      CO_ASSIGN_OR_RETURN(const ExtentData data, co_await engine->read(1, {sequence * size, size}));
+      EXPECT_TRUE(concatenate_buffers(data.payload).as_string_view() ==
+                  sim::generate_test_data(size, sequence).as_string_view());
+    }
+    co_return {};
+  };
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    EXPECT_OK(group->run_and_wait(0, [&] { return run_with_timeout(run_engine(), 2min, "engine"); }));
+  }
 }
 
 TEST_F(DescriptorLimitTest, IndexWaitsForItsNextWriteAheadLog) {
