@@ -96,7 +96,7 @@ class PatchNight:
     def serve_commands(self, before_reboot):
         for host in collections.Counter(self.gate.list_hosts()) - self.run_counts:
             self.run_counts[host] += 1
-            before_reboot()
+            before_reboot(host)
             self.gate.end_run(host, self.reboot_host(host))
 
     def crash_loaded_hosts(self):
@@ -123,18 +123,20 @@ class PatchNight:
         self.cluster.kill_nodes(name)
         self.cluster.start()
 
-    def disturb_command(self):
+    def disturb_command(self, host):
         if not self.is_reserved and self.generator.random() < 0.3:
             self.cluster.wait_for_success("host", "cordon", self.reserved_host)
             self.is_reserved = True
-        # The other operators get time to aim at the host.
+        if self.generator.random() < 0.5:
+            self.cluster.run_json("host", "uncordon", host, exit_code=None)
+            self.cluster.run_json("vm", "migrate", "vm-0", "--to", host, "--no-wait", exit_code=None)
         time.sleep(self.generator.uniform(0, 1))
         if self.generator.random() < 0.5:
             self.inject_fault()
 
     def run_until_end(self, has_faults):
         def has_ended():
-            self.serve_commands(self.disturb_command if has_faults else lambda: None)
+            self.serve_commands(self.disturb_command if has_faults else lambda host: None)
             self.crash_loaded_hosts()
             if has_faults and self.fault_counts.total() < 6 and self.generator.random() < 0.02:
                 self.inject_fault()
