@@ -117,20 +117,20 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} logs on {{ $labels.instance }} have sectors without an intact copy, or replicas in conflict."
-          runbook: lost-storage-server
+          runbook: damaged-data
       - alert: HandoffReplicaDiverged
         expr: increase(handoff_storage_divergent_ranges_total[1h]) > 0
         labels: {severity: warning}
         annotations:
           summary: "A replica on {{ $labels.instance }} lacked or contradicted its peers' data, and was repaired."
-          runbook: lost-storage-server
+          runbook: damaged-data
       - alert: HandoffReplicasUnverified
         expr: handoff_storage_unverified_replicas > 0
         for: 1h
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} have not been compared with their peers."
-          runbook: lost-storage-server
+          runbook: damaged-data
       - alert: HandoffPoolFilling
         expr: sum(handoff_storage_live_bytes) / sum(handoff_storage_capacity_bytes) > 0.75
         for: 15m

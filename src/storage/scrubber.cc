@@ -159,7 +159,6 @@ Task<Result<>> Scrubber::scrub_log(uint64_t log_id, uint64_t offset) {
                        ComparisonOptions{.minimum = replica->get_log().applied,
                                          .traffic_class = wire::TRAFFIC_CLASS_PREFETCH,
                                          .max_data_size = context_.engine.get_batch_target_size()});
-    co_await comparison->probe_peers();
   }
   for (ByteRange range = make_range(offset, kMaxDiskSize); range.length > 0;) {
     Task<Result<uint64_t>> page =
