@@ -108,10 +108,7 @@ Task<Result<engine::ExtentData>> ReadService::read_range(uint64_t log_id, ByteRa
   const auto operation =
       context_.credits.track_operation(traffic_class, wire::compute_transfer_cost(range.length, 1));
   Result<engine::ExtentData> data = co_await context_.engine.read(log_id, range);
-  // To the host, a sector that the device cannot read is the same as one that fails its checksum.
-  if (!data && (data.error().code == ErrorCode::kCorruption || data.error().code == ErrorCode::kIoError) &&
-      context_.engine.get_status()) {
-    data.error().code = ErrorCode::kCorruption;
+  if (!data && data.error().code == ErrorCode::kCorruption) {
     scrubber_.schedule_repair(log_id, range);
   }
   co_return std::move(data);

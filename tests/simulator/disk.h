@@ -50,6 +50,8 @@ class Disk final : public FileSystem {
   // The next sync_data fails with kIoError. As on Linux, its writes stay readable but never become durable.
   void fail_next_sync() { should_fail_next_sync_ = true; }
   bool is_sync_failure_pending() const { return should_fail_next_sync_; }
+  // The next `count` reads fail with kIoError.
+  void set_failing_read_count(size_t count) { failing_read_count_ = count; }
   // While set, every operation fails with kIoError.
   void set_failed(bool is_failed) { is_failed_ = is_failed; }
   // While set, no operation completes.
@@ -94,6 +96,7 @@ class Disk final : public FileSystem {
   uint64_t generation_ = 0;
   TransferQueue transfer_queue_;
   bool should_fail_next_sync_ = false;
+  size_t failing_read_count_ = 0;
   bool is_failed_ = false;
   bool is_stalled_ = false;
   Condition stall_ended_;

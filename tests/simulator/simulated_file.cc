@@ -32,6 +32,10 @@ Task<Result<>> SimulatedFile::delay_operation(Duration latency, uint64_t size) {
 Task<Result<size_t>> SimulatedFile::read_at(uint64_t offset, Buffer destination) {
   CO_RETURN_IF_ERROR(check_alignment(offset, destination));
   CO_RETURN_IF_ERROR(co_await delay_operation(disk_.options_.read_latency, destination.size()));
+  if (disk_.failing_read_count_ > 0) {
+    --disk_.failing_read_count_;
+    co_return make_system_error(EIO, "read " + path_);
+  }
   const size_t read_size = inode_->get_contents().read_at(offset, destination.as_span());
   ++disk_.statistics_.read_count;
   disk_.statistics_.read_bytes += read_size;

@@ -11,6 +11,21 @@ constexpr size_t kMaxUnqueuedRequestCount = 4;
 // Reading a gap of this size is cheaper than a second request.
 constexpr uint64_t kMaxReadGap = 16 * kKiB;
 
+// An I/O error is damage of these blocks only if the device can still write. Otherwise the engine faults.
+Task<Result<Buffer>> repeat_failed_read(Core& core, ByteRange blocks) {
+  format::Operation probe;
+  probe.mutable_rewrite();
+  const uint64_t stream_id = core.runtime.generate_random() | 1;
+  core.writer.submit_operation(stream_id, std::move(probe), {}, wire::TRAFFIC_CLASS_GUEST,
+                               [](const format::Operation& /*written*/, Address /*address*/) {});
+  CO_RETURN_IF_ERROR(co_await core.writer.wait_until_durable(stream_id, wire::TRAFFIC_CLASS_GUEST));
+  Result<Buffer> result = co_await core.segments.read_blocks(blocks.offset, blocks.length);
+  if (!result && result.error().code == ErrorCode::kIoError) {
+    result.error().code = ErrorCode::kCorruption;
+  }
+  co_return result;
+}
+
 // Reads extents with one request for each group that is adjacent in the data log.
 class ExtentReader {
  public:
@@ -63,8 +78,10 @@ class ExtentReader {
     }
     while (started_count_ < groups_.size()) {
       const Group& group = groups_[started_count_++];
-      const Result<Buffer> blocks =
-          co_await core_.segments.read_blocks(group.blocks.offset, group.blocks.length);
+      Result<Buffer> blocks = co_await core_.segments.read_blocks(group.blocks.offset, group.blocks.length);
+      if (!blocks && blocks.error().code == ErrorCode::kIoError) {
+        blocks = co_await repeat_failed_read(core_, group.blocks);
+      }
       for (const size_t index : group.indexes) {
         results_[index] = blocks ? extract_data(extents_[index], *blocks, group.blocks.offset) : blocks;
       }

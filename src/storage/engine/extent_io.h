@@ -7,7 +7,8 @@
 namespace handoff::engine {
 
 // Returns the verified data of each extent; an empty buffer for one without data. kUnavailable means that
-// the location is outdated.
+// the location is outdated, and kCorruption that the data fails its checksum or is unreadable on a working
+// device.
 Task<std::vector<Result<Buffer>>> read_each_extent(Core& core, std::span<const StoredExtent> extents);
 // Like read_each_extent, but fails if any extent does or is lost.
 Task<Result<ExtentData>> read_extent_data(Core& core, std::span<const StoredExtent> extents);

@@ -37,9 +37,7 @@ std::vector<VersionedExtent> fill_gaps(const ScanResult& scan, uint64_t offset) 
 }
 
 // Other errors say nothing about the stored bytes.
-bool is_damage(const Error& error) {
-  return error.code == ErrorCode::kCorruption || error.code == ErrorCode::kIoError;
-}
+bool is_damage(const Error& error) { return error.code == ErrorCode::kCorruption; }
 
 // Splits `extent` at the block boundaries of the data log, where its checksums apply.
 std::vector<StoredExtent> split_into_blocks(const StoredExtent& extent) {

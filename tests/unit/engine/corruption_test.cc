@@ -37,6 +37,26 @@ TEST_F(EngineCorruptionTest, PageShowsCorruptBlocksAndRepairKeepsNewerVersions) 
   EXPECT_TRUE(has_data({kBlockSize, kBlockSize}, 3));
 }
 
+TEST_F(EngineCorruptionTest, FailedDeviceFaultsTheEngineAndLosesNoExtent) {
+  ASSERT_OK(write_data(kRange, 1));
+  simulation.run_for(10s);
+  disk.set_failed(true);
+  EXPECT_ERROR(node.run(engine->read_page(kLogId, {.max_data_size = kMiB})), ErrorCode::kIoError);
+  EXPECT_ERROR(engine->get_status(), ErrorCode::kIoError);
+}
+
+TEST_F(EngineCorruptionTest, UnreadableDataOnAWorkingDeviceIsCorrupt) {
+  ASSERT_OK(write_data(kRange, 1));
+  disk.set_failing_read_count(1);
+  EXPECT_TRUE(has_data(kRange, 1));
+  disk.set_failing_read_count(2);
+  EXPECT_ERROR(node.run(engine->read(kLogId, kRange)), ErrorCode::kCorruption);
+  // The replay includes the probes. The commit position was not durable.
+  ASSERT_OK(restart_engine());
+  engine->advance_commit(kLogId, 1);
+  EXPECT_TRUE(has_data(kRange, 1));
+}
+
 TEST_F(EngineCorruptionTest, LostExtentIsAnErrorUntilItIsOverwritten) {
   ASSERT_OK(write_data(kRange, 1));
   ASSERT_OK(node.run(engine->repair(kLogId, {{{{0, kSectorSize}, ExtentKind::kLost, 1}}}, 1)));
