@@ -32,6 +32,9 @@ These were reasoned, not built.
   host waited instead of returning `EIO`. A test found this.
 - *A lost extent can always be repaired from the returning peer.* That peer held the intact copy in its tail. Its catch-up replaced the tail and copied
   the lost extent over it. It now applies the records that the source's history includes first. A test found this too.
+- *A lost extent is always safe to pass on.* The random simulation had a record on one server only, where it was then corrupted. The other two copied it as a
+  lost extent and skipped the owner's intact resend as a repetition, so one flipped bit cost the sector. Voters no longer copy a corrupt tail record.
+- *Every read error is corruption.* Three devices that failed for a moment gave the guest `EIO`. The engine now writes a probe first.
 
 ## Copying in place
 

@@ -85,8 +85,9 @@ Task<Recovery> recover_log(ReplicaSet& replicas, Fence fence, VotePredicate is_p
     return is_usable(vote) && (!is_preferred || is_preferred(vote));
   };
   std::optional<Error> tail_error;
-  // The last resort, which costs the corrupt sectors instead of the log. A peer's intact copy repairs them
-  // later.
+  // The last resort, once every quorum has a replica with a corrupt tail: it costs those sectors instead of
+  // the log. Until then, an absent replica may have an intact copy, or show that the record never committed.
+  std::set<uint64_t> damaged_server_ids;
   std::optional<Recovery> damaged_recovery;
   while (true) {
     Poll poll = co_await fence_replicas(replicas, fence, is_sufficient);
@@ -95,7 +96,10 @@ Task<Recovery> recover_log(ReplicaSet& replicas, Fence fence, VotePredicate is_p
     }
     std::erase_if(poll.votes, [&](const Vote& vote) { return vote.is_accepted && !is_usable(vote); });
     if (!poll.has_quorum(&Vote::is_accepted)) {
-      if (damaged_recovery) {
+      const auto may_be_intact = [&](const wire::StorageServer& server) {
+        return !damaged_server_ids.contains(server.server_id());
+      };
+      if (damaged_recovery && !wire::has_quorum(poll.membership, may_be_intact)) {
         co_return std::move(*damaged_recovery);
       }
       Failure failure = tail_error ? Failure(*tail_error) : poll.make_quorum_error();
@@ -117,7 +121,14 @@ Task<Recovery> recover_log(ReplicaSet& replicas, Fence fence, VotePredicate is_p
     excluded_server_ids.insert(source.replica->server.server_id());
     if (!tail) {
       tail_error = tail.error();
-    } else if (!damaged_recovery) {
+      continue;
+    }
+    tail_error =
+        Error{ErrorCode::kUnavailable,
+              fmt::format("the last records on {} are corrupt, and another replica is absent: log_id={}",
+                          source.replica->server.name(), poll.log_id)};
+    damaged_server_ids.insert(source.replica->server.server_id());
+    if (!damaged_recovery) {
       damaged_recovery.emplace(Recovery{std::move(poll), std::move(tail)});
     }
   }

@@ -102,6 +102,16 @@ Task<Result<>> CatchUpPass::copy_discards() {
 
 Task<Result<>> CatchUpPass::install_snapshot() {
   CO_ASSIGN_OR_RETURN(std::vector<engine::Record> tail, co_await fetch_tail());
+  // A voter must not acknowledge a record without its data: the owner may still have it, or it may never
+  // commit.
+  if (replica_.is_member() && !replica_.is_quarantined()) {
+    const auto damaged = std::ranges::find_if(tail, [](const engine::Record& record) {
+      return std::ranges::count(record.header.extents, ExtentKind::kLost, &Extent::kind) > 0;
+    });
+    tail.erase(damaged, tail.end());
+    *snapshot_.mutable_last() =
+        tail.empty() ? snapshot_.committed() : wire::encode_position(tail.back().header.position);
+  }
   if (import_) {
     CO_RETURN_IF_ERROR(co_await flush_pages());
   }

@@ -102,24 +102,54 @@ TEST_F(RecoveryTest, CorruptTailRecordIsRecoveredFromItsOtherCopyAndRepaired) {
   EXPECT_EQ(storage.get_status(0).repaired_range_count(), 1);
 }
 
-TEST_F(RecoveryTest, CorruptOnlyCopyOfATailRecordCostsOneBlockUntilItsOtherCopyReturns) {
-  constexpr uint64_t kVersion = 0x0101010101010101 * 'v';
-  ASSERT_OK(first.write_block(1, 5));
-  storage.get_node(2).kill();
-  ASSERT_OK(first.write_block(0, kVersion));
-  crash_host(first);
-  storage.get_node(1).kill();
-  ASSERT_LT(get_replica_state(0, get_data_log()).committed().sequence(), get_last_sequence(0));
-  ASSERT_GT(storage.get_node(0).get_disk().corrupt_pattern(std::string(256, 'v')), 0);
-  storage.restart_server(2);
+// The last record is on servers 0 and 1. It is corrupt on 0, and 1 is down.
+class CorruptTailTest : public RecoveryTest {
+ protected:
+  static constexpr uint64_t kVersion = 0x0101010101010101 * 'v';
+
+  void SetUp() override {
+    RecoveryTest::SetUp();
+    ASSERT_OK(first.write_block(1, 5));
+    storage.get_node(2).kill();
+    ASSERT_OK(first.write_block(0, kVersion));
+    crash_host(first);
+    storage.get_node(1).kill();
+    ASSERT_LT(get_replica_state(0, get_data_log()).committed().sequence(), get_last_sequence(0));
+    ASSERT_GT(storage.get_node(0).get_disk().corrupt_pattern(std::string(256, 'v')), 0);
+    storage.restart_server(2);
+  }
+};
+
+TEST_F(CorruptTailTest, TakeoverWaitsForTheOtherCopy) {
+  ASSERT_OK(storage.get_admin_node().run(repair::synchronize_log(storage.get_admin_pool(), get_data_log())));
+  EXPECT_LT(get_last_sequence(2), get_last_sequence(0));
+  EXPECT_FALSE(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
+  storage.restart_server(1);
+  ASSERT_OK(acquire_group(third, wire::OPEN_MODE_TAKEOVER));
+  EXPECT_EQ(third.read_block(0).value(), kVersion);
+}
+
+TEST_F(CorruptTailTest, CostsOneBlockOnceTheOtherCopyIsReplaced) {
+  for (wire::LogLayout* log : list_logs()) {
+    ASSERT_OK(storage.get_admin_node().run(replace_server(*log, 1, 3)));
+  }
   ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
   EXPECT_EQ(second.read_block(1).value(), 5);
-  EXPECT_FALSE(second.read_block(0, 1s));
+  EXPECT_ERROR(second.read_block(0), ErrorCode::kCorruption);
+  ASSERT_OK(second.write_block(0, 6));
+  EXPECT_EQ(second.read_block(0).value(), 6);
+}
 
-  storage.restart_server(1);
-  simulation.run_for(1min);
-  storage.get_node(1).kill();
-  EXPECT_EQ(second.read_block(0).value(), kVersion);
+TEST_F(RecoveryTest, CatchUpDoesNotReplaceTheOwnersRecordWithACorruptCopy) {
+  constexpr uint64_t kVersion = 0x0101010101010101 * 'v';
+  partition_servers(first, {1, 2});
+  const auto commit = first.start_write(0, kVersion);
+  simulation.run_for(100ms);
+  ASSERT_GT(storage.get_node(0).get_disk().corrupt_pattern(std::string(256, 'v')), 0);
+  ASSERT_OK(storage.get_admin_node().run(repair::synchronize_log(storage.get_admin_pool(), get_data_log())));
+  heal_and_drop_traffic(first);
+  ASSERT_OK(first.run(commit.wait()));
+  EXPECT_EQ(first.read_block(0).value(), kVersion);
 }
 
 TEST_F(RecoveryTest, LosesAcknowledgedRecordWithoutTailRecovery) {

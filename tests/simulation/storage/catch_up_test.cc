@@ -118,6 +118,16 @@ TEST_F(ResumedCatchUpTest, ContinuesAfterPowerLoss) {
   EXPECT_LT(first_bytes + get_copied_bytes(), (kRecordCount + 10) * kMiB);
 }
 
+TEST_F(CatchUpTest, KeepsItsIntactTailCopyOfARecordThatTheSourceHasLost) {
+  const TestWrite write{.seed = 7};
+  first_host.replicate_record({0, 2}, write);
+  write_records({0}, 2, write.get_position());
+  ASSERT_GT(storage.get_node(0).get_disk().corrupt_pattern(write.get_data().as_string_view().substr(0, 32)),
+            0U);
+  ASSERT_OK(second_host.node.run(start_catch_up(second_host)));
+  EXPECT_TRUE(first_host.check_data(2, write));
+}
+
 TEST_F(CatchUpTest, IgnoresLongerLogOfEarlierEpoch) {
   const TestWrite newer{.epoch = 6, .seed = 9};
   first_host.replicate_record({0}, {});
