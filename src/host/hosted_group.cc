@@ -269,6 +269,8 @@ Task<> HostedGroup::serve_as_owner() {
 Task<> HostedGroup::watch_ownership() {
   Error cause = co_await attachment_.get_ownership().wait_until_lost();
   if (incoming_) {
+    cause.message = incoming_->describe_failure(cause);
+    history_.add_incoming_failure(incoming_->get_id().migration_id(), cause.message);
     co_return end_incoming(std::move(cause));
   }
   if (outgoing_) {

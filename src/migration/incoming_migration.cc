@@ -44,11 +44,8 @@ Task<Result<>> IncomingMigration::run() {
     resumed_.set_value(result);
     co_return result;
   }
-  // A hypervisor that rejects the memory stream closes it before it exits.
-  const std::string output = attachment_.get_vm() == nullptr ? "" : attachment_.get_vm()->read_error_output();
-  if (result.error().message.find(output) == std::string::npos) {
-    result.error().message += "; the incoming VM reported: " + output;
-  }
+  result.error().message = describe_failure(result.error());
+  failure_ = result.error().message;
   fail_pending_requests(result.error());
   attachment_.destroy_vm();
   std::ignore =
@@ -102,6 +99,17 @@ Future<Result<>> IncomingMigration::request_commit(const wire::CommitRequest& re
     request_acquire(request.acquire());
   }
   return resumed_;
+}
+
+// A hypervisor that rejects the memory stream closes it before it exits, so the source may react first.
+std::string IncomingMigration::describe_failure(const Error& cause) const {
+  if (failure_) {
+    return *failure_;
+  }
+  const std::string output = attachment_.get_vm() == nullptr ? "" : attachment_.get_vm()->read_error_output();
+  return cause.message.find(output) == std::string::npos
+             ? cause.message + "; the incoming VM reported: " + output
+             : cause.message;
 }
 
 void IncomingMigration::request_abort(Error cause) { decision_.set_value(Failure(std::move(cause))); }

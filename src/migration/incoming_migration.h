@@ -33,6 +33,8 @@ class IncomingMigration {
   Future<Result<>> request_commit(const wire::CommitRequest& request);
   // Aborts permanently, unless the commit has been accepted.
   void request_abort(Error cause);
+  // Returns the message of an earlier failure, or that of `cause`, with the errors that the VM has reported.
+  std::string describe_failure(const Error& cause) const;
   // Also aborts after the commit, while the RESUMED record is in flight. Returns false if that is too late.
   bool try_revoke_commit();
 
@@ -50,6 +52,8 @@ class IncomingMigration {
   wire::PrepareRequest request_;
   wire::HandoffId id_;
   TimePoint last_request_time_;
+  // Set when this destination aborts, before it destroys the VM.
+  std::optional<std::string> failure_;
   std::shared_ptr<MemoryReceiver> memory_receiver_;
   Future<Result<wire::PrepareResponse>> prepared_;
   Future<Result<>> checked_;

@@ -109,7 +109,8 @@ def test_requests_of_a_source_that_has_completed_are_not_served(guest, command):
 def test_destination_rejects_the_device_state(make_cluster):
     cluster = start_qemu_cluster(make_cluster(), environment={"QEMU_BOOT_ONLY_DEVICE": "virtio-rng-pci"})
     guest = QemuGuest(cluster)
-    assert guest.wait_for_outcome(guest.start_migration("host-1"), "aborted")["pause_ms"] > 0
+    migration = guest.wait_for_outcome(guest.start_migration("host-1"), "aborted")
+    assert migration["pause_ms"] > 0 and "virtio-rng" in migration["reason"]
     guest.assert_runs_only_on("host-0")
     guest.assert_file_system_is_clean()
 

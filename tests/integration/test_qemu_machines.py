@@ -82,5 +82,8 @@ def test_an_abort_names_the_error_of_the_destinations_qemu(make_cluster, tmp_pat
     program = write_qemu_program(tmp_path / "qemu", arguments=f"-bios {firmware}")
     cluster = start_cluster(make_cluster, f"host-1:qemu-program={program}")
     create_vm(cluster, "vm", "--host", "host-0")
-    for _ in range(5):
-        assert "pc.bios" in cluster.run_json("vm", "migrate", "vm", "--to", "host-1", exit_code=1)["reason"]
+    # The exit of that QEMU, the source's abort and its reacquisition reach the destination in any order.
+    for _ in range(10):
+        migration = cluster.run_json("vm", "migrate", "vm", "--to", "host-1", "--pause-deadline", "30s",
+                                     exit_code=1)
+        assert "pc.bios" in migration["reason"]
