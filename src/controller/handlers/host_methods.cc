@@ -62,6 +62,9 @@ Result<v1::Host> uncordon_host(Term& term, const v1::NameRequest& request) {
   RETURN_IF_ERROR(check_no_rollout_holds(term.inventory, request.name()));
   RETURN_IF_ERROR(term.drains.check_not_draining(request.name()));
   clear_cordons(term.inventory, *host);
+  if (host->diagnosis.cause == HostHealth::Cause::kVmFailures) {
+    host->health.clear_vm_failures();
+  }
   return describe_host(*host);
 }
 

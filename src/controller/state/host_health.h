@@ -23,6 +23,7 @@ class HostHealth {
   void record_unreachable_servers(std::vector<std::string> server_names);
   // Precondition: the VM ran on another host before the failure, or started on one after it.
   void record_vm_failure(const std::string& vm_name, const std::string& cause);
+  void clear_vm_failures() { vm_failure_times_.clear(); }
   // Forgets expired failures.
   Diagnosis diagnose_host();
 

@@ -125,6 +125,16 @@ TEST_F(HostHealthTest, HostThatKillsMigratedVmsIsUnhealthyForAWhile) {
   EXPECT_TRUE(are_all_hosts_up());
 }
 
+TEST_F(HostHealthTest, UncordonReturnsARepairedHostToService) {
+  create_vms("host-1", 3);
+  run_drain("hosts: 'host-1' allowed_destinations: 'host-0'");
+  crash_guests("host-0", 1s);
+  ASSERT_TRUE(wait_until([&] { return get_host("host-0").state() == v1::NODE_STATE_UNHEALTHY; }));
+  call("UncordonHost", "name: 'host-0'");
+  simulation.run_for(2s);
+  EXPECT_TRUE(are_all_hosts_up());
+}
+
 TEST_F(HostHealthTest, HostThatCannotStartVmsFailsNoCreationAndIsTheLastResort) {
   guests.broken_host = "host-0";
   for (const std::string name : {"a", "b", "c"}) {
