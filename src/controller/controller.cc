@@ -63,6 +63,13 @@ Controller::Controller(Runtime& runtime, MetadataStore& store, ControllerOptions
         }
         co_return HostReply{std::move(response)};
       });
+  server_.register_handler(wire::kGetClusterId, [this](const rpc::Call<wire::Empty>& /*call*/) {
+    return run_in_term([](Term& term) -> Task<Result<rpc::Reply<wire::ClusterId>>> {
+      rpc::Reply<wire::ClusterId> reply;
+      reply.message.set_cluster_id(term.inventory.cluster.cluster_id());
+      co_return reply;
+    });
+  });
   using StorageReply = rpc::Reply<wire::StorageReportResponse>;
   server_.register_handler(
       wire::kReportStorage, [this](rpc::Call<wire::StorageStatus> call) -> Task<Result<StorageReply>> {

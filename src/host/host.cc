@@ -66,6 +66,7 @@ Host::Host(const std::vector<Runtime*>& runtimes, HostOptions options)
 
 Task<Result<>> Host::start(CleanStop clean_stop) {
   co_await cordons_.load_state();
+  co_await directory_.load_files();
   Result<> started = co_await shards_.start(
       [this, &clean_stop](size_t shard_index) { return create_shard(shard_index, clean_stop); });
   if (!started) {
@@ -79,6 +80,7 @@ Task<Result<>> Host::start(CleanStop clean_stop) {
   }
   log_info("host started: name={} address={} incarnation={:x} suspended_group_count={}", options_.name,
            identity_.address(), identity_.incarnation(), clean_stop.groups_size());
+  reporter_.spawn(save_witnesses_periodically());
   if (!options_.controller_addresses.empty()) {
     reporter_.spawn(send_periodic_reports());
   }
@@ -127,6 +129,7 @@ Task<Result<std::unique_ptr<HostShard>>> Host::create_shard(size_t shard_index, 
   auto shard = std::make_unique<HostShard>(runtime, shard_index, options_, cache_pool_, socket_path,
                                            std::move(nbd_listener));
 
+  shard->storage_pool.add_witnesses(directory_.list_witnesses());
   register_control_requests(shard->rpc_server, runtime);
   register_handoff_requests(shard->rpc_server, shard->groups, is_local_group);
   CO_ASSIGN_OR_RETURN(const std::string bound_address, shard->rpc_server.listen(options_.listen_address));
@@ -186,6 +189,7 @@ size_t Host::get_shard_index(uint64_t group_id) const {
 Task<Result<wire::HostStatus>> Host::collect_status() {
   identity_.set_status_sequence(identity_.status_sequence() + 1);
   wire::HostStatus total = identity_;
+  total.set_cluster_id(directory_.get_cluster_id());
   total.set_time_ns(get_time().time_since_epoch().count());
   options_.add_driver_status(total);
   const auto collect = [](HostShard& shard) -> Task<Result<wire::HostStatus>> {
@@ -225,6 +229,7 @@ Task<Result<>> Host::send_report() {
   CO_ASSIGN_OR_RETURN(const wire::HostReportResponse response,
                       co_await controller_.call(wire::kReportHost, status, kReportTimeout));
   cordons_.start_update(response.cordons());
+  directory_.adopt_cluster_id(response.cluster_id());
   storage_check_.ping_servers(response.check_servers());
   const auto record_lease =
       [lease = make_controller_lease(status, response)](HostShard& shard) -> Task<Result<>> {
@@ -238,6 +243,22 @@ Task<> Host::send_periodic_reports() {
   while (true) {
     const Result<> sent = co_await send_report();
     co_await sleep_for(sent ? wire::kReportInterval : kReportRetryInterval);
+  }
+}
+
+Task<> Host::save_witnesses_periodically() {
+  const auto list_witnesses = [](HostShard& shard) -> Task<Result<std::vector<wire::ServerWitness>>> {
+    co_return shard.storage_pool.list_witnesses();
+  };
+  while (true) {
+    co_await sleep_for(wire::kWitnessSaveInterval);
+    std::vector<wire::ServerWitness> witnesses;
+    for (const auto& result : co_await collect_results(shards_.call_all(*runtimes_[0], list_witnesses))) {
+      if (result) {
+        witnesses.insert(witnesses.end(), result->begin(), result->end());
+      }
+    }
+    co_await directory_.save_witnesses(std::move(witnesses));
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "host/cordon_file.h"
+#include "host/host_directory.h"
 #include "host/host_shard.h"
 #include "host/storage_check.h"
 #include "io/sharded.h"
@@ -30,6 +31,7 @@ class Host {
   Task<Result<wire::HostStatus>> fence_commands(wire::CordonState cordons);
   Task<Result<>> send_report();
   Task<> send_periodic_reports();
+  Task<> save_witnesses_periodically();
 
   std::vector<Runtime*> runtimes_;
   HostOptions options_;
@@ -39,6 +41,7 @@ class Host {
   wire::ControllerClient controller_;
   StorageCheck storage_check_;
   CordonFile cordons_;
+  HostDirectory directory_{runtimes_[0]->get_file_system(), options_};
   Sharded<HostShard> shards_;
   TaskScope reporter_;
 };

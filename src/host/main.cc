@@ -86,6 +86,7 @@ Task<Result<>> run_host(daemon::Context& context, HostOptions options, DriverOpt
   for (const std::string& text : labels) {
     options.labels.insert(*parse_label(text));
   }
+  CO_RETURN_IF_ERROR(co_await check_data_directory(*context.get_runtimes()[0], options));
   Drivers drivers(context.get_runtimes(), options, driver_options);
   options.create_hypervisors = std::bind_front(&Drivers::create_hypervisors, &drivers);
   options.add_driver_status = std::bind_front(&Drivers::add_status, &drivers);

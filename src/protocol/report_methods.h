@@ -11,5 +11,6 @@ namespace handoff::wire {
 inline constexpr rpc::Method<HostStatus, HostReportResponse> kReportHost{400, "ReportHost", {Role::kHost}};
 inline constexpr rpc::Method<StorageStatus, StorageReportResponse> kReportStorage{
     401, "ReportStorage", {Role::kStorage}};
+inline constexpr rpc::Method<Empty, ClusterId> kGetClusterId{410, "GetClusterId", {Role::kHost}};
 
 }  // namespace handoff::wire

@@ -34,6 +34,8 @@ struct PoolContext {
   std::multiset<uint64_t> claimed_group_ids;
   // Entries are never removed, because a witness must outlive the logs that produced it.
   std::map<ShardClient::Key, std::shared_ptr<ShardClient>> shards;
+  // From the host's previous process, for the shards that have no client yet.
+  std::map<ShardClient::Key, wire::ServerWitness> earlier_witnesses;
   TimePoint next_connection_sweep_time = TimePoint::min();
   std::map<ShardClient::Key, CreditAccount> credit_accounts;
   HeartbeatSender heartbeats{holder};

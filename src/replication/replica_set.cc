@@ -24,6 +24,9 @@ std::shared_ptr<ShardClient> get_shard(PoolContext& context, const wire::Storage
   auto& shard = context.shards[{server.server_id(), shard_index}];
   if (!shard) {
     shard = std::make_shared<ShardClient>(context.runtime, context.counters, server, shard_index);
+    if (const auto earlier = context.earlier_witnesses.extract(shard->get_key())) {
+      shard->set_witness(earlier.mapped());
+    }
   }
   shard->update_address(server);
   close_unused_connections(context);

@@ -45,6 +45,8 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
     co_return std::move(reply);
   }
 
+  const wire::ServerWitness& get_witness() const { return witness_; }
+  void set_witness(const wire::ServerWitness& witness) { witness_ = witness; }
   Key get_key() const { return {server_.server_id(), shard_index_}; }
   const wire::StorageServer& get_server() const { return server_; }
   // Adopts the address of `server` if its version is higher.

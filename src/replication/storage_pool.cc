@@ -15,6 +15,20 @@ std::shared_ptr<VolumeStore> StoragePool::open_image(const wire::VolumeLayout& l
 
 const PoolCounters& StoragePool::get_counters() const { return context_->counters; }
 
+std::vector<wire::ServerWitness> StoragePool::list_witnesses() const {
+  std::vector<wire::ServerWitness> witnesses;
+  for (const auto& [key, shard] : context_->shards) {
+    witnesses.emplace_back(shard->get_witness()).set_shard_index(key.second);
+  }
+  return witnesses;
+}
+
+void StoragePool::add_witnesses(const std::vector<wire::ServerWitness>& witnesses) {
+  for (const wire::ServerWitness& witness : witnesses) {
+    context_->earlier_witnesses[{witness.server_id(), witness.shard_index()}] = witness;
+  }
+}
+
 std::shared_ptr<ReplicatedVolume> StoragePool::share_image(const wire::VolumeLayout& layout) {
   auto& entry = images_[{layout.volume_id(), layout.logs_size()}];
   if (auto image = entry.lock()) {

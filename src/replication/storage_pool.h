@@ -5,6 +5,7 @@
 #include <string>
 
 #include "io/runtime.h"
+#include "protocol/storage.pb.h"
 #include "replication/pool_counters.h"
 #include "replication/volume_store.h"
 
@@ -30,6 +31,11 @@ class StoragePool {
   std::shared_ptr<VolumeStore> open_image(const wire::VolumeLayout& layout);
 
   const PoolCounters& get_counters() const;
+
+  // The highest counter that the pool has received from each storage shard.
+  std::vector<wire::ServerWitness> list_witnesses() const;
+  // Adds those of an earlier process. Precondition: the pool has not been used.
+  void add_witnesses(const std::vector<wire::ServerWitness>& witnesses);
 
  private:
   friend class OwnershipGroup;

@@ -12,6 +12,7 @@ from harness.polling import wait_until
 from promise_check.client import generate_base_image
 from promise_check.disk_operator import HOSTS, DiskOperator
 from promise_check.faults import FaultInjector
+from promise_check.mistakes import MistakeInjector
 from promise_check.model import BASE_VERSION, ExportHistory, Request, find_violations
 from promise_check.slow_server import (FAULT_FREE_SECONDS, MAX_REPLICA_WAITS, StorageCounters,
                                        create_slow_server_arguments)
@@ -24,15 +25,18 @@ BURST_DISK_INDEXES = (4, 5)
 
 
 def start_random_cluster(cluster, generator, max_replica_wait=None, **run_options):
+    """Returns the storage down timeout."""
     arguments = ["--hosts", len(HOSTS), "--storage", generator.choice([3, 4, 5]),
-                 "--storage-option", f"sync-latency={generator.choice(['0s', '2ms'])}",
-                 "--controller-option", f"storage-down-timeout={generator.choice(['2s', '10m'])}"]
+                 "--storage-option", f"sync-latency={generator.choice(['0s', '2ms'])}"]
+    down_timeout = generator.choice(["2s", "10m"])
+    arguments += ["--controller-option", f"storage-down-timeout={down_timeout}"]
     for host in HOSTS:
         arguments += ["--node-option", f"{host}:cache-size={generator.choice(['1M', '4M', '64M'])}",
                       "--node-option", f"{host}:max-dirty-age={generator.choice(['20ms', '30s', '30s'])}"]
     if max_replica_wait:
         arguments += create_slow_server_arguments(generator, max_replica_wait)
     cluster.start(*arguments, **run_options).import_image("base", generate_base_image())
+    return down_timeout
 
 
 def print_counts(seed, counts_by_label):
@@ -65,10 +69,11 @@ def test_promises_hold_under_random_commands_and_faults(make_cluster, seed):
     generator = random.Random(seed)
     cluster = make_cluster(program_directory="test-bin" if "HANDOFF_REMOVED_GUARD" in os.environ else "bin")
     max_replica_wait = MAX_REPLICA_WAITS.get(seed % 4)
-    start_random_cluster(cluster, generator, max_replica_wait)
+    down_timeout = start_random_cluster(cluster, generator, max_replica_wait)
     # Each disk has a process, because its clients saturate one interpreter.
     with multiprocessing.Manager() as manager, multiprocessing.Pool(DISK_COUNT) as pool:
         faults = FaultInjector(cluster, generator, manager.dict(), has_slow_server=bool(max_replica_wait))
+        faults.after_round = MistakeInjector(faults, random.Random(seed), down_timeout == "10m").inject_next
         faults_ended = manager.Event()
         operators = [DiskOperator(cluster, f"disk-{index}", random.Random(generator.random()),
                                   faults.recovery_times, has_bursts=index in BURST_DISK_INDEXES)

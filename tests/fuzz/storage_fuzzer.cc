@@ -182,7 +182,8 @@ class StorageFuzzer {
         send_request(wire::kReadPage, "length: 131072 content: PAGE_CONTENT_CHECKSUMS");
         break;
       default:
-        send_request(wire::kRecordCounters, "name: 'storage-9' server_id: 9 start_id: 1 durable_counters: 5");
+        send_request(wire::kRecordCounters,
+                     "name: 'storage-9' server_id: 9 incarnation: 1 durable_counters: 5");
     }
   }
 

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from harness.polling import wait_until
 from harness.programs import Cli, get_program_path, run_program
+from harness.storage_mistakes import remove_boot_records
 
 LOG_TAIL_LINE_COUNT = 25
 # With these limits, an overloaded machine delays a handoff but does not abort or refuse it.
@@ -46,6 +47,7 @@ class Cluster(Cli):
         if self.state_path.exists():
             self.stop("--timeout", 0)
             self.state_path.unlink()
+            remove_boot_records(self)
             shutil.rmtree(self.directory / "data", ignore_errors=True)
             shutil.rmtree(self.history_directory, ignore_errors=True)
 
@@ -77,6 +79,7 @@ class Cluster(Cli):
     def wipe_node(self, name):
         """Kills a node, deletes its data directory, and starts every node that is down."""
         self.kill_nodes(name)
+        remove_boot_records(self, name)
         shutil.rmtree(self.directory / "data" / name)
         self.start()
 

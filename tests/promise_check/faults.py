@@ -12,6 +12,7 @@ from harness.polling import wait_until
 FAULT_SIGNALS = (signal.SIGKILL, signal.SIGKILL, signal.SIGSTOP, signal.SIGSTOP, signal.SIGTERM)
 # Below and above the pause deadline, the lease duration and the node timeout.
 FAULT_DURATIONS_SECONDS = (0.05, 0.3, 1, 1, 3.5, 7)
+QUARANTINE_KEYS = ("untrusted_replica_count", "offline_shards", "damaged_directories")
 
 
 def log_event(cluster, text):
@@ -28,11 +29,16 @@ class FaultInjector:
         self.recovery_times = recovery_times
         self.has_slow_server = has_slow_server
         self.counts = collections.Counter()
+        self.after_round = lambda: None
 
     def run_until(self, end_time, before_round=lambda: None):
         while time.monotonic() < end_time:
             before_round()
             self.run_round()
+            # The time of the additional faults does not shorten the run.
+            start_time = time.monotonic()
+            self.after_round()
+            end_time += time.monotonic() - start_time
             time.sleep(self.generator.uniform(0, 3))
 
     def get_running_nodes(self):
@@ -82,7 +88,8 @@ class FaultInjector:
         self.recovery_times.update(dict.fromkeys(signals, time.monotonic()))
 
     def are_wiped_replicas_replaced(self):
-        return all(server["state"] == "up" or server["replica_count"] == 0
+        return all(server["replica_count"] == 0 or (
+            server["state"] == "up" and not any(server[key] for key in QUARANTINE_KEYS))
                    for server in self.cluster.wait_for_success("storage", "list")["servers"])
 
     def wipe_server(self, name):

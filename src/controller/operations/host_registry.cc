@@ -6,6 +6,7 @@
 #include "common/names.h"
 #include "controller/state/cordons.h"
 #include "controller/state/storage_sample.h"
+#include "protocol/cluster_id.h"
 #include "protocol/enum_names.h"
 
 namespace handoff::controller {
@@ -37,6 +38,8 @@ HostRegistry::HostRegistry(const Context& context, HostClient& host_client, Take
 Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostStatus status) {
   CO_RETURN_IF_ERROR(validate_name("host", status.name()));
   CO_RETURN_IF_ERROR(check_message_size(make_host_record(status)));
+  CO_RETURN_IF_ERROR(wire::check_cluster_id("the data directory of host " + status.name(),
+                                            status.cluster_id(), context_.inventory.cluster.cluster_id()));
   CO_RETURN_IF_ERROR(co_await check_name_is_free(status));
 
   std::shared_ptr<Host>& host = context_.inventory.hosts[status.name()];
@@ -82,6 +85,7 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
 
 wire::HostReportResponse HostRegistry::make_response(const Host& host, const wire::HostStatus& status) const {
   wire::HostReportResponse response;
+  response.set_cluster_id(context_.inventory.cluster.cluster_id());
   response.set_run_lease_ns(get_timeout(host).count());
   for (const wire::GroupStatus& reported : status.groups()) {
     const auto group = context_.inventory.find_group(reported.group_id());

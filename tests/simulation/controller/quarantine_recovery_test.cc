@@ -49,6 +49,27 @@ TEST_P(UnwitnessedRollbackTest, TakeoverWaitsForTheReplicaThatKnowsMore) {
 
 INSTANTIATE_TEST_SUITE_P(, UnwitnessedRollbackTest, testing::Bool());
 
+TEST_F(QuarantineRecoveryTest, RestartedHostWitnessesTheRollbackOfAllServersAndEtcd) {
+  const auto backup = controllers.get_store().create_backup();
+  std::vector<DiskSnapshot> snapshots;
+  for (Node* node : storage.get_nodes()) {
+    snapshots.push_back(node->get_disk().take_snapshot());
+  }
+  write_block('b');
+  simulation.run_for(wire::kWitnessSaveInterval + 1s);
+  hosts[0].get_node().cut_power();
+  std::ranges::for_each(storage.get_nodes(), &Node::kill);
+  restore_backup(backup);
+  for (size_t index = 0; index < snapshots.size(); ++index) {
+    restore_server(index, snapshots[index]);
+  }
+  hosts[0].get_node().restart();
+  simulation.run_for(20s);
+  const auto refused = try_call("AttachDisk", "name: 'data' host: 'host-0' mode: ATTACH_MODE_TAKEOVER");
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, testing::HasSubstr("QUARANTINED"));
+}
+
 TEST_F(QuarantineRecoveryTest, DownTimeoutEndsTheWait) {
   roll_back_unwitnessed(false);
   simulation.run_for(9min);

@@ -162,6 +162,16 @@ TEST_F(StorageIdentityTest, RefusesTheDirectoryOfAnotherCluster) {
   expect_intact_disk();
 }
 
+TEST_F(StorageIdentityTest, ControllerIgnoresAHostOfAnotherCluster) {
+  Node& node = hosts[1].get_node();
+  node.kill();
+  ASSERT_OK(simulation.run(replace_file(node.get_disk(), "/host-1/host-identity",
+                                        Buffer::copy_from("name: 'host-1' cluster_id: 7"))));
+  node.restart();
+  simulation.run_for(20s);
+  EXPECT_EQ(get_host("host-1").state(), v1::NODE_STATE_DOWN);
+}
+
 TEST_F(StorageIdentityTest, EmptyEtcdLearnsTheClusterIdFromStorage) {
   const uint64_t cluster_id = get_server(0).status().cluster_id();
   ASSERT_NE(cluster_id, 0);
