@@ -1,7 +1,5 @@
 #include "host/host_directory.h"
 
-#include <google/protobuf/text_format.h>
-
 #include "common/log.h"
 #include "common/names.h"
 #include "io/combinators.h"
@@ -9,6 +7,7 @@
 #include "protocol/cluster_id.h"
 #include "protocol/controller_client.h"
 #include "protocol/report_methods.h"
+#include "protocol/text_format.h"
 
 namespace handoff::host {
 namespace {
@@ -25,9 +24,7 @@ std::string get_witness_path(const HostOptions& options) { return options.data_d
 Task<HostIdentity> read_identity(FileSystem& file_system, const HostOptions& options) {
   const Result<Buffer> text = co_await read_file(file_system, get_identity_path(options), kMiB);
   HostIdentity identity;
-  google::protobuf::TextFormat::Parser parser;
-  parser.AllowUnknownField(true);
-  if (!text || !parser.ParseFromString(std::string(text->as_string_view()), &identity)) {
+  if (!text || !wire::parse_text_message(text->as_string_view(), identity)) {
     identity.Clear();
   }
   co_return identity;

@@ -1,11 +1,11 @@
 #include "storage/data_directory.h"
 
-#include <google/protobuf/text_format.h>
-
+#include <algorithm>
 #include <charconv>
 
 #include "common/log.h"
 #include "io/file_util.h"
+#include "protocol/text_format.h"
 
 namespace handoff::storage {
 namespace {
@@ -60,9 +60,7 @@ Task<Result<ServerIdentity>> DataDirectory::read_identity() const {
   const std::string path = get_identity_path();
   CO_ASSIGN_OR_RETURN(const Buffer text, co_await read_file(file_system_, path, kMiB));
   ServerIdentity identity;
-  google::protobuf::TextFormat::Parser parser;
-  parser.AllowUnknownField(true);
-  const bool is_parsed = parser.ParseFromString(std::string(text.as_string_view()), &identity);
+  const bool is_parsed = wire::parse_text_message(text.as_string_view(), identity);
   if (is_parsed && identity.format_version() > kFormatVersion) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "{}: format_version={} is newer than the supported version {}", path,

@@ -24,7 +24,7 @@ Task<Result<>> prepare_directory(FileSystem& file_system, const ShardLocation& l
   for (const std::string& path : {location.directory + "/index", location.directory + "/data"}) {
     if (const auto names = co_await file_system.list_directory(path);
         names ? names->empty() : names.error().code == ErrorCode::kNotFound) {
-      co_return make_error(ErrorCode::kCorruption, "{} is empty or missing", path);
+      co_return make_error(ErrorCode::kNotFound, "{} is empty or missing", path);
     }
   }
   co_return co_await file_system.wait_for_direct_io(location.directory + "/data");
@@ -237,9 +237,6 @@ Result<> Shard::check_witness(const wire::ServerWitness& witness) {
                       "request is for another server: server_id={:x} actual_server_id={:x}",
                       witness.server_id(), context_.server_id);
   }
-  if (!engine_->get_status()) {
-    failure_.set_value(engine_->get_status().error());
-  }
   return check_counter(witness);
 }
 
@@ -261,7 +258,7 @@ Result<> Shard::check_counter(const wire::ServerWitness& witness) {
 }
 
 Result<> Shard::check_failure() const {
-  if (failure_.is_ready()) {
+  if (failure_.is_ready() || !engine_->get_status()) {
     return make_error(ErrorCode::kUnavailable, "shard is being quarantined: shard_index={}",
                       location_.shard_index);
   }

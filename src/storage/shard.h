@@ -27,8 +27,8 @@ Result<> check_sender_name(const std::string& name, const std::optional<PeerIden
 // It must be used and destroyed on that event loop.
 class Shard {
  public:
-  // Returns kCorruption if the shard's state is damaged or missing. `throttle` and boot_record must outlive
-  // the shard. ShardHistory::add_start describes lost_counter.
+  // Returns kCorruption if the shard's state is damaged, and kNotFound if it is missing. `throttle` and
+  // boot_record must outlive the shard. ShardHistory::add_start describes lost_counter.
   static Task<Result<std::unique_ptr<Shard>>> open(Runtime& runtime, engine::DeviceThrottle& throttle,
                                                    std::shared_ptr<engine::DeviceActivity> device_activity,
                                                    ServerOptions options, ShardLocation location,

@@ -97,7 +97,8 @@ void add_shard_states(wire::StorageStatus& status, std::span<const ShardReport> 
     }
     wire::OfflineShard& shard = *status.add_offline_shards();
     shard.set_shard_index(index);
-    shard.set_is_damaged(report.fault->code == ErrorCode::kCorruption);
+    shard.set_is_missing(report.fault->code == ErrorCode::kNotFound);
+    shard.set_is_damaged(shard.is_missing() || report.fault->code == ErrorCode::kCorruption);
     // The controller limits the size of a report, and a protobuf string must be valid UTF-8.
     std::string cause = report.fault->message.substr(0, kMaxTotalCauseSize / reports.size());
     std::ranges::replace_if(cause, [](char character) { return character < ' ' || character > '~'; }, '?');

@@ -69,8 +69,12 @@ bool ShardRecovery::handle_offline_shard(const StorageServer& server, const wire
     state.offline_time = get_time();
     log_warning("storage shard is offline: server={} shard_index={} cause={}", server.get_name(),
                 shard.shard_index(), sanitize_reason(shard.cause()));
+    repair_.retry_repairs();
   }
-  bool is_redundant = context_.inventory.is_complete;
+  // Missing files may return, and the other members may have stopped too recently to be known as down.
+  bool is_redundant =
+      context_.inventory.is_complete &&
+      (!shard.is_missing() || get_time() > *state.offline_time + 2 * context_.options.node_timeout);
   for (const uint64_t log_id : list_shard_logs(server, shard.shard_index())) {
     Log& log = context_.inventory.logs.at(log_id);
     if (!contains_value(log.lagging_server_ids, server.get_id())) {

@@ -195,7 +195,12 @@ Task<Result<>> StorageRepair::reinstate_replicas(uint64_t log_id) {
     if (server.state == v1::NODE_STATE_DOWN) {
       absent.down_ids.insert(server.get_id());
     }
-    if (server.is_lost) {
+    // Like a quarantined replica, a corrupt shard cannot tell what it knew.
+    const auto is_corrupt = [&](const wire::OfflineShard& shard) {
+      return shard.shard_index() == server.get_shard_index(log_id) && shard.is_damaged() &&
+             !shard.is_missing();
+    };
+    if (server.is_lost || std::ranges::any_of(server.record.status().offline_shards(), is_corrupt)) {
       absent.lost_ids.insert(server.get_id());
     }
   }

@@ -1,5 +1,6 @@
 // How the controller ends quarantines, and what waits for a replica that may know more.
 
+#include "nbd/client.h"
 #include "protocol/witnesses.h"
 #include "tests/simulation/controller/storage_pool_test.h"
 
@@ -171,6 +172,41 @@ TEST_F(QuarantineRecoveryTest, ShardsThatLogsDependOnStayUntouchedUntilTheirCaus
   storage.restart_server(0);
   simulation.run_for(40s);
   expect_intact_disk();
+}
+
+TEST_F(QuarantineRecoveryTest, RebootedServersWaitForAMissingShardButNotForACorruptOne) {
+  call("DetachDisk", "name: 'data'");
+  Disk& disk = storage.get_node(0).get_disk();
+  for (Node* node : storage.get_nodes()) {
+    node->cut_power();
+  }
+  ASSERT_OK(disk.corrupt_byte(get_shard_path(0) + "/index/entries", 0));
+  ASSERT_OK(simulation.run(disk.rename_path(get_shard_path(0), "/moved")));
+  std::ranges::for_each(storage.get_nodes(), &Node::restart);
+  simulation.run_for(1min);
+  EXPECT_FALSE(take_over_disk());
+  ASSERT_OK(simulation.run(disk.rename_path("/moved", get_shard_path(0))));
+  simulation.run_for(40s);
+  EXPECT_OK(take_over_disk());
+  expect_intact_disk();
+}
+
+TEST_F(QuarantineRecoveryTest, ReadWaitsWhileEveryDeviceHasFailed) {
+  call("DetachDisk", "name: 'data'");
+  ASSERT_OK_AND_ASSIGN(attachment, take_over_disk());
+  simulation.run_for(10s);
+  Node& host = hosts[1].get_node();
+  ASSERT_OK_AND_ASSIGN(const auto device,
+                       host.run(nbd::connect_to_uri(host.get_runtime().get_network(), attachment.nbd_uri())));
+  for (Node* node : storage.get_nodes()) {
+    node->get_disk().set_failed(true);
+  }
+  EXPECT_ERROR(host.run(run_with_timeout(device->read({0, kBlockSize}), 2s, "read")), ErrorCode::kTimeout);
+  for (Node* node : storage.get_nodes()) {
+    node->get_disk().set_failed(false);
+  }
+  ASSERT_OK_AND_ASSIGN(const BufferList data, host.run(device->read({0, kBlockSize})));
+  EXPECT_EQ(concatenate_buffers(data).as_string_view(), block);
 }
 
 TEST_F(QuarantineRecoveryTest, AllServersRejoinAfterTheirDevicesRecover) {
