@@ -14,3 +14,6 @@ if(HANDOFF_BUILD_TESTS)
   file(CREATE_LINK ../bin/handoff-build-guest ${PROJECT_BINARY_DIR}/test-bin/handoff-build-guest SYMBOLIC)
 endif()
 install(PROGRAMS build-guest.sh TYPE BIN RENAME handoff-build-guest)
+
+configure_file(${PROJECT_SOURCE_DIR}/scripts/unpack-qemu10.sh ${PROJECT_BINARY_DIR}/bin/handoff-unpack-qemu10 COPYONLY)
+install(PROGRAMS ${PROJECT_BINARY_DIR}/bin/handoff-unpack-qemu10 TYPE BIN)

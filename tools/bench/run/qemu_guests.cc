@@ -20,25 +20,47 @@ namespace {
 
 constexpr size_t kExportThreadCount = 4;
 constexpr Duration kProgramTimeout = 10min;
+constexpr Duration kPollInterval = 50ms;
 
 struct ProgramResult {
   bool has_succeeded = false;
   std::string output;
 };
 
-Result<ProgramResult> run_program(const RunContext& context, const SubprocessOptions& options) {
+Result<ProgramResult> run_program(const Step& check_interrupt, const SubprocessOptions& options) {
   ASSIGN_OR_RETURN(const pid_t pid, uring::spawn_process(options));
   ASSIGN_OR_RETURN(const auto process, uring::ProcessHandle::open(pid));
   const ScopeExit kill_process([&] { std::ignore = process.send_signal(SIGKILL); });
-  RETURN_IF_ERROR(context.cancellation.wait_until(kProgramTimeout, [&] {
-    return process.has_exited() ? Result<>()
-                                : make_error(ErrorCode::kUnavailable, "{} is running", options.arguments[0]);
-  }));
+  for (const TimePoint deadline = TimePoint::clock::now() + kProgramTimeout;
+       !process.has_exited(kPollInterval);) {
+    RETURN_IF_ERROR(check_interrupt());
+    if (TimePoint::clock::now() > deadline) {
+      return make_error(ErrorCode::kTimeout, "{} is still running", options.arguments[0]);
+    }
+  }
   ASSIGN_OR_RETURN(const ExitStatus status, process.reap_child());
   ProgramResult result{status.exit_code == 0};
   std::getline(std::ifstream(options.output_path), result.output, '\0');
   absl::StripAsciiWhitespace(&result.output);
   return result;
+}
+
+Step make_interrupt_check(const RunContext& context) {
+  return [&context] { return context.cancellation.sleep_for(0s); };
+}
+
+// Runs a script beside this program, and returns the path in its last line of output.
+Result<std::string> run_setup_script(const Step& check_interrupt, const std::string& name,
+                                     const std::string& scratch_directory) {
+  ASSIGN_OR_RETURN(const std::string program, uring::get_sibling_program_path(name));
+  ASSIGN_OR_RETURN(
+      const ProgramResult result,
+      run_program(check_interrupt, {.arguments = {program},
+                                    .output_path = fmt::format("{}/{}.log", scratch_directory, name)}));
+  if (!result.has_succeeded) {
+    return make_error(ErrorCode::kFailedPrecondition, "{} failed: {}", program, result.output);
+  }
+  return result.output.substr(result.output.rfind('\n') + 1);
 }
 
 // What the retained console output of a guest says.
@@ -112,10 +134,10 @@ Result<> check_file_system(RunContext& context, const std::string& scratch_direc
   const ScopeExit remove_file([&] { unlink(path.c_str()); });
   RETURN_IF_ERROR(add_error_context(client::export_volume(context.client, {.name = disk_name, .path = path}),
                                     "export disk " + disk_name));
-  ASSIGN_OR_RETURN(
-      const ProgramResult check,
-      run_program(context, {.arguments = {"/usr/sbin/e2fsck", "-fn", std::filesystem::absolute(path)},
-                            .output_path = path + ".e2fsck.log"}));
+  ASSIGN_OR_RETURN(const ProgramResult check,
+                   run_program(make_interrupt_check(context),
+                               {.arguments = {"/usr/sbin/e2fsck", "-fn", std::filesystem::absolute(path)},
+                                .output_path = path + ".e2fsck.log"}));
   const auto record = context.record.lock();
   QemuChecks& checks = *record->mutable_qemu();
   checks.set_checked_file_system_count(checks.checked_file_system_count() + 1);
@@ -136,17 +158,15 @@ Result<> run_for_each_guest(const RunContext& context, size_t thread_count,
 
 }  // namespace
 
+Result<std::string> unpack_qemu10(const Step& check_interrupt, const std::string& scratch_directory) {
+  return run_setup_script(check_interrupt, "handoff-unpack-qemu10", scratch_directory);
+}
+
 Result<> import_qemu_guest(RunContext& context, const std::string& image_name,
                            const std::string& scratch_directory) {
   context.report_progress("building and importing the QEMU guest");
-  ASSIGN_OR_RETURN(const std::string program, uring::get_sibling_program_path("handoff-build-guest"));
-  ASSIGN_OR_RETURN(
-      const ProgramResult build,
-      run_program(context, {.arguments = {program}, .output_path = scratch_directory + "/build-guest.log"}));
-  if (!build.has_succeeded) {
-    return make_error(ErrorCode::kFailedPrecondition, "{} failed: {}", program, build.output);
-  }
-  context.qemu_guest_directory = build.output.substr(build.output.rfind('\n') + 1);
+  ASSIGN_OR_RETURN(context.qemu_guest_directory,
+                   run_setup_script(make_interrupt_check(context), "handoff-build-guest", scratch_directory));
   return add_error_context(
       client::import_image(context.client, {image_name, context.qemu_guest_directory + "/root.img", "raw"}),
       "import " + image_name);

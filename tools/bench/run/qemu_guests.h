@@ -6,6 +6,9 @@
 
 namespace handoff::bench {
 
+// Unpacks QEMU 10 unless it is cached, and returns the path of its program.
+Result<std::string> unpack_qemu10(const Step& check_interrupt, const std::string& scratch_directory);
+
 // Builds the guest unless it is cached, imports its disk as image_name, and sets
 // context.qemu_guest_directory.
 Result<> import_qemu_guest(RunContext& context, const std::string& image_name,

@@ -10,6 +10,7 @@
 #include "common/names.h"
 #include "common/sizes.h"
 #include "tools/bench/run/process_table.h"
+#include "tools/bench/run/qemu_guests.h"
 
 namespace handoff::bench {
 namespace {
@@ -56,6 +57,10 @@ Result<std::unique_ptr<Testbed>> Testbed::start(const Scenario& scenario, const 
                                 .timeout = scenario.step_timeout,
                                 .check_cancellation = check_interrupt};
   options.daemon_options["host"]["history-dir"] = testbed->get_history_directory();
+  if (fleet.uses_qemu10) {
+    ASSIGN_OR_RETURN(options.daemon_options["host"]["qemu-program"],
+                     unpack_qemu10(check_interrupt, testbed->runtime_directory_->get_path()));
+  }
   if (std::ranges::any_of(scenario.faults, &Fault::affects_network)) {
     RETURN_IF_ERROR(testbed->start_proxies(fleet, options));
   }

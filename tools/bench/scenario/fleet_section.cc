@@ -88,6 +88,7 @@ Fleet parse_fleet(const config::Table& table) {
     table.reject_key("etcd_members", "must be 1 or 3");
   }
   fleet.use_tls = table.get_bool("tls", true);
+  fleet.uses_qemu10 = table.get_bool("qemu10", false);
   fleet.precopy_duration = table.get_duration("precopy_duration", 0s, kDurationRange);
   fleet.host_names = table.get_strings("host_names");
   const size_t distinct_count = std::set(fleet.host_names.begin(), fleet.host_names.end()).size();

@@ -13,6 +13,8 @@ using HostIndexes = std::vector<size_t>;
 struct Fleet {
   std::map<cluster::NodeRole, size_t> node_counts;
   bool use_tls = true;
+  // Instead of the QEMU in PATH.
+  bool uses_qemu10 = false;
   // The hosts to use on an existing cluster, by index. If empty, they are selected.
   std::vector<std::string> host_names;
   // By role name.
