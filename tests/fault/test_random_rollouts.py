@@ -125,8 +125,9 @@ class PatchNight:
 
     def disturb_command(self, host):
         if not self.is_reserved and self.generator.random() < 0.3:
-            self.cluster.wait_for_success("host", "cordon", self.reserved_host)
-            self.is_reserved = True
+            # It fails if an operator has deleted the host.
+            self.is_reserved = "error" not in self.cluster.run_json("host", "cordon", self.reserved_host,
+                                                                    exit_code=None)
         if self.generator.random() < 0.5:
             self.cluster.run_json("host", "uncordon", host, exit_code=None)
             self.cluster.run_json("vm", "migrate", "vm-0", "--to", host, "--no-wait", exit_code=None)
@@ -191,7 +192,12 @@ class PatchNight:
         if any(runner.returncode == 0 for runner in self.runners):
             assert not broken_hosts and set(self.run_counts) == set(HOSTS) and rollout["state"] == "completed"
         if self.is_reserved:
-            assert self.reserved_host in self.cluster.list_cordoned_hosts()
+            listed_hosts = {host["name"]: host for host in self.cluster.run_json("host", "list")["hosts"]}
+            if self.reserved_host in listed_hosts:
+                assert "operator" in listed_hosts[self.reserved_host]["cordon_owners"]
+            else:
+                print(f"an operator has deleted {self.reserved_host}")
+                assert self.reserved_host in self.frozen_hosts
 
 
 @pytest.mark.parametrize("seed", SEEDS)
