@@ -10,12 +10,12 @@ namespace handoff::engine {
 
 // A key is this byte, a big-endian ID, and for an extent or a range its big-endian end offset.
 enum class KeyType : char {
-  kBatchNumber = 'B',
   kCheckpoint = 'C',
   kExtent = 'E',
   kImport = 'I',
   kLog = 'L',
   kRange = 'R',
+  kBatchNumber = 'N',
   kSegment = 'S',
   kArchive = 'T',
   kMapUsage = 'U',
