@@ -1,6 +1,7 @@
 #include "tests/fault_simulation/random_run.h"
 
 #include "common/log.h"
+#include "common/threshold.h"
 #include "protocol/enum_names.h"
 #include "tests/fault_simulation/standalone_disk.h"
 #include "tests/support_fleet/recovery_check.h"
@@ -132,6 +133,9 @@ class RandomRun {
 
 }  // namespace
 
-RunReport run_random_faults(const RunConfig& config) { return RandomRun(config).run(); }
+RunReport run_random_faults(const RunConfig& config) {
+  const ScopedThresholdSeed threshold_seed(config.threshold_seed);
+  return RandomRun(config).run();
+}
 
 }  // namespace handoff::sim

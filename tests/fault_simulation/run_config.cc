@@ -82,6 +82,7 @@ RunConfig generate_run_config(uint64_t seed) {
   if (random.generate_bool(0.3)) {
     config.standalone_disk = generate_guest_options(random);
   }
+  config.threshold_seed = seed % 3 == 0 ? seed : 0;
   return config;
 }
 

@@ -17,6 +17,8 @@ struct RunConfig {
   // Between two migrations of one VM.
   Duration max_migration_interval{};
   Duration duration{};
+  // See common/threshold.h.
+  uint64_t threshold_seed = 0;
 };
 
 std::vector<FaultKind> list_fault_kinds();

@@ -1,5 +1,6 @@
 #include "storage/engine/extent_index.h"
 
+#include "common/threshold.h"
 #include "storage/engine/range_versions.h"
 
 namespace handoff::engine {
@@ -8,8 +9,8 @@ namespace {
 // A range up to this size has so few entries that the event loop looks them up, if they are cached.
 constexpr uint64_t kMaxInlineScanLength = 256 * kKiB;
 // Bounds of the entries that one scan of a layer rejects because of min_sequence.
-constexpr size_t kMaxRejectedStoreCount = 32768;
-constexpr size_t kMaxRejectedDeltaCount = 1024;
+constexpr Threshold kMaxRejectedStoreCount{32768, 16};
+constexpr Threshold kMaxRejectedDeltaCount{1024, 8};
 
 // Applies a query's limits to one layer, by shortening the scanned range.
 class ScanBudget {
