@@ -60,7 +60,8 @@ def run_faults_with_slow_server(faults, seed):
 
 def find_highest_file_numbers(cluster):
     """Each shard numbers its segments consecutively, and likewise all files of its index."""
-    return {suffix: max(int(path.stem) for path in (cluster.directory / "data").rglob(f"*.{suffix}"))
+    data_directory = cluster.directory / "data"
+    return {suffix: max((int(path.stem) for path in data_directory.rglob(f"*.{suffix}")), default=0)
             for suffix in ("segment", "sst")}
 
 
