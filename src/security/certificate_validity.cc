@@ -48,7 +48,7 @@ Result<CertificateValidity> read_certificate_validity(const TlsFiles& files) {
   const OpenSslPointer<SSL_CTX, SSL_CTX_free> context(SSL_CTX_new(TLS_method()));
   RETURN_IF_ERROR(load_tls_files(context.get(), files));
   STACK_OF(X509)* intermediates = nullptr;
-  SSL_CTX_get0_chain_certs(context.get(), &intermediates);
+  SSL_CTX_get0_chain_certs(context.get(), static_cast<void*>(&intermediates));
   const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());
   if (!verifier || X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context.get()),
                                        SSL_CTX_get0_certificate(context.get()), intermediates) != 1) {

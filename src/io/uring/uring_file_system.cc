@@ -62,7 +62,7 @@ Result<std::vector<std::string>> select_locked_files(const std::string& director
                                                      const std::vector<std::string>& names) {
   std::vector<std::string> locked_names;
   for (const std::string& name : names) {
-    const std::string path = directory + "/" + name;
+    const std::string path = fmt::format("{}/{}", directory, name);
     const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
     const int status = file.get() < 0 ? -1 : flock(file.get(), LOCK_EX | LOCK_NB);
     if (status < 0 && errno == EWOULDBLOCK) {
