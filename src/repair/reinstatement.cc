@@ -41,7 +41,11 @@ class Reinstatement {
     ReplicaReplies probes;
     Result<> copied;
     for (const ReplicaReply& reply : replies) {
-      if (is_untrusted(reply) && (copied = co_await catch_up_replica(reply, replies))) {
+      if (!is_untrusted(reply)) {
+        continue;
+      }
+      copied = co_await catch_up_replica(reply, replies);
+      if (copied) {
         probes.push_back(reply);
       }
     }

@@ -118,3 +118,44 @@ def test_a_rollback_without_a_witness_loses_nothing(cluster, scratch_directory):
     cluster.signal_nodes(signal.SIGCONT, "storage-1")
     assert read_after_takeover(cluster) == expected
     cluster.wait_until_replicas_match()
+
+
+def recover_storage(cluster):
+    assert cluster.wait_for_success("storage", "recover", "--dry-run")
+    cluster.wait_for_success("storage", "recover", "--accept-data-loss")
+
+
+def test_two_rolled_back_servers_are_recovered_from_the_third(cluster, scratch_directory):
+    names = ["storage-0", "storage-1"]
+    snapshots = [copy_data_directory(cluster, name, scratch_directory / name) for name in names]
+    expected = write_detached_disk(cluster)
+    wait_until(lambda: all(show_server(cluster, name)["appended_bytes"] >= MIB for name in names),
+               "the controller is a witness of the write")
+    cluster.kill_nodes(*names)
+    for name, snapshot in zip(names, snapshots):
+        replace_data_directory(cluster, name, snapshot)
+    cluster.start()
+    wait_until(lambda: "QUARANTINED" in cluster.expect_error(*TAKEOVER), "the replicas are quarantined")
+    recover_storage(cluster)
+    assert read_after_takeover(cluster) == expected
+    cluster.wait_until_replicas_match()
+
+
+def test_two_servers_whose_shards_are_gone_are_recovered_from_the_third(cluster):
+    expected = write_detached_disk(cluster)
+    names = ["storage-0", "storage-1"]
+    cluster.kill_nodes(*names)
+    for name in names:
+        for path in list_shard_directories(cluster, name):
+            shutil.rmtree(path / "index")
+    cluster.start()
+    for name in names:
+        wait_until(lambda: show_server(cluster, name)["offline_shards"], f"{name} has an offline shard")
+    for name in names:
+        cluster.run_json("storage", "declare-lost", name)
+    wait_until(lambda: not any(show_server(cluster, name)["offline_shards"] for name in names),
+               "the shards have empty engines")
+    wait_until(lambda: "QUARANTINED" in cluster.expect_error(*TAKEOVER), "the replicas are quarantined")
+    recover_storage(cluster)
+    assert read_after_takeover(cluster) == expected
+    cluster.wait_until_replicas_match()

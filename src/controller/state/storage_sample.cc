@@ -5,7 +5,11 @@
 namespace handoff::controller {
 namespace {
 
-bool is_reporting(const StorageServer& server) { return server.is_up() && !server.reports.is_interrupted(); }
+// No host reaches an offline shard, so that says nothing about a host.
+bool is_reporting(const StorageServer& server) {
+  return server.is_up() && !server.reports.is_interrupted() &&
+         server.record.status().offline_shards().empty();
+}
 
 }  // namespace
 
