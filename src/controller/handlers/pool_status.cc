@@ -59,8 +59,8 @@ void add_pool_status(const Term& term, v1::ClusterStatus& status) {
     status.set_storage_live_bytes(status.storage_live_bytes() + server->get_live_bytes());
     if (server->record.status().is_full()) {
       const auto& full_server = *status.add_full_storage_servers() = describe_full_server(inventory, *server);
-      status.add_warnings(fmt::format("storage server {} is full: flushes of {} disks of {} VMs fail", name,
-                                      full_server.disk_count(), full_server.vm_count()));
+      status.add_warnings(fmt::format("storage server {} is full, so flushes fail: disk_count={} vm_count={}",
+                                      name, full_server.disk_count(), full_server.vm_count()));
     }
   }
 }
