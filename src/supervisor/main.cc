@@ -1,4 +1,5 @@
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <charconv>
 #include <cstdlib>
@@ -16,6 +17,9 @@ int main(int argc, char** argv) {
                "Stops the guests whose leases have expired. handoff-host starts this program.\n");
     return kUsageExitCode;
   }
+  // Leaves the daemon's process tree, so that a tool which stops that tree does not stop the supervisor.
+  // After a failure it supervises as the daemon's child.
+  std::ignore = daemon(/*nochdir=*/1, /*noclose=*/1);
   // Under memory pressure a page fault could delay a stop. RLIMIT_MEMLOCK may forbid the lock.
   mlockall(MCL_CURRENT | MCL_ONFAULT);
   handoff::supervisor::supervise_processes(handoff::uring::Descriptor(descriptor));

@@ -73,10 +73,12 @@ def test_a_restart_with_options_that_would_strand_the_guests_is_refused(make_clu
     guest = QemuGuest(cluster)
     command = Path(f"/proc/{cluster.get_nodes()['host-0']['pid']}/cmdline").read_text().split("\0")[:-1]
     cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
-    for option, value in [("--shards", 7), ("--socket-dir", tmp_path), ("--name", "other")]:
+    for option, value, expected_text in [("--shards", 7, "start with the previous values"),
+                                         ("--socket-dir", tmp_path, "start with the previous values"),
+                                         ("--name", "other", 'the data directory of host "host-0"')]:
         arguments = [argument for argument in command if not argument.startswith(f"{option}=")]
         process = run_program(*arguments, f"{option}={value}", exit_code=1)
-        assert "start with the previous values" in process.stderr
+        assert expected_text in process.stderr
 
     cluster.start()
     guest.assert_runs_only_on("host-0")
