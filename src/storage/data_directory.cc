@@ -114,6 +114,14 @@ Task<Result<>> DataDirectory::retain_damaged_shard(std::string shard_path, uint6
   co_return ignore_missing_path(co_await file_system_.sync_directory(get_parent_directory(shard_path)));
 }
 
+Task<bool> DataDirectory::has_damaged_shard(std::string shard_path) const {
+  const std::string server_path = get_parent_directory(shard_path);
+  const auto names = co_await file_system_.list_directory(server_path);
+  const std::string prefix = fmt::format("{}{}", shard_path.substr(server_path.size() + 1), kDamagedInfix);
+  co_return names&& std::ranges::any_of(*names,
+                                        [&](const std::string& name) { return name.starts_with(prefix); });
+}
+
 Task<Result<std::vector<std::string>>> DataDirectory::list_damaged_shards(uint64_t server_id) const {
   CO_ASSIGN_OR_RETURN(auto names, co_await file_system_.list_directory(get_server_path(server_id)));
   std::erase_if(names, [](const std::string& name) {

@@ -23,6 +23,8 @@ class DataDirectory {
 
   // Durably renames a shard's directory, if it exists, to a name that ends with unique_number.
   Task<Result<>> retain_damaged_shard(std::string shard_path, uint64_t unique_number) const;
+  // Whether such a name exists for shard_path. False after an error.
+  Task<bool> has_damaged_shard(std::string shard_path) const;
   // Returns such names, relative to get_server_path.
   Task<Result<std::vector<std::string>>> list_damaged_shards(uint64_t server_id) const;
 

@@ -82,8 +82,16 @@ void ShardSupervisor::check_witnesses(const wire::Witnesses& witnesses) {
 void ShardSupervisor::request_reset() { reset_request_.set_value(true); }
 
 Task<Result<>> ShardSupervisor::open_shard() {
-  CO_ASSIGN_OR_RETURN(shard_, co_await Shard::open(runtime_, throttle_, device_activity_, options_, location_,
-                                                   *boot_record_, lost_counter_));
+  auto shard = co_await Shard::open(runtime_, throttle_, device_activity_, options_, location_, *boot_record_,
+                                    lost_counter_);
+  const DataDirectory directory(runtime_.get_file_system(), options_.data_directory);
+  if (!shard && shard.error().code == ErrorCode::kNotFound &&
+      co_await directory.has_damaged_shard(location_.directory)) {
+    // Other replicas wait for missing files, but these cannot return.
+    co_return make_error(ErrorCode::kCorruption, "the replacement of a damaged engine was interrupted: {}",
+                         shard.error().message);
+  }
+  CO_ASSIGN_OR_RETURN(shard_, std::move(shard));
   location_.is_new = false;
   lost_counter_.reset();
   for (const wire::ServerWitness& witness : witnesses_) {

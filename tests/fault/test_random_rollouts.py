@@ -125,9 +125,10 @@ class PatchNight:
 
     def disturb_command(self, host):
         if not self.is_reserved and self.generator.random() < 0.3:
-            # It fails if an operator has deleted the host.
-            self.is_reserved = "error" not in self.cluster.run_json("host", "cordon", self.reserved_host,
-                                                                    exit_code=None)
+            result = self.cluster.run_json("host", "cordon", self.reserved_host, exit_code=None)
+            self.is_reserved = "error" not in result
+            # An operator may have deleted the host.
+            assert self.is_reserved or result["error"]["code"] == "not_found"
         if self.generator.random() < 0.5:
             self.cluster.run_json("host", "uncordon", host, exit_code=None)
             self.cluster.run_json("vm", "migrate", "vm-0", "--to", host, "--no-wait", exit_code=None)

@@ -191,6 +191,19 @@ TEST_F(QuarantineRecoveryTest, RebootedServersWaitForAMissingShardButNotForACorr
   expect_intact_disk();
 }
 
+TEST_F(QuarantineRecoveryTest, RebootedServersDoNotWaitForAShardWhoseReplacementWasInterrupted) {
+  call("DetachDisk", "name: 'data'");
+  for (Node* node : storage.get_nodes()) {
+    node->cut_power();
+  }
+  ASSERT_OK(simulation.run(storage.get_node(0).get_disk().rename_path(
+      get_shard_path(0), get_shard_path(0) + ".damaged-0000000000000001")));
+  std::ranges::for_each(storage.get_nodes(), &Node::restart);
+  simulation.run_for(40s);
+  EXPECT_OK(take_over_disk());
+  expect_intact_disk();
+}
+
 TEST_F(QuarantineRecoveryTest, ReadWaitsWhileEveryDeviceHasFailed) {
   call("DetachDisk", "name: 'data'");
   ASSERT_OK_AND_ASSIGN(attachment, take_over_disk());
