@@ -92,25 +92,7 @@ void SegmentPool::set_head_address(Address head_address) {
   used_bytes_.set_value(static_cast<int64_t>(get_used_bytes()));
 }
 
-// An unreadable sector is damage that peers repair, and a guest sees it if they cannot. A device that has
-// failed as a whole may return with its data, so requests must wait for it.
 Task<Result<Buffer>> SegmentPool::read_blocks(Address address, uint64_t length) {
-  Result<Buffer> blocks = co_await read_blocks_once(address, length);
-  if (blocks || blocks.error().code != ErrorCode::kIoError || segments_.empty()) {
-    co_return std::move(blocks);
-  }
-  for (const Address other :
-       {address + length, make_address(segments_.begin()->first, 0), make_address(replay_segment_id_, 0)}) {
-    if (co_await read_blocks_once(other, kBlockSize)) {
-      // The device may have recovered meanwhile.
-      co_return co_await read_blocks_once(address, length);
-    }
-  }
-  context_.fault_on_error(Failure(blocks.error()));
-  co_return std::move(blocks);
-}
-
-Task<Result<Buffer>> SegmentPool::read_blocks_once(Address address, uint64_t length) {
   const SegmentId segment_id = get_segment_id(address);
   const uint64_t offset = get_segment_offset(address);
   Buffer blocks;

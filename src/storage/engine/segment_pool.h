@@ -48,7 +48,7 @@ class SegmentPool {
   void set_head_address(Address head_address);
 
   // Reads whole blocks. Returns kCorruption past the end of the file, and kUnavailable if the segment is
-  // released before the read completes. Faults the engine if the device reads no other block either.
+  // released before the read completes.
   Task<Result<Buffer>> read_blocks(Address address, uint64_t length);
 
   // Applies the changes of a durable checkpoint, which also needs every segment from replay_segment_id on,
@@ -75,7 +75,6 @@ class SegmentPool {
   bool is_space_below(SpaceLevel level, int64_t pending_bytes = 0) const;
 
  private:
-  Task<Result<Buffer>> read_blocks_once(Address address, uint64_t length);
   struct FreeFile {
     SegmentId segment_id;
     uint64_t size;
