@@ -157,6 +157,7 @@ Task<Result<>> StorageRepair::run_repair_steps(Stage stage, uint64_t log_id) {
         context_.clients, layout, std::bind_front(&StorageRepair::store_membership, this, log_id, 1)));
   }
   Result<> result = co_await synchronize_replicas(log_id);
+  CO_RETURN_IF_ERROR(check_learners_have_reported(log_id));
   const uint64_t learner_id = co_await find_reusable_learner(log_id);
   if (result && learner_id == 0) {
     result = co_await remove_nonmember_replicas(log_id);
@@ -164,6 +165,18 @@ Task<Result<>> StorageRepair::run_repair_steps(Stage stage, uint64_t log_id) {
   // A member that cannot catch up must not prevent the replacement of another.
   CO_RETURN_IF_ERROR(co_await move_replica(stage, log_id, learner_id));
   co_return result;
+}
+
+// A new leader sees every server as down until its first report, and would abandon a partial copy.
+Result<> StorageRepair::check_learners_have_reported(uint64_t log_id) {
+  ASSIGN_OR_RETURN(const Log* const log, logs_.find_live_log(log_id));
+  for (const uint64_t server_id : log->record.nonmember_ids()) {
+    const StorageServer& server = inventory_.servers.at(server_id);
+    if (server.state == v1::NODE_STATE_DOWN && !server.reports.is_interrupted()) {
+      return make_error(ErrorCode::kUnavailable, "{} has not reported yet", server.get_name());
+    }
+  }
+  return {};
 }
 
 Task<Result<wire::LogLayout>> StorageRepair::get_durable_layout(uint64_t log_id) {

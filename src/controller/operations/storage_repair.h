@@ -47,6 +47,7 @@ class StorageRepair {
   bool is_healthy_replica(const Log& log, uint64_t server_id) const;
   Task<Result<>> repair_log(Stage stage, uint64_t log_id);
   Task<Result<>> run_repair_steps(Stage stage, uint64_t log_id);
+  Result<> check_learners_have_reported(uint64_t log_id);
   Task<Result<wire::LogLayout>> get_durable_layout(uint64_t log_id);
   Task<Result<>> store_membership(uint64_t log_id, uint64_t increment, wire::Membership membership);
   Task<Result<>> reinstate_replicas(uint64_t log_id);
