@@ -102,7 +102,9 @@ TEST_P(FullFileSystemTest, EngineStartsWithTheIndexReserve) {
     // This stores the commit position.
     engine->set_attributes(kLogId, "attributes");
     CO_ASSERT_OK(co_await engine->wait_until_durable(kLogId, wire::TRAFFIC_CLASS_GUEST));
-    while (!std::filesystem::exists(get_index_reserve_path(options.directory))) {
+    // The file is empty between its creation and its allocation.
+    const std::string reserve_path = get_index_reserve_path(options.directory);
+    while (!std::filesystem::exists(reserve_path) || std::filesystem::is_empty(reserve_path)) {
       co_await sleep_for(10ms);
     }
   });

@@ -66,6 +66,10 @@ class StorageFuzzer {
   std::string describe_durable_state() {
     wire::ReplicaState state = probe_replica();
     state.clear_committed();
+    // A power loss removes the confirmation. A quarantine must survive it.
+    if (state.trust() == wire::REPLICA_TRUST_UNCONFIRMED) {
+      state.set_trust(wire::REPLICA_TRUST_CONFIRMED);
+    }
     state.clear_lease_remaining_ns();
     state.clear_previous_leases_remaining_ns();
     return fmt::format("{:x} {}", storage_.get_server(server_index_).server_id(), state.ShortDebugString());
