@@ -102,7 +102,9 @@ Task<Result<>> ShardClient::verify_path() {
     path_result_ = {};
     path_check_.spawn([this]() -> Task<> {
       const TimePoint send_time = get_time();
-      const Result<> result = co_await send_ping(kGuestChannel, kAppendTimeout, wire::kPathCheckSize);
+      // The guest connection may have seconds of reads queued, and a lost packet must not block the urgent
+      // one.
+      const Result<> result = co_await send_ping(kBulkChannel, kAppendTimeout, wire::kPathCheckSize);
       path_verification_time_ = result ? send_time : TimePoint::min();
       path_result_.set_value(result);
     });
