@@ -60,7 +60,7 @@ and second runs of `659dda0`, so it has no range. The flush row ran five times e
 
 - The first guess was that the checks on the append path had slowed each flush by 6%. The longer runs do not show it: the medians are
   0.70 and 0.69 ms.
-- The bystanders' flush p99 before the wave is higher in all six new runs than in all four of the release, and their read p99 is too.
+- The bystanders' flush p99 before the wave is higher in all six new runs than in all four of the release. At each storm size, their read p99 is higher too.
   The untested suspect is the index's write counter, which adds a durable write to each checkpoint to detect a lost batch. No bisection was run.
 - The quarter storm's pause p99 rose by 0.9 ms. Each of its new runs also had more CPU wait than any run of the release, so the
   comparison cannot separate the two.
