@@ -25,6 +25,29 @@ record layer and drain scheduler. They found no defect. This power loss keeps di
 
 The audit needs the cluster, so the histories (up to 60 MiB here, 278 MiB for the large fleet) were copied to one of its machines.
 
+## Power loss after the rewrite of quarantine and recovery
+
+The witnesses, index recovery, catch-up and space accounting had met only simulated power loss. This power loss keeps `/dev/shm`, which a real
+one clears, so the restart deleted the boot records in some cases and kept them in others. As a control, a line appended to a file after its last
+sync read back as zeros. The programs were built with `-O1`.
+
+| Commit, seed | Power losses: one server; all servers; one host | Other faults | Migrations | Reads | Violations |
+|---|---|---|---|---|---|
+| 758be40, 21 | 17; 15; 6, drawn at random | | 3,411 | 260,963 | 0 |
+| 758be40, 22 | 0; 4; 0 | 3 servers not returning, 1 destroyed; all hosts once | 3,493 | 296,009 | 0 |
+| 352f8d9, 23 | 0; 1; 0 | 1 server not returning; no drains | 1 | 72,245 | 0 |
+| 352f8d9, 24 | 2; 9; 0 | 2 servers not returning, 3 partitions, capped disks; all hosts once | 2,373 | 234,036 | 0 |
+| 86ea0da, 25 | 5; 7; 1 | 2 servers not returning, 1 destroyed; all hosts once | 3,387 | 326,210 | 0 |
+
+Seen and not changed:
+
+- With seed 22, one guest stalled for 30.0 s. All servers lost power and their boot records during its acquire phase, and one stayed away. The source
+  aborted and had to reacquire at e+2. That is an election, in which unconfirmed replicas count only if every member votes, so it ended only when
+  `storage_down_timeout` expired. With the default, that would be 10 minutes. Guests that still owned their disks confirmed the replicas with their appends.
+- We expected guests to stall on logs without appends as well, such as a base image's. With seed 23, up to 14 logs counted as unavailable, and 5 until the
+  server was lost, but no guest stalled for longer than the outage.
+- During a rebuild or a rebalance, `repairing_log_count` reached 228 with 188 logs.
+
 ## Defects
 
 | Defect | Found by | Fix |

@@ -104,7 +104,7 @@ send a command in that window, so only this test shows the fix.
 ## The fourth check
 
 It followed the handoff in one step, the three urgencies of a catch-up and the placement from a sample, at commit `12d05ee`. It found
-no violation, and neither did [the run with power loss](../docs/multi-machine.md#faults).
+no violation, and neither did [the run with power loss](multi-machine-faults.md#fault-runs).
 
 | Variant | Seeds, 2 minutes each | Checked reads | Writes | Transfers | Takeovers | Kills | Freezes | Graceful restarts | Wipes |
 |---|---|---|---|---|---|---|---|---|---|
