@@ -146,13 +146,13 @@ def test_memory_that_does_not_converge_is_refused_or_throttled(make_cluster):
     guest = QemuGuest(start_qemu_cluster(make_cluster()), rewrite_memory_mib=16)
     source = guest.find_process("host-0").connect_monitor()
 
-    # On a slow machine, disk admission can reach the same timeout before the memory copy starts. The final
-    # pass may take a third of the pause deadline, which is 4 MiB at this bandwidth.
+    # On a slow machine, disk admission can reach the same timeout before or during the memory copy. The
+    # final pass may take a third of the pause deadline, which is 4 MiB at this bandwidth.
     def get_refusal_after_admission():
         migration_id = guest.start_migration("host-1", "--bandwidth=40M", "--converge-timeout=100ms",
                                              pause_deadline="300ms")
         refusal = guest.wait_for_outcome(migration_id, "refused")
-        return not refusal["reason"].startswith("not admitted") and refusal
+        return not refusal["reason"].startswith(("not admitted", "the memory copy was paused")) and refusal
 
     migration = wait_until(get_refusal_after_admission, "a migration passes disk admission")
     assert re.search(r"memory did not converge .* dirty_rate=\S+ transfer_rate=\S+", migration["reason"])

@@ -27,12 +27,6 @@ def is_alive(pid):
         return False
 
 
-def list_session_pids(pid):
-    session_id = os.getsid(pid)
-    assert session_id != os.getsid(0)
-    return [int(word) for word in run_program("pgrep", "--session", session_id).stdout.split()]
-
-
 def wait_for_pids(directory, count):
     wait_until(lambda: len(list(directory.glob("child.*"))) == count, f"{count} children have started")
     return [int(path.suffix[1:]) for path in directory.glob("child.*")]
@@ -80,7 +74,11 @@ def test_the_end_of_a_command_without_an_exit_code_is_noticed(cluster):
     gate = GatedCommand(cluster)
     with start_runner(cluster, *gate.arguments):
         pid = gate.wait_for_run("host-0")
-    [supervisor_pid] = [other for other in list_session_pids(pid) if os.getpgid(other) != os.getpgid(pid)]
+    assert os.getsid(pid) != os.getsid(0)
+    # The command's children are short-lived, so their process groups cannot be queried afterwards.
+    processes = run_program("ps", "-o", "pid=,pgid=", "--sid", os.getsid(pid)).stdout.splitlines()
+    [supervisor_pid] = [int(other) for other, group_id in map(str.split, processes)
+                        if int(group_id) != os.getpgid(pid)]
     os.kill(supervisor_pid, signal.SIGKILL)
     wait_until(lambda: cluster.run_json("rollout", "status")["state"] == "interrupted", "the lease ends")
     assert "executing" in cluster.expect_error("rollout", "delete", "rollout-1")
