@@ -146,7 +146,7 @@ bool Writeback::has_window_capacity(size_t log_index, wire::TrafficClass traffic
 
 Task<Result<>> Writeback::prepare_append(size_t log_index, Backlog amount, wire::TrafficClass traffic_class) {
   while (status_ && !has_window_capacity(log_index, traffic_class)) {
-    co_await progressed_.wait();
+    CO_RETURN_IF_ERROR(co_await wait_for_progress(log_index));
   }
   CO_RETURN_IF_ERROR(status_);
   const Result<> credit =
@@ -157,11 +157,33 @@ Task<Result<>> Writeback::prepare_append(size_t log_index, Backlog amount, wire:
   co_return credit ? status_ : credit;
 }
 
+// A server that fills up refuses the records in flight until it has space again, which may be never.
+Task<Result<>> Writeback::wait_for_progress(size_t log_index) {
+  co_await progressed_.wait_until(get_time() + kCreditRetryInterval);
+  if (!has_overdue_data(log_index)) {
+    co_return {};
+  }
+  const Result<> space = co_await check_log_space(log_index);
+  if (space || space.error().code != ErrorCode::kNoSpace) {
+    co_return {};
+  }
+  last_data_credit_ = space;
+  co_return space;
+}
+
+bool Writeback::has_overdue_data(size_t log_index) const {
+  const Log& log = logs_[log_index];
+  return log.in_flight_bytes > 0 && get_time() >= log.in_flight.front().append_time + kCreditRetryInterval;
+}
+
+Task<Result<>> Writeback::check_log_space(size_t log_index) {
+  return store_.acquire_credit(log_index, kSectorSize, 1, wire::TRAFFIC_CLASS_GUEST);
+}
+
 Task<Result<>> Writeback::check_free_space() {
   for (size_t log_index = 0; log_index < logs_.size(); ++log_index) {
-    if (dirty_blocks_.get_queue_status(log_index).block_count > 0) {
-      CO_RETURN_IF_ERROR(
-          co_await store_.acquire_credit(log_index, kSectorSize, 1, wire::TRAFFIC_CLASS_GUEST));
+    if (dirty_blocks_.get_queue_status(log_index).block_count > 0 || has_overdue_data(log_index)) {
+      CO_RETURN_IF_ERROR(co_await check_log_space(log_index));
     }
   }
   co_return {};
@@ -227,7 +249,7 @@ Task<Result<>> Writeback::wait_for_commits(size_t log_index) {
   const auto& in_flight = logs_[log_index].in_flight;
   const uint64_t last_number = in_flight.empty() ? 0 : in_flight.back().record.number;
   while (status_ && !in_flight.empty() && in_flight.front().record.number <= last_number) {
-    co_await progressed_.wait();
+    CO_RETURN_IF_ERROR(co_await wait_for_progress(log_index));
   }
   co_return status_;
 }

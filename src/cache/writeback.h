@@ -67,6 +67,9 @@ class Writeback {
   Backlog plan_record(size_t log_index, wire::TrafficClass traffic_class) const;
   bool has_window_capacity(size_t log_index, wire::TrafficClass traffic_class) const;
   Task<Result<>> prepare_append(size_t log_index, Backlog amount, wire::TrafficClass traffic_class);
+  Task<Result<>> wait_for_progress(size_t log_index);
+  bool has_overdue_data(size_t log_index) const;
+  Task<Result<>> check_log_space(size_t log_index);
   void append_blocks(size_t log_index, std::vector<Block*> blocks, wire::TrafficClass traffic_class);
   void append_record(size_t log_index, Record record, wire::TrafficClass traffic_class);
   Task<> process_commits(size_t log_index);

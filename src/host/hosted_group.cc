@@ -292,7 +292,7 @@ Task<> HostedGroup::watch_vm() {
   }
 }
 
-Task<> HostedGroup::stop_clients_and_flush() {
+Task<bool> HostedGroup::stop_clients_and_flush() {
   state_ = wire::GROUP_STATE_CLOSING;
   vm_tasks_.cancel_all();
   if (attachment_.get_vm() != nullptr && attachment_.get_vm_spec()->has_qemu()) {
@@ -307,15 +307,24 @@ Task<> HostedGroup::stop_clients_and_flush() {
       log_warning("discarding the unflushed writes on request: group_id={} dirty_bytes={} cause={:?}",
                   group_id_, attachment_.get_disks().get_writeback_status().dirty_bytes,
                   flushed.error().message);
-      break;
+      co_return false;
     }
     close_obstacle_ = flushed.error();
     co_await sleep_for(kFlushRetryInterval);
   }
+  co_return true;
 }
 
 Task<Result<>> HostedGroup::close_attachment() {
-  co_await stop_clients_and_flush();
+  if (!co_await stop_clients_and_flush()) {
+    // The detachment waits for the records in flight, which a full server may never accept. Without it, the
+    // next owner recovers the logs as after a host crash.
+    const auto succeed_after_timeout = []() -> Task<Result<>> {
+      co_await sleep_for(kSuspendDetachTimeout);
+      co_return {};
+    };
+    co_return co_await race_tasks(attachment_.get_ownership().detach(), succeed_after_timeout());
+  }
   // The detachment only spares another host the takeover, so unreachable storage does not prevent a stop.
   const auto fail_after_stop = [this]() -> Task<Result<>> {
     co_await host_stopping_.wait();
@@ -329,7 +338,7 @@ Task<> HostedGroup::suspend_attachment() {
   std::optional<SuspendedGroup> suspended = suspend_clients();
   if (suspended && suspended->definition().has_vm()) {
     // A detach would end the storage lease that the guest's run deadline relies on.
-    co_await stop_clients_and_flush();
+    std::ignore = co_await stop_clients_and_flush();
   } else {
     std::ignore = co_await close_attachment();
   }

@@ -91,7 +91,8 @@ class HostedGroup {
   Task<> serve_as_owner();
   Task<> watch_ownership();
   Task<> watch_vm();
-  Task<> stop_clients_and_flush();
+  // Returns false if the unflushed writes were discarded on request.
+  Task<bool> stop_clients_and_flush();
   Task<Result<>> close_attachment();
   Task<> suspend_attachment();
   std::optional<SuspendedGroup> suspend_clients();

@@ -70,6 +70,24 @@ def try_flush(export):
     return True
 
 
+def test_a_flush_that_is_larger_than_the_pool_fails_and_the_disk_can_be_deleted(small_pool):
+    export = connect_to_export(small_pool.attach_new_disk("data", size="1G"))
+    for index in range(4):
+        export.pwrite(random.randbytes(32 * MIB), index * 32 * MIB)
+    flush = export.aio_flush()
+
+    def has_flush_completed():
+        export.poll(100)
+        return export.aio_command_completed(flush)
+
+    with pytest.raises(nbd.Error) as failure:
+        wait_until(has_flush_completed, "the flush completes")
+    assert failure.value.errnum == errno.ENOSPC
+    small_pool.run_json("disk", "detach", "data", "--discard-unflushed")
+    small_pool.run_json("disk", "delete", "data")
+    wait_until(lambda: small_pool.sum_storage_field("live_bytes") < MIB, "the space is reclaimed", 30)
+
+
 def test_discard_returns_space_to_a_full_pool(small_pool):
     export = connect_to_export(small_pool.attach_new_disk("data", size="1G"))
     chunks = fill_pool(export)

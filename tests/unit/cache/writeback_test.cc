@@ -106,6 +106,32 @@ TEST_F(WritebackTest, FullPoolFailsFlushesAndBlockedWritesAndKeepsDirtyData) {
   EXPECT_THAT(TestDisk(host, volume).read_versions(get_block_range(0, 16)), has_version(1));
 }
 
+TEST_F(WritebackTest, FlushFailsIfThePoolFillsWhileItsRecordsAreInFlight) {
+  // The second size exceeds the window, so that flush also waits before an append.
+  for (const uint64_t block_count : {1, 6000}) {
+    TestDisk disk(host, volume);
+    disk.store.commit_control.hold_completions();
+    for (uint64_t index = 0; index < block_count; ++index) {
+      ASSERT_OK(disk.write_version(get_block_range(index), block_count));
+    }
+    const auto flush_until_full = [&]() -> Task<Result<>> {
+      TaskScope scope;
+      scope.spawn([&]() -> Task<> {
+        co_await sleep_for(2s);
+        disk.store.is_full = true;
+      });
+      co_return co_await disk.disk.flush();
+    };
+    EXPECT_ERROR(disk.run_task(flush_until_full()), ErrorCode::kNoSpace);
+    EXPECT_ERROR(disk.run_task(disk.disk.check_free_space()), ErrorCode::kNoSpace);
+
+    disk.store.is_full = false;
+    disk.store.commit_control.release_completions();
+    EXPECT_OK(disk.flush_disk());
+    EXPECT_EQ(volume.get_version((block_count - 1) * kBlockSize), block_count);
+  }
+}
+
 TEST_F(WritebackTest, FailedAppendFailsEveryLaterFlushAndWrite) {
   TestDisk disk(host, volume);
   ASSERT_OK(disk.write_version(get_block_range(0), 1));
