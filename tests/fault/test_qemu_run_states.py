@@ -61,8 +61,8 @@ def test_a_guest_whose_writes_keep_failing_is_reported(make_cluster):
     cluster = make_cluster().start("--storage-option", "capacity=64M", "--storage-option", "shards=1")
     boot_sector(cluster, FILLING_BOOT_SECTOR)
     assert "No space left" in wait_for_state(cluster, "vm", "io_error")
-    assert "--discard-unflushed" in cluster.expect_error("vm", "delete", "vm")
-    cluster.run_json("vm", "delete", "vm", "--discard-unflushed")
+    # Garbage collection may make room for the unflushed writes at any time, so a refusal is not certain.
+    assert cluster.run_json("vm", "delete", "vm", "--discard-unflushed")["is_deleted"]
 
 
 @pytest.mark.parametrize("phase", ["memory copy", "release"])

@@ -66,5 +66,7 @@ class Cli:
         return documents[0]
 
     def start_process(self, *arguments, stderr=subprocess.PIPE):
-        return subprocess.Popen([str(argument) for argument in [*self.command, *arguments]],
+        # Under nohup, the process would inherit an ignored SIGHUP.
+        command = ["env", "--default-signal=HUP", *self.command, *arguments]
+        return subprocess.Popen([str(argument) for argument in command],
                                 stdout=subprocess.PIPE, stderr=stderr, text=True, env=make_environment())
