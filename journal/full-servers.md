@@ -27,3 +27,15 @@ to more than the reserve. A disk may therefore hold an equal share of what is *l
 
 **Not chosen: writing past a full replica.** Two servers are a quorum, but the third could never catch up, and the loss of
 redundancy would last as long as the server is full.
+
+## Records in flight when a server fills
+
+A capacity test hung in a flush. The host had checked for space, and the server then refused records that were already in flight.
+A log cannot skip a record, so the host resent them forever. `--discard-unflushed` waited for the same records.
+
+A task that waits for a record older than 500 ms now checks for space again, and fails with `ENOSPC`. The record stays in flight, so
+nothing is lost. After a discard, the host gives up the detachment record after 5 s, and the next owner recovers the logs as after
+a crash. Writing that record over undrained logs was rejected, because a detachment states that the logs are drained.
+
+A guest's discard still waits behind the refused record. Reserving space with the credit might remove both the wait and the second
+check, and has not been tried.
