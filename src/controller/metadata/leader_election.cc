@@ -1,7 +1,7 @@
 #include "controller/metadata/leader_election.h"
 
-#include "common/log.h"
-#include "io/combinators.h"
+#include "base/common/log.h"
+#include "base/io/combinators.h"
 
 namespace handoff::controller {
 namespace {

@@ -5,11 +5,11 @@
 #include <string>
 #include <vector>
 
-#include "io/executor.h"
+#include "base/io/executor.h"
 
 namespace handoff::controller {
 
-// The evidence that a reporting host is unfit for VMs.
+// The observations that make a reporting host unfit for VMs.
 class HostHealth {
  public:
   enum class Cause { kNone, kStorage, kVmFailures };

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "hypervisor/hypervisor.h"
+#include "host/hypervisor/hypervisor.h"
 
 namespace handoff::sim {
 

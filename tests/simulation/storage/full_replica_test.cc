@@ -1,4 +1,4 @@
-#include "repair/repair.h"
+#include "replication/repair/repair.h"
 #include "tests/simulation/storage/test_host.h"
 
 namespace handoff::storage {

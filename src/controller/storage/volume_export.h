@@ -1,0 +1,27 @@
+#pragma once
+
+#include "api/volume.pb.h"
+#include "controller/storage/log_manager.h"
+
+namespace handoff::controller {
+
+// Returns nullopt after the last chunk. It must outlive the task, and runs one task at a time.
+using ChunkSource = std::function<Task<Result<std::optional<v1::DataChunk>>>()>;
+
+// Sets overlay.sealed_positions to committed positions that include every record committed before this
+// call, without fencing the owner. Fails with kFailedPrecondition if only a recovery can decide that.
+Task<Result<>> find_committed_positions(const TermContext& context, LogManager& logs,
+                                        wire::VolumeLayout& overlay);
+
+// Reads the data in `ranges` in ascending order, omitting zero and unallocated extents. It reads the base
+// image where the overlay is unallocated. Precondition: `ranges` are valid for the overlay.
+ChunkSource read_ranges(replication::StoragePool& pool, const wire::DiskLayout& disk,
+                        const std::vector<ByteRange>& ranges);
+
+// Like read_ranges, for an overlay that may have an owner. Before its end, the source fails with
+// kFailedPrecondition if a record after overlay.sealed_positions may have committed, so the chunks are one
+// state of the disk.
+ChunkSource read_unchanged_ranges(replication::StoragePool& pool, LogManager& logs,
+                                  const wire::DiskLayout& disk, const std::vector<ByteRange>& ranges);
+
+}  // namespace handoff::controller

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "base/common/clock.h"
+#include "base/common/sizes.h"
+#include "base/memory/buffer.h"
+#include "protocol/cache.pb.h"
+
+namespace handoff::cache {
+
+// The limit on the total length of CacheUpdate.base_offered.
+inline constexpr uint64_t kMaxBaseOfferSize = 64 * kMiB;
+
+struct WritebackStatus {
+  // Both include writeback in flight. Each dirty block counts as one extent.
+  uint64_t dirty_bytes = 0;
+  uint64_t dirty_extent_count = 0;
+  double dirty_bytes_per_second = 0;
+  // Measured over the time in which writeback was active; 0 before the first commit.
+  double writeback_bytes_per_second = 0;
+  Duration estimated_flush_duration{};
+  // For how long the throttle has been holding replies without releasing one.
+  Duration held_reply_duration{};
+  bool is_converged = true;
+  // The guest outruns the disk's share of writeback, so its convergence waits for that of the host's other
+  // disks.
+  bool is_queued = false;
+  // Why storage refuses the dirty data, or an empty string.
+  std::string blocking_reason;
+};
+
+struct OutgoingUpdate {
+  wire::CacheUpdate update;
+  BufferList payload;
+  // Another round would send more of the hot set.
+  bool has_more = false;
+};
+
+}  // namespace handoff::cache

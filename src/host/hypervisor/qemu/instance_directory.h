@@ -1,0 +1,39 @@
+#pragma once
+
+#include <string>
+
+#include "base/process/process_handle.h"
+
+namespace handoff::qemu {
+
+// The private directory with the sockets and files of one QEMU process.
+struct InstanceDirectory {
+  std::string path;
+
+  std::string get_monitor_path() const { return path + "/qmp"; }
+  std::string get_incoming_memory_address() const { return "unix:" + path + "/in"; }
+  std::string get_outgoing_memory_address() const { return "unix:" + path + "/out"; }
+  std::string get_gate_path() const { return path + "/gate"; }
+  std::string get_pid_path() const { return path + "/pid"; }
+  std::string get_log_path() const { return path + "/log"; }
+
+  // Makes find_process return a QEMU that was started without a PID file in this directory.
+  Result<> record_process(pid_t pid) const;
+  // Whether the process has no monitor and no PID file in this directory.
+  bool has_recorded_process() const;
+  // An unsupervised process may outlive a crash of the daemon.
+  Result<> set_unsupervised(bool is_unsupervised) const;
+  bool is_unsupervised() const;
+  // Returns the process that has locked the PID file or was recorded, never a reused PID, or kNotFound.
+  Result<uring::ProcessHandle> find_process() const;
+  // Returns the end of the log as one line.
+  std::string read_log_tail() const;
+  // A QEMU that has not yet locked the PID file exits, because it cannot create its files.
+  void kill_process_and_remove_files() const;
+  void remove_files() const;
+};
+
+// Lets a QEMU with another user connect to the socket at `address`, which is in an instance directory.
+Result<> share_socket(const std::string& address);
+
+}  // namespace handoff::qemu

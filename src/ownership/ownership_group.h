@@ -1,0 +1,83 @@
+#pragma once
+
+#include "ownership/commit_probe.h"
+#include "ownership/destination.h"
+#include "ownership/source.h"
+#include "protocol/host.pb.h"
+#include "replication/storage_pool.h"
+
+namespace handoff::ownership {
+
+struct IoStall {
+  // Empty if requests are served.
+  std::string reason;
+  // The unreachable servers of a log without a quorum.
+  std::vector<ServerId> server_ids;
+};
+
+// One host's view of the disks of one VM; docs/internals/protocol.md gives the rules. It starts without
+// ownership, when only reads are possible, and can become the owner once. At most one operation that changes
+// the ownership may run at a time. Each may be cancelled, and the group must outlive its tasks.
+class OwnershipGroup {
+ public:
+  // Precondition: `layout` passed wire::validate_layout.
+  OwnershipGroup(replication::StoragePool& pool, wire::GroupLayout layout);
+  ~OwnershipGroup();
+
+  replication::VolumeStore& get_disk(size_t disk_index);
+  // Contains the newest known memberships.
+  wire::GroupLayout get_layout() const;
+  // Adopts the memberships that are newer than the known ones.
+  void update_layout(const wire::GroupLayout& layout);
+  // 0 before the first acquisition.
+  Epoch get_epoch() const;
+  // One position per log. After the last append has committed, these are an image's sealed_positions.
+  std::vector<wire::Position> get_committed_positions(size_t disk_index) const;
+
+  // Opens all connections and learns the memberships. Fails unless a quorum of every log answers.
+  Task<Result<>> connect_logs();
+  // Attaches or takes over. A refusal is kFailedPrecondition and names the owner. Fails if no quorum
+  // answers. After a failure or cancellation, use a new group. OPEN_MODE_TAKEOVER displaces no owner whose
+  // epoch exceeds max_owner_epoch. check_request, if set, must succeed immediately before the fence.
+  Task<Result<>> acquire_ownership(wire::OpenMode mode, Epoch max_owner_epoch = Epoch(UINT64_MAX),
+                                   std::function<Result<>()> check_request = {});
+  // Stops serving, waits for the appended records and ends ownership. The next attach waits for no lease.
+  Task<Result<>> detach_disks(bool is_vm_stopped = false);
+  // Continues the ownership of an earlier process of this host, which has ended, whether or not it detached.
+  // Fails with kNotOwner, and appends nothing, if the log has a record that is later than last_epoch.
+  // It retries through storage failures. It also continues the ownership of a destroyed group of this
+  // process. If that had other disks, promised_epoch must be the result of probe_promised_epoch.
+  Task<Result<>> reacquire_after_restart(Epoch last_epoch, Epoch promised_epoch = Epoch());
+  // Returns the highest epoch that a quorum of any log reports as promised. Fails if the layout predates a
+  // resize, as the reacquisition would.
+  Task<Result<Epoch>> probe_promised_epoch();
+
+  // Sets OwnershipRecord.is_pinned in all later records. An owner also appends one, if its last record
+  // differs.
+  void set_pinned(bool is_pinned);
+  bool is_pinned() const;
+
+  Source& get_source() { return source_; }
+  Destination& get_destination() { return destination_; }
+  CommitProbe& get_commit_probe() { return commit_probe_; }
+
+  // Whether this is the owner, has not released, and has a valid lease now.
+  bool can_serve() const;
+  // After each renewal, `observer` gets the time before which no takeover can finish its lease wait. Only a
+  // detach shortens that time.
+  void set_lease_observer(std::function<void(TimePoint)> observer);
+  // Waits through release, abort and lease loss. Fails with kNotOwner once ownership has ended or is lost.
+  Task<Result<>> wait_until_serving();
+  // Returns the cause once another holder has displaced this one. A release or detach is not a loss.
+  Task<Error> wait_until_lost();
+  // Says why an owner's requests wait. It sends no request.
+  IoStall describe_io_stall() const;
+
+ private:
+  const std::unique_ptr<Holder> holder_;
+  Source source_;
+  Destination destination_;
+  CommitProbe commit_probe_;
+};
+
+}  // namespace handoff::ownership

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <list>
+#include <map>
+
+#include "base/common/clock.h"
+#include "protocol/storage.pb.h"
+#include "storage/engine/format/format.pb.h"
+#include "storage/engine/index/extent_map.h"
+
+namespace handoff::engine {
+
+// A class that this version does not know has the lowest priority.
+inline wire::TrafficClass normalize_class(wire::TrafficClass traffic_class) {
+  return wire::TrafficClass_IsValid(traffic_class) ? traffic_class : wire::TrafficClass_MAX;
+}
+
+inline bool is_bulk(wire::TrafficClass traffic_class) {
+  return normalize_class(traffic_class) > wire::TRAFFIC_CLASS_GUEST;
+}
+
+// Called in log order, as soon as an operation is durable.
+using DurableCallback = std::function<void(const format::Operation& operation, Address payload_address)>;
+
+struct QueuedWrite {
+  uint64_t stream_id = 0;
+  // Increases in submission order.
+  uint64_t sequence = 0;
+  wire::TrafficClass traffic_class{};
+  format::Operation operation;
+  // An upper bound of the bytes that `operation` adds to an OperationList.
+  uint64_t encoded_size = 0;
+  Buffer payload;
+  DurableCallback on_durable;
+  TimePoint submit_time;
+
+  uint64_t get_size() const { return encoded_size + payload.size(); }
+};
+
+// Orders writes by traffic class and then by sequence, except that one stream's writes stay in order.
+class WriteQueue {
+ public:
+  // The write's predecessors in its stream inherit its class.
+  void push(QueuedWrite write);
+  // Raises the stream's queued writes to at least traffic_class.
+  void raise_priority(uint64_t stream_id, wire::TrafficClass traffic_class);
+
+  bool empty() const { return streams_.empty(); }
+  // Returns the oldest write of the class that is the first of its stream, or null.
+  const QueuedWrite* find_first(wire::TrafficClass traffic_class) const;
+  // Removes the stream's first write.
+  QueuedWrite pop(uint64_t stream_id);
+
+ private:
+  std::map<uint64_t, std::list<QueuedWrite>> streams_;
+  // For each class, the first writes of the streams by sequence.
+  std::array<std::map<uint64_t, const QueuedWrite*>, wire::TrafficClass_ARRAYSIZE> heads_;
+};
+
+}  // namespace handoff::engine
