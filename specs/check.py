@@ -20,7 +20,6 @@ MAX_WORKER_COUNT = 16
 # The bounds of each exhaustive search, as preprocessor definitions.
 MODEL_BOUNDS = {
     "ownership": ["MAX_RELEASE_COUNT=2 MAX_ELECTION_COUNT=1", "MAX_RELEASE_COUNT=1 MAX_ELECTION_COUNT=2"],
-    "external": [""],
     "deletion": ["IS_CONTROLLER_CORRECT=1", "IS_CONTROLLER_CORRECT=0"],
     "log": ["MAX_EPOCH=3 MAX_LOG_LENGTH=3"],
     "copy": ["RECORD_COUNT=4"],

@@ -1,6 +1,6 @@
 /*
  * The run deadline of a guest, against a takeover that boots its replacement. Models
- * src/host/attachment/run_lease.cc, src/host/supervisor, and the controller's answer to a host's report.
+ * src/attachment/run_lease.cc, src/supervisor, and the controller's answer to a host's report.
  *
  * The property: the old copy is stopped when the replacement boots, and stays stopped.
  * Storage is one lease, as lease.pml and lease_quorum.pml justify. Each time value is the number of ticks left.

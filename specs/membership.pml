@@ -1,7 +1,7 @@
 /*
  * A replica is replaced, or the replacement is rolled back, while host 1 recovers the log at epoch 2.
  * Host 0 commits a record as the leader of epoch 1, or competes for epoch 2.
- * Models src/replication/repair/replacement.cc and src/storage/services/membership_service.cc.
+ * Models src/repair/replacement.cc and src/storage/membership_service.cc.
  */
 #include "checks.pml"
 #include "quorums.pml"

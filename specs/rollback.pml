@@ -1,7 +1,7 @@
 /*
  * Server 0 returns to an earlier state, or loses its shard, while two hosts lead one log in turn and the
  * controller reinstates replicas. One server may restart without a loss. No witness is assumed to answer.
- * Models src/storage/identity/shard_history.cc, src/protocol/trust.h and src/replication/repair/reinstatement.cc.
+ * Models src/storage/shard_history.cc, src/protocol/trust.h and src/repair/reinstatement.cc.
  */
 #include "checks.pml"
 #include "records.pml"

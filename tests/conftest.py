@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import os
-import random
 import shutil
 import zlib
 
@@ -13,9 +12,7 @@ pytest.register_assert_rewrite("harness")
 
 from harness.cluster import Cluster  # noqa: E402
 from harness.deployment import Deployment  # noqa: E402
-from harness.libvirt import Libvirtd  # noqa: E402
 from harness.programs import BUILD_DIRECTORY, run_program  # noqa: E402
-from harness.seeds import get_seed  # noqa: E402
 
 
 @pytest.hookimpl(hookwrapper=True)
@@ -28,16 +25,15 @@ def pytest_runtest_makereport(item):
 
 
 @pytest.fixture(autouse=True)
-def apply_seed(request, monkeypatch):
-    """Seeds the module `random`, and shrinks the size thresholds of all programs.
+def threshold_seed(request, monkeypatch):
+    """Shrinks the size thresholds of all programs, by a seed that depends on the test's name.
 
-    Both depend on HANDOFF_SEED and the test's name. The marker default_thresholds shrinks nothing.
+    HANDOFF_THRESHOLD_SEED selects the seed instead. 0, like the marker default_thresholds, shrinks nothing.
     """
-    seed = zlib.crc32(request.node.name.encode(), get_seed() - 1)
-    random.seed(seed)
-    threshold_seed = 0 if request.node.get_closest_marker("default_thresholds") else seed
-    monkeypatch.setenv("HANDOFF_THRESHOLD_SEED", str(threshold_seed))
-    print(f"HANDOFF_SEED={get_seed()} threshold_seed={threshold_seed}")
+    seed = int(os.environ.get("HANDOFF_THRESHOLD_SEED", zlib.crc32(request.node.name.encode())))
+    seed = 0 if request.node.get_closest_marker("default_thresholds") else seed
+    monkeypatch.setenv("HANDOFF_THRESHOLD_SEED", str(seed))
+    print(f"HANDOFF_THRESHOLD_SEED={seed}")
 
 
 @pytest.fixture
@@ -59,21 +55,6 @@ def make_cluster(request, tmp_path):
 def cluster(make_cluster):
     """A running cluster with 3 hosts and 3 storage servers."""
     return make_cluster().start("--hosts", 3)
-
-
-@pytest.fixture
-def make_libvirtd(request, make_cluster):
-    """A factory of Libvirtd instances that are not yet started. They are destroyed after the test."""
-    if os.geteuid() != 0:
-        pytest.skip("a system instance of libvirtd needs root")
-    with contextlib.ExitStack() as cleanup:
-        def add_libvirtd(host_name, **options):
-            libvirtd = Libvirtd(host_name, **options)
-            request.node.clusters.append(libvirtd)
-            cleanup.callback(libvirtd.destroy)
-            return libvirtd
-
-        yield add_libvirtd
 
 
 @pytest.fixture

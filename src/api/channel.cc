@@ -7,7 +7,7 @@
 #include <cstdlib>
 #include <mutex>
 
-#include "base/uring/socket_address.h"
+#include "io/uring/socket_address.h"
 
 #if __has_feature(address_sanitizer)
 #include <sanitizer/lsan_interface.h>

@@ -1,13 +1,12 @@
 #include "controller/controller.h"
 
-#include "base/common/log.h"
-#include "base/common/names.h"
-#include "base/io/cross_shard.h"
+#include "common/log.h"
+#include "common/names.h"
 #include "controller/handlers/alert_metrics.h"
 #include "controller/handlers/cluster_summary.h"
-#include "controller/term/term.h"
-#include "protocol/methods/external_migration_methods.h"
-#include "protocol/methods/report_methods.h"
+#include "controller/operations/term.h"
+#include "io/cross_shard.h"
+#include "protocol/report_methods.h"
 
 namespace handoff::controller {
 namespace {
@@ -36,7 +35,7 @@ bool have_all_nodes_reported(const Inventory& inventory) {
 
 // The term's scope owns the task, so that the end of the term cancels it before it destroys the components.
 template <typename Function>
-std::invoke_result_t<Function&, LeadershipTerm&> Controller::run_in_term(Function function) {
+std::invoke_result_t<Function&, Term&> Controller::run_in_term(Function function) {
   if (term_ == nullptr) {
     co_return make_standby_error();
   }
@@ -55,55 +54,32 @@ Controller::Controller(Runtime& runtime, MetadataStore& store, ControllerOptions
   server_.register_handler(
       wire::kReportHost, [this](rpc::Call<wire::HostStatus> call) -> Task<Result<HostReply>> {
         CO_RETURN_IF_ERROR(check_reporter(call.peer, call.message.name()));
-        CO_ASSIGN_OR_RETURN(
-            auto response,
-            co_await run_in_term([status = std::move(call.message)](LeadershipTerm& term) mutable {
-              term.vm_history.record_io_waits(status);
-              return term.host_registry.handle_report(std::move(status));
-            }));
+        CO_ASSIGN_OR_RETURN(auto response,
+                            co_await run_in_term([status = std::move(call.message)](Term& term) mutable {
+                              return term.host_registry.handle_report(std::move(status));
+                            }));
         if (!election_->is_lease_valid()) {
           response.clear_run_lease_ns();
         }
         co_return HostReply{std::move(response)};
       });
   server_.register_handler(wire::kGetClusterId, [this](const rpc::Call<wire::Empty>& /*call*/) {
-    return run_in_term([](LeadershipTerm& term) -> Task<Result<rpc::Reply<wire::GetClusterIdResponse>>> {
-      rpc::Reply<wire::GetClusterIdResponse> reply;
+    return run_in_term([](Term& term) -> Task<Result<rpc::Reply<wire::ClusterId>>> {
+      rpc::Reply<wire::ClusterId> reply;
       reply.message.set_cluster_id(term.inventory.cluster.cluster_id());
       co_return reply;
     });
   });
-  using MigrationReply = rpc::Reply<wire::MigrationStatus>;
-  server_.register_handler(
-      wire::kRequestExternalMigration,
-      [this](rpc::Call<wire::ExternalMigrationRequest> call) -> Task<Result<MigrationReply>> {
-        CO_RETURN_IF_ERROR(check_reporter(call.peer, call.message.destination_host()));
-        if (!is_serving_) {
-          co_return make_standby_error();
-        }
-        CO_ASSIGN_OR_RETURN(auto status,
-                            co_await run_in_term([request = std::move(call.message)](LeadershipTerm& term) {
-                              return term.migrations.request_external_migration(request);
-                            }));
-        co_return MigrationReply{std::move(status)};
-      });
   using StorageReply = rpc::Reply<wire::StorageReportResponse>;
   server_.register_handler(
       wire::kReportStorage, [this](rpc::Call<wire::StorageStatus> call) -> Task<Result<StorageReply>> {
         CO_RETURN_IF_ERROR(check_reporter(call.peer, call.message.server().name()));
         CO_ASSIGN_OR_RETURN(auto response,
-                            co_await run_in_term([status = std::move(call.message)](LeadershipTerm& term) {
+                            co_await run_in_term([status = std::move(call.message)](Term& term) {
                               return term.storage_registry.handle_report(status);
                             }));
         co_return StorageReply{std::move(response)};
       });
-  server_.register_handler(wire::kReportWitnesses, [this](rpc::Call<wire::WitnessList> call) {
-    return run_in_term(
-        [list = std::move(call.message)](LeadershipTerm& term) -> Task<Result<rpc::Reply<wire::Empty>>> {
-          term.storage_registry.add_host_witnesses(list);
-          co_return rpc::Reply<wire::Empty>{};
-        });
-  });
 }
 
 void Controller::start(std::string advertised_address) {
@@ -126,9 +102,8 @@ Task<Result<>> Controller::handle_api_call(std::string method_name, std::shared_
   if (!is_serving_) {
     co_return make_standby_error();
   }
-  co_return co_await run_in_term([this, method_name, stream](LeadershipTerm& term) {
-    return router_.dispatch_call(term, method_name, *stream);
-  });
+  co_return co_await run_in_term(
+      [this, method_name, stream](Term& term) { return router_.dispatch_call(term, method_name, *stream); });
 }
 
 Task<> Controller::campaign_forever(std::string advertised_address) {
@@ -153,7 +128,7 @@ Task<Result<>> Controller::lead_until_deposed() {
   MetadataWriter writer(*election_);
   Inventory inventory(writer);
   CO_RETURN_IF_ERROR(co_await inventory.load_records(store_));
-  LeadershipTerm term(runtime_, options_, store_, *election_, inventory);
+  Term term(runtime_, options_, store_, *election_, inventory);
   term_ = &term;
   writer_ = &writer;
   const ScopeExit end_term([this] {

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "base/metrics/metrics.h"
-#include "base/rpc/server.h"
-#include "controller/context/options.h"
+#include "common/metrics.h"
 #include "controller/handlers/api_router.h"
 #include "controller/metadata/metadata_writer.h"
+#include "controller/operations/options.h"
+#include "rpc/server.h"
 
 namespace handoff::controller {
 
@@ -28,7 +28,7 @@ class Controller {
 
  private:
   template <typename Function>
-  std::invoke_result_t<Function&, LeadershipTerm&> run_in_term(Function function);
+  std::invoke_result_t<Function&, Term&> run_in_term(Function function);
   Failure make_standby_error() const;
   Task<> campaign_forever(std::string advertised_address);
   Task<Result<>> lead_until_deposed();
@@ -40,7 +40,7 @@ class Controller {
   const ApiRouter router_;
   std::optional<LeaderElection> election_;
   // Not null while this controller is the leader.
-  LeadershipTerm* term_ = nullptr;
+  Term* term_ = nullptr;
   const MetadataWriter* writer_ = nullptr;
   bool is_serving_ = false;
   uint64_t term_count_ = 0;

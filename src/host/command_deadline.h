@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "base/common/guards.h"
-#include "base/common/result.h"
-#include "base/io/executor.h"
+#include "common/guards.h"
+#include "common/result.h"
+#include "io/executor.h"
 #include "protocol/limits.h"
 
 namespace handoff::host {

@@ -1,12 +1,11 @@
 #pragma once
 
-#include "base/io/sharded.h"
-#include "host/directory/cordon_file.h"
-#include "host/directory/host_directory.h"
+#include "host/cordon_file.h"
+#include "host/host_directory.h"
 #include "host/host_shard.h"
-#include "host/requests/hook_server.h"
-#include "host/requests/storage_check.h"
-#include "protocol/methods/controller_client.h"
+#include "host/storage_check.h"
+#include "io/sharded.h"
+#include "protocol/controller_client.h"
 
 namespace handoff::host {
 
@@ -27,11 +26,10 @@ class Host {
  private:
   Task<Result<std::unique_ptr<HostShard>>> create_shard(size_t shard_index, const CleanStop& clean_stop);
   void register_control_requests(rpc::Server& server, Runtime& runtime);
-  size_t get_shard_index(GroupId group_id) const;
+  size_t get_shard_index(uint64_t group_id) const;
   Task<Result<wire::HostStatus>> collect_status();
   Task<Result<wire::HostStatus>> fence_commands(wire::CordonState cordons);
   Task<Result<>> send_report();
-  Task<> report_witnesses();
   Task<> send_periodic_reports();
   Task<> save_witnesses_periodically();
 
@@ -40,13 +38,11 @@ class Host {
   // The fields that do not come from the shards.
   wire::HostStatus identity_;
   cache::CachePool cache_pool_;
-  std::shared_ptr<BandwidthLimiter> migration_limiter_ = std::make_shared<BandwidthLimiter>();
   wire::ControllerClient controller_;
   StorageCheck storage_check_;
   CordonFile cordons_;
   HostDirectory directory_{runtimes_[0]->get_file_system(), options_};
   Sharded<HostShard> shards_;
-  std::optional<HookServer> hook_server_;
   TaskScope reporter_;
 };
 

@@ -2,13 +2,10 @@
 
 // Constants on which hosts, storage servers and controllers must agree.
 
-#include "base/common/clock.h"
-#include "base/common/sizes.h"
+#include "common/clock.h"
+#include "common/sizes.h"
 
 namespace handoff::wire {
-
-// Of each log.
-inline constexpr size_t kReplicaCount = 3;
 
 inline constexpr Duration kLeaseDuration = 3s;
 inline constexpr Duration kHeartbeatInterval = 500ms;

@@ -4,21 +4,20 @@
 #include <cstdint>
 #include <vector>
 
-#include "base/common/identifiers.h"
 #include "protocol/layout.pb.h"
 
 namespace handoff::wire {
 
 // LogPosition as a value type.
 struct Position {
-  Epoch epoch;
-  Sequence sequence;
+  uint64_t epoch = 0;
+  uint64_t sequence = 0;
 
   friend auto operator<=>(const Position&, const Position&) = default;
 };
 
 inline Position decode_position(const LogPosition& position) {
-  return {Epoch(position.epoch()), Sequence(position.sequence())};
+  return {position.epoch(), position.sequence()};
 }
 
 inline LogPosition encode_position(Position position) {

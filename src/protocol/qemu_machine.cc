@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "base/common/names.h"
-#include "base/memory/checksum.h"
+#include "common/checksum.h"
+#include "common/names.h"
 
 namespace handoff::wire {
 namespace {
@@ -44,11 +44,6 @@ const QemuAccelerator* find_accelerator(const QemuSupport& support, const std::s
 }
 
 Result<> check_machine_support(const QemuSupport& support, const QemuMachine& machine) {
-  if (machine.is_libvirt_domain()) {
-    return support.has_libvirt() ? Result<>()
-                                 : make_error(ErrorCode::kFailedPrecondition,
-                                              "an adopted domain needs the host option libvirt-uri");
-  }
   if (!support.has_default_machine() && machine.ByteSizeLong() != 0) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "its handoff-host is too old to keep a VM's machine type, CPU model and accelerator");
@@ -67,6 +62,13 @@ Result<> check_machine_support(const QemuSupport& support, const QemuMachine& ma
   if (!contains_name(support.machine_types(), required.type())) {
     return make_error(ErrorCode::kFailedPrecondition, "QEMU {} has no versioned q35 machine type {}",
                       support.version(), quote_text(required.type()));
+  }
+  if (required.has_boot() && !required.boot().has_memory_padding() && required.accelerator() == "tcg" &&
+      support.needs_memory_padding()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the VM was booted by a newer QEMU, and QEMU {} would corrupt its memory in the next "
+                      "migration",
+                      support.version());
   }
   return check_cpu_support(*accelerator, required);
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/common/result.h"
+#include "common/result.h"
 #include "protocol/vm.pb.h"
 
 namespace handoff::wire {

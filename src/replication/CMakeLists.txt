@@ -1,2 +1,1 @@
-handoff_add_subdirectories(.)
-handoff_add_library(handoff_replication handoff_storage_client)
+handoff_add_library(handoff_replication handoff_protocol handoff_rpc)

@@ -1,11 +1,11 @@
 #include "replication/log_leader.h"
 
-#include "base/common/guards.h"
-#include "base/common/log.h"
+#include "common/guards.h"
 
 namespace handoff::replication {
 namespace {
 
+constexpr Duration kDeadlineCheckInterval = 15ms;
 // Longer than the gaps between the records of a log that has a small share of storage.
 constexpr Duration kIdleInterval = 400ms;
 
@@ -14,9 +14,7 @@ constexpr Duration kIdleInterval = 400ms;
 LogLeader::LogLeader(ReplicaSet& replicas, const LogObserver& observer, LogTail tail)
     : replicas_(replicas), observer_(observer), window_(replicas.get_context().counters, std::move(tail)) {}
 
-void LogLeader::start_epoch(Epoch epoch, WindowRecord record) {
-  HANDOFF_CHECK(epoch >= replicas_.get_epoch(), "the epoch decreased: log_id={} epoch={} previous_epoch={}",
-                replicas_.get_log_id(), epoch, replicas_.get_epoch());
+void LogLeader::start_epoch(uint64_t epoch, Record record) {
   end_epoch();
   replicas_.set_epoch(epoch);
   epoch_start_sequence_ = window_.get_last_sequence() + 1;
@@ -30,18 +28,16 @@ void LogLeader::end_epoch() {
   }
 }
 
-void LogLeader::append_record(WindowRecord record) {
-  const Channel channel = get_channel(record.traffic_class);
-  WindowRecord& added = window_.add_record(replicas_.get_epoch(), std::move(record));
-  const uint64_t size =
-      window_.get_size_between(window_.get_last_sequence() - 1, window_.get_last_sequence());
-  added.staged = forwarder_.start_transfer(added, size);
-  if (channel != kBulkChannel && deadline_timer_.empty()) {
-    deadline_timer_.spawn(check_urgent_records());
+void LogLeader::append_record(Record record) {
+  if (get_channel(record.traffic_class) != kBulkChannel) {
+    forwarder_.cancel_transfers();
+    if (deadline_timer_.empty()) {
+      deadline_timer_.spawn(check_urgent_records());
+    }
+  } else if (record.route == PayloadRoute::kForwarded) {
+    record.staged = forwarder_.start_transfer(record.payload);
   }
-  for (const auto& sender : senders_) {
-    sender->handle_new_record(size, channel);
-  }
+  window_.add_record(replicas_.get_epoch(), std::move(record));
   send_requests();
   start_idle_timer();
 }
@@ -60,15 +56,13 @@ void LogLeader::update_senders() {
   for (const auto& replica : replicas_.get_replicas()) {
     const auto existing = std::ranges::find_if(
         senders_, [&](const auto& sender) { return sender && &sender->get_replica() == replica.get(); });
-    senders.push_back(existing != senders_.end()
-                          ? std::move(*existing)
-                          : std::make_unique<ReplicaSender>(static_cast<Leader&>(*this), replicas_, window_,
-                                                            replica, observer_.on_lease_renewal != nullptr));
+    senders.push_back(existing != senders_.end() ? std::move(*existing)
+                                                 : std::make_unique<ReplicaSender>(*this, replica));
   }
   senders_ = std::move(senders);
 }
 
-const ReplicaSender& LogLeader::get_sender(const RemoteReplica& replica) const {
+const ReplicaSender& LogLeader::get_sender(const Replica& replica) const {
   return **std::ranges::find_if(senders_,
                                 [&](const auto& sender) { return &sender->get_replica() == &replica; });
 }
@@ -80,22 +74,21 @@ void LogLeader::send_requests() {
 }
 
 void LogLeader::advance_commit() {
-  Sequence sequence = window_.get_committed_sequence();
+  uint64_t sequence = window_.get_committed_sequence();
   for (const auto& candidate : replicas_.get_replicas()) {
-    const Sequence matched = candidate->matched_sequence;
-    if (matched > sequence && (replicas_.has_quorum([&](const RemoteReplica& replica) {
+    const uint64_t matched = candidate->matched_sequence;
+    if (matched > sequence && (replicas_.has_quorum([&](const Replica& replica) {
           return replica.matched_sequence >= matched;
         }) || !is_guard_enabled("commit_quorum"))) {
       sequence = matched;
     }
   }
   while (window_.get_committed_sequence() < sequence) {
-    const WindowRecord& record = window_.commit_next_record();
+    const Record& record = window_.commit_next_record();
     replicas_.raise_read_floor(wire::decode_position(record.header.position()));
     if (get_channel(record.traffic_class) != kBulkChannel) {
       latency_sample_time_ = get_time();
       commit_latency_ = latency_sample_time_ - record.append_time;
-      min_commit_latency_ = std::min(min_commit_latency_, commit_latency_);
     }
     if (observer_.on_commit) {
       observer_.on_commit(record.header);
@@ -106,7 +99,7 @@ void LogLeader::advance_commit() {
 }
 
 void LogLeader::trim_window() {
-  Sequence unneeded_sequence = window_.get_committed_sequence();
+  uint64_t unneeded_sequence = window_.get_committed_sequence();
   for (const auto& sender : senders_) {
     unneeded_sequence = std::min(unneeded_sequence, sender->get_unneeded_sequence());
   }
@@ -119,80 +112,33 @@ void LogLeader::start_idle_timer() {
   }
 }
 
-void LogLeader::record_feedback(const wire::FlowFeedback& feedback) {
-  if (window_.get_committed_sequence() < epoch_start_sequence_) {
-    epoch_start_feedback_ = feedback;
-  }
-}
-
-void LogLeader::handle_rejection() {
-  trim_window();
-  observer_.on_rejection();
-}
-
-bool LogLeader::has_quorum_without(const ReplicaSender& sender) const {
-  return replicas_.has_quorum([&](const RemoteReplica& replica) {
-    const ReplicaSender& peer = get_sender(replica);
-    return &peer != &sender && peer.get_state() == ReplicaSender::State::kReplicating && !peer.is_lagging() &&
-           replica.shard->get_health() < Health::kStalled;
-  });
-}
-
-bool LogLeader::has_capacity(Channel channel) const {
-  if (channel != kBulkChannel) {
-    return channel == kUrgentChannel || replicas_.has_quorum([&](const RemoteReplica& replica) {
-      return get_sender(replica).get_backlog_bytes() <= kMaxGuestBacklogBytes;
-    });
-  }
-  // Half a window is enough to refill it. With less than two records in it, the backlog must be empty.
-  const auto get_limit = [&](const RemoteReplica& replica) {
-    return forwarder_.get_in_flight_bytes() +
-           replica.shard->get_flow_control().get_limiting_window(kBulkChannel).get_size() / 2;
-  };
-  return replicas_.has_quorum([&](const RemoteReplica& replica) {
-    return get_sender(replica).get_backlog_bytes() <= get_limit(replica);
-  }) && std::ranges::all_of(senders_, [&](const auto& sender) {
-           return sender->get_awaited_bytes() <= get_limit(sender->get_replica());
-         });
-}
-
-Duration LogLeader::estimate_flush_latency() const {
-  const Duration uncommitted_age =
-      window_.has_uncommitted_record()
-          ? get_time() - window_.get_record(window_.get_committed_sequence() + 1).append_time
-          : 0s;
-  const auto get_latency = [&](const RemoteReplica& replica) {
-    const Duration latency = replica.shard->get_flow_control().get_append_latency();
-    return get_sender(replica).get_state() == ReplicaSender::State::kReplicating
-               ? latency
-               : std::max(latency, uncommitted_age);
-  };
-  Duration quorum_latency = Duration::max();
-  for (const auto& candidate : replicas_.get_replicas()) {
-    const Duration latency = get_latency(*candidate);
-    if (replicas_.has_quorum([&](const RemoteReplica& replica) { return get_latency(replica) <= latency; })) {
-      quorum_latency = std::min(quorum_latency, latency);
+void LogLeader::check_replicas_before(uint64_t sequence) {
+  for (const auto& replica : replicas_.get_replicas()) {
+    if (replica->matched_sequence < sequence) {
+      replica->shard->check_health();
     }
   }
-  return quorum_latency;
 }
 
 // Ends after an interval without a switchover or guest record, unless a lagging replica may become necessary.
 Task<> LogLeader::check_urgent_records() {
   while (due_sequence_ != window_.get_last_urgent_sequence() ||
          (is_commit_overdue() && std::ranges::any_of(senders_, &ReplicaSender::is_lagging))) {
-    const Sequence urgent_sequence = window_.get_last_urgent_sequence();
-    co_await sleep_for(storage_client::kHealthCheckInterval);
+    const uint64_t urgent_sequence = window_.get_last_urgent_sequence();
+    co_await sleep_for(kDeadlineCheckInterval);
     due_sequence_ = urgent_sequence;
+    check_replicas_before(urgent_sequence);
     send_requests();
   }
   announce_commit();
 }
 
 Task<> LogLeader::announce_commit_when_idle() {
-  Sequence last_sequence;
+  uint64_t last_sequence = 0;
   while (std::exchange(last_sequence, window_.get_last_sequence()) != window_.get_last_sequence()) {
+    const uint64_t committed_sequence = window_.get_committed_sequence();
     co_await sleep_for(kIdleInterval);
+    check_replicas_before(committed_sequence);
   }
   announce_commit();
 }
@@ -202,18 +148,16 @@ void LogLeader::announce_commit() {
   send_requests();
 }
 
-const WindowRecord* LogLeader::find_last_uncommitted_record() const {
-  const Sequence sequence = window_.get_last_sequence();
+const Record* LogLeader::find_last_uncommitted_record() const {
+  const uint64_t sequence = window_.get_last_sequence();
   return sequence > window_.get_committed_sequence() ? &window_.get_record(sequence) : nullptr;
 }
 
-bool LogLeader::is_fully_replicated() const {
-  return std::ranges::all_of(senders_, &ReplicaSender::is_fully_replicated);
-}
+bool LogLeader::is_settled() const { return std::ranges::all_of(senders_, &ReplicaSender::is_settled); }
 
 bool LogLeader::has_lease_until(TimePoint time) const {
   return replicas_.has_quorum(
-      [&](const RemoteReplica& replica) { return time <= get_sender(replica).get_lease_end_time(); });
+      [&](const Replica& replica) { return time <= get_sender(replica).get_lease_end_time(); });
 }
 
 TimePoint LogLeader::get_lease_end_time() const {
@@ -237,12 +181,11 @@ std::vector<wire::LogResponse> LogLeader::list_rejections() const {
 }
 
 bool LogLeader::has_accepting_quorum() const {
-  return replicas_.has_quorum(
-      [&](const RemoteReplica& replica) { return !get_sender(replica).get_rejection(); });
+  return replicas_.has_quorum([&](const Replica& replica) { return !get_sender(replica).get_rejection(); });
 }
 
 Duration LogLeader::get_commit_latency() const {
-  const Sequence sequence = window_.get_last_urgent_sequence();
+  const uint64_t sequence = window_.get_last_urgent_sequence();
   if (sequence <= window_.get_committed_sequence()) {
     return commit_latency_;
   }

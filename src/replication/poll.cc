@@ -1,7 +1,7 @@
 #include "replication/poll.h"
 
-#include "base/common/guards.h"
-#include "base/io/backoff.h"
+#include "common/guards.h"
+#include "io/backoff.h"
 #include "protocol/trust.h"
 
 namespace handoff::replication {
@@ -9,93 +9,94 @@ namespace {
 
 constexpr Duration kQuorumTimeout = 2s;
 
-bool has_matching_vote(const QuorumResponse& poll, const wire::StorageServer& server,
-                       const VotePredicate& predicate) {
+bool has_matching_vote(const Poll& poll, const wire::StorageServer& server, const VotePredicate& predicate) {
   return std::ranges::any_of(poll.votes, [&](const Vote& vote) {
     return vote.replica->server.server_id() == server.server_id() && predicate(vote);
   });
 }
 
-void add_reply(QuorumResponse& poll, ReplicaSet& replicas, const std::shared_ptr<RemoteReplica>& replica,
-               const Result<wire::LogResponse>& response) {
-  poll.failures += storage_client::describe_missing_vote(replica->server, response);
-  if (!response) {
+void add_reply(Poll& poll, ReplicaSet& replicas, const std::shared_ptr<Replica>& replica,
+               const Result<rpc::Reply<wire::LogResponse>>& reply) {
+  if (!reply) {
+    poll.failures += fmt::format("; {}: {}", replica->server.name(), reply.error().message);
     return;
   }
-  const wire::LogStatus status = response->status();
-  replicas.adopt_membership(response->state().membership());
+  const wire::LogStatus status = reply->message.status();
+  replicas.adopt_membership(reply->message.state().membership());
   poll.is_deleted |= status == wire::LOG_STATUS_DELETED;
   if (status == wire::LOG_STATUS_OK || status == wire::LOG_STATUS_STALE_EPOCH) {
-    poll.votes.push_back({replica, status == wire::LOG_STATUS_OK, response->state()});
+    poll.votes.push_back({replica, status == wire::LOG_STATUS_OK, reply->message.state()});
   }
   if (status == wire::LOG_STATUS_QUARANTINED) {
-    poll.quarantined_server_ids.insert(ServerId(replica->server.server_id()));
+    poll.quarantined_server_ids.insert(replica->server.server_id());
+  }
+  if (status == wire::LOG_STATUS_OK && reply->message.state().trust() != wire::REPLICA_TRUST_CONFIRMED) {
+    poll.failures += fmt::format(
+        "; {}: unconfirmed since its restart, and waits for the other replicas or for 'handoff storage "
+        "declare-lost'",
+        replica->server.name());
+  }
+  if (status != wire::LOG_STATUS_OK) {
+    poll.failures += fmt::format("; {}: {}", replica->server.name(), wire::LogStatus_Name(status));
   }
 }
 
-bool is_decided(const QuorumResponse& poll, const std::set<ServerId>& pending_server_ids,
+bool is_decided(const Poll& poll, const std::set<uint64_t>& pending_server_ids,
                 const VotePredicate& is_sufficient) {
   if (pending_server_ids.empty() || poll.is_deleted || poll.has_quorum(is_sufficient)) {
     return true;
   }
   return poll.has_quorum() && !wire::has_quorum(poll.membership, [&](const wire::StorageServer& server) {
-           return pending_server_ids.contains(ServerId(server.server_id())) ||
+           return pending_server_ids.contains(server.server_id()) ||
                   has_matching_vote(poll, server, is_sufficient);
          });
 }
 
 template <typename Request>
-Task<QuorumResponse> poll_replicas(ReplicaSet& replicas,
-                                   const rpc::Method<Request, wire::LogResponse>& method, Request request,
-                                   VotePredicate is_sufficient, Duration straggler_timeout = {}) {
+Task<Poll> poll_replicas(ReplicaSet& replicas, const rpc::Method<Request, wire::LogResponse>& method,
+                         Request request, VotePredicate is_sufficient, Duration straggler_timeout = {}) {
   request.set_log_id(replicas.get_log_id());
   while (true) {
-    QuorumResponse poll;
+    Poll poll;
     poll.log_id = replicas.get_log_id();
     poll.membership = replicas.get_membership();
     if constexpr (std::same_as<Request, wire::FenceRequest>) {
       request.set_membership_number(poll.membership.number());
     }
-    const auto call_replica = [&](std::shared_ptr<RemoteReplica> replica) -> Task<> {
-      auto reply = co_await replica->shard->call(method, request);
-      add_reply(poll, replicas, replica,
-                reply ? Result<wire::LogResponse>(std::move(reply->message)) : Failure(reply.error()));
-    };
-    const auto is_current = [&] { return poll.membership.number() == replicas.get_membership().number(); };
-    co_await call_replicas(
-        replicas, call_replica, [&](const auto& pending_server_ids) -> std::optional<Duration> {
-          if (is_current() && !is_decided(poll, pending_server_ids, is_sufficient)) {
-            return std::nullopt;
-          }
-          // The first attach of a new disk has nothing to recover.
-          const bool has_records =
-              std::ranges::any_of(poll.votes, [](const Vote& vote) { return vote.state.last().epoch() > 0; });
-          return is_current() && has_records ? straggler_timeout : Duration();
-        });
-    if (is_current()) {
-      co_return std::move(poll);
+    std::set<uint64_t> pending_server_ids;
+    Condition replied;
+    TaskScope calls;
+    for (const auto& replica : replicas.get_replicas()) {
+      pending_server_ids.insert(replica->server.server_id());
+      calls.spawn([&, replica]() -> Task<> {
+        add_reply(poll, replicas, replica, co_await replica->shard->call(method, request));
+        pending_server_ids.erase(replica->server.server_id());
+        replied.notify_all();
+      });
+    }
+    TimePoint deadline = kNoDeadline;
+    while (poll.membership.number() == replicas.get_membership().number()) {
+      if (is_decided(poll, pending_server_ids, is_sufficient)) {
+        // The first attach of a new disk has nothing to recover.
+        const bool has_records =
+            std::ranges::any_of(poll.votes, [](const Vote& vote) { return vote.state.last().epoch() > 0; });
+        deadline = std::min(deadline, get_time() + (has_records ? straggler_timeout : Duration()));
+      }
+      if (pending_server_ids.empty() || get_time() >= deadline) {
+        co_return std::move(poll);
+      }
+      co_await replied.wait_until(deadline);
     }
   }
 }
 
 }  // namespace
 
-Task<> call_replicas(const ReplicaSet& replicas, std::function<Task<>(std::shared_ptr<RemoteReplica>)> call,
-                     storage_client::DecisionRule rule) {
-  auto call_server = [members = replicas.get_replicas(),
-                      call = std::move(call)](const wire::StorageServer& server) {
-    return call(*std::ranges::find(members, server.server_id(),
-                                   [](const auto& replica) { return replica->server.server_id(); }));
-  };
-  return storage_client::call_until_decided(replicas.get_membership(), std::move(call_server),
-                                            std::move(rule));
-}
-
-bool QuorumResponse::has_quorum() const {
+bool Poll::has_quorum() const {
   return has_quorum([](const Vote&) { return true; });
 }
 
-bool QuorumResponse::has_quorum(const VotePredicate& predicate) const {
+bool Poll::has_quorum(const VotePredicate& predicate) const {
   return wire::has_trusted_quorum(membership, [&](const wire::StorageServer& server) {
     for (const Vote& vote : votes) {
       if (vote.replica->server.server_id() == server.server_id() && predicate(vote)) {
@@ -103,12 +104,12 @@ bool QuorumResponse::has_quorum(const VotePredicate& predicate) const {
                                                     : wire::Contribution::kConfirmedVote;
       }
     }
-    return quarantined_server_ids.contains(ServerId(server.server_id())) ? wire::Contribution::kAbstention
-                                                                         : wire::Contribution::kNone;
+    return quarantined_server_ids.contains(server.server_id()) ? wire::Contribution::kAbstention
+                                                               : wire::Contribution::kNone;
   });
 }
 
-bool QuorumResponse::is_superseded(Epoch epoch) const {
+bool Poll::is_superseded(uint64_t epoch) const {
   const VotePredicate has_higher_promise = [&](const Vote& vote) {
     return vote.state.promised_epoch() > epoch;
   };
@@ -117,15 +118,15 @@ bool QuorumResponse::is_superseded(Epoch epoch) const {
   });
 }
 
-Epoch QuorumResponse::get_max_promised_epoch() const {
-  Epoch epoch;
+uint64_t Poll::get_max_promised_epoch() const {
+  uint64_t epoch = 0;
   for (const Vote& vote : votes) {
-    epoch = std::max(epoch, Epoch(vote.state.promised_epoch()));
+    epoch = std::max(epoch, vote.state.promised_epoch());
   }
   return epoch;
 }
 
-wire::Position QuorumResponse::get_committed_position() const {
+wire::Position Poll::get_committed_position() const {
   wire::Position position;
   for (const Vote& vote : votes) {
     if (vote.is_accepted) {
@@ -135,7 +136,7 @@ wire::Position QuorumResponse::get_committed_position() const {
   return position;
 }
 
-const Vote* QuorumResponse::find_most_advanced(bool must_be_accepted) const {
+const Vote* Poll::find_most_advanced(bool must_be_accepted) const {
   const Vote* best = nullptr;
   for (const Vote& vote : votes) {
     if ((vote.is_accepted || !must_be_accepted) &&
@@ -146,7 +147,7 @@ const Vote* QuorumResponse::find_most_advanced(bool must_be_accepted) const {
   return best;
 }
 
-Failure QuorumResponse::make_quorum_error() const {
+Failure Poll::make_quorum_error() const {
   if (is_deleted) {
     return make_error(ErrorCode::kNotFound, "the log was deleted: log_id={}", log_id);
   }
@@ -154,11 +155,11 @@ Failure QuorumResponse::make_quorum_error() const {
                     failures);
 }
 
-Task<QuorumResponse> probe_replicas(ReplicaSet& replicas, VotePredicate is_sufficient) {
+Task<Poll> probe_replicas(ReplicaSet& replicas, VotePredicate is_sufficient) {
   return poll_replicas(replicas, wire::kProbe, wire::ProbeRequest(), std::move(is_sufficient));
 }
 
-Task<QuorumResponse> fence_replicas(ReplicaSet& replicas, Fence fence, VotePredicate is_sufficient) {
+Task<Poll> fence_replicas(ReplicaSet& replicas, Fence fence, VotePredicate is_sufficient) {
   wire::FenceRequest request;
   request.set_epoch(fence.epoch);
   request.set_max_promised_epoch(fence.max_promised_epoch);
@@ -170,12 +171,12 @@ Task<QuorumResponse> fence_replicas(ReplicaSet& replicas, Fence fence, VotePredi
                        fence.straggler_timeout);
 }
 
-Task<Result<QuorumResponse>> probe_quorum(ReplicaSet& replicas, Duration straggler_timeout) {
+Task<Result<Poll>> probe_quorum(ReplicaSet& replicas, Duration straggler_timeout) {
   const TimePoint deadline = get_time() + kQuorumTimeout;
   Backoff backoff(5ms, 200ms);
   while (true) {
-    QuorumResponse poll = co_await poll_replicas(replicas, wire::kProbe, wire::ProbeRequest(),
-                                                 &Vote::is_accepted, straggler_timeout);
+    Poll poll = co_await poll_replicas(replicas, wire::kProbe, wire::ProbeRequest(), &Vote::is_accepted,
+                                       straggler_timeout);
     if (poll.has_quorum() && !poll.is_deleted) {
       co_return std::move(poll);
     }

@@ -1,14 +1,14 @@
 #include "replication/replicated_log.h"
 
 #include "protocol/limits.h"
-#include "protocol/size_record.h"
+#include "replication/pacing.h"
 #include "replication/recovery.h"
 
 namespace handoff::replication {
 namespace {
 
-WindowRecord create_metadata_record(std::optional<std::string> metadata) {
-  WindowRecord record;
+Record create_metadata_record(std::optional<std::string> metadata) {
+  Record record;
   if (metadata) {
     record.header.set_metadata(std::move(*metadata));
   }
@@ -26,9 +26,9 @@ ReplicatedLog::ReplicatedLog(PoolContext& context, const wire::LogLayout& layout
                 }),
       observer_(std::move(observer)) {}
 
-Future<Result<>> ReplicatedLog::start_epoch(Epoch epoch, std::optional<LogTail> tail,
+Future<Result<>> ReplicatedLog::start_epoch(uint64_t epoch, std::optional<LogTail> tail,
                                             std::optional<std::string> metadata) {
-  WindowRecord record = create_metadata_record(std::move(metadata));
+  Record record = create_metadata_record(std::move(metadata));
   Future<Result<>> completion = record.completion;
   if (!replicas_.get_status()) {
     completion.set_value(replicas_.get_status());
@@ -39,27 +39,20 @@ Future<Result<>> ReplicatedLog::start_epoch(Epoch epoch, std::optional<LogTail> 
   }
   leader_->start_epoch(epoch, std::move(record));
   is_deferring_ = false;
-  deferred_cost_ = 0;
-  for (WindowRecord& deferred : std::exchange(deferred_records_, {})) {
+  for (Record& deferred : std::exchange(deferred_records_, {})) {
     leader_->append_record(std::move(deferred));
   }
   return completion;
 }
 
-Task<Result<>> ReplicatedLog::recover_and_start_epoch(Epoch epoch, Duration straggler_timeout,
-                                                      const wire::VolumeLayout* disk) {
+Task<Result<>> ReplicatedLog::recover_and_start_epoch(uint64_t epoch, Duration straggler_timeout) {
   Backoff backoff(1ms, 200ms);
   while (true) {
     CO_RETURN_IF_ERROR(replicas_.get_status());
     Recovery recovery = co_await recover_log(
         replicas_, {.epoch = epoch, .max_promised_epoch = epoch, .straggler_timeout = straggler_timeout});
     if (recovery.tail) {
-      std::optional<std::string> metadata;
-      if (disk != nullptr) {
-        CO_ASSIGN_OR_RETURN(
-            metadata, wire::update_size_record(*disk, recovery.poll.find_most_advanced()->state.metadata()));
-      }
-      co_return co_await start_epoch(epoch, std::move(*recovery.tail), std::move(metadata)).wait();
+      co_return co_await start_epoch(epoch, std::move(*recovery.tail)).wait();
     }
     if (recovery.poll.is_deleted) {
       co_return recovery.poll.make_quorum_error();
@@ -73,13 +66,11 @@ Task<Result<>> ReplicatedLog::recover_and_start_epoch(Epoch epoch, Duration stra
   }
 }
 
-Future<Result<>> ReplicatedLog::append_record(WindowRecord record) {
+Future<Result<>> ReplicatedLog::append_record(Record record) {
   Future<Result<>> completion = record.completion;
   if (!replicas_.get_status()) {
     completion.set_value(replicas_.get_status());
   } else if (is_deferring_) {
-    record.append_time = get_time();
-    deferred_cost_ += record.get_cost();
     deferred_records_.push_back(std::move(record));
   } else {
     leader_->append_record(std::move(record));
@@ -102,64 +93,21 @@ void ReplicatedLog::stop_leading(const Error& error) {
 void ReplicatedLog::close(const Error& error) {
   stop_leading(error);
   replicas_.set_error(error);
-  replicas_.get_backlog_condition().notify_all();
-  for (const WindowRecord& record : std::exchange(deferred_records_, {})) {
+  for (const Record& record : std::exchange(deferred_records_, {})) {
     record.completion.set_value(Failure(error));
   }
 }
 
-Task<Result<>> ReplicatedLog::check_free_space() {
-  for (size_t index = 0; index < replicas_.get_replicas().size(); ++index) {
-    if (!replicas_.get_replicas()[index]->shard->is_full()) {
-      continue;
-    }
-    const auto replica = replicas_.get_replicas()[index];
-    co_await replica->shard->wait_for_health_check();
-    if (replica->shard->is_full() && replica->shard->is_responsive()) {
-      co_return make_error(ErrorCode::kNoSpace, "storage server {} is full: log_id={}",
-                           replica->server.name(), replicas_.get_log_id());
-    }
+Task<Result<>> ReplicatedLog::acquire_credit(uint64_t byte_count, uint64_t extent_count,
+                                             wire::TrafficClass traffic_class) {
+  CO_RETURN_IF_ERROR(replicas_.get_status());
+  if (byte_count > 0) {
+    CO_RETURN_IF_ERROR(co_await check_free_space(replicas_));
   }
-  co_return replicas_.get_status();
-}
-
-bool ReplicatedLog::has_capacity(Channel channel) const {
-  if (!is_deferring_) {
-    return leader_->has_capacity(channel);
+  if (get_channel(traffic_class) != kBulkChannel) {
+    co_return {};
   }
-  return channel == kUrgentChannel || (channel == kGuestChannel && deferred_cost_ <= kMaxGuestBacklogBytes);
-}
-
-Task<Result<>> ReplicatedLog::wait_for_capacity(Channel channel, bool has_data) {
-  while (true) {
-    CO_RETURN_IF_ERROR(has_data ? co_await check_free_space() : replicas_.get_status());
-    if (has_capacity(channel)) {
-      co_return {};
-    }
-    // A replica becomes slow without an event.
-    co_await replicas_.get_backlog_condition().wait_until(get_time() + storage_client::kHealthCheckInterval);
-  }
-}
-
-uint64_t ReplicatedLog::get_record_size(Channel channel) const {
-  uint64_t size = wire::kMaxRecordPayloadSize;
-  for (const auto& replica : replicas_.get_replicas()) {
-    if (ShardClient& shard = *replica->shard; shard.is_responsive()) {
-      size = std::min(size, shard.get_flow_control().get_limiting_window(channel).get_transfer_size());
-      // Urgent commits wait for the bulk record that the device is writing.
-      if (channel == kBulkChannel) {
-        size = std::min(size, std::max(shard.get_bulk_record_size(), flow::kMinTransferSize));
-      }
-    }
-  }
-  return size;
-}
-
-Duration ReplicatedLog::estimate_flush_latency() const {
-  if (!deferred_records_.empty()) {
-    return get_time() - deferred_records_.front().append_time;
-  }
-  return leader_ ? leader_->estimate_flush_latency() : 0s;
+  co_return co_await acquire_bulk_credit(replicas_, wire::compute_transfer_cost(byte_count, extent_count));
 }
 
 }  // namespace handoff::replication

@@ -17,16 +17,14 @@ class ReplicatedLog {
 
   // Leads the log from `tail`, or from the current leader's records if there is no tail. The future is that
   // of the epoch-start record, which deferred records follow.
-  Future<Result<>> start_epoch(Epoch epoch, std::optional<LogTail> tail,
+  Future<Result<>> start_epoch(uint64_t epoch, std::optional<LogTail> tail,
                                std::optional<std::string> metadata = {});
   // For a data log: recovers it and starts `epoch`, which the ownership log has granted. It retries until
   // that succeeds, a higher epoch has superseded this one, or the log is closed or deleted.
-  // The first log of a disk gets its layout as `disk`, and applies update_size_record to it.
-  Task<Result<>> recover_and_start_epoch(Epoch epoch, Duration straggler_timeout = {},
-                                         const wire::VolumeLayout* disk = nullptr);
+  Task<Result<>> recover_and_start_epoch(uint64_t epoch, Duration straggler_timeout = {});
 
   // Precondition of both: start_epoch was called.
-  Future<Result<>> append_record(WindowRecord record);
+  Future<Result<>> append_record(Record record);
   Future<Result<>> append_metadata(std::string metadata);
   // Records that are appended from now on wait for the next start_epoch.
   void defer_appends() { is_deferring_ = true; }
@@ -35,20 +33,14 @@ class ReplicatedLog {
   // Fails all pending and later operations with `error`.
   void close(const Error& error);
 
-  // See VolumeStore for these four.
-  Task<Result<>> check_free_space();
-  Task<Result<>> wait_for_capacity(Channel channel, bool has_data);
-  uint64_t get_record_size(Channel channel) const;
-  Duration estimate_flush_latency() const;
+  // See VolumeStore::acquire_credit.
+  Task<Result<>> acquire_credit(uint64_t byte_count, uint64_t extent_count, wire::TrafficClass traffic_class);
 
  private:
-  bool has_capacity(Channel channel) const;
-
   ReplicaSet replicas_;
   LogObserver observer_;
   bool is_deferring_ = true;
-  std::vector<WindowRecord> deferred_records_;
-  uint64_t deferred_cost_ = 0;
+  std::vector<Record> deferred_records_;
   std::unique_ptr<LogLeader> leader_;
 };
 

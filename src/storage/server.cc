@@ -1,11 +1,11 @@
 #include "storage/server.h"
 
-#include "base/common/log.h"
-#include "base/common/names.h"
-#include "base/io/combinators.h"
+#include "common/log.h"
+#include "common/names.h"
+#include "io/combinators.h"
 #include "protocol/cluster_id.h"
 #include "protocol/limits.h"
-#include "protocol/methods/report_methods.h"
+#include "protocol/report_methods.h"
 
 namespace handoff::storage {
 namespace {
@@ -86,11 +86,6 @@ Task<Result<>> Server::load_identity() {
                          "or an empty one",
                          options_.data_directory, quote_text(identity_.name()), options_.name);
   }
-  // Before an engine writes, so that an earlier release refuses the directory.
-  if (identity_.format_version() < kFormatVersion) {
-    identity_.set_format_version(kFormatVersion);
-    co_return co_await directory_.write_identity(identity_);
-  }
   co_return {};
 }
 
@@ -98,8 +93,7 @@ Task<Result<>> Server::open_shards() {
   CO_RETURN_IF_ERROR(co_await shards_.start([this, identity = identity_](size_t index) {
     return ShardSupervisor::create(
         *runtimes_[index], throttle_, device_activity_, options_,
-        {identity, index, directory_.get_shard_path(ServerId(identity.server_id()), index),
-         identity.is_formatting()},
+        {identity, index, directory_.get_shard_path(identity.server_id(), index), identity.is_formatting()},
         incarnation_);
   }));
   if (!identity_.is_formatting()) {
@@ -141,7 +135,6 @@ wire::StorageStatus Server::build_status(std::span<const ShardReport> reports) c
   status.set_failure_domain(options_.failure_domain.empty() ? options_.machine : options_.failure_domain);
   status.set_machine(options_.machine);
   status.set_certificate_expiry_time_ns(options_.get_certificate_expiry_time_ns());
-  status.set_link_bytes_per_second(options_.link_bytes_per_second);
   status.set_max_bytes_per_second(options_.device_limits.bytes_per_second);
   status.mutable_retained_server_ids()->Add(retained_server_ids_.begin(), retained_server_ids_.end());
   status.mutable_damaged_directories()->Add(damaged_directories_.begin(), damaged_directories_.end());
@@ -211,8 +204,8 @@ Task<Result<>> Server::report_to_controller() {
     co_return response.error().code == ErrorCode::kFailedPrecondition ? Failure(response.error())
                                                                       : Result<>();
   }
-  const Result<> same_cluster = wire::check_cluster_id(
-      options_.data_directory, ClusterId(identity_.cluster_id()), ClusterId(response->cluster_id()));
+  const Result<> same_cluster =
+      wire::check_cluster_id(options_.data_directory, identity_.cluster_id(), response->cluster_id());
   // If this server has been serving, it is the controller that has changed, and guests must not lose storage.
   if (!same_cluster && is_serving_) {
     if (!std::exchange(has_foreign_controller_, true)) {
@@ -236,7 +229,7 @@ Task<> Server::apply_response(wire::StorageReportResponse response) {
   is_admitted_ = true;
   has_foreign_controller_ = false;
   if (identity_scope_.empty()) {
-    identity_scope_.spawn(store_admission(ClusterId(response.cluster_id())));
+    identity_scope_.spawn(store_admission(response.cluster_id()));
   }
   for (const uint32_t shard_index : response.resettable_shard_indexes()) {
     const auto request_reset = [](ShardSupervisor& shard) -> Task<Result<>> {
@@ -271,11 +264,11 @@ Task<> Server::check_witnesses(wire::Witnesses witnesses) {
   return call_shards([shared](ShardSupervisor& shard) { shard.check_witnesses(*shared); });
 }
 
-Task<> Server::store_admission(ClusterId cluster_id) {
+Task<> Server::store_admission(uint64_t cluster_id) {
   ServerIdentity identity = identity_;
   identity.set_name(descriptor_.name());
   identity.set_address(descriptor_.address());
-  identity.set_cluster_id(std::max(ClusterId(identity.cluster_id()), cluster_id));
+  identity.set_cluster_id(std::max(identity.cluster_id(), cluster_id));
   if (identity.SerializeAsString() == identity_.SerializeAsString()) {
     co_return;
   }
@@ -289,7 +282,7 @@ Task<> Server::store_admission(ClusterId cluster_id) {
 
 // Also updates the lists of the next report, which must not wait for the device.
 Task<Result<>> Server::delete_released_files(wire::StorageReportResponse response) {
-  for (const ServerId server_id : decode_ids<ServerId>(response.releasable_server_ids())) {
+  for (const uint64_t server_id : response.releasable_server_ids()) {
     if (std::ranges::count(retained_server_ids_, server_id) > 0) {
       CO_RETURN_IF_ERROR(co_await directory_.delete_retained_data(server_id));
       log_info("deleted quarantined data that no log needs: server_id={:016x}", server_id);
@@ -298,14 +291,12 @@ Task<Result<>> Server::delete_released_files(wire::StorageReportResponse respons
   }
   for (const std::string& name : response.releasable_directories()) {
     if (std::ranges::count(damaged_directories_, name) > 0) {
-      const std::string path =
-          fmt::format("{}/{}", directory_.get_server_path(ServerId(identity_.server_id())), name);
+      const std::string path = fmt::format("{}/{}", directory_.get_server_path(identity_.server_id()), name);
       CO_RETURN_IF_ERROR(co_await directory_.delete_files(path));
       log_info("deleted quarantined data that no log needs: path={}", path);
     }
   }
-  CO_ASSIGN_OR_RETURN(damaged_directories_,
-                      co_await directory_.list_damaged_shards(ServerId(identity_.server_id())));
+  CO_ASSIGN_OR_RETURN(damaged_directories_, co_await directory_.list_damaged_shards(identity_.server_id()));
   co_return {};
 }
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "base/io/sharded.h"
-#include "protocol/methods/controller_client.h"
-#include "storage/identity/data_directory.h"
+#include "io/sharded.h"
+#include "protocol/controller_client.h"
+#include "storage/data_directory.h"
 #include "storage/shard_supervisor.h"
 #include "storage/witness_exchange.h"
 
@@ -45,7 +45,7 @@ class Server {
   Task<bool> report_to_peers(size_t max_peer_count);
   Task<> check_witnesses(wire::Witnesses witnesses);
   // Records the name, address and cluster under which the directory is in use.
-  Task<> store_admission(ClusterId cluster_id);
+  Task<> store_admission(uint64_t cluster_id);
   Task<Result<>> delete_released_files(wire::StorageReportResponse response);
 
   std::vector<Runtime*> runtimes_;
@@ -57,11 +57,11 @@ class Server {
   engine::DeviceThrottle throttle_;
   const std::shared_ptr<engine::DeviceActivity> device_activity_ = std::make_shared<engine::DeviceActivity>();
   Sharded<ShardSupervisor> shards_;
-  const Incarnation incarnation_{runtime_.generate_random() | 1};
+  const uint64_t incarnation_ = runtime_.generate_random() | 1;
   // As in the identity file.
   ServerIdentity identity_;
   wire::StorageServer descriptor_;
-  std::vector<ServerId> retained_server_ids_;
+  std::vector<uint64_t> retained_server_ids_;
   std::vector<std::string> damaged_directories_;
   bool is_admitted_ = false;
   bool is_serving_ = false;

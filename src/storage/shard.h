@@ -1,14 +1,13 @@
 #pragma once
 
-#include "base/rpc/server.h"
-#include "storage/catch_up/catch_up_service.h"
-#include "storage/catch_up/export_service.h"
-#include "storage/catch_up/salvage_service.h"
+#include "rpc/server.h"
+#include "storage/catch_up_service.h"
+#include "storage/consensus_service.h"
+#include "storage/export_service.h"
+#include "storage/forwarding_service.h"
+#include "storage/membership_service.h"
+#include "storage/read_service.h"
 #include "storage/server_options.h"
-#include "storage/services/consensus_service.h"
-#include "storage/services/forwarding_service.h"
-#include "storage/services/membership_service.h"
-#include "storage/services/read_service.h"
 #include "storage/shard_report.h"
 
 namespace handoff::storage {
@@ -57,7 +56,7 @@ class Shard {
   void add_handler(const rpc::Method<Request, Response>& method, Service& service, Handler handler);
   template <typename Request>
   Result<> check_call(const rpc::Call<Request>& call);
-  Result<> check_log_id(LogId log_id) const;
+  Result<> check_log_id(uint64_t log_id) const;
   Result<> check_witness(const wire::ServerWitness& witness);
   Result<> check_failure() const;
 
@@ -77,7 +76,6 @@ class Shard {
   ForwardingService forwarding_{context_, replicas_};
   MembershipService membership_{context_, replicas_};
   ReadService reads_{context_, replicas_, scrubber_, verifier_};
-  SalvageService salvage_{context_, replicas_, scrubber_};
   ExportService exports_{context_, replicas_, scrubber_};
   CatchUpService catch_up_{context_, replicas_, verifier_};
   rpc::Server server_{context_.runtime};

@@ -1,16 +1,16 @@
 // Sends requests to two storage servers that share a log. No request may lower the promised epoch, and after
 // a power loss a server must recover the same identity and replica state.
 
-#include "base/memory/checksum.h"
+#include "common/checksum.h"
 #include "protocol/membership.h"
-#include "protocol/methods/repair_methods.h"
-#include "protocol/methods/storage_methods.h"
 #include "protocol/position.h"
-#include "storage/messages/peer_methods.h"
+#include "protocol/repair_methods.h"
+#include "protocol/storage_methods.h"
+#include "storage/peer_methods.h"
 #include "tests/fuzz/fuzz_input.h"
 #include "tests/fuzz/payload.h"
-#include "tests/support/cluster/simulated_storage.h"
 #include "tests/support/require_success.h"
+#include "tests/support_cluster/simulated_storage.h"
 
 namespace handoff::fuzz {
 namespace {
@@ -60,7 +60,7 @@ class StorageFuzzer {
 
  private:
   wire::ReplicaState probe_replica() {
-    return require_success(storage_.probe_replica(server_index_, LogId(log_.log_id()))).state();
+    return require_success(storage_.probe_replica(server_index_, log_.log_id())).state();
   }
 
   std::string describe_durable_state() {
@@ -97,8 +97,7 @@ class StorageFuzzer {
       payload =
           input_.consume_rare_flag() ? BufferList{input_.consume_buffer()} : create_record_payloads(request);
     }
-    rpc::Client& client =
-        storage_.get_admin_pool().get_client(wire::get_log_endpoint(server, LogId(log_.log_id())));
+    rpc::Client& client = storage_.get_admin_pool().get_client(wire::get_log_endpoint(server, log_.log_id()));
     const auto reply = storage_.get_admin_node().run(client.call(method, request, 1s, payload));
     return reply ? reply->message : Response();
   }
@@ -106,8 +105,8 @@ class StorageFuzzer {
   void send_append() {
     const wire::Position previous =
         wire::decode_position(input_.consume_rare_flag() ? state_.committed() : state_.last());
-    const Epoch epoch{std::max<uint64_t>(state_.promised_epoch(), 1) + input_.consume_index(2)};
-    const Sequence commit_sequence = input_.ConsumeBool() ? previous.sequence : Sequence();
+    const uint64_t epoch = std::max<uint64_t>(state_.promised_epoch(), 1) + input_.consume_index(2);
+    const uint64_t commit_sequence = input_.ConsumeBool() ? previous.sequence : 0;
     send_request(wire::kAppend,
                  "{0} membership_number: {1} epoch: {2} previous {{ epoch: {3} sequence: {4} }} "
                  "commit_sequence: {5} records {{ position {{ epoch: {2} sequence: {6} }} "
@@ -117,7 +116,7 @@ class StorageFuzzer {
   }
 
   void send_host_request() {
-    const Epoch epoch{state_.promised_epoch()};
+    const uint64_t epoch = state_.promised_epoch();
     switch (input_.consume_index(6)) {
       case 0:
         send_request(wire::kFence, "{} membership_number: 1 epoch: {} max_promised_epoch: {}", kHolder,

@@ -2,8 +2,8 @@
 
 #include <type_traits>
 
-#include "base/common/log.h"
-#include "base/common/result.h"
+#include "common/log.h"
+#include "common/result.h"
 
 namespace handoff::test {
 

@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <string>
 
-#include "base/common/log.h"
+#include "common/log.h"
 
 namespace handoff::test {
 

@@ -1,3 +1,2 @@
 handoff_add_subdirectories(.)
 handoff_add_library(handoff_bench handoff_bench_faults handoff_bench_report)
-handoff_add_program(handoff-bench handoff_bench handoff_cli_commands)

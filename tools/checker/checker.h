@@ -1,6 +1,6 @@
 #pragma once
 
-// Checks a history against the promises P1-P4. This library shares no code with src/.
+// Judges a history against the promises P1-P4. This library shares no code with src/.
 
 #include <chrono>
 #include <memory>

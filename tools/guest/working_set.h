@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/common/sizes.h"
+#include "common/sizes.h"
 
 namespace handoff::guest {
 

@@ -1,6 +1,5 @@
 #include "controller/grpc/api_server.h"
 
-#include <fcntl.h>
 #include <grpcpp/generic/async_generic_service.h>
 #include <grpcpp/impl/codegen/proto_utils.h>
 #include <grpcpp/security/server_credentials.h>
@@ -9,12 +8,9 @@
 
 #include "api/channel.h"
 #include "api/status.h"
-#include "base/common/log.h"
-#include "base/common/scope_exit.h"
-#include "base/security/peer_identity.h"
-#include "base/uring/event_loop.h"
-#include "base/uring/listening_socket.h"
+#include "common/scope_exit.h"
 #include "controller/grpc/completion_poller.h"
+#include "security/peer_identity.h"
 
 namespace handoff::controller {
 namespace {
@@ -25,38 +21,7 @@ constexpr std::string_view kMethodPrefix = "/handoff.v1.Controller/";
 constexpr int kMaxRequestSize = 16 * kMiB;
 constexpr size_t kMaxCallCount = 32'768;
 constexpr size_t kPendingAcceptCount = 32;
-constexpr size_t kMaxClientLength = 128;
 constexpr Duration kMessageTimeout = 2min;
-
-// Returns a non-blocking duplicate for gRPC to own, or -1. The last eighth of the descriptors is left to the
-// connections of nodes and etcd, without which no VM is restarted.
-int duplicate_socket(const uring::Descriptor& socket) {
-  // The kernel assigns the lowest free number, so all lower ones are in use.
-  const int number = fcntl(socket.get(), F_DUPFD_CLOEXEC, 0);
-  if (number >= 0 && (number >= sysconf(_SC_OPEN_MAX) / 8 * 7 || fcntl(number, F_SETFL, O_NONBLOCK) != 0)) {
-    close(number);
-    return -1;
-  }
-  return number;
-}
-
-// Binds each address of a host name that is available on this machine.
-Result<std::vector<std::shared_ptr<uring::ListeningSocket>>> create_listeners(const std::string& address) {
-  ASSIGN_OR_RETURN(const auto socket_addresses, uring::resolve_address(address));
-  std::vector<std::shared_ptr<uring::ListeningSocket>> listeners;
-  std::string cause;
-  for (const uring::SocketAddress& socket_address : socket_addresses) {
-    if (const auto listener = uring::ListeningSocket::create(socket_address)) {
-      listeners.push_back(*listener);
-    } else {
-      cause = listener.error().message;
-    }
-  }
-  if (listeners.empty()) {
-    return make_error(ErrorCode::kUnavailable, "cannot listen for API calls on {}: {}", address, cause);
-  }
-  return listeners;
-}
 
 class GrpcCall : public ApiStream, public std::enable_shared_from_this<GrpcCall> {
  public:
@@ -72,18 +37,6 @@ class GrpcCall : public ApiStream, public std::enable_shared_from_this<GrpcCall>
   std::string get_certificate() const {
     const auto values = context_.auth_context()->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
     return values.empty() ? "" : std::string(values[0].data(), values[0].size());
-  }
-
-  void set_operator_name(const std::string& name) { operator_name_ = name; }
-
-  Caller get_caller() const override {
-    Caller caller{operator_name_};
-    if (const auto entry = context_.client_metadata().find(api::kClientMetadataKey);
-        entry != context_.client_metadata().end()) {
-      caller.client.assign(entry->second.data(), std::min(entry->second.size(), kMaxClientLength));
-      std::erase_if(caller.client, [](char character) { return character < ' ' || character > '~'; });
-    }
-    return caller;
   }
 
   Task<Result<>> read_message(Message& message) override {
@@ -124,7 +77,6 @@ class GrpcCall : public ApiStream, public std::enable_shared_from_this<GrpcCall>
   }
 
   const CompletionPoller& poller_;
-  std::string operator_name_ = Caller().operator_name;
   grpc::GenericServerContext context_;
   grpc::GenericServerAsyncReaderWriter stream_{&context_};
   grpc::ByteBuffer input_;
@@ -155,22 +107,16 @@ class GrpcApiServer : public ApiServer {
 
   Result<> start(Runtime& runtime, const std::string& address,
                  std::shared_ptr<grpc::ServerCredentials> credentials) {
-    ASSIGN_OR_RETURN(const auto listeners, create_listeners(address));
-    address_ = listeners.front()->get_address();
     grpc::ServerBuilder builder;
-    // gRPC's own listener stops permanently after one failed accept, such as with EMFILE.
-    acceptor_ = builder.experimental().AddExternalConnectionAcceptor(
-        grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD, std::move(credentials));
+    builder.AddListeningPort(address, std::move(credentials), &port_);
+    builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
     builder.SetMaxReceiveMessageSize(kMaxRequestSize);
     builder.RegisterAsyncGenericService(&service_);
     queue_ = builder.AddCompletionQueue();
     server_ = builder.BuildAndStart();
     poller_.emplace(runtime, *queue_);
     if (!server_) {
-      return make_error(ErrorCode::kUnavailable, "cannot start the gRPC server for {}", address);
-    }
-    for (const auto& listener : listeners) {
-      tasks_.spawn(accept_connections(listener));
+      return make_error(ErrorCode::kUnavailable, "cannot listen for API calls on {}", address);
     }
     for (size_t index = 0; index < kPendingAcceptCount; ++index) {
       tasks_.spawn(accept_calls());
@@ -178,25 +124,9 @@ class GrpcApiServer : public ApiServer {
     return {};
   }
 
-  const std::string& get_address() const override { return address_; }
+  int get_port() const override { return port_; }
 
  private:
-  Task<> accept_connections(std::shared_ptr<uring::ListeningSocket> listener) {
-    bool is_refusing = false;
-    while (true) {
-      const uring::ConnectedSocket socket =
-          co_await listener->accept(uring::EventLoop::get_current().get_ring());
-      grpc::experimental::ExternalConnectionAcceptor::NewConnectionParameters connection;
-      connection.fd = duplicate_socket(*socket.descriptor);
-      const bool was_refusing = std::exchange(is_refusing, connection.fd < 0);
-      if (!is_refusing) {
-        acceptor_->HandleNewConnection(&connection);
-      } else if (!was_refusing) {
-        log_warning("refusing API connections near the descriptor limit: address={}", address_);
-      }
-    }
-  }
-
   Task<> accept_calls() {
     while (true) {
       auto call = std::make_shared<GrpcCall>(*poller_);
@@ -222,7 +152,6 @@ class GrpcApiServer : public ApiServer {
       ASSIGN_OR_RETURN(const PeerIdentity peer, security::parse_peer_identity(certificate));
       RETURN_IF_ERROR(security::check_peer_identity(peer, {Role::kOperator}));
       last_operator_certificate_ = std::move(certificate);
-      last_operator_name_ = peer.name;
     }
     return {};
   }
@@ -230,7 +159,6 @@ class GrpcApiServer : public ApiServer {
   Task<Result<>> run_handler(std::shared_ptr<GrpcCall> call) {
     if (has_tls_) {
       CO_RETURN_IF_ERROR(check_is_operator(call->get_certificate()));
-      call->set_operator_name(last_operator_name_);
     }
     if (call_count_ > kMaxCallCount) {
       co_return make_error(ErrorCode::kLimitExceeded, "more than {} API calls are in progress",
@@ -245,13 +173,11 @@ class GrpcApiServer : public ApiServer {
   const bool has_tls_;
   // Avoids parsing the same certificate for every call.
   std::optional<std::string> last_operator_certificate_;
-  std::string last_operator_name_;
-  std::string address_;
+  int port_ = 0;
   size_t call_count_ = 0;
   grpc::AsyncGenericService service_;
   std::unique_ptr<grpc::ServerCompletionQueue> queue_;
   std::unique_ptr<grpc::Server> server_;
-  std::unique_ptr<grpc::experimental::ExternalConnectionAcceptor> acceptor_;
   std::optional<CompletionPoller> poller_;
   TaskScope tasks_;
 };

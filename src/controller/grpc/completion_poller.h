@@ -4,8 +4,8 @@
 
 #include <thread>
 
-#include "base/io/runtime.h"
-#include "base/io/sync.h"
+#include "io/runtime.h"
+#include "io/sync.h"
 
 namespace handoff::controller {
 

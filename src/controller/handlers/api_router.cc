@@ -1,22 +1,20 @@
 #include "controller/handlers/api_router.h"
 
-#include "base/common/log.h"
-#include "base/common/names.h"
-#include "controller/term/term.h"
+#include "common/log.h"
+#include "common/names.h"
+#include "controller/operations/term.h"
 
 namespace handoff::controller {
 
 ApiRouter::ApiRouter() {
   for (const auto add_methods :
        {add_cluster_methods, add_host_methods, add_storage_methods, add_recovery_methods, add_image_methods,
-        add_disk_methods, add_vm_methods, add_migration_methods, add_drain_methods, add_rollout_methods,
-        add_history_methods}) {
+        add_disk_methods, add_vm_methods, add_migration_methods, add_drain_methods, add_rollout_methods}) {
     add_methods(*this);
   }
 }
 
-Task<Result<>> ApiRouter::dispatch_call(LeadershipTerm& term, std::string method_name,
-                                        ApiStream& stream) const {
+Task<Result<>> ApiRouter::dispatch_call(Term& term, std::string method_name, ApiStream& stream) const {
   const auto handler = handlers_.find(method_name);
   if (handler == handlers_.end()) {
     co_return make_error(ErrorCode::kInvalidArgument, "unknown method {}", quote_text(method_name));
@@ -34,6 +32,6 @@ void ApiRouter::add_streaming_method(std::string name, StreamHandler handler) {
   handlers_.emplace(std::move(name), std::move(handler));
 }
 
-Task<> ApiRouter::sync_inventory(LeadershipTerm& term) { return term.inventory.sync(); }
+Task<> ApiRouter::sync_inventory(Term& term) { return term.inventory.sync(); }
 
 }  // namespace handoff::controller

@@ -15,7 +15,7 @@ void add_members(v1::ClusterStatus& status, const char* role, const std::vector<
   }
 }
 
-Task<Result<v1::ClusterStatus>> get_cluster_status(LeadershipTerm& term, const wire::Empty& /*request*/) {
+Task<Result<v1::ClusterStatus>> get_cluster_status(Term& term, const wire::Empty& /*request*/) {
   CO_ASSIGN_OR_RETURN(const auto etcd_members, co_await term.store.list_members());
   CO_ASSIGN_OR_RETURN(const auto controllers, co_await term.election.list_controllers());
   v1::ClusterStatus status;
@@ -30,9 +30,7 @@ Task<Result<v1::ClusterStatus>> get_cluster_status(LeadershipTerm& term, const w
   co_return status;
 }
 
-Result<wire::Empty> check_leader(LeadershipTerm& /*term*/, const wire::Empty& /*request*/) {
-  return wire::Empty();
-}
+Result<wire::Empty> check_leader(Term& /*term*/, const wire::Empty& /*request*/) { return wire::Empty(); }
 
 }  // namespace
 

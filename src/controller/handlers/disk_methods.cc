@@ -1,16 +1,15 @@
-#include "base/common/names.h"
-#include "base/common/units.h"
+#include "common/names.h"
+#include "common/units.h"
 #include "controller/handlers/handler_support.h"
 #include "controller/state/group_record.h"
 #include "controller/state/layouts.h"
-#include "protocol/guest_identity.h"
 
 namespace handoff::controller {
 namespace {
 
 constexpr int kMaxIncomingExportCount = 16;
 
-v1::Attachment describe_export(const stored::Export& entry, int disk_index, Epoch epoch) {
+v1::Attachment describe_export(const stored::Export& entry, int disk_index, uint64_t epoch) {
   v1::Attachment attachment;
   attachment.set_host(entry.host());
   attachment.set_nbd_uri(disk_index < entry.nbd_uris_size() ? entry.nbd_uris(disk_index) : "");
@@ -23,29 +22,19 @@ v1::Disk describe_disk(const Inventory& inventory, const Disk& disk) {
   v1::Disk description;
   description.set_name(disk.record.name());
   description.set_size(disk.record.volume().size());
-  description.set_serial(wire::make_disk_serial(disk.record.name()));
   description.set_base_image(disk.record.base_image());
   description.set_vm(group.vm().name());
   description.set_create_time_ns(disk.record.create_time_ns());
   const int disk_index =
       std::find(group.disks().begin(), group.disks().end(), disk.record.name()) - group.disks().begin();
   if (group.has_owner() || group.is_abandoned()) {
-    *description.mutable_owner() = describe_export(group.owner(), disk_index, Epoch(group.epoch()));
+    *description.mutable_owner() = describe_export(group.owner(), disk_index, group.epoch());
     description.mutable_owner()->set_host(group.last_host());
   }
   for (const stored::Export& incoming : group.incoming()) {
-    *description.add_incoming() = describe_export(incoming, disk_index, Epoch());
+    *description.add_incoming() = describe_export(incoming, disk_index, 0);
   }
   return description;
-}
-
-Result<> validate_disk_size(uint64_t size) {
-  if (size == 0 || size % kSectorSize != 0 || size > kMaxDiskSize) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the size of a disk must be a positive multiple of {}, up to {}: size={}", kSectorSize,
-                      format_size(kMaxDiskSize), size);
-  }
-  return {};
 }
 
 Result<uint64_t> validate_new_disk(Inventory& inventory, const v1::CreateDiskRequest& request) {
@@ -59,7 +48,11 @@ Result<uint64_t> validate_new_disk(Inventory& inventory, const v1::CreateDiskReq
     base_size = image->record.volume().size();
   }
   const uint64_t size = request.size() == 0 ? base_size : request.size();
-  RETURN_IF_ERROR(validate_disk_size(size));
+  if (size == 0 || size % kSectorSize != 0 || size > kMaxDiskSize) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the size of a disk must be a positive multiple of {}, up to {}: size={}", kSectorSize,
+                      format_size(kMaxDiskSize), size);
+  }
   if (size < base_size) {
     return make_error(ErrorCode::kInvalidArgument,
                       "disk {} would be smaller than its base image {}: size={} base_size={}", request.name(),
@@ -68,16 +61,15 @@ Result<uint64_t> validate_new_disk(Inventory& inventory, const v1::CreateDiskReq
   return size;
 }
 
-void erase_disk(LeadershipTerm& term, Group& group) {
+void erase_disk(Term& term, Group& group) {
   const auto batch = term.inventory.begin_batch();
-  term.logs.delete_log(LogId(group.record.ownership_log_id()));
-  term.logs.delete_reserved_logs(term.inventory.disks.at(group.get_name()));
+  term.logs.delete_log(group.record.ownership_log_id());
   term.logs.delete_volume(term.inventory.disks.at(group.get_name()).record.volume());
   term.inventory.erase_disk(group.get_name());
   term.inventory.erase_group(group);
 }
 
-Task<Result<v1::Disk>> create_disk_and_logs(LeadershipTerm& term, const v1::CreateDiskRequest& request) {
+Task<Result<v1::Disk>> create_disk_and_logs(Term& term, const v1::CreateDiskRequest& request) {
   CO_ASSIGN_OR_RETURN(const uint64_t size, validate_new_disk(term.inventory, request));
   stored::Disk record;
   record.set_name(request.name());
@@ -101,11 +93,11 @@ Task<Result<v1::Disk>> create_disk_and_logs(LeadershipTerm& term, const v1::Crea
   co_return describe_disk(term.inventory, term.inventory.disks.at(request.name()));
 }
 
-Task<Result<v1::Disk>> create_disk(LeadershipTerm& term, const v1::CreateDiskRequest& request) {
+Task<Result<v1::Disk>> create_disk(Term& term, const v1::CreateDiskRequest& request) {
   return term.disk_creations.run_exclusively(request.name(), create_disk_and_logs(term, request));
 }
 
-Result<v1::DiskList> list_disks(LeadershipTerm& term, const v1::ListRequest& request) {
+Result<v1::DiskList> list_disks(Term& term, const v1::ListRequest& request) {
   RETURN_IF_ERROR(check_host_filter(term, request));
   v1::DiskList list;
   fill_page(term.inventory.disks, request.page_token(), list, [&](const Disk& disk) {
@@ -116,7 +108,7 @@ Result<v1::DiskList> list_disks(LeadershipTerm& term, const v1::ListRequest& req
   return list;
 }
 
-Result<v1::Disk> get_disk(LeadershipTerm& term, const v1::NameRequest& request) {
+Result<v1::Disk> get_disk(Term& term, const v1::NameRequest& request) {
   ASSIGN_OR_RETURN(const Disk* const disk, term.inventory.find_disk(request.name()));
   v1::Disk description = describe_disk(term.inventory, *disk);
   *description.mutable_layout() =
@@ -124,25 +116,14 @@ Result<v1::Disk> get_disk(LeadershipTerm& term, const v1::NameRequest& request) 
   return description;
 }
 
-Task<Result<v1::Disk>> resize_disk(LeadershipTerm& term, const v1::ResizeDiskRequest& request) {
-  CO_RETURN_IF_ERROR(validate_disk_size(request.size()));
-  CO_RETURN_IF_ERROR(co_await term.log_adopter.refresh_disk_size(request.name()));
-  CO_ASSIGN_OR_RETURN(const GroupLock group,
-                      co_await term.groups.lock_group(term.inventory.find_disk_group(request.name())));
-  CO_RETURN_IF_ERROR(co_await term.resizer.resize_disk(*group, request.name(), request.size()));
-  co_return describe_disk(term.inventory, term.inventory.disks.at(request.name()));
-}
-
-Task<Result<wire::Empty>> delete_disk(LeadershipTerm& term, const v1::NameRequest& request) {
-  // It finds the logs that a resize has added. A disk whose first log is lost can still be deleted.
-  std::ignore = co_await term.log_adopter.refresh_disk_size(request.name());
+Task<Result<wire::Empty>> delete_disk(Term& term, const v1::NameRequest& request) {
   CO_ASSIGN_OR_RETURN(const GroupLock group, co_await lock_standalone_disk(term, request.name()));
   CO_RETURN_IF_ERROR(co_await check_disk_is_detached(term, *group));
   erase_disk(term, *group);
   co_return wire::Empty();
 }
 
-Task<Result<wire::OpenMode>> select_attach_mode(LeadershipTerm& term, Group& group,
+Task<Result<wire::OpenMode>> select_attach_mode(Term& term, Group& group,
                                                 const v1::AttachDiskRequest& request) {
   const stored::Group& record = group.record;
   if (request.mode() == v1::ATTACH_MODE_TAKEOVER) {
@@ -164,7 +145,7 @@ Task<Result<wire::OpenMode>> select_attach_mode(LeadershipTerm& term, Group& gro
   co_return co_await term.authority.select_open_mode(group, kLeaseExpiryTimeout);
 }
 
-Task<Result<v1::Attachment>> attach_disk(LeadershipTerm& term, const v1::AttachDiskRequest& request) {
+Task<Result<v1::Attachment>> attach_disk(Term& term, const v1::AttachDiskRequest& request) {
   CO_RETURN_IF_ERROR(check_limit("mode", request.mode(), v1::AttachMode_MAX));
   CO_RETURN_IF_ERROR(term.inventory.find_host(request.host()));
   CO_ASSIGN_OR_RETURN(const GroupLock group, co_await lock_standalone_disk(term, request.name()));
@@ -174,16 +155,16 @@ Task<Result<v1::Attachment>> attach_disk(LeadershipTerm& term, const v1::AttachD
   if (request.mode() != v1::ATTACH_MODE_TAKEOVER || is_owner()) {
     const auto owner_status = co_await term.groups.refresh_group(*group);
     if (owner_status && is_owner() && request.mode() != v1::ATTACH_MODE_INCOMING) {
-      co_return describe_export(record.owner(), 0, Epoch(record.epoch()));
+      co_return describe_export(record.owner(), 0, record.epoch());
     }
   }
   CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await select_attach_mode(term, *group, request));
   CO_RETURN_IF_ERROR(co_await term.groups.open_group(*group, request.host(), mode));
-  co_return is_owner() ? describe_export(record.owner(), 0, Epoch(record.epoch()))
-                       : describe_export(*record.incoming().rbegin(), 0, Epoch());
+  co_return is_owner() ? describe_export(record.owner(), 0, record.epoch())
+                       : describe_export(*record.incoming().rbegin(), 0, 0);
 }
 
-Task<Result<v1::Disk>> detach_disk(LeadershipTerm& term, const v1::DetachDiskRequest& request) {
+Task<Result<v1::Disk>> detach_disk(Term& term, const v1::DetachDiskRequest& request) {
   CO_RETURN_IF_ERROR(check_host_filter(term, request));
   CO_ASSIGN_OR_RETURN(const GroupLock group,
                       co_await term.groups.lock_migrating_group(find_standalone_disk(term, request.name())));
@@ -225,7 +206,6 @@ void add_disk_methods(ApiRouter& router) {
   router.add_method("CreateDisk", create_disk);
   router.add_method("ListDisks", list_disks);
   router.add_method("GetDisk", get_disk);
-  router.add_method("ResizeDisk", resize_disk);
   router.add_method("DeleteDisk", delete_disk);
   router.add_method("AttachDisk", attach_disk);
   router.add_method("DetachDisk", detach_disk);

@@ -1,18 +1,6 @@
 #include "controller/handlers/handler_support.h"
 
-#include <charconv>
-
-#include "base/common/names.h"
 namespace handoff::controller {
-
-Result<uint64_t> parse_page_token(const std::string& token) {
-  uint64_t last_id = 0;
-  if (std::from_chars(token.data(), token.data() + token.size(), last_id).ptr !=
-      token.data() + token.size()) {
-    return make_error(ErrorCode::kInvalidArgument, "invalid page_token {}", quote_text(token));
-  }
-  return last_id;
-}
 
 Result<> check_limit(std::string_view field, uint64_t value, uint64_t max_value) {
   if (value > max_value) {
@@ -28,7 +16,7 @@ Result<> validate_migration_options(const wire::MigrationOptions& options) {
   return check_limit("hold_duration_ns", options.hold_duration_ns(), kMaxDuration.count());
 }
 
-Result<std::shared_ptr<Group>> find_standalone_disk(LeadershipTerm& term, const std::string& disk_name) {
+Result<std::shared_ptr<Group>> find_standalone_disk(Term& term, const std::string& disk_name) {
   ASSIGN_OR_RETURN(auto group, term.inventory.find_disk_group(disk_name));
   if (group->record.has_vm()) {
     return make_error(ErrorCode::kFailedPrecondition, "disk {} belongs to vm {}{}", disk_name,
@@ -38,11 +26,11 @@ Result<std::shared_ptr<Group>> find_standalone_disk(LeadershipTerm& term, const 
   return group;
 }
 
-Task<Result<GroupLock>> lock_standalone_disk(LeadershipTerm& term, std::string disk_name) {
+Task<Result<GroupLock>> lock_standalone_disk(Term& term, std::string disk_name) {
   co_return co_await term.groups.lock_group(find_standalone_disk(term, disk_name));
 }
 
-Task<Result<>> check_disk_is_detached(LeadershipTerm& term, Group& group) {
+Task<Result<>> check_disk_is_detached(Term& term, Group& group) {
   co_await term.groups.refresh_group(group);
   if (!group.hosts.empty()) {
     co_return make_error(ErrorCode::kFailedPrecondition, "disk {} is attached to host {}; detach it first",

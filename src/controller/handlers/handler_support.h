@@ -4,12 +4,11 @@
 
 #include "api/controller.pb.h"
 #include "controller/handlers/api_router.h"
-#include "controller/term/term.h"
+#include "controller/operations/term.h"
 
 namespace handoff::controller {
 
-// The event loop copies, serializes and encrypts a page at once.
-inline constexpr size_t kMaxPageSize = 128 * kKiB;
+inline constexpr size_t kMaxPageSize = kMiB;
 inline constexpr Duration kMaxWaitDuration = 60s;
 
 // Fills one page of `list` from the entries of a map that follow last_key. add_entry(value) appends zero or
@@ -27,9 +26,6 @@ void fill_page(const Map& entries, const typename Map::key_type& last_key, List&
   }
 }
 
-// For a list that is sorted by ID: returns the last ID of the previous page, or 0.
-Result<uint64_t> parse_page_token(const std::string& token);
-
 inline TimePoint get_wait_deadline(const v1::OperationRequest& request) {
   return get_time() + Duration(std::min<uint64_t>(request.wait_ns(), kMaxWaitDuration.count()));
 }
@@ -39,7 +35,7 @@ Result<> check_limit(std::string_view field, uint64_t value, uint64_t max_value)
 Result<> validate_migration_options(const wire::MigrationOptions& options);
 
 // Fails if the request's optional `host` field names no host.
-Result<> check_host_filter(const LeadershipTerm& term, const auto& request) {
+Result<> check_host_filter(const Term& term, const auto& request) {
   if (!request.host().empty()) {
     RETURN_IF_ERROR(term.inventory.find_host(request.host()));
   }
@@ -47,10 +43,10 @@ Result<> check_host_filter(const LeadershipTerm& term, const auto& request) {
 }
 
 // Both fail if the disk belongs to a VM.
-Result<std::shared_ptr<Group>> find_standalone_disk(LeadershipTerm& term, const std::string& disk_name);
-Task<Result<GroupLock>> lock_standalone_disk(LeadershipTerm& term, std::string disk_name);
+Result<std::shared_ptr<Group>> find_standalone_disk(Term& term, const std::string& disk_name);
+Task<Result<GroupLock>> lock_standalone_disk(Term& term, std::string disk_name);
 // Fails, naming the host, if the standalone disk has an owner or an incoming export. Also fails if only
 // storage knows of an owner.
-Task<Result<>> check_disk_is_detached(LeadershipTerm& term, Group& group);
+Task<Result<>> check_disk_is_detached(Term& term, Group& group);
 
 }  // namespace handoff::controller

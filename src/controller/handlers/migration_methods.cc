@@ -1,12 +1,13 @@
+#include <charconv>
+
+#include "common/names.h"
 #include "controller/handlers/handler_support.h"
 
 namespace handoff::controller {
 namespace {
 
-Result<std::shared_ptr<const v1::Migration>> start_migration(LeadershipTerm& term,
-                                                             const Result<GroupLock>& lock,
-                                                             const v1::MigrateRequest& request,
-                                                             const Caller& caller) {
+Result<std::shared_ptr<v1::Migration>> start_migration(Term& term, const Result<GroupLock>& lock,
+                                                       const v1::MigrateRequest& request) {
   if (!lock) {
     return Failure(lock.error());
   }
@@ -14,8 +15,6 @@ Result<std::shared_ptr<const v1::Migration>> start_migration(LeadershipTerm& ter
   Group& group = **lock;
   v1::Migration prototype;
   prototype.set_attempt(1);
-  prototype.set_is_awaiting_libvirt(request.options().is_external());
-  prototype.set_requested_by(caller.format_name());
   prototype.set_destination_host(request.destination_host());
   if (request.destination_host().empty() && group.record.has_vm()) {
     const PlacementHints hints{.excluded_host = group.record.owner().host()};
@@ -25,26 +24,28 @@ Result<std::shared_ptr<const v1::Migration>> start_migration(LeadershipTerm& ter
   return term.migrations.start_migration(group, std::move(prototype), request.options());
 }
 
-Task<Result<v1::Migration>> migrate_vm(LeadershipTerm& term, const v1::MigrateRequest& request,
-                                       const Caller& caller) {
+Task<Result<v1::Migration>> migrate_vm(Term& term, const v1::MigrateRequest& request) {
   const auto lock = co_await term.groups.lock_group(term.inventory.find_vm(request.name()));
-  CO_ASSIGN_OR_RETURN(const auto migration, start_migration(term, lock, request, caller));
+  CO_ASSIGN_OR_RETURN(const auto migration, start_migration(term, lock, request));
   co_return *migration;
 }
 
-Task<Result<v1::Migration>> transfer_disk(LeadershipTerm& term, const v1::MigrateRequest& request,
-                                          const Caller& caller) {
-  CO_ASSIGN_OR_RETURN(
-      const auto migration,
-      start_migration(term, co_await lock_standalone_disk(term, request.name()), request, caller));
+Task<Result<v1::Migration>> transfer_disk(Term& term, const v1::MigrateRequest& request) {
+  CO_ASSIGN_OR_RETURN(const auto migration,
+                      start_migration(term, co_await lock_standalone_disk(term, request.name()), request));
   co_await term.migrations.wait_for_outcome(migration, kNoDeadline);
   co_return *migration;
 }
 
-Result<v1::MigrationList> list_migrations(LeadershipTerm& term, const v1::ListMigrationsRequest& request) {
-  ASSIGN_OR_RETURN(const uint64_t last_id, parse_page_token(request.page_token()));
+Result<v1::MigrationList> list_migrations(Term& term, const v1::ListMigrationsRequest& request) {
+  const std::string& token = request.page_token();
+  uint64_t last_id = 0;
+  if (std::from_chars(token.data(), token.data() + token.size(), last_id).ptr !=
+      token.data() + token.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "invalid page_token {}", quote_text(token));
+  }
   v1::MigrationList list;
-  fill_page(term.inventory.migrations, MigrationId(last_id), list, [&](const auto& migration) {
+  fill_page(term.inventory.migrations, last_id, list, [&](const auto& migration) {
     const bool is_match = (request.drain_id() == 0 || request.drain_id() == migration->drain_id()) &&
                           (request.vm().empty() || request.vm() == migration->vm()) &&
                           (!request.only_active() || is_pending(*migration));
@@ -53,25 +54,25 @@ Result<v1::MigrationList> list_migrations(LeadershipTerm& term, const v1::ListMi
   return list;
 }
 
-Task<Result<v1::Migration>> get_migration(LeadershipTerm& term, const v1::OperationRequest& request) {
-  CO_ASSIGN_OR_RETURN(const auto migration, term.inventory.find_migration(MigrationId(request.id())));
+Task<Result<v1::Migration>> get_migration(Term& term, const v1::OperationRequest& request) {
+  CO_ASSIGN_OR_RETURN(const auto migration, term.inventory.find_migration(request.id()));
   co_await term.migrations.wait_for_outcome(migration, get_wait_deadline(request));
   co_return *migration;
 }
 
-Task<Result<v1::Migration>> cancel_migration(LeadershipTerm& term, const v1::OperationRequest& request) {
-  CO_ASSIGN_OR_RETURN(const auto migration, term.inventory.find_migration(MigrationId(request.id())));
+Task<Result<v1::Migration>> cancel_migration(Term& term, const v1::OperationRequest& request) {
+  CO_ASSIGN_OR_RETURN(const auto migration, term.inventory.find_migration(request.id()));
   term.migrations.cancel_migration(*migration);
   co_return co_await get_migration(term, request);
 }
 
-Result<wire::Empty> delete_migration(LeadershipTerm& term, const v1::OperationRequest& request) {
-  ASSIGN_OR_RETURN(const auto migration, term.inventory.find_migration(MigrationId(request.id())));
+Result<wire::Empty> delete_migration(Term& term, const v1::OperationRequest& request) {
+  ASSIGN_OR_RETURN(const auto migration, term.inventory.find_migration(request.id()));
   if (is_pending(*migration)) {
     return make_error(ErrorCode::kFailedPrecondition, "migration {} has not ended; cancel it first",
                       request.id());
   }
-  term.migrations.erase_migration(MigrationId(request.id()));
+  term.migrations.erase_migration(request.id());
   return wire::Empty();
 }
 

@@ -1,7 +1,7 @@
 #include "controller/handlers/pool_status.h"
 
-#include "controller/placement/failure_domains.h"
-#include "controller/placement/replica_placement.h"
+#include "controller/state/failure_domains.h"
+#include "controller/state/replica_placement.h"
 
 namespace handoff::controller {
 namespace {
@@ -11,7 +11,7 @@ constexpr int kMaxListedNameCount = 100;
 v1::FullStorageServer describe_full_server(const Inventory& inventory, const StorageServer& server) {
   std::set<std::string> disk_names;
   std::set<std::string> vm_names;
-  for (const LogId log_id : server.log_ids) {
+  for (const uint64_t log_id : server.log_ids) {
     const auto disk = inventory.disks.find(inventory.logs.at(log_id).record.disk());
     if (disk == inventory.disks.end()) {
       continue;
@@ -35,13 +35,11 @@ v1::FullStorageServer describe_full_server(const Inventory& inventory, const Sto
 
 }  // namespace
 
-void add_pool_status(const LeadershipTerm& term, v1::ClusterStatus& status) {
+void add_pool_status(const Term& term, v1::ClusterStatus& status) {
   const Inventory& inventory = term.inventory;
   const RebuildProgress& rebuild = term.placement_monitor.get_rebuild_progress();
-  status.set_rebuild_total_bytes(rebuild.get_total_bytes());
   status.set_rebuild_remaining_bytes(rebuild.get_remaining_bytes());
-  if (const std::optional<Duration> remaining_time =
-          rebuild.estimate_remaining_time(term.context.options.replica_scan_interval)) {
+  if (const std::optional<Duration> remaining_time = rebuild.estimate_remaining_time()) {
     status.set_rebuild_remaining_ns(remaining_time->count());
   }
   status.set_storage_machine_count(count_storage_machines(inventory));
@@ -52,17 +50,14 @@ void add_pool_status(const LeadershipTerm& term, v1::ClusterStatus& status) {
     status.add_warnings(
         fmt::format("{} logs have two replicas in one failure domain; they move if {} domains have servers "
                     "with free space",
-                    log_count, wire::kReplicaCount));
+                    log_count, kReplicaCount));
   }
   for (const auto& [name, server] : inventory.list_visible_servers()) {
     if (!server->is_up()) {
       continue;
     }
     status.set_storage_live_bytes(status.storage_live_bytes() + server->get_live_bytes());
-    const wire::StorageStatus& report = server->record.status();
-    status.set_scrub_remaining_bytes(status.scrub_remaining_bytes() + report.scrub_remaining_bytes());
-    status.set_scrub_remaining_ns(std::max(status.scrub_remaining_ns(), report.scrub_remaining_ns()));
-    if (report.is_full()) {
+    if (server->record.status().is_full()) {
       const auto& full_server = *status.add_full_storage_servers() = describe_full_server(inventory, *server);
       status.add_warnings(fmt::format("storage server {} is full, so flushes fail: disk_count={} vm_count={}",
                                       name, full_server.disk_count(), full_server.vm_count()));

@@ -1,5 +1,5 @@
 #include "controller/handlers/handler_support.h"
-#include "controller/storage/log_recovery.h"
+#include "controller/operations/log_recovery.h"
 
 namespace handoff::controller {
 namespace {
@@ -9,18 +9,19 @@ constexpr int kMaxListedLogCount = 2000;
 constexpr size_t kMaxConcurrentSurveyCount = 1024;
 constexpr size_t kMaxConcurrentRecoveryCount = 64;
 
-Result<std::vector<LogId>> list_covered_logs(Inventory& inventory, const v1::RecoverStorageRequest& request) {
-  std::vector<LogId> log_ids;
+Result<std::vector<uint64_t>> list_covered_logs(Inventory& inventory,
+                                                const v1::RecoverStorageRequest& request) {
+  std::vector<uint64_t> log_ids;
   if (!request.disk().empty()) {
     ASSIGN_OR_RETURN(const Disk* const disk, inventory.find_disk(request.disk()));
-    std::ranges::copy(decode_ids<LogId>(disk->record.volume().log_ids()), std::back_inserter(log_ids));
+    std::ranges::copy(disk->record.volume().log_ids(), std::back_inserter(log_ids));
     if (const auto group = inventory.find_group(disk->group_id)) {
-      log_ids.push_back(LogId((*group)->record.ownership_log_id()));
+      log_ids.push_back((*group)->record.ownership_log_id());
     }
   }
   if (!request.image().empty()) {
     ASSIGN_OR_RETURN(const Image* const image, inventory.find_image(request.image()));
-    std::ranges::copy(decode_ids<LogId>(image->record.volume().log_ids()), std::back_inserter(log_ids));
+    std::ranges::copy(image->record.volume().log_ids(), std::back_inserter(log_ids));
   }
   if (log_ids.empty()) {
     for (const auto& [log_id, log] : inventory.logs) {
@@ -30,7 +31,7 @@ Result<std::vector<LogId>> list_covered_logs(Inventory& inventory, const v1::Rec
   return log_ids;
 }
 
-v1::StorageRecovery summarize_recoveries(const std::map<LogId, LogRecovery>& recoveries) {
+v1::StorageRecovery summarize_recoveries(const std::map<uint64_t, LogRecovery>& recoveries) {
   std::vector<const v1::LogRecovery*> reports;
   reports.reserve(recoveries.size());
   for (const auto& [log_id, recovery] : recoveries) {
@@ -58,16 +59,15 @@ v1::StorageRecovery summarize_recoveries(const std::map<LogId, LogRecovery>& rec
   return summary;
 }
 
-Task<Result<v1::StorageRecovery>> recover_storage(LeadershipTerm& term,
-                                                  const v1::RecoverStorageRequest& request) {
+Task<Result<v1::StorageRecovery>> recover_storage(Term& term, const v1::RecoverStorageRequest& request) {
   if (!term.inventory.is_complete) {
     co_return make_error(
         ErrorCode::kFailedPrecondition,
         "the inventory is incomplete, so a log's members may be outdated; see 'handoff cluster status'");
   }
-  CO_ASSIGN_OR_RETURN(std::vector<LogId> log_ids, list_covered_logs(term.inventory, request));
-  std::map<LogId, LogRecovery> recoveries;
-  co_await run_for_each(std::move(log_ids), kMaxConcurrentSurveyCount, [&](LogId log_id) -> Task<> {
+  CO_ASSIGN_OR_RETURN(std::vector<uint64_t> log_ids, list_covered_logs(term.inventory, request));
+  std::map<uint64_t, LogRecovery> recoveries;
+  co_await run_for_each(std::move(log_ids), kMaxConcurrentSurveyCount, [&](uint64_t log_id) -> Task<> {
     const auto entry = recoveries.try_emplace(log_id, term.context, term.logs, term.repair, log_id).first;
     if (!co_await entry->second.plan_recovery()) {
       recoveries.erase(entry);
@@ -77,14 +77,14 @@ Task<Result<v1::StorageRecovery>> recover_storage(LeadershipTerm& term,
   if (request.is_dry_run() || (plan.lossy_log_count() > 0 && !request.accepts_data_loss())) {
     co_return plan;
   }
-  std::vector<LogId> planned_ids;
+  std::vector<uint64_t> planned_ids;
   for (const auto& [log_id, recovery] : recoveries) {
     if (recovery.get_report().state() == v1::RECOVERY_STATE_PLANNED) {
       planned_ids.push_back(log_id);
     }
   }
   co_await run_for_each(std::move(planned_ids), kMaxConcurrentRecoveryCount,
-                        [&](LogId log_id) { return recoveries.at(log_id).run_recovery(); });
+                        [&](uint64_t log_id) { return recoveries.at(log_id).run_recovery(); });
   co_return summarize_recoveries(recoveries);
 }
 

@@ -1,5 +1,5 @@
 #include "api/rollout_state.h"
-#include "base/common/names.h"
+#include "common/names.h"
 #include "controller/handlers/handler_support.h"
 #include "controller/state/cordons.h"
 #include "protocol/enum_names.h"
@@ -17,7 +17,7 @@ v1::Rollout describe_rollout(const Rollout& rollout) {
 }
 
 Result<> check_lease_has_expired(const Rollout& rollout) {
-  if (rollout.has_runner()) {
+  if (rollout.lease_expiry_time > get_time()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "rollout {} is being run by {}, whose lease ends in {:.1f} s", rollout.record.name(),
                       quote_text(rollout.record.runner()),
@@ -38,31 +38,7 @@ Result<> check_update(const Rollout& current, const v1::Rollout& update) {
   return has_new_runner ? check_lease_has_expired(current) : Result<>();
 }
 
-// Returns what an operator, rather than the runner, changes with `update`, or an empty string.
-std::string describe_operator_change(const v1::Rollout& current, const v1::Rollout& update) {
-  if (current.revision() == 0) {
-    return fmt::format("start on {} hosts: {}", update.hosts_size(), update.command());
-  }
-  std::string text = update.is_cancelled() && !current.is_cancelled() ? "cancel " : "";
-  if (update.is_paused() != current.is_paused()) {
-    text += update.is_paused() ? "pause " : "resume ";
-  }
-  if (update.uses_service() != current.uses_service()) {
-    text += update.uses_service() ? "run in the service " : "run locally ";
-  }
-  for (int index = 0; index < std::min(current.hosts_size(), update.hosts_size()); ++index) {
-    const v1::RolloutHost& host = update.hosts(index);
-    const bool is_skipped = host.state() == v1::ROLLOUT_HOST_STATE_SKIPPED;
-    const bool is_retried = host.state() == v1::ROLLOUT_HOST_STATE_DRAINING && host.is_retry();
-    if (host.state() != current.hosts(index).state() && (is_skipped || is_retried)) {
-      text += fmt::format("{} {} ", is_skipped ? "skip" : "retry", host.name());
-    }
-  }
-  return text.substr(0, text.rfind(' '));
-}
-
-Result<v1::Rollout> put_rollout(LeadershipTerm& term, const v1::PutRolloutRequest& request,
-                                const Caller& caller) {
+Result<v1::Rollout> put_rollout(Term& term, const v1::PutRolloutRequest& request) {
   const v1::Rollout& update = request.rollout();
   RETURN_IF_ERROR(validate_name("rollout", update.name()));
   if (update.name() == kOperatorOwner) {
@@ -73,16 +49,9 @@ Result<v1::Rollout> put_rollout(LeadershipTerm& term, const v1::PutRolloutReques
   auto& rollouts = term.inventory.rollouts;
   const bool is_new = !rollouts.contains(update.name());
   RETURN_IF_ERROR(check_limit("rollout_count", rollouts.size() + (is_new ? 1 : 0), kMaxRolloutCount));
-  const Rollout absent{.lease_expiry_time = get_time()};
-  const Rollout& current = is_new ? absent : rollouts.at(update.name());
-  RETURN_IF_ERROR(check_update(current, update));
-  if (const std::string change = describe_operator_change(current.record, update); !change.empty()) {
-    record_call_end(term, record_call_start(term, caller, "PutRollout", update.name() + ": " + change),
-                    nullptr);
-  }
-  const std::string requested_by = is_new ? caller.format_name() : current.record.requested_by();
+  Rollout rollout = is_new ? Rollout{.lease_expiry_time = get_time()} : rollouts.at(update.name());
+  RETURN_IF_ERROR(check_update(rollout, update));
 
-  Rollout& rollout = rollouts[update.name()];
   if (update.runner().empty()) {
     rollout.lease_expiry_time = get_time();
   } else if (request.lease_duration_ns() != 0) {
@@ -90,30 +59,27 @@ Result<v1::Rollout> put_rollout(LeadershipTerm& term, const v1::PutRolloutReques
   }
   // A failover after any prefix of these writes leaves a state that restore_cordon_owners completes.
   release_rollout_cordons(term.inventory, rollout.record, update);
-  {
-    const auto record = term.inventory.edit_record(rollout);
-    *record = update;
-    record->set_requested_by(requested_by);
-    record->set_revision(update.revision() + 1);
-    *record = describe_rollout(rollout);
-  }
+  rollout.record = update;
+  rollout.record.set_revision(update.revision() + 1);
+  rollout.record = describe_rollout(rollout);
+  term.inventory.save_record(rollout.record);
   add_rollout_cordons(term.inventory, rollout.record);
-  return rollout.record;
+  return (rollouts[update.name()] = std::move(rollout)).record;
 }
 
-Result<v1::RolloutList> list_rollouts(LeadershipTerm& term, const v1::ListRequest& request) {
+Result<v1::RolloutList> list_rollouts(Term& term, const v1::ListRequest& request) {
   v1::RolloutList list;
   fill_page(term.inventory.rollouts, request.page_token(), list,
             [&](const Rollout& rollout) { return &(*list.add_rollouts() = describe_rollout(rollout)); });
   return list;
 }
 
-Result<v1::Rollout> get_rollout(LeadershipTerm& term, const v1::NameRequest& request) {
+Result<v1::Rollout> get_rollout(Term& term, const v1::NameRequest& request) {
   ASSIGN_OR_RETURN(const Rollout* const rollout, term.inventory.find_rollout(request.name()));
   return describe_rollout(*rollout);
 }
 
-Result<wire::Empty> delete_rollout(LeadershipTerm& term, const v1::NameRequest& request) {
+Result<wire::Empty> delete_rollout(Term& term, const v1::NameRequest& request) {
   ASSIGN_OR_RETURN(const Rollout* const rollout, term.inventory.find_rollout(request.name()));
   RETURN_IF_ERROR(check_lease_has_expired(*rollout));
   const auto& hosts = rollout->record.hosts();
@@ -126,7 +92,8 @@ Result<wire::Empty> delete_rollout(LeadershipTerm& term, const v1::NameRequest& 
   v1::Rollout cancelled = rollout->record;
   cancelled.set_is_cancelled(true);
   release_rollout_cordons(term.inventory, rollout->record, cancelled);
-  term.inventory.erase_rollout(request.name());
+  term.inventory.erase_record(rollout->record);
+  term.inventory.rollouts.erase(request.name());
   return wire::Empty();
 }
 

@@ -1,7 +1,7 @@
 #include "controller/metadata/leader_election.h"
 
-#include "base/common/log.h"
-#include "base/io/combinators.h"
+#include "common/log.h"
+#include "io/combinators.h"
 
 namespace handoff::controller {
 namespace {

@@ -4,10 +4,10 @@
 #include <string>
 #include <vector>
 
-#include "base/common/clock.h"
-#include "base/common/result.h"
-#include "base/common/sizes.h"
-#include "base/io/task.h"
+#include "common/clock.h"
+#include "common/result.h"
+#include "common/sizes.h"
+#include "io/task.h"
 
 namespace handoff::controller {
 

@@ -1,6 +1,6 @@
 #include "controller/metadata/metadata_writer.h"
 
-#include "base/common/log.h"
+#include "common/log.h"
 
 namespace handoff::controller {
 

@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "base/common/scope_exit.h"
+#include "common/scope_exit.h"
 #include "controller/metadata/leader_election.h"
 
 namespace handoff::controller {

@@ -5,11 +5,11 @@
 #include <string>
 #include <vector>
 
-#include "base/io/executor.h"
+#include "io/executor.h"
 
 namespace handoff::controller {
 
-// The observations that make a reporting host unfit for VMs.
+// The evidence that a reporting host is unfit for VMs.
 class HostHealth {
  public:
   enum class Cause { kNone, kStorage, kVmFailures };

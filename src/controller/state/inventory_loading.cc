@@ -28,8 +28,7 @@ Task<Result<>> Inventory::load_records(MetadataStore& store) {
                           &Inventory::load_kind<stored::Image>, &Inventory::load_kind<stored::Disk>,
                           &Inventory::load_kind<stored::Group>, &Inventory::load_kind<v1::Migration>,
                           &Inventory::load_kind<v1::Drain>, &Inventory::load_kind<stored::DrainHost>,
-                          &Inventory::load_kind<v1::Rollout>, &Inventory::load_kind<v1::AuditEvent>,
-                          &Inventory::load_kind<stored::LoadChunk>}) {
+                          &Inventory::load_kind<v1::Rollout>}) {
     CO_RETURN_IF_ERROR(co_await (this->*load)(store));
   }
   for (const auto& [name, disk] : disks) {
@@ -39,7 +38,8 @@ Task<Result<>> Inventory::load_records(MetadataStore& store) {
   }
   restore_cordon_owners(*this);
   if (cluster.format_version() == 0) {
-    edit_cluster()->set_format_version(kFormatVersion);
+    cluster.set_format_version(kFormatVersion);
+    save_record(cluster);
   }
   co_return {};
 }
@@ -50,7 +50,7 @@ Result<> Inventory::insert_record(stored::Cluster record) {
                       "format_version={}, but this controller supports only {}", record.format_version(),
                       kFormatVersion);
   }
-  cluster_.record_ = std::move(record);
+  cluster = std::move(record);
   return {};
 }
 
@@ -60,31 +60,31 @@ Result<> Inventory::insert_record(stored::Host record) {
     return {};
   }
   auto& host = hosts[record.name()] = std::make_shared<Host>();
-  host->record_ = std::move(record);
+  host->record = std::move(record);
   return {};
 }
 
 Result<> Inventory::insert_record(stored::StorageServer record) {
-  servers[ServerId(record.status().server().server_id())].record_.Swap(&record);
+  servers[record.status().server().server_id()].record.Swap(&record);
   return {};
 }
 
 Result<> Inventory::insert_record(stored::Log record) {
   for (const auto* server_ids : {&record.member_ids(), &record.next_member_ids(), &record.nonmember_ids()}) {
-    for (const ServerId server_id : decode_ids<ServerId>(*server_ids)) {
+    for (const uint64_t server_id : *server_ids) {
       if (!servers.contains(server_id)) {
         return make_error(ErrorCode::kNotFound, "server_id={:x} does not exist", server_id);
       }
     }
   }
-  Log& log = logs[LogId(record.id())];
-  log.record_ = std::move(record);
+  Log& log = logs[record.id()];
+  log.record = std::move(record);
   index_log(log);
   return {};
 }
 
 Result<> Inventory::check_logs_exist(const stored::Volume& volume) const {
-  for (const LogId log_id : decode_ids<LogId>(volume.log_ids())) {
+  for (const uint64_t log_id : volume.log_ids()) {
     if (!logs.contains(log_id)) {
       return make_error(ErrorCode::kNotFound, "log_id={} does not exist", log_id);
     }
@@ -94,7 +94,7 @@ Result<> Inventory::check_logs_exist(const stored::Volume& volume) const {
 
 Result<> Inventory::insert_record(stored::Image record) {
   RETURN_IF_ERROR(check_logs_exist(record.volume()));
-  images[record.name()].record_.Swap(&record);
+  images[record.name()].record.Swap(&record);
   return {};
 }
 
@@ -104,25 +104,7 @@ Result<> Inventory::insert_record(stored::Disk record) {
     ASSIGN_OR_RETURN(Image* const image, find_image(record.base_image()));
     image->clone_names.insert(record.name());
   }
-  disks[record.name()].record_.Swap(&record);
-  return {};
-}
-
-Result<> Inventory::index_resources(Group& group) {
-  const stored::Group& record = group.record;
-  group.demand = {.vm_count = record.has_vm() ? 1 : 0,
-                  .disk_count = record.disks_size(),
-                  .memory_bytes = static_cast<int64_t>(record.vm().memory_bytes()),
-                  .vm_name = record.vm().name(),
-                  .anti_affinity_groups = {record.vm().anti_affinity_groups().begin(),
-                                           record.vm().anti_affinity_groups().end()}};
-  for (const std::string& disk_name : record.disks()) {
-    ASSIGN_OR_RETURN(Disk* const disk, find_disk(disk_name));
-    disk->group_id = GroupId(record.id());
-    if (!disk->record.base_image().empty()) {
-      group.demand.image_ids.emplace_back(images.at(disk->record.base_image()).record.volume().id());
-    }
-  }
+  disks[record.name()].record.Swap(&record);
   return {};
 }
 
@@ -131,8 +113,17 @@ Result<> Inventory::insert_record(stored::Group record) {
     RETURN_IF_ERROR(find_host(record.owner().host()));
   }
   const auto group = std::make_shared<Group>();
-  group->record_ = std::move(record);
-  RETURN_IF_ERROR(index_resources(*group));
+  group->demand = {.vm_count = record.has_vm() ? 1 : 0,
+                   .disk_count = record.disks_size(),
+                   .memory_bytes = static_cast<int64_t>(record.vm().memory_bytes())};
+  for (const std::string& disk_name : record.disks()) {
+    ASSIGN_OR_RETURN(Disk* const disk, find_disk(disk_name));
+    disk->group_id = record.id();
+    if (!disk->record.base_image().empty()) {
+      group->demand.image_ids.push_back(images.at(disk->record.base_image()).record.volume().id());
+    }
+  }
+  group->record = std::move(record);
   groups[group->get_id()] = group;
   if (group->record.has_vm()) {
     vms[group->get_name()] = group;
@@ -144,7 +135,7 @@ Result<> Inventory::insert_record(stored::Group record) {
 
 Result<> Inventory::insert_record(v1::Migration record) {
   const auto migration = std::make_shared<v1::Migration>(std::move(record));
-  migrations[MigrationId(migration->id())] = migration;
+  migrations[migration->id()] = migration;
   if (!is_pending(*migration)) {
     return {};
   }
@@ -158,15 +149,15 @@ Result<> Inventory::insert_record(v1::Migration record) {
 }
 
 Result<> Inventory::insert_record(v1::Drain record) {
-  auto& drain = drains[DrainId(record.id())] = std::make_shared<Drain>();
-  drain->record_ = std::move(record);
+  auto& drain = drains[record.id()] = std::make_shared<Drain>();
+  drain->record = std::move(record);
   return {};
 }
 
 // A drain is erased before its hosts, in more than one transaction.
 Result<> Inventory::insert_record(stored::DrainHost record) {
-  if (const auto drain = find_drain(DrainId(record.drain_id()))) {
-    (*drain)->hosts[record.status().name()].record_.Swap(&record);
+  if (const auto drain = find_drain(record.drain_id())) {
+    (*drain)->hosts[record.status().name()].Swap(&record);
   } else {
     erase_record(record);
   }
@@ -177,17 +168,7 @@ Result<> Inventory::insert_record(stored::DrainHost record) {
 Result<> Inventory::insert_record(v1::Rollout record) {
   Rollout& rollout = rollouts[record.name()];
   rollout.lease_expiry_time = get_time() + Duration(record.lease_remaining_ns());
-  rollout.record_ = std::move(record);
-  return {};
-}
-
-Result<> Inventory::insert_record(v1::AuditEvent record) {
-  audit_events[record.id()].record_.Swap(&record);
-  return {};
-}
-
-Result<> Inventory::insert_record(stored::LoadChunk record) {
-  load_chunks[record.id()].record_.Swap(&record);
+  rollout.record = std::move(record);
   return {};
 }
 

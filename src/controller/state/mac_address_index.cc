@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/common/names.h"
+#include "common/names.h"
 #include "controller/state/group_record.h"
 #include "protocol/qemu_machine.h"
 

@@ -33,16 +33,6 @@ template <>
 inline constexpr std::string_view kRecordKind<stored::DrainHost> = "drain-hosts";
 template <>
 inline constexpr std::string_view kRecordKind<v1::Rollout> = "rollouts";
-template <>
-inline constexpr std::string_view kRecordKind<v1::AuditEvent> = "audit";
-template <>
-inline constexpr std::string_view kRecordKind<stored::LoadChunk> = "load";
-template <>
-inline constexpr std::string_view kRecordKind<stored::RecentVmEvents> = "vm-events";
-template <>
-inline constexpr std::string_view kRecordKind<stored::VmEventChunk> = "vm-event-chunks";
-
-inline constexpr uint64_t kVmEventChunkCount = 32;
 
 inline std::string format_record_id(const stored::Cluster& /*record*/) { return "state"; }
 inline std::string format_record_id(const stored::StorageServer& record) {
@@ -50,9 +40,6 @@ inline std::string format_record_id(const stored::StorageServer& record) {
 }
 inline std::string format_record_id(const stored::DrainHost& record) {
   return fmt::format("{}/{}", record.drain_id(), record.status().name());
-}
-inline std::string format_record_id(const stored::VmEventChunk& record) {
-  return fmt::format("{}/{}", record.group_id(), record.sequence() % kVmEventChunkCount);
 }
 template <typename Record>
 std::string format_record_id(const Record& record) {

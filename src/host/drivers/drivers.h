@@ -1,10 +1,9 @@
 #pragma once
 
-#include "base/daemon/option_set.h"
-#include "host/directory/clean_stop.pb.h"
+#include "daemon/option_set.h"
+#include "host/clean_stop.pb.h"
 #include "host/drivers/guest_process.h"
-#include "host/hypervisor/qemu/libvirt/domain_scanner.h"
-#include "host/hypervisor/qemu/support_probe.h"
+#include "hypervisor/qemu/support_probe.h"
 
 namespace handoff::host {
 
@@ -23,11 +22,7 @@ class Drivers {
         qemu_options_(options.qemu),
         qemu_directory_(host.socket_directory + "/qemu"),
         qemu_probe_(*runtimes[0], qemu_options_, qemu_directory_) {
-    qemu_options_.host_name = host.name;
     qemu_options_.supervisor_socket_path = host.socket_directory + "/supervisor.sock";
-    if (!qemu_options_.libvirt_uri.empty()) {
-      domain_scanner_.emplace(*runtimes[0], qemu_options_.libvirt_uri);
-    }
   }
 
   // For a record without settings: fails if its running VMs were started with another socket_dir or
@@ -38,7 +33,7 @@ class Drivers {
   // Call it after remove_orphaned_vms.
   void start_probes() { qemu_probe_.start(); }
   // Implements HostOptions::add_driver_status.
-  void add_status(wire::HostStatus& status) const;
+  void add_status(wire::HostStatus& status) const { *status.mutable_qemu() = qemu_probe_.get_support(); }
   // Implements HostOptions::create_hypervisors.
   attachment::Hypervisors create_hypervisors(Runtime& runtime, size_t shard_index);
 
@@ -47,7 +42,6 @@ class Drivers {
   qemu::Options qemu_options_;
   std::string qemu_directory_;
   qemu::SupportProbe qemu_probe_;
-  std::optional<qemu::DomainScanner> domain_scanner_;
 };
 
 }  // namespace handoff::host

@@ -4,15 +4,14 @@
 
 #include <map>
 
-#include "base/common/identifiers.h"
-#include "storage/engine/index/key_value_store.h"
+#include "storage/engine/key_value_store.h"
 
 namespace handoff::engine {
 
-std::vector<KeyValueUpdate> make_archive_updates(std::map<LogId, std::string> attributes);
+std::vector<KeyValueUpdate> make_archive_updates(std::map<uint64_t, std::string> attributes);
 
 Task<Result<std::optional<std::string>>> read_archive_entry(Runtime& runtime,
                                                             std::shared_ptr<const KeyValueSnapshot> snapshot,
-                                                            LogId log_id);
+                                                            uint64_t log_id);
 
 }  // namespace handoff::engine

@@ -1,32 +1,29 @@
 #pragma once
 
+#include <atomic>
 // The value types of engine.h.
 
-#include <array>
 #include <deque>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "base/common/clock.h"
-#include "base/common/extent.h"
-#include "base/memory/buffer.h"
-#include "base/metrics/histogram.h"
+#include "common/buffer.h"
+#include "common/clock.h"
+#include "common/extent.h"
 #include "protocol/position.h"
-#include "protocol/storage.pb.h"
-#include "storage/engine/data_log/device_model.h"
-#include "storage/engine/data_log/device_space.h"
+#include "storage/engine/device_space.h"
 
 namespace handoff::engine {
 
 // What the engines on one device know of each other.
 struct DeviceActivity {
-  DeviceModel model;
+  // Of the latest guest or switchover commit.
+  std::atomic<TimePoint> urgent_time = TimePoint::min();
+  // The large batches that are being transferred.
+  std::atomic<int> transfer_count = 0;
   DeviceSpace space;
-  // The batches, except for copies of local data, with a write that found more than the target queueing
-  // delay.
-  std::atomic<uint64_t> delayed_batch_count = 0;
 };
 
 struct EngineOptions {
@@ -73,7 +70,7 @@ struct LogState {
   // Returns the metadata value as of the last record.
   const std::string& get_last_metadata() const;
   // Returns null unless `sequence` is in the tail.
-  const RecordHeader* find_record(Sequence sequence) const;
+  const RecordHeader* find_record(uint64_t sequence) const;
   // Moves `applied` and `metadata` past the first tail record. Precondition: the tail is not empty.
   void apply_first_record();
 };
@@ -82,7 +79,7 @@ struct VersionedExtent {
   ByteRange range;
   ExtentKind kind = ExtentKind::kData;
   // The sequence of the record that wrote the extent; 0 if it is unallocated.
-  Sequence sequence;
+  uint64_t sequence = 0;
 
   friend bool operator==(const VersionedExtent&, const VersionedExtent&) = default;
 };
@@ -97,12 +94,10 @@ struct ExtentData {
 struct PageQuery {
   ByteRange range{0, kMaxDiskSize};
   // Extents up to this sequence are left out.
-  Sequence after_sequence;
+  uint64_t after_sequence = 0;
   // Kept between one block and kMaxRecordPayloadSize. With 0, only the index is read, and there is no
   // payload.
   uint64_t max_data_size = 0;
-  // A bulk class waits for its share of the device.
-  wire::TrafficClass traffic_class = wire::TRAFFIC_CLASS_REPAIR;
 };
 
 struct LogPage {
@@ -133,12 +128,8 @@ struct EngineStatistics {
   uint64_t read_bytes = 0;
   uint64_t device_written_bytes = 0;
   uint64_t relocated_bytes = 0;
-  uint64_t defragmented_bytes = 0;
   uint64_t checkpoint_count = 0;
   uint64_t checksum_error_count = 0;
-  // Of the operations of each class: until the write of their batch starts, and from then until it completes.
-  std::array<Histogram, wire::TrafficClass_ARRAYSIZE> queue_latencies{};
-  std::array<Histogram, wire::TrafficClass_ARRAYSIZE> write_latencies{};
 };
 
 }  // namespace handoff::engine

@@ -29,6 +29,7 @@ class CordonTest : public ControllerTest {
     return {host.cordon_owners().begin(), host.cordon_owners().end()};
   }
 
+ private:
   uint64_t revision_ = 0;
 };
 
@@ -60,20 +61,6 @@ TEST_F(CordonTest, RolloutRemovesOnlyItsOwnCordon) {
   }
   EXPECT_TRUE(
       is_refused("StartDrain", "hosts: 'host-0' rollout: 'night'", kFailedPrecondition, "not cordoned"));
-}
-
-TEST_F(CordonTest, RolloutRemovesACordonThatIsNewerThanItsRestoredRecord) {
-  put_rollout("PENDING");
-  const auto backup = controllers.get_store().create_backup();
-  const uint64_t backup_revision = revision_;
-  put_rollout("EXECUTING");
-  simulation.run_for(2s);
-  restore_backup(backup);
-  simulation.run_for(10s);
-  ASSERT_THAT(list_owners(), ElementsAre("night"));
-  revision_ = backup_revision;
-  put_rollout("DONE");
-  EXPECT_THAT(list_owners(), IsEmpty());
 }
 
 TEST_F(CordonTest, CordonOfAFailedHostPassesToTheOperator) {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "host/hypervisor/hypervisor.h"
+#include "hypervisor/hypervisor.h"
 
 namespace handoff::sim {
 

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "base/common/log.h"
+#include "common/log.h"
 
 namespace handoff::sim {
 namespace {

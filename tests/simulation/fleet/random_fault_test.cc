@@ -1,8 +1,8 @@
 // The quick set of test-bin/fault_simulation, and the evidence that it can fail.
 
-#include "tests/simulation/random_faults/random_run.h"
-#include "tests/support/guards/removable_guards.h"
-#include "tests/support/simulator/assertions.h"
+#include "tests/fault_simulation/random_run.h"
+#include "tests/guards/removable_guards.h"
+#include "tests/simulator/assertions.h"
 
 namespace handoff::sim {
 namespace {
@@ -24,7 +24,8 @@ TEST_P(FleetFaultTest, KeepsEveryPromiseAndRecovers) {
   EXPECT_GT(report.counts["guests.requests"], 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(QuickSet, FleetFaultTest, testing::ValuesIn(list_seeds(kQuickSeedCount)));
+INSTANTIATE_TEST_SUITE_P(QuickSet, FleetFaultTest, testing::Range<uint64_t>(1, kQuickSeedCount + 1),
+                         testing::PrintToStringParamName());
 
 TEST(FleetReplayTest, SeedDeterminesTheTraceWithEveryFaultKind) {
   const auto run_seed = [](uint64_t seed) {
@@ -34,9 +35,9 @@ TEST(FleetReplayTest, SeedDeterminesTheTraceWithEveryFaultKind) {
     config.max_fault_interval = 200ms;
     return run_random_faults(config);
   };
-  const RunReport first = run_seed(get_seed());
-  const RunReport other = run_seed(get_seed() + 1);
-  const RunReport replay = run_seed(get_seed());
+  const RunReport first = run_seed(1);
+  const RunReport other = run_seed(2);
+  const RunReport replay = run_seed(1);
 
   EXPECT_EQ(replay.trace_hash, first.trace_hash);
   EXPECT_EQ(replay.counts, first.counts);
@@ -56,7 +57,7 @@ class FleetMutationTest : public testing::TestWithParam<Mutation> {};
 TEST_P(FleetMutationTest, OracleDetectsTheRemovedGuard) {
   constexpr uint64_t kMaxSeedCount = 400;
   const ScopedGuardRemoval removal(GetParam().guard_name);
-  for (const uint64_t seed : list_seeds(kMaxSeedCount)) {
+  for (uint64_t seed = 1; seed <= kMaxSeedCount; ++seed) {
     RunConfig config = generate_short_config(seed);
     config.fault_kinds = list_fault_kinds();
     std::erase_if(config.fault_kinds,
@@ -80,7 +81,8 @@ INSTANTIATE_TEST_SUITE_P(
                     Mutation{"run_deadline", {"isolation", "host_freeze"}},
                     Mutation{"resumed_record", {"host_power_loss", "isolation"}},
                     Mutation{"reacquisition_check", {"host_power_loss"}},
-                    Mutation{"epoch_check", {"isolation", "request_duplication"}}));
+                    Mutation{"epoch_check", {"isolation", "request_duplication"}}),
+    testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace handoff::sim

@@ -1,7 +1,7 @@
-#include "replication/repair/repair.h"
-#include "storage/engine/format/index_format.h"
-#include "storage/messages/state.pb.h"
-#include "storage/scrub/scrubber.h"
+#include "repair/repair.h"
+#include "storage/engine/index_format.h"
+#include "storage/scrubber.h"
+#include "storage/state.pb.h"
 #include "tests/simulation/storage/test_host.h"
 
 namespace handoff::storage {
@@ -68,8 +68,8 @@ class CopyVerificationTest : protected IndexDamageHolder, public StorageTest {
                      }}) {}
 
   // The record that write_records gives this sequence.
-  static TestWrite get_write(Sequence sequence) {
-    return {.previous = {Epoch(sequence == 1 ? 0U : 3U), Sequence(sequence - 1)},
+  static TestWrite get_write(uint64_t sequence) {
+    return {.previous = {sequence == 1 ? 0U : 3U, sequence - 1},
             .seed = 99 + sequence,
             .range = {(sequence - 1) * kMiB, kMiB}};
   }
@@ -78,7 +78,7 @@ class CopyVerificationTest : protected IndexDamageHolder, public StorageTest {
   void write_committed_records(const std::vector<size_t>& server_indexes, uint64_t count = kRecordCount) {
     last = write_records(server_indexes, count).get_position();
     for (const size_t index : server_indexes) {
-      EXPECT_TRUE(first_host.check_data(index, get_write(Sequence(count))));
+      EXPECT_TRUE(first_host.check_data(index, get_write(count)));
     }
     simulation.run_for(5s);
   }
@@ -91,7 +91,7 @@ class CopyVerificationTest : protected IndexDamageHolder, public StorageTest {
   }
 
   void expect_all_data(size_t server_index) {
-    for (Sequence sequence{1}; sequence <= last.sequence; ++sequence) {
+    for (uint64_t sequence = 1; sequence <= last.sequence; ++sequence) {
       EXPECT_TRUE(first_host.check_data(server_index, get_write(sequence), last))
           << "server_index=" << server_index << " sequence=" << sequence;
     }
@@ -99,7 +99,7 @@ class CopyVerificationTest : protected IndexDamageHolder, public StorageTest {
 
   // A refusal is not a wrong answer.
   void expect_no_wrong_data(size_t server_index) {
-    for (Sequence sequence = last.sequence; sequence > 0; --sequence) {
+    for (uint64_t sequence = last.sequence; sequence > 0; --sequence) {
       const TestWrite write = get_write(sequence);
       wire::ReadRequest request = TestHost::make_read(last, write.range);
       ASSERT_OK_AND_ASSIGN(const auto reply, first_host.try_call(server_index, wire::kRead, request));
@@ -115,7 +115,7 @@ class CopyVerificationTest : protected IndexDamageHolder, public StorageTest {
   }
 
   Task<Result<wire::Membership>> replace_server(size_t old_index, size_t new_index) {
-    return repair::replace_member(pool, log, ServerId(storage.get_server(old_index).server_id()),
+    return repair::replace_member(pool, log, storage.get_server(old_index).server_id(),
                                   storage.get_server(new_index),
                                   [this](wire::Membership next) -> Task<Result<>> {
                                     *log.mutable_membership() = std::move(next);
@@ -216,16 +216,15 @@ TEST_F(CopyVerificationTest, UnverifiedReplicaAnswersWhileOnePeerIsDown) {
 
 TEST_F(CopyVerificationTest, ScrubRepairsDifferentBytesAndMissingExtentsOnEveryMember) {
   for (const size_t wrong_index : {0, 1, 2}) {
-    const TestWrite write{.previous = last,
-                          .range = {wrong_index * kMiB, kBlockSize},
-                          .commit_sequence = Sequence(last.sequence + 1)};
+    const TestWrite write{
+        .previous = last, .range = {wrong_index * kMiB, kBlockSize}, .commit_sequence = last.sequence + 1};
     TestWrite wrong_write = write;
     wrong_write.seed = 2;
     first_host.replicate_record({(wrong_index + 1) % 3, (wrong_index + 2) % 3}, write);
     first_host.replicate_record({wrong_index}, wrong_write);
     last = write.get_position();
   }
-  first_host.replicate_record({0, 1, 2}, {last, Epoch(3), 1, {3 * kMiB, kBlockSize}, last.sequence + 1});
+  first_host.replicate_record({0, 1, 2}, {last, 3, 1, {3 * kMiB, kBlockSize}, last.sequence + 1});
   simulation.run_for(5s);
   restart_with_damage(0, {.max_end_offset = 3 * kMiB});
   simulation.run_for(Scrubber::kFirstPassDelay + 5s);
@@ -239,7 +238,7 @@ TEST_F(CopyVerificationTest, ScrubRepairsDifferentBytesAndMissingExtentsOnEveryM
 
 TEST_F(CopyVerificationTest, ConflictWithoutMajorityIsReportedAndKept) {
   for (const size_t index : {0, 1, 2}) {
-    first_host.replicate_record({index}, {.seed = index + 1, .commit_sequence = Sequence(1)});
+    first_host.replicate_record({index}, {.seed = index + 1, .commit_sequence = 1});
   }
   simulation.run_for(Scrubber::kFirstPassDelay + 5s);
   EXPECT_EQ(storage.get_status(log.log_id() % 3).damaged_log_ids_size(), 1);
@@ -255,19 +254,14 @@ TEST_P(ForkTest, ReplicaWithLostRecordsServesNoLaterEpochAndIsCopiedAnew) {
   write_committed_records({0, 1, 2}, 2);
   wire::Position previous = last;
   for (uint64_t index = 0; index < 4; ++index) {
-    const TestWrite write{
-        previous, Epoch(3), 50 + index, {index * kMiB, kBlockSize}, Sequence(previous.sequence + 1)};
+    const TestWrite write{previous, 3, 50 + index, {index * kMiB, kBlockSize}, previous.sequence + 1};
     first_host.replicate_record({2}, write);
     previous = write.get_position();
   }
   TestWrite write;
   previous = last;
   for (uint64_t index = 0; index < GetParam(); ++index) {
-    write = {previous,
-             Epoch(6),
-             70 + index,
-             {3 * kMiB + index * kBlockSize, kBlockSize},
-             Sequence(previous.sequence + 1)};
+    write = {previous, 6, 70 + index, {3 * kMiB + index * kBlockSize, kBlockSize}, previous.sequence + 1};
     second_host.replicate_record({0, 1}, write);
     EXPECT_EQ(second_host.append_record(2, write), wire::LOG_STATUS_BEHIND);
     previous = write.get_position();
@@ -276,7 +270,7 @@ TEST_P(ForkTest, ReplicaWithLostRecordsServesNoLaterEpochAndIsCopiedAnew) {
 
   ASSERT_OK(admin.run(repair::synchronize_log(pool, log)));
   EXPECT_TRUE(check_replicas_are_identical());
-  EXPECT_TRUE(second_host.check_data(2, get_write(Sequence(1)), previous));
+  EXPECT_TRUE(second_host.check_data(2, get_write(1), previous));
   EXPECT_TRUE(second_host.check_data(2, {.seed = 70, .range = {3 * kMiB, kBlockSize}}, previous));
   EXPECT_EQ(storage.get_status(2).divergent_range_count(), 1U);
 }
@@ -285,11 +279,11 @@ INSTANTIATE_TEST_SUITE_P(LaterRecordCounts, ForkTest, testing::Values(1, 4, 9));
 
 TEST_F(CopyVerificationTest, ComparisonOfALogInUseFindsOnlyRealDamage) {
   write_committed_records({0, 1, 2}, 24);
-  corrupt_block(2, get_write(Sequence(24)));
+  corrupt_block(2, get_write(24));
   first_host.node.spawn([&](Runtime&) -> Task<> {
     while (true) {
       const TestWrite write{
-          last, Epoch(3), last.sequence, {last.sequence * 37 % 4096 * kBlockSize, kBlockSize}, last.sequence};
+          last, 3, last.sequence, {last.sequence * 37 % 4096 * kBlockSize, kBlockSize}, last.sequence};
       for (const size_t index : {0, 1, 2}) {
         CO_ASSERT_OK(co_await first_host.start_append(index, write));
       }
@@ -301,7 +295,7 @@ TEST_F(CopyVerificationTest, ComparisonOfALogInUseFindsOnlyRealDamage) {
   EXPECT_EQ(report.findings[0].kind(), wire::FINDING_KIND_CORRUPT);
   EXPECT_EQ(report.findings[0].server_name(), "storage-2");
   EXPECT_EQ(report.findings[0].first_offset(), 23 * kMiB);
-  const Sequence initial_sequence = last.sequence;
+  const uint64_t initial_sequence = last.sequence;
   EXPECT_TRUE(check_replicas_are_identical());
   EXPECT_GT(last.sequence, initial_sequence + 10);
   first_host.node.kill();
@@ -312,11 +306,8 @@ TEST_F(CopyVerificationTest, ComparisonTimeFollowsTheDataAndNotItsSpread) {
   for (const uint64_t stride : {kBlockSize, kGiB}) {
     first_host.log = log = storage.create_log({0, 1, 2});
     for (uint64_t index = 0; index < 512; ++index) {
-      first_host.replicate_record({0, 1, 2}, {{Epoch(index == 0 ? 0U : 3U), Sequence(index)},
-                                              Epoch(3),
-                                              1,
-                                              {index * stride, kBlockSize},
-                                              Sequence(index)});
+      first_host.replicate_record({0, 1, 2},
+                                  {{index == 0 ? 0U : 3U, index}, 3, 1, {index * stride, kBlockSize}, index});
     }
     const Duration start_time = simulation.get_elapsed_time();
     EXPECT_TRUE(check_replicas_are_identical());
@@ -328,7 +319,7 @@ TEST_F(CopyVerificationTest, ComparisonTimeFollowsTheDataAndNotItsSpread) {
 TEST_F(CopyVerificationTest, BlockWithoutIntactCopyCostsOnlyThatBlockUntilAPeerReturns) {
   write_committed_records({0, 1});
   storage.get_node(1).kill();
-  const TestWrite write = get_write(Sequence(3));
+  const TestWrite write = get_write(3);
   corrupt_block(0, write);
   ASSERT_OK_AND_ASSIGN(const auto response, catch_up_from(2, 0));
   EXPECT_EQ(wire::decode_position(response.state().last()), last);
@@ -355,7 +346,7 @@ TEST_F(CopyVerificationTest, BlockWithoutIntactCopyCostsOnlyThatBlockUntilAPeerR
 TEST_F(CopyVerificationTest, RebuildSucceedsWithALostBlockAndAnOverwriteEndsTheDamage) {
   write_committed_records({0, 1, 2});
   for (const size_t index : {0, 1, 2}) {
-    corrupt_block(index, get_write(Sequence(3)));
+    corrupt_block(index, get_write(3));
   }
   ASSERT_OK(admin.run(replace_server(0, 3)));
   ASSERT_OK_AND_ASSIGN(const auto report, admin.run(repair::compare_replicas(pool, log)));
@@ -364,7 +355,7 @@ TEST_F(CopyVerificationTest, RebuildSucceedsWithALostBlockAndAnOverwriteEndsTheD
   EXPECT_EQ(report.findings[0].first_offset(), 2 * kMiB);
   EXPECT_EQ(report.findings[0].byte_count(), kBlockSize);
 
-  first_host.replicate_record({1, 2, 3}, {last, Epoch(3), 5, {2 * kMiB, kBlockSize}, last.sequence + 1});
+  first_host.replicate_record({1, 2, 3}, {last, 3, 5, {2 * kMiB, kBlockSize}, last.sequence + 1});
   simulation.run_for(Scrubber::kDamageRetryInterval + 1s);
   for (const size_t index : {1, 2, 3}) {
     EXPECT_EQ(storage.get_status(index).damaged_log_ids_size(), 0);

@@ -1,4 +1,4 @@
-#include "replication/repair/repair.h"
+#include "repair/repair.h"
 #include "tests/simulation/storage/test_host.h"
 
 namespace handoff::storage {

@@ -33,19 +33,6 @@ TEST_F(WritebackTest, WritesBackAtTheMaximumAgeAndThenHasNoTimer) {
   EXPECT_EQ(node.get_executor().get_next_deadline(), kNoDeadline);
 }
 
-TEST_F(WritebackTest, WaitsForAFinalPassButAFlushDoesNot) {
-  TestDisk disk(host, volume);
-  ASSERT_OK(disk.write_version(get_block_range(0), 1));
-  simulation.run_for(30s - 20ms);
-  const LinkPriority::Claim claim =
-      node.call([&] { return host.shards[0]->get_link_priority().claim_for_final_pass(get_time()); });
-  simulation.run_for(50ms);
-  EXPECT_THAT(disk.store.appends, IsEmpty());
-  const auto flush = disk.start_task(disk.disk.flush());
-  simulation.run_for(20ms);
-  EXPECT_THAT(disk.store.appends, SizeIs(1));
-}
-
 TEST_F(WritebackTest, BlockRewrittenDuringItsWritebackStaysDirty) {
   TestDisk disk(host, volume);
   ASSERT_OK(disk.write_version(get_block_range(0), 1));
@@ -84,8 +71,7 @@ TEST_F(WritebackTest, LargeFlushHasABoundedWindowAndContinuesAsBulkTraffic) {
 }
 
 TEST_F(WritebackTest, ZeroingTheLargestDiskIsOrderedAgainstWrites) {
-  MemoryVolume huge_volume(
-      {.volume_id = VolumeId(9), .size = kMaxDiskSize, .segment_size = 32 * kGiB, .log_count = 8});
+  MemoryVolume huge_volume({.volume_id = 9, .size = kMaxDiskSize, .segment_size = 32 * kGiB, .log_count = 8});
   TestDisk disk(host, huge_volume, base);
   disk.store.commit_control.hold_completions();
   ASSERT_OK(disk.write_version({0, 2 * kSectorSize}, 1));
@@ -170,14 +156,14 @@ TEST_F(WritebackTest, HostPressureWritesBackAnIdleDiskOnAnotherShard) {
   EXPECT_EQ(idle.disk.get_writeback_status().dirty_bytes, 0);
 }
 
-TEST_F(WritebackTest, SwitchoverFlushDoesNotWaitForBulkCapacity) {
+TEST_F(WritebackTest, SwitchoverFlushDoesNotWaitForAPendingBulkCredit) {
   TestDisk disk(host, volume);
-  disk.store.bulk_capacity_control.hold_completions();
+  disk.store.bulk_credit_control.hold_completions();
   ASSERT_OK(disk.write_version(get_block_range(0), 1));
-  disk.disk.start_convergence(nullptr);
+  disk.disk.start_convergence(0);
   simulation.run_for(10ms);
   ASSERT_OK(disk.run_task(disk.disk.flush_for_switchover()));
-  disk.store.bulk_capacity_control.release_completions();
+  disk.store.bulk_credit_control.release_completions();
   simulation.run_for(10ms);
   ASSERT_THAT(disk.store.appends, SizeIs(1));
   EXPECT_EQ(disk.store.appends[0].traffic_class, wire::TRAFFIC_CLASS_SWITCHOVER);
@@ -187,7 +173,7 @@ TEST_F(WritebackTest, FlushRaisesThePriorityOfBulkRecordsInFlightOnce) {
   TestDisk disk(host, volume);
   disk.store.commit_control.hold_completions();
   ASSERT_OK(disk.write_version(get_block_range(0), 1));
-  disk.disk.start_convergence(nullptr);
+  disk.disk.start_convergence(0);
   simulation.run_for(10ms);
   const auto switchover_flush = disk.start_task(disk.disk.flush_for_switchover());
   const auto guest_flush = disk.start_task(disk.disk.flush());
@@ -203,7 +189,7 @@ TEST_F(WritebackTest, BulkRecordsHaveTheSizeThatStorageReports) {
   TestDisk disk(host, volume);
   disk.store.bulk_record_size = 8 * kBlockSize;
   ASSERT_OK(disk.write_version({0, 64 * kBlockSize}, 1));
-  disk.disk.start_convergence(nullptr);
+  disk.disk.start_convergence(0);
   simulation.run_for(1s);
   EXPECT_THAT(disk.store.appends, SizeIs(8));
   EXPECT_EQ(host.get_stats().dirty_bytes(), 0);

@@ -1,4 +1,4 @@
-#include "cli/client/api_client.h"
+#include "client/api_client.h"
 
 #include <gmock/gmock.h>
 #include <grpcpp/server_builder.h>

@@ -1,11 +1,11 @@
-#include "base/memory/buffer.h"
+#include "common/buffer.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <thread>
 
-#include "base/common/sizes.h"
+#include "common/sizes.h"
 
 namespace handoff {
 namespace {

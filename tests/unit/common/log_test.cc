@@ -1,11 +1,11 @@
-#include "base/common/log.h"
+#include "common/log.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>
 
 #include <array>
 
-#include "base/common/log_thread.h"
+#include "common/log_thread.h"
 
 namespace handoff {
 namespace {

@@ -1,6 +1,6 @@
-#include "base/common/names.h"
+#include "common/names.h"
 
-#include "tests/support/simulator/assertions.h"
+#include "tests/simulator/assertions.h"
 
 namespace handoff {
 namespace {

@@ -1,4 +1,4 @@
-#include "base/memory/page_region.h"
+#include "common/page_region.h"
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>
@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "base/common/sizes.h"
+#include "common/sizes.h"
 
 namespace handoff {
 namespace {

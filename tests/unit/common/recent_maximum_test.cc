@@ -1,4 +1,4 @@
-#include "base/metrics/recent_maximum.h"
+#include "common/recent_maximum.h"
 
 #include <gtest/gtest.h>
 

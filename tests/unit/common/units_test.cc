@@ -1,7 +1,7 @@
-#include "base/common/units.h"
+#include "common/units.h"
 
-#include "base/common/sizes.h"
-#include "tests/support/simulator/assertions.h"
+#include "common/sizes.h"
+#include "tests/simulator/assertions.h"
 
 namespace handoff {
 namespace {

@@ -1,10 +1,10 @@
-#include "base/config/document.h"
+#include "config/document.h"
 
 #include <gmock/gmock.h>
 
 #include <boost/algorithm/string/replace.hpp>
 
-#include "tests/support/simulator/assertions.h"
+#include "tests/simulator/assertions.h"
 
 namespace handoff::config {
 namespace {

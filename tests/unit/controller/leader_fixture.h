@@ -1,8 +1,8 @@
 #pragma once
 
 #include "controller/state/inventory.h"
-#include "tests/support/controller/memory_metadata_store.h"
-#include "tests/support/simulator/assertions.h"
+#include "tests/simulator/assertions.h"
+#include "tests/support_controller/memory_metadata_store.h"
 
 namespace handoff::controller {
 

@@ -5,8 +5,8 @@
 #include "api/channel.h"
 #include "api/controller.grpc.pb.h"
 #include "api/status.h"
-#include "base/runtime/shard_group.h"
-#include "tests/support/simulator/assertions.h"
+#include "io/uring/shard_group.h"
+#include "tests/simulator/assertions.h"
 #include "tests/support/test_authority.h"
 
 namespace handoff::controller {
@@ -34,7 +34,7 @@ class ApiServerTest : public testing::Test {
     });
   }
 
-  std::string get_address() const { return server_->get_address(); }
+  std::string get_address() const { return fmt::format("127.0.0.1:{}", server_->get_port()); }
 
   static Result<v1::Host> get_host(const std::string& address, const Tls& tls, const std::string& name) {
     grpc::ClientContext context;

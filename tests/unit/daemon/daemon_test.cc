@@ -1,4 +1,4 @@
-#include "base/daemon/daemon.h"
+#include "daemon/daemon.h"
 
 #include <gmock/gmock.h>
 #include <httplib.h>

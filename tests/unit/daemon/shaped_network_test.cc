@@ -1,10 +1,10 @@
-#include "base/emulation/shaped_network.h"
+#include "daemon/shaped_network.h"
 
 #include <deque>
 
-#include "base/io/stream_reader.h"
-#include "tests/support/simulator/assertions.h"
-#include "tests/support/simulator/simulation.h"
+#include "io/stream_reader.h"
+#include "tests/simulator/assertions.h"
+#include "tests/simulator/simulation.h"
 
 namespace handoff::daemon {
 namespace {

@@ -3,8 +3,7 @@
 #include <fstream>
 #include <random>
 
-#include "tests/support/simulator/assertions.h"
-#include "tests/support/simulator/seeds.h"
+#include "tests/simulator/assertions.h"
 #include "tests/unit/engine/rocksdb_fixture.h"
 
 namespace handoff::engine {
@@ -118,7 +117,8 @@ TEST_F(IndexRecoveryTest, ReportsCorruptionOrReturnsEveryEntryAfterDamageToAnyFi
     }
     store.reset();
   };
-  std::mt19937_64 random(sim::get_seed());
+  // --gtest_shuffle with --gtest_repeat damages other bytes.
+  std::mt19937_64 random(GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0);
   for (const fs::path& path : paths) {
     SCOPED_TRACE(path);
     const uint64_t size = fs::file_size(saved_path / path.filename());

@@ -1,8 +1,7 @@
 #include <random>
 
-#include "base/io/combinators.h"
-#include "storage/engine/format/index_format.h"
-#include "tests/support/simulator/seeds.h"
+#include "io/combinators.h"
+#include "storage/engine/index_format.h"
 #include "tests/unit/engine/engine_fixture.h"
 
 namespace handoff::engine {
@@ -47,7 +46,7 @@ class SharedSpaceTest : public EngineFixture, public testing::WithParamInterface
   }
 
   std::unique_ptr<Engine> other_engine;
-  std::mt19937_64 random{sim::get_seed()};
+  std::mt19937_64 random{1};
   Duration longest_write_duration{};
 };
 

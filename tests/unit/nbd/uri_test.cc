@@ -1,6 +1,6 @@
-#include "host/nbd/uri.h"
+#include "nbd/uri.h"
 
-#include "tests/support/simulator/assertions.h"
+#include "tests/simulator/assertions.h"
 
 namespace handoff::nbd {
 namespace {

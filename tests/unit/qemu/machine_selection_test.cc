@@ -1,10 +1,10 @@
-#include "host/hypervisor/qemu/machine_selection.h"
+#include "hypervisor/qemu/machine_selection.h"
 
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
 
 #include "protocol/qemu_machine.h"
-#include "tests/support/simulator/assertions.h"
+#include "tests/simulator/assertions.h"
 
 namespace handoff::qemu {
 namespace {
@@ -18,12 +18,13 @@ Message parse_message(const std::string& text) {
   return message;
 }
 
-wire::QemuSupport make_support(uint64_t host_cpu_digest = 7) {
+wire::QemuSupport make_support(bool needs_memory_padding = false, uint64_t host_cpu_digest = 7) {
   auto support = parse_message<wire::QemuSupport>(R"(
       default_machine { type: "pc-q35-7.2" cpu_model: "qemu64" accelerator: "tcg" }
       machine_types: ["pc-q35-7.1", "pc-q35-7.2"]
       accelerators { name: "tcg" cpu_models: ["qemu64", "Nehalem", "max"] }
       accelerators { name: "kvm" error: "no /dev/kvm" })");
+  support.set_needs_memory_padding(needs_memory_padding);
   support.mutable_accelerators(0)->set_host_cpu_digest(host_cpu_digest);
   return support;
 }
@@ -51,25 +52,24 @@ TEST(MachineSelectionTest, ARefusalNamesWhatTheHostLacks) {
   }
 }
 
-TEST(MachineSelectionTest, AnEmulatedGuestNeedsASinglePassWithPaddingOrBeforeQemu9) {
-  ASSERT_OK_AND_ASSIGN(const auto padded, select_incoming_machine(make_support(), {}));
-  ASSERT_OK_AND_ASSIGN(auto rebooted, boot_machine(make_support(), padded.ShortDebugString()));
-  EXPECT_FALSE(rebooted.boot().has_memory_padding());
+TEST(MachineSelectionTest, AGuestWithoutPaddingReachesAnOlderQemuOnlyByABoot) {
+  const auto old_host = make_support(/*needs_memory_padding=*/true);
+  const auto new_host = make_support();
+  ASSERT_OK_AND_ASSIGN(const auto padded, boot_machine(old_host, ""));
+  ASSERT_OK_AND_ASSIGN(const auto unpadded, boot_machine(new_host, padded.ShortDebugString()));
+  EXPECT_TRUE(padded.boot().has_memory_padding());
+  EXPECT_FALSE(unpadded.boot().has_memory_padding());
 
-  EXPECT_TRUE(needs_single_pass(padded, 7));
-  EXPECT_TRUE(needs_single_pass(padded, 10));
-  EXPECT_TRUE(needs_single_pass(rebooted, 8));
-  EXPECT_FALSE(needs_single_pass(rebooted, 9));
-  rebooted.set_accelerator("kvm");
-  EXPECT_FALSE(needs_single_pass(rebooted, 7));
-  rebooted.mutable_boot()->set_has_memory_padding(true);
-  EXPECT_FALSE(needs_single_pass(rebooted, 7));
+  EXPECT_OK(wire::check_machine_support(new_host, padded));
+  EXPECT_ERROR(wire::check_machine_support(old_host, unpadded), ErrorCode::kFailedPrecondition);
+  ASSERT_OK_AND_ASSIGN(const auto rebooted, boot_machine(old_host, unpadded.ShortDebugString()));
+  EXPECT_TRUE(rebooted.boot().has_memory_padding());
 }
 
 TEST(MachineSelectionTest, AModelWithTheHostsFeaturesMovesOnlyBetweenEqualHosts) {
   ASSERT_OK_AND_ASSIGN(const auto machine, boot_machine(make_support(), "cpu_model: 'max'"));
   EXPECT_OK(wire::check_machine_support(make_support(), machine));
-  EXPECT_ERROR(wire::check_machine_support(make_support(/*host_cpu_digest=*/9), machine),
+  EXPECT_ERROR(wire::check_machine_support(make_support(false, /*host_cpu_digest=*/9), machine),
                ErrorCode::kFailedPrecondition);
 }
 
@@ -94,7 +94,7 @@ TEST(MachineSelectionTest, AnAdoptedGuestKeepsTheMachineOfItsCommandLine) {
   EXPECT_TRUE(machine.boot().has_memory_padding());
   // QEMU had dropped the features that the host lacks, and does so again on an equal host.
   EXPECT_OK(wire::check_machine_support(make_support(), machine));
-  EXPECT_ERROR(wire::check_machine_support(make_support(/*host_cpu_digest=*/9), machine),
+  EXPECT_ERROR(wire::check_machine_support(make_support(false, /*host_cpu_digest=*/9), machine),
                ErrorCode::kFailedPrecondition);
 }
 

@@ -1,8 +1,7 @@
 #include <random>
 #include <set>
 
-#include "base/rpc/client_pool.h"
-#include "tests/support/simulator/seeds.h"
+#include "rpc/client_pool.h"
 #include "tests/unit/rpc/rpc_fixture.h"
 
 namespace handoff::rpc {
@@ -156,7 +155,7 @@ TEST_F(RpcClientTest, ExecutesEachRequestAtMostOnceUnderResetsAndTimeouts) {
   start_server();
   uint64_t next_value = 0;
   std::set<uint64_t> acknowledged_values;
-  std::mt19937 random(sim::get_seed());
+  std::mt19937 random(1);
   const auto send_calls = [&](Client& client) -> Task<Result<>> {
     while (next_value < 1000) {
       const uint64_t value = next_value++;

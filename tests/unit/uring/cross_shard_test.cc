@@ -1,4 +1,4 @@
-#include "base/io/cross_shard.h"
+#include "io/cross_shard.h"
 
 #include <atomic>
 #include <thread>

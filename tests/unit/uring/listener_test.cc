@@ -3,7 +3,7 @@
 
 #include <fstream>
 
-#include "base/uring/socket_address.h"
+#include "io/uring/socket_address.h"
 #include "tests/unit/uring/shard_fixture.h"
 
 namespace handoff::test {

@@ -4,7 +4,7 @@
 #include <set>
 #include <string>
 
-#include "base/io/sync.h"
+#include "io/sync.h"
 
 namespace handoff::bench {
 

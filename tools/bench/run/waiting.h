@@ -3,9 +3,9 @@
 #include <atomic>
 #include <functional>
 
-#include "base/common/clock.h"
-#include "base/common/result.h"
-#include "cli/client/wall_time.h"
+#include "client/wall_time.h"
+#include "common/clock.h"
+#include "common/result.h"
 
 namespace handoff::bench {
 

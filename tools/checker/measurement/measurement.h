@@ -5,7 +5,7 @@
 
 #include <optional>
 
-#include "base/metrics/histogram.h"
+#include "common/histogram.h"
 #include "tools/checker/history.h"
 
 namespace handoff::checker {

@@ -1,1 +1,0 @@
-handoff_add_test_program(rpc_benchmark handoff_daemon handoff_rpc)

@@ -1,1 +1,0 @@
-handoff_add_test_program(stream_benchmark handoff_runtime)

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <memory>
+#include <type_traits>
+
+#include "attachment/disk_set.h"
+#include "common/scope_exit.h"
+
+namespace handoff::attachment {
+
+enum class AccessMode {
+  kHeld,      // Requests wait.
+  kIncoming,  // Reads are served without ownership, and writes are refused.
+  kOwner,     // Requests are served while the lease is valid, and wait otherwise.
+};
+
+enum class RequestKind { kRead, kWrite };
+
+// Decides, for every guest request of a group, whether it runs, waits or fails.
+class AccessControl {
+ public:
+  explicit AccessControl(std::shared_ptr<DiskSet> disks) : disks_(std::move(disks)) {}
+
+  DiskSet& get_disks() const { return *disks_; }
+  // Precondition: no request has been served as the owner.
+  void replace_disks(std::shared_ptr<DiskSet> disks) { disks_ = std::move(disks); }
+
+  void set_mode(AccessMode mode) {
+    mode_ = mode;
+    ++mode_change_count_;
+    mode_changed_.notify_all();
+  }
+
+  // Holds new requests, and waits for those that were started as the owner.
+  Task<> quiesce_requests() {
+    set_mode(AccessMode::kHeld);
+    while (owner_request_count_ > 0) {
+      co_await owner_requests_ended_.wait();
+    }
+  }
+
+  // Runs operation(cache::CachedDisk&) when the mode and the lease allow it.
+  template <typename Operation>
+  std::invoke_result_t<Operation&, cache::CachedDisk&> run_request(size_t disk_index, RequestKind kind,
+                                                                   Operation operation) {
+    while (mode_ != AccessMode::kOwner || !disks_->get_ownership().can_serve()) {
+      if (mode_ == AccessMode::kHeld) {
+        co_await mode_changed_.wait();
+      } else if (mode_ == AccessMode::kOwner) {
+        CO_RETURN_IF_ERROR(co_await disks_->get_ownership().wait_until_serving());
+      } else if (kind == RequestKind::kWrite) {
+        co_return make_error(ErrorCode::kNotOwner, "an incoming export accepts no writes");
+      } else {
+        const std::shared_ptr<DiskSet> disks = disks_;
+        const uint64_t initial_change_count = mode_change_count_;
+        auto result = co_await operation(*disks->get_caches()[disk_index]);
+        // A read that overlapped an acquisition may predate the last delta, so it is reissued.
+        if (mode_change_count_ == initial_change_count) {
+          co_return std::move(result);
+        }
+      }
+    }
+    ++owner_request_count_;
+    const ScopeExit end_request([this] {
+      if (--owner_request_count_ == 0) {
+        owner_requests_ended_.notify_all();
+      }
+    });
+    auto result = co_await operation(*disks_->get_caches()[disk_index]);
+    if (!disks_->get_ownership().can_serve()) {
+      CO_RETURN_IF_ERROR(co_await disks_->get_ownership().wait_until_serving());
+    }
+    co_return std::move(result);
+  }
+
+ private:
+  std::shared_ptr<DiskSet> disks_;
+  AccessMode mode_ = AccessMode::kHeld;
+  uint64_t mode_change_count_ = 0;
+  size_t owner_request_count_ = 0;
+  Condition mode_changed_;
+  Condition owner_requests_ended_;
+};
+
+}  // namespace handoff::attachment

@@ -1,0 +1,110 @@
+#include "attachment/attachment.h"
+
+#include "attachment/exported_disk.h"
+#include "common/log.h"
+#include "common/names.h"
+#include "nbd/uri.h"
+
+namespace handoff::attachment {
+
+using hypervisor::Hypervisor;
+using hypervisor::VmConfig;
+
+Attachment::Attachment(const Environment& environment, const wire::GroupLayout& layout,
+                       uint64_t attachment_id)
+    : environment_(environment),
+      attachment_id_(attachment_id),
+      access_(std::make_shared<DiskSet>(environment, layout)) {
+  observe_storage_lease();
+  for (const wire::DiskLayout& disk : layout.disks()) {
+    const size_t disk_index = exports_.size();
+    exports_.push_back({.disk_name = disk.name(),
+                        .volume_id = disk.overlay().volume_id(),
+                        .size = disk.overlay().size(),
+                        .base_size = disk.base().size(),
+                        .socket_path = environment.socket_path,
+                        .export_name = fmt::format("{}.{}.{:016x}", disk.name().substr(0, kMaxNameLength),
+                                                   disk_index, attachment_id)});
+    const Result<> added = environment.nbd_server.add_export(
+        exports_.back().export_name, std::make_shared<ExportedDisk>(access_, disk_index));
+    HANDOFF_CHECK(added, "{}", added.error().message);
+  }
+}
+
+Attachment::~Attachment() {
+  destroy_vm();
+  remove_exports();
+}
+
+std::vector<std::string> Attachment::get_nbd_uris() const {
+  std::vector<std::string> uris;
+  uris.reserve(exports_.size());
+  for (const hypervisor::DiskAttachment& disk : exports_) {
+    uris.push_back(nbd::format_uri({disk.export_name, disk.socket_path}));
+  }
+  return uris;
+}
+
+void Attachment::reset_to_incoming() {
+  access_.replace_disks(std::make_shared<DiskSet>(environment_, get_ownership().get_layout()));
+  access_.set_mode(AccessMode::kIncoming);
+  observe_storage_lease();
+}
+
+void Attachment::observe_storage_lease() {
+  get_ownership().set_lease_observer(std::bind_front(&RunLease::record_storage_lease, &run_lease_));
+}
+
+void Attachment::remove_exports() {
+  for (const hypervisor::DiskAttachment& disk : exports_) {
+    environment_.nbd_server.remove_export(disk.export_name);
+  }
+}
+
+// A read gets ENOSPC, which storage never causes for a read, so that a hypervisor can repeat it and still
+// report EIO to the guest.
+void Attachment::interrupt_requests(bool should_include_reads) {
+  const std::string message = "the request was interrupted to resume the guest";
+  for (const hypervisor::DiskAttachment& disk : exports_) {
+    nbd::Server& server = environment_.nbd_server;
+    server.fail_requests(disk.export_name, nbd::RequestKind::kWrite, {ErrorCode::kIoError, message});
+    if (should_include_reads) {
+      server.fail_requests(disk.export_name, nbd::RequestKind::kRead, {ErrorCode::kNoSpace, message});
+    }
+  }
+}
+
+template <typename Factory>
+Task<Result<>> Attachment::create_vm(wire::VmSpec spec, Factory create) {
+  CO_RETURN_IF_ERROR(validate_name("VM", spec.name()));
+  const auto driver = environment_.hypervisors.find(spec.driver_case());
+  if (driver == environment_.hypervisors.end()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "this host has no driver for the VM: vm={}",
+                         spec.name());
+  }
+  vm_spec_ = spec;
+  CO_ASSIGN_OR_RETURN(
+      vm_, co_await create(*driver->second,
+                           VmConfig{std::move(spec), exports_, get_ownership().get_epoch(),
+                                    [this](bool can_retry_reads) { interrupt_requests(can_retry_reads); },
+                                    run_lease_.get_deadline()}));
+  vm_->complete_spec(*vm_spec_);
+  co_return {};
+}
+
+Task<Result<>> Attachment::boot_vm(wire::VmSpec spec) {
+  return create_vm(std::move(spec), std::mem_fn(&Hypervisor::boot_vm));
+}
+
+Task<Result<>> Attachment::create_incoming_vm(wire::VmSpec spec) {
+  run_lease_.begin_incoming();
+  return create_vm(std::move(spec), std::mem_fn(&Hypervisor::create_incoming_vm));
+}
+
+Task<Result<>> Attachment::adopt_vm(wire::VmSpec spec, std::string detached_state) {
+  return create_vm(std::move(spec), [detached_state](Hypervisor& driver, VmConfig config) {
+    return driver.adopt_vm(std::move(config), detached_state);
+  });
+}
+
+}  // namespace handoff::attachment

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "attachment/access_control.h"
+#include "attachment/run_lease.h"
+
+namespace handoff::attachment {
+
+// The disks, NBD exports and optional VM of a group, from its opening on this host until its removal.
+// Requests are held until the access mode is set. Destruction kills the VM and discards dirty data.
+class Attachment {
+ public:
+  // Export names contain attachment_id, so that a client of an earlier attachment cannot reconnect.
+  // Precondition: `layout` passed wire::validate_layout.
+  Attachment(const Environment& environment, const wire::GroupLayout& layout, uint64_t attachment_id);
+  ~Attachment();
+  Attachment(const Attachment&) = delete;
+  Attachment& operator=(const Attachment&) = delete;
+
+  uint64_t get_id() const { return attachment_id_; }
+  AccessControl& get_access() { return access_; }
+  DiskSet& get_disks() const { return access_.get_disks(); }
+  replication::OwnershipGroup& get_ownership() const { return get_disks().get_ownership(); }
+  RunLease& get_run_lease() { return run_lease_; }
+  const RunLease& get_run_lease() const { return run_lease_; }
+  std::vector<std::string> get_nbd_uris() const;
+
+  // After a failed incoming handoff: replaces the disks by unowned, empty ones, and keeps the connections.
+  void reset_to_incoming();
+  // Closes the connections and cancels their requests.
+  void remove_exports();
+
+  // Null for a standalone disk.
+  hypervisor::VirtualMachine* get_vm() const { return vm_.get(); }
+  const std::optional<wire::VmSpec>& get_vm_spec() const { return vm_spec_; }
+  Task<Result<>> boot_vm(wire::VmSpec spec);
+  Task<Result<>> create_incoming_vm(wire::VmSpec spec);
+  Task<Result<>> adopt_vm(wire::VmSpec spec, std::string detached_state);
+  // Precondition: no call on the VM is in progress.
+  void destroy_vm() { vm_.reset(); }
+
+ private:
+  void observe_storage_lease();
+  void interrupt_requests(bool should_include_reads);
+  template <typename Factory>
+  Task<Result<>> create_vm(wire::VmSpec spec, Factory create);
+
+  const Environment& environment_;
+  uint64_t attachment_id_;
+  RunLease run_lease_;
+  AccessControl access_;
+  std::vector<hypervisor::DiskAttachment> exports_;
+  std::optional<wire::VmSpec> vm_spec_;
+  std::unique_ptr<hypervisor::VirtualMachine> vm_;
+};
+
+}  // namespace handoff::attachment

@@ -1,0 +1,48 @@
+#include "attachment/disk_set.h"
+
+#include "io/combinators.h"
+
+namespace handoff::attachment {
+
+DiskSet::DiskSet(const Environment& environment, const wire::GroupLayout& layout)
+    : ownership_(environment.storage_pool, layout) {
+  for (const wire::DiskLayout& disk : layout.disks()) {
+    auto base = disk.has_base() ? environment.storage_pool.open_image(disk.base()) : nullptr;
+    caches_.push_back(std::make_unique<cache::CachedDisk>(
+        environment.cache_shard, ownership_.get_disk(caches_.size()), std::move(base)));
+  }
+}
+
+cache::WritebackStatus DiskSet::get_writeback_status() const {
+  cache::WritebackStatus total;
+  for (const auto& cache : caches_) {
+    const cache::WritebackStatus status = cache->get_writeback_status();
+    total.dirty_bytes += status.dirty_bytes;
+    total.dirty_extent_count += status.dirty_extent_count;
+    total.dirty_bytes_per_second += status.dirty_bytes_per_second;
+    total.writeback_bytes_per_second += status.writeback_bytes_per_second;
+    total.estimated_flush_duration += status.estimated_flush_duration;
+    total.is_converged = total.is_converged && status.is_converged;
+    total.obstacle = status.obstacle.empty() ? total.obstacle : status.obstacle;
+  }
+  return total;
+}
+
+Task<Result<>> DiskSet::flush() { return run_on_caches(&cache::CachedDisk::flush); }
+
+Task<Result<>> DiskSet::check_free_space() { return run_on_caches(&cache::CachedDisk::check_free_space); }
+
+Task<Result<>> DiskSet::flush_for_switchover() {
+  return run_on_caches(&cache::CachedDisk::flush_for_switchover);
+}
+
+Task<Result<>> DiskSet::run_on_caches(Task<Result<>> (cache::CachedDisk::*operation)()) {
+  std::vector<Task<Result<>>> tasks;
+  tasks.reserve(caches_.size());
+  for (const auto& cache : caches_) {
+    tasks.push_back((*cache.*operation)());
+  }
+  return run_all(std::move(tasks));
+}
+
+}  // namespace handoff::attachment

@@ -1,0 +1,35 @@
+#include "attachment/exported_disk.h"
+
+namespace handoff::attachment {
+
+using cache::CachedDisk;
+
+uint64_t ExportedDisk::get_size() const { return access_.get_disks().get_caches()[disk_index_]->get_size(); }
+
+Task<Result<BufferList>> ExportedDisk::read(ByteRange range) {
+  return access_.run_request(disk_index_, RequestKind::kRead,
+                             [range](CachedDisk& disk) { return disk.read(range); });
+}
+
+Task<Result<>> ExportedDisk::write(uint64_t offset, Buffer data, bool force_unit_access) {
+  return access_.run_request(disk_index_, RequestKind::kWrite, [=, data = std::move(data)](CachedDisk& disk) {
+    return disk.write(offset, data, force_unit_access);
+  });
+}
+
+Task<Result<>> ExportedDisk::write_zeroes(ByteRange range, bool force_unit_access) {
+  return access_.run_request(disk_index_, RequestKind::kWrite,
+                             [=](CachedDisk& disk) { return disk.write_zeroes(range, force_unit_access); });
+}
+
+// An incoming disk has no dirty data, so its flush succeeds like a read.
+Task<Result<>> ExportedDisk::flush() {
+  return access_.run_request(disk_index_, RequestKind::kRead, [](CachedDisk& disk) { return disk.flush(); });
+}
+
+Task<Result<std::vector<Extent>>> ExportedDisk::get_block_status(ByteRange range) {
+  return access_.run_request(disk_index_, RequestKind::kRead,
+                             [range](CachedDisk& disk) { return disk.get_block_status(range); });
+}
+
+}  // namespace handoff::attachment

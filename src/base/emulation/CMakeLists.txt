@@ -1,1 +1,0 @@
-handoff_add_library(handoff_emulation handoff_io)

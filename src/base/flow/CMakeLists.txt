@@ -1,1 +1,0 @@
-handoff_add_library(handoff_flow handoff_io)

@@ -1,1 +1,0 @@
-handoff_add_library(handoff_io handoff_memory handoff_metrics)

@@ -1,1 +1,0 @@
-handoff_add_library(handoff_runtime handoff_process handoff_security)

@@ -1,0 +1,57 @@
+#include "cache/base_image.h"
+
+namespace handoff::cache {
+namespace {
+
+constexpr size_t kMaxRangesPerGeneration = 8192;
+
+}  // namespace
+
+BaseImage::BaseImage(CacheShard& shard, std::shared_ptr<replication::VolumeStore> store) : shard_(shard) {
+  if (store) {
+    image_ = shard_.get_base_layer().attach_image(std::move(store));
+  }
+}
+
+BaseImage::~BaseImage() {
+  if (image_.store) {
+    shard_.get_base_layer().detach_image();
+  }
+}
+
+void BaseImage::read_cached(ByteRange range, const ReadTarget& target, RangeList& missing) {
+  shard_.get_base_layer().read_cached(image_, range, target, missing);
+}
+
+void BaseImage::start_read(ByteRange range, const ReadTarget& target, PendingReads& pending) {
+  if (target.is_counted) {
+    record_use(range);
+  }
+  shard_.get_base_layer().start_read(shard_, fills_, image_, range, target, pending);
+}
+
+void BaseImage::fill_range(ByteRange range, const std::byte* data, BlockList& free_blocks) {
+  shard_.get_base_layer().fill_range(image_, range, data, /*is_counted=*/true, free_blocks);
+}
+
+void BaseImage::record_use(ByteRange range) {
+  if (recent_uses_.find_gaps(range).empty()) {
+    return;
+  }
+  if (recent_uses_.size() >= kMaxRangesPerGeneration) {
+    older_uses_ = std::exchange(recent_uses_, {});
+  }
+  recent_uses_.assign_range(intersect_ranges(align_to_blocks(range), {0, get_size()}));
+}
+
+std::deque<ByteRange> BaseImage::get_used_ranges() const {
+  std::deque<ByteRange> ranges;
+  recent_uses_.visit_range(kWholeDisk, [&](ByteRange range, auto) { ranges.push_back(range); });
+  older_uses_.visit_range(kWholeDisk, [&](ByteRange range, auto) {
+    const RangeList gaps = recent_uses_.find_gaps(range);
+    ranges.insert(ranges.end(), gaps.begin(), gaps.end());
+  });
+  return ranges;
+}
+
+}  // namespace handoff::cache

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+
+#include "cache/cache_shard.h"
+#include "cache/handoff_types.h"
+#include "io/block_device.h"
+#include "replication/volume_store.h"
+
+namespace handoff::cache {
+
+// The writeback cache of one disk. It knows nothing of leases: the caller checks ownership around each call.
+// Once an append has failed, which means that ownership is lost, every write and flush fails.
+class CachedDisk final : public BlockDevice {
+ public:
+  // `shard` and `overlay` must outlive the disk. `base` is null without a base image; a fill in flight
+  // keeps it alive, at most until `shard` is destroyed.
+  CachedDisk(CacheShard& shard, replication::VolumeStore& overlay,
+             std::shared_ptr<replication::VolumeStore> base);
+  // Discards the overlay state, dirty or not, in O(1). Precondition: no call is in progress.
+  ~CachedDisk() override;
+
+  uint64_t get_size() const override;
+  Task<Result<BufferList>> read(ByteRange range) override;
+  Task<Result<>> write(uint64_t offset, Buffer data, bool force_unit_access) override;
+  Task<Result<>> write_zeroes(ByteRange range, bool force_unit_access) override;
+  Task<Result<>> flush() override;
+  Task<Result<std::vector<Extent>>> get_block_status(ByteRange range) override;
+  // Fails with kNoSpace if a full server would refuse some of the dirty data. It does not wait for storage.
+  Task<Result<>> check_free_space();
+
+  // Source of a handoff.
+
+  // Writes back continuously, at most max_bytes_per_second (0 is unlimited), and slows a guest that outruns
+  // writeback until the remainder fits a short final flush.
+  void start_convergence(uint64_t max_bytes_per_second);
+  // Also releases the writes that convergence delays. Call it as soon as the guest is paused.
+  void stop_convergence();
+  WritebackStatus get_writeback_status() const;
+  Task<Result<>> flush_for_switchover();
+  // Takes the delta and up to max_warm_bytes of the unsent hot set. take_update(0) costs O(delta).
+  OutgoingUpdate take_update(uint64_t max_warm_bytes);
+  // Accepts the result of the destination's apply_update, which selects the base blocks to send.
+  Result<> acknowledge_update(const wire::CacheUpdateResult& result);
+  // Stops convergence and change tracking, and resets the record of sent blocks.
+  void end_handoff();
+
+  // Destination of a handoff.
+
+  // Drops what the delta changed and installs the warm blocks. Fails without any effect if the update is
+  // malformed or older than the previous one, or if this disk has accepted a write.
+  Result<wire::CacheUpdateResult> apply_update(const wire::CacheUpdate& update, const Buffer& payload);
+
+  // Evicts all base blocks and the clean blocks of this shard's disks. Only benchmark policies do this.
+  void evict_shard_cache();
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace handoff::cache

@@ -1,0 +1,124 @@
+#include "cache/disk_writer.h"
+
+namespace handoff::cache {
+namespace {
+
+constexpr size_t kMaxPartBlockCount = 64;
+// Other disks and shards free memory and dirty budget without notifying this disk.
+constexpr Duration kCapacityPollInterval = 2ms;
+constexpr Duration kSpaceProbeInterval = 200ms;
+
+}  // namespace
+
+DiskWriter::DiskWriter(CacheShard& shard, replication::VolumeStore& store, const DirtyBlocks& dirty_blocks,
+                       Writeback& writeback)
+    : shard_(shard),
+      store_(store),
+      dirty_blocks_(dirty_blocks),
+      writeback_(writeback),
+      part_size_(kBlockSize * std::bit_floor(std::clamp<size_t>(shard.get_limits().disk_dirty_block_count / 4,
+                                                                1, kMaxPartBlockCount))),
+      limiter_(shard, dirty_blocks, writeback.get_meter()),
+      throttle_(dirty_blocks, writeback.get_meter()) {}
+
+Task<Result<>> DiskWriter::write(uint64_t offset, Buffer data, bool force_unit_access) {
+  TimePoint now = get_time();
+  const TimePoint arrival_time = now;
+  // Held only by a write that has to wait.
+  Semaphore::Permit permit;
+  if (admission_mutex_.get_available_count() == 0 || limiter_.get_admission_time() > now) {
+    permit = co_await admission_mutex_.acquire();
+    co_await wait_until([this] { return limiter_.get_admission_time(); });
+    now = get_time();
+  }
+  CO_RETURN_IF_ERROR(writeback_.get_status());
+  limiter_.admit_write(now);
+
+  int64_t added_block_count = 0;
+  for (ByteRange remaining{offset, data.size()}; remaining.length > 0;) {
+    const ByteRange part = take_aligned_prefix(remaining, part_size_);
+    if (!try_reserve_blocks(part)) {
+      if (!permit) {
+        permit = co_await admission_mutex_.acquire();
+      }
+      CO_RETURN_IF_ERROR(co_await wait_for_blocks(part));
+      now = get_time();
+    }
+    const Backlog growth = writeback_.write_range(part, data.data() + (part.offset - offset));
+    limiter_.charge_blocks(growth.block_count);
+    added_block_count += growth.block_count;
+    dirty_rate_.record(growth.byte_count, now);
+  }
+  permit.reset();
+  shard_.get_counters().guest_write_bytes += data.size();
+  if (force_unit_access) {
+    CO_RETURN_IF_ERROR(co_await writeback_.flush_range({offset, data.size()}));
+  }
+  if (throttle_.is_active()) {
+    permit = co_await reply_mutex_.acquire();
+    co_await wait_until([&] { return throttle_.get_reply_time(arrival_time); });
+    throttle_.record_reply(added_block_count);
+    co_return writeback_.get_status();
+  }
+  co_return {};
+}
+
+// Calls get_deadline again after each commit. Also returns once writeback has failed.
+Task<> DiskWriter::wait_until(std::function<TimePoint()> get_deadline) {
+  while (writeback_.get_status() && get_deadline() > get_time()) {
+    co_await writeback_.get_progress_condition().wait_until(get_deadline());
+  }
+}
+
+bool DiskWriter::try_reserve_blocks(ByteRange range) {
+  const size_t block_count = count_blocks(range);
+  return limiter_.has_dirty_capacity(block_count) && shard_.reserve_blocks(block_count).size() >= block_count;
+}
+
+Task<Result<>> DiskWriter::wait_for_blocks(ByteRange range) {
+  TimePoint probe_time = get_time() + kSpaceProbeInterval;
+  while (!try_reserve_blocks(range)) {
+    co_await writeback_.get_progress_condition().wait_until(get_time() + kCapacityPollInterval);
+    CO_RETURN_IF_ERROR(writeback_.get_status());
+    if (get_time() >= probe_time) {
+      // Reports a full pool even if the dirty data that blocks this write belongs to other disks or logs.
+      const size_t log_index = store_.get_geometry().get_log_index(range.offset);
+      CO_RETURN_IF_ERROR(
+          co_await store_.acquire_credit(log_index, kSectorSize, 1, wire::TRAFFIC_CLASS_GUEST));
+      CO_RETURN_IF_ERROR(co_await writeback_.check_free_space());
+      probe_time = get_time() + kSpaceProbeInterval;
+    }
+  }
+  co_return {};
+}
+
+void DiskWriter::start_convergence(uint64_t max_bytes_per_second) {
+  writeback_.start_draining(max_bytes_per_second);
+  throttle_.start_convergence();
+}
+
+void DiskWriter::stop_convergence() {
+  writeback_.stop_draining();
+  throttle_.stop_convergence();
+  writeback_.get_progress_condition().notify_all();
+}
+
+WritebackStatus DiskWriter::get_writeback_status() const {
+  const Backlog backlog = dirty_blocks_.get_backlog();
+  const WritebackMeter& meter = writeback_.get_meter();
+  Duration flush_duration = writeback_.estimate_latency();
+  const int64_t excess_block_count = backlog.block_count - ConvergenceThrottle::kMinTargetBlockCount;
+  if (const double rate = meter.burst.get_blocks_per_second(); rate > 0 && excess_block_count > 0) {
+    flush_duration += compute_duration(excess_block_count, rate);
+  }
+  return {
+      .dirty_bytes = static_cast<uint64_t>(backlog.byte_count),
+      .dirty_extent_count = static_cast<uint64_t>(backlog.block_count),
+      .dirty_bytes_per_second = dirty_rate_.get_rate(get_time()),
+      .writeback_bytes_per_second = meter.sustained.get_bytes_per_second(),
+      .estimated_flush_duration = flush_duration,
+      .is_converged = throttle_.is_converged(),
+  };
+}
+
+}  // namespace handoff::cache

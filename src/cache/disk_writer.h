@@ -1,0 +1,41 @@
+#pragma once
+
+#include "cache/convergence_throttle.h"
+#include "cache/dirty_limiter.h"
+#include "cache/handoff_types.h"
+#include "cache/writeback.h"
+#include "common/rate_estimator.h"
+
+namespace handoff::cache {
+
+// Admits one disk's writes into the cache, in arrival order.
+class DiskWriter {
+ public:
+  DiskWriter(CacheShard& shard, replication::VolumeStore& store, const DirtyBlocks& dirty_blocks,
+             Writeback& writeback);
+
+  // See CachedDisk.
+  Task<Result<>> write(uint64_t offset, Buffer data, bool force_unit_access);
+  void start_convergence(uint64_t max_bytes_per_second);
+  void stop_convergence();
+  WritebackStatus get_writeback_status() const;
+
+ private:
+  Task<> wait_until(std::function<TimePoint()> get_deadline);
+  bool try_reserve_blocks(ByteRange range);
+  Task<Result<>> wait_for_blocks(ByteRange range);
+
+  CacheShard& shard_;
+  replication::VolumeStore& store_;
+  const DirtyBlocks& dirty_blocks_;
+  Writeback& writeback_;
+  // A write is copied in parts of this size, so it may be larger than the dirty limits.
+  uint64_t part_size_;
+  DirtyLimiter limiter_;
+  ConvergenceThrottle throttle_;
+  RateEstimator dirty_rate_{1s};
+  Semaphore admission_mutex_{1};
+  Semaphore reply_mutex_{1};
+};
+
+}  // namespace handoff::cache

@@ -1,0 +1,54 @@
+#include "cache/eviction_policy.h"
+
+#include <boost/container_hash/hash.hpp>
+
+namespace handoff::cache {
+namespace {
+
+constexpr size_t kSmallQueueDivisor = 10;
+// Bounds the work of one eviction when almost every block has been read repeatedly.
+constexpr size_t kMaxReinsertionCount = 256;
+
+size_t hash_offset(const Block& block) {
+  size_t hash = 0;
+  boost::hash_combine(hash, block.offset);
+  return hash;
+}
+
+uint16_t get_fingerprint(size_t hash) { return (hash >> 48) | 1; }
+
+}  // namespace
+
+void EvictionPolicy::classify_new_block(Block& block) const {
+  const size_t hash = hash_offset(block);
+  block.is_in_main_queue = !eviction_history_.empty() &&
+                           eviction_history_[hash % eviction_history_.size()] == get_fingerprint(hash);
+}
+
+Block& EvictionPolicy::remove_victim() {
+  for (size_t reinsertion_count = 0;; ++reinsertion_count) {
+    const bool is_from_small_queue = small_queue_.size() * kSmallQueueDivisor >= get_block_count();
+    Block& block = (is_from_small_queue ? small_queue_ : main_queue_).front();
+    remove_block(block);
+    if (block.read_count <= 1 || reinsertion_count == kMaxReinsertionCount) {
+      if (is_from_small_queue) {
+        record_eviction(block);
+      }
+      return block;
+    }
+    --block.read_count;
+    block.is_in_main_queue = true;
+    insert_block(block);
+  }
+}
+
+void EvictionPolicy::record_eviction(const Block& block) {
+  const size_t target_size = get_block_count() + 1;
+  if (eviction_history_.size() * 2 < target_size || eviction_history_.size() > target_size * 2) {
+    eviction_history_ = std::vector<uint16_t>(target_size);
+  }
+  const size_t hash = hash_offset(block);
+  eviction_history_[hash % eviction_history_.size()] = get_fingerprint(hash);
+}
+
+}  // namespace handoff::cache

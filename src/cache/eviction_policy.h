@@ -1,0 +1,33 @@
+#pragma once
+
+#include <vector>
+
+#include "cache/block.h"
+
+namespace handoff::cache {
+
+// Orders the clean blocks of one table by S3-FIFO. A new block enters a small queue, and reaches the main
+// queue only if it is read again while cached or soon after its eviction, so a scan stays in the small queue.
+class EvictionPolicy {
+ public:
+  static constexpr uint8_t kMaxReadCount = 7;
+
+  size_t get_block_count() const { return small_queue_.size() + main_queue_.size(); }
+  // Selects the queue of a block that has just received its offset.
+  void classify_new_block(Block& block) const;
+  void insert_block(Block& block) { get_queue(block).push_back(block); }
+  void remove_block(Block& block) { get_queue(block).erase(BlockList::s_iterator_to(block)); }
+  // Precondition: get_block_count() > 0.
+  Block& remove_victim();
+
+ private:
+  BlockList& get_queue(const Block& block) { return block.is_in_main_queue ? main_queue_ : small_queue_; }
+  void record_eviction(const Block& block);
+
+  BlockList small_queue_;
+  BlockList main_queue_;
+  // A direct-mapped table of the fingerprints of blocks evicted from the small queue.
+  std::vector<uint16_t> eviction_history_;
+};
+
+}  // namespace handoff::cache

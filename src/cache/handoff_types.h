@@ -1,0 +1,33 @@
+#pragma once
+
+#include "common/buffer.h"
+#include "common/clock.h"
+#include "common/sizes.h"
+#include "protocol/cache.pb.h"
+
+namespace handoff::cache {
+
+// The limit on the total length of CacheUpdate.base_offered.
+inline constexpr uint64_t kMaxBaseOfferSize = 64 * kMiB;
+
+struct WritebackStatus {
+  // Both include writeback in flight. Each dirty block counts as one extent.
+  uint64_t dirty_bytes = 0;
+  uint64_t dirty_extent_count = 0;
+  double dirty_bytes_per_second = 0;
+  // Measured over the time in which writeback was active; 0 before the first commit.
+  double writeback_bytes_per_second = 0;
+  Duration estimated_flush_duration{};
+  bool is_converged = true;
+  // Why storage refuses the dirty data, or an empty string.
+  std::string obstacle;
+};
+
+struct OutgoingUpdate {
+  wire::CacheUpdate update;
+  BufferList payload;
+  // Another round would send more of the hot set.
+  bool has_more = false;
+};
+
+}  // namespace handoff::cache

@@ -1,0 +1,50 @@
+#include "cli/end_time.h"
+
+#include <absl/time/time.h>
+
+#include "client/wall_time.h"
+#include "common/names.h"
+#include "common/units.h"
+
+namespace handoff::cli {
+namespace {
+
+constexpr absl::Duration kMaxDistance = absl::Hours(365 * 24);
+
+// A time of day alone is not accepted: a command line that is repeated after it would mean the next day.
+Result<int64_t> parse_end_time(const std::string& text) {
+  const absl::Time now = absl::FromUnixNanos(client::get_wall_time_ns());
+  std::optional<absl::Time> end_time;
+  if (const Result<Duration> duration = parse_duration(text)) {
+    end_time = now + absl::FromChrono(*duration);
+  }
+  for (const char* format : {"%Y-%m-%d %H:%M", "%Y-%m-%d%ET%H:%M", "%Y-%m-%d%ET%H:%M:%E*S%Ez"}) {
+    if (absl::Time time; absl::ParseTime(format, text, absl::LocalTimeZone(), &time, nullptr)) {
+      end_time = time;
+    }
+  }
+  if (!end_time || absl::AbsDuration(*end_time - now) > kMaxDistance) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "{} is not a time within a year; expected a duration such as 4h, YYYY-MM-DD HH:MM in the "
+        "local time zone, or RFC 3339",
+        quote_text(text));
+  }
+  return absl::ToUnixNanos(*end_time);
+}
+
+}  // namespace
+
+Parameter make_end_time_parameter() {
+  return {"--end-time", make_value_type("TIME", parse_end_time),
+          "Start no drain or command after this duration, or this 'YYYY-MM-DD HH:MM' (default: none)"};
+}
+
+std::optional<int64_t> get_end_time_ns(const Invocation& invocation) {
+  if (!invocation.has_argument("--end-time")) {
+    return std::nullopt;
+  }
+  return *parse_end_time(invocation.get_string("--end-time"));
+}
+
+}  // namespace handoff::cli

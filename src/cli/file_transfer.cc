@@ -1,0 +1,87 @@
+#include "cli/file_transfer.h"
+
+#include "cli/interrupt.h"
+#include "cli/progress_display.h"
+#include "client/image_format.h"
+#include "common/units.h"
+
+namespace handoff::cli {
+namespace {
+
+client::TransferCallback make_progress_callback(ProgressDisplay& display, const std::string& activity) {
+  catch_interrupts();
+  return [&display, activity](const client::TransferProgress& progress) {
+    display.update_status(
+        fmt::format("{}: {}% of {}, {} of data", activity, progress.offset * 100 / progress.size,
+                    format_size(progress.size), format_size(progress.data_bytes)),
+        {format_progress_bar(progress.offset, progress.size)});
+    return check_interrupt();
+  };
+}
+
+Result<Output> import_image(Invocation& invocation) {
+  ASSIGN_OR_RETURN(const client::ApiClient* const client, invocation.get_client());
+  const std::string name = invocation.get_string("NAME");
+  ProgressDisplay display;
+  const client::ImportOptions options{
+      .name = name,
+      .path = invocation.get_string("FILE"),
+      .format = invocation.get_string("--format"),
+      .report_progress = make_progress_callback(display, "importing " + name)};
+  ASSIGN_OR_RETURN(const v1::Image image, client::import_image(*client, options));
+  return Output(image);
+}
+
+Result<Output> export_volume(client::VolumeKind kind, Invocation& invocation) {
+  ASSIGN_OR_RETURN(const client::ApiClient* const client, invocation.get_client());
+  const std::string name = invocation.get_string("NAME");
+  ProgressDisplay display;
+  const client::ExportOptions options{
+      .kind = kind,
+      .name = name,
+      .path = invocation.get_string("FILE"),
+      .may_overwrite = invocation.has_argument("--force"),
+      .report_progress = make_progress_callback(display, "exporting " + name)};
+  const Result<client::TransferProgress> result = client::export_volume(*client, options);
+  if (!result && result.error().code == ErrorCode::kAlreadyExists) {
+    return make_error(ErrorCode::kAlreadyExists, "{}; --force replaces it", result.error().message);
+  }
+  RETURN_IF_ERROR(result);
+  return Output()
+      .set_field("name", name)
+      .set_field("file", options.path)
+      .set_field("size", result->size)
+      .set_field("data_bytes", result->data_bytes);
+}
+
+}  // namespace
+
+Command make_import_command() {
+  return {.verb = "import",
+          .help = "Copy a file into storage as an immutable base image",
+          .parameters = {make_name_parameter("image"),
+                         {"FILE", kPathType, "Regular file or block device", Arity::kRequired},
+                         {"--format", make_choice_type(client::list_image_formats()),
+                          "Format of FILE (default: by its extension, or else raw)"}},
+          .examples = {"debian-12 debian-12.qcow2", "backup /dev/vg0/root --format raw"},
+          .run = import_image,
+          .notes =
+              "Holes and zero blocks use no space. An image that is damaged, is in use or refers to other\n"
+              "files is refused. So is, without --format, one whose signature contradicts its name."};
+}
+
+Command make_export_command(const ObjectKind& object_kind, client::VolumeKind volume_kind) {
+  return {.verb = "export",
+          .help = "Write the contents to a sparse raw file",
+          .parameters = {make_name_parameter(object_kind.noun),
+                         {"FILE", kPathType, "Output file; it appears only when complete", Arity::kRequired},
+                         {"--force", kFlagType, "Replace FILE if it exists"}},
+          .examples = {fmt::format("{0} {0}.raw", object_kind.example_key)},
+          .run = std::bind_front(export_volume, volume_kind),
+          .notes =
+              volume_kind == client::VolumeKind::kDisk
+                  ? "It has every flushed write of an attached disk, and fails if the disk changes meanwhile."
+                  : ""};
+}
+
+}  // namespace handoff::cli

@@ -1,0 +1,107 @@
+#include "cli/drain_control.h"
+#include "cli/report_option.h"
+#include "cli/standard_commands.h"
+
+namespace handoff::cli {
+namespace {
+
+Columns make_host_columns() {
+  return {{"NAME", "name"},
+          {"STATE", "state"},
+          {"CORDONED", "is_cordoned"},
+          {"CORDONED-BY", "cordon_owners"},
+          {"VMS", "vm_count"},
+          {"DISKS", "disk_count"},
+          {"CACHED", "cache.cached_bytes"},
+          {"DIRTY", "cache.dirty_bytes"},
+          {"ADDRESS", "address"},
+          {"LABELS", "labels"},
+          {"REASON", "reason"}};
+}
+
+Result<Output> drain_hosts(Invocation& invocation) {
+  ASSIGN_OR_RETURN(const v1::DrainRequest request, make_drain_request(invocation));
+  if (request.hosts().empty() && request.selector().empty()) {
+    return invocation.make_usage_error("HOST or --selector is required");
+  }
+  if (invocation.has_argument("--report") &&
+      (invocation.has_argument("--dry-run") || invocation.has_argument("--no-wait"))) {
+    return invocation.make_usage_error("--report excludes --dry-run and --no-wait");
+  }
+  if (invocation.has_argument("--dry-run")) {
+    ASSIGN_OR_RETURN(const v1::DrainPlan plan, invocation.call(client::kPlanDrain, request));
+    return make_plan_output(plan);
+  }
+  ASSIGN_OR_RETURN(const v1::Drain drain, invocation.call(client::kStartDrain, request));
+  return invocation.has_argument("--no-wait") ? make_drain_output(drain)
+                                              : wait_for_drain(invocation, drain.id());
+}
+
+Result<Output> update_hosts(const client::Method<v1::NameRequest, v1::Host>& method, Invocation& invocation) {
+  Output output;
+  output.set_columns("hosts", make_host_columns());
+  for (const std::string& name : invocation.get_strings("HOST")) {
+    const Result<v1::Host> host = invocation.call(method, client::make_name_request(name));
+    if (!host) {
+      return invocation.has_usage_error() ? Failure(host.error())
+                                          : Result<Output>(output.set_error(host.error()));
+    }
+    output.append_row("hosts", Output(*host));
+  }
+  return output;
+}
+
+Result<Output> make_stats_output(const v1::Host& host) {
+  if (!host.is_fresh()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "host {0} does not answer; 'handoff host show {0}' has its last report", host.name());
+  }
+  return Output(host.cache());
+}
+
+Command make_drain_command() {
+  return {
+      .verb = "drain",
+      .help = "Cordon hosts and live-migrate all of their VMs",
+      .parameters = concatenate_parameters(
+          make_drain_parameters(),
+          {{"--dry-run", kFlagType, "Show the moves, blockers and estimated time, and change nothing"},
+           {"--no-wait", kFlagType, "Return once the drain has started"},
+           make_report_parameter()}),
+      .examples = {"host-0 host-1", "--selector rack=a --dry-run", "host-0 --to host-2,host-3 --timeout 10m"},
+      .run = drain_hosts,
+      .notes =
+          "The exit code is 0 only if every host is safe to reboot. The hosts stay cordoned.\n"
+          "The controller runs the drain, so Ctrl-C ends only the wait. Repeat the command to wait again,\n"
+          "or end the drain with 'handoff drain cancel ID'."};
+}
+
+}  // namespace
+
+CommandGroup make_host_commands() {
+  const ObjectKind host{"host", "host-0"};
+  const Parameter names{"HOST", kNameType, "Names of the hosts", Arity::kOneOrMore};
+  return {"host",
+          "Hosts, which run VMs and cache their disks",
+          {
+              make_drain_command(),
+              {.verb = "cordon",
+               .help = "Keep new VMs and disks off hosts",
+               .parameters = {names},
+               .examples = {"host-0 host-1"},
+               .run = std::bind_front(update_hosts, client::kCordonHost)},
+              {.verb = "uncordon",
+               .help = "Let hosts receive VMs and disks again",
+               .parameters = {names},
+               .examples = {"host-0 host-1"},
+               .run = std::bind_front(update_hosts, client::kUncordonHost)},
+              host.make_command("stats", "Show a host's current cache counters", client::kGetHost,
+                                make_stats_output),
+              make_list_command("List hosts", client::kListHosts, make_host_columns()),
+              host.make_command("show", "Show a host, and whether it is safe to reboot", client::kGetHost),
+              host.make_delete_command("Remove a host that is down and empty; if it returns, it is cordoned",
+                                       client::kDeleteHost),
+          }};
+}
+
+}  // namespace handoff::cli

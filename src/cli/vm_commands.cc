@@ -1,0 +1,180 @@
+#include <iostream>
+#include <thread>
+
+#include "cli/migration_control.h"
+#include "cli/standard_commands.h"
+#include "cli/vm_spec.h"
+#include "common/sizes.h"
+#include "protocol/enum_names.h"
+
+namespace handoff::cli {
+namespace {
+
+constexpr Duration kConsolePollInterval = 200ms;
+// Ends the read of a console whose guest never stops writing.
+constexpr size_t kMaxConsoleSize = 64 * kMiB;
+constexpr std::array kHoldPhases{wire::MIGRATION_PHASE_PREPARE, wire::MIGRATION_PHASE_CONVERGE,
+                                 wire::MIGRATION_PHASE_ADMIT,   wire::MIGRATION_PHASE_RELEASE,
+                                 wire::MIGRATION_PHASE_ACQUIRE, wire::MIGRATION_PHASE_COMMIT};
+
+ValueType make_hold_phase_type() {
+  std::vector<std::string> names(kHoldPhases.size());
+  std::ranges::transform(kHoldPhases, names.begin(), [](auto phase) { return wire::get_enum_name(phase); });
+  return make_choice_type(names);
+}
+
+Result<Output> create_vm(Invocation& invocation) {
+  v1::CreateVmRequest request;
+  ASSIGN_OR_RETURN(*request.mutable_spec(), make_vm_spec(invocation));
+  const std::vector<std::string>& disks = invocation.get_strings("--disk");
+  request.mutable_disks()->Assign(disks.begin(), disks.end());
+  request.set_host(invocation.get_string("--host"));
+  request.set_is_stopped(invocation.has_argument("--stopped"));
+  ASSIGN_OR_RETURN(const v1::Vm vm, invocation.call(client::kCreateVm, request));
+  return Output(vm);
+}
+
+Result<Output> start_vm(Invocation& invocation) {
+  v1::StartVmRequest request;
+  request.set_name(invocation.get_string("NAME"));
+  request.set_host(invocation.get_string("--host"));
+  ASSIGN_OR_RETURN(const v1::Vm vm, invocation.call(client::kStartVm, request));
+  return Output(vm);
+}
+
+Result<Output> migrate_vm(Invocation& invocation) {
+  v1::MigrateRequest request = make_migrate_request(invocation);
+  if (invocation.has_argument("--hold-phase") != invocation.has_argument("--hold-duration")) {
+    return invocation.make_usage_error("--hold-phase and --hold-duration require each other");
+  }
+  for (const wire::MigrationPhase phase : kHoldPhases) {
+    if (wire::get_enum_name(phase) == invocation.get_string("--hold-phase")) {
+      request.mutable_options()->set_hold_phase(phase);
+      request.mutable_options()->set_hold_duration_ns(invocation.get_duration("--hold-duration")->count());
+    }
+  }
+  ASSIGN_OR_RETURN(const v1::Migration started, invocation.call(client::kMigrateVm, request));
+  if (invocation.has_argument("--no-wait")) {
+    return Output(started);
+  }
+  ASSIGN_OR_RETURN(const v1::Migration ended, follow_migration(invocation, started.id()));
+  return make_migration_output(ended, wire::MIGRATION_OUTCOME_COMPLETED);
+}
+
+// Returns the next part of the output, and advances the request's offset past it.
+Result<wire::ReadConsoleResponse> read_console(Invocation& invocation, v1::ReadConsoleRequest& request) {
+  ASSIGN_OR_RETURN(wire::ReadConsoleResponse response, invocation.call(client::kReadConsole, request));
+  request.set_offset(response.offset() + response.output().size());
+  return response;
+}
+
+Result<Output> follow_console(Invocation& invocation, v1::ReadConsoleRequest request) {
+  if (invocation.is_json()) {
+    return invocation.make_usage_error("--follow and --json exclude each other");
+  }
+  while (std::cout) {
+    ASSIGN_OR_RETURN(const wire::ReadConsoleResponse part, read_console(invocation, request));
+    std::cout << part.output() << std::flush;
+    if (part.is_final()) {
+      return make_error(ErrorCode::kFailedPrecondition, "vm {} is not running", request.name());
+    }
+    std::this_thread::sleep_for(part.output().empty() ? kConsolePollInterval : 0s);
+  }
+  return make_error(ErrorCode::kIoError, "cannot write to standard output");
+}
+
+Result<Output> show_console(Invocation& invocation) {
+  v1::ReadConsoleRequest request;
+  request.set_name(invocation.get_string("NAME"));
+  if (invocation.has_argument("--follow")) {
+    return follow_console(invocation, request);
+  }
+  std::string text;
+  while (text.size() < kMaxConsoleSize) {
+    ASSIGN_OR_RETURN(const wire::ReadConsoleResponse part, read_console(invocation, request));
+    if (part.output().empty()) {
+      break;
+    }
+    text += part.output();
+  }
+  return Output().set_field("output", text).set_text(text);
+}
+
+Command make_create_command() {
+  return {.verb = "create",
+          .help = "Create a VM on detached disks, and start it",
+          .parameters =
+              concatenate_parameters({make_name_parameter("VM"),
+                                      {"--disk", kNameType, "The VM's disks, in order", Arity::kOneOrMore},
+                                      {"--host", kNameType, "Host (default: selected by the controller)"},
+                                      {"--stopped", kFlagType, "Do not start the VM"}},
+                                     make_vm_spec_parameters()),
+          .examples = {"web --disk web-root data --driver qemu --vcpus 2 --memory 2G --network br0",
+                       "load --host host-0 --disk data --driver workload --workload requests-per-second=500"},
+          .run = create_vm,
+          .notes = "A workload VM overwrites the contents of its disks."};
+}
+
+Result<Output> delete_vm(Invocation& invocation, const std::string& noun) {
+  v1::DeleteVmRequest request;
+  request.set_name(invocation.get_string("NAME"));
+  request.set_discard_unflushed(invocation.has_argument("--discard-unflushed"));
+  RETURN_IF_ERROR(invocation.call(client::kDeleteVm, request));
+  return make_deletion_output(noun);
+}
+
+}  // namespace
+
+CommandGroup make_vm_commands() {
+  const ObjectKind vm{"VM", "web"};
+  const Parameter name = make_name_parameter(vm.noun);
+  const Columns columns{{"NAME", "name"},
+                        {"STATE", "state"},
+                        {"HOST", "host"},
+                        {"DRIVER", "spec.driver"},
+                        {"MEMORY", "spec.memory_bytes"},
+                        {"RESTARTS", "restart_count"},
+                        {"DISKS", "disks"},
+                        {"REASON", "reason"}};
+  return {
+      "vm",
+      "Virtual machines",
+      {
+          make_create_command(),
+          {.verb = "migrate",
+           .help = "Live-migrate a VM and wait for the outcome",
+           .parameters = concatenate_parameters(
+               {name,
+                {"--to", kNameType, "Destination host (default: selected by the controller)"},
+                {"--no-wait", kFlagType, "Return once the migration has started"},
+                {"--hold-phase", make_hold_phase_type(), "For fault rehearsals: wait on entering this phase"},
+                {"--hold-duration", kDurationType,
+                 "Length of that wait; from release on, the guest is paused"}},
+               make_migration_parameters()),
+           .examples = {"web", "web --to host-1"},
+           .run = migrate_vm,
+           .notes = "Ctrl-C ends only the wait. 'handoff migration cancel' cancels the migration."},
+          {.verb = "start",
+           .help = "Start a stopped VM",
+           .parameters = {name, {"--host", kNameType, "Host (default: selected by the controller)"}},
+           .examples = {"web --host host-1"},
+           .run = start_vm},
+          vm.make_command("shutdown", "Press a QEMU VM's power button, without waiting for the guest",
+                          client::kShutDownVm),
+          vm.make_command("stop", "Power a VM off, then flush and release its disks", client::kStopVm),
+          {.verb = "console",
+           .help = "Print a VM's console output",
+           .parameters = {name, {"--follow", kFlagType, "Keep printing until Ctrl-C"}},
+           .examples = {"web --follow"},
+           .run = show_console},
+          make_list_command("List VMs", client::kListVms, columns, make_host_filter()),
+          vm.make_command("show", "Show a VM", client::kGetVm),
+          {.verb = "delete",
+           .help = "Stop and delete a VM; its disks remain",
+           .parameters = {make_name_parameter(vm.noun), make_discard_parameter()},
+           .examples = {vm.example_key},
+           .run = [noun = vm.noun](Invocation& invocation) { return delete_vm(invocation, noun); }},
+      }};
+}
+
+}  // namespace handoff::cli

@@ -1,0 +1,136 @@
+#include "client/api_client.h"
+
+#include <fmt/format.h>
+#include <grpcpp/generic/generic_stub.h>
+#include <grpcpp/impl/codegen/proto_utils.h>
+
+#include <thread>
+
+#include "api/channel.h"
+#include "api/status.h"
+#include "common/log.h"
+#include "common/units.h"
+#include "security/certificate_validity.h"
+
+namespace handoff::client {
+namespace {
+
+using google::protobuf::Message;
+
+// A frozen controller delays the search by this much. It doubles after each probe that times out.
+constexpr Duration kInitialProbeTimeout = 1s;
+constexpr Duration kProbeInterval = 25ms;
+
+std::string get_method_path(std::string_view name, const Message& request, const Message& response) {
+  const auto* service = v1::NameRequest::descriptor()->file()->service(0);
+  const auto* method = service->FindMethodByName(std::string(name));
+  HANDOFF_CHECK(method != nullptr && method->input_type() == request.GetDescriptor() &&
+                    method->output_type() == response.GetDescriptor(),
+                "method {} does not match controller.proto", name);
+  return fmt::format("/{}/{}", service->full_name(), name);
+}
+
+Result<> invoke_method(const std::shared_ptr<grpc::Channel>& channel, std::string_view name, Duration timeout,
+                       const Message& request, Message& response) {
+  grpc::CompletionQueue queue;
+  grpc::ClientContext context;
+  context.set_deadline(gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN));
+  grpc::TemplatedGenericStub<Message, Message> stub(channel);
+  const auto call =
+      stub.PrepareUnaryCall(&context, get_method_path(name, request, response), request, &queue);
+  grpc::Status status;
+  call->StartCall();
+  call->Finish(&response, &status, nullptr);
+  void* tag = nullptr;
+  bool is_ok = false;
+  queue.Next(&tag, &is_ok);
+  // gRPC reports these for a call that a stopping server has not passed to its handler, or has not answered.
+  if (status.error_code() == grpc::CANCELLED || status.error_code() == grpc::UNKNOWN) {
+    return make_error(ErrorCode::kUnavailable, "the controller ended the call: {}", status.error_message());
+  }
+  return api::decode_status(status);
+}
+
+Result<> probe_leader(const std::shared_ptr<grpc::Channel>& channel, Duration timeout) {
+  // A call on a failed channel returns at once, and gRPC advances a reconnection only while a thread waits.
+  channel->WaitForConnected(gpr_time_from_nanos(kProbeInterval.count(), GPR_TIMESPAN));
+  wire::Empty response;
+  return invoke_method(channel, "CheckLeader", timeout, wire::Empty(), response);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ApiClient>> ApiClient::create(const ClientConfig& config) {
+  HANDOFF_CHECK(!config.controller_addresses.empty(), "controller_addresses is empty");
+  // A controller that rejects the certificate would only close the connection.
+  if (config.tls) {
+    RETURN_IF_ERROR(security::check_tls_files(*config.tls));
+  }
+  std::unique_ptr<ApiClient> client(new ApiClient(config));
+  for (const std::string& address : config.controller_addresses) {
+    ASSIGN_OR_RETURN(client->channels_.emplace_back(), api::create_channel(address, config.tls));
+  }
+  return client;
+}
+
+Result<std::shared_ptr<grpc::Channel>> ApiClient::find_leader() const {
+  const TimePoint deadline = TimePoint::clock::now() + config_.failover_timeout;
+  const size_t first_index = leader_index_;
+  std::vector<std::string> failures(channels_.size());
+  Duration probe_timeout = kInitialProbeTimeout;
+  for (size_t attempt = 0; attempt < channels_.size() || TimePoint::clock::now() < deadline; ++attempt) {
+    const size_t index = (first_index + attempt) % channels_.size();
+    if (attempt >= channels_.size()) {
+      std::this_thread::sleep_for(kProbeInterval);
+    }
+    const Result<> probe = probe_leader(channels_[index], std::clamp(deadline - TimePoint::clock::now(),
+                                                                     kInitialProbeTimeout, probe_timeout));
+    if (probe) {
+      leader_index_ = index;
+      return channels_[index];
+    }
+    failures[index] = fmt::format("{}: {}", config_.controller_addresses[index], probe.error().message);
+    if (!is_transient(probe.error())) {
+      return make_error(probe.error().code, "{}", failures[index]);
+    }
+    probe_timeout *= probe.error().code == ErrorCode::kTimeout ? 2 : 1;
+  }
+  return make_error(ErrorCode::kUnavailable, "no controller answered as the leader within {}: {}",
+                    format_duration(config_.failover_timeout), fmt::join(failures, "; "));
+}
+
+Result<> ApiClient::call_leader(const MethodProperties& method, const Message& request,
+                                Message& response) const {
+  constexpr int kMaxAttemptCount = 3;
+  for (int attempt = 1;; ++attempt) {
+    ASSIGN_OR_RETURN(const auto leader, find_leader());
+    Result<> result = invoke_method(leader, method.name, method.timeout, request, response);
+    if (result || !is_transient(result.error())) {
+      return result;
+    }
+    const Error& error = result.error();
+    const bool is_still_leader = probe_leader(leader, kInitialProbeTimeout).has_value();
+    if (method.retry == Retry::kNever && (!is_still_leader || error.code == ErrorCode::kTimeout)) {
+      return make_error(error.code, "{} did not finish, and may have taken effect: {}", method.name,
+                        error.message);
+    }
+    if (is_still_leader || attempt == kMaxAttemptCount) {
+      return result;
+    }
+  }
+}
+
+v1::NameRequest make_name_request(const std::string& name) {
+  v1::NameRequest request;
+  request.set_name(name);
+  return request;
+}
+
+v1::OperationRequest make_operation_request(uint64_t id, Duration wait_duration) {
+  v1::OperationRequest request;
+  request.set_id(id);
+  request.set_wait_ns(wait_duration.count());
+  return request;
+}
+
+}  // namespace handoff::client

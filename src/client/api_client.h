@@ -1,0 +1,66 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <type_traits>
+
+#include "client/client_config.h"
+#include "client/methods.h"
+
+namespace grpc {
+class Channel;
+}
+
+namespace handoff::client {
+
+// A blocking, thread-safe client of the controllers' API.
+//
+// Each call first finds the leader with a request that has no effect, so a standby or an unreachable
+// controller never makes its outcome uncertain. If the leader then fails during a Retry::kNever call, the
+// error says that the call may have taken effect.
+class ApiClient {
+ public:
+  // Reads the TLS files, and does not connect yet.
+  static Result<std::unique_ptr<ApiClient>> create(const ClientConfig& config);
+
+  template <typename Request, typename Response>
+  Result<Response> call(const Method<Request, Response>& method,
+                        const std::type_identity_t<Request>& request = {},
+                        std::optional<Duration> timeout = std::nullopt) const {
+    Response response;
+    RETURN_IF_ERROR(
+        call_leader({method.name, method.retry, timeout.value_or(method.timeout)}, request, response));
+    return response;
+  }
+
+  // Returns the concatenation of all pages.
+  template <typename Request, typename Response>
+  Result<Response> list_all(const Method<Request, Response>& method,
+                            std::type_identity_t<Request> request = {}) const {
+    Response list;
+    do {
+      ASSIGN_OR_RETURN(Response page, call(method, request));
+      request.set_page_token(std::exchange(*page.mutable_next_page_token(), ""));
+      list.MergeFrom(page);
+    } while (!request.page_token().empty());
+    return list;
+  }
+
+  // Returns the leader's channel, for streaming calls. kUnavailable after the failover timeout.
+  Result<std::shared_ptr<grpc::Channel>> find_leader() const;
+
+ private:
+  explicit ApiClient(ClientConfig config) : config_(std::move(config)) {}
+
+  Result<> call_leader(const MethodProperties& method, const google::protobuf::Message& request,
+                       google::protobuf::Message& response) const;
+
+  const ClientConfig config_;
+  std::vector<std::shared_ptr<grpc::Channel>> channels_;
+  mutable std::atomic<size_t> leader_index_ = 0;
+};
+
+v1::NameRequest make_name_request(const std::string& name);
+v1::OperationRequest make_operation_request(uint64_t id, Duration wait_duration = 0s);
+
+}  // namespace handoff::client

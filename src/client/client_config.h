@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/clock.h"
+#include "common/result.h"
+#include "security/tls_files.h"
+
+namespace handoff::client {
+
+// The file that --config or HANDOFF_CONFIG names. docs/cli.md describes its keys.
+struct ClientConfig {
+  // The API address of each controller.
+  std::vector<std::string> controller_addresses;
+  std::optional<security::TlsFiles> tls;
+  // How long a call searches for the leader.
+  Duration failover_timeout = 10s;
+  // Empty unless `cluster up` wrote the file.
+  std::string local_cluster_directory;
+};
+
+Result<ClientConfig> load_client_config(const std::string& path);
+// Creates or replaces `path` atomically.
+Result<> save_client_config(const ClientConfig& config, const std::string& path);
+
+}  // namespace handoff::client

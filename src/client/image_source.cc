@@ -1,0 +1,107 @@
+#include "client/image_source.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "client/image_format.h"
+#include "client/qemu_nbd_source.h"
+#include "io/uring/system_call.h"
+
+namespace handoff::client {
+namespace {
+
+using uring::check_system_call;
+
+class RawSource final : public ImageSource {
+ public:
+  RawSource(uring::SharedDescriptor file, uint64_t size, timespec modification_time)
+      : file_(std::move(file)), size_(size), modification_time_(modification_time) {}
+
+  uint64_t get_size() const override { return size_; }
+
+  Result<uint64_t> find_next_data(uint64_t offset) override {
+    const off_t data_offset = lseek(file_->get(), offset, SEEK_DATA);
+    if (data_offset < 0 && errno == ENXIO) {
+      return size_;
+    }
+    // A block device does not report holes.
+    if (data_offset < 0 && errno == EINVAL) {
+      return offset;
+    }
+    RETURN_IF_ERROR(check_system_call(data_offset, "seek in", "the file"));
+    return std::min<uint64_t>(data_offset, size_);
+  }
+
+  Result<Buffer> read_range(ByteRange range) override {
+    Buffer data = Buffer::allocate(range.length);
+    for (size_t filled_size = 0; filled_size < data.size();) {
+      const uint64_t offset = range.offset + filled_size;
+      const ssize_t read_size =
+          pread(file_->get(), data.data() + filled_size, data.size() - filled_size, offset);
+      RETURN_IF_ERROR(check_system_call(read_size, "read", "the file"));
+      if (read_size == 0) {
+        return make_error(ErrorCode::kIoError, "the file was truncated: offset={} size={}", offset, size_);
+      }
+      filled_size += read_size;
+    }
+    return data;
+  }
+
+  Result<> check_is_unchanged() override {
+    // QEMU locks this byte of a file or device that it may write.
+    constexpr off_t kQemuWriteLockOffset = 101;
+    struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = kQemuWriteLockOffset, .l_len = 1};
+    if (fcntl(file_->get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "another process has locked the file for writing; stop the VM that uses it");
+    }
+    struct stat status{};
+    RETURN_IF_ERROR(check_system_call(fstat(file_->get(), &status), "stat", "the file"));
+    if (status.st_mtim.tv_sec != modification_time_.tv_sec ||
+        status.st_mtim.tv_nsec != modification_time_.tv_nsec) {
+      return make_error(ErrorCode::kFailedPrecondition, "the file was modified during the import");
+    }
+    return {};
+  }
+
+ private:
+  const uring::SharedDescriptor file_;
+  const uint64_t size_;
+  const timespec modification_time_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ImageSource>> open_image_source(const std::string& path,
+                                                       std::string_view requested_format) {
+  // Without O_NONBLOCK, opening a FIFO would wait for a writer. O_EXCL refuses a mounted block device.
+  const auto file = std::make_shared<const uring::Descriptor>(
+      open(path.c_str(), O_RDONLY | O_NONBLOCK | O_EXCL | O_CLOEXEC));
+  RETURN_IF_ERROR(check_system_call(file->get(), "open", "the file"));
+  struct stat status{};
+  RETURN_IF_ERROR(check_system_call(fstat(file->get(), &status), "stat", "the file"));
+  if (!S_ISREG(status.st_mode) && !S_ISBLK(status.st_mode)) {
+    return make_error(ErrorCode::kInvalidArgument, "expected a regular file or a block device");
+  }
+  const off_t size = lseek(file->get(), 0, SEEK_END);
+  RETURN_IF_ERROR(check_system_call(size, "seek in", "the file"));
+  if (size == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "the file is empty: size=0");
+  }
+
+  auto raw_source = std::make_unique<RawSource>(file, size, status.st_mtim);
+  RETURN_IF_ERROR(raw_source->check_is_unchanged());
+  ASSIGN_OR_RETURN(const Buffer header,
+                   raw_source->read_range({0, std::min<uint64_t>(size, kImageHeaderSize)}));
+  const uint64_t footer_size = std::min<uint64_t>(size, kSectorSize);
+  ASSIGN_OR_RETURN(const Buffer footer, raw_source->read_range({size - footer_size, footer_size}));
+  ASSIGN_OR_RETURN(
+      const std::string_view format,
+      identify_image_format({path, header.as_string_view(), footer.as_string_view()}, requested_format));
+  if (format == kRawFormat) {
+    return raw_source;
+  }
+  return open_qemu_nbd_source(std::move(raw_source), *file, format);
+}
+
+}  // namespace handoff::client

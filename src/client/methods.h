@@ -1,0 +1,100 @@
+#pragma once
+
+// The unary methods of api/controller.proto, typed without the gRPC headers.
+
+#include <string_view>
+
+#include "api/controller.pb.h"
+#include "common/clock.h"
+
+namespace handoff::client {
+
+// Whether a call is repeated if the leader fails while the call is in progress.
+enum class Retry { kNever, kOnFailover };
+
+struct MethodProperties {
+  std::string_view name;
+  Retry retry;
+  // The default deadline of one attempt.
+  Duration timeout = 1min;
+};
+
+template <typename Request, typename Response>
+struct Method : MethodProperties {};
+
+inline constexpr Method<wire::Empty, v1::ClusterStatus> kGetClusterStatus{
+    {"GetClusterStatus", Retry::kOnFailover}};
+
+inline constexpr Method<v1::ListRequest, v1::HostList> kListHosts{{"ListHosts", Retry::kOnFailover}};
+inline constexpr Method<v1::NameRequest, v1::Host> kGetHost{{"GetHost", Retry::kOnFailover}};
+inline constexpr Method<v1::NameRequest, v1::Host> kCordonHost{{"CordonHost", Retry::kOnFailover}};
+inline constexpr Method<v1::NameRequest, v1::Host> kUncordonHost{{"UncordonHost", Retry::kOnFailover}};
+inline constexpr Method<v1::NameRequest, wire::Empty> kDeleteHost{{"DeleteHost", Retry::kNever}};
+
+inline constexpr Method<v1::ListRequest, v1::StorageServerList> kListStorageServers{
+    {"ListStorageServers", Retry::kOnFailover}};
+inline constexpr Method<v1::NameRequest, v1::StorageServer> kGetStorageServer{
+    {"GetStorageServer", Retry::kOnFailover}};
+inline constexpr Method<v1::NameRequest, v1::StorageServer> kDecommissionStorageServer{
+    {"DecommissionStorageServer", Retry::kOnFailover}};
+inline constexpr Method<v1::NameRequest, v1::StorageServer> kRecommissionStorageServer{
+    {"RecommissionStorageServer", Retry::kOnFailover}};
+inline constexpr Method<v1::NameRequest, v1::StorageServer> kDeclareStorageServerLost{
+    {"DeclareStorageServerLost", Retry::kOnFailover}};
+inline constexpr Method<v1::NameRequest, wire::Empty> kDeleteStorageServer{
+    {"DeleteStorageServer", Retry::kNever}};
+inline constexpr Method<v1::CheckStorageRebootRequest, v1::StorageRebootCheck> kCheckStorageReboot{
+    {"CheckStorageReboot", Retry::kOnFailover, 5min}};
+inline constexpr Method<wire::Empty, v1::RebalancePlan> kRebalanceStorage{
+    {"RebalanceStorage", Retry::kNever}};
+inline constexpr Method<v1::VerifyStorageRequest, v1::StorageVerification> kVerifyStorage{
+    {"VerifyStorage", Retry::kOnFailover, 24h}};
+inline constexpr Method<v1::RecoverStorageRequest, v1::StorageRecovery> kRecoverStorage{
+    {"RecoverStorage", Retry::kNever, 24h}};
+
+inline constexpr Method<v1::ListRequest, v1::ImageList> kListImages{{"ListImages", Retry::kOnFailover}};
+inline constexpr Method<v1::NameRequest, v1::Image> kGetImage{{"GetImage", Retry::kOnFailover}};
+inline constexpr Method<v1::NameRequest, wire::Empty> kDeleteImage{{"DeleteImage", Retry::kNever}};
+
+inline constexpr Method<v1::CreateDiskRequest, v1::Disk> kCreateDisk{{"CreateDisk", Retry::kNever}};
+inline constexpr Method<v1::ListRequest, v1::DiskList> kListDisks{{"ListDisks", Retry::kOnFailover}};
+inline constexpr Method<v1::NameRequest, v1::Disk> kGetDisk{{"GetDisk", Retry::kOnFailover}};
+inline constexpr Method<v1::NameRequest, wire::Empty> kDeleteDisk{{"DeleteDisk", Retry::kNever}};
+inline constexpr Method<v1::AttachDiskRequest, v1::Attachment> kAttachDisk{
+    {"AttachDisk", Retry::kNever, 5min}};
+inline constexpr Method<v1::MigrateRequest, v1::Migration> kTransferDisk{{"TransferDisk", Retry::kNever, 1h}};
+inline constexpr Method<v1::DetachDiskRequest, v1::Disk> kDetachDisk{{"DetachDisk", Retry::kNever, 1h}};
+
+inline constexpr Method<v1::CreateVmRequest, v1::Vm> kCreateVm{{"CreateVm", Retry::kNever, 5min}};
+inline constexpr Method<v1::ListRequest, v1::VmList> kListVms{{"ListVms", Retry::kOnFailover}};
+inline constexpr Method<v1::NameRequest, v1::Vm> kGetVm{{"GetVm", Retry::kOnFailover}};
+inline constexpr Method<v1::StartVmRequest, v1::Vm> kStartVm{{"StartVm", Retry::kNever, 5min}};
+inline constexpr Method<v1::NameRequest, v1::Vm> kStopVm{{"StopVm", Retry::kOnFailover, 1h}};
+inline constexpr Method<v1::NameRequest, v1::Vm> kShutDownVm{{"ShutDownVm", Retry::kOnFailover}};
+inline constexpr Method<v1::DeleteVmRequest, wire::Empty> kDeleteVm{{"DeleteVm", Retry::kNever, 1h}};
+inline constexpr Method<v1::ReadConsoleRequest, wire::ReadConsoleResponse> kReadConsole{
+    {"ReadConsole", Retry::kOnFailover}};
+
+inline constexpr Method<v1::MigrateRequest, v1::Migration> kMigrateVm{{"MigrateVm", Retry::kNever}};
+inline constexpr Method<v1::ListMigrationsRequest, v1::MigrationList> kListMigrations{
+    {"ListMigrations", Retry::kOnFailover}};
+inline constexpr Method<v1::OperationRequest, v1::Migration> kGetMigration{
+    {"GetMigration", Retry::kOnFailover}};
+inline constexpr Method<v1::OperationRequest, v1::Migration> kCancelMigration{
+    {"CancelMigration", Retry::kOnFailover}};
+inline constexpr Method<v1::OperationRequest, wire::Empty> kDeleteMigration{
+    {"DeleteMigration", Retry::kNever}};
+
+inline constexpr Method<v1::DrainRequest, v1::Drain> kStartDrain{{"StartDrain", Retry::kOnFailover}};
+inline constexpr Method<v1::DrainRequest, v1::DrainPlan> kPlanDrain{{"PlanDrain", Retry::kOnFailover}};
+inline constexpr Method<wire::Empty, v1::DrainList> kListDrains{{"ListDrains", Retry::kOnFailover}};
+inline constexpr Method<v1::OperationRequest, v1::Drain> kGetDrain{{"GetDrain", Retry::kOnFailover}};
+inline constexpr Method<v1::OperationRequest, v1::Drain> kCancelDrain{{"CancelDrain", Retry::kOnFailover}};
+inline constexpr Method<v1::OperationRequest, wire::Empty> kDeleteDrain{{"DeleteDrain", Retry::kNever}};
+
+inline constexpr Method<v1::PutRolloutRequest, v1::Rollout> kPutRollout{{"PutRollout", Retry::kNever}};
+inline constexpr Method<v1::ListRequest, v1::RolloutList> kListRollouts{{"ListRollouts", Retry::kOnFailover}};
+inline constexpr Method<v1::NameRequest, v1::Rollout> kGetRollout{{"GetRollout", Retry::kOnFailover}};
+inline constexpr Method<v1::NameRequest, wire::Empty> kDeleteRollout{{"DeleteRollout", Retry::kNever}};
+
+}  // namespace handoff::client

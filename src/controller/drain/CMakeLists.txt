@@ -1,1 +1,0 @@
-handoff_add_library(handoff_controller_drain handoff_controller_host)

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "controller/operations/options.h"
+#include "controller/state/inventory.h"
+#include "replication/storage_pool.h"
+#include "rpc/client_pool.h"
+
+namespace handoff::controller {
+
+// What the components of one leadership term share.
+struct Context {
+  Runtime& runtime;
+  const ControllerOptions& options;
+  Inventory& inventory;
+  rpc::ClientPool& clients;
+  replication::StoragePool& storage_pool;
+
+  int64_t get_wall_time_ns() const { return Duration(runtime.get_wall_time().time_since_epoch()).count(); }
+  // IDs of logs, volumes and groups are random, so that a restored etcd backup cannot reuse one.
+  uint64_t generate_id() const { return runtime.generate_random() / 2 + 1; }
+};
+
+// Limits what one message of another process can add to a stored record.
+inline constexpr size_t kMaxStoredMessageSize = 16 * kKiB;
+Result<> check_message_size(const google::protobuf::Message& message,
+                            size_t max_size = kMaxStoredMessageSize);
+
+// Returns a bounded ASCII version of another process's error message, which a protobuf string can hold.
+std::string sanitize_reason(std::string_view reason);
+
+}  // namespace handoff::controller

@@ -1,0 +1,342 @@
+#include "controller/operations/drain_scheduler.h"
+
+#include "common/log.h"
+#include "controller/operations/drain_report.h"
+#include "controller/state/cordons.h"
+#include "protocol/enum_names.h"
+
+namespace handoff::controller {
+namespace {
+
+// Only the base-image counter depends on this interval. Everything else notifies.
+constexpr Duration kMaxIdleDuration = 1s;
+// Limits the cost of VMs that fit nowhere, each of which asks for new reservations.
+constexpr Duration kMinReservationInterval = 250ms;
+
+// Returns the options in text format, without what only identifies the hosts or the caller.
+std::string format_options(v1::DrainRequest request, bool includes_preferences) {
+  request.clear_hosts();
+  request.clear_selector();
+  request.clear_rollout();
+  if (!includes_preferences) {
+    request.clear_preferred_destinations();
+  }
+  if (request.options().ByteSizeLong() == 0) {
+    request.clear_options();
+  }
+  if (request.max_attempts() == kDefaultMaxAttempts) {
+    request.clear_max_attempts();
+  }
+  std::sort(request.mutable_allowed_destinations()->begin(), request.mutable_allowed_destinations()->end());
+  std::sort(request.mutable_preferred_destinations()->begin(),
+            request.mutable_preferred_destinations()->end());
+  return request.ShortDebugString();
+}
+
+// A request without options only asks for the drain. A rollout derives its preferences from its progress.
+Result<> check_is_repetition(const v1::Drain& drain, const v1::DrainRequest& request) {
+  const std::string running_options = format_options(drain.request(), request.rollout().empty());
+  const std::string requested_options = format_options(request, request.rollout().empty());
+  if (!requested_options.empty() && requested_options != running_options) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "drain {} is draining the same hosts with other options; wait for it or cancel it: "
+                      "running={{{}}} requested={{{}}}",
+                      drain.id(), running_options, requested_options);
+  }
+  return {};
+}
+
+}  // namespace
+
+DrainScheduler::ActiveDrain::ActiveDrain(Inventory& inventory, SharedReservations& reservations,
+                                         std::shared_ptr<Drain> activated_drain)
+    : drain(std::move(activated_drain)), destinations(inventory, reservations, drain->record.request()) {}
+
+DrainScheduler::DrainScheduler(const Context& context, HostClient& host_client,
+                               const HostRegistry& host_registry, MigrationManager& migrations)
+    : context_(context),
+      inventory_(context.inventory),
+      host_client_(host_client),
+      host_registry_(host_registry),
+      migrations_(migrations) {
+  for (const auto& [drain_id, drain] : inventory_.drains) {
+    if (drain->is_active()) {
+      activate_drain(drain);
+    }
+  }
+  for (const auto& [migration_id, migration] : inventory_.migrations) {
+    if (HostDrain* host = find_host_drain(*migration)) {
+      host->track_migration(*migration);
+    }
+  }
+  tasks_.spawn(schedule_forever());
+}
+
+Result<std::shared_ptr<Drain>> DrainScheduler::start_drain(const v1::DrainRequest& request) {
+  RETURN_IF_ERROR(check_drain_owner(inventory_, request));
+  for (const auto& [drain_id, active] : active_drains_) {
+    const v1::Drain& record = active.drain->record;
+    const auto& names = record.request().hosts();
+    if (record.state() == v1::DRAIN_STATE_RUNNING &&
+        std::equal(names.begin(), names.end(), request.hosts().begin(), request.hosts().end())) {
+      RETURN_IF_ERROR(check_is_repetition(record, request));
+      cordon_drained_hosts(inventory_, request);
+      return active.drain;
+    }
+  }
+  for (const std::string& name : request.hosts()) {
+    RETURN_IF_ERROR(check_not_draining(name));
+  }
+
+  const uint64_t drain_id = inventory_.cluster.last_drain_id() + 1;
+  inventory_.cluster.set_last_drain_id(drain_id);
+  inventory_.save_record(inventory_.cluster);
+  auto drain = inventory_.drains[drain_id] = std::make_shared<Drain>();
+  cordon_drained_hosts(inventory_, request);
+  for (const std::string& name : request.hosts()) {
+    const Host& host = *inventory_.hosts.at(name);
+    stored::DrainHost& record = drain->hosts[name];
+    record.set_drain_id(drain_id);
+    *record.mutable_status() = make_drain_host(host);
+    inventory_.save_record(record);
+  }
+  // Written last, so that a stored drain always has all of its hosts.
+  drain->record.set_id(drain_id);
+  *drain->record.mutable_request() = request;
+  drain->record.set_start_time_ns(context_.get_wall_time_ns());
+  drain->record.set_floor_ns(compute_drain_floor(inventory_, request).count());
+  inventory_.save_record(drain->record);
+  log_info("drain started: drain_id={} host_count={}", drain_id, request.hosts_size());
+  activate_drain(drain);
+  return drain;
+}
+
+void DrainScheduler::activate_drain(const std::shared_ptr<Drain>& drain) {
+  const v1::Drain& record = drain->record;
+  ActiveDrain& active =
+      active_drains_.try_emplace(record.id(), inventory_, reservations_, drain).first->second;
+  reservations_.is_outdated = true;
+  next_reservation_time_ = TimePoint::min();
+  active.counted_base_read_bytes = host_registry_.get_base_read_bytes();
+  if (record.request().timeout_ns() != 0) {
+    const Duration elapsed(std::max<int64_t>(0, context_.get_wall_time_ns() - record.start_time_ns()));
+    active.deadline = get_time() + Duration(record.request().timeout_ns()) - elapsed;
+  }
+  for (const auto& [name, host] : drain->hosts) {
+    if (!host.status().is_finished()) {
+      const double start_phase = static_cast<double>(active.hosts.size()) / drain->hosts.size();
+      active.hosts.try_emplace(name, context_, host_client_, migrations_, *drain, active.destinations, name,
+                               start_phase);
+    }
+  }
+  examine_all_hosts(*drain);
+}
+
+void DrainScheduler::stop_drain(Drain& drain, v1::DrainState state) {
+  if (drain.record.state() == v1::DRAIN_STATE_RUNNING) {
+    drain.record.set_state(state);
+    reservations_.is_outdated = true;
+    inventory_.save_record(drain.record);
+    examine_all_hosts(drain);
+  }
+}
+
+Task<> DrainScheduler::wait_for_end(std::shared_ptr<Drain> drain, TimePoint deadline) {
+  while (drain->is_active() && get_time() < deadline) {
+    co_await drain_ended_.wait_until(deadline);
+  }
+}
+
+void DrainScheduler::erase_drain(uint64_t drain_id) {
+  const auto node = inventory_.drains.extract(drain_id);
+  inventory_.erase_record(node.mapped()->record);
+  for (const auto& [name, host] : node.mapped()->hosts) {
+    inventory_.erase_record(host);
+  }
+}
+
+HostDrain* DrainScheduler::find_host_drain(const v1::Migration& migration) {
+  const auto active = active_drains_.find(migration.drain_id());
+  if (active == active_drains_.end() || !active->second.hosts.contains(migration.source_host())) {
+    return nullptr;
+  }
+  return &active->second.hosts.at(migration.source_host());
+}
+
+void DrainScheduler::record_migration_end(const v1::Migration& migration) {
+  if (HostDrain* host = find_host_drain(migration)) {
+    host->record_end(migration);
+  }
+}
+
+v1::Drain DrainScheduler::describe_drain(const Drain& drain) const {
+  v1::Drain summary = summarize_drain(context_, drain);
+  for (v1::DrainHost& status : *summary.mutable_hosts()) {
+    if (!status.is_finished()) {
+      active_drains_.at(summary.id()).hosts.at(status.name()).add_waiting_vms(status);
+    }
+  }
+  return summary;
+}
+
+Result<> DrainScheduler::check_not_draining(const std::string& host_name) const {
+  for (const auto& [drain_id, active] : active_drains_) {
+    if (active.hosts.contains(host_name)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "drain {} is draining host {}; wait for it or cancel it", drain_id, host_name);
+    }
+  }
+  return {};
+}
+
+void DrainScheduler::examine_all_hosts(const Drain& drain) {
+  for (const auto& [name, host] : drain.hosts) {
+    inventory_.notify_host_changed(name);
+  }
+}
+
+Task<> DrainScheduler::schedule_forever() {
+  while (true) {
+    TimePoint wake_time = active_drains_.empty() ? kNoDeadline : get_time() + kMaxIdleDuration;
+    for (auto& [drain_id, active] : active_drains_) {
+      if (get_time() >= active.deadline) {
+        stop_drain(*active.drain, v1::DRAIN_STATE_TIMED_OUT);
+      } else {
+        wake_time = std::min(wake_time, active.deadline);
+      }
+    }
+    HostNameSet examined_names = std::exchange(*changed_names_, {});
+    while (!timers_.empty() && timers_.begin()->first <= get_time()) {
+      examined_names.insert(timers_.extract(timers_.begin()).value().second);
+    }
+    for (auto& [drain_id, active] : active_drains_) {
+      for (const std::string& name : examined_names) {
+        update_source(active, name);
+      }
+    }
+    update_reservations(wake_time);
+    start_migrations(examined_names);
+    update_reservations(wake_time);
+    for (auto& [drain_id, active] : active_drains_) {
+      update_drain(active, examined_names);
+    }
+    std::erase_if(active_drains_, [](const auto& entry) { return !entry.second.drain->is_active(); });
+    co_await inventory_.placement_changed.wait_until(
+        timers_.empty() ? wake_time : std::min(wake_time, timers_.begin()->first));
+  }
+}
+
+void DrainScheduler::update_reservations(TimePoint& wake_time) {
+  if (!reservations_.is_outdated) {
+    return;
+  }
+  if (get_time() < next_reservation_time_) {
+    wake_time = std::min(wake_time, next_reservation_time_);
+    return;
+  }
+  std::vector<CapacityReservations::Claims> claims_by_drain;
+  for (const auto& [drain_id, active] : active_drains_) {
+    if (active.drain->record.state() == v1::DRAIN_STATE_RUNNING) {
+      claims_by_drain.emplace_back();
+      for (const auto& [name, host] : active.hosts) {
+        host.add_claims(claims_by_drain.back());
+      }
+    }
+  }
+  reservations_.capacity.reserve_capacity(inventory_.hosts, std::move(claims_by_drain));
+  reservations_.is_outdated = false;
+  next_reservation_time_ = get_time() + kMinReservationInterval;
+}
+
+void DrainScheduler::update_source(ActiveDrain& active, const std::string& name) {
+  const auto host = active.hosts.find(name);
+  if (host == active.hosts.end()) {
+    return;
+  }
+  active.sources.erase(name);
+  TimePoint wake_time = kNoDeadline;
+  if (host->second.is_finished()) {
+    active.hosts.erase(host);
+  } else if (active.drain->record.state() == v1::DRAIN_STATE_RUNNING &&
+             host->second.has_free_slot(wake_time)) {
+    active.sources.insert({host->second.get_scheduling_rank(), name});
+  }
+  set_timer(name, wake_time);
+}
+
+void DrainScheduler::set_timer(const std::string& name, TimePoint wake_time) {
+  if (wake_time != kNoDeadline) {
+    timers_.emplace(wake_time, name);
+  }
+}
+
+void DrainScheduler::start_migrations(HostNameSet& examined_names) {
+  // Each drain is listed under its first source.
+  std::multimap<SourceQueue::Entry, ActiveDrain*> candidates;
+  const auto add_candidate = [&](ActiveDrain& active) {
+    if (!active.sources.empty()) {
+      candidates.emplace(active.sources.get_first(), &active);
+    }
+  };
+  for (auto& [drain_id, active] : active_drains_) {
+    add_candidate(active);
+  }
+  while (!candidates.empty()) {
+    const auto candidate = candidates.extract(candidates.begin());
+    ActiveDrain& active = *candidate.mapped();
+    const std::string& name = candidate.key().name;
+    examined_names.insert(name);
+    TimePoint wake_time = kNoDeadline;
+    const HostDrain::StartResult result = active.hosts.at(name).start_next_migration(wake_time);
+    set_timer(name, wake_time);
+    if (result == HostDrain::StartResult::kDestinationsBusy) {
+      continue;
+    }
+    if (result == HostDrain::StartResult::kStarted) {
+      update_source(active, name);
+    } else {
+      active.sources.erase(name);
+    }
+    add_candidate(active);
+  }
+}
+
+void DrainScheduler::update_drain(ActiveDrain& active, const HostNameSet& examined_names) {
+  v1::Drain& record = active.drain->record;
+  const uint64_t base_read_bytes = host_registry_.get_base_read_bytes();
+  record.set_base_refetch_bytes(record.base_refetch_bytes() + base_read_bytes -
+                                std::exchange(active.counted_base_read_bytes, base_read_bytes));
+  for (const std::string& name : examined_names) {
+    if (const auto host = active.hosts.find(name); host != active.hosts.end()) {
+      if (record.state() != v1::DRAIN_STATE_RUNNING) {
+        TimePoint wake_time = kNoDeadline;
+        host->second.cancel_migrations(wake_time);
+        set_timer(name, wake_time);
+      }
+      host->second.check_completion();
+    }
+  }
+  if (active.hosts.empty()) {
+    finish_drain(*active.drain);
+  }
+}
+
+void DrainScheduler::finish_drain(Drain& drain) {
+  if (std::ranges::all_of(drain.hosts,
+                          [](const auto& entry) { return entry.second.status().is_safe_to_reboot(); })) {
+    drain.record.set_state(v1::DRAIN_STATE_COMPLETED);
+  } else if (drain.record.state() == v1::DRAIN_STATE_RUNNING) {
+    drain.record.set_state(v1::DRAIN_STATE_INCOMPLETE);
+  }
+  if (inventory_.drains.size() >= active_drains_.size() + kMaxFinishedDrainCount) {
+    erase_drain(std::ranges::find_if(inventory_.drains, [](const auto& entry) {
+                  return !entry.second->is_active();
+                })->first);
+  }
+  drain.record.set_end_time_ns(context_.get_wall_time_ns());
+  inventory_.save_record(drain.record);
+  log_info("drain ended: drain_id={} state={}", drain.record.id(), wire::get_enum_name(drain.record.state()));
+  drain_ended_.notify_all();
+}
+
+}  // namespace handoff::controller

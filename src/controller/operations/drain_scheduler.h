@@ -1,0 +1,77 @@
+#pragma once
+
+#include "controller/operations/host_drain.h"
+#include "controller/operations/host_registry.h"
+#include "controller/operations/source_queue.h"
+
+namespace handoff::controller {
+
+inline constexpr size_t kMaxFinishedDrainCount = 100;
+inline constexpr uint32_t kDefaultMaxAttempts = 8;
+
+// Runs the active drains. Whenever a migration slot may have become free, it gives it to the draining host
+// that has the fewest migrations. It examines a host only when that has changed or its timer has expired.
+class DrainScheduler {
+ public:
+  DrainScheduler(const Context& context, HostClient& host_client, const HostRegistry& host_registry,
+                 MigrationManager& migrations);
+
+  // Returns a running drain of the same hosts instead, unless the request has other options.
+  // Preconditions: request.hosts exist and are sorted, and the defaults are filled in.
+  Result<std::shared_ptr<Drain>> start_drain(const v1::DrainRequest& request);
+  // Cancels the drain's migrations. It then ends in `state`, unless every host is empty by then.
+  void stop_drain(Drain& drain, v1::DrainState state);
+  Task<> wait_for_end(std::shared_ptr<Drain> drain, TimePoint deadline);
+  // Precondition: the drain is not active.
+  void erase_drain(uint64_t drain_id);
+  void record_migration_end(const v1::Migration& migration);
+
+  v1::Drain describe_drain(const Drain& drain) const;
+  // Fails if an active drain has not finished with the host.
+  Result<> check_not_draining(const std::string& host_name) const;
+  size_t get_active_count() const { return active_drains_.size(); }
+
+ private:
+  struct ActiveDrain {
+    ActiveDrain(Inventory& inventory, SharedReservations& reservations,
+                std::shared_ptr<Drain> activated_drain);
+
+    std::shared_ptr<Drain> drain;
+    DrainDestinations destinations;
+    TimePoint deadline = kNoDeadline;
+    uint64_t counted_base_read_bytes = 0;
+    // The hosts that are not finished.
+    std::map<std::string, HostDrain> hosts;
+    // The hosts that have a free slot. Between iterations, they wait for a destination.
+    SourceQueue sources;
+  };
+
+  void activate_drain(const std::shared_ptr<Drain>& drain);
+  HostDrain* find_host_drain(const v1::Migration& migration);
+  Task<> schedule_forever();
+  // Lowers wake_time to the time of an update that it postpones.
+  void update_reservations(TimePoint& wake_time);
+  void examine_all_hosts(const Drain& drain);
+  void update_source(ActiveDrain& active, const std::string& name);
+  void set_timer(const std::string& name, TimePoint wake_time);
+  // Adds the hosts that it examines to examined_names.
+  void start_migrations(HostNameSet& examined_names);
+  void update_drain(ActiveDrain& active, const HostNameSet& examined_names);
+  void finish_drain(Drain& drain);
+
+  const Context& context_;
+  Inventory& inventory_;
+  HostClient& host_client_;
+  const HostRegistry& host_registry_;
+  MigrationManager& migrations_;
+  SharedReservations reservations_;
+  TimePoint next_reservation_time_ = TimePoint::min();
+  std::map<uint64_t, ActiveDrain> active_drains_;
+  std::shared_ptr<HostNameSet> changed_names_ = inventory_.watch_hosts();
+  // When each host must be examined again. An outdated entry only causes an extra examination.
+  std::set<std::pair<TimePoint, std::string>> timers_;
+  Condition drain_ended_;
+  TaskScope tasks_;
+};
+
+}  // namespace handoff::controller

@@ -1,0 +1,357 @@
+#include "controller/operations/group_manager.h"
+
+#include "common/log.h"
+#include "common/names.h"
+#include "controller/state/group_record.h"
+#include "controller/state/host_placement.h"
+#include "controller/state/layouts.h"
+#include "io/combinators.h"
+#include "protocol/enum_names.h"
+
+namespace handoff::controller {
+namespace {
+
+constexpr Duration kOpenTimeout = 2min;
+constexpr Duration kCloseTimeout = 2min;
+constexpr size_t kMaxStartHostCount = 3;
+
+struct Observation {
+  std::string host_name;
+  wire::GroupStatus status;
+};
+
+Task<bool> is_opening(HostClient& host_client, std::string host_name, uint64_t group_id) {
+  const auto host_status = co_await host_client.fetch_status(std::move(host_name));
+  const wire::GroupStatus* status = host_status ? find_group_status(**host_status, group_id) : nullptr;
+  co_return status != nullptr && status->state() == wire::GROUP_STATE_OPENING;
+}
+
+}  // namespace
+
+GroupLock::~GroupLock() {
+  if (group_) {
+    for (const std::string& host_name : group_->hosts) {
+      inventory_.notify_host_changed(host_name);
+    }
+  }
+}
+
+Task<Result<GroupLock>> GroupManager::lock_migrating_group(Result<std::shared_ptr<Group>> group) {
+  CO_RETURN_IF_ERROR(group);
+  GroupLock lock(inventory_, *group, co_await (*group)->mutex.acquire());
+  if (lock->is_erased) {
+    co_return make_error(ErrorCode::kNotFound, "a concurrent command deleted or reassigned {} {}",
+                         lock->get_kind(), lock->get_name());
+  }
+  co_return std::move(lock);
+}
+
+Task<Result<GroupLock>> GroupManager::lock_group(Result<std::shared_ptr<Group>> group) {
+  CO_ASSIGN_OR_RETURN(GroupLock lock, co_await lock_migrating_group(std::move(group)));
+  if (lock->migration) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "{} {} is migrating from host {} to host {}: migration_id={}", lock->get_kind(),
+                         lock->get_name(), lock->migration->source_host(),
+                         lock->migration->destination_host(), lock->migration->id());
+  }
+  co_return std::move(lock);
+}
+
+Task<std::optional<wire::GroupStatus>> GroupManager::refresh_group(Group& group) {
+  std::set<std::string> host_names = std::exchange(group.conflicting_hosts, {});
+  host_names.insert(group.hosts.begin(), group.hosts.end());
+  std::vector<Task<Result<HostStatusPointer>>> fetches;
+  fetches.reserve(host_names.size());
+  for (const std::string& host_name : host_names) {
+    fetches.push_back(host_client_.fetch_status(host_name));
+  }
+  const auto host_statuses = co_await collect_results(std::move(fetches));
+
+  const std::string previous_record = group.record.SerializeAsString();
+  std::vector<Observation> owners;
+  for (size_t index = 0; const std::string& host_name : host_names) {
+    const auto& host_status = host_statuses[index++];
+    const wire::GroupStatus* status =
+        host_status ? find_group_status(**host_status, group.get_id()) : nullptr;
+    if (const auto host = inventory_.find_host(host_name); !host || !host_status) {
+      if (host && (*host)->is_timed_out && host_name != group.record.owner().host()) {
+        record_absence(group.record, host_name);
+      }
+    } else if (status == nullptr) {
+      record_absence(group.record, host_name);
+    } else if (status->state() == wire::GROUP_STATE_OWNED) {
+      owners.push_back({host_name, *status});
+    } else if (!is_recorded(group.record, host_name, *status)) {
+      record_incoming(group.record, host_name, *status);
+    }
+  }
+  std::ranges::sort(owners, {}, [](const Observation& owner) { return owner.status.epoch(); });
+  std::optional<wire::GroupStatus> owner_status;
+  if (!owners.empty() && owners.back().status.epoch() >= group.record.epoch()) {
+    owner_status = owners.back().status;
+    record_owner(group.record, owners.back().host_name, *owner_status);
+    owners.pop_back();
+  }
+  if (group.record.SerializeAsString() != previous_record) {
+    inventory_.save_group(group);
+  }
+
+  // Storage has fenced these hosts, but one that cannot reach storage does not know it.
+  for (const Observation& stale : owners) {
+    if (stale.status.migration_id() == 0) {
+      log_warning("closing a stale-epoch copy: {}={} host={} epoch={} current_epoch={}", group.get_kind(),
+                  group.get_name(), stale.host_name, stale.status.epoch(), group.record.epoch());
+      std::ignore = co_await send_close(group, stale.host_name, kHostCallTimeout);
+    }
+  }
+  co_return owner_status;
+}
+
+Task<Result<wire::GroupStatus>> GroupManager::send_open(Group& group, std::string host_name,
+                                                        wire::OpenMode mode) {
+  if (const Result<> creation = co_await authority_.create_missing_logs(group); !creation) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "cannot create the logs of {} {}: {}",
+                         group.get_kind(), group.get_name(), creation.error().message);
+  }
+  wire::OpenGroupRequest request;
+  *request.mutable_layout() = build_group_layout(inventory_, group.record);
+  request.set_mode(mode);
+  if (mode == wire::OPEN_MODE_TAKEOVER) {
+    const Result<uint64_t> owner_epoch = co_await authority_.read_owner_epoch(group);
+    if (!owner_epoch) {
+      co_return make_error(ErrorCode::kFailedPrecondition, "cannot read the owner of {} {}: {}",
+                           group.get_kind(), group.get_name(), owner_epoch.error().message);
+    }
+    request.set_max_owner_epoch(*owner_epoch);
+  }
+  CO_ASSIGN_OR_RETURN(const auto host, inventory_.find_host(host_name));
+  *request.mutable_known_status() = host->known_status;
+  if (group.record.has_vm()) {
+    *request.mutable_vm() = group.record.vm();
+  }
+  co_await inventory_.sync();
+  const TimePoint deadline = get_time() + kOpenTimeout;
+  while (true) {
+    auto status = co_await host_client_.call(host_name, wire::kOpenGroup, request, kOpenTimeout);
+    if (status) {
+      CO_RETURN_IF_ERROR(check_message_size(*status));
+    }
+    // The host continues an open whose connection was lost. A repetition waits for its result.
+    if (status || !is_transient(status.error()) || mode == wire::OPEN_MODE_INCOMING ||
+        get_time() >= deadline || !co_await is_opening(host_client_, host_name, group.get_id())) {
+      co_return status;
+    }
+  }
+}
+
+Task<Result<wire::GroupStatus>> GroupManager::open_group(Group& group, std::string host_name,
+                                                         wire::OpenMode mode) {
+  CO_ASSIGN_OR_RETURN(const auto host, inventory_.find_host(host_name));
+  CO_RETURN_IF_ERROR(check_destination(*host, get_boot_demand(group)));
+  const bool is_incoming = mode == wire::OPEN_MODE_INCOMING;
+  // That host has a run lease, so its guest may run although its storage lease has expired.
+  if (const auto owner = inventory_.find_host(group.record.owner().host());
+      group.record.has_vm() && owner && *owner != host && !(*owner)->is_timed_out) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "vm {} is on host {}, which reports again",
+                         group.get_name(), (*owner)->get_name());
+  }
+  if (is_incoming) {
+    record_incoming(group.record, host_name, {});
+  } else {
+    group.record.set_opening_host(host_name);
+  }
+  inventory_.save_group(group);
+
+  auto status = co_await send_open(group, host_name, mode);
+  if (status) {
+    log_info("group opened: {}={} host={} mode={} epoch={}", group.get_kind(), group.get_name(), host_name,
+             wire::get_enum_name(mode), status->epoch());
+    (is_incoming ? record_incoming : record_owner)(group.record, host_name, *status);
+  } else if (is_transient(status.error())) {
+    const auto owner_status = co_await refresh_group(group);
+    if (owner_status && group.record.owner().host() == host_name) {
+      status = *owner_status;
+    }
+  } else if (is_incoming) {
+    record_absence(group.record, host_name);
+  } else {
+    group.record.clear_opening_host();
+  }
+  inventory_.save_group(group);
+  co_return status;
+}
+
+Result<std::string> GroupManager::select_start_host(const Group& group) const {
+  const PlacementHints hints{.failure_counts = group.failure_counts,
+                             .preferred_host = group.record.preferred_host()};
+  const Demand demand = get_boot_demand(group);
+  const auto selected = inventory_.host_selector.select_host(demand, hints);
+  if (selected) {
+    return (*selected)->get_name();
+  }
+  // A VM that does not run loses nothing on a host where others have failed.
+  const auto get_rank = [&](const Host& host) {
+    const auto failures = group.failure_counts.find(host.get_name());
+    return std::pair(failures == group.failure_counts.end() ? 0 : failures->second, host.load.vm_count);
+  };
+  const Host* fallback = nullptr;
+  for (const auto& [name, host] : inventory_.hosts) {
+    if (host->state == v1::NODE_STATE_UNHEALTHY && check_destination(*host, demand) &&
+        (fallback == nullptr || get_rank(*host) < get_rank(*fallback))) {
+      fallback = host.get();
+    }
+  }
+  return fallback != nullptr ? Result<std::string>(fallback->get_name()) : Failure(selected.error());
+}
+
+Task<Result<wire::OpenMode>> GroupManager::select_start_mode(Group& group, StartCause cause) {
+  const Duration lease_timeout = cause == StartCause::kCommand ? kLeaseExpiryTimeout : 0s;
+  CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await authority_.select_open_mode(group, lease_timeout));
+  if (cause == StartCause::kReconciliation && mode == wire::OPEN_MODE_ACQUIRE) {
+    CO_RETURN_IF_ERROR(co_await authority_.adopt_unknown_stop(group));
+  }
+  if (cause == StartCause::kReconciliation && mode != wire::OPEN_MODE_ACQUIRE) {
+    // If the outcome of a migration was lost, these are its destination and its source. Either may have the
+    // VM.
+    CO_ASSIGN_OR_RETURN(std::string owner_name, co_await authority_.read_owner_name(group));
+    for (const std::string& name : std::set{owner_name, group.record.owner().host()}) {
+      CO_RETURN_IF_ERROR(co_await takeover_gate_.check_takeover(group, name));
+    }
+  }
+  if (const auto owner = inventory_.find_host(group.record.owner().host());
+      owner && !(*owner)->is_timed_out) {
+    co_return make_error(ErrorCode::kUnavailable, "vm {} is on host {}, which reports again",
+                         group.get_name(), (*owner)->get_name());
+  }
+  co_return mode;
+}
+
+Task<Result<>> GroupManager::start_vm(Group& group, std::string host_name, StartCause cause) {
+  // The key is the host's name.
+  std::map<std::string, Error> failures;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await select_start_mode(group, cause));
+    // A host that cannot boot the VM detaches it. Any other failure would recur on the next host.
+    if (!failures.empty() && mode != wire::OPEN_MODE_ACQUIRE) {
+      co_return Failure(failures.at(group.boot_host));
+    }
+    CO_ASSIGN_OR_RETURN(group.boot_host, host_name.empty() ? select_start_host(group) : host_name);
+    if (failures.contains(group.boot_host)) {
+      co_return Failure(failures.at(group.boot_host));
+    }
+    const auto status = co_await open_group(group, group.boot_host, mode);
+    if (status) {
+      break;
+    }
+    ++group.failure_counts[group.boot_host];
+    failures.emplace(group.boot_host, status.error());
+    if (!host_name.empty() || is_transient(status.error()) || is_attached(group.record) ||
+        failures.size() == kMaxStartHostCount) {
+      co_return Failure(status.error());
+    }
+  }
+  for (const auto& [failed_name, error] : failures) {
+    if (const auto host = inventory_.find_host(failed_name)) {
+      (*host)->health.record_vm_failure(group.get_name(), error.message);
+    }
+  }
+  if (group.crash_count == 0) {
+    group.failure_counts.clear();
+  }
+  group.boot_time = get_time();
+  group.reason.clear();
+  co_return {};
+}
+
+Task<Result<>> GroupManager::send_close(const Group& group, std::string host_name, Duration timeout,
+                                        bool discard_if_full) {
+  wire::CloseGroupRequest request;
+  request.set_group_id(group.get_id());
+  request.set_discard_if_full(discard_if_full);
+  co_await inventory_.sync();
+  const TimePoint deadline = get_time() + timeout;
+  while (true) {
+    const auto response = co_await host_client_.call(host_name, wire::kCloseGroup, request, timeout);
+    // The host answers kTimeout while it is still writing back.
+    if (response || response.error().code != ErrorCode::kTimeout || get_time() >= deadline) {
+      CO_RETURN_IF_ERROR(response);
+      co_return {};
+    }
+  }
+}
+
+Task<Result<>> GroupManager::close_on_host(Group& group, std::string host_name, bool discard_if_full) {
+  CO_RETURN_IF_ERROR(co_await send_close(group, host_name, kCloseTimeout, discard_if_full));
+  if (group.record.owner().host() == host_name) {
+    record_detachment(group.record);
+  }
+  record_absence(group.record, host_name);
+  inventory_.save_group(group);
+  co_return {};
+}
+
+Task<Result<>> GroupManager::detach_group(Group& group, bool discard_if_full) {
+  for (const std::string& host_name : {group.record.opening_host(), group.record.owner().host()}) {
+    const auto host = inventory_.find_host(host_name);
+    if (host && !(*host)->is_timed_out) {
+      CO_RETURN_IF_ERROR(co_await close_on_host(group, host_name, discard_if_full));
+    }
+  }
+  if (group.record.has_owner() || group.record.is_abandoned() ||
+      (group.record.has_unrecorded_stop() && has_ownership_log(inventory_, group.record))) {
+    co_return co_await authority_.force_detachment(group);
+  }
+  co_return {};
+}
+
+void GroupManager::add_standalone_group(const std::string& disk_name) {
+  stored::Group record;
+  record.set_id(context_.generate_id());
+  record.add_disks(disk_name);
+  inventory_.add_group(std::move(record));
+}
+
+Result<> GroupManager::validate_new_group(const stored::Group& record) const {
+  const std::set<std::string> disk_names(record.disks().begin(), record.disks().end());
+  if (disk_names.empty() || disk_names.size() > wire::kMaxDisksPerGroup ||
+      std::ssize(disk_names) != record.disks_size()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a VM needs 1 to {} distinct disks: disk_count={} distinct_count={}",
+                      wire::kMaxDisksPerGroup, record.disks_size(), disk_names.size());
+  }
+  if (record.has_vm()) {
+    RETURN_IF_ERROR(validate_name("vm", record.vm().name()));
+    if (inventory_.vms.contains(record.vm().name())) {
+      return make_error(ErrorCode::kAlreadyExists, "vm {} already exists", record.vm().name());
+    }
+  }
+  return check_message_size(record.vm());
+}
+
+Result<std::shared_ptr<Group>> GroupManager::merge_groups(stored::Group record) {
+  RETURN_IF_ERROR(validate_new_group(record));
+  std::vector<std::shared_ptr<Group>> old_groups;
+  for (const std::string& disk_name : record.disks()) {
+    ASSIGN_OR_RETURN(auto group, inventory_.find_disk_group(disk_name));
+    if (group->record.has_vm() || has_ownership_log(inventory_, group->record)) {
+      return make_error(ErrorCode::kFailedPrecondition, "disk {} is in use", disk_name);
+    }
+    old_groups.push_back(std::move(group));
+  }
+  const auto batch = inventory_.begin_batch();
+  for (const auto& group : old_groups) {
+    inventory_.erase_group(*group);
+  }
+  return inventory_.add_group(std::move(record));
+}
+
+void GroupManager::split_group(Group& group) {
+  const auto batch = inventory_.begin_batch();
+  const auto disk_names = group.record.disks();
+  inventory_.erase_group(group);
+  for (const std::string& disk_name : disk_names) {
+    add_standalone_group(disk_name);
+  }
+}
+
+}  // namespace handoff::controller

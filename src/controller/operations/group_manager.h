@@ -1,0 +1,82 @@
+#pragma once
+
+#include "controller/operations/ownership_authority.h"
+#include "controller/operations/takeover_gate.h"
+
+namespace handoff::controller {
+
+// Exclusive access to a group that exists. No migration starts while it is held.
+class GroupLock {
+ public:
+  GroupLock(Inventory& inventory, std::shared_ptr<Group> group, Semaphore::Permit permit)
+      : inventory_(inventory), group_(std::move(group)), permit_(std::move(permit)) {}
+  GroupLock(GroupLock&&) = default;
+  ~GroupLock();
+
+  Group& operator*() const { return *group_; }
+  Group* operator->() const { return group_.get(); }
+
+ private:
+  Inventory& inventory_;
+  std::shared_ptr<Group> group_;
+  Semaphore::Permit permit_;
+};
+
+// A command waits for a lease to expire, and not for the TakeoverGate.
+enum class StartCause { kCommand, kReconciliation };
+
+// Opens and closes groups on hosts. Every method that takes a Group& requires its lock.
+class GroupManager {
+ public:
+  GroupManager(const Context& context, HostClient& host_client, OwnershipAuthority& authority,
+               TakeoverGate& takeover_gate)
+      : context_(context),
+        inventory_(context.inventory),
+        host_client_(host_client),
+        authority_(authority),
+        takeover_gate_(takeover_gate) {}
+
+  // Passes on the error of `group`. Fails with kNotFound if the group is erased during the wait, and with
+  // kFailedPrecondition if it is migrating.
+  Task<Result<GroupLock>> lock_group(Result<std::shared_ptr<Group>> group);
+  // Also locks a migrating group. The caller must end the migration before it commands a host.
+  Task<Result<GroupLock>> lock_migrating_group(Result<std::shared_ptr<Group>> group);
+
+  // Updates the record from fresh statuses of the hosts that may have the group: the highest epoch wins.
+  // Returns the owner's status, if it answered. The group's migration may call this without the lock.
+  Task<std::optional<wire::GroupStatus>> refresh_group(Group& group);
+
+  // Checks the host and reserves its capacity before the first suspension.
+  Task<Result<wire::GroupStatus>> open_group(Group& group, std::string host_name, wire::OpenMode mode);
+  // Starts the VM unless a live owner has it. If host_name is empty, it prefers the VM's last host, and tries
+  // others if that fails.
+  Task<Result<>> start_vm(Group& group, std::string host_name, StartCause cause);
+
+  Task<Result<>> close_on_host(Group& group, std::string host_name, bool discard_if_full = false);
+  // Ends the ownership, also that of a crashed host. Incoming exports remain.
+  Task<Result<>> detach_group(Group& group, bool discard_if_full = false);
+
+  void add_standalone_group(const std::string& disk_name);
+  // Checks the disk list, and the name and size of the VM.
+  Result<> validate_new_group(const stored::Group& record) const;
+  // Replaces the standalone groups of record.disks by `record`. Fails unless their ownership logs are
+  // deleted.
+  Result<std::shared_ptr<Group>> merge_groups(stored::Group record);
+  // Replaces the group by one group for each disk. Precondition: its ownership log is deleted.
+  void split_group(Group& group);
+
+ private:
+  Task<Result<>> send_close(const Group& group, std::string host_name, Duration timeout,
+                            bool discard_if_full = false);
+  Task<Result<wire::GroupStatus>> send_open(Group& group, std::string host_name, wire::OpenMode mode);
+  Task<Result<wire::OpenMode>> select_start_mode(Group& group, StartCause cause);
+  Result<std::string> select_start_host(const Group& group) const;
+
+  const Context& context_;
+  Inventory& inventory_;
+  HostClient& host_client_;
+  OwnershipAuthority& authority_;
+  TakeoverGate& takeover_gate_;
+};
+
+}  // namespace handoff::controller

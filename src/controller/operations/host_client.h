@@ -1,0 +1,79 @@
+#pragma once
+
+#include "controller/operations/context.h"
+#include "io/race.h"
+#include "protocol/host_methods.h"
+
+namespace handoff::controller {
+
+inline constexpr Duration kHostCallTimeout = 3s;
+
+using HostStatusPointer = std::shared_ptr<const wire::HostStatus>;
+
+// Sends requests to hosts by name.
+class HostClient {
+ public:
+  explicit HostClient(const Context& context) : context_(context) {}
+
+  // Also fails, with kUnavailable, as soon as the host has timed out. A command, which is a request with
+  // status_time_ns, fails without an answer only once the host can no longer start it.
+  template <typename Request, typename Response>
+  Task<Result<Response>> call(std::string host_name, const rpc::Method<Request, Response>& method,
+                              std::type_identity_t<Request> request, Duration timeout = kHostCallTimeout) {
+    CO_ASSIGN_OR_RETURN(const auto host, context_.inventory.find_host(host_name));
+    std::optional<TimePoint> expiry_time;
+    if constexpr (requires { request.status_time_ns(); }) {
+      if (host->known_status.incarnation() == 0) {
+        CO_RETURN_IF_ERROR(co_await fetch_status(host_name));
+      }
+      if (host->known_status_time_ns) {
+        request.set_status_time_ns(*host->known_status_time_ns);
+        expiry_time = host->command_expiry_time;
+      }
+    }
+    const uint64_t incarnation = host->known_status.incarnation();
+    bool is_answered = host->is_timed_out;
+    rpc::Client& client = context_.clients.get_client({host->record.address(), 0, {Role::kHost, host_name}});
+    const auto fail_when_down = [&]() -> Task<Result<rpc::Reply<Response>>> {
+      while (!host->is_timed_out) {
+        co_await host->timed_out.wait();
+      }
+      co_return make_error(ErrorCode::kUnavailable, "the host is down");
+    };
+    auto attempt = host->is_timed_out
+                       ? fail_when_down()
+                       : race_tasks(client.call(method, std::move(request), timeout, {}, &is_answered),
+                                    fail_when_down());
+    auto reply = co_await attempt;
+    // The requests to a process end with it.
+    while (!is_answered && expiry_time > get_time() && host->known_status.incarnation() == incarnation) {
+      co_await sleep_until(std::min(*expiry_time, get_time() + kIncarnationPollInterval));
+    }
+    if (!reply) {
+      co_return make_error(reply.error().code, "host {}: {}", host_name,
+                           sanitize_reason(reply.error().message));
+    }
+    co_return std::move(reply->message);
+  }
+
+  // Returns a status that the host started after this call, so it reflects every command answered earlier.
+  // If the host is cordoned, no earlier command can add a group to it afterwards.
+  // Concurrent calls share a request. Fails if the host is restarting.
+  Task<Result<HostStatusPointer>> fetch_status(std::string host_name);
+
+ private:
+  static constexpr Duration kIncarnationPollInterval = 50ms;
+
+  Task<Result<HostStatusPointer>> request_status(std::string host_name);
+  Task<> serve_status_waiters(std::string host_name);
+
+  const Context& context_;
+  // Has an entry while a request is in flight. The value is the result of the request after that one.
+  std::map<std::string, std::optional<Future<Result<HostStatusPointer>>>> next_statuses_;
+  TaskScope tasks_;
+};
+
+// Returns nullptr if the host does not have the group.
+const wire::GroupStatus* find_group_status(const wire::HostStatus& status, uint64_t group_id);
+
+}  // namespace handoff::controller

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "controller/operations/reconciler.h"
+
+namespace handoff::controller {
+
+// Registers hosts from their reports, decides their health, and detects those that stop reporting.
+class HostRegistry {
+ public:
+  HostRegistry(const Context& context, HostClient& host_client, TakeoverGate& takeover_gate,
+               Reconciler& reconciler);
+
+  Task<Result<wire::HostReportResponse>> handle_report(wire::HostStatus status);
+  // The base-image bytes that all hosts have read from storage during this term.
+  uint64_t get_base_read_bytes() const { return base_read_bytes_; }
+
+ private:
+  struct ReportOrder {
+    std::optional<uint64_t> last_sequence;
+    uint64_t previous_incarnation = 0;
+  };
+
+  Task<Result<>> check_name_is_free(const wire::HostStatus& status);
+  void update_host(Host& host, const wire::HostStatus& status, bool is_first_report);
+  void update_state(Host& host, const wire::HostStatus& status);
+  Duration get_timeout(const Host& host) const;
+  wire::HostReportResponse make_response(const Host& host, const wire::HostStatus& status) const;
+  Task<> detect_timeouts();
+
+  const Context& context_;
+  HostClient& host_client_;
+  TakeoverGate& takeover_gate_;
+  Reconciler& reconciler_;
+  std::map<std::string, ReportOrder> report_orders_;
+  uint64_t base_read_bytes_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace handoff::controller

@@ -1,0 +1,204 @@
+#include "controller/operations/image_manager.h"
+
+#include <deque>
+
+#include "common/names.h"
+#include "common/ranges.h"
+#include "common/units.h"
+#include "controller/state/layouts.h"
+#include "controller/state/replica_placement.h"
+#include "io/combinators.h"
+#include "protocol/limits.h"
+#include "repair/repair.h"
+#include "replication/ownership_group.h"
+
+namespace handoff::controller {
+namespace {
+
+constexpr Duration kStorageTimeout = 60s;
+constexpr size_t kMaxInFlightRecordCount = 32;
+
+// Appends validated chunks to a volume, with a bounded number of uncommitted records.
+class ChunkWriter {
+ public:
+  explicit ChunkWriter(replication::VolumeStore& volume) : volume_(volume) {}
+
+  Task<Result<>> write_chunk(v1::DataChunk chunk) {
+    const replication::VolumeGeometry& geometry = volume_.get_geometry();
+    const uint64_t length = align_up(chunk.data().size(), kSectorSize);
+    if (chunk.offset() % kSectorSize != 0 || chunk.offset() < next_offset_ ||
+        chunk.offset() > geometry.size ||
+        length > std::min(wire::kMaxRecordPayloadSize, geometry.size - chunk.offset()) ||
+        (length != chunk.data().size() && chunk.offset() + length != geometry.size)) {
+      co_return make_error(
+          ErrorCode::kInvalidArgument,
+          "chunks must be sector-aligned, ascending, inside the image and at most {}: offset={} "
+          "length={} previous_end={} image_size={}",
+          format_size(wire::kMaxRecordPayloadSize), chunk.offset(), chunk.data().size(), next_offset_,
+          geometry.size);
+    }
+    const auto bytes = std::make_shared<std::string>(std::move(*chunk.mutable_data()));
+    bytes->resize(length);
+    const Buffer data(bytes, std::as_writable_bytes(std::span(*bytes)));
+    next_offset_ = chunk.offset() + length;
+    for (ByteRange remaining{chunk.offset(), length}; remaining.length > 0;) {
+      const ByteRange range = take_aligned_prefix(remaining, geometry.segment_size);
+      const size_t log_index = geometry.get_log_index(range.offset);
+      CO_RETURN_IF_ERROR(co_await wait_for_commits(kMaxInFlightRecordCount - 1));
+      CO_RETURN_IF_ERROR(
+          co_await volume_.acquire_credit(log_index, range.length, 1, wire::TRAFFIC_CLASS_WRITEBACK));
+      commits_.push_back(volume_.append(log_index, {{range}},
+                                        {data.slice(range.offset - chunk.offset(), range.length)},
+                                        wire::TRAFFIC_CLASS_WRITEBACK));
+    }
+    co_return {};
+  }
+
+  Task<Result<>> wait_for_commits(size_t max_in_flight_count) {
+    for (; commits_.size() > max_in_flight_count; commits_.pop_front()) {
+      CO_RETURN_IF_ERROR(co_await commits_.front().wait());
+    }
+    co_return {};
+  }
+
+ private:
+  replication::VolumeStore& volume_;
+  uint64_t next_offset_ = 0;
+  std::deque<Future<Result<>>> commits_;
+};
+
+}  // namespace
+
+ImageManager::ImageManager(const Context& context, LogManager& logs)
+    : context_(context), inventory_(context.inventory), logs_(logs) {
+  for (auto& [name, image] : inventory_.images) {
+    if (!image.is_complete()) {
+      tasks_.spawn(resolve_interrupted_import(image.record));
+    }
+  }
+}
+
+Result<stored::Image*> ImageManager::allocate_image(const v1::ImageHeader& header) {
+  RETURN_IF_ERROR(validate_name("image", header.name()));
+  if (header.size() == 0 || header.size() > kMaxDiskSize) {
+    return make_error(ErrorCode::kInvalidArgument, "the size of an image must be 1 byte to {}: size={}",
+                      format_size(kMaxDiskSize), header.size());
+  }
+  if (inventory_.find_image(header.name())) {
+    return make_error(ErrorCode::kAlreadyExists, "image {} already exists", header.name());
+  }
+  if (inventory_.images.contains(header.name())) {
+    return make_error(ErrorCode::kFailedPrecondition, "image {} is being imported", header.name());
+  }
+  const auto batch = inventory_.begin_batch();
+  stored::Image record;
+  record.set_name(header.name());
+  record.set_create_time_ns(context_.get_wall_time_ns());
+  stored::Log prototype;
+  prototype.set_image(header.name());
+  ASSIGN_OR_RETURN(const uint64_t import_log_id, logs_.allocate_log(prototype));
+  record.set_import_log_id(import_log_id);
+  ASSIGN_OR_RETURN(*record.mutable_volume(),
+                   logs_.allocate_volume(prototype, align_up(header.size(), kSectorSize), kImageSegmentSize,
+                                         std::min<uint64_t>(inventory_.servers.size(), kMaxLogsPerImage)));
+  inventory_.save_record(record);
+  return &(inventory_.images[header.name()].record = std::move(record));
+}
+
+// Nothing else erases an incomplete image, so the record stays valid until it is sealed.
+Task<Result<>> ImageManager::import_image(v1::ImageHeader header, ChunkSource read_chunk) {
+  CO_ASSIGN_OR_RETURN(stored::Image* const image, allocate_image(header));
+  Result<> result = co_await write_image(*image, std::move(read_chunk));
+  if (!result) {
+    delete_image(header.name());
+  }
+  co_return result;
+}
+
+Task<Result<>> ImageManager::write_image(stored::Image& image, ChunkSource read_chunk) {
+  std::vector<uint64_t> log_ids(image.volume().log_ids().begin(), image.volume().log_ids().end());
+  log_ids.push_back(image.import_log_id());
+  CO_RETURN_IF_ERROR(co_await logs_.create_logs(std::move(log_ids)));
+  wire::GroupLayout layout;
+  layout.set_group_id(image.volume().id());
+  *layout.mutable_ownership_log() = build_log_layout(inventory_, image.import_log_id());
+  *layout.add_disks()->mutable_overlay() = build_volume_layout(inventory_, image.volume());
+  co_await inventory_.sync();
+  replication::OwnershipGroup ownership(context_.storage_pool, std::move(layout));
+  const auto run_step = [](Task<Result<>> step) {
+    return run_with_timeout(std::move(step), kStorageTimeout, "a write of the image to storage");
+  };
+  CO_RETURN_IF_ERROR(co_await run_step(ownership.acquire(wire::OPEN_MODE_ACQUIRE)));
+
+  ChunkWriter writer(ownership.get_disk(0));
+  while (true) {
+    CO_ASSIGN_OR_RETURN(std::optional<v1::DataChunk> chunk, co_await read_chunk());
+    if (!chunk) {
+      break;
+    }
+    image.set_data_bytes(image.data_bytes() + chunk->data().size());
+    CO_RETURN_IF_ERROR(co_await run_step(writer.write_chunk(std::move(*chunk))));
+  }
+  CO_RETURN_IF_ERROR(co_await run_step(writer.wait_for_commits(0)));
+  const std::vector<wire::Position> positions = ownership.get_committed_positions(0);
+  CO_RETURN_IF_ERROR(co_await run_step(ownership.detach()));
+  seal_image(image, positions);
+  co_return {};
+}
+
+void ImageManager::seal_image(stored::Image& image, const std::vector<wire::Position>& positions) {
+  const auto batch = inventory_.begin_batch();
+  for (const wire::Position position : positions) {
+    *image.mutable_volume()->add_sealed_positions() = wire::encode_position(position);
+  }
+  inventory_.save_record(image);
+  logs_.delete_log(image.import_log_id());
+}
+
+void ImageManager::delete_image(const std::string& name) {
+  const auto batch = inventory_.begin_batch();
+  const auto node = inventory_.images.extract(name);
+  const stored::Image& image = node.mapped().record;
+  logs_.delete_volume(image.volume());
+  logs_.delete_log(image.import_log_id());
+  inventory_.erase_record(image);
+}
+
+// If storage has deleted the import's ownership log, the import ended after an etcd backup was made. The
+// image may then have clones, so it is deleted only if its data is.
+Task<> ImageManager::resolve_interrupted_import(stored::Image& image) {
+  while (true) {
+    const wire::LogLayout import_log = build_log_layout(inventory_, image.import_log_id());
+    // A creation has no effect on an existing or deleted log, and makes the probe conclusive.
+    std::ignore = co_await repair::create_log(context_.clients, import_log);
+    const auto replies = co_await logs_.probe_log(image.import_log_id());
+    if (replies) {
+      break;
+    }
+    if (replies.error().code == ErrorCode::kNotFound) {
+      const Result<> sealing = co_await seal_from_storage(image);
+      if (sealing) {
+        co_return;
+      }
+      if (sealing.error().code == ErrorCode::kNotFound) {
+        break;
+      }
+    }
+    co_await sleep_for(1s);
+  }
+  delete_image(image.name());
+}
+
+// Every record of a finished import is committed, so the most advanced replica of a quorum has the last one.
+Task<Result<>> ImageManager::seal_from_storage(stored::Image& image) {
+  std::vector<wire::Position> positions;
+  for (const uint64_t log_id : image.volume().log_ids()) {
+    CO_ASSIGN_OR_RETURN(const auto replies, co_await logs_.probe_log(log_id));
+    positions.push_back(repair::get_most_advanced_position(replies));
+    CO_RETURN_IF_ERROR(co_await logs_.create_logs({log_id}));
+  }
+  seal_image(image, positions);
+  co_return {};
+}
+
+}  // namespace handoff::controller

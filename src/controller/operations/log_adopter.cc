@@ -1,0 +1,169 @@
+#include "controller/operations/log_adopter.h"
+
+#include <fmt/format.h>
+
+#include "common/log.h"
+
+namespace handoff::controller {
+namespace {
+
+constexpr size_t kMaxConcurrentCallCount = 16;
+
+}  // namespace
+
+LogAdopter::LogAdopter(const Context& context, RecordRebuilder& rebuilder)
+    : context_(context),
+      rebuilder_(rebuilder),
+      adoptions_("log adoption", 1, 30s, [this](uint64_t /*id*/) { return adopt_logs(); }) {
+  adoptions_.enqueue(0);
+}
+
+Task<Result<>> LogAdopter::complete_inventory() {
+  const Result<> adoption = co_await adopt_logs();
+  if (!adoption) {
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "storage may have data that the controller has no record of, as after an etcd restore: {}",
+        adoption.error().message);
+  }
+  co_return {};
+}
+
+Task<Result<>> LogAdopter::adopt_logs() {
+  const Semaphore::Permit lock = co_await mutex_.acquire();
+  const ScopeExit clear_logs([this] {
+    unknown_logs_.clear();
+    unclaimed_disks_.clear();
+  });
+  CO_ASSIGN_OR_RETURN(unknown_logs_, co_await find_unknown_logs(context_));
+  for (const auto& [log_id, log] : unknown_logs_) {
+    if (log.label.has_disk()) {
+      unclaimed_disks_[log.label.disk().volume().id()] = log.label;
+    }
+  }
+  Result<> result;
+  // A disk needs its base image, and is adopted by itself only if no group has claimed it.
+  for (const auto kind : {stored::LogLabel::kImage, stored::LogLabel::kGroup, stored::LogLabel::kDisk}) {
+    std::vector<uint64_t> log_ids;
+    for (const auto& [log_id, log] : unknown_logs_) {
+      if (log.label.parent_case() == kind) {
+        log_ids.push_back(log_id);
+      }
+    }
+    co_await run_for_each(std::move(log_ids), kMaxConcurrentCallCount, [&](uint64_t log_id) -> Task<> {
+      const Result<> adoption = co_await adopt_log(unknown_logs_.at(log_id));
+      if (!adoption && adoption.error().code != ErrorCode::kNotFound &&
+          !context_.inventory.logs.contains(log_id)) {
+        log_warning("cannot adopt an unknown log: log_id={} error={}", log_id, adoption.error().message);
+        result = result ? adoption : result;
+      }
+    });
+  }
+  context_.inventory.is_complete = result.has_value();
+  co_return result;
+}
+
+// Returns kNotFound if the deletion of the log's volume was interrupted.
+Task<Failure> LogAdopter::explain_missing_log(uint64_t log_id) const {
+  const repair::ReplicaCaller caller(context_.clients, log_id);
+  for (const auto& [server_id, server] : context_.inventory.servers) {
+    if (server.is_up()) {
+      const auto response = co_await caller.call(server.get_descriptor(), wire::kProbe);
+      if (response && response->status() == wire::LOG_STATUS_DELETED) {
+        co_return make_error(ErrorCode::kNotFound, "log {} was deleted", log_id);
+      }
+    }
+  }
+  co_return make_error(ErrorCode::kFailedPrecondition, "no server has log {} of a volume", log_id);
+}
+
+Task<Result<wire::VolumeLayout>> LogAdopter::probe_volume(const stored::Volume& volume,
+                                                          bool is_sealed) const {
+  wire::VolumeLayout layout;
+  layout.set_volume_id(volume.id());
+  layout.set_size(volume.size());
+  layout.set_segment_size(volume.segment_size());
+  for (const uint64_t log_id : volume.log_ids()) {
+    const auto log = unknown_logs_.find(log_id);
+    if (log == unknown_logs_.end()) {
+      co_return co_await explain_missing_log(log_id);
+    }
+    CO_ASSIGN_OR_RETURN(const auto replies, co_await rebuilder_.probe_log(log->second.layout));
+    *layout.add_logs() = log->second.layout;
+    if (is_sealed) {
+      // Every record of a finished import is committed.
+      *layout.add_sealed_positions() = wire::encode_position(repair::get_most_advanced_position(replies));
+    }
+  }
+  co_return layout;
+}
+
+Task<Result<>> LogAdopter::adopt_log(const UnknownLog& log) {
+  if (log.label.has_image()) {
+    return adopt_image(log.label.image());
+  }
+  return log.label.has_disk() ? adopt_disk(log.label) : adopt_group(log);
+}
+
+Task<Result<>> LogAdopter::adopt_image(const stored::Image& image) {
+  if (unknown_logs_.contains(image.import_log_id())) {
+    co_return make_error(ErrorCode::kNotFound, "the import of image {} did not finish", image.name());
+  }
+  CO_ASSIGN_OR_RETURN(const auto layout, co_await probe_volume(image.volume(), /*is_sealed=*/true));
+  co_return rebuilder_.add_image(image, layout);
+}
+
+Task<Result<MissingDisk>> LogAdopter::probe_disk(const stored::LogLabel& label) const {
+  MissingDisk disk{.record = label.disk()};
+  CO_ASSIGN_OR_RETURN(disk.layout, co_await probe_volume(disk.record.volume(), /*is_sealed=*/false));
+  disk.record.clear_base_image();
+  if (!label.volume_ids().empty()) {
+    CO_ASSIGN_OR_RETURN(*disk.record.mutable_base_image(), rebuilder_.find_image_name(label.volume_ids(0)));
+  }
+  co_return std::move(disk);
+}
+
+Task<Result<>> LogAdopter::adopt_disk(const stored::LogLabel& label) {
+  if (!unclaimed_disks_.contains(label.disk().volume().id())) {
+    co_return {};
+  }
+  auto disk = co_await probe_disk(label);
+  if (!disk && disk.error().code == ErrorCode::kFailedPrecondition) {
+    // The creation of a disk that has never had an owner may have been interrupted. It has no data.
+    const auto replies =
+        co_await rebuilder_.probe_log(unknown_logs_.at(label.disk().volume().log_ids(0)).layout);
+    if (replies && repair::get_max_promised_epoch(*replies) == 0) {
+      co_return {};
+    }
+  }
+  CO_RETURN_IF_ERROR(disk);
+  co_return rebuilder_.add_disk(std::move(*disk));
+}
+
+Task<Result<>> LogAdopter::adopt_group(const UnknownLog& log) {
+  const auto replies = co_await rebuilder_.probe_log(log.layout);
+  if (!replies && replies.error().code == ErrorCode::kNotFound) {
+    co_return {};
+  }
+  // Unless the log is known to be deleted, its disks must not be adopted without it.
+  std::map<uint64_t, stored::LogLabel> claimed_disks;
+  for (const uint64_t volume_id : log.label.volume_ids()) {
+    claimed_disks.insert(unclaimed_disks_.extract(volume_id));
+  }
+  CO_RETURN_IF_ERROR(replies);
+  const auto is_available = [&](const std::string& name, uint64_t volume_id) {
+    return claimed_disks.contains(volume_id) || rebuilder_.has_disk(name, volume_id);
+  };
+  if (!std::ranges::equal(log.label.group().disks(), log.label.volume_ids(), is_available)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "a disk of the group has no record or label: disks={}",
+                         fmt::join(log.label.group().disks(), ","));
+  }
+  std::vector<MissingDisk> missing_disks;
+  for (const auto& [volume_id, label] : claimed_disks) {
+    CO_ASSIGN_OR_RETURN(missing_disks.emplace_back(), co_await probe_disk(label));
+  }
+  co_return co_await rebuilder_.add_group(log.label.group(), log.layout, std::move(missing_disks));
+}
+
+}  // namespace handoff::controller

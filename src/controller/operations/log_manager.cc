@@ -1,0 +1,233 @@
+#include "controller/operations/log_manager.h"
+
+#include "controller/state/layouts.h"
+#include "controller/state/replica_placement.h"
+#include "io/combinators.h"
+#include "protocol/limits.h"
+#include "repair/repair.h"
+
+namespace handoff::controller {
+namespace {
+
+constexpr size_t kMaxConcurrentDeletionCount = 64;
+constexpr Duration kProbeGracePeriod = 50ms;
+// A multiple of every shard count up to 16, and of 32 and 64.
+constexpr uint64_t kCommonShardCountMultiple = 2'882'880;
+
+// A log's shard is its ID modulo the shard count, and the logs of one shard share their connections.
+uint64_t move_id_to_same_shard(uint64_t random_id, uint64_t other_log_id) {
+  return random_id - random_id % kCommonShardCountMultiple + other_log_id % kCommonShardCountMultiple;
+}
+
+}  // namespace
+
+LogManager::LogManager(const Context& context, LayoutPublisher& layout_publisher)
+    : context_(context),
+      inventory_(context.inventory),
+      layout_publisher_(layout_publisher),
+      deletions_("log deletion", kMaxConcurrentDeletionCount, 30s,
+                 std::bind_front(&LogManager::delete_replicas, this)) {
+  for (const auto& [log_id, log] : inventory_.logs) {
+    if (log.record.is_deleted()) {
+      deletions_.enqueue(log_id);
+    }
+  }
+}
+
+Result<uint64_t> LogManager::allocate_log(stored::Log prototype, uint64_t colocated_log_id) {
+  std::vector<uint64_t> server_ids;
+  if (colocated_log_id != 0) {
+    server_ids = list_member_ids(inventory_.logs.at(colocated_log_id).record);
+    std::erase_if(server_ids, [this](uint64_t server_id) {
+      const StorageServer& server = inventory_.servers.at(server_id);
+      return !server.is_up() || server.needs_replacement;
+    });
+  }
+  if (server_ids.size() != kReplicaCount) {
+    ASSIGN_OR_RETURN(server_ids, select_replica_set(inventory_, context_.runtime));
+  }
+  const uint64_t random_id = context_.generate_id();
+  prototype.set_id(colocated_log_id != 0 ? move_id_to_same_shard(random_id, colocated_log_id)
+                                         : select_data_log_id(inventory_, server_ids, random_id));
+  prototype.set_membership_number(1);
+  prototype.mutable_member_ids()->Assign(server_ids.begin(), server_ids.end());
+  Log& log = inventory_.logs[prototype.id()];
+  log.record = std::move(prototype);
+  inventory_.save_log(log);
+  return log.record.id();
+}
+
+Result<stored::Volume> LogManager::allocate_volume(const stored::Log& prototype, uint64_t size,
+                                                   uint64_t segment_size, uint64_t max_log_count) {
+  stored::Volume volume;
+  volume.set_id(context_.generate_id());
+  volume.set_size(size);
+  volume.set_segment_size(segment_size);
+  const uint64_t log_count = std::min(align_up(size, segment_size) / segment_size, max_log_count);
+  for (uint64_t index = 0; index < log_count; ++index) {
+    // Only the first allocation can fail, because the servers' states do not change in between.
+    ASSIGN_OR_RETURN(const uint64_t log_id, allocate_log(prototype));
+    volume.add_log_ids(log_id);
+  }
+  return volume;
+}
+
+Task<Result<>> LogManager::create_logs(std::vector<uint64_t> log_ids) {
+  std::vector<Task<Result<>>> tasks;
+  tasks.reserve(log_ids.size());
+  for (const uint64_t log_id : log_ids) {
+    tasks.push_back(create_log(log_id));
+  }
+  return run_all(std::move(tasks));
+}
+
+Task<Result<>> LogManager::create_log(uint64_t log_id) {
+  CO_ASSIGN_OR_RETURN(Log * log, find_live_log(log_id));
+  if (log->record.is_created()) {
+    co_return {};
+  }
+  const wire::LogLayout layout = build_labeled_log_layout(inventory_, log_id);
+  co_await inventory_.sync();
+  CO_RETURN_IF_ERROR(co_await repair::create_log(context_.clients, layout));
+  CO_ASSIGN_OR_RETURN(log, find_live_log(log_id));
+  log->record.set_is_created(true);
+  inventory_.save_record(log->record);
+  co_return {};
+}
+
+Result<Log*> LogManager::find_live_log(uint64_t log_id) {
+  const auto entry = inventory_.logs.find(log_id);
+  if (entry == inventory_.logs.end() || entry->second.record.is_deleted()) {
+    return make_error(ErrorCode::kNotFound, "log {} was deleted", log_id);
+  }
+  return &entry->second;
+}
+
+void LogManager::delete_log(uint64_t log_id) {
+  if (const auto log = find_live_log(log_id)) {
+    (*log)->record.set_is_deleted(true);
+    inventory_.save_log(**log);
+    deletions_.enqueue(log_id);
+  }
+}
+
+void LogManager::delete_volume(const stored::Volume& volume) {
+  for (const uint64_t log_id : volume.log_ids()) {
+    delete_log(log_id);
+  }
+}
+
+Task<Result<>> LogManager::delete_log_at_quorum(uint64_t log_id) {
+  wire::LogLayout layout;
+  uint64_t final_epoch = 0;
+  // A concurrent replacement can create a quorum that the previous round has not reached.
+  while (find_live_log(log_id) &&
+         inventory_.logs.at(log_id).record.membership_number() != layout.membership().number()) {
+    layout = build_log_layout(inventory_, log_id);
+    stored::Log& record = inventory_.logs.at(log_id).record;
+    record.set_is_deletion_started(true);
+    inventory_.save_record(record);
+    co_await inventory_.sync();
+    CO_ASSIGN_OR_RETURN(const uint64_t promised_epoch, co_await repair::delete_log(context_.clients, layout));
+    final_epoch = std::max(final_epoch, promised_epoch);
+  }
+  CO_RETURN_IF_ERROR(co_await fence_released_disks(log_id, final_epoch));
+  delete_log(log_id);
+  co_return {};
+}
+
+// A delayed command can acquire the group between the controller's acquisition and the deletion. The next
+// ownership log starts empty, so it knows neither that owner's lease nor, until the owner has recovered the
+// data logs, its epoch.
+Task<Result<>> LogManager::fence_released_disks(uint64_t log_id, uint64_t final_epoch) {
+  const auto log = find_live_log(log_id);
+  const auto group = inventory_.find_group(log ? (*log)->record.group_id() : 0);
+  if (!group) {
+    co_return {};
+  }
+  wire::Holder holder;
+  holder.set_host_name(context_.options.name);
+  std::vector<Task<Result<>>> fences;
+  for (const std::string& disk_name : (*group)->record.disks()) {
+    const stored::Disk& disk = inventory_.disks.at(disk_name).record;
+    if (disk.released_epoch() < final_epoch) {
+      fences.push_back(repair::raise_promised_epoch(
+          context_.clients, build_log_layout(inventory_, disk.volume().log_ids(0)), final_epoch, holder));
+    }
+  }
+  if (!fences.empty()) {
+    CO_RETURN_IF_ERROR(co_await run_all(std::move(fences)));
+    co_await sleep_for(wire::kLeaseDuration);
+  }
+  co_return {};
+}
+
+Task<Result<>> LogManager::delete_replicas(uint64_t log_id) {
+  co_await inventory_.sync();
+  const stored::Log& log = inventory_.logs.at(log_id).record;
+  std::vector<uint64_t> server_ids = list_member_ids(log);
+  server_ids.insert(server_ids.end(), log.nonmember_ids().begin(), log.nonmember_ids().end());
+  std::copy_if(log.removed_ids().begin(), log.removed_ids().end(), std::back_inserter(server_ids),
+               [this](uint64_t server_id) { return inventory_.servers.contains(server_id); });
+  std::vector<Task<Result<>>> tasks;
+  for (const uint64_t server_id : server_ids) {
+    const StorageServer& server = inventory_.servers.at(server_id);
+    if (!server.is_retired()) {
+      tasks.push_back(repair::remove_replica(context_.clients, server.get_descriptor(), log_id, 0));
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await run_all(std::move(tasks)));
+  inventory_.erase_record(log);
+  inventory_.logs.erase(log_id);
+  co_return {};
+}
+
+Task<Result<repair::ReplicaReplies>> LogManager::probe_log(uint64_t log_id) {
+  CO_RETURN_IF_ERROR(find_live_log(log_id));
+  co_return co_await probe_layout(build_log_layout(inventory_, log_id));
+}
+
+Task<Result<repair::ReplicaReplies>> LogManager::probe_layout(wire::LogLayout layout) const {
+  const repair::ReplicaCaller caller(context_.clients, layout);
+  bool is_deleted = false;
+  const auto probe_replica = [&](wire::StorageServer server) -> Task<Result<wire::LogResponse>> {
+    auto response = co_await caller.call(std::move(server), wire::kProbe);
+    is_deleted |= response && response->status() == wire::LOG_STATUS_DELETED;
+    co_return response;
+  };
+  auto replies = co_await repair::call_quorum(layout.membership(), probe_replica, kProbeGracePeriod);
+  if (is_deleted) {
+    co_return make_error(ErrorCode::kNotFound, "log {} was deleted from storage", layout.log_id());
+  }
+  if (replies) {
+    std::erase_if(*replies, std::not_fn(&repair::ReplicaReply::is_ok));
+  }
+  co_return replies;
+}
+
+Result<> LogManager::set_membership(Log& log, const wire::Membership& membership) {
+  std::set<uint64_t> nonmember_ids(log.record.nonmember_ids().begin(), log.record.nonmember_ids().end());
+  nonmember_ids.insert(log.indexed_server_ids.begin(), log.indexed_server_ids.end());
+  for (const wire::StorageServer& server : wire::list_servers(membership)) {
+    if (!inventory_.servers.contains(server.server_id())) {
+      return make_error(ErrorCode::kFailedPrecondition, "server_id={:x} has not reported",
+                        server.server_id());
+    }
+    nonmember_ids.erase(server.server_id());
+  }
+  log.record.set_membership_number(membership.number());
+  log.record.mutable_nonmember_ids()->Assign(nonmember_ids.begin(), nonmember_ids.end());
+  log.record.clear_member_ids();
+  for (const wire::StorageServer& server : membership.members()) {
+    log.record.add_member_ids(server.server_id());
+  }
+  log.record.clear_next_member_ids();
+  for (const wire::StorageServer& server : membership.next_members()) {
+    log.record.add_next_member_ids(server.server_id());
+  }
+  inventory_.save_log(log);
+  layout_publisher_.publish_log(log.record);
+  return {};
+}
+
+}  // namespace handoff::controller

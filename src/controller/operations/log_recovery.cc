@@ -1,0 +1,203 @@
+#include "controller/operations/log_recovery.h"
+
+#include "common/log.h"
+#include "common/names.h"
+#include "common/units.h"
+#include "controller/state/layouts.h"
+
+namespace handoff::controller {
+namespace {
+
+// Returns the index of the log in its volume.
+int find_log_index(const stored::Volume& volume, uint64_t log_id) {
+  return static_cast<int>(std::ranges::find(volume.log_ids(), log_id) - volume.log_ids().begin());
+}
+
+std::string describe_offsets(const stored::Volume& volume, uint64_t log_id) {
+  if (volume.log_ids_size() == 1) {
+    return "the whole disk";
+  }
+  const uint64_t offset = find_log_index(volume, log_id) * volume.segment_size();
+  const uint64_t period = volume.log_ids_size() * volume.segment_size();
+  return fmt::format(
+      "the {} from offset {}{}", format_size(std::min(volume.segment_size(), volume.size() - offset)),
+      format_size(offset), offset + period < volume.size() ? ", repeated every " + format_size(period) : "");
+}
+
+}  // namespace
+
+Task<bool> LogRecovery::plan_recovery() {
+  Inventory& inventory = context_.inventory;
+  if (const auto log = logs_.find_live_log(log_id_); !log || !(*log)->record.is_created()) {
+    co_return false;
+  }
+  layout_ = build_labeled_log_layout(inventory, log_id_);
+  co_await inventory.sync();
+  const Result<repair::Survey> survey = co_await repair::survey_replicas(context_.clients, layout_);
+  const auto log = logs_.find_live_log(log_id_);
+  if (!log || !survey || survey->has_trusted_quorum(layout_.membership())) {
+    co_return false;
+  }
+  Result<> absent = check_absent_members(*survey);
+  // The repair reinstates unconfirmed replicas by itself.
+  if (absent && survey->has_quorum(layout_.membership())) {
+    co_return false;
+  }
+  report_.set_log_id(log_id_);
+  const repair::ReplicaReply* source = survey->find_source();
+  if (source != nullptr) {
+    report_.set_source(source->server.name());
+    *report_.mutable_position() = source->response->state().last();
+    recovery_.minimum = source->get_last_position();
+  }
+  Result<> result = assess_loss(**log, source);
+  // An absent member that may return comes first, because it may avoid the loss.
+  if (!absent) {
+    result = std::move(absent);
+  }
+  if (result) {
+    result = select_members(**log, *survey);
+  }
+  if (!result) {
+    report_.set_state(v1::RECOVERY_STATE_BLOCKED);
+    report_.set_reason(sanitize_reason(result.error().message));
+  }
+  co_return true;
+}
+
+Task<> LogRecovery::run_recovery() {
+  // A replacement that fails for lack of a quorum would remove the new replicas.
+  const Result<> result = co_await repair_.run_exclusively(log_id_, force_recovery());
+  repair_.request_repair(log_id_);
+  report_.set_state(result ? v1::RECOVERY_STATE_RECOVERED : v1::RECOVERY_STATE_FAILED);
+  if (!result) {
+    report_.set_reason(sanitize_reason(result.error().message));
+  }
+}
+
+// A timeout is not enough: the recovery deletes the replica of a server that returns.
+Result<> LogRecovery::check_absent_members(const repair::Survey& survey) const {
+  for (const repair::ReplicaReply& reply : survey.replies) {
+    const StorageServer& server = context_.inventory.servers.at(reply.server.server_id());
+    if (!reply.response && !server.is_retired() && !server.record.is_declared_lost()) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "{0} does not answer and may have more; start it, or run 'handoff storage declare-lost {0}'",
+          server.get_name());
+    }
+  }
+  return {};
+}
+
+Result<> LogRecovery::select_members(const Log& log, const repair::Survey& survey) {
+  const Inventory& inventory = context_.inventory;
+  repair::ReplicaReplies replies = survey.replies;
+  const repair::ReplicaReply* source = survey.find_source();
+  std::ranges::sort(replies, {}, [&](const repair::ReplicaReply& reply) {
+    return std::pair(!reply.response,
+                     source == nullptr || reply.server.server_id() != source->server.server_id());
+  });
+  replies.resize(std::min(replies.size(), kReplicaCount), replies.front());
+  Log selection = log;
+  selection.record.clear_member_ids();
+  selection.record.clear_next_member_ids();
+  size_t answering_count = 0;
+  for (const repair::ReplicaReply& reply : replies) {
+    uint64_t server_id = reply.server.server_id();
+    selection.record.add_member_ids(server_id);
+    // Without a replacement, a lost member stays until the repair finds one.
+    if (!reply.response) {
+      server_id = select_replacement(inventory, context_.runtime, selection, server_id).value_or(server_id);
+      *selection.record.mutable_member_ids()->rbegin() = server_id;
+    }
+    answering_count += reply.response || server_id != reply.server.server_id() ? 1 : 0;
+    recovery_.members.push_back(inventory.servers.at(server_id).get_descriptor());
+    report_.add_members(recovery_.members.back().name());
+  }
+  if (2 * answering_count <= recovery_.members.size()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "only {} of the {} replicas have a server; add a server in another failure domain",
+                      answering_count, recovery_.members.size());
+  }
+  return {};
+}
+
+Result<> LogRecovery::assess_loss(const Log& log, const repair::ReplicaReply* source) {
+  Inventory& inventory = context_.inventory;
+  const wire::Position position = recovery_.minimum;
+  if (log.record.has_image()) {
+    report_.set_subject("image " + log.record.image());
+    ASSIGN_OR_RETURN(const Image* const image, inventory.find_image(log.record.image()));
+    const stored::Volume& volume = image->record.volume();
+    const int index = find_log_index(volume, log_id_);
+    if (index < volume.sealed_positions_size() &&
+        position < wire::decode_position(volume.sealed_positions(index))) {
+      report_.set_data_loss(source == nullptr ? v1::DATA_LOSS_TOTAL : v1::DATA_LOSS_CERTAIN);
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "no remaining replica has the whole image; import it again under another name");
+    }
+    return {};
+  }
+  const Disk* disk = inventory.find_disk(log.record.disk()).value_or(nullptr);
+  const auto group = inventory.find_group(disk != nullptr ? disk->group_id : log.record.group_id());
+  if (group) {
+    recovery_.promised_epoch = (*group)->record.epoch();
+    report_.set_vm((*group)->record.vm().name());
+  }
+  if (disk == nullptr) {
+    report_.set_subject(group ? fmt::format("ownership of {} {}", (*group)->get_kind(), (*group)->get_name())
+                              : "ownership");
+    return {};
+  }
+  report_.set_subject("disk " + log.record.disk());
+  recovery_.promised_epoch = std::max(recovery_.promised_epoch, disk->record.released_epoch());
+  const std::string offsets = describe_offsets(disk->record.volume(), log_id_);
+  if (source == nullptr) {
+    report_.set_data_loss(v1::DATA_LOSS_TOTAL);
+    report_.set_loss_description(fmt::format("all writes to {}, which then reads as {}", offsets,
+                                             disk->record.base_image().empty() ? "zeros" : "its base image"));
+  } else if (log.seen_position > position) {
+    report_.set_data_loss(v1::DATA_LOSS_CERTAIN);
+    report_.set_loss_description(fmt::format(
+        "writes to {} after record {} of epoch {}; a replica was seen with record {} of epoch {}", offsets,
+        position.sequence, position.epoch, log.seen_position.sequence, log.seen_position.epoch));
+  } else {
+    report_.set_data_loss(v1::DATA_LOSS_POSSIBLE);
+    report_.set_loss_description(
+        fmt::format("writes to {} after record {} of epoch {}, if there were any; none was seen", offsets,
+                    position.sequence, position.epoch));
+  }
+  return {};
+}
+
+Task<Result<>> LogRecovery::force_recovery() {
+  CO_ASSIGN_OR_RETURN(Log* const log, logs_.find_live_log(log_id_));
+  for (const wire::StorageServer& server : recovery_.members) {
+    if (!contains_value(log->indexed_server_ids, server.server_id()) &&
+        !contains_value(log->record.nonmember_ids(), server.server_id())) {
+      log->record.add_nonmember_ids(server.server_id());
+      context_.inventory.save_record(log->record);
+    }
+  }
+  co_await context_.inventory.sync();
+  CO_RETURN_IF_ERROR(co_await repair::force_recovery(context_.clients, layout_, recovery_,
+                                                     std::bind_front(&LogRecovery::store_membership, this)));
+  log_warning("recovered a log without a quorum: log_id={} subject={} source={} position=({}, {}) loss={}",
+              log_id_, quote_text(report_.subject()), report_.source(), recovery_.minimum.epoch,
+              recovery_.minimum.sequence, quote_text(report_.loss_description()));
+  co_return {};
+}
+
+Task<Result<>> LogRecovery::store_membership(wire::Membership membership) {
+  CO_ASSIGN_OR_RETURN(Log* const log, logs_.find_live_log(log_id_));
+  if (log->record.membership_number() != layout_.membership().number()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the membership changed during the recovery: log_id={}", log_id_);
+  }
+  CO_RETURN_IF_ERROR(logs_.set_membership(*log, membership));
+  log->seen_position = {};
+  co_await context_.inventory.sync();
+  co_return {};
+}
+
+}  // namespace handoff::controller

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "api/recovery.pb.h"
+#include "controller/operations/storage_repair.h"
+#include "repair/forced_recovery.h"
+
+namespace handoff::controller {
+
+// Plans and performs the recovery of one log that has lost its quorum.
+class LogRecovery {
+ public:
+  LogRecovery(const Context& context, LogManager& logs, StorageRepair& repair, uint64_t log_id)
+      : context_(context), logs_(logs), repair_(repair), log_id_(log_id) {}
+
+  // Asks the members and changes nothing. Returns false if the log has a quorum or was deleted.
+  Task<bool> plan_recovery();
+  // Precondition: the report's state is PLANNED.
+  Task<> run_recovery();
+
+  const v1::LogRecovery& get_report() const { return report_; }
+
+ private:
+  Result<> check_absent_members(const repair::Survey& survey) const;
+  Result<> select_members(const Log& log, const repair::Survey& survey);
+  Result<> assess_loss(const Log& log, const repair::ReplicaReply* source);
+  Task<Result<>> force_recovery();
+  Task<Result<>> store_membership(wire::Membership membership);
+
+  const Context& context_;
+  LogManager& logs_;
+  StorageRepair& repair_;
+  uint64_t log_id_;
+  wire::LogLayout layout_;
+  repair::ForcedRecovery recovery_;
+  v1::LogRecovery report_;
+};
+
+}  // namespace handoff::controller

@@ -1,0 +1,386 @@
+#include "controller/operations/migration_manager.h"
+
+#include "common/log.h"
+#include "common/units.h"
+#include "controller/state/group_record.h"
+#include "controller/state/host_placement.h"
+#include "controller/state/layouts.h"
+#include "protocol/enum_names.h"
+
+namespace handoff::controller {
+namespace {
+
+// The source answers at once when there is an outcome, so this delays only the progress figures.
+constexpr Duration kProgressInterval = 500ms;
+// A drain uses the slot of a migration that has become idle, so one that may do so is polled sooner.
+constexpr Duration kMinProgressInterval = 20ms;
+constexpr uint64_t kMaxIdleDirtyBytes = 256 * kKiB;
+constexpr Duration kRetryInterval = 200ms;
+constexpr Duration kDestinationBackoff = 5s;
+// For a source that reports but does not answer.
+constexpr Duration kSourceTimeout = 30s;
+constexpr Duration kCancellationTimeout = 2 * kSourceTimeout;
+
+wire::MigrationStatus make_final_status(const v1::Migration& migration, wire::MigrationOutcome outcome,
+                                        const std::string& reason) {
+  wire::MigrationStatus status = migration.status();
+  status.set_outcome(outcome);
+  status.set_reason(reason);
+  return status;
+}
+
+void record_progress(v1::Migration& migration, wire::MigrationStatus status) {
+  migration.clear_estimated_remaining_ns();
+  if (status.outcome() == wire::MIGRATION_OUTCOME_PENDING &&
+      status.writeback_bytes_per_second() > status.dirty_bytes_per_second()) {
+    const double net_rate = status.writeback_bytes_per_second() - status.dirty_bytes_per_second();
+    migration.set_estimated_remaining_ns(std::min(1e9 * status.dirty_bytes() / net_rate, 1e18));
+  }
+  status.set_reason(sanitize_reason(status.reason()));
+  status.clear_destination_group();
+  *migration.mutable_status() = std::move(status);
+}
+
+}  // namespace
+
+MigrationManager::MigrationManager(const Context& context, HostClient& host_client, GroupManager& groups,
+                                   Reconciler& reconciler, EndCallback on_end)
+    : context_(context),
+      inventory_(context.inventory),
+      host_client_(host_client),
+      groups_(groups),
+      reconciler_(reconciler),
+      on_end_(std::move(on_end)) {
+  for (const auto& [migration_id, migration] : inventory_.migrations) {
+    if (!is_pending(*migration)) {
+      finished_ids_.insert(migration_id);
+    }
+  }
+  for (const auto& [group_id, group] : inventory_.groups) {
+    if (group->migration) {
+      activate_migration(group, std::nullopt);
+    }
+  }
+}
+
+Result<std::shared_ptr<v1::Migration>> MigrationManager::start_migration(
+    Group& group, v1::Migration prototype, const wire::MigrationOptions& options) {
+  const std::string& source_name = group.record.owner().host();
+  if (!group.record.has_owner() || !group.record.opening_host().empty() ||
+      (group.record.has_vm() && !group.record.should_run())) {
+    return make_error(ErrorCode::kFailedPrecondition, "{} {} is not {}", group.get_kind(), group.get_name(),
+                      group.record.has_vm() ? "running" : "attached");
+  }
+  if (source_name == prototype.destination_host()) {
+    return make_error(ErrorCode::kFailedPrecondition, "{} {} is already on host {}", group.get_kind(),
+                      group.get_name(), source_name);
+  }
+  if (!inventory_.hosts.at(source_name)->is_reporting()) {
+    return make_error(ErrorCode::kFailedPrecondition, "source host {} is not up", source_name);
+  }
+  ASSIGN_OR_RETURN(const auto destination, inventory_.find_host(prototype.destination_host()));
+  RETURN_IF_ERROR(check_destination(*destination, group.demand));
+
+  // Hosts remember migration IDs. Following the wall clock keeps a restored etcd backup from reusing one.
+  const uint64_t wall_time_ms = context_.get_wall_time_ns() / 1'000'000;
+  inventory_.cluster.set_last_migration_id(
+      std::max(inventory_.cluster.last_migration_id() + 1, wall_time_ms));
+  auto migration = std::make_shared<v1::Migration>(std::move(prototype));
+  migration->set_id(inventory_.cluster.last_migration_id());
+  *(group.record.has_vm() ? migration->mutable_vm() : migration->mutable_disk()) = group.get_name();
+  migration->set_source_host(source_name);
+  migration->set_start_time_ns(context_.get_wall_time_ns());
+  migration->mutable_status()->set_migration_id(migration->id());
+  migration->mutable_status()->set_group_id(group.get_id());
+  inventory_.save_record(inventory_.cluster);
+  inventory_.save_record(*migration);
+  inventory_.migrations[migration->id()] = group.migration = migration;
+  inventory_.index_group(group);
+  activate_migration(inventory_.groups.at(group.get_id()), options);
+  return migration;
+}
+
+void MigrationManager::activate_migration(std::shared_ptr<Group> group,
+                                          std::optional<wire::MigrationOptions> start_options) {
+  ++inventory_.hosts.at(group->migration->source_host())->outgoing_migrations.total;
+  ++inventory_.hosts.at(group->migration->destination_host())->incoming_migrations.total;
+  inventory_.notify_host_changed(group->migration->destination_host());
+  ++statistics_.active_count;
+  ActiveMigration& active = active_migrations_[group->migration->id()];
+  if (group->migration->is_cancel_requested()) {
+    active.cancel_requested.set_value(true);
+  }
+  active.group = std::move(group);
+  tasks_.spawn(run_migration(active, std::move(start_options)));
+}
+
+void MigrationManager::cancel_migration(v1::Migration& migration, const std::string& reason) {
+  if (is_pending(migration) && !migration.is_cancel_requested()) {
+    migration.set_is_cancel_requested(true);
+    migration.set_cancel_reason(reason);
+    inventory_.save_record(migration);
+    active_migrations_.at(migration.id()).cancel_requested.set_value(true);
+  }
+}
+
+Task<Result<>> MigrationManager::end_migration(Group& group, std::string reason) {
+  if (const std::shared_ptr<v1::Migration> migration = group.migration) {
+    cancel_migration(*migration, reason);
+    co_await wait_for_outcome(migration, get_time() + kCancellationTimeout);
+    if (is_pending(*migration)) {
+      co_return make_error(ErrorCode::kTimeout,
+                           "migration {} of {} {} was cancelled, but has no outcome after {}: {}",
+                           migration->id(), group.get_kind(), group.get_name(),
+                           format_duration(kCancellationTimeout), migration->status().reason());
+    }
+  }
+  co_return {};
+}
+
+Task<> MigrationManager::wait_for_outcome(std::shared_ptr<v1::Migration> migration, TimePoint deadline) {
+  if (!is_pending(*migration)) {
+    co_return;
+  }
+  const ActiveMigration active = active_migrations_.at(migration->id());
+  if (!co_await active.ended.wait_until(deadline)) {
+    auto status = co_await fetch_progress(*active.group, 0s, kProgressInterval);
+    if (status && status->outcome() == wire::MIGRATION_OUTCOME_PENDING && is_pending(*migration)) {
+      record_progress(*migration, std::move(*status));
+    }
+  }
+}
+
+void MigrationManager::erase_migration(uint64_t migration_id) {
+  inventory_.erase_record(*inventory_.migrations.at(migration_id));
+  inventory_.migrations.erase(migration_id);
+  finished_ids_.erase(migration_id);
+}
+
+Task<> MigrationManager::run_migration(ActiveMigration active,
+                                       std::optional<wire::MigrationOptions> start_options) {
+  Group& group = *active.group;
+  TaskScope cancellation;
+  cancellation.spawn([&]() -> Task<> {
+    co_await active.cancel_requested.wait();
+    co_await inventory_.sync();
+    while (!co_await send_cancellation(group)) {
+      co_await sleep_for(kRetryInterval);
+    }
+  });
+  // A new leader never repeats the start: the source may have finished and forgotten the migration.
+  auto first_request =
+      start_options ? send_start(group, *start_options) : fetch_progress(group, 0s, kHostCallTimeout);
+  wire::MigrationStatus status = co_await poll_source(group, co_await first_request);
+  cancellation.cancel_all();
+  co_await record_ownership(group, status);
+  co_await add_response_delay(group, status);
+  finish_migration(group, std::move(status));
+  active.ended.set_value(true);
+}
+
+Task<Result<wire::MigrationStatus>> MigrationManager::send_start(const Group& group,
+                                                                 wire::MigrationOptions options) {
+  const v1::Migration& migration = *group.migration;
+  wire::StartMigrationRequest request;
+  request.set_migration_id(migration.id());
+  *request.mutable_layout() = build_group_layout(inventory_, group.record);
+  request.set_destination_host(migration.destination_host());
+  const Host& destination = *inventory_.hosts.at(migration.destination_host());
+  request.set_destination_address(destination.record.address());
+  *request.mutable_known_destination_status() = destination.known_status;
+  *request.mutable_options() = std::move(options);
+  co_await inventory_.sync();
+  auto status =
+      co_await host_client_.call(migration.source_host(), wire::kStartMigration, std::move(request));
+  if (status) {
+    CO_RETURN_IF_ERROR(check_message_size(*status));
+  } else if (!is_transient(status.error())) {
+    co_return make_final_status(
+        migration,
+        migration.is_cancel_requested() ? wire::MIGRATION_OUTCOME_CANCELLED : wire::MIGRATION_OUTCOME_REFUSED,
+        status.error().message);
+  }
+  co_return status;
+}
+
+Task<Result<wire::MigrationStatus>> MigrationManager::fetch_progress(const Group& group,
+                                                                     Duration wait_duration,
+                                                                     Duration timeout) {
+  wire::GetMigrationRequest request;
+  request.set_migration_id(group.migration->id());
+  request.set_group_id(group.get_id());
+  request.set_wait_ns(wait_duration.count());
+  CO_ASSIGN_OR_RETURN(auto status,
+                      co_await host_client_.call(group.migration->source_host(), wire::kGetMigration, request,
+                                                 wait_duration + timeout));
+  CO_RETURN_IF_ERROR(check_message_size(status));
+  co_return status;
+}
+
+Task<Result<wire::Empty>> MigrationManager::send_cancellation(const Group& group) {
+  wire::CancelMigrationRequest request;
+  request.set_migration_id(group.migration->id());
+  request.set_group_id(group.get_id());
+  request.set_reason(group.migration->cancel_reason());
+  return host_client_.call(group.migration->source_host(), wire::kCancelMigration, request);
+}
+
+// Returns a status with an outcome. `status` is the result of the first request.
+Task<wire::MigrationStatus> MigrationManager::poll_source(const Group& group,
+                                                          Result<wire::MigrationStatus> status) {
+  v1::Migration& migration = *group.migration;
+  const Host& source = *inventory_.hosts.at(migration.source_host());
+  const TimePoint start_time = get_time();
+  TimePoint deadline = start_time + kSourceTimeout;
+  bool is_start_prevented = false;
+  while (!status || status->outcome() == wire::MIGRATION_OUTCOME_PENDING) {
+    Duration wait_duration = kProgressInterval;
+    if (status) {
+      deadline = get_time() + kSourceTimeout;
+      if (group.demand.memory_bytes == 0) {
+        const bool is_idle =
+            status->phase() == wire::MIGRATION_PHASE_CONVERGE && status->dirty_bytes() <= kMaxIdleDirtyBytes;
+        set_idle(migration, is_idle);
+        if (!is_idle) {
+          wait_duration = std::clamp((get_time() - start_time) / 2, kMinProgressInterval, kProgressInterval);
+        }
+      }
+      record_progress(migration, std::move(*status));
+    } else if (const bool is_unknown = status.error().code == ErrorCode::kNotFound;
+               (is_unknown && is_start_prevented) || source.is_timed_out || get_time() >= deadline) {
+      co_return make_final_status(migration, wire::MIGRATION_OUTCOME_FAILED, status.error().message);
+    } else if (is_unknown && co_await send_cancellation(group)) {
+      is_start_prevented = true;
+    } else {
+      co_await sleep_for(kRetryInterval);
+    }
+    status = co_await fetch_progress(group, wait_duration, kHostCallTimeout);
+  }
+  co_return std::move(*status);
+}
+
+void MigrationManager::set_idle(const v1::Migration& migration, bool is_idle) {
+  if (std::exchange(active_migrations_.at(migration.id()).is_idle, is_idle) != is_idle) {
+    const int change = is_idle ? 1 : -1;
+    inventory_.hosts.at(migration.source_host())->outgoing_migrations.idle += change;
+    inventory_.hosts.at(migration.destination_host())->incoming_migrations.idle += change;
+    inventory_.notify_host_changed(migration.source_host());
+    inventory_.notify_host_changed(migration.destination_host());
+  }
+}
+
+// A destination that does not answer may have the guest and be restarting its daemon. Ending the migration
+// would remove the only record of that, and the VM would be restarted elsewhere.
+Task<std::optional<wire::GroupStatus>> MigrationManager::find_owner(Group& group) {
+  const Host& destination = *inventory_.hosts.at(group.migration->destination_host());
+  const TimePoint deadline = get_time() + context_.options.host_restart_timeout;
+  while (true) {
+    std::optional<wire::GroupStatus> owner_status = co_await groups_.refresh_group(group);
+    if (owner_status || destination.is_timed_out || get_time() >= deadline) {
+      co_return owner_status;
+    }
+    if (const auto host_status = co_await host_client_.fetch_status(destination.get_name())) {
+      const wire::GroupStatus* status = find_group_status(**host_status, group.get_id());
+      if (status == nullptr || status->state() == wire::GROUP_STATE_INCOMING ||
+          status->state() == wire::GROUP_STATE_CLOSING) {
+        co_return std::nullopt;
+      }
+    }
+    co_await sleep_for(kRetryInterval);
+  }
+}
+
+// Also corrects a FAILED outcome if one of the two hosts turns out to own the group.
+// The pause of a guest with a network lasts until it answers again, which only the destination sees.
+Task<> MigrationManager::add_response_delay(const Group& group, wire::MigrationStatus& status) {
+  if (status.outcome() != wire::MIGRATION_OUTCOME_COMPLETED ||
+      group.record.vm().qemu().network_devices().empty()) {
+    co_return;
+  }
+  wire::GetResponseDelayRequest request;
+  request.set_group_id(group.get_id());
+  if (const auto response =
+          co_await host_client_.call(group.migration->destination_host(), wire::kGetResponseDelay, request)) {
+    status.set_pause_ns(status.pause_ns() + response->delay_ns());
+  }
+}
+
+Task<> MigrationManager::record_ownership(Group& group, wire::MigrationStatus& status) {
+  const v1::Migration& migration = *group.migration;
+  const bool is_completed = status.outcome() == wire::MIGRATION_OUTCOME_COMPLETED;
+  // A restarted source gives this answer to a cancellation even if its earlier process completed the handoff.
+  if (status.outcome() == wire::MIGRATION_OUTCOME_CANCELLED &&
+      status.phase() == wire::MIGRATION_PHASE_QUEUED) {
+    status = make_final_status(migration, wire::MIGRATION_OUTCOME_FAILED,
+                               "the source host never started the migration, or has restarted");
+  }
+  if (is_completed) {
+    wire::GroupStatus destination = status.destination_group();
+    destination.set_epoch(std::max(destination.epoch(), group.record.epoch() + 1));
+    record_owner(group.record, migration.destination_host(), destination);
+    inventory_.save_group(group);
+    if (!status.has_destination_group()) {
+      co_await groups_.refresh_group(group);
+    }
+  } else if (status.outcome() == wire::MIGRATION_OUTCOME_FAILED) {
+    const std::optional<wire::GroupStatus> owner_status = co_await find_owner(group);
+    if (owner_status && group.record.owner().host() == migration.destination_host()) {
+      status.set_outcome(wire::MIGRATION_OUTCOME_COMPLETED);
+    } else if (owner_status && owner_status->migration_id() == 0) {
+      status.set_outcome(migration.is_cancel_requested() ? wire::MIGRATION_OUTCOME_CANCELLED
+                                                         : wire::MIGRATION_OUTCOME_ABORTED);
+    }
+  }
+}
+
+void MigrationManager::finish_migration(Group& group, wire::MigrationStatus status) {
+  const std::shared_ptr<v1::Migration> migration = std::exchange(group.migration, nullptr);
+  Host& destination = *inventory_.hosts.at(migration->destination_host());
+  set_idle(*migration, false);
+  --inventory_.hosts.at(migration->source_host())->outgoing_migrations.total;
+  --destination.incoming_migrations.total;
+  inventory_.index_group(group);
+  active_migrations_.erase(migration->id());
+
+  const bool is_completed = status.outcome() == wire::MIGRATION_OUTCOME_COMPLETED;
+  migration->set_end_time_ns(context_.get_wall_time_ns());
+  --statistics_.active_count;
+  ++statistics_.outcome_counts[status.outcome()];
+  if (status.pause_ns() > 0) {
+    statistics_.pauses.record(status.pause_ns());
+  }
+  if (is_completed) {
+    statistics_.completed_durations.record(Duration(migration->end_time_ns() - migration->start_time_ns()));
+    *migration->mutable_nbd_uris() = group.record.owner().nbd_uris();
+    migration->set_epoch(group.record.epoch());
+  }
+  if (status.phase() == wire::MIGRATION_PHASE_PREPARE && status.outcome() != wire::MIGRATION_OUTCOME_FAILED &&
+      !migration->is_cancel_requested()) {
+    destination.backoff_end_time = get_time() + kDestinationBackoff;
+    inventory_.notify_host_changed(destination.get_name());
+  }
+  // Without an owner, no host's report would ever mention the group.
+  if (!is_completed || destination.is_timed_out || !group.record.has_owner() ||
+      migration->is_cancel_requested()) {
+    reconciler_.request_reconciliation(group.get_id());
+  }
+  if (status.outcome() == wire::MIGRATION_OUTCOME_CANCELLED &&
+      status.phase() == wire::MIGRATION_PHASE_QUEUED && !migration->cancel_reason().empty()) {
+    status.set_reason(migration->cancel_reason());
+  }
+  record_progress(*migration, std::move(status));
+  log_info("migration ended: migration_id={} {}={} source={} destination={} epoch={} outcome={} reason={}",
+           migration->id(), group.get_kind(), group.get_name(), migration->source_host(),
+           migration->destination_host(), group.record.epoch(),
+           wire::get_enum_name(migration->status().outcome()), migration->status().reason());
+
+  const auto batch = inventory_.begin_batch();
+  if (finished_ids_.size() >= kMaxFinishedMigrationCount) {
+    erase_migration(*finished_ids_.begin());
+  }
+  finished_ids_.insert(migration->id());
+  inventory_.save_record(*migration);
+  on_end_(*migration);
+}
+
+}  // namespace handoff::controller

@@ -1,0 +1,75 @@
+#pragma once
+
+#include "common/histogram.h"
+#include "controller/operations/reconciler.h"
+
+namespace handoff::controller {
+
+inline constexpr size_t kMaxFinishedMigrationCount = 20'000;
+
+struct MigrationStatistics {
+  size_t active_count = 0;
+  // The remaining members cover the migrations that ended during this term.
+  std::map<wire::MigrationOutcome, uint64_t> outcome_counts;
+  Histogram pauses;
+  Histogram completed_durations;
+};
+
+// Starts migrations on their source hosts and follows each to its outcome, also after a failover.
+class MigrationManager {
+ public:
+  // Runs inside the batch that stores the outcome.
+  using EndCallback = std::function<void(const v1::Migration&)>;
+
+  MigrationManager(const Context& context, HostClient& host_client, GroupManager& groups,
+                   Reconciler& reconciler, EndCallback on_end);
+
+  // `prototype` provides destination_host, drain_id and attempt.
+  // Precondition: the group has no migration, and no other operation holds its lock.
+  Result<std::shared_ptr<v1::Migration>> start_migration(Group& group, v1::Migration prototype,
+                                                         const wire::MigrationOptions& options);
+  // An empty `reason` stands for an operator's CancelMigration.
+  void cancel_migration(v1::Migration& migration, const std::string& reason = "");
+  // Cancels the group's migration, if it has one, and waits for its outcome. Fails with kTimeout.
+  Task<Result<>> end_migration(Group& group, std::string reason);
+  // Returns when the migration has an outcome, or at `deadline` with the source's current progress.
+  Task<> wait_for_outcome(std::shared_ptr<v1::Migration> migration, TimePoint deadline);
+  // Precondition: the migration has an outcome.
+  void erase_migration(uint64_t migration_id);
+
+  const MigrationStatistics& get_statistics() const { return statistics_; }
+
+ private:
+  struct ActiveMigration {
+    std::shared_ptr<Group> group;
+    Future<bool> cancel_requested;
+    Future<bool> ended;
+    bool is_idle = false;
+  };
+
+  void activate_migration(std::shared_ptr<Group> group, std::optional<wire::MigrationOptions> start_options);
+  Task<> run_migration(ActiveMigration active, std::optional<wire::MigrationOptions> start_options);
+  Task<Result<wire::MigrationStatus>> send_start(const Group& group, wire::MigrationOptions options);
+  Task<Result<wire::MigrationStatus>> fetch_progress(const Group& group, Duration wait_duration,
+                                                     Duration timeout);
+  Task<Result<wire::Empty>> send_cancellation(const Group& group);
+  Task<wire::MigrationStatus> poll_source(const Group& group, Result<wire::MigrationStatus> status);
+  void set_idle(const v1::Migration& migration, bool is_idle);
+  Task<std::optional<wire::GroupStatus>> find_owner(Group& group);
+  Task<> add_response_delay(const Group& group, wire::MigrationStatus& status);
+  Task<> record_ownership(Group& group, wire::MigrationStatus& status);
+  void finish_migration(Group& group, wire::MigrationStatus status);
+
+  const Context& context_;
+  Inventory& inventory_;
+  HostClient& host_client_;
+  GroupManager& groups_;
+  Reconciler& reconciler_;
+  EndCallback on_end_;
+  MigrationStatistics statistics_;
+  std::map<uint64_t, ActiveMigration> active_migrations_;
+  std::set<uint64_t> finished_ids_;
+  TaskScope tasks_;
+};
+
+}  // namespace handoff::controller

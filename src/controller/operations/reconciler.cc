@@ -1,0 +1,142 @@
+#include "controller/operations/reconciler.h"
+
+#include <boost/container_hash/hash.hpp>
+
+#include "controller/state/crash_backoff.h"
+#include "controller/state/group_record.h"
+
+namespace handoff::controller {
+namespace {
+
+constexpr size_t kMaxConcurrentReconciliationCount = 1024;
+
+size_t compute_report_hash(const wire::HostStatus& status) {
+  size_t hash = status.incarnation();
+  for (const wire::GroupStatus& group : status.groups()) {
+    boost::hash_combine(hash, std::tuple(group.group_id(), group.state(), group.epoch(),
+                                         group.is_vm_running(), group.migration_id()));
+  }
+  return hash;
+}
+
+}  // namespace
+
+Reconciler::Reconciler(const Context& context, GroupManager& groups, GroupAdopter& adopter,
+                       LayoutPublisher& layout_publisher)
+    : inventory_(context.inventory),
+      groups_(groups),
+      adopter_(adopter),
+      layout_publisher_(layout_publisher),
+      reconciliations_("reconciliation", kMaxConcurrentReconciliationCount, 2s,
+                       std::bind_front(&Reconciler::reconcile_group, this)) {
+  for (const auto& [name, group] : inventory_.vms) {
+    if (group->record.should_run() != group->record.has_owner() || group->record.has_unrecorded_stop()) {
+      request_reconciliation(group->get_id());
+    }
+  }
+}
+
+void Reconciler::compare_report(Host& host, const wire::HostStatus& status) {
+  layout_publisher_.handle_report(status);
+  const size_t report_hash = compute_report_hash(status);
+  if (report_hash == host.matching_report_hash) {
+    return;
+  }
+  std::set<uint64_t> unreported_group_ids = host.group_ids;
+  bool is_matching = true;
+  for (const wire::GroupStatus& reported : status.groups()) {
+    is_matching &= unreported_group_ids.erase(reported.group_id()) == 1;
+    const auto group = inventory_.find_group(reported.group_id()).value_or(nullptr);
+    if (!group) {
+      adopter_.handle_unknown_group(host.get_name(), reported);
+    } else if (!is_recorded(group->record, host.get_name(), reported) ||
+               (group->record.has_vm() && has_guest_exited(reported))) {
+      is_matching = false;
+      handle_conflict(*group, host);
+    }
+  }
+  for (const uint64_t group_id : unreported_group_ids) {
+    is_matching = false;
+    handle_conflict(*inventory_.groups.at(group_id), host);
+  }
+  host.matching_report_hash = is_matching ? std::optional(report_hash) : std::nullopt;
+}
+
+// A command or migration in progress explains a difference. If it remains, a later report shows it again.
+void Reconciler::handle_conflict(Group& group, const Host& host) {
+  if (!group.is_busy()) {
+    group.conflicting_hosts.insert(host.get_name());
+    request_reconciliation(group.get_id());
+  }
+}
+
+Task<Result<>> Reconciler::reconcile_group(uint64_t group_id) {
+  const auto lock = co_await groups_.lock_group(inventory_.find_group(group_id));
+  if (!lock) {
+    co_return {};  // The group is erased, or its migration will request another reconciliation.
+  }
+  Group& group = **lock;
+  // A host that has the group unexpectedly has missed the changes of its layout.
+  const ScopeExit publish_layout([&, has_conflict = !group.conflicting_hosts.empty()] {
+    if (has_conflict) {
+      layout_publisher_.publish_group(group_id);
+    }
+  });
+  if (!group.record.has_vm()) {
+    co_await groups_.refresh_group(group);
+    co_return {};
+  }
+  Result<> result = co_await reconcile_vm(group);
+  if (!result) {
+    group.reason = sanitize_reason(result.error().message);
+  }
+  co_return result;
+}
+
+Task<Result<>> Reconciler::reconcile_vm(Group& group) {
+  stored::Group& record = group.record;
+  const bool could_have_owner = is_attached(record) || record.is_abandoned() || record.has_unanswered_open();
+  const std::optional<wire::GroupStatus> owner_status = co_await groups_.refresh_group(group);
+  if (owner_status && !could_have_owner) {
+    // No command in the record explains the owner: the VM was started after an etcd backup was made.
+    record.set_should_run(true);
+    inventory_.save_record(record);
+  }
+  if (owner_status && has_guest_exited(*owner_status)) {
+    if (owner_status->is_vm_powered_off()) {
+      record_stop(record);
+    }
+    // needs_restart is already set if the detachment is being repeated.
+    if (record.should_run() && !record.needs_restart()) {
+      record_crash(group, *inventory_.hosts.at(record.owner().host()),
+                   sanitize_reason("the guest's process ended: " + owner_status->vm_reason()));
+    }
+    record.set_needs_restart(record.should_run());
+    inventory_.save_record(record);
+    group.reason =
+        owner_status->is_vm_powered_off() ? "the guest powered itself off" : describe_crashes(group);
+    CO_RETURN_IF_ERROR(co_await groups_.detach_group(group));
+  }
+  if (!record.should_run()) {
+    co_return co_await groups_.detach_group(group);
+  }
+  if (!record.opening_host().empty()) {
+    co_return make_error(ErrorCode::kUnavailable, "host {} is starting the VM", record.opening_host());
+  }
+  if (record.has_owner() && !inventory_.hosts.at(record.owner().host())->is_timed_out) {
+    if (record.needs_restart()) {
+      record.clear_needs_restart();
+      inventory_.save_record(record);
+    }
+    group.reason.clear();
+    co_return {};
+  }
+  record.set_needs_restart(record.needs_restart() || record.has_owner() || record.is_abandoned());
+  if (get_time() < group.restart_time) {
+    co_return make_error(ErrorCode::kUnavailable, "the restart waits in a backoff: the VM {}",
+                         describe_crashes(group));
+  }
+  co_return co_await groups_.start_vm(group, "", StartCause::kReconciliation);
+}
+
+}  // namespace handoff::controller

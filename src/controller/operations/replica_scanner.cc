@@ -1,0 +1,196 @@
+#include "controller/operations/replica_scanner.h"
+
+#include "common/log.h"
+
+namespace handoff::controller {
+namespace {
+
+constexpr size_t kMaxConcurrentListingCount = 16;
+
+}  // namespace
+
+ReplicaScanner::ReplicaScanner(const Context& context, LogManager& logs, StorageRepair& repair,
+                               std::function<void()> on_unknown_log)
+    : context_(context), logs_(logs), repair_(repair), on_unknown_log_(std::move(on_unknown_log)) {
+  tasks_.spawn(scan_periodically());
+}
+
+Future<ReplicaScanner::ServerIds> ReplicaScanner::request_scan() {
+  scan_requested_.notify_all();
+  return requested_scan_ ? *requested_scan_ : requested_scan_.emplace();
+}
+
+Task<> ReplicaScanner::scan_periodically() {
+  while (true) {
+    if (!requested_scan_) {
+      co_await scan_requested_.wait_until(get_time() + context_.options.replica_scan_interval);
+    }
+    const Future<ServerIds> result =
+        std::exchange(requested_scan_, std::nullopt).value_or(Future<ServerIds>());
+    result.set_value(co_await scan_servers());
+  }
+}
+
+Task<ReplicaScanner::ServerIds> ReplicaScanner::scan_servers() {
+  create_expectations();
+  ServerIds unlisted_ids;
+  std::vector<uint64_t> up_ids;
+  for (const auto& [server_id, server] : context_.inventory.servers) {
+    unlisted_ids.insert(server_id);
+    if (server.is_up()) {
+      up_ids.push_back(server_id);
+    }
+  }
+  co_await run_for_each(up_ids, kMaxConcurrentListingCount,
+                        std::bind_front(&ReplicaScanner::collect_expectations, this));
+  co_await run_for_each(up_ids, kMaxConcurrentListingCount, [&](uint64_t server_id) -> Task<> {
+    const StorageServer& server = context_.inventory.servers.at(server_id);
+    if (const auto listing = co_await repair::list_logs(context_.clients, server.get_descriptor())) {
+      check_replicas(server, *listing);
+      unlisted_ids.erase(server_id);
+    }
+  });
+  co_return unlisted_ids;
+}
+
+void ReplicaScanner::create_expectations() {
+  log_ids_.clear();
+  expectations_.clear();
+  for (const auto& [log_id, log] : context_.inventory.logs) {
+    if (log.record.is_created() && !log.record.is_deleted()) {
+      Expectation expected{.membership_number = log.record.membership_number(),
+                           .has_lagging_member = !log.lagging_server_ids.empty()};
+      std::copy_n(log.indexed_server_ids.begin(), std::min(log.indexed_server_ids.size(), kReplicaCount),
+                  expected.member_ids.begin());
+      for (const uint64_t server_id : log.record.member_ids()) {
+        expected.address_version_sum +=
+            context_.inventory.servers.at(server_id).get_descriptor().address_version();
+      }
+      log_ids_.push_back(log_id);
+      expectations_.push_back(expected);
+    }
+  }
+}
+
+ReplicaScanner::Expectation* ReplicaScanner::find_expectation(uint64_t log_id) {
+  const auto entry = std::ranges::lower_bound(log_ids_, log_id);
+  return entry == log_ids_.end() || *entry != log_id ? nullptr : &expectations_[entry - log_ids_.begin()];
+}
+
+Task<> ReplicaScanner::collect_expectations(uint64_t server_id) {
+  const StorageServer& server = context_.inventory.servers.at(server_id);
+  const Listing listing =
+      (co_await repair::list_logs(context_.clients, server.get_descriptor())).value_or(Listing());
+  for (const repair::ReplicaSummary& replica : listing) {
+    Expectation* expected = find_expectation(replica.log_id);
+    const bool is_expected = expected != nullptr &&
+                             replica.membership_number <= expected->membership_number &&
+                             contains_value(expected->member_ids, server_id);
+    if (is_expected || co_await handle_unexpected_replica(server, replica)) {
+      expected->position = std::max(
+          {expected->position, replica.committed, std::min(replica.last, expected->highest_last_position)});
+      expected->highest_last_position = std::max(replica.last, expected->highest_last_position);
+    }
+  }
+}
+
+Task<bool> ReplicaScanner::handle_unexpected_replica(const StorageServer& server,
+                                                     repair::ReplicaSummary replica) {
+  if (!context_.inventory.logs.contains(replica.log_id)) {
+    on_unknown_log_();
+    co_await remove_if_deleted(server, replica.log_id);
+  }
+  const auto log = logs_.find_live_log(replica.log_id);
+  if (!log || find_expectation(replica.log_id) == nullptr) {
+    co_return false;
+  }
+  if (replica.membership_number > (*log)->record.membership_number()) {
+    co_await adopt_membership(server, replica.log_id);
+    co_return false;
+  }
+  // A rollback has brought back a replica that was removed.
+  if (replica.trust != wire::REPLICA_TRUST_CONFIRMED &&
+      !contains_value((*log)->indexed_server_ids, server.get_id()) &&
+      !contains_value((*log)->record.nonmember_ids(), server.get_id())) {
+    (*log)->record.add_nonmember_ids(server.get_id());
+    context_.inventory.save_record((*log)->record);
+  }
+  if (contains_value((*log)->record.nonmember_ids(), server.get_id())) {
+    repair_.request_repair(replica.log_id);
+  }
+  co_return contains_value((*log)->indexed_server_ids, server.get_id());
+}
+
+// A replica without a record may be newer than a restored etcd backup, so only another member's tombstone
+// proves that its log was deleted.
+Task<> ReplicaScanner::remove_if_deleted(const StorageServer& server, uint64_t log_id) {
+  const repair::ReplicaCaller caller(context_.clients, log_id);
+  const wire::LogResponse replica =
+      (co_await caller.call(server.get_descriptor(), wire::kProbe)).value_or(wire::LogResponse());
+  for (const wire::StorageServer& member : replica.state().membership().members()) {
+    const auto peer = context_.inventory.servers.find(member.server_id());
+    if (peer == context_.inventory.servers.end() || !peer->second.is_up() || &peer->second == &server) {
+      continue;
+    }
+    const auto response = co_await caller.call(peer->second.get_descriptor(), wire::kProbe);
+    if (response && response->status() == wire::LOG_STATUS_DELETED) {
+      // The next scan repeats a failed removal.
+      std::ignore = co_await repair::remove_replica(context_.clients, server.get_descriptor(), log_id, 0);
+      co_return;
+    }
+  }
+}
+
+// Every membership is stored in etcd before a server sees it, so a newer one is from after a backup.
+Task<> ReplicaScanner::adopt_membership(const StorageServer& server, uint64_t log_id) {
+  const repair::ReplicaCaller caller(context_.clients, log_id);
+  const auto response = co_await caller.call(server.get_descriptor(), wire::kProbe);
+  const auto log = logs_.find_live_log(log_id);
+  if (!response || !log) {
+    co_return;
+  }
+  const wire::Membership& membership = response->state().membership();
+  if (membership.number() <= (*log)->record.membership_number() || !wire::validate_membership(membership)) {
+    co_return;
+  }
+  context_.inventory.add_absent_servers(membership);
+  if (logs_.set_membership(**log, membership)) {
+    log_warning("adopted a membership that etcd did not record: log_id={} number={}", log_id,
+                membership.number());
+    repair_.request_repair(log_id);
+  }
+}
+
+void ReplicaScanner::check_replicas(const StorageServer& server, const Listing& listing) {
+  for (const uint64_t log_id : server.log_ids) {
+    const Expectation* expected = find_expectation(log_id);
+    if (expected == nullptr) {
+      continue;
+    }
+    wire::Position& seen_position = context_.inventory.logs.at(log_id).seen_position;
+    seen_position = std::max(seen_position, expected->position);
+    const auto replica = std::ranges::lower_bound(listing, log_id, {}, &repair::ReplicaSummary::log_id);
+    const bool is_lagging = replica == listing.end() || replica->log_id != log_id ||
+                            replica->membership_number < expected->membership_number ||
+                            replica->last < expected->position ||
+                            replica->trust != wire::REPLICA_TRUST_CONFIRMED;
+    if (!is_lagging && replica->address_version_sum &&
+        replica->address_version_sum != expected->address_version_sum) {
+      repair_.request_repair(log_id);
+    }
+    if (!is_lagging && replica->live_bytes) {
+      context_.inventory.logs.at(log_id).live_bytes = replica->live_bytes;
+    }
+    if (!is_lagging && !expected->has_lagging_member) {
+      continue;
+    }
+    std::vector<uint64_t>& lagging_ids = context_.inventory.logs.at(log_id).lagging_server_ids;
+    std::erase(lagging_ids, server.get_id());
+    if (is_lagging) {
+      lagging_ids.push_back(server.get_id());
+      repair_.request_repair(log_id);
+    }
+  }
+}
+
+}  // namespace handoff::controller

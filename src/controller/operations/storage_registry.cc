@@ -1,0 +1,189 @@
+#include "controller/operations/storage_registry.h"
+
+#include "common/log.h"
+#include "common/names.h"
+#include "controller/operations/storage_admission.h"
+#include "protocol/cluster_id.h"
+#include "protocol/enum_names.h"
+#include "protocol/witnesses.h"
+
+namespace handoff::controller {
+namespace {
+
+constexpr Duration kTimeoutCheckInterval = 250ms;
+
+}  // namespace
+
+StorageRegistry::StorageRegistry(const Context& context, LayoutPublisher& layout_publisher,
+                                 StorageRepair& repair, ReplicaScanner& scanner)
+    : context_(context),
+      inventory_(context.inventory),
+      layout_publisher_(layout_publisher),
+      repair_(repair),
+      scanner_(scanner) {
+  for (const auto& [server_id, server] : inventory_.servers) {
+    ids_by_name_[server.get_name()].insert(server_id);
+  }
+  tasks_.spawn(detect_timeouts());
+}
+
+Task<Result<wire::StorageReportResponse>> StorageRegistry::handle_report(wire::StorageStatus status) {
+  CO_RETURN_IF_ERROR(validate_name("storage server", status.server().name()));
+  CO_RETURN_IF_ERROR(wire::validate_server(status.server()));
+  CO_RETURN_IF_ERROR(check_message_size(status));
+  CO_RETURN_IF_ERROR(wire::validate_witnesses(status.witnesses(), status.server().shard_count()));
+  stored::Cluster& cluster = inventory_.cluster;
+  if (cluster.cluster_id() == 0) {
+    cluster.set_cluster_id(status.cluster_id() != 0 ? status.cluster_id() : context_.generate_id());
+    inventory_.save_record(cluster);
+  }
+  wire::StorageReportResponse response;
+  response.set_cluster_id(cluster.cluster_id());
+  if (!wire::check_cluster_id("the server", status.cluster_id(), cluster.cluster_id())) {
+    co_return response;
+  }
+  CO_RETURN_IF_ERROR(co_await check_storage_admission(context_, status));
+
+  const bool adopts_cluster_id = status.cluster_id() == 0 && status.incarnation() != 0;
+  StorageServer& server = inventory_.servers[status.server().server_id()];
+  update_record(server, std::move(status));
+  ids_by_name_[server.get_name()].insert(server.get_id());
+  *response.mutable_witnessed_counters() = server.record.status().durable_counters();
+  *response.mutable_witnesses() = server.record.witnesses();
+  response.set_is_quarantined(server.record.status().is_quarantined());
+  if (!server.record.is_superseded()) {
+    retire_predecessors(server, response);
+  }
+  shard_recovery_.handle_report(server, response);
+  if (adopts_cluster_id || response.is_quarantined() || !response.releasable_server_ids().empty() ||
+      !response.releasable_directories().empty()) {
+    co_await inventory_.sync();
+  }
+  co_return response;
+}
+
+void StorageRegistry::update_witnesses(StorageServer& server, wire::StorageStatus& status) {
+  const wire::StorageStatus& previous = server.record.status();
+  wire::raise_counters(*status.mutable_durable_counters(), previous.durable_counters());
+  for (const wire::ServerWitness& witness : status.witnesses()) {
+    wire::merge_witness(*server.record.mutable_witnesses(), witness);
+  }
+  if (status.incarnation() == 0) {
+    status.set_is_quarantined(status.is_quarantined() || previous.is_quarantined());
+  } else if (previous.is_quarantined()) {
+    // Version 1 quarantined the whole ID. Counters of a later generation make each shard do so.
+    for (uint64_t& counter : *status.mutable_durable_counters()) {
+      counter += uint64_t{1} << wire::kGenerationShift;
+    }
+  }
+}
+
+void StorageRegistry::update_record(StorageServer& server, wire::StorageStatus status) {
+  const wire::StorageStatus& previous = server.record.status();
+  update_witnesses(server, status);
+  wire::assign_address_version(*status.mutable_server(), previous.server(), context_.get_wall_time_ns());
+  const bool has_moved = status.server().SerializeAsString() != previous.server().SerializeAsString();
+  const bool has_returned = server.record.is_superseded() && !status.is_quarantined();
+  const bool has_restarted = status.incarnation() != previous.incarnation();
+  const bool is_newly_quarantined = status.is_quarantined() && !previous.is_quarantined();
+  if (status.offline_shards().empty()) {
+    server.record.set_is_declared_lost(false);
+  }
+  *server.record.mutable_status() = std::move(status);
+  if (has_returned) {
+    server.record.set_is_superseded(false);
+  }
+  if (has_moved) {
+    for (const uint64_t log_id : server.log_ids) {
+      layout_publisher_.publish_log(inventory_.logs.at(log_id).record);
+      // The other replicas store the address too, for repairs from a peer.
+      repair_.request_repair(log_id);
+    }
+  }
+
+  ReportHistory& history = histories_[server.get_id()];
+  history.has_reported = true;
+  server.reports.record_report();
+  if (has_moved || has_returned || has_restarted || is_newly_quarantined ||
+      get_time() >= history.last_save_time + wire::kWitnessSaveInterval) {
+    history.last_save_time = get_time();
+    inventory_.save_record(server.record);
+  }
+  update_state(server);
+}
+
+void StorageRegistry::retire_predecessors(const StorageServer& server,
+                                          wire::StorageReportResponse& response) {
+  for (const uint64_t other_id : ids_by_name_.at(server.get_name())) {
+    StorageServer& other = inventory_.servers.at(other_id);
+    if (&other == &server || other.get_name() != server.get_name()) {
+      continue;
+    }
+    const bool is_retained = contains_value(server.record.status().retained_server_ids(), other_id);
+    wire::StorageStatus& status = *other.record.mutable_status();
+    if (!other.record.is_superseded() || (is_retained && !status.is_quarantined())) {
+      other.record.set_is_superseded(true);
+      status.set_is_quarantined(status.is_quarantined() || is_retained);
+      save_server(other);
+    }
+    if (is_retained && other.log_ids.empty() && inventory_.is_complete) {
+      response.add_releasable_server_ids(other_id);
+    }
+  }
+}
+
+void StorageRegistry::save_server(StorageServer& server) {
+  inventory_.save_record(server.record);
+  update_state(server);
+}
+
+void StorageRegistry::update_state(StorageServer& server) {
+  const ReportHistory& history = histories_[server.get_id()];
+  const Duration report_age = get_time() - server.reports.get_last_report_time();
+  v1::NodeState state = v1::NODE_STATE_DOWN;
+  if (server.is_retired()) {
+    state = server.record.status().is_quarantined() ? v1::NODE_STATE_QUARANTINED : v1::NODE_STATE_SUPERSEDED;
+  } else if (history.has_reported && report_age <= context_.options.node_timeout) {
+    const bool is_offline = server.record.status().offline_shards_size() >=
+                            static_cast<int64_t>(server.get_descriptor().shard_count());
+    state = is_offline ? v1::NODE_STATE_QUARANTINED : v1::NODE_STATE_UP;
+  }
+  const Duration absence =
+      state == v1::NODE_STATE_DOWN ? report_age : shard_recovery_.get_offline_duration(server.get_id());
+  const bool is_lost = server.is_retired() || absence > context_.options.storage_down_timeout ||
+                       (state == v1::NODE_STATE_DOWN && server.record.is_declared_lost());
+  // A device that keeps failing is replaced without waiting for the down timeout.
+  const bool needs_replacement =
+      is_lost || server.record.is_decommissioning() ||
+      (state == v1::NODE_STATE_QUARANTINED && absence > 2 * context_.options.node_timeout);
+  if (state == server.state && needs_replacement == server.needs_replacement && is_lost == server.is_lost) {
+    return;
+  }
+  log_info("storage server state changed: server={} server_id={:x} state={} needs_replacement={}",
+           server.get_name(), server.get_id(), wire::get_enum_name(state), needs_replacement);
+  server.state = state;
+  server.needs_replacement = needs_replacement;
+  server.is_lost = is_lost;
+  if (needs_replacement) {
+    for (const uint64_t log_id : server.log_ids) {
+      repair_.request_repair(log_id);
+    }
+  }
+  if (server.is_up()) {
+    repair_.retry_repairs();
+    scanner_.request_scan();
+  }
+}
+
+Task<> StorageRegistry::detect_timeouts() {
+  while (true) {
+    for (auto& [server_id, server] : inventory_.servers) {
+      // Inventory::add_absent_servers adds servers without a report.
+      ids_by_name_[server.get_name()].insert(server_id);
+      update_state(server);
+    }
+    co_await sleep_for(kTimeoutCheckInterval);
+  }
+}
+
+}  // namespace handoff::controller

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "controller/operations/shard_recovery.h"
+
+namespace handoff::controller {
+
+// Registers storage servers from their reports, witnesses their counters, and decides which to replace.
+class StorageRegistry {
+ public:
+  StorageRegistry(const Context& context, LayoutPublisher& layout_publisher, StorageRepair& repair,
+                  ReplicaScanner& scanner);
+
+  Task<Result<wire::StorageReportResponse>> handle_report(wire::StorageStatus status);
+  // Stores the record, and acts on the state that follows from it.
+  void save_server(StorageServer& server);
+
+ private:
+  struct ReportHistory {
+    bool has_reported = false;
+    TimePoint last_save_time = get_time();
+  };
+
+  static void update_witnesses(StorageServer& server, wire::StorageStatus& status);
+  void update_record(StorageServer& server, wire::StorageStatus status);
+  void retire_predecessors(const StorageServer& server, wire::StorageReportResponse& response);
+  void update_state(StorageServer& server);
+  Task<> detect_timeouts();
+
+  const Context& context_;
+  Inventory& inventory_;
+  LayoutPublisher& layout_publisher_;
+  StorageRepair& repair_;
+  ReplicaScanner& scanner_;
+  ShardRecovery shard_recovery_{context_, repair_, scanner_};
+  std::map<uint64_t, ReportHistory> histories_;
+  // Also has the former names of a renamed server.
+  std::map<std::string, std::set<uint64_t>> ids_by_name_;
+  TaskScope tasks_;
+};
+
+}  // namespace handoff::controller

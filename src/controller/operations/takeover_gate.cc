@@ -1,0 +1,107 @@
+#include "controller/operations/takeover_gate.h"
+
+#include "common/units.h"
+#include "controller/state/layouts.h"
+#include "protocol/membership.h"
+
+namespace handoff::controller {
+namespace {
+
+constexpr Duration kHostCheckTimeout = 500ms;
+// Bounds the delay after the failure of a rack.
+constexpr size_t kMaxGracePeriodCount = 6;
+// All VMs of a large outage share one pass over the hosts.
+constexpr Duration kOutageCacheDuration = 250ms;
+
+}  // namespace
+
+Task<Result<>> TakeoverGate::check_takeover(Group& group, std::string host_name) {
+  const auto host = inventory_.find_host(host_name).value_or(nullptr);
+  if (!host) {
+    co_return {};
+  }
+  if (!host->is_timed_out) {
+    CO_ASSIGN_OR_RETURN(const auto host_status, co_await host_client_.fetch_status(host_name));
+    const wire::GroupStatus* status = find_group_status(*host_status, group.get_id());
+    if (status == nullptr || status->state() == wire::GROUP_STATE_INCOMING) {
+      co_return {};
+    }
+    group.conflicting_hosts.insert(host_name);
+    co_return make_error(ErrorCode::kUnavailable, "host {} still has the VM", host_name);
+  }
+  CO_RETURN_IF_ERROR(check_grace_periods(group, *host));
+  if (co_await is_group_confirmed(group, *host) || !host->is_timed_out) {
+    co_return make_error(ErrorCode::kUnavailable, "host {} missed its reports, but still answers", host_name);
+  }
+  co_return check_grace_periods(group, *host);
+}
+
+Result<> TakeoverGate::check_grace_periods(const Group& group, const Host& host) {
+  const Duration grace_period = context_.options.takeover_grace_period;
+  if (get_time() < term_start_time_ + grace_period) {
+    return make_error(ErrorCode::kUnavailable,
+                      "host {} is down; the restart waits until the controller has led for {}",
+                      host.get_name(), format_duration(grace_period));
+  }
+  const auto is_steady = [&](const wire::StorageServer& server) {
+    return inventory_.servers.at(server.server_id()).reports.is_uninterrupted_for(grace_period);
+  };
+  if (!wire::has_quorum(build_log_layout(inventory_, group.record.ownership_log_id()).membership(),
+                        is_steady)) {
+    return make_error(
+        ErrorCode::kUnavailable,
+        "host {} is down; the restart waits until the VM's storage servers have reported for {}",
+        host.get_name(), format_duration(grace_period));
+  }
+  const Outage& outage = find_outage(host);
+  if (get_time() < outage.last_return_time + grace_period) {
+    return make_error(ErrorCode::kUnavailable,
+                      "host {} is down; the restart waits for {}, because hosts that vanished with it are "
+                      "returning",
+                      host.get_name(), format_duration(grace_period));
+  }
+  const Duration delay =
+      grace_period * (std::clamp<size_t>(outage.down_host_count, 1, kMaxGracePeriodCount + 1) - 1);
+  if (get_time() < host.reports.get_last_report_time() + context_.options.node_timeout + delay) {
+    return make_error(ErrorCode::kUnavailable,
+                      "host {} is down; the restart waits for {}, because {} hosts vanished at once",
+                      host.get_name(), format_duration(delay), outage.down_host_count);
+  }
+  return {};
+}
+
+const TakeoverGate::Outage& TakeoverGate::find_outage(const Host& host) {
+  if (get_time() >= outages_expiry_time_) {
+    std::multimap<TimePoint, const Host*> interrupted_hosts;
+    for (const auto& [name, other] : inventory_.hosts) {
+      // A drained host and a restarting daemon are expected to vanish.
+      if ((!other->record.is_cordoned() || !other->group_ids.empty()) && !other->record.is_restarting()) {
+        interrupted_hosts.emplace(other->reports.get_interruption_start_time(), other.get());
+      }
+    }
+    outages_ = {{TimePoint::min(), {}}};
+    interrupted_hosts.erase(TimePoint::min());
+    TimePoint previous_time = TimePoint::min();
+    for (const auto& [start_time, other] : interrupted_hosts) {
+      const bool is_separate =
+          std::exchange(previous_time, start_time) + ReportHistory::kMaxReportGap < start_time;
+      Outage& outage = is_separate ? outages_[start_time] : outages_.rbegin()->second;
+      outage.down_host_count += other->reports.is_interrupted() ? 1 : 0;
+      outage.last_return_time = std::max(outage.last_return_time, other->reports.get_resumption_time());
+    }
+    outages_expiry_time_ = get_time() + kOutageCacheDuration;
+  }
+  const TimePoint start_time =
+      host.record.is_restarting() ? TimePoint::min() : host.reports.get_interruption_start_time();
+  return std::prev(outages_.upper_bound(start_time))->second;
+}
+
+// HostClient sends nothing to a host that has timed out. A new connection is not in a retransmission backoff.
+Task<bool> TakeoverGate::is_group_confirmed(const Group& group, const Host& host) {
+  rpc::Client client(context_.runtime, {host.record.address(), 0, {Role::kHost, host.get_name()}});
+  const auto reply = co_await client.call(wire::kGetHostStatus, {}, kHostCheckTimeout);
+  co_return reply && !reply->message.is_restarting() &&
+      find_group_status(reply->message, group.get_id()) != nullptr;
+}
+
+}  // namespace handoff::controller

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "controller/operations/drain_scheduler.h"
+#include "controller/operations/image_manager.h"
+#include "controller/operations/log_adopter.h"
+#include "controller/operations/name_locks.h"
+#include "controller/operations/placement_monitor.h"
+#include "controller/operations/storage_registry.h"
+
+namespace handoff::controller {
+
+// The components that run while this controller is the leader. Destroying the term cancels all of their
+// work, and the next leader continues from etcd.
+struct Term {
+  // Precondition: loaded_inventory has been loaded.
+  Term(Runtime& runtime, const ControllerOptions& options, MetadataStore& metadata_store,
+       LeaderElection& won_election, Inventory& loaded_inventory)
+      : store(metadata_store),
+        election(won_election),
+        inventory(loaded_inventory),
+        clients(runtime),
+        storage_pool(runtime, options.name),
+        context{runtime, options, inventory, clients, storage_pool} {}
+
+  MetadataStore& store;
+  LeaderElection& election;
+  Inventory& inventory;
+  rpc::ClientPool clients;
+  replication::StoragePool storage_pool;
+  const Context context;
+
+  HostClient host_client{context};
+  LayoutPublisher layout_publisher{context, host_client};
+  LogManager logs{context, layout_publisher};
+  ImageManager images{context, logs};
+  StorageRepair repair{context, logs};
+  ReplicaScanner scanner{context, logs, repair, [this] { log_adopter.handle_unknown_log(); }};
+  StorageRegistry storage_registry{context, layout_publisher, repair, scanner};
+  PlacementMonitor placement_monitor{context, repair};
+  OwnershipAuthority authority{context, host_client, logs};
+  TakeoverGate takeover_gate{context, host_client};
+  GroupManager groups{context, host_client, authority, takeover_gate};
+  RecordRebuilder rebuilder{context, logs, repair, groups};
+  GroupAdopter adopter{context, host_client, rebuilder};
+  LogAdopter log_adopter{context, rebuilder};
+  Reconciler reconciler{context, groups, adopter, layout_publisher};
+  HostRegistry host_registry{context, host_client, takeover_gate, reconciler};
+  MigrationManager migrations{
+      context, host_client, groups, reconciler,
+      [this](const v1::Migration& migration) { drains.record_migration_end(migration); }};
+  DrainScheduler drains{context, host_client, host_registry, migrations};
+  NameLocks disk_creations;
+  NameLocks vm_creations;
+  // Owns the handlers of API calls and reports.
+  std::shared_ptr<TaskScope> calls = std::make_shared<TaskScope>();
+};
+
+}  // namespace handoff::controller

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "controller/operations/context.h"
+
+namespace handoff::controller {
+
+// A log that storage has, but the inventory lacks.
+struct UnknownLog {
+  // With the highest-numbered membership of any replica.
+  wire::LogLayout layout;
+  stored::LogLabel label;
+};
+
+// The key is the log's ID.
+using UnknownLogs = std::map<uint64_t, UnknownLog>;
+
+struct LogSearch {
+  UnknownLogs logs;
+  // kUnavailable if the search could have missed a log.
+  Result<> completeness;
+};
+
+// Lists the replicas of all servers, and records the servers that only those replicas name.
+Task<LogSearch> search_unknown_logs(const Context& context);
+// The same. Fails unless the search is complete.
+Task<Result<UnknownLogs>> find_unknown_logs(const Context& context);
+
+}  // namespace handoff::controller

@@ -1,0 +1,203 @@
+#include "controller/operations/volume_export.h"
+
+#include <deque>
+
+#include "common/ranges.h"
+#include "io/combinators.h"
+
+namespace handoff::controller {
+namespace {
+
+constexpr uint64_t kWindowSize = kMiB;
+constexpr size_t kMaxInFlightWindowCount = 16;
+constexpr Duration kReadTimeout = 30s;
+constexpr Duration kCommitTimeout = 2s;
+constexpr Duration kCommitProbeInterval = 20ms;
+
+using Chunks = std::vector<v1::DataChunk>;
+
+// The overlay or the base image. Offsets passed to find_next_data must not decrease.
+class Layer {
+ public:
+  Layer(replication::StoragePool& pool, const wire::VolumeLayout& layout) : volume_(pool.open_image(layout)) {
+    // The pool shares the volume with concurrent exports, whose positions may be older.
+    for (int index = 0; index < layout.sealed_positions_size(); ++index) {
+      volume_->raise_read_floor(index, wire::decode_position(layout.sealed_positions(index)));
+    }
+  }
+
+  uint64_t get_size() const { return volume_->get_geometry().size; }
+
+  // Returns the offset of the first data in `range`, or range.end().
+  Task<Result<uint64_t>> find_next_data(ByteRange range) {
+    const uint64_t end = std::min(range.end(), get_size());
+    for (scan_offset_ = std::max(scan_offset_, range.offset); scan_offset_ < end; extents_.pop_front()) {
+      if (extents_.empty()) {
+        CO_ASSIGN_OR_RETURN(
+            const auto extents,
+            co_await run_with_timeout(volume_->read_allocation({scan_offset_, end - scan_offset_}),
+                                      kReadTimeout, "a read from storage"));
+        extents_.assign(extents.begin(), extents.end());
+      }
+      if (extents_.front().kind == ExtentKind::kData && extents_.front().range.end() > scan_offset_) {
+        co_return scan_offset_;
+      }
+      scan_offset_ = std::max(scan_offset_, extents_.front().range.end());
+    }
+    co_return range.end();
+  }
+
+  Task<Result<replication::VolumeContents>> read_range(ByteRange range) const {
+    return run_with_timeout(volume_->read(range, wire::TRAFFIC_CLASS_REPAIR), kReadTimeout,
+                            "a read from storage");
+  }
+
+ private:
+  std::shared_ptr<replication::VolumeStore> volume_;
+  uint64_t scan_offset_ = 0;
+  std::deque<Extent> extents_;
+};
+
+void append_data(Chunks& chunks, uint64_t offset, std::string_view data) {
+  if (chunks.empty() || chunks.back().offset() + chunks.back().data().size() != offset) {
+    chunks.emplace_back().set_offset(offset);
+  }
+  chunks.back().mutable_data()->append(data);
+}
+
+void append_overlap(Chunks& chunks, const Chunks& source, ByteRange range) {
+  for (const v1::DataChunk& chunk : source) {
+    if (const ByteRange part = intersect_ranges(range, {chunk.offset(), chunk.data().size()});
+        part.length > 0) {
+      append_data(chunks, part.offset,
+                  std::string_view(chunk.data()).substr(part.offset - chunk.offset(), part.length));
+    }
+  }
+}
+
+Task<Result<Chunks>> read_window(std::span<const Layer> layers, ByteRange window) {
+  Chunks chunks;
+  if (layers.empty() || window.offset >= layers.front().get_size()) {
+    co_return chunks;
+  }
+  window.length = std::min(window.length, layers.front().get_size() - window.offset);
+  CO_ASSIGN_OR_RETURN(const auto contents, co_await layers.front().read_range(window));
+  std::string_view data = contents.data.as_string_view();
+  std::optional<Chunks> lower_chunks;
+  for (const Extent& extent : contents.extents) {
+    if (extent.kind == ExtentKind::kData) {
+      append_data(chunks, extent.range.offset, data.substr(0, extent.range.length));
+      data.remove_prefix(extent.range.length);
+    } else if (extent.kind == ExtentKind::kUnallocated) {
+      if (!lower_chunks) {
+        CO_ASSIGN_OR_RETURN(lower_chunks, co_await read_window(layers.subspan(1), window));
+      }
+      append_overlap(chunks, *lower_chunks, extent.range);
+    }
+  }
+  co_return chunks;
+}
+
+// Returns the first window of `range` that may have data. It is empty if there is none.
+Task<Result<ByteRange>> find_next_window(std::span<Layer> layers, ByteRange range) {
+  uint64_t offset = range.offset;
+  if (range.length > kWindowSize) {
+    offset = range.end();
+    for (Layer& layer : layers) {
+      CO_ASSIGN_OR_RETURN(const uint64_t data_offset, co_await layer.find_next_data(range));
+      offset = std::min(offset, data_offset);
+    }
+  }
+  co_return get_aligned_prefix(make_range(offset, range.end()), kWindowSize);
+}
+
+Task<Result<>> send_windows(std::vector<Task<Result<Chunks>>> reads, const ChunkSink& sink) {
+  for (Result<Chunks>& result : co_await collect_results(std::move(reads))) {
+    CO_ASSIGN_OR_RETURN(const Chunks chunks, std::move(result));
+    for (const v1::DataChunk& chunk : chunks) {
+      CO_RETURN_IF_ERROR(co_await sink(chunk));
+    }
+  }
+  co_return {};
+}
+
+// Any committed record is on a replica of the first quorum, so that quorum's highest position is the target.
+Task<Result<wire::Position>> find_committed_position(const Context& context, LogManager& logs,
+                                                     const wire::LogLayout& log) {
+  const repair::ReplicaCaller caller(context.clients, log.log_id());
+  const TimePoint deadline = get_time() + kCommitTimeout;
+  std::optional<wire::Position> target;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto replies, co_await logs.probe_log(log.log_id()));
+    const bool is_first_probe = !target;
+    target = target.value_or(repair::get_most_advanced_position(replies));
+    if (const auto committed = repair::infer_committed_position(log.membership(), replies);
+        committed >= *target) {
+      co_return committed;
+    }
+    if (get_time() >= deadline) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "log {} has records in doubt: epoch={} sequence={}", log.log_id(), target->epoch,
+                           target->sequence);
+    }
+    for (const repair::ReplicaReply& reply : replies) {
+      if (!is_first_probe && reply.get_last_position() < *target) {
+        // The next probe shows whether a quorum has caught up.
+        std::ignore = co_await caller.catch_up_replica(reply.server, replies);
+      }
+    }
+    co_await sleep_for(kCommitProbeInterval);
+  }
+}
+
+}  // namespace
+
+Task<Result<>> find_committed_positions(const Context& context, LogManager& logs,
+                                        wire::VolumeLayout& overlay) {
+  overlay.clear_sealed_positions();
+  for (const wire::LogLayout& log : overlay.logs()) {
+    CO_RETURN_IF_ERROR(co_await logs.create_logs({log.log_id()}));
+    CO_ASSIGN_OR_RETURN(const wire::Position position, co_await find_committed_position(context, logs, log));
+    *overlay.add_sealed_positions() = wire::encode_position(position);
+  }
+  co_return {};
+}
+
+Task<Result<>> check_volume_is_unchanged(LogManager& logs, const wire::VolumeLayout& overlay) {
+  for (int index = 0; index < overlay.logs_size(); ++index) {
+    const uint64_t log_id = overlay.logs(index).log_id();
+    CO_ASSIGN_OR_RETURN(const auto replies, co_await logs.probe_log(log_id));
+    if (repair::get_most_advanced_position(replies) >
+        wire::decode_position(overlay.sealed_positions(index))) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "the disk was written or acquired during the export, which would mix old and new "
+                           "data; stop its VM or detach it first: log_id={}",
+                           log_id);
+    }
+  }
+  co_return {};
+}
+
+Task<Result<>> export_ranges(replication::StoragePool& pool, wire::DiskLayout disk,
+                             std::vector<ByteRange> ranges, ChunkSink sink) {
+  std::vector<Layer> layers{Layer(pool, disk.overlay())};
+  if (disk.has_base()) {
+    layers.emplace_back(pool, disk.base());
+  }
+  std::vector<Task<Result<Chunks>>> reads;
+  for (ByteRange range : ranges) {
+    while (range.length > 0) {
+      CO_ASSIGN_OR_RETURN(const ByteRange window, co_await find_next_window(layers, range));
+      range = {window.end(), range.end() - window.end()};
+      if (window.length > 0) {
+        reads.push_back(read_window(layers, window));
+      }
+      if (reads.size() == kMaxInFlightWindowCount) {
+        CO_RETURN_IF_ERROR(co_await send_windows(std::exchange(reads, {}), sink));
+      }
+    }
+  }
+  co_return co_await send_windows(std::move(reads), sink);
+}
+
+}  // namespace handoff::controller

@@ -1,0 +1,53 @@
+#pragma once
+
+// Chooses storage servers so that their data is proportional to their capacity, and the replicas of a log
+// are in distinct failure domains.
+
+#include "controller/state/inventory.h"
+#include "io/runtime.h"
+
+namespace handoff::controller {
+
+inline constexpr size_t kReplicaCount = 3;
+inline constexpr uint64_t kDiskSegmentSize = 32 * kGiB;
+// Small segments on many replica sets give a popular image no hot server.
+inline constexpr uint64_t kImageSegmentSize = 4 * kMiB;
+inline constexpr int kMaxLogsPerImage = 32;
+
+struct ReplicaMove {
+  uint64_t source_server_id = 0;
+  uint64_t destination_server_id = 0;
+};
+
+// Returns kReplicaCount server IDs. It includes one server that is down only if there is no alternative.
+Result<std::vector<uint64_t>> select_replica_set(const Inventory& inventory, Runtime& runtime);
+
+// A log's ID determines its shard on each server. Returns the ID, from random_id on, whose shards on these
+// servers have the fewest data logs.
+uint64_t select_data_log_id(const Inventory& inventory, std::span<const uint64_t> server_ids,
+                            uint64_t random_id);
+
+// Without a listed size, the result is the mean of a member's replicas.
+uint64_t estimate_log_bytes(const Inventory& inventory, const Log& log);
+
+// Returns a server that is up and can replace the member old_server_id.
+Result<uint64_t> select_replacement(const Inventory& inventory, Runtime& runtime, const Log& log,
+                                    uint64_t old_server_id);
+
+// Returns a move that leaves fewer replicas of `log` in one failure domain, if there is one.
+std::optional<ReplicaMove> select_domain_repair(const Inventory& inventory, Runtime& runtime, const Log& log);
+
+// Whether a move that was planned earlier is still possible, once its destination is up.
+bool is_valid_move(const Inventory& inventory, const Log& log, const ReplicaMove& move);
+
+// At most one move for each log. The key is the log ID.
+using MovePlan = std::map<uint64_t, ReplicaMove>;
+
+MovePlan plan_rebalance(const Inventory& inventory, Runtime& runtime);
+
+// Whether `server` is filling, and another server is clearly emptier.
+bool needs_shedding(const Inventory& inventory, const StorageServer& server);
+// Precondition: the sizes of the server's logs are current.
+MovePlan plan_shedding(const Inventory& inventory, Runtime& runtime, const StorageServer& server);
+
+}  // namespace handoff::controller

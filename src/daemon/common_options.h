@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/clock.h"
+#include "common/log.h"
+#include "daemon/option_set.h"
+#include "security/tls_files.h"
+
+namespace handoff::daemon {
+
+// The options of every daemon. docs/daemon-options.md describes them.
+struct CommonOptions {
+  std::string name;                               // --name, required
+  std::string listen_address = "127.0.0.1:0";     // --listen
+  std::string advertise_address;                  // --advertise
+  std::vector<std::string> controller_addresses;  // --controller
+  std::string data_directory;                     // --data-dir, required; absolute
+  uint64_t shard_count = 1;                       // --shards
+  Duration max_poll_duration = 200us;             // --busy-poll
+  std::optional<security::TlsFiles> tls;          // --tls-ca, --tls-cert, --tls-key
+  std::string metrics_address;                    // --metrics-listen
+  LogLevel log_level = LogLevel::kInfo;           // --log-level
+  uint64_t link_bandwidth = 0;                    // --link-bandwidth; bytes per second, 0 is unlimited
+  Duration link_delay = 0s;                       // --link-delay; added to the bytes that are sent
+};
+
+// `options` is valid only after finish_common_options.
+void declare_common_options(OptionSet& option_set, CommonOptions& options);
+// Checks the required options and the constraints between options.
+Result<> finish_common_options(CommonOptions& options);
+
+// Checks the syntax of a socket address, without resolving it.
+Result<> validate_address(const std::string& address);
+
+}  // namespace handoff::daemon

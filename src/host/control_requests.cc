@@ -1,0 +1,220 @@
+#include "host/control_requests.h"
+
+#include "common/names.h"
+#include "io/combinators.h"
+#include "protocol/enum_names.h"
+#include "protocol/membership.h"
+
+namespace handoff::host {
+namespace {
+
+using hypervisor::VirtualMachine;
+
+// The close continues after this timeout.
+constexpr Duration kCloseResponseTimeout = 20s;
+constexpr Duration kMaxMigrationWait = 60s;
+constexpr Duration kVmCallTimeout = 5s;
+
+migration::OutgoingMigration* find_outgoing(GroupTable& table, uint64_t group_id, uint64_t migration_id) {
+  const Result<HostedGroup*> group = table.find_group(group_id);
+  migration::OutgoingMigration* outgoing = group ? (*group)->get_outgoing() : nullptr;
+  return outgoing != nullptr && outgoing->get_id() == migration_id ? outgoing : nullptr;
+}
+
+Result<wire::MigrationStatus> find_migration(GroupTable& table, uint64_t group_id, uint64_t migration_id) {
+  if (const auto* outgoing = find_outgoing(table, group_id, migration_id)) {
+    return outgoing->get_status();
+  }
+  if (const auto* outcome = table.get_history().find_outcome(migration_id)) {
+    return *outcome;
+  }
+  return make_error(ErrorCode::kNotFound, "the host does not know the migration: migration_id={}",
+                    migration_id);
+}
+
+// Decides whether an open request is a repetition of the one that created `group`.
+Result<> check_repeated_open(HostedGroup& group, wire::OpenMode mode) {
+  const wire::GroupStatus status = group.get_status();
+  const bool is_incoming = status.state() == wire::GROUP_STATE_INCOMING && group.get_open_result().is_ready();
+  const bool is_owner =
+      status.state() == wire::GROUP_STATE_OPENING ||
+      (status.state() == wire::GROUP_STATE_OWNED && group.get_attachment().get_ownership().can_serve());
+  if (mode == wire::OPEN_MODE_INCOMING ? is_incoming : is_owner) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "the host already has the group in another state: group_id={} state={}",
+                    status.group_id(), wire::get_enum_name(status.state()));
+}
+
+Task<Result<>> close_if_present(GroupTable& table, uint64_t group_id) {
+  Result<HostedGroup*> group = table.find_group(group_id);
+  if (!group) {
+    co_return {};
+  }
+  if (auto result = co_await (*group)->request_close().wait_until(get_time() + kCloseResponseTimeout)) {
+    co_return *result;
+  }
+  CO_ASSIGN_OR_RETURN(const HostedGroup* closing, table.find_group(group_id));
+  const Error& obstacle = closing->get_close_obstacle();
+  if (obstacle.code == ErrorCode::kNoSpace) {
+    co_return make_error(
+        obstacle.code,
+        "{}; the host keeps the unflushed writes, and releases the disks once it has written "
+        "them. Free space, or drop them with --discard-unflushed",
+        obstacle.message);
+  }
+  co_return make_error(ErrorCode::kTimeout, "the disks are still being detached: {}", obstacle.message);
+}
+
+// A close would remove the exports, through which a discard can free the space that it needs.
+Task<Result<>> refuse_close_if_full(HostedGroup& group) {
+  const auto result = co_await group.check_free_space().wait_until(get_time() + kCloseResponseTimeout);
+  if (result && !*result && result->error().code == ErrorCode::kNoSpace) {
+    co_return make_error(ErrorCode::kNoSpace,
+                         "{}; the disk stays attached. Free space, or drop its unflushed writes with "
+                         "--discard-unflushed",
+                         result->error().message);
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<wire::GroupStatus>> open_group(GroupTable& table, wire::OpenGroupRequest request) {
+  const uint64_t group_id = request.layout().group_id();
+  const wire::OpenMode mode = request.mode();
+  if (!wire::OpenMode_IsValid(mode)) {
+    co_return make_error(ErrorCode::kInvalidArgument, "unknown open mode: mode={}", static_cast<int>(mode));
+  }
+  const std::shared_ptr<const CommandDeadline> deadline = table.track_deadline(CommandDeadline(request));
+  CO_RETURN_IF_ERROR(deadline->check_not_expired());
+  Result<HostedGroup*> group = table.find_group(group_id);
+  // No source revalidates an incoming cache in this case, so it is discarded with its exports.
+  if (group && mode != wire::OPEN_MODE_INCOMING &&
+      (*group)->get_status().state() == wire::GROUP_STATE_INCOMING) {
+    CO_RETURN_IF_ERROR(co_await close_if_present(table, group_id));
+    group = table.find_group(group_id);
+  }
+  if (group) {
+    CO_RETURN_IF_ERROR(check_repeated_open(**group, mode));
+  } else {
+    CO_ASSIGN_OR_RETURN(group, table.add_group(request.layout(), request.known_status()));
+    if (mode == wire::OPEN_MODE_INCOMING) {
+      (*group)->open_as_incoming();
+    } else {
+      (*group)->open_as_owner(std::move(request), deadline);
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await (*group)->get_open_result().wait());
+  CO_ASSIGN_OR_RETURN(const HostedGroup* opened, table.find_group(group_id));
+  co_return opened->get_status();
+}
+
+Task<Result<wire::Empty>> close_group(GroupTable& table, wire::CloseGroupRequest request) {
+  const std::shared_ptr<const CommandDeadline> deadline = table.track_deadline(CommandDeadline(request));
+  if (const auto group = table.find_group(request.group_id()); group && !request.discard_if_full()) {
+    CO_RETURN_IF_ERROR(co_await refuse_close_if_full(**group));
+  }
+  CO_RETURN_IF_ERROR(deadline->check_not_expired());
+  // The next start reopens a suspended group, although it has left the table.
+  if (table.is_stopping()) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the host is stopping; repeat the command after its restart: group_id={}",
+                         request.group_id());
+  }
+  if (const auto group = table.find_group(request.group_id()); group && request.discard_if_full()) {
+    (*group)->allow_discard_if_full();
+  }
+  CO_RETURN_IF_ERROR(co_await close_if_present(table, request.group_id()));
+  co_return wire::Empty();
+}
+
+Task<Result<wire::OpenGroupRequest>> describe_group(GroupTable& table, wire::DescribeGroupRequest request) {
+  CO_ASSIGN_OR_RETURN(const HostedGroup* group, table.find_group(request.group_id()));
+  co_return group->get_definition();
+}
+
+Task<Result<wire::Empty>> update_layout(GroupTable& table, wire::UpdateLayoutRequest request) {
+  CO_RETURN_IF_ERROR(wire::validate_layout(request.layout()));
+  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(request.layout().group_id()));
+  group->get_attachment().get_ownership().update_layout(request.layout());
+  co_return wire::Empty();
+}
+
+Task<Result<wire::MigrationStatus>> start_migration(GroupTable& table, wire::StartMigrationRequest request) {
+  const uint64_t group_id = request.layout().group_id();
+  if (auto known = find_migration(table, group_id, request.migration_id())) {
+    co_return known;
+  }
+  CO_RETURN_IF_ERROR(CommandDeadline(request).check_not_expired());
+  CO_RETURN_IF_ERROR(wire::validate_layout(request.layout()));
+  CO_RETURN_IF_ERROR(validate_name("host", request.destination_host()));
+  CO_RETURN_IF_ERROR(migration::resolve_options(*request.mutable_options()));
+  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(group_id));
+  CO_RETURN_IF_ERROR(group->start_handoff(std::move(request)));
+  co_return group->get_outgoing()->get_status();
+}
+
+Task<Result<wire::MigrationStatus>> get_migration(GroupTable& table, wire::GetMigrationRequest request) {
+  const TimePoint deadline =
+      get_time() + Duration(std::min<uint64_t>(request.wait_ns(), kMaxMigrationWait.count()));
+  while (find_outgoing(table, request.group_id(), request.migration_id()) != nullptr &&
+         get_time() < deadline) {
+    co_await table.get_history().wait_for_outcome(deadline);
+  }
+  co_return find_migration(table, request.group_id(), request.migration_id());
+}
+
+Task<Result<wire::Empty>> cancel_migration(GroupTable& table, wire::CancelMigrationRequest request) {
+  const std::string reason = request.reason().empty() ? "cancelled on request" : request.reason();
+  if (auto* outgoing = find_outgoing(table, request.group_id(), request.migration_id())) {
+    outgoing->cancel(reason);
+  } else {
+    wire::MigrationStatus status;
+    status.set_migration_id(request.migration_id());
+    status.set_group_id(request.group_id());
+    status.set_outcome(wire::MIGRATION_OUTCOME_CANCELLED);
+    status.set_reason(reason);
+    table.get_history().add_outcome(status);
+  }
+  co_return wire::Empty();
+}
+
+Task<Result<wire::ReadConsoleResponse>> read_console(GroupTable& table, wire::ReadConsoleRequest request) {
+  const Result<HostedGroup*> found = table.find_group(request.group_id());
+  if (!found || (*found)->get_attachment().get_vm() == nullptr) {
+    if (auto console = table.get_consoles().read_console(request.group_id(), request.offset())) {
+      co_return std::move(*console);
+    }
+  }
+  CO_ASSIGN_OR_RETURN(HostedGroup * group, found);
+  const auto read_output = [offset = request.offset()](VirtualMachine& vm) {
+    return read_vm_console(vm, offset);
+  };
+  co_return co_await run_with_timeout(group->call_vm<wire::ReadConsoleResponse>(read_output).wait(),
+                                      kVmCallTimeout, "reading the console");
+}
+
+Task<Result<wire::GetResponseDelayResponse>> get_response_delay(GroupTable& table,
+                                                                wire::GetResponseDelayRequest request) {
+  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(request.group_id()));
+  const auto wait_for_delay = [](VirtualMachine& vm) -> Task<Result<wire::GetResponseDelayResponse>> {
+    wire::GetResponseDelayResponse response;
+    response.set_delay_ns((co_await vm.wait_for_response_delay()).count());
+    co_return response;
+  };
+  co_return co_await run_with_timeout(group->call_vm<wire::GetResponseDelayResponse>(wait_for_delay).wait(),
+                                      kVmCallTimeout, "waiting for the guest's response");
+}
+
+Task<Result<wire::Empty>> press_power_button(GroupTable& table, wire::PressPowerButtonRequest request) {
+  CO_RETURN_IF_ERROR(CommandDeadline(request).check_not_expired());
+  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(request.group_id()));
+  CO_RETURN_IF_ERROR(
+      co_await run_with_timeout(group->call_vm<void>(&VirtualMachine::press_power_button).wait(),
+                                kVmCallTimeout, "pressing the power button"));
+  co_return wire::Empty();
+}
+
+}  // namespace handoff::host

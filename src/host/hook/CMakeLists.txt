@@ -1,2 +1,0 @@
-handoff_add_library(handoff_hook_client handoff_protocol)
-handoff_add_program(handoff-libvirt-hook handoff_hook_client handoff_runtime pugixml)

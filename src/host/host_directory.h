@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "host/host_identity.pb.h"
+#include "host/host_options.h"
+#include "protocol/witnesses.h"
+
+namespace handoff::host {
+
+// Fails if the data directory belongs to another host or cluster. It must precede every other use of the
+// directory, whose records name the processes and disks of its owner.
+Task<Result<>> check_data_directory(Runtime& runtime, const HostOptions& options);
+
+// The identity and the witnesses in a host's data directory. A failed write is repeated later.
+class HostDirectory {
+ public:
+  HostDirectory(FileSystem& file_system, const HostOptions& options)
+      : file_system_(file_system), options_(options) {}
+
+  // A missing or corrupt file is treated as empty.
+  Task<> load_files();
+
+  uint64_t get_cluster_id() const { return identity_.cluster_id(); }
+  // Stores the first nonzero ID in the background, with the host's name.
+  void adopt_cluster_id(uint64_t cluster_id);
+
+  std::vector<wire::ServerWitness> list_witnesses() const;
+  // Stores the highest counter of each storage shard, if one has risen.
+  Task<> save_witnesses(std::vector<wire::ServerWitness> witnesses);
+
+ private:
+  FileSystem& file_system_;
+  const HostOptions& options_;
+  HostIdentity identity_;
+  // By server ID and shard index.
+  std::map<std::pair<uint64_t, uint32_t>, wire::ServerWitness> witnesses_;
+  bool has_unsaved_witnesses_ = false;
+  TaskScope identity_scope_;
+};
+
+}  // namespace handoff::host

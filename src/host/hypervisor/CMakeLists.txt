@@ -1,2 +1,0 @@
-handoff_add_subdirectories(.)
-handoff_add_library(handoff_hypervisor handoff_protocol)

@@ -1,0 +1,131 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/clock.h"
+#include "common/result.h"
+#include "hypervisor/run_deadline.h"
+#include "io/network.h"
+#include "io/sync.h"
+#include "protocol/host.pb.h"
+
+namespace handoff::hypervisor {
+
+struct DiskAttachment {
+  std::string disk_name;
+  uint64_t volume_id = 0;
+  uint64_t size = 0;
+  // 0 without a base image.
+  uint64_t base_size = 0;
+  std::string socket_path;
+  std::string export_name;
+};
+
+struct VmConfig {
+  wire::VmSpec spec;
+  std::vector<DiskAttachment> disks;
+  // For boot_vm: the ownership epoch, which is higher at every later boot on any of the disks.
+  uint64_t epoch = 0;
+  // Answers pending disk requests with an error, after which the hypervisor repeats them. No data is
+  // discarded. A read may fail only if can_retry_reads is true, and only with kNoSpace.
+  std::function<void(bool can_retry_reads)> interrupt_requests;
+  // Already set when the driver is called.
+  std::shared_ptr<RunDeadline> run_deadline;
+};
+
+// The intervals of a memory copy in which the hypervisor kept the guest from running.
+struct Interruptions {
+  // Of those that have ended.
+  Duration longest_duration{};
+  // Of one that has not ended, or that runs into the stop.
+  std::optional<TimePoint> start_time;
+};
+
+struct PrecopyOptions {
+  // Connected to the destination's get_memory_stream().
+  std::shared_ptr<Stream> memory_stream;
+  // 0 means unlimited.
+  uint64_t max_bytes_per_second = 0;
+  Duration pause_deadline{};
+  Duration converge_timeout{};
+  // Updated by the driver.
+  std::shared_ptr<Interruptions> interruptions = std::make_shared<Interruptions>();
+};
+
+struct VmExit {
+  // The guest powered itself off, so it must not be restarted.
+  bool is_guest_shutdown = false;
+  std::string reason;
+};
+
+// One copy of a VM on one host. Destruction kills it, unless detach() was called.
+//
+// A handoff calls precopy_memory, stop_for_switchover and send_final_memory on the source, and
+// load_state, check_responsive and resume on the destination. To abort, it cancels whichever call is pending
+// on the source, calls resume there, and destroys the destination's copy.
+class VirtualMachine {
+ public:
+  virtual ~VirtualMachine() = default;
+
+  // Runs during disk convergence. The guest must not stop before stop_for_switchover is called.
+  virtual Task<Result<>> precopy_memory(PrecopyOptions options) = 0;
+  // Sets stop_time as soon as the guest stops, to the start of its pause, which starts the pause
+  // deadline. Returns the state for load_state once the guest has no disk request in flight.
+  // kLimitExceeded means that memory does not converge.
+  virtual Task<Result<std::string>> stop_for_switchover(Future<TimePoint> stop_time) = 0;
+  // Whether memory remains to be sent once the guest has stopped.
+  virtual bool has_final_memory() const { return false; }
+  // Called if has_final_memory(). Runs during Release and Acquire, and returns when the destination has all
+  // guest memory.
+  virtual Task<Result<>> send_final_memory() { co_return {}; }
+
+  // Returns when the guest is ready to run. It must not run before resume.
+  virtual Task<Result<>> load_state(std::string state) = 0;
+  // Fails or hangs if resume would. A destination calls it just before the point of no return.
+  virtual Task<Result<>> check_responsive() = 0;
+  // Returns when the pause has ended. On a guest that is running, it only ends the memory transfer.
+  // On a source, kTimeout means that the hypervisor does not answer. The VM then resumes once it does.
+  virtual Task<Result<>> resume() = 0;
+
+  // Of an incoming VM: the stream that receives guest memory, or null if the driver sends none.
+  virtual std::shared_ptr<Stream> get_memory_stream() const { return nullptr; }
+  // Of a copy that has resumed as a destination: returns how much later its guest served the network again,
+  // or 0 if that is unknown. It returns within 2 s of the resume.
+  virtual Task<Duration> wait_for_response_delay() { co_return Duration(); }
+  // Adds to `spec` what this copy chose and what the next host must reproduce.
+  virtual void complete_spec(wire::VmSpec& /*spec*/) const {}
+  // Sets vm_condition and vm_reason.
+  virtual void add_condition(wire::GroupStatus& /*status*/) const {}
+  // Returns the hypervisor's most recent error messages as one line.
+  virtual std::string read_error_output() const { return ""; }
+  // Asks the guest to shut down, and does not wait for it. kUnavailable means that a handoff has stopped it.
+  virtual Task<Result<>> press_power_button() {
+    co_return make_error(ErrorCode::kFailedPrecondition, "the VM's driver has no power button");
+  }
+  // Returns when the guest has shut down or its process has ended.
+  virtual Task<VmExit> wait_for_exit() = 0;
+  // Returns a bounded amount of this copy's console output, from byte `offset` or from
+  // get_console_start_offset(), whichever is higher.
+  virtual Task<Result<std::string>> read_console(uint64_t offset) = 0;
+  virtual uint64_t get_console_start_offset() const { return 0; }
+  // Lets the guest outlive this process, and returns the argument for Hypervisor::adopt_vm.
+  // Fails if the driver's guests cannot do that.
+  virtual Result<std::string> detach() = 0;
+};
+
+// A driver. Each shard of a host has its own instance, which outlives its VMs.
+class Hypervisor {
+ public:
+  virtual ~Hypervisor() = default;
+
+  virtual Task<Result<std::unique_ptr<VirtualMachine>>> boot_vm(VmConfig config) = 0;
+  virtual Task<Result<std::unique_ptr<VirtualMachine>>> create_incoming_vm(VmConfig config) = 0;
+  virtual Task<Result<std::unique_ptr<VirtualMachine>>> adopt_vm(VmConfig config,
+                                                                 std::string detached_state) = 0;
+};
+
+}  // namespace handoff::hypervisor

@@ -1,0 +1,66 @@
+#include "hypervisor/qemu/condition_monitor.h"
+
+#include "common/units.h"
+
+namespace handoff::qemu {
+namespace {
+
+constexpr Duration kUnresponsiveTimeout = 5s;
+
+}  // namespace
+
+void ConditionMonitor::handle_event(const Json& event) {
+  const std::string name = get_string(event, "/event");
+  if (name == "GUEST_PANICKED" || name == "GUEST_CRASHLOADED") {
+    has_panicked_ = true;
+  } else if (name == "RESET") {
+    has_panicked_ = false;
+  } else if (name == "RESUME" || name == "WAKEUP") {
+    run_state_ = "running";
+  } else if (name == "BLOCK_IO_ERROR" && get_string(event, "/data/action") == "stop") {
+    has_new_io_error_ = true;
+    last_io_error_ = fmt::format("a {} on {} keeps failing: {}", get_string(event, "/data/operation"),
+                                 get_string(event, "/data/node-name"), get_string(event, "/data/reason"));
+  }
+}
+
+Task<Result<std::string>> ConditionMonitor::update_run_state() {
+  CO_ASSIGN_OR_RETURN(const Json status,
+                      co_await monitor_.execute_command("query-status", Json::object(), kNoCommandTimeout));
+  run_state_ = get_string(status, "/status");
+  io_error_update_count_ =
+      std::exchange(has_new_io_error_, false) ? std::min(io_error_update_count_ + 1, 2) : 0;
+  co_return run_state_;
+}
+
+void ConditionMonitor::add_condition(wire::GroupStatus& status) const {
+  auto [condition, reason] = get_condition();
+  status.set_vm_condition(condition);
+  status.set_vm_reason(std::move(reason));
+}
+
+std::pair<wire::VmCondition, std::string> ConditionMonitor::get_condition() const {
+  if (monitor_.get_response_delay() > kUnresponsiveTimeout) {
+    return {wire::VM_CONDITION_UNRESPONSIVE, fmt::format("QEMU has answered no command for more than {}",
+                                                         format_duration(kUnresponsiveTimeout))};
+  }
+  if (run_state_ == "internal-error") {
+    return {wire::VM_CONDITION_INTERNAL_ERROR,
+            "QEMU paused the guest after an error of the accelerator: " + directory_.read_log_tail()};
+  }
+  if (has_panicked_ || run_state_ == "guest-panicked") {
+    return {wire::VM_CONDITION_PANICKED, "the guest reported a panic; see its console"};
+  }
+  if (io_error_update_count_ > 1) {
+    return {wire::VM_CONDITION_IO_ERROR, "the guest is paused because " + last_io_error_};
+  }
+  if (run_state_ == "suspended") {
+    return {wire::VM_CONDITION_SUSPENDED, "the guest suspended itself to RAM"};
+  }
+  if (run_state_ == "paused" || run_state_ == "debug" || run_state_ == "watchdog") {
+    return {wire::VM_CONDITION_PAUSED, "QEMU's run state is " + run_state_};
+  }
+  return {wire::VM_CONDITION_NORMAL, ""};
+}
+
+}  // namespace handoff::qemu

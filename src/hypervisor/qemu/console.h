@@ -1,0 +1,32 @@
+#pragma once
+
+#include "hypervisor/qemu/qmp_client.h"
+#include "hypervisor/qemu/state.pb.h"
+
+namespace handoff::qemu {
+
+// The last kConsoleSize bytes of a guest's serial output.
+class Console {
+ public:
+  explicit Console(QmpClient& monitor) : monitor_(monitor) {}
+
+  // Moves new output from QEMU's ring buffer into the history. QEMU returns each byte only once, so the fetch
+  // continues if its caller is cancelled.
+  Task<Result<>> fetch_output();
+  // Returns the history from `offset`, or all of it if that offset has been discarded.
+  std::string get_output(uint64_t offset) const;
+  uint64_t get_start_offset() const { return start_offset_; }
+
+  void save_history(GuestState& state) const;
+  void load_history(const GuestState& state);
+
+ private:
+  Task<Result<>> read_ring_buffer();
+
+  QmpClient& monitor_;
+  uint64_t start_offset_ = 0;
+  std::string output_;
+  TaskScope fetches_;
+};
+
+}  // namespace handoff::qemu

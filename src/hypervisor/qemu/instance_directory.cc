@@ -1,0 +1,51 @@
+#include "hypervisor/qemu/instance_directory.h"
+
+#include <absl/strings/ascii.h>
+#include <fcntl.h>
+
+#include <algorithm>
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+
+#include "io/uring/system_call.h"
+
+namespace handoff::qemu {
+namespace {
+
+constexpr std::streamoff kLogTailSize = 400;
+
+}  // namespace
+
+Result<uring::ProcessHandle> InstanceDirectory::find_process() const {
+  const std::string pid_path = get_pid_path();
+  const uring::Descriptor file(open(pid_path.c_str(), O_RDONLY | O_CLOEXEC));
+  RETURN_IF_ERROR(uring::check_system_call(file.get(), "open", pid_path));
+  struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  RETURN_IF_ERROR(uring::check_system_call(fcntl(file.get(), F_GETLK, &lock), "query the lock of", pid_path));
+  if (lock.l_type == F_UNLCK) {
+    return make_error(ErrorCode::kNotFound, "no QEMU process has locked {}", pid_path);
+  }
+  return uring::ProcessHandle::open(lock.l_pid);
+}
+
+std::string InstanceDirectory::read_log_tail() const {
+  std::ifstream log(get_log_path(), std::ios::ate);
+  log.seekg(std::max<std::streamoff>(log.tellg() - kLogTailSize, 0));
+  std::string text;
+  std::getline(log, text, '\0');
+  std::ranges::replace_if(text, std::not_fn(absl::ascii_isprint), ' ');
+  absl::RemoveExtraAsciiWhitespace(&text);
+  return text;
+}
+
+void InstanceDirectory::kill_process_and_remove_files() const {
+  if (const auto process = find_process()) {
+    std::ignore = process->send_signal(SIGKILL);
+  }
+  // The next start of the host tries again.
+  std::error_code ignored;
+  std::filesystem::remove_all(path, ignored);
+}
+
+}  // namespace handoff::qemu

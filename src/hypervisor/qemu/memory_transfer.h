@@ -1,0 +1,63 @@
+#pragma once
+
+#include "hypervisor/hypervisor.h"
+#include "hypervisor/qemu/memory_convergence.h"
+#include "hypervisor/qemu/qmp_client.h"
+
+namespace handoff::qemu {
+
+// Enables the migration capabilities that both sides need, and `names`.
+Task<Result<>> enable_capabilities(QmpClient& monitor, std::vector<std::string> names);
+
+// One outgoing migration of QEMU, whose stream is relayed between `listener` and options.memory_stream.
+// Destruction closes QEMU's socket. Like the yank command, that unblocks a QEMU whose destination is frozen.
+class MemoryTransfer {
+ public:
+  MemoryTransfer(QmpClient& monitor, std::unique_ptr<Listener> listener, hypervisor::PrecopyOptions options)
+      : monitor_(monitor), listener_(std::move(listener)), options_(std::move(options)) {}
+
+  // Copies memory until QEMU has stopped the guest and flushed its disks. Fails if QEMU answers no command
+  // for freeze_timeout.
+  Task<Result<>> copy_until_switchover(Future<TimePoint> stop_time, Duration freeze_timeout);
+  // Returns once QEMU has started to log dirty pages.
+  Task<bool> wait_until_active() const { return activated_.wait(); }
+  Duration get_pause_deadline() const { return options_.pause_deadline; }
+  // After success, QEMU no longer resumes the guest by itself.
+  Task<Result<>> send_final_pass();
+  bool has_started() const { return has_started_; }
+  bool has_stopped_guest() const { return stop_time_.is_ready(); }
+  bool has_started_final_pass() const { return has_started_final_pass_; }
+
+  void handle_event(const Json& event);
+
+ private:
+  Task<> measure_freezes();
+  void record_interruption(Duration duration) const;
+  void record_stop(TimePoint event_time);
+  Task<Result<>> start_migration(const MemoryConvergence& convergence);
+  Task<Result<>> set_downtime_limit(Duration downtime_limit);
+  Task<> relay_connection();
+  Task<> relay_bytes(Stream& input, Stream& output, Duration& busy_duration);
+  void report_failure(const Error& error);
+
+  QmpClient& monitor_;
+  std::unique_ptr<Listener> listener_;
+  hypervisor::PrecopyOptions options_;
+  std::unique_ptr<Stream> local_stream_;
+  // The first error of the relay. It is also set when the destination closes a complete stream.
+  std::optional<Error> relay_error_;
+  // For how long each direction of the relay has carried bytes.
+  Duration send_duration_{};
+  Duration receive_duration_{};
+  Duration throttle_duration_{};
+  bool has_started_ = false;
+  bool has_started_final_pass_ = false;
+  Future<bool> activated_;
+  Future<TimePoint> stop_time_;
+  Future<Result<>> switchover_reached_;
+  Future<Result<>> completed_;
+  TaskScope relays_;
+  TaskScope freeze_probe_;
+};
+
+}  // namespace handoff::qemu

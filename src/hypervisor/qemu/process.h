@@ -1,0 +1,37 @@
+#pragma once
+
+#include "hypervisor/qemu/instance_directory.h"
+#include "supervisor/kill_pipe.h"
+#include "supervisor/supervision.h"
+
+namespace handoff::qemu {
+
+// A QEMU process and its directory. Unless it is detached, the process gets SIGKILL when this object is
+// destroyed and when handoff-host crashes.
+class Process {
+ public:
+  explicit Process(InstanceDirectory directory) : directory_(std::move(directory)) {}
+  ~Process();
+  Process(const Process&) = delete;
+  Process& operator=(const Process&) = delete;
+
+  Result<> start(std::vector<std::string> arguments, std::vector<int> inherited_descriptors = {});
+  // Takes over the running process of the directory.
+  Result<> adopt();
+  // After start or adopt. `deadline` stays in force after detach.
+  Result<> supervise(std::string supervisor_socket_path, std::shared_ptr<hypervisor::RunDeadline> deadline);
+  Result<> detach();
+
+  const InstanceDirectory& get_directory() const { return directory_; }
+  // Returns the exit status and the last output as text.
+  Task<std::string> wait_for_exit();
+
+ private:
+  InstanceDirectory directory_;
+  std::unique_ptr<Subprocess> subprocess_;
+  supervisor::KillPipe kill_pipe_;
+  std::unique_ptr<supervisor::Supervision> supervision_;
+  bool is_detached_ = false;
+};
+
+}  // namespace handoff::qemu

@@ -1,0 +1,158 @@
+#include "hypervisor/qemu/qemu_driver.h"
+
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <set>
+
+#include "common/log.h"
+#include "hypervisor/qemu/command_line.h"
+#include "hypervisor/qemu/libvirt_domain.h"
+#include "hypervisor/qemu/machine_selection.h"
+#include "hypervisor/qemu/monitor_connection.h"
+#include "hypervisor/qemu/qemu_vm.h"
+#include "hypervisor/qemu/tap_device.h"
+#include "hypervisor/qemu/vm_spec.h"
+
+namespace handoff::qemu {
+namespace {
+
+using hypervisor::VirtualMachine;
+using hypervisor::VmConfig;
+
+Result<std::vector<std::string>> read_arguments(const InstanceDirectory& directory) {
+  ASSIGN_OR_RETURN(const uring::ProcessHandle process, directory.find_process());
+  std::ifstream file(fmt::format("/proc/{}/cmdline", process.get_identity().pid));
+  std::vector<std::string> arguments;
+  for (std::string argument; std::getline(file, argument, '\0');) {
+    arguments.push_back(argument);
+  }
+  return arguments;
+}
+
+class QemuDriver final : public hypervisor::Hypervisor {
+ public:
+  QemuDriver(Runtime& runtime, Options options, const SupportProbe& probe, std::string directory)
+      : runtime_(runtime), options_(std::move(options)), probe_(probe), directory_(std::move(directory)) {}
+
+  Task<Result<std::unique_ptr<VirtualMachine>>> boot_vm(VmConfig config) override {
+    wire::QemuSpec& spec = *config.spec.mutable_qemu();
+    const wire::QemuSupport support = co_await probe_.wait_for_support();
+    CO_ASSIGN_OR_RETURN(*spec.mutable_machine(), select_boot_machine(support, spec));
+    CO_ASSIGN_OR_RETURN(auto vm, co_await start_vm(std::move(config), /*is_incoming=*/false));
+    CO_RETURN_IF_ERROR(co_await vm->initialize_new());
+    co_return std::move(vm);
+  }
+
+  Task<Result<std::unique_ptr<VirtualMachine>>> create_incoming_vm(VmConfig config) override {
+    wire::QemuSpec& spec = *config.spec.mutable_qemu();
+    const bool is_unrecorded = !spec.machine().has_boot();
+    const wire::QemuSupport support = co_await probe_.wait_for_support();
+    CO_ASSIGN_OR_RETURN(*spec.mutable_machine(), select_incoming_machine(support, spec));
+    CO_ASSIGN_OR_RETURN(auto vm, co_await start_vm(std::move(config), /*is_incoming=*/true));
+    CO_RETURN_IF_ERROR(co_await vm->initialize_incoming(is_unrecorded));
+    co_return std::move(vm);
+  }
+
+  Task<Result<std::unique_ptr<VirtualMachine>>> adopt_vm(VmConfig config,
+                                                         std::string detached_state) override {
+    DetachedState state;
+    if (!state.ParseFromString(detached_state) || !state.instance_directory().starts_with(directory_ + "/")) {
+      co_return make_error(ErrorCode::kFailedPrecondition, "vm {} has no detached QEMU process in {}",
+                           config.spec.name(), directory_);
+    }
+    auto process = std::make_unique<Process>(InstanceDirectory{state.instance_directory()});
+    CO_RETURN_IF_ERROR(process->adopt());
+    const bool is_unrecorded = !config.spec.qemu().machine().has_boot();
+    if (is_unrecorded) {
+      CO_ASSIGN_OR_RETURN(const auto arguments, read_arguments(process->get_directory()));
+      const wire::QemuSupport support = co_await probe_.wait_for_support();
+      *config.spec.mutable_qemu()->mutable_machine() = parse_machine(support, arguments);
+    }
+    CO_ASSIGN_OR_RETURN(auto vm, co_await connect_to_vm(std::move(config), std::move(process)));
+    vm->initialize_adopted(state, is_unrecorded);
+    co_return std::move(vm);
+  }
+
+ private:
+  Task<Result<std::unique_ptr<QemuVm>>> start_vm(VmConfig config, bool is_incoming) {
+    const InstanceDirectory directory{fmt::format("{}/{:016x}", directory_, runtime_.generate_random())};
+    auto process = std::make_unique<Process>(directory);
+    CO_RETURN_IF_ERROR(co_await runtime_.get_file_system().create_directories(directory.path));
+    if (config.spec.qemu().uses_libvirt()) {
+      CO_ASSIGN_OR_RETURN(std::string xml, make_domain_xml(config, directory, is_incoming));
+      CO_RETURN_IF_ERROR(co_await create_domain(runtime_.get_file_system(), options_.libvirt_uri,
+                                                std::move(xml), directory));
+      CO_RETURN_IF_ERROR(process->adopt());
+    } else {
+      CO_RETURN_IF_ERROR(co_await start_process(*process, config, is_incoming));
+    }
+    co_return co_await connect_to_vm(std::move(config), std::move(process));
+  }
+
+  Task<Result<>> start_process(Process& process, const VmConfig& config, bool is_incoming) const {
+    CO_RETURN_IF_ERROR(validate_spec(config.spec));
+    std::vector<uring::SharedDescriptor> taps;
+    std::vector<int> tap_descriptors;
+    for (const wire::NetworkDevice& device : config.spec.qemu().network_devices()) {
+      CO_ASSIGN_OR_RETURN(auto tap, co_await open_tap_device(options_.bridge_helper, device.bridge(),
+                                                             process.get_directory()));
+      tap_descriptors.push_back(taps.emplace_back(std::move(tap))->get());
+    }
+    CO_ASSIGN_OR_RETURN(auto arguments, make_command_line(options_, config, process.get_directory(),
+                                                          is_incoming, tap_descriptors));
+    co_return process.start(std::move(arguments), tap_descriptors);
+  }
+
+  Task<Result<std::unique_ptr<QemuVm>>> connect_to_vm(VmConfig config, std::unique_ptr<Process> process) {
+    CO_RETURN_IF_ERROR(process->supervise(options_.supervisor_socket_path, config.run_deadline));
+    Network& network = runtime_.get_network();
+    CO_ASSIGN_OR_RETURN(auto stream,
+                        co_await connect_to_monitor(network, process->get_directory().get_monitor_path(),
+                                                    process->wait_for_exit()));
+    co_return std::make_unique<QemuVm>(network, std::move(config), std::move(process), std::move(stream));
+  }
+
+  Runtime& runtime_;
+  Options options_;
+  const SupportProbe& probe_;
+  std::string directory_;
+};
+
+}  // namespace
+
+std::unique_ptr<hypervisor::Hypervisor> create_driver(Runtime& runtime, Options options,
+                                                      const SupportProbe& probe, std::string directory) {
+  return std::make_unique<QemuDriver>(runtime, std::move(options), probe, std::move(directory));
+}
+
+bool is_detached_vm_reachable(const std::string& directory, const std::string& detached_state,
+                              const std::string& socket_name) {
+  DetachedState state;
+  const auto arguments =
+      read_arguments({state.ParseFromString(detached_state) ? state.instance_directory() : ""});
+  return !arguments || (state.instance_directory().starts_with(directory + "/") &&
+                        std::ranges::any_of(*arguments, [&](const std::string& argument) {
+                          return argument.find("/" + socket_name) != std::string::npos;
+                        }));
+}
+
+void remove_orphaned_instances(const std::string& directory,
+                               const std::vector<std::string>& detached_states) {
+  std::set<std::string> detached_paths;
+  for (const std::string& serialized_state : detached_states) {
+    if (DetachedState state; state.ParseFromString(serialized_state)) {
+      detached_paths.insert(state.instance_directory());
+    }
+  }
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, ignored)) {
+    const InstanceDirectory instance{entry.path()};
+    if (!detached_paths.contains(instance.path)) {
+      log_info("removing an orphaned QEMU instance: path={}", instance.path);
+      instance.kill_process_and_remove_files();
+    }
+  }
+}
+
+}  // namespace handoff::qemu

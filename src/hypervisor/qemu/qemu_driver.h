@@ -1,0 +1,21 @@
+#pragma once
+
+#include "hypervisor/hypervisor.h"
+#include "hypervisor/qemu/support_probe.h"
+
+namespace handoff::qemu {
+
+// Each QEMU process gets a subdirectory of `directory`, which the shards of one host may share.
+// `runtime` must belong to a ShardGroup.
+std::unique_ptr<hypervisor::Hypervisor> create_driver(Runtime& runtime, Options options,
+                                                      const SupportProbe& probe, std::string directory);
+
+// False if the VM's process runs, but is not in `directory` or does not use the NBD socket socket_name.
+bool is_detached_vm_reachable(const std::string& directory, const std::string& detached_state,
+                              const std::string& socket_name);
+
+// Kills the processes that an earlier handoff-host left in `directory`, except those of detached_states.
+// Call it before any VM is created.
+void remove_orphaned_instances(const std::string& directory, const std::vector<std::string>& detached_states);
+
+}  // namespace handoff::qemu

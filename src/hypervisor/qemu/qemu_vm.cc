@@ -1,0 +1,342 @@
+#include "hypervisor/qemu/qemu_vm.h"
+
+#include "common/log.h"
+#include "common/sizes.h"
+#include "common/units.h"
+#include "hypervisor/qemu/support_probe.h"
+#include "hypervisor/qemu/write_cache.h"
+#include "io/combinators.h"
+
+namespace handoff::qemu {
+namespace {
+
+constexpr Duration kStatusPollInterval = 1ms;
+constexpr Duration kWatchInterval = 1s;
+constexpr Duration kInterruptDelay = 20ms;
+constexpr Duration kRequestRetryInterval = 100ms;
+// From the end of the monitor connection to the exit of the process.
+constexpr Duration kExitTimeout = 2s;
+constexpr Duration kResponseTimeout = 10s;
+constexpr Duration kConsoleTimeout = 2s;
+
+bool has_migration_ended(const std::string& status) {
+  return status.empty() || status == "completed" || status == "failed" || status == "cancelled";
+}
+
+// With padding, QEMU takes about 1 s for each GiB of dirty pages and each vCPU, and answers no command.
+Duration get_freeze_timeout(const wire::VmSpec& spec) {
+  const bool has_padding = spec.qemu().machine().boot().has_memory_padding();
+  return kResponseTimeout +
+         (has_padding ? static_cast<int64_t>(spec.memory_bytes() / kGiB) * spec.vcpu_count() * 2s : 0s);
+}
+
+hypervisor::VmExit make_guest_shutdown() {
+  return {.is_guest_shutdown = true, .reason = "the guest powered itself off"};
+}
+
+}  // namespace
+
+QemuVm::QemuVm(Network& network, hypervisor::VmConfig config, std::unique_ptr<Process> process,
+               std::unique_ptr<Stream> monitor_stream)
+    : network_(network),
+      config_(std::move(config)),
+      process_(std::move(process)),
+      monitor_(std::move(monitor_stream), std::bind_front(&QemuVm::handle_event, this)) {
+  tasks_.spawn([this]() -> Task<> { exit_.set_value({.reason = co_await process_->wait_for_exit()}); });
+  tasks_.spawn(retry_failed_requests());
+}
+
+Task<Result<>> QemuVm::initialize_new() {
+  CO_RETURN_IF_ERROR(co_await initialize_monitor());
+  CO_RETURN_IF_ERROR(co_await run_command("cont"));
+  tasks_.spawn(watch_guest());
+  co_return {};
+}
+
+Task<Result<>> QemuVm::initialize_incoming(bool is_unrecorded) {
+  is_source_unrecorded_ = is_unrecorded;
+  CO_RETURN_IF_ERROR(co_await initialize_monitor());
+  CO_RETURN_IF_ERROR(co_await enable_capabilities(monitor_, {}));
+  co_await response_probe_.find_network_device();
+  const std::string address = process_->get_directory().get_incoming_memory_address();
+  CO_RETURN_IF_ERROR(co_await run_command("migrate-incoming", {{"uri", address}}));
+  CO_ASSIGN_OR_RETURN(incoming_stream_, co_await network_.connect(address));
+  co_return {};
+}
+
+// Does not wait for QEMU, which may be blocked in a flush until the caller serves the disks.
+void QemuVm::initialize_adopted(const DetachedState& state, bool is_unrecorded) {
+  load_guest_state(state.guest());
+  can_retry_reads_ = state.can_retry_reads();
+  abort_.spawn([this, is_unrecorded]() -> Task<> {
+    std::ignore = co_await run_command("qmp_capabilities", Json::object(), kNoCommandTimeout);
+    if (is_unrecorded) {
+      // An earlier migration may have turned the write caches on.
+      std::ignore = co_await reapply_write_cache_modes(monitor_);
+    }
+    // The previous handoff-host may have stopped before QEMU answered its abort.
+    std::ignore = co_await wait_for_migration_end();
+    const std::string status = (co_await query_status("query-status")).value_or("");
+    if (status == "io-error" || status == "postmigrate") {
+      request_failed_.set_value(true);
+    }
+    tasks_.spawn(watch_guest());
+  });
+}
+
+Task<Result<>> QemuVm::initialize_monitor() {
+  CO_RETURN_IF_ERROR(co_await run_command("qmp_capabilities"));
+  CO_ASSIGN_OR_RETURN(const Json version, co_await monitor_.execute_command("query-version"));
+  const wire::QemuMachine& machine = config_.spec.qemu().machine();
+  if (machine.accelerator() == "tcg" && !machine.boot().has_memory_padding() &&
+      needs_memory_padding(version)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "QEMU was replaced by an older version; restart handoff-host");
+  }
+  co_return {};
+}
+
+// QEMU chooses when it stops the guest, so the copy starts only after admission.
+Task<Result<>> QemuVm::precopy_memory(hypervisor::PrecopyOptions options) {
+  for (const TimePoint deadline = get_time() + kResponseTimeout; !abort_.empty();) {
+    if (get_time() > deadline) {
+      co_return make_error(ErrorCode::kTimeout, "QEMU has not answered its earlier commands within {}",
+                           format_duration(kResponseTimeout));
+    }
+    co_await sleep_for(kInterruptDelay);
+  }
+  CO_ASSIGN_OR_RETURN(auto listener,
+                      network_.listen(process_->get_directory().get_outgoing_memory_address()));
+  transfer_ = std::make_unique<MemoryTransfer>(monitor_, std::move(listener), std::move(options));
+  co_return {};
+}
+
+Task<Result<std::string>> QemuVm::stop_for_switchover(Future<TimePoint> stop_time) {
+  // The first fetch leaves little output for the second, which overlaps QEMU's flush.
+  CO_RETURN_IF_ERROR(
+      co_await run_with_timeout(console_.fetch_output(), kResponseTimeout, "a command to QEMU"));
+  const Future<Result<>> last_fetch;
+  TaskScope scope;
+  scope.spawn([&]() -> Task<> {
+    co_await stop_time.wait();
+    last_fetch.set_value(co_await console_.fetch_output());
+  });
+  scope.spawn([this]() -> Task<> {
+    co_await transfer_->wait_until_active();
+    co_await interrupt_blocking_requests(transfer_->get_pause_deadline());
+  });
+  CO_RETURN_IF_ERROR(co_await transfer_->copy_until_switchover(stop_time, get_freeze_timeout(config_.spec)));
+  CO_ASSIGN_OR_RETURN(const auto write_through_disks, co_await list_write_through_disks(monitor_));
+  CO_RETURN_IF_ERROR(co_await last_fetch.wait());
+  GuestState state = save_guest_state();
+  state.mutable_write_through_disks()->Assign(write_through_disks.begin(), write_through_disks.end());
+  co_return state.SerializeAsString();
+}
+
+Task<Result<>> QemuVm::load_state(std::string state) {
+  GuestState guest;
+  if (!guest.ParseFromString(state)) {
+    co_return make_error(ErrorCode::kProtocolError, "vm_state is malformed: size={}", state.size());
+  }
+  load_guest_state(guest);
+  // QEMU exits if it cannot load the stream.
+  co_await memory_loaded_.wait();
+  co_await response_probe_.read_initial_count();
+  if (is_source_unrecorded_) {
+    co_return co_await reapply_write_cache_modes(monitor_);
+  }
+  std::vector<std::string> node_names(guest.write_through_disks().begin(), guest.write_through_disks().end());
+  co_return co_await disable_write_caches(monitor_, std::move(node_names));
+}
+
+Task<Result<>> QemuVm::resume() {
+  if (std::exchange(incoming_stream_, nullptr)) {
+    CO_RETURN_IF_ERROR(co_await run_command("cont"));
+    response_probe_.start();
+    tasks_.spawn(watch_guest());
+    co_return {};
+  }
+  if (!transfer_) {
+    co_return {};
+  }
+  // If migrate_cancel interrupts the final pass, QEMU 7.2 can resume the guest with inactive disks, and
+  // aborts at its next write. Closing the stream makes that pass fail, which reactivates them.
+  const bool should_cancel = !transfer_->has_started_final_pass();
+  transfer_.reset();
+  const Future<Result<>> result;
+  abort_.spawn([this, should_cancel, result]() -> Task<> {
+    result.set_value(co_await abort_migration(should_cancel));
+  });
+  co_return (co_await result.wait_until(get_time() + kResponseTimeout))
+      .value_or(make_error(ErrorCode::kTimeout, "QEMU has not resumed the guest within {}",
+                           format_duration(kResponseTimeout)));
+}
+
+// The button's state migrates only if it is set before the stop, whose event precedes a later response.
+Task<Result<>> QemuVm::press_power_button() {
+  const auto check_not_switching = [this]() -> Result<> {
+    if (transfer_ && transfer_->has_stopped_guest()) {
+      return make_error(ErrorCode::kUnavailable, "the guest is paused for a handoff");
+    }
+    return {};
+  };
+  CO_RETURN_IF_ERROR(check_not_switching());
+  // Fails unless the guest is suspended.
+  std::ignore = co_await monitor_.execute_command("system_wakeup");
+  CO_RETURN_IF_ERROR(co_await run_command("system_powerdown"));
+  co_return check_not_switching();
+}
+
+// The history remains readable if QEMU has exited or does not answer.
+Task<Result<std::string>> QemuVm::read_console(uint64_t offset) {
+  if (!is_detached_ && monitor_.get_response_delay() < kConsoleTimeout) {
+    std::ignore = co_await run_with_timeout(console_.fetch_output(), kConsoleTimeout, "reading the console");
+  }
+  co_return console_.get_output(offset);
+}
+
+Result<std::string> QemuVm::detach() {
+  RETURN_IF_ERROR(process_->detach());
+  is_detached_ = true;
+  abort_.cancel_all();
+  tasks_.cancel_all();
+  DetachedState state;
+  state.set_instance_directory(process_->get_directory().path);
+  *state.mutable_guest() = save_guest_state();
+  state.set_can_retry_reads(can_retry_reads_);
+  return state.SerializeAsString();
+}
+
+// If QEMU has exited, the error has its last output.
+Task<Result<>> QemuVm::run_command(std::string command, Json arguments, Duration timeout) {
+  const Result<Json> result =
+      co_await monitor_.execute_command(std::move(command), std::move(arguments), timeout);
+  if (result) {
+    co_return {};
+  }
+  if (result.error().code == ErrorCode::kUnavailable) {
+    if (const auto exit = co_await exit_.wait_until(get_time() + kExitTimeout)) {
+      co_return make_error(ErrorCode::kFailedPrecondition, "{}", exit->reason);
+    }
+  }
+  co_return Failure(result.error());
+}
+
+Task<Result<std::string>> QemuVm::query_status(std::string command) {
+  CO_ASSIGN_OR_RETURN(const Json result, co_await monitor_.execute_command(std::move(command), Json::object(),
+                                                                           kNoCommandTimeout));
+  co_return get_string(result, "/status");
+}
+
+GuestState QemuVm::save_guest_state() const {
+  GuestState state;
+  console_.save_history(state);
+  state.set_has_panicked(condition_.has_panicked());
+  return state;
+}
+
+void QemuVm::load_guest_state(const GuestState& state) {
+  console_.load_history(state);
+  condition_.set_panicked(state.has_panicked());
+}
+
+// Has no deadline, because a failure would destroy a VM that only waits for storage or for a CPU.
+Task<Result<>> QemuVm::abort_migration(bool should_cancel) {
+  TaskScope interrupter;
+  interrupter.spawn(interrupt_blocking_requests(kInterruptDelay));
+  if (should_cancel) {
+    std::ignore = co_await monitor_.execute_command("migrate_cancel", Json::object(), kNoCommandTimeout);
+  }
+  CO_RETURN_IF_ERROR(co_await wait_for_migration_end());
+  CO_RETURN_IF_ERROR(co_await ensure_guest_runs());
+  // The destination announces the guest's MAC addresses when it has loaded the state, before any commit.
+  const Json announcement{{"initial", 50}, {"max", 550}, {"rounds", 5}, {"step", 100}};
+  co_return co_await run_command("announce-self", announcement, kNoCommandTimeout);
+}
+
+Task<Result<>> QemuVm::wait_for_migration_end() {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const std::string status, co_await query_status("query-migrate"));
+    if (has_migration_ended(status)) {
+      co_return {};
+    }
+    // The final pass fails on the closed stream. An earlier migrate-continue may be about to start it, so
+    // migrate_cancel would not be safe.
+    if (status == "pre-switchover") {
+      std::ignore = co_await monitor_.execute_command("migrate-continue", {{"state", status}});
+    }
+    co_await sleep_for(kStatusPollInterval);
+  }
+}
+
+// After a failed or cancelled migration QEMU resumes the guest by itself. After a completed one it does not.
+Task<Result<>> QemuVm::ensure_guest_runs() {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const std::string status, co_await query_status("query-status"));
+    if (status == "postmigrate" || status == "paused" || status == "io-error") {
+      CO_RETURN_IF_ERROR(co_await run_command("cont", Json::object(), kNoCommandTimeout));
+    } else if (status == "finish-migrate") {
+      co_await sleep_for(kStatusPollInterval);
+    } else {
+      co_return {};
+    }
+  }
+}
+
+// Whenever QEMU stops the guest, it waits for the disks' requests, flushes, and answers no command until
+// then. If storage is stalled, only error replies let the guest continue.
+Task<> QemuVm::interrupt_blocking_requests(Duration min_delay) {
+  while (true) {
+    const Duration delay = monitor_.get_response_delay();
+    if (delay >= min_delay) {
+      has_interrupted_requests_ = true;
+      config_.interrupt_requests(can_retry_reads_);
+    }
+    co_await sleep_for(delay < min_delay ? min_delay - delay : kInterruptDelay);
+  }
+}
+
+Task<> QemuVm::retry_failed_requests() {
+  while (true) {
+    co_await request_failed_.wait();
+    if (!std::exchange(has_interrupted_requests_, false)) {
+      co_await sleep_for(kRequestRetryInterval);
+    }
+    // During the memory copy and the pause, only resume may start the guest.
+    if (!(transfer_ && transfer_->has_started()) && !incoming_stream_) {
+      request_failed_ = {};
+      TaskScope interrupter;
+      interrupter.spawn(interrupt_blocking_requests(kInterruptDelay));
+      std::ignore = co_await run_command("cont", Json::object(), kNoCommandTimeout);
+    }
+  }
+}
+
+// Also fetches the console, which would otherwise be lost if QEMU crashed.
+Task<> QemuVm::watch_guest() {
+  while (const Result<std::string> run_state = co_await condition_.update_run_state()) {
+    if (*run_state == "shutdown") {
+      exit_.set_value(make_guest_shutdown());
+    }
+    std::ignore = co_await console_.fetch_output();
+    co_await sleep_for(kWatchInterval);
+  }
+}
+
+void QemuVm::handle_event(const Json& event) {
+  const std::string name = get_string(event, "/event");
+  log_debug("QEMU event: vm={} event={} status={}", config_.spec.name(), name,
+            get_string(event, "/data/status"));
+  condition_.handle_event(event);
+  if (name == "SHUTDOWN" && get_string(event, "/data/reason") == "guest-shutdown") {
+    exit_.set_value(make_guest_shutdown());
+  } else if (name == "BLOCK_IO_ERROR" && get_string(event, "/data/action") == "stop") {
+    request_failed_.set_value(true);
+  } else if (transfer_) {
+    transfer_->handle_event(event);
+  } else if (name == "MIGRATION" && get_string(event, "/data/status") == "completed") {
+    memory_loaded_.set_value(true);
+  }
+}
+
+}  // namespace handoff::qemu

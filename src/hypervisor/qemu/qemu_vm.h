@@ -1,0 +1,79 @@
+#pragma once
+
+#include "hypervisor/qemu/condition_monitor.h"
+#include "hypervisor/qemu/console.h"
+#include "hypervisor/qemu/memory_transfer.h"
+#include "hypervisor/qemu/process.h"
+#include "hypervisor/qemu/response_probe.h"
+
+namespace handoff::qemu {
+
+// A VM that is controlled through the monitor of `process`. One of the initialize methods must succeed first.
+class QemuVm final : public hypervisor::VirtualMachine {
+ public:
+  // config.spec has a complete machine.
+  QemuVm(Network& network, hypervisor::VmConfig config, std::unique_ptr<Process> process,
+         std::unique_ptr<Stream> monitor_stream);
+
+  Task<Result<>> initialize_new();
+  // is_unrecorded: the guest comes from a handoff-host that neither recorded its machine nor preserved the
+  // modes of its write caches.
+  Task<Result<>> initialize_incoming(bool is_unrecorded);
+  void initialize_adopted(const DetachedState& state, bool is_unrecorded);
+
+  Task<Result<>> precopy_memory(hypervisor::PrecopyOptions options) override;
+  Task<Result<std::string>> stop_for_switchover(Future<TimePoint> stop_time) override;
+  bool has_final_memory() const override { return true; }
+  Task<Result<>> send_final_memory() override { return transfer_->send_final_pass(); }
+  Task<Result<>> load_state(std::string state) override;
+  Task<Result<>> check_responsive() override { return run_command("query-status"); }
+  Task<Result<>> resume() override;
+  std::shared_ptr<Stream> get_memory_stream() const override { return incoming_stream_; }
+  Task<Duration> wait_for_response_delay() override { return response_probe_.wait_for_delay(); }
+  void complete_spec(wire::VmSpec& spec) const override { spec = config_.spec; }
+  void add_condition(wire::GroupStatus& status) const override { condition_.add_condition(status); }
+  std::string read_error_output() const override { return process_->get_directory().read_log_tail(); }
+  Task<Result<>> press_power_button() override;
+  Task<hypervisor::VmExit> wait_for_exit() override { return exit_.wait(); }
+  Task<Result<std::string>> read_console(uint64_t offset) override;
+  uint64_t get_console_start_offset() const override { return console_.get_start_offset(); }
+  Result<std::string> detach() override;
+
+ private:
+  Task<Result<>> initialize_monitor();
+  Task<Result<>> run_command(std::string command, Json arguments = Json::object(), Duration timeout = 30s);
+  Task<Result<std::string>> query_status(std::string command);
+  GuestState save_guest_state() const;
+  void load_guest_state(const GuestState& state);
+  Task<Result<>> abort_migration(bool should_cancel);
+  Task<Result<>> wait_for_migration_end();
+  Task<Result<>> ensure_guest_runs();
+  Task<> interrupt_blocking_requests(Duration min_delay);
+  Task<> retry_failed_requests();
+  Task<> watch_guest();
+  void handle_event(const Json& event);
+
+  Network& network_;
+  hypervisor::VmConfig config_;
+  std::unique_ptr<Process> process_;
+  Future<hypervisor::VmExit> exit_;
+  QmpClient monitor_;
+  Console console_{monitor_};
+  ConditionMonitor condition_{monitor_, process_->get_directory()};
+  ResponseProbe response_probe_{monitor_, config_.spec.qemu().uses_libvirt()};
+  // Set on a destination until resume.
+  std::shared_ptr<Stream> incoming_stream_;
+  bool is_source_unrecorded_ = false;
+  Future<bool> memory_loaded_;
+  // Set on a source from precopy_memory until resume.
+  std::unique_ptr<MemoryTransfer> transfer_;
+  Future<bool> request_failed_;
+  bool can_retry_reads_ = true;
+  bool has_interrupted_requests_ = false;
+  bool is_detached_ = false;
+  // Ends an outgoing migration. It continues if resume times out.
+  TaskScope abort_;
+  TaskScope tasks_;
+};
+
+}  // namespace handoff::qemu

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <mutex>
+
+#include "hypervisor/qemu/options.h"
+#include "hypervisor/qemu/qmp_client.h"
+#include "io/runtime.h"
+#include "protocol/vm.pb.h"
+
+namespace handoff::qemu {
+
+// Returns the QemuSupport.needs_memory_padding for an answer to query-version.
+bool needs_memory_padding(const Json& version);
+
+// Asks the host's QEMU what it can run: at start(), and again while that fails. Start and destroy it
+// on the shard of `runtime`. Any shard may call its const methods.
+class SupportProbe {
+ public:
+  // Each query uses a temporary subdirectory of `directory`.
+  SupportProbe(Runtime& runtime, Options options, std::string directory);
+
+  void start();
+  wire::QemuSupport get_support() const;
+  // Returns once the support is no longer pending.
+  Task<wire::QemuSupport> wait_for_support() const;
+
+ private:
+  Task<> probe_until_usable();
+  Task<Result<>> probe_accelerator(wire::QemuSupport& support, wire::QemuAccelerator& accelerator);
+
+  Runtime& runtime_;
+  Options options_;
+  std::string directory_;
+  mutable std::mutex mutex_;
+  wire::QemuSupport support_;
+  TaskScope tasks_;
+};
+
+}  // namespace handoff::qemu

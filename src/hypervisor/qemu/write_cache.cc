@@ -1,0 +1,109 @@
+#include "hypervisor/qemu/write_cache.h"
+
+#include <algorithm>
+
+namespace handoff::qemu {
+namespace {
+
+// Where the legacy I/O region has the device's configuration, without and with MSI-X.
+constexpr std::array<uint64_t, 2> kConfigOffsets{20, 24};
+// In struct virtio_blk_config. QEMU ignores writes to the other fields, but applies this one after each
+// write.
+constexpr uint64_t kWritebackOffset = 32;
+constexpr uint64_t kMaxPort = 0xffff;
+
+struct Disk {
+  std::string node_name;
+  // The QOM path of the PCI device.
+  std::string device_path;
+  bool is_write_through = false;
+};
+
+Task<Result<std::vector<Disk>>> list_disks(QmpClient& monitor) {
+  CO_ASSIGN_OR_RETURN(const Json blocks, co_await monitor.execute_command("query-block"));
+  std::vector<Disk> disks;
+  for (const Json& block : get_array(blocks)) {
+    std::string path = get_string(block, "/qdev");
+    if (path.ends_with("/virtio-backend")) {
+      path.erase(path.rfind('/'));
+      disks.push_back({get_string(block, "/inserted/node-name"), std::move(path),
+                       !block.value("/inserted/cache/writeback"_json_pointer, true)});
+    }
+  }
+  co_return disks;
+}
+
+// Returns the first port of the device's I/O region, or 0 if the guest has not mapped it.
+uint64_t find_io_region(const Json& buses, uint64_t device_function) {
+  for (const Json& device : get_array(buses, "/0/devices")) {
+    if (get_integer(device, "/slot") * 8 + get_integer(device, "/function") == device_function &&
+        get_string(device, "/regions/0/type") == "io") {
+      const uint64_t address = get_integer(device, "/regions/0/address");
+      return address <= kMaxPort ? address : 0;
+    }
+  }
+  return 0;
+}
+
+// Writes a zero byte at each of `offsets` into the I/O region of each disk whose write cache is on and that
+// is_selected accepts.
+Task<Result<>> write_io_regions(QmpClient& monitor, std::function<bool(const Disk&)> is_selected,
+                                std::vector<uint64_t> offsets) {
+  CO_ASSIGN_OR_RETURN(const std::vector<Disk> disks, co_await list_disks(monitor));
+  CO_ASSIGN_OR_RETURN(const Json buses, co_await monitor.execute_command("query-pci"));
+  for (const Disk& disk : disks) {
+    if (disk.is_write_through || !is_selected(disk)) {
+      continue;
+    }
+    const Json property{{"path", disk.device_path}, {"property", "addr"}};
+    CO_ASSIGN_OR_RETURN(const Json address, co_await monitor.execute_command("qom-get", property));
+    const uint64_t port = find_io_region(buses, get_integer(address, ""));
+    for (size_t index = 0; port != 0 && index < offsets.size(); ++index) {
+      const Json command{{"command-line", fmt::format("o /b {:#x} 0", port + offsets[index])}};
+      CO_RETURN_IF_ERROR(co_await monitor.execute_command("human-monitor-command", command));
+    }
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<std::vector<std::string>>> list_write_through_disks(QmpClient& monitor) {
+  CO_ASSIGN_OR_RETURN(const std::vector<Disk> disks, co_await list_disks(monitor));
+  std::vector<std::string> node_names;
+  for (const Disk& disk : disks) {
+    if (disk.is_write_through) {
+      node_names.push_back(disk.node_name);
+    }
+  }
+  co_return node_names;
+}
+
+Task<Result<>> disable_write_caches(QmpClient& monitor, std::vector<std::string> node_names) {
+  if (node_names.empty()) {
+    co_return {};
+  }
+  const auto is_listed = [&](const Disk& disk) {
+    return std::ranges::count(node_names, disk.node_name) != 0;
+  };
+  std::vector offsets{kConfigOffsets[0] + kWritebackOffset, kConfigOffsets[1] + kWritebackOffset};
+  CO_RETURN_IF_ERROR(co_await write_io_regions(monitor, is_listed, std::move(offsets)));
+  CO_ASSIGN_OR_RETURN(const auto disabled_names, co_await list_write_through_disks(monitor));
+  for (const std::string& node_name : node_names) {
+    if (std::ranges::count(disabled_names, node_name) == 0) {
+      co_return make_error(
+          ErrorCode::kFailedPrecondition,
+          "the guest has turned off the write cache of {}, and this host cannot restore that "
+          "mode through the device's I/O region",
+          node_name);
+    }
+  }
+  co_return {};
+}
+
+Task<Result<>> reapply_write_cache_modes(QmpClient& monitor) {
+  // In both layouts this is a byte of the capacity.
+  return write_io_regions(monitor, [](const Disk& /*disk*/) { return true; }, {kConfigOffsets[1]});
+}
+
+}  // namespace handoff::qemu

@@ -1,0 +1,2 @@
+handoff_add_library(handoff_io handoff_common)
+handoff_add_subdirectories(.)

@@ -1,0 +1,92 @@
+#include "migration/cache_sender.h"
+
+namespace handoff::migration {
+namespace {
+
+constexpr uint64_t kMaxWarmBytesPerUpdate = 256 * kKiB;
+// Once the cache is warm the pause may start at any time, and it waits for the update in flight.
+constexpr uint64_t kMaxWarmBytesPerLateUpdate = 32 * kKiB;
+// For all disks together. The guest is likely to read what it wrote just before the pause.
+constexpr uint64_t kMaxFinalWarmBytes = 96 * kKiB;
+constexpr Duration kIdleRoundInterval = 200ms;
+constexpr Duration kLateRoundInterval = 50ms;
+
+}  // namespace
+
+Task<Result<>> CacheSender::send_rounds() {
+  while (!is_stopped_) {
+    const uint64_t round = ++started_round_count_;
+    CO_ASSIGN_OR_RETURN(const bool has_more, co_await send_round());
+    if (has_more) {
+      continue;
+    }
+    last_warm_round_ = round;
+    update_ended_.notify_all();
+    if (round >= requested_round_) {
+      co_await round_requested_.wait_until(get_time() +
+                                           (requested_round_ == 0 ? kIdleRoundInterval : kLateRoundInterval));
+    }
+  }
+  co_return {};
+}
+
+Task<Result<bool>> CacheSender::send_round() {
+  const bool is_late = requested_round_ != 0 && last_warm_round_ >= requested_round_;
+  uint64_t max_warm_bytes = is_late ? kMaxWarmBytesPerLateUpdate : kMaxWarmBytesPerUpdate;
+  if (max_bytes_per_second_ != 0) {
+    // Keeps the delay after an update far below the destination's idle timeout.
+    max_warm_bytes = std::clamp(max_bytes_per_second_ / 10, kBlockSize, max_warm_bytes);
+  }
+  bool has_more = false;
+  for (size_t index = 0; index < disks_.get_caches().size() && !is_stopped_; ++index) {
+    cache::CachedDisk& disk = *disks_.get_caches()[index];
+    cache::OutgoingUpdate update = disk.take_update(max_warm_bytes);
+    has_more = has_more || update.has_more;
+    update_start_time_ = get_time();
+    const uint64_t payload_size = get_total_size(update.payload);
+
+    is_update_in_flight_ = true;
+    CO_ASSIGN_OR_RETURN(const auto result, co_await destination_.update_cache(index, std::move(update)));
+    CO_RETURN_IF_ERROR(disk.acknowledge_update(result));
+    is_update_in_flight_ = false;
+    last_update_duration_ = get_time() - update_start_time_;
+    update_ended_.notify_all();
+
+    if (max_bytes_per_second_ != 0) {
+      co_await sleep_until(update_start_time_ +
+                           Duration(Duration(1s) * payload_size / max_bytes_per_second_));
+    }
+  }
+  co_return has_more;
+}
+
+Task<> CacheSender::wait_until_warm(Duration timeout) {
+  requested_round_ = started_round_count_ + 1;
+  round_requested_.notify_all();
+  const TimePoint deadline = get_time() + timeout;
+  while (last_warm_round_ < requested_round_ && get_time() < deadline) {
+    co_await update_ended_.wait_until(deadline);
+  }
+  last_warm_round_ = std::max(last_warm_round_, requested_round_);
+}
+
+Duration CacheSender::get_round_trip_time() const {
+  return std::max<Duration>(last_update_duration_,
+                            is_update_in_flight_ ? get_time() - update_start_time_ : 0s);
+}
+
+void CacheSender::stop_rounds() { is_stopped_ = true; }
+
+Task<> CacheSender::add_final_updates(wire::AcquireRequest& request) {
+  while (is_update_in_flight_) {
+    co_await update_ended_.wait();
+  }
+  for (const auto& disk : disks_.get_caches()) {
+    cache::OutgoingUpdate outgoing = disk->take_update(kMaxFinalWarmBytes / disks_.get_caches().size());
+    wire::FinalUpdate& update = *request.add_updates();
+    *update.mutable_update() = std::move(outgoing.update);
+    update.set_payload(std::string(concatenate_buffers(outgoing.payload).as_string_view()));
+  }
+}
+
+}  // namespace handoff::migration

@@ -1,0 +1,91 @@
+#include "migration/destination_client.h"
+
+#include "common/checksum.h"
+
+namespace handoff::migration {
+namespace {
+
+// Includes the start of a hypervisor process.
+constexpr Duration kPrepareTimeout = 15s;
+constexpr Duration kRequestTimeout = 3s;
+constexpr Duration kAbortTimeout = 500ms;
+
+}  // namespace
+
+DestinationClient::DestinationClient(Runtime& runtime, const wire::StartMigrationRequest& request)
+    : runtime_(runtime),
+      client_(runtime, {request.destination_address(),
+                        wire::get_group_shard_key(request.layout().group_id()),
+                        {Role::kHost, request.destination_host()}}) {
+  id_.set_migration_id(request.migration_id());
+  id_.set_group_id(request.layout().group_id());
+}
+
+template <typename Request, typename Response>
+Task<Result<Response>> DestinationClient::call_destination(const rpc::Method<Request, Response>& method,
+                                                           Request request, Duration timeout,
+                                                           BufferList payload) {
+  auto reply = co_await client_.call(method, std::move(request), timeout, std::move(payload));
+  if (!reply) {
+    co_return make_error(reply.error().code, "destination {}: {}", client_.get_endpoint().expected_peer.name,
+                         reply.error().message);
+  }
+  co_return std::move(reply->message);
+}
+
+Task<Result<>> DestinationClient::prepare_handoff(wire::PrepareRequest request) {
+  request.set_migration_id(id_.migration_id());
+  const bool has_machine = request.vm().qemu().machine().has_boot();
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await call_destination(wire::kPrepareHandoff, std::move(request), kPrepareTimeout));
+  id_ = response.id();
+  if (has_machine && !response.has_machine()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "destination {}: its handoff-host is too old to keep the VM's hardware",
+                         client_.get_endpoint().expected_peer.name);
+  }
+  co_return {};
+}
+
+std::shared_ptr<PausableStream> DestinationClient::open_memory_stream() const {
+  return create_memory_sender(runtime_, client_.get_endpoint(), id_);
+}
+
+Task<Result<wire::CacheUpdateResult>> DestinationClient::update_cache(size_t disk_index,
+                                                                      cache::OutgoingUpdate update) {
+  wire::UpdateCacheRequest request;
+  *request.mutable_id() = id_;
+  request.set_disk_index(disk_index);
+  *request.mutable_update() = std::move(update.update);
+  request.set_payload_crc32c(compute_crc32c(update.payload));
+  return call_destination(wire::kUpdateCache, std::move(request), kRequestTimeout, std::move(update.payload));
+}
+
+Task<Result<>> DestinationClient::check_handoff() {
+  CO_RETURN_IF_ERROR(co_await call_destination(wire::kCheckHandoff, id_, kRequestTimeout));
+  co_return {};
+}
+
+Task<Result<>> DestinationClient::acquire_ownership(wire::AcquireRequest request, Duration timeout) {
+  *request.mutable_id() = id_;
+  CO_RETURN_IF_ERROR(co_await call_destination(wire::kAcquireHandoff, std::move(request), timeout));
+  co_return {};
+}
+
+Task<Result<wire::GroupStatus>> DestinationClient::commit_handoff(wire::CommitRequest request) {
+  *request.mutable_id() = id_;
+  return call_destination(wire::kCommitHandoff, std::move(request), kRequestTimeout);
+}
+
+Task<Result<bool>> DestinationClient::revoke_commit() {
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await call_destination(wire::kRevokeCommit, id_, kRequestTimeout));
+  co_return response.is_revoked();
+}
+
+Task<std::string> DestinationClient::abort_handoff() {
+  const auto response = co_await call_destination(wire::kAbortHandoff, id_, kAbortTimeout);
+  co_return response ? response->cause() : "";
+}
+
+}  // namespace handoff::migration

@@ -1,0 +1,363 @@
+#include "migration/outgoing_migration.h"
+
+#include "common/guards.h"
+#include "common/log.h"
+#include "common/units.h"
+#include "io/combinators.h"
+#include "io/race.h"
+#include "protocol/enum_names.h"
+#include "protocol/limits.h"
+
+namespace handoff::migration {
+namespace {
+
+constexpr Duration kDefaultPauseDeadline = 250ms;
+constexpr Duration kDefaultConvergeTimeout = 30s;
+constexpr Duration kMaxOptionDuration = 24h;
+// Added to the longest time for which a live source sends no request.
+constexpr Duration kIdleTimeoutMargin = 2s;
+constexpr Duration kCommitRetryInterval = 50ms;
+// The source commits only shortly after the destination has shown that it is alive and reaches storage.
+// For this long the admission shows that, and afterwards only a separate acquire request.
+constexpr Duration kMaxAdmissionAge = 15ms;
+
+}  // namespace
+
+Result<> resolve_options(wire::MigrationOptions& options) {
+  const uint64_t longest =
+      std::max({options.pause_deadline_ns(), options.converge_timeout_ns(), options.hold_duration_ns()});
+  if (longest > static_cast<uint64_t>(kMaxOptionDuration.count())) {
+    return make_error(ErrorCode::kInvalidArgument, "a migration option exceeds {}: duration_ns={}",
+                      format_duration(kMaxOptionDuration), longest);
+  }
+  if (options.pause_deadline_ns() == 0) {
+    options.set_pause_deadline_ns(kDefaultPauseDeadline.count());
+  }
+  if (options.converge_timeout_ns() == 0) {
+    options.set_converge_timeout_ns(kDefaultConvergeTimeout.count());
+  }
+  return {};
+}
+
+OutgoingMigration::OutgoingMigration(Runtime& runtime, attachment::Attachment& attachment,
+                                     wire::StartMigrationRequest request)
+    : attachment_(attachment),
+      request_(std::move(request)),
+      destination_(runtime, request_),
+      cache_sender_(attachment.get_disks(), destination_, request_.options().max_bytes_per_second()),
+      admission_(attachment.get_disks(), destination_, cache_sender_,
+                 Duration(request_.options().pause_deadline_ns()),
+                 Duration(request_.options().converge_timeout_ns())) {
+  status_.set_migration_id(request_.migration_id());
+  status_.set_group_id(request_.layout().group_id());
+  status_.set_dirty_bytes_at_start(attachment.get_disks().get_writeback_status().dirty_bytes);
+  status_.mutable_phase_durations_ns()->Resize(wire::MigrationPhase_ARRAYSIZE, 0);
+}
+
+Task<wire::MigrationOutcome> OutgoingMigration::run() {
+  spawn_step(run_until_commit());
+  spawn_step(enforce_pause_deadline());
+  Decision decision = co_await decision_.wait();
+  steps_.cancel_all();
+
+  if (decision.outcome == wire::MIGRATION_OUTCOME_COMPLETED) {
+    decision = co_await commit_handoff();
+  }
+  if (decision.outcome == wire::MIGRATION_OUTCOME_COMPLETED ||
+      decision.outcome == wire::MIGRATION_OUTCOME_FAILED) {
+    record_pause();
+  } else {
+    status_.set_reason("aborting: " + decision.reason);
+    if (const Result<> resumed = co_await resume_on_source(); !resumed) {
+      decision = {wire::MIGRATION_OUTCOME_FAILED,
+                  fmt::format("{}; the abort failed: {}", decision.reason, resumed.error().message)};
+    }
+    record_pause();
+    const std::string cause = co_await destination_.abort_handoff();
+    if (decision.outcome == wire::MIGRATION_OUTCOME_ABORTED &&
+        decision.reason.find(cause) == std::string::npos) {
+      decision.reason += fmt::format("; on destination {}: {}", request_.destination_host(), cause);
+    }
+    decision.reason += resume_delay_note_;
+  }
+  record_phase_duration();
+  status_.set_outcome(decision.outcome);
+  status_.set_reason(decision.reason);
+  co_return decision.outcome;
+}
+
+void OutgoingMigration::cancel(std::string reason) {
+  decision_.set_value({wire::MIGRATION_OUTCOME_CANCELLED, std::move(reason)});
+}
+
+wire::MigrationStatus OutgoingMigration::get_status() const {
+  wire::MigrationStatus status = status_;
+  const cache::WritebackStatus writeback = attachment_.get_disks().get_writeback_status();
+  status.set_dirty_bytes(writeback.dirty_bytes);
+  status.set_dirty_bytes_per_second(static_cast<uint64_t>(writeback.dirty_bytes_per_second));
+  status.set_writeback_bytes_per_second(static_cast<uint64_t>(writeback.writeback_bytes_per_second));
+  if (!decision_.is_ready() && !admission_.get_wait_reason().empty()) {
+    status.set_reason(admission_.get_wait_reason());
+  }
+  return status;
+}
+
+// Runs `step` in the background. Its failure decides the abort.
+void OutgoingMigration::spawn_step(Task<Result<>> step, Future<bool> succeeded) {
+  steps_.spawn([this, step = std::move(step), succeeded]() mutable -> Task<> {
+    const Result<> result = co_await step;
+    if (result) {
+      succeeded.set_value(true);
+      co_return;
+    }
+    const bool is_refusal = result.error().code == ErrorCode::kLimitExceeded && !guest_stopped_.is_ready();
+    decision_.set_value({is_refusal ? wire::MIGRATION_OUTCOME_REFUSED : wire::MIGRATION_OUTCOME_ABORTED,
+                         result.error().message});
+  });
+}
+
+Task<Result<>> OutgoingMigration::run_until_commit() {
+  co_await enter_phase(wire::MIGRATION_PHASE_PREPARE);
+  CO_RETURN_IF_ERROR(co_await prepare_destination());
+
+  co_await enter_phase(wire::MIGRATION_PHASE_CONVERGE);
+  CO_RETURN_IF_ERROR(co_await converge_disks_and_memory());
+
+  co_await enter_phase(wire::MIGRATION_PHASE_ADMIT);
+  CO_RETURN_IF_ERROR(co_await admission_.wait_until_pause_fits(needs_two_steps() ? 2 : 1));
+  const TimePoint admission_time = get_time();
+  CO_ASSIGN_OR_RETURN(std::string vm_state, co_await pause_guest());
+
+  CO_RETURN_IF_ERROR(co_await transfer_ownership(std::move(vm_state), admission_time));
+
+  co_await enter_phase(wire::MIGRATION_PHASE_COMMIT);
+  decision_.set_value({wire::MIGRATION_OUTCOME_COMPLETED, ""});
+  co_return {};
+}
+
+Task<Result<>> OutgoingMigration::prepare_destination() {
+  wire::PrepareRequest request;
+  *request.mutable_known_status() = request_.known_destination_status();
+  *request.mutable_layout() = attachment_.get_ownership().get_layout();
+  if (attachment_.get_vm_spec()) {
+    *request.mutable_vm() = *attachment_.get_vm_spec();
+  }
+  request.set_idle_timeout_ns(request_.options().pause_deadline_ns() + request_.options().hold_duration_ns() +
+                              kIdleTimeoutMargin.count());
+  return destination_.prepare_handoff(std::move(request));
+}
+
+Task<Result<>> OutgoingMigration::converge_disks_and_memory() {
+  const wire::MigrationOptions& options = request_.options();
+  for (const auto& disk : attachment_.get_disks().get_caches()) {
+    disk->start_convergence(options.max_bytes_per_second() / attachment_.get_disks().get_caches().size());
+  }
+  spawn_step(cache_sender_.send_rounds());
+  hypervisor::VirtualMachine* vm = attachment_.get_vm();
+  const Future<bool> memory_copied;
+  if (vm != nullptr) {
+    memory_stream_ = destination_.open_memory_stream();
+    spawn_step(vm->precopy_memory({.memory_stream = memory_stream_,
+                                   .max_bytes_per_second = options.max_bytes_per_second(),
+                                   .pause_deadline = Duration(options.pause_deadline_ns()),
+                                   .converge_timeout = Duration(options.converge_timeout_ns()),
+                                   .interruptions = interruptions_}),
+               memory_copied);
+  }
+  CO_RETURN_IF_ERROR(co_await admission_.wait_until_converged());
+  if (vm != nullptr) {
+    status_.set_reason("copying guest memory");
+    co_await memory_copied.wait();
+  }
+  status_.set_reason("warming the destination's cache");
+  co_await cache_sender_.wait_until_warm(Duration(options.converge_timeout_ns()));
+  co_return {};
+}
+
+Task<Result<>> OutgoingMigration::maintain_admission_until_stop() {
+  const auto wait_for_stop = [this]() -> Task<Result<>> {
+    co_await guest_stopped_.wait();
+    co_return {};
+  };
+  co_return co_await race_tasks(wait_for_stop(),
+                                admission_.maintain_admission(*attachment_.get_vm(), *memory_stream_));
+}
+
+Task<Result<std::string>> OutgoingMigration::pause_guest() {
+  if (attachment_.get_vm() == nullptr) {
+    guest_stopped_.set_value(get_time());
+    co_return "";
+  }
+  status_.set_reason("waiting for the hypervisor to copy memory and stop the guest");
+  if (is_guard_enabled("admission_until_stop")) {
+    spawn_step(maintain_admission_until_stop());
+  }
+  co_return co_await attachment_.get_vm()->stop_for_switchover(guest_stopped_);
+}
+
+Task<Result<>> OutgoingMigration::transfer_ownership(std::string vm_state, TimePoint admission_time) {
+  co_await attachment_.get_access().quiesce_requests();
+  co_await enter_phase(wire::MIGRATION_PHASE_RELEASE);
+  const Future<bool> memory_sent;
+  if (has_final_memory()) {
+    spawn_step(attachment_.get_vm()->send_final_memory(), memory_sent);
+  }
+  if (is_guard_enabled("final_flush")) {
+    CO_RETURN_IF_ERROR(co_await attachment_.get_disks().flush_for_switchover());
+  }
+  wire::AcquireRequest request;
+  CO_ASSIGN_OR_RETURN(*request.mutable_release(),
+                      co_await attachment_.get_ownership().release(get_id(), request_.destination_host()));
+
+  co_await enter_phase(wire::MIGRATION_PHASE_ACQUIRE);
+  co_await cache_sender_.add_final_updates(request);
+  request.set_vm_state(std::move(vm_state));
+  if (!needs_two_steps() && get_time() - admission_time <= kMaxAdmissionAge) {
+    *commit_request_.mutable_acquire() = std::move(request);
+    co_return {};
+  }
+  CO_RETURN_IF_ERROR(co_await destination_.acquire_ownership(std::move(request), get_pause_timeout()));
+  if (has_final_memory()) {
+    co_await memory_sent.wait();
+  }
+  co_return {};
+}
+
+Task<Result<>> OutgoingMigration::enforce_pause_deadline() {
+  pause_start_time_ = co_await guest_stopped_.wait();
+  cache_sender_.stop_rounds();
+  for (const auto& disk : attachment_.get_disks().get_caches()) {
+    disk->stop_convergence();
+  }
+  co_await sleep_until(*pause_start_time_ + get_pause_timeout());
+  co_return make_error(ErrorCode::kTimeout, "the pause reached its deadline of {}",
+                       format_duration(get_pause_timeout()));
+}
+
+// From here on the destination may run the guest, so only its answer or storage can decide the outcome.
+Task<OutgoingMigration::Decision> OutgoingMigration::commit_handoff() {
+  const Decision decision = co_await wait_for_commit_outcome();
+  if (decision.outcome != wire::MIGRATION_OUTCOME_PENDING) {
+    co_return decision;
+  }
+  // The destination has just answered, so it can probably be told to give up, which needs no storage.
+  if (attachment_.get_ownership().can_revoke_commit() && co_await revoke_commit()) {
+    attachment_.get_ownership().record_commit_revocation();
+    co_return Decision{wire::MIGRATION_OUTCOME_ABORTED,
+                       fmt::format("the destination's hypervisor or its storage did not commit the handoff "
+                                   "within the pause deadline of {}",
+                                   format_duration(get_pause_timeout()))};
+  }
+  is_commit_revocable_ = false;
+  co_return co_await wait_for_commit_outcome();
+}
+
+// Storage is not consulted meanwhile: it may show the RESUMED record of a destination that has given up.
+Task<bool> OutgoingMigration::revoke_commit() {
+  for (const TimePoint deadline = get_time() + wire::kLeaseDuration; get_time() < deadline;) {
+    if (const Result<bool> is_revoked = co_await destination_.revoke_commit()) {
+      co_return *is_revoked;
+    }
+    co_await sleep_for(kCommitRetryInterval);
+  }
+  co_return false;
+}
+
+// The outcome is PENDING if the destination answers at the pause deadline that it has not resumed.
+Task<OutgoingMigration::Decision> OutgoingMigration::wait_for_commit_outcome() {
+  const Future<std::string> first_failure;
+  co_return co_await race_tasks(repeat_commit(first_failure), consult_storage(first_failure));
+}
+
+Task<OutgoingMigration::Decision> OutgoingMigration::repeat_commit(Future<std::string> first_failure) {
+  const auto send_commit = [this] {
+    const Duration remaining = *pause_start_time_ + get_pause_timeout() - get_time();
+    commit_request_.set_timeout_ns(is_commit_revocable_ ? std::max<Duration>(remaining, 1ms).count() : 0);
+    return destination_.commit_handoff(commit_request_);
+  };
+  Result<wire::GroupStatus> group = co_await send_commit();
+  while (!group) {
+    first_failure.set_value(group.error().message);
+    co_await sleep_for(kCommitRetryInterval);
+    group = co_await send_commit();
+  }
+  if (group->state() == wire::GROUP_STATE_INCOMING) {
+    co_return Decision{wire::MIGRATION_OUTCOME_PENDING, ""};
+  }
+  *status_.mutable_destination_group() = std::move(*group);
+  co_return Decision{wire::MIGRATION_OUTCOME_COMPLETED, ""};
+}
+
+Task<OutgoingMigration::Decision> OutgoingMigration::consult_storage(Future<std::string> first_failure) {
+  const auto failure =
+      co_await first_failure.wait_until(get_time() + Duration(request_.options().pause_deadline_ns()));
+  const std::string reason = "commit failed: " + failure.value_or("the destination did not answer");
+  status_.set_reason("consulting storage: " + reason);
+  switch (co_await attachment_.get_ownership().resolve_in_doubt()) {
+    case replication::InDoubtOutcome::kDestinationResumed:
+      co_return Decision{wire::MIGRATION_OUTCOME_COMPLETED, ""};
+    case replication::InDoubtOutcome::kReacquired:
+      co_return Decision{wire::MIGRATION_OUTCOME_ABORTED, reason};
+    case replication::InDoubtOutcome::kLost:
+      co_return Decision{wire::MIGRATION_OUTCOME_FAILED, reason + "; another host owns the disks"};
+  }
+}
+
+// The guest runs at once. Its requests wait in AccessControl until the group is reacquired.
+Task<Result<>> OutgoingMigration::resume_on_source() {
+  for (const auto& disk : attachment_.get_disks().get_caches()) {
+    disk->end_handoff();
+  }
+  attachment_.get_access().set_mode(attachment::AccessMode::kOwner);
+  std::vector<Task<Result<>>> tasks;
+  tasks.push_back(attachment_.get_ownership().abort_release());
+  if (attachment_.get_vm() != nullptr) {
+    tasks.push_back(resume_vm());
+  }
+  return run_all(std::move(tasks));
+}
+
+// An unresponsive hypervisor must neither keep the migration pending nor cost the VM.
+Task<Result<>> OutgoingMigration::resume_vm() {
+  const Result<> resumed = co_await attachment_.get_vm()->resume();
+  if (!resumed && resumed.error().code == ErrorCode::kTimeout) {
+    resume_delay_note_ = "; " + resumed.error().message;
+    co_return {};
+  }
+  co_return resumed;
+}
+
+Task<> OutgoingMigration::enter_phase(wire::MigrationPhase phase) {
+  record_phase_duration();
+  status_.set_phase(phase);
+  status_.clear_reason();
+  log_debug("migration phase: migration_id={} epoch={} phase={}", get_id(),
+            attachment_.get_ownership().get_epoch(), wire::get_enum_name(phase));
+  if (phase == request_.options().hold_phase()) {
+    co_await sleep_for(Duration(request_.options().hold_duration_ns()));
+  }
+}
+
+void OutgoingMigration::record_phase_duration() {
+  const TimePoint now = get_time();
+  status_.set_phase_durations_ns(status_.phase(), (now - std::exchange(phase_start_time_, now)).count());
+}
+
+void OutgoingMigration::record_pause() {
+  const TimePoint now = get_time();
+  const TimePoint start_time = interruptions_->start_time.value_or(pause_start_time_.value_or(now));
+  status_.set_pause_ns(std::max(now - start_time, interruptions_->longest_duration).count());
+}
+
+// A rehearsal's hold inside the pause extends the deadline, so that the handoff continues after it.
+Duration OutgoingMigration::get_pause_timeout() const {
+  const wire::MigrationOptions& options = request_.options();
+  const bool is_hold_in_pause = options.hold_phase() >= wire::MIGRATION_PHASE_RELEASE;
+  return Duration(options.pause_deadline_ns() + (is_hold_in_pause ? options.hold_duration_ns() : 0));
+}
+
+bool OutgoingMigration::has_final_memory() const {
+  return attachment_.get_vm() != nullptr && attachment_.get_vm()->has_final_memory();
+}
+
+}  // namespace handoff::migration

@@ -1,0 +1,45 @@
+#pragma once
+
+// The methods of handoff-host that the controller calls. Method IDs are part of the wire format.
+
+#include "protocol/host.pb.h"
+#include "protocol/storage_check.pb.h"
+#include "rpc/method.h"
+
+namespace handoff::wire {
+
+inline constexpr rpc::Method<OpenGroupRequest, GroupStatus> kOpenGroup{200, "OpenGroup", {Role::kController}};
+inline constexpr rpc::Method<CloseGroupRequest, Empty> kCloseGroup{201, "CloseGroup", {Role::kController}};
+inline constexpr rpc::Method<UpdateLayoutRequest, Empty> kUpdateLayout{
+    202, "UpdateLayout", {Role::kController}};
+inline constexpr rpc::Method<StartMigrationRequest, MigrationStatus> kStartMigration{
+    203, "StartMigration", {Role::kController}};
+inline constexpr rpc::Method<GetMigrationRequest, MigrationStatus> kGetMigration{
+    204, "GetMigration", {Role::kController}};
+inline constexpr rpc::Method<CancelMigrationRequest, Empty> kCancelMigration{
+    205, "CancelMigration", {Role::kController}};
+inline constexpr rpc::Method<Empty, HostStatus> kGetHostStatus{
+    206, "GetHostStatus", {Role::kController, Role::kOperator}};
+inline constexpr rpc::Method<ReadConsoleRequest, ReadConsoleResponse> kReadConsole{
+    207, "ReadConsole", {Role::kController}};
+inline constexpr rpc::Method<DescribeGroupRequest, OpenGroupRequest> kDescribeGroup{
+    208, "DescribeGroup", {Role::kController}};
+inline constexpr rpc::Method<PressPowerButtonRequest, Empty> kPressPowerButton{
+    209, "PressPowerButton", {Role::kController}};
+inline constexpr rpc::Method<GetResponseDelayRequest, GetResponseDelayResponse> kGetResponseDelay{
+    220, "GetResponseDelay", {Role::kController}};
+// Like kGetHostStatus. From then on, the host refuses a new group whose request knew only an earlier status,
+// so a delayed command cannot reach a host that was reported safe to reboot. It first stores the cordons.
+inline constexpr rpc::Method<CordonState, HostStatus> kFenceCommands{
+    210, "FenceCommands", {Role::kController}};
+inline constexpr rpc::Method<PingServersRequest, PingServersResponse> kPingServers{
+    230, "PingServers", {Role::kController}};
+
+inline HostStatusId get_status_id(const HostStatus& status) {
+  HostStatusId id;
+  id.set_incarnation(status.incarnation());
+  id.set_status_sequence(status.status_sequence());
+  return id;
+}
+
+}  // namespace handoff::wire

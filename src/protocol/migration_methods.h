@@ -1,0 +1,29 @@
+#pragma once
+
+// The methods of a handoff's destination. Method IDs are part of the wire format.
+
+#include "protocol/host.pb.h"
+#include "protocol/migration.pb.h"
+#include "rpc/method.h"
+
+namespace handoff::wire {
+
+inline constexpr rpc::Method<PrepareRequest, PrepareResponse> kPrepareHandoff{
+    300, "PrepareHandoff", {Role::kHost}};
+inline constexpr rpc::Method<UpdateCacheRequest, CacheUpdateResult> kUpdateCache{
+    301, "UpdateCache", {Role::kHost}};
+inline constexpr rpc::Method<HandoffId, Empty> kCheckHandoff{302, "CheckHandoff", {Role::kHost}};
+inline constexpr rpc::Method<AcquireRequest, Empty> kAcquireHandoff{303, "AcquireHandoff", {Role::kHost}};
+inline constexpr rpc::Method<CommitRequest, GroupStatus> kCommitHandoff{304, "CommitHandoff", {Role::kHost}};
+inline constexpr rpc::Method<HandoffId, AbortResponse> kAbortHandoff{305, "AbortHandoff", {Role::kHost}};
+inline constexpr rpc::Method<WriteMemoryStreamRequest, Empty> kWriteMemoryStream{
+    306, "WriteMemoryStream", {Role::kHost}};
+inline constexpr rpc::Method<HandoffId, ReadMemoryStreamResponse> kReadMemoryStream{
+    307, "ReadMemoryStream", {Role::kHost}};
+inline constexpr rpc::Method<HandoffId, RevokeCommitResponse> kRevokeCommit{
+    308, "RevokeCommit", {Role::kHost}};
+
+// Selects the shard that serves a group on every host. The multiplication spreads IDs of any stride.
+constexpr uint64_t get_group_shard_key(uint64_t group_id) { return group_id * 0x9e3779b97f4a7c15 >> 32; }
+
+}  // namespace handoff::wire

@@ -1,0 +1,28 @@
+#pragma once
+
+// Method IDs are part of the wire format.
+
+#include <algorithm>
+#include <vector>
+
+#include "protocol/repair.pb.h"
+#include "rpc/method.h"
+
+namespace handoff::wire {
+
+inline constexpr rpc::Method<CompareReplicasRequest, CompareReplicasResponse> kCompareReplicas{
+    114, "CompareReplicas", {Role::kController, Role::kStorage}};
+
+// Adds `finding` to the one of the same kind and server, if there is one.
+inline void add_finding(std::vector<ComparisonFinding>& findings, const ComparisonFinding& finding) {
+  const auto existing = std::ranges::find_if(findings, [&](const ComparisonFinding& other) {
+    return other.kind() == finding.kind() && other.server_name() == finding.server_name();
+  });
+  if (existing == findings.end()) {
+    findings.push_back(finding);
+  } else {
+    existing->set_byte_count(existing->byte_count() + finding.byte_count());
+  }
+}
+
+}  // namespace handoff::wire

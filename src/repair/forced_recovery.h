@@ -1,0 +1,40 @@
+#pragma once
+
+// Continues a log that has lost its quorum, from the replicas that remain. docs/repair.md gives the rules.
+
+#include "repair/repair.h"
+#include "repair/replica_calls.h"
+
+namespace handoff::repair {
+
+// The answers of all members, quarantined ones included.
+struct Survey {
+  ReplicaReplies replies;
+
+  // Whether a majority is not quarantined. Such a log needs no forced recovery, but may wait for an absent
+  // member.
+  bool has_quorum(const wire::Membership& membership) const;
+  bool has_trusted_quorum(const wire::Membership& membership) const;
+  // Returns the most advanced replica, or null if no member has one.
+  const ReplicaReply* find_source() const;
+};
+
+// Changes nothing. Fails if a member shows that `log` was deleted or reconfigured.
+Task<Result<Survey>> survey_replicas(rpc::ClientPool& pool, wire::LogLayout log);
+
+struct ForcedRecovery {
+  // The new members. Those that answer must be a majority, and must include the source.
+  std::vector<wire::StorageServer> members;
+  // The recovery fails, with no record changed, if the most advanced replica is now behind this.
+  wire::Position minimum;
+  // The highest epoch that is known outside storage. The lost replicas may have been the only ones to promise
+  // it.
+  uint64_t promised_epoch = 0;
+};
+
+// Copies the most advanced replica to the new members, and makes them the membership without a quorum of the
+// old ones. store_membership receives a number that is higher by 2. It may be cancelled and repeated.
+Task<Result<>> force_recovery(rpc::ClientPool& pool, wire::LogLayout log, ForcedRecovery recovery,
+                              StoreMembership store_membership);
+
+}  // namespace handoff::repair

@@ -1,0 +1,176 @@
+// The steps of "Reinstatement" in docs/quarantine.md.
+
+#include "repair/reinstatement.h"
+
+#include "common/guards.h"
+#include "common/log.h"
+#include "io/combinators.h"
+#include "repair/replica_calls.h"
+
+namespace handoff::repair {
+namespace {
+
+constexpr Duration kReplyTimeout = 1s;
+
+bool is_quarantined(const ReplicaReply& reply) { return reply.has_status(wire::LOG_STATUS_QUARANTINED); }
+
+bool is_untrusted(const ReplicaReply& reply) {
+  return is_quarantined(reply) ||
+         (reply.is_ok() && reply.response->state().trust() != wire::REPLICA_TRUST_CONFIRMED);
+}
+
+class Reinstatement {
+ public:
+  Reinstatement(rpc::ClientPool& pool, wire::LogLayout log, AbsentServers absent)
+      : caller_(pool, log), log_(std::move(log)), absent_(std::move(absent)) {}
+
+  Task<Result<>> run(StoreMembership store_membership) {
+    wire::Membership& membership = *log_.mutable_membership();
+    ReplicaReplies replies =
+        co_await call_members([this](const auto& server) { return caller_.call(server, wire::kProbe); });
+    // The other steps of a repair report a log that was deleted or reconfigured.
+    if (std::ranges::any_of(replies, std::bind_front(&Reinstatement::shows_outdated_layout, this))) {
+      co_return {};
+    }
+    co_await restore_missing_members(replies);
+    if (std::ranges::none_of(replies, is_untrusted)) {
+      co_return {};
+    }
+    CO_RETURN_IF_ERROR(check_quorum(replies));
+    // The bulk of a copy comes first, so that one that keeps failing does not keep changing the membership.
+    ReplicaReplies probes;
+    Result<> copied;
+    for (const ReplicaReply& reply : replies) {
+      if (!is_untrusted(reply)) {
+        continue;
+      }
+      copied = co_await catch_up_replica(reply, replies);
+      if (copied) {
+        probes.push_back(reply);
+      }
+    }
+    if (probes.empty()) {
+      co_return copied;
+    }
+
+    // A host that sees a number skipped forgets the acknowledgements that it has collected. One of those may
+    // be for a record that the replica has lost, and that no other member has received yet.
+    if (is_guard_enabled("reinstatement_membership")) {
+      membership.set_number(membership.number() + 2);
+      CO_RETURN_IF_ERROR(co_await store_membership(membership));
+    }
+    const ReplicaReplies sources =
+        co_await call_members([&](wire::StorageServer server) -> Task<Result<wire::LogResponse>> {
+          // Only a replacement may make a learner vote, because it first copies the promised epoch.
+          const ReplicaReply& probe = find_reply(replies, server);
+          if (probe.get_contribution() == wire::Contribution::kNone) {
+            co_return probe.response;
+          }
+          co_return co_await caller_.set_membership(server, membership);
+        });
+    CO_RETURN_IF_ERROR(check_quorum(sources));
+    // Each request names the state from before the new number. `sources` may predate a later loss.
+    std::vector<Task<Result<>>> reinstatements;
+    for (const ReplicaReply& probe : probes) {
+      reinstatements.push_back(reinstate_replica(probe, sources));
+    }
+    co_return co_await run_all(std::move(reinstatements));
+  }
+
+ private:
+  Task<ReplicaReplies> call_members(ReplicaCall call) const {
+    const auto call_member = [&](wire::StorageServer server) -> Task<ReplicaReply> {
+      ReplicaReply reply{server, make_error(ErrorCode::kUnavailable, "the server is down")};
+      if (!absent_.down_ids.contains(server.server_id())) {
+        reply.response = co_await run_with_timeout(call(server), kReplyTimeout, "the request");
+      }
+      co_return std::move(reply);
+    };
+    std::vector<Task<ReplicaReply>> calls;
+    for (wire::StorageServer& server : wire::list_servers(log_.membership())) {
+      calls.push_back(call_member(std::move(server)));
+    }
+    co_return co_await collect_results(std::move(calls));
+  }
+
+  bool shows_outdated_layout(const ReplicaReply& reply) const {
+    return reply.has_status(wire::LOG_STATUS_DELETED) ||
+           (reply.response && reply.response->state().membership().number() > log_.membership().number());
+  }
+
+  // A shard that may have lost state creates the replica as an untrusted one.
+  Task<> restore_missing_members(ReplicaReplies& replies) const {
+    const bool is_joint = !log_.membership().next_members().empty();
+    const bool has_replica = std::ranges::any_of(replies, [](const auto& reply) { return reply.is_ok(); });
+    for (ReplicaReply& reply : replies) {
+      if (has_replica && reply.is_missing()) {
+        reply.response = co_await caller_.create_replica(reply.server, log_.membership());
+      } else if (reply.has_status(wire::LOG_STATUS_UNKNOWN_LOG) && !is_joint &&
+                 reply.response->state().trust() != wire::REPLICA_TRUST_CONFIRMED) {
+        // A rollback has made the member a learner again.
+        reply.response = co_await caller_.set_membership(reply.server, log_.membership());
+      }
+    }
+  }
+
+  Result<> check_quorum(const ReplicaReplies& replies) const {
+    const auto get_contribution = [&](const wire::StorageServer& server) {
+      const bool is_lost = absent_.lost_ids.contains(server.server_id());
+      return std::max(find_reply(replies, server).get_contribution(),
+                      is_lost ? wire::Contribution::kAbstention : wire::Contribution::kNone);
+    };
+    // Every quorum of a joint membership includes a majority of the old members.
+    wire::Membership old_membership = log_.membership();
+    old_membership.clear_next_members();
+    if (wire::has_trusted_quorum(old_membership, get_contribution)) {
+      return {};
+    }
+    return make_quorum_error(log_.membership(), replies);
+  }
+
+  Task<Result<>> catch_up_replica(const ReplicaReply& reply, const ReplicaReplies& replies) const {
+    if (!reply.response) {
+      co_return check_response(reply.server, reply.response);
+    }
+    if (reply.get_last_position() >= get_most_advanced_position(replies)) {
+      co_return {};
+    }
+    co_return co_await caller_.catch_up_replica(reply.server, replies);
+  }
+
+  Task<Result<>> reinstate_replica(const ReplicaReply& reply, const ReplicaReplies& replies) const {
+    CO_RETURN_IF_ERROR(co_await catch_up_replica(find_reply(replies, reply.server), replies));
+    wire::SetMembershipRequest request;
+    *request.mutable_membership() = log_.membership();
+    for (const ReplicaReply& other : replies) {
+      if (other.is_ok()) {
+        request.set_promised_epoch(
+            std::max(request.promised_epoch(), other.response->state().promised_epoch()));
+      }
+    }
+    request.mutable_reinstatement()->set_start_id(reply.response->stamp().start_id());
+    request.mutable_reinstatement()->set_ends_quarantine(is_quarantined(reply));
+    *request.mutable_reinstatement()->mutable_minimum() =
+        wire::encode_position(get_most_advanced_position(replies));
+    CO_RETURN_IF_ERROR(
+        check_response(reply.server, co_await caller_.call(reply.server, wire::kSetMembership, request)));
+    if (is_quarantined(reply)) {
+      log_info("replica was reinstated: log_id={} server={}", log_.log_id(), reply.server.name());
+    }
+    co_return {};
+  }
+
+  const ReplicaCaller caller_;
+  wire::LogLayout log_;
+  const AbsentServers absent_;
+};
+
+}  // namespace
+
+Task<Result<>> reinstate_replicas(rpc::ClientPool& pool, wire::LogLayout log, AbsentServers absent,
+                                  StoreMembership store_membership) {
+  Reinstatement reinstatement(pool, std::move(log), std::move(absent));
+  co_return co_await reinstatement.run(std::move(store_membership));
+}
+
+}  // namespace handoff::repair

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <set>
+
+#include "repair/repair.h"
+
+namespace handoff::repair {
+
+// The members that the controller knows to be away.
+struct AbsentServers {
+  // They are not called.
+  std::set<uint64_t> down_ids;
+  // Nobody waits for them any longer, although they might know more than an unconfirmed replica.
+  std::set<uint64_t> lost_ids;
+};
+
+// Lets the unconfirmed and quarantined replicas of `log` vote again, once they have everything that they may
+// have acknowledged. It also creates missing replicas. Fails, with nothing changed, while a member that might
+// know more is absent. store_membership receives the same servers under a number that is higher by 2.
+Task<Result<>> reinstate_replicas(rpc::ClientPool& pool, wire::LogLayout log, AbsentServers absent,
+                                  StoreMembership store_membership);
+
+}  // namespace handoff::repair

@@ -1,0 +1,88 @@
+#pragma once
+
+// The controller's procedures on the replicas of one log. They keep no state: each may be cancelled,
+// repeated, or run concurrently by a deposed controller. A LogLayout must be one that was stored in etcd.
+// `pool` must outlive the tasks.
+
+#include <functional>
+#include <vector>
+
+#include "protocol/position.h"
+#include "protocol/repair.pb.h"
+#include "protocol/storage.pb.h"
+#include "rpc/client_pool.h"
+
+namespace handoff::repair {
+
+// Creates the replicas. Succeeds once a quorum exists and the other servers have had 100 ms more to answer.
+// synchronize_log creates those that are missing.
+Task<Result<>> create_log(rpc::ClientPool& pool, wire::LogLayout log);
+
+// Deletes the log permanently on every server that answers. Succeeds if those form a quorum, and returns the
+// highest epoch that they had promised. No higher epoch of the log has reached a quorum, or ever will.
+Task<Result<uint64_t>> delete_log(rpc::ClientPool& pool, wire::LogLayout log);
+
+// Makes a quorum promise `epoch` or a higher one, unless the log is deleted. `holder` must never append.
+Task<Result<>> raise_promised_epoch(rpc::ClientPool& pool, wire::LogLayout log, uint64_t epoch,
+                                    wire::Holder holder);
+
+// Removes one orphaned replica. excluding_membership_number is 0 if the log was deleted, and otherwise the
+// number of a stored membership that does not list `server`.
+Task<Result<>> remove_replica(rpc::ClientPool& pool, wire::StorageServer server, uint64_t log_id,
+                              uint64_t excluding_membership_number);
+
+// Stores `next` only if the stored membership's number is next.number() - 1.
+using StoreMembership = std::function<Task<Result<>>(wire::Membership next)>;
+
+// Replaces the member old_server_id, which may be down, and returns the final membership.
+// If new_server fails, the old members are restored under a higher number and the result is an error.
+// After any error the stored membership may be joint: call finish_replacement until it is not.
+Task<Result<wire::Membership>> replace_member(rpc::ClientPool& pool, wire::LogLayout log,
+                                              uint64_t old_server_id, wire::StorageServer new_server,
+                                              StoreMembership store_membership);
+
+// Ends the joint membership of `log`. Returns the stored successor: its members are next_members, or the old
+// members if the new server cannot catch up.
+Task<Result<wire::Membership>> finish_replacement(rpc::ClientPool& pool, wire::LogLayout log,
+                                                  StoreMembership store_membership);
+
+struct SynchronizationReport {
+  // The members that have the membership and everything that was committed before the call.
+  std::vector<uint64_t> current_server_ids;
+  // The other members.
+  std::vector<uint64_t> failed_server_ids;
+  // The replicas that had to copy from a peer.
+  size_t catch_up_count = 0;
+};
+
+// Creates missing replicas, sets the membership and makes lagging replicas catch up, whether or not the log
+// is attached. Fails if no quorum answers or the membership is joint. A healthy log costs one probe per
+// member.
+Task<Result<SynchronizationReport>> synchronize_log(rpc::ClientPool& pool, wire::LogLayout log);
+
+// Without the allocations of wire::LogSummary, because a scan handles one for each replica of the cluster.
+struct ReplicaSummary {
+  uint64_t log_id = 0;
+  uint64_t membership_number = 0;
+  wire::Position committed;
+  wire::Position last;
+  wire::ReplicaTrust trust = wire::REPLICA_TRUST_CONFIRMED;
+  std::optional<uint64_t> live_bytes;
+  std::optional<uint64_t> address_version_sum;
+};
+
+// Returns the replicas on all shards of `server`, learners included, in ascending log_id order.
+Task<Result<std::vector<ReplicaSummary>>> list_logs(rpc::ClientPool& pool, wire::StorageServer server);
+
+struct ComparisonReport {
+  // The committed position that every compared replica included.
+  wire::Position position;
+  // Empty if all members were compared and are identical.
+  std::vector<wire::ComparisonFinding> findings;
+};
+
+// Makes the members compare all of their data and repair what differs, also while the log is being written.
+// Fails if no quorum answers, or if the member that compares does.
+Task<Result<ComparisonReport>> compare_replicas(rpc::ClientPool& pool, wire::LogLayout log);
+
+}  // namespace handoff::repair

@@ -1,0 +1,186 @@
+// The steps of "Membership changes" in docs/protocol.md.
+
+#include "common/log.h"
+#include "io/combinators.h"
+#include "repair/repair.h"
+#include "repair/replica_calls.h"
+
+namespace handoff::repair {
+namespace {
+
+using ServerList = google::protobuf::RepeatedPtrField<wire::StorageServer>;
+
+constexpr Duration kGracePeriod = 100ms;
+constexpr Duration kRestartTimeout = 15s;
+
+bool contains_server(const ServerList& servers, uint64_t server_id) {
+  return std::ranges::find(servers, server_id, &wire::StorageServer::server_id) != servers.end();
+}
+
+wire::Membership make_membership(uint64_t number, const ServerList& members) {
+  wire::Membership membership;
+  membership.set_number(number);
+  *membership.mutable_members() = members;
+  return membership;
+}
+
+Result<wire::Membership> make_joint_membership(const wire::LogLayout& log, uint64_t old_server_id,
+                                               const wire::StorageServer& new_server) {
+  const wire::Membership& current = log.membership();
+  if (!current.next_members().empty() || !contains_server(current.members(), old_server_id) ||
+      contains_server(current.members(), new_server.server_id())) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the membership must not be joint, and must list only the old server: log_id={} "
+                      "membership_number={} old_server_id={:x} new_server_id={:x}",
+                      log.log_id(), current.number(), old_server_id, new_server.server_id());
+  }
+  wire::Membership joint = make_membership(current.number() + 1, current.members());
+  for (const wire::StorageServer& member : current.members()) {
+    *joint.add_next_members() = member.server_id() == old_server_id ? new_server : member;
+  }
+  RETURN_IF_ERROR(wire::validate_membership(joint));
+  return joint;
+}
+
+// Sets `membership` on a majority of `servers`.
+Task<Result<ReplicaReplies>> distribute_membership(const ReplicaCaller& caller, const ServerList& servers,
+                                                   const wire::Membership& membership) {
+  return call_quorum(
+      make_membership(membership.number(), servers),
+      [&caller, membership](const auto& server) { return caller.set_membership(server, membership); },
+      kGracePeriod);
+}
+
+// A replica that remains is an orphan, which the controller finds with list_logs.
+Task<> try_remove_replica(rpc::ClientPool& pool, wire::StorageServer server, uint64_t log_id,
+                          uint64_t excluding_membership_number) {
+  const Result<> result = co_await run_with_timeout(
+      remove_replica(pool, server, log_id, excluding_membership_number), 5 * kGracePeriod, "replica removal");
+  if (!result) {
+    log_debug("replica was not removed: log_id={} error={}", log_id, result.error().message);
+  }
+}
+
+// Returns true if `server` answers from another start than start_id, within kRestartTimeout.
+Task<bool> wait_for_restart(const ReplicaCaller& caller, wire::StorageServer server, uint64_t start_id) {
+  for (const TimePoint deadline = get_time() + kRestartTimeout; get_time() < deadline;
+       co_await sleep_for(kGracePeriod)) {
+    const auto response = co_await caller.call(server, wire::kProbe);
+    if (response || !is_transient(response.error())) {
+      co_return response && response->stamp().start_id() != start_id;
+    }
+  }
+  co_return false;
+}
+
+// A learner that restarts continues from its cursor.
+Task<Result<>> prepare_learner(const ReplicaCaller& caller, wire::Membership membership,
+                               wire::StorageServer learner) {
+  Result<wire::LogResponse> created = co_await caller.create_replica(learner, membership);
+  CO_RETURN_IF_ERROR(check_response(learner, created));
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto sources, co_await caller.probe_members(membership, kGracePeriod));
+    Result<> result = co_await caller.catch_up_replica(learner, sources);
+    if (result || !co_await wait_for_restart(caller, learner, created->stamp().start_id())) {
+      co_return result;
+    }
+    created = co_await caller.create_replica(learner, membership);
+    CO_RETURN_IF_ERROR(check_response(learner, created));
+  }
+}
+
+// Gives `server` the joint membership, and the highest epoch and position of the old quorum.
+Task<Result<wire::LogResponse>> update_next_member(const ReplicaCaller& caller, const wire::Membership& joint,
+                                                   const ReplicaReplies& old_replies,
+                                                   wire::StorageServer server) {
+  uint64_t promised_epoch = 0;
+  for (const ReplicaReply& reply : old_replies) {
+    if (reply.is_ok()) {
+      promised_epoch = std::max(promised_epoch, reply.response->state().promised_epoch());
+    }
+  }
+  ReplicaReply reply{server, co_await caller.set_membership(server, joint, promised_epoch)};
+  if (reply.is_ok() && reply.get_last_position() < get_most_advanced_position(old_replies)) {
+    CO_RETURN_IF_ERROR(co_await caller.catch_up_replica(server, old_replies));
+  }
+  co_return std::move(reply.response);
+}
+
+// Updates every added server, and then a majority of next_members.
+Task<Result<>> update_next_members(const ReplicaCaller& caller, wire::Membership joint,
+                                   ReplicaReplies old_replies) {
+  const auto update_member = [&](const wire::StorageServer& server) {
+    return update_next_member(caller, joint, old_replies, server);
+  };
+  for (const wire::StorageServer& server : joint.next_members()) {
+    if (!contains_server(joint.members(), server.server_id())) {
+      CO_RETURN_IF_ERROR(check_response(server, co_await update_member(server)));
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await call_quorum(make_membership(joint.number(), joint.next_members()),
+                                          update_member, kGracePeriod));
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<wire::Membership>> replace_member(rpc::ClientPool& pool, wire::LogLayout log,
+                                              uint64_t old_server_id, wire::StorageServer new_server,
+                                              StoreMembership store_membership) {
+  CO_ASSIGN_OR_RETURN(const wire::Membership joint, make_joint_membership(log, old_server_id, new_server));
+  const ReplicaCaller caller(pool, log);
+  if (Result<> prepared = co_await prepare_learner(caller, log.membership(), new_server); !prepared) {
+    co_await try_remove_replica(pool, new_server, log.log_id(), log.membership().number());
+    co_return Failure(std::move(prepared.error()));
+  }
+  CO_RETURN_IF_ERROR(co_await store_membership(joint));
+  *log.mutable_membership() = joint;
+  CO_ASSIGN_OR_RETURN(wire::Membership successor, co_await finish_replacement(pool, log, store_membership));
+  if (!contains_server(successor.members(), new_server.server_id())) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "replacement was rolled back: log_id={} new_server={} membership_number={}",
+                         log.log_id(), new_server.name(), successor.number());
+  }
+  co_return std::move(successor);
+}
+
+Task<Result<wire::Membership>> finish_replacement(rpc::ClientPool& pool, wire::LogLayout log,
+                                                  StoreMembership store_membership) {
+  const wire::Membership& joint = log.membership();
+  if (joint.next_members().empty()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "membership is not joint: log_id={} membership_number={}", log.log_id(),
+                         joint.number());
+  }
+  const ReplicaCaller caller(pool, log);
+  auto distributed = co_await distribute_membership(caller, joint.members(), joint);
+  if (!distributed) {
+    // The quorum may need a member that missed the creation of the log.
+    std::ignore = co_await call_quorum(
+        make_membership(joint.number(), joint.members()),
+        [&](const auto& server) { return caller.create_replica(server, joint); }, kGracePeriod);
+    distributed = co_await distribute_membership(caller, joint.members(), joint);
+  }
+  CO_ASSIGN_OR_RETURN(const auto old_replies, std::move(distributed));
+
+  // A rollback needs no copy: every quorum of the joint membership includes a majority of the old members.
+  const Result<> updated = co_await update_next_members(caller, joint, old_replies);
+  if (!updated) {
+    log_warning("rolling back a replacement: log_id={} error={}", log.log_id(), updated.error().message);
+  }
+  wire::Membership successor =
+      make_membership(joint.number() + 1, updated ? joint.next_members() : joint.members());
+  CO_RETURN_IF_ERROR(co_await store_membership(successor));
+
+  // If this fails, synchronize_log sets the membership later.
+  if (co_await distribute_membership(caller, successor.members(), successor)) {
+    for (const wire::StorageServer& server : wire::list_servers(joint)) {
+      if (!contains_server(successor.members(), server.server_id())) {
+        co_await try_remove_replica(pool, server, log.log_id(), successor.number());
+      }
+    }
+  }
+  co_return std::move(successor);
+}
+
+}  // namespace handoff::repair

@@ -1,0 +1,207 @@
+#include "repair/replica_calls.h"
+
+#include "io/sync.h"
+
+namespace handoff::repair {
+namespace {
+
+template <typename Predicate>
+bool has_reply_quorum(const wire::Membership& membership, const ReplicaReplies& replies,
+                      Predicate predicate) {
+  return wire::has_trusted_quorum(membership, [&](const wire::StorageServer& server) {
+    const auto reply = std::ranges::find(replies, server.server_id(),
+                                         [](const ReplicaReply& other) { return other.server.server_id(); });
+    if (reply == replies.end()) {
+      return wire::Contribution::kNone;
+    }
+    return std::invoke(predicate, *reply) ? wire::get_vote_contribution(reply->response->state())
+           : reply->is_ok()               ? wire::Contribution::kNone
+                                          : reply->get_contribution();
+  });
+}
+
+}  // namespace
+
+wire::Contribution ReplicaReply::get_contribution() const {
+  if (is_ok()) {
+    return wire::get_vote_contribution(response->state());
+  }
+  return has_status(wire::LOG_STATUS_QUARANTINED) ? wire::Contribution::kAbstention
+                                                  : wire::Contribution::kNone;
+}
+
+Failure make_quorum_error(const wire::Membership& membership, const ReplicaReplies& replies) {
+  std::string causes;
+  for (const ReplicaReply& reply : replies) {
+    if (const Result<> result = check_response(reply.server, reply.response); !result) {
+      causes += "; " + result.error().message;
+    } else if (reply.get_contribution() == wire::Contribution::kUnconfirmedVote) {
+      causes += fmt::format(
+          "; {}: unconfirmed since its restart, and waits for the other replicas or for 'handoff storage "
+          "declare-lost'",
+          reply.server.name());
+    }
+  }
+  return make_error(ErrorCode::kUnavailable, "no quorum of replicas: membership_number={}{}",
+                    membership.number(), causes);
+}
+
+Task<Result<ReplicaReplies>> call_quorum(wire::Membership membership, ReplicaCall call, Duration grace_period,
+                                         bool (ReplicaReply::*is_counted)() const) {
+  CO_RETURN_IF_ERROR(wire::validate_membership(membership));
+  ReplicaReplies replies;
+  for (wire::StorageServer& server : wire::list_servers(membership)) {
+    replies.push_back({std::move(server), make_error(ErrorCode::kTimeout, "no response")});
+  }
+  size_t pending_count = replies.size();
+  Condition replied;
+  TaskScope scope;
+  for (ReplicaReply& reply : replies) {
+    scope.spawn([&]() -> Task<> {
+      reply.response = co_await call(reply.server);
+      --pending_count;
+      replied.notify_all();
+    });
+  }
+  TimePoint deadline = kNoDeadline;
+  while (pending_count > 0 && co_await replied.wait_until(deadline)) {
+    if (has_reply_quorum(membership, replies, is_counted)) {
+      deadline = std::min(deadline, get_time() + grace_period);
+    }
+  }
+  scope.cancel_all();
+  if (!has_reply_quorum(membership, replies, is_counted)) {
+    co_return make_quorum_error(membership, replies);
+  }
+  co_return std::move(replies);
+}
+
+Result<> check_response(const wire::StorageServer& server, const Result<wire::LogResponse>& response) {
+  if (!response) {
+    return make_error(response.error().code, "{}: {}", server.name(), response.error().message);
+  }
+  if (response->status() != wire::LOG_STATUS_OK) {
+    return make_error(ErrorCode::kFailedPrecondition, "{}: {}", server.name(),
+                      wire::LogStatus_Name(response->status()));
+  }
+  return {};
+}
+
+uint64_t get_max_promised_epoch(const ReplicaReplies& replies) {
+  uint64_t epoch = 0;
+  for (const ReplicaReply& reply : replies) {
+    if (reply.is_ok()) {
+      epoch = std::max(epoch, reply.response->state().promised_epoch());
+    }
+  }
+  return epoch;
+}
+
+Result<> check_layout_is_current(const wire::LogLayout& log, const ReplicaReplies& replies) {
+  for (const ReplicaReply& reply : replies) {
+    if (reply.has_status(wire::LOG_STATUS_DELETED) ||
+        (reply.response && reply.response->state().membership().number() > log.membership().number())) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "log was deleted or reconfigured: log_id={} membership_number={} server={}",
+                        log.log_id(), log.membership().number(), reply.server.name());
+    }
+  }
+  return {};
+}
+
+const ReplicaReply& find_reply(const ReplicaReplies& replies, const wire::StorageServer& server) {
+  return *std::ranges::find(replies, server.server_id(),
+                            [](const auto& reply) { return reply.server.server_id(); });
+}
+
+wire::Position get_most_advanced_position(const ReplicaReplies& replies) {
+  wire::Position position;
+  for (const ReplicaReply& reply : replies) {
+    if (reply.is_ok()) {
+      position = std::max(position, reply.get_last_position());
+    }
+  }
+  return position;
+}
+
+wire::Position infer_committed_position(const wire::Membership& membership, const ReplicaReplies& replies) {
+  wire::Position committed;
+  for (const ReplicaReply& candidate : replies) {
+    if (!candidate.is_ok()) {
+      continue;
+    }
+    committed = std::max(committed, wire::decode_position(candidate.response->state().committed()));
+    // Every later epoch recovers a record that a quorum held before it promised such an epoch.
+    const wire::Position position = candidate.get_last_position();
+    const auto holds_position = [&](const ReplicaReply& reply) {
+      return reply.is_ok() && reply.get_last_position() >= position &&
+             reply.response->state().promised_epoch() == position.epoch &&
+             reply.response->state().membership().number() == membership.number();
+    };
+    if (has_reply_quorum(membership, replies, holds_position)) {
+      committed = std::max(committed, position);
+    }
+  }
+  return committed;
+}
+
+Task<Result<ReplicaReplies>> ReplicaCaller::probe_members(const wire::Membership& membership,
+                                                          Duration grace_period) const {
+  return call_quorum(
+      membership, [this](const auto& server) { return call(server, wire::kProbe); }, grace_period);
+}
+
+Task<Result<wire::LogResponse>> ReplicaCaller::create_replica(const wire::StorageServer& server,
+                                                              const wire::Membership& membership,
+                                                              bool is_new_log) const {
+  wire::CreateLogRequest request;
+  request.set_is_new_log(is_new_log);
+  *request.mutable_membership() = membership;
+  request.set_label(label_);
+  return call(server, wire::kCreateLog, std::move(request));
+}
+
+Task<Result<wire::LogResponse>> ReplicaCaller::set_membership(const wire::StorageServer& server,
+                                                              const wire::Membership& membership,
+                                                              uint64_t promised_epoch) const {
+  wire::SetMembershipRequest request;
+  *request.mutable_membership() = membership;
+  request.set_promised_epoch(promised_epoch);
+  return call(server, wire::kSetMembership, std::move(request));
+}
+
+Task<Result<>> ReplicaCaller::catch_up_replica(wire::StorageServer server, ReplicaReplies sources) const {
+  const wire::Position target = get_most_advanced_position(sources);
+  std::string cause = "the transfer ended at an earlier position";
+  // Spreads the transfers of a failed server's logs over the remaining members.
+  std::ranges::rotate(sources, sources.begin() + static_cast<ptrdiff_t>(log_id_ % sources.size()));
+  for (const ReplicaReply& source : sources) {
+    if (!source.is_ok() || source.get_last_position() < target) {
+      continue;
+    }
+    const auto response = co_await copy_from_source(server, source.server);
+    if (const Result<> result = check_response(server, response); !result) {
+      cause = result.error().message;
+    } else if (wire::decode_position(response->state().last()) >= target) {
+      co_return {};
+    }
+  }
+  co_return make_error(ErrorCode::kUnavailable, "catch-up failed: log_id={} server={} position=({}, {}): {}",
+                       log_id_, server.name(), target.epoch, target.sequence, cause);
+}
+
+Task<Result<wire::LogResponse>> ReplicaCaller::copy_from_source(wire::StorageServer server,
+                                                                wire::StorageServer source) const {
+  wire::CatchUpRequest request;
+  *request.mutable_source() = std::move(source);
+  while (true) {
+    auto response = co_await call(server, wire::kCatchUp, request);
+    if (response || response.error().code != ErrorCode::kTimeout) {
+      co_return response;
+    }
+    // A live server is still transferring. It ends a transfer that stalls with another error code.
+    CO_RETURN_IF_ERROR(co_await call(server, wire::kProbe));
+  }
+}
+
+}  // namespace handoff::repair

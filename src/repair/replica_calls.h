@@ -1,0 +1,98 @@
+#pragma once
+
+// The requests that the procedures of repair.h share.
+
+#include <functional>
+#include <vector>
+
+#include "protocol/membership.h"
+#include "protocol/position.h"
+#include "protocol/storage_methods.h"
+#include "protocol/trust.h"
+#include "rpc/client_pool.h"
+
+namespace handoff::repair {
+
+inline constexpr Duration kCallTimeout = 5s;
+
+struct ReplicaReply {
+  wire::StorageServer server;
+  Result<wire::LogResponse> response;
+
+  bool has_status(wire::LogStatus status) const { return response && response->status() == status; }
+  bool is_ok() const { return has_status(wire::LOG_STATUS_OK); }
+  // Such a replica may be created empty: its shard knows whether it can have forgotten one.
+  bool is_missing() const { return has_status(wire::LOG_STATUS_UNKNOWN_LOG) && !response->has_state(); }
+  bool is_ok_or_missing() const { return is_ok() || is_missing(); }
+  wire::Contribution get_contribution() const;
+  // Precondition: `response` has a value.
+  wire::Position get_last_position() const { return wire::decode_position(response->state().last()); }
+};
+
+using ReplicaReplies = std::vector<ReplicaReply>;
+using ReplicaCall = std::function<Task<Result<wire::LogResponse>>(const wire::StorageServer&)>;
+
+// Calls every server of `membership`, and returns once all have answered, or grace_period after the replies
+// of a quorum satisfy is_counted. Fails, naming each server's error, without such a quorum.
+Task<Result<ReplicaReplies>> call_quorum(wire::Membership membership, ReplicaCall call, Duration grace_period,
+                                         bool (ReplicaReply::*is_counted)() const = &ReplicaReply::is_ok);
+
+Failure make_quorum_error(const wire::Membership& membership, const ReplicaReplies& replies);
+
+// Converts every status but OK into an error.
+Result<> check_response(const wire::StorageServer& server, const Result<wire::LogResponse>& response);
+
+// Returns the highest promised epoch in the OK replies.
+uint64_t get_max_promised_epoch(const ReplicaReplies& replies);
+
+// Fails if the replicas show that `log` is outdated, in which case no replica may be created.
+Result<> check_layout_is_current(const wire::LogLayout& log, const ReplicaReplies& replies);
+
+// Precondition: `replies` has one from `server`.
+const ReplicaReply& find_reply(const ReplicaReplies& replies, const wire::StorageServer& server);
+
+// Returns the highest last position in the OK replies.
+wire::Position get_most_advanced_position(const ReplicaReplies& replies);
+
+// Returns the highest position that the OK replies prove to be committed.
+wire::Position infer_committed_position(const wire::Membership& membership, const ReplicaReplies& replies);
+
+// Sends requests to the replicas of one log. It must outlive the tasks that it returns.
+class ReplicaCaller {
+ public:
+  ReplicaCaller(rpc::ClientPool& pool, uint64_t log_id) : pool_(pool), log_id_(log_id) {}
+  // The replicas that it creates get the label of `log`.
+  ReplicaCaller(rpc::ClientPool& pool, const wire::LogLayout& log)
+      : pool_(pool), log_id_(log.log_id()), label_(log.label()) {}
+
+  template <typename Request, typename Response>
+  Task<Result<Response>> call(wire::StorageServer server, const rpc::Method<Request, Response>& method,
+                              Request request = {}, Duration timeout = kCallTimeout) const {
+    CO_RETURN_IF_ERROR(wire::validate_server(server));
+    request.mutable_witness()->set_server_id(server.server_id());
+    request.set_log_id(log_id_);
+    rpc::Client& client = pool_.get_client(wire::get_log_endpoint(server, log_id_));
+    CO_ASSIGN_OR_RETURN(auto reply, co_await client.call(method, std::move(request), timeout));
+    co_return std::move(reply.message);
+  }
+
+  Task<Result<ReplicaReplies>> probe_members(const wire::Membership& membership, Duration grace_period) const;
+  Task<Result<wire::LogResponse>> create_replica(const wire::StorageServer& server,
+                                                 const wire::Membership& membership,
+                                                 bool is_new_log = false) const;
+  Task<Result<wire::LogResponse>> set_membership(const wire::StorageServer& server,
+                                                 const wire::Membership& membership,
+                                                 uint64_t promised_epoch = 0) const;
+  // Makes `server` reach the most advanced position in `sources`. Waits as long as the transfer runs.
+  Task<Result<>> catch_up_replica(wire::StorageServer server, ReplicaReplies sources) const;
+
+ private:
+  Task<Result<wire::LogResponse>> copy_from_source(wire::StorageServer server,
+                                                   wire::StorageServer source) const;
+
+  rpc::ClientPool& pool_;
+  uint64_t log_id_;
+  std::string label_;
+};
+
+}  // namespace handoff::repair

@@ -1,0 +1,131 @@
+#include "replication/election.h"
+
+#include "common/guards.h"
+#include "io/combinators.h"
+#include "protocol/limits.h"
+#include "replication/recovery.h"
+
+namespace handoff::replication {
+namespace {
+
+constexpr int kMaxAttemptCount = 5;
+// Long enough for a competing attach to commit its record, so that the next probe names it as the owner.
+constexpr Duration kMinRetryDelay = 100ms;
+
+Task<Result<>> check_mode(ReplicaSet& replicas, const Poll& poll, wire::OpenMode mode) {
+  const wire::OwnershipRecord record = decode_ownership_record(*poll.find_most_advanced());
+  if (mode == wire::OPEN_MODE_TAKEOVER || record.state() == wire::OWNERSHIP_STATE_DETACHED) {
+    co_return {};
+  }
+  if (mode == wire::OPEN_MODE_ACQUIRE) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the disk is owned by host {} at epoch {}; detach it there or take it over",
+                         record.host_name(), record.epoch());
+  }
+  const VotePredicate is_expired = [&](const Vote& vote) {
+    const bool is_own_promise =
+        vote.state.holder().incarnation() == replicas.get_context().holder.incarnation() &&
+        vote.state.promised_epoch() > vote.state.last().epoch();
+    return (is_own_promise || vote.state.lease_remaining_ns() == 0) &&
+           vote.state.previous_leases_remaining_ns() == 0;
+  };
+  if (!(co_await probe_replicas(replicas, is_expired)).has_quorum(is_expired)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the disk is owned by host {} at epoch {}, and its lease has not expired",
+                         record.host_name(), record.epoch());
+  }
+  co_return {};
+}
+
+Result<> check_owner_epoch(const Poll& poll, uint64_t max_owner_epoch) {
+  if (poll.has_quorum([&](const Vote& vote) { return vote.state.last().epoch() > max_owner_epoch; })) {
+    const wire::OwnershipRecord record = decode_ownership_record(*poll.find_most_advanced());
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "host {} acquired the disk after the takeover was requested: epoch={} max_owner_epoch={}",
+        record.host_name(), record.epoch(), max_owner_epoch);
+  }
+  return {};
+}
+
+// The earlier holder needs a quorum for its lease, and that quorum shares a replica with the fenced one.
+Duration get_lease_wait(const Poll& poll) {
+  if (decode_ownership_record(*poll.find_most_advanced()).state() == wire::OWNERSHIP_STATE_DETACHED ||
+      !is_guard_enabled("lease_wait")) {
+    return 0s;
+  }
+  uint64_t remaining_ns = 0;
+  for (const Vote& vote : poll.votes) {
+    if (vote.is_accepted) {
+      remaining_ns = std::max(remaining_ns, vote.state.previous_leases_remaining_ns());
+    }
+  }
+  return Duration(std::min<uint64_t>(remaining_ns, wire::kLeaseDuration.count()));
+}
+
+// A promise without a record counts as abandoned if the previous attempt had already observed it.
+bool is_election_in_progress(const Poll& poll, uint64_t observed_epoch) {
+  return poll.get_max_promised_epoch() >
+         std::max(observed_epoch, poll.find_most_advanced()->state.last().epoch());
+}
+
+}  // namespace
+
+wire::OwnershipRecord decode_ownership_record(const Vote& vote) {
+  wire::OwnershipRecord record;
+  if (!record.ParseFromString(vote.state.metadata())) {
+    record.Clear();
+    record.set_state(wire::OWNERSHIP_STATE_OWNED);
+  }
+  record.set_epoch(vote.state.last().epoch());
+  return record;
+}
+
+Task<Result<std::vector<Poll>>> probe_logs(std::span<ReplicatedLog* const> logs, Duration straggler_timeout) {
+  std::vector<Task<Result<Poll>>> probes;
+  for (ReplicatedLog* log : logs) {
+    probes.push_back(probe_quorum(log->get_replicas(), straggler_timeout));
+  }
+  std::vector<Poll> polls;
+  for (Result<Poll>& poll : co_await collect_results(std::move(probes))) {
+    CO_ASSIGN_OR_RETURN(polls.emplace_back(), std::move(poll));
+  }
+  co_return std::move(polls);
+}
+
+Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::OpenMode mode,
+                                    uint64_t max_owner_epoch, std::function<Result<>()> check_request) {
+  ReplicaSet& replicas = logs.front()->get_replicas();
+  uint64_t observed_epoch = 0;
+  Failure failure = make_error(ErrorCode::kFailedPrecondition,
+                               "another host is acquiring the disk: log_id={}", replicas.get_log_id());
+  for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
+    CO_ASSIGN_OR_RETURN(const auto polls, co_await probe_logs(logs, kElectionStragglerTimeout));
+    CO_RETURN_IF_ERROR(co_await check_mode(replicas, polls.front(), mode));
+    CO_RETURN_IF_ERROR(check_owner_epoch(polls.front(), max_owner_epoch));
+    const bool should_yield =
+        mode != wire::OPEN_MODE_TAKEOVER && is_election_in_progress(polls.front(), observed_epoch);
+    observed_epoch =
+        std::ranges::max_element(polls, {}, &Poll::get_max_promised_epoch)->get_max_promised_epoch();
+    if (!should_yield) {
+      CO_RETURN_IF_ERROR(check_request ? check_request() : Result<>());
+      Fence fence = make_election_fence(observed_epoch);
+      // Only a forced takeover may displace a competitor that has become the owner since the probe.
+      fence.max_record_epoch = mode == wire::OPEN_MODE_TAKEOVER
+                                   ? max_owner_epoch
+                                   : polls.front().find_most_advanced()->state.last().epoch();
+      Recovery recovery = co_await recover_log(replicas, fence);
+      if (recovery.tail) {
+        co_await sleep_for(get_lease_wait(recovery.poll));
+        co_return Election{fence.epoch, std::move(*recovery.tail)};
+      }
+      failure = Failure(recovery.tail.error());
+      observed_epoch = fence.epoch;
+    }
+    const uint64_t jitter_ns = replicas.get_context().runtime.generate_random() % kMinRetryDelay.count();
+    co_await sleep_for(kMinRetryDelay + Duration(jitter_ns));
+  }
+  co_return failure;
+}
+
+}  // namespace handoff::replication

@@ -1,0 +1,45 @@
+#pragma once
+
+// How a holder obtains an epoch that nobody gave to it. docs/protocol.md has the rules.
+
+#include <span>
+
+#include "protocol/host.pb.h"
+#include "protocol/ownership.pb.h"
+#include "replication/poll.h"
+#include "replication/replicated_log.h"
+
+namespace handoff::replication {
+
+// No guest is paused during an attach or a takeover, so they also wait this long for the replicas beyond a
+// quorum. One of those has the only copy of a committed record if a voter's rollback was not detected.
+inline constexpr Duration kElectionStragglerTimeout = 200ms;
+
+// Offsets from the epoch of a release, and from the highest promised epoch.
+inline constexpr uint64_t kHandoffEpochOffset = 1;
+inline constexpr uint64_t kAbortEpochOffset = 2;
+inline constexpr uint64_t kElectionEpochOffset = 3;
+
+inline Fence make_election_fence(uint64_t promised_epoch) {
+  return {.epoch = promised_epoch + kElectionEpochOffset, .max_promised_epoch = promised_epoch};
+}
+
+// An empty log is detached. A value that cannot be parsed counts as owned, which is the safe assumption.
+wire::OwnershipRecord decode_ownership_record(const Vote& vote);
+
+// Returns one poll with a quorum for each log, in the same order.
+Task<Result<std::vector<Poll>>> probe_logs(std::span<ReplicatedLog* const> logs,
+                                           Duration straggler_timeout = {});
+
+struct Election {
+  uint64_t epoch = 0;
+  LogTail ownership_tail;
+};
+
+// Returns once a quorum of the ownership log, logs[0], has promised a new epoch and all earlier leases have
+// expired. It appends nothing and does not fence the data logs. check_request, unless it is null, is called
+// before each fence, and its error ends the election.
+Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::OpenMode mode,
+                                    uint64_t max_owner_epoch, std::function<Result<>()> check_request);
+
+}  // namespace handoff::replication

@@ -1,0 +1,352 @@
+#include "replication/ownership_group.h"
+
+#include "common/guards.h"
+#include "common/log.h"
+#include "common/scope_exit.h"
+#include "io/combinators.h"
+#include "replication/election.h"
+#include "replication/path_check.h"
+#include "replication/replicated_volume.h"
+
+namespace handoff::replication {
+namespace {
+
+constexpr Duration kAcquisitionTimeout = 30s;
+constexpr Duration kSettleTimeout = 100ms;
+constexpr Duration kMaxLatencySampleAge = 100ms;
+
+// Indexed by OwnershipGroup::State.
+constexpr std::string_view kStateNames[] = {"unowned", "acquiring", "preparing", "prepared", "resuming",
+                                            "owned",   "draining",  "releasing", "released", "reacquiring"};
+
+void open_connections(ReplicatedLog& log) {
+  for (const auto& replica : log.get_replicas().get_replicas()) {
+    replica->shard->open_connections();
+  }
+}
+
+const Record* find_uncommitted_record(std::span<ReplicatedLog* const> logs) {
+  for (ReplicatedLog* log : logs) {
+    if (const Record* record = log->find_leader()->find_last_uncommitted_record()) {
+      return record;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+OwnershipGroup::OwnershipGroup(StoragePool& pool, wire::GroupLayout layout)
+    : context_(*pool.context_), layout_(std::move(layout)) {
+  LogObserver observer;
+  observer.on_rejection = [this] { schedule_rejection_check(); };
+  observer.on_lease_renewal = [this] {
+    if (lease_observer_) {
+      lease_observer_(ownership_log_->find_leader()->get_lease_end_time());
+    }
+    changed_.notify_all();
+  };
+  ownership_log_ = std::make_unique<ReplicatedLog>(context_, layout_.ownership_log(), observer);
+  logs_.push_back(ownership_log_.get());
+  for (const wire::DiskLayout& disk : layout_.disks()) {
+    disks_.push_back(std::make_unique<ReplicatedVolume>(context_, disk.overlay(), observer.on_rejection));
+    images_.push_back(disk.has_base() ? pool.share_image(disk.base()) : nullptr);
+    for (const auto& log : disks_.back()->get_logs()) {
+      data_logs_.push_back(log.get());
+      logs_.push_back(log.get());
+    }
+  }
+}
+
+OwnershipGroup::~OwnershipGroup() { end_ownership(State::kEnded, "the group was closed"); }
+
+VolumeStore& OwnershipGroup::get_disk(size_t disk_index) { return *disks_[disk_index]; }
+
+uint64_t OwnershipGroup::get_epoch() const { return epoch_; }
+
+std::vector<wire::Position> OwnershipGroup::get_committed_positions(size_t disk_index) const {
+  return disks_[disk_index]->get_committed_positions();
+}
+
+wire::GroupLayout OwnershipGroup::get_layout() const {
+  wire::GroupLayout layout = layout_;
+  *layout.mutable_ownership_log()->mutable_membership() =
+      ownership_log_->get_replicas().describe_membership();
+  for (int index = 0; index < layout.disks_size(); ++index) {
+    disks_[index]->copy_memberships_to(*layout.mutable_disks(index)->mutable_overlay());
+    if (images_[index]) {
+      images_[index]->copy_memberships_to(*layout.mutable_disks(index)->mutable_base());
+    }
+  }
+  return layout;
+}
+
+void OwnershipGroup::update_layout(const wire::GroupLayout& layout) {
+  ownership_log_->get_replicas().update_layout(layout.ownership_log());
+  for (int index = 0; index < std::min(layout.disks_size(), layout_.disks_size()); ++index) {
+    disks_[index]->update_layout(layout.disks(index).overlay());
+    if (images_[index]) {
+      images_[index]->update_layout(layout.disks(index).base());
+    }
+  }
+}
+
+void OwnershipGroup::set_state(State state) {
+  const auto is_claimed = [this] { return state_ != State::kUnowned && !has_ended(); };
+  auto& claimed_ids = context_.claimed_group_ids;
+  if (is_claimed()) {
+    claimed_ids.erase(claimed_ids.find(layout_.group_id()));
+  }
+  state_ = state;
+  if (is_claimed()) {
+    claimed_ids.insert(layout_.group_id());
+  }
+  changed_.notify_all();
+}
+
+Result<> OwnershipGroup::check_state(std::string_view operation,
+                                     std::initializer_list<State> expected_states) const {
+  if (has_ended()) {
+    return Failure(end_error_);
+  }
+  if (std::ranges::count(expected_states, state_) == 0) {
+    return make_error(ErrorCode::kFailedPrecondition, "cannot {} a group that is {}: group_id={} epoch={}",
+                      operation, kStateNames[static_cast<size_t>(state_)], layout_.group_id(), epoch_);
+  }
+  return {};
+}
+
+void OwnershipGroup::start_serving() {
+  for (const auto& disk : disks_) {
+    disk->enable_appends();
+  }
+  set_state(State::kOwned);
+}
+
+void OwnershipGroup::end_ownership(State final_state, std::string_view cause) {
+  if (has_ended()) {
+    return;
+  }
+  end_error_ = {ErrorCode::kNotOwner,
+                fmt::format("host {} is not the owner: {}: group_id={} epoch={}", context_.holder.host_name(),
+                            cause, layout_.group_id(), epoch_)};
+  set_state(final_state);
+  reacquisition_.cancel_all();
+  rejection_check_.cancel_all();
+  takeover_timer_.cancel_all();
+  for (ReplicatedLog* log : logs_) {
+    log->close(end_error_);
+  }
+  if (final_state == State::kLost) {
+    loss_.set_value(end_error_);
+  }
+}
+
+std::string OwnershipGroup::encode_record(wire::OwnershipState state, bool is_vm_stopped) const {
+  wire::OwnershipRecord record;
+  record.set_state(state);
+  record.set_host_name(context_.holder.host_name());
+  record.set_epoch(epoch_);
+  record.set_is_vm_stopped(is_vm_stopped);
+  record.set_migration_id(incoming_migration_id_);
+  return record.SerializeAsString();
+}
+
+std::vector<ReplicatedLog*> OwnershipGroup::list_used_logs() const {
+  std::vector<ReplicatedLog*> logs = logs_;
+  for (const auto& image : images_) {
+    if (image) {
+      std::ranges::transform(image->get_logs(), std::back_inserter(logs),
+                             [](const auto& log) { return log.get(); });
+    }
+  }
+  return logs;
+}
+
+Task<Result<>> OwnershipGroup::check_fitness() {
+  std::vector<Task<Result<>>> checks;
+  checks.push_back(connect());
+  checks.push_back(verify_paths(list_used_logs()));
+  return run_all(std::move(checks));
+}
+
+Task<Result<>> OwnershipGroup::connect() {
+  for (ReplicatedLog* log : list_used_logs()) {
+    open_connections(*log);
+  }
+  CO_ASSIGN_OR_RETURN(const auto polls, co_await probe_logs(logs_));
+  if (state_ == State::kUnowned) {
+    for (size_t index = 0; index < logs_.size(); ++index) {
+      logs_[index]->get_replicas().raise_read_floor(polls[index].get_committed_position());
+    }
+    connected_epoch_ = polls.front().find_most_advanced()->state.last().epoch();
+  }
+  co_return {};
+}
+
+Task<Result<>> OwnershipGroup::acquire(wire::OpenMode mode, uint64_t max_owner_epoch,
+                                       std::function<Result<>()> check_request) {
+  CO_RETURN_IF_ERROR(check_state("acquire", {State::kUnowned}));
+  if (mode != wire::OPEN_MODE_ACQUIRE && mode != wire::OPEN_MODE_TAKEOVER &&
+      mode != wire::OPEN_MODE_TAKEOVER_IF_EXPIRED) {
+    co_return make_error(ErrorCode::kInvalidArgument, "the open mode does not acquire ownership: mode={}",
+                         static_cast<int>(mode));
+  }
+  if (context_.claimed_group_ids.contains(layout_.group_id())) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "the disk is already open on host {}: group_id={}",
+                         context_.holder.host_name(), layout_.group_id());
+  }
+  set_state(State::kAcquiring);
+  const ScopeExit end_unless_acquired([this] {
+    if (state_ == State::kAcquiring) {
+      end_ownership(State::kEnded, "the acquisition did not complete");
+    }
+  });
+  CO_RETURN_IF_ERROR(
+      co_await run_with_timeout(run_acquisition(mode, max_owner_epoch, std::move(check_request)),
+                                kAcquisitionTimeout, "starting a new epoch on a quorum of storage servers"));
+  CO_RETURN_IF_ERROR(check_state("acquire", {State::kAcquiring}));
+  start_serving();
+  co_return {};
+}
+
+Task<Result<>> OwnershipGroup::run_acquisition(wire::OpenMode mode, uint64_t max_owner_epoch,
+                                               std::function<Result<>()> check_request) {
+  for (ReplicatedLog* log : logs_) {
+    open_connections(*log);
+  }
+  CO_ASSIGN_OR_RETURN(Election election,
+                      co_await win_election(logs_, mode, max_owner_epoch, std::move(check_request)));
+  co_return co_await start_recovered_epoch(election.epoch, std::move(election.ownership_tail),
+                                           kElectionStragglerTimeout);
+}
+
+// The ownership record commits before any data log is touched. An owner that recovers its own last ownership
+// record therefore knows that it is still the leader of the data logs, and needs no recovery there.
+Task<Result<>> OwnershipGroup::start_recovered_epoch(uint64_t epoch, LogTail ownership_tail,
+                                                     Duration straggler_timeout) {
+  epoch_ = epoch;
+  outgoing_migration_id_.reset();
+  is_commit_revoked_ = false;
+  const auto owned = ownership_log_->start_epoch(epoch, std::move(ownership_tail),
+                                                 encode_record(wire::OWNERSHIP_STATE_OWNED));
+  CO_RETURN_IF_ERROR(co_await owned.wait());
+  std::vector<Task<Result<>>> starts;
+  starts.reserve(data_logs_.size());
+  for (ReplicatedLog* log : data_logs_) {
+    starts.push_back(log->find_leader() ? log->start_epoch(epoch, std::nullopt).wait()
+                                        : log->recover_and_start_epoch(epoch, straggler_timeout));
+  }
+  co_return co_await run_all(std::move(starts));
+}
+
+Task<> OwnershipGroup::wait_for_reacquisition() {
+  while (state_ == State::kReacquiring) {
+    co_await changed_.wait();
+  }
+}
+
+// On success every record has committed, later data records are deferred, and the state is kReleasing.
+Task<Result<>> OwnershipGroup::drain_logs(std::string_view operation) {
+  // A quorum that an aborting source has fenced needs a reacquisition, which the later states do not start.
+  while (state_ == State::kOwned && !ownership_log_->find_leader()->has_accepting_quorum()) {
+    co_await changed_.wait();
+  }
+  co_await wait_for_reacquisition();
+  CO_RETURN_IF_ERROR(check_state(operation, {State::kOwned, State::kDraining, State::kReleasing}));
+  const State waiting_state = state_ == State::kOwned ? State::kDraining : state_;
+  set_state(waiting_state);
+  while (const Record* record = find_uncommitted_record(logs_)) {
+    CO_RETURN_IF_ERROR(co_await record->completion.wait());
+    CO_RETURN_IF_ERROR(check_state(operation, {waiting_state}));
+  }
+  for (ReplicatedLog* log : data_logs_) {
+    log->defer_appends();
+  }
+  set_state(State::kReleasing);
+  co_return {};
+}
+
+// Gives the healthy replicas outside the quorum a short time to receive the end of each log.
+Task<> OwnershipGroup::settle_logs() {
+  for (ReplicatedLog* log : logs_) {
+    log->find_leader()->announce_commit();
+  }
+  const auto is_settled = [](ReplicatedLog* log) {
+    return log->find_leader() == nullptr || log->find_leader()->is_settled();
+  };
+  const TimePoint deadline = get_time() + kSettleTimeout;
+  Backoff backoff(250us, 5ms);
+  while (get_time() < deadline && !std::ranges::all_of(logs_, is_settled)) {
+    co_await backoff.wait_for_retry();
+  }
+}
+
+Task<Result<>> OwnershipGroup::detach(bool is_vm_stopped) {
+  if (state_ != State::kUnowned) {
+    CO_RETURN_IF_ERROR(co_await drain_logs("detach"));
+    const auto detached =
+        ownership_log_->append_metadata(encode_record(wire::OWNERSHIP_STATE_DETACHED, is_vm_stopped));
+    CO_RETURN_IF_ERROR(co_await detached.wait());
+  }
+  const ScopeExit end_detached([this] { end_ownership(State::kEnded, "the group was detached"); });
+  if (state_ == State::kReleasing) {
+    set_state(State::kReleased);
+    co_await settle_logs();
+  }
+  co_return {};
+}
+
+bool OwnershipGroup::can_serve() const {
+  return state_ == State::kOwned &&
+         (ownership_log_->find_leader()->has_lease() || !is_guard_enabled("lease_check"));
+}
+
+Task<Result<>> OwnershipGroup::wait_until_serving() {
+  while (!can_serve()) {
+    if (has_ended()) {
+      co_return Failure(end_error_);
+    }
+    co_await changed_.wait();
+  }
+  co_return {};
+}
+
+Task<Error> OwnershipGroup::wait_until_lost() { return loss_.wait(); }
+
+Duration OwnershipGroup::get_commit_latency() const {
+  Duration latency = 0s;
+  for (ReplicatedLog* log : logs_) {
+    if (const LogLeader* leader = log->find_leader()) {
+      latency = std::max(latency, leader->get_commit_latency());
+      if (state_ == State::kOwned && !leader->has_uncommitted_urgent_record() &&
+          !leader->has_latency_sample_since(get_time() - kMaxLatencySampleAge)) {
+        Record record;
+        record.traffic_class =
+            log == ownership_log_.get() ? wire::TRAFFIC_CLASS_SWITCHOVER : wire::TRAFFIC_CLASS_GUEST;
+        log->append_record(std::move(record));
+      }
+    }
+  }
+  return latency;
+}
+
+bool OwnershipGroup::is_commit_latency_recent(TimePoint time) const {
+  return std::ranges::all_of(logs_, [time](ReplicatedLog* log) {
+    return log->find_leader() != nullptr &&
+           log->find_leader()->has_latency_sample_since(time - kMaxLatencySampleAge);
+  });
+}
+
+bool OwnershipGroup::has_uncommitted_record() const { return find_uncommitted_record(logs_) != nullptr; }
+
+bool OwnershipGroup::is_quorum_reachable() const {
+  return std::ranges::all_of(logs_, [](ReplicatedLog* log) {
+    return log->get_replicas().has_quorum([](const Replica& replica) {
+      replica.shard->check_health();
+      return replica.shard->is_responsive();
+    });
+  });
+}
+
+}  // namespace handoff::replication

@@ -1,0 +1,190 @@
+#pragma once
+
+#include "protocol/host.pb.h"
+#include "protocol/ownership.pb.h"
+#include "replication/storage_pool.h"
+
+namespace handoff::replication {
+
+class ReplicatedLog;
+struct Fence;
+struct LogTail;
+struct Poll;
+struct Vote;
+
+enum class InDoubtOutcome { kDestinationResumed, kReacquired, kLost };
+
+struct IoStall {
+  // Empty if requests are served.
+  std::string reason;
+  // The unreachable servers of a log without a quorum.
+  std::vector<uint64_t> server_ids;
+};
+
+// One host's view of the disks of one VM; docs/protocol.md gives the rules. It starts without ownership,
+// when only reads are possible, and can become the owner once. At most one operation that changes the
+// ownership may run at a time. Each may be cancelled, and the group must outlive its tasks.
+class OwnershipGroup {
+ public:
+  // Precondition: `layout` passed wire::validate_layout.
+  OwnershipGroup(StoragePool& pool, wire::GroupLayout layout);
+  ~OwnershipGroup();
+
+  VolumeStore& get_disk(size_t disk_index);
+  // Contains the newest known memberships.
+  wire::GroupLayout get_layout() const;
+  // Adopts the memberships that are newer than the known ones.
+  void update_layout(const wire::GroupLayout& layout);
+  // 0 before the first acquisition.
+  uint64_t get_epoch() const;
+  // One position per log. After the last append has committed, these are an image's sealed_positions.
+  std::vector<wire::Position> get_committed_positions(size_t disk_index) const;
+
+  // Opens all connections and learns the memberships. Fails unless a quorum of every log answers.
+  Task<Result<>> connect();
+  // connect(), and also fails unless a quorum of every log, base images included, exchanges full-size
+  // packets.
+  Task<Result<>> check_fitness();
+  // Attaches or takes over. A refusal is kFailedPrecondition and names the owner. Fails if no quorum
+  // answers. After a failure or cancellation, use a new group. OPEN_MODE_TAKEOVER displaces no owner whose
+  // epoch exceeds max_owner_epoch. check_request, if set, must succeed immediately before the fence.
+  Task<Result<>> acquire(wire::OpenMode mode, uint64_t max_owner_epoch = UINT64_MAX,
+                         std::function<Result<>()> check_request = {});
+  // Stops serving, waits for the appended records and ends ownership. The next attach waits for no lease.
+  Task<Result<>> detach(bool is_vm_stopped = false);
+
+  // The following operations retry through storage failures: the caller sets the deadline.
+
+  // Continues the ownership of an earlier process of this host, which has ended, whether or not it detached.
+  // Fails with kNotOwner, and appends nothing, if the log has a record that is later than last_epoch.
+  Task<Result<>> reacquire_after_restart(uint64_t last_epoch);
+
+  // Source: stops serving, waits for the appended records and returns their positions. It writes no record.
+  // Records that are appended later are not part of the release: they wait for an abort.
+  Task<Result<wire::Release>> release(uint64_t migration_id, std::string destination_host);
+  // Source that has not sent commit: serves again, at epoch + 2 if release() has returned. Valid even
+  // if release() was cancelled or never started. Fails only with kNotOwner.
+  Task<Result<>> abort_release();
+  // Source that sent commit and got no answer. It fences the destination only once that has surrendered or
+  // its lease has expired. Ownership has ended unless the result is kReacquired.
+  Task<InDoubtOutcome> resolve_in_doubt();
+  // Source: whether nothing is in progress that would end the ownership on finding a RESUMED record.
+  bool can_revoke_commit() const { return state_ == State::kReleased; }
+  // Source whose destination has promised never to serve: abort_release() then ignores its RESUMED record.
+  void record_commit_revocation() { is_commit_revoked_ = true; }
+
+  // Destination: starts release.epoch + 1 on every log and sets the read floors. Serves nothing yet.
+  Task<Result<>> acquire_released(wire::Release release);
+  // Prepared destination: commits the RESUMED record and starts serving. After a failure or cancellation
+  // the record may still commit, which ends the ownership of a source that has not revoked its commit.
+  Task<Result<>> record_resumed();
+  // Destination: acquire_released and record_resumed in one commit. The epoch starts of the data logs may
+  // commit after it returns.
+  Task<Result<>> resume_released(wire::Release release);
+  // Destination that has not started to serve or to reacquire: gives up permanently.
+  Task<Result<>> surrender();
+  Result<> check_can_surrender() const;
+
+  // Whether this is the owner, has not released, and has a valid lease now.
+  bool can_serve() const;
+  // After each renewal, `observer` gets the time before which no takeover can finish its lease wait. Only a
+  // detach shortens that time.
+  void set_lease_observer(std::function<void(TimePoint)> observer) { lease_observer_ = std::move(observer); }
+  // Waits through release, abort and lease loss. Fails with kNotOwner once ownership has ended or is lost.
+  Task<Result<>> wait_until_serving();
+  // Returns the cause once another holder has displaced this one. A release or detach is not a loss.
+  Task<Error> wait_until_lost();
+  // Says why an owner's requests wait. It sends no request.
+  IoStall describe_io_stall() const;
+
+  // For admission. The first and the last start a new measurement in the background if the last one is not
+  // recent. The time to commit a small record, for the slowest log.
+  Duration get_commit_latency() const;
+  // Whether every log's measurement ended shortly before `time`, or after it.
+  bool is_commit_latency_recent(TimePoint time) const;
+  // Whether a quorum of every log answered its most recent requests.
+  bool is_quorum_reachable() const;
+  // Whether a release would wait for a record, which includes those that measure the latency.
+  // Precondition: can_serve().
+  bool has_uncommitted_record() const;
+
+ private:
+  enum class State {
+    kUnowned,
+    kAcquiring,
+    kPreparing,  // The PREPARED record was sent.
+    kPrepared,
+    kResuming,  // The RESUMED record was sent.
+    kOwned,
+    kDraining,   // A release or detach waits for the appended records.
+    kReleasing,  // Every record has committed, or the DETACHED record was sent.
+    kReleased,
+    kReacquiring,
+    kEnded,
+    kLost,
+  };
+
+  // ownership_group.cc: state, attach and detach.
+  bool has_ended() const { return state_ == State::kEnded || state_ == State::kLost; }
+  void set_state(State state);
+  Result<> check_state(std::string_view operation, std::initializer_list<State> expected_states) const;
+  // logs_ and the logs of the base images.
+  std::vector<ReplicatedLog*> list_used_logs() const;
+  void start_serving();
+  void end_ownership(State final_state, std::string_view cause);
+  std::string encode_record(wire::OwnershipState state, bool is_vm_stopped = false) const;
+  Task<Result<>> run_acquisition(wire::OpenMode mode, uint64_t max_owner_epoch,
+                                 std::function<Result<>()> check_request);
+  Task<Result<>> start_recovered_epoch(uint64_t epoch, LogTail ownership_tail,
+                                       Duration straggler_timeout = {});
+  Task<> wait_for_reacquisition();
+  Task<Result<>> drain_logs(std::string_view operation);
+  Task<> settle_logs();
+
+  // ownership_handoff.cc.
+  // Sends the first record of every log, in the order of logs_, and returns their completions.
+  Task<Result<std::vector<Future<Result<>>>>> start_released_epoch(wire::Release release, State state);
+  Task<Result<>> serve_when_committed(Future<Result<>> resumed_record);
+
+  // ownership_reacquisition.cc: everything that follows from another holder's promise or record.
+  uint64_t get_rejecting_epoch() const;
+  void schedule_rejection_check();
+  void check_rejections();
+  Task<> supersede_failed_takeover();
+  bool can_reacquire() const { return state_ == State::kOwned || state_ == State::kResuming; }
+  bool is_unconfirmed_resume(const Vote& vote) const;
+  bool end_if_displaced(const Poll& poll);
+  void start_reacquisition(Fence fence);
+  Task<> run_reacquisition(Fence fence);
+
+  PoolContext& context_;
+  wire::GroupLayout layout_;
+  std::unique_ptr<ReplicatedLog> ownership_log_;
+  std::vector<std::unique_ptr<ReplicatedVolume>> disks_;
+  // One for each disk; null without a base image.
+  std::vector<std::shared_ptr<ReplicatedVolume>> images_;
+  std::vector<ReplicatedLog*> data_logs_;
+  // The ownership log, then the data logs.
+  std::vector<ReplicatedLog*> logs_;
+
+  State state_ = State::kUnowned;
+  // The epoch of the last ownership record that this group has sent.
+  uint64_t epoch_ = 0;
+  // The epoch of the newest ownership record that connect() found.
+  std::optional<uint64_t> connected_epoch_;
+  uint64_t incoming_migration_id_ = 0;
+  // Set from the release until the abort's ownership record.
+  std::optional<uint64_t> outgoing_migration_id_;
+  bool has_destination_resumed_ = false;
+  bool is_commit_revoked_ = false;
+  std::function<void(TimePoint)> lease_observer_;
+  Error end_error_{};
+  // Notified when the state changes or the lease is renewed.
+  Condition changed_;
+  Future<Error> loss_;
+  TaskScope reacquisition_;
+  TaskScope rejection_check_;
+  TaskScope takeover_timer_;
+};
+
+}  // namespace handoff::replication

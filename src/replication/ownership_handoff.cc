@@ -1,0 +1,193 @@
+// The OwnershipGroup operations of a handoff's source and destination.
+
+#include "common/guards.h"
+#include "common/scope_exit.h"
+#include "io/combinators.h"
+#include "replication/election.h"
+#include "replication/ownership_group.h"
+
+namespace handoff::replication {
+namespace {
+
+// Returns the final position of each log, in the order of `logs`.
+Result<std::vector<wire::Position>> decode_final_positions(const wire::Release& release,
+                                                           std::span<ReplicatedLog* const> logs) {
+  std::vector<wire::Position> positions;
+  for (ReplicatedLog* log : logs) {
+    const uint64_t log_id = log->get_replicas().get_log_id();
+    const auto entry =
+        std::find_if(release.final_positions().begin(), release.final_positions().end(),
+                     [&](const wire::FinalPosition& candidate) { return candidate.log_id() == log_id; });
+    if (entry == release.final_positions().end() || entry->position().epoch() != release.epoch() ||
+        entry->position().sequence() == 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the release has no valid final position: migration_id={} epoch={} log_id={}",
+                        release.migration_id(), release.epoch(), log_id);
+    }
+    positions.push_back(wire::decode_position(entry->position()));
+  }
+  return positions;
+}
+
+}  // namespace
+
+Task<Result<wire::Release>> OwnershipGroup::release(uint64_t migration_id, std::string destination_host) {
+  CO_RETURN_IF_ERROR(co_await drain_logs("release"));
+  outgoing_migration_id_ = migration_id;
+  is_commit_revoked_ = false;
+  wire::Release release;
+  release.set_migration_id(migration_id);
+  release.set_epoch(epoch_);
+  release.set_destination_host(std::move(destination_host));
+  for (ReplicatedLog* log : logs_) {
+    wire::FinalPosition& entry = *release.add_final_positions();
+    entry.set_log_id(log->get_replicas().get_log_id());
+    *entry.mutable_position() = wire::encode_position(log->get_replicas().get_read_floor());
+  }
+  set_state(State::kReleased);
+  co_return std::move(release);
+}
+
+Task<Result<>> OwnershipGroup::abort_release() {
+  if (state_ == State::kDraining) {
+    start_serving();
+  } else if (state_ == State::kReleasing || state_ == State::kReleased) {
+    // The destination may have started its epoch on any data log, so each needs recovery.
+    for (ReplicatedLog* log : data_logs_) {
+      log->stop_leading({ErrorCode::kCancelled, "the release was aborted"});
+    }
+    start_reacquisition(
+        {.epoch = epoch_ + kAbortEpochOffset, .max_promised_epoch = epoch_ + kHandoffEpochOffset});
+  }
+  co_await wait_for_reacquisition();
+  co_return check_state("abort the release of", {State::kOwned});
+}
+
+Task<InDoubtOutcome> OwnershipGroup::resolve_in_doubt() {
+  const uint64_t destination_epoch = epoch_ + kHandoffEpochOffset;
+  const VotePredicate is_destination_gone = [&](const Vote& vote) {
+    if (vote.state.promised_epoch() > destination_epoch) {
+      return vote.state.previous_leases_remaining_ns() == 0;
+    }
+    return vote.state.promised_epoch() < destination_epoch || vote.state.lease_remaining_ns() == 0 ||
+           decode_ownership_record(vote).state() == wire::OWNERSHIP_STATE_SURRENDERED;
+  };
+  const VotePredicate is_unconfirmed = std::bind_front(&OwnershipGroup::is_unconfirmed_resume, this);
+  // A record that decides the outcome must not wait for a replica that is frozen.
+  const VotePredicate is_decisive = [&](const Vote& vote) {
+    return !is_unconfirmed(vote) && (is_destination_gone(vote) ||
+                                     decode_ownership_record(vote).state() != wire::OWNERSHIP_STATE_PREPARED);
+  };
+  Backoff backoff(2ms, 50ms);
+  while (state_ == State::kReleased) {
+    Poll poll = co_await probe_replicas(ownership_log_->get_replicas(), is_decisive);
+    // RESUMED on a minority decides only once the destination is gone, and only if no quorum lacks it.
+    if (poll.has_quorum(std::not_fn(is_unconfirmed)) ||
+        !(poll.has_quorum(is_unconfirmed) || poll.has_quorum(is_destination_gone))) {
+      std::erase_if(poll.votes, is_unconfirmed);
+    }
+    if (end_if_displaced(poll) || poll.has_quorum(is_destination_gone)) {
+      break;
+    }
+    co_await backoff.wait_for_retry();
+  }
+  if (co_await abort_release()) {
+    co_return InDoubtOutcome::kReacquired;
+  }
+  co_return has_destination_resumed_ ? InDoubtOutcome::kDestinationResumed : InDoubtOutcome::kLost;
+}
+
+Task<Result<std::vector<Future<Result<>>>>> OwnershipGroup::start_released_epoch(wire::Release release,
+                                                                                 State state) {
+  if (!connected_epoch_) {
+    CO_RETURN_IF_ERROR(co_await connect());
+  }
+  CO_RETURN_IF_ERROR(check_state("acquire", {State::kUnowned}));
+  CO_ASSIGN_OR_RETURN(const auto final_positions, decode_final_positions(release, logs_));
+  if (release.destination_host() != context_.holder.host_name()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "the release is for host {:?}, not for host {}",
+                         release.destination_host(), context_.holder.host_name());
+  }
+  // Storage would take a second group's records for repetitions of the first one's.
+  if (*connected_epoch_ > release.epoch()) {
+    co_return make_error(ErrorCode::kStaleEpoch,
+                         "the release was already used or aborted: migration_id={} epoch={} current_epoch={}",
+                         release.migration_id(), release.epoch(), *connected_epoch_);
+  }
+  set_state(state);
+  epoch_ = release.epoch() + kHandoffEpochOffset;
+  incoming_migration_id_ = release.migration_id();
+  const std::string record = encode_record(state == State::kResuming ? wire::OWNERSHIP_STATE_RESUMED
+                                                                     : wire::OWNERSHIP_STATE_PREPARED);
+  std::vector<Future<Result<>>> starts;
+  for (size_t index = 0; index < logs_.size(); ++index) {
+    const wire::Position position = final_positions[index];
+    auto metadata = index == 0 ? std::optional(record) : std::nullopt;
+    logs_[index]->get_replicas().raise_read_floor(position);
+    starts.push_back(logs_[index]->start_epoch(epoch_, LogTail{position, {}}, std::move(metadata)));
+  }
+  co_return std::move(starts);
+}
+
+Task<Result<>> OwnershipGroup::acquire_released(wire::Release release) {
+  CO_ASSIGN_OR_RETURN(const auto starts,
+                      co_await start_released_epoch(std::move(release), State::kPreparing));
+  for (const Future<Result<>>& start : starts) {
+    CO_RETURN_IF_ERROR(co_await start.wait());
+  }
+  CO_RETURN_IF_ERROR(check_state("acquire", {State::kPreparing}));
+  set_state(State::kPrepared);
+  co_return {};
+}
+
+Task<Result<>> OwnershipGroup::record_resumed() {
+  Future<Result<>> resumed_record;
+  if (state_ == State::kPrepared || state_ == State::kResuming) {
+    set_state(State::kResuming);
+    resumed_record = ownership_log_->append_metadata(encode_record(wire::OWNERSHIP_STATE_RESUMED));
+  }
+  co_return co_await serve_when_committed(std::move(resumed_record));
+}
+
+// Serving needs no committed epoch start of a data log: reads name the final position, and later records
+// follow the epoch start.
+Task<Result<>> OwnershipGroup::resume_released(wire::Release release) {
+  CO_ASSIGN_OR_RETURN(const auto starts, co_await start_released_epoch(std::move(release), State::kResuming));
+  co_return co_await serve_when_committed(starts.front());
+}
+
+Task<Result<>> OwnershipGroup::serve_when_committed(Future<Result<>> resumed_record) {
+  if (state_ == State::kResuming && (!is_guard_enabled("resumed_record") || co_await resumed_record.wait()) &&
+      state_ == State::kResuming) {
+    start_serving();
+  }
+  // If an abandoned promise blocks the record, the OWNED record of the reacquisition replaces it.
+  co_await wait_for_reacquisition();
+  co_return check_state("resume", {State::kOwned});
+}
+
+Result<> OwnershipGroup::check_can_surrender() const {
+  return check_state("surrender", {State::kUnowned, State::kPreparing, State::kPrepared, State::kResuming});
+}
+
+Task<Result<>> OwnershipGroup::surrender() {
+  if (has_ended()) {
+    co_return {};
+  }
+  CO_RETURN_IF_ERROR(check_can_surrender());
+  const ScopeExit end_surrendered([this] { end_ownership(State::kEnded, "it gave up the handoff"); });
+  if (state_ == State::kUnowned) {
+    co_return {};
+  }
+  set_state(State::kReleasing);
+  // The epoch's first record must commit now, so that a second use of the release is detected. A failure
+  // means that another holder has fenced this one, which makes the record unnecessary.
+  const Record* prepared = ownership_log_->find_leader()->find_last_uncommitted_record();
+  if (prepared == nullptr || co_await prepared->completion.wait()) {
+    std::ignore =
+        co_await ownership_log_->append_metadata(encode_record(wire::OWNERSHIP_STATE_SURRENDERED)).wait();
+  }
+  co_return {};
+}
+
+}  // namespace handoff::replication

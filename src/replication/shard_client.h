@@ -1,0 +1,124 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+
+#include "io/sync.h"
+#include "protocol/storage_methods.h"
+#include "replication/pool_counters.h"
+#include "rpc/client.h"
+
+namespace handoff::replication {
+
+// Each channel is a connection of its own, so that none queues behind another. In descending priority.
+enum Channel : uint8_t { kUrgentChannel, kGuestChannel, kBulkChannel, kChannelCount };
+
+Channel get_channel(wire::TrafficClass traffic_class);
+
+// For requests without bulk data.
+inline constexpr Duration kControlTimeout = 1s;
+// For an append, and for a ping that may queue behind appends.
+inline constexpr Duration kAppendTimeout = 4s;
+
+// The connections to one shard of one storage server, its witness and its health.
+class ShardClient : public std::enable_shared_from_this<ShardClient> {
+ public:
+  // Server ID and shard index.
+  using Key = std::pair<uint64_t, uint64_t>;
+
+  ShardClient(Runtime& runtime, PoolCounters& counters, wire::StorageServer server, uint64_t shard_index);
+
+  // rpc::Client::call with the witness. A failure starts a health check.
+  template <typename Request, typename Response>
+  Task<Result<rpc::Reply<Response>>> call(const rpc::Method<Request, Response>& method, Request request,
+                                          Channel channel = kUrgentChannel,
+                                          Duration timeout = kControlTimeout, BufferList payload = {}) {
+    *request.mutable_witness() = witness_;
+    ++counters_.request_count;
+    auto reply = co_await clients_[channel]->call(method, std::move(request), timeout, std::move(payload));
+    if (reply) {
+      record_reply(reply->message.stamp());
+    } else {
+      record_failure();
+    }
+    co_return std::move(reply);
+  }
+
+  const wire::ServerWitness& get_witness() const { return witness_; }
+  void set_witness(const wire::ServerWitness& witness) { witness_ = witness; }
+  Key get_key() const { return {server_.server_id(), shard_index_}; }
+  const wire::StorageServer& get_server() const { return server_; }
+  // Adopts the address of `server` if its version is higher.
+  void update_address(const wire::StorageServer& server);
+  // Connects every channel in the background.
+  void open_connections();
+  // Has no effect while a replica uses the shard, or if it has replied after `time`.
+  void close_connections_unused_since(TimePoint time);
+
+  void record_append_start() { append_wait_start_time_ = std::min(append_wait_start_time_, get_time()); }
+  void record_append_acceptance() { append_wait_start_time_ = kNoDeadline; }
+  // A shard whose device is stalled still answers pings, but accepts no append.
+  bool are_appends_stalled() const;
+
+  // Pings the shard unless it has just replied. A silent shard is unresponsive about 20 ms later.
+  void check_health();
+  // Returns once the shard has replied to the health check or is unresponsive.
+  Task<> wait_for_health_check();
+  bool is_responsive() const { return health_ == Health::kResponsive; }
+  // False from a failed ping until the next reply.
+  bool is_reachable() const { return health_ != Health::kUnreachable; }
+  Task<> wait_until_reachable();
+  // Succeeds if a request and a reply of full-size packets have just been exchanged. Callers share exchanges.
+  Task<Result<>> verify_path();
+  // Pings on `channel` until it is cancelled, so that a call with a long timeout fails on a dead connection.
+  Task<> monitor_connection(Channel channel);
+  // Both as of the last reply.
+  bool is_full() const { return is_full_; }
+  uint64_t get_bulk_record_size() const { return bulk_record_size_; }
+  Duration get_round_trip_time() const { return round_trip_time_; }
+  // Whether payloads may be forwarded by or to this shard.
+  bool is_forwarding_allowed() const { return get_time() >= forwarding_resume_time_; }
+  void suspend_forwarding() { forwarding_resume_time_ = get_time() + kForwardingSuspension; }
+
+ private:
+  static constexpr Duration kForwardingSuspension = 5s;
+
+  enum class Health { kResponsive, kSilent, kUnreachable };
+
+  // The pool holds one reference, and each replica on this shard another.
+  bool has_replicas() const { return weak_from_this().use_count() > 1; }
+  void create_clients();
+  void record_reply(const wire::ServerStamp& stamp);
+  void record_failure();
+  void set_health(Health health);
+  void start_health_check();
+  Task<Result<>> send_ping(Channel channel, Duration timeout = kControlTimeout, size_t padding_size = 0);
+  Task<> ping_until_reachable();
+  Task<Result<>> measure_round_trip();
+  Task<> detect_silence();
+
+  Runtime& runtime_;
+  PoolCounters& counters_;
+  wire::StorageServer server_;
+  uint64_t shard_index_;
+  wire::ServerWitness witness_;
+  std::array<std::optional<rpc::Client>, kChannelCount> clients_;
+  bool has_opened_connections_ = false;
+  bool is_full_ = false;
+  uint64_t bulk_record_size_ = 0;
+  Health health_ = Health::kResponsive;
+  TimePoint last_reply_time_ = TimePoint::min();
+  TimePoint forwarding_resume_time_ = TimePoint::min();
+  Duration round_trip_time_ = 0s;
+  TimePoint append_wait_start_time_ = kNoDeadline;
+  // The start of the last successful exchange of verify_path, and the result of the latest one.
+  TimePoint path_verification_time_ = TimePoint::min();
+  Future<Result<>> path_result_;
+  Condition health_updated_;
+  TaskScope connection_tasks_;
+  TaskScope health_check_;
+  TaskScope path_check_;
+};
+
+}  // namespace handoff::replication

@@ -1,0 +1,96 @@
+#include "rollout/admission.h"
+
+#include "client/drain_format.h"
+#include "rollout/quorum_check.h"
+#include "rollout/record.h"
+
+namespace handoff::rollout {
+namespace {
+
+v1::RolloutHost* find_next_host(v1::Rollout& rollout) {
+  v1::RolloutHost* next_host = nullptr;
+  for (v1::RolloutHost& host : *rollout.mutable_hosts()) {
+    if (host.state() == v1::ROLLOUT_HOST_STATE_PENDING &&
+        (next_host == nullptr || (next_host->is_deferred() && !host.is_deferred()))) {
+      next_host = &host;
+    }
+  }
+  return next_host;
+}
+
+// Returns why `host` must wait until other hosts have returned to service, or an empty string.
+Result<std::string> find_capacity_shortage(const Step& step, const v1::RolloutHost& host) {
+  if (std::ranges::none_of(step.rollout.hosts(), is_out_of_service)) {
+    return "";
+  }
+  if (host.is_deferred()) {
+    return host.name() + " is drained alone";
+  }
+  v1::DrainRequest request = step.rollout.drain_options();
+  request.add_hosts(host.name());
+  for (const v1::RolloutHost& other : step.rollout.hosts()) {
+    if (other.state() == v1::ROLLOUT_HOST_STATE_DRAINING) {
+      request.add_hosts(other.name());
+    }
+  }
+  const Result<v1::DrainPlan> plan = step.client.call(client::kPlanDrain, request);
+  if (!plan) {
+    // The drain reports any other error for its host.
+    return is_transient(plan.error()) ? Result<std::string>(Failure(plan.error())) : "";
+  }
+  for (const v1::DrainHost& planned : plan->hosts()) {
+    if (has_only_vm_blockers(planned)) {
+      return fmt::format("{} waits for capacity: {}", host.name(), client::format_first_blocker(planned));
+    }
+  }
+  return "";
+}
+
+// After a restore of etcd, a host may be cordoned for a command of which no record knows.
+std::string find_other_rollout(const v1::Host& host) {
+  const auto owner =
+      std::ranges::find_if(host.cordon_owners(), [](const auto& name) { return name != kOperatorOwner; });
+  return owner == host.cordon_owners().end() ? "" : *owner;
+}
+
+// Returns why the next host cannot start, or an empty string.
+Result<std::string> admit_hosts(Step& step) {
+  while (count_free_slots(step.rollout) > 0) {
+    v1::RolloutHost* const host = find_next_host(step.rollout);
+    if (host == nullptr) {
+      break;
+    }
+    ASSIGN_OR_RETURN(std::string reason, find_storage_risk(step));
+    if (reason.empty()) {
+      ASSIGN_OR_RETURN(reason, find_capacity_shortage(step, *host));
+    }
+    if (!reason.empty()) {
+      return reason;
+    }
+    const v1::Host& reported = step.reported_hosts[host->name()];
+    if (const std::string owner = find_other_rollout(reported); !owner.empty()) {
+      end_attempt(*host, v1::ROLLOUT_HOST_STATE_BLOCKED,
+                  fmt::format("{} has cordoned the host; uncordon it once no command runs for it", owner));
+      continue;
+    }
+    host->set_was_cordoned(reported.is_cordoned());
+    begin_attempt(*host);
+  }
+  return "";
+}
+
+}  // namespace
+
+Result<> admit_pending_hosts(Step& step) {
+  v1::Rollout& rollout = step.rollout;
+  const auto now = std::chrono::steady_clock::now();
+  if (const std::string reason = find_stop_reason(rollout); !reason.empty() || rollout.is_paused()) {
+    rollout.set_reason(count_hosts(rollout, v1::ROLLOUT_HOST_STATE_PENDING) > 0 ? reason : "");
+  } else if (now >= step.observations.next_admission_time) {
+    ASSIGN_OR_RETURN(*rollout.mutable_reason(), admit_hosts(step));
+    step.observations.next_admission_time = now + (rollout.reason().empty() ? 0s : kPollInterval);
+  }
+  return {};
+}
+
+}  // namespace handoff::rollout

@@ -1,0 +1,15 @@
+#pragma once
+
+// A host's way from the end of its drain to its return to service.
+
+#include "rollout/step.h"
+
+namespace handoff::rollout {
+
+// Makes an empty host `executing`, if its command may start. A later step starts it, from the stored record.
+Result<> prepare_command(Step& step, v1::RolloutHost& host);
+// The host leaves `executing` only when no process of its command remains, or the command has succeeded.
+Result<> advance_command(Step& step, v1::RolloutHost& host);
+Result<> poll_health(Step& step, v1::RolloutHost& host);
+
+}  // namespace handoff::rollout

@@ -1,0 +1,23 @@
+#pragma once
+
+// Whether storage and the control plane can spare a host's machine.
+
+#include "rollout/step.h"
+
+namespace handoff::rollout {
+
+// Returns why no host may leave service, or an empty string.
+Result<std::string> find_storage_risk(Step& step);
+
+// Returns the storage servers, controllers and etcd members on the machine of `host`, as "ROLE/NAME".
+// Precondition: host.is_fresh().
+Result<std::vector<std::string>> list_colocated_nodes(Step& step, const v1::Host& host);
+
+// Returns the quorum that would be lost if host.colocated_nodes went down together with those of all other
+// hosts whose command may have started, in any rollout. Otherwise returns an empty string.
+Result<std::string> find_quorum_risk(Step& step, const v1::RolloutHost& host);
+
+// Returns the first of host.colocated_nodes that is not up, or an empty string.
+Result<std::string> find_missing_node(Step& step, const v1::RolloutHost& host);
+
+}  // namespace handoff::rollout

@@ -1,0 +1,326 @@
+#include "rollout/soak.h"
+
+#include <set>
+
+#include "client/wall_time.h"
+#include "common/units.h"
+#include "protocol/enum_names.h"
+
+namespace handoff::rollout {
+namespace {
+
+using client::make_name_request;
+
+// A patched host fails when it has been unhealthy for the soak time, within these bounds. The lower one
+// covers a failover of the controller, after which all hosts appear to be down until they have reported.
+constexpr Duration kMinUnhealthyTimeout = 10s;
+constexpr Duration kMaxUnhealthyTimeout = 1min;
+// A migration can also fail because of its VM or its source.
+constexpr size_t kMaxOfferedVmCount = 4;
+constexpr char kCrashReason[] = "handoff-host or its machine crashed after the host had returned to service";
+
+Result<std::string> fetch_problem(const client::ApiClient& client, const v1::RolloutHost& host) {
+  const Result<v1::Host> status = client.call(client::kGetHost, make_name_request(host.name()));
+  if (!status) {
+    return is_transient(status.error()) ? Result<std::string>(Failure(status.error()))
+                                        : status.error().message;
+  }
+  if (status->crash_count() > host.crash_count_after_command()) {
+    return kCrashReason;
+  }
+  const std::string problem = describe_unhealthy_host(*status);
+  return problem.empty() && !status->is_fresh() ? "handoff-host does not answer" : problem;
+}
+
+// Returns whether the host is healthy. Otherwise it records the cause in `host`, which may fail.
+// With needs_answer, a report is not enough.
+Result<bool> check_patched_host(Step& step, v1::RolloutHost& host, bool needs_answer) {
+  const v1::Host& reported = step.reported_hosts[host.name()];
+  if (reported.crash_count() > host.crash_count_after_command()) {
+    fail_host(host, kCrashReason);
+    return false;
+  }
+  std::string problem = describe_unhealthy_host(reported);
+  if (problem.empty() && needs_answer) {
+    ASSIGN_OR_RETURN(problem, fetch_problem(step.client, host));
+  }
+  if (problem.empty()) {
+    return true;
+  }
+  host.set_reason(problem);
+  HostObservation& observation = step.get_observation(host);
+  observation.fault_duration += step.elapsed_duration;
+  if (observation.fault_duration >
+      std::clamp(Duration(step.rollout.soak_duration_ns()), kMinUnhealthyTimeout, kMaxUnhealthyTimeout)) {
+    fail_host(host, "after the host had returned to service, " + problem);
+  }
+  return false;
+}
+
+bool is_running(const v1::Vm& vm) {
+  return vm.state() == v1::VM_STATE_RUNNING || vm.state() == v1::VM_STATE_MIGRATING;
+}
+
+// Returns the name of a VM that has restarted since it was last seen on the host, or an empty string.
+Result<std::string> find_restarted_vm(const Step& step, const v1::VmList& vms, HostObservation& observation) {
+  std::map<std::string, uint64_t> restart_counts;
+  for (const v1::Vm& vm : vms.vms()) {
+    restart_counts[vm.name()] = vm.restart_count();
+  }
+  for (const auto& [name, previous_count] : observation.restart_counts_by_vm) {
+    if (restart_counts.contains(name)) {
+      if (restart_counts.at(name) > previous_count) {
+        return name;
+      }
+      continue;
+    }
+    const Result<v1::Vm> vm = step.client.call(client::kGetVm, make_name_request(name));
+    if (!vm && is_transient(vm.error())) {
+      return Failure(vm.error());
+    }
+    if (vm && vm->restart_count() > previous_count) {
+      return name;
+    }
+    if (vm && vm->state() == v1::VM_STATE_STARTING) {
+      restart_counts[name] = previous_count;
+    }
+  }
+  observation.restart_counts_by_vm = std::move(restart_counts);
+  return "";
+}
+
+// Returns the VMs that the host's drain moved away. They ran there before the patch.
+Result<std::set<std::string>> list_former_vms(const Step& step, const v1::RolloutHost& host) {
+  v1::ListMigrationsRequest request;
+  request.set_drain_id(host.drain_id());
+  ASSIGN_OR_RETURN(const v1::MigrationList list, step.client.list_all(client::kListMigrations, request));
+  std::set<std::string> names;
+  for (const v1::Migration& migration : list.migrations()) {
+    names.insert(migration.vm());
+  }
+  return names;
+}
+
+// Returns nullptr if no VM can move to the host. A pending host's VM has to move anyway, so it comes first.
+Result<const v1::Vm*> select_vm(Step& step, const v1::RolloutHost& host) {
+  const std::vector<v1::Vm>& offered_vms = step.get_observation(host).offered_vms;
+  std::set<std::string> former_vms;
+  if (!offered_vms.empty()) {
+    ASSIGN_OR_RETURN(former_vms, list_former_vms(step, host));
+  }
+  std::map<std::string, v1::RolloutHostState> states;
+  std::set<std::string> busy_hosts;
+  for (const v1::RolloutHost& other : step.rollout.hosts()) {
+    states[other.name()] = other.state();
+    if (is_in_progress(other)) {
+      busy_hosts.insert(other.name());
+    }
+  }
+  const auto get_rank = [&](const v1::Vm& vm) {
+    const auto source = states.find(vm.host());
+    return std::tuple(
+        std::ranges::count(offered_vms, vm.name(), &v1::Vm::name), !former_vms.contains(vm.name()),
+        std::ranges::count(offered_vms, vm.host(), &v1::Vm::host), !vm.spec().has_qemu(),
+        source == states.end() || source->second != v1::ROLLOUT_HOST_STATE_PENDING, vm.spec().memory_bytes());
+  };
+  const uint64_t capacity_bytes = step.reported_hosts[host.name()].vm_memory_capacity_bytes();
+  ASSIGN_OR_RETURN(const v1::VmList* const list, step.fetch_vms());
+  const v1::Vm* best_vm = nullptr;
+  for (const v1::Vm& vm : list->vms()) {
+    if (vm.state() == v1::VM_STATE_RUNNING && !busy_hosts.contains(vm.host()) &&
+        (capacity_bytes == 0 || vm.spec().memory_bytes() <= capacity_bytes) &&
+        (best_vm == nullptr || get_rank(vm) < get_rank(*best_vm))) {
+      best_vm = &vm;
+    }
+  }
+  return best_vm;
+}
+
+void record_rejection(v1::RolloutHost& host, const HostObservation& observation, const std::string& cause) {
+  const std::string reason =
+      fmt::format("the host did not accept vm {}: {}", observation.offered_vms.back().name(), cause);
+  host.set_reason(reason);
+  if (observation.offered_vms.size() >= kMaxOfferedVmCount) {
+    fail_host(host, reason);
+  }
+}
+
+// Returns whether the migration that offer_vm started is still active.
+Result<bool> poll_migration(Step& step, v1::RolloutHost& host) {
+  HostObservation& observation = step.get_observation(host);
+  const Result<v1::Migration> migration =
+      step.client.call(client::kGetMigration, client::make_operation_request(observation.migration_id));
+  if (!migration && is_transient(migration.error())) {
+    return Failure(migration.error());
+  }
+  if (migration && migration->status().outcome() == wire::MIGRATION_OUTCOME_PENDING) {
+    return true;
+  }
+  observation.migration_id = 0;
+  if (!migration || migration->status().outcome() == wire::MIGRATION_OUTCOME_COMPLETED) {
+    // The VM stays listed in restart_counts_by_vm, so a crash right after its arrival is noticed.
+    observation.restart_counts_by_vm[observation.offered_vms.back().name()] =
+        observation.offered_vms.back().restart_count();
+    observation.offered_vms.pop_back();
+  } else {
+    record_rejection(host, observation, migration->status().reason());
+  }
+  return false;
+}
+
+bool may_receive_vms(const Step& step, const v1::RolloutHost& host) {
+  const auto& allowed_names = step.rollout.drain_options().allowed_destinations();
+  return allowed_names.empty() || std::ranges::count(allowed_names, host.name()) > 0;
+}
+
+// Starts to move a VM to the host. Returns false if there is none to move, so that the soak runs without.
+Result<bool> offer_vm(Step& step, v1::RolloutHost& host) {
+  if (step.reported_hosts[host.name()].is_cordoned() || !may_receive_vms(step, host)) {
+    return false;
+  }
+  ASSIGN_OR_RETURN(const v1::Vm* const vm, select_vm(step, host));
+  if (vm == nullptr) {
+    return false;
+  }
+  ASSIGN_OR_RETURN(const v1::ClusterStatus* const status, step.fetch_cluster_status());
+  if (status->replica_health().unavailable_log_count() > 0) {
+    host.set_reason("the soak waits for storage");
+    return true;
+  }
+  v1::MigrateRequest request;
+  request.set_name(vm->name());
+  request.set_destination_host(host.name());
+  *request.mutable_options() = step.rollout.drain_options().options();
+  request.mutable_options()->set_max_bytes_per_second(step.rollout.drain_options().max_bytes_per_second());
+  const Result<v1::Migration> migration = step.client.call(client::kMigrateVm, request);
+  if (!migration && is_transient(migration.error())) {
+    return Failure(migration.error());
+  }
+  HostObservation& observation = step.get_observation(host);
+  observation.offered_vms.push_back(*vm);
+  if (migration) {
+    observation.migration_id = migration->id();
+    host.set_reason("receiving vm " + vm->name());
+  } else {
+    record_rejection(host, observation, migration.error().message);
+  }
+  // The next host must not select the same VM.
+  step.vms.reset();
+  return true;
+}
+
+// Returns whether the soak time advances. Otherwise it records the cause in `host`, which may fail.
+Result<bool> check_vms(Step& step, v1::RolloutHost& host) {
+  HostObservation& observation = step.get_observation(host);
+  if (observation.migration_id != 0) {
+    ASSIGN_OR_RETURN(const bool is_migrating, poll_migration(step, host));
+    if (is_migrating || host.state() == v1::ROLLOUT_HOST_STATE_FAILED) {
+      return false;
+    }
+  }
+  v1::ListRequest request;
+  request.set_host(host.name());
+  ASSIGN_OR_RETURN(const v1::VmList list, step.client.list_all(client::kListVms, request));
+  ASSIGN_OR_RETURN(const std::string restarted_vm, find_restarted_vm(step, list, observation));
+  if (!restarted_vm.empty()) {
+    fail_host(host, fmt::format("vm {} crashed on the host during the soak", restarted_vm));
+    return false;
+  }
+  if (std::ranges::any_of(list.vms(),
+                          [&](const v1::Vm& vm) { return is_running(vm) && vm.host() == host.name(); })) {
+    if (!std::exchange(observation.has_run_vm, true)) {
+      observation.soak_duration = 0s;
+    }
+    host.clear_reason();
+    return true;
+  }
+  if (step.reported_hosts[host.name()].vm_count() > 0) {
+    const v1::Vm& vm = list.vms().empty() ? v1::Vm::default_instance() : list.vms(0);
+    host.set_reason(list.vms().empty() ? "a VM is arriving"
+                                       : fmt::format("vm {} is {}: {}", vm.name(),
+                                                     wire::get_enum_name(vm.state()), vm.reason()));
+    const Duration timeout(step.rollout.health_timeout_ns());
+    if (!list.vms().empty() && observation.state_duration - observation.soak_duration > timeout) {
+      fail_host(host, fmt::format("no VM runs after {}: {}", format_duration(timeout), host.reason()));
+    }
+    return false;
+  }
+  ASSIGN_OR_RETURN(const bool is_waiting, offer_vm(step, host));
+  if (!is_waiting) {
+    host.set_reason("no VM can move to the host");
+  }
+  return !is_waiting;
+}
+
+Result<> finish_soak(Step& step, v1::RolloutHost& host) {
+  if (!step.get_observation(host).has_run_vm && step.rollout.soak_duration_ns() > 0 &&
+      may_receive_vms(step, host)) {
+    ASSIGN_OR_RETURN(const v1::VmList* const list, step.fetch_vms());
+    host.set_is_untested(std::ranges::any_of(list->vms(), is_running));
+  }
+  host.set_has_soaked(true);
+  end_attempt(host, v1::ROLLOUT_HOST_STATE_DONE,
+              host.is_untested() ? "it has run no VM since its command" : "");
+  return {};
+}
+
+}  // namespace
+
+void begin_soak(v1::RolloutHost& host, const v1::Host& status) {
+  host.set_state(v1::ROLLOUT_HOST_STATE_SOAKING);
+  host.set_crash_count_after_command(status.crash_count());
+  host.set_soak_start_time_ns(client::get_wall_time_ns());
+}
+
+Result<> poll_soak(Step& step, v1::RolloutHost& host) {
+  HostObservation& observation = step.get_observation(host);
+  const Duration soak_duration(step.rollout.is_cancelled() ? 0 : step.rollout.soak_duration_ns());
+  if (observation.is_soak_advancing) {
+    observation.soak_duration += step.elapsed_duration;
+  }
+  const bool is_last_poll = observation.soak_duration >= soak_duration;
+  ASSIGN_OR_RETURN(const bool is_healthy, check_patched_host(step, host, is_last_poll));
+  if (!is_healthy) {
+    observation.is_soak_advancing = false;
+    return {};
+  }
+  if (soak_duration > 0s) {
+    if (!observation.take_poll(std::min(kPollInterval, soak_duration / 4)) && !is_last_poll) {
+      return {};
+    }
+    ASSIGN_OR_RETURN(observation.is_soak_advancing, check_vms(step, host));
+    if (!observation.is_soak_advancing || observation.soak_duration < soak_duration) {
+      return {};
+    }
+  }
+  return finish_soak(step, host);
+}
+
+Result<> monitor_done_host(Step& step, v1::RolloutHost& host) {
+  const bool was_unhealthy = host.state() == v1::ROLLOUT_HOST_STATE_UNHEALTHY;
+  host.set_has_soaked(true);
+  ASSIGN_OR_RETURN(const bool is_healthy, check_patched_host(step, host, was_unhealthy));
+  if (is_healthy && was_unhealthy) {
+    host.set_state(v1::ROLLOUT_HOST_STATE_DONE);
+    host.clear_reason();
+  } else if (!is_healthy && host.state() == v1::ROLLOUT_HOST_STATE_DONE) {
+    host.set_state(v1::ROLLOUT_HOST_STATE_UNHEALTHY);
+  }
+  return {};
+}
+
+Result<> confirm_done_hosts(const client::ApiClient& client, v1::Rollout& rollout,
+                            v1::RolloutHostState state) {
+  for (v1::RolloutHost& host : *rollout.mutable_hosts()) {
+    if (host.state() == v1::ROLLOUT_HOST_STATE_DONE) {
+      ASSIGN_OR_RETURN(const std::string problem, fetch_problem(client, host));
+      if (!problem.empty()) {
+        host.set_state(state);
+        host.set_reason(problem);
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace handoff::rollout

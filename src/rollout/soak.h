@@ -1,0 +1,19 @@
+#pragma once
+
+// The evidence that a patched host works: it runs VMs for the soak time, and stays healthy afterwards.
+
+#include "rollout/step.h"
+
+namespace handoff::rollout {
+
+// Returns the host to service. `status` is its current one.
+void begin_soak(v1::RolloutHost& host, const v1::Host& status);
+Result<> poll_soak(Step& step, v1::RolloutHost& host);
+
+// For a host that is done or unhealthy.
+Result<> monitor_done_host(Step& step, v1::RolloutHost& host);
+// Asks each host that is done, because a report may be seconds old. One with a problem gets `state`.
+Result<> confirm_done_hosts(const client::ApiClient& client, v1::Rollout& rollout,
+                            v1::RolloutHostState state);
+
+}  // namespace handoff::rollout

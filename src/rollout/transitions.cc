@@ -1,0 +1,134 @@
+#include "rollout/transitions.h"
+
+#include "client/drain_format.h"
+#include "rollout/admission.h"
+#include "rollout/execution.h"
+#include "rollout/record.h"
+#include "rollout/soak.h"
+
+namespace handoff::rollout {
+namespace {
+
+// Each host has its own drain, which ends, fails and is cancelled independently.
+Result<> start_drain(Step& step, v1::RolloutHost& host) {
+  v1::DrainRequest request = step.rollout.drain_options();
+  request.add_hosts(host.name());
+  request.set_rollout(step.rollout.name());
+  for (const v1::RolloutHost& other : step.rollout.hosts()) {
+    if (other.state() == v1::ROLLOUT_HOST_STATE_DONE) {
+      request.add_preferred_destinations(other.name());
+    }
+  }
+  const Result<v1::Drain> drain = step.client.call(client::kStartDrain, request);
+  if (!drain && drain.error().code == ErrorCode::kFailedPrecondition) {
+    // Another drain has the host, and the operator's cordon keeps it out of service.
+    abandon_attempt(host, v1::ROLLOUT_HOST_STATE_BLOCKED, drain.error().message);
+    return {};
+  }
+  RETURN_IF_ERROR(drain);
+  host.set_drain_id(drain->id());
+  return {};
+}
+
+Result<> poll_drain(Step& step, v1::RolloutHost& host) {
+  const v1::OperationRequest request = client::make_operation_request(host.drain_id());
+  const Result<v1::Drain> drain = step.client.call(client::kGetDrain, request);
+  // After a restore of etcd, the ID may belong to another drain.
+  if (drain ? drain->hosts_size() != 1 || drain->hosts(0).name() != host.name()
+            : drain.error().code == ErrorCode::kNotFound) {
+    host.clear_drain_id();
+    return {};
+  }
+  RETURN_IF_ERROR(drain);
+  HostObservation& observation = step.get_observation(host);
+  observation.has_shared_capacity |= std::ranges::count_if(step.rollout.hosts(), is_out_of_service) > 1;
+  const std::string stop_reason = find_stop_reason(step.rollout);
+  const std::string blocker = client::format_first_blocker(drain->hosts(0));
+  if (drain->end_time_ns() == 0) {
+    host.set_reason(fmt::format("{} of {} VMs remain{}{}", drain->remaining_vm_count(),
+                                drain->vm_count_at_start(), blocker.empty() ? "" : "; ", blocker));
+    if (!stop_reason.empty()) {
+      RETURN_IF_ERROR(step.client.call(client::kCancelDrain, request));
+    }
+    return {};
+  }
+  if (drain->hosts(0).is_safe_to_reboot() || !stop_reason.empty()) {
+    return prepare_command(step, host);
+  }
+  const bool should_defer = drain->state() == v1::DRAIN_STATE_INCOMPLETE &&
+                            has_only_vm_blockers(drain->hosts(0)) && observation.has_shared_capacity &&
+                            !host.is_deferred();
+  host.set_is_deferred(should_defer);
+  abandon_attempt(host, should_defer ? v1::ROLLOUT_HOST_STATE_PENDING : v1::ROLLOUT_HOST_STATE_BLOCKED,
+                  blocker);
+  return {};
+}
+
+Result<> advance_patched_host(Step& step, v1::RolloutHost& host) {
+  switch (host.state()) {
+    case v1::ROLLOUT_HOST_STATE_WAITING_FOR_HEALTH:
+      return poll_health(step, host);
+    case v1::ROLLOUT_HOST_STATE_SOAKING:
+      return poll_soak(step, host);
+    case v1::ROLLOUT_HOST_STATE_DONE:
+    case v1::ROLLOUT_HOST_STATE_UNHEALTHY:
+      return monitor_done_host(step, host);
+    default:
+      return {};
+  }
+}
+
+Result<> advance_unpatched_host(Step& step, v1::RolloutHost& host) {
+  switch (host.state()) {
+    case v1::ROLLOUT_HOST_STATE_DRAINING:
+      return host.drain_id() == 0 ? start_drain(step, host) : poll_drain(step, host);
+    case v1::ROLLOUT_HOST_STATE_EXECUTING:
+      return advance_command(step, host);
+    default:
+      return {};
+  }
+}
+
+// A permanent error fails only its host.
+Result<> apply_to_hosts(Step& step, Result<> (*apply)(Step&, v1::RolloutHost&)) {
+  for (v1::RolloutHost& host : *step.rollout.mutable_hosts()) {
+    if (Result<> result = apply(step, host); !result) {
+      if (is_transient(result.error())) {
+        return result;
+      }
+      fail_host(host, result.error().message);
+    }
+  }
+  return {};
+}
+
+void update_observation(Step& step, const v1::RolloutHost& host) {
+  HostObservation& observation = step.get_observation(host);
+  if (observation.attempt_count == host.attempt_count() && observation.state == host.state()) {
+    observation.state_duration += step.elapsed_duration;
+  } else {
+    observation = {.attempt_count = host.attempt_count(), .state = host.state()};
+  }
+}
+
+}  // namespace
+
+Result<> advance_hosts(Step& step) {
+  ASSIGN_OR_RETURN(const v1::HostList list, step.client.list_all(client::kListHosts));
+  for (const v1::Host& host : list.hosts()) {
+    step.reported_hosts[host.name()] = host;
+  }
+  for (const v1::RolloutHost& host : step.rollout.hosts()) {
+    update_observation(step, host);
+  }
+  // A failure of a patched host must be known before another command starts.
+  RETURN_IF_ERROR(apply_to_hosts(step, advance_patched_host));
+  RETURN_IF_ERROR(apply_to_hosts(step, advance_unpatched_host));
+  RETURN_IF_ERROR(admit_pending_hosts(step));
+  if (!has_remaining_work(step.rollout) && !step.rollout.is_cancelled()) {
+    return confirm_done_hosts(step.client, step.rollout, v1::ROLLOUT_HOST_STATE_UNHEALTHY);
+  }
+  return {};
+}
+
+}  // namespace handoff::rollout

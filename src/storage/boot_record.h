@@ -1,0 +1,25 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+
+#include "common/result.h"
+
+namespace handoff::storage {
+
+// A shard's latest stamp, in memory that outlives the process but not the machine's boot. No restore of the
+// data directory changes it, so it can vouch that a restarted shard has everything that it acknowledged.
+struct BootRecord {
+  std::atomic<uint64_t> start_id = 0;
+  std::atomic<uint64_t> durable_counter = 0;
+};
+
+// Returns a zeroed record if the shard has not run since the boot.
+using BootRecordOpener =
+    std::function<Result<std::shared_ptr<BootRecord>>(uint64_t server_id, size_t shard_index)>;
+
+// Maps a POSIX shared memory object.
+Result<std::shared_ptr<BootRecord>> open_shared_boot_record(uint64_t server_id, size_t shard_index);
+
+}  // namespace handoff::storage

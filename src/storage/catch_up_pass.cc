@@ -1,0 +1,251 @@
+#include "storage/catch_up_pass.h"
+
+#include "common/log.h"
+#include "common/ranges.h"
+#include "io/combinators.h"
+#include "storage/page_comparison.h"
+#include "storage/peer_methods.h"
+#include "storage/record_codec.h"
+
+namespace handoff::storage {
+namespace {
+
+constexpr Duration kDeviceTimeout = 30s;
+constexpr Duration kCursorSaveInterval = 2s;
+
+}  // namespace
+
+Task<Result<>> CatchUpPass::begin_export() {
+  wire::BeginExportRequest request;
+  request.set_log_id(log_id_);
+  CO_ASSIGN_OR_RETURN(auto reply, co_await context_.call_peer(source_, log_id_, wire::kBeginExport, request,
+                                                              wire::TRAFFIC_CLASS_GUEST));
+  snapshot_ = std::move(reply.message);
+  const AppliedHistory history{wire::decode_position(snapshot_.committed()),
+                               wire::decode_positions(snapshot_.epoch_ends())};
+  if (const wire::Position applied = replica_.get_log().applied; history.excludes_position(applied)) {
+    log_error(
+        "replica has applied records that a later epoch lost, and is copied anew: log_id={} position=({}, "
+        "{}) "
+        "source={}",
+        log_id_, applied.epoch, applied.sequence, source_.name());
+    ++context_.statistics.divergent_range_count;
+    replica_.discard_data();
+  }
+  // The copy replaces the tail, which may hold the last intact copy of a committed record.
+  const auto& tail = replica_.get_log().tail;
+  const auto last_committed = std::find_if(tail.rbegin(), tail.rend(), [&](const auto& record) {
+    return history.includes_position(record->position);
+  });
+  if (last_committed != tail.rend()) {
+    replica_.commit_position((*last_committed)->position);
+  }
+  if (is_snapshot_newer() && !replica_.commit_position(history.position)) {
+    CO_ASSIGN_OR_RETURN(import_, context_.engine.begin_import(log_id_));
+    applied_sequence_ = replica_.get_log().applied.sequence;
+    if (replica_.is_partly_copied()) {
+      initial_cursor_ = replica_.get_attributes().copy_cursor();
+    }
+    next_offset_ = 0;
+  }
+  co_return {};
+}
+
+Task<Result<bool>> CatchUpPass::copy_pages(wire::TrafficClass traffic_class, uint64_t max_cost) {
+  TimePoint save_time = get_time() + kCursorSaveInterval;
+  engine::ExtentData page;
+  Result<> fetched;
+  while (fetched && next_offset_ < kMaxDiskSize && cost_ < max_cost) {
+    const uint64_t written_offset = next_offset_;
+    std::vector<Task<Result<>>> tasks;
+    tasks.push_back(write_page(traffic_class, std::exchange(page, {})));
+    tasks.push_back(fetch_page(traffic_class, page));
+    const std::vector<Result<>> results = co_await collect_results(std::move(tasks));
+    CO_RETURN_IF_ERROR(results.front());
+    fetched = results.back();
+    if (get_time() >= save_time) {
+      CO_RETURN_IF_ERROR(co_await save_cursor(written_offset));
+      save_time = get_time() + kCursorSaveInterval;
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await write_page(traffic_class, std::move(page)));
+  if (next_offset_ < kMaxDiskSize) {
+    CO_RETURN_IF_ERROR(co_await save_cursor(next_offset_));
+  }
+  CO_RETURN_IF_ERROR(fetched);
+  co_return next_offset_ >= kMaxDiskSize;
+}
+
+Task<Result<>> CatchUpPass::copy_discards() {
+  wire::ReadPageRequest request;
+  request.set_log_id(log_id_);
+  *request.mutable_minimum() = snapshot_.committed();
+  request.set_content(wire::PAGE_CONTENT_VERSIONS);
+  request.set_traffic_class(wire::TRAFFIC_CLASS_REPAIR);
+  while (import_ && request.offset() < kMaxDiskSize) {
+    const auto [range, sequence] = get_copied_sequence(request.offset());
+    request.set_length(range.length);
+    request.set_after_sequence(sequence);
+    CO_ASSIGN_OR_RETURN(const auto reply, co_await context_.call_peer(source_, log_id_, wire::kReadPage,
+                                                                      request, request.traffic_class()));
+    if (reply.message.next_offset() <= request.offset()) {
+      co_return make_error(ErrorCode::kProtocolError, "page made no progress: offset={} next_offset={}",
+                           request.offset(), reply.message.next_offset());
+    }
+    CO_ASSIGN_OR_RETURN(auto extents, decode_page_extents(reply.message));
+    std::erase_if(extents, [](const auto& extent) { return extent.kind != ExtentKind::kZero; });
+    CO_RETURN_IF_ERROR(co_await write_page(request.traffic_class(), {std::move(extents)}));
+    request.set_offset(reply.message.next_offset());
+  }
+  co_return {};
+}
+
+Task<Result<>> CatchUpPass::install_snapshot() {
+  CO_ASSIGN_OR_RETURN(std::vector<engine::Record> tail, co_await fetch_tail());
+  // A voter must not acknowledge a record without its data: the owner may still have it, or it may never
+  // commit.
+  if (replica_.is_member() && !replica_.is_quarantined()) {
+    const auto damaged = std::ranges::find_if(tail, [](const engine::Record& record) {
+      return std::ranges::count(record.header.extents, ExtentKind::kLost, &Extent::kind) > 0;
+    });
+    tail.erase(damaged, tail.end());
+    *snapshot_.mutable_last() =
+        tail.empty() ? snapshot_.committed() : wire::encode_position(tail.back().header.position);
+  }
+  if (import_) {
+    CO_RETURN_IF_ERROR(co_await flush_pages());
+  }
+  // From this check to the mutations there is no suspension.
+  if (is_snapshot_newer()) {
+    const wire::Position committed = wire::decode_position(snapshot_.committed());
+    // Otherwise a leader of a lower epoch could truncate the copied records.
+    replica_.adopt_copied_epoch(snapshot_.last().epoch());
+    if (replica_.commit_position(committed)) {
+      CO_RETURN_IF_ERROR(replica_.merge_records(committed, std::move(tail), wire::TRAFFIC_CLASS_GUEST));
+    } else if (import_) {
+      replica_.record_copy(committed.sequence);
+      const engine::LogState state{.applied = committed,
+                                   .metadata = snapshot_.metadata(),
+                                   .epoch_ends = wire::decode_positions(snapshot_.epoch_ends())};
+      CO_RETURN_IF_ERROR(import_->install({state, std::move(tail)}));
+    } else {
+      co_return make_error(ErrorCode::kUnavailable, "replica was recreated during the transfer");
+    }
+    ++context_.statistics.catch_up_count;
+  }
+  co_return co_await run_with_timeout(context_.engine.wait_until_durable(log_id_, wire::TRAFFIC_CLASS_GUEST),
+                                      kDeviceTimeout, "installing a snapshot");
+}
+
+Task<> CatchUpPass::end_export() {
+  wire::EndExportRequest request;
+  request.set_export_id(snapshot_.export_id());
+  // If the call fails, the export expires.
+  return [](auto call) -> Task<> {
+    std::ignore = co_await call;
+  }(context_.call_peer(source_, log_id_, wire::kEndExport, request, wire::TRAFFIC_CLASS_GUEST));
+}
+
+bool CatchUpPass::is_snapshot_newer() const {
+  return !replica_.is_tombstone() &&
+         wire::decode_position(snapshot_.last()) > replica_.get_log().get_last_position();
+}
+
+std::pair<ByteRange, uint64_t> CatchUpPass::get_copied_sequence(uint64_t offset) const {
+  if (offset < initial_cursor_.offset()) {
+    return {make_range(offset, initial_cursor_.offset()), initial_cursor_.sequence()};
+  }
+  return {make_range(offset, kMaxDiskSize), applied_sequence_};
+}
+
+Task<Result<>> CatchUpPass::fetch_page(wire::TrafficClass traffic_class, engine::ExtentData& page) {
+  if (replica_.is_tombstone()) {
+    co_return make_error(ErrorCode::kNotFound, "replica was removed during the transfer");
+  }
+  wire::ReadExportPageRequest request;
+  request.set_export_id(snapshot_.export_id());
+  const auto [range, sequence] = get_copied_sequence(next_offset_);
+  request.set_after_sequence(sequence);
+  request.set_offset(next_offset_);
+  request.set_traffic_class(traffic_class);
+  // A page is written whole, so a larger one would delay urgent commits.
+  request.set_max_data_size(is_bulk_class(traffic_class) ? context_.engine.get_batch_target_size()
+                                                         : wire::kMaxRecordPayloadSize);
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await context_.call_peer(source_, log_id_, wire::kReadExportPage,
+                                                                    request, traffic_class));
+  if (reply.message.next_offset() <= next_offset_) {
+    co_return make_error(ErrorCode::kProtocolError, "export made no progress: offset={} next_offset={}",
+                         next_offset_, reply.message.next_offset());
+  }
+  CO_ASSIGN_OR_RETURN(page, decode_page(reply));
+  next_offset_ = std::min(reply.message.next_offset(), range.end());
+  cost_ += compute_page_cost(page);
+  co_return {};
+}
+
+Task<Result<>> CatchUpPass::write_page(wire::TrafficClass traffic_class, engine::ExtentData page) {
+  if (page.extents.empty()) {
+    co_return {};
+  }
+  if (!replica_.is_partly_copied()) {
+    store_cursor(0);
+  }
+  const uint64_t cost = compute_page_cost(page);
+  CO_RETURN_IF_ERROR(co_await context_.credits.acquire_credit(source_.name(), traffic_class, cost));
+  Semaphore::Permit permit;
+  if (is_bulk_class(traffic_class)) {
+    permit = co_await context_.page_write_mutex.acquire();
+  }
+  const auto operation = context_.credits.track_operation(wire::TRAFFIC_CLASS_REPAIR, cost);
+  context_.statistics.catch_up_bytes += get_total_size(page.payload);
+  co_return co_await run_with_timeout(import_->add_page(std::move(page), traffic_class), kDeviceTimeout,
+                                      "writing a page");
+}
+
+Task<Result<>> CatchUpPass::flush_pages() {
+  return run_with_timeout(import_->flush_pages(), kDeviceTimeout, "storing copied pages");
+}
+
+Task<Result<>> CatchUpPass::save_cursor(uint64_t offset) {
+  CO_RETURN_IF_ERROR(co_await flush_pages());
+  if (offset >= initial_cursor_.offset() && replica_.is_partly_copied()) {
+    store_cursor(offset);
+  }
+  co_return {};
+}
+
+void CatchUpPass::store_cursor(uint64_t offset) {
+  if (!replica_.is_tombstone()) {
+    CopyCursor cursor;
+    cursor.set_applied_sequence(applied_sequence_);
+    cursor.set_offset(offset);
+    cursor.set_sequence(snapshot_.committed().sequence());
+    replica_.set_copy_cursor(cursor);
+  }
+}
+
+Task<Result<std::vector<engine::Record>>> CatchUpPass::fetch_tail() {
+  std::vector<engine::Record> tail;
+  wire::Position previous = wire::decode_position(snapshot_.committed());
+  const wire::Position last = wire::decode_position(snapshot_.last());
+  while (previous != last) {
+    wire::ReadExportTailRequest request;
+    request.set_export_id(snapshot_.export_id());
+    request.set_first_sequence(previous.sequence + 1);
+    CO_ASSIGN_OR_RETURN(const auto reply, co_await context_.call_peer(source_, log_id_, wire::kReadExportTail,
+                                                                      request, wire::TRAFFIC_CLASS_GUEST));
+    CO_ASSIGN_OR_RETURN(
+        auto records,
+        decode_records(reply.message.records(), concatenate_buffers(reply.payload), previous, last.epoch));
+    if (records.empty()) {
+      co_return make_error(ErrorCode::kProtocolError,
+                           "exported tail ends early: sequence={} expected_sequence={}", previous.sequence,
+                           last.sequence);
+    }
+    previous = records.back().header.position;
+    std::ranges::move(records, std::back_inserter(tail));
+  }
+  co_return std::move(tail);
+}
+
+}  // namespace handoff::storage

@@ -1,0 +1,136 @@
+#include "storage/catch_up_service.h"
+
+#include "io/race.h"
+
+namespace handoff::storage {
+namespace {
+
+constexpr uint64_t kShortPassCost = 4 * kMiB;
+constexpr int kMaxPassCount = 16;
+constexpr Duration kMaxResponseDelay = 30s;
+constexpr std::array<wire::TrafficClass, wire::CatchUpUrgency_ARRAYSIZE> kClassByUrgency{
+    wire::TRAFFIC_CLASS_REPAIR, wire::TRAFFIC_CLASS_WRITEBACK, wire::TRAFFIC_CLASS_GUEST};
+
+}  // namespace
+
+Task<Result<wire::LogResponse>> CatchUpService::handle_catch_up(const wire::CatchUpRequest& request) {
+  CO_RETURN_IF_ERROR(wire::validate_server(request.source()));
+  if (!wire::CatchUpUrgency_IsValid(request.urgency())) {
+    co_return make_error(ErrorCode::kInvalidArgument, "unknown catch-up urgency: urgency={}",
+                         static_cast<int>(request.urgency()));
+  }
+  const uint64_t log_id = request.log_id();
+  if (replicas_.check_replica(log_id) == wire::LOG_STATUS_OK) {
+    const TimePoint deadline = get_time() + kMaxResponseDelay;
+    // A running transfer may have an older snapshot, or another source that fails, so one more follows it.
+    const auto running = transfers_.find(log_id);
+    const bool was_running = running != transfers_.end();
+    const bool has_same_source =
+        was_running && running->second.request.source().server_id() == request.source().server_id();
+    std::optional<Result<>> result = co_await get_or_start_transfer(request).wait_until(deadline);
+    if (was_running && result && (*result || !has_same_source)) {
+      result = co_await get_or_start_transfer(request).wait_until(deadline);
+    }
+    if (!result) {
+      co_return make_error(ErrorCode::kTimeout, "catch-up is still running: log_id={}", log_id);
+    }
+    if (!*result) {
+      co_return make_error(ErrorCode::kUnavailable, "transfer failed: log_id={}: {}", log_id,
+                           result->error().message);
+    }
+  }
+  co_return co_await replicas_.make_response(log_id, replicas_.check_replica(log_id));
+}
+
+Future<Result<>> CatchUpService::get_or_start_transfer(const wire::CatchUpRequest& request) {
+  const auto [entry, is_new] = transfers_.try_emplace(request.log_id());
+  TransferHandle& handle = entry->second;
+  if (is_new || request.urgency() > handle.request.urgency()) {
+    handle.request = request;
+    handle.urgency_raised.notify_all();
+  }
+  const Future<Result<>> result = handle.result;
+  if (is_new) {
+    scope_.spawn([this, entry, result, pin = replicas_.pin_log(request.log_id())]() -> Task<> {
+      Result<> outcome = co_await run_preemptible_transfer(entry->second);
+      transfers_.erase(entry);
+      result.set_value(std::move(outcome));
+    });
+  }
+  return result;
+}
+
+// A less urgent transfer is cancelled, because it may be waiting for a permit, a credit or a failed source.
+// Its export expires.
+Task<Result<>> CatchUpService::run_preemptible_transfer(TransferHandle& handle) {
+  while (true) {
+    const wire::CatchUpUrgency urgency = handle.request.urgency();
+    const auto wait_for_higher_urgency = [&]() -> Task<Result<>> {
+      while (handle.request.urgency() == urgency) {
+        co_await handle.urgency_raised.wait();
+      }
+      co_return {};
+    };
+    Result<> result = co_await race_tasks(run_transfer(handle.request), wait_for_higher_urgency());
+    if (handle.request.urgency() == urgency) {
+      co_return result;
+    }
+  }
+}
+
+Task<Result<>> CatchUpService::run_transfer(wire::CatchUpRequest request) {
+  Transfer transfer{request.log_id(), request.source(), request.urgency(),
+                    kClassByUrgency.at(request.urgency())};
+  transfer.permit = co_await transfer_limits_.at(transfer.urgency).acquire();
+  uint64_t previous_cost = std::numeric_limits<uint64_t>::max();
+  for (int pass_count = 0; pass_count < kMaxPassCount && previous_cost >= kShortPassCost; ++pass_count) {
+    CatchUpPass pass(context_, *replicas_.find_entry(transfer.log_id), transfer.log_id, transfer.source);
+    CO_RETURN_IF_ERROR(co_await pass.begin_export());
+    auto result = co_await run_pass(transfer, pass);
+    scope_.spawn(pass.end_export());
+    if (!result && result.error().code == ErrorCode::kNoSpace) {
+      CO_RETURN_IF_ERROR(co_await pass.copy_discards());
+    }
+    CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> cost, std::move(result));
+    if (!cost) {
+      co_await acquire_long_permit(transfer);
+      continue;
+    }
+    // The log is written too fast for the repair share: pacing would never converge.
+    if (*cost > previous_cost / 2) {
+      transfer.traffic_class = wire::TRAFFIC_CLASS_GUEST;
+    }
+    previous_cost = *cost;
+  }
+  // A learner is about to replace a member, which may be the last one with a version that the source lacks.
+  if (Replica& replica = *replicas_.find_entry(transfer.log_id); !replica.is_member()) {
+    co_return co_await verifier_.verify_replica(replica);
+  }
+  co_return {};
+}
+
+Task<Result<std::optional<uint64_t>>> CatchUpService::run_pass(Transfer& transfer, CatchUpPass& pass) {
+  const wire::TrafficClass short_class = std::min(transfer.traffic_class, wire::TRAFFIC_CLASS_WRITEBACK);
+  const uint64_t max_cost =
+      transfer.urgency == wire::CATCH_UP_URGENCY_NONE ? kShortPassCost : std::numeric_limits<uint64_t>::max();
+  CO_ASSIGN_OR_RETURN(const bool is_complete, co_await pass.copy_pages(short_class, max_cost));
+  if (!is_complete) {
+    if (!transfer.is_long && long_transfer_limit_.get_available_count() == 0) {
+      co_return std::nullopt;
+    }
+    co_await acquire_long_permit(transfer);
+    CO_RETURN_IF_ERROR(
+        co_await pass.copy_pages(transfer.traffic_class, std::numeric_limits<uint64_t>::max()));
+  }
+  CO_RETURN_IF_ERROR(co_await pass.install_snapshot());
+  co_return pass.get_cost();
+}
+
+Task<> CatchUpService::acquire_long_permit(Transfer& transfer) {
+  if (!std::exchange(transfer.is_long, true)) {
+    transfer.permit.reset();
+    transfer.permit = co_await long_transfer_limit_.acquire();
+  }
+}
+
+}  // namespace handoff::storage

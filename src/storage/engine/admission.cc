@@ -1,0 +1,79 @@
+#include "storage/engine/admission.h"
+
+namespace handoff::engine {
+namespace {
+
+// Multiplied by the class's backlog factor.
+constexpr uint64_t kPendingBytesUnit = 8 * kMiB;
+// Other engines free space without a notification.
+constexpr Duration kSharedSpacePollInterval = 20ms;
+
+}  // namespace
+
+bool Admission::has_capacity(wire::TrafficClass traffic_class, uint64_t slack_bytes) const {
+  if (traffic_class == wire::TRAFFIC_CLASS_SWITCHOVER) {
+    return true;
+  }
+  const bool is_guest = traffic_class == wire::TRAFFIC_CLASS_GUEST;
+  const size_t factor = is_guest ? kGuestBacklogFactor : kBulkBacklogFactor;
+  const uint64_t pending_bytes = core_.writer.get_pending_bytes();
+  if (pending_bytes >= factor * kPendingBytesUnit || !core_.is_index_backlog_below(factor) ||
+      !checkpointer_.is_replay_backlog_below(factor)) {
+    return false;
+  }
+  // Bulk traffic is throttled earlier, so that guests wait only if they alone outrun reclamation.
+  const uint64_t reserve_bytes = core_.segments.get_reserve_bytes();
+  const uint64_t target_free_bytes =
+      static_cast<uint64_t>(SpaceLevel::kThrottled) * reserve_bytes + (is_guest ? 0 : reserve_bytes / 2);
+  return core_.segments.get_free_bytes() >= target_free_bytes + pending_bytes ||
+         (pending_bytes <= reserve_bytes / 4 &&
+          !collector_.is_behind_appends(static_cast<int64_t>(target_free_bytes),
+                                        static_cast<int64_t>(slack_bytes)));
+}
+
+Task<Result<>> Admission::wait_for_capacity(wire::TrafficClass traffic_class) {
+  Semaphore& queue =
+      wait_queues_
+          .try_emplace(std::clamp(traffic_class, wire::TrafficClass_MIN, wire::TRAFFIC_CLASS_WRITEBACK), 1)
+          .first->second;
+  const Semaphore::Permit permit = co_await queue.acquire();
+  const bool is_space_shared = core_.get_device_space().engine_count > 1;
+  TimePoint poll_time = is_space_shared ? get_time() + kSharedSpacePollInterval : kNoDeadline;
+  // The collecting engine's own appends see new space first. The slack keeps them from taking all of it.
+  for (uint64_t slack_bytes = 0; core_.status && !has_capacity(traffic_class, slack_bytes);) {
+    co_await core_.progress.wait_until(poll_time);
+    if (get_time() >= poll_time) {
+      slack_bytes = core_.segments.get_reserve_bytes() / 8;
+      poll_time = get_time() + kSharedSpacePollInterval;
+    }
+  }
+  co_return core_.status;
+}
+
+// While garbage is being collected, appends wait instead of failing.
+bool Admission::is_full() const {
+  return collector_.can_reclaim_space()
+             ? is_space_below(SpaceLevel::kExhausted, core_.segments.get_reserve_bytes() / 4)
+             : is_space_below(SpaceLevel::kFull, 0);
+}
+
+Result<> Admission::admit_data(uint64_t data_size, SpaceLevel level) {
+  if (data_size > 0 && is_space_below(level, data_size)) {
+    return make_error(ErrorCode::kNoSpace, "storage is full: directory={} used_bytes={} capacity_bytes={}",
+                      core_.options.directory, core_.get_device_space().used_bytes.load(),
+                      core_.segments.get_capacity_bytes());
+  }
+  core_.statistics.appended_bytes += data_size;
+  core_.get_device_space().appended_bytes += static_cast<int64_t>(data_size);
+  return {};
+}
+
+// The temporary copies of garbage collection do not count, as long as the reserve has room for them.
+bool Admission::is_space_below(SpaceLevel level, uint64_t added_bytes) const {
+  const auto temporary_bytes =
+      std::clamp<int64_t>(collector_.get_duplicated_bytes(), 0, core_.segments.get_reserve_bytes());
+  return core_.segments.is_space_below(
+      level, static_cast<int64_t>(core_.writer.get_pending_bytes() + added_bytes) - temporary_bytes);
+}
+
+}  // namespace handoff::engine

@@ -1,0 +1,325 @@
+#include "storage/replica.h"
+
+#include "common/log.h"
+#include "protocol/limits.h"
+
+namespace handoff::storage {
+namespace {
+
+bool lists_server(const wire::Membership& membership, uint64_t server_id) {
+  return std::ranges::count(wire::list_servers(membership), server_id, &wire::StorageServer::server_id) > 0;
+}
+
+uint64_t get_remaining_nanoseconds(TimePoint expiry_time) {
+  const TimePoint now = get_time();
+  return expiry_time > now ? (expiry_time - now).count() : 0;
+}
+
+}  // namespace
+
+Replica::Replica(ShardContext& context, uint64_t log_id, ReplicaAttributes attributes)
+    : context_(context),
+      log_id_(log_id),
+      attributes_(std::move(attributes)),
+      is_member_(lists_server(attributes_.membership(), context.server_id)) {
+  update_counts(1);
+  update_untrusted_logs();
+  if (!attributes_.has_copied_sequence()) {
+    attributes_.set_copied_sequence(is_tombstone() ? 0 : get_log().applied.sequence);
+  }
+  update_unverified_logs();
+}
+
+bool Replica::is_held_by(const wire::Holder& holder) const {
+  return attributes_.holder().incarnation() == holder.incarnation() &&
+         attributes_.holder().host_name() == holder.host_name();
+}
+
+// A promise that was copied from a peer has no holder. It is free only until its epoch has a record.
+bool Replica::is_promised_to_other(uint64_t epoch, const wire::Holder& holder) const {
+  return epoch == get_promised_epoch() && !is_held_by(holder) &&
+         (!is_held_by({}) || get_log().get_last_position().epoch == epoch);
+}
+
+// By adopt_copied_epoch, the holder of an epoch that has a record is its writer.
+bool Replica::is_written_by_other(uint64_t epoch, const wire::Holder& holder) const {
+  return epoch == get_promised_epoch() && !is_held_by(holder) && !is_held_by({}) &&
+         get_log().get_last_position().epoch == epoch;
+}
+
+void Replica::confirm() {
+  if (get_trust() != wire::REPLICA_TRUST_CONFIRMED) {
+    set_trust_mark(context_.history.get_mark());
+    store_attributes();
+  }
+}
+
+void Replica::quarantine(std::string_view cause) {
+  log_error("quarantined: log_id={} cause={}", log_id_, cause);
+  report_change_to_holder();
+  attributes_.set_is_quarantined(true);
+  store_attributes();
+}
+
+void Replica::set_trust_mark(const TrustMark& mark) {
+  *attributes_.mutable_trust_mark() = mark;
+  attributes_.clear_is_quarantined();
+}
+
+wire::ReplicaTrust Replica::compute_trust(const ReplicaAttributes& attributes) const {
+  const TrustMark& mark = context_.history.get_mark();
+  if (attributes.is_quarantined() || attributes.trust_mark().generation() != mark.generation()) {
+    return wire::REPLICA_TRUST_QUARANTINED;
+  }
+  return attributes.trust_mark().unvouched_start_count() == mark.unvouched_start_count()
+             ? wire::REPLICA_TRUST_CONFIRMED
+             : wire::REPLICA_TRUST_UNCONFIRMED;
+}
+
+void Replica::update_untrusted_logs() {
+  if (is_member_ && get_trust() != wire::REPLICA_TRUST_CONFIRMED) {
+    context_.untrusted_log_ids.insert(log_id_);
+  } else {
+    context_.untrusted_log_ids.erase(log_id_);
+  }
+}
+
+void Replica::promise_epoch(uint64_t epoch, const wire::Holder& holder) {
+  HANDOFF_CHECK(epoch >= get_promised_epoch(), "log_id={} epoch={} promised_epoch={}", log_id_, epoch,
+                get_promised_epoch());
+  if (epoch == get_promised_epoch() && is_held_by(holder)) {
+    return;
+  }
+  report_change_to_holder();
+  previous_leases_expiry_time_ = std::max(previous_leases_expiry_time_, lease_expiry_time_);
+  lease_expiry_time_ = TimePoint::min();
+  is_lease_dropped_ = false;
+  attributes_.set_promised_epoch(epoch);
+  *attributes_.mutable_holder() = holder;
+  store_attributes();
+}
+
+void Replica::raise_epoch(uint64_t epoch) {
+  if (epoch > get_promised_epoch()) {
+    promise_epoch(epoch, {});
+  }
+}
+
+void Replica::adopt_copied_epoch(uint64_t epoch) {
+  if (epoch >= get_promised_epoch() && epoch > get_log().get_last_position().epoch) {
+    promise_epoch(epoch, {});
+  }
+}
+
+void Replica::set_membership(const wire::Membership& membership) {
+  report_change_to_holder();
+  update_counts(-1);
+  *attributes_.mutable_membership() = membership;
+  update_counts(1);
+  attributes_.clear_excluding_membership_number();
+  store_attributes();
+}
+
+void Replica::convert_to_tombstone(uint64_t excluding_membership_number) {
+  report_change_to_holder();
+  update_counts(-1);
+  attributes_.clear_membership();
+  attributes_.clear_holder();
+  attributes_.clear_label();
+  attributes_.clear_trust_mark();
+  attributes_.clear_copy_cursor();
+  reset_verification(0);
+  attributes_.set_excluding_membership_number(excluding_membership_number);
+  // In this order, a crash never leaves a member that has lost its records.
+  store_attributes();
+  context_.engine.drop_data(log_id_);
+}
+
+bool Replica::contains_position(wire::Position position) const {
+  const engine::LogState& log = get_log();
+  if (const engine::RecordHeader* record = log.find_record(position.sequence)) {
+    return record->position == position;
+  }
+  return (position.sequence < log.applied.sequence && position.epoch <= log.applied.epoch) ||
+         position == log.applied;
+}
+
+bool Replica::commit_position(wire::Position position) {
+  if (!contains_position(position)) {
+    return false;
+  }
+  context_.engine.advance_commit(log_id_, position.sequence);
+  return true;
+}
+
+Result<bool> Replica::merge_records(wire::Position previous, std::vector<engine::Record> records,
+                                    wire::TrafficClass traffic_class) {
+  if (!contains_position(previous)) {
+    return false;
+  }
+  const engine::LogState& log = get_log();
+  for (engine::Record& record : records) {
+    const wire::Position position = record.header.position;
+    if (contains_position(position)) {
+      continue;
+    }
+    if (position.sequence <= log.applied.sequence) {
+      // The sender is a deposed leader whose successor has not yet fenced this replica, or the replica has
+      // forked.
+      return false;
+    }
+    if (position.sequence <= log.get_last_position().sequence) {
+      context_.engine.truncate_tail(log_id_, position.sequence - 1);
+    }
+    RETURN_IF_ERROR(context_.engine.append_record(log_id_, std::move(record), traffic_class));
+  }
+  return true;
+}
+
+Task<> Replica::wait_for_admission(wire::TrafficClass traffic_class) {
+  if (waiting_append_count_ == 0 && context_.engine.has_capacity(traffic_class)) {
+    co_return;
+  }
+  ++waiting_append_count_;
+  const ScopeExit decrement_count([this] { --waiting_append_count_; });
+  TaskScope scope;
+  scope.spawn([this, traffic_class]() -> Task<> {
+    // The caller receives an engine fault from its wait for durability.
+    std::ignore = co_await context_.engine.wait_for_capacity(traffic_class);
+    admitted_.notify_all();
+  });
+  co_await admitted_.wait();
+}
+
+bool Replica::is_partly_copied() const {
+  return attributes_.has_copy_cursor() &&
+         attributes_.copy_cursor().applied_sequence() == get_log().applied.sequence;
+}
+
+void Replica::set_copy_cursor(const CopyCursor& cursor) {
+  *attributes_.mutable_copy_cursor() = cursor;
+  store_attributes();
+}
+
+void Replica::record_copy(uint64_t copied_sequence) {
+  if (is_verified()) {
+    attributes_.set_verified_sequence(get_log().applied.sequence);
+  }
+  attributes_.set_copied_sequence(copied_sequence);
+  store_attributes();
+}
+
+void Replica::discard_data() {
+  attributes_.clear_copy_cursor();
+  reset_verification(0);
+  store_attributes();
+  context_.engine.drop_data(log_id_);
+}
+
+void Replica::mark_unverified() {
+  reset_verification(get_log().applied.sequence);
+  store_attributes();
+}
+
+void Replica::finish_verification(const Verification& verification) {
+  if (verification.generation == verification_generation_ &&
+      verification.position.sequence > attributes_.verified_sequence()) {
+    attributes_.set_verified_sequence(verification.position.sequence);
+    store_attributes();
+  }
+}
+
+void Replica::reset_verification(uint64_t copied_sequence) {
+  ++verification_generation_;
+  attributes_.set_verified_sequence(0);
+  attributes_.set_copied_sequence(copied_sequence);
+}
+
+void Replica::update_unverified_logs() {
+  if (is_verified()) {
+    context_.unverified_log_ids.erase(log_id_);
+  } else if (context_.unverified_log_ids.insert(log_id_).second) {
+    context_.unverified_log_added.notify_all();
+  }
+}
+
+Result<> Replica::start_lease() {
+  RETURN_IF_ERROR(context_.leases.renew_lease(attributes_.holder()));
+  lease_expiry_time_ = get_time() + wire::kLeaseDuration;
+  is_renewing_ = true;
+  if (is_lease_dropped_) {
+    report_change_to_holder();
+  }
+  return {};
+}
+
+void Replica::drop_lease() {
+  stop_renewals();
+  is_lease_dropped_ = true;
+}
+
+void Replica::assume_full_lease() {
+  lease_expiry_time_ = get_time() + wire::kLeaseDuration;
+  previous_leases_expiry_time_ = lease_expiry_time_;
+}
+
+wire::ReplicaState Replica::get_durable_state() const {
+  const engine::LogState* log = context_.engine.find_durable_log(log_id_);
+  ReplicaAttributes attributes;
+  HANDOFF_CHECK(log != nullptr && attributes.ParseFromString(log->attributes), "log_id={}", log_id_);
+  wire::ReplicaState state;
+  state.set_promised_epoch(attributes.promised_epoch());
+  state.set_trust(compute_trust(attributes));
+  state.mutable_holder()->Swap(attributes.mutable_holder());
+  state.mutable_membership()->Swap(attributes.mutable_membership());
+  *state.mutable_committed() = wire::encode_position(log->applied);
+  *state.mutable_last() = wire::encode_position(log->get_last_position());
+  state.set_metadata(log->get_last_metadata());
+  const uint64_t previous_remaining = get_remaining_nanoseconds(previous_leases_expiry_time_);
+  state.set_previous_leases_remaining_ns(previous_remaining);
+  // A promise that is not yet durable has already moved the reported holder's lease to the previous leases.
+  const bool is_displaced = state.promised_epoch() != get_promised_epoch() || !is_held_by(state.holder());
+  state.set_lease_remaining_ns(is_displaced ? previous_remaining
+                                            : get_remaining_nanoseconds(get_lease_expiry_time()));
+  return state;
+}
+
+void Replica::update_counts(int sign) {
+  context_.replica_count += is_tombstone() ? 0 : sign;
+  for (const wire::StorageServer& member : attributes_.membership().members()) {
+    if (member.server_id() == context_.server_id) {
+      continue;
+    }
+    const auto entry = context_.shared_log_counts.try_emplace({member.name(), member.address()}).first;
+    entry->second += sign;
+    if (entry->second == 0) {
+      context_.shared_log_counts.erase(entry);
+    }
+  }
+}
+
+void Replica::store_attributes() {
+  is_member_ = lists_server(attributes_.membership(), context_.server_id);
+  context_.engine.set_attributes(log_id_, attributes_.SerializeAsString());
+  update_untrusted_logs();
+  update_unverified_logs();
+}
+
+TimePoint Replica::get_lease_expiry_time() const {
+  return is_renewing_ ? std::max(lease_expiry_time_, context_.leases.get_expiry_time(attributes_.holder()))
+                      : lease_expiry_time_;
+}
+
+void Replica::stop_renewals() {
+  lease_expiry_time_ = get_lease_expiry_time();
+  is_renewing_ = false;
+}
+
+void Replica::report_change_to_holder() {
+  if (is_renewing_) {
+    context_.leases.record_change(attributes_.holder(), log_id_);
+    stop_renewals();
+  }
+}
+
+}  // namespace handoff::storage

@@ -1,0 +1,127 @@
+#pragma once
+
+#include "storage/shard_context.h"
+#include "storage/state.pb.h"
+
+namespace handoff::storage {
+
+// One log's replica, or its tombstone. The state includes mutations that are not yet durable, so a caller
+// must wait for the engine before it reports them.
+class Replica {
+ public:
+  Replica(ShardContext& context, uint64_t log_id, ReplicaAttributes attributes);
+
+  uint64_t get_log_id() const { return log_id_; }
+  const ReplicaAttributes& get_attributes() const { return attributes_; }
+  uint64_t get_promised_epoch() const { return attributes_.promised_epoch(); }
+  uint64_t get_membership_number() const { return attributes_.membership().number(); }
+  bool is_held_by(const wire::Holder& holder) const;
+  // Whether a fence by `holder` would be the second one for `epoch`.
+  bool is_promised_to_other(uint64_t epoch, const wire::Holder& holder) const;
+  // Whether an append by `holder` would make it the second writer of `epoch`.
+  bool is_written_by_other(uint64_t epoch, const wire::Holder& holder) const;
+  bool is_tombstone() const { return !attributes_.has_membership(); }
+  bool is_deleted() const { return is_tombstone() && attributes_.excluding_membership_number() == 0; }
+  // False for a learner and a tombstone.
+  bool is_member() const { return is_member_; }
+
+  wire::ReplicaTrust get_trust() const { return compute_trust(attributes_); }
+  bool is_quarantined() const { return get_trust() == wire::REPLICA_TRUST_QUARANTINED; }
+  // For a replica that has everything that it may have acknowledged.
+  void confirm();
+  // Must precede the loss of acknowledged state. The replica does not vote until it is confirmed.
+  void quarantine(std::string_view cause);
+  // The next set_membership stores it. An empty mark is trusted only by a shard that has never had a doubt.
+  void set_trust_mark(const TrustMark& mark);
+
+  // A change of either value displaces the holder. Precondition: epoch >= get_promised_epoch().
+  void promise_epoch(uint64_t epoch, const wire::Holder& holder);
+  // Promises `epoch` without a holder, if it is above the promised epoch.
+  void raise_epoch(uint64_t epoch);
+  // Must precede the copy of a peer's records up to `epoch`. It drops a holder that has not appended in that
+  // epoch, which may have lost the election to the writer of those records.
+  void adopt_copied_epoch(uint64_t epoch);
+  // The next set_membership stores it.
+  void set_label(const std::string& label) { attributes_.set_label(label); }
+  void set_membership(const wire::Membership& membership);
+  void convert_to_tombstone(uint64_t excluding_membership_number);
+
+  const engine::LogState& get_log() const { return *context_.engine.find_log(log_id_); }
+  // True also for every position of this or an earlier epoch below the committed one.
+  bool contains_position(wire::Position position) const;
+  // Makes a committed position readable. Returns false if the replica lacks it.
+  bool commit_position(wire::Position position);
+  // Like commit_position, but also returns false while the replica is partly copied.
+  bool make_readable(wire::Position position) { return commit_position(position) && !is_partly_copied(); }
+  // Skips repetitions, truncates the tail at a conflict and appends the rest. Returns false, without effect,
+  // if the replica lacks `previous`. Precondition: `records` passed decode_records.
+  Result<bool> merge_records(wire::Position previous, std::vector<engine::Record> records,
+                             wire::TrafficClass traffic_class);
+  // Waits until the engine has capacity. Calls return in call order: an urgent one releases earlier ones.
+  Task<> wait_for_admission(wire::TrafficClass traffic_class);
+
+  // A catch-up has written some of its extents. The replica's position is still a true lower bound.
+  bool is_partly_copied() const;
+  void set_copy_cursor(const CopyCursor& cursor);
+  // Must precede the installation of a copy. The replica is unverified afterwards.
+  void record_copy(uint64_t copied_sequence);
+  // Empties a replica whose applied records are not in the log's history.
+  void discard_data();
+
+  struct Verification {
+    wire::Position position;
+    uint64_t after_sequence = 0;
+    uint64_t generation = 0;
+  };
+
+  bool is_verified() const { return attributes_.verified_sequence() >= attributes_.copied_sequence(); }
+  // Has all of the replica's versions compared with its peers.
+  void mark_unverified();
+  Verification begin_verification() const {
+    return {get_log().applied, attributes_.verified_sequence(), verification_generation_};
+  }
+  // Keeps two comparisons from repairing the same damage.
+  Semaphore& get_repair_mutex() { return repair_mutex_; }
+  // Has no effect after a mark_unverified or discard_data.
+  void finish_verification(const Verification& verification);
+
+  // Renews the holder's lease now and with each of its heartbeats.
+  Result<> start_lease();
+  // Stops those renewals for the rest of the promised epoch.
+  void drop_lease();
+  // Assumes that the holder and its predecessors have just renewed their leases.
+  void assume_full_lease();
+
+  // Precondition: the replica's creation is durable.
+  wire::ReplicaState get_durable_state() const;
+
+ private:
+  // Adds the replica to the counts of its context. A `sign` of -1 removes it.
+  void update_counts(int sign);
+  void store_attributes();
+  wire::ReplicaTrust compute_trust(const ReplicaAttributes& attributes) const;
+  void update_untrusted_logs();
+  void update_unverified_logs();
+  void reset_verification(uint64_t copied_sequence);
+  TimePoint get_lease_expiry_time() const;
+  void stop_renewals();
+  void report_change_to_holder();
+
+  ShardContext& context_;
+  uint64_t log_id_;
+  ReplicaAttributes attributes_;
+  bool is_member_;
+  uint64_t verification_generation_ = 0;
+  Semaphore repair_mutex_{1};
+
+  bool is_renewing_ = false;
+  bool is_lease_dropped_ = false;
+  // While is_renewing_, the lease table may have a later time.
+  TimePoint lease_expiry_time_ = TimePoint::min();
+  TimePoint previous_leases_expiry_time_ = TimePoint::min();
+
+  size_t waiting_append_count_ = 0;
+  Condition admitted_;
+};
+
+}  // namespace handoff::storage

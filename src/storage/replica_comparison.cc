@@ -1,0 +1,418 @@
+#include "storage/replica_comparison.h"
+
+#include "common/checksum.h"
+#include "common/log.h"
+#include "common/ranges.h"
+#include "protocol/enum_names.h"
+#include "protocol/extents.h"
+#include "protocol/repair_methods.h"
+#include "protocol/storage_methods.h"
+#include "storage/peer_methods.h"
+#include "storage/record_codec.h"
+
+namespace handoff::storage {
+namespace {
+
+// The wait for the remaining peers, once enough have answered.
+constexpr Duration kGracePeriod = 200ms;
+// The wait for records that are in flight.
+constexpr Duration kPositionTimeout = 1s;
+
+// Calls every peer. Returns when all have answered, or when get_grace_period(results) has passed, which is
+// evaluated after each answer.
+template <typename T, typename Call, typename GetGracePeriod>
+Task<std::vector<Result<T>>> call_peers(std::vector<wire::StorageServer> peers, Call call,
+                                        GetGracePeriod get_grace_period) {
+  std::vector<Result<T>> results(peers.size(), Result<T>(make_error(ErrorCode::kTimeout, "no response")));
+  size_t pending_count = peers.size();
+  Condition replied;
+  TaskScope scope;
+  for (size_t index = 0; index < peers.size(); ++index) {
+    scope.spawn([&, index]() -> Task<> {
+      Result<T> result = co_await call(peers[index]);
+      // An idle connection to a peer that has restarted fails on its first use.
+      if (!result && result.error().code == ErrorCode::kUnavailable) {
+        result = co_await call(peers[index]);
+      }
+      results[index] = std::move(result);
+      --pending_count;
+      replied.notify_all();
+    });
+  }
+  TimePoint deadline = kNoDeadline;
+  while (pending_count > 0 && co_await replied.wait_until(deadline)) {
+    if (const std::optional<Duration> grace_period = get_grace_period(results)) {
+      deadline = std::min(deadline, get_time() + *grace_period);
+    }
+  }
+  scope.cancel_all();
+  co_return results;
+}
+
+// Returns the parts of `page` that repair `differences`, and adds those that the page has lost to
+// lost_ranges.
+engine::ExtentData select_repairs(const engine::ExtentData& page, std::span<const Difference> differences,
+                                  std::vector<ByteRange>& lost_ranges) {
+  const Buffer payload = concatenate_buffers(page.payload);
+  engine::ExtentData selected;
+  uint64_t payload_offset = 0;
+  for (const engine::VersionedExtent& extent : page.extents) {
+    while (!differences.empty() && differences.front().range.end() <= extent.range.offset) {
+      differences = differences.subspan(1);
+    }
+    for (const Difference& difference : differences) {
+      const ByteRange part = intersect_ranges(extent.range, difference.range);
+      if (part.length == 0) {
+        break;
+      }
+      if (extent.kind == ExtentKind::kData) {
+        selected.payload.push_back(
+            payload.slice(payload_offset + part.offset - extent.range.offset, part.length));
+      } else if (extent.kind == ExtentKind::kLost) {
+        lost_ranges.push_back(part);
+      }
+      // An error must replace an outdated version, but not bytes that the device may return later.
+      if (extent.kind != ExtentKind::kLost || difference.kind == wire::FINDING_KIND_MISSING) {
+        selected.extents.push_back({part, extent.kind, extent.sequence});
+      }
+    }
+    payload_offset += get_data_size({&extent, 1});
+  }
+  return selected;
+}
+
+}  // namespace
+
+Task<Result<rpc::Reply<wire::ExtentPage>>> read_replica_page(ShardContext& context, Replica& replica,
+                                                             wire::ReadPageRequest request) {
+  const ByteRange range{request.offset(), request.length()};
+  CO_RETURN_IF_ERROR(wire::validate_range(range));
+  const wire::Position minimum = wire::decode_position(request.minimum());
+  const TimePoint deadline = get_time() + kPositionTimeout;
+  while (replica.is_tombstone() || !replica.make_readable(minimum)) {
+    if (get_time() >= deadline) {
+      co_return make_error(ErrorCode::kFailedPrecondition, "replica is behind: log_id={} position=({}, {})",
+                           request.log_id(), minimum.epoch, minimum.sequence);
+    }
+    co_await sleep_for(10ms);
+  }
+  wire::ExtentPage header;
+  const engine::LogState& log = replica.get_log();
+  *header.mutable_committed() = wire::encode_position(log.applied);
+  *header.mutable_epoch_ends() = wire::encode_positions(log.epoch_ends);
+  header.set_metadata_crc32c(compute_crc32c(std::as_bytes(std::span(log.metadata))));
+  header.set_is_verified(replica.is_verified());
+
+  const uint64_t max_data_size =
+      request.content() == wire::PAGE_CONTENT_VERSIONS ? 0 : std::max(request.max_data_size(), kBlockSize);
+  CO_ASSIGN_OR_RETURN(
+      engine::LogPage page,
+      co_await context.engine.read_page(request.log_id(), {range, request.after_sequence(), max_data_size}));
+  header.set_next_offset(page.next_offset);
+  const uint64_t data_size = get_total_size(page.data.payload);
+  if (request.content() == wire::PAGE_CONTENT_CHECKSUMS) {
+    for (const Buffer& buffer : std::exchange(page.data.payload, {})) {
+      for (uint64_t offset = 0; offset < buffer.size(); offset += kSectorSize) {
+        header.add_sector_crc32cs(compute_crc32c(buffer.as_span().subspan(offset, kSectorSize)));
+      }
+    }
+    context.statistics.scrubbed_bytes += data_size;
+  }
+  // The cost is known only now, so the credit delays the next page. If its queue is full, nothing does.
+  std::ignore = co_await context.credits.acquire_credit(
+      {}, request.traffic_class(), wire::compute_transfer_cost(data_size, page.data.extents.size()));
+  rpc::Reply<wire::ExtentPage> reply = encode_page(std::move(page.data));
+  reply.message.MergeFrom(header);
+  co_return std::move(reply);
+}
+
+ReplicaComparison::ReplicaComparison(ShardContext& context, Replica& replica, ComparisonOptions options)
+    : context_(context), replica_(replica), options_(options) {
+  for (wire::StorageServer& server : wire::list_servers(replica.get_attributes().membership())) {
+    (server.server_id() == context.server_id ? local_server_ : peers_.emplace_back()) = std::move(server);
+  }
+  required_peer_count_ = std::min(kRequiredPeerCount, peers_.size());
+}
+
+Task<> ReplicaComparison::probe_peers() {
+  wire::ProbeRequest request;
+  request.set_log_id(replica_.get_log_id());
+  const std::vector<wire::StorageServer> peers = peers_;
+  const auto probe_peer = [&](const wire::StorageServer& peer) {
+    return context_.call_peer(peer, request.log_id(), wire::kProbe, request, wire::TRAFFIC_CLASS_GUEST);
+  };
+  const auto replies =
+      co_await call_peers<rpc::Reply<wire::LogResponse>>(peers, probe_peer, [&](const auto& results) {
+        const size_t count =
+            std::ranges::count_if(results, [](const auto& result) { return result.has_value(); });
+        return count >= required_peer_count_ ? std::optional(kGracePeriod) : std::nullopt;
+      });
+  for (size_t index = 0; index < peers.size(); ++index) {
+    if (!replies[index]) {
+      exclude_peer(peers[index], wire::FINDING_KIND_NOT_COMPARED, replies[index].error().message);
+    }
+  }
+}
+
+Task<Result<uint64_t>> ReplicaComparison::repair_prefix(ByteRange& range) {
+  Semaphore::Permit permit = co_await replica_.get_repair_mutex().acquire();
+  ByteRange prefix = range;
+  CO_ASSIGN_OR_RETURN(const Pages pages, co_await collect_pages(prefix, /*should_wait_for_all=*/true));
+  const std::vector<Difference> differences = find_differences(pages, prefix).differences;
+  record_findings(pages, prefix, differences);
+  CO_RETURN_IF_ERROR(co_await repair_local_replica(pages, differences));
+  permit.reset();
+  if (options_.should_forward) {
+    co_await forward_differences(pages, differences);
+  }
+  range = make_range(prefix.end(), range.end());
+  uint64_t cost = 0;
+  for (const ReplicaPage& page : pages) {
+    cost = std::max(cost, page.sector_checksums.size() * kSectorSize);
+  }
+  co_return cost;
+}
+
+Task<Result<std::vector<Difference>>> ReplicaComparison::check_prefix(ByteRange& range) {
+  ByteRange prefix = range;
+  CO_ASSIGN_OR_RETURN(const Pages pages, co_await collect_pages(prefix, /*should_wait_for_all=*/false));
+  auto [differences, is_overtaken] = find_differences(pages, prefix);
+  if (is_overtaken || (pages.size() == 1 && required_peer_count_ > 0 && !has_older_peer_)) {
+    co_return make_error(ErrorCode::kUnavailable, "no peer confirms the range: log_id={} offset={}",
+                         replica_.get_log_id(), prefix.offset);
+  }
+  std::erase_if(differences, [](const Difference& difference) {
+    return !difference.is_repairable() || difference.page_index != 0 ||
+           difference.kind == wire::FINDING_KIND_CORRUPT;
+  });
+  range = make_range(prefix.end(), range.end());
+  co_return std::move(differences);
+}
+
+wire::ReadPageRequest ReplicaComparison::make_request(ByteRange range) const {
+  wire::ReadPageRequest request;
+  request.set_log_id(replica_.get_log_id());
+  *request.mutable_minimum() = wire::encode_position(options_.minimum);
+  request.set_offset(range.offset);
+  request.set_length(range.length);
+  request.set_after_sequence(options_.after_sequence);
+  request.set_content(options_.content);
+  request.set_traffic_class(options_.traffic_class);
+  request.set_max_data_size(options_.max_data_size);
+  return request;
+}
+
+Task<Result<ReplicaPage>> ReplicaComparison::fetch_page(wire::StorageServer peer,
+                                                        wire::ReadPageRequest request) {
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await context_.call_peer(peer, request.log_id(), wire::kReadPage,
+                                                                    request, request.traffic_class()));
+  co_return decode_replica_page(std::move(peer), request, reply.message);
+}
+
+Task<Result<ReplicaComparison::Pages>> ReplicaComparison::collect_pages(ByteRange& range,
+                                                                        bool should_wait_for_all) {
+  const wire::ReadPageRequest request = make_request(range);
+  const Future<Result<rpc::Reply<wire::ExtentPage>>> local_reply;
+  TaskScope scope;
+  scope.spawn(
+      [&]() -> Task<> { local_reply.set_value(co_await read_replica_page(context_, replica_, request)); });
+  const auto get_grace_period = [&](const std::vector<Result<ReplicaPage>>& results) {
+    std::optional<Duration> grace_period;
+    for (const Result<ReplicaPage>& page : results) {
+      if (page && !should_wait_for_all) {
+        grace_period = page->is_verified ? Duration() : grace_period.value_or(kGracePeriod);
+      }
+    }
+    return grace_period;
+  };
+  const std::vector<wire::StorageServer> peers = peers_;
+  auto results = co_await call_peers<ReplicaPage>(
+      peers, [&](const wire::StorageServer& peer) { return fetch_page(peer, request); }, get_grace_period);
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await local_reply.wait());
+  Pages pages(1);
+  CO_ASSIGN_OR_RETURN(pages.front(), decode_replica_page(local_server_, request, reply.message));
+  for (size_t index = 0; index < peers.size(); ++index) {
+    if (results[index]) {
+      pages.push_back(std::move(*results[index]));
+    } else {
+      has_older_peer_ |= results[index].error().code == ErrorCode::kProtocolError;
+      exclude_peer(peers[index], wire::FINDING_KIND_NOT_COMPARED, results[index].error().message);
+    }
+  }
+  CO_RETURN_IF_ERROR(exclude_forked_pages(pages));
+  for (const ReplicaPage& page : pages) {
+    range = make_range(range.offset, std::min(range.end(), page.next_offset));
+  }
+  co_return std::move(pages);
+}
+
+// The versions of a forked replica mean something else. Its next catch-up replaces all of its data.
+Result<> ReplicaComparison::exclude_forked_pages(Pages& pages) {
+  const AppliedHistory latest = std::ranges::max_element(pages, {}, [](const ReplicaPage& page) {
+                                  return page.history.position;
+                                })->history;
+  if (latest.excludes_position(pages.front().history.position)) {
+    return make_error(ErrorCode::kFailedPrecondition, "replica has forked from its peers: log_id={}",
+                      replica_.get_log_id());
+  }
+  std::erase_if(pages, [&](const ReplicaPage& page) {
+    const bool is_forked = latest.excludes_position(page.history.position);
+    if (is_forked) {
+      exclude_peer(page.server, wire::FINDING_KIND_FORKED, "");
+    }
+    return is_forked;
+  });
+  return {};
+}
+
+void ReplicaComparison::exclude_peer(const wire::StorageServer& peer, wire::FindingKind kind,
+                                     const std::string& cause) {
+  wire::ComparisonFinding finding;
+  finding.set_kind(kind);
+  finding.set_server_name(peer.name());
+  finding.set_cause(cause);
+  wire::add_finding(findings_, finding);
+  std::erase_if(peers_,
+                [&](const wire::StorageServer& other) { return other.server_id() == peer.server_id(); });
+}
+
+void ReplicaComparison::record_findings(const Pages& pages, ByteRange range,
+                                        std::span<const Difference> differences) {
+  const uint64_t log_id = replica_.get_log_id();
+  const bool was_damaged = !context_.damaged_ranges.list_ranges(log_id).empty();
+  if (options_.content == wire::PAGE_CONTENT_CHECKSUMS) {
+    context_.damaged_ranges.remove_ranges(log_id, range);
+  }
+  wire::ComparisonFinding finding;
+  for (const Difference& difference : differences) {
+    finding.set_kind(difference.kind);
+    finding.set_server_name(difference.is_repairable() ? pages[difference.page_index].server.name() : "");
+    finding.set_first_offset(difference.range.offset);
+    finding.set_byte_count(difference.range.length);
+    wire::add_finding(findings_, finding);
+    if (!difference.is_repairable()) {
+      context_.damaged_ranges.add_range(log_id, difference.range);
+    }
+  }
+  const auto has_other_metadata = [&](const ReplicaPage& page) {
+    return page.history.position == pages.front().history.position &&
+           page.metadata_checksum != pages.front().metadata_checksum;
+  };
+  if (range.offset == 0 && std::ranges::any_of(pages, has_other_metadata)) {
+    finding.Clear();
+    finding.set_kind(wire::FINDING_KIND_CONFLICT);
+    finding.set_cause("the metadata values differ");
+    wire::add_finding(findings_, finding);
+    context_.damaged_ranges.add_range(log_id, {0, kSectorSize});
+  }
+  if (const auto ranges = context_.damaged_ranges.list_ranges(log_id); !was_damaged && !ranges.empty()) {
+    log_error(
+        "a range is corrupt or in conflict, and no reachable peer can repair it: log_id={} offset={} "
+        "length={}",
+        log_id, ranges.front().offset, ranges.front().length);
+  }
+}
+
+Task<Result<std::vector<ByteRange>>> ReplicaComparison::copy_differences(
+    wire::StorageServer source, std::vector<Difference> differences) {
+  std::vector<ByteRange> lost_ranges;
+  for (std::span<const Difference> remaining = differences; !remaining.empty();) {
+    const ByteRange range = make_range(remaining.front().range.offset, remaining.back().range.end());
+    const wire::Position position = replica_.get_log().applied;
+    wire::ReadPageRequest request = make_request(range);
+    *request.mutable_minimum() = wire::encode_position(position);
+    request.set_content(wire::PAGE_CONTENT_DATA);
+    request.set_traffic_class(wire::TRAFFIC_CLASS_REPAIR);
+    CO_ASSIGN_OR_RETURN(const auto reply,
+                        co_await context_.call_peer(source, request.log_id(), wire::kReadPage, request,
+                                                    request.traffic_class()));
+    CO_ASSIGN_OR_RETURN(const ReplicaPage page, decode_replica_page(source, request, reply.message));
+    CO_ASSIGN_OR_RETURN(const engine::ExtentData data, decode_page(reply));
+    // Splitting the page at the differences must not exceed the extent limit of a repair.
+    uint64_t next_offset = page.next_offset;
+    engine::ExtentData repairs = select_repairs(data, remaining, lost_ranges);
+    if (repairs.extents.size() > wire::kMaxRecordExtentCount) {
+      next_offset = repairs.extents[wire::kMaxRecordExtentCount].range.offset;
+      repairs.extents.resize(wire::kMaxRecordExtentCount);
+      repairs.payload = {concatenate_buffers(repairs.payload).slice(0, get_data_size(repairs.extents))};
+    }
+    CO_RETURN_IF_ERROR(
+        co_await context_.engine.repair(request.log_id(), std::move(repairs), position.sequence));
+    while (!remaining.empty() && remaining.front().range.end() <= next_offset) {
+      remaining = remaining.subspan(1);
+    }
+    if (!remaining.empty()) {
+      ByteRange& first = differences[differences.size() - remaining.size()].range;
+      first = make_range(std::max(first.offset, next_offset), first.end());
+    }
+  }
+  co_return std::move(lost_ranges);
+}
+
+Task<Result<>> ReplicaComparison::repair_local_replica(const Pages& pages,
+                                                       std::span<const Difference> differences) {
+  const uint64_t log_id = replica_.get_log_id();
+  std::map<size_t, std::vector<Difference>> differences_by_source;
+  for (const Difference& difference : differences) {
+    if (difference.is_repairable() && difference.page_index == 0) {
+      differences_by_source[difference.source_index].push_back(difference);
+      ++(difference.kind == wire::FINDING_KIND_CORRUPT ? context_.statistics.corrupt_range_count
+                                                       : context_.statistics.divergent_range_count);
+      // The replica may lack more than this range.
+      if (difference.kind == wire::FINDING_KIND_MISSING && replica_.is_verified()) {
+        replica_.mark_unverified();
+      }
+    }
+  }
+  for (const auto& [source_index, repairs] : differences_by_source) {
+    const wire::StorageServer& source = pages[source_index].server;
+    const auto lost_ranges = co_await copy_differences(source, repairs);
+    if (!lost_ranges) {
+      for (const Difference& difference : repairs) {
+        context_.damaged_ranges.add_range(log_id, difference.range);
+      }
+      co_return Failure(lost_ranges.error());
+    }
+    context_.statistics.repaired_range_count +=
+        repairs.size() - std::min(repairs.size(), lost_ranges->size());
+    log_warning(
+        "repaired a replica: log_id={} cause={} offset={} range_count={} lost_range_count={} source={}",
+        log_id, wire::get_enum_name(repairs.front().kind), repairs.front().range.offset, repairs.size(),
+        lost_ranges->size(), source.name());
+    for (const ByteRange range : *lost_ranges) {
+      context_.damaged_ranges.add_range(log_id, range);
+    }
+  }
+  co_return {};
+}
+
+Task<> ReplicaComparison::forward_differences(const Pages& pages, std::span<const Difference> differences) {
+  for (size_t index = 1; index < pages.size(); ++index) {
+    std::optional<ByteRange> span;
+    for (const Difference& difference : differences) {
+      // An unverified replica finds its missing versions by itself.
+      if (difference.page_index == index &&
+          (pages[index].is_verified || difference.kind != wire::FINDING_KIND_MISSING)) {
+        span = make_range(span.value_or(difference.range).offset, difference.range.end());
+      }
+    }
+    if (!span) {
+      continue;
+    }
+    wire::CompareReplicasRequest request;
+    request.set_log_id(replica_.get_log_id());
+    *request.mutable_minimum() = wire::encode_position(options_.minimum);
+    request.set_offset(span->offset);
+    request.set_length(span->length);
+    request.set_is_forwarded(true);
+    if (const auto reply =
+            co_await context_.call_peer(pages[index].server, request.log_id(), wire::kCompareReplicas,
+                                        request, wire::TRAFFIC_CLASS_REPAIR);
+        !reply) {
+      log_warning("a peer did not repair its replica: log_id={} offset={} peer={} error={}", request.log_id(),
+                  span->offset, pages[index].server.name(), reply.error().message);
+    }
+  }
+}
+
+}  // namespace handoff::storage

@@ -1,0 +1,72 @@
+#pragma once
+
+#include "storage/page_comparison.h"
+#include "storage/replica_table.h"
+
+namespace handoff::storage {
+
+// Answers `request` from the local replica, which may be a learner. Precondition: the log has an entry.
+Task<Result<rpc::Reply<wire::ExtentPage>>> read_replica_page(ShardContext& context, Replica& replica,
+                                                             wire::ReadPageRequest request);
+
+struct ComparisonOptions {
+  // A peer that lacks this committed position is left out.
+  wire::Position minimum;
+  uint64_t after_sequence = 0;
+  wire::PageContent content = wire::PAGE_CONTENT_CHECKSUMS;
+  wire::TrafficClass traffic_class = wire::TRAFFIC_CLASS_REPAIR;
+  uint64_t max_data_size = wire::kMaxRecordPayloadSize;
+  // Makes a peer that is wrong repair itself.
+  bool should_forward = true;
+};
+
+// Compares the local replica of one log with the other members, page by page. A peer that fails is left out
+// from then on. Errors concern the local replica.
+class ReplicaComparison {
+ public:
+  // The number of peers whose agreement verifies a replica.
+  static constexpr size_t kRequiredPeerCount = 2;
+
+  ReplicaComparison(ShardContext& context, Replica& replica, ComparisonOptions options);
+
+  // Leaves out the peers that are down, sooner than a page would.
+  Task<> probe_peers();
+  // Compares a non-empty prefix of `range`, repairs it, and removes it from `range`. Returns the cost of the
+  // largest page.
+  Task<Result<uint64_t>> repair_prefix(ByteRange& range);
+  // Compares a non-empty prefix of `range` with the peers that answer first, and removes it from `range`.
+  // Returns where the local replica would answer wrongly, or kUnavailable if a peer may have newer data.
+  Task<Result<std::vector<Difference>>> check_prefix(ByteRange& range);
+
+  bool has_required_peers() const { return peers_.size() >= required_peer_count_; }
+  const std::vector<wire::ComparisonFinding>& get_findings() const { return findings_; }
+
+ private:
+  // The first is the local one.
+  using Pages = std::vector<ReplicaPage>;
+
+  wire::ReadPageRequest make_request(ByteRange range) const;
+  Task<Result<ReplicaPage>> fetch_page(wire::StorageServer peer, wire::ReadPageRequest request);
+  // Shortens `range` to what all pages cover.
+  Task<Result<Pages>> collect_pages(ByteRange& range, bool should_wait_for_all);
+  Result<> exclude_forked_pages(Pages& pages);
+  void exclude_peer(const wire::StorageServer& peer, wire::FindingKind kind, const std::string& cause);
+  void record_findings(const Pages& pages, ByteRange range, std::span<const Difference> differences);
+  // Returns the ranges in which the source has no intact copy either.
+  Task<Result<std::vector<ByteRange>>> copy_differences(wire::StorageServer source,
+                                                        std::vector<Difference> differences);
+  Task<Result<>> repair_local_replica(const Pages& pages, std::span<const Difference> differences);
+  Task<> forward_differences(const Pages& pages, std::span<const Difference> differences);
+
+  ShardContext& context_;
+  Replica& replica_;
+  ComparisonOptions options_;
+  wire::StorageServer local_server_;
+  std::vector<wire::StorageServer> peers_;
+  size_t required_peer_count_;
+  // A peer runs a release without ReadPage.
+  bool has_older_peer_ = false;
+  std::vector<wire::ComparisonFinding> findings_;
+};
+
+}  // namespace handoff::storage

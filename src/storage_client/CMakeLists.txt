@@ -1,1 +1,0 @@
-handoff_add_library(handoff_storage_client handoff_flow handoff_protocol handoff_rpc)

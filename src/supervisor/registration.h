@@ -1,0 +1,39 @@
+#pragma once
+
+// The messages from handoff-host to handoff-supervisor, on a Unix socket of type SOCK_SEQPACKET. A supervisor
+// outlives upgrades of the daemon, so a message has a version.
+
+#include "common/clock.h"
+#include "io/uring/descriptor.h"
+#include "io/uring/subprocess.h"
+
+namespace handoff::supervisor {
+
+inline constexpr char kProgramName[] = "handoff-supervisor";
+
+// A timerfd on CLOCK_BOOTTIME that both processes hold, so that a renewal needs no message.
+class DeadlineTimer {
+ public:
+  static Result<DeadlineTimer> create();
+  explicit DeadlineTimer(uring::SharedDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
+
+  void set_deadline(TimePoint deadline) const;
+  bool has_expired() const;
+  // Readable while has_expired().
+  int get_descriptor() const { return descriptor_->get(); }
+
+ private:
+  uring::SharedDescriptor descriptor_;
+};
+
+// The only message of a connection. It replaces any earlier registration of `process`.
+struct Registration {
+  ProcessIdentity process;
+  DeadlineTimer timer;
+};
+
+Result<> send_registration(const uring::Descriptor& connection, const Registration& registration);
+// Fails at the end of the stream, and for a message of another version.
+Result<Registration> receive_registration(const uring::Descriptor& connection);
+
+}  // namespace handoff::supervisor

@@ -1,0 +1,109 @@
+#include "supervisor/supervision.h"
+
+#include <sys/stat.h>
+
+#include <mutex>
+
+#include "common/log.h"
+#include "io/backoff.h"
+#include "io/uring/event_loop.h"
+#include "io/uring/process_handle.h"
+#include "io/uring/socket_address.h"
+#include "io/uring/spawn_process.h"
+#include "io/uring/system_call.h"
+
+namespace handoff::supervisor {
+namespace {
+
+using uring::check_system_call;
+using uring::SharedDescriptor;
+using uring::SocketAddress;
+
+Result<SharedDescriptor> create_socket() {
+  const int number = socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  RETURN_IF_ERROR(check_system_call(number, "create a socket for", kProgramName));
+  return std::make_shared<uring::Descriptor>(number);
+}
+
+Result<SharedDescriptor> replace_listener(const SocketAddress& address) {
+  const char* path = address.get_unix_path();
+  ASSIGN_OR_RETURN(SharedDescriptor listener, create_socket());
+  unlink(path);
+  RETURN_IF_ERROR(check_system_call(fchmod(listener->get(), S_IRUSR | S_IWUSR), "fchmod", path));
+  RETURN_IF_ERROR(
+      check_system_call(bind(listener->get(), address.as_sockaddr(), address.length), "bind", path));
+  RETURN_IF_ERROR(check_system_call(listen(listener->get(), SOMAXCONN), "listen on", path));
+  return listener;
+}
+
+// A new supervisor inherits a listener that already has the connection, so nothing waits for its start.
+Result<SharedDescriptor> connect_or_start_supervisor(const SupervisorOptions& options) {
+  ASSIGN_OR_RETURN(const auto addresses, uring::parse_numeric_address("unix:" + options.socket_path));
+  const SocketAddress& address = addresses.front();
+  ASSIGN_OR_RETURN(SharedDescriptor connection, create_socket());
+  const auto try_connect = [&] { return connect(connection->get(), address.as_sockaddr(), address.length); };
+  // Two shards must not both start one.
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
+  if (const int result = try_connect(); result == 0 || (errno != ENOENT && errno != ECONNREFUSED)) {
+    RETURN_IF_ERROR(check_system_call(result, "connect to", options.socket_path));
+    return connection;
+  }
+  ASSIGN_OR_RETURN(const SharedDescriptor listener, replace_listener(address));
+  RETURN_IF_ERROR(check_system_call(try_connect(), "connect to", options.socket_path));
+  ASSIGN_OR_RETURN(const std::string program, options.program_path.empty()
+                                                  ? uring::get_sibling_program_path(kProgramName)
+                                                  : options.program_path);
+  RETURN_IF_ERROR(
+      Subprocess::start({.arguments = {program, std::to_string(listener->get()), options.socket_path},
+                         .inherited_descriptors = {listener->get()},
+                         .die_with_parent = false}));
+  return connection;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Supervision>> Supervision::start(SupervisorOptions options, ProcessIdentity process,
+                                                        std::shared_ptr<hypervisor::RunDeadline> deadline) {
+  ASSIGN_OR_RETURN(DeadlineTimer timer, DeadlineTimer::create());
+  std::unique_ptr<Supervision> supervision(
+      new Supervision(std::move(options), {process, std::move(timer)}, std::move(deadline)));
+  RETURN_IF_ERROR(supervision->register_process());
+  supervision->tasks_.spawn(supervision->maintain_registration());
+  return supervision;
+}
+
+Supervision::Supervision(SupervisorOptions options, Registration registration,
+                         std::shared_ptr<hypervisor::RunDeadline> deadline)
+    : options_(std::move(options)), registration_(std::move(registration)), deadline_(std::move(deadline)) {
+  const auto update_timer = [this] { registration_.timer.set_deadline(deadline_->get_time()); };
+  update_timer();
+  deadline_->set_observer(update_timer);
+}
+
+Result<> Supervision::register_process() {
+  ASSIGN_OR_RETURN(connection_, connect_or_start_supervisor(options_));
+  // This fails if the supervisor has just exited, which maintain_registration notices.
+  if (!send_registration(*connection_, registration_)) {
+    shutdown(connection_->get(), SHUT_RDWR);
+  }
+  return {};
+}
+
+Task<> Supervision::maintain_registration() {
+  const pid_t pid = registration_.process.pid;
+  for (Backoff backoff(1ms, 250ms);;) {
+    co_await uring::EventLoop::get_current().get_ring().wait_until_readable(connection_);
+    co_await backoff.wait_for_retry();
+    const auto process = uring::ProcessHandle::open(registration_.process);
+    if (process ? process->has_exited() : process.error().code == ErrorCode::kNotFound) {
+      co_return;
+    }
+    log_warning("the connection to {} was lost: pid={}", kProgramName, pid);
+    if (const Result<> registered = register_process(); !registered) {
+      log_error("cannot supervise a guest: pid={} error={}", pid, registered.error().message);
+    }
+  }
+}
+
+}  // namespace handoff::supervisor

@@ -1,0 +1,132 @@
+"""P1-P4 under random commands and faults. docs/fault-model.md describes how to run this test for longer."""
+
+import collections
+import multiprocessing
+import os
+import random
+import time
+
+import pytest
+
+from harness.polling import wait_until
+from promise_check.client import generate_base_image
+from promise_check.disk_operator import HOSTS, DiskOperator
+from promise_check.faults import FaultInjector
+from promise_check.mistakes import MistakeInjector
+from promise_check.model import BASE_VERSION, ExportHistory, Request, find_violations
+from promise_check.slow_server import (FAULT_FREE_SECONDS, MAX_REPLICA_WAITS, StorageCounters,
+                                       create_slow_server_arguments)
+
+SEEDS = [int(seed) for seed in os.environ.get("HANDOFF_PROMISE_SEEDS", "1").split()]
+DURATION_SECONDS = float(os.environ.get("HANDOFF_PROMISE_SECONDS", 30))
+DISK_COUNT = 6
+# The other disks have no large backlog, so more of their transfers complete.
+BURST_DISK_INDEXES = (4, 5)
+
+
+def start_random_cluster(cluster, generator, max_replica_wait=None, **run_options):
+    """Returns the storage down timeout."""
+    arguments = ["--hosts", len(HOSTS), "--storage", generator.choice([3, 4, 5]),
+                 "--storage-option", f"sync-latency={generator.choice(['0s', '2ms'])}"]
+    down_timeout = generator.choice(["2s", "10m"])
+    arguments += ["--controller-option", f"storage-down-timeout={down_timeout}"]
+    for host in HOSTS:
+        arguments += ["--node-option", f"{host}:cache-size={generator.choice(['1M', '4M', '64M'])}",
+                      "--node-option", f"{host}:max-dirty-age={generator.choice(['20ms', '30s', '30s'])}"]
+    if max_replica_wait:
+        arguments += create_slow_server_arguments(generator, max_replica_wait)
+    cluster.start(*arguments, **run_options).import_image("base", generate_base_image())
+    return down_timeout
+
+
+def print_counts(seed, counts_by_label):
+    for label, counts in counts_by_label.items():
+        print(f"seed={seed}, {label}:", *(f"{kind}={count}" for kind, count in sorted(counts.items())))
+
+
+def run_faults_with_slow_server(faults, seed):
+    counters = StorageCounters()
+
+    def sample_counters():
+        counters.sample_nodes(faults.get_running_nodes())
+
+    time.sleep(FAULT_FREE_SECONDS)
+    sample_counters()
+    print_counts(seed, {f"{name} before faults": sums for name, sums in counters.compute_totals().items()})
+    faults.run_until(time.monotonic() + DURATION_SECONDS, sample_counters)
+    sample_counters()
+    print_counts(seed, counters.compute_totals())
+
+
+def find_highest_file_numbers(cluster):
+    """Each shard numbers its segments consecutively, and likewise all files of its index."""
+    data_directory = cluster.directory / "data"
+    return {suffix: max((int(path.stem) for path in data_directory.rglob(f"*.{suffix}")), default=0)
+            for suffix in ("segment", "sst")}
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_promises_hold_under_random_commands_and_faults(make_cluster, seed):
+    generator = random.Random(seed)
+    cluster = make_cluster(program_directory="test-bin" if "HANDOFF_REMOVED_GUARD" in os.environ else "bin")
+    max_replica_wait = MAX_REPLICA_WAITS.get(seed % 4)
+    down_timeout = start_random_cluster(cluster, generator, max_replica_wait)
+    # Each disk has a process, because its clients saturate one interpreter.
+    with multiprocessing.Manager() as manager, multiprocessing.Pool(DISK_COUNT) as pool:
+        faults = FaultInjector(cluster, generator, manager.dict(), has_slow_server=bool(max_replica_wait))
+        faults.after_round = MistakeInjector(faults, random.Random(seed), down_timeout == "10m").inject_next
+        faults_ended = manager.Event()
+        operators = [DiskOperator(cluster, f"disk-{index}", random.Random(generator.random()),
+                                  faults.recovery_times, has_bursts=index in BURST_DISK_INDEXES)
+                     for index in range(DISK_COUNT)]
+        results = [pool.apply_async(operator.run_until, [faults_ended]) for operator in operators]
+        if max_replica_wait:
+            run_faults_with_slow_server(faults, seed)
+        else:
+            faults.run_until(time.monotonic() + DURATION_SECONDS)
+        faults_ended.set()
+        violations, counts = zip(*(result.get(timeout=600 + DURATION_SECONDS) for result in results))
+
+    burst_counts = sum((counts[index] for index in BURST_DISK_INDEXES), collections.Counter())
+    print_counts(seed, {"all disks": sum(counts, faults.counts), "disks with bursts": burst_counts})
+    assert not any(violations), "\n".join(map(str, sum(violations, [])[:20]))
+    faults.get_running_nodes()
+    cluster.wait_until_replicas_match()
+    print_counts(seed, {"highest file numbers": find_highest_file_numbers(cluster)})
+
+
+@pytest.mark.parametrize("guard", ["revalidation", "final_flush", "index_iterator_status"])
+def test_the_check_fails_without_a_guard(make_cluster, request, guard):
+    cluster = make_cluster(program_directory="test-bin")
+    start_random_cluster(cluster, random.Random(1), environment={"HANDOFF_REMOVED_GUARD": guard})
+    operator = DiskOperator(cluster, "disk", random.Random(1), {})
+    request.addfinalizer(operator.stop_clients)
+
+    def has_wrong_read_after_step():
+        operator.run_step()
+        return "wrong_read" in dict(find_violations(operator.list_complete_histories()))
+
+    wait_until(has_wrong_read_after_step, "the model reports a wrong read", timeout_seconds=600)
+
+
+def make_history(*steps, is_released=False):
+    """A step is (start time, operation, version of sector 0)."""
+    requests = [Request(operation, 0, (version,), start, start + 1.5) for start, operation, version in steps]
+    return ExportHistory("host", "uri", 0, is_released, requests)
+
+
+@pytest.mark.parametrize("first, second, expected_kinds", [
+    pytest.param(make_history((0, "write", 1)), [(4, "read", BASE_VERSION)], [], id="unflushed_write"),
+    pytest.param(make_history((0, "write", 1), (1, "flush", 0)), [(4, "read", BASE_VERSION)], [],
+                 id="flush_concurrent_with_write"),
+    pytest.param(make_history((0, "write", 1), (2, "flush", 0)), [(4, "read", BASE_VERSION)], ["wrong_read"],
+                 id="lost_flushed_write"),
+    pytest.param(make_history((0, "write", 1), is_released=True), [(4, "read", BASE_VERSION)], ["wrong_read"],
+                 id="write_lost_in_handoff"),
+    pytest.param(make_history((0, "write", 1)), [(4, "read", BASE_VERSION), (6, "read", 1)], ["wrong_read"],
+                 id="stale_epoch_write"),
+    pytest.param(make_history((6, "read", BASE_VERSION)), [(4, "write", 1)], ["two_owners"],
+                 id="cache_hit_of_former_owner"),
+])
+def test_the_model_judges_known_histories(first, second, expected_kinds):
+    assert [kind for kind, _ in find_violations([first, make_history(*second)])] == expected_kinds

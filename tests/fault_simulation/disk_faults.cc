@@ -1,0 +1,203 @@
+// Faults of the storage servers' disks.
+
+#include "common/log.h"
+#include "protocol/limits.h"
+#include "tests/fault_simulation/fault_context.h"
+
+namespace handoff::sim {
+namespace {
+
+constexpr size_t kMaxCorruptionAttemptCount = 8;
+// A rollback is detected if a reachable witness has seen a later counter.
+constexpr Duration kWitnessDuration = 8 * wire::kReportInterval;
+
+Task<bool> is_replaced(Fleet& fleet, wire::StorageServer server) {
+  if (fleet.storage.get_server(fleet.storage.get_server_index(server)).server_id() == server.server_id()) {
+    co_return false;
+  }
+  const auto list = co_await fleet.call_api<v1::StorageServerList>("ListStorageServers");
+  co_return list&& std::ranges::none_of(list->servers(), [&](const v1::StorageServer& record) {
+    return record.status().server().server_id() == server.server_id() && record.replica_count() > 0;
+  });
+}
+
+// The reboot check lists the replicas of every server first.
+Task<bool> is_pool_healthy(Fleet& fleet) {
+  for (size_t index = 0; index < fleet.storage.get_server_count(); ++index) {
+    v1::CheckStorageRebootRequest request;
+    request.add_names(fleet.storage.get_node(index).get_name());
+    const auto check = co_await fleet.call_api<v1::StorageRebootCheck>("CheckStorageReboot", request);
+    if (!check || !check->is_safe() || !fleet.storage.is_serving(index)) {
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
+Task<Node*> select_damaged_server(FaultContext& context) {
+  co_return &context.get_node(*co_await add_damage(context));
+}
+
+Task<> wipe_disk(FaultContext& context) {
+  Node& node = *co_await select_damaged_server(context);
+  node.kill();
+  node.get_disk().wipe();
+  co_await context.hold_fault("wipe of " + node.get_name());
+  node.restart();
+}
+
+Task<> roll_back_disk(FaultContext& context) {
+  Damage& damage = *co_await add_damage(context);
+  Node& node = context.get_node(damage);
+  const DiskSnapshot snapshot = node.get_disk().take_snapshot();
+  co_await sleep_for(kWitnessDuration);
+  node.kill();
+  node.get_disk().restore_snapshot(snapshot);
+  co_await context.hold_fault("rollback of " + node.get_name());
+  node.restart();
+  co_await sleep_for(wire::kReportInterval);
+  damage.is_visible = true;
+}
+
+// Only the owners and one other replica have seen what the server forgets, and all of them may crash with it.
+// It is exclusive because of the one case that docs/quarantine.md lists as undetectable: a forgotten
+// takeover.
+Task<> roll_back_unwitnessed(FaultContext& context) {
+  Damage& damage = *co_await add_damage(context);
+  Node& node = context.get_node(damage);
+  std::vector<Node*> peers = context.fleet.storage.get_nodes();
+  std::erase(peers, &node);
+  Node& lagging_peer = context.select_node(peers);
+  std::erase(peers, &lagging_peer);
+  Node& late_peer = context.select_node(peers);
+
+  lagging_peer.kill();
+  const DiskSnapshot snapshot = node.get_disk().take_snapshot();
+  co_await sleep_for(context.random.generate_duration(300ms));
+  std::vector<Node*> crashed_nodes = context.fleet.get_all_nodes();
+  for (Node* crashed : crashed_nodes) {
+    crashed->cut_power();
+  }
+  node.get_disk().restore_snapshot(snapshot);
+  std::erase(crashed_nodes, &late_peer);
+  std::ranges::for_each(crashed_nodes, &Node::restart);
+  // After the down timeout, the server that knows more would count as a second loss.
+  log_info("unwitnessed rollback: server={} late_peer={}", node.get_name(), late_peer.get_name());
+  co_await sleep_for(context.random.generate_duration(
+      std::min<Duration>(20s, context.storage_down_timeout - wire::kReportInterval)));
+  late_peer.restart();
+  damage.is_visible = true;
+}
+
+Task<> damage_shard(FaultContext& context) {
+  Damage& damage = *co_await add_damage(context);
+  Node& node = context.get_node(damage);
+  node.kill();
+  // It fails if the server has been wiped, or has not yet replaced the same shard.
+  std::ignore = node.get_disk().corrupt_byte(
+      fmt::format("/storage/{:016x}/shard-{}/index/entries", damage.server.server_id(),
+                  context.random.generate_below(damage.server.shard_count())),
+      context.random.generate_below(32));
+  co_await context.hold_fault("damaged shard of " + node.get_name());
+  node.restart();
+  damage.is_visible = true;
+}
+
+// No data is lost, so any number of servers may be affected.
+Task<> fail_devices(FaultContext& context) {
+  std::vector<Node*> nodes = context.fleet.storage.get_nodes();
+  std::erase_if(nodes, [&](Node*) { return context.random.generate_bool(0.4); });
+  for (Node* node : nodes) {
+    node->get_disk().set_failed(true);
+  }
+  co_await context.hold_fault(fmt::format("failure of {} devices", nodes.size()));
+  for (Node* node : nodes) {
+    node->get_disk().set_failed(false);
+  }
+}
+
+Task<> fail_sync(FaultContext& context) {
+  Node& node = context.select_node(context.fleet.storage.get_nodes());
+  node.get_disk().fail_next_sync();
+  co_await context.hold_fault("failed sync of " + node.get_name());
+}
+
+Task<> corrupt_sectors(FaultContext& context) {
+  Node& node = *co_await select_damaged_server(context);
+  size_t occurrence_count = 0;
+  for (size_t index = 0; index < kMaxCorruptionAttemptCount && occurrence_count == 0; ++index) {
+    VmOracle& vm = context.select_vm();
+    const uint64_t offset = align_down(context.random.generate_below(vm.options.region_size), kSectorSize);
+    occurrence_count +=
+        node.get_disk().corrupt_pattern(context.select_element(vm.disks).get_sector_pattern(offset));
+  }
+  co_await context.hold_fault(
+      fmt::format("corruption of {} sectors of {}", occurrence_count, node.get_name()));
+}
+
+// Another program fills the file systems.
+Task<> fill_disks(FaultContext& context) {
+  const std::vector<Node*> nodes = context.fleet.storage.get_nodes();
+  for (Node* node : nodes) {
+    if (context.random.generate_bool(0.7)) {
+      node->get_disk().get_options().capacity_bytes = node->get_disk().get_used_bytes();
+    }
+  }
+  co_await context.hold_fault("full disks");
+  for (Node* node : nodes) {
+    node->get_disk().get_options().capacity_bytes = node->get_options().disk.capacity_bytes;
+  }
+}
+
+Task<> stall_disk(FaultContext& context) {
+  Node& node = context.select_node(context.fleet.storage.get_nodes());
+  node.get_disk().set_stalled(true);
+  co_await context.hold_fault("disk stall of " + node.get_name());
+  node.get_disk().set_stalled(false);
+}
+
+Task<> slow_disk(FaultContext& context) {
+  Node& node = context.select_node(context.fleet.storage.get_nodes());
+  node.get_disk().get_options().sync_latency = context.random.generate_duration(60ms);
+  node.get_disk().get_options().read_latency = context.random.generate_duration(20ms);
+  co_await context.hold_fault("slow disk of " + node.get_name());
+  node.get_disk().get_options() = node.get_options().disk;
+}
+
+}  // namespace
+
+Task<Damage*> add_damage(FaultContext& context) {
+  SimulatedStorage& storage = context.fleet.storage;
+  const auto lock = co_await context.damage_mutex.acquire();
+  bool may_change_server = true;
+  bool needs_healthy_pool = false;
+  for (const Damage& damage : context.damages) {
+    needs_healthy_pool = needs_healthy_pool || damage.is_visible;
+    may_change_server =
+        may_change_server && (damage.is_visible || co_await is_replaced(context.fleet, damage.server));
+  }
+  may_change_server = may_change_server && (!needs_healthy_pool || co_await is_pool_healthy(context.fleet));
+  const size_t index = may_change_server ? context.random.generate_below(storage.get_server_count())
+                                         : storage.get_server_index(context.damages.back().server);
+  co_return &context.damages.emplace_back(Damage{storage.get_server(index)});
+}
+
+std::vector<FaultKind> list_disk_faults() {
+  return {
+      {.name = "wipe", .inject = wipe_disk},
+      {.name = "rollback", .inject = roll_back_disk, .is_exclusive = true},
+      {.name = "failed_sync", .inject = fail_sync},
+      {.name = "unwitnessed_rollback",
+       .inject = roll_back_unwitnessed,
+       .may_restart_vms = true,
+       .is_exclusive = true},
+      {.name = "damaged_shard", .inject = damage_shard},
+      {.name = "failed_devices", .inject = fail_devices},
+      {.name = "corruption", .inject = corrupt_sectors},
+      {.name = "full_disks", .inject = fill_disks},
+      {.name = "disk_stall", .inject = stall_disk},
+      {.name = "slow_disk", .inject = slow_disk},
+  };
+}
+
+}  // namespace handoff::sim

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "tests/support_fleet/fleet.h"
+
+namespace handoff::sim {
+
+struct Damage {
+  wire::StorageServer server;
+  // The fault has ended, and the controller sees all of its effects. Otherwise only a wipe repairs it.
+  bool is_visible = false;
+};
+
+// What the faults of one run share.
+struct FaultContext {
+  template <typename Range>
+  auto& select_element(Range& range) {
+    return *std::next(std::begin(range), random.generate_below(std::size(range)));
+  }
+  Node& select_node(const std::vector<Node*>& nodes) { return *select_element(nodes); }
+  Node& select_host() {
+    return preferred_host != nullptr && random.generate_bool(0.5) ? *preferred_host
+                                                                  : select_node(fleet.get_host_nodes());
+  }
+  Node& get_node(const Damage& damage) {
+    return fleet.storage.get_node(fleet.storage.get_server_index(damage.server));
+  }
+  VmOracle& select_vm() { return select_element(fleet.vms).second; }
+  // From a fraction of a round trip to beyond the lease and the timeouts of a handoff.
+  Duration generate_fault_duration() {
+    static constexpr Duration kLimits[] = {1ms, 20ms, 400ms, 400ms, 4s, 4s, 10s};
+    return random.generate_duration(random.generate_bool(0.02) ? 40s : select_element(kLimits));
+  }
+  // Logs the start and the end of a fault, and waits for a random duration in between.
+  Task<> hold_fault(std::string description);
+
+  Fleet& fleet;
+  Duration storage_down_timeout;
+  Scheduler& random = fleet.simulation.get_scheduler();
+  Topology& topology = fleet.simulation.get_topology();
+  // The host whose handoff step triggered the latest fault.
+  Node* preferred_host = nullptr;
+  // The promises cover the loss of one server's data, so no other is damaged until this has been repaired.
+  std::deque<Damage> damages;
+  Semaphore damage_mutex{1};
+};
+
+struct FaultKind {
+  std::string_view name;
+  // Starts the fault, and returns when it has ended.
+  Task<> (*inject)(FaultContext& context);
+  // If no fault of a run has this, a second boot of a VM is a violation.
+  bool may_restart_vms = false;
+  // No other fault may overlap it.
+  bool is_exclusive = false;
+};
+
+// Adds a damage of the only server whose data may be damaged now.
+Task<Damage*> add_damage(FaultContext& context);
+
+std::vector<FaultKind> list_process_faults();
+std::vector<FaultKind> list_network_faults();
+std::vector<FaultKind> list_disk_faults();
+std::vector<FaultKind> list_identity_faults();
+std::vector<FaultKind> list_operator_actions();
+
+}  // namespace handoff::sim

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "tests/fault_simulation/fault_context.h"
+
+namespace handoff::sim {
+
+// Each seed has its own fleet, workloads and subset of the faults, because a fault that is always present can
+// hide the bugs that need its absence.
+struct RunConfig {
+  FleetConfig fleet;
+  LinkOptions link;
+  std::vector<GuestOptions> vms;
+  std::optional<GuestOptions> standalone_disk;
+  std::vector<FaultKind> fault_kinds;
+  size_t max_concurrent_fault_count = 1;
+  Duration max_fault_interval{};
+  // Between two migrations of one VM.
+  Duration max_migration_interval{};
+  Duration duration{};
+  // See common/threshold.h.
+  uint64_t threshold_seed = 0;
+};
+
+std::vector<FaultKind> list_fault_kinds();
+RunConfig generate_run_config(uint64_t seed);
+
+}  // namespace handoff::sim

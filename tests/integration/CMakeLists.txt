@@ -1,1 +1,0 @@
-handoff_add_subdirectories(.)

@@ -1,0 +1,47 @@
+from harness.cluster import LONG_HANDOFF_LIMITS
+from harness.etcd_backup import EtcdBackup
+from harness.nbd_client import connect_to_export, write_flushed_data
+from harness.polling import wait_until
+from harness.rollouts import GatedCommand, start_runner, wait_for_states
+
+
+def test_a_restored_snapshot_is_reconciled_without_stopping_a_guest(cluster, scratch_directory):
+    cluster.create_workload_vm("old")
+    backup = EtcdBackup(cluster, scratch_directory)
+
+    cluster.run_json("vm", "migrate", "old", "--to", "host-1", *LONG_HANDOFF_LIMITS)
+    cluster.create_workload_vm("new", host="host-1")
+    export = connect_to_export(cluster.attach_new_disk("data"))
+    export.pwrite(b"x" * 4096, 0)
+    contents = write_flushed_data(connect_to_export(cluster.attach_new_disk("detached")), 4096)
+    cluster.run_json("disk", "detach", "detached")
+    boot_ids = {name: cluster.read_workload_status(name)["boot_id"] for name in ["old", "new"]}
+
+    backup.restore_snapshot()
+
+    wait_until(lambda: len(cluster.run_json("vm", "list", "--host", "host-1")["vms"]) == 2,
+               "both VMs are recorded on host-1")
+    wait_until(lambda: cluster.run_json("disk", "list", "--host", "host-0")["disks"], "the disk is recorded")
+    cluster.run_json("host", "drain", "host-1", *LONG_HANDOFF_LIMITS)
+    assert {name: cluster.read_workload_status(name)["boot_id"] for name in boot_ids} == boot_ids
+    cluster.run_json("disk", "detach", "data")
+    export = connect_to_export(cluster.run_json("disk", "attach", "data", "--host", "host-2"))
+    assert export.pread(4096, 0) == b"x" * 4096
+    export = connect_to_export(cluster.wait_for_success("disk", "attach", "detached", "--host", "host-2"))
+    assert export.pread(4096, 0) == contents
+
+
+def test_a_running_rollout_replaces_its_restored_record(cluster, scratch_directory):
+    gate = GatedCommand(cluster)
+    with start_runner(cluster, *gate.arguments) as runner:
+        gate.wait_for_run("host-0")
+        backup = EtcdBackup(cluster, scratch_directory)
+        gate.end_run("host-0")
+        gate.wait_for_run("host-1")
+        backup.restore_snapshot()
+        wait_for_states(cluster, "done", "executing", "pending")
+        assert cluster.list_cordoned_hosts() == ["host-1"]
+        gate.end_run("host-1")
+        gate.end_run("host-2")
+        assert runner.wait() == 0
+    assert gate.list_hosts() == ["host-0", "host-1", "host-2"] and cluster.list_cordoned_hosts() == []

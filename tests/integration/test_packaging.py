@@ -1,0 +1,35 @@
+import re
+
+from harness.programs import BUILD_DIRECTORY, run_program
+from harness.verified_load import run_verified_load
+
+
+def test_the_unpacked_package_drains_a_host(make_cluster, scratch_directory, tmp_path):
+    run_program("cpack", "-G", "DEB", "--config", BUILD_DIRECTORY / "CPackConfig.cmake",
+                "-B", scratch_directory)
+    [package] = scratch_directory.glob("handoff_*.deb")
+    dependencies = run_program("dpkg-deb", "--field", package, "Depends").stdout
+    assert all(name in dependencies for name in ["adduser", "libgrpc", "librocksdb", "libssl", "liburing"])
+    assert "-dev" not in dependencies
+    run_program("dpkg-deb", "--extract", package, tmp_path / "root")
+
+    cluster = make_cluster(program_directory=tmp_path / "root/usr/bin").start()
+    with run_verified_load(cluster, ["host-0"] * 2):
+        drain = cluster.run_json("host", "drain", "host-0", "--pause-deadline", "10s")
+    assert drain["migrations"]["completed"] == 2
+
+
+def test_systemd_accepts_the_units(installed_prefix, tmp_path):
+    for path in installed_prefix.glob("lib/systemd/system/*"):
+        (tmp_path / path.name).write_text(
+            path.read_text().replace("ExecStart=", f"ExecStart={installed_prefix}/bin/"))
+    units = [tmp_path / f"handoff-{role}.service" for role in ["controller", "storage", "host"]]
+    assert "handoff" not in run_program("systemd-analyze", "verify", *units).stderr
+    # Any other mode would kill the QEMU guests in a restart.
+    assert re.findall("^KillMode=(.*)", units[-1].read_text(), re.MULTILINE) == ["process"]
+
+
+def test_the_installed_completion_completes_options(installed_prefix):
+    script = """PATH=$0/bin:$PATH; source "$0/share/bash-completion/completions/handoff"
+        COMP_WORDS=(handoff rollout --wav); COMP_CWORD=2; _handoff; echo "${COMPREPLY[@]}" """
+    assert run_program("bash", "-c", script, installed_prefix).stdout == "--wave-size\n"

@@ -1,0 +1,54 @@
+"""The copy of a guest's RAM under both supported QEMU versions, and the pause that is reported for it."""
+
+import os
+import signal
+import time
+
+import pytest
+
+from harness.qemu import QemuGuest, start_qemu_cluster, write_qemu_program
+
+
+def get_memory_size(guest, host):
+    monitor = guest.find_process(host).connect_monitor()
+    return monitor.execute_command("query-memory-size-summary")["base-memory"]
+
+
+@pytest.mark.parametrize("version, padding_size", [(7, 8192), (10, 0)])
+def test_a_guest_that_rewrites_its_memory_migrates_intact(make_cluster, tmp_path, version, padding_size):
+    cluster = start_qemu_cluster(make_cluster(), program=write_qemu_program(tmp_path / "qemu", version))
+    guest = QemuGuest(cluster, rewrite_memory_mib=4)
+    assert get_memory_size(guest, "host-0") == (160 << 20) + padding_size
+    for host in ["host-1", "host-0"] * 2:
+        guest.migrate_to(host)
+    guest.assert_file_system_is_clean()
+
+
+def test_a_guest_moves_to_a_newer_qemu_and_loses_its_padding_at_the_next_boot(make_cluster, tmp_path):
+    program = write_qemu_program(tmp_path / "qemu", 10)
+    cluster = start_qemu_cluster(make_cluster(), "--node-option", f"host-1:qemu-program={program}")
+    guest = QemuGuest(cluster, rewrite_memory_mib=4)
+    guest.migrate_to("host-1")
+    assert get_memory_size(guest, "host-1") == (160 << 20) + 8192
+
+    cluster.run_json("vm", "stop", "linux")
+    cluster.run_json("vm", "start", "linux", "--host", "host-1")
+    guest.wait_for_boot()
+    assert get_memory_size(guest, "host-1") == 160 << 20
+    refusal = cluster.run_text("vm", "migrate", "linux", "--to", "host-0", exit_code=1)
+    assert "booted by a newer QEMU" in refusal.stdout + refusal.stderr
+    guest.assert_runs_only_on("host-1")
+
+
+def test_the_pause_includes_a_freeze_before_the_stop(make_cluster):
+    guest = QemuGuest(start_qemu_cluster(make_cluster()))
+    process = guest.find_process("host-0")
+    source = process.connect_monitor()
+    migration_id = guest.start_migration("host-1", "--bandwidth", "2M")
+    source.wait_for_event("MIGRATION", "active")
+    os.kill(process.pid, signal.SIGSTOP)
+    time.sleep(3)
+    os.kill(process.pid, signal.SIGCONT)
+    source.execute_command("migrate-set-parameters", {"max-bandwidth": 1 << 40})
+    assert guest.wait_for_outcome(migration_id, "completed")["pause_ms"] > 2000
+    guest.assert_runs_only_on("host-1")

@@ -1,0 +1,112 @@
+#include "tests/support_controller/simulated_controllers.h"
+
+#include "tests/support/require_success.h"
+
+namespace handoff::sim {
+namespace {
+
+struct MemoryStream : controller::ApiStream {
+  Task<Result<>> read_message(google::protobuf::Message& message) override {
+    if (requests.empty()) {
+      co_return make_error(ErrorCode::kCancelled, "the client ended the stream");
+    }
+    message.ParseFromString(requests.front());
+    requests.pop_front();
+    co_return {};
+  }
+
+  Task<Result<>> write_message(const google::protobuf::Message& message) override {
+    responses.push_back(message.SerializeAsString());
+    co_return {};
+  }
+
+  SimulatedControllers::Messages requests;
+  SimulatedControllers::Messages responses;
+};
+
+std::string format_address(const Node& node) { return node.get_name() + ":7401"; }
+
+}  // namespace
+
+SimulatedControllers::SimulatedControllers(Simulation& simulation, size_t controller_count,
+                                           bool has_identities, const controller::ControllerOptions& options)
+    : store_(simulation) {
+  for (size_t index = 0; index < controller_count; ++index) {
+    const PeerIdentity identity{Role::kController, fmt::format("controller-{}", index)};
+    Instance& instance = instances_.emplace_back();
+    instance.node = &simulation.add_node(
+        identity.name, {.identity = has_identities ? std::optional(identity) : std::nullopt});
+    instance.node->start_process(
+        [this, &instance, options](Runtime&) { return run_controller(instance, options); });
+  }
+}
+
+SimulatedControllers::~SimulatedControllers() {
+  for (Node* node : get_nodes()) {
+    node->kill();
+  }
+}
+
+Task<> SimulatedControllers::run_controller(Instance& instance, controller::ControllerOptions options) {
+  options.name = instance.node->get_name();
+  controller::Controller controller(instance.node->get_runtime(), store_, options);
+  instance.controller = &controller;
+  const ScopeExit forget_controller([&instance] { instance.controller = nullptr; });
+  controller.start(test::require_success(controller.listen(format_address(*instance.node))));
+  co_await sleep_until(kNoDeadline);
+}
+
+std::vector<std::string> SimulatedControllers::get_addresses() const {
+  std::vector<std::string> addresses;
+  addresses.reserve(instances_.size());
+  for (const Instance& instance : instances_) {
+    addresses.push_back(format_address(*instance.node));
+  }
+  return addresses;
+}
+
+std::vector<Node*> SimulatedControllers::get_nodes() {
+  std::vector<Node*> nodes(instances_.size());
+  std::ranges::transform(instances_, nodes.begin(), &Instance::node);
+  return nodes;
+}
+
+std::optional<size_t> SimulatedControllers::find_leader() const {
+  for (size_t index = 0; index < instances_.size(); ++index) {
+    if (instances_[index].controller != nullptr && instances_[index].controller->is_serving()) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+Task<Result<SimulatedControllers::Messages>> SimulatedControllers::call_controller(size_t controller_index,
+                                                                                   std::string method_name,
+                                                                                   Messages requests) {
+  const Instance& instance = instances_.at(controller_index);
+  const auto stream = std::make_shared<MemoryStream>();
+  stream->requests = std::move(requests);
+  const Future<Result<>> result;
+  // Ends the call when the controller's process drops the task.
+  std::shared_ptr<void> connection(nullptr, [result](void*) {
+    result.set_value(make_error(ErrorCode::kUnavailable, "the controller is not running"));
+  });
+  if (instance.controller != nullptr) {
+    instance.node->spawn([&instance, method_name, stream, result, connection](Runtime&) -> Task<> {
+      result.set_value(co_await instance.controller->handle_api_call(method_name, stream));
+    });
+  }
+  connection.reset();
+  CO_RETURN_IF_ERROR(co_await result.wait());
+  co_return std::move(stream->responses);
+}
+
+Task<Result<SimulatedControllers::Messages>> SimulatedControllers::call_leader(std::string method_name,
+                                                                               Messages requests) {
+  while (!find_leader()) {
+    co_await sleep_for(10ms);
+  }
+  co_return co_await call_controller(*find_leader(), std::move(method_name), std::move(requests));
+}
+
+}  // namespace handoff::sim

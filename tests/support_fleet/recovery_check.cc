@@ -1,0 +1,229 @@
+#include "tests/support_fleet/recovery_check.h"
+
+#include <algorithm>
+#include <regex>
+
+#include "common/units.h"
+#include "repair/repair.h"
+
+namespace handoff::sim {
+namespace {
+
+// Covers the controller's longest retry interval and its replica scan interval.
+constexpr Duration kProgressTimeout = 150s;
+constexpr Duration kScanTimeout = 1s;
+
+template <typename... Args>
+Failure make_unmet_condition(fmt::format_string<Args...> format, Args&&... args) {
+  return make_error(ErrorCode::kFailedPrecondition, format, std::forward<Args>(args)...);
+}
+
+template <typename Check>
+std::invoke_result_t<Check&> retry_until_success(Check check) {
+  const TimePoint deadline = get_time() + kProgressTimeout;
+  for (Duration interval = 10ms;; interval = std::min<Duration>(interval * 2, 500ms)) {
+    auto result = co_await check();
+    if (result) {
+      co_return result;
+    }
+    if (get_time() >= deadline) {
+      co_return make_error(ErrorCode::kTimeout, "no progress within {}: {}",
+                           format_duration(kProgressTimeout), result.error().message);
+    }
+    co_await sleep_for(interval);
+  }
+}
+
+Task<Result<std::string>> check_vm_runs(Fleet& fleet, VmOracle& vm) {
+  CO_ASSIGN_OR_RETURN(const auto record, co_await fleet.call_with_name<v1::Vm>("GetVm", vm.name));
+  if (record.state() != v1::VM_STATE_RUNNING || vm.guests.size() != 1 || !vm.guests.front()->is_running() ||
+      vm.guests.front()->get_host_name() != record.host()) {
+    co_return make_unmet_condition(
+        "the VM does not run exactly once as recorded: copy_count={} record={{{}}}", vm.guests.size(),
+        record.ShortDebugString());
+  }
+  Guest& guest = *vm.guests.front();
+  if (!co_await guest.spawn(guest.scan_disks()).wait_until(get_time() + kScanTimeout)) {
+    co_return make_unmet_condition("the guest's requests do not complete: vm={} host={}", vm.name,
+                                   record.host());
+  }
+  co_return record.host();
+}
+
+Task<Result<>> check_vm_migrates(Fleet& fleet, const VmOracle& vm) {
+  // A drain request that was delayed by a fault may have cordoned a host since check_progress began.
+  for (const SimulatedHost& host : fleet.hosts) {
+    std::ignore = co_await fleet.call_with_name("UncordonHost", host.get_name());
+  }
+  CO_ASSIGN_OR_RETURN(const v1::Migration migration, co_await fleet.migrate_vm(vm, ""));
+  if (migration.status().outcome() != wire::MIGRATION_OUTCOME_COMPLETED) {
+    co_return make_unmet_condition("the VM does not migrate: {}", migration.ShortDebugString());
+  }
+  co_return {};
+}
+
+// A deletion whose response was lost fails with kNotFound when it is repeated.
+Task<Result<>> run_command(Fleet& fleet, std::string method_name, std::string name) {
+  co_return co_await retry_until_success([&]() -> Task<Result<>> {
+    const auto response = co_await fleet.call_with_name(method_name, name);
+    if (response || (method_name.starts_with("Delete") && response.error().code == ErrorCode::kNotFound)) {
+      co_return {};
+    }
+    co_return make_unmet_condition("{} {} failed: {}", method_name, name, response.error().message);
+  });
+}
+
+Task<Result<>> check_and_stop_vm(Fleet& fleet, VmOracle& vm, VmRestarts restarts) {
+  if (vm.is_stopped_by_operator) {
+    CO_RETURN_IF_ERROR(co_await run_command(fleet, "StartVm", vm.name));
+  }
+  CO_RETURN_IF_ERROR(co_await wait_until_vm_runs(fleet, vm));
+  CO_RETURN_IF_ERROR(co_await retry_until_success([&] { return check_vm_migrates(fleet, vm); }));
+  CO_RETURN_IF_ERROR(co_await wait_until_vm_runs(fleet, vm));
+  if (restarts == VmRestarts::kForbidden && vm.get_boot_count() > 1) {
+    vm.report_violation(
+        fmt::format("the VM was restarted without a host failure: boot_count={}", vm.get_boot_count()));
+  }
+  CO_RETURN_IF_ERROR(co_await run_command(fleet, "StopVm", vm.name));
+  CO_RETURN_IF_ERROR(co_await run_command(fleet, "StartVm", vm.name));
+  CO_RETURN_IF_ERROR(co_await wait_until_vm_runs(fleet, vm));
+  co_return co_await run_command(fleet, "StopVm", vm.name);
+}
+
+Task<Result<>> check_replica_health(Fleet& fleet) {
+  CO_ASSIGN_OR_RETURN(const auto status, co_await fleet.call_api<v1::ClusterStatus>("GetClusterStatus"));
+  const v1::ReplicaHealth& health = status.replica_health();
+  if (health.degraded_log_count() + health.unavailable_log_count() + health.repairing_log_count() > 0) {
+    co_return make_unmet_condition("replicas are not healthy: {}", health.ShortDebugString());
+  }
+  co_return {};
+}
+
+Task<Result<v1::StorageVerification>> compare_all_replicas(Fleet& fleet) {
+  CO_RETURN_IF_ERROR(co_await check_replica_health(fleet));
+  CO_ASSIGN_OR_RETURN(auto verification, co_await fleet.call_api<v1::StorageVerification>("VerifyStorage"));
+  if (verification.unverified_log_count() > 0 && verification.mismatched_log_count() == 0) {
+    co_return make_unmet_condition("replicas cannot be compared: {}", verification.ShortDebugString());
+  }
+  // The verification repairs the injected corruption that no read has found, so a repetition must be clean.
+  const auto is_only_corruption = [](const std::string& problem) {
+    return std::regex_match(problem, std::regex("[^;]* corrupt(;[^;]* corrupt)*"));
+  };
+  if (verification.mismatched_log_count() > 0 &&
+      std::ranges::all_of(verification.problems(), is_only_corruption)) {
+    co_return make_unmet_condition("replicas have corrupt blocks: {}", verification.ShortDebugString());
+  }
+  co_return verification;
+}
+
+Task<Result<>> delete_everything(Fleet& fleet) {
+  for (const auto& [name, vm] : fleet.vms) {
+    CO_RETURN_IF_ERROR(co_await run_command(fleet, "DeleteVm", name));
+  }
+  CO_ASSIGN_OR_RETURN(const auto list, co_await retry_until_success(
+                                           [&] { return fleet.call_api<v1::DiskList>("ListDisks"); }));
+  for (const v1::Disk& disk : list.disks()) {
+    CO_RETURN_IF_ERROR(co_await run_command(fleet, "DetachDisk", disk.name()));
+    CO_RETURN_IF_ERROR(co_await run_command(fleet, "DeleteDisk", disk.name()));
+  }
+  co_return co_await run_command(fleet, "DeleteImage", kImageName);
+}
+
+Task<Result<>> check_host_is_empty(Fleet& fleet, const SimulatedHost& host) {
+  CO_ASSIGN_OR_RETURN(const wire::HostStatus status, co_await fleet.call_host(host, wire::kGetHostStatus));
+  if (!status.groups().empty() || status.cache().dirty_bytes() > 0) {
+    co_return make_unmet_condition("a host is not empty: {}", status.ShortDebugString());
+  }
+  // Shard 0 has the timer of the periodic report.
+  for (size_t index = 1; index < host.get_node().get_options().shard_count; ++index) {
+    if (host.get_node().get_executor(index).get_next_deadline() != kNoDeadline) {
+      co_return make_unmet_condition("an empty host has a timer: host={} shard_index={}", host.get_name(),
+                                     index);
+    }
+  }
+  co_return {};
+}
+
+Task<Result<>> check_fleet_is_empty(Fleet& fleet) {
+  for (const SimulatedHost& host : fleet.hosts) {
+    CO_RETURN_IF_ERROR(co_await check_host_is_empty(fleet, host));
+  }
+  for (const auto& [name, vm] : fleet.vms) {
+    if (!vm.guests.empty()) {
+      co_return make_unmet_condition("a deleted VM has a guest: vm={} host={}", name,
+                                     vm.guests.front()->get_host_name());
+    }
+  }
+  for (size_t index = 0; index < fleet.storage.get_server_count(); ++index) {
+    CO_ASSIGN_OR_RETURN(const auto logs, co_await repair::list_logs(fleet.storage.get_admin_pool(),
+                                                                    fleet.storage.get_server(index)));
+    if (!logs.empty()) {
+      co_return make_unmet_condition("a server has a replica of a deleted log: server_index={} log_id={}",
+                                     index, logs.front().log_id);
+    }
+  }
+  co_return {};
+}
+
+Task<Result<>> check_drains_have_ended(Fleet& fleet) {
+  CO_ASSIGN_OR_RETURN(const auto list, co_await fleet.call_api<v1::DrainList>("ListDrains"));
+  for (const v1::Drain& drain : list.drains()) {
+    if (drain.state() == v1::DRAIN_STATE_RUNNING) {
+      co_return make_unmet_condition("a drain is still running: drain_id={}", drain.id());
+    }
+  }
+  co_return {};
+}
+
+// The runbook's procedure for a second daemon that took a server's place during its absence, and has ended.
+Task<Result<>> give_up_stray_server(Fleet& fleet, std::string name) {
+  CO_ASSIGN_OR_RETURN(const auto server,
+                      co_await fleet.call_with_name<v1::StorageServer>("GetStorageServer", name));
+  if (server.status().server().address().starts_with(name + ":")) {
+    co_return {};
+  }
+  CO_RETURN_IF_ERROR(co_await fleet.call_with_name("DeclareStorageServerLost", name));
+  co_return make_unmet_condition("a server has not taken its place back: {}", server.ShortDebugString());
+}
+
+Task<Result<>> check_progress(Fleet& fleet, VmRestarts restarts) {
+  // A drain request that waited in a frozen controller cordons its host only now.
+  CO_RETURN_IF_ERROR(co_await retry_until_success([&] { return check_drains_have_ended(fleet); }));
+  for (const SimulatedHost& host : fleet.hosts) {
+    CO_RETURN_IF_ERROR(co_await run_command(fleet, "UncordonHost", host.get_name()));
+  }
+  for (const Node* server : fleet.storage.get_nodes()) {
+    CO_RETURN_IF_ERROR(co_await run_command(fleet, "RecommissionStorageServer", server->get_name()));
+    CO_RETURN_IF_ERROR(
+        co_await retry_until_success([&] { return give_up_stray_server(fleet, server->get_name()); }));
+  }
+  std::vector<Task<Result<>>> vm_checks;
+  for (auto& [name, vm] : fleet.vms) {
+    vm_checks.push_back(check_and_stop_vm(fleet, vm, restarts));
+  }
+  CO_RETURN_IF_ERROR(co_await run_all(std::move(vm_checks)));
+  CO_ASSIGN_OR_RETURN(const auto verification,
+                      co_await retry_until_success([&] { return compare_all_replicas(fleet); }));
+  if (verification.mismatched_log_count() > 0) {
+    co_return make_error(ErrorCode::kCorruption, "violation: replicas differ: {}",
+                         verification.ShortDebugString());
+  }
+  CO_RETURN_IF_ERROR(co_await delete_everything(fleet));
+  co_return co_await retry_until_success([&] { return check_fleet_is_empty(fleet); });
+}
+
+}  // namespace
+
+Task<Result<std::string>> wait_until_vm_runs(Fleet& fleet, VmOracle& vm) {
+  return retry_until_success([&fleet, &vm] { return check_vm_runs(fleet, vm); });
+}
+
+Result<> check_recovery(Fleet& fleet, VmRestarts restarts) {
+  RETURN_IF_ERROR(fleet.get_verdict());
+  fleet.end_faults();
+  Result<> progress = fleet.run(check_progress(fleet, restarts));
+  RETURN_IF_ERROR(fleet.get_verdict());
+  return progress;
+}
+
+}  // namespace handoff::sim

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "tests/support_fleet/fleet.h"
+
+namespace handoff::sim {
+
+// Whether the faults were such that a VM may have lost its memory and booted again.
+enum class VmRestarts { kForbidden, kAllowed };
+
+// Waits until the VM has exactly one copy, which runs on the host that the controller names and has flushed
+// and read all of its data. Returns that host's name.
+Task<Result<std::string>> wait_until_vm_runs(Fleet& fleet, VmOracle& vm);
+
+// Ends the faults and runs the progress checks, which leave the fleet empty:
+// 1. Every VM runs exactly once, completes a migration, and has its flushed data after a stop and a start.
+// 2. Every log has three healthy replicas with identical bytes.
+// 3. After everything is deleted, no host has a group, a guest, dirty data or a timer, and no server has a
+// replica. Returns the oracle's violation if there is one, and otherwise the first check that failed.
+Result<> check_recovery(Fleet& fleet, VmRestarts restarts = VmRestarts::kForbidden);
+
+}  // namespace handoff::sim

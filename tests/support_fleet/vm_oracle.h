@@ -1,0 +1,108 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "io/sync.h"
+#include "tests/support_fleet/disk_oracle.h"
+
+namespace handoff::sim {
+
+class Guest;
+class Node;
+
+// The controller's segment size: a disk has one log for each segment.
+inline constexpr uint64_t kDiskSegmentSize = 32 * kGiB;
+
+struct GuestOptions {
+  // The first five are fixed when the VM is created.
+  size_t disk_count = 1;
+  size_t logs_per_disk = 1;
+  bool has_base_image = true;
+  // The guest uses one region at the start of each disk, and one across each segment boundary.
+  uint64_t region_size = 256 * kKiB;
+  // The size of each disk after its last region.
+  uint64_t trailing_size = 0;
+
+  // With 0, the guest issues no requests by itself.
+  size_t queue_depth = 2;
+  uint64_t max_request_size = 16 * kKiB;
+  // Between two requests of one queue slot. It is much shorter during a handoff.
+  Duration max_request_interval = 20ms;
+  // Between two additional reads of the first sector.
+  Duration max_cache_hit_interval = 400ms;
+  double flush_share = 0.05;
+  // Of the requests other than flushes.
+  double read_share = 0.5;
+  // Of the writes.
+  double discard_share = 0.05;
+  double fua_share = 0.05;
+  // A copy that does not run also reads: an incoming one fills its cache early, and a stopped one shows
+  // whether its host still serves it.
+  bool reads_while_stopped = true;
+  Duration precopy_duration = 2ms;
+  // Sent through the memory stream after admission and before the stop, as QEMU does.
+  uint64_t memory_size = 0;
+  // Without it, the commit request may include the acquire request.
+  bool has_final_memory = true;
+  // Of each hypervisor step whose failure must only abort the handoff.
+  double step_failure_probability = 0;
+  // Of a boot and of a resume, whose failure ends the guest.
+  double start_failure_probability = 0;
+};
+
+// One uninterrupted execution of a VM: resume_count increases whenever its saved state is resumed.
+struct ExecutionId {
+  uint64_t boot_epoch = 0;
+  uint64_t resume_count = 0;
+};
+
+// Everything that is known about one VM. It is outside the nodes, so it survives their faults.
+// It checks P4: a saved state is resumed at most once, only the newest execution is served, and no two boots
+// execute at once.
+class VmOracle {
+ public:
+  VmOracle(std::string vm_name, GuestOptions guest_options, uint64_t first_disk_id);
+
+  ExecutionId record_boot(uint64_t epoch, const std::string& host_name);
+  ExecutionId record_resume(ExecutionId saved);
+  bool is_latest_boot(ExecutionId id) const;
+  bool is_latest_execution(ExecutionId id) const;
+  // Reports a violation if copies of two boots are executing.
+  void check_single_execution();
+  size_t get_boot_count() const { return resume_counts_.size(); }
+
+  // Keeps the first violation.
+  void report_violation(const std::string& description);
+  const Result<>& get_verdict() const { return verdict_; }
+
+  uint64_t get_disk_size() const;
+  ByteRange get_region(size_t region_index) const;
+
+  const std::string name;
+  GuestOptions options;
+  std::vector<DiskOracle> disks;
+  // The copies that exist, in creation order.
+  std::vector<Guest*> guests;
+  uint64_t completed_request_count = 0;
+  Duration max_request_latency{};
+  // The final check then starts the VM instead of expecting the controller to do so.
+  bool is_stopped_by_operator = false;
+  // A boot on these hosts may be unknown to the controller, whose lease then does not exclude it.
+  std::set<std::string> bypassed_host_names;
+  // Notified when a hypervisor starts a step of a handoff, on last_step_node.
+  Condition step_started;
+  Node* last_step_node = nullptr;
+
+ private:
+  // The key is the epoch of a boot.
+  std::map<uint64_t, uint64_t> resume_counts_;
+  uint64_t last_bypassing_epoch_ = 0;
+  Result<> verdict_;
+};
+
+// The key is the VM's name.
+using VmOracles = std::map<std::string, VmOracle>;
+
+}  // namespace handoff::sim

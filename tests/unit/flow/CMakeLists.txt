@@ -1,1 +1,0 @@
-handoff_add_test(flow_test handoff_flow handoff_simulator)

@@ -1,1 +1,0 @@
-handoff_add_test(ownership_test handoff_ownership)
