@@ -12,13 +12,15 @@ pytest.register_assert_rewrite("harness")
 
 from harness.cluster import Cluster  # noqa: E402
 from harness.deployment import Deployment  # noqa: E402
+from harness.known_bugs import apply_known_bug_marker  # noqa: E402
 from harness.programs import BUILD_DIRECTORY, run_program  # noqa: E402
 
 
 @pytest.hookimpl(hookwrapper=True)
-def pytest_runtest_makereport(item):
-    """Adds the nodes' log tails to the report of a failed test."""
+def pytest_runtest_makereport(item, call):
+    """Applies the marker known_bug, and adds the nodes' log tails to the report of a failed test."""
     report = (yield).get_result()
+    apply_known_bug_marker(item, call, report)
     if report.failed:
         for cluster in getattr(item, "clusters", []):
             report.sections.append((f"logs in {cluster.directory}", cluster.format_log_tails()))
