@@ -34,10 +34,12 @@ class DrainProgress {
     std::vector<std::vector<std::string>> rows;
     for (const v1::DrainHost& host : drain.hosts()) {
       if (!host.is_finished()) {
+        verdicts_.erase(host.name());
         rows.push_back({host.name(), format_progress_bar(count_moved_vms(host), host.vm_count_at_start()),
                         fmt::format("{}/{}", count_moved_vms(host), host.vm_count_at_start()),
                         format_size(host.dirty_bytes()) + " dirty", client::format_first_blocker(host)});
-      } else if (finished_hosts_.insert(host.name()).second) {
+      } else if (std::exchange(verdicts_[host.name()], host.is_safe_to_reboot()) !=
+                 host.is_safe_to_reboot()) {
         display_.print_event(host.name() +
                              (host.is_safe_to_reboot()
                                   ? " is safe to reboot"
@@ -53,7 +55,8 @@ class DrainProgress {
 
  private:
   ProgressDisplay display_;
-  std::set<std::string> finished_hosts_;
+  // The is_safe_to_reboot that was last printed for each finished host. An uncordon withdraws it.
+  std::map<std::string, std::optional<bool>> verdicts_;
 };
 
 // Adds the array "blockers", unless it would be empty.

@@ -4,6 +4,9 @@
 #include <sys/utsname.h>
 #include <unistd.h>
 
+#include <filesystem>
+#include <fstream>
+
 #include "client/wall_time.h"
 #include "common/units.h"
 #include "rollout/quorum_check.h"
@@ -21,6 +24,13 @@ std::string get_machine_name() {
   utsname system{};
   uname(&system);
   return fmt::format("{}@{}", getuid(), system.nodename);
+}
+
+std::string get_process_table_id() {
+  std::string machine_id;
+  std::ifstream("/etc/machine-id") >> machine_id;
+  std::error_code ignored;
+  return machine_id + "/" + std::filesystem::read_symlink("/proc/self/ns/pid", ignored).string();
 }
 
 HostCommand& get_command(std::optional<HostCommand>& command, const std::string& output_path) {
@@ -96,8 +106,7 @@ Result<std::optional<v1::Host>> authorize_command(Step& step, v1::RolloutHost& h
                     fmt::join(status.cordon_owners(), ","), status.is_fresh(), status.disk_count()));
     return std::nullopt;
   }
-  ASSIGN_OR_RETURN(const auto nodes, list_colocated_nodes(step, status));
-  host.mutable_colocated_nodes()->Assign(nodes.begin(), nodes.end());
+  RETURN_IF_ERROR(record_machine(step, status, host));
   ASSIGN_OR_RETURN(const bool can_spare_host, check_cluster(step, host));
   return can_spare_host ? std::optional(std::move(status)) : std::nullopt;
 }
@@ -106,7 +115,8 @@ Result<std::optional<v1::Host>> authorize_command(Step& step, v1::RolloutHost& h
 Result<> start_command(Step& step, v1::RolloutHost& host, HostCommand& command) {
   v1::RolloutHost next = host;
   std::optional<v1::Host> status;
-  if (check_record(step.rollout, host)) {
+  // The record must name the machine of the command, so another machine prepares it again.
+  if (is_command_local(host) && check_record(step.rollout, host)) {
     ASSIGN_OR_RETURN(status, authorize_command(step, host));
   }
   // An earlier restart must not be taken for the effect of the command.
@@ -129,7 +139,7 @@ Result<> start_command(Step& step, v1::RolloutHost& host, HostCommand& command) 
     host.set_state(v1::ROLLOUT_HOST_STATE_DRAINING);
   }
   host.clear_command_start_time_ns();
-  host.clear_colocated_nodes();
+  clear_machine(host);
   return {};
 }
 
@@ -153,7 +163,9 @@ Result<> poll_command(Step& step, v1::RolloutHost& host, HostCommand& command) {
   const std::optional<int> exit_code = command.read_exit_code();
   const Duration timeout(step.rollout.command_timeout_ns());
   const bool is_overdue = step.get_observation(host).state_duration > timeout + kTerminationMargin;
-  if (!command.has_started() && pids.empty() && host.command_machine() != get_machine_name() && !is_overdue) {
+  const bool needs_process_table = exit_code != 0 || step.rollout.wait_for() == v1::ROLLOUT_CONDITION_EXIT;
+  // Another machine can share the command's files, but does not see its processes.
+  if (needs_process_table && pids.empty() && !is_command_local(host) && !is_overdue) {
     host.set_reason(
         fmt::format("the command may still run as {}: resume there, wait for --exec-timeout, or use "
                     "'handoff rollout resume {} --assume-ended {}'",
@@ -228,19 +240,26 @@ Result<std::string> run_health_command(Step& step, const v1::RolloutHost& host, 
 
 }  // namespace
 
+bool is_command_local(const v1::RolloutHost& host) {
+  return host.command_machine() == get_machine_name() &&
+         (host.command_process_table_id().empty() ||
+          host.command_process_table_id() == get_process_table_id());
+}
+
 Result<> prepare_command(Step& step, v1::RolloutHost& host) {
   if (!check_record(step.rollout, host) || !step.get_observation(host).take_poll()) {
     return {};
   }
   ASSIGN_OR_RETURN(const auto status, authorize_command(step, host));
   if (!status) {
-    host.clear_colocated_nodes();
+    clear_machine(host);
     return {};
   }
   host.set_state(v1::ROLLOUT_HOST_STATE_EXECUTING);
   host.clear_reason();
   host.set_command_start_time_ns(client::get_wall_time_ns());
   host.set_command_machine(get_machine_name());
+  host.set_command_process_table_id(get_process_table_id());
   host.set_incarnation_before_command(status->incarnation());
   host.set_boot_id_before_command(status->boot_id());
   host.set_output_path(fmt::format("{}/{}.{}.log", step.output_directory, host.name(), host.attempt_count()));

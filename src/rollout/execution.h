@@ -6,6 +6,9 @@
 
 namespace handoff::rollout {
 
+// Whether this process can see the processes of the host's command.
+bool is_command_local(const v1::RolloutHost& host);
+
 // Makes an empty host `executing`, if its command may start. A later step starts it, from the stored record.
 Result<> prepare_command(Step& step, v1::RolloutHost& host);
 // The host leaves `executing` only when no process of its command remains, or the command has succeeded.

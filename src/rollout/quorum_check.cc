@@ -13,6 +13,12 @@ using NameSet = std::set<std::string>;
 
 std::string format_node(const v1::Node& node) { return node.role() + "/" + node.name(); }
 
+bool is_node_up(const v1::ClusterStatus& status, const std::string& name) {
+  return std::ranges::any_of(status.nodes(), [&](const v1::Node& node) {
+    return node.state() == v1::NODE_STATE_UP && format_node(node) == name;
+  });
+}
+
 // `address` is HOST:PORT, or a URL of etcd. Returns HOST and the IP addresses that it resolves to here.
 NameSet resolve_machine(std::string address) {
   if (const size_t scheme_end = address.find("://"); scheme_end != std::string::npos) {
@@ -27,24 +33,52 @@ NameSet resolve_machine(std::string address) {
   return names;
 }
 
-void add_rebooting_nodes(const v1::Rollout& rollout, NameSet& nodes) {
+bool is_on_machine(const v1::Node& node, const auto& machine_addresses) {
+  return !machine_addresses.empty() &&
+         std::ranges::any_of(resolve_machine(node.address()), [&](const std::string& name) {
+           return std::ranges::count(machine_addresses, name) > 0;
+         });
+}
+
+// A node that is down may return before its machine reboots, and one that seems down may only be slow.
+Result<NameSet> list_machine_nodes(Step& step, const v1::RolloutHost& host) {
+  NameSet nodes(host.colocated_nodes().begin(), host.colocated_nodes().end());
+  ASSIGN_OR_RETURN(const v1::ClusterStatus* const status, step.fetch_cluster_status());
+  for (const v1::Node& node : status->nodes()) {
+    if (node.role() != "host" && is_on_machine(node, host.machine_addresses())) {
+      nodes.insert(format_node(node));
+    }
+  }
+  ASSIGN_OR_RETURN(const v1::StorageServerList* const list, step.fetch_storage_servers());
+  for (const v1::StorageServer& server : list->servers()) {
+    if (server.state() != v1::NODE_STATE_SUPERSEDED && server.status().failure_domain() == host.name()) {
+      nodes.insert("storage/" + server.name());
+    }
+  }
+  return nodes;
+}
+
+Result<> add_rebooting_nodes(Step& step, const v1::Rollout& rollout, NameSet& nodes) {
   for (const v1::RolloutHost& host : rollout.hosts()) {
     // A machine may still reboot after its command has failed, for example if only `ssh` timed out.
     if (host.state() == v1::ROLLOUT_HOST_STATE_EXECUTING ||
         host.state() == v1::ROLLOUT_HOST_STATE_WAITING_FOR_HEALTH ||
-        (host.state() == v1::ROLLOUT_HOST_STATE_FAILED && !host.has_soaked())) {
-      nodes.insert(host.colocated_nodes().begin(), host.colocated_nodes().end());
+        (host.state() == v1::ROLLOUT_HOST_STATE_FAILED && !host.has_soaked() &&
+         host.command_start_time_ns() != 0)) {
+      ASSIGN_OR_RETURN(NameSet machine_nodes, list_machine_nodes(step, host));
+      nodes.merge(machine_nodes);
     }
   }
+  return {};
 }
 
-Result<NameSet> list_rebooting_nodes(Step& step, const v1::RolloutHost& host) {
-  NameSet nodes(host.colocated_nodes().begin(), host.colocated_nodes().end());
-  add_rebooting_nodes(step.rollout, nodes);
+// Returns `nodes`, and those of all hosts whose command may have started.
+Result<NameSet> list_rebooting_nodes(Step& step, NameSet nodes) {
+  RETURN_IF_ERROR(add_rebooting_nodes(step, step.rollout, nodes));
   ASSIGN_OR_RETURN(const v1::RolloutList list, step.client.list_all(client::kListRollouts));
   for (const v1::Rollout& other : list.rollouts()) {
     if (other.name() != step.rollout.name() && !is_closed(other)) {
-      add_rebooting_nodes(other, nodes);
+      RETURN_IF_ERROR(add_rebooting_nodes(step, other, nodes));
     }
   }
   return nodes;
@@ -61,7 +95,7 @@ RoleCensus count_nodes(const v1::ClusterStatus& status, std::string_view role,
                        const NameSet& rebooting_nodes) {
   RoleCensus census;
   for (const v1::Node& node : status.nodes()) {
-    if (node.role() != role) {
+    if (node.role() != role || node.is_learner()) {
       continue;
     }
     ++census.node_count;
@@ -109,41 +143,40 @@ Result<std::string> find_storage_risk(Step& step) {
   return "";
 }
 
-Result<std::vector<std::string>> list_colocated_nodes(Step& step, const v1::Host& host) {
+Result<> record_machine(Step& step, const v1::Host& host_status, v1::RolloutHost& host) {
   ASSIGN_OR_RETURN(const v1::ClusterStatus* const status, step.fetch_cluster_status());
-  NameSet machine = resolve_machine(host.address());
-  machine.insert(host.machine_addresses().begin(), host.machine_addresses().end());
-  const auto is_colocated = [&](const v1::Node& node) {
-    return std::ranges::any_of(resolve_machine(node.address()),
-                               [&](const std::string& name) { return machine.contains(name); });
-  };
-  NameSet nodes;
+  NameSet machine = resolve_machine(host_status.address());
+  machine.insert(host_status.machine_addresses().begin(), host_status.machine_addresses().end());
+  clear_machine(host);
   // If the whole cluster is on one machine, the command does not reboot that machine.
-  if (!std::ranges::all_of(status->nodes(), is_colocated)) {
-    for (const v1::Node& node : status->nodes()) {
-      if (node.role() != "host" && node.state() == v1::NODE_STATE_UP && is_colocated(node)) {
-        nodes.insert(format_node(node));
-      }
+  if (!std::ranges::all_of(status->nodes(),
+                           [&](const v1::Node& node) { return is_on_machine(node, machine); })) {
+    host.mutable_machine_addresses()->Assign(machine.begin(), machine.end());
+  }
+  ASSIGN_OR_RETURN(const NameSet nodes, list_machine_nodes(step, host));
+  for (const std::string& name : nodes) {
+    if (is_node_up(*status, name)) {
+      host.add_colocated_nodes(name);
     }
   }
-  ASSIGN_OR_RETURN(const v1::StorageServerList list, step.client.list_all(client::kListStorageServers));
-  for (const v1::StorageServer& server : list.servers()) {
-    if (server.state() == v1::NODE_STATE_UP && server.status().failure_domain() == host.name()) {
-      nodes.insert("storage/" + server.name());
-    }
-  }
-  return std::vector(nodes.begin(), nodes.end());
+  return {};
+}
+
+void clear_machine(v1::RolloutHost& host) {
+  host.clear_machine_addresses();
+  host.clear_colocated_nodes();
 }
 
 Result<std::string> find_quorum_risk(Step& step, const v1::RolloutHost& host) {
-  if (host.colocated_nodes().empty()) {
+  ASSIGN_OR_RETURN(const NameSet machine_nodes, list_machine_nodes(step, host));
+  if (machine_nodes.empty()) {
     return "";
   }
   const auto has_role = [&](const std::string& role) {
-    return std::ranges::any_of(host.colocated_nodes(),
+    return std::ranges::any_of(machine_nodes,
                                [&](const std::string& node) { return node.starts_with(role + "/"); });
   };
-  ASSIGN_OR_RETURN(const NameSet rebooting_nodes, list_rebooting_nodes(step, host));
+  ASSIGN_OR_RETURN(const NameSet rebooting_nodes, list_rebooting_nodes(step, machine_nodes));
   ASSIGN_OR_RETURN(const v1::ClusterStatus* const status, step.fetch_cluster_status());
   if (!step.rollout.allows_controller_outage()) {
     if (const RoleCensus etcd = count_nodes(*status, "etcd", rebooting_nodes);
@@ -166,9 +199,7 @@ Result<std::string> find_quorum_risk(Step& step, const v1::RolloutHost& host) {
 Result<std::string> find_missing_node(Step& step, const v1::RolloutHost& host) {
   for (const std::string& name : host.colocated_nodes()) {
     ASSIGN_OR_RETURN(const v1::ClusterStatus* const status, step.fetch_cluster_status());
-    if (std::ranges::none_of(status->nodes(), [&](const v1::Node& node) {
-          return node.state() == v1::NODE_STATE_UP && format_node(node) == name;
-        })) {
+    if (!is_node_up(*status, name)) {
       return name;
     }
   }

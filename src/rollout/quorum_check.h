@@ -9,12 +9,12 @@ namespace handoff::rollout {
 // Returns why no host may leave service, or an empty string.
 Result<std::string> find_storage_risk(Step& step);
 
-// Returns the storage servers, controllers and etcd members on the machine of `host`, as "ROLE/NAME".
-// Precondition: host.is_fresh().
-Result<std::vector<std::string>> list_colocated_nodes(Step& step, const v1::Host& host);
+// Sets host.machine_addresses and host.colocated_nodes. Precondition: host_status.is_fresh().
+Result<> record_machine(Step& step, const v1::Host& host_status, v1::RolloutHost& host);
+void clear_machine(v1::RolloutHost& host);
 
-// Returns the quorum that would be lost if host.colocated_nodes went down together with those of all other
-// hosts whose command may have started, in any rollout. Otherwise returns an empty string.
+// Returns the quorum that would be lost if the nodes on the machine of `host` went down together with those
+// of all other hosts whose command may have started, in any rollout. Otherwise returns an empty string.
 Result<std::string> find_quorum_risk(Step& step, const v1::RolloutHost& host);
 
 // Returns the first of host.colocated_nodes that is not up, or an empty string.

@@ -2,6 +2,7 @@
 
 #include "client/wall_time.h"
 #include "protocol/enum_names.h"
+#include "rollout/execution.h"
 #include "rollout/step.h"
 
 namespace handoff::rollout {
@@ -66,7 +67,8 @@ Result<> prepare_resumption(v1::Rollout& rollout, const Resumption& resumption) 
   for (const std::string& name : resumption.ended_hosts) {
     ASSIGN_OR_RETURN(v1::RolloutHost* const host, find_host(rollout, name, "assume the end of the command of",
                                                             {v1::ROLLOUT_HOST_STATE_EXECUTING}));
-    if (const HostCommand command(host->output_path()); command.can_start() || command.has_started()) {
+    if (const HostCommand command(host->output_path());
+        command.can_start() || (command.has_started() && is_command_local(*host))) {
       return make_error(
           ErrorCode::kFailedPrecondition,
           "the command of host {} is on this machine, so 'handoff rollout resume {}' notices its end", name,

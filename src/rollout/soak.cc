@@ -61,32 +61,17 @@ bool is_running(const v1::Vm& vm) {
   return vm.state() == v1::VM_STATE_RUNNING || vm.state() == v1::VM_STATE_MIGRATING;
 }
 
-// Returns the name of a VM that has restarted since it was last seen on the host, or an empty string.
-Result<std::string> find_restarted_vm(const Step& step, const v1::VmList& vms, HostObservation& observation) {
-  std::map<std::string, uint64_t> restart_counts;
-  for (const v1::Vm& vm : vms.vms()) {
-    restart_counts[vm.name()] = vm.restart_count();
+// Returns whether a VM has crashed on the host since it returned to service, which fails the host.
+bool fail_after_vm_crash(v1::RolloutHost& host, const v1::Host& status) {
+  // A runner of an older version began the soak.
+  if (!host.has_vm_crash_count_after_command()) {
+    host.set_vm_crash_count_after_command(status.vm_crash_count());
   }
-  for (const auto& [name, previous_count] : observation.restart_counts_by_vm) {
-    if (restart_counts.contains(name)) {
-      if (restart_counts.at(name) > previous_count) {
-        return name;
-      }
-      continue;
-    }
-    const Result<v1::Vm> vm = step.client.call(client::kGetVm, make_name_request(name));
-    if (!vm && is_transient(vm.error())) {
-      return Failure(vm.error());
-    }
-    if (vm && vm->restart_count() > previous_count) {
-      return name;
-    }
-    if (vm && vm->state() == v1::VM_STATE_STARTING) {
-      restart_counts[name] = previous_count;
-    }
+  if (status.vm_crash_count() <= host.vm_crash_count_after_command()) {
+    return false;
   }
-  observation.restart_counts_by_vm = std::move(restart_counts);
-  return "";
+  fail_host(host, fmt::format("vm {} crashed on the host during the soak", status.last_crashed_vm()));
+  return true;
 }
 
 // Returns the VMs that the host's drain moved away. They ran there before the patch.
@@ -158,9 +143,6 @@ Result<bool> poll_migration(Step& step, v1::RolloutHost& host) {
   }
   observation.migration_id = 0;
   if (!migration || migration->status().outcome() == wire::MIGRATION_OUTCOME_COMPLETED) {
-    // The VM stays listed in restart_counts_by_vm, so a crash right after its arrival is noticed.
-    observation.restart_counts_by_vm[observation.offered_vms.back().name()] =
-        observation.offered_vms.back().restart_count();
     observation.offered_vms.pop_back();
   } else {
     record_rejection(host, observation, migration->status().reason());
@@ -221,13 +203,11 @@ Result<bool> check_vms(Step& step, v1::RolloutHost& host) {
   v1::ListRequest request;
   request.set_host(host.name());
   ASSIGN_OR_RETURN(const v1::VmList list, step.client.list_all(client::kListVms, request));
-  ASSIGN_OR_RETURN(const std::string restarted_vm, find_restarted_vm(step, list, observation));
-  if (!restarted_vm.empty()) {
-    fail_host(host, fmt::format("vm {} crashed on the host during the soak", restarted_vm));
-    return false;
-  }
-  if (std::ranges::any_of(list.vms(),
-                          [&](const v1::Vm& vm) { return is_running(vm) && vm.host() == host.name(); })) {
+  // A hypervisor that hangs may be an effect of the patch, whatever the other guests do.
+  const auto hung_vm = std::ranges::find(list.vms(), v1::VM_STATE_UNRESPONSIVE, &v1::Vm::state);
+  if (hung_vm == list.vms().end() && std::ranges::any_of(list.vms(), [&](const v1::Vm& vm) {
+        return is_running(vm) && vm.host() == host.name();
+      })) {
     if (!std::exchange(observation.has_run_vm, true)) {
       observation.soak_duration = 0s;
     }
@@ -235,7 +215,9 @@ Result<bool> check_vms(Step& step, v1::RolloutHost& host) {
     return true;
   }
   if (step.reported_hosts[host.name()].vm_count() > 0) {
-    const v1::Vm& vm = list.vms().empty() ? v1::Vm::default_instance() : list.vms(0);
+    const v1::Vm& vm = list.vms().empty()            ? v1::Vm::default_instance()
+                       : hung_vm != list.vms().end() ? *hung_vm
+                                                     : list.vms(0);
     host.set_reason(list.vms().empty() ? "a VM is arriving"
                                        : fmt::format("vm {} is {}: {}", vm.name(),
                                                      wire::get_enum_name(vm.state()), vm.reason()));
@@ -269,6 +251,7 @@ Result<> finish_soak(Step& step, v1::RolloutHost& host) {
 void begin_soak(v1::RolloutHost& host, const v1::Host& status) {
   host.set_state(v1::ROLLOUT_HOST_STATE_SOAKING);
   host.set_crash_count_after_command(status.crash_count());
+  host.set_vm_crash_count_after_command(status.vm_crash_count());
   host.set_soak_start_time_ns(client::get_wall_time_ns());
 }
 
@@ -285,6 +268,9 @@ Result<> poll_soak(Step& step, v1::RolloutHost& host) {
     return {};
   }
   if (soak_duration > 0s) {
+    if (fail_after_vm_crash(host, step.reported_hosts[host.name()])) {
+      return {};
+    }
     if (!observation.take_poll(std::min(kPollInterval, soak_duration / 4)) && !is_last_poll) {
       return {};
     }

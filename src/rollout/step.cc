@@ -24,6 +24,13 @@ Result<const v1::VmList*> Step::fetch_vms() {
   return &*vms;
 }
 
+Result<const v1::StorageServerList*> Step::fetch_storage_servers() {
+  if (!storage_servers) {
+    ASSIGN_OR_RETURN(storage_servers, client.list_all(client::kListStorageServers));
+  }
+  return &*storage_servers;
+}
+
 Result<v1::Host> Step::fetch_host(const v1::RolloutHost& host) const {
   return client.call(client::kGetHost, client::make_name_request(host.name()));
 }

@@ -35,7 +35,6 @@ struct HostObservation {
   Duration soak_duration = 0s;
   bool is_soak_advancing = false;
   bool has_run_vm = false;
-  std::map<std::string, uint64_t> restart_counts_by_vm;
   uint64_t migration_id = 0;
   // One for each attempt to move a VM to the host that is active or has failed.
   std::vector<v1::Vm> offered_vms;
@@ -71,10 +70,12 @@ struct Step {
   ProcessTable processes;
   std::optional<v1::ClusterStatus> cluster_status;
   std::optional<v1::VmList> vms;
+  std::optional<v1::StorageServerList> storage_servers;
 
   HostObservation& get_observation(const v1::RolloutHost& host) { return observations.hosts[host.name()]; }
   Result<const v1::ClusterStatus*> fetch_cluster_status();
   Result<const v1::VmList*> fetch_vms();
+  Result<const v1::StorageServerList*> fetch_storage_servers();
   // Asks the host itself.
   Result<v1::Host> fetch_host(const v1::RolloutHost& host) const;
 };

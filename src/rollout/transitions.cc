@@ -3,14 +3,31 @@
 #include "client/drain_format.h"
 #include "rollout/admission.h"
 #include "rollout/execution.h"
+#include "rollout/quorum_check.h"
 #include "rollout/record.h"
 #include "rollout/soak.h"
 
 namespace handoff::rollout {
 namespace {
 
+// Returns whether a drain may start. Otherwise it records the cause in `host`. A retry has had no admission,
+// and any other admission can be old.
+Result<bool> check_drain_start(Step& step, v1::RolloutHost& host) {
+  if (const std::string reason = find_stop_reason(step.rollout); !reason.empty()) {
+    abandon_attempt(host, v1::ROLLOUT_HOST_STATE_PENDING, reason);
+    return false;
+  }
+  ASSIGN_OR_RETURN(*host.mutable_reason(),
+                   step.rollout.is_paused() ? "the rollout is paused" : find_storage_risk(step));
+  return host.reason().empty();
+}
+
 // Each host has its own drain, which ends, fails and is cancelled independently.
 Result<> start_drain(Step& step, v1::RolloutHost& host) {
+  ASSIGN_OR_RETURN(const bool may_start, check_drain_start(step, host));
+  if (!may_start) {
+    return {};
+  }
   v1::DrainRequest request = step.rollout.drain_options();
   request.add_hosts(host.name());
   request.set_rollout(step.rollout.name());

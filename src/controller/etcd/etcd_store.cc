@@ -16,7 +16,7 @@ namespace etcd = etcdserverpb;
 // Short enough to try three members within one lease.
 constexpr Duration kLeaseCallTimeout = 1s;
 constexpr Duration kCallTimeout = 3s;
-constexpr Duration kStatusTimeout = 500ms;
+constexpr Duration kMinStatusTimeout = 500ms;
 constexpr int64_t kMaxPageEntryCount = 8192;
 constexpr int64_t kRetainedRevisionCount = 1000;
 
@@ -121,15 +121,19 @@ class EtcdStore : public MetadataStore {
 
   Task<Result<std::vector<StoreMember>>> list_members() override {
     const etcd::Empty request;
+    const TimePoint start_time = get_time();
+    const size_t first_index = endpoint_index_;
+    CO_ASSIGN_OR_RETURN(const auto response,
+                        co_await call_any(&etcd::Cluster::Stub::AsyncMemberList, request));
+    // A member is down if it answers much later than another one, and not merely because etcd is slow.
+    const Duration latency = endpoint_index_ == first_index ? get_time() - start_time : 0s;
+    const Duration timeout = std::min(kMinStatusTimeout + 4 * latency, kCallTimeout);
     std::vector<Task<Result<etcd::StatusResponse>>> calls;
     calls.reserve(endpoints_.size());
     for (EtcdEndpoint& endpoint : endpoints_) {
-      calls.push_back(
-          call_endpoint(endpoint, &etcd::Maintenance::Stub::AsyncStatus, request, kStatusTimeout));
+      calls.push_back(call_endpoint(endpoint, &etcd::Maintenance::Stub::AsyncStatus, request, timeout));
     }
     const auto statuses = co_await collect_results(std::move(calls));
-    CO_ASSIGN_OR_RETURN(const auto response,
-                        co_await call_any(&etcd::Cluster::Stub::AsyncMemberList, request));
     std::vector<StoreMember> members;
     for (const etcd::Member& member : response.members()) {
       const auto status = std::ranges::find_if(statuses, [&](const auto& result) {
@@ -138,7 +142,8 @@ class EtcdStore : public MetadataStore {
       members.push_back({.name = member.name(),
                          .address = member.client_urls().empty() ? "" : member.client_urls(0),
                          .is_up = status != statuses.end(),
-                         .is_leader = status != statuses.end() && (*status)->leader() == member.id()});
+                         .is_leader = status != statuses.end() && (*status)->leader() == member.id(),
+                         .is_learner = member.is_learner()});
     }
     std::ranges::sort(members, {}, &StoreMember::name);
     co_return members;

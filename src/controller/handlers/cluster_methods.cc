@@ -12,6 +12,7 @@ void add_members(v1::ClusterStatus& status, const char* role, const std::vector<
     node.set_state(member.is_up ? v1::NODE_STATE_UP : v1::NODE_STATE_DOWN);
     node.set_address(member.address);
     node.set_is_leader(member.is_leader);
+    node.set_is_learner(member.is_learner);
   }
 }
 

@@ -13,6 +13,8 @@ v1::Host describe_host(const Host& host) {
   description.set_is_cordoned(host.record.is_cordoned());
   *description.mutable_cordon_owners() = host.record.cordon_owners();
   description.set_crash_count(host.record.crash_count());
+  description.set_vm_crash_count(host.record.vm_crashes().count());
+  description.set_last_crashed_vm(host.record.vm_crashes().last_vm());
   *description.mutable_labels() = host.record.labels();
   description.set_incarnation(host.record.incarnation());
   description.set_vm_count(host.load.vm_count);
@@ -61,6 +63,7 @@ Result<v1::Host> uncordon_host(Term& term, const v1::NameRequest& request) {
   ASSIGN_OR_RETURN(const auto host, term.inventory.find_host(request.name()));
   RETURN_IF_ERROR(check_no_rollout_holds(term.inventory, request.name()));
   RETURN_IF_ERROR(term.drains.check_not_draining(request.name()));
+  term.drains.record_uncordon(request.name());
   clear_cordons(term.inventory, *host);
   if (host->diagnosis.cause == HostHealth::Cause::kVmFailures) {
     host->health.clear_vm_failures();

@@ -7,6 +7,8 @@ namespace handoff::controller {
 namespace {
 
 constexpr char kLeaderKey[] = "/handoff/leader";
+// Never written.
+constexpr char kAbsentKey[] = "/handoff/absent";
 constexpr std::string_view kControllerPrefix = "/handoff/controllers/";
 constexpr Duration kRenewalInterval = 500ms;
 constexpr Duration kRetryInterval = 200ms;
@@ -24,10 +26,9 @@ Task<Result<>> LeaderElection::acquire_leadership(bool replaces_own_name) {
   lease_expiry_time_ = grant_time + kLeaderLeaseDuration;
   tasks_.spawn(renew_lease_periodically());
 
-  const std::string registration_key = std::string(kControllerPrefix) + name_;
-  Transaction registration{registration_key, std::nullopt, {{registration_key, address_, lease_id_}}};
-  // The second commit replaces the registration of an earlier lease.
-  CO_ASSIGN_OR_RETURN(registration.expected_value, co_await store_.commit(registration));
+  // Unconditional, because the registration of an earlier lease can expire at any time.
+  const Transaction registration{
+      kAbsentKey, std::nullopt, {{std::string(kControllerPrefix) + name_, address_, lease_id_}}};
   CO_RETURN_IF_ERROR(co_await store_.commit(registration));
 
   Transaction campaign{kLeaderKey, std::nullopt, {{kLeaderKey, format_leader_value(0), lease_id_}}};

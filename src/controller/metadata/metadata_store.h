@@ -40,6 +40,7 @@ struct StoreMember {
   std::string address;
   bool is_up = false;
   bool is_leader = false;
+  bool is_learner = false;
 };
 
 // A linearizable key-value store with leases: etcd in production. Every call has a timeout. A call that

@@ -80,6 +80,7 @@ Result<std::shared_ptr<Drain>> DrainScheduler::start_drain(const v1::DrainReques
     if (record.state() == v1::DRAIN_STATE_RUNNING &&
         std::equal(names.begin(), names.end(), request.hosts().begin(), request.hosts().end())) {
       RETURN_IF_ERROR(check_is_repetition(record, request));
+      RETURN_IF_ERROR(restart_uncordoned_hosts(active.drain));
       cordon_drained_hosts(inventory_, request);
       return active.drain;
     }
@@ -130,6 +131,34 @@ void DrainScheduler::activate_drain(const std::shared_ptr<Drain>& drain) {
     }
   }
   examine_all_hosts(*drain);
+}
+
+void DrainScheduler::record_uncordon(const std::string& host_name) {
+  for (const auto& [drain_id, active] : active_drains_) {
+    const auto host = active.drain->hosts.find(host_name);
+    if (host != active.drain->hosts.end() && !host->second.was_uncordoned()) {
+      stored::DrainHost& record = host->second;
+      record.set_was_uncordoned(true);
+      record.mutable_status()->set_is_safe_to_reboot(false);
+      add_blocker(*record.mutable_status(), "host", host_name, "it was uncordoned after its drain had ended");
+      inventory_.save_record(record);
+    }
+  }
+}
+
+Result<> DrainScheduler::restart_uncordoned_hosts(const std::shared_ptr<Drain>& drain) {
+  for (const auto& [name, record] : drain->hosts) {
+    RETURN_IF_ERROR(record.was_uncordoned() ? check_not_draining(name) : Result<>());
+  }
+  for (auto& [name, record] : drain->hosts) {
+    if (record.was_uncordoned()) {
+      record.clear_was_uncordoned();
+      *record.mutable_status() = make_drain_host(*inventory_.hosts.at(name));
+      inventory_.save_record(record);
+    }
+  }
+  activate_drain(drain);
+  return {};
 }
 
 void DrainScheduler::stop_drain(Drain& drain, v1::DrainState state) {

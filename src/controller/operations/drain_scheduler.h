@@ -25,6 +25,8 @@ class DrainScheduler {
   // Precondition: the drain is not active.
   void erase_drain(uint64_t drain_id);
   void record_migration_end(const v1::Migration& migration);
+  // Withdraws is_safe_to_reboot in the active drains that have finished with the host.
+  void record_uncordon(const std::string& host_name);
 
   v1::Drain describe_drain(const Drain& drain) const;
   // Fails if an active drain has not finished with the host.
@@ -47,6 +49,8 @@ class DrainScheduler {
   };
 
   void activate_drain(const std::shared_ptr<Drain>& drain);
+  // Drains the hosts again that were uncordoned after `drain` had finished with them.
+  Result<> restart_uncordoned_hosts(const std::shared_ptr<Drain>& drain);
   HostDrain* find_host_drain(const v1::Migration& migration);
   Task<> schedule_forever();
   // Lowers wake_time to the time of an update that it postpones.

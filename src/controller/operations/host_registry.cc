@@ -6,6 +6,7 @@
 #include "common/names.h"
 #include "controller/state/cordons.h"
 #include "controller/state/storage_sample.h"
+#include "controller/state/vm_crashes.h"
 #include "protocol/cluster_id.h"
 #include "protocol/enum_names.h"
 
@@ -122,6 +123,7 @@ void HostRegistry::update_host(Host& host, const wire::HostStatus& status, bool 
   const bool has_crashed = host.record.incarnation() != 0 && !host.record.is_restarting() &&
                            host.record.incarnation() != status.incarnation();
   record.set_crash_count(host.record.crash_count() + (has_crashed ? 1 : 0));
+  *record.mutable_vm_crashes() = host.record.vm_crashes();
   if (!google::protobuf::util::MessageDifferencer::Equals(record, host.record)) {
     host.record = std::move(record);
     context_.inventory.save_host(host);
@@ -130,6 +132,7 @@ void HostRegistry::update_host(Host& host, const wire::HostStatus& status, bool 
   if (!is_first_report && read_bytes > host.cache.base_storage_read_bytes()) {
     base_read_bytes_ += read_bytes - host.cache.base_storage_read_bytes();
   }
+  count_guest_faults(context_.inventory, host, status);
   adopt_cordons(context_.inventory, host, status.cordons());
   host.certificate_expiry_time_ns = status.certificate_expiry_time_ns();
   host.cache = status.cache();

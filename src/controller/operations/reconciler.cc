@@ -4,6 +4,7 @@
 
 #include "controller/state/crash_backoff.h"
 #include "controller/state/group_record.h"
+#include "controller/state/vm_crashes.h"
 
 namespace handoff::controller {
 namespace {
@@ -110,6 +111,7 @@ Task<Result<>> Reconciler::reconcile_vm(Group& group) {
     if (record.should_run() && !record.needs_restart()) {
       record_crash(group, *inventory_.hosts.at(record.owner().host()),
                    sanitize_reason("the guest's process ended: " + owner_status->vm_reason()));
+      require_restart(inventory_, group);
     }
     record.set_needs_restart(record.should_run());
     inventory_.save_record(record);
@@ -131,7 +133,9 @@ Task<Result<>> Reconciler::reconcile_vm(Group& group) {
     group.reason.clear();
     co_return {};
   }
-  record.set_needs_restart(record.needs_restart() || record.has_owner() || record.is_abandoned());
+  if (record.has_owner() || record.is_abandoned()) {
+    require_restart(inventory_, group);
+  }
   if (get_time() < group.restart_time) {
     co_return make_error(ErrorCode::kUnavailable, "the restart waits in a backoff: the VM {}",
                          describe_crashes(group));

@@ -13,6 +13,7 @@ void ConditionMonitor::handle_event(const Json& event) {
   const std::string name = get_string(event, "/event");
   if (name == "GUEST_PANICKED" || name == "GUEST_CRASHLOADED") {
     has_panicked_ = true;
+    ++fault_count_;
   } else if (name == "RESET") {
     has_panicked_ = false;
   } else if (name == "RESUME" || name == "WAKEUP") {
@@ -27,7 +28,8 @@ void ConditionMonitor::handle_event(const Json& event) {
 Task<Result<std::string>> ConditionMonitor::update_run_state() {
   CO_ASSIGN_OR_RETURN(const Json status,
                       co_await monitor_.execute_command("query-status", Json::object(), kNoCommandTimeout));
-  run_state_ = get_string(status, "/status");
+  const std::string previous_state = std::exchange(run_state_, get_string(status, "/status"));
+  fault_count_ += run_state_ == "internal-error" && run_state_ != previous_state ? 1 : 0;
   io_error_update_count_ =
       std::exchange(has_new_io_error_, false) ? std::min(io_error_update_count_ + 1, 2) : 0;
   co_return run_state_;
@@ -37,6 +39,7 @@ void ConditionMonitor::add_condition(wire::GroupStatus& status) const {
   auto [condition, reason] = get_condition();
   status.set_vm_condition(condition);
   status.set_vm_reason(std::move(reason));
+  status.set_vm_fault_count(fault_count_);
 }
 
 std::pair<wire::VmCondition, std::string> ConditionMonitor::get_condition() const {

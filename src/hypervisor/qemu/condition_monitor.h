@@ -27,6 +27,7 @@ class ConditionMonitor {
   InstanceDirectory directory_;
   std::string run_state_;
   bool has_panicked_ = false;
+  uint64_t fault_count_ = 0;
   std::string last_io_error_;
   bool has_new_io_error_ = false;
   // The consecutive updates that followed an I/O error. The driver resumes the guest after each error, so

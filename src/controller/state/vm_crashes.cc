@@ -1,0 +1,45 @@
+#include "controller/state/vm_crashes.h"
+
+namespace handoff::controller {
+namespace {
+
+void add_crashes(Host& host, const Group& group, uint64_t crash_count) {
+  stored::VmCrashes& crashes = *host.record.mutable_vm_crashes();
+  crashes.set_count(crashes.count() + crash_count);
+  crashes.set_last_vm(group.get_name());
+}
+
+}  // namespace
+
+void require_restart(Inventory& inventory, Group& group) {
+  if (const auto host = inventory.find_host(group.record.last_host());
+      host && !group.record.needs_restart()) {
+    add_crashes(**host, group, 1);
+    inventory.save_host(**host);
+  }
+  group.record.set_needs_restart(true);
+}
+
+void count_guest_faults(Inventory& inventory, Host& host, const wire::HostStatus& status) {
+  const auto& counted_faults = host.record.vm_crashes().counted_faults();
+  std::map<uint64_t, uint64_t> previous_counts(counted_faults.begin(), counted_faults.end());
+  std::map<uint64_t, uint64_t> counts;
+  for (const wire::GroupStatus& reported : status.groups()) {
+    if (const auto group = inventory.find_group(reported.group_id());
+        group && reported.vm_fault_count() > 0) {
+      const uint64_t count = counts[reported.group_id()] = reported.vm_fault_count();
+      if (const uint64_t previous_count = previous_counts[reported.group_id()]; count != previous_count) {
+        // A lower count is that of a new copy of the VM.
+        add_crashes(host, **group, count > previous_count ? count - previous_count : count);
+      }
+    }
+  }
+  if (counts != previous_counts) {
+    auto& stored_counts = *host.record.mutable_vm_crashes()->mutable_counted_faults();
+    stored_counts.clear();
+    stored_counts.insert(counts.begin(), counts.end());
+    inventory.save_host(host);
+  }
+}
+
+}  // namespace handoff::controller

@@ -1,0 +1,14 @@
+#pragma once
+
+// Counts the crashes of VMs for each host, so that a rollout's soak cannot miss one between its polls.
+
+#include "controller/state/inventory.h"
+
+namespace handoff::controller {
+
+// Sets needs_restart. If it was not set, the crash counts for the VM's last host. The caller saves the group.
+void require_restart(Inventory& inventory, Group& group);
+// Counts the faults of guests in `status` that no earlier report has shown.
+void count_guest_faults(Inventory& inventory, Host& host, const wire::HostStatus& status);
+
+}  // namespace handoff::controller
