@@ -12,6 +12,11 @@ namespace handoff::wire {
 
 inline constexpr rpc::Method<CompareReplicasRequest, CompareReplicasResponse> kCompareReplicas{
     114, "CompareReplicas", {Role::kController, Role::kStorage}};
+inline constexpr rpc::Method<ResolvePartialCopyRequest, ResolvePartialCopyResponse> kResolvePartialCopy{
+    120, "ResolvePartialCopy", {Role::kController}};
+inline constexpr rpc::Method<TestWriteRequest, TestWriteResponse> kTestWrite{
+    121, "TestWrite", {Role::kController}};
+inline constexpr rpc::Method<SetLabelRequest, LogResponse> kSetLabel{122, "SetLabel", {Role::kController}};
 
 // Adds `finding` to the one of the same kind and server, if there is one.
 inline void add_finding(std::vector<ComparisonFinding>& findings, const ComparisonFinding& finding) {

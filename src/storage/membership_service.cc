@@ -15,6 +15,14 @@ Result<> validate_numbered_membership(const wire::Membership& membership) {
   return wire::validate_membership(membership);
 }
 
+Result<> validate_label(const std::string& label) {
+  if (label.size() > wire::kMaxLabelSize) {
+    return make_error(ErrorCode::kLimitExceeded, "the label is too large: size={} max_size={}", label.size(),
+                      wire::kMaxLabelSize);
+  }
+  return {};
+}
+
 bool has_same_servers(const wire::Membership& left, const wire::Membership& right) {
   constexpr auto kGetId = &wire::StorageServer::server_id;
   return std::ranges::equal(left.members(), right.members(), {}, kGetId, kGetId) &&
@@ -25,11 +33,19 @@ bool has_same_servers(const wire::Membership& left, const wire::Membership& righ
 
 Task<Result<wire::LogResponse>> MembershipService::handle_create_log(const wire::CreateLogRequest& request) {
   CO_RETURN_IF_ERROR(validate_numbered_membership(request.membership()));
-  if (request.label().size() > wire::kMaxLabelSize) {
-    co_return make_error(ErrorCode::kLimitExceeded, "the label is too large: size={} max_size={}",
-                         request.label().size(), wire::kMaxLabelSize);
-  }
+  CO_RETURN_IF_ERROR(validate_label(request.label()));
   co_return co_await make_vote(request.log_id(), create_replica(request));
+}
+
+Task<Result<wire::LogResponse>> MembershipService::handle_set_label(const wire::SetLabelRequest& request) {
+  CO_RETURN_IF_ERROR(validate_label(request.label()));
+  const wire::LogStatus status = replicas_.check_replica(request.log_id());
+  if (status == wire::LOG_STATUS_OK) {
+    Replica& replica = *replicas_.find_entry(request.log_id());
+    replica.set_label(request.label());
+    replica.set_membership(wire::Membership(replica.get_attributes().membership()));
+  }
+  co_return co_await replicas_.make_response(request.log_id(), status);
 }
 
 Task<Result<wire::LogResponse>> MembershipService::handle_set_membership(

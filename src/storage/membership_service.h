@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/repair.pb.h"
 #include "storage/replica_table.h"
 
 namespace handoff::storage {
@@ -11,6 +12,7 @@ class MembershipService {
 
   Task<Result<wire::LogResponse>> handle_create_log(const wire::CreateLogRequest& request);
   Task<Result<wire::LogResponse>> handle_set_membership(const wire::SetMembershipRequest& request);
+  Task<Result<wire::LogResponse>> handle_set_label(const wire::SetLabelRequest& request);
   Task<Result<wire::LogResponse>> handle_delete_log(const wire::DeleteLogRequest& request);
   Task<Result<wire::ListLogsResponse>> handle_list_logs(const wire::ListLogsRequest& request);
 

@@ -11,6 +11,10 @@
 namespace handoff::storage {
 namespace {
 
+// A shard whose device completes no write for this long is reported as offline. Its engine stays open,
+// because the write may still complete.
+constexpr Duration kWriteStallTimeout = 30s;
+
 std::string make_format_marker(const ShardLocation& location) {
   return fmt::format("{:016x} {}/{}", location.identity.server_id(), location.shard_index,
                      location.identity.shard_count());
@@ -126,6 +130,10 @@ ShardReport Shard::make_report() const {
                      .credit_waits = context_.credits.get_wait_histogram(),
                      .statistics = context_.statistics,
                      .engine = engine_->get_statistics()};
+  if (report.engine.pending_write_duration >= kWriteStallTimeout) {
+    report.fault = Error{ErrorCode::kTimeout, fmt::format("the device has completed no write for {}s",
+                                                          report.engine.pending_write_duration / 1s)};
+  }
   report.is_full = engine_->is_full();
   report.scrub = scrubber_.get_progress();
   report.unverified_replica_count = context_.unverified_log_ids.size();
@@ -218,6 +226,14 @@ void Shard::register_handlers() {
   add_handler(wire::kReadExportTail, exports_, &ExportService::handle_read_tail);
   add_handler(wire::kEndExport, exports_, &ExportService::handle_end);
   add_handler(wire::kCatchUp, catch_up_, &CatchUpService::handle_catch_up);
+  add_handler(wire::kResolvePartialCopy, partial_copies_, &PartialCopyService::handle_resolve);
+  add_handler(wire::kSetLabel, membership_, &MembershipService::handle_set_label);
+  add_handler(wire::kTestWrite, *this, &Shard::handle_test_write);
+}
+
+Task<Result<wire::TestWriteResponse>> Shard::handle_test_write(const wire::TestWriteRequest& /*request*/) {
+  CO_RETURN_IF_ERROR(co_await engine_->test_write());
+  co_return wire::TestWriteResponse();
 }
 
 Result<> Shard::check_log_id(uint64_t log_id) const {

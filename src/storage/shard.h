@@ -6,6 +6,7 @@
 #include "storage/export_service.h"
 #include "storage/forwarding_service.h"
 #include "storage/membership_service.h"
+#include "storage/partial_copy_service.h"
 #include "storage/read_service.h"
 #include "storage/server_options.h"
 #include "storage/shard_report.h"
@@ -56,6 +57,7 @@ class Shard {
   void add_handler(const rpc::Method<Request, Response>& method, Service& service, Handler handler);
   template <typename Request>
   Result<> check_call(const rpc::Call<Request>& call);
+  Task<Result<wire::TestWriteResponse>> handle_test_write(const wire::TestWriteRequest& request);
   Result<> check_log_id(uint64_t log_id) const;
   Result<> check_witness(const wire::ServerWitness& witness);
   Result<> check_failure() const;
@@ -78,6 +80,7 @@ class Shard {
   ReadService reads_{context_, replicas_, scrubber_, verifier_};
   ExportService exports_{context_, replicas_, scrubber_};
   CatchUpService catch_up_{context_, replicas_, verifier_};
+  PartialCopyService partial_copies_{context_, replicas_};
   rpc::Server server_{context_.runtime};
   TaskScope scope_;
 };

@@ -14,7 +14,7 @@ namespace handoff::storage {
 struct ShardReport {
   static constexpr size_t kMaxDamagedLogCount = 64;
 
-  // If it is set, the shard is offline and has no other figure.
+  // If it is set, the shard is offline. It has other figures only if its device is stalled.
   std::optional<Error> fault;
   wire::ServerWitness witness;
   // The durable counter when the shard started.

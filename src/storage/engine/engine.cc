@@ -98,6 +98,8 @@ class LogStructuredEngine final : public Engine {
     return core_.writer.wait_until_durable(log_id, traffic_class);
   }
 
+  Task<Result<>> test_write() override { return core_.writer.test_write(); }
+
   bool has_capacity(wire::TrafficClass traffic_class) const override {
     return admission_.has_capacity(traffic_class);
   }
@@ -166,6 +168,7 @@ class LogStructuredEngine final : public Engine {
     statistics.used_bytes = core_.segments.get_used_bytes();
     statistics.log_count = logs_.size();
     statistics.data_extent_count = core_.map_usage.get_extent_count();
+    statistics.pending_write_duration = core_.writer.get_pending_write_duration();
     return statistics;
   }
 

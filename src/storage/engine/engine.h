@@ -67,6 +67,8 @@ class Engine {
 
   // Waits until the log's earlier mutations are durable, and raises their priority to traffic_class.
   virtual Task<Result<>> wait_until_durable(uint64_t log_id, wire::TrafficClass traffic_class) = 0;
+  // Waits until the device has completed one more write. It changes neither a log nor the durable counter.
+  virtual Task<Result<>> test_write() = 0;
   // Backpressure. Mutations never block, so the caller waits for capacity before it appends extents.
   // TRAFFIC_CLASS_SWITCHOVER always has capacity. A full pool does not block this wait.
   virtual bool has_capacity(wire::TrafficClass traffic_class) const = 0;

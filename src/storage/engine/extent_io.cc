@@ -13,12 +13,7 @@ constexpr uint64_t kMaxReadGap = 16 * kKiB;
 
 // An I/O error is damage of these blocks only if the device can still write. Otherwise the engine faults.
 Task<Result<Buffer>> repeat_failed_read(Core& core, ByteRange blocks) {
-  format::Operation probe;
-  probe.mutable_rewrite();
-  const uint64_t stream_id = core.runtime.generate_random() | 1;
-  core.writer.submit_operation(stream_id, std::move(probe), {}, wire::TRAFFIC_CLASS_GUEST,
-                               [](const format::Operation& /*written*/, Address /*address*/) {});
-  CO_RETURN_IF_ERROR(co_await core.writer.wait_until_durable(stream_id, wire::TRAFFIC_CLASS_GUEST));
+  CO_RETURN_IF_ERROR(co_await core.writer.test_write());
   Result<Buffer> result = co_await core.segments.read_blocks(blocks.offset, blocks.length);
   if (!result && result.error().code == ErrorCode::kIoError) {
     result.error().code = ErrorCode::kCorruption;

@@ -70,6 +70,15 @@ Task<Result<>> LogWriter::wait_for_all_streams() {
   });
 }
 
+Task<Result<>> LogWriter::test_write() {
+  format::Operation operation;
+  operation.mutable_rewrite();
+  const uint64_t stream_id = context_.runtime.generate_random() | 1;
+  submit_operation(stream_id, std::move(operation), {}, wire::TRAFFIC_CLASS_GUEST,
+                   [](const format::Operation& /*written*/, Address /*address*/) {});
+  return wait_until_durable(stream_id, wire::TRAFFIC_CLASS_GUEST);
+}
+
 Task<Result<>> LogWriter::write_batches() {
   bool is_sealed = true;
   while (true) {
@@ -150,7 +159,9 @@ Task<Result<>> LogWriter::write_batch(Batch batch) {
   buffers.front() = encode_batch_prefix(start, list);
   Address address = start.address + buffers.front().size();
 
+  write_start_time_ = get_time();
   CO_RETURN_IF_ERROR(co_await write_and_sync(start.address, std::move(buffers)));
+  write_start_time_.reset();
 
   for (size_t index = 0; index < batch.writes.size(); ++index) {
     const QueuedWrite& write = batch.writes[index];

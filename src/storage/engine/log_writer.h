@@ -25,11 +25,16 @@ class LogWriter {
   Task<Result<>> wait_until_durable(uint64_t stream_id, wire::TrafficClass traffic_class);
   // Waits for the earlier operations of every stream, without raising their priority.
   Task<Result<>> wait_for_all_streams();
+  // Writes an operation without an effect, and waits until it is durable.
+  Task<Result<>> test_write();
 
   // The end of the batches whose callbacks have run.
   const LogHead& get_head() const { return head_; }
   uint64_t get_pending_bytes() const { return pending_bytes_; }
   uint64_t get_target_size() const { return sizer_.get_target_size(); }
+  Duration get_pending_write_duration() const {
+    return write_start_time_ ? get_time() - *write_start_time_ : Duration();
+  }
 
  private:
   struct Batch {
@@ -63,6 +68,7 @@ class LogWriter {
   uint64_t last_ticket_ = 0;
   uint64_t pending_bytes_ = 0;
   BatchSizer sizer_;
+  std::optional<TimePoint> write_start_time_;
   TimePoint bulk_resume_time_ = TimePoint::min();
   // The consecutive batches that left out the oldest operation.
   uint64_t overtaking_batch_count_ = 0;

@@ -123,6 +123,8 @@ struct EngineStatistics {
   uint64_t log_count = 0;
   // In the index, as of the last checkpoint.
   uint64_t data_extent_count = 0;
+  // For how long the device has not completed the current write to the data log, or 0.
+  Duration pending_write_duration{};
   // The remaining fields are counters since the engine was opened.
   uint64_t appended_bytes = 0;
   uint64_t read_bytes = 0;
