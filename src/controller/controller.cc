@@ -56,6 +56,7 @@ Controller::Controller(Runtime& runtime, MetadataStore& store, ControllerOptions
         CO_RETURN_IF_ERROR(check_reporter(call.peer, call.message.name()));
         CO_ASSIGN_OR_RETURN(auto response,
                             co_await run_in_term([status = std::move(call.message)](Term& term) mutable {
+                              term.storage_registry.record_witnesses(status.witnesses());
                               return term.host_registry.handle_report(std::move(status));
                             }));
         if (!election_->is_lease_valid()) {

@@ -29,7 +29,10 @@ Result<HostedGroup*> GroupTable::add_group(const wire::GroupLayout& layout,
   }
   auto group = std::make_unique<HostedGroup>(environment_, history_, consoles_, layout,
                                              attachment_id.value_or(environment_.runtime.generate_random()),
-                                             [this, group_id] { groups_.extract(group_id); });
+                                             [this, group_id] {
+                                               ++removed_group_count_;
+                                               groups_.extract(group_id);
+                                             });
   return groups_.emplace(group_id, std::move(group)).first->second.get();
 }
 

@@ -22,6 +22,7 @@ class GroupTable {
   // Controller leases extend the returned deadline while it exists.
   std::shared_ptr<const CommandDeadline> track_deadline(CommandDeadline deadline);
   bool is_stopping() const { return is_stopping_; }
+  uint64_t get_removed_group_count() const { return removed_group_count_; }
   MigrationHistory& get_history() { return history_; }
   const ConsoleArchive& get_consoles() const { return consoles_; }
 
@@ -37,6 +38,7 @@ class GroupTable {
   std::optional<wire::HostStatusId> fence_;
   std::vector<std::weak_ptr<CommandDeadline>> deadlines_;
   bool is_stopping_ = false;
+  uint64_t removed_group_count_ = 0;
   std::map<uint64_t, std::unique_ptr<HostedGroup>> groups_;
 };
 

@@ -5,6 +5,7 @@
 #include "host/control_requests.h"
 #include "host/handoff_requests.h"
 #include "host/host_metrics.h"
+#include "io/combinators.h"
 #include "protocol/host_methods.h"
 #include "protocol/limits.h"
 #include "protocol/report_methods.h"
@@ -99,8 +100,15 @@ Task<Result<>> Host::suspend_groups() {
     CO_ASSIGN_OR_RETURN(const auto groups, std::move(result));
     clean_stop.mutable_groups()->Add(groups.begin(), groups.end());
   }
-  co_return co_await write_clean_stop(runtimes_[0]->get_file_system(), options_.data_directory,
-                                      std::move(clean_stop));
+  co_await collect_witnesses();
+  co_await directory_.save_witnesses();
+  CO_RETURN_IF_ERROR(co_await write_clean_stop(runtimes_[0]->get_file_system(), options_.data_directory,
+                                               std::move(clean_stop)));
+  // Another host may acquire the disks before this one returns with the witnesses of its last flushes.
+  if (co_await count_removed_groups() != reported_removed_group_count_) {
+    std::ignore = co_await run_with_timeout(send_report(), kReportTimeout, "the last report");
+  }
+  co_return {};
 }
 
 Task<Result<>> Host::stop_shards() {
@@ -225,9 +233,22 @@ Task<Result<wire::HostStatus>> Host::fence_commands(wire::CordonState cordons) {
 }
 
 Task<Result<>> Host::send_report() {
-  CO_ASSIGN_OR_RETURN(const wire::HostStatus status, co_await collect_status());
+  CO_ASSIGN_OR_RETURN(wire::HostStatus status, co_await collect_status());
+  // No request carries the witnesses of a removed group. The repetition reaches a leader that has lost them.
+  const uint64_t removed_group_count = co_await count_removed_groups();
+  const bool should_add_witnesses =
+      removed_group_count != reported_removed_group_count_ || get_time() >= next_witness_report_time_;
+  if (should_add_witnesses) {
+    co_await collect_witnesses();
+    const std::vector<wire::ServerWitness> witnesses = directory_.list_witnesses();
+    status.mutable_witnesses()->Assign(witnesses.begin(), witnesses.end());
+  }
   CO_ASSIGN_OR_RETURN(const wire::HostReportResponse response,
                       co_await controller_.call(wire::kReportHost, status, kReportTimeout));
+  if (should_add_witnesses) {
+    reported_removed_group_count_ = removed_group_count;
+    next_witness_report_time_ = get_time() + wire::kWitnessSaveInterval;
+  }
   cordons_.start_update(response.cordons());
   directory_.adopt_cluster_id(response.cluster_id());
   storage_check_.ping_servers(response.check_servers());
@@ -246,19 +267,33 @@ Task<> Host::send_periodic_reports() {
   }
 }
 
-Task<> Host::save_witnesses_periodically() {
+Task<> Host::collect_witnesses() {
   const auto list_witnesses = [](HostShard& shard) -> Task<Result<std::vector<wire::ServerWitness>>> {
     co_return shard.storage_pool.list_witnesses();
   };
+  for (const auto& result : co_await collect_results(shards_.call_all(*runtimes_[0], list_witnesses))) {
+    if (result) {
+      directory_.add_witnesses(*result);
+    }
+  }
+}
+
+Task<uint64_t> Host::count_removed_groups() {
+  const auto get_count = [](HostShard& shard) -> Task<Result<uint64_t>> {
+    co_return shard.groups.get_removed_group_count();
+  };
+  uint64_t total_count = 0;
+  for (const auto& count : co_await collect_results(shards_.call_all(*runtimes_[0], get_count))) {
+    total_count += count.value_or(0);
+  }
+  co_return total_count;
+}
+
+Task<> Host::save_witnesses_periodically() {
   while (true) {
     co_await sleep_for(wire::kWitnessSaveInterval);
-    std::vector<wire::ServerWitness> witnesses;
-    for (const auto& result : co_await collect_results(shards_.call_all(*runtimes_[0], list_witnesses))) {
-      if (result) {
-        witnesses.insert(witnesses.end(), result->begin(), result->end());
-      }
-    }
-    co_await directory_.save_witnesses(std::move(witnesses));
+    co_await collect_witnesses();
+    co_await directory_.save_witnesses();
   }
 }
 

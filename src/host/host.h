@@ -31,6 +31,9 @@ class Host {
   Task<Result<wire::HostStatus>> fence_commands(wire::CordonState cordons);
   Task<Result<>> send_report();
   Task<> send_periodic_reports();
+  // Adds the shards' witnesses to directory_.
+  Task<> collect_witnesses();
+  Task<uint64_t> count_removed_groups();
   Task<> save_witnesses_periodically();
 
   std::vector<Runtime*> runtimes_;
@@ -42,6 +45,9 @@ class Host {
   StorageCheck storage_check_;
   CordonFile cordons_;
   HostDirectory directory_{runtimes_[0]->get_file_system(), options_};
+  // Both follow from the last answered report that had witnesses.
+  uint64_t reported_removed_group_count_ = 0;
+  TimePoint next_witness_report_time_ = TimePoint::min();
   Sharded<HostShard> shards_;
   TaskScope reporter_;
 };

@@ -84,7 +84,7 @@ std::vector<wire::ServerWitness> HostDirectory::list_witnesses() const {
   return witnesses;
 }
 
-Task<> HostDirectory::save_witnesses(std::vector<wire::ServerWitness> witnesses) {
+void HostDirectory::add_witnesses(const std::vector<wire::ServerWitness>& witnesses) {
   for (const wire::ServerWitness& witness : witnesses) {
     if (wire::ServerWitness& known = witnesses_[{witness.server_id(), witness.shard_index()}];
         witness.durable_counter() > known.durable_counter()) {
@@ -92,7 +92,11 @@ Task<> HostDirectory::save_witnesses(std::vector<wire::ServerWitness> witnesses)
       has_unsaved_witnesses_ = true;
     }
   }
-  if (!has_unsaved_witnesses_) {
+}
+
+Task<> HostDirectory::save_witnesses() {
+  const Semaphore::Permit permit = co_await witness_file_mutex_.acquire();
+  if (!std::exchange(has_unsaved_witnesses_, false)) {
     co_return;
   }
   wire::WitnessList list;
@@ -100,8 +104,8 @@ Task<> HostDirectory::save_witnesses(std::vector<wire::ServerWitness> witnesses)
     *list.add_witnesses() = witness;
   }
   const Result<> saved = co_await wire::write_witness_file(file_system_, get_witness_path(options_), list);
-  has_unsaved_witnesses_ = !saved;
   if (!saved) {
+    has_unsaved_witnesses_ = true;
     log_warning("cannot save the witnessed counters: error={}", saved.error().message);
   }
 }

@@ -4,6 +4,7 @@
 
 #include "host/host_identity.pb.h"
 #include "host/host_options.h"
+#include "io/sync.h"
 #include "protocol/witnesses.h"
 
 namespace handoff::host {
@@ -26,8 +27,10 @@ class HostDirectory {
   void adopt_cluster_id(uint64_t cluster_id);
 
   std::vector<wire::ServerWitness> list_witnesses() const;
-  // Stores the highest counter of each storage shard, if one has risen.
-  Task<> save_witnesses(std::vector<wire::ServerWitness> witnesses);
+  // Keeps the highest counter of each storage shard.
+  void add_witnesses(const std::vector<wire::ServerWitness>& witnesses);
+  // Stores them if one has risen. Calls may overlap.
+  Task<> save_witnesses();
 
  private:
   FileSystem& file_system_;
@@ -36,6 +39,7 @@ class HostDirectory {
   // By server ID and shard index.
   std::map<std::pair<uint64_t, uint32_t>, wire::ServerWitness> witnesses_;
   bool has_unsaved_witnesses_ = false;
+  Semaphore witness_file_mutex_{1};
   TaskScope identity_scope_;
 };
 

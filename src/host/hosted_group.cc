@@ -179,7 +179,8 @@ Task<Result<>> HostedGroup::reacquire_and_adopt(SuspendedGroup suspended) {
         co_await attachment_.adopt_vm(suspended.definition().vm(), suspended.detached_vm_state()));
   }
   is_reacquiring_ = true;
-  const Result<> reacquired = co_await attachment_.get_ownership().reacquire_after_restart(suspended.epoch());
+  const Result<> reacquired = co_await attachment_.get_ownership().reacquire_after_restart(
+      suspended.epoch(), suspended.checkpoints());
   is_reacquiring_ = false;
   CO_RETURN_IF_ERROR(reacquired);
   start_serving();
@@ -344,6 +345,7 @@ Task<> HostedGroup::suspend_attachment() {
   }
   if (suspended) {
     suspended->set_epoch(attachment_.get_ownership().get_epoch());
+    *suspended->mutable_checkpoints() = attachment_.get_ownership().list_checkpoints();
   }
   suspended_.set_value(std::move(suspended));
   end_life_cycle({ErrorCode::kUnavailable, "the host is stopping"});

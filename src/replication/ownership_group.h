@@ -39,6 +39,8 @@ class OwnershipGroup {
   uint64_t get_epoch() const;
   // One position per log. After the last append has committed, these are an image's sealed_positions.
   std::vector<wire::Position> get_committed_positions(size_t disk_index) const;
+  // For reacquire_after_restart.
+  wire::LogCheckpoints list_checkpoints() const;
 
   // Opens all connections and learns the memberships. Fails unless a quorum of every log answers.
   Task<Result<>> connect();
@@ -57,7 +59,8 @@ class OwnershipGroup {
 
   // Continues the ownership of an earlier process of this host, which has ended, whether or not it detached.
   // Fails with kNotOwner, and appends nothing, if the log has a record that is later than last_epoch.
-  Task<Result<>> reacquire_after_restart(uint64_t last_epoch);
+  // It also fails with kNotOwner if a data log contradicts `checkpoints`, as after a forced recovery.
+  Task<Result<>> reacquire_after_restart(uint64_t last_epoch, wire::LogCheckpoints checkpoints);
 
   // Source: stops serving, waits for the appended records and returns their positions. It writes no record.
   // Records that are appended later are not part of the release: they wait for an abort.
@@ -154,6 +157,8 @@ class OwnershipGroup {
   bool can_reacquire() const { return state_ == State::kOwned || state_ == State::kResuming; }
   bool is_unconfirmed_resume(const Vote& vote) const;
   bool end_if_displaced(const Poll& poll);
+  // Returns whether a quorum of every data log has answered, and none has a record of a later owner.
+  Task<bool> probe_data_logs();
   void start_reacquisition(Fence fence);
   Task<> run_reacquisition(Fence fence);
 

@@ -2,6 +2,7 @@
 
 #include "common/guards.h"
 #include "common/log.h"
+#include "io/combinators.h"
 #include "protocol/limits.h"
 #include "replication/election.h"
 #include "replication/ownership_group.h"
@@ -130,13 +131,50 @@ bool OwnershipGroup::end_if_displaced(const Poll& poll) {
   return true;
 }
 
-Task<Result<>> OwnershipGroup::reacquire_after_restart(uint64_t last_epoch) {
+wire::LogCheckpoints OwnershipGroup::list_checkpoints() const {
+  wire::LogCheckpoints checkpoints;
+  for (const ReplicatedLog* log : data_logs_) {
+    *checkpoints.add_logs() = log->get_checkpoint(epoch_);
+  }
+  return checkpoints;
+}
+
+// A forced recovery of the ownership log may have erased a takeover, whose owner must not be fenced.
+Task<bool> OwnershipGroup::probe_data_logs() {
+  std::vector<Task<Poll>> probes;
+  probes.reserve(data_logs_.size());
+  for (ReplicatedLog* log : data_logs_) {
+    probes.push_back(probe_replicas(log->get_replicas()));
+  }
+  const std::vector<Poll> polls = co_await collect_results(std::move(probes));
+  for (size_t index = 0; index < polls.size(); ++index) {
+    if (polls[index].is_deleted) {
+      end_ownership(State::kLost, "the disk was deleted");
+    }
+    for (const Vote& vote : polls[index].votes) {
+      if (const Result<> checked = data_logs_[index]->check_record_epoch(vote.get_last_position());
+          !checked) {
+        end_ownership(State::kLost, checked.error().message);
+      }
+    }
+  }
+  co_return !has_ended() && std::ranges::all_of(polls, [](const Poll& poll) { return poll.has_quorum(); });
+}
+
+Task<Result<>> OwnershipGroup::reacquire_after_restart(uint64_t last_epoch,
+                                                       wire::LogCheckpoints checkpoints) {
   CO_RETURN_IF_ERROR(check_state("reacquire", {State::kUnowned}));
   epoch_ = last_epoch;
+  for (ReplicatedLog* log : data_logs_) {
+    const auto checkpoint =
+        std::ranges::find(checkpoints.logs(), log->get_replicas().get_log_id(), &wire::LogCheckpoint::log_id);
+    log->restore_checkpoint(checkpoint != checkpoints.logs().end() ? *checkpoint
+                                                                   : log->get_checkpoint(epoch_));
+  }
   set_state(State::kAcquiring);
   for (Backoff backoff(1ms, 200ms); state_ == State::kAcquiring;) {
     const Poll poll = co_await probe_replicas(ownership_log_->get_replicas());
-    if (!end_if_displaced(poll) && poll.has_quorum()) {
+    if (!end_if_displaced(poll) && poll.has_quorum() && co_await probe_data_logs()) {
       const uint64_t promised_epoch = std::max(last_epoch, poll.get_max_promised_epoch());
       start_reacquisition(make_election_fence(promised_epoch));
     } else {

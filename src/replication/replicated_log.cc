@@ -52,6 +52,16 @@ Task<Result<>> ReplicatedLog::recover_and_start_epoch(uint64_t epoch, Duration s
     Recovery recovery = co_await recover_log(
         replicas_, {.epoch = epoch, .max_promised_epoch = epoch, .straggler_timeout = straggler_timeout});
     if (recovery.tail) {
+      // Checked first, because the epoch-start record makes any log look newer.
+      const wire::Position last = recovery.tail->get_last_position();
+      CO_RETURN_IF_ERROR(check_record_epoch(last));
+      if (const wire::Position floor = replicas_.get_read_floor(); last < floor) {
+        co_return make_error(ErrorCode::kNotOwner,
+                             "storage was recovered without some of the flushed writes: log_id={} "
+                             "last_position={}.{} committed_position={}.{}",
+                             replicas_.get_log_id(), last.epoch, last.sequence, floor.epoch, floor.sequence);
+      }
+      max_record_epoch_.reset();
       co_return co_await start_epoch(epoch, std::move(*recovery.tail)).wait();
     }
     if (recovery.poll.is_deleted) {
@@ -64,6 +74,27 @@ Task<Result<>> ReplicatedLog::recover_and_start_epoch(uint64_t epoch, Duration s
     }
     co_await backoff.wait_for_retry();
   }
+}
+
+wire::LogCheckpoint ReplicatedLog::get_checkpoint(uint64_t owner_epoch) const {
+  wire::LogCheckpoint checkpoint;
+  checkpoint.set_log_id(replicas_.get_log_id());
+  *checkpoint.mutable_committed() = wire::encode_position(replicas_.get_read_floor());
+  checkpoint.set_max_epoch(max_record_epoch_.value_or(owner_epoch));
+  return checkpoint;
+}
+
+void ReplicatedLog::restore_checkpoint(const wire::LogCheckpoint& checkpoint) {
+  replicas_.raise_read_floor(wire::decode_position(checkpoint.committed()));
+  max_record_epoch_ = checkpoint.max_epoch();
+}
+
+Result<> ReplicatedLog::check_record_epoch(wire::Position position) const {
+  if (max_record_epoch_ && position.epoch > *max_record_epoch_) {
+    return make_error(ErrorCode::kNotOwner, "another host has written to the disk: log_id={} record_epoch={}",
+                      replicas_.get_log_id(), position.epoch);
+  }
+  return {};
 }
 
 Future<Result<>> ReplicatedLog::append_record(Record record) {

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "protocol/ownership.pb.h"
 #include "replication/log_leader.h"
 
 namespace handoff::replication {
@@ -20,8 +21,16 @@ class ReplicatedLog {
   Future<Result<>> start_epoch(uint64_t epoch, std::optional<LogTail> tail,
                                std::optional<std::string> metadata = {});
   // For a data log: recovers it and starts `epoch`, which the ownership log has granted. It retries until
-  // that succeeds, a higher epoch has superseded this one, or the log is closed or deleted.
+  // that succeeds, a higher epoch has superseded this one, or the log is closed or deleted. It fails, and
+  // appends nothing, if the log lacks the read floor or contradicts the checkpoint.
   Task<Result<>> recover_and_start_epoch(uint64_t epoch, Duration straggler_timeout = {});
+
+  // For the next process of an owner whose last ownership record has owner_epoch.
+  wire::LogCheckpoint get_checkpoint(uint64_t owner_epoch) const;
+  // It applies until recover_and_start_epoch has verified it.
+  void restore_checkpoint(const wire::LogCheckpoint& checkpoint);
+  // Fails if the checkpoint shows that the record at `position` is a later owner's.
+  Result<> check_record_epoch(wire::Position position) const;
 
   // Precondition of both: start_epoch was called.
   Future<Result<>> append_record(Record record);
@@ -40,6 +49,8 @@ class ReplicatedLog {
   ReplicaSet replicas_;
   LogObserver observer_;
   bool is_deferring_ = true;
+  // LogCheckpoint.max_epoch, until the checkpoint is verified.
+  std::optional<uint64_t> max_record_epoch_;
   std::vector<Record> deferred_records_;
   std::unique_ptr<LogLeader> leader_;
 };

@@ -62,6 +62,17 @@ Task<Result<wire::StorageReportResponse>> StorageRegistry::handle_report(wire::S
   co_return response;
 }
 
+void StorageRegistry::record_witnesses(const wire::Witnesses& witnesses) {
+  for (const wire::ServerWitness& witness : witnesses) {
+    const auto server = inventory_.servers.find(witness.server_id());
+    if (server != inventory_.servers.end() && witness.durable_counter() > 0 &&
+        witness.shard_index() < server->second.get_descriptor().shard_count() &&
+        wire::merge_witness(*server->second.record.mutable_witnesses(), witness)) {
+      histories_[server->first].has_unsaved_witnesses = true;
+    }
+  }
+}
+
 void StorageRegistry::update_witnesses(StorageServer& server, wire::StorageStatus& status) {
   const wire::StorageStatus& previous = server.record.status();
   wire::raise_counters(*status.mutable_durable_counters(), previous.durable_counters());
@@ -107,6 +118,7 @@ void StorageRegistry::update_record(StorageServer& server, wire::StorageStatus s
   if (has_moved || has_returned || has_restarted || is_newly_quarantined ||
       get_time() >= history.last_save_time + wire::kWitnessSaveInterval) {
     history.last_save_time = get_time();
+    history.has_unsaved_witnesses = false;
     inventory_.save_record(server.record);
   }
   update_state(server);
@@ -181,6 +193,13 @@ Task<> StorageRegistry::detect_timeouts() {
       // Inventory::add_absent_servers adds servers without a report.
       ids_by_name_[server.get_name()].insert(server_id);
       update_state(server);
+      if (ReportHistory& history = histories_[server_id];
+          history.has_unsaved_witnesses &&
+          get_time() >= history.last_save_time + wire::kWitnessSaveInterval) {
+        history.last_save_time = get_time();
+        history.has_unsaved_witnesses = false;
+        inventory_.save_record(server.record);
+      }
     }
     co_await sleep_for(kTimeoutCheckInterval);
   }

@@ -11,12 +11,15 @@ class StorageRegistry {
                   ReplicaScanner& scanner);
 
   Task<Result<wire::StorageReportResponse>> handle_report(wire::StorageStatus status);
+  // Adds a host's witnesses to the servers' records. It ignores those of unknown servers and shards.
+  void record_witnesses(const google::protobuf::RepeatedPtrField<wire::ServerWitness>& witnesses);
   // Stores the record, and acts on the state that follows from it.
   void save_server(StorageServer& server);
 
  private:
   struct ReportHistory {
     bool has_reported = false;
+    bool has_unsaved_witnesses = false;
     TimePoint last_save_time = get_time();
   };
 
