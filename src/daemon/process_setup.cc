@@ -28,6 +28,8 @@ sigset_t get_shutdown_signals() {
 Result<> prepare_process() {
   umask(S_IRWXG | S_IRWXO);
   std::signal(SIGPIPE, SIG_IGN);
+  // Its default action would end a host without a flush, and kill its guests.
+  std::signal(SIGHUP, SIG_IGN);
   const sigset_t signals = get_shutdown_signals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return uring::prepare_descriptor_table();

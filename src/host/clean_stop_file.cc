@@ -9,19 +9,55 @@ constexpr uint32_t kFormatVersion = 1;
 
 std::string get_path(const std::string& data_directory) { return data_directory + "/clean-stop"; }
 
-}  // namespace
+// Also the temporary file of replace_file.
+std::string get_reserved_path(const std::string& data_directory) { return get_path(data_directory) + ".tmp"; }
 
-Task<Result<>> write_clean_stop(FileSystem& file_system, std::string data_directory, CleanStop clean_stop) {
-  clean_stop.set_format_version(kFormatVersion);
-  return replace_file(file_system, get_path(data_directory),
-                      Buffer::copy_from(clean_stop.SerializeAsString()));
+// Makes the serialized record at least `size` bytes long, and as little longer as its encoding allows.
+void add_padding(CleanStop& clean_stop, uint64_t size) {
+  constexpr uint64_t kMaxFieldHeaderSize = 6;
+  std::string& padding = *clean_stop.mutable_padding();
+  padding.resize(size - std::min(size, clean_stop.ByteSizeLong() + kMaxFieldHeaderSize));
+  while (clean_stop.ByteSizeLong() < size) {
+    padding.push_back(0);
+  }
 }
 
-Task<Result<CleanStop>> take_clean_stop(FileSystem& file_system, std::string data_directory,
-                                        std::function<Result<>(const CleanStop&)> check) {
+}  // namespace
+
+Task<Result<>> CleanStopWriter::reserve_space(uint64_t size) {
+  if (size <= reserved_size_) {
+    co_return {};
+  }
+  reserved_size_ = 0;
+  reserved_file_.reset();
+  CO_ASSIGN_OR_RETURN(auto file, co_await file_system_.open_file(get_reserved_path(data_directory_),
+                                                                 {.create = true, .truncate = true}));
+  CO_RETURN_IF_ERROR(co_await file->write_at(0, BufferList(1, Buffer::allocate_zeroed(size))));
+  CO_RETURN_IF_ERROR(co_await file->sync_data());
+  reserved_size_ = size;
+  reserved_file_ = std::move(file);
+  co_return {};
+}
+
+Task<Result<>> CleanStopWriter::write_record(CleanStop clean_stop) {
+  clean_stop.set_format_version(kFormatVersion);
+  add_padding(clean_stop, std::exchange(reserved_size_, 0));
+  const Buffer contents = Buffer::copy_from(clean_stop.SerializeAsString());
+  const std::unique_ptr<File> file = std::move(reserved_file_);
+  if (!file) {
+    co_return co_await replace_file(file_system_, get_path(data_directory_), contents);
+  }
+  CO_RETURN_IF_ERROR(co_await file->write_at(0, BufferList(1, contents)));
+  CO_RETURN_IF_ERROR(co_await file->sync_data());
+  CO_RETURN_IF_ERROR(
+      co_await file_system_.rename_path(get_reserved_path(data_directory_), get_path(data_directory_)));
+  co_return co_await file_system_.sync_directory(data_directory_);
+}
+
+Task<Result<CleanStop>> read_clean_stop(FileSystem& file_system, std::string data_directory) {
   const std::string path = get_path(data_directory);
   CleanStop clean_stop;
-  const Result<Buffer> contents = co_await read_file(file_system, path);
+  const Result<Buffer> contents = co_await read_file(file_system, path, kGiB);
   if (!contents && contents.error().code == ErrorCode::kNotFound) {
     co_return clean_stop;
   }
@@ -33,10 +69,14 @@ Task<Result<CleanStop>> take_clean_stop(FileSystem& file_system, std::string dat
         "{} is not a clean-stop record of format_version={}; remove it to start without the previous exports",
         path, kFormatVersion);
   }
-  CO_RETURN_IF_ERROR(check ? check(clean_stop) : Result<>());
-  CO_RETURN_IF_ERROR(co_await file_system.remove_file(path));
-  CO_RETURN_IF_ERROR(co_await file_system.sync_directory(data_directory));
   co_return clean_stop;
+}
+
+Task<Result<>> remove_clean_stop(FileSystem& file_system, std::string data_directory) {
+  if (Result<> removed = co_await file_system.remove_file(get_path(data_directory)); !removed) {
+    co_return removed.error().code == ErrorCode::kNotFound ? Result<>() : removed;
+  }
+  co_return co_await file_system.sync_directory(data_directory);
 }
 
 ClientSettings get_client_settings(const HostOptions& options, size_t shard_count) {

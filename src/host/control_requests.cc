@@ -149,6 +149,9 @@ Task<Result<wire::MigrationStatus>> start_migration(GroupTable& table, wire::Sta
   }
   CO_RETURN_IF_ERROR(CommandDeadline(request).check_not_expired());
   CO_RETURN_IF_ERROR(wire::validate_layout(request.layout()));
+  if (table.is_stopping()) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "the host is stopping");
+  }
   CO_RETURN_IF_ERROR(validate_name("host", request.destination_host()));
   CO_RETURN_IF_ERROR(migration::resolve_options(*request.mutable_options()));
   CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(group_id));
@@ -209,11 +212,14 @@ Task<Result<wire::GetResponseDelayResponse>> get_response_delay(GroupTable& tabl
 }
 
 Task<Result<wire::Empty>> press_power_button(GroupTable& table, wire::PressPowerButtonRequest request) {
-  CO_RETURN_IF_ERROR(CommandDeadline(request).check_not_expired());
+  const auto check_deadline = [deadline = CommandDeadline(request)] { return deadline.check_not_expired(); };
+  CO_RETURN_IF_ERROR(check_deadline());
   CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(request.group_id()));
-  CO_RETURN_IF_ERROR(
-      co_await run_with_timeout(group->call_vm<void>(&VirtualMachine::press_power_button).wait(),
-                                kVmCallTimeout, "pressing the power button"));
+  const auto press_button = [check_deadline](VirtualMachine& vm) {
+    return vm.press_power_button(check_deadline);
+  };
+  CO_RETURN_IF_ERROR(co_await run_with_timeout(group->call_vm<void>(press_button).wait(), kVmCallTimeout,
+                                               "pressing the power button"));
   co_return wire::Empty();
 }
 

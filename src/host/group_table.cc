@@ -57,19 +57,60 @@ void GroupTable::record_controller_lease(const ControllerLease& lease) {
 void GroupTable::add_status(wire::HostStatus& status) const {
   for (const auto& [group_id, group] : groups_) {
     wire::GroupStatus& group_status = *status.add_groups() = group->get_status();
-    if (group_status.state() == wire::GROUP_STATE_OWNED) {
-      const replication::IoStall stall = group->get_attachment().get_ownership().describe_io_stall();
-      group_status.set_io_stall_reason(stall.reason);
-      status.mutable_unreachable_server_ids()->Add(stall.server_ids.begin(), stall.server_ids.end());
-    }
+    const replication::IoStall stall = group->describe_io_stall();
+    group_status.set_io_stall_reason(stall.reason);
+    status.mutable_unreachable_server_ids()->Add(stall.server_ids.begin(), stall.server_ids.end());
     if (group->get_outgoing() != nullptr) {
       *status.add_migrations() = group->get_outgoing()->get_status();
     }
   }
 }
 
-Task<std::vector<SuspendedGroup>> GroupTable::suspend_groups() {
+void GroupTable::resume_suspended_groups() {
+  for (const auto& [group_id, group] : groups_) {
+    group->resume_suspended();
+  }
+}
+
+Task<bool> GroupTable::run_stop_step(std::function<Future<bool>(HostedGroup&)> start_step) {
+  std::vector<Future<bool>> results;
+  results.reserve(groups_.size());
+  for (const auto& [group_id, group] : groups_) {
+    results.push_back(start_step(*group));
+  }
+  bool has_succeeded = true;
+  for (const Future<bool>& result : results) {
+    has_succeeded &= co_await result.wait();
+  }
+  co_return has_succeeded;
+}
+
+Task<> GroupTable::flush_while_serving() {
+  for (const auto& [group_id, group] : groups_) {
+    group->release_requests();
+  }
+  co_await run_stop_step(&HostedGroup::flush_while_serving);
+}
+
+Task<bool> GroupTable::hold_requests_and_flush(Duration timeout) {
   is_stopping_ = true;
+  return run_stop_step([timeout](HostedGroup& group) { return group.hold_requests_and_flush(timeout); });
+}
+
+uint64_t GroupTable::get_max_suspended_size() const {
+  uint64_t size = 0;
+  for (const auto& [group_id, group] : groups_) {
+    size += group->get_max_suspended_size();
+  }
+  return size;
+}
+
+uint64_t GroupTable::count_missing_restart_leases() const {
+  return std::ranges::count_if(groups_,
+                               [](const auto& entry) { return entry.second->needs_restart_lease(); });
+}
+
+Task<std::vector<SuspendedGroup>> GroupTable::suspend_groups() {
   std::vector<Future<std::optional<SuspendedGroup>>> results;
   results.reserve(groups_.size());
   for (const auto& [group_id, group] : groups_) {

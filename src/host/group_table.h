@@ -28,10 +28,22 @@ class GroupTable {
 
   // Adds the groups and their migrations to `status`.
   void add_status(wire::HostStatus& status) const;
-  // Refuses new groups, and suspends or closes the existing ones. It does not return while data is dirty.
+
+  // HostedGroup describes the next five.
+  void resume_suspended_groups();
+  // It first releases the requests that an earlier hold_requests_and_flush has held.
+  Task<> flush_while_serving();
+  // From now on, the table refuses new groups, closes and handoffs.
+  Task<bool> hold_requests_and_flush(Duration timeout);
+  uint64_t get_max_suspended_size() const;
+  uint64_t count_missing_restart_leases() const;
+  // Suspends or closes the groups. Precondition: hold_requests_and_flush has returned true.
   Task<std::vector<SuspendedGroup>> suspend_groups();
 
  private:
+  // Returns whether the step has succeeded for every group.
+  Task<bool> run_stop_step(std::function<Future<bool>(HostedGroup&)> start_step);
+
   attachment::Environment environment_;
   MigrationHistory history_;
   ConsoleArchive consoles_;

@@ -1,7 +1,7 @@
 #include "host/host.h"
 
 #include "common/log.h"
-#include "host/clean_stop_file.h"
+#include "common/units.h"
 #include "host/control_requests.h"
 #include "host/handoff_requests.h"
 #include "host/host_metrics.h"
@@ -15,6 +15,13 @@ namespace {
 
 constexpr Duration kReportTimeout = 1s;
 constexpr Duration kReportRetryInterval = 250ms;
+// A failover of the controller takes about 10 s.
+constexpr Duration kAnnouncementTimeout = 15s;
+// The answer to an announcement waits for etcd.
+constexpr Duration kMaxAnnouncementReportTimeout = 4s;
+constexpr Duration kInitialHoldTimeout = 5s;
+constexpr Duration kMaxHoldTimeout = 10min;
+constexpr Duration kWriteRetryInterval = 500ms;
 constexpr Duration kMaxRunLease = 24h;
 
 template <typename Request>
@@ -42,6 +49,7 @@ ControllerLease make_controller_lease(const wire::HostStatus& status,
   for (const uint64_t group_id : response.excluded_group_ids()) {
     lease.group_epochs.erase(group_id);
   }
+  lease.is_for_restart = status.is_restarting() && response.run_lease_ns() > 0;
   return lease;
 }
 
@@ -68,29 +76,104 @@ Host::Host(const std::vector<Runtime*>& runtimes, HostOptions options)
 Task<Result<>> Host::start(CleanStop clean_stop) {
   co_await cordons_.load_state();
   co_await directory_.load_files();
-  Result<> started = co_await shards_.start(
-      [this, &clean_stop](size_t shard_index) { return create_shard(shard_index, clean_stop); });
-  if (!started) {
-    // The next start can reopen the groups that this one has not reacquired; storage refuses the others.
-    if (const Result<> restored =
-            co_await write_clean_stop(runtimes_[0]->get_file_system(), options_.data_directory, clean_stop);
-        !restored) {
-      log_error("cannot restore the clean-stop record: error={}", restored.error().message);
-    }
-    co_return started;
-  }
+  CO_RETURN_IF_ERROR(co_await shards_.start(
+      [this, &clean_stop](size_t shard_index) { return create_shard(shard_index, clean_stop); }));
+  // No VM is adopted before this, so a start that fails leaves the guests and the record to the next one.
+  const auto resume_groups = [](HostShard& shard) -> Task<Result<>> {
+    shard.groups.resume_suspended_groups();
+    co_return {};
+  };
+  CO_RETURN_IF_ERROR(co_await run_all(shards_.call_all(*runtimes_[0], resume_groups)));
   log_info("host started: name={} address={} incarnation={:x} suspended_group_count={}", options_.name,
            identity_.address(), identity_.incarnation(), clean_stop.groups_size());
   reporter_.spawn(save_witnesses_periodically());
   if (!options_.controller_addresses.empty()) {
     reporter_.spawn(send_periodic_reports());
   }
+  if (const Result<> removed =
+          co_await remove_clean_stop(runtimes_[0]->get_file_system(), options_.data_directory);
+      !removed) {
+    log_warning("cannot remove the clean-stop record: error={}", removed.error().message);
+  }
   co_return {};
 }
 
+Task<uint64_t> Host::sum_over_shards(uint64_t (GroupTable::*get_value)() const) {
+  const auto get_shard_value = [get_value](HostShard& shard) -> Task<Result<uint64_t>> {
+    co_return (shard.groups.*get_value)();
+  };
+  uint64_t sum = 0;
+  for (const auto& value : co_await collect_results(shards_.call_all(*runtimes_[0], get_shard_value))) {
+    sum += value.value_or(0);
+  }
+  co_return sum;
+}
+
+// Until the announcement, an operator can still migrate or close whatever needs the space.
+Task<> Host::reserve_clean_stop(CleanStopWriter& writer) {
+  for (bool has_failed = false;; co_await sleep_for(kWriteRetryInterval)) {
+    const uint64_t size = co_await sum_over_shards(&GroupTable::get_max_suspended_size);
+    const Result<> reserved = co_await writer.reserve_space(size);
+    if (reserved) {
+      co_return;
+    }
+    if (!std::exchange(has_failed, true)) {
+      log_error("the stop waits until the clean-stop record can be written: size={} error={}", size,
+                reserved.error().message);
+    }
+  }
+}
+
+// Returns the number of guests that have no lease for the restart at `deadline`.
+Task<uint64_t> Host::wait_for_restart_leases(TimePoint deadline) {
+  for (Duration timeout = kReportTimeout;; timeout = std::min(2 * timeout, kMaxAnnouncementReportTimeout)) {
+    const uint64_t missing_count = co_await sum_over_shards(&GroupTable::count_missing_restart_leases);
+    if (missing_count == 0 || get_time() >= deadline || options_.controller_addresses.empty()) {
+      co_return missing_count;
+    }
+    co_await sleep_for(kReportRetryInterval);
+    std::ignore = co_await run_with_timeout(send_report(timeout), deadline - get_time(), "the announcement");
+  }
+}
+
+// The guests are served until nothing that another group, the file system or a controller does can delay the
+// exit.
+Task<> Host::prepare_suspension(CleanStopWriter& writer) {
+  const auto flush_groups = [](HostShard& shard) -> Task<Result<>> {
+    co_await shard.groups.flush_while_serving();
+    co_return {};
+  };
+  for (Duration timeout = kInitialHoldTimeout;; timeout = std::min(2 * timeout, kMaxHoldTimeout)) {
+    std::ignore = co_await run_all(shards_.call_all(*runtimes_[0], flush_groups));
+    co_await reserve_clean_stop(writer);
+    const TimePoint deadline = get_time() + kAnnouncementTimeout;
+    identity_.set_is_restarting(true);
+    std::ignore = co_await send_report(kReportTimeout);
+    co_await wait_for_restart_leases(deadline);
+    const auto hold_groups = [timeout](HostShard& shard) -> Task<Result<>> {
+      if (!co_await shard.groups.hold_requests_and_flush(timeout)) {
+        co_return make_error(ErrorCode::kTimeout, "a group has dirty data or a handoff");
+      }
+      co_return {};
+    };
+    if (const Result<> held = co_await run_all(shards_.call_all(*runtimes_[0], hold_groups)); !held) {
+      log_warning("the stop serves the guests again, and waits: cause={:?}", held.error().message);
+      continue;
+    }
+    // A guest may have started or arrived since the announcement.
+    if (const uint64_t missing_count = co_await wait_for_restart_leases(deadline); missing_count > 0) {
+      log_warning(
+          "no controller has granted the lease for a restart, so the guests stop within {} unless the daemon "
+          "returns: guest_count={}",
+          format_duration(wire::kLeaseDuration), missing_count);
+    }
+    co_return;
+  }
+}
+
 Task<Result<>> Host::suspend_groups() {
-  identity_.set_is_restarting(true);
-  std::ignore = co_await send_report();
+  CleanStopWriter writer(runtimes_[0]->get_file_system(), options_.data_directory);
+  co_await prepare_suspension(writer);
   const auto suspend_shard = [](HostShard& shard) -> Task<Result<std::vector<SuspendedGroup>>> {
     co_return co_await shard.groups.suspend_groups();
   };
@@ -102,11 +185,17 @@ Task<Result<>> Host::suspend_groups() {
   }
   co_await collect_witnesses();
   co_await directory_.save_witnesses();
-  CO_RETURN_IF_ERROR(co_await write_clean_stop(runtimes_[0]->get_file_system(), options_.data_directory,
-                                               std::move(clean_stop)));
+  for (Result<> written; !(written = co_await writer.write_record(clean_stop));) {
+    log_error("cannot write the clean-stop record: group_count={} error={}", clean_stop.groups_size(),
+              written.error().message);
+    if (clean_stop.groups().empty()) {
+      break;
+    }
+    co_await sleep_for(kWriteRetryInterval);
+  }
   // Another host may acquire the disks before this one returns with the witnesses of its last flushes.
-  if (co_await count_removed_groups() != reported_removed_group_count_) {
-    std::ignore = co_await run_with_timeout(send_report(), kReportTimeout, "the last report");
+  if (co_await sum_over_shards(&GroupTable::get_removed_group_count) != reported_removed_group_count_) {
+    std::ignore = co_await run_with_timeout(send_report(kReportTimeout), kReportTimeout, "the last report");
   }
   co_return {};
 }
@@ -232,10 +321,10 @@ Task<Result<wire::HostStatus>> Host::fence_commands(wire::CordonState cordons) {
   co_return co_await collect_status();
 }
 
-Task<Result<>> Host::send_report() {
+Task<Result<>> Host::send_report(Duration timeout) {
   CO_ASSIGN_OR_RETURN(wire::HostStatus status, co_await collect_status());
   // No request carries the witnesses of a removed group. The repetition reaches a leader that has lost them.
-  const uint64_t removed_group_count = co_await count_removed_groups();
+  const uint64_t removed_group_count = co_await sum_over_shards(&GroupTable::get_removed_group_count);
   const bool should_add_witnesses =
       removed_group_count != reported_removed_group_count_ || get_time() >= next_witness_report_time_;
   if (should_add_witnesses) {
@@ -244,7 +333,7 @@ Task<Result<>> Host::send_report() {
     status.mutable_witnesses()->Assign(witnesses.begin(), witnesses.end());
   }
   CO_ASSIGN_OR_RETURN(const wire::HostReportResponse response,
-                      co_await controller_.call(wire::kReportHost, status, kReportTimeout));
+                      co_await controller_.call(wire::kReportHost, status, timeout));
   if (should_add_witnesses) {
     reported_removed_group_count_ = removed_group_count;
     next_witness_report_time_ = get_time() + wire::kWitnessSaveInterval;
@@ -262,7 +351,7 @@ Task<Result<>> Host::send_report() {
 
 Task<> Host::send_periodic_reports() {
   while (true) {
-    const Result<> sent = co_await send_report();
+    const Result<> sent = co_await send_report(kReportTimeout);
     co_await sleep_for(sent ? wire::kReportInterval : kReportRetryInterval);
   }
 }
@@ -276,17 +365,6 @@ Task<> Host::collect_witnesses() {
       directory_.add_witnesses(*result);
     }
   }
-}
-
-Task<uint64_t> Host::count_removed_groups() {
-  const auto get_count = [](HostShard& shard) -> Task<Result<uint64_t>> {
-    co_return shard.groups.get_removed_group_count();
-  };
-  uint64_t total_count = 0;
-  for (const auto& count : co_await collect_results(shards_.call_all(*runtimes_[0], get_count))) {
-    total_count += count.value_or(0);
-  }
-  co_return total_count;
 }
 
 Task<> Host::save_witnesses_periodically() {

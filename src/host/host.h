@@ -1,5 +1,6 @@
 #pragma once
 
+#include "host/clean_stop_file.h"
 #include "host/cordon_file.h"
 #include "host/host_directory.h"
 #include "host/host_shard.h"
@@ -14,9 +15,10 @@ class Host {
  public:
   Host(const std::vector<Runtime*>& runtimes, HostOptions options);
 
-  // Reopens the groups of `clean_stop`, starts serving, and reports to the controllers.
+  // Reopens the groups of `clean_stop` and removes its file, starts serving, and reports to the controllers.
   Task<Result<>> start(CleanStop clean_stop);
-  // Flushes and detaches every group, and records a clean stop. It does not return while data is dirty.
+  // Flushes and detaches every group, and records a clean stop. It does not return while data is dirty or the
+  // record cannot be written.
   Task<Result<>> suspend_groups();
   // With real threads, this must precede destruction, also if start failed.
   Task<Result<>> stop_shards();
@@ -29,11 +31,15 @@ class Host {
   size_t get_shard_index(uint64_t group_id) const;
   Task<Result<wire::HostStatus>> collect_status();
   Task<Result<wire::HostStatus>> fence_commands(wire::CordonState cordons);
-  Task<Result<>> send_report();
+  Task<uint64_t> sum_over_shards(uint64_t (GroupTable::*get_value)() const);
+  Task<> prepare_suspension(CleanStopWriter& writer);
+  Task<> reserve_clean_stop(CleanStopWriter& writer);
+  Task<uint64_t> wait_for_restart_leases(TimePoint deadline);
+  // `timeout` applies to each controller.
+  Task<Result<>> send_report(Duration timeout);
   Task<> send_periodic_reports();
   // Adds the shards' witnesses to directory_.
   Task<> collect_witnesses();
-  Task<uint64_t> count_removed_groups();
   Task<> save_witnesses_periodically();
 
   std::vector<Runtime*> runtimes_;

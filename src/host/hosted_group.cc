@@ -13,6 +13,12 @@ using attachment::AccessMode;
 constexpr Duration kAcquireTimeout = 15s;
 constexpr Duration kSuspendDetachTimeout = 5s;
 constexpr Duration kFlushRetryInterval = 500ms;
+constexpr Duration kHandoffPollInterval = 5ms;
+// A reacquisition that takes longer is reported as a stall, even if every server answers.
+constexpr Duration kReacquisitionStallTimeout = 5s;
+// For the scalar fields of a SuspendedGroup, and for memberships that grow during the stop.
+constexpr uint64_t kSuspendedSizeMargin = kKiB;
+constexpr char kStopReason[] = "the host is stopping";
 
 }  // namespace
 
@@ -28,18 +34,27 @@ HostedGroup::HostedGroup(const attachment::Environment& environment, MigrationHi
 
 HostedGroup::~HostedGroup() {
   opened_.set_value(make_error(ErrorCode::kUnavailable, "the host is stopping"));
+  stop_step_result_.set_value(true);
   suspended_.set_value(std::nullopt);
   closed_.set_value({});
 }
 
 void HostedGroup::open_as_owner(wire::OpenGroupRequest request,
                                 std::shared_ptr<const CommandDeadline> deadline) {
-  life_cycle_.spawn(run_open(acquire_and_boot(std::move(request), std::move(deadline))));
+  life_cycle_.spawn(
+      run_open(race_tasks(acquire_and_boot(std::move(request), std::move(deadline)), fail_after_stop())));
 }
 
 void HostedGroup::open_suspended(SuspendedGroup suspended) {
   attachment_.get_run_lease().inherit_deadline(TimePoint(Duration(suspended.run_deadline_ns())));
-  life_cycle_.spawn(run_open(reacquire_and_adopt(std::move(suspended))));
+  has_unadopted_vm_ = suspended.definition().has_vm();
+  reopened_ = std::move(suspended);
+}
+
+void HostedGroup::resume_suspended() {
+  if (reopened_) {
+    life_cycle_.spawn(run_open(reacquire_and_adopt()));
+  }
 }
 
 void HostedGroup::open_as_incoming() {
@@ -71,9 +86,10 @@ Result<> HostedGroup::start_handoff(wire::StartMigrationRequest request) {
 Future<Result<>> HostedGroup::request_close() {
   is_close_requested_ = true;
   transition_requested_.notify_all();
-  const Error cause{ErrorCode::kCancelled,
-                    is_suspend_requested_ ? "the host is stopping" : "the disks were detached"};
-  if (outgoing_) {
+  const Error cause{ErrorCode::kCancelled, is_suspend_requested_ ? kStopReason : "the disks were detached"};
+  if (reopened_) {
+    state_ = wire::GROUP_STATE_CLOSING;
+  } else if (outgoing_) {
     outgoing_->cancel(cause.message);
   } else if (incoming_) {
     incoming_->request_abort(cause);
@@ -84,13 +100,88 @@ Future<Result<>> HostedGroup::request_close() {
   return closed_;
 }
 
+Future<bool> HostedGroup::start_stop_step(Task<bool> step) {
+  stop_step_result_ = {};
+  stop_step_.spawn([result = stop_step_result_, task = std::move(step)]() mutable -> Task<> {
+    result.set_value(co_await task);
+  });
+  return stop_step_result_;
+}
+
+Future<bool> HostedGroup::flush_while_serving() {
+  has_restart_lease_ = false;
+  return start_stop_step([](HostedGroup& group) -> Task<bool> {
+    while (group.outgoing_ || group.incoming_) {
+      if (group.outgoing_) {
+        group.outgoing_->cancel(kStopReason);
+      } else {
+        group.incoming_->request_abort({ErrorCode::kCancelled, kStopReason});
+      }
+      co_await sleep_for(kHandoffPollInterval);
+    }
+    while (group.has_served() && !co_await group.attachment_.get_disks().flush()) {
+      co_await sleep_for(kFlushRetryInterval);
+    }
+    co_return true;
+  }(*this));
+}
+
+Future<bool> HostedGroup::hold_requests_and_flush(Duration timeout) {
+  return start_stop_step([](HostedGroup& group, Duration flush_timeout) -> Task<bool> {
+    if (group.outgoing_ || group.incoming_) {
+      co_return false;
+    }
+    if (!group.has_served()) {
+      co_return true;
+    }
+    group.is_held_for_stop_ = true;
+    group.attachment_.get_access().set_mode(AccessMode::kHeld);
+    // A write that started before the hold may complete during a flush.
+    attachment::DiskSet& disks = group.attachment_.get_disks();
+    const TimePoint deadline = get_time() + flush_timeout;
+    while (get_time() < deadline &&
+           co_await run_with_timeout(disks.flush(), deadline - get_time(), "flush")) {
+      if (disks.get_writeback_status().dirty_bytes == 0) {
+        co_return true;
+      }
+    }
+    co_return false;
+  }(*this, timeout));
+}
+
+void HostedGroup::release_requests() {
+  if (std::exchange(is_held_for_stop_, false)) {
+    attachment_.get_access().set_mode(AccessMode::kOwner);
+  }
+}
+
+bool HostedGroup::has_surviving_vm() const {
+  const hypervisor::VirtualMachine* vm = attachment_.get_vm();
+  return !is_close_requested_ && (has_unadopted_vm_ || (vm != nullptr && vm->get_max_detached_state_size()));
+}
+
+uint64_t HostedGroup::get_max_suspended_size() const {
+  if (is_close_requested_ || state_ == wire::GROUP_STATE_INCOMING ||
+      (attachment_.get_vm_spec() && !has_surviving_vm())) {
+    return 0;
+  }
+  const hypervisor::VirtualMachine* vm = attachment_.get_vm();
+  return kSuspendedSizeMargin + 2 * get_definition().ByteSizeLong() +
+         (vm != nullptr ? *vm->get_max_detached_state_size() : 0) +
+         (reopened_ ? reopened_->ByteSizeLong() : 0);
+}
+
+bool HostedGroup::needs_restart_lease() const {
+  return has_surviving_vm() && !has_restart_lease_ && !attachment_.get_run_lease().has_expired();
+}
+
 Future<std::optional<SuspendedGroup>> HostedGroup::request_suspend() {
   host_stopping_.set_value(true);
   is_suspend_requested_ = !is_close_requested_;
   request_close();
-  if (is_reacquiring_ && is_suspend_requested_) {
+  if (reopened_) {
     life_cycle_.cancel_all();
-    life_cycle_.spawn(suspend_attachment());
+    life_cycle_.spawn(suspend_reopened());
   }
   return suspended_;
 }
@@ -109,7 +200,8 @@ Future<Result<>> HostedGroup::check_free_space() {
 
 void HostedGroup::record_controller_lease(const ControllerLease& lease) {
   const auto reported = lease.group_epochs.find(group_id_);
-  if (reported != lease.group_epochs.end() && reported->second == attachment_.get_ownership().get_epoch()) {
+  if (reported != lease.group_epochs.end() && reported->second == get_epoch()) {
+    has_restart_lease_ |= lease.is_for_restart && !attachment_.get_run_lease().has_expired();
     attachment_.get_run_lease().record_controller_lease(lease.end_time);
   }
 }
@@ -120,7 +212,7 @@ wire::GroupStatus HostedGroup::get_status() const {
   const bool is_switching =
       (incoming_ && incoming_->has_started_acquiring()) || (outgoing_ && outgoing_->has_started_releasing());
   status.set_state(is_switching ? wire::GROUP_STATE_SWITCHING : state_);
-  status.set_epoch(attachment_.get_ownership().get_epoch());
+  status.set_epoch(get_epoch());
   for (std::string& uri : attachment_.get_nbd_uris()) {
     status.add_nbd_uris(std::move(uri));
   }
@@ -148,6 +240,21 @@ wire::GroupStatus HostedGroup::get_status() const {
   return status;
 }
 
+uint64_t HostedGroup::get_epoch() const {
+  return std::max(attachment_.get_ownership().get_epoch(), reopened_ ? reopened_->epoch() : 0);
+}
+
+replication::IoStall HostedGroup::describe_io_stall() const {
+  if (state_ != wire::GROUP_STATE_OWNED && !reopened_) {
+    return {};
+  }
+  replication::IoStall stall = attachment_.get_ownership().describe_io_stall();
+  if (stall.reason.empty() && reopened_ && get_time() >= open_time_ + kReacquisitionStallTimeout) {
+    stall.reason = "its host has restarted, and has not yet reacquired the disks";
+  }
+  return stall;
+}
+
 wire::OpenGroupRequest HostedGroup::get_definition() const {
   wire::OpenGroupRequest definition;
   *definition.mutable_layout() = attachment_.get_ownership().get_layout();
@@ -169,20 +276,31 @@ Task<Result<>> HostedGroup::acquire_and_boot(wire::OpenGroupRequest request,
     CO_RETURN_IF_ERROR(check_deadline());
     CO_RETURN_IF_ERROR(co_await attachment_.boot_vm(request.vm()));
   }
+  if (request.has_vm() && is_suspend_requested_) {
+    // The guest has no lease for the restart.
+    co_return make_error(ErrorCode::kUnavailable, "{}", kStopReason);
+  }
   co_return check_deadline();
 }
 
-Task<Result<>> HostedGroup::reacquire_and_adopt(SuspendedGroup suspended) {
+Task<Result<>> HostedGroup::reacquire_and_adopt() {
   // Adopted first, so that the VM is killed if its disks cannot be reacquired.
-  if (suspended.definition().has_vm()) {
+  if (has_unadopted_vm_) {
     CO_RETURN_IF_ERROR(
-        co_await attachment_.adopt_vm(suspended.definition().vm(), suspended.detached_vm_state()));
+        co_await attachment_.adopt_vm(reopened_->definition().vm(), reopened_->detached_vm_state()));
+    has_unadopted_vm_ = false;
   }
-  is_reacquiring_ = true;
-  const Result<> reacquired = co_await attachment_.get_ownership().reacquire_after_restart(
-      suspended.epoch(), suspended.checkpoints());
-  is_reacquiring_ = false;
-  CO_RETURN_IF_ERROR(reacquired);
+  // A close does not wait for storage to end the guest.
+  TaskScope close_watch;
+  close_watch.spawn([this]() -> Task<> {
+    while (!is_close_requested_) {
+      co_await transition_requested_.wait();
+    }
+    co_await stop_clients();
+  });
+  CO_RETURN_IF_ERROR(co_await attachment_.get_ownership().reacquire_after_restart(reopened_->epoch(),
+                                                                                  reopened_->checkpoints()));
+  reopened_.reset();
   start_serving();
   co_return {};
 }
@@ -293,7 +411,13 @@ Task<> HostedGroup::watch_vm() {
   }
 }
 
-Task<bool> HostedGroup::stop_clients_and_flush() {
+Task<Result<>> HostedGroup::fail_after_stop() {
+  co_await host_stopping_.wait();
+  co_await sleep_for(kSuspendDetachTimeout);
+  co_return make_error(ErrorCode::kUnavailable, "{}", kStopReason);
+}
+
+Task<> HostedGroup::stop_clients() {
   state_ = wire::GROUP_STATE_CLOSING;
   vm_tasks_.cancel_all();
   if (attachment_.get_vm() != nullptr && attachment_.get_vm_spec()->has_qemu()) {
@@ -303,6 +427,10 @@ Task<bool> HostedGroup::stop_clients_and_flush() {
   }
   attachment_.destroy_vm();
   attachment_.remove_exports();
+}
+
+Task<bool> HostedGroup::stop_clients_and_flush() {
+  co_await stop_clients();
   for (Result<> flushed; !(flushed = co_await attachment_.get_disks().flush());) {
     if (should_discard_if_full_ && flushed.error().code == ErrorCode::kNoSpace) {
       log_warning("discarding the unflushed writes on request: group_id={} dirty_bytes={} cause={:?}",
@@ -327,11 +455,6 @@ Task<Result<>> HostedGroup::close_attachment() {
     co_return co_await race_tasks(attachment_.get_ownership().detach(), succeed_after_timeout());
   }
   // The detachment only spares another host the takeover, so unreachable storage does not prevent a stop.
-  const auto fail_after_stop = [this]() -> Task<Result<>> {
-    co_await host_stopping_.wait();
-    co_await sleep_for(kSuspendDetachTimeout);
-    co_return make_error(ErrorCode::kUnavailable, "the host is stopping");
-  };
   co_return co_await race_tasks(attachment_.get_ownership().detach(), fail_after_stop());
 }
 
@@ -349,6 +472,26 @@ Task<> HostedGroup::suspend_attachment() {
   }
   suspended_.set_value(std::move(suspended));
   end_life_cycle({ErrorCode::kUnavailable, "the host is stopping"});
+}
+
+// The group has served no request, so it has nothing to flush, and it is not the owner that could detach.
+Task<> HostedGroup::suspend_reopened() {
+  const Error cause{ErrorCode::kUnavailable, kStopReason};
+  closed_.set_value(Failure(cause));
+  if (is_suspend_requested_) {
+    std::optional<SuspendedGroup> suspended = has_unadopted_vm_ ? reopened_ : suspend_clients();
+    if (suspended) {
+      const TimePoint run_deadline = attachment_.get_run_lease().get_deadline()->get_time();
+      suspended->set_run_deadline_ns(run_deadline.time_since_epoch().count());
+      // The ownership group has an epoch once its reacquisition has started.
+      const replication::OwnershipGroup& ownership = attachment_.get_ownership();
+      suspended->set_epoch(get_epoch());
+      *suspended->mutable_checkpoints() =
+          ownership.get_epoch() > 0 ? ownership.list_checkpoints() : reopened_->checkpoints();
+    }
+    suspended_.set_value(std::move(suspended));
+  }
+  co_return end_life_cycle(cause);
 }
 
 std::optional<SuspendedGroup> HostedGroup::suspend_clients() {

@@ -19,6 +19,8 @@ struct ControllerLease {
   TimePoint end_time;
   // The reported epochs of the groups that it does not restart elsewhere before then, by group ID.
   std::map<uint64_t, uint64_t> group_epochs;
+  // It has the length of host_restart_timeout.
+  bool is_for_restart = false;
 };
 
 // The life cycle of one group on this host: from an open or an incoming handoff, through ownership, to a
@@ -37,6 +39,8 @@ class HostedGroup {
   void open_as_owner(wire::OpenGroupRequest request, std::shared_ptr<const CommandDeadline> deadline);
   void open_as_incoming();
   void open_suspended(SuspendedGroup suspended);
+  // Adopts the VM and reacquires the disks of open_suspended, which are untouched until then.
+  void resume_suspended();
 
   // Precondition: the group is new or INCOMING, and has no incoming migration.
   void receive_handoff(wire::PrepareRequest request);
@@ -46,6 +50,16 @@ class HostedGroup {
   Future<Result<>> request_close();
   // Lets a close drop the unflushed writes that a full pool refuses. Otherwise dirty data is never dropped.
   void allow_discard_if_full() { should_discard_if_full_ = true; }
+  // Two steps before request_suspend, which make sure that it waits for no flush. Neither closes an export.
+  // The first ends any handoff and completes one flush while requests are served. Its value is true.
+  Future<bool> flush_while_serving();
+  // Holds the requests until release_requests, and flushes. False means that it took longer than `timeout`.
+  Future<bool> hold_requests_and_flush(Duration timeout);
+  void release_requests();
+  // An upper bound of the size of this group's SuspendedGroup, or 0 if it has none.
+  uint64_t get_max_suspended_size() const;
+  // Whether a guest would outlive this process, and got no lease for a restart since flush_while_serving.
+  bool needs_restart_lease() const;
   // Like request_close, but leaves the VM running if its driver allows that.
   // The value is nullopt if there is nothing for the next incarnation to reopen.
   Future<std::optional<SuspendedGroup>> request_suspend();
@@ -60,6 +74,7 @@ class HostedGroup {
   Future<Result<>> check_free_space();
 
   wire::GroupStatus get_status() const;
+  replication::IoStall describe_io_stall() const;
   wire::OpenGroupRequest get_definition() const;
   attachment::Attachment& get_attachment() { return attachment_; }
   // Null without such a handoff in progress.
@@ -84,17 +99,26 @@ class HostedGroup {
  private:
   Task<Result<>> acquire_and_boot(wire::OpenGroupRequest request,
                                   std::shared_ptr<const CommandDeadline> deadline);
-  Task<Result<>> reacquire_and_adopt(SuspendedGroup suspended);
+  Task<Result<>> reacquire_and_adopt();
   void start_serving();
   Task<> run_open(Task<Result<>> open);
   Task<> run_incoming();
   Task<> serve_as_owner();
   Task<> watch_ownership();
   Task<> watch_vm();
+  // Returns an error 5 s after request_suspend.
+  Task<Result<>> fail_after_stop();
+  Future<bool> start_stop_step(Task<bool> step);
+  uint64_t get_epoch() const;
+  // Whether the cache may have dirty data.
+  bool has_served() const { return !ownership_watch_.empty() && !incoming_; }
+  bool has_surviving_vm() const;
+  Task<> stop_clients();
   // Returns false if the unflushed writes were discarded on request.
   Task<bool> stop_clients_and_flush();
   Task<Result<>> close_attachment();
   Task<> suspend_attachment();
+  Task<> suspend_reopened();
   std::optional<SuspendedGroup> suspend_clients();
   // These may destroy this object: the caller must return without using any member.
   void end_incoming(Error cause);
@@ -111,12 +135,18 @@ class HostedGroup {
   bool is_close_requested_ = false;
   bool is_suspend_requested_ = false;
   bool should_discard_if_full_ = false;
-  // A suspended group waits for storage, and has served no request yet.
-  bool is_reacquiring_ = false;
+  bool has_restart_lease_ = false;
+  bool is_held_for_stop_ = false;
+  // Set until a suspended group has reacquired its disks. It has served no request yet.
+  std::optional<SuspendedGroup> reopened_;
+  TimePoint open_time_ = get_time();
+  // The VM of reopened_ runs, and is not yet in attachment_.
+  bool has_unadopted_vm_ = false;
   std::optional<hypervisor::VmExit> vm_exit_;
   Error close_obstacle_{ErrorCode::kTimeout, "storage has not committed the remaining writes"};
   Condition transition_requested_;
   Future<bool> host_stopping_;
+  Future<bool> stop_step_result_;
   Future<Result<>> opened_;
   Future<std::optional<SuspendedGroup>> suspended_;
   Future<Result<>> closed_;
@@ -125,6 +155,7 @@ class HostedGroup {
   std::unique_ptr<migration::OutgoingMigration> outgoing_;
   // Calls on the VM and the disks, which must end before a close.
   TaskScope vm_tasks_;
+  TaskScope stop_step_;
   TaskScope ownership_watch_;
   TaskScope life_cycle_;
 };

@@ -4,6 +4,7 @@
 #include "daemon/daemon.h"
 #include "host/clean_stop_file.h"
 #include "host/drivers/drivers.h"
+#include "host/drivers/socket_directory.h"
 #include "host/host.h"
 #include "io/uring/process_handle.h"
 #include "io/uring/socket_address.h"
@@ -92,13 +93,14 @@ Task<Result<>> run_host(daemon::Context& context, HostOptions options, DriverOpt
   options.add_driver_status = std::bind_front(&Drivers::add_status, &drivers);
 
   FileSystem& file_system = context.get_runtimes()[0]->get_file_system();
-  CO_RETURN_IF_ERROR(co_await file_system.create_directories(options.socket_directory));
-  const auto check_options = [&, shard_count = context.get_runtimes().size()](const CleanStop& record) {
-    return record.has_settings() ? check_client_settings(record, get_client_settings(options, shard_count))
-                                 : drivers.check_suspended_vms(record, shard_count);
-  };
-  CO_ASSIGN_OR_RETURN(CleanStop clean_stop,
-                      co_await take_clean_stop(file_system, options.data_directory, check_options));
+  CO_ASSIGN_OR_RETURN(const uring::SharedDescriptor socket_directory_lock,
+                      co_await lock_socket_directory(file_system, options,
+                                                     std::bind_front(&Drivers::has_running_vms, &drivers)));
+  CO_ASSIGN_OR_RETURN(CleanStop clean_stop, co_await read_clean_stop(file_system, options.data_directory));
+  const size_t shard_count = context.get_runtimes().size();
+  CO_RETURN_IF_ERROR(clean_stop.has_settings()
+                         ? check_client_settings(clean_stop, get_client_settings(options, shard_count))
+                         : drivers.check_suspended_vms(clean_stop, shard_count));
   drivers.remove_orphaned_vms(clean_stop);
   drivers.start_probes();
   Host host(context.get_runtimes(), std::move(options));

@@ -103,7 +103,8 @@ class VirtualMachine {
   // Returns the hypervisor's most recent error messages as one line.
   virtual std::string read_error_output() const { return ""; }
   // Asks the guest to shut down, and does not wait for it. kUnavailable means that a handoff has stopped it.
-  virtual Task<Result<>> press_power_button() {
+  // check_command must succeed immediately before the first step that has an effect.
+  virtual Task<Result<>> press_power_button(std::function<Result<>()> /*check_command*/) {
     co_return make_error(ErrorCode::kFailedPrecondition, "the VM's driver has no power button");
   }
   // Returns when the guest has shut down or its process has ended.
@@ -115,6 +116,8 @@ class VirtualMachine {
   // Lets the guest outlive this process, and returns the argument for Hypervisor::adopt_vm.
   // Fails if the driver's guests cannot do that.
   virtual Result<std::string> detach() = 0;
+  // An upper bound of the size of detach()'s result, or nullopt if detach() fails for this driver.
+  virtual std::optional<uint64_t> get_max_detached_state_size() const { return std::nullopt; }
 };
 
 // A driver. Each shard of a host has its own instance, which outlives its VMs.
@@ -124,6 +127,7 @@ class Hypervisor {
 
   virtual Task<Result<std::unique_ptr<VirtualMachine>>> boot_vm(VmConfig config) = 0;
   virtual Task<Result<std::unique_ptr<VirtualMachine>>> create_incoming_vm(VmConfig config) = 0;
+  // A failure ends the guest. A cancellation leaves it detached.
   virtual Task<Result<std::unique_ptr<VirtualMachine>>> adopt_vm(VmConfig config,
                                                                  std::string detached_state) = 0;
 };

@@ -31,7 +31,7 @@ Task<> SimulatedHost::run_process() {
   const ScopeExit report_exit([this] { exited_.set_value(true); });
   FileSystem& file_system = node_.get_disk();
   require_success(co_await create_directories_durably(file_system, options_.data_directory));
-  auto clean_stop = require_success(co_await host::take_clean_stop(file_system, options_.data_directory));
+  auto clean_stop = require_success(co_await host::read_clean_stop(file_system, options_.data_directory));
   host::Host host(node_.get_runtimes(), options_);
   require_success(co_await host.start(std::move(clean_stop)));
 

@@ -106,6 +106,7 @@ class SimulatedVm final : public VirtualMachine {
     is_detached_ = true;
     return key_;
   }
+  std::optional<uint64_t> get_max_detached_state_size() const override { return key_.size(); }
 
  private:
   Task<> announce_and_delay_step() {

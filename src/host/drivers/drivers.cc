@@ -54,6 +54,8 @@ Result<> Drivers::check_suspended_vms(const CleanStop& clean_stop, size_t shard_
   return {};
 }
 
+bool Drivers::has_running_vms() const { return qemu::has_running_instance(qemu_directory_); }
+
 void Drivers::remove_orphaned_vms(const CleanStop& clean_stop) const {
   std::vector<std::string> detached_states;
   for (const SuspendedGroup& group : clean_stop.groups()) {

@@ -137,6 +137,13 @@ bool is_detached_vm_reachable(const std::string& directory, const std::string& d
                         }));
 }
 
+bool has_running_instance(const std::string& directory) {
+  std::error_code ignored;
+  return std::ranges::any_of(std::filesystem::directory_iterator(directory, ignored), [](const auto& entry) {
+    return InstanceDirectory{entry.path()}.find_process().has_value();
+  });
+}
+
 void remove_orphaned_instances(const std::string& directory,
                                const std::vector<std::string>& detached_states) {
   std::set<std::string> detached_paths;

@@ -14,6 +14,8 @@ std::unique_ptr<hypervisor::Hypervisor> create_driver(Runtime& runtime, Options 
 bool is_detached_vm_reachable(const std::string& directory, const std::string& detached_state,
                               const std::string& socket_name);
 
+bool has_running_instance(const std::string& directory);
+
 // Kills the processes that an earlier handoff-host left in `directory`, except those of detached_states.
 // Call it before any VM is created.
 void remove_orphaned_instances(const std::string& directory, const std::vector<std::string>& detached_states);

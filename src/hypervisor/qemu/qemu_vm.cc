@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/sizes.h"
 #include "common/units.h"
+#include "hypervisor/qemu/command_line.h"
 #include "hypervisor/qemu/support_probe.h"
 #include "hypervisor/qemu/write_cache.h"
 #include "io/combinators.h"
@@ -18,6 +19,7 @@ constexpr Duration kRequestRetryInterval = 100ms;
 constexpr Duration kExitTimeout = 2s;
 constexpr Duration kResponseTimeout = 10s;
 constexpr Duration kConsoleTimeout = 2s;
+constexpr Duration kPowerButtonTimeout = 1s;
 
 bool has_migration_ended(const std::string& status) {
   return status.empty() || status == "completed" || status == "failed" || status == "cancelled";
@@ -173,7 +175,7 @@ Task<Result<>> QemuVm::resume() {
 }
 
 // The button's state migrates only if it is set before the stop, whose event precedes a later response.
-Task<Result<>> QemuVm::press_power_button() {
+Task<Result<>> QemuVm::press_power_button(std::function<Result<>()> check_command) {
   const auto check_not_switching = [this]() -> Result<> {
     if (transfer_ && transfer_->has_stopped_guest()) {
       return make_error(ErrorCode::kUnavailable, "the guest is paused for a handoff");
@@ -181,9 +183,18 @@ Task<Result<>> QemuVm::press_power_button() {
     return {};
   };
   CO_RETURN_IF_ERROR(check_not_switching());
+  // A command cannot be withdrawn, so none that has an effect is sent to a QEMU that does not answer.
+  CO_RETURN_IF_ERROR(co_await check_responsive());
+  CO_RETURN_IF_ERROR(check_not_switching());
+  CO_RETURN_IF_ERROR(check_command());
   // Fails unless the guest is suspended.
-  std::ignore = co_await monitor_.execute_command("system_wakeup");
-  CO_RETURN_IF_ERROR(co_await run_command("system_powerdown"));
+  std::ignore = co_await monitor_.execute_command("system_wakeup", Json::object(), kPowerButtonTimeout);
+  // QEMU still executes a command that has timed out, so a timeout is no failure.
+  if (Result<> pressed = co_await run_command("system_powerdown", Json::object(),
+                                              transfer_ ? kResponseTimeout : kPowerButtonTimeout);
+      !pressed && pressed.error().code != ErrorCode::kTimeout) {
+    co_return pressed;
+  }
   co_return check_not_switching();
 }
 
@@ -205,6 +216,10 @@ Result<std::string> QemuVm::detach() {
   *state.mutable_guest() = save_guest_state();
   state.set_can_retry_reads(can_retry_reads_);
   return state.SerializeAsString();
+}
+
+std::optional<uint64_t> QemuVm::get_max_detached_state_size() const {
+  return process_->get_directory().path.size() + kConsoleSize + kKiB;
 }
 
 // If QEMU has exited, the error has its last output.

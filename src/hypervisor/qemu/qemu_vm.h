@@ -33,11 +33,12 @@ class QemuVm final : public hypervisor::VirtualMachine {
   void complete_spec(wire::VmSpec& spec) const override { spec = config_.spec; }
   void add_condition(wire::GroupStatus& status) const override { condition_.add_condition(status); }
   std::string read_error_output() const override { return process_->get_directory().read_log_tail(); }
-  Task<Result<>> press_power_button() override;
+  Task<Result<>> press_power_button(std::function<Result<>()> check_command) override;
   Task<hypervisor::VmExit> wait_for_exit() override { return exit_.wait(); }
   Task<Result<std::string>> read_console(uint64_t offset) override;
   uint64_t get_console_start_offset() const override { return console_.get_start_offset(); }
   Result<std::string> detach() override;
+  std::optional<uint64_t> get_max_detached_state_size() const override;
 
  private:
   Task<Result<>> initialize_monitor();

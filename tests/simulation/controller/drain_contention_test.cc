@@ -1,5 +1,7 @@
 // Drains that compete for capacity or slots, and commands that arrive during a drain.
 
+#include "protocol/host_methods.h"
+#include "protocol/report_methods.h"
 #include "tests/simulation/controller/controller_test.h"
 
 namespace handoff::sim {
@@ -134,8 +136,16 @@ TEST_F(DrainContentionTest, TimeoutEndsADrainWhoseMigrationHasNoOutcome) {
   simulation.run_for(1s);
   // The controller waits a minute for a host that has announced a restart.
   simulation.get_topology().partition_nodes({&hosts[0].get_node()}, storage.get_nodes());
-  hosts[0].request_stop();
-  simulation.run_for(300us);
+  // A stop ends the handoffs before its announcement, so the test sends the one that a handoff has overtaken.
+  rpc::Client& host =
+      storage.get_admin_pool().get_client({hosts[0].get_address(), 0, {Role::kHost, "host-0"}});
+  wire::HostStatus status =
+      get_value(storage.get_admin_node().run(host.call(wire::kGetHostStatus, {}, 1s))).message;
+  status.set_is_restarting(true);
+  ASSERT_OK(hosts[0].get_node().run([&](Runtime& runtime) -> Task<Result<wire::HostReportResponse>> {
+    wire::ControllerClient client(runtime, controllers.get_addresses());
+    co_return co_await client.call(wire::kReportHost, status, 1s);
+  }));
   hosts[0].get_node().freeze();
   const v1::Drain drain = wait_for_drain(1);
   EXPECT_EQ(drain.state(), v1::DRAIN_STATE_TIMED_OUT);
