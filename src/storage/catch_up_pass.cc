@@ -3,7 +3,7 @@
 #include "common/log.h"
 #include "common/ranges.h"
 #include "io/combinators.h"
-#include "storage/page_comparison.h"
+#include "storage/exported_tail.h"
 #include "storage/peer_methods.h"
 #include "storage/record_codec.h"
 
@@ -23,15 +23,7 @@ Task<Result<>> CatchUpPass::begin_export() {
   snapshot_ = std::move(reply.message);
   const AppliedHistory history{wire::decode_position(snapshot_.committed()),
                                wire::decode_positions(snapshot_.epoch_ends())};
-  if (const wire::Position applied = replica_.get_log().applied; history.excludes_position(applied)) {
-    log_error(
-        "replica has applied records that a later epoch lost, and is copied anew: log_id={} position=({}, "
-        "{}) "
-        "source={}",
-        log_id_, applied.epoch, applied.sequence, source_.name());
-    ++context_.statistics.divergent_range_count;
-    replica_.discard_data();
-  }
+  discard_forked_data(history);
   // The copy replaces the tail, which may hold the last intact copy of a committed record.
   const auto& tail = replica_.get_log().tail;
   const auto last_committed = std::find_if(tail.rbegin(), tail.rend(), [&](const auto& record) {
@@ -46,6 +38,7 @@ Task<Result<>> CatchUpPass::begin_export() {
     if (replica_.is_partly_copied()) {
       initial_cursor_ = replica_.get_attributes().copy_cursor();
     }
+    source_position_ = std::max(history.position, wire::decode_position(initial_cursor_.source_position()));
     next_offset_ = 0;
   }
   co_return {};
@@ -94,23 +87,25 @@ Task<Result<>> CatchUpPass::copy_discards() {
     }
     CO_ASSIGN_OR_RETURN(auto extents, decode_page_extents(reply.message));
     std::erase_if(extents, [](const auto& extent) { return extent.kind != ExtentKind::kZero; });
-    CO_RETURN_IF_ERROR(co_await write_page(request.traffic_class(), {std::move(extents)}));
+    engine::ExtentData page{std::move(extents)};
+    record_source_position(page, reply.message.committed());
+    CO_RETURN_IF_ERROR(co_await write_page(request.traffic_class(), std::move(page)));
     request.set_offset(reply.message.next_offset());
   }
   co_return {};
 }
 
 Task<Result<>> CatchUpPass::install_snapshot() {
-  CO_ASSIGN_OR_RETURN(std::vector<engine::Record> tail, co_await fetch_tail());
+  CO_ASSIGN_OR_RETURN(std::vector<engine::Record> tail,
+                      co_await fetch_exported_tail(context_, log_id_, source_, snapshot_));
   // A voter must not acknowledge a record without its data: the owner may still have it, or it may never
   // commit.
   if (replica_.is_member() && !replica_.is_quarantined()) {
-    const auto damaged = std::ranges::find_if(tail, [](const engine::Record& record) {
-      return std::ranges::count(record.header.extents, ExtentKind::kLost, &Extent::kind) > 0;
-    });
-    tail.erase(damaged, tail.end());
+    tail.erase(std::ranges::find_if(tail, has_lost_extent), tail.end());
     *snapshot_.mutable_last() =
         tail.empty() ? snapshot_.committed() : wire::encode_position(tail.back().header.position);
+  } else {
+    CO_RETURN_IF_ERROR(co_await restore_tail(context_, replica_, source_, tail));
   }
   if (import_) {
     CO_RETURN_IF_ERROR(co_await flush_pages());
@@ -123,7 +118,7 @@ Task<Result<>> CatchUpPass::install_snapshot() {
     if (replica_.commit_position(committed)) {
       CO_RETURN_IF_ERROR(replica_.merge_records(committed, std::move(tail), wire::TRAFFIC_CLASS_GUEST));
     } else if (import_) {
-      replica_.record_copy(committed.sequence);
+      replica_.record_copy(committed.sequence, get_legacy_sequence());
       const engine::LogState state{.applied = committed,
                                    .metadata = snapshot_.metadata(),
                                    .epoch_ends = wire::decode_positions(snapshot_.epoch_ends())};
@@ -178,6 +173,7 @@ Task<Result<>> CatchUpPass::fetch_page(wire::TrafficClass traffic_class, engine:
                          next_offset_, reply.message.next_offset());
   }
   CO_ASSIGN_OR_RETURN(page, decode_page(reply));
+  record_source_position(page, reply.message.committed());
   next_offset_ = std::min(reply.message.next_offset(), range.end());
   cost_ += compute_page_cost(page);
   co_return {};
@@ -189,6 +185,10 @@ Task<Result<>> CatchUpPass::write_page(wire::TrafficClass traffic_class, engine:
   }
   if (!replica_.is_partly_copied()) {
     store_cursor(0);
+  } else if (CopyCursor cursor = replica_.get_attributes().copy_cursor();
+             wire::decode_position(cursor.source_position()) < source_position_) {
+    *cursor.mutable_source_position() = wire::encode_position(source_position_);
+    replica_.set_copy_cursor(cursor);
   }
   const uint64_t cost = compute_page_cost(page);
   CO_RETURN_IF_ERROR(co_await context_.credits.acquire_credit(source_.name(), traffic_class, cost));
@@ -220,32 +220,46 @@ void CatchUpPass::store_cursor(uint64_t offset) {
     cursor.set_applied_sequence(applied_sequence_);
     cursor.set_offset(offset);
     cursor.set_sequence(snapshot_.committed().sequence());
+    *cursor.mutable_source_position() = wire::encode_position(source_position_);
     replica_.set_copy_cursor(cursor);
   }
 }
 
-Task<Result<std::vector<engine::Record>>> CatchUpPass::fetch_tail() {
-  std::vector<engine::Record> tail;
-  wire::Position previous = wire::decode_position(snapshot_.committed());
-  const wire::Position last = wire::decode_position(snapshot_.last());
-  while (previous != last) {
-    wire::ReadExportTailRequest request;
-    request.set_export_id(snapshot_.export_id());
-    request.set_first_sequence(previous.sequence + 1);
-    CO_ASSIGN_OR_RETURN(const auto reply, co_await context_.call_peer(source_, log_id_, wire::kReadExportTail,
-                                                                      request, wire::TRAFFIC_CLASS_GUEST));
-    CO_ASSIGN_OR_RETURN(
-        auto records,
-        decode_records(reply.message.records(), concatenate_buffers(reply.payload), previous, last.epoch));
-    if (records.empty()) {
-      co_return make_error(ErrorCode::kProtocolError,
-                           "exported tail ends early: sequence={} expected_sequence={}", previous.sequence,
-                           last.sequence);
-    }
-    previous = records.back().header.position;
-    std::ranges::move(records, std::back_inserter(tail));
+void CatchUpPass::discard_forked_data(const AppliedHistory& history) {
+  const wire::Position applied = replica_.get_log().applied;
+  const wire::Position copied =
+      replica_.is_partly_copied()
+          ? wire::decode_position(replica_.get_attributes().copy_cursor().source_position())
+          : applied;
+  if (history.excludes_position(applied) || history.excludes_position(copied)) {
+    log_error(
+        "replica has applied records that a later epoch lost, and is copied anew: log_id={} position=({}, "
+        "{}) source={}",
+        log_id_, applied.epoch, applied.sequence, source_.name());
+    ++context_.statistics.divergent_range_count;
+    replica_.discard_data();
+  } else if (history.has_forgotten_position(applied) || history.has_forgotten_position(copied)) {
+    log_warning(
+        "replica is older than the epochs that its source remembers, and is copied anew: log_id={} "
+        "position=({}, {}) source={}",
+        log_id_, applied.epoch, applied.sequence, source_.name());
+    replica_.discard_data();
   }
-  co_return std::move(tail);
+}
+
+void CatchUpPass::record_source_position(const engine::ExtentData& page, const wire::LogPosition& position) {
+  const auto is_newer = [&](const auto& extent) { return extent.sequence > source_position_.sequence; };
+  if (std::ranges::any_of(page.extents, is_newer)) {
+    source_position_ = std::max(source_position_, wire::decode_position(position));
+  }
+}
+
+// A source without the field has no epoch ends if version 0.1 wrote all of its records.
+uint64_t CatchUpPass::get_legacy_sequence() const {
+  if (snapshot_.has_legacy_sequence()) {
+    return snapshot_.legacy_sequence();
+  }
+  return snapshot_.epoch_ends().empty() ? snapshot_.committed().sequence() : 0;
 }
 
 }  // namespace handoff::storage

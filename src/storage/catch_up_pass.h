@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/page_comparison.h"
 #include "storage/peer.pb.h"
 #include "storage/replica.h"
 
@@ -36,7 +37,11 @@ class CatchUpPass {
   // Precondition: the pages before `offset` are written.
   Task<Result<>> save_cursor(uint64_t offset);
   void store_cursor(uint64_t offset);
-  Task<Result<std::vector<engine::Record>>> fetch_tail();
+  // Empties the replica unless `history` includes all that it has applied or partly copied.
+  void discard_forked_data(const AppliedHistory& history);
+  // Must precede the write of `page`, which the source has read at `position` or before.
+  void record_source_position(const engine::ExtentData& page, const wire::LogPosition& position);
+  uint64_t get_legacy_sequence() const;
 
   ShardContext& context_;
   Replica& replica_;
@@ -48,6 +53,8 @@ class CatchUpPass {
   // Both as of begin_export.
   uint64_t applied_sequence_ = 0;
   CopyCursor initial_cursor_;
+  // CopyCursor.source_position, including the pages that are not yet written.
+  wire::Position source_position_;
   uint64_t next_offset_ = kMaxDiskSize;
   uint64_t cost_ = 0;
 };

@@ -104,7 +104,7 @@ Task<Result<>> CatchUpService::run_transfer(wire::CatchUpRequest request) {
   }
   // A learner is about to replace a member, which may be the last one with a version that the source lacks.
   if (Replica& replica = *replicas_.find_entry(transfer.log_id); !replica.is_member()) {
-    co_return co_await verifier_.verify_replica(replica);
+    CO_RETURN_IF_ERROR(co_await verifier_.verify_replica(replica));
   }
   co_return {};
 }

@@ -14,9 +14,12 @@ class CopyVerifier {
   // Starts to verify the members in ShardContext::unverified_log_ids, now and whenever it grows.
   void start_verifying();
   // Repairs the copied versions from all peers that answer. The replica is then verified if enough did.
-  Task<Result<>> verify_replica(Replica& replica);
-  // Returns the non-empty prefix of `range` that an unverified replica may serve at `minimum`.
-  Task<Result<ByteRange>> check_read(Replica& replica, ByteRange range, wire::Position minimum);
+  // Returns true if only a conflict keeps it unverified.
+  Task<Result<bool>> verify_replica(Replica& replica);
+  // Returns the non-empty prefix of `range` that an unverified replica may serve at `minimum`, or kCorruption
+  // if the replicas are in conflict there.
+  Task<Result<ByteRange>> check_read(Replica& replica, ByteRange range, wire::Position minimum,
+                                     bool is_allocation_only);
 
  private:
   Task<> spawn_verifications();

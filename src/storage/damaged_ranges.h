@@ -2,26 +2,29 @@
 
 #include <cstddef>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "common/sizes.h"
 
 namespace handoff::storage {
 
-// The ranges of a shard's replicas that a comparison could not repair. They are not stored, because reads and
-// the scrubber find them again.
+// Disjoint ranges of a shard's replicas that need a repair. To bound their number, a range may grow to
+// include intact sectors. No added sector is dropped.
 class DamagedRanges {
  public:
   void add_range(uint64_t log_id, ByteRange range);
-  // Removes the parts inside `range` of the entries that start there.
+  // Removes the parts of the log's entries that are inside `range`.
   void remove_ranges(uint64_t log_id, ByteRange range);
 
   std::vector<ByteRange> list_ranges(uint64_t log_id) const;
+  // Returns the smallest range that contains the log's entries, or nullopt if it has none.
+  std::optional<ByteRange> find_span(uint64_t log_id) const;
   std::vector<uint64_t> list_log_ids(size_t max_count) const;
 
  private:
-  // From the log ID and offset to the end offset.
-  std::map<std::pair<uint64_t, uint64_t>, uint64_t> end_offsets_;
+  // From the log ID and end offset to the offset.
+  std::map<std::pair<uint64_t, uint64_t>, uint64_t> offsets_;
 };
 
 }  // namespace handoff::storage

@@ -30,6 +30,7 @@ Task<Result<wire::BeginExportResponse>> ExportService::handle_begin(const wire::
   *response.mutable_last() = wire::encode_position(state.get_last_position());
   response.set_metadata(state.metadata);
   *response.mutable_epoch_ends() = wire::encode_positions(state.epoch_ends);
+  response.set_legacy_sequence(replicas_.find_entry(request.log_id())->get_attributes().legacy_sequence());
   exports_.emplace(response.export_id(),
                    OpenExport{request.log_id(), std::move(snapshot), get_time() + kIdleTimeout,
                               replicas_.pin_log(request.log_id())});
@@ -66,6 +67,7 @@ Task<Result<rpc::Reply<wire::ExtentPage>>> ExportService::handle_read_page(
   CO_RETURN_IF_ERROR(co_await context_.credits.acquire_credit({}, request.traffic_class(), cost));
   rpc::Reply<wire::ExtentPage> reply = encode_page(std::move(page.data));
   reply.message.set_next_offset(page.next_offset);
+  *reply.message.mutable_committed() = wire::encode_position(log.applied);
   co_return std::move(reply);
 }
 

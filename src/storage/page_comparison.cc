@@ -61,32 +61,113 @@ void add_difference(std::vector<Difference>& differences, const Difference& adde
   differences.push_back(added);
 }
 
+// Adds a difference for each version other than versions[source_index], which must have the highest sequence.
+void add_replacements(std::span<const Version> versions, size_t source_index, ByteRange range,
+                      std::vector<Difference>& differences) {
+  const Version& best = versions[source_index];
+  if (best.kind == ExtentKind::kLost) {
+    add_difference(differences, {wire::FINDING_KIND_LOST, range}, versions.size());
+  }
+  for (size_t index = 0; index < versions.size(); ++index) {
+    if (versions[index] != best) {
+      const wire::FindingKind kind = versions[index].sequence < best.sequence ? wire::FINDING_KIND_MISSING
+                                     : versions[index].kind == ExtentKind::kLost
+                                         ? wire::FINDING_KIND_CORRUPT
+                                         : wire::FINDING_KIND_DIFFERENT;
+      add_difference(differences, {kind, range, index, source_index}, versions.size());
+    }
+  }
+}
+
 // Precondition: `sequence` is the highest in `versions`, and every replica has applied it.
 void compare_versions(std::span<const Version> versions, uint64_t sequence, ByteRange range,
                       std::vector<Difference>& differences) {
-  const auto add = [&](wire::FindingKind kind, size_t page_index = 0, size_t source_index = 0) {
-    add_difference(differences, {kind, range, page_index, source_index}, versions.size());
-  };
   const auto is_intact = [&](const Version& version) {
     return version.sequence == sequence && version.kind != ExtentKind::kLost;
   };
   const auto best = std::ranges::max_element(versions, {}, [&](const Version& version) {
     return std::tuple(version.sequence, is_intact(version), std::ranges::count(versions, version));
   });
-  if (!is_intact(*best)) {
-    add(wire::FINDING_KIND_LOST);
-  } else if (2 * std::ranges::count(versions, *best) <= std::ranges::count_if(versions, is_intact)) {
-    add(wire::FINDING_KIND_CONFLICT);
+  if (is_intact(*best) &&
+      2 * std::ranges::count(versions, *best) <= std::ranges::count_if(versions, is_intact)) {
+    add_difference(differences, {wire::FINDING_KIND_CONFLICT, range}, versions.size());
+  } else {
+    add_replacements(versions, best - versions.begin(), range, differences);
+  }
+}
+
+bool is_unverified_copy(const ReplicaPage& page, const Version& version) {
+  return version.sequence > page.original_sequence && version.sequence <= page.copied_sequence;
+}
+
+// Returns the index of the version that may replace the others, or nullopt for a conflict. A version replaces
+// another only if two replicas have it independently. Precondition: as for compare_versions.
+std::optional<size_t> select_legacy_version(std::span<const ReplicaPage> pages,
+                                            std::span<const Version> versions, uint64_t sequence) {
+  const auto supports = [](const Version& version, const Version& candidate) {
+    return version == candidate ||
+           (version.sequence == candidate.sequence && version.kind == ExtentKind::kLost);
+  };
+  const auto count_votes = [&](const Version& candidate) {
+    size_t vote_count = 0;
+    for (size_t index = 0; index < versions.size(); ++index) {
+      vote_count +=
+          supports(versions[index], candidate) && !is_unverified_copy(pages[index], versions[index]);
+    }
+    return vote_count;
+  };
+  const auto best = std::ranges::max_element(versions, {}, [&](const Version& version) {
+    return std::tuple(version.sequence, version.kind != ExtentKind::kLost, count_votes(version));
+  });
+  const auto is_rival = [&](const Version& version) {
+    return version.sequence > 0 && !supports(version, *best);
+  };
+  const auto is_tied = [&](const Version& version) {
+    return is_rival(version) && version.sequence == sequence && count_votes(version) == count_votes(*best);
+  };
+  if (std::ranges::any_of(versions, is_rival) &&
+      (best->kind == ExtentKind::kLost || count_votes(*best) < 2 || std::ranges::any_of(versions, is_tied))) {
+    return std::nullopt;
+  }
+  return best - versions.begin();
+}
+
+// Precondition: as for compare_versions, and the sector is legacy.
+void compare_legacy_versions(std::span<const ReplicaPage> pages, std::span<const Version> versions,
+                             uint64_t sequence, ByteRange range, LegacyScope legacy,
+                             PageDifferences& result) {
+  if (!legacy.has_all_replicas) {
+    result.is_undecided = true;
+    const auto intact = std::ranges::find_if(
+        versions, [](const Version& version) { return version.kind != ExtentKind::kLost; });
+    if (std::ranges::any_of(versions, [&](const Version& version) {
+          return version.sequence != sequence || (version.kind != ExtentKind::kLost && version != *intact);
+        })) {
+      result.has_undecided_difference = true;
+      if (versions.front().kind == ExtentKind::kLost) {
+        result.deferred_lost_ranges.push_back(range);
+      }
+    } else {
+      compare_versions(versions, sequence, range, result.differences);
+    }
     return;
   }
-  const auto source_index = static_cast<size_t>(best - versions.begin());
-  for (size_t index = 0; index < versions.size(); ++index) {
-    if (versions[index].sequence < sequence) {
-      add(wire::FINDING_KIND_MISSING, index, source_index);
-    } else if (versions[index] != *best) {
-      add(is_intact(versions[index]) ? wire::FINDING_KIND_DIFFERENT : wire::FINDING_KIND_CORRUPT, index,
-          source_index);
-    }
+  if (const std::optional<size_t> source_index = select_legacy_version(pages, versions, sequence)) {
+    add_replacements(versions, *source_index, range, result.differences);
+    return;
+  }
+  result.has_legacy_conflict = true;
+  add_difference(result.differences, {wire::FINDING_KIND_CONFLICT, range}, versions.size());
+  const Version& local = versions.front();
+  const uint64_t marker_sequence = std::min(legacy.sequence, pages.front().history.position.sequence);
+  if (local.kind == ExtentKind::kLost || (local.sequence > 0 && !is_unverified_copy(pages.front(), local))) {
+    return;
+  }
+  auto& markers = result.conflict_markers;
+  if (!markers.empty() && markers.back().range.end() == range.offset) {
+    markers.back().range.length += range.length;
+  } else {
+    markers.push_back({range, ExtentKind::kLost, marker_sequence});
   }
 }
 
@@ -110,6 +191,12 @@ bool AppliedHistory::excludes_position(wire::Position other) const {
   return end == epoch_ends.end() || end->sequence < other.sequence;
 }
 
+// A shorter list has dropped no epoch. It can only lack those of version 0.1, whose data LegacyScope covers.
+bool AppliedHistory::has_forgotten_position(wire::Position other) const {
+  return other.sequence > 0 && epoch_ends.size() >= engine::LogState::kMaxEpochEndCount &&
+         other.epoch < epoch_ends.front().epoch;
+}
+
 Result<ReplicaPage> decode_replica_page(wire::StorageServer server, const wire::ReadPageRequest& request,
                                         const wire::ExtentPage& message) {
   ReplicaPage page{
@@ -118,7 +205,10 @@ Result<ReplicaPage> decode_replica_page(wire::StorageServer server, const wire::
       .sector_checksums = {message.sector_crc32cs().begin(), message.sector_crc32cs().end()},
       .next_offset = message.next_offset(),
       .metadata_checksum = message.metadata_crc32c(),
-      .is_verified = message.is_verified()};
+      .is_verified = message.is_verified(),
+      .legacy_sequence = message.legacy_sequence(),
+      .original_sequence = message.original_sequence(),
+      .copied_sequence = message.copied_sequence()};
   ASSIGN_OR_RETURN(page.extents, decode_page_extents(message));
   const uint64_t checksum_count =
       request.content() == wire::PAGE_CONTENT_CHECKSUMS ? get_data_size(page.extents) / kSectorSize : 0;
@@ -131,7 +221,7 @@ Result<ReplicaPage> decode_replica_page(wire::StorageServer server, const wire::
   return page;
 }
 
-PageDifferences find_differences(std::span<const ReplicaPage> pages, ByteRange range) {
+PageDifferences find_differences(std::span<const ReplicaPage> pages, ByteRange range, LegacyScope legacy) {
   uint64_t common_sequence = UINT64_MAX;
   std::vector<PageCursor> cursors;
   for (const ReplicaPage& page : pages) {
@@ -146,12 +236,23 @@ PageDifferences find_differences(std::span<const ReplicaPage> pages, ByteRange r
       versions[index] = cursors[index].read_version(offset, end_offset);
     }
     const uint64_t sequence = std::ranges::max(versions, {}, &Version::sequence).sequence;
-    if (sequence <= common_sequence) {
-      compare_versions(versions, sequence, make_range(offset, end_offset), result.differences);
+    bool is_legacy = legacy.sequence > 0 && sequence <= legacy.sequence;
+    for (size_t index = 0; index < pages.size(); ++index) {
+      is_legacy &= !pages[index].is_verified || versions[index].sequence < sequence;
+    }
+    const ByteRange part = make_range(offset, end_offset);
+    if (sequence <= common_sequence && is_legacy) {
+      compare_legacy_versions(pages, versions, sequence, part, legacy, result);
+    } else if (sequence <= common_sequence) {
+      compare_versions(versions, sequence, part, result.differences);
     } else if (versions.front().sequence < sequence) {
       // The record that is being replicated replaces whatever the replicas have there.
       result.is_first_page_overtaken = true;
+    } else if (versions.front().kind == ExtentKind::kLost) {
+      result.deferred_lost_ranges.push_back(part);
     }
+    // The replica that is behind may not apply the same record.
+    result.is_undecided |= is_legacy && sequence > common_sequence;
     offset = end_offset;
   }
   return result;

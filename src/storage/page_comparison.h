@@ -21,6 +21,12 @@ struct AppliedHistory {
   bool includes_position(wire::Position other) const;
   // Returns true if `other` is of an earlier epoch, and is certainly not a prefix of this history.
   bool excludes_position(wire::Position other) const;
+  // Returns true if `other` is older than every epoch that this history still lists, so that it may be a
+  // fork.
+  bool has_forgotten_position(wire::Position other) const;
+  bool may_exclude_position(wire::Position other) const {
+    return excludes_position(other) || has_forgotten_position(other);
+  }
 };
 
 struct ReplicaPage {
@@ -32,6 +38,10 @@ struct ReplicaPage {
   uint64_t next_offset = 0;
   uint32_t metadata_checksum = 0;
   bool is_verified = false;
+  // As in wire::ExtentPage.
+  uint64_t legacy_sequence = 0;
+  uint64_t original_sequence = 0;
+  uint64_t copied_sequence = 0;
 };
 
 Result<ReplicaPage> decode_replica_page(wire::StorageServer server, const wire::ReadPageRequest& request,
@@ -55,9 +65,26 @@ struct PageDifferences {
   std::vector<Difference> differences;
   // The first page lacks a version that another has, but that not every page's position includes.
   bool is_first_page_overtaken = false;
+  // Lost extents of the first page whose repair must wait for a replica that is behind or absent.
+  std::vector<ByteRange> deferred_lost_ranges;
+  // Of legacy sectors: one needs a replica without a page, and the pages disagree on such a sector.
+  bool is_undecided = false;
+  bool has_undecided_difference = false;
+  bool has_legacy_conflict = false;
+  // Lost extents for the legacy conflicts in which the first page has no version of its own. They keep a
+  // conflict from being decided by the replacement of the replicas on one side.
+  std::vector<engine::VersionedExtent> conflict_markers;
+};
+
+// Version 0.1 did not detect forks, so a higher version that it stored need not be a later write. A sector is
+// legacy if its highest version is at most `sequence`, and no verified replica has that version.
+struct LegacyScope {
+  // 0 if no sector is legacy.
+  uint64_t sequence = 0;
+  bool has_all_replicas = false;
 };
 
 // Precondition: every page covers `range`.
-PageDifferences find_differences(std::span<const ReplicaPage> pages, ByteRange range);
+PageDifferences find_differences(std::span<const ReplicaPage> pages, ByteRange range, LegacyScope legacy);
 
 }  // namespace handoff::storage

@@ -19,6 +19,9 @@ Task<Result<rpc::Reply<wire::ReadResponse>>> ReadService::handle_read(const wire
   response.set_status(admit_read(request.log_id(), request.epoch(), request.minimum()));
   if (response.status() == wire::LOG_STATUS_OK && !replicas_.find_entry(request.log_id())->is_verified()) {
     const Result<ByteRange> confirmed = co_await confirm_range(request);
+    if (!confirmed && confirmed.error().code == ErrorCode::kCorruption) {
+      co_return Failure(confirmed.error());
+    }
     range = confirmed.value_or(range);
     response.set_status(confirmed ? admit_read(request.log_id(), request.epoch(), request.minimum())
                                   : wire::LOG_STATUS_BEHIND);
@@ -80,7 +83,8 @@ Task<Result<ByteRange>> ReadService::confirm_range(const wire::ReadRequest& requ
   do {
     CO_ASSIGN_OR_RETURN(
         const ByteRange prefix,
-        co_await verifier_.check_read(replica, remainder, wire::decode_position(request.minimum())));
+        co_await verifier_.check_read(replica, remainder, wire::decode_position(request.minimum()),
+                                      request.allocation_only()));
     remainder = make_range(prefix.end(), remainder.end());
   } while (remainder.length > 0 && !request.allocation_only());
   co_return make_range(request.offset(), remainder.offset);

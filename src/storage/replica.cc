@@ -1,6 +1,7 @@
 #include "storage/replica.h"
 
 #include "common/log.h"
+#include "common/ranges.h"
 #include "protocol/limits.h"
 
 namespace handoff::storage {
@@ -26,6 +27,16 @@ Replica::Replica(ShardContext& context, uint64_t log_id, ReplicaAttributes attri
   update_untrusted_logs();
   if (!attributes_.has_copied_sequence()) {
     attributes_.set_copied_sequence(is_tombstone() ? 0 : get_log().applied.sequence);
+    attributes_.clear_legacy_sequence();
+  }
+  // A replica that has never been verified, and does not say otherwise, may have been written by version 0.1.
+  if (!attributes_.has_legacy_sequence()) {
+    attributes_.set_legacy_sequence(attributes_.verified_sequence() == 0 ? attributes_.copied_sequence() : 0);
+    attributes_.set_upgrade_sequence(attributes_.legacy_sequence());
+  }
+  if (attributes_.has_damage() && !is_tombstone()) {
+    context_.damaged_ranges.add_range(log_id_,
+                                      {attributes_.damage().offset(), attributes_.damage().length()});
   }
   update_unverified_logs();
 }
@@ -127,8 +138,7 @@ void Replica::convert_to_tombstone(uint64_t excluding_membership_number) {
   attributes_.clear_holder();
   attributes_.clear_label();
   attributes_.clear_trust_mark();
-  attributes_.clear_copy_cursor();
-  reset_verification(0);
+  reset_data_attributes();
   attributes_.set_excluding_membership_number(excluding_membership_number);
   // In this order, a crash never leaves a member that has lost its records.
   store_attributes();
@@ -201,17 +211,20 @@ void Replica::set_copy_cursor(const CopyCursor& cursor) {
   store_attributes();
 }
 
-void Replica::record_copy(uint64_t copied_sequence) {
+void Replica::record_copy(uint64_t copied_sequence, uint64_t legacy_sequence) {
   if (is_verified()) {
     attributes_.set_verified_sequence(get_log().applied.sequence);
+  }
+  if (legacy_sequence > std::max(attributes_.verified_sequence(), attributes_.legacy_sequence())) {
+    reset_verification(copied_sequence);
+    attributes_.set_legacy_sequence(legacy_sequence);
   }
   attributes_.set_copied_sequence(copied_sequence);
   store_attributes();
 }
 
 void Replica::discard_data() {
-  attributes_.clear_copy_cursor();
-  reset_verification(0);
+  reset_data_attributes();
   store_attributes();
   context_.engine.drop_data(log_id_);
 }
@@ -225,8 +238,37 @@ void Replica::finish_verification(const Verification& verification) {
   if (verification.generation == verification_generation_ &&
       verification.position.sequence > attributes_.verified_sequence()) {
     attributes_.set_verified_sequence(verification.position.sequence);
+    attributes_.set_legacy_sequence(0);
+    attributes_.set_upgrade_sequence(0);
     store_attributes();
   }
+}
+
+void Replica::store_damage(bool has_new_conflict) {
+  const std::optional<ByteRange> span = context_.damaged_ranges.find_span(log_id_);
+  StoredDamage damage;
+  if (span) {
+    damage.set_offset(span->offset);
+    damage.set_length(span->length);
+    damage.set_has_conflict(has_new_conflict || has_conflict());
+  }
+  if (damage.SerializeAsString() == attributes_.damage().SerializeAsString()) {
+    return;
+  }
+  attributes_.clear_damage();
+  if (span) {
+    *attributes_.mutable_damage() = damage;
+  }
+  store_attributes();
+}
+
+void Replica::reset_data_attributes() {
+  attributes_.clear_copy_cursor();
+  reset_verification(0);
+  attributes_.set_legacy_sequence(0);
+  attributes_.set_upgrade_sequence(0);
+  attributes_.clear_damage();
+  context_.damaged_ranges.remove_ranges(log_id_, kWholeDisk);
 }
 
 void Replica::reset_verification(uint64_t copied_sequence) {

@@ -63,8 +63,9 @@ class Replica {
   // A catch-up has written some of its extents. The replica's position is still a true lower bound.
   bool is_partly_copied() const;
   void set_copy_cursor(const CopyCursor& cursor);
-  // Must precede the installation of a copy. The replica is unverified afterwards.
-  void record_copy(uint64_t copied_sequence);
+  // Must precede the installation of a copy. The replica is unverified afterwards. legacy_sequence is that of
+  // the source.
+  void record_copy(uint64_t copied_sequence, uint64_t legacy_sequence);
   // Empties a replica whose applied records are not in the log's history.
   void discard_data();
 
@@ -85,6 +86,11 @@ class Replica {
   // Has no effect after a mark_unverified or discard_data.
   void finish_verification(const Verification& verification);
 
+  // Stores the span of the log's entries in ShardContext::damaged_ranges. A conflict is remembered until none
+  // remains.
+  void store_damage(bool has_new_conflict = false);
+  bool has_conflict() const { return attributes_.damage().has_conflict(); }
+
   // Renews the holder's lease now and with each of its heartbeats.
   Result<> start_lease();
   // Stops those renewals for the rest of the promised epoch.
@@ -103,6 +109,8 @@ class Replica {
   void update_untrusted_logs();
   void update_unverified_logs();
   void reset_verification(uint64_t copied_sequence);
+  // Clears the attributes that describe the replica's data.
+  void reset_data_attributes();
   TimePoint get_lease_expiry_time() const;
   void stop_renewals();
   void report_change_to_holder();

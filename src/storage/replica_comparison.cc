@@ -102,6 +102,10 @@ Task<Result<rpc::Reply<wire::ExtentPage>>> read_replica_page(ShardContext& conte
   *header.mutable_epoch_ends() = wire::encode_positions(log.epoch_ends);
   header.set_metadata_crc32c(compute_crc32c(std::as_bytes(std::span(log.metadata))));
   header.set_is_verified(replica.is_verified());
+  const ReplicaAttributes& attributes = replica.get_attributes();
+  header.set_legacy_sequence(attributes.legacy_sequence());
+  header.set_original_sequence(std::max(attributes.upgrade_sequence(), attributes.verified_sequence()));
+  header.set_copied_sequence(attributes.copied_sequence());
 
   const uint64_t max_data_size =
       request.content() == wire::PAGE_CONTENT_VERSIONS ? 0 : std::max(request.max_data_size(), kBlockSize);
@@ -132,6 +136,7 @@ ReplicaComparison::ReplicaComparison(ShardContext& context, Replica& replica, Co
     (server.server_id() == context.server_id ? local_server_ : peers_.emplace_back()) = std::move(server);
   }
   required_peer_count_ = std::min(kRequiredPeerCount, peers_.size());
+  server_count_ = peers_.size() + 1;
 }
 
 Task<> ReplicaComparison::probe_peers() {
@@ -158,9 +163,17 @@ Task<Result<uint64_t>> ReplicaComparison::repair_prefix(ByteRange& range) {
   Semaphore::Permit permit = co_await replica_.get_repair_mutex().acquire();
   ByteRange prefix = range;
   CO_ASSIGN_OR_RETURN(const Pages pages, co_await collect_pages(prefix, /*should_wait_for_all=*/true));
-  const std::vector<Difference> differences = find_differences(pages, prefix).differences;
-  record_findings(pages, prefix, differences);
-  CO_RETURN_IF_ERROR(co_await repair_local_replica(pages, differences));
+  PageDifferences result = find_differences(pages, prefix, get_legacy_scope(pages));
+  const std::vector<Difference>& differences = result.differences;
+  is_undecided_ |= result.is_undecided;
+  has_legacy_conflict_ |= result.has_legacy_conflict;
+  record_findings(pages, differences);
+  std::vector<ByteRange> damaged_ranges = std::move(result.deferred_lost_ranges);
+  const Result<> repaired = co_await repair_local_replica(pages, differences, damaged_ranges);
+  record_damage(pages, prefix, differences, std::move(damaged_ranges));
+  CO_RETURN_IF_ERROR(repaired);
+  CO_RETURN_IF_ERROR(
+      co_await write_conflict_markers(result.conflict_markers, pages.front().history.position.sequence));
   permit.reset();
   if (options_.should_forward) {
     co_await forward_differences(pages, differences);
@@ -175,18 +188,32 @@ Task<Result<uint64_t>> ReplicaComparison::repair_prefix(ByteRange& range) {
 
 Task<Result<std::vector<Difference>>> ReplicaComparison::check_prefix(ByteRange& range) {
   ByteRange prefix = range;
-  CO_ASSIGN_OR_RETURN(const Pages pages, co_await collect_pages(prefix, /*should_wait_for_all=*/false));
-  auto [differences, is_overtaken] = find_differences(pages, prefix);
-  if (is_overtaken || (pages.size() == 1 && required_peer_count_ > 0 && !has_older_peer_)) {
+  const std::vector<wire::StorageServer> peers = peers_;
+  CO_ASSIGN_OR_RETURN(Pages pages, co_await collect_pages(prefix, /*should_wait_for_all=*/false));
+  PageDifferences result = find_differences(pages, prefix, get_legacy_scope(pages));
+  if (result.is_undecided && !has_older_peer_) {
+    peers_ = peers;
+    CO_ASSIGN_OR_RETURN(pages, co_await collect_pages(prefix, /*should_wait_for_all=*/true));
+    result = find_differences(pages, prefix, get_legacy_scope(pages));
+  }
+  const bool lacks_peer = result.is_undecided || (pages.size() == 1 && required_peer_count_ > 0);
+  if (result.is_first_page_overtaken || result.has_undecided_difference || (lacks_peer && !has_older_peer_)) {
     co_return make_error(ErrorCode::kUnavailable, "no peer confirms the range: log_id={} offset={}",
                          replica_.get_log_id(), prefix.offset);
   }
-  std::erase_if(differences, [](const Difference& difference) {
-    return !difference.is_repairable() || difference.page_index != 0 ||
+  // The read itself fails for the last two kinds.
+  std::erase_if(result.differences, [](const Difference& difference) {
+    return difference.page_index != 0 || difference.kind == wire::FINDING_KIND_LOST ||
            difference.kind == wire::FINDING_KIND_CORRUPT;
   });
   range = make_range(prefix.end(), range.end());
-  co_return std::move(differences);
+  co_return std::move(result.differences);
+}
+
+LegacyScope ReplicaComparison::get_legacy_scope(const Pages& pages) const {
+  const uint64_t sequence =
+      std::ranges::max_element(pages, {}, &ReplicaPage::legacy_sequence)->legacy_sequence;
+  return {sequence > options_.after_sequence ? sequence : 0, has_all_replicas(pages)};
 }
 
 wire::ReadPageRequest ReplicaComparison::make_request(ByteRange range) const {
@@ -235,7 +262,9 @@ Task<Result<ReplicaComparison::Pages>> ReplicaComparison::collect_pages(ByteRang
     if (results[index]) {
       pages.push_back(std::move(*results[index]));
     } else {
-      has_older_peer_ |= results[index].error().code == ErrorCode::kProtocolError;
+      const ErrorCode code = results[index].error().code;
+      has_older_peer_ |= code == ErrorCode::kProtocolError;
+      has_interrupted_peer_ |= code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout;
       exclude_peer(peers[index], wire::FINDING_KIND_NOT_COMPARED, results[index].error().message);
     }
   }
@@ -251,12 +280,12 @@ Result<> ReplicaComparison::exclude_forked_pages(Pages& pages) {
   const AppliedHistory latest = std::ranges::max_element(pages, {}, [](const ReplicaPage& page) {
                                   return page.history.position;
                                 })->history;
-  if (latest.excludes_position(pages.front().history.position)) {
+  if (latest.may_exclude_position(pages.front().history.position)) {
     return make_error(ErrorCode::kFailedPrecondition, "replica has forked from its peers: log_id={}",
                       replica_.get_log_id());
   }
   std::erase_if(pages, [&](const ReplicaPage& page) {
-    const bool is_forked = latest.excludes_position(page.history.position);
+    const bool is_forked = latest.may_exclude_position(page.history.position);
     if (is_forked) {
       exclude_peer(page.server, wire::FINDING_KIND_FORKED, "");
     }
@@ -276,13 +305,7 @@ void ReplicaComparison::exclude_peer(const wire::StorageServer& peer, wire::Find
                 [&](const wire::StorageServer& other) { return other.server_id() == peer.server_id(); });
 }
 
-void ReplicaComparison::record_findings(const Pages& pages, ByteRange range,
-                                        std::span<const Difference> differences) {
-  const uint64_t log_id = replica_.get_log_id();
-  const bool was_damaged = !context_.damaged_ranges.list_ranges(log_id).empty();
-  if (options_.content == wire::PAGE_CONTENT_CHECKSUMS) {
-    context_.damaged_ranges.remove_ranges(log_id, range);
-  }
+void ReplicaComparison::record_findings(const Pages& pages, std::span<const Difference> differences) {
   wire::ComparisonFinding finding;
   for (const Difference& difference : differences) {
     finding.set_kind(difference.kind);
@@ -290,8 +313,20 @@ void ReplicaComparison::record_findings(const Pages& pages, ByteRange range,
     finding.set_first_offset(difference.range.offset);
     finding.set_byte_count(difference.range.length);
     wire::add_finding(findings_, finding);
+  }
+}
+
+void ReplicaComparison::record_damage(const Pages& pages, ByteRange range,
+                                      std::span<const Difference> differences,
+                                      std::vector<ByteRange> damaged_ranges) {
+  if (replica_.is_tombstone()) {
+    return;
+  }
+  bool has_conflict = false;
+  for (const Difference& difference : differences) {
     if (!difference.is_repairable()) {
-      context_.damaged_ranges.add_range(log_id, difference.range);
+      damaged_ranges.push_back(difference.range);
+      has_conflict |= difference.kind == wire::FINDING_KIND_CONFLICT;
     }
   }
   const auto has_other_metadata = [&](const ReplicaPage& page) {
@@ -299,18 +334,28 @@ void ReplicaComparison::record_findings(const Pages& pages, ByteRange range,
            page.metadata_checksum != pages.front().metadata_checksum;
   };
   if (range.offset == 0 && std::ranges::any_of(pages, has_other_metadata)) {
-    finding.Clear();
+    wire::ComparisonFinding finding;
     finding.set_kind(wire::FINDING_KIND_CONFLICT);
     finding.set_cause("the metadata values differ");
     wire::add_finding(findings_, finding);
-    context_.damaged_ranges.add_range(log_id, {0, kSectorSize});
+    damaged_ranges.push_back({0, kSectorSize});
+    has_conflict = true;
   }
-  if (const auto ranges = context_.damaged_ranges.list_ranges(log_id); !was_damaged && !ranges.empty()) {
+  const uint64_t log_id = replica_.get_log_id();
+  if (!damaged_ranges.empty() && !context_.damaged_ranges.find_span(log_id)) {
     log_error(
         "a range is corrupt or in conflict, and no reachable peer can repair it: log_id={} offset={} "
         "length={}",
-        log_id, ranges.front().offset, ranges.front().length);
+        log_id, damaged_ranges.front().offset, damaged_ranges.front().length);
   }
+  if (options_.content == wire::PAGE_CONTENT_CHECKSUMS && options_.after_sequence == 0 &&
+      (has_all_replicas(pages) || !replica_.has_conflict())) {
+    context_.damaged_ranges.remove_ranges(log_id, range);
+  }
+  for (const ByteRange damaged_range : damaged_ranges) {
+    context_.damaged_ranges.add_range(log_id, damaged_range);
+  }
+  replica_.store_damage(has_conflict);
 }
 
 Task<Result<std::vector<ByteRange>>> ReplicaComparison::copy_differences(
@@ -350,7 +395,8 @@ Task<Result<std::vector<ByteRange>>> ReplicaComparison::copy_differences(
 }
 
 Task<Result<>> ReplicaComparison::repair_local_replica(const Pages& pages,
-                                                       std::span<const Difference> differences) {
+                                                       std::span<const Difference> differences,
+                                                       std::vector<ByteRange>& damaged_ranges) {
   const uint64_t log_id = replica_.get_log_id();
   std::map<size_t, std::vector<Difference>> differences_by_source;
   for (const Difference& difference : differences) {
@@ -364,14 +410,16 @@ Task<Result<>> ReplicaComparison::repair_local_replica(const Pages& pages,
       }
     }
   }
+  Result<> result;
   for (const auto& [source_index, repairs] : differences_by_source) {
     const wire::StorageServer& source = pages[source_index].server;
     const auto lost_ranges = co_await copy_differences(source, repairs);
     if (!lost_ranges) {
       for (const Difference& difference : repairs) {
-        context_.damaged_ranges.add_range(log_id, difference.range);
+        damaged_ranges.push_back(difference.range);
       }
-      co_return Failure(lost_ranges.error());
+      result = Failure(lost_ranges.error());
+      continue;
     }
     context_.statistics.repaired_range_count +=
         repairs.size() - std::min(repairs.size(), lost_ranges->size());
@@ -379,9 +427,18 @@ Task<Result<>> ReplicaComparison::repair_local_replica(const Pages& pages,
         "repaired a replica: log_id={} cause={} offset={} range_count={} lost_range_count={} source={}",
         log_id, wire::get_enum_name(repairs.front().kind), repairs.front().range.offset, repairs.size(),
         lost_ranges->size(), source.name());
-    for (const ByteRange range : *lost_ranges) {
-      context_.damaged_ranges.add_range(log_id, range);
-    }
+    std::ranges::copy(*lost_ranges, std::back_inserter(damaged_ranges));
+  }
+  co_return result;
+}
+
+Task<Result<>> ReplicaComparison::write_conflict_markers(std::span<const engine::VersionedExtent> markers,
+                                                         uint64_t sequence) {
+  while (!markers.empty()) {
+    const auto batch = markers.first(std::min<size_t>(markers.size(), wire::kMaxRecordExtentCount));
+    engine::ExtentData data{.extents = {batch.begin(), batch.end()}};
+    CO_RETURN_IF_ERROR(co_await context_.engine.repair(replica_.get_log_id(), std::move(data), sequence));
+    markers = markers.subspan(batch.size());
   }
   co_return {};
 }
@@ -396,7 +453,7 @@ Task<> ReplicaComparison::forward_differences(const Pages& pages, std::span<cons
         span = make_range(span.value_or(difference.range).offset, difference.range.end());
       }
     }
-    if (!span) {
+    if (!span || unrepaired_peer_ids_.contains(pages[index].server.server_id())) {
       continue;
     }
     wire::CompareReplicasRequest request;
@@ -409,6 +466,7 @@ Task<> ReplicaComparison::forward_differences(const Pages& pages, std::span<cons
             co_await context_.call_peer(pages[index].server, request.log_id(), wire::kCompareReplicas,
                                         request, wire::TRAFFIC_CLASS_REPAIR);
         !reply) {
+      unrepaired_peer_ids_.insert(pages[index].server.server_id());
       log_warning("a peer did not repair its replica: log_id={} offset={} peer={} error={}", request.log_id(),
                   span->offset, pages[index].server.name(), reply.error().message);
     }

@@ -35,10 +35,16 @@ class ReplicaComparison {
   // largest page.
   Task<Result<uint64_t>> repair_prefix(ByteRange& range);
   // Compares a non-empty prefix of `range` with the peers that answer first, and removes it from `range`.
-  // Returns where the local replica would answer wrongly, or kUnavailable if a peer may have newer data.
+  // Returns where the local replica would answer wrongly or is in conflict, or kUnavailable if a peer may
+  // have newer data.
   Task<Result<std::vector<Difference>>> check_prefix(ByteRange& range);
 
   bool has_required_peers() const { return peers_.size() >= required_peer_count_; }
+  // A peer that had answered probe_peers was left out after an error that a later attempt may not have.
+  bool has_interrupted_peer() const { return has_interrupted_peer_; }
+  // As in PageDifferences, for any call of repair_prefix.
+  bool is_undecided() const { return is_undecided_; }
+  bool has_legacy_conflict() const { return has_legacy_conflict_; }
   const std::vector<wire::ComparisonFinding>& get_findings() const { return findings_; }
 
  private:
@@ -51,11 +57,19 @@ class ReplicaComparison {
   Task<Result<Pages>> collect_pages(ByteRange& range, bool should_wait_for_all);
   Result<> exclude_forked_pages(Pages& pages);
   void exclude_peer(const wire::StorageServer& peer, wire::FindingKind kind, const std::string& cause);
-  void record_findings(const Pages& pages, ByteRange range, std::span<const Difference> differences);
+  LegacyScope get_legacy_scope(const Pages& pages) const;
+  bool has_all_replicas(const Pages& pages) const { return pages.size() == server_count_; }
+  void record_findings(const Pages& pages, std::span<const Difference> differences);
+  // Makes damaged_ranges the replica's damage within `range`, as far as the pages are evidence for that.
+  void record_damage(const Pages& pages, ByteRange range, std::span<const Difference> differences,
+                     std::vector<ByteRange> damaged_ranges);
   // Returns the ranges in which the source has no intact copy either.
   Task<Result<std::vector<ByteRange>>> copy_differences(wire::StorageServer source,
                                                         std::vector<Difference> differences);
-  Task<Result<>> repair_local_replica(const Pages& pages, std::span<const Difference> differences);
+  // Adds what it could not repair to damaged_ranges.
+  Task<Result<>> repair_local_replica(const Pages& pages, std::span<const Difference> differences,
+                                      std::vector<ByteRange>& damaged_ranges);
+  Task<Result<>> write_conflict_markers(std::span<const engine::VersionedExtent> markers, uint64_t sequence);
   Task<> forward_differences(const Pages& pages, std::span<const Difference> differences);
 
   ShardContext& context_;
@@ -64,8 +78,15 @@ class ReplicaComparison {
   wire::StorageServer local_server_;
   std::vector<wire::StorageServer> peers_;
   size_t required_peer_count_;
+  // The peers and the local replica.
+  size_t server_count_;
+  // A peer that has failed to repair itself is not asked again, because each request could take a timeout.
+  std::set<uint64_t> unrepaired_peer_ids_;
   // A peer runs a release without ReadPage.
   bool has_older_peer_ = false;
+  bool has_interrupted_peer_ = false;
+  bool is_undecided_ = false;
+  bool has_legacy_conflict_ = false;
   std::vector<wire::ComparisonFinding> findings_;
 };
 

@@ -7,8 +7,6 @@
 namespace handoff::storage {
 namespace {
 
-// Further corrupt ranges are found again by the next read or pass.
-constexpr size_t kMaxScheduledRepairCount = 256;
 // A CompareReplicasRequest starts no page after this time.
 constexpr Duration kMaxComparisonDuration = 1s;
 
@@ -27,6 +25,7 @@ std::optional<ByteRange> find_lost_span(std::span<const engine::VersionedExtent>
 
 Scrubber::Scrubber(ShardContext& context, ReplicaTable& replicas) : context_(context), replicas_(replicas) {
   scope_.spawn(retry_damaged_ranges());
+  scope_.spawn(run_scheduled_repairs());
 }
 
 void Scrubber::start_passes(ScrubOptions options) {
@@ -64,14 +63,22 @@ Task<Result<rpc::Reply<wire::ExtentPage>>> Scrubber::handle_read_page(const wire
 }
 
 void Scrubber::schedule_repair(uint64_t log_id, ByteRange range) {
-  if (scheduled_repairs_.size() >= kMaxScheduledRepairCount ||
-      !scheduled_repairs_.emplace(log_id, range.offset).second) {
-    return;
+  scheduled_repairs_.add_range(log_id, range);
+  repair_scheduled_.notify_all();
+}
+
+Task<> Scrubber::run_scheduled_repairs() {
+  while (true) {
+    const std::vector<uint64_t> log_ids = scheduled_repairs_.list_log_ids(SIZE_MAX);
+    if (log_ids.empty()) {
+      co_await repair_scheduled_.wait();
+    }
+    for (const uint64_t log_id : log_ids) {
+      std::vector<ByteRange> ranges = scheduled_repairs_.list_ranges(log_id);
+      scheduled_repairs_.remove_ranges(log_id, kWholeDisk);
+      std::ignore = co_await repair_ranges(log_id, std::move(ranges));
+    }
   }
-  scope_.spawn([this, log_id, range]() -> Task<> {
-    co_await repair_ranges(log_id, std::vector(1, range));
-    scheduled_repairs_.erase({log_id, range.offset});
-  });
 }
 
 void Scrubber::repair_lost_extents(uint64_t log_id, std::span<const engine::VersionedExtent> extents) {
@@ -80,7 +87,7 @@ void Scrubber::repair_lost_extents(uint64_t log_id, std::span<const engine::Vers
   }
 }
 
-Task<> Scrubber::repair_damaged_ranges(uint64_t log_id) {
+Task<Result<>> Scrubber::repair_damaged_ranges(uint64_t log_id) {
   return repair_ranges(log_id, context_.damaged_ranges.list_ranges(log_id));
 }
 
@@ -92,28 +99,33 @@ Result<Replica*> Scrubber::find_member(uint64_t log_id) {
   return replicas_.find_entry(log_id);
 }
 
-Task<> Scrubber::repair_ranges(uint64_t log_id, std::vector<ByteRange> ranges) {
+Task<Result<>> Scrubber::repair_ranges(uint64_t log_id, std::vector<ByteRange> ranges) {
   if (ranges.empty()) {
-    co_return;
+    co_return {};
   }
   const Semaphore::Permit permit = co_await repair_mutex_.acquire();
   if (replicas_.check_replica(log_id) != wire::LOG_STATUS_OK) {
-    context_.damaged_ranges.remove_ranges(log_id, kWholeDisk);
-    co_return;
+    co_return {};
   }
   const ReplicaTable::Pin pin = replicas_.pin_log(log_id);
   Replica& replica = *replicas_.find_entry(log_id);
   ReplicaComparison comparison(context_, replica, {.minimum = replica.get_log().applied});
   co_await comparison.probe_peers();
+  Result<uint64_t> cost = 0;
   for (ByteRange& range : ranges) {
-    while (range.length > 0) {
-      if (const Result<uint64_t> cost = co_await comparison.repair_prefix(range); !cost) {
-        log_warning("cannot repair a range: log_id={} offset={} error={}", log_id, range.offset,
-                    cost.error().message);
-        co_return;
-      }
+    while (cost && range.length > 0) {
+      cost = co_await comparison.repair_prefix(range);
+    }
+    if (!cost && !replica.is_tombstone()) {
+      context_.damaged_ranges.add_range(log_id, range);
     }
   }
+  if (!cost) {
+    replica.store_damage();
+    log_warning("cannot repair a range: log_id={} error={}", log_id, cost.error().message);
+    co_return Failure(std::move(cost.error()));
+  }
+  co_return {};
 }
 
 // A peer with an intact copy may return, and an overwrite ends the damage.
@@ -121,7 +133,7 @@ Task<> Scrubber::retry_damaged_ranges() {
   while (true) {
     co_await sleep_for(kDamageRetryInterval);
     for (const uint64_t log_id : context_.damaged_ranges.list_log_ids(SIZE_MAX)) {
-      co_await repair_damaged_ranges(log_id);
+      std::ignore = co_await repair_damaged_ranges(log_id);
     }
   }
 }
@@ -177,7 +189,7 @@ Task<Result<uint64_t>> Scrubber::scrub_local_prefix(uint64_t log_id, ByteRange& 
   const uint64_t data_size = get_total_size(page.data.payload);
   context_.statistics.scrubbed_bytes += data_size;
   if (const std::optional<ByteRange> span = find_lost_span(page.data.extents)) {
-    co_await repair_ranges(log_id, std::vector(1, *span));
+    std::ignore = co_await repair_ranges(log_id, std::vector(1, *span));
   }
   // If the credit queue is full, the scrub rate is the only limit.
   std::ignore = co_await context_.credits.acquire_credit({}, wire::TRAFFIC_CLASS_PREFETCH,

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "protocol/repair.pb.h"
 #include "storage/replica_comparison.h"
 #include "storage/scrub_schedule.h"
@@ -28,11 +26,13 @@ class Scrubber {
   // Schedules the repair of the lost extents among `extents`.
   void repair_lost_extents(uint64_t log_id, std::span<const engine::VersionedExtent> extents);
   // Compares the log's entries of ShardContext::damaged_ranges again.
-  Task<> repair_damaged_ranges(uint64_t log_id);
+  Task<Result<>> repair_damaged_ranges(uint64_t log_id);
 
  private:
   Result<Replica*> find_member(uint64_t log_id);
-  Task<> repair_ranges(uint64_t log_id, std::vector<ByteRange> ranges);
+  // After an error, the ranges that it has not compared count as damaged.
+  Task<Result<>> repair_ranges(uint64_t log_id, std::vector<ByteRange> ranges);
+  Task<> run_scheduled_repairs();
   Task<> retry_damaged_ranges();
   Task<> run_passes();
   Task<Result<>> scrub_log(uint64_t log_id, uint64_t offset);
@@ -42,8 +42,8 @@ class Scrubber {
   ShardContext& context_;
   ReplicaTable& replicas_;
   std::optional<ScrubSchedule> schedule_;
-  // Log ID and offset.
-  std::set<std::pair<uint64_t, uint64_t>> scheduled_repairs_;
+  DamagedRanges scheduled_repairs_;
+  Condition repair_scheduled_;
   Semaphore repair_mutex_{1};
   TaskScope scope_;
 };

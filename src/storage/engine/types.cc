@@ -19,7 +19,6 @@ const RecordHeader* LogState::find_record(uint64_t sequence) const {
 }
 
 void LogState::apply_first_record() {
-  constexpr size_t kMaxEpochEndCount = 32;
   if (tail.front()->position.epoch != applied.epoch) {
     if (epoch_ends.size() >= kMaxEpochEndCount) {
       epoch_ends.erase(epoch_ends.begin());

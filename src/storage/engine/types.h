@@ -57,6 +57,8 @@ struct Record {
 };
 
 struct LogState {
+  static constexpr size_t kMaxEpochEndCount = 32;
+
   std::string attributes;
   wire::Position applied;
   // The metadata value as of `applied`.

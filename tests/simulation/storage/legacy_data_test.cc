@@ -1,0 +1,196 @@
+// Data that version 0.1 stored. Its replicas may have forked or may be incomplete, without any record of it.
+
+#include "tests/simulation/storage/copy_verification_test.h"
+
+namespace handoff::storage {
+namespace {
+
+constexpr ByteRange kForkedRange{20 * kMiB, kBlockSize};
+constexpr TestWrite kLostWrite{.seed = 51, .range = kForkedRange};
+constexpr TestWrite kFlushedWrite{.seed = 52, .range = kForkedRange};
+
+class LegacyDataTest : public CopyVerificationTest {
+ protected:
+  LegacyDataTest() : CopyVerificationTest(5) {}
+
+  void append_committed_record(const std::vector<size_t>& server_indexes, TestWrite write) {
+    write.previous = last;
+    write.commit_sequence = last.sequence + 1;
+    first_host.replicate_record(server_indexes, write);
+    last = write.get_position();
+  }
+
+  // Only forked_index has kLostWrite, with a version that exceeds that of kFlushedWrite by sequence_offset.
+  void write_fork(size_t forked_index, uint64_t sequence_offset) {
+    write_committed_records({0, 1, 2}, 2);
+    const wire::Position fork_position = last;
+    for (const size_t index : {0, 1, 2}) {
+      last = fork_position;
+      for (uint64_t step = 0; step < 4; ++step) {
+        const bool is_forked = index == forked_index;
+        append_committed_record({index}, step != (is_forked ? sequence_offset : 0)
+                                             ? TestWrite{.range = {30 * kMiB, kBlockSize}}
+                                         : is_forked ? kLostWrite
+                                                     : kFlushedWrite);
+      }
+    }
+    simulation.run_for(5s);
+  }
+
+  // The other members stay down.
+  void upgrade_servers(const std::vector<size_t>& server_indexes) {
+    for (const size_t index : {0, 1, 2}) {
+      storage.get_node(index).kill();
+    }
+    next_damage = {.should_remove_verification = true};
+    for (const size_t index : server_indexes) {
+      storage.get_node(index).restart();
+    }
+    for (const size_t index : server_indexes) {
+      storage.wait_until_serving(index);
+    }
+    next_damage = {};
+  }
+
+  Result<rpc::Reply<wire::ReadResponse>> read_range(size_t server_index, ByteRange range) {
+    return first_host.try_call(server_index, wire::kRead, TestHost::make_read(last, range));
+  }
+
+  void expect_deferred_read(size_t server_index, ByteRange range) {
+    ASSERT_OK_AND_ASSIGN(const auto reply, read_range(server_index, range));
+    EXPECT_EQ(reply.message.status(), wire::LOG_STATUS_BEHIND) << "server_index=" << server_index;
+  }
+
+  void expect_conflict(const std::vector<size_t>& server_indexes) {
+    for (const size_t index : server_indexes) {
+      EXPECT_ERROR(read_range(index, kForkedRange), ErrorCode::kCorruption) << "server_index=" << index;
+      EXPECT_TRUE(first_host.check_data(index, get_write(1), last));
+      EXPECT_EQ(storage.get_status(index).damaged_log_ids_size(), 1);
+      EXPECT_EQ(storage.get_status(index).unverified_replica_count(), 1U);
+    }
+  }
+
+  void expect_verified_data(const std::vector<size_t>& server_indexes, const TestWrite& write) {
+    for (const size_t index : server_indexes) {
+      EXPECT_TRUE(first_host.check_data(index, write, last)) << "server_index=" << index;
+      EXPECT_EQ(storage.get_status(index).damaged_log_ids_size(), 0);
+      EXPECT_EQ(storage.get_status(index).unverified_replica_count(), 0U);
+    }
+  }
+};
+
+TEST_F(LegacyDataTest, NewerVersionOnOneReplicaIsAConflictUntilAnOverwrite) {
+  write_fork(1, 2);
+  upgrade_servers({0, 1, 2});
+  simulation.run_for(2 * Scrubber::kFirstPassDelay);
+  expect_conflict({0, 1, 2});
+  for (const size_t index : {0, 1, 2}) {
+    EXPECT_EQ(storage.get_status(index).repaired_range_count(), 0U);
+  }
+
+  const TestWrite overwrite{.seed = 53, .range = kForkedRange};
+  append_committed_record({0, 1, 2}, overwrite);
+  EXPECT_TRUE(first_host.check_data(0, overwrite, last));
+  simulation.run_for(2 * Scrubber::kDamageRetryInterval);
+  expect_verified_data({0, 1, 2}, overwrite);
+}
+
+TEST_F(LegacyDataTest, ConflictIsStillReportedWhileTheForkedReplicaIsDown) {
+  write_fork(1, 2);
+  upgrade_servers({0, 1, 2});
+  simulation.run_for(15s);
+  storage.get_node(1).kill();
+  restart_server(0);
+  simulation.run_for(3 * Scrubber::kDamageRetryInterval);
+  EXPECT_EQ(storage.get_status(0).damaged_log_ids_size(), 1);
+  expect_deferred_read(0, kForkedRange);
+}
+
+TEST_F(LegacyDataTest, ForkedReplicaOverwritesNoPeerWhileTheThirdIsDown) {
+  write_fork(1, 2);
+  upgrade_servers({0, 1});
+  expect_deferred_read(0, kForkedRange);
+  expect_deferred_read(1, kForkedRange);
+  simulation.run_for(2 * Scrubber::kFirstPassDelay);
+  restart_with_damage(2, {.should_remove_verification = true});
+  simulation.run_for(20s);
+  expect_conflict({0, 1, 2});
+}
+
+TEST_F(LegacyDataTest, LostBranchWithAnEqualVersionIsNeverReadAndIsRepaired) {
+  write_fork(1, 0);
+  upgrade_servers({0, 1, 2});
+  EXPECT_FALSE(first_host.check_data(1, kLostWrite, last));
+  simulation.run_for(20s);
+  expect_verified_data({0, 1, 2}, kFlushedWrite);
+}
+
+TEST_F(LegacyDataTest, OlderVersionOnOneReplicaIsRepaired) {
+  append_committed_record({0, 1, 2}, kLostWrite);
+  const wire::Position previous = last;
+  append_committed_record({0, 2}, kFlushedWrite);
+  last = previous;
+  append_committed_record({1}, {.seed = 0, .range = {0, kBlockSize}});
+  simulation.run_for(5s);
+  upgrade_servers({0, 1, 2});
+  simulation.run_for(20s);
+  expect_verified_data({0, 1, 2}, kFlushedWrite);
+}
+
+TEST_F(LegacyDataTest, TwoIncompleteReplicasWaitForTheThirdExceptForLaterWrites) {
+  write_committed_records({0, 1, 2});
+  for (const size_t index : {0, 1}) {
+    restart_with_damage(index, {.max_end_offset = 3 * kMiB});
+  }
+  upgrade_servers({0, 1});
+  append_committed_record({0, 1}, kFlushedWrite);
+  for (const size_t index : {0, 1}) {
+    expect_deferred_read(index, get_write(kRecordCount).range);
+    EXPECT_TRUE(first_host.check_data(index, kFlushedWrite, last));
+  }
+  restart_with_damage(2, {.should_remove_verification = true});
+  ASSERT_OK(admin.run(repair::synchronize_log(pool, log)));
+  simulation.run_for(30s);
+  expect_verified_data({0, 1, 2}, get_write(kRecordCount));
+}
+
+TEST_F(LegacyDataTest, VerifiedPeerConfirmsReadsWhileTheThirdIsDown) {
+  write_committed_records({0, 1, 2});
+  storage.get_node(2).cut_power();
+  restart_with_damage(0, {.should_remove_verification = true});
+  expect_all_data(0);
+}
+
+// The index of the forked replica, and that of the first member that is replaced.
+class LegacyReplacementTest : public LegacyDataTest,
+                              public testing::WithParamInterface<std::tuple<size_t, size_t>> {};
+
+TEST_P(LegacyReplacementTest, ReplacementsDecideNoConflict) {
+  const auto [forked_index, old_index] = GetParam();
+  write_fork(forked_index, 2);
+  upgrade_servers({0, 1, 2});
+  ASSERT_OK(admin.run(replace_server(old_index, 3)));
+  ASSERT_OK(admin.run(replace_server((old_index + 1) % 3, 4)));
+  simulation.run_for(2 * Scrubber::kFirstPassDelay);
+  expect_conflict({(old_index + 2) % 3, 3, 4});
+}
+
+TEST_P(LegacyReplacementTest, CopyOfTheLostBranchIsNoMajority) {
+  const auto [forked_index, old_index] = GetParam();
+  write_fork(forked_index, 2);
+  const std::vector<size_t> remaining_indexes{(old_index + 1) % 3, (old_index + 2) % 3};
+  upgrade_servers(remaining_indexes);
+  ASSERT_OK(admin.run(replace_server(old_index, 3)));
+  simulation.run_for(2 * Scrubber::kFirstPassDelay);
+  if (forked_index == old_index) {
+    expect_verified_data({remaining_indexes[0], remaining_indexes[1], 3}, kFlushedWrite);
+  } else {
+    expect_conflict({remaining_indexes[0], remaining_indexes[1], 3});
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Members, LegacyReplacementTest,
+                         testing::Combine(testing::Range<size_t>(0, 3), testing::Range<size_t>(0, 3)));
+
+}  // namespace
+}  // namespace handoff::storage
