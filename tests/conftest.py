@@ -12,6 +12,7 @@ pytest.register_assert_rewrite("harness")
 
 from harness.cluster import Cluster  # noqa: E402
 from harness.deployment import Deployment  # noqa: E402
+from harness.file_systems import LoopFileSystem, enter_mount_namespace  # noqa: E402
 from harness.known_bugs import apply_known_bug_marker  # noqa: E402
 from harness.programs import BUILD_DIRECTORY, run_program  # noqa: E402
 
@@ -57,6 +58,21 @@ def make_cluster(request, tmp_path):
 def cluster(make_cluster):
     """A running cluster with 3 hosts and 3 storage servers."""
     return make_cluster().start("--hosts", 3)
+
+
+@pytest.fixture
+def make_file_system(tmp_path):
+    """A factory of mounted file systems. It must precede the fixtures whose processes are to see them."""
+    if not enter_mount_namespace():
+        pytest.skip("mounting a loop device needs root")
+    indexes = itertools.count()
+    with contextlib.ExitStack() as cleanup:
+        def add_file_system(path, size=1 << 30, file_system_type="ext4"):
+            file_system = LoopFileSystem(path, tmp_path / f"device-{next(indexes)}.img", size, file_system_type)
+            cleanup.callback(file_system.destroy)
+            return file_system
+
+        yield add_file_system
 
 
 @pytest.fixture

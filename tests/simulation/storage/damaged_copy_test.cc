@@ -55,8 +55,8 @@ TEST_F(DamagedCopyTest, RebuildRestoresMoreLostExtentsThanTheServerLists) {
   }
   const std::vector<TestWrite> writes = write_corrupt_blocks(0, 4200);
   // Keeps the source from repairing itself first.
-  storage.get_node(0).get_disk().get_options().write_latency = 24h;
-  ASSERT_OK(admin.run(replace_server(1, 3)));
+  storage.get_node(0).get_disk().get_options().write_latency = 100h;
+  ASSERT_OK(admin.run(replace_server(1, 3), {.timeout = 48h}));
   storage.get_node(0).kill();
   storage.get_node(2).kill();
   EXPECT_EQ(count_unreadable_writes(3, writes), 0U);

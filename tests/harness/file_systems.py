@@ -1,0 +1,88 @@
+"""File systems on loop devices, and their faults. The mounts are private to the test process and its children."""
+
+import contextlib
+import ctypes
+import errno
+import fcntl
+import functools
+import os
+import struct
+from pathlib import Path
+
+from harness.programs import run_program
+
+CLONE_NEWNS = 0x20000
+# EXT4_IOC_SHUTDOWN and XFS_IOC_GOINGDOWN, and the flag LOGFLUSH of both.
+SHUTDOWN_REQUEST = 0x8004587D
+SHUTDOWN_LOG_FLUSH = 1
+MKFS_OPTIONS = {"ext4": ["-O", "has_journal,metadata_csum", "-b", 4096, "-m", 0], "xfs": []}
+
+
+@functools.cache
+def enter_mount_namespace():
+    """Returns whether the calling thread now has a private mount namespace and may use loop devices."""
+    if not os.access("/dev/loop-control", os.W_OK) or ctypes.CDLL(None).unshare(CLONE_NEWNS) != 0:
+        return False
+    run_program("mount", "--make-rprivate", "/")
+    return True
+
+
+class LoopFileSystem:
+    """A new file system in a sparse image, mounted at `path`. XFS needs a size of 300 MiB or more."""
+
+    def __init__(self, path, image_path, size, file_system_type):
+        self.path = Path(path)
+        self.image_path = Path(image_path)
+        self.path.mkdir(parents=True, exist_ok=True)
+        self.image_path.touch()
+        os.truncate(self.image_path, size)
+        run_program(f"mkfs.{file_system_type}", "-q", *MKFS_OPTIONS[file_system_type], self.image_path)
+        self.mount()
+        self.path.chmod(0o700)
+
+    def mount(self):
+        """After a lazy unmount, this attaches the same file system again if it still has open files."""
+        run_program("mount", "-o", "loop", self.image_path, self.path)
+
+    def unmount(self, is_lazy=False):
+        run_program("umount", *(["--lazy"] if is_lazy else []), self.path)
+
+    def destroy(self):
+        if self.path.is_mount():
+            self.unmount(is_lazy=True)
+        self.image_path.unlink()
+
+    def fill_space(self):
+        """Takes every free block, until release_space()."""
+        with (self.path / "filler").open("ab") as file:
+            # Completes pending deletions and delayed allocations, which would release space later.
+            run_program("sync", "--file-system", self.path)
+            length = 1 << 30
+            while length >= 4096:
+                try:
+                    os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, length)
+                except OSError as error:
+                    assert error.errno == errno.ENOSPC, error
+                    length //= 2
+
+    def release_space(self):
+        (self.path / "filler").unlink()
+
+    @contextlib.contextmanager
+    def stall_writes(self):
+        """Blocks every write inside the context, as a device that stops completing requests does."""
+        assert self.path.is_mount(), f"{self.path} is not mounted"
+        run_program("fsfreeze", "--freeze", self.path)
+        try:
+            yield
+        finally:
+            run_program("fsfreeze", "--unfreeze", self.path)
+
+    def shut_down(self):
+        """Makes every later operation fail with EIO, as a file system does after its device has failed."""
+        assert self.path.is_mount(), f"{self.path} is not mounted"
+        descriptor = os.open(self.path, os.O_RDONLY)
+        try:
+            fcntl.ioctl(descriptor, SHUTDOWN_REQUEST, struct.pack("I", SHUTDOWN_LOG_FLUSH))
+        finally:
+            os.close(descriptor)
