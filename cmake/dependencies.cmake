@@ -5,6 +5,7 @@ find_package(CLI11 REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
 find_package(Protobuf REQUIRED)
 find_package(RocksDB REQUIRED)
+find_package(ZLIB REQUIRED)
 find_package(fmt REQUIRED)
 find_package(gRPC CONFIG REQUIRED)
 find_package(nlohmann_json REQUIRED)
@@ -17,6 +18,7 @@ pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(tcmalloc REQUIRED IMPORTED_TARGET libtcmalloc_minimal)
 pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing)
+pkg_check_modules(libzstd REQUIRED IMPORTED_TARGET libzstd)
 
 # Debian 12's libspdlog exports its own copy of fmt's functions, in which "{:?}" aborts on a truncated UTF-8
 # sequence. Linking libfmt first makes the dynamic linker choose libfmt's copy.

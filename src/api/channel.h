@@ -20,14 +20,15 @@ void select_system_resolver();
 
 // The remaining functions block: they read files and resolve host names.
 
-// Makes new connections use the current contents of `files`. gRPC reports no error for an invalid file.
-void watch_tls_files(const security::TlsFiles& files, grpc::experimental::TlsCredentialsOptions& options);
+// Makes new connections use the last valid contents of `files`.
+Result<> watch_tls_files(const security::TlsFiles& files, grpc::experimental::TlsCredentialsOptions& options);
 
 // Fails unless `address` is a loopback or "unix:" address, the only ones that are allowed without TLS.
 Result<> check_local_address(const std::string& address);
 
-// Returns a channel that uses mutual TLS if `tls` is set, ignores HTTP proxies and reconnects quickly.
-// After the first call, exit() skips the static destructors and exit handlers that were registered earlier.
+// Returns a channel that uses mutual TLS if `tls` is set, accepts only the role controller, ignores HTTP
+// proxies and reconnects quickly. After the first call, exit() skips the static destructors and exit handlers
+// that were registered earlier.
 Result<std::shared_ptr<grpc::Channel>> create_channel(const std::string& address,
                                                       const std::optional<security::TlsFiles>& tls);
 

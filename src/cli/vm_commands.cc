@@ -42,6 +42,25 @@ Result<Output> start_vm(Invocation& invocation) {
   return Output(vm);
 }
 
+// A repeated command waits for the migration that the first one started.
+Result<v1::Migration> start_or_find_migration(Invocation& invocation, const v1::MigrateRequest& request) {
+  Result<v1::Migration> started = invocation.call(client::kMigrateVm, request);
+  if (started || started.error().code != ErrorCode::kFailedPrecondition) {
+    return started;
+  }
+  v1::ListMigrationsRequest filter;
+  filter.set_vm(request.name());
+  filter.set_only_active(true);
+  const v1::MigrationList active =
+      invocation.call(client::kListMigrations, filter).value_or(v1::MigrationList());
+  for (const v1::Migration& migration : active.migrations()) {
+    if (request.destination_host().empty() || request.destination_host() == migration.destination_host()) {
+      return migration;
+    }
+  }
+  return started;
+}
+
 Result<Output> migrate_vm(Invocation& invocation) {
   v1::MigrateRequest request = make_migrate_request(invocation);
   if (invocation.has_argument("--hold-phase") != invocation.has_argument("--hold-duration")) {
@@ -53,7 +72,7 @@ Result<Output> migrate_vm(Invocation& invocation) {
       request.mutable_options()->set_hold_duration_ns(invocation.get_duration("--hold-duration")->count());
     }
   }
-  ASSIGN_OR_RETURN(const v1::Migration started, invocation.call(client::kMigrateVm, request));
+  ASSIGN_OR_RETURN(const v1::Migration started, start_or_find_migration(invocation, request));
   if (invocation.has_argument("--no-wait")) {
     return Output(started);
   }

@@ -20,6 +20,12 @@ using google::protobuf::Message;
 // A frozen controller delays the search by this much. It doubles after each probe that times out.
 constexpr Duration kInitialProbeTimeout = 1s;
 constexpr Duration kProbeInterval = 25ms;
+constexpr std::string_view kProbeMethod = "CheckLeader";
+// While a call is pending, the leader is probed. One that answers no probe for this long has lost its lease,
+// unless only the client is cut off.
+constexpr Duration kLivenessInterval = 1s;
+constexpr Duration kLivenessTimeout = 4s;
+constexpr int kMaxSilentProbeCount = 2;
 
 std::string get_method_path(std::string_view name, const Message& request, const Message& response) {
   const auto* service = v1::NameRequest::descriptor()->file()->service(0);
@@ -41,9 +47,7 @@ Result<> invoke_method(const std::shared_ptr<grpc::Channel>& channel, std::strin
   grpc::Status status;
   call->StartCall();
   call->Finish(&response, &status, nullptr);
-  void* tag = nullptr;
-  bool is_ok = false;
-  queue.Next(&tag, &is_ok);
+  RETURN_IF_ERROR(wait_for_completion(name == kProbeMethod ? nullptr : channel, context, queue));
   // gRPC reports these for a call that a stopping server has not passed to its handler, or has not answered.
   if (status.error_code() == grpc::CANCELLED || status.error_code() == grpc::UNKNOWN) {
     return make_error(ErrorCode::kUnavailable, "the controller ended the call: {}", status.error_message());
@@ -55,10 +59,31 @@ Result<> probe_leader(const std::shared_ptr<grpc::Channel>& channel, Duration ti
   // A call on a failed channel returns at once, and gRPC advances a reconnection only while a thread waits.
   channel->WaitForConnected(gpr_time_from_nanos(kProbeInterval.count(), GPR_TIMESPAN));
   wire::Empty response;
-  return invoke_method(channel, "CheckLeader", timeout, wire::Empty(), response);
+  return invoke_method(channel, kProbeMethod, timeout, wire::Empty(), response);
 }
 
 }  // namespace
+
+Result<bool> wait_for_completion(const std::shared_ptr<grpc::Channel>& leader, grpc::ClientContext& context,
+                                 grpc::CompletionQueue& queue, Duration timeout) {
+  const TimePoint start_time = TimePoint::clock::now();
+  void* tag = nullptr;
+  bool is_ok = false;
+  int silent_probe_count = 0;
+  while (queue.AsyncNext(&tag, &is_ok, gpr_time_from_nanos(kLivenessInterval.count(), GPR_TIMESPAN)) ==
+         grpc::CompletionQueue::TIMEOUT) {
+    if (silent_probe_count == kMaxSilentProbeCount || TimePoint::clock::now() - start_time > timeout) {
+      context.TryCancel();
+      queue.Next(&tag, &is_ok);
+      return make_error(silent_probe_count > 0 ? ErrorCode::kUnavailable : ErrorCode::kTimeout,
+                        "the controller did not respond for {}",
+                        format_duration(TimePoint::clock::now() - start_time));
+    }
+    const Result<> probe = leader ? probe_leader(leader, kLivenessTimeout) : Result<>();
+    silent_probe_count = !probe && probe.error().code == ErrorCode::kTimeout ? silent_probe_count + 1 : 0;
+  }
+  return is_ok;
+}
 
 Result<std::unique_ptr<ApiClient>> ApiClient::create(const ClientConfig& config) {
   HANDOFF_CHECK(!config.controller_addresses.empty(), "controller_addresses is empty");
@@ -109,12 +134,13 @@ Result<> ApiClient::call_leader(const MethodProperties& method, const Message& r
       return result;
     }
     const Error& error = result.error();
-    const bool is_still_leader = probe_leader(leader, kInitialProbeTimeout).has_value();
-    if (method.retry == Retry::kNever && (!is_still_leader || error.code == ErrorCode::kTimeout)) {
+    // The controller reports its own refusals with other codes, so the outcome is unknown.
+    if (method.retry == Retry::kNever) {
       return make_error(error.code, "{} did not finish, and may have taken effect: {}", method.name,
                         error.message);
     }
-    if (is_still_leader || attempt == kMaxAttemptCount) {
+    if (attempt == kMaxAttemptCount ||
+        (error.code == ErrorCode::kTimeout && probe_leader(leader, kInitialProbeTimeout))) {
       return result;
     }
   }

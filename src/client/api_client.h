@@ -9,15 +9,17 @@
 
 namespace grpc {
 class Channel;
-}
+class ClientContext;
+class CompletionQueue;
+}  // namespace grpc
 
 namespace handoff::client {
 
 // A blocking, thread-safe client of the controllers' API.
 //
 // Each call first finds the leader with a request that has no effect, so a standby or an unreachable
-// controller never makes its outcome uncertain. If the leader then fails during a Retry::kNever call, the
-// error says that the call may have taken effect.
+// controller never makes its outcome uncertain. If the leader or the connection then fails during a
+// Retry::kNever call, the error says that the call may have taken effect.
 class ApiClient {
  public:
   // Reads the TLS files, and does not connect yet.
@@ -59,6 +61,11 @@ class ApiClient {
   std::vector<std::shared_ptr<grpc::Channel>> channels_;
   mutable std::atomic<size_t> leader_index_ = 0;
 };
+
+// Waits for the only operation on `queue`, and returns whether gRPC completed it successfully. Cancels the
+// call and fails after `timeout`, or if `leader` is not null and stops answering probes.
+Result<bool> wait_for_completion(const std::shared_ptr<grpc::Channel>& leader, grpc::ClientContext& context,
+                                 grpc::CompletionQueue& queue, Duration timeout = Duration::max());
 
 v1::NameRequest make_name_request(const std::string& name);
 v1::OperationRequest make_operation_request(uint64_t id, Duration wait_duration = 0s);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -29,5 +30,9 @@ struct ImageFile {
 // Fails if the signature contradicts the format, or if the image refers to other files. QEMU cannot make that
 // check, because it opens some of those files merely to describe the image.
 Result<std::string_view> identify_image_format(const ImageFile& file, std::string_view requested_format);
+
+// Returns the size of a fixed VHD, which consists of that much raw data and a footer, or nullopt for another
+// VHD. QEMU would prefer a header to the footer, although the first sector of a fixed VHD is the guest's.
+Result<std::optional<uint64_t>> read_fixed_vhd_size(const ImageFile& file);
 
 }  // namespace handoff::client

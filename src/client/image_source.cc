@@ -2,8 +2,13 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <fstream>
+#include <iterator>
 
 #include "client/image_format.h"
+#include "client/image_tables.h"
 #include "client/qemu_nbd_source.h"
 #include "io/uring/system_call.h"
 
@@ -12,10 +17,38 @@ namespace {
 
 using uring::check_system_call;
 
+// Values of which every write changes at least one.
+using FileVersion = std::vector<uint64_t>;
+
+Result<FileVersion> read_file_version(const uring::Descriptor& file) {
+  // After a writeback, the next store to a shared mapping updates the times, and a device has counted all
+  // buffered writes. A read-only file system may refuse the call.
+  std::ignore = fdatasync(file.get());
+  struct stat status{};
+  RETURN_IF_ERROR(check_system_call(fstat(file.get(), &status), "stat", "the file"));
+  FileVersion version{static_cast<uint64_t>(status.st_size)};
+  // A program can set the modification time, but not the change time.
+  for (const timespec& time : {status.st_mtim, status.st_ctim}) {
+    version.push_back(time.tv_sec);
+    version.push_back(time.tv_nsec);
+  }
+  if (S_ISBLK(status.st_mode)) {
+    // The times are those of one device node.
+    constexpr size_t kWrittenSectorsField = 6;
+    constexpr size_t kDiscardedSectorsField = 13;
+    std::ifstream statistics(
+        fmt::format("/sys/dev/block/{}:{}/stat", major(status.st_rdev), minor(status.st_rdev)));
+    std::vector<uint64_t> counters(std::istream_iterator<uint64_t>(statistics), {});
+    counters.resize(kDiscardedSectorsField + 1);
+    version.insert(version.end(), {counters[kWrittenSectorsField], counters[kDiscardedSectorsField]});
+  }
+  return version;
+}
+
 class RawSource final : public ImageSource {
  public:
-  RawSource(uring::SharedDescriptor file, uint64_t size, timespec modification_time)
-      : file_(std::move(file)), size_(size), modification_time_(modification_time) {}
+  RawSource(uring::SharedDescriptor file, uint64_t size, FileVersion version)
+      : file_(std::move(file)), size_(size), version_(std::move(version)) {}
 
   uint64_t get_size() const override { return size_; }
 
@@ -55,10 +88,8 @@ class RawSource final : public ImageSource {
       return make_error(ErrorCode::kFailedPrecondition,
                         "another process has locked the file for writing; stop the VM that uses it");
     }
-    struct stat status{};
-    RETURN_IF_ERROR(check_system_call(fstat(file_->get(), &status), "stat", "the file"));
-    if (status.st_mtim.tv_sec != modification_time_.tv_sec ||
-        status.st_mtim.tv_nsec != modification_time_.tv_nsec) {
+    ASSIGN_OR_RETURN(const FileVersion version, read_file_version(*file_));
+    if (version != version_) {
       return make_error(ErrorCode::kFailedPrecondition, "the file was modified during the import");
     }
     return {};
@@ -67,7 +98,7 @@ class RawSource final : public ImageSource {
  private:
   const uring::SharedDescriptor file_;
   const uint64_t size_;
-  const timespec modification_time_;
+  const FileVersion version_;
 };
 
 }  // namespace
@@ -89,17 +120,24 @@ Result<std::unique_ptr<ImageSource>> open_image_source(const std::string& path,
     return make_error(ErrorCode::kInvalidArgument, "the file is empty: size=0");
   }
 
-  auto raw_source = std::make_unique<RawSource>(file, size, status.st_mtim);
+  ASSIGN_OR_RETURN(const FileVersion version, read_file_version(*file));
+  auto raw_source = std::make_unique<RawSource>(file, size, version);
   RETURN_IF_ERROR(raw_source->check_is_unchanged());
   ASSIGN_OR_RETURN(const Buffer header,
                    raw_source->read_range({0, std::min<uint64_t>(size, kImageHeaderSize)}));
   const uint64_t footer_size = std::min<uint64_t>(size, kSectorSize);
   ASSIGN_OR_RETURN(const Buffer footer, raw_source->read_range({size - footer_size, footer_size}));
-  ASSIGN_OR_RETURN(
-      const std::string_view format,
-      identify_image_format({path, header.as_string_view(), footer.as_string_view()}, requested_format));
+  const ImageFile image{path, header.as_string_view(), footer.as_string_view()};
+  ASSIGN_OR_RETURN(const std::string_view format, identify_image_format(image, requested_format));
   if (format == kRawFormat) {
     return raw_source;
+  }
+  if (format == "vpc") {
+    ASSIGN_OR_RETURN(const std::optional<uint64_t> fixed_size, read_fixed_vhd_size(image));
+    if (fixed_size) {
+      RETURN_IF_ERROR(check_file_contains(*raw_source, {*fixed_size, footer_size}));
+      return std::make_unique<RawSource>(file, *fixed_size, version);
+    }
   }
   return open_qemu_nbd_source(std::move(raw_source), *file, format);
 }

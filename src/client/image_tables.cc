@@ -1,5 +1,8 @@
 #include "client/image_tables.h"
 
+#include <zlib.h>
+#include <zstd.h>
+
 #include <boost/endian/conversion.hpp>
 #include <functional>
 
@@ -57,8 +60,36 @@ Result<> check_qcow_tables(ImageSource& file) {
                                });
 }
 
+bool is_deflate_stream_complete(const Buffer& data, uint64_t max_output_size) {
+  z_stream stream{};
+  std::vector<Bytef> output(max_output_size);
+  stream.next_in = reinterpret_cast<Bytef*>(const_cast<std::byte*>(data.data()));
+  stream.avail_in = data.size();
+  stream.next_out = output.data();
+  stream.avail_out = output.size();
+  const bool is_complete =
+      inflateInit2(&stream, -MAX_WBITS) == Z_OK && inflate(&stream, Z_FINISH) == Z_STREAM_END;
+  inflateEnd(&stream);
+  return is_complete;
+}
+
+// The table gives the end of a compressed cluster only as a sector, within which a complete file can end.
+// QEMU would decode zeros in place of missing bytes.
+Result<> check_compressed_cluster(ImageSource& file, ByteRange range, uint64_t cluster_size, bool is_zstd) {
+  if (range.offset < file.get_size() && range.end() > file.get_size() &&
+      range.end() - kSectorSize < file.get_size()) {
+    ASSIGN_OR_RETURN(const Buffer data, file.read_range({range.offset, file.get_size() - range.offset}));
+    if (is_zstd ? ZSTD_isError(ZSTD_findFrameCompressedSize(data.data(), data.size())) == 0
+                : is_deflate_stream_complete(data, cluster_size)) {
+      return {};
+    }
+  }
+  return check_file_contains(file, range);
+}
+
 Result<> check_qcow2_tables(ImageSource& file) {
   constexpr uint64_t kCorruptFeature = 1 << 1;
+  constexpr uint64_t kZstdFeature = 1 << 3;
   constexpr uint64_t kExtendedL2Feature = 1 << 4;
   ASSIGN_OR_RETURN(const Buffer header, read_metadata(file, {0, 80}));
   const bool has_features = load_field<uint32_t>(header, 4) >= 3;
@@ -80,8 +111,10 @@ Result<> check_qcow2_tables(ImageSource& file) {
       const uint64_t entry = load_field<uint64_t>(table, entry_offset);
       if (const bool is_compressed = get_bits(entry, 62, 1) != 0; is_compressed) {
         const uint64_t sector_count = get_bits(entry, offset_bits, cluster_bits - 8) + 1;
-        RETURN_IF_ERROR(check_file_contains(
-            file, {align_down(get_bits(entry, 0, offset_bits), kSectorSize), sector_count * kSectorSize}));
+        const uint64_t offset = get_bits(entry, 0, offset_bits);
+        RETURN_IF_ERROR(check_compressed_cluster(
+            file, {offset, sector_count * kSectorSize - offset % kSectorSize}, uint64_t{1} << cluster_bits,
+            (incompatible_features & kZstdFeature) != 0));
       }
     }
     return {};

@@ -16,24 +16,24 @@ namespace {
 
 constexpr uint64_t kChunkSize = kMiB;
 constexpr Duration kMessageTimeout = 5min;
+// The controller ends an idle import, so a range of zeros is reported with empty chunks.
+constexpr Duration kMaxIdleDuration = 1s;
 
 // A streaming call has no overall deadline. Instead, each of its operations has a timeout.
 class StreamingCall {
  public:
+  explicit StreamingCall(std::shared_ptr<grpc::Channel> leader) : leader_(std::move(leader)) {}
+
   grpc::ClientContext* get_context() { return &context_; }
   grpc::CompletionQueue* get_queue() { return &queue_; }
 
   // Waits for the operation that was just started. Returns false if the stream has ended.
   bool wait_for_operation() {
-    void* tag = nullptr;
-    bool is_ok = false;
-    const gpr_timespec timeout = gpr_time_from_nanos(kMessageTimeout.count(), GPR_TIMESPAN);
-    if (queue_.AsyncNext(&tag, &is_ok, timeout) == grpc::CompletionQueue::TIMEOUT) {
-      cancel_call(
-          {ErrorCode::kTimeout, "the controller did not respond for " + format_duration(kMessageTimeout)});
-      queue_.Next(&tag, &is_ok);
+    const Result<bool> is_ok = wait_for_completion(leader_, context_, queue_, kMessageTimeout);
+    if (!is_ok) {
+      cancel_call(is_ok.error());
     }
-    return is_ok;
+    return is_ok.value_or(false);
   }
 
   void cancel_call(Error cause) {
@@ -53,6 +53,7 @@ class StreamingCall {
   }
 
  private:
+  const std::shared_ptr<grpc::Channel> leader_;
   grpc::CompletionQueue queue_;
   grpc::ClientContext context_;
   std::optional<Error> cancellation_cause_;
@@ -93,6 +94,7 @@ class ImageUpload {
  public:
   explicit ImageUpload(const std::shared_ptr<grpc::Channel>& channel)
       : stub_(channel),
+        call_(channel),
         writer_(stub_.AsyncImportImage(call_.get_context(), &image_, call_.get_queue(), &call_)),
         is_open_(call_.wait_for_operation()) {}
 
@@ -107,6 +109,7 @@ class ImageUpload {
 
  private:
   Result<> send_request(const v1::ImportImageRequest& request) {
+    last_send_time_ = TimePoint::clock::now();
     if (is_open_) {
       writer_->Write(request, &call_);
       is_open_ = call_.wait_for_operation();
@@ -135,6 +138,9 @@ class ImageUpload {
         RETURN_IF_ERROR(copy_nonzero_data(offset, data.as_string_view(), progress,
                                           std::bind_front(&ImageUpload::send_chunk, this)));
       }
+      if (progress.offset < progress.size && TimePoint::clock::now() > last_send_time_ + kMaxIdleDuration) {
+        RETURN_IF_ERROR(send_chunk(progress.offset, ""));
+      }
       RETURN_IF_ERROR(options.report_progress(progress));
     }
     RETURN_IF_ERROR(source.check_is_unchanged());
@@ -147,6 +153,7 @@ class ImageUpload {
   v1::Image image_;
   const std::unique_ptr<grpc::ClientAsyncWriter<v1::ImportImageRequest>> writer_;
   bool is_open_;
+  TimePoint last_send_time_;
 };
 
 Result<uint64_t> get_volume_size(const ApiClient& client, const ExportOptions& options) {
@@ -177,7 +184,7 @@ Result<> read_volume(const ApiClient& client, const v1::ExportVolumeRequest& req
                      const std::function<Result<>(const v1::DataChunk&)>& consume_chunk) {
   ASSIGN_OR_RETURN(const auto leader, client.find_leader());
   v1::Controller::Stub stub(leader);
-  StreamingCall call;
+  StreamingCall call(leader);
   const auto reader = stub.AsyncExportVolume(call.get_context(), request, call.get_queue(), &call);
   v1::DataChunk chunk;
   for (bool is_open = call.wait_for_operation(); is_open;) {

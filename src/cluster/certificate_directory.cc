@@ -1,6 +1,7 @@
 #include "cluster/certificate_directory.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <filesystem>
 
 #include "cluster/private_directory.h"
@@ -18,6 +19,13 @@ Role get_certificate_role(std::optional<NodeRole> role) {
     return Role::kHost;
   }
   return role == NodeRole::kStorage ? Role::kStorage : Role::kController;
+}
+
+// Verifiers ignore the case and a final dot, and expand wildcards.
+bool can_match_etcd_client(std::string_view name) {
+  const std::string_view hostname = kEtcdClientHostname;
+  name.remove_suffix(name.ends_with('.') ? 1 : 0);
+  return boost::iends_with(name, hostname.substr(hostname.find('.')));
 }
 
 }  // namespace
@@ -44,6 +52,10 @@ Result<> CertificateDirectory::issue_certificate(const CertificateSubject& subje
                                        subject.is_monitor};
   if (request.identity.role == Role::kController) {
     request.alternative_names.emplace_back(kEtcdClientHostname);
+  } else if (const auto name = std::ranges::find_if(request.alternative_names, can_match_etcd_client);
+             name != request.alternative_names.end()) {
+    return make_error(ErrorCode::kInvalidArgument, "the name {} would give {} {} access to etcd",
+                      quote_text(*name), subject.get_role_name(), subject.name);
   }
   ASSIGN_OR_RETURN(const auto credentials, security::issue_certificate(authority, request));
   RETURN_IF_ERROR(create_private_directory(fmt::format("{}/{}", path_, subject.get_role_name())));

@@ -43,13 +43,18 @@ void PageRegion::populate_after(size_t used_size) {
   }
   const size_t begin = std::max(populated_size_, align_down(used_size, kBlockSize));
   populated_size_ = std::min(align_up(used_size + lookahead_size, kHugePageSize), size_);
-  population_ = std::async(std::launch::async, [data = data_, begin, end = populated_size_] {
+  const auto populate = [data = data_, begin, end = populated_size_] {
     // In steps, because each call blocks the process's calls of mmap. A failure leaves the faults to the
     // user.
     for (size_t offset = begin; offset < end; offset += kHugePageSize) {
       madvise(data + offset, std::min(kHugePageSize, end - offset), MADV_POPULATE_WRITE);
     }
-  });
+  };
+  try {
+    population_ = std::async(std::launch::async, populate);
+  } catch (const std::system_error& error) {
+    log_debug("pages are left to fault at their first use: error={}", error.what());
+  }
 }
 
 }  // namespace handoff

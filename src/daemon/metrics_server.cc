@@ -2,37 +2,45 @@
 
 #include <httplib.h>
 
+#include "common/log.h"
+#include "common/scope_exit.h"
 #include "daemon/prometheus_format.h"
+#include "daemon/request_stream.h"
 #include "io/uring/socket_address.h"
 #include "io/uring/system_call.h"
+#include "security/openssl_support.h"
 #include "security/tls_credentials.h"
 
 namespace handoff::daemon {
 namespace {
 
 constexpr size_t kWorkerThreadCount = 2;
-constexpr time_t kSocketTimeoutSeconds = 2;
+constexpr Duration kBindRetryInterval = 100ms;
 
-// Each connection uses the credentials that are current when its handshake starts.
-class TlsServer final : public httplib::SSLServer {
+// Serves one request for each connection, because a persistent one would occupy a worker thread.
+class BoundedServer final : public httplib::Server {
  public:
-  explicit TlsServer(security::TlsContext tls)
-      : SSLServer([this](SSL_CTX& context) {
-          SSL_CTX_set_verify(&context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-          SSL_CTX_set_num_tickets(&context, 0);
-          SSL_CTX_set_client_hello_cb(&context, select_credentials, this);
-          return SSL_CTX_set_min_proto_version(&context, TLS1_3_VERSION) == 1;
-        }),
-        tls_(std::move(tls)) {}
+  explicit BoundedServer(std::optional<security::TlsContext> tls) : tls_(std::move(tls)) {}
 
  private:
-  static int select_credentials(SSL* ssl, int* /*alert*/, void* server) {
-    const auto credentials = static_cast<TlsServer*>(server)->tls_.get_credentials();
-    return SSL_set_SSL_CTX(ssl, credentials->context.get()) != nullptr ? SSL_CLIENT_HELLO_SUCCESS
-                                                                       : SSL_CLIENT_HELLO_ERROR;
+  bool process_and_close_socket(socket_t socket) override {
+    const ScopeExit close_socket([socket] { close(socket); });
+    // Each connection uses the credentials that are current when it is accepted.
+    const auto credentials = tls_ ? tls_->get_credentials() : nullptr;
+    const security::OpenSslPointer<SSL, SSL_free> ssl(tls_ ? SSL_new(credentials->context.get()) : nullptr);
+    if (tls_ && (!ssl || SSL_set_num_tickets(ssl.get(), 0) != 1)) {
+      return false;
+    }
+    RequestStream stream(socket, ssl.get());
+    bool is_closed = false;
+    const bool is_answered = process_request(stream, /*close_connection=*/true, is_closed, nullptr);
+    if (ssl && is_answered) {
+      SSL_shutdown(ssl.get());
+    }
+    return is_answered;
   }
 
-  const security::TlsContext tls_;
+  const std::optional<security::TlsContext> tls_;
 };
 
 Result<std::unique_ptr<httplib::Server>> create_server(const uring::SocketAddress& address,
@@ -42,7 +50,7 @@ Result<std::unique_ptr<httplib::Server>> create_server(const uring::SocketAddres
                       address.to_string());
   }
   if (address.is_local()) {
-    return std::make_unique<httplib::Server>();
+    return std::make_unique<BoundedServer>(std::nullopt);
   }
   if (!tls) {
     return make_error(
@@ -50,7 +58,7 @@ Result<std::unique_ptr<httplib::Server>> create_server(const uring::SocketAddres
         "metrics address {} is not a loopback address, so it requires --tls-ca, --tls-cert and --tls-key",
         address.to_string());
   }
-  return std::make_unique<TlsServer>(*tls);
+  return std::make_unique<BoundedServer>(tls);
 }
 
 void set_response(httplib::Response& response, int status, const std::string& body) {
@@ -76,10 +84,6 @@ void handle_request(const MetricsServer::Handlers& handlers, const httplib::Requ
 
 void configure_server(httplib::Server& server, MetricsServer::Handlers handlers) {
   server.new_task_queue = [] { return new httplib::ThreadPool(kWorkerThreadCount); };
-  // A persistent connection would occupy a worker thread.
-  server.set_keep_alive_max_count(1);
-  server.set_keep_alive_timeout(kSocketTimeoutSeconds);
-  server.set_read_timeout(kSocketTimeoutSeconds);
   // The default is SO_REUSEPORT, with which two daemons could bind the same port without an error.
   server.set_socket_options([](int descriptor) {
     const int enabled = 1;
@@ -122,9 +126,25 @@ Result<std::unique_ptr<MetricsServer>> MetricsServer::start(const std::string& a
 MetricsServer::MetricsServer(std::unique_ptr<httplib::Server> server, std::string address)
     : server_(std::move(server)),
       address_(std::move(address)),
-      accept_loop_(std::async(std::launch::async, [this] { server_->listen_after_bind(); })) {}
+      accept_loop_(std::async(std::launch::async, [this] { accept_connections(); })) {}
+
+// httplib repeats an accept only after EMFILE. After ENFILE, ENOBUFS or any other error it closes the
+// listener.
+void MetricsServer::accept_connections() {
+  const uring::SocketAddress address = uring::parse_numeric_address(address_)->front();
+  while (!server_->listen_after_bind()) {
+    log_warning("accept failed, so the metrics address is bound again: address={}", address_);
+    do {
+      std::this_thread::sleep_for(kBindRetryInterval);
+      if (is_stopping_) {
+        return;
+      }
+    } while (!bind_server(*server_, address));
+  }
+}
 
 MetricsServer::~MetricsServer() {
+  is_stopping_ = true;
   // stop() has no effect before the accept loop has started.
   while (!server_->is_running() && accept_loop_.wait_for(1ms) == std::future_status::timeout) {
   }

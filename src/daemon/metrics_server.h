@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <future>
 #include <memory>
@@ -37,8 +38,11 @@ class MetricsServer {
  private:
   MetricsServer(std::unique_ptr<httplib::Server> server, std::string address);
 
+  void accept_connections();
+
   std::unique_ptr<httplib::Server> server_;
   std::string address_;
+  std::atomic<bool> is_stopping_ = false;
   std::future<void> accept_loop_;
 };
 

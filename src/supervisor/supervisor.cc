@@ -19,8 +19,8 @@ namespace {
 using uring::Descriptor;
 using uring::SharedDescriptor;
 
-// The renewal of an expired timer causes no event.
-constexpr int kStoppedPollIntervalMs = 10;
+// Neither the renewal of an expired timer nor the end of a descriptor shortage causes an event.
+constexpr int kPollIntervalMs = 10;
 
 bool is_readable(const Descriptor& descriptor) {
   pollfd entry{.fd = descriptor.get(), .events = POLLIN};
@@ -57,18 +57,21 @@ class Supervisor {
   void wait_for_event() const {
     std::vector<pollfd> entries;
     const auto add_entry = [&](int descriptor) { entries.push_back({.fd = descriptor, .events = POLLIN}); };
-    add_entry(listener_.get());
+    // The listener stays readable while accept fails.
+    if (!has_accept_failed_) {
+      add_entry(listener_.get());
+    }
     for (const SharedDescriptor& connection : new_connections_) {
       add_entry(connection->get());
     }
-    int timeout_ms = -1;
+    int timeout_ms = has_accept_failed_ ? kPollIntervalMs : -1;
     for (const auto& [pid, guest] : guests_) {
       add_entry(guest.process.get_descriptor()->get());
       if (guest.connection) {
         add_entry(guest.connection->get());
       }
       if (guest.last_signal == SIGSTOP) {
-        timeout_ms = kStoppedPollIntervalMs;
+        timeout_ms = kPollIntervalMs;
       } else {
         add_entry(guest.timer.get_descriptor());
       }
@@ -81,6 +84,7 @@ class Supervisor {
     for (int number = 0; (number = accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC)) >= 0;) {
       new_connections_.push_back(std::make_shared<Descriptor>(number));
     }
+    has_accept_failed_ = errno != EAGAIN;
   }
 
   // Returns false if the message has not arrived. The daemon notices a refusal by the closed connection.
@@ -113,6 +117,7 @@ class Supervisor {
   }
 
   const Descriptor& listener_;
+  bool has_accept_failed_ = false;
   std::list<SharedDescriptor> new_connections_;
   std::map<pid_t, Guest> guests_;
 };

@@ -77,3 +77,21 @@ def test_etcd_accepts_only_controller_certificates(cluster):
     for stem in [None, "host/host-0", "storage/storage-0"]:
         with pytest.raises((ssl.SSLError, ConnectionError)):
             request_version(stem)
+
+
+@pytest.mark.parametrize("subject", [
+    "--host=a=etcd-client.handoff.invalid", "--host=a=*.handoff.invalid",
+    "--storage=ETCD-client.Handoff.invalid"])
+def test_no_other_role_gets_the_client_name_of_etcd(tmp_path, subject):
+    cli.run_json("cert", "init", "--dir", tmp_path)
+    assert "access to etcd" in cli.expect_error("cert", "issue", "--dir", tmp_path, subject)
+
+
+def test_the_api_denies_a_monitor_certificate(cluster, tmp_path):
+    tls_directory = cluster.directory / "tls"
+    [entry] = cli.run_json("cert", "issue", "--dir", tls_directory, "--monitor", "viewer")["certificates"]
+    path = tmp_path / "client.toml"
+    path.write_text(f'controllers = ["{cluster.get_nodes()["controller-0"]["address"]}"]\n'
+                    f'tls_ca = "{tls_directory}/ca.crt"\ntls_cert = "{entry["cert"]}"\n'
+                    f'tls_key = "{entry["key"]}"\n')
+    assert Cli(path).run_json("disk", "list", exit_code=1)["error"]["code"] == "permission_denied"

@@ -3,6 +3,7 @@
 import bz2
 import gzip
 import lzma
+import mmap
 import os
 import random
 import signal
@@ -40,6 +41,16 @@ def import_and_read(cluster, path, *options):
     cluster.run_json("image", "export", "imported", export_path, "--force")
     cluster.run_json("image", "delete", "imported")
     return export_path.read_bytes()
+
+
+def import_during_write(cluster, path, write):
+    """Returns the standard error of an import that is suspended while `write` runs."""
+    with cluster.start_process("image", "import", "a", path) as process:
+        assert process.stderr.readline().startswith("importing a: 0%")
+        process.send_signal(signal.SIGSTOP)
+        write()
+        process.send_signal(signal.SIGCONT)
+        return process.communicate()[1]
 
 
 @pytest.mark.parametrize("image_format, options", [
@@ -133,6 +144,61 @@ def test_an_archive_is_refused(cluster, scratch_directory):
     assert import_and_read(cluster, path, "--format", "raw") == path.read_bytes()
 
 
+def test_rare_variants_of_archives_are_refused(cluster, scratch_directory):
+    (scratch_directory / "disk").write_bytes(random.randbytes(MIB))
+    for command in ["pzstd -qc disk", "lz4 -qcl disk", "tar --format=v7 -c disk", "echo disk | cpio -o"]:
+        subprocess.run(f"{command} >download", shell=True, check=True, cwd=scratch_directory)
+        assert " signature" in cluster.expect_error("image", "import", "a", scratch_directory / "download")
+    # Brotli has no signature.
+    path = (scratch_directory / "disk").rename(scratch_directory / "disk.raw.BR")
+    assert "file name implies an archive" in cluster.expect_error("image", "import", "a", path)
+
+
+def test_the_first_sector_of_a_fixed_vhd_is_only_data(cluster, scratch_directory):
+    options = ["-o", "force_size=on"]
+    inner_image = convert_image(scratch_directory, random.randbytes(MIB), "vpc", *options).read_bytes()
+    contents = inner_image.ljust(8 * MIB, b"x")
+    path = convert_image(scratch_directory, contents, "vpc", *options, "-o", "subformat=fixed")
+    is_exact = import_and_read(cluster, path) == contents
+    assert is_exact
+    os.truncate(path, len(contents))
+    assert "truncated" in cluster.expect_error("image", "import", "a", path)
+
+
+@pytest.mark.parametrize("compression", ["zlib", "zstd"])
+def test_a_qcow2_image_may_end_with_its_last_compressed_byte(cluster, scratch_directory, compression):
+    path = scratch_directory / "backup.qcow2"
+    run_program("qemu-img", "create", "-f", "qcow2", "-o", f"compression_type={compression}", path, "64k")
+    run_program("qemu-io", "-c", "write -c -P 7 0 64k", path)
+    size = path.stat().st_size
+    assert size % 512 != 0
+    assert import_and_read(cluster, path) == b"\7" * 65536
+    os.truncate(path, size - 1)
+    assert "truncated" in cluster.expect_error("image", "import", "a", path)
+
+
+def write_and_restore_time(path, _):
+    status = path.stat()
+    with open(path, "r+b") as file:
+        file.write(b"y")
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+def write_through_mapping(_, mapping):
+    mapping[0] = 0
+
+
+@pytest.mark.parametrize("write", [write_and_restore_time, write_through_mapping])
+def test_a_write_that_keeps_the_modification_time_is_refused(make_cluster, scratch_directory, write):
+    cluster = make_cluster().start("--hosts", 1, "--storage-option", "device-bandwidth=32MiB/s")
+    path = scratch_directory / "disk.raw"
+    path.write_bytes(b"x" * 128 * MIB)
+    with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[0] = 1
+        error = import_during_write(cluster, path, lambda: write(path, mapping))
+    assert "modified during the import" in error
+
+
 def test_a_file_that_is_being_written_is_refused(make_cluster, scratch_directory):
     cluster = make_cluster().start("--hosts", 1, "--storage-option", "device-bandwidth=32MiB/s")
     path, socket_path = scratch_directory / "disk.raw", scratch_directory / "nbd.sock"
@@ -144,13 +210,8 @@ def test_a_file_that_is_being_written_is_refused(make_cluster, scratch_directory
             assert "locked" in cluster.expect_error("image", "import", "a", path)
         finally:
             writer.terminate()
-    with cluster.start_process("image", "import", "a", path) as process:
-        assert process.stderr.readline().startswith("importing a: 0%")
-        process.send_signal(signal.SIGSTOP)
-        with open(path, "r+b") as file:
-            file.write(b"y")
-        process.send_signal(signal.SIGCONT)
-        assert "modified during the import" in process.communicate()[1]
+    with open(path, "r+b", buffering=0) as file:
+        assert "modified during the import" in import_during_write(cluster, path, lambda: file.write(b"y"))
     assert cluster.run_json("image", "list") == {"images": []}
 
 
@@ -170,3 +231,17 @@ def test_the_export_of_a_disk_that_changes_is_refused(cluster, scratch_directory
     assert process.returncode == 1 and not path.exists()
     cluster.run_json("disk", "export", "data", path)
     assert path.read_bytes()[:1024] == b"y" * 512 + b"x" * 512
+
+
+def test_concurrent_exports_share_a_slow_link(make_cluster, scratch_directory):
+    """Without a common limit, the reads of all exports would need more than their timeout of 30 s."""
+    cluster = make_cluster().start("--hosts", 1)
+    contents = random.randbytes(16 * MIB)
+    cluster.import_image("base", contents)
+    cluster.kill_nodes("controller-0")
+    cluster.start("--controller-option", "link-bandwidth=4MiB/s")
+    paths = [scratch_directory / f"{index}.raw" for index in range(6)]
+    processes = [cluster.start_process("image", "export", "base", path) for path in paths]
+    errors = [process.communicate()[1] for process in processes]
+    assert [process.returncode for process in processes] == [0] * len(paths), errors
+    assert all(path.read_bytes() == contents for path in paths)

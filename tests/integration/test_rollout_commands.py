@@ -116,6 +116,22 @@ def test_a_runner_on_another_machine_waits_until_the_operator_confirms_the_end(c
     assert gate.list_hosts() == ["host-0"] * 2
 
 
+def test_a_runner_that_shares_only_the_log_directory_does_not_fail_a_running_command(cluster):
+    gate = GatedCommand(cluster)
+    with start_runner(cluster, "host-0", *gate.arguments):
+        pid = gate.wait_for_run("host-0")
+    arguments = ["unshare", "--map-root-user", "--pid", "--mount-proc", "--kill-child", *cluster.command,
+                 "rollout", "resume", *gate.log_arguments]
+    with subprocess.Popen(list(map(str, arguments)), env=make_environment()) as runner:
+        try:
+            assert wait_for_reason(cluster, "the command may")["state"] == "executing"
+        finally:
+            runner.kill()
+    assert is_alive(pid)
+    gate.end_run("host-0")
+    cluster.run_json("rollout", "resume", *gate.log_arguments)
+
+
 def test_a_step_of_the_wall_clock_ends_no_command_wait_or_soak(cluster, tmp_path):
     gate = GatedCommand(cluster, "unset LD_PRELOAD")
     offset_path = tmp_path / "offset"

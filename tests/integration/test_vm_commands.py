@@ -1,3 +1,4 @@
+from harness.cluster import LONG_HANDOFF_LIMITS
 from harness.polling import wait_until
 
 
@@ -71,3 +72,13 @@ def test_vms_run_again_after_down_and_up(cluster):
     cluster.wait_for_requests("web")
     cluster.run_json("vm", "stop", "web")
     assert cluster.check_history()["boot_count"] == 2
+
+
+def test_a_repeated_migrate_command_waits_for_the_same_migration(cluster):
+    cluster.create_workload_vm("web")
+    command = ["vm", "migrate", "web", *LONG_HANDOFF_LIMITS, "--to"]
+    started = cluster.run_json(*command, "host-1", "--no-wait", "--hold-phase", "converge",
+                               "--hold-duration", "15s")
+    assert "is migrating" in cluster.expect_error(*command, "host-2")
+    repeated = cluster.run_json(*command, "host-1")
+    assert (repeated["id"], repeated["outcome"]) == (started["id"], "completed")

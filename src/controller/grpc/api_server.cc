@@ -1,5 +1,6 @@
 #include "controller/grpc/api_server.h"
 
+#include <fcntl.h>
 #include <grpcpp/generic/async_generic_service.h>
 #include <grpcpp/impl/codegen/proto_utils.h>
 #include <grpcpp/security/server_credentials.h>
@@ -8,8 +9,11 @@
 
 #include "api/channel.h"
 #include "api/status.h"
+#include "common/log.h"
 #include "common/scope_exit.h"
 #include "controller/grpc/completion_poller.h"
+#include "io/uring/event_loop.h"
+#include "io/uring/listening_socket.h"
 #include "security/peer_identity.h"
 
 namespace handoff::controller {
@@ -22,6 +26,36 @@ constexpr int kMaxRequestSize = 16 * kMiB;
 constexpr size_t kMaxCallCount = 32'768;
 constexpr size_t kPendingAcceptCount = 32;
 constexpr Duration kMessageTimeout = 2min;
+
+// Returns a non-blocking duplicate for gRPC to own, or -1. The last eighth of the descriptors is left to the
+// connections of nodes and etcd, without which no VM is restarted.
+int duplicate_socket(const uring::Descriptor& socket) {
+  // The kernel assigns the lowest free number, so all lower ones are in use.
+  const int number = fcntl(socket.get(), F_DUPFD_CLOEXEC, 0);
+  if (number >= 0 && (number >= sysconf(_SC_OPEN_MAX) / 8 * 7 || fcntl(number, F_SETFL, O_NONBLOCK) != 0)) {
+    close(number);
+    return -1;
+  }
+  return number;
+}
+
+// Binds each address of a host name that is available on this machine.
+Result<std::vector<std::shared_ptr<uring::ListeningSocket>>> create_listeners(const std::string& address) {
+  ASSIGN_OR_RETURN(const auto socket_addresses, uring::resolve_address(address));
+  std::vector<std::shared_ptr<uring::ListeningSocket>> listeners;
+  std::string cause;
+  for (const uring::SocketAddress& socket_address : socket_addresses) {
+    if (const auto listener = uring::ListeningSocket::create(socket_address)) {
+      listeners.push_back(*listener);
+    } else {
+      cause = listener.error().message;
+    }
+  }
+  if (listeners.empty()) {
+    return make_error(ErrorCode::kUnavailable, "cannot listen for API calls on {}: {}", address, cause);
+  }
+  return listeners;
+}
 
 class GrpcCall : public ApiStream, public std::enable_shared_from_this<GrpcCall> {
  public:
@@ -89,7 +123,7 @@ Result<std::shared_ptr<grpc::ServerCredentials>> make_credentials(
     return grpc::InsecureServerCredentials();
   }
   grpc::experimental::TlsServerCredentialsOptions options(nullptr);
-  api::watch_tls_files(*tls, options);
+  RETURN_IF_ERROR(api::watch_tls_files(*tls, options));
   options.set_cert_request_type(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
   return grpc::experimental::TlsServerCredentials(options);
 }
@@ -107,16 +141,22 @@ class GrpcApiServer : public ApiServer {
 
   Result<> start(Runtime& runtime, const std::string& address,
                  std::shared_ptr<grpc::ServerCredentials> credentials) {
+    ASSIGN_OR_RETURN(const auto listeners, create_listeners(address));
+    address_ = listeners.front()->get_address();
     grpc::ServerBuilder builder;
-    builder.AddListeningPort(address, std::move(credentials), &port_);
-    builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+    // gRPC's own listener stops permanently after one failed accept, such as with EMFILE.
+    acceptor_ = builder.experimental().AddExternalConnectionAcceptor(
+        grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD, std::move(credentials));
     builder.SetMaxReceiveMessageSize(kMaxRequestSize);
     builder.RegisterAsyncGenericService(&service_);
     queue_ = builder.AddCompletionQueue();
     server_ = builder.BuildAndStart();
     poller_.emplace(runtime, *queue_);
     if (!server_) {
-      return make_error(ErrorCode::kUnavailable, "cannot listen for API calls on {}", address);
+      return make_error(ErrorCode::kUnavailable, "cannot start the gRPC server for {}", address);
+    }
+    for (const auto& listener : listeners) {
+      tasks_.spawn(accept_connections(listener));
     }
     for (size_t index = 0; index < kPendingAcceptCount; ++index) {
       tasks_.spawn(accept_calls());
@@ -124,9 +164,25 @@ class GrpcApiServer : public ApiServer {
     return {};
   }
 
-  int get_port() const override { return port_; }
+  int get_port() const override { return std::atoi(address_.substr(address_.rfind(':') + 1).c_str()); }
 
  private:
+  Task<> accept_connections(std::shared_ptr<uring::ListeningSocket> listener) {
+    bool is_refusing = false;
+    while (true) {
+      const uring::ConnectedSocket socket =
+          co_await listener->accept(uring::EventLoop::get_current().get_ring());
+      grpc::experimental::ExternalConnectionAcceptor::NewConnectionParameters connection;
+      connection.fd = duplicate_socket(*socket.descriptor);
+      const bool was_refusing = std::exchange(is_refusing, connection.fd < 0);
+      if (!is_refusing) {
+        acceptor_->HandleNewConnection(&connection);
+      } else if (!was_refusing) {
+        log_warning("refusing API connections near the descriptor limit: address={}", address_);
+      }
+    }
+  }
+
   Task<> accept_calls() {
     while (true) {
       auto call = std::make_shared<GrpcCall>(*poller_);
@@ -149,8 +205,12 @@ class GrpcApiServer : public ApiServer {
 
   Result<> check_is_operator(std::string certificate) {
     if (certificate != last_operator_certificate_) {
-      ASSIGN_OR_RETURN(const PeerIdentity peer, security::parse_peer_identity(certificate));
-      RETURN_IF_ERROR(security::check_peer_identity(peer, {Role::kOperator}));
+      const Result<PeerIdentity> peer = security::parse_peer_identity(certificate);
+      if (!peer) {
+        return make_error(ErrorCode::kPermissionDenied, "the certificate is not an operator's: {}",
+                          peer.error().message);
+      }
+      RETURN_IF_ERROR(security::check_peer_identity(*peer, {Role::kOperator}));
       last_operator_certificate_ = std::move(certificate);
     }
     return {};
@@ -173,10 +233,11 @@ class GrpcApiServer : public ApiServer {
   const bool has_tls_;
   // Avoids parsing the same certificate for every call.
   std::optional<std::string> last_operator_certificate_;
-  int port_ = 0;
+  std::string address_;
   size_t call_count_ = 0;
   grpc::AsyncGenericService service_;
   std::unique_ptr<grpc::ServerCompletionQueue> queue_;
+  std::unique_ptr<grpc::experimental::ExternalConnectionAcceptor> acceptor_;
   std::unique_ptr<grpc::Server> server_;
   std::optional<CompletionPoller> poller_;
   TaskScope tasks_;

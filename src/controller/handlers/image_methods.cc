@@ -124,7 +124,8 @@ Task<Result<>> export_volume(Term& term, ApiStream& stream) {
     }
     co_return co_await stream.write_message(chunk);
   };
-  CO_RETURN_IF_ERROR(co_await export_ranges(term.storage_pool, layout, std::move(ranges), write_chunk));
+  CO_RETURN_IF_ERROR(co_await export_ranges(term.storage_pool, term.images.get_export_read_slots(), layout,
+                                            std::move(ranges), write_chunk));
   co_return co_await check_is_unchanged();
 }
 

@@ -2,6 +2,7 @@
 
 #include "api/volume.pb.h"
 #include "controller/operations/log_manager.h"
+#include "controller/operations/volume_export.h"
 
 namespace handoff::controller {
 
@@ -17,6 +18,7 @@ class ImageManager {
   Task<Result<>> import_image(v1::ImageHeader header, ChunkSource read_chunk);
   // Precondition: the image exists and has no clones.
   void delete_image(const std::string& name);
+  Semaphore& get_export_read_slots() { return export_read_slots_; }
 
  private:
   Result<stored::Image*> allocate_image(const v1::ImageHeader& header);
@@ -28,6 +30,7 @@ class ImageManager {
   const Context& context_;
   Inventory& inventory_;
   LogManager& logs_;
+  Semaphore export_read_slots_{kMaxExportReadCount};
   TaskScope tasks_;
 };
 

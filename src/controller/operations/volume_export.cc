@@ -11,6 +11,8 @@ namespace {
 constexpr uint64_t kWindowSize = kMiB;
 constexpr size_t kMaxInFlightWindowCount = 16;
 constexpr Duration kReadTimeout = 30s;
+// The client detects a stalled export, and the controller a closed one, only through messages.
+constexpr Duration kMaxIdleDuration = 1s;
 constexpr Duration kCommitTimeout = 2s;
 constexpr Duration kCommitProbeInterval = 20ms;
 
@@ -28,11 +30,15 @@ class Layer {
 
   uint64_t get_size() const { return volume_->get_geometry().size; }
 
-  // Returns the offset of the first data in `range`, or range.end().
-  Task<Result<uint64_t>> find_next_data(ByteRange range) {
+  // Returns the offset of the first data in `range`, or range.end(). At `deadline`, it returns the first
+  // offset that it has not examined.
+  Task<Result<uint64_t>> find_next_data(ByteRange range, TimePoint deadline) {
     const uint64_t end = std::min(range.end(), get_size());
     for (scan_offset_ = std::max(scan_offset_, range.offset); scan_offset_ < end; extents_.pop_front()) {
       if (extents_.empty()) {
+        if (get_time() >= deadline) {
+          co_return scan_offset_;
+        }
         CO_ASSIGN_OR_RETURN(
             const auto extents,
             co_await run_with_timeout(volume_->read_allocation({scan_offset_, end - scan_offset_}),
@@ -98,13 +104,19 @@ Task<Result<Chunks>> read_window(std::span<const Layer> layers, ByteRange window
   co_return chunks;
 }
 
+Task<Result<Chunks>> read_admitted_window(Semaphore& read_slots, std::span<const Layer> layers,
+                                          ByteRange window) {
+  const Semaphore::Permit permit = co_await read_slots.acquire();
+  co_return co_await read_window(layers, window);
+}
+
 // Returns the first window of `range` that may have data. It is empty if there is none.
-Task<Result<ByteRange>> find_next_window(std::span<Layer> layers, ByteRange range) {
+Task<Result<ByteRange>> find_next_window(std::span<Layer> layers, ByteRange range, TimePoint deadline) {
   uint64_t offset = range.offset;
   if (range.length > kWindowSize) {
     offset = range.end();
     for (Layer& layer : layers) {
-      CO_ASSIGN_OR_RETURN(const uint64_t data_offset, co_await layer.find_next_data(range));
+      CO_ASSIGN_OR_RETURN(const uint64_t data_offset, co_await layer.find_next_data(range, deadline));
       offset = std::min(offset, data_offset);
     }
   }
@@ -178,22 +190,29 @@ Task<Result<>> check_volume_is_unchanged(LogManager& logs, const wire::VolumeLay
   co_return {};
 }
 
-Task<Result<>> export_ranges(replication::StoragePool& pool, wire::DiskLayout disk,
+Task<Result<>> export_ranges(replication::StoragePool& pool, Semaphore& read_slots, wire::DiskLayout disk,
                              std::vector<ByteRange> ranges, ChunkSink sink) {
   std::vector<Layer> layers{Layer(pool, disk.overlay())};
   if (disk.has_base()) {
     layers.emplace_back(pool, disk.base());
   }
   std::vector<Task<Result<Chunks>>> reads;
+  TimePoint deadline = get_time() + kMaxIdleDuration;
   for (ByteRange range : ranges) {
     while (range.length > 0) {
-      CO_ASSIGN_OR_RETURN(const ByteRange window, co_await find_next_window(layers, range));
+      CO_ASSIGN_OR_RETURN(const ByteRange window, co_await find_next_window(layers, range, deadline));
       range = {window.end(), range.end() - window.end()};
       if (window.length > 0) {
-        reads.push_back(read_window(layers, window));
+        reads.push_back(read_admitted_window(read_slots, layers, window));
       }
-      if (reads.size() == kMaxInFlightWindowCount) {
+      if (reads.size() == kMaxInFlightWindowCount || get_time() >= deadline) {
         CO_RETURN_IF_ERROR(co_await send_windows(std::exchange(reads, {}), sink));
+      }
+      if (get_time() >= deadline) {
+        v1::DataChunk progress;
+        progress.set_offset(range.offset);
+        CO_RETURN_IF_ERROR(co_await sink(progress));
+        deadline = get_time() + kMaxIdleDuration;
       }
     }
   }

@@ -5,6 +5,10 @@
 
 namespace handoff::controller {
 
+// The reads of all exports share the controller's link, so their number is limited before their timeouts
+// start.
+inline constexpr size_t kMaxExportReadCount = 16;
+
 using ChunkSink = std::function<Task<Result<>>(const v1::DataChunk&)>;
 
 // Sets overlay.sealed_positions to committed positions that include every record committed before this
@@ -17,8 +21,9 @@ Task<Result<>> find_committed_positions(const Context& context, LogManager& logs
 Task<Result<>> check_volume_is_unchanged(LogManager& logs, const wire::VolumeLayout& overlay);
 
 // Passes the data in `ranges` to `sink` in ascending order, omitting zero and unallocated extents. It reads
-// the base image where the overlay is unallocated. Precondition: `ranges` are valid for the overlay.
-Task<Result<>> export_ranges(replication::StoragePool& pool, wire::DiskLayout disk,
+// the base image where the overlay is unallocated. An empty chunk reports the progress about once a second.
+// Precondition: `ranges` are valid for the overlay.
+Task<Result<>> export_ranges(replication::StoragePool& pool, Semaphore& read_slots, wire::DiskLayout disk,
                              std::vector<ByteRange> ranges, ChunkSink sink);
 
 }  // namespace handoff::controller

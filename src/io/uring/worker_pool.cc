@@ -4,7 +4,13 @@
 
 #include <utility>
 
+#include "common/log.h"
+
 namespace handoff::uring {
+
+WorkerPool::WorkerPool(size_t max_thread_count) : max_thread_count_(max_thread_count) {
+  threads_.emplace_back([this] { run_worker(); });
+}
 
 WorkerPool::~WorkerPool() {
   const std::lock_guard lock(mutex_);
@@ -16,7 +22,11 @@ void WorkerPool::enqueue(std::function<void()> function) {
   std::unique_lock lock(mutex_);
   queue_.push_back(std::move(function));
   if (queue_.size() > idle_count_ && threads_.size() < max_thread_count_) {
-    threads_.emplace_back([this] { run_worker(); });
+    try {
+      threads_.emplace_back([this] { run_worker(); });
+    } catch (const std::system_error& error) {
+      log_debug("no worker thread was added: thread_count={} error={}", threads_.size(), error.what());
+    }
   }
   lock.unlock();
   changed_.notify_one();

@@ -9,10 +9,11 @@
 
 namespace handoff::uring {
 
-// Runs blocking functions. It starts a thread only when all existing threads are busy.
+// Runs blocking functions. It has one thread from the start, and adds one when all are busy. While the system
+// refuses threads, the functions wait for the existing ones.
 class WorkerPool {
  public:
-  explicit WorkerPool(size_t max_thread_count) : max_thread_count_(max_thread_count) {}
+  explicit WorkerPool(size_t max_thread_count);
   // Runs the queued functions to completion.
   ~WorkerPool();
 

@@ -53,7 +53,8 @@ rocksdb::Options make_options() {
   options.max_background_jobs = 4;
   options.max_open_files = static_cast<int>(kMaxOpenFileCount);
   options.table_cache_numshardbits = 0;
-  options.max_file_opening_threads = 4;
+  // A shard can be opened again at any time, and RocksDB aborts if it cannot create a thread.
+  options.max_file_opening_threads = 1;
   // A power loss can leave zeros anywhere in the last record. WriteCounter detects any other loss.
   options.wal_recovery_mode = rocksdb::WALRecoveryMode::kPointInTimeRecovery;
   // RocksDB refuses such a record in the MANIFEST, so each change writes a new one and renames CURRENT.

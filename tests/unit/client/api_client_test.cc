@@ -2,10 +2,18 @@
 
 #include <gmock/gmock.h>
 #include <grpcpp/server_builder.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <fstream>
+#include <thread>
 
 #include "api/channel.h"
 #include "api/controller.grpc.pb.h"
+#include "client/volume_transfer.h"
+#include "io/uring/socket_address.h"
 #include "tests/support/require_success.h"
+#include "tests/support/temporary_directory.h"
 
 namespace handoff::client {
 namespace {
@@ -27,12 +35,34 @@ class MockController : public v1::Controller::Service {
 
   std::string get_address() const { return fmt::format("127.0.0.1:{}", port_); }
 
-  Status CheckLeader(ServerContext*, const wire::Empty*, wire::Empty*) override {
+  Status CheckLeader(ServerContext* context, const wire::Empty*, wire::Empty*) override {
+    wait_while_frozen(*context);
     return is_leader ? Status::OK : Status(failure_code, "not the leader");
   }
 
   Status CreateDisk(ServerContext*, const v1::CreateDiskRequest*, v1::Disk*) override {
     return handle_call();
+  }
+
+  // If there is a successor, it becomes the leader, and this controller answers nothing more.
+  Status StopVm(ServerContext* context, const v1::NameRequest*, v1::Vm*) override {
+    if (successor != nullptr) {
+      is_frozen_ = true;
+      successor.load()->is_leader = true;
+    }
+    wait_while_frozen(*context);
+    return handle_call();
+  }
+
+  Status ImportImage(ServerContext*, grpc::ServerReader<v1::ImportImageRequest>* reader,
+                     v1::Image*) override {
+    for (v1::ImportImageRequest request; reader->Read(&request);) {
+      chunk_count += request.has_chunk() ? 1 : 0;
+      if (request.finish()) {
+        break;
+      }
+    }
+    return Status::OK;
   }
 
   Status ListVms(ServerContext*, const v1::ListRequest* request, v1::VmList* list) override {
@@ -46,11 +76,18 @@ class MockController : public v1::Controller::Service {
   std::atomic<bool> is_leader = false;
   std::atomic<grpc::StatusCode> failure_code = grpc::UNAVAILABLE;
   std::atomic<int> call_count = 0;
+  std::atomic<int> chunk_count = 0;
   // The call with this number fails. If there is a successor, it becomes the leader at that moment.
   std::atomic<int> failing_call_number = 0;
   std::atomic<MockController*> successor = nullptr;
 
  private:
+  void wait_while_frozen(const ServerContext& context) const {
+    while (is_frozen_ && !context.IsCancelled()) {
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+
   Status handle_call() {
     if (++call_count != failing_call_number) {
       return Status::OK;
@@ -62,6 +99,7 @@ class MockController : public v1::Controller::Service {
     return {failure_code, "injected failure"};
   }
 
+  std::atomic<bool> is_frozen_ = false;
   int port_ = 0;
   std::unique_ptr<grpc::Server> server_;
 };
@@ -120,6 +158,52 @@ TEST_F(ApiClientTest, NamesEveryControllerIfThereIsNoLeader) {
   EXPECT_THAT(result.error().message,
               AllOf(HasSubstr(standby_.get_address()), HasSubstr(leader_.get_address())));
   EXPECT_EQ(leader_.call_count + standby_.call_count, 0);
+}
+
+TEST_F(ApiClientTest, ALostConnectionToALiveLeaderLeavesTheOutcomeUnknown) {
+  leader_.failing_call_number = 1;
+  const auto result = create_client()->call(kCreateDisk);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("may have taken effect"));
+  leader_.failing_call_number = 2;
+  EXPECT_TRUE(create_client()->call(kStopVm));
+  EXPECT_EQ(leader_.call_count, 3);
+}
+
+TEST_F(ApiClientTest, RepeatsACallLongBeforeItsTimeoutIfTheLeaderFallsSilent) {
+  leader_.successor = &standby_;
+  const TimePoint start_time = TimePoint::clock::now();
+  EXPECT_TRUE(create_client()->call(kStopVm, {}, 2min));
+  EXPECT_LT(TimePoint::clock::now() - start_time, 1min);
+  EXPECT_EQ(standby_.call_count, 1);
+}
+
+TEST_F(ApiClientTest, TheKernelEndsAConnectionWhosePacketsAreLost) {
+  const auto client = create_client();
+  ASSERT_TRUE(client->call(kCreateDisk));
+  std::vector<unsigned> timeouts_ms;
+  for (int descriptor = 0; descriptor < FD_SETSIZE; ++descriptor) {
+    uring::SocketAddress peer;
+    socklen_t size = sizeof(unsigned);
+    if (getpeername(descriptor, peer.as_sockaddr(), &peer.length) == 0 &&
+        peer.to_string().ends_with(leader_.get_address().substr(leader_.get_address().find(':')))) {
+      getsockopt(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, &timeouts_ms.emplace_back(), &size);
+    }
+  }
+  EXPECT_THAT(timeouts_ms, testing::ElementsAre(testing::AllOf(testing::Gt(0), testing::Le(10'000))));
+}
+
+TEST_F(ApiClientTest, AnImportIsNotIdleWhileItReadsZeros) {
+  const test::TemporaryDirectory directory;
+  const std::string path = directory.get_child_path("zeros.raw");
+  std::ofstream(path) << std::string(8 * kMiB, '\0');
+  ImportOptions options{.name = "zeros", .path = path};
+  options.report_progress = [](const TransferProgress&) {
+    std::this_thread::sleep_for(600ms);
+    return Result<>();
+  };
+  ASSERT_TRUE(import_image(*create_client(), options));
+  EXPECT_GE(leader_.chunk_count, 3);
 }
 
 TEST(ChannelDeathTest, ExitFlushesOutputButRunsNoFinalizerThatPrecedesTheFirstChannel) {

@@ -80,5 +80,23 @@ TEST_F(MetadataTest, RefusesToLoadAnotherFormatVersionOrADamagedRecord) {
   }
 }
 
+TEST_F(MetadataTest, AControllerIsListedWheneverItsEarlierRegistrationExpires) {
+  store.delay = 200ms;
+  for (Duration downtime = 3s; downtime < kLeaderLeaseDuration; downtime += 100ms) {
+    const auto campaign_for = [&](LeaderElection& standby, Duration duration) {
+      EXPECT_ERROR(simulation.run(run_with_timeout(standby.acquire_leadership(false), duration, "campaign")),
+                   ErrorCode::kTimeout);
+    };
+    {
+      LeaderElection crashed(store, "b", "b:1");
+      campaign_for(crashed, 3s);
+    }
+    simulation.run_for(downtime);
+    LeaderElection restarted(store, "b", "b:1");
+    campaign_for(restarted, 10s);
+    EXPECT_EQ(simulation.run(election.list_controllers())->size(), 2) << "downtime_ms=" << downtime / 1ms;
+  }
+}
+
 }  // namespace
 }  // namespace handoff::controller

@@ -1,6 +1,8 @@
 #include "controller/grpc/api_server.h"
 
+#include <filesystem>
 #include <future>
+#include <thread>
 
 #include "api/channel.h"
 #include "api/controller.grpc.pb.h"
@@ -34,7 +36,9 @@ class ApiServerTest : public testing::Test {
     });
   }
 
-  std::string get_address() const { return fmt::format("127.0.0.1:{}", server_->get_port()); }
+  std::string get_address(std::string_view host = "127.0.0.1") const {
+    return fmt::format("{}:{}", host, server_->get_port());
+  }
 
   static Result<v1::Host> get_host(const std::string& address, const Tls& tls, const std::string& name) {
     grpc::ClientContext context;
@@ -103,6 +107,29 @@ TEST_F(ApiServerTest, ShutdownMakesACallInProgressUnavailable) {
   call_blocked.get_future().wait();
   stop_server();
   EXPECT_ERROR(result.get(), ErrorCode::kUnavailable);
+}
+
+TEST_F(ApiServerTest, AClientAcceptsOnlyAControllerAtTheAddress) {
+  const security::TlsFiles operator_files = authority.issue_files({Role::kOperator, "operator"});
+  ASSERT_OK(start_server(authority.issue_files({Role::kHost, "host"})));
+  EXPECT_ERROR(get_host(get_address(), operator_files, "a"), ErrorCode::kUnavailable);
+  // The certificate is valid only for 127.0.0.1.
+  ASSERT_OK(start_server(authority.issue_files({Role::kController, "controller"}), "127.0.0.2:0"));
+  EXPECT_ERROR(get_host(get_address("127.0.0.2"), operator_files, "a"), ErrorCode::kUnavailable);
+}
+
+TEST_F(ApiServerTest, BothSidesIgnoreIncompleteTlsFiles) {
+  const security::TlsFiles server_files = authority.issue_files({Role::kController, "controller"});
+  const security::TlsFiles operator_files = authority.issue_files({Role::kOperator, "operator"});
+  ASSERT_OK(start_server(server_files));
+  const auto idle_channel = require_success(api::create_channel(get_address(), operator_files));
+  ASSERT_TRUE(idle_channel->WaitForConnected(std::chrono::system_clock::now() + 1min));
+  for (const size_t size : {200, 0}) {
+    std::filesystem::resize_file(server_files.certificate, size);
+    std::filesystem::resize_file(operator_files.certificate, size);
+    std::this_thread::sleep_for(2 * security::kTlsReloadInterval);
+    EXPECT_OK(get_host(get_address(), operator_files, "a")) << "size=" << size;
+  }
 }
 
 }  // namespace
