@@ -57,6 +57,7 @@ Controller::Controller(Runtime& runtime, MetadataStore& store, ControllerOptions
         CO_ASSIGN_OR_RETURN(auto response,
                             co_await run_in_term([status = std::move(call.message)](Term& term) mutable {
                               term.storage_registry.record_witnesses(status.witnesses());
+                              term.migrations.cancel_ended_migrations(status);
                               return term.host_registry.handle_report(std::move(status));
                             }));
         if (!election_->is_lease_valid()) {

@@ -45,7 +45,13 @@ Task<> supersede_other_attempt(GroupTable& table, uint64_t group_id, uint64_t mi
 Task<Result<Reply<wire::PrepareResponse>>> prepare_handoff(GroupTable& table, wire::PrepareRequest request) {
   CO_RETURN_IF_ERROR(wire::validate_layout(request.layout()));
   const uint64_t group_id = request.layout().group_id();
-  co_await supersede_other_attempt(table, group_id, request.migration_id());
+  if (table.get_history().find_outcome(request.migration_id()) == nullptr) {
+    co_await supersede_other_attempt(table, group_id, request.migration_id());
+  }
+  if (table.get_history().find_outcome(request.migration_id()) != nullptr) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "the controller has ended migration_id={}",
+                         request.migration_id());
+  }
   Result<HostedGroup*> group = table.find_group(group_id);
   if (!group) {
     CO_ASSIGN_OR_RETURN(group, table.add_group(request.layout(), request.known_status()));

@@ -68,6 +68,8 @@ Host::Host(const std::vector<Runtime*>& runtimes, HostOptions options)
   identity_.mutable_machine_addresses()->Assign(options_.machine_addresses.begin(),
                                                 options_.machine_addresses.end());
   identity_.set_incarnation(runtimes[0]->generate_random());
+  // None, until start has read them.
+  identity_.mutable_predecessors();
   identity_.mutable_labels()->insert(options_.labels.begin(), options_.labels.end());
   identity_.set_vm_memory_capacity_bytes(options_.vm_memory_capacity_bytes);
   identity_.set_max_vm_count(options_.max_vm_count);
@@ -86,6 +88,8 @@ Task<Result<>> Host::start(CleanStop clean_stop) {
   CO_RETURN_IF_ERROR(co_await run_all(shards_.call_all(*runtimes_[0], resume_groups)));
   log_info("host started: name={} address={} incarnation={:x} suspended_group_count={}", options_.name,
            identity_.address(), identity_.incarnation(), clean_stop.groups_size());
+  co_await incarnations_.record_start(identity_,
+                                      directory_.get_cluster_id() != 0 || !clean_stop.groups().empty());
   reporter_.spawn(save_witnesses_periodically());
   if (!options_.controller_addresses.empty()) {
     reporter_.spawn(send_periodic_reports());
@@ -292,6 +296,7 @@ Task<Result<wire::HostStatus>> Host::collect_status() {
   const auto collect = [](HostShard& shard) -> Task<Result<wire::HostStatus>> {
     wire::HostStatus status;
     shard.groups.add_status(status);
+    status.add_holder_incarnations(shard.storage_pool.get_incarnation());
     *status.mutable_cache() = shard.cache_shard.get_stats();
     co_return status;
   };
@@ -299,6 +304,7 @@ Task<Result<wire::HostStatus>> Host::collect_status() {
     CO_ASSIGN_OR_RETURN(const wire::HostStatus status, std::move(result));
     cache::add_stats(*total.mutable_cache(), status.cache());
     total.mutable_groups()->MergeFrom(status.groups());
+    total.mutable_holder_incarnations()->MergeFrom(status.holder_incarnations());
     total.mutable_migrations()->MergeFrom(status.migrations());
     total.mutable_unreachable_server_ids()->MergeFrom(status.unreachable_server_ids());
   }

@@ -4,6 +4,7 @@
 #include "host/cordon_file.h"
 #include "host/host_directory.h"
 #include "host/host_shard.h"
+#include "host/incarnation_history.h"
 #include "host/storage_check.h"
 #include "io/sharded.h"
 #include "protocol/controller_client.h"
@@ -50,6 +51,7 @@ class Host {
   wire::ControllerClient controller_;
   StorageCheck storage_check_;
   CordonFile cordons_;
+  IncarnationHistory incarnations_{runtimes_[0]->get_file_system(), options_};
   HostDirectory directory_{runtimes_[0]->get_file_system(), options_};
   // Both follow from the last answered report that had witnesses.
   uint64_t reported_removed_group_count_ = 0;

@@ -13,6 +13,8 @@ std::shared_ptr<VolumeStore> StoragePool::open_image(const wire::VolumeLayout& l
   return share_image(layout);
 }
 
+uint64_t StoragePool::get_incarnation() const { return context_->holder.incarnation(); }
+
 const PoolCounters& StoragePool::get_counters() const { return context_->counters; }
 
 std::vector<wire::ServerWitness> StoragePool::list_witnesses() const {

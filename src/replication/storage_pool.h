@@ -31,6 +31,8 @@ class StoragePool {
   std::shared_ptr<VolumeStore> open_image(const wire::VolumeLayout& layout);
 
   const PoolCounters& get_counters() const;
+  // The wire::Holder::incarnation of its epochs and leases.
+  uint64_t get_incarnation() const;
 
   // The highest counter that the pool has received from each storage shard.
   std::vector<wire::ServerWitness> list_witnesses() const;

@@ -30,14 +30,13 @@ std::string format_address(const Node& node) { return node.get_name() + ":7401";
 
 SimulatedControllers::SimulatedControllers(Simulation& simulation, size_t controller_count,
                                            bool has_identities, const controller::ControllerOptions& options)
-    : store_(simulation) {
+    : store_(simulation), options_(options) {
   for (size_t index = 0; index < controller_count; ++index) {
     const PeerIdentity identity{Role::kController, fmt::format("controller-{}", index)};
     Instance& instance = instances_.emplace_back();
     instance.node = &simulation.add_node(
         identity.name, {.identity = has_identities ? std::optional(identity) : std::nullopt});
-    instance.node->start_process(
-        [this, &instance, options](Runtime&) { return run_controller(instance, options); });
+    instance.node->start_process([this, &instance](Runtime&) { return run_controller(instance, options_); });
   }
 }
 

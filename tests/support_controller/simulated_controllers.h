@@ -25,6 +25,8 @@ class SimulatedControllers {
   Node& get_node(size_t controller_index) { return *instances_.at(controller_index).node; }
   std::vector<Node*> get_nodes();
   MemoryMetadataStore& get_store() { return store_; }
+  // A change applies to the processes that start afterwards.
+  controller::ControllerOptions& get_options() { return options_; }
   // Returns the first controller that serves API calls. A frozen one may have been deposed.
   std::optional<size_t> find_leader() const;
   // Precondition: the node's process is running.
@@ -53,6 +55,7 @@ class SimulatedControllers {
   Task<> run_controller(Instance& instance, controller::ControllerOptions options);
 
   MemoryMetadataStore store_;
+  controller::ControllerOptions options_;
   std::deque<Instance> instances_;
 };
 

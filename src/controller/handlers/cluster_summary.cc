@@ -70,6 +70,11 @@ const VmCondition* find_vm_condition(const Host& host, const Group& group) {
   return is_reported ? &found->second : nullptr;
 }
 
+bool has_guest_ended(const Host& host, const Group& group) {
+  const auto found = host.ended_guest_epochs.find(group.get_id());
+  return found != host.ended_guest_epochs.end() && found->second == group.record.epoch();
+}
+
 v1::VmState get_condition_state(wire::VmCondition condition) {
   static const std::map<wire::VmCondition, v1::VmState> kStates{
       {wire::VM_CONDITION_PANICKED, v1::VM_STATE_PANICKED},
@@ -97,6 +102,9 @@ v1::VmState get_vm_state(const Term& term, const Group& group) {
   if (host.state == v1::NODE_STATE_DOWN) {
     return v1::VM_STATE_UNKNOWN;
   }
+  if (has_guest_ended(host, group)) {
+    return v1::VM_STATE_STARTING;
+  }
   if (const VmCondition* condition = find_vm_condition(host, group)) {
     return get_condition_state(condition->condition);
   }
@@ -111,6 +119,9 @@ std::string get_vm_reason(const Term& term, const Group& group) {
   }
   if (host && host->is_reporting() && host->stall_reasons.contains(group.get_id())) {
     return host->stall_reasons.at(group.get_id());
+  }
+  if (host && host->is_reporting() && group.reason.empty() && has_guest_ended(*host, group)) {
+    return fmt::format("the guest has ended, and host {} still has its disks", host->get_name());
   }
   return group.reason.empty() && group.record.should_run() ? describe_crashes(group) : group.reason;
 }

@@ -190,7 +190,9 @@ Task<Result<v1::Disk>> detach_disk(Term& term, const v1::DetachDiskRequest& requ
                            "--takeover loses the unflushed writes",
                            request.name(), record.owner().host());
     }
-    CO_RETURN_IF_ERROR(co_await term.groups.detach_group(*group, request.discard_unflushed()));
+    CO_RETURN_IF_ERROR(co_await term.groups.detach_group(
+        *group, request.discard_unflushed(),
+        request.allow_takeover() ? GracePeriods::kSkip : GracePeriods::kApply));
   }
   for (const stored::Export& incoming : record.incoming()) {
     if (is_selected(incoming.host())) {

@@ -80,7 +80,10 @@ Task<Result<>> start_locked_vm(Term& term, Group& group, std::string host_name, 
     result = co_await term.groups.start_vm(group, host_name, StartCause::kCommand);
   }
   if (!result) {
-    group.record.set_should_run(was_started);
+    // The start may also have found that the VM was deleted after an etcd backup, and cleared should_run.
+    if (!was_started) {
+      record_stop(group.record);
+    }
     group.reason = sanitize_reason(result.error().message);
     term.inventory.save_group(group);
     term.reconciler.request_reconciliation(group.get_id());
@@ -107,7 +110,8 @@ Task<Result<>> stop_locked_vm(Term& term, Group& group, bool discard_if_full = f
   Result<> result = co_await term.migrations.end_migration(group, "the VM is being stopped");
   if (result) {
     co_await term.groups.refresh_group(group);
-    result = co_await term.groups.detach_group(group, discard_if_full);
+    result = co_await term.groups.detach_group(group, discard_if_full,
+                                               discard_if_full ? GracePeriods::kSkip : GracePeriods::kApply);
   }
   if (!result) {
     if (!co_await has_stop_begun(term, group)) {
@@ -164,7 +168,8 @@ Task<Result<v1::Vm>> start_vm(Term& term, const v1::StartVmRequest& request) {
   CO_ASSIGN_OR_RETURN(const GroupLock group,
                       co_await term.groups.lock_group(term.inventory.find_vm(request.name())));
   const auto owner_status = co_await term.groups.refresh_group(*group);
-  if (owner_status && has_guest_exited(*owner_status)) {
+  if ((owner_status && has_guest_exited(*owner_status)) ||
+      (!owner_status && co_await term.groups.is_closing(*group))) {
     CO_RETURN_IF_ERROR(co_await term.groups.detach_group(*group));
   }
   const auto current_host = term.inventory.find_host(get_attached_host(group->record));

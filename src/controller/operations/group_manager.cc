@@ -20,10 +20,11 @@ struct Observation {
   wire::GroupStatus status;
 };
 
-Task<bool> is_opening(HostClient& host_client, std::string host_name, uint64_t group_id) {
+Task<bool> has_state(HostClient& host_client, std::string host_name, uint64_t group_id,
+                     wire::GroupState state) {
   const auto host_status = co_await host_client.fetch_status(std::move(host_name));
   const wire::GroupStatus* status = host_status ? find_group_status(**host_status, group_id) : nullptr;
-  co_return status != nullptr && status->state() == wire::GROUP_STATE_OPENING;
+  co_return status != nullptr && status->state() == state;
 }
 
 }  // namespace
@@ -109,6 +110,11 @@ Task<std::optional<wire::GroupStatus>> GroupManager::refresh_group(Group& group)
 
 Task<Result<wire::GroupStatus>> GroupManager::send_open(Group& group, std::string host_name,
                                                         wire::OpenMode mode) {
+  if (const Result<> deletion = co_await authority_.resume_deletion(group); !deletion) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "cannot finish deleting the ownership log of {} {}: {}", group.get_kind(),
+                         group.get_name(), deletion.error().message);
+  }
   if (const Result<> creation = co_await authority_.create_missing_logs(group); !creation) {
     co_return make_error(ErrorCode::kFailedPrecondition, "cannot create the logs of {} {}: {}",
                          group.get_kind(), group.get_name(), creation.error().message);
@@ -138,7 +144,8 @@ Task<Result<wire::GroupStatus>> GroupManager::send_open(Group& group, std::strin
     }
     // The host continues an open whose connection was lost. A repetition waits for its result.
     if (status || !is_transient(status.error()) || mode == wire::OPEN_MODE_INCOMING ||
-        get_time() >= deadline || !co_await is_opening(host_client_, host_name, group.get_id())) {
+        get_time() >= deadline ||
+        !co_await has_state(host_client_, host_name, group.get_id(), wire::GROUP_STATE_OPENING)) {
       co_return status;
     }
   }
@@ -210,14 +217,8 @@ Task<Result<wire::OpenMode>> GroupManager::select_start_mode(Group& group, Start
   if (cause == StartCause::kReconciliation && mode == wire::OPEN_MODE_ACQUIRE) {
     CO_RETURN_IF_ERROR(co_await authority_.adopt_unknown_stop(group));
   }
-  if (cause == StartCause::kReconciliation && mode != wire::OPEN_MODE_ACQUIRE) {
-    // If the outcome of a migration was lost, these are its destination and its source. Either may have the
-    // VM.
-    CO_ASSIGN_OR_RETURN(std::string owner_name, co_await authority_.read_owner_name(group));
-    for (const std::string& name : std::set{owner_name, group.record.owner().host()}) {
-      CO_RETURN_IF_ERROR(co_await takeover_gate_.check_takeover(group, name));
-    }
-  }
+  CO_RETURN_IF_ERROR(co_await authority_.check_takeover(
+      group, mode, cause == StartCause::kCommand ? GracePeriods::kSkip : GracePeriods::kApply));
   if (const auto owner = inventory_.find_host(group.record.owner().host());
       owner && !(*owner)->is_timed_out) {
     co_return make_error(ErrorCode::kUnavailable, "vm {} is on host {}, which reports again",
@@ -290,18 +291,25 @@ Task<Result<>> GroupManager::close_on_host(Group& group, std::string host_name, 
   co_return {};
 }
 
-Task<Result<>> GroupManager::detach_group(Group& group, bool discard_if_full) {
+Task<Result<>> GroupManager::detach_group(Group& group, bool discard_if_full, GracePeriods grace_periods) {
   for (const std::string& host_name : {group.record.opening_host(), group.record.owner().host()}) {
     const auto host = inventory_.find_host(host_name);
     if (host && !(*host)->is_timed_out) {
       CO_RETURN_IF_ERROR(co_await close_on_host(group, host_name, discard_if_full));
     }
   }
+  const bool is_stop_unconfirmed =
+      group.record.has_unrecorded_stop() || (group.record.has_vm() && group.record.has_unanswered_open());
   if (group.record.has_owner() || group.record.is_abandoned() ||
-      (group.record.has_unrecorded_stop() && has_ownership_log(inventory_, group.record))) {
-    co_return co_await authority_.force_detachment(group);
+      (is_stop_unconfirmed && has_ownership_log(inventory_, group.record))) {
+    co_return co_await authority_.force_detachment(group, grace_periods);
   }
   co_return {};
+}
+
+Task<bool> GroupManager::is_closing(const Group& group) {
+  co_return group.record.has_owner() && co_await has_state(host_client_, group.record.owner().host(),
+                                                           group.get_id(), wire::GROUP_STATE_CLOSING);
 }
 
 void GroupManager::add_standalone_group(const std::string& disk_name) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "controller/operations/ownership_authority.h"
-#include "controller/operations/takeover_gate.h"
 
 namespace handoff::controller {
 
@@ -22,19 +21,14 @@ class GroupLock {
   Semaphore::Permit permit_;
 };
 
-// A command waits for a lease to expire, and not for the TakeoverGate.
+// A command waits for a lease to expire, and not for the TakeoverGate's grace periods.
 enum class StartCause { kCommand, kReconciliation };
 
 // Opens and closes groups on hosts. Every method that takes a Group& requires its lock.
 class GroupManager {
  public:
-  GroupManager(const Context& context, HostClient& host_client, OwnershipAuthority& authority,
-               TakeoverGate& takeover_gate)
-      : context_(context),
-        inventory_(context.inventory),
-        host_client_(host_client),
-        authority_(authority),
-        takeover_gate_(takeover_gate) {}
+  GroupManager(const Context& context, HostClient& host_client, OwnershipAuthority& authority)
+      : context_(context), inventory_(context.inventory), host_client_(host_client), authority_(authority) {}
 
   // Passes on the error of `group`. Fails with kNotFound if the group is erased during the wait, and with
   // kFailedPrecondition if it is migrating.
@@ -54,7 +48,10 @@ class GroupManager {
 
   Task<Result<>> close_on_host(Group& group, std::string host_name, bool discard_if_full = false);
   // Ends the ownership, also that of a crashed host. Incoming exports remain.
-  Task<Result<>> detach_group(Group& group, bool discard_if_full = false);
+  Task<Result<>> detach_group(Group& group, bool discard_if_full = false,
+                              GracePeriods grace_periods = GracePeriods::kApply);
+  // Whether the recorded owner answers that it has ended the guest, and is flushing or detaching the disks.
+  Task<bool> is_closing(const Group& group);
 
   void add_standalone_group(const std::string& disk_name);
   // Checks the disk list, and the name and size of the VM.
@@ -76,7 +73,6 @@ class GroupManager {
   Inventory& inventory_;
   HostClient& host_client_;
   OwnershipAuthority& authority_;
-  TakeoverGate& takeover_gate_;
 };
 
 }  // namespace handoff::controller

@@ -45,6 +45,12 @@ Task<Result<HostStatusPointer>> HostClient::request_status(std::string host_name
   co_return std::make_shared<const wire::HostStatus>(std::move(status));
 }
 
+Task<Result<wire::HostStatus>> HostClient::probe_status(const Host& host) {
+  rpc::Client client(context_.runtime, {host.record.address(), 0, {Role::kHost, host.get_name()}});
+  CO_ASSIGN_OR_RETURN(auto reply, co_await client.call(wire::kGetHostStatus, {}, kProbeTimeout));
+  co_return std::move(reply.message);
+}
+
 const wire::GroupStatus* find_group_status(const wire::HostStatus& status, uint64_t group_id) {
   for (const wire::GroupStatus& group : status.groups()) {
     if (group.group_id() == group_id) {

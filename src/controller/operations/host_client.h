@@ -60,8 +60,12 @@ class HostClient {
   // If the host is cordoned, no earlier command can add a group to it afterwards.
   // Concurrent calls share a request. Fails if the host is restarting.
   Task<Result<HostStatusPointer>> fetch_status(std::string host_name);
+  // Asks the host's recorded address in every state of the host. It uses a new connection, which is not in a
+  // retransmission backoff.
+  Task<Result<wire::HostStatus>> probe_status(const Host& host);
 
  private:
+  static constexpr Duration kProbeTimeout = 500ms;
   static constexpr Duration kIncarnationPollInterval = 50ms;
 
   Task<Result<HostStatusPointer>> request_status(std::string host_name);

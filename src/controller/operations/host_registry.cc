@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "common/names.h"
 #include "controller/state/cordons.h"
+#include "controller/state/group_record.h"
 #include "controller/state/storage_sample.h"
 #include "controller/state/vm_crashes.h"
 #include "protocol/cluster_id.h"
@@ -30,9 +31,13 @@ stored::Host make_host_record(const wire::HostStatus& status) {
 
 }  // namespace
 
-HostRegistry::HostRegistry(const Context& context, HostClient& host_client, TakeoverGate& takeover_gate,
-                           Reconciler& reconciler)
-    : context_(context), host_client_(host_client), takeover_gate_(takeover_gate), reconciler_(reconciler) {
+HostRegistry::HostRegistry(const Context& context, HostClient& host_client, RunLeases& run_leases,
+                           TakeoverGate& takeover_gate, Reconciler& reconciler)
+    : context_(context),
+      host_client_(host_client),
+      run_leases_(run_leases),
+      takeover_gate_(takeover_gate),
+      reconciler_(reconciler) {
   tasks_.spawn(detect_timeouts());
 }
 
@@ -41,6 +46,7 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
   CO_RETURN_IF_ERROR(check_message_size(make_host_record(status)));
   CO_RETURN_IF_ERROR(wire::check_cluster_id("the data directory of host " + status.name(),
                                             status.cluster_id(), context_.inventory.cluster.cluster_id()));
+  co_await run_leases_.store_durations();
   CO_RETURN_IF_ERROR(co_await check_name_is_free(status));
 
   std::shared_ptr<Host>& host = context_.inventory.hosts[status.name()];
@@ -68,7 +74,9 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
   if (host->reports.record_report()) {
     takeover_gate_.notify_host_returned();
   }
+  run_leases_.record_report(host->record, status);
   update_host(*host, status, !order.last_sequence);
+  run_leases_.record_grant(status.name(), get_timeout(*host));
   order.last_sequence = status.status_sequence();
   if (host->is_reporting()) {
     reconciler_.compare_report(*host, status);
@@ -104,13 +112,26 @@ wire::HostReportResponse HostRegistry::make_response(const Host& host, const wir
 
 // Two live processes with one name would each appear to have lost the other's VMs.
 Task<Result<>> HostRegistry::check_name_is_free(const wire::HostStatus& status) {
-  const auto host = context_.inventory.find_host(status.name());
-  if (host && (*host)->is_reporting() && (*host)->record.address() != status.address()) {
-    const auto current = co_await host_client_.fetch_status(status.name());
-    if (current && (*current)->incarnation() != status.incarnation()) {
-      co_return make_error(ErrorCode::kAlreadyExists, "host {} is already running at {}", status.name(),
-                           (*current)->address());
+  const auto host = context_.inventory.find_host(status.name()).value_or(nullptr);
+  if (!host || host->record.incarnation() == status.incarnation() ||
+      (host->record.address() == status.address() && is_successor(host->record, status))) {
+    co_return {};
+  }
+  const Result<wire::HostStatus> current = co_await host_client_.probe_status(*host);
+  if (current && current->name() == status.name()) {
+    if (current->incarnation() == status.incarnation()) {
+      co_return {};
     }
+    co_return make_error(ErrorCode::kAlreadyExists, "host {} is already running at {}", status.name(),
+                         current->address());
+  }
+  if (host->record.address() != status.address() && !is_successor(host->record, status) &&
+      get_time() < run_leases_.get_end_time(status.name())) {
+    co_return make_error(
+        ErrorCode::kAlreadyExists,
+        "host {} may still be running at {}; a process with another data directory is accepted "
+        "when its run lease has ended",
+        status.name(), host->record.address());
   }
   co_return {};
 }
@@ -120,6 +141,7 @@ void HostRegistry::update_host(Host& host, const wire::HostStatus& status, bool 
   record.set_is_cordoned(host.record.is_cordoned());
   *record.mutable_cordon_owners() = host.record.cordon_owners();
   record.set_cordon_version(host.record.cordon_version());
+  record.set_has_orphaned_run_lease(get_time() < run_leases_.get_orphan_end_time(status.name()));
   const bool has_crashed = host.record.incarnation() != 0 && !host.record.is_restarting() &&
                            host.record.incarnation() != status.incarnation();
   record.set_crash_count(host.record.crash_count() + (has_crashed ? 1 : 0));
@@ -144,7 +166,12 @@ void HostRegistry::update_host(Host& host, const wire::HostStatus& status, bool 
 void HostRegistry::update_state(Host& host, const wire::HostStatus& status) {
   host.stall_reasons.clear();
   host.vm_conditions.clear();
+  host.ended_guest_epochs.clear();
   for (const wire::GroupStatus& group : status.groups()) {
+    // A stopping daemon closes its groups, and leaves their guests running.
+    if (!status.is_restarting() && (group.state() == wire::GROUP_STATE_CLOSING || has_guest_exited(group))) {
+      host.ended_guest_epochs[group.group_id()] = group.epoch();
+    }
     if (group.vm_condition() != wire::VM_CONDITION_NORMAL) {
       host.vm_conditions[group.group_id()] = {group.vm_condition(), sanitize_reason(group.vm_reason())};
     }
@@ -183,7 +210,12 @@ Task<> HostRegistry::detect_timeouts() {
         }
       }
     }
+    const TimePoint check_time = get_time();
     co_await sleep_for(kTimeoutCheckInterval);
+    // After a stall of this process, the reports that were sent meanwhile are unread or have timed out.
+    if (get_time() > check_time + wire::kReportInterval) {
+      co_await sleep_for(ReportHistory::kMaxReportGap);
+    }
   }
 }
 

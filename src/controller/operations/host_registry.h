@@ -7,8 +7,8 @@ namespace handoff::controller {
 // Registers hosts from their reports, decides their health, and detects those that stop reporting.
 class HostRegistry {
  public:
-  HostRegistry(const Context& context, HostClient& host_client, TakeoverGate& takeover_gate,
-               Reconciler& reconciler);
+  HostRegistry(const Context& context, HostClient& host_client, RunLeases& run_leases,
+               TakeoverGate& takeover_gate, Reconciler& reconciler);
 
   Task<Result<wire::HostReportResponse>> handle_report(wire::HostStatus status);
   // The base-image bytes that all hosts have read from storage during this term.
@@ -29,6 +29,7 @@ class HostRegistry {
 
   const Context& context_;
   HostClient& host_client_;
+  RunLeases& run_leases_;
   TakeoverGate& takeover_gate_;
   Reconciler& reconciler_;
   std::map<std::string, ReportOrder> report_orders_;

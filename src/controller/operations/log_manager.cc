@@ -128,12 +128,50 @@ Task<Result<>> LogManager::delete_log_at_quorum(uint64_t log_id) {
     record.set_is_deletion_started(true);
     inventory_.save_record(record);
     co_await inventory_.sync();
-    CO_ASSIGN_OR_RETURN(const uint64_t promised_epoch, co_await repair::delete_log(context_.clients, layout));
-    final_epoch = std::max(final_epoch, promised_epoch);
+    Result<uint64_t> promised_epoch = co_await repair::delete_log(context_.clients, layout);
+    if (!promised_epoch) {
+      if (const std::optional<uint64_t> tombstone_epoch = co_await search_tombstones(log_id)) {
+        promised_epoch = *tombstone_epoch;
+      }
+    }
+    CO_RETURN_IF_ERROR(promised_epoch);
+    final_epoch = std::max(final_epoch, *promised_epoch);
   }
   CO_RETURN_IF_ERROR(co_await fence_released_disks(log_id, final_epoch));
   delete_log(log_id);
   co_return {};
+}
+
+void LogManager::request_deletion_check(uint64_t log_id) {
+  if (const auto log = find_live_log(log_id); log && (*log)->record.has_group_id() && deletion_check_) {
+    deletion_check_((*log)->record.group_id());
+  }
+}
+
+// Returns the highest promised epoch of the log's tombstones if no server has a replica of it. A deleted log
+// is not repaired, so its recorded membership loses its quorum when servers are replaced.
+Task<std::optional<uint64_t>> LogManager::search_tombstones(uint64_t log_id) {
+  const repair::ReplicaCaller caller(context_.clients, log_id);
+  std::vector<Task<Result<wire::LogResponse>>> probes;
+  for (const auto& [server_id, server] : inventory_.servers) {
+    if (server.is_retired()) {
+      continue;
+    }
+    if (!server.is_up() || !inventory_.is_complete) {
+      co_return std::nullopt;
+    }
+    probes.push_back(caller.call(server.get_descriptor(), wire::kProbe));
+  }
+  std::optional<uint64_t> promised_epoch;
+  for (auto& response : co_await collect_results(std::move(probes))) {
+    const repair::ReplicaReply reply{{}, std::move(response)};
+    if (reply.has_status(wire::LOG_STATUS_DELETED)) {
+      promised_epoch = std::max(promised_epoch.value_or(0), reply.response->state().promised_epoch());
+    } else if (!reply.is_missing()) {
+      co_return std::nullopt;
+    }
+  }
+  co_return promised_epoch;
 }
 
 // A delayed command can acquire the group between the controller's acquisition and the deletion. The next
@@ -158,6 +196,11 @@ Task<Result<>> LogManager::fence_released_disks(uint64_t log_id, uint64_t final_
   if (!fences.empty()) {
     CO_RETURN_IF_ERROR(co_await run_all(std::move(fences)));
     co_await sleep_for(wire::kLeaseDuration);
+    for (const std::string& disk_name : (*group)->record.disks()) {
+      stored::Disk& disk = inventory_.disks.at(disk_name).record;
+      disk.set_released_epoch(std::max(disk.released_epoch(), final_epoch));
+      inventory_.save_record(disk);
+    }
   }
   co_return {};
 }

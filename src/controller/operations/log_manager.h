@@ -23,8 +23,11 @@ class LogManager {
   void delete_log(uint64_t log_id);
   void delete_volume(const stored::Volume& volume);
   // Deletes an ownership log. On success no holder of one of its epochs can serve the group's disks, and
-  // their next owner gets a higher epoch.
+  // their next owner gets a higher epoch. Only for OwnershipAuthority, under the group's lock.
   Task<Result<>> delete_log_at_quorum(uint64_t log_id);
+  // If the log is an ownership log, passes the ID of its group to the function of set_deletion_check.
+  void request_deletion_check(uint64_t log_id);
+  void set_deletion_check(std::function<void(uint64_t)> check) { deletion_check_ = std::move(check); }
 
   // Returns the OK replies, at least a quorum. Fails with kNotFound if a server has deleted the log.
   Task<Result<repair::ReplicaReplies>> probe_log(uint64_t log_id);
@@ -36,12 +39,14 @@ class LogManager {
 
  private:
   Task<Result<>> create_log(uint64_t log_id);
+  Task<std::optional<uint64_t>> search_tombstones(uint64_t log_id);
   Task<Result<>> fence_released_disks(uint64_t log_id, uint64_t final_epoch);
   Task<Result<>> delete_replicas(uint64_t log_id);
 
   const Context& context_;
   Inventory& inventory_;
   LayoutPublisher& layout_publisher_;
+  std::function<void(uint64_t)> deletion_check_;
   WorkQueue deletions_;
 };
 

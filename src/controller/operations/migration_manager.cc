@@ -43,11 +43,13 @@ void record_progress(v1::Migration& migration, wire::MigrationStatus status) {
 
 }  // namespace
 
-MigrationManager::MigrationManager(const Context& context, HostClient& host_client, GroupManager& groups,
+MigrationManager::MigrationManager(const Context& context, HostClient& host_client,
+                                   OwnershipAuthority& authority, GroupManager& groups,
                                    Reconciler& reconciler, EndCallback on_end)
     : context_(context),
       inventory_(context.inventory),
       host_client_(host_client),
+      authority_(authority),
       groups_(groups),
       reconciler_(reconciler),
       on_end_(std::move(on_end)) {
@@ -150,6 +152,20 @@ Task<> MigrationManager::wait_for_outcome(std::shared_ptr<v1::Migration> migrati
   }
 }
 
+// Two hosts that were cut off together have kept their handoff, but not their leases.
+void MigrationManager::cancel_ended_migrations(const wire::HostStatus& status) {
+  for (const wire::MigrationStatus& reported : status.migrations()) {
+    const auto migration = inventory_.find_migration(reported.migration_id()).value_or(nullptr);
+    if (migration && migration->status().outcome() == wire::MIGRATION_OUTCOME_FAILED &&
+        migration->source_host() == status.name()) {
+      tasks_.spawn([this, migration]() -> Task<> {
+        // The next report repeats a failed cancellation.
+        std::ignore = co_await send_cancellation(*migration, migration->source_host());
+      });
+    }
+  }
+}
+
 void MigrationManager::erase_migration(uint64_t migration_id) {
   inventory_.erase_record(*inventory_.migrations.at(migration_id));
   inventory_.migrations.erase(migration_id);
@@ -163,7 +179,7 @@ Task<> MigrationManager::run_migration(ActiveMigration active,
   cancellation.spawn([&]() -> Task<> {
     co_await active.cancel_requested.wait();
     co_await inventory_.sync();
-    while (!co_await send_cancellation(group)) {
+    while (!co_await send_cancellation(*group.migration, group.migration->source_host())) {
       co_await sleep_for(kRetryInterval);
     }
   });
@@ -171,8 +187,14 @@ Task<> MigrationManager::run_migration(ActiveMigration active,
   auto first_request =
       start_options ? send_start(group, *start_options) : fetch_progress(group, 0s, kHostCallTimeout);
   wire::MigrationStatus status = co_await poll_source(group, co_await first_request);
-  cancellation.cancel_all();
   co_await record_ownership(group, status);
+  while (status.outcome() == wire::MIGRATION_OUTCOME_PENDING) {
+    record_progress(*group.migration, std::move(status));
+    co_await sleep_for(kProgressInterval);
+    status = co_await poll_source(group, co_await fetch_progress(group, 0s, kHostCallTimeout));
+    co_await record_ownership(group, status);
+  }
+  cancellation.cancel_all();
   co_await add_response_delay(group, status);
   finish_migration(group, std::move(status));
   active.ended.set_value(true);
@@ -217,12 +239,13 @@ Task<Result<wire::MigrationStatus>> MigrationManager::fetch_progress(const Group
   co_return status;
 }
 
-Task<Result<wire::Empty>> MigrationManager::send_cancellation(const Group& group) {
+Task<Result<wire::Empty>> MigrationManager::send_cancellation(const v1::Migration& migration,
+                                                              std::string host_name) {
   wire::CancelMigrationRequest request;
-  request.set_migration_id(group.migration->id());
-  request.set_group_id(group.get_id());
-  request.set_reason(group.migration->cancel_reason());
-  return host_client_.call(group.migration->source_host(), wire::kCancelMigration, request);
+  request.set_migration_id(migration.id());
+  request.set_group_id(migration.status().group_id());
+  request.set_reason(migration.cancel_reason());
+  return host_client_.call(std::move(host_name), wire::kCancelMigration, request);
 }
 
 // Returns a status with an outcome. `status` is the result of the first request.
@@ -249,7 +272,7 @@ Task<wire::MigrationStatus> MigrationManager::poll_source(const Group& group,
     } else if (const bool is_unknown = status.error().code == ErrorCode::kNotFound;
                (is_unknown && is_start_prevented) || source.is_timed_out || get_time() >= deadline) {
       co_return make_final_status(migration, wire::MIGRATION_OUTCOME_FAILED, status.error().message);
-    } else if (is_unknown && co_await send_cancellation(group)) {
+    } else if (is_unknown && co_await send_cancellation(migration, migration.source_host())) {
       is_start_prevented = true;
     } else {
       co_await sleep_for(kRetryInterval);
@@ -271,26 +294,55 @@ void MigrationManager::set_idle(const v1::Migration& migration, bool is_idle) {
 
 // A destination that does not answer may have the guest and be restarting its daemon. Ending the migration
 // would remove the only record of that, and the VM would be restarted elsewhere.
-Task<std::optional<wire::GroupStatus>> MigrationManager::find_owner(Group& group) {
-  const Host& destination = *inventory_.hosts.at(group.migration->destination_host());
+Task<MigrationManager::OwnerSearch> MigrationManager::find_owner(Group& group) {
+  const v1::Migration& migration = *group.migration;
+  const Host& destination = *inventory_.hosts.at(migration.destination_host());
   const TimePoint deadline = get_time() + context_.options.host_restart_timeout;
+  bool is_preparation_prevented = false;
   while (true) {
-    std::optional<wire::GroupStatus> owner_status = co_await groups_.refresh_group(group);
-    if (owner_status || destination.is_timed_out || get_time() >= deadline) {
-      co_return owner_status;
+    if (std::optional<wire::GroupStatus> owner_status = co_await groups_.refresh_group(group)) {
+      const bool is_in_progress = owner_status->migration_id() == migration.id() &&
+                                  group.record.owner().host() == migration.source_host();
+      co_return OwnerSearch{is_in_progress, std::move(owner_status)};
+    }
+    if (destination.is_timed_out) {
+      co_return OwnerSearch{.is_in_progress = co_await has_silent_lease_holder(group)};
+    }
+    if (get_time() >= deadline) {
+      co_return OwnerSearch();
     }
     if (const auto host_status = co_await host_client_.fetch_status(destination.get_name())) {
       const wire::GroupStatus* status = find_group_status(**host_status, group.get_id());
-      if (status == nullptr || status->state() == wire::GROUP_STATE_INCOMING ||
-          status->state() == wire::GROUP_STATE_CLOSING) {
-        co_return std::nullopt;
+      const bool is_incoming = status != nullptr && status->state() == wire::GROUP_STATE_INCOMING;
+      if (is_incoming && status->migration_id() == migration.id()) {
+        co_return OwnerSearch{.is_in_progress = true};
+      }
+      if (status == nullptr || is_incoming || status->state() == wire::GROUP_STATE_CLOSING) {
+        // A source that does not answer may not have sent its first request to the destination yet.
+        if (is_preparation_prevented || co_await host_client_.fetch_status(migration.source_host())) {
+          co_return OwnerSearch();
+        }
+        is_preparation_prevented =
+            (co_await send_cancellation(migration, destination.get_name())).has_value();
       }
     }
     co_await sleep_for(kRetryInterval);
   }
 }
 
-// Also corrects a FAILED outcome if one of the two hosts turns out to own the group.
+// Whether a host of the migration that is down may have a storage lease, and thus be cut off only from here.
+Task<bool> MigrationManager::has_silent_lease_holder(const Group& group) {
+  const auto holders = co_await authority_.list_lease_holders(group);
+  if (!holders) {
+    co_return is_transient(holders.error());
+  }
+  const auto is_silent_holder = [&](const std::string& name) {
+    return inventory_.hosts.at(name)->is_timed_out && holders->contains(name);
+  };
+  co_return is_silent_holder(group.migration->source_host()) ||
+      is_silent_holder(group.migration->destination_host());
+}
+
 // The pause of a guest with a network lasts until it answers again, which only the destination sees.
 Task<> MigrationManager::add_response_delay(const Group& group, wire::MigrationStatus& status) {
   if (status.outcome() != wire::MIGRATION_OUTCOME_COMPLETED ||
@@ -305,6 +357,24 @@ Task<> MigrationManager::add_response_delay(const Group& group, wire::MigrationS
   }
 }
 
+// A new leader repeats this step, possibly with records that already name a later owner.
+Task<> MigrationManager::record_destination(Group& group, const wire::MigrationStatus& status) {
+  const v1::Migration& migration = *group.migration;
+  wire::GroupStatus destination = status.destination_group();
+  if (!status.has_destination_group()) {
+    if (co_await groups_.refresh_group(group) || group.record.last_host() != migration.source_host()) {
+      co_return;
+    }
+    destination.set_epoch(group.record.epoch() + 1);
+  }
+  if (destination.epoch() > group.record.epoch()) {
+    record_owner(group.record, migration.destination_host(), destination);
+    inventory_.save_group(group);
+  }
+}
+
+// Also corrects a FAILED outcome: to PENDING while the handoff may continue, or if one of the two hosts turns
+// out to own the group.
 Task<> MigrationManager::record_ownership(Group& group, wire::MigrationStatus& status) {
   const v1::Migration& migration = *group.migration;
   const bool is_completed = status.outcome() == wire::MIGRATION_OUTCOME_COMPLETED;
@@ -315,16 +385,12 @@ Task<> MigrationManager::record_ownership(Group& group, wire::MigrationStatus& s
                                "the source host never started the migration, or has restarted");
   }
   if (is_completed) {
-    wire::GroupStatus destination = status.destination_group();
-    destination.set_epoch(std::max(destination.epoch(), group.record.epoch() + 1));
-    record_owner(group.record, migration.destination_host(), destination);
-    inventory_.save_group(group);
-    if (!status.has_destination_group()) {
-      co_await groups_.refresh_group(group);
-    }
+    co_await record_destination(group, status);
   } else if (status.outcome() == wire::MIGRATION_OUTCOME_FAILED) {
-    const std::optional<wire::GroupStatus> owner_status = co_await find_owner(group);
-    if (owner_status && group.record.owner().host() == migration.destination_host()) {
+    const auto [is_in_progress, owner_status] = co_await find_owner(group);
+    if (is_in_progress) {
+      status.set_outcome(wire::MIGRATION_OUTCOME_PENDING);
+    } else if (owner_status && group.record.owner().host() == migration.destination_host()) {
       status.set_outcome(wire::MIGRATION_OUTCOME_COMPLETED);
     } else if (owner_status && owner_status->migration_id() == 0) {
       status.set_outcome(migration.is_cancel_requested() ? wire::MIGRATION_OUTCOME_CANCELLED

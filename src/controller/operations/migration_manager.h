@@ -21,8 +21,8 @@ class MigrationManager {
   // Runs inside the batch that stores the outcome.
   using EndCallback = std::function<void(const v1::Migration&)>;
 
-  MigrationManager(const Context& context, HostClient& host_client, GroupManager& groups,
-                   Reconciler& reconciler, EndCallback on_end);
+  MigrationManager(const Context& context, HostClient& host_client, OwnershipAuthority& authority,
+                   GroupManager& groups, Reconciler& reconciler, EndCallback on_end);
 
   // `prototype` provides destination_host, drain_id and attempt.
   // Precondition: the group has no migration, and no other operation holds its lock.
@@ -34,6 +34,8 @@ class MigrationManager {
   Task<Result<>> end_migration(Group& group, std::string reason);
   // Returns when the migration has an outcome, or at `deadline` with the source's current progress.
   Task<> wait_for_outcome(std::shared_ptr<v1::Migration> migration, TimePoint deadline);
+  // Cancels the migrations in a source's report for which an outcome is already recorded.
+  void cancel_ended_migrations(const wire::HostStatus& status);
   // Precondition: the migration has an outcome.
   void erase_migration(uint64_t migration_id);
 
@@ -47,22 +49,31 @@ class MigrationManager {
     bool is_idle = false;
   };
 
+  struct OwnerSearch {
+    // The handoff may continue, although its source does not answer.
+    bool is_in_progress = false;
+    std::optional<wire::GroupStatus> owner_status;
+  };
+
   void activate_migration(std::shared_ptr<Group> group, std::optional<wire::MigrationOptions> start_options);
   Task<> run_migration(ActiveMigration active, std::optional<wire::MigrationOptions> start_options);
   Task<Result<wire::MigrationStatus>> send_start(const Group& group, wire::MigrationOptions options);
   Task<Result<wire::MigrationStatus>> fetch_progress(const Group& group, Duration wait_duration,
                                                      Duration timeout);
-  Task<Result<wire::Empty>> send_cancellation(const Group& group);
+  Task<Result<wire::Empty>> send_cancellation(const v1::Migration& migration, std::string host_name);
   Task<wire::MigrationStatus> poll_source(const Group& group, Result<wire::MigrationStatus> status);
   void set_idle(const v1::Migration& migration, bool is_idle);
-  Task<std::optional<wire::GroupStatus>> find_owner(Group& group);
+  Task<OwnerSearch> find_owner(Group& group);
+  Task<bool> has_silent_lease_holder(const Group& group);
   Task<> add_response_delay(const Group& group, wire::MigrationStatus& status);
+  Task<> record_destination(Group& group, const wire::MigrationStatus& status);
   Task<> record_ownership(Group& group, wire::MigrationStatus& status);
   void finish_migration(Group& group, wire::MigrationStatus status);
 
   const Context& context_;
   Inventory& inventory_;
   HostClient& host_client_;
+  OwnershipAuthority& authority_;
   GroupManager& groups_;
   Reconciler& reconciler_;
   EndCallback on_end_;

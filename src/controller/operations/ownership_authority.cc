@@ -1,5 +1,6 @@
 #include "controller/operations/ownership_authority.h"
 
+#include "common/log.h"
 #include "common/names.h"
 #include "controller/operations/unknown_logs.h"
 #include "controller/state/group_record.h"
@@ -13,13 +14,32 @@ namespace {
 constexpr Duration kLeaseProbeInterval = 100ms;
 constexpr Duration kStorageTimeout = 30s;
 
+std::vector<uint64_t> list_data_log_ids(const Inventory& inventory, const Group& group) {
+  std::vector<uint64_t> log_ids;
+  for (const std::string& disk_name : group.record.disks()) {
+    const auto& disk_log_ids = inventory.disks.at(disk_name).record.volume().log_ids();
+    log_ids.insert(log_ids.end(), disk_log_ids.begin(), disk_log_ids.end());
+  }
+  return log_ids;
+}
+
+Failure make_unknown_deletion_error(const Group& group) {
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "the ownership log of {} {} was deleted after the etcd backup was made; repeat the command if "
+      "no other VM uses the disks",
+      group.get_kind(), group.get_name());
+}
+
 }  // namespace
 
 // A group's first owner starts its epoch on every data log before it serves, so a disk that is still at
 // released_epoch has had no owner since. For any other disk, only a search shows whether that owner's
-// ownership log still exists. Fails with kUnavailable only if neither the disk's epoch nor the search is
-// available.
-Task<Result<>> OwnershipAuthority::check_disks_are_unclaimed(const Group& group) {
+// ownership log still exists. Fails with kUnavailable only if a disk's epoch is unavailable.
+Task<Result<OwnershipAuthority::UnknownReleases>> OwnershipAuthority::check_disks_are_unclaimed(
+    const Group& group) {
+  UnknownReleases releases;
+  std::optional<Error> probe_error;
   for (const std::string& disk_name : group.record.disks()) {
     const stored::Disk& disk = inventory_.disks.at(disk_name).record;
     const auto replies = co_await logs_.probe_log(disk.volume().log_ids(0));
@@ -43,8 +63,56 @@ Task<Result<>> OwnershipAuthority::check_disks_are_unclaimed(const Group& group)
                              disk_name, log_id, quote_text(log.label.group().vm().name()));
       }
     }
+    if (!replies) {
+      probe_error = replies.error();
+      continue;
+    }
+    CO_RETURN_IF_ERROR(co_await check_disk_was_released(disk_name, *replies));
+    releases[disk_name] = repair::get_max_promised_epoch(*replies);
   }
-  co_return {};
+  if (probe_error) {
+    co_return Failure(*probe_error);
+  }
+  co_return releases;
+}
+
+// The search misses an ownership log whose servers were all added after the backup. A controller acquires a
+// disk before it deletes its ownership log, so with any other holder that log may still exist.
+Task<Result<>> OwnershipAuthority::check_disk_was_released(std::string disk_name,
+                                                           repair::ReplicaReplies replies) {
+  const uint64_t epoch = repair::get_max_promised_epoch(replies);
+  std::set<std::string> holder_names;
+  for (const repair::ReplicaReply& reply : replies) {
+    if (reply.response->state().promised_epoch() == epoch) {
+      holder_names.insert(reply.response->state().holder().host_name());
+    }
+  }
+  for (const std::string& name : holder_names) {
+    if (co_await is_held_by_controller(name)) {
+      co_return {};
+    }
+  }
+  co_return make_error(
+      ErrorCode::kFailedPrecondition,
+      "disk {} has an owner that etcd does not record, and no known server has its ownership "
+      "log; repeat the command when that host and all servers and controllers are up: "
+      "holder={} epoch={}",
+      disk_name, quote_text(*holder_names.rbegin()), epoch);
+}
+
+// A host may have the name of a controller. It then must confirm that it has no unrecorded group.
+Task<bool> OwnershipAuthority::is_held_by_controller(std::string holder_name) {
+  if (!co_await controller_names_.contains_name(holder_name)) {
+    co_return false;
+  }
+  if (!inventory_.hosts.contains(holder_name)) {
+    co_return true;
+  }
+  const auto status = co_await host_client_.fetch_status(holder_name);
+  const auto is_known = [this](const wire::GroupStatus& reported) {
+    return inventory_.groups.contains(reported.group_id());
+  };
+  co_return status.has_value() && std::ranges::all_of((*status)->groups(), is_known);
 }
 
 Task<Result<>> OwnershipAuthority::check_disks_are_unused(Group& group) {
@@ -58,17 +126,23 @@ Task<Result<>> OwnershipAuthority::check_disks_are_unused(Group& group) {
       co_return {};
     }
   }
-  const Result<> result = co_await check_disks_are_unclaimed(group);
-  co_return result || is_transient(result.error()) ? Result<>() : result;
+  const Result<UnknownReleases> releases = co_await check_disks_are_unclaimed(group);
+  if (!releases) {
+    co_return is_transient(releases.error()) ? Result<>() : Failure(releases.error());
+  }
+  // Otherwise a VM that gets the disk would appear to have been deleted after a backup.
+  for (const auto& [disk_name, epoch] : *releases) {
+    stored::Disk& disk = inventory_.disks.at(disk_name).record;
+    disk.set_released_epoch(epoch);
+    inventory_.save_record(disk);
+  }
+  co_return {};
 }
 
 Task<Result<>> OwnershipAuthority::create_missing_logs(Group& group) {
-  std::vector<uint64_t> log_ids;
-  for (const std::string& disk_name : group.record.disks()) {
-    const auto& disk_log_ids = inventory_.disks.at(disk_name).record.volume().log_ids();
-    log_ids.insert(log_ids.end(), disk_log_ids.begin(), disk_log_ids.end());
-  }
+  std::vector<uint64_t> log_ids = list_data_log_ids(inventory_, group);
   if (!has_ownership_log(inventory_, group.record)) {
+    CO_RETURN_IF_ERROR(co_await logs_.create_logs(log_ids));
     CO_RETURN_IF_ERROR(co_await check_disks_are_unclaimed(group));
     const auto batch = inventory_.begin_batch();
     stored::Log prototype;
@@ -84,32 +158,45 @@ Task<Result<>> OwnershipAuthority::create_missing_logs(Group& group) {
 
 Task<Result<OwnershipAuthority::LeaseState>> OwnershipAuthority::probe_leases(Group& group) {
   const uint64_t log_id = group.record.ownership_log_id();
-  if (!has_ownership_log(inventory_, group.record) || !inventory_.logs.at(log_id).record.is_created()) {
+  if (!has_ownership_log(inventory_, group.record)) {
+    if (group.record.has_unreported_deletion()) {
+      group.record.clear_has_unreported_deletion();
+      inventory_.save_record(group.record);
+      co_return make_unknown_deletion_error(group);
+    }
     co_return LeaseState{.is_detached = true};
   }
+  // A backup can be older than the creation of a log that has been used or deleted since.
+  const Result<> creation = co_await logs_.create_logs({log_id});
   const auto replies = co_await logs_.probe_log(log_id);
   if (!replies && replies.error().code == ErrorCode::kNotFound) {
     const bool is_expected = is_deletion_started(group) || !has_ownership_log(inventory_, group.record);
+    // Stored before is_deletion_started, which makes the deletion expected for every later probe.
+    if (!is_expected) {
+      record_detachment(group.record);
+      group.record.set_should_run(false);
+      group.reason = "the VM was deleted after the etcd backup was made";
+      inventory_.save_group(group);
+    }
     CO_RETURN_IF_ERROR(co_await logs_.delete_log_at_quorum(log_id));
     if (is_expected) {
       co_return LeaseState{.is_detached = true};
     }
-    record_detachment(group.record);
-    group.record.set_should_run(false);
-    inventory_.save_group(group);
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "the ownership log of {} {} was deleted after the etcd "
-                         "backup was made; repeat the command if no other VM uses the disks",
-                         group.get_kind(), group.get_name());
+    co_return make_unknown_deletion_error(group);
   }
+  CO_RETURN_IF_ERROR(creation);
   CO_RETURN_IF_ERROR(replies);
+  co_return parse_leases(log_id, *replies);
+}
 
-  LeaseState leases{.promised_epoch = repair::get_max_promised_epoch(*replies),
-                    .owner_epoch = repair::get_most_advanced_position(*replies).epoch};
+OwnershipAuthority::LeaseState OwnershipAuthority::parse_leases(uint64_t log_id,
+                                                                const repair::ReplicaReplies& replies) const {
+  LeaseState leases{.promised_epoch = repair::get_max_promised_epoch(replies),
+                    .owner_epoch = repair::get_most_advanced_position(replies).epoch};
   std::vector<uint64_t> expired_server_ids;
-  for (const repair::ReplicaReply& reply : *replies) {
+  for (const repair::ReplicaReply& reply : replies) {
     const wire::ReplicaState& state = reply.response->state();
-    if (reply.get_last_position() == repair::get_most_advanced_position(*replies)) {
+    if (reply.get_last_position() == repair::get_most_advanced_position(replies)) {
       wire::OwnershipRecord ownership;
       leases.is_detached =
           ownership.ParseFromString(state.metadata()) && ownership.state() == wire::OWNERSHIP_STATE_DETACHED;
@@ -117,10 +204,10 @@ Task<Result<OwnershipAuthority::LeaseState>> OwnershipAuthority::probe_leases(Gr
       leases.owner_name = ownership.host_name();
     }
     if (state.previous_leases_remaining_ns() > 0) {
-      leases.holders.insert("");
+      leases.holders.try_emplace("");
     }
     if (state.lease_remaining_ns() > 0) {
-      leases.holders.insert(state.holder().host_name());
+      leases.holders[state.holder().host_name()].insert(state.holder().incarnation());
     } else {
       expired_server_ids.push_back(reply.server.server_id());
     }
@@ -129,7 +216,7 @@ Task<Result<OwnershipAuthority::LeaseState>> OwnershipAuthority::probe_leases(Gr
       build_log_layout(inventory_, log_id).membership(), [&](const wire::StorageServer& server) {
         return contains_value(expired_server_ids, server.server_id());
       });
-  co_return leases;
+  return leases;
 }
 
 bool OwnershipAuthority::is_deletion_started(const Group& group) const {
@@ -142,14 +229,62 @@ Task<Result<uint64_t>> OwnershipAuthority::read_owner_epoch(Group& group) {
   co_return leases.owner_epoch;
 }
 
-Task<Result<std::string>> OwnershipAuthority::read_owner_name(Group& group) {
+Task<Result<std::set<std::string>>> OwnershipAuthority::list_lease_holders(const Group& group) {
+  const uint64_t log_id = group.record.ownership_log_id();
+  CO_ASSIGN_OR_RETURN(const auto replies, co_await logs_.probe_log(log_id));
+  CO_RETURN_IF_ERROR(logs_.find_live_log(log_id));
+  std::set<std::string> names;
+  for (const auto& [name, incarnations] : parse_leases(log_id, replies).holders) {
+    names.insert(name);
+  }
+  co_return names;
+}
+
+Task<Result<>> OwnershipAuthority::drop_deleted_log(Group& group) {
+  if (!has_ownership_log(inventory_, group.record)) {
+    co_return {};
+  }
+  const bool is_unreported =
+      group.record.has_vm() && !group.record.should_run() && !is_deletion_started(group);
+  const Result<LeaseState> leases = co_await probe_leases(group);
+  const bool is_dropped = !has_ownership_log(inventory_, group.record);
+  if (is_unreported && (is_dropped || is_deletion_started(group))) {
+    // The disks may have other contents by now, so the operator must learn of the deletion before a start.
+    group.record.set_has_unreported_deletion(true);
+    inventory_.save_record(group.record);
+  }
+  co_return leases || is_dropped ? Result<>() : Failure(leases.error());
+}
+
+Task<Result<>> OwnershipAuthority::check_takeover(Group& group, wire::OpenMode mode,
+                                                  GracePeriods grace_periods) {
+  // A standalone disk has no run lease.
+  if (mode == wire::OPEN_MODE_ACQUIRE || (!group.record.has_vm() && grace_periods == GracePeriods::kSkip)) {
+    co_return {};
+  }
+  // If the outcome of a migration was lost, these are its source and its destination. Either may have the VM.
   CO_ASSIGN_OR_RETURN(const LeaseState leases, co_await probe_leases(group));
-  co_return leases.owner_name;
+  std::vector<std::string> names;
+  if ((group.record.has_owner() || group.record.is_abandoned()) &&
+      group.record.last_host() != leases.owner_name) {
+    names.push_back(group.record.last_host());
+  }
+  if (!leases.is_detached && (inventory_.hosts.contains(leases.owner_name) ||
+                              !co_await controller_names_.contains_name(leases.owner_name))) {
+    names.push_back(leases.owner_name);
+  }
+  for (const std::string& name : names) {
+    CO_RETURN_IF_ERROR(logs_.find_live_log(group.record.ownership_log_id()));
+    if (const Result<> result = co_await takeover_gate_.check_takeover(group, name, grace_periods); !result) {
+      co_return make_error(ErrorCode::kFailedPrecondition, "{}", result.error().message);
+    }
+  }
+  co_return {};
 }
 
 // One heartbeat renews all leases of a holder, so a lease can stay live although its group is gone.
 Task<bool> OwnershipAuthority::have_holders_dropped(Group& group, const LeaseState& leases) {
-  for (const std::string& holder : leases.holders) {
+  for (const auto& [holder, incarnations] : leases.holders) {
     if (holder == context_.options.name && !inventory_.hosts.contains(holder)) {
       continue;
     }
@@ -161,17 +296,30 @@ Task<bool> OwnershipAuthority::have_holders_dropped(Group& group, const LeaseSta
       }
       co_return false;
     }
+    // The lease may be that of another process with the host's name.
+    const auto& own_incarnations = (*status)->holder_incarnations();
+    const auto is_own = [&](uint64_t incarnation) {
+      return contains_value(own_incarnations, incarnation) ||
+             incarnation == context_.storage_pool.get_incarnation();
+    };
+    if (!own_incarnations.empty() && !std::ranges::all_of(incarnations, is_own)) {
+      co_return false;
+    }
   }
   // The holder may have handed the group off after the first probe.
   const auto later_leases = co_await probe_leases(group);
   co_return later_leases && later_leases->promised_epoch == leases.promised_epoch;
 }
 
-Task<Result<wire::OpenMode>> OwnershipAuthority::select_open_mode(Group& group, Duration timeout) {
-  // A request of an interrupted deletion may still arrive, so the log must not get a new owner.
+Task<Result<>> OwnershipAuthority::resume_deletion(Group& group) {
   if (is_deletion_started(group)) {
     CO_RETURN_IF_ERROR(co_await delete_ownership_log(group));
   }
+  co_return {};
+}
+
+Task<Result<wire::OpenMode>> OwnershipAuthority::select_open_mode(Group& group, Duration timeout) {
+  CO_RETURN_IF_ERROR(co_await resume_deletion(group));
   co_return co_await wait_for_open_mode(group, timeout);
 }
 
@@ -192,7 +340,7 @@ Task<Result<wire::OpenMode>> OwnershipAuthority::wait_for_open_mode(Group& group
     if (is_last_probe) {
       co_return make_error(ErrorCode::kFailedPrecondition,
                            "{} {} is owned by host {}, whose storage lease is live", group.get_kind(),
-                           group.get_name(), sanitize_reason(*leases.holders.rbegin()));
+                           group.get_name(), sanitize_reason(leases.holders.rbegin()->first));
     }
     co_await sleep_for(kLeaseProbeInterval);
   }
@@ -210,24 +358,46 @@ Task<Result<std::unique_ptr<replication::OwnershipGroup>>> OwnershipAuthority::a
 
 Task<Result<>> OwnershipAuthority::adopt_unknown_stop(Group& group) {
   CO_ASSIGN_OR_RETURN(const LeaseState leases, co_await probe_leases(group));
-  if (!leases.is_vm_stopped || leases.owner_epoch <= group.record.epoch()) {
+  bool is_deleted = false;
+  if (!has_ownership_log(inventory_, group.record)) {
+    // The backup precedes the VM's ownership log, so only the disks show that it has come and gone.
+    CO_RETURN_IF_ERROR(co_await logs_.create_logs(list_data_log_ids(inventory_, group)));
+    CO_ASSIGN_OR_RETURN(const UnknownReleases releases, co_await check_disks_are_unclaimed(group));
+    is_deleted = !releases.empty();
+  }
+  if (!is_deleted && (!leases.is_vm_stopped || leases.owner_epoch <= group.record.epoch())) {
     co_return {};
   }
   group.record.set_should_run(false);
-  group.record.set_epoch(leases.owner_epoch);
+  group.record.set_epoch(std::max(group.record.epoch(), leases.owner_epoch));
   record_detachment(group.record);
   inventory_.save_group(group);
-  co_return make_error(ErrorCode::kFailedPrecondition, "vm {} was stopped after the etcd backup was made",
-                       group.get_name());
+  co_return make_error(ErrorCode::kFailedPrecondition, "vm {} was {} after the etcd backup was made",
+                       group.get_name(), is_deleted ? "deleted" : "stopped");
 }
 
-Task<Result<>> OwnershipAuthority::force_detachment(Group& group) {
+Task<Result<>> OwnershipAuthority::force_detachment(Group& group, GracePeriods grace_periods) {
+  if (group.record.has_unanswered_open()) {
+    // HostClient has waited for the expiry of this leader's commands, but not for that of its predecessor's.
+    co_await sleep_until(term_start_time_ + wire::kCommandLifetime);
+  }
   CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await select_open_mode(group, kLeaseExpiryTimeout));
+  if (const Result<> result = co_await check_takeover(group, mode, grace_periods); !result) {
+    co_return make_error(result.error().code, "cannot flush {} {}, nor take it over yet: {}",
+                         group.get_kind(), group.get_name(), result.error().message);
+  }
   CO_ASSIGN_OR_RETURN(const auto ownership, co_await acquire_group(group, mode));
   const uint64_t epoch = ownership->get_epoch();
   const bool is_vm_stopped = group.record.has_vm() && !group.record.should_run();
   CO_RETURN_IF_ERROR(
       co_await run_with_timeout(ownership->detach(is_vm_stopped), kStorageTimeout, "detachment"));
+  if (mode != wire::OPEN_MODE_ACQUIRE && group.record.has_owner()) {
+    group.reason =
+        fmt::format("host {} was down, so the unflushed writes may be lost", group.record.owner().host());
+    log_warning("detached without a flush: {}={} host={}", group.get_kind(), group.get_name(),
+                group.record.owner().host());
+  }
+  group.record.clear_has_unanswered_open();
   group.record.clear_has_unrecorded_stop();
   group.record.set_epoch(epoch);
   record_detachment(group.record);
@@ -240,6 +410,7 @@ Task<Result<>> OwnershipAuthority::delete_ownership_log(Group& group) {
   if (!has_ownership_log(inventory_, group.record)) {
     co_return {};
   }
+  CO_RETURN_IF_ERROR(co_await check_takeover(group, mode, GracePeriods::kSkip));
   // The acquisition recovers the data logs, and its lease refuses delayed commands during the deletion.
   CO_ASSIGN_OR_RETURN(const auto ownership, co_await acquire_group(group, mode));
   for (const std::string& disk_name : group.record.disks()) {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include "controller/operations/controller_names.h"
 #include "controller/operations/log_manager.h"
+#include "controller/operations/takeover_gate.h"
 #include "protocol/limits.h"
 
 namespace handoff::replication {
@@ -16,8 +18,14 @@ inline constexpr Duration kLeaseExpiryTimeout = wire::kLeaseDuration + 1s;
 // Precondition of every method: the caller holds the group's lock.
 class OwnershipAuthority {
  public:
-  OwnershipAuthority(const Context& context, HostClient& host_client, LogManager& logs)
-      : context_(context), inventory_(context.inventory), host_client_(host_client), logs_(logs) {}
+  OwnershipAuthority(const Context& context, HostClient& host_client, LogManager& logs,
+                     TakeoverGate& takeover_gate, ControllerNames& controller_names)
+      : context_(context),
+        inventory_(context.inventory),
+        host_client_(host_client),
+        logs_(logs),
+        takeover_gate_(takeover_gate),
+        controller_names_(controller_names) {}
 
   // Allocates and creates the logs that the group lacks. Fails if an ownership log without a record has one
   // of its disks, which is possible after an etcd restore.
@@ -32,19 +40,29 @@ class OwnershipAuthority {
   // interrupted delete_ownership_log.
   Task<Result<wire::OpenMode>> select_open_mode(Group& group, Duration timeout);
 
+  // Repeats an interrupted delete_ownership_log. It must precede every acquisition: a request of that
+  // deletion may still arrive.
+  Task<Result<>> resume_deletion(Group& group);
+
+  // If storage has a tombstone of the ownership log, completes the deletion and drops the log's record.
+  Task<Result<>> drop_deleted_log(Group& group);
+
+  // Applies the TakeoverGate to every host that an acquisition with `mode` may displace.
+  Task<Result<>> check_takeover(Group& group, wire::OpenMode mode, GracePeriods grace_periods);
+
   // Returns the epoch of the latest ownership record.
   Task<Result<uint64_t>> read_owner_epoch(Group& group);
 
-  // Returns the writer of the latest ownership record.
-  Task<Result<std::string>> read_owner_name(Group& group);
+  // Returns the names of the holders of live leases. It changes nothing, and needs no lock.
+  Task<Result<std::set<std::string>>> list_lease_holders(const Group& group);
 
-  // Fails, and records the VM as stopped, if it was stopped after the etcd backup from which its record
-  // stems.
+  // Fails, and records the VM as stopped, if it was stopped or deleted after the etcd backup from which its
+  // record stems.
   Task<Result<>> adopt_unknown_stop(Group& group);
 
   // Detaches the group in place of an owner that has crashed, which also recovers its logs. The ownership
   // record says whether the VM is meant to run.
-  Task<Result<>> force_detachment(Group& group);
+  Task<Result<>> force_detachment(Group& group, GracePeriods grace_periods = GracePeriods::kApply);
 
   // Deletes the ownership log, so that no delayed command can acquire the group once its disks belong to
   // another one. Fails if the group has a live owner.
@@ -58,13 +76,18 @@ class OwnershipAuthority {
     uint64_t promised_epoch = 0;
     uint64_t owner_epoch = 0;
     std::string owner_name;
-    // The host names of the live leases. An empty name stands for an unknown holder.
-    std::set<std::string> holders;
+    // The holder incarnations of the live leases, by host name. An empty name stands for an unknown holder.
+    std::map<std::string, std::set<uint64_t>> holders;
   };
+  // The promised epochs of the disks whose release etcd does not record, by disk name.
+  using UnknownReleases = std::map<std::string, uint64_t>;
 
-  Task<Result<>> check_disks_are_unclaimed(const Group& group);
+  Task<Result<UnknownReleases>> check_disks_are_unclaimed(const Group& group);
+  Task<Result<>> check_disk_was_released(std::string disk_name, repair::ReplicaReplies replies);
+  Task<bool> is_held_by_controller(std::string holder_name);
   bool is_deletion_started(const Group& group) const;
   Task<Result<LeaseState>> probe_leases(Group& group);
+  LeaseState parse_leases(uint64_t log_id, const repair::ReplicaReplies& replies) const;
   Task<Result<wire::OpenMode>> wait_for_open_mode(Group& group, Duration timeout);
   Task<bool> have_holders_dropped(Group& group, const LeaseState& leases);
   Task<Result<std::unique_ptr<replication::OwnershipGroup>>> acquire_group(Group& group, wire::OpenMode mode);
@@ -73,6 +96,9 @@ class OwnershipAuthority {
   Inventory& inventory_;
   HostClient& host_client_;
   LogManager& logs_;
+  TakeoverGate& takeover_gate_;
+  ControllerNames& controller_names_;
+  TimePoint term_start_time_ = get_time();
 };
 
 }  // namespace handoff::controller

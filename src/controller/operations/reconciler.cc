@@ -31,7 +31,8 @@ Reconciler::Reconciler(const Context& context, GroupManager& groups, GroupAdopte
       reconciliations_("reconciliation", kMaxConcurrentReconciliationCount, 2s,
                        std::bind_front(&Reconciler::reconcile_group, this)) {
   for (const auto& [name, group] : inventory_.vms) {
-    if (group->record.should_run() != group->record.has_owner() || group->record.has_unrecorded_stop()) {
+    if (group->record.should_run() != group->record.has_owner() || group->record.has_unrecorded_stop() ||
+        (!group->record.should_run() && group->record.has_unanswered_open())) {
       request_reconciliation(group->get_id());
     }
   }
@@ -96,9 +97,10 @@ Task<Result<>> Reconciler::reconcile_group(uint64_t group_id) {
 
 Task<Result<>> Reconciler::reconcile_vm(Group& group) {
   stored::Group& record = group.record;
-  const bool could_have_owner = is_attached(record) || record.is_abandoned() || record.has_unanswered_open();
+  const bool is_open_pending = !record.opening_host().empty() || record.has_unanswered_open();
+  const uint64_t undetached_epoch = record.has_owner() || record.is_abandoned() ? record.epoch() : 0;
   const std::optional<wire::GroupStatus> owner_status = co_await groups_.refresh_group(group);
-  if (owner_status && !could_have_owner) {
+  if (owner_status && !is_open_pending && owner_status->epoch() > undetached_epoch && !record.should_run()) {
     // No command in the record explains the owner: the VM was started after an etcd backup was made.
     record.set_should_run(true);
     inventory_.save_record(record);
@@ -121,6 +123,9 @@ Task<Result<>> Reconciler::reconcile_vm(Group& group) {
   }
   if (!record.should_run()) {
     co_return co_await groups_.detach_group(group);
+  }
+  if (!owner_status && co_await groups_.is_closing(group)) {
+    CO_RETURN_IF_ERROR(co_await groups_.detach_group(group));
   }
   if (!record.opening_host().empty()) {
     co_return make_error(ErrorCode::kUnavailable, "host {} is starting the VM", record.opening_host());

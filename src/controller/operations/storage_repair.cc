@@ -143,9 +143,7 @@ Task<Result<>> StorageRepair::repair_log(Stage stage, uint64_t log_id) {
 }
 
 Task<Result<>> StorageRepair::run_repair_steps(Stage stage, uint64_t log_id) {
-  if (const auto log = logs_.find_live_log(log_id); log && (*log)->record.is_deletion_started()) {
-    co_return co_await logs_.delete_log_at_quorum(log_id);
-  }
+  logs_.request_deletion_check(log_id);
   CO_RETURN_IF_ERROR(co_await logs_.create_logs({log_id}));
   // A failure leaves an untrusted replica, which the synchronization reports.
   if (const Result<> reinstated = co_await reinstate_replicas(log_id); !reinstated) {

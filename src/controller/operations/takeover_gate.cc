@@ -7,33 +7,49 @@
 namespace handoff::controller {
 namespace {
 
-constexpr Duration kHostCheckTimeout = 500ms;
 // Bounds the delay after the failure of a rack.
 constexpr size_t kMaxGracePeriodCount = 6;
 // All VMs of a large outage share one pass over the hosts.
 constexpr Duration kOutageCacheDuration = 250ms;
 
+Result<> check_run_lease(const Group& group, const std::string& host_name, TimePoint end_time) {
+  if (group.record.has_vm() && get_time() < end_time) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the guest may still execute on host {}, under a run lease that ends in {}", host_name,
+                      format_duration(std::chrono::ceil<std::chrono::seconds>(end_time - get_time())));
+  }
+  return {};
+}
+
 }  // namespace
 
-Task<Result<>> TakeoverGate::check_takeover(Group& group, std::string host_name) {
+Task<Result<>> TakeoverGate::check_takeover(Group& group, std::string host_name, GracePeriods grace_periods) {
   const auto host = inventory_.find_host(host_name).value_or(nullptr);
   if (!host) {
-    co_return {};
+    co_return check_run_lease(group, host_name, run_leases_.get_end_time(host_name));
   }
   if (!host->is_timed_out) {
     CO_ASSIGN_OR_RETURN(const auto host_status, co_await host_client_.fetch_status(host_name));
     const wire::GroupStatus* status = find_group_status(*host_status, group.get_id());
-    if (status == nullptr || status->state() == wire::GROUP_STATE_INCOMING) {
-      co_return {};
+    if (status != nullptr && status->state() != wire::GROUP_STATE_INCOMING) {
+      group.conflicting_hosts.insert(host_name);
+      co_return make_error(ErrorCode::kUnavailable, "host {} still has the {}", host_name,
+                           group.record.has_vm() ? "VM" : "disk");
     }
-    group.conflicting_hosts.insert(host_name);
-    co_return make_error(ErrorCode::kUnavailable, "host {} still has the VM", host_name);
+    co_return check_run_lease(group, host_name,
+                              is_successor(host->record, *host_status)
+                                  ? run_leases_.get_orphan_end_time(host_name)
+                                  : run_leases_.get_end_time(host_name));
   }
-  CO_RETURN_IF_ERROR(check_grace_periods(group, *host));
+  const auto check_waits = [&]() -> Result<> {
+    RETURN_IF_ERROR(grace_periods == GracePeriods::kApply ? check_grace_periods(group, *host) : Result<>());
+    return check_run_lease(group, host_name, run_leases_.get_end_time(host_name));
+  };
+  CO_RETURN_IF_ERROR(check_waits());
   if (co_await is_group_confirmed(group, *host) || !host->is_timed_out) {
     co_return make_error(ErrorCode::kUnavailable, "host {} missed its reports, but still answers", host_name);
   }
-  co_return check_grace_periods(group, *host);
+  co_return check_waits();
 }
 
 Result<> TakeoverGate::check_grace_periods(const Group& group, const Host& host) {
@@ -96,12 +112,9 @@ const TakeoverGate::Outage& TakeoverGate::find_outage(const Host& host) {
   return std::prev(outages_.upper_bound(start_time))->second;
 }
 
-// HostClient sends nothing to a host that has timed out. A new connection is not in a retransmission backoff.
 Task<bool> TakeoverGate::is_group_confirmed(const Group& group, const Host& host) {
-  rpc::Client client(context_.runtime, {host.record.address(), 0, {Role::kHost, host.get_name()}});
-  const auto reply = co_await client.call(wire::kGetHostStatus, {}, kHostCheckTimeout);
-  co_return reply && !reply->message.is_restarting() &&
-      find_group_status(reply->message, group.get_id()) != nullptr;
+  const Result<wire::HostStatus> status = co_await host_client_.probe_status(host);
+  co_return status && !status->is_restarting() && find_group_status(*status, group.get_id()) != nullptr;
 }
 
 }  // namespace handoff::controller

@@ -1,19 +1,26 @@
 #pragma once
 
 #include "controller/operations/host_client.h"
+#include "controller/operations/run_leases.h"
 
 namespace handoff::controller {
 
-// Decides when the VMs of a down host may be restarted without an operator. Expired leases make a takeover
+enum class GracePeriods { kApply, kSkip };
+
+// Decides when a group may be taken from a host that has not detached it. Expired leases make a takeover
 // safe, but after a network outage they have also expired for every host that is about to return.
 class TakeoverGate {
  public:
-  TakeoverGate(const Context& context, HostClient& host_client)
-      : context_(context), inventory_(context.inventory), host_client_(host_client) {}
+  TakeoverGate(const Context& context, HostClient& host_client, const RunLeases& run_leases)
+      : context_(context),
+        inventory_(context.inventory),
+        host_client_(host_client),
+        run_leases_(run_leases) {}
 
   // Succeeds if the host is unknown, confirms that it does not hold the group, or has been down long enough.
+  // For a VM, every run lease under which its guest may execute there must have ended as well.
   // Precondition: the caller holds the group's lock, and the group has an ownership log.
-  Task<Result<>> check_takeover(Group& group, std::string host_name);
+  Task<Result<>> check_takeover(Group& group, std::string host_name, GracePeriods grace_periods);
   void notify_host_returned() { outages_expiry_time_ = TimePoint::min(); }
 
  private:
@@ -30,6 +37,7 @@ class TakeoverGate {
   const Context& context_;
   Inventory& inventory_;
   HostClient& host_client_;
+  const RunLeases& run_leases_;
   // An outage may have caused the election, unless the cluster is new.
   TimePoint term_start_time_ = inventory_.hosts.empty() ? TimePoint::min() : get_time();
   // The key is the earliest start of an interruption in the outage.

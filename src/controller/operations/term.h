@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/operations/deleted_log_cleaner.h"
 #include "controller/operations/drain_scheduler.h"
 #include "controller/operations/image_manager.h"
 #include "controller/operations/log_adopter.h"
@@ -37,17 +38,21 @@ struct Term {
   ReplicaScanner scanner{context, logs, repair, [this] { log_adopter.handle_unknown_log(); }};
   StorageRegistry storage_registry{context, layout_publisher, repair, scanner};
   PlacementMonitor placement_monitor{context, repair};
-  OwnershipAuthority authority{context, host_client, logs};
-  TakeoverGate takeover_gate{context, host_client};
-  GroupManager groups{context, host_client, authority, takeover_gate};
+  RunLeases run_leases{context};
+  ControllerNames controller_names{context, election};
+  TakeoverGate takeover_gate{context, host_client, run_leases};
+  OwnershipAuthority authority{context, host_client, logs, takeover_gate, controller_names};
+  GroupManager groups{context, host_client, authority};
+  DeletedLogCleaner deleted_log_cleaner{context, logs, authority, groups};
   RecordRebuilder rebuilder{context, logs, repair, groups};
   GroupAdopter adopter{context, host_client, rebuilder};
   LogAdopter log_adopter{context, rebuilder};
   Reconciler reconciler{context, groups, adopter, layout_publisher};
-  HostRegistry host_registry{context, host_client, takeover_gate, reconciler};
+  HostRegistry host_registry{context, host_client, run_leases, takeover_gate, reconciler};
   MigrationManager migrations{
-      context, host_client, groups, reconciler,
-      [this](const v1::Migration& migration) { drains.record_migration_end(migration); }};
+      context,    host_client,
+      authority,  groups,
+      reconciler, [this](const v1::Migration& migration) { drains.record_migration_end(migration); }};
   DrainScheduler drains{context, host_client, host_registry, migrations};
   NameLocks disk_creations;
   NameLocks vm_creations;

@@ -57,6 +57,8 @@ struct Host {
   std::map<uint64_t, std::string> stall_reasons;
   // Likewise, of the VMs whose condition is not normal.
   std::map<uint64_t, VmCondition> vm_conditions;
+  // Likewise, the epochs of the VMs whose guest has ended while the host still has the disks.
+  std::map<uint64_t, uint64_t> ended_guest_epochs;
   wire::HostStatusId known_status;
   // Its time_ns, and when the commands that name that time have certainly expired.
   std::optional<int64_t> known_status_time_ns;

@@ -24,6 +24,10 @@ void erase_incoming(stored::Group& group, const std::string& host) {
 void record_owner(stored::Group& group, const std::string& host, const wire::GroupStatus& status) {
   erase_incoming(group, host);
   *group.mutable_owner() = make_export(host, status);
+  if (status.epoch() > group.epoch()) {
+    group.clear_has_unanswered_open();
+    group.clear_has_unreported_deletion();
+  }
   group.set_epoch(status.epoch());
   group.set_last_host(host);
   group.set_preferred_host(host);
@@ -61,7 +65,8 @@ void record_detachment(stored::Group& group) {
 }
 
 void record_stop(stored::Group& group) {
-  group.set_has_unrecorded_stop(group.has_unrecorded_stop() || (group.should_run() && group.epoch() != 0));
+  group.set_has_unrecorded_stop(group.has_unrecorded_stop() ||
+                                (group.should_run() && group.ownership_log_id() != 0));
   group.set_should_run(false);
 }
 

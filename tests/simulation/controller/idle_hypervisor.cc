@@ -1,5 +1,7 @@
 #include "tests/simulation/controller/idle_hypervisor.h"
 
+#include <gtest/gtest.h>
+
 namespace handoff::sim {
 namespace {
 
@@ -9,9 +11,17 @@ using VmResult = Result<std::unique_ptr<VirtualMachine>>;
 
 class IdleVm : public VirtualMachine {
  public:
-  IdleVm(GuestTable& guests, std::string name, std::string host_name)
-      : guests_(guests), name_(std::move(name)), guest_{std::move(host_name)} {}
-  ~IdleVm() override { stop_guest(); }
+  IdleVm(GuestTable& guests, const VmConfig& config, std::string host_name)
+      : guests_(guests),
+        name_(config.spec.name()),
+        guest_{std::move(host_name)},
+        run_deadline_(config.run_deadline) {
+    run_deadline_->set_observer([this] { record_run_deadline(); });
+  }
+  ~IdleVm() override {
+    run_deadline_->set_observer(nullptr);
+    stop_guest();
+  }
 
   Task<Result<>> precopy_memory(hypervisor::PrecopyOptions /*options*/) override {
     co_await sleep_for(guests_.precopy_duration);
@@ -27,16 +37,35 @@ class IdleVm : public VirtualMachine {
   Task<Result<>> resume() override {
     stop_guest();
     entry_ = guests_.running_guests.emplace(name_, guest_);
+    record_run_deadline();
     co_return {};
   }
   Task<hypervisor::VmExit> wait_for_exit() override { return guest_.exit.wait(); }
   Task<Result<std::string>> read_console(uint64_t offset) override {
     co_return ("console of " + name_).substr(offset);
   }
-  Result<std::string> detach() override { return name_; }
+  Result<std::string> detach() override {
+    is_detached_ = true;
+    return std::to_string(id_);
+  }
 
  private:
+  void record_run_deadline() {
+    if (!entry_ || is_detached_ || guests_.simulation == nullptr) {
+      return;
+    }
+    const Duration now = guests_.simulation->get_elapsed_time();
+    auto& deadlines = guests_.run_deadlines[name_];
+    deadlines[id_] = now + (std::clamp(run_deadline_->get_time(), get_time(), get_time() + 24h) - get_time());
+    std::erase_if(deadlines, [now](const auto& entry) { return entry.second <= now; });
+    EXPECT_LE(deadlines.size(), 1) << "two guests execute at once: vm=" << name_
+                                   << " host=" << guest_.host_name << " elapsed_ms=" << now / 1ms;
+  }
+
   void stop_guest() {
+    if (!is_detached_) {
+      guests_.run_deadlines[name_].erase(id_);
+    }
     if (entry_) {
       guests_.running_guests.erase(*std::exchange(entry_, std::nullopt));
     }
@@ -45,6 +74,9 @@ class IdleVm : public VirtualMachine {
   GuestTable& guests_;
   std::string name_;
   GuestTable::RunningGuest guest_;
+  std::shared_ptr<hypervisor::RunDeadline> run_deadline_;
+  uint64_t id_ = ++guests_.last_guest_id;
+  bool is_detached_ = false;
   std::optional<decltype(GuestTable::running_guests)::iterator> entry_;
 };
 
@@ -54,7 +86,7 @@ class IdleHypervisor : public hypervisor::Hypervisor {
       : guests_(guests), host_name_(std::move(host_name)) {}
 
   Task<VmResult> boot_vm(VmConfig config) override {
-    CO_ASSIGN_OR_RETURN(auto vm, co_await adopt_vm(config, ""));
+    CO_ASSIGN_OR_RETURN(auto vm, co_await adopt_vm(config, "0"));
     ++guests_.boot_counts[config.spec.name()];
     co_return std::move(vm);
   }
@@ -62,9 +94,10 @@ class IdleHypervisor : public hypervisor::Hypervisor {
     if (guests_.broken_host == host_name_) {
       co_return make_error(ErrorCode::kInternal, "injected hypervisor failure");
     }
-    co_return std::make_unique<IdleVm>(guests_, config.spec.name(), host_name_);
+    co_return std::make_unique<IdleVm>(guests_, config, host_name_);
   }
-  Task<VmResult> adopt_vm(VmConfig config, std::string /*detached_state*/) override {
+  Task<VmResult> adopt_vm(VmConfig config, std::string detached_state) override {
+    guests_.run_deadlines[config.spec.name()].erase(std::stoull(detached_state));
     CO_ASSIGN_OR_RETURN(auto vm, co_await create_incoming_vm(config));
     CO_RETURN_IF_ERROR(co_await vm->resume());
     co_return std::move(vm);

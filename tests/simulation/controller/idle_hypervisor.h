@@ -3,6 +3,7 @@
 #include <map>
 
 #include "hypervisor/hypervisor.h"
+#include "tests/simulator/simulation.h"
 
 namespace handoff::sim {
 
@@ -19,6 +20,11 @@ struct GuestTable {
   Duration precopy_duration = 100ms;
   // This host cannot start or receive a VM.
   std::string broken_host;
+  // If set, the test fails when two guests of one VM are within their run deadlines at the same time.
+  Simulation* simulation = nullptr;
+  // The run deadline of each resumed or detached guest as an elapsed time, by VM name and guest ID.
+  std::map<std::string, std::map<uint64_t, Duration>> run_deadlines;
+  uint64_t last_guest_id = 0;
 };
 
 // Its guests do no I/O, and survive a graceful restart of their host.

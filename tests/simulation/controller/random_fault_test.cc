@@ -13,7 +13,9 @@ constexpr size_t kVmCount = 8;
 class RandomFaultTest : public testing::WithParamInterface<uint64_t>, public ControllerTest {
  protected:
   RandomFaultTest()
-      : ControllerTest({.host_count = kHostCount, .server_count = kServerCount, .seed = GetParam()}) {}
+      : ControllerTest({.host_count = kHostCount, .server_count = kServerCount, .seed = GetParam()}) {
+    guests.simulation = &simulation;
+  }
 
   size_t draw_index(size_t count) { return random_() % count; }
 

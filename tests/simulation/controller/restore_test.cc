@@ -143,8 +143,11 @@ TEST_F(RestoreTest, StartsOnlyTheVmsThatWereMeantToRun) {
   call("StartVm", "name: 'restarted' host: 'host-1'");
   hosts[1].get_node().kill();
   restore_backup(backup);
-  EXPECT_TRUE(
-      wait_until([&] { return is_running_as_recorded("crashed") && is_running_as_recorded("restarted"); }));
+  // The lost records may have granted host-1 the run lease of a graceful restart.
+  simulation.run_for(controller::ControllerOptions().host_restart_timeout);
+  EXPECT_EQ(guests.boot_counts["crashed"], 1);
+  EXPECT_TRUE(wait_until(
+      [&] { return is_running_as_recorded("crashed") && is_running_as_recorded("restarted"); }, 5s));
   EXPECT_EQ(get_vm("stopped").state(), v1::VM_STATE_STOPPED);
   EXPECT_EQ(guests.boot_counts["stopped"], 1);
   call("StartVm", "name: 'stopped'");

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "controller/operations/context.h"
+
+namespace handoff::controller {
+
+// Whether the process that sent `status` is the recorded one, or has adopted or killed that one's guests.
+bool is_successor(const stored::Host& record, const wire::HostStatus& status);
+
+// Bounds the time for which the guests of each host may execute without a storage lease. That can exceed
+// the host's timeout: the lease may stem from another leader, from a record that a restore has lost, or
+// from a process whose guests the current one does not know.
+class RunLeases {
+ public:
+  explicit RunLeases(const Context& context);
+
+  // Must precede a grant, so that the next leader knows its duration.
+  Task<> store_durations();
+  // Precondition: `record` does not reflect `status` yet.
+  void record_report(const stored::Host& record, const wire::HostStatus& status);
+  void record_grant(const std::string& host_name, Duration duration);
+
+  // For any guest of the host, which need not have a record.
+  TimePoint get_end_time(const std::string& host_name) const;
+  // For the guests that are unknown to the recorded process.
+  TimePoint get_orphan_end_time(const std::string& host_name) const;
+
+ private:
+  struct Lease {
+    TimePoint end_time;
+    TimePoint orphan_end_time;
+  };
+
+  Lease get_lease(const std::string& host_name) const;
+  void save_durations(Duration duration, Duration restart_duration);
+
+  Inventory& inventory_;
+  // The ends of the leases that earlier leaders may have granted for a report, and for any cause.
+  TimePoint inherited_report_end_time_;
+  TimePoint inherited_end_time_;
+  bool are_durations_stored_ = false;
+  // Of the hosts that have reported in this term.
+  std::map<std::string, Lease> leases_;
+  TaskScope tasks_;
+};
+
+}  // namespace handoff::controller

@@ -1,0 +1,256 @@
+#include "tests/simulation/controller/ownership_test.h"
+
+namespace handoff::sim {
+namespace {
+
+using enum ErrorCode;
+
+class RestoredOwnershipTest : public OwnershipTest {
+ protected:
+  explicit RestoredOwnershipTest(size_t server_count = 3) : OwnershipTest({.server_count = server_count}) {}
+
+  bool is_pool_healthy() {
+    const v1::ReplicaHealth health = call<v1::ClusterStatus>("GetClusterStatus").replica_health();
+    return health.degraded_log_count() + health.unavailable_log_count() + health.repairing_log_count() == 0;
+  }
+
+  void replace_server(size_t index) {
+    storage.get_node(index).kill();
+    storage.get_node(index).get_disk().wipe();
+    storage.restart_server(index);
+  }
+
+  void restore_and_settle(const Backup& backup) {
+    restore_backup(backup);
+    simulation.run_for(80s);
+  }
+
+  void create_stopped_vm(const std::string& name) {
+    call("CreateDisk", fmt::format("name: '{}' size: 4096", name));
+    call("CreateVm", fmt::format("spec {{ name: '{0}' workload {{}} }} disks: '{0}' is_stopped: true", name));
+  }
+
+  // Runs the command, and returns the state of etcd after each of its transactions.
+  std::vector<Backup> collect_backups(const std::string& method_name, const std::string& request_text) {
+    std::vector<Backup> backups{create_backup()};
+    start_call(method_name, request_text);
+    const auto add_backup = [&] {
+      if (Backup backup = create_backup(); backup != backups.back()) {
+        backups.push_back(std::move(backup));
+      }
+      return false;
+    };
+    std::ignore = simulation.run_until(add_backup, 500ms);
+    backups.erase(backups.begin());
+    EXPECT_GE(backups.size(), 2);
+    return backups;
+  }
+};
+
+TEST_F(RestoredOwnershipTest, DeletedVmStaysStoppedWithAnyBackupOfItsFirstStart) {
+  create_stopped_vm("web");
+  const std::vector<Backup> backups = collect_backups("StartVm", "name: 'web'");
+  call("DeleteVm", "name: 'web'");
+  for (const Backup& backup : backups) {
+    restore_and_settle(backup);
+    expect_stopped("web", 1);
+  }
+}
+
+TEST_F(RestoredOwnershipTest, StoppedVmStaysStoppedWithAnyBackupOfItsFirstStart) {
+  create_stopped_vm("web");
+  const std::vector<Backup> backups = collect_backups("StartVm", "name: 'web'");
+  call("StopVm", "name: 'web'");
+  for (const Backup& backup : backups) {
+    restore_and_settle(backup);
+    expect_stopped("web", 1);
+  }
+}
+
+TEST_F(RestoredOwnershipTest, RunningVmKeepsRunningWithAnyBackupOfAnEarlierCommand) {
+  create_stopped_vm("web");
+  std::vector<Backup> backups;
+  for (const auto& [method_name, arguments] : {std::pair("StartVm", "host: 'host-0'"),
+                                               {"MigrateVm", "destination_host: 'host-1'"},
+                                               {"StopVm", ""},
+                                               {"StartVm", "host: 'host-0'"}}) {
+    std::ranges::move(collect_backups(method_name, fmt::format("name: 'web' {}", arguments)),
+                      std::back_inserter(backups));
+  }
+  for (size_t index = 0; index < backups.size() && !HasFailure(); ++index) {
+    SCOPED_TRACE(index);
+    restore_and_settle(backups[index]);
+    expect_running("web", 2);
+  }
+}
+
+TEST_F(RestoredOwnershipTest, DeletedVmStaysStoppedIfItsCleanupIsInterrupted) {
+  create_vm("web", "host-0");
+  const Backup backup = create_backup();
+  call("DeleteVm", "name: 'web'");
+  restore_backup(backup);
+  restore_and_settle(wait_for_record<stored::Log>(&stored::Log::is_deletion_started));
+  expect_stopped("web", 1);
+  call("StartVm", "name: 'web'");
+}
+
+TEST_F(RestoredOwnershipTest, FailedStartDoesNotRestartADeletedVm) {
+  create_vm("web", "host-0");
+  const Backup backup = create_backup();
+  call("DeleteVm", "name: 'web'");
+  hosts[0].get_node().cut_power();
+  topology.partition_nodes(storage.get_nodes(), controllers.get_nodes());
+  restore_backup(backup);
+  simulation.run_for(8s);
+  start_call("StartVm", "name: 'web'");
+  simulation.run_for(3s);
+  topology.heal_partitions();
+  simulation.run_for(80s);
+  expect_stopped("web", 1);
+}
+
+TEST_F(RestoredOwnershipTest, UnansweredStartDoesNotStopALaterGuest) {
+  create_stopped_vm("web");
+  hosts[0].get_node().kill();
+  EXPECT_FALSE(try_call("StartVm", "name: 'web' host: 'host-0'"));
+  hosts[0].get_node().restart();
+  simulation.run_for(10s);
+  const Backup first_backup = create_backup();
+  call("StartVm", "name: 'web'");
+  call("StopVm", "name: 'web'");
+  const Backup second_backup = create_backup();
+  call("StartVm", "name: 'web'");
+  for (const Backup& backup : {second_backup, first_backup}) {
+    restore_and_settle(backup);
+    expect_running("web", 2);
+  }
+}
+
+TEST_F(RestoredOwnershipTest, FailedStartKeepsTheStopInTheOwnershipLog) {
+  create_vm("web", "host-0");
+  const Backup backup = create_backup();
+  call("StopVm", "name: 'web'");
+  guests.broken_host = "host-0";
+  EXPECT_FALSE(try_call("StartVm", "name: 'web' host: 'host-0'"));
+  guests.broken_host.clear();
+  simulation.run_for(1s);
+  restore_and_settle(backup);
+  expect_stopped("web", 1);
+}
+
+TEST_F(RestoredOwnershipTest, DropsTheDeletedOwnershipLogsOfAnIdleDiskAndAStoppedVm) {
+  call("CreateDisk", "name: 'd' size: 4096");
+  call("AttachDisk", "name: 'd' host: 'host-0'");
+  call("DetachDisk", "name: 'd'");
+  create_vm("stopped", "host-0");
+  call("StopVm", "name: 'stopped'");
+  const Backup backup = create_backup();
+  call("CreateVm", "spec { name: 'web' workload {} } disks: 'd'");
+  call("DeleteVm", "name: 'web'");
+  call("DeleteVm", "name: 'stopped'");
+  restore_and_settle(backup);
+  EXPECT_TRUE(is_pool_healthy());
+  EXPECT_TRUE(call<v1::StorageRebootCheck>("CheckStorageReboot", "names: 'storage-0'").is_safe());
+  EXPECT_TRUE(is_refused("StartVm", "name: 'stopped'", kFailedPrecondition, "deleted after the etcd backup"));
+  // The other controller may have released the disk.
+  for (int round = 0; round < 2; ++round) {
+    const size_t leader_index = *controllers.find_leader();
+    controllers.get_node(leader_index).kill();
+    simulation.run_for(7s);
+    controllers.get_node(leader_index).restart();
+    simulation.run_for(2s);
+    EXPECT_OK(round == 0 ? try_call("AttachDisk", "name: 'd' host: 'host-1'")
+                         : try_call("StartVm", "name: 'stopped'"));
+  }
+}
+
+TEST_F(RestoredOwnershipTest, DeletesAVmAgainAfterTwoOfItsServersWereReplaced) {
+  create_vm("web", "host-0");
+  call("StopVm", "name: 'web'");
+  const Backup backup = create_backup();
+  call("DeleteVm", "name: 'web'");
+  for (const size_t index : {0, 1}) {
+    replace_server(index);
+    simulation.run_for(10s);
+    ASSERT_TRUE(wait_until([&] { return is_pool_healthy(); }));
+  }
+  restore_and_settle(backup);
+  EXPECT_TRUE(is_refused("DeleteVm", "name: 'web'", kFailedPrecondition, "repeat the command"));
+  EXPECT_OK(try_call("DeleteVm", "name: 'web'"));
+  EXPECT_OK(try_call("AttachDisk", "name: 'web' host: 'host-1'"));
+}
+
+TEST_F(RestoredOwnershipTest, RepairKeepsTheOwnershipLogOfADiskThatWasTakenOver) {
+  call("CreateDisk", "name: 'd' size: 4096");
+  call("AttachDisk", "name: 'd' host: 'host-0'");
+  call("DetachDisk", "name: 'd'");
+  start_call("CreateVm", "spec { name: 'web' workload {} } disks: 'd'");
+  wait_for_record<stored::Log>(&stored::Log::is_deletion_started);
+  restart_leader();
+  simulation.run_for(10s);
+  const auto get_log_id = [this] {
+    return call<v1::Disk>("GetDisk", "name: 'd'").layout().ownership_log().log_id();
+  };
+  const uint64_t first_log_id = get_log_id();
+  const auto attachment =
+      call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-1' mode: ATTACH_MODE_TAKEOVER");
+  EXPECT_NE(get_log_id(), first_log_id);
+  replace_server(2);
+  simulation.run_for(1min);
+  EXPECT_OK(write_disk(attachment, 0, std::string(kSectorSize, 'x')));
+  EXPECT_TRUE(is_pool_healthy());
+}
+
+// Earlier controllers could store this state.
+TEST_F(RestoredOwnershipTest, RepairKeepsAnOwnedLogWhoseDeletionHadStarted) {
+  call("CreateDisk", "name: 'd' size: 4096");
+  const auto attachment = call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-0'");
+  Backup backup = create_backup();
+  stored::Log log;
+  log.set_id(call<v1::Disk>("GetDisk", "name: 'd'").layout().ownership_log().log_id());
+  std::string& value = backup.at(controller::format_key(log));
+  ASSERT_TRUE(log.ParseFromString(value));
+  log.set_is_deletion_started(true);
+  value = log.SerializeAsString();
+  restore_and_settle(backup);
+  replace_server(2);
+  simulation.run_for(1min);
+  EXPECT_OK(write_disk(attachment, 0, std::string(kSectorSize, 'x')));
+  EXPECT_TRUE(is_pool_healthy());
+}
+
+class NewServersTest : public RestoredOwnershipTest {
+ protected:
+  NewServersTest() : RestoredOwnershipTest(6) {}
+
+  void call_for_servers(const std::string& method_name, size_t first_index) {
+    for (size_t index = first_index; index < first_index + 3; ++index) {
+      call(method_name, fmt::format("name: 'storage-{}'", index));
+    }
+  }
+};
+
+TEST_F(NewServersTest, DiskOfAnUnreachableOwnershipLogGetsNoSecondOwner) {
+  call_for_servers("DecommissionStorageServer", 3);
+  call("CreateDisk", "name: 'data' size: 4096");
+  Backup backup = create_backup();
+  std::vector<Node*> unreachable_nodes{&hosts[0].get_node()};
+  for (size_t index = 3; index < 6; ++index) {
+    ASSERT_EQ(backup.erase(fmt::format("/handoff/servers/{}", storage.get_server(index).server_id())), 1);
+    unreachable_nodes.push_back(&storage.get_node(index));
+  }
+  call_for_servers("RecommissionStorageServer", 3);
+  call("CreateDisk", "name: 'root' size: 4096");
+  ASSERT_EQ(count_replicas(3) + count_replicas(4) + count_replicas(5), 3);
+  call("CreateVm", "spec { name: 'web' workload {} } disks: 'root' disks: 'data' host: 'host-0'");
+  disconnect_from_controllers(unreachable_nodes);
+  restore_and_settle(backup);
+  EXPECT_TRUE(is_refused("AttachDisk", "name: 'data' host: 'host-1'", kFailedPrecondition, "host-0"));
+  EXPECT_TRUE(is_refused("DeleteDisk", "name: 'data'", kFailedPrecondition, "host-0"));
+  topology.heal_partitions();
+  EXPECT_TRUE(wait_until([&] { return try_call("GetVm", "name: 'web'") && is_running_as_recorded("web"); }));
+  EXPECT_EQ(guests.boot_counts["web"], 1);
+}
+
+}  // namespace
+}  // namespace handoff::sim
