@@ -1,6 +1,6 @@
 /*
  * The run deadline of a guest, against a takeover that boots its replacement. Models
- * src/attachment/run_lease.cc, src/supervisor, and the controller's answer to a host's report.
+ * src/attachment/run_lease.cc, src/supervisor, and src/controller/operations/run_leases.cc.
  *
  * The property: the old copy is stopped when the replacement boots, and stays stopped.
  * Storage is one lease, as lease.pml and lease_quorum.pml justify. Each time value is the number of ticks left.
@@ -13,10 +13,10 @@
 #define RESTART_TIMEOUT 5
 
 mtype = { supervisor, lease_wait, host_timeout, renewal_from_send_time, exclusion, unbroken_extension,
-          restart_limit, restart_keeps_lease };
+          restart_limit, restart_keeps_lease, predecessor_check, inherited_lease };
 mtype = { runs_without_storage, runs_without_controller, continues_after_stop, runs_without_daemon, takeover };
 mtype = { idle, request, response };
-mtype = { serving, stopping, exited };
+mtype = { serving, stopping, exited, replaced };
 mtype = { none, requested, fenced, booted };
 
 typedef Call {
@@ -52,12 +52,14 @@ inline extend_deadline(call) {
   is_stopped = is_stopped && run_deadline == 0
 }
 
+#define HAS_DAEMON (daemon_state == serving || daemon_state == stopping)
+
 active proctype run_daemon() {
   do
   :: d_step { takeover_state == booted && !is_stopped -> assert(false) }
 
-  :: d_step { daemon_state != exited && heartbeat.phase == idle -> heartbeat.phase = request }
-  :: d_step { daemon_state != exited && report.phase == idle -> report.phase = request }
+  :: d_step { HAS_DAEMON && heartbeat.phase == idle -> heartbeat.phase = request }
+  :: d_step { HAS_DAEMON && report.phase == idle -> report.phase = request }
   :: d_step { heartbeat.phase == response -> extend_deadline(heartbeat); end_call(heartbeat) }
   :: d_step { report.phase == response ->
        if
@@ -65,7 +67,7 @@ active proctype run_daemon() {
        :: else
        fi;
        end_call(report) }
-  :: d_step { daemon_state != exited && run_deadline == 0 && !GUARD(supervisor) -> is_stopped = true }
+  :: d_step { HAS_DAEMON && run_deadline == 0 && !GUARD(supervisor) -> is_stopped = true }
   /* A request or a response is lost. */
   :: d_step { end_call(heartbeat) }
   :: d_step { end_call(report) }
@@ -81,6 +83,10 @@ active proctype run_daemon() {
   :: d_step { daemon_state == exited ->
        daemon_state = serving;
        WHEN(run_deadline > STORAGE_LEASE && GUARD(restart_limit), run_deadline = STORAGE_LEASE) }
+  /* A process with another data directory takes the name. It lacks the VM, and names no predecessor. */
+  :: d_step { daemon_state == exited ->
+       daemon_state = replaced;
+       WHEN(!GUARD(predecessor_check), controller_timeout = 0) }
   od
 }
 
@@ -102,6 +108,8 @@ active proctype run_cluster() {
   :: d_step { takeover_state == fenced && (storage_lease == 0 || !GUARD(lease_wait)) ->
        COVER(takeover, true);
        takeover_state = booted }
+  /* A new leader does not know whether a restart was announced, because etcd may have been restored. */
+  :: d_step { controller_timeout = (GUARD(inherited_lease) -> RESTART_TIMEOUT : HOST_TIMEOUT) }
   /* etcd is restored from a backup that precedes the takeover. */
   :: d_step { takeover_state == booted -> knows_takeover = false }
   od
