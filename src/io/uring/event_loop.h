@@ -28,6 +28,7 @@ class EventLoop final : private Clock {
   // Returns after request_stop(), once blocking functions and cancelled operations have finished.
   void run();
   void request_stop() { is_stopping_ = true; }
+  bool is_stopping() const { return is_stopping_; }
 
   // A function that is posted after request_stop() may never run.
   void post(std::function<void()> function);

@@ -5,8 +5,6 @@
 namespace handoff::uring {
 namespace {
 
-constexpr size_t kMaxResolverThreadCount = 4;
-
 Result<> check_address_allowed(const SocketAddress& address, bool has_tls) {
   if (has_tls || address.is_local()) {
     return {};
@@ -41,10 +39,7 @@ class PlainListener final : public Listener {
 }  // namespace
 
 UringNetwork::UringNetwork(EventLoop& loop, size_t shard_index, PeerTransport& peer_transport)
-    : loop_(loop),
-      shard_index_(shard_index),
-      peer_transport_(peer_transport),
-      resolvers_(kMaxResolverThreadCount) {}
+    : loop_(loop), shard_index_(shard_index), peer_transport_(peer_transport), resolver_(loop) {}
 
 Task<Result<std::unique_ptr<Stream>>> UringNetwork::connect_to_peer(Endpoint endpoint) {
   CO_ASSIGN_OR_RETURN(auto stream, co_await open_stream(endpoint.address, peer_transport_.has_tls()));
@@ -67,24 +62,8 @@ Result<std::unique_ptr<Listener>> UringNetwork::listen(const std::string& addres
   return std::make_unique<PlainListener>(loop_.get_ring(), std::move(socket));
 }
 
-Task<Result<std::vector<SocketAddress>>> UringNetwork::resolve_without_blocking(std::string address) {
-  auto parsed = parse_numeric_address(address);
-  if (parsed || parsed.error().code != ErrorCode::kUnavailable) {
-    co_return std::move(parsed);
-  }
-  // Lookups of cancelled callers are skipped, so that retries do not accumulate during a DNS outage.
-  const auto request = std::make_shared<std::string>(std::move(address));
-  co_return co_await loop_.call_blocking(
-      resolvers_, [weak_request = std::weak_ptr(request)]() -> Result<std::vector<SocketAddress>> {
-        if (const auto requested_address = weak_request.lock()) {
-          return resolve_address(*requested_address);
-        }
-        return make_error(ErrorCode::kCancelled, "host name lookup cancelled");
-      });
-}
-
 Task<Result<std::unique_ptr<Stream>>> UringNetwork::open_stream(std::string address, bool has_tls) {
-  CO_ASSIGN_OR_RETURN(const auto candidates, co_await resolve_without_blocking(std::move(address)));
+  CO_ASSIGN_OR_RETURN(const auto candidates, co_await resolver_.resolve(std::move(address)));
   Error last_error{};
   for (const SocketAddress& candidate : candidates) {
     CO_RETURN_IF_ERROR(check_address_allowed(candidate, has_tls));

@@ -2,6 +2,7 @@
 
 #include "io/network.h"
 #include "io/uring/event_loop.h"
+#include "io/uring/name_resolver.h"
 #include "io/uring/peer_transport.h"
 
 namespace handoff::uring {
@@ -17,14 +18,12 @@ class UringNetwork final : public Network {
   Result<std::unique_ptr<Listener>> listen(const std::string& address) override;
 
  private:
-  Task<Result<std::vector<SocketAddress>>> resolve_without_blocking(std::string address);
   Task<Result<std::unique_ptr<Stream>>> open_stream(std::string address, bool has_tls);
 
   EventLoop& loop_;
   size_t shard_index_;
   PeerTransport& peer_transport_;
-  // A separate pool, so that a DNS outage cannot delay file operations.
-  WorkerPool resolvers_;
+  NameResolver resolver_;
 };
 
 }  // namespace handoff::uring
