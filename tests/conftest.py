@@ -68,7 +68,8 @@ def make_file_system(tmp_path):
     indexes = itertools.count()
     with contextlib.ExitStack() as cleanup:
         def add_file_system(path, size=1 << 30, file_system_type="ext4"):
-            file_system = LoopFileSystem(path, tmp_path / f"device-{next(indexes)}.img", size, file_system_type)
+            image_path = tmp_path / f"device-{next(indexes)}.img"
+            file_system = LoopFileSystem(path, image_path, size, file_system_type)
             cleanup.callback(file_system.destroy)
             return file_system
 

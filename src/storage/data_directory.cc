@@ -1,7 +1,9 @@
 #include "storage/data_directory.h"
 
 #include <algorithm>
+#include <cerrno>
 #include <charconv>
+#include <system_error>
 
 #include "common/log.h"
 #include "io/file_util.h"
@@ -20,11 +22,25 @@ Result<> ignore_missing_path(Result<> result) {
 
 }  // namespace
 
+// RocksDB keeps only the text of an errno.
+Error classify_open_error(Error error) {
+  for (const int error_number : {EBADMSG, EUCLEAN}) {
+    if (error.code == ErrorCode::kIoError &&
+        error.message.find(std::generic_category().message(error_number)) != std::string::npos) {
+      error.code = ErrorCode::kCorruption;
+    }
+  }
+  return error;
+}
+
 Task<Result<ServerIdentity>> DataDirectory::load_identity() const {
   CO_RETURN_IF_ERROR(co_await create_directories_durably(file_system_, path_));
   // A killed process may have left an identity that is visible and not durable.
   CO_RETURN_IF_ERROR(co_await file_system_.sync_directory(path_));
   Result<ServerIdentity> stored = co_await read_identity();
+  if (!stored) {
+    stored = Failure(classify_open_error(stored.error()));
+  }
   if (!stored && stored.error().code != ErrorCode::kNotFound &&
       stored.error().code != ErrorCode::kCorruption) {
     co_return std::move(stored);

@@ -7,6 +7,10 @@ namespace handoff::storage {
 
 inline constexpr uint32_t kFormatVersion = 1;
 
+// Returns `error` as kCorruption if the file system has reported damage to its own structures. Only for
+// errors from opening files: in a read, that code would blame a range.
+Error classify_open_error(Error error);
+
 // The files of a storage server, apart from the engines' own. docs/storage.md has the layout.
 class DataDirectory {
  public:

@@ -32,18 +32,20 @@ Task<Result<>> run_server(daemon::Context& context, ServerOptions options) {
   options.max_open_segment_count = sysconf(_SC_OPEN_MAX) / 2;
   options.open_boot_record = open_shared_boot_record;
   options.open_index = engine::open_rocksdb_store;
+  CO_ASSIGN_OR_RETURN(options.check_data_directory, make_directory_check(common.data_directory));
 
   Server server(context.get_runtimes(), std::move(options));
-  Result<> result = co_await server.start();
-  if (result) {
+  const auto serve = [&]() -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(co_await server.start());
     context.set_metrics_collector([&server] { return server.collect_metrics(); });
-    const auto wait_for_shutdown = [&context]() -> Task<Result<>> {
-      co_await context.wait_for_shutdown();
-      co_return {};
-    };
-    result = co_await race_tasks(wait_for_shutdown(), server.wait_for_refusal());
-    context.set_metrics_collector(nullptr);
-  }
+    co_return co_await server.wait_for_refusal();
+  };
+  const auto wait_for_shutdown = [&context]() -> Task<Result<>> {
+    co_await context.wait_for_shutdown();
+    co_return {};
+  };
+  Result<> result = co_await race_tasks(wait_for_shutdown(), serve());
+  context.set_metrics_collector(nullptr);
   co_await server.stop();
   co_return std::move(result);
 }

@@ -5,6 +5,7 @@
 
 #include "common/sizes.h"
 #include "storage/boot_record.h"
+#include "storage/directory_check.h"
 #include "storage/engine/key_value_store.h"
 #include "storage/engine/throttled_file_system.h"
 
@@ -32,6 +33,8 @@ struct ServerOptions {
   size_t max_open_segment_count = 512;
   engine::DeviceLimits device_limits;
   engine::KeyValueStoreOpener open_index;
+  // Without it, data_directory is assumed to stay mounted.
+  DirectoryCheck check_data_directory;
   // Without it, a restart of the process counts as a reboot.
   BootRecordOpener open_boot_record;
   std::function<int64_t()> get_certificate_expiry_time_ns = [] { return 0; };

@@ -185,7 +185,9 @@ void Shard::add_handler(const rpc::Method<Request, Response>& method, Service& s
         if constexpr (requires { call.message.log_id(); }) {
           pin.emplace(replicas_, call.message.log_id());
           if (replicas_.find_entry(call.message.log_id()) == nullptr) {
-            CO_RETURN_IF_ERROR(co_await replicas_.restore_tombstone(call.message.log_id()));
+            const Result<> restored = co_await replicas_.restore_tombstone(call.message.log_id());
+            CO_RETURN_IF_ERROR(check_failure());
+            CO_RETURN_IF_ERROR(restored);
           }
         }
         auto result = co_await start_handler(call);

@@ -1,14 +1,19 @@
 #include "storage/shard_supervisor.h"
 
 #include "common/log.h"
+#include "io/race.h"
 #include "protocol/storage_methods.h"
 #include "storage/data_directory.h"
+#include "storage/engine/context.h"
 #include "storage/peer_methods.h"
 
 namespace handoff::storage {
 namespace {
 
 constexpr Duration kReopenInterval = 5s;
+constexpr Duration kDirectoryCheckInterval = 1s;
+// Longer than the release of the index's reserve takes.
+constexpr int kFullCheckCount = 3;
 
 std::shared_ptr<BootRecord> open_boot_record(const ServerOptions& options, const ShardLocation& location) {
   if (options.open_boot_record) {
@@ -30,7 +35,10 @@ Task<Result<std::unique_ptr<ShardSupervisor>>> ShardSupervisor::create(
   std::unique_ptr<ShardSupervisor> supervisor(new ShardSupervisor(
       runtime, throttle, std::move(device_activity), std::move(options), std::move(location), incarnation));
   const bool is_new = supervisor->location_.is_new;
-  const Result<> opened = co_await supervisor->open_shard();
+  supervisor->scope_.spawn(
+      [self = supervisor.get()]() -> Task<> { self->first_open_.set_value(co_await self->open_shard()); });
+  const Result<> opened =
+      co_await race_tasks(supervisor->first_open_.wait(), supervisor->wait_for_lack_of_space());
   if (!opened && (is_new || opened.error().code == ErrorCode::kFailedPrecondition)) {
     co_return Failure(opened.error());
   }
@@ -81,7 +89,35 @@ void ShardSupervisor::check_witnesses(const wire::Witnesses& witnesses) {
 
 void ShardSupervisor::request_reset() { reset_request_.set_value(true); }
 
+Task<Result<>> ShardSupervisor::check_data_directory() {
+  if (!options_.check_data_directory) {
+    co_return {};
+  }
+  co_return co_await engine::run_on_worker(runtime_, options_.check_data_directory);
+}
+
+// A running engine opens, renames and deletes its files by path, so it would change another directory's.
+Task<Error> ShardSupervisor::watch_data_directory() {
+  while (true) {
+    co_await sleep_for(kDirectoryCheckInterval);
+    if (Result<> checked = co_await check_data_directory(); !checked) {
+      co_return std::move(checked.error());
+    }
+  }
+}
+
+Task<Result<>> ShardSupervisor::wait_for_lack_of_space() {
+  for (int full_count = 0; full_count < kFullCheckCount;) {
+    co_await sleep_for(kDirectoryCheckInterval);
+    const auto usage = co_await runtime_.get_file_system().get_space_usage(options_.data_directory);
+    full_count = usage && usage->available_bytes < kMiB ? full_count + 1 : 0;
+  }
+  co_return make_error(ErrorCode::kNoSpace, "the engine is waiting for free space in {}",
+                       options_.data_directory);
+}
+
 Task<Result<>> ShardSupervisor::open_shard() {
+  CO_RETURN_IF_ERROR(co_await check_data_directory());
   auto shard = co_await Shard::open(runtime_, throttle_, device_activity_, options_, location_, *boot_record_,
                                     lost_counter_);
   const DataDirectory directory(runtime_.get_file_system(), options_.data_directory);
@@ -91,7 +127,10 @@ Task<Result<>> ShardSupervisor::open_shard() {
     co_return make_error(ErrorCode::kCorruption, "the replacement of a damaged engine was interrupted: {}",
                          shard.error().message);
   }
-  CO_ASSIGN_OR_RETURN(shard_, std::move(shard));
+  if (!shard) {
+    co_return Failure(classify_open_error(std::move(shard.error())));
+  }
+  shard_ = std::move(*shard);
   location_.is_new = false;
   lost_counter_.reset();
   for (const wire::ServerWitness& witness : witnesses_) {
@@ -104,6 +143,8 @@ Task<Result<>> ShardSupervisor::open_shard() {
 }
 
 Task<Result<>> ShardSupervisor::reset_shard() {
+  // An engine below an empty mount point would be hidden by the next mount.
+  CO_RETURN_IF_ERROR(co_await check_data_directory());
   // After a failed reset, the directory has nothing of value.
   const DataDirectory directory(runtime_.get_file_system(), options_.data_directory);
   CO_RETURN_IF_ERROR(location_.is_new ? co_await directory.delete_files(location_.directory)
@@ -120,13 +161,18 @@ Task<Result<>> ShardSupervisor::reset_shard() {
 }
 
 Task<> ShardSupervisor::supervise_shard() {
+  const auto finish_first_open = [this]() -> Task<> { set_fault(co_await first_open_.wait()); };
+  const auto wait_for_retry = [this]() -> Task<> {
+    co_await reset_request_.wait_until(get_time() + kReopenInterval);
+  };
+  co_await (first_open_.is_ready() ? finish_first_open() : wait_while_offline(finish_first_open()));
   while (true) {
     if (shard_) {
       set_fault(co_await serve_until_failure());
     }
     reset_request_ = {};
     if (fault_) {
-      co_await wait_while_offline();
+      co_await wait_while_offline(wait_for_retry());
     }
     set_fault(co_await (reset_request_.is_ready() || location_.is_new ? reset_shard() : open_shard()));
   }
@@ -135,7 +181,7 @@ Task<> ShardSupervisor::supervise_shard() {
 // Returns no error after a rollback, because the engine is intact.
 Task<Result<>> ShardSupervisor::serve_until_failure() {
   accept_requests(shard_->get_server());
-  const Error failure = co_await shard_->wait_for_failure();
+  const Error failure = co_await race_tasks(shard_->wait_for_failure(), watch_data_directory());
   lost_counter_ = shard_->get_lost_counter();
   wire::merge_witness(witnesses_, shard_->get_witness());
   shard_.reset();
@@ -147,7 +193,7 @@ Task<Result<>> ShardSupervisor::serve_until_failure() {
   co_return {};
 }
 
-Task<> ShardSupervisor::wait_while_offline() {
+Task<> ShardSupervisor::wait_while_offline(Task<> wait) {
   rpc::Server server(runtime_);
   server.register_handler(
       wire::kProbe, [this](rpc::Call<wire::ProbeRequest>) -> Task<Result<rpc::Reply<wire::LogResponse>>> {
@@ -155,7 +201,7 @@ Task<> ShardSupervisor::wait_while_offline() {
                              fault_->message);
       });
   accept_requests(server);
-  co_await reset_request_.wait_until(get_time() + kReopenInterval);
+  co_await wait;
 }
 
 void ShardSupervisor::accept_requests(rpc::Server& server) {

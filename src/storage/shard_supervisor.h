@@ -10,7 +10,7 @@ namespace handoff::storage {
 class ShardSupervisor {
  public:
   // Fails only if a new shard cannot be formatted, or with kFailedPrecondition. Any other error leaves the
-  // shard offline. `throttle` must outlive the result.
+  // shard offline, as does a wait for free space. `throttle` must outlive the result.
   static Task<Result<std::unique_ptr<ShardSupervisor>>> create(
       Runtime& runtime, engine::DeviceThrottle& throttle,
       std::shared_ptr<engine::DeviceActivity> device_activity, ServerOptions options, ShardLocation location,
@@ -31,11 +31,17 @@ class ShardSupervisor {
                   std::shared_ptr<engine::DeviceActivity> device_activity, ServerOptions options,
                   ShardLocation location, uint64_t incarnation);
 
+  Task<Result<>> check_data_directory();
+  // Returns the first error of check_data_directory.
+  Task<Error> watch_data_directory();
+  // Returns kNoSpace once the file system has been full for some time.
+  Task<Result<>> wait_for_lack_of_space();
   Task<Result<>> open_shard();
   Task<Result<>> reset_shard();
   Task<> supervise_shard();
   Task<Result<>> serve_until_failure();
-  Task<> wait_while_offline();
+  // Refuses requests about logs until `wait` returns.
+  Task<> wait_while_offline(Task<> wait);
   void accept_requests(rpc::Server& server);
   void set_fault(const Result<>& status);
 
@@ -52,6 +58,7 @@ class ShardSupervisor {
   std::optional<uint64_t> lost_counter_;
   std::optional<Error> fault_;
   bool is_serving_ = false;
+  Future<Result<>> first_open_;
   Future<bool> reset_request_;
   // Peers use only that of shard 0.
   WitnessTable peer_witnesses_{runtime_.get_file_system(), location_.directory + "/witnesses"};

@@ -1,4 +1,4 @@
-"""File systems on loop devices, and their faults. The mounts are private to the test process and its children."""
+"""File systems on loop devices, and their faults. Only the test process and its children see the mounts."""
 
 import contextlib
 import ctypes

@@ -85,7 +85,11 @@ class LogStructuredEngine final : public Engine {
   }
 
   Task<Result<std::optional<std::string>>> read_archived_attributes(uint64_t log_id) override {
-    return read_archive_entry(core_.runtime, core_.index.get_view().snapshot, log_id);
+    auto attributes = co_await read_archive_entry(core_.runtime, core_.index.get_view().snapshot, log_id);
+    if (!attributes) {
+      core_.fault_on_error(Failure(attributes.error()));
+    }
+    co_return std::move(attributes);
   }
 
   void remove_log(uint64_t log_id) override {

@@ -184,6 +184,10 @@ Task<Result<ScanResult>> scan_extents(Context& context, IndexView view, ScanQuer
       return scan_store(*snapshot, query, ReadMode::kBlocking);
     });
   }
+  // The error says nothing about the range, so it must not reach a client as that of a corrupt block.
+  if (!scanned) {
+    context.fault_on_error(Failure(scanned.error()));
+  }
   CO_ASSIGN_OR_RETURN(ScannedMaps maps, std::move(scanned));
   const ExtentMap merged = merge_layers(view, query, maps);
   co_return select_extents(merged, query, maps.range);

@@ -2,6 +2,7 @@
 
 #include <rocksdb/file_system.h>
 #include <rocksdb/listener.h>
+#include <unistd.h>
 
 #include <array>
 #include <filesystem>
@@ -131,6 +132,15 @@ class RocksDbEnvironment::FileSystem final : public rocksdb::FileSystemWrapper {
                       IODebugContext* context) override {
     return environment_.retry_operation(
         [&] { return target()->RenameFile(old_path, new_path, options, context); });
+  }
+  // RocksDB's own version asserts on errors such as EBADMSG, and takes EACCES for a missing file.
+  IOStatus FileExists(const std::string& path, const IOOptions& /*options*/,
+                      IODebugContext* /*context*/) override {
+    if (access(path.c_str(), F_OK) == 0) {
+      return IOStatus::OK();
+    }
+    return errno == ENOENT ? IOStatus::NotFound()
+                           : IOStatus::IOError(make_system_error(errno, "access " + path).value().message);
   }
   IOStatus DeleteFile(const std::string& path, const IOOptions& options, IODebugContext* context) override {
     return environment_.get_status() ? target()->DeleteFile(path, options, context)

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "common/result.h"
+
+namespace handoff::storage {
+
+// Blocks, and may run on any thread.
+using DirectoryCheck = std::function<Result<>()>;
+
+// Returns a function that fails with kUnavailable while `path` does not name the directory that it names now,
+// as after an unmount.
+Result<DirectoryCheck> make_directory_check(const std::string& path);
+
+}  // namespace handoff::storage
