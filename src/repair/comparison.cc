@@ -27,14 +27,10 @@ Task<Result<ComparisonReport>> compare_replicas(rpc::ClientPool& pool, wire::Log
     request.set_length(kMaxDiskSize - request.offset());
     CO_ASSIGN_OR_RETURN(const auto page, co_await caller.call(member->server, wire::kCompareReplicas, request,
                                                               kComparisonTimeout));
-    if (page.next_offset() <= request.offset()) {
-      co_return make_error(ErrorCode::kProtocolError, "comparison made no progress: offset={} next_offset={}",
-                           request.offset(), page.next_offset());
-    }
+    CO_RETURN_IF_ERROR(advance_offset(request, page));
     for (const wire::ComparisonFinding& finding : page.findings()) {
       wire::add_finding(report.findings, finding);
     }
-    request.set_offset(page.next_offset());
   }
   co_return std::move(report);
 }

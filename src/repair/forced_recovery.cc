@@ -1,28 +1,64 @@
 #include "repair/forced_recovery.h"
 
 #include "io/combinators.h"
+#include "protocol/repair_methods.h"
 
 namespace handoff::repair {
 namespace {
 
-bool has_replica(const ReplicaReply& reply) { return reply.response && reply.response->has_state(); }
+constexpr Duration kPartialCopyTimeout = 60s;
 
-// Unlike call_quorum, it waits for every server.
-Task<ReplicaReplies> call_servers(std::vector<wire::StorageServer> servers, ReplicaCall call) {
-  const auto call_server = [&](wire::StorageServer server) -> Task<ReplicaReply> {
-    auto response = co_await call(server);
-    // An idle connection to a server that has restarted fails on its first use.
-    if (!response && response.error().code == ErrorCode::kUnavailable) {
-      response = co_await call(server);
+// Returns the last response, which is empty for a release that lacks the request.
+Task<Result<wire::ResolvePartialCopyResponse>> resolve_partial_copy(const ReplicaCaller& caller,
+                                                                    wire::StorageServer server,
+                                                                    wire::PartialCopyAction action,
+                                                                    uint64_t after_sequence = 0) {
+  wire::ResolvePartialCopyRequest request;
+  request.set_action(action);
+  request.set_after_sequence(after_sequence);
+  while (true) {
+    auto response = co_await caller.call(server, wire::kResolvePartialCopy, request, kPartialCopyTimeout);
+    if (!response && response.error().code == ErrorCode::kProtocolError) {
+      co_return wire::ResolvePartialCopyResponse();
     }
-    co_return ReplicaReply{std::move(server), std::move(response)};
-  };
-  std::vector<Task<ReplicaReply>> calls;
-  calls.reserve(servers.size());
-  for (wire::StorageServer& server : servers) {
-    calls.push_back(call_server(std::move(server)));
+    if (!response || response->next_offset() >= kMaxDiskSize) {
+      co_return response;
+    }
+    CO_RETURN_IF_ERROR(advance_offset(request, *response));
   }
-  co_return co_await collect_results(std::move(calls));
+}
+
+// Leaves no version beyond the source's position, whose sequence a later write would use again. A mixed
+// source then differs from the log as of that position, so all others must copy it whole. Updates the
+// replies.
+Task<Result<>> remove_lost_versions(const ReplicaCaller& caller, Survey& survey) {
+  const ReplicaReply source = *survey.find_source();
+  const bool is_source_mixed = survey.mixed_server_ids.contains(source.server.server_id());
+  for (const ReplicaReply& reply : survey.replies) {
+    if (reply.server.server_id() == source.server.server_id()) {
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(const auto inspection,
+                        co_await resolve_partial_copy(caller, reply.server, wire::PARTIAL_COPY_ACTION_INSPECT,
+                                                      source.get_last_position().sequence));
+    if (is_source_mixed || inspection.has_newer_version()) {
+      CO_RETURN_IF_ERROR(
+          co_await resolve_partial_copy(caller, reply.server, wire::PARTIAL_COPY_ACTION_DISCARD));
+    }
+  }
+  if (is_source_mixed) {
+    CO_RETURN_IF_ERROR(
+        co_await resolve_partial_copy(caller, source.server, wire::PARTIAL_COPY_ACTION_LOWER_VERSIONS));
+  }
+  for (ReplicaReply& reply : survey.replies) {
+    CO_ASSIGN_OR_RETURN(const wire::LogResponse probe, co_await caller.call(reply.server, wire::kProbe));
+    if (probe.stamp().start_id() != reply.response->stamp().start_id() || !probe.has_state()) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "{} has restarted or lost its replica during the recovery", reply.server.name());
+    }
+    reply.response = probe;
+  }
+  co_return {};
 }
 
 Task<Result<>> copy_from_source(const ReplicaCaller& caller, ReplicaReply target, ReplicaReply source) {
@@ -47,19 +83,37 @@ bool Survey::has_trusted_quorum(const wire::Membership& membership) const {
 }
 
 const ReplicaReply* Survey::find_source() const {
-  const auto best = std::ranges::max_element(replies, {}, [](const ReplicaReply& reply) {
-    return std::tuple(has_replica(reply), has_replica(reply) ? reply.get_last_position() : wire::Position(),
+  const auto best = std::ranges::max_element(replies, {}, [this](const ReplicaReply& reply) {
+    return std::tuple(reply.has_replica(), reply.has_replica() ? reply.get_last_position() : wire::Position(),
+                      // An empty replica has less than a mixed one.
+                      mixed_server_ids.contains(reply.server.server_id()) ==
+                          (reply.has_replica() && reply.get_last_position().sequence == 0),
                       reply.is_ok());
   });
-  return best != replies.end() && has_replica(*best) ? &*best : nullptr;
+  return best != replies.end() && best->has_replica() ? &*best : nullptr;
 }
 
 Task<Result<Survey>> survey_replicas(rpc::ClientPool& pool, wire::LogLayout log) {
   const ReplicaCaller caller(pool, log);
-  Survey survey{co_await call_servers(wire::list_servers(log.membership()),
-                                      [&](const auto& server) { return caller.call(server, wire::kProbe); })};
+  Survey survey{co_await caller.probe_servers(log.membership())};
   CO_RETURN_IF_ERROR(check_layout_is_current(log, survey.replies));
   co_return std::move(survey);
+}
+
+Task<Result<>> find_mixed_replicas(rpc::ClientPool& pool, uint64_t log_id, Survey& survey) {
+  const ReplicaCaller caller(pool, log_id);
+  for (const ReplicaReply& reply : survey.replies) {
+    if (!reply.has_replica()) {
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(const auto inspection,
+                        co_await resolve_partial_copy(caller, reply.server, wire::PARTIAL_COPY_ACTION_INSPECT,
+                                                      reply.get_last_position().sequence));
+    if (inspection.is_partly_copied() || inspection.has_newer_version()) {
+      survey.mixed_server_ids.insert(reply.server.server_id());
+    }
+  }
+  co_return {};
 }
 
 Task<Result<>> force_recovery(rpc::ClientPool& pool, wire::LogLayout log, ForcedRecovery recovery,
@@ -79,16 +133,23 @@ Task<Result<>> force_recovery(rpc::ClientPool& pool, wire::LogLayout log, Forced
   Survey survey{co_await call_servers(recovery.members, prepare_replica)};
   CO_RETURN_IF_ERROR(check_layout_is_current(log, survey.replies));
   const ReplicaReplies replies = survey.replies;
-  std::erase_if(survey.replies, std::not_fn(has_replica));
+  std::erase_if(survey.replies, std::not_fn(&ReplicaReply::has_replica));
   if (2 * survey.replies.size() <= recovery.members.size()) {
     co_return make_quorum_error(membership, replies);
   }
-  const ReplicaReply source = *survey.find_source();
+  CO_RETURN_IF_ERROR(co_await find_mixed_replicas(pool, log.log_id(), survey));
+  const ReplicaReply& source = *survey.find_source();
   if (source.get_last_position() < recovery.minimum) {
     co_return make_error(ErrorCode::kUnavailable,
                          "the most advanced replica no longer answers: log_id={} sequence={}", log.log_id(),
                          recovery.minimum.sequence);
   }
+  if (!recovery.accepts_mixed_source && survey.mixed_server_ids.contains(source.server.server_id())) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the most advanced replica has become partly copied: log_id={} server={}",
+                         log.log_id(), source.server.name());
+  }
+  CO_RETURN_IF_ERROR(co_await remove_lost_versions(caller, survey));
   std::vector<Task<Result<>>> copies;
   for (const ReplicaReply& reply : survey.replies) {
     recovery.promised_epoch = std::max(recovery.promised_epoch, reply.response->state().promised_epoch());
@@ -107,6 +168,11 @@ Task<Result<>> force_recovery(rpc::ClientPool& pool, wire::LogLayout log, Forced
     *reinstatement.mutable_minimum() = source.response->state().last();
     CO_RETURN_IF_ERROR(
         check_response(reply.server, co_await caller.call(reply.server, wire::kSetMembership, request)));
+    // Until now, a repeated recovery would have reported the mixture again.
+    if (survey.mixed_server_ids.contains(reply.server.server_id())) {
+      CO_RETURN_IF_ERROR(
+          co_await resolve_partial_copy(caller, reply.server, wire::PARTIAL_COPY_ACTION_FINISH));
+    }
   }
   co_return {};
 }

@@ -2,6 +2,8 @@
 
 // Continues a log that has lost its quorum, from the replicas that remain. docs/repair.md gives the rules.
 
+#include <set>
+
 #include "repair/repair.h"
 #include "repair/replica_calls.h"
 
@@ -10,17 +12,22 @@ namespace handoff::repair {
 // The answers of all members, quarantined ones included.
 struct Survey {
   ReplicaReplies replies;
+  // The servers whose replicas mix sectors as of their position with newer ones, from an unfinished catch-up.
+  std::set<uint64_t> mixed_server_ids{};
 
   // Whether a majority is not quarantined. Such a log needs no forced recovery, but may wait for an absent
   // member.
   bool has_quorum(const wire::Membership& membership) const;
   bool has_trusted_quorum(const wire::Membership& membership) const;
-  // Returns the most advanced replica, or null if no member has one.
+  // Returns the most advanced replica, if possible one that is not mixed, or null if no member has one.
   const ReplicaReply* find_source() const;
 };
 
 // Changes nothing. Fails if a member shows that `log` was deleted or reconfigured.
 Task<Result<Survey>> survey_replicas(rpc::ClientPool& pool, wire::LogLayout log);
+
+// Sets survey.mixed_server_ids. Changes no replica.
+Task<Result<>> find_mixed_replicas(rpc::ClientPool& pool, uint64_t log_id, Survey& survey);
 
 struct ForcedRecovery {
   // The new members. Those that answer must be a majority, and must include the source.
@@ -30,6 +37,8 @@ struct ForcedRecovery {
   // The highest epoch that is known outside storage. The lost replicas may have been the only ones to promise
   // it.
   uint64_t promised_epoch = 0;
+  // Otherwise the recovery fails, with no record changed, if the source is mixed.
+  bool accepts_mixed_source = false;
 };
 
 // Copies the most advanced replica to the new members, and makes them the membership without a quorum of the

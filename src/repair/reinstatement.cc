@@ -24,7 +24,7 @@ class Reinstatement {
   Reinstatement(rpc::ClientPool& pool, wire::LogLayout log, AbsentServers absent)
       : caller_(pool, log), log_(std::move(log)), absent_(std::move(absent)) {}
 
-  Task<Result<>> run(StoreMembership store_membership) {
+  Task<Result<>> run(StoreMembership store_membership, bool should_copy) {
     wire::Membership& membership = *log_.mutable_membership();
     ReplicaReplies replies =
         co_await call_members([this](const auto& server) { return caller_.call(server, wire::kProbe); });
@@ -41,7 +41,8 @@ class Reinstatement {
     ReplicaReplies probes;
     Result<> copied;
     for (const ReplicaReply& reply : replies) {
-      if (!is_untrusted(reply)) {
+      if (!is_untrusted(reply) ||
+          (!should_copy && reply.get_last_position() < get_most_advanced_position(replies))) {
         continue;
       }
       copied = co_await catch_up_replica(reply, replies);
@@ -168,9 +169,9 @@ class Reinstatement {
 }  // namespace
 
 Task<Result<>> reinstate_replicas(rpc::ClientPool& pool, wire::LogLayout log, AbsentServers absent,
-                                  StoreMembership store_membership) {
+                                  StoreMembership store_membership, bool should_copy) {
   Reinstatement reinstatement(pool, std::move(log), std::move(absent));
-  co_return co_await reinstatement.run(std::move(store_membership));
+  co_return co_await reinstatement.run(std::move(store_membership), should_copy);
 }
 
 }  // namespace handoff::repair

@@ -10,14 +10,15 @@ namespace handoff::repair {
 struct AbsentServers {
   // They are not called.
   std::set<uint64_t> down_ids;
-  // Nobody waits for them any longer, although they might know more than an unconfirmed replica.
+  // Their shards are corrupt, so they cannot tell what they knew. A server that is only away still can.
   std::set<uint64_t> lost_ids;
 };
 
 // Lets the unconfirmed and quarantined replicas of `log` vote again, once they have everything that they may
 // have acknowledged. It also creates missing replicas. Fails, with nothing changed, while a member that might
 // know more is absent. store_membership receives the same servers under a number that is higher by 2.
+// Without should_copy, it leaves out the replicas that are behind.
 Task<Result<>> reinstate_replicas(rpc::ClientPool& pool, wire::LogLayout log, AbsentServers absent,
-                                  StoreMembership store_membership);
+                                  StoreMembership store_membership, bool should_copy = true);
 
 }  // namespace handoff::repair

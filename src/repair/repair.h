@@ -18,6 +18,10 @@ namespace handoff::repair {
 // synchronize_log creates those that are missing.
 Task<Result<>> create_log(rpc::ClientPool& pool, wire::LogLayout log);
 
+// Like create_log, for a log that a host may have used, because its record may be from an etcd backup. It
+// also succeeds if the log was since reconfigured or deleted.
+Task<Result<>> resume_log_creation(rpc::ClientPool& pool, wire::LogLayout log);
+
 // Deletes the log permanently on every server that answers. Succeeds if those form a quorum, and returns the
 // highest epoch that they had promised. No higher epoch of the log has reached a quorum, or ever will.
 Task<Result<uint64_t>> delete_log(rpc::ClientPool& pool, wire::LogLayout log);
@@ -30,6 +34,13 @@ Task<Result<>> raise_promised_epoch(rpc::ClientPool& pool, wire::LogLayout log, 
 // number of a stored membership that does not list `server`.
 Task<Result<>> remove_replica(rpc::ClientPool& pool, wire::StorageServer server, uint64_t log_id,
                               uint64_t excluding_membership_number);
+
+// Removes the replica of a server that `log` does not list. If that was a member, its successors first copy
+// from it the sectors that they have lost. Fails, with the replica kept, if one of them cannot.
+Task<Result<>> retire_replica(rpc::ClientPool& pool, wire::LogLayout log, wire::StorageServer server);
+
+// Returns a membership that the members have in place of that of `log`, as after an etcd restore.
+Task<std::optional<wire::Membership>> find_newer_membership(rpc::ClientPool& pool, wire::LogLayout log);
 
 // Stores `next` only if the stored membership's number is next.number() - 1.
 using StoreMembership = std::function<Task<Result<>>(wire::Membership next)>;
@@ -57,8 +68,9 @@ struct SynchronizationReport {
 
 // Creates missing replicas, sets the membership and makes lagging replicas catch up, whether or not the log
 // is attached. Fails if no quorum answers or the membership is joint. A healthy log costs one probe per
-// member.
-Task<Result<SynchronizationReport>> synchronize_log(rpc::ClientPool& pool, wire::LogLayout log);
+// member. Without should_copy, a lagging replica is only reported as failed.
+Task<Result<SynchronizationReport>> synchronize_log(rpc::ClientPool& pool, wire::LogLayout log,
+                                                    bool should_copy = true);
 
 // Without the allocations of wire::LogSummary, because a scan handles one for each replica of the cluster.
 struct ReplicaSummary {
@@ -73,6 +85,15 @@ struct ReplicaSummary {
 
 // Returns the replicas on all shards of `server`, learners included, in ascending log_id order.
 Task<Result<std::vector<ReplicaSummary>>> list_logs(rpc::ClientPool& pool, wire::StorageServer server);
+
+// The same for one shard. Precondition: `server` is valid.
+Task<Result<std::vector<ReplicaSummary>>> list_shard_logs(rpc::ClientPool& pool, wire::StorageServer server,
+                                                          uint32_t shard_index);
+// Returns the live bytes of one replica, or 0 if they are unknown. Precondition: `server` is valid.
+Task<uint64_t> fetch_live_bytes(rpc::ClientPool& pool, wire::StorageServer server, uint64_t log_id);
+
+// Fails unless each shard of `server` completes a write. A release that lacks the request passes.
+Task<Result<>> test_writes(rpc::ClientPool& pool, wire::StorageServer server);
 
 struct ComparisonReport {
   // The committed position that every compared replica included.

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "io/combinators.h"
+#include "protocol/repair_methods.h"
 #include "repair/repair.h"
 #include "repair/replica_calls.h"
 
@@ -12,6 +13,7 @@ using ServerList = google::protobuf::RepeatedPtrField<wire::StorageServer>;
 
 constexpr Duration kGracePeriod = 100ms;
 constexpr Duration kRestartTimeout = 15s;
+constexpr Duration kSalvageTimeout = 60s;
 
 bool contains_server(const ServerList& servers, uint64_t server_id) {
   return std::ranges::find(servers, server_id, &wire::StorageServer::server_id) != servers.end();
@@ -52,13 +54,26 @@ Task<Result<ReplicaReplies>> distribute_membership(const ReplicaCaller& caller, 
 }
 
 // A replica that remains is an orphan, which the controller finds with list_logs.
-Task<> try_remove_replica(rpc::ClientPool& pool, wire::StorageServer server, uint64_t log_id,
-                          uint64_t excluding_membership_number) {
-  const Result<> result = co_await run_with_timeout(
-      remove_replica(pool, server, log_id, excluding_membership_number), 5 * kGracePeriod, "replica removal");
+Task<> try_remove_replica(rpc::ClientPool& pool, wire::StorageServer server, wire::LogLayout log) {
+  const Result<> result =
+      co_await run_with_timeout(retire_replica(pool, log, server), 5 * kGracePeriod, "replica removal");
   if (!result) {
-    log_debug("replica was not removed: log_id={} error={}", log_id, result.error().message);
+    log_debug("replica was not removed: log_id={} error={}", log.log_id(), result.error().message);
   }
+}
+
+Task<Result<>> salvage_lost_extents(const ReplicaCaller& caller, wire::StorageServer member,
+                                    wire::StorageServer source) {
+  wire::SalvageRequest request;
+  *request.mutable_source() = std::move(source);
+  while (request.offset() < kMaxDiskSize) {
+    const auto response = co_await caller.call(member, wire::kSalvage, request, kSalvageTimeout);
+    if (!response) {
+      co_return response.error().code == ErrorCode::kProtocolError ? Result<>() : Failure(response.error());
+    }
+    CO_RETURN_IF_ERROR(advance_offset(request, *response));
+  }
+  co_return {};
 }
 
 // Returns true if `server` answers from another start than start_id, within kRestartTimeout.
@@ -74,12 +89,14 @@ Task<bool> wait_for_restart(const ReplicaCaller& caller, wire::StorageServer ser
 }
 
 // A learner that restarts continues from its cursor.
-Task<Result<>> prepare_learner(const ReplicaCaller& caller, wire::Membership membership,
+Task<Result<>> prepare_learner(const ReplicaCaller& caller, wire::LogLayout log,
                                wire::StorageServer learner) {
+  const wire::Membership& membership = log.membership();
   Result<wire::LogResponse> created = co_await caller.create_replica(learner, membership);
   CO_RETURN_IF_ERROR(check_response(learner, created));
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto sources, co_await caller.probe_members(membership, kGracePeriod));
+    CO_RETURN_IF_ERROR(check_layout_is_current(log, sources));
     Result<> result = co_await caller.catch_up_replica(learner, sources);
     if (result || !co_await wait_for_restart(caller, learner, created->stamp().start_id())) {
       co_return result;
@@ -124,13 +141,56 @@ Task<Result<>> update_next_members(const ReplicaCaller& caller, wire::Membership
 
 }  // namespace
 
+Task<Result<>> retire_replica(rpc::ClientPool& pool, wire::LogLayout log, wire::StorageServer server) {
+  const ReplicaCaller caller(pool, log);
+  CO_ASSIGN_OR_RETURN(const wire::LogResponse probe, co_await caller.call(server, wire::kProbe));
+  const wire::Membership& former = probe.state().membership();
+  const bool was_member = contains_server(former.members(), server.server_id()) ||
+                          contains_server(former.next_members(), server.server_id());
+  // A sector that had no intact copy when a member joined is a lost extent there.
+  for (const wire::StorageServer& member : log.membership().members()) {
+    if (was_member && !contains_server(former.members(), member.server_id())) {
+      CO_RETURN_IF_ERROR(co_await salvage_lost_extents(caller, member, server));
+    }
+  }
+  co_return co_await remove_replica(pool, std::move(server), log.log_id(), log.membership().number());
+}
+
+Task<std::optional<wire::Membership>> find_newer_membership(rpc::ClientPool& pool, wire::LogLayout log) {
+  const ReplicaCaller caller(pool, log);
+  const wire::Membership& recorded = log.membership();
+  const ReplicaReplies replies = co_await caller.probe_servers(recorded);
+  const auto have_same_next_members = [](const wire::Membership& left, const wire::Membership& right) {
+    constexpr auto kGetId = &wire::StorageServer::server_id;
+    return left.number() == right.number() &&
+           std::ranges::equal(left.next_members(), right.next_members(), {}, kGetId, kGetId);
+  };
+  for (const ReplicaReply& reply : replies) {
+    if (!reply.has_replica()) {
+      continue;
+    }
+    const wire::Membership& found = reply.response->state().membership();
+    const auto has_found_membership = [&](const wire::StorageServer& server) {
+      const ReplicaReply& other = find_reply(replies, server);
+      return other.has_replica() && have_same_next_members(other.response->state().membership(), found);
+    };
+    // A joint membership that a majority of the old members rejects has never had a quorum.
+    if (found.number() > recorded.number() ||
+        (found.number() == recorded.number() && !have_same_next_members(found, recorded) &&
+         wire::has_quorum(make_membership(recorded.number(), recorded.members()), has_found_membership))) {
+      co_return found;
+    }
+  }
+  co_return std::nullopt;
+}
+
 Task<Result<wire::Membership>> replace_member(rpc::ClientPool& pool, wire::LogLayout log,
                                               uint64_t old_server_id, wire::StorageServer new_server,
                                               StoreMembership store_membership) {
   CO_ASSIGN_OR_RETURN(const wire::Membership joint, make_joint_membership(log, old_server_id, new_server));
   const ReplicaCaller caller(pool, log);
-  if (Result<> prepared = co_await prepare_learner(caller, log.membership(), new_server); !prepared) {
-    co_await try_remove_replica(pool, new_server, log.log_id(), log.membership().number());
+  if (Result<> prepared = co_await prepare_learner(caller, log, new_server); !prepared) {
+    co_await try_remove_replica(pool, new_server, log);
     co_return Failure(std::move(prepared.error()));
   }
   CO_RETURN_IF_ERROR(co_await store_membership(joint));
@@ -174,9 +234,11 @@ Task<Result<wire::Membership>> finish_replacement(rpc::ClientPool& pool, wire::L
 
   // If this fails, synchronize_log sets the membership later.
   if (co_await distribute_membership(caller, successor.members(), successor)) {
+    wire::LogLayout successor_log = log;
+    *successor_log.mutable_membership() = successor;
     for (const wire::StorageServer& server : wire::list_servers(joint)) {
       if (!contains_server(successor.members(), server.server_id())) {
-        co_await try_remove_replica(pool, server, log.log_id(), successor.number());
+        co_await try_remove_replica(pool, server, successor_log);
       }
     }
   }

@@ -1,6 +1,7 @@
 #include "repair/replica_calls.h"
 
-#include "io/sync.h"
+#include "io/combinators.h"
+#include "protocol/ownership.pb.h"
 
 namespace handoff::repair {
 namespace {
@@ -38,7 +39,7 @@ Failure make_quorum_error(const wire::Membership& membership, const ReplicaRepli
     } else if (reply.get_contribution() == wire::Contribution::kUnconfirmedVote) {
       causes += fmt::format(
           "; {}: unconfirmed since its restart, and waits for the other replicas or for 'handoff storage "
-          "declare-lost'",
+          "recover'",
           reply.server.name());
     }
   }
@@ -74,6 +75,23 @@ Task<Result<ReplicaReplies>> call_quorum(wire::Membership membership, ReplicaCal
     co_return make_quorum_error(membership, replies);
   }
   co_return std::move(replies);
+}
+
+Task<ReplicaReplies> call_servers(std::vector<wire::StorageServer> servers, ReplicaCall call) {
+  const auto call_server = [&](wire::StorageServer server) -> Task<ReplicaReply> {
+    auto response = co_await call(server);
+    // An idle connection to a server that has restarted fails on its first use.
+    if (!response && response.error().code == ErrorCode::kUnavailable) {
+      response = co_await call(server);
+    }
+    co_return ReplicaReply{std::move(server), std::move(response)};
+  };
+  std::vector<Task<ReplicaReply>> calls;
+  calls.reserve(servers.size());
+  for (wire::StorageServer& server : servers) {
+    calls.push_back(call_server(std::move(server)));
+  }
+  co_return co_await collect_results(std::move(calls));
 }
 
 Result<> check_response(const wire::StorageServer& server, const Result<wire::LogResponse>& response) {
@@ -124,6 +142,16 @@ wire::Position get_most_advanced_position(const ReplicaReplies& replies) {
   return position;
 }
 
+bool ends_with_detachment(const ReplicaReplies& replies) {
+  const wire::Position position = get_most_advanced_position(replies);
+  return std::ranges::any_of(replies, [&](const ReplicaReply& reply) {
+    wire::OwnershipRecord record;
+    return reply.is_ok() && reply.get_last_position() == position &&
+           record.ParseFromString(reply.response->state().metadata()) && record.epoch() != 0 &&
+           record.state() == wire::OWNERSHIP_STATE_DETACHED;
+  });
+}
+
 wire::Position infer_committed_position(const wire::Membership& membership, const ReplicaReplies& replies) {
   wire::Position committed;
   for (const ReplicaReply& candidate : replies) {
@@ -143,6 +171,11 @@ wire::Position infer_committed_position(const wire::Membership& membership, cons
     }
   }
   return committed;
+}
+
+Task<ReplicaReplies> ReplicaCaller::probe_servers(const wire::Membership& membership) const {
+  return call_servers(wire::list_servers(membership),
+                      [this](const auto& server) { return call(server, wire::kProbe); });
 }
 
 Task<Result<ReplicaReplies>> ReplicaCaller::probe_members(const wire::Membership& membership,
@@ -179,7 +212,7 @@ Task<Result<>> ReplicaCaller::catch_up_replica(wire::StorageServer server, Repli
     if (!source.is_ok() || source.get_last_position() < target) {
       continue;
     }
-    const auto response = co_await copy_from_source(server, source.server);
+    const auto response = co_await copy_from_source(server, source.server, target);
     if (const Result<> result = check_response(server, response); !result) {
       cause = result.error().message;
     } else if (wire::decode_position(response->state().last()) >= target) {
@@ -191,16 +224,28 @@ Task<Result<>> ReplicaCaller::catch_up_replica(wire::StorageServer server, Repli
 }
 
 Task<Result<wire::LogResponse>> ReplicaCaller::copy_from_source(wire::StorageServer server,
-                                                                wire::StorageServer source) const {
+                                                                wire::StorageServer source,
+                                                                wire::Position target) const {
   wire::CatchUpRequest request;
   *request.mutable_source() = std::move(source);
   while (true) {
     auto response = co_await call(server, wire::kCatchUp, request);
-    if (response || response.error().code != ErrorCode::kTimeout) {
+    if (response) {
       co_return response;
     }
+    // The transfer of a log that is being written may never end, or may fail because an append has overtaken
+    // it.
+    CO_ASSIGN_OR_RETURN(wire::LogResponse probe, co_await call(server, wire::kProbe));
+    const bool is_member =
+        probe.status() == wire::LOG_STATUS_OK || probe.status() == wire::LOG_STATUS_QUARANTINED;
+    if (is_member && wire::decode_position(probe.state().last()) >= target) {
+      probe.set_status(wire::LOG_STATUS_OK);
+      co_return std::move(probe);
+    }
     // A live server is still transferring. It ends a transfer that stalls with another error code.
-    CO_RETURN_IF_ERROR(co_await call(server, wire::kProbe));
+    if (response.error().code != ErrorCode::kTimeout) {
+      co_return response;
+    }
   }
 }
 

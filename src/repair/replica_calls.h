@@ -23,6 +23,7 @@ struct ReplicaReply {
   bool is_ok() const { return has_status(wire::LOG_STATUS_OK); }
   // Such a replica may be created empty: its shard knows whether it can have forgotten one.
   bool is_missing() const { return has_status(wire::LOG_STATUS_UNKNOWN_LOG) && !response->has_state(); }
+  bool has_replica() const { return response && response->has_state(); }
   bool is_ok_or_missing() const { return is_ok() || is_missing(); }
   wire::Contribution get_contribution() const;
   // Precondition: `response` has a value.
@@ -37,6 +38,9 @@ using ReplicaCall = std::function<Task<Result<wire::LogResponse>>(const wire::St
 Task<Result<ReplicaReplies>> call_quorum(wire::Membership membership, ReplicaCall call, Duration grace_period,
                                          bool (ReplicaReply::*is_counted)() const = &ReplicaReply::is_ok);
 
+// Unlike call_quorum, it waits for every server.
+Task<ReplicaReplies> call_servers(std::vector<wire::StorageServer> servers, ReplicaCall call);
+
 Failure make_quorum_error(const wire::Membership& membership, const ReplicaReplies& replies);
 
 // Converts every status but OK into an error.
@@ -48,6 +52,9 @@ uint64_t get_max_promised_epoch(const ReplicaReplies& replies);
 // Fails if the replicas show that `log` is outdated, in which case no replica may be created.
 Result<> check_layout_is_current(const wire::LogLayout& log, const ReplicaReplies& replies);
 
+// Whether the most advanced OK reply of an ownership log ends with a DETACHED record.
+bool ends_with_detachment(const ReplicaReplies& replies);
+
 // Precondition: `replies` has one from `server`.
 const ReplicaReply& find_reply(const ReplicaReplies& replies, const wire::StorageServer& server);
 
@@ -56,6 +63,16 @@ wire::Position get_most_advanced_position(const ReplicaReplies& replies);
 
 // Returns the highest position that the OK replies prove to be committed.
 wire::Position infer_committed_position(const wire::Membership& membership, const ReplicaReplies& replies);
+
+// Prepares `request` for the page that follows `response`.
+Result<> advance_offset(auto& request, const auto& response) {
+  if (response.next_offset() <= request.offset()) {
+    return make_error(ErrorCode::kProtocolError, "a request made no progress: offset={} next_offset={}",
+                      request.offset(), response.next_offset());
+  }
+  request.set_offset(response.next_offset());
+  return {};
+}
 
 // Sends requests to the replicas of one log. It must outlive the tasks that it returns.
 class ReplicaCaller {
@@ -76,6 +93,8 @@ class ReplicaCaller {
     co_return std::move(reply.message);
   }
 
+  // Waits for every server of `membership`.
+  Task<ReplicaReplies> probe_servers(const wire::Membership& membership) const;
   Task<Result<ReplicaReplies>> probe_members(const wire::Membership& membership, Duration grace_period) const;
   Task<Result<wire::LogResponse>> create_replica(const wire::StorageServer& server,
                                                  const wire::Membership& membership,
@@ -83,12 +102,13 @@ class ReplicaCaller {
   Task<Result<wire::LogResponse>> set_membership(const wire::StorageServer& server,
                                                  const wire::Membership& membership,
                                                  uint64_t promised_epoch = 0) const;
-  // Makes `server` reach the most advanced position in `sources`. Waits as long as the transfer runs.
+  // Makes `server` reach the most advanced position in `sources`. A learner's transfer must also end, because
+  // it includes the verification.
   Task<Result<>> catch_up_replica(wire::StorageServer server, ReplicaReplies sources) const;
 
  private:
-  Task<Result<wire::LogResponse>> copy_from_source(wire::StorageServer server,
-                                                   wire::StorageServer source) const;
+  Task<Result<wire::LogResponse>> copy_from_source(wire::StorageServer server, wire::StorageServer source,
+                                                   wire::Position target) const;
 
   rpc::ClientPool& pool_;
   uint64_t log_id_;

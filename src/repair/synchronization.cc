@@ -1,4 +1,5 @@
 #include "common/log.h"
+#include "io/combinators.h"
 #include "repair/repair.h"
 #include "repair/replica_calls.h"
 
@@ -10,7 +11,7 @@ constexpr Duration kGracePeriod = 250ms;
 
 // Returns whether the replica had to catch up.
 Task<Result<bool>> synchronize_replica(const ReplicaCaller& caller, const wire::Membership& membership,
-                                       const ReplicaReplies& replies, ReplicaReply reply) {
+                                       const ReplicaReplies& replies, ReplicaReply reply, bool should_copy) {
   if (reply.is_missing()) {
     reply.response = co_await caller.create_replica(reply.server, membership);
   }
@@ -26,6 +27,9 @@ Task<Result<bool>> synchronize_replica(const ReplicaCaller& caller, const wire::
   }
   CO_RETURN_IF_ERROR(check_response(reply.server, reply.response));
   const bool is_behind = reply.get_last_position() < target;
+  if (is_behind && !should_copy) {
+    co_return make_error(ErrorCode::kUnavailable, "the replica on {} is behind", reply.server.name());
+  }
   if (is_behind) {
     CO_RETURN_IF_ERROR(co_await caller.catch_up_replica(reply.server, replies));
   }
@@ -37,7 +41,8 @@ Task<Result<bool>> synchronize_replica(const ReplicaCaller& caller, const wire::
 
 }  // namespace
 
-Task<Result<SynchronizationReport>> synchronize_log(rpc::ClientPool& pool, wire::LogLayout log) {
+Task<Result<SynchronizationReport>> synchronize_log(rpc::ClientPool& pool, wire::LogLayout log,
+                                                    bool should_copy) {
   if (!log.membership().next_members().empty()) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "a replacement is unfinished: log_id={} membership_number={}", log.log_id(),
@@ -49,9 +54,15 @@ Task<Result<SynchronizationReport>> synchronize_log(rpc::ClientPool& pool, wire:
   CO_ASSIGN_OR_RETURN(const auto replies, co_await call_quorum(log.membership(), probe_member, kGracePeriod,
                                                                &ReplicaReply::is_ok_or_missing));
   CO_RETURN_IF_ERROR(check_layout_is_current(log, replies));
-  SynchronizationReport report;
+  std::vector<Task<Result<bool>>> synchronizations;
   for (const ReplicaReply& reply : replies) {
-    const Result<bool> has_copied = co_await synchronize_replica(caller, log.membership(), replies, reply);
+    synchronizations.push_back(synchronize_replica(caller, log.membership(), replies, reply, should_copy));
+  }
+  const std::vector<Result<bool>> results = co_await collect_results(std::move(synchronizations));
+  SynchronizationReport report;
+  for (size_t index = 0; index < replies.size(); ++index) {
+    const ReplicaReply& reply = replies[index];
+    const Result<bool>& has_copied = results[index];
     if (has_copied) {
       report.current_server_ids.push_back(reply.server.server_id());
       report.catch_up_count += *has_copied ? 1 : 0;

@@ -133,7 +133,8 @@ Result<std::string> find_storage_risk(Step& step) {
   // A log that is only misplaced has all of its replicas, and may stay so until a machine is added.
   const uint64_t tolerated_count =
       servers.remaining_count == servers.node_count ? health.misplaced_log_count() : 0;
-  if (health.unavailable_log_count() > 0 || health.degraded_log_count() > tolerated_count) {
+  if (health.unavailable_log_count() + health.unhealthy_log_count() > 0 ||
+      health.degraded_log_count() > tolerated_count) {
     return fmt::format("storage is at risk: unavailable_log_count={} degraded_log_count={}",
                        health.unavailable_log_count(), health.degraded_log_count());
   }

@@ -8,6 +8,7 @@
 #include "storage/membership_service.h"
 #include "storage/partial_copy_service.h"
 #include "storage/read_service.h"
+#include "storage/salvage_service.h"
 #include "storage/server_options.h"
 #include "storage/shard_report.h"
 
@@ -81,6 +82,7 @@ class Shard {
   ExportService exports_{context_, replicas_, scrubber_};
   CatchUpService catch_up_{context_, replicas_, verifier_};
   PartialCopyService partial_copies_{context_, replicas_};
+  SalvageService salvage_{context_, replicas_, scrubber_};
   rpc::Server server_{context_.runtime};
   TaskScope scope_;
 };

@@ -90,7 +90,7 @@ def test_a_damaged_shard_is_rebuilt_in_place(cluster):
     assert read_after_takeover(cluster) == expected
 
 
-def test_a_rebooted_server_waits_until_the_absent_one_is_declared_lost(cluster):
+def test_a_rebooted_server_waits_for_the_absent_one_until_a_recovery(cluster):
     expected = write_detached_disk(cluster)
     [pid] = cluster.signal_nodes(signal.SIGSTOP, "storage-1")
     cluster.kill_nodes("storage-0")
@@ -99,6 +99,8 @@ def test_a_rebooted_server_waits_until_the_absent_one_is_declared_lost(cluster):
     wait_until(lambda: "storage-0: unconfirmed" in cluster.expect_error(*TAKEOVER), "the takeover waits")
     assert "has reported" in cluster.expect_error("storage", "declare-lost", "storage-2")
     cluster.wait_for_success("storage", "declare-lost", "storage-1")
+    assert "storage-0: unconfirmed" in cluster.expect_error(*TAKEOVER)
+    recover_storage(cluster)
     assert read_after_takeover(cluster) == expected
     assert cluster.signal_nodes(signal.SIGCONT, "storage-1") == {pid}
     cluster.wait_until_replicas_match()

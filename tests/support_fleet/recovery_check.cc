@@ -5,6 +5,7 @@
 
 #include "common/units.h"
 #include "repair/repair.h"
+#include "repair/replica_calls.h"
 
 namespace handoff::sim {
 namespace {
@@ -12,6 +13,7 @@ namespace {
 // Covers the controller's longest retry interval and its replica scan interval.
 constexpr Duration kProgressTimeout = 150s;
 constexpr Duration kScanTimeout = 1s;
+constexpr Duration kRecoveryInterval = 60s;
 
 template <typename... Args>
 Failure make_unmet_condition(fmt::format_string<Args...> format, Args&&... args) {
@@ -186,7 +188,38 @@ Task<Result<>> give_up_stray_server(Fleet& fleet, std::string name) {
   co_return make_unmet_condition("a server has not taken its place back: {}", server.ShortDebugString());
 }
 
+// The runbook's procedure for servers that rebooted while a log's third member was destroyed. A log without
+// two replicas outside quarantine is never recovered, so it fails the check, as does any write that is lost.
+Task<Result<>> recover_unconfirmed_logs(Fleet& fleet) {
+  v1::RecoverStorageRequest request;
+  request.set_is_dry_run(true);
+  CO_ASSIGN_OR_RETURN(const auto plan,
+                      co_await fleet.call_api<v1::StorageRecovery>("RecoverStorage", request));
+  for (const v1::LogRecovery& log : plan.logs()) {
+    const repair::ReplicaCaller caller(fleet.storage.get_admin_pool(), log.log_id());
+    size_t voter_count = 0;
+    for (size_t index = 0; index < fleet.storage.get_server_count(); ++index) {
+      const auto probe = co_await caller.call(fleet.storage.get_server(index), wire::kProbe);
+      voter_count += probe && probe->status() == wire::LOG_STATUS_OK ? 1 : 0;
+    }
+    if (voter_count < 2) {
+      co_return make_unmet_condition("a log has lost its quorum: {}", log.ShortDebugString());
+    }
+  }
+  request.set_is_dry_run(plan.logs().empty());
+  request.set_accepts_data_loss(true);
+  CO_RETURN_IF_ERROR(co_await fleet.call_api("RecoverStorage", request));
+  co_return {};
+}
+
 Task<Result<>> check_progress(Fleet& fleet, VmRestarts restarts) {
+  TaskScope recovery;
+  recovery.spawn([&fleet]() -> Task<> {
+    while (true) {
+      co_await sleep_for(kRecoveryInterval);
+      std::ignore = co_await recover_unconfirmed_logs(fleet);
+    }
+  });
   // A drain request that waited in a frozen controller cordons its host only now.
   CO_RETURN_IF_ERROR(co_await retry_until_success([&] { return check_drains_have_ended(fleet); }));
   for (const SimulatedHost& host : fleet.hosts) {

@@ -4,6 +4,9 @@
 namespace handoff::controller {
 namespace {
 
+// After a failover or the return of a server, the status waits this long for a scan of the replicas.
+constexpr Duration kScanTimeout = 2s;
+
 void add_members(v1::ClusterStatus& status, const char* role, const std::vector<StoreMember>& members) {
   for (const StoreMember& member : members) {
     v1::Node& node = *status.add_nodes();
@@ -27,6 +30,7 @@ Task<Result<v1::ClusterStatus>> get_cluster_status(Term& term, const wire::Empty
       node.set_certificate_expiry_time_ns(term.context.options.get_certificate_expiry_time_ns());
     }
   }
+  co_await term.scanner.wait_for_invalidated_listings(get_time() + kScanTimeout);
   status.MergeFrom(summarize_cluster(term));
   co_return status;
 }

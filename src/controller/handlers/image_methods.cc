@@ -2,6 +2,7 @@
 #include "controller/operations/volume_export.h"
 #include "controller/state/group_record.h"
 #include "controller/state/layouts.h"
+#include "io/combinators.h"
 
 namespace handoff::controller {
 namespace {
@@ -54,10 +55,42 @@ Result<v1::Image> get_image(Term& term, const v1::NameRequest& request) {
   return describe_image(*image);
 }
 
+// A restored backup can have an image that was deleted, on servers that were removed. No clone can need that.
+Task<bool> is_image_data_gone(Term& term, std::string name) {
+  const bool are_memberships_current = (co_await term.scanner.confirm_memberships()).has_value();
+  const auto image = term.inventory.find_image(name);
+  if (!image) {
+    co_return false;
+  }
+  bool are_members_lost = are_memberships_current;
+  std::vector<Task<Result<repair::ReplicaReplies>>> probes;
+  for (const uint64_t log_id : (*image)->record.volume().log_ids()) {
+    probes.push_back(term.logs.probe_log(log_id));
+    for (const uint64_t server_id : term.inventory.logs.at(log_id).indexed_server_ids) {
+      const StorageServer& server = term.inventory.servers.at(server_id);
+      are_members_lost &= server.is_retired() || (!server.is_up() && server.record.is_declared_lost());
+    }
+  }
+  const auto replies = co_await collect_results(std::move(probes));
+  co_return are_members_lost || std::ranges::any_of(replies, [](const auto& reply) {
+    return !reply && reply.error().code == ErrorCode::kNotFound;
+  });
+}
+
 Task<Result<wire::Empty>> delete_image(Term& term, const v1::NameRequest& request) {
   CO_RETURN_IF_ERROR(term.inventory.find_image(request.name()));
-  CO_RETURN_IF_ERROR(co_await term.log_adopter.complete_inventory());
+  const Result<> search = co_await term.log_adopter.complete_inventory();
+  if (!search && !co_await is_image_data_gone(term, request.name())) {
+    co_return Failure(search.error());
+  }
   CO_ASSIGN_OR_RETURN(const Image* const image, term.inventory.find_image(request.name()));
+  for (const OrphanedLog& orphan : term.log_adopter.get_orphaned_logs()) {
+    if (orphan.base_volume_id == image->record.volume().id()) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "image {} is the base of a disk without a record: {}", request.name(),
+                           orphan.description);
+    }
+  }
   if (!image->clone_names.empty()) {
     co_return make_error(ErrorCode::kFailedPrecondition, "image {} is the base of disk {}: clone_count={}",
                          request.name(), *image->clone_names.begin(), image->clone_names.size());

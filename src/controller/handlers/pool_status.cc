@@ -7,6 +7,7 @@ namespace handoff::controller {
 namespace {
 
 constexpr int kMaxListedNameCount = 100;
+constexpr int kMaxOrphanWarningCount = 20;
 
 v1::FullStorageServer describe_full_server(const Inventory& inventory, const StorageServer& server) {
   std::set<std::string> disk_names;
@@ -51,6 +52,10 @@ void add_pool_status(const Term& term, v1::ClusterStatus& status) {
         fmt::format("{} logs have two replicas in one failure domain; they move if {} domains have servers "
                     "with free space",
                     log_count, kReplicaCount));
+  }
+  for (const OrphanedLog& orphan :
+       term.log_adopter.get_orphaned_logs() | std::views::take(kMaxOrphanWarningCount)) {
+    status.add_warnings(orphan.description);
   }
   for (const auto& [name, server] : inventory.list_visible_servers()) {
     if (!server->is_up()) {

@@ -12,15 +12,18 @@ constexpr size_t kMaxConcurrentRecoveryCount = 64;
 Result<std::vector<uint64_t>> list_covered_logs(Inventory& inventory,
                                                 const v1::RecoverStorageRequest& request) {
   std::vector<uint64_t> log_ids;
+  std::set<std::string> image_names{request.image()};
   if (!request.disk().empty()) {
     ASSIGN_OR_RETURN(const Disk* const disk, inventory.find_disk(request.disk()));
     std::ranges::copy(disk->record.volume().log_ids(), std::back_inserter(log_ids));
+    image_names.insert(disk->record.base_image());
     if (const auto group = inventory.find_group(disk->group_id)) {
       log_ids.push_back((*group)->record.ownership_log_id());
     }
   }
-  if (!request.image().empty()) {
-    ASSIGN_OR_RETURN(const Image* const image, inventory.find_image(request.image()));
+  image_names.erase("");
+  for (const std::string& name : image_names) {
+    ASSIGN_OR_RETURN(const Image* const image, inventory.find_image(name));
     std::ranges::copy(image->record.volume().log_ids(), std::back_inserter(log_ids));
   }
   if (log_ids.empty()) {
@@ -61,9 +64,7 @@ v1::StorageRecovery summarize_recoveries(const std::map<uint64_t, LogRecovery>& 
 
 Task<Result<v1::StorageRecovery>> recover_storage(Term& term, const v1::RecoverStorageRequest& request) {
   if (!term.inventory.is_complete) {
-    co_return make_error(
-        ErrorCode::kFailedPrecondition,
-        "the inventory is incomplete, so a log's members may be outdated; see 'handoff cluster status'");
+    CO_RETURN_IF_ERROR(co_await term.scanner.confirm_memberships());
   }
   CO_ASSIGN_OR_RETURN(std::vector<uint64_t> log_ids, list_covered_logs(term.inventory, request));
   std::map<uint64_t, LogRecovery> recoveries;

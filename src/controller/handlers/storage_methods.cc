@@ -88,15 +88,38 @@ Task<Result<wire::Empty>> delete_server(Term& term, const v1::NameRequest& reque
   for (const auto& [log_id, log] : search.logs) {
     if (std::ranges::count(wire::list_servers(log.layout.membership()), server->get_id(),
                            &wire::StorageServer::server_id) > 0 &&
-        log.label.parent_case() != stored::LogLabel::PARENT_NOT_SET) {
+        log.label.parent_case() != stored::LogLabel::PARENT_NOT_SET && !server->record.is_declared_lost()) {
       co_return make_error(ErrorCode::kFailedPrecondition,
-                           "storage server {} is a member of a log without a record: log_id={}",
+                           "storage server {} is a member of a log without a record; start it, or run "
+                           "'handoff storage declare-lost' first: log_id={}",
                            request.name(), log_id);
     }
   }
   server->record.set_is_superseded(true);
   term.storage_registry.save_server(*server);
   co_return wire::Empty();
+}
+
+// A server answers a listing from memory, so only a write shows that its device still works.
+Task<std::set<uint64_t>> find_stalled_servers(Term& term, std::set<uint64_t> log_ids,
+                                              std::set<uint64_t> excluded_ids) {
+  std::vector<uint64_t> server_ids;
+  for (const uint64_t log_id : log_ids) {
+    for (const uint64_t server_id : term.inventory.logs.at(log_id).indexed_server_ids) {
+      if (excluded_ids.insert(server_id).second) {
+        server_ids.push_back(server_id);
+      }
+    }
+  }
+  std::set<uint64_t> stalled_ids;
+  co_await run_for_each(std::move(server_ids), term.inventory.servers.size(),
+                        [&](uint64_t server_id) -> Task<> {
+                          if (!co_await repair::test_writes(
+                                  term.clients, term.inventory.servers.at(server_id).get_descriptor())) {
+                            stalled_ids.insert(server_id);
+                          }
+                        });
+  co_return stalled_ids;
 }
 
 Task<Result<v1::StorageRebootCheck>> check_reboot(Term& term, const v1::CheckStorageRebootRequest& request) {
@@ -117,6 +140,7 @@ Task<Result<v1::StorageRebootCheck>> check_reboot(Term& term, const v1::CheckSto
     log_ids.insert(server_log_ids.begin(), server_log_ids.end());
   }
   const std::set<uint64_t> affected_log_ids = log_ids;
+  excluded_ids.merge(co_await find_stalled_servers(term, log_ids, excluded_ids));
   const auto keeps_quorum = [&](uint64_t log_id) {
     const auto log = term.logs.find_live_log(log_id);
     return !log || term.repair.has_healthy_quorum(**log, excluded_ids);
@@ -208,8 +232,10 @@ std::string describe_finding(const wire::ComparisonFinding& finding) {
 }
 
 Task<> verify_log(Term& term, v1::StorageVerification& verification, uint64_t log_id) {
+  // The comparison reports a log that cannot be created.
+  std::ignore = co_await term.logs.create_logs({log_id});
   const auto log = term.logs.find_live_log(log_id);
-  if (!log || !(*log)->record.is_created()) {
+  if (!log) {
     co_return;
   }
   std::string problem = describe_log(term.inventory, (*log)->record) + ":";

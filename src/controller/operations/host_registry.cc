@@ -94,7 +94,8 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
 
 wire::HostReportResponse HostRegistry::make_response(const Host& host, const wire::HostStatus& status) const {
   wire::HostReportResponse response;
-  response.set_cluster_id(context_.inventory.cluster.cluster_id());
+  response.set_cluster_id(
+      context_.inventory.has_unsynced_cluster_id ? 0 : context_.inventory.cluster.cluster_id());
   response.set_run_lease_ns(get_timeout(host).count());
   for (const wire::GroupStatus& reported : status.groups()) {
     const auto group = context_.inventory.find_group(reported.group_id());

@@ -164,18 +164,17 @@ void ImageManager::delete_image(const std::string& name) {
   inventory_.erase_record(image);
 }
 
-// If storage has deleted the import's ownership log, the import ended after an etcd backup was made. The
+// If the import's ownership log is detached or deleted, the import may have ended after an etcd backup. The
 // image may then have clones, so it is deleted only if its data is.
 Task<> ImageManager::resolve_interrupted_import(stored::Image& image) {
   while (true) {
-    const wire::LogLayout import_log = build_log_layout(inventory_, image.import_log_id());
-    // A creation has no effect on an existing or deleted log, and makes the probe conclusive.
-    std::ignore = co_await repair::create_log(context_.clients, import_log);
+    // The probe of a log that is not created would be inconclusive.
+    std::ignore = co_await logs_.create_logs({image.import_log_id()});
     const auto replies = co_await logs_.probe_log(image.import_log_id());
-    if (replies) {
+    if (replies && !repair::ends_with_detachment(*replies)) {
       break;
     }
-    if (replies.error().code == ErrorCode::kNotFound) {
+    if (replies || replies.error().code == ErrorCode::kNotFound) {
       const Result<> sealing = co_await seal_from_storage(image);
       if (sealing) {
         co_return;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/log.h"
+#include "common/names.h"
 
 namespace handoff::controller {
 namespace {
@@ -14,7 +15,7 @@ constexpr size_t kMaxConcurrentCallCount = 16;
 LogAdopter::LogAdopter(const Context& context, RecordRebuilder& rebuilder)
     : context_(context),
       rebuilder_(rebuilder),
-      adoptions_("log adoption", 1, 30s, [this](uint64_t /*id*/) { return adopt_logs(); }) {
+      adoptions_("log adoption", 1, 30s, [this](uint64_t /*id*/) { return adopt_all_logs(); }) {
   adoptions_.enqueue(0);
 }
 
@@ -29,6 +30,14 @@ Task<Result<>> LogAdopter::complete_inventory() {
   co_return {};
 }
 
+Task<Result<>> LogAdopter::adopt_all_logs() {
+  CO_RETURN_IF_ERROR(co_await adopt_logs());
+  if (!orphaned_logs_.empty()) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "{}", orphaned_logs_.front().description);
+  }
+  co_return {};
+}
+
 Task<Result<>> LogAdopter::adopt_logs() {
   const Semaphore::Permit lock = co_await mutex_.acquire();
   const ScopeExit clear_logs([this] {
@@ -36,8 +45,11 @@ Task<Result<>> LogAdopter::adopt_logs() {
     unclaimed_disks_.clear();
   });
   CO_ASSIGN_OR_RETURN(unknown_logs_, co_await find_unknown_logs(context_));
+  orphaned_logs_.clear();
   for (const auto& [log_id, log] : unknown_logs_) {
-    if (log.label.has_disk()) {
+    if (is_orphaned(log)) {
+      orphaned_logs_.push_back(describe_orphaned_log(log));
+    } else if (log.label.has_disk()) {
       unclaimed_disks_[log.label.disk().volume().id()] = log.label;
     }
   }
@@ -46,7 +58,7 @@ Task<Result<>> LogAdopter::adopt_logs() {
   for (const auto kind : {stored::LogLabel::kImage, stored::LogLabel::kGroup, stored::LogLabel::kDisk}) {
     std::vector<uint64_t> log_ids;
     for (const auto& [log_id, log] : unknown_logs_) {
-      if (log.label.parent_case() == kind) {
+      if (log.label.parent_case() == kind && !is_orphaned(log)) {
         log_ids.push_back(log_id);
       }
     }
@@ -59,8 +71,68 @@ Task<Result<>> LogAdopter::adopt_logs() {
       }
     });
   }
-  context_.inventory.is_complete = result.has_value();
+  context_.inventory.is_complete = result && orphaned_logs_.empty();
   co_return result;
+}
+
+// A disk or a group with a voter is adopted, so that the operator can recover or delete it. Only a quorum
+// proves that an image is complete.
+bool LogAdopter::is_orphaned(const UnknownLog& log) const {
+  if (!log.label.has_image()) {
+    return log.label.parent_case() != stored::LogLabel::PARENT_NOT_SET && !log.has_voter &&
+           !log.can_regain_quorum;
+  }
+  const stored::Image& image = log.label.image();
+  return std::ranges::any_of(image.volume().log_ids(), [this](uint64_t log_id) {
+    const auto entry = unknown_logs_.find(log_id);
+    return entry != unknown_logs_.end() && !entry->second.can_regain_quorum;
+  });
+}
+
+OrphanedLog LogAdopter::describe_orphaned_log(const UnknownLog& log) const {
+  const stored::LogLabel& label = log.label;
+  std::string subject = label.has_image() ? "image " + label.image().name() : "disk " + label.disk().name();
+  if (label.has_group()) {
+    subject = fmt::format("the ownership of disks {}", fmt::join(label.group().disks(), ", "));
+  }
+  std::vector<std::string> names;
+  names.reserve(log.holder_ids.size());
+  for (const uint64_t server_id : log.holder_ids) {
+    names.push_back(context_.inventory.servers.at(server_id).get_name());
+  }
+  return {label.has_disk() && !label.volume_ids().empty() ? label.volume_ids(0) : 0,
+          fmt::format("log {} of {} has no record and can never regain a quorum; if it was deleted, "
+                      "decommission and empty {}",
+                      log.layout.log_id(), sanitize_reason(subject),
+                      sanitize_reason(fmt::to_string(fmt::join(names, ", "))))};
+}
+
+Task<Result<repair::ReplicaReplies>> LogAdopter::probe_log(const UnknownLog& log) const {
+  auto replies = co_await rebuilder_.probe_log(log.layout);
+  if (!replies && replies.error().code == ErrorCode::kUnavailable && !log.can_regain_quorum) {
+    co_return repair::ReplicaReplies();
+  }
+  co_return replies;
+}
+
+// One replica of the import's ownership log proves nothing, because it may have missed the end of the import.
+Task<Result<bool>> LogAdopter::is_import_finished(const stored::Image& image) const {
+  const auto import_log = unknown_logs_.find(image.import_log_id());
+  const auto is_clone = [&](const auto& entry) {
+    return entry.second.label.has_disk() &&
+           contains_value(entry.second.label.volume_ids(), image.volume().id());
+  };
+  if (import_log == unknown_logs_.end() || std::ranges::any_of(unknown_logs_, is_clone)) {
+    co_return true;
+  }
+  const auto replies = co_await rebuilder_.probe_log(import_log->second.layout);
+  if (!replies && replies.error().code != ErrorCode::kNotFound) {
+    co_return import_log->second.can_regain_quorum
+        ? Failure(replies.error())
+        : make_error(ErrorCode::kNotFound, "it is unknown whether the import of image {} finished",
+                     image.name());
+  }
+  co_return !replies || repair::ends_with_detachment(*replies);
 }
 
 // Returns kNotFound if the deletion of the log's volume was interrupted.
@@ -88,7 +160,8 @@ Task<Result<wire::VolumeLayout>> LogAdopter::probe_volume(const stored::Volume& 
     if (log == unknown_logs_.end()) {
       co_return co_await explain_missing_log(log_id);
     }
-    CO_ASSIGN_OR_RETURN(const auto replies, co_await rebuilder_.probe_log(log->second.layout));
+    CO_ASSIGN_OR_RETURN(const auto replies, co_await (is_sealed ? rebuilder_.probe_log(log->second.layout)
+                                                                : probe_log(log->second)));
     *layout.add_logs() = log->second.layout;
     if (is_sealed) {
       // Every record of a finished import is committed.
@@ -106,11 +179,22 @@ Task<Result<>> LogAdopter::adopt_log(const UnknownLog& log) {
 }
 
 Task<Result<>> LogAdopter::adopt_image(const stored::Image& image) {
-  if (unknown_logs_.contains(image.import_log_id())) {
-    co_return make_error(ErrorCode::kNotFound, "the import of image {} did not finish", image.name());
+  CO_ASSIGN_OR_RETURN(const bool is_finished, co_await is_import_finished(image));
+  std::vector<uint64_t> unused_ids{image.import_log_id()};
+  if (is_finished) {
+    CO_ASSIGN_OR_RETURN(const auto layout, co_await probe_volume(image.volume(), /*is_sealed=*/true));
+    CO_RETURN_IF_ERROR(rebuilder_.add_image(image, layout));
+  } else {
+    log_warning("deleting an interrupted import that etcd lacked: image={}", quote_text(image.name()));
+    unused_ids.insert(unused_ids.end(), image.volume().log_ids().begin(), image.volume().log_ids().end());
   }
-  CO_ASSIGN_OR_RETURN(const auto layout, co_await probe_volume(image.volume(), /*is_sealed=*/true));
-  co_return rebuilder_.add_image(image, layout);
+  std::vector<wire::LogLayout> layouts;
+  for (const uint64_t log_id : unused_ids) {
+    if (const auto log = unknown_logs_.find(log_id); log != unknown_logs_.end()) {
+      layouts.push_back(log->second.layout);
+    }
+  }
+  co_return rebuilder_.delete_logs(layouts);
 }
 
 Task<Result<MissingDisk>> LogAdopter::probe_disk(const stored::LogLabel& label) const {
@@ -141,7 +225,7 @@ Task<Result<>> LogAdopter::adopt_disk(const stored::LogLabel& label) {
 }
 
 Task<Result<>> LogAdopter::adopt_group(const UnknownLog& log) {
-  const auto replies = co_await rebuilder_.probe_log(log.layout);
+  const auto replies = co_await probe_log(log);
   if (!replies && replies.error().code == ErrorCode::kNotFound) {
     co_return {};
   }

@@ -5,6 +5,14 @@
 
 namespace handoff::controller {
 
+// A log without a record that cannot be adopted, because most of its replicas are gone. It is typically
+// that of a deleted disk, on a server that was rolled back.
+struct OrphanedLog {
+  // Of a disk's base image, or 0.
+  uint64_t base_volume_id = 0;
+  std::string description;
+};
+
 // Rebuilds the records of the images, disks and VMs that storage has but a restored etcd backup lacks, from
 // the labels of their logs. A group is rebuilt without an owner; the reconciler learns that from the hosts.
 class LogAdopter {
@@ -18,10 +26,20 @@ class LogAdopter {
   }
   // Searches all servers now. Fails with kFailedPrecondition, naming the cause, if storage may still have an
   // image, disk or VM without a record. A command that relies on the absence of one must call this first.
+  // Orphaned logs do not make it fail, but keep Inventory::is_complete false.
   Task<Result<>> complete_inventory();
+  // As of the last complete search.
+  const std::vector<OrphanedLog>& get_orphaned_logs() const { return orphaned_logs_; }
 
  private:
   Task<Result<>> adopt_logs();
+  // Also fails while an orphaned log remains.
+  Task<Result<>> adopt_all_logs();
+  bool is_orphaned(const UnknownLog& log) const;
+  OrphanedLog describe_orphaned_log(const UnknownLog& log) const;
+  // Succeeds without replies for a log that cannot regain a quorum without a record.
+  Task<Result<repair::ReplicaReplies>> probe_log(const UnknownLog& log) const;
+  Task<Result<bool>> is_import_finished(const stored::Image& image) const;
   Task<Failure> explain_missing_log(uint64_t log_id) const;
   Task<Result<wire::VolumeLayout>> probe_volume(const stored::Volume& volume, bool is_sealed) const;
   Task<Result<MissingDisk>> probe_disk(const stored::LogLabel& label) const;
@@ -37,6 +55,7 @@ class LogAdopter {
   UnknownLogs unknown_logs_;
   // By volume ID, the labels of the disks in unknown_logs_ that no ownership log has claimed.
   std::map<uint64_t, stored::LogLabel> unclaimed_disks_;
+  std::vector<OrphanedLog> orphaned_logs_;
   WorkQueue adoptions_;
 };
 

@@ -30,6 +30,8 @@ LogManager::LogManager(const Context& context, LayoutPublisher& layout_publisher
   for (const auto& [log_id, log] : inventory_.logs) {
     if (log.record.is_deleted()) {
       deletions_.enqueue(log_id);
+    } else if (!log.record.is_created()) {
+      inherited_log_ids_.insert(log_id);
     }
   }
 }
@@ -88,7 +90,8 @@ Task<Result<>> LogManager::create_log(uint64_t log_id) {
   }
   const wire::LogLayout layout = build_labeled_log_layout(inventory_, log_id);
   co_await inventory_.sync();
-  CO_RETURN_IF_ERROR(co_await repair::create_log(context_.clients, layout));
+  const auto create = inherited_log_ids_.contains(log_id) ? repair::resume_log_creation : repair::create_log;
+  CO_RETURN_IF_ERROR(co_await create(context_.clients, layout));
   CO_ASSIGN_OR_RETURN(log, find_live_log(log_id));
   log->record.set_is_created(true);
   inventory_.save_record(log->record);

@@ -46,6 +46,8 @@ class LogManager {
   const Context& context_;
   Inventory& inventory_;
   LayoutPublisher& layout_publisher_;
+  // The logs that were not created at the start of the term. Their records may be those of an old backup.
+  std::set<uint64_t> inherited_log_ids_;
   std::function<void(uint64_t)> deletion_check_;
   WorkQueue deletions_;
 };

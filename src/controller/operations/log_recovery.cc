@@ -28,27 +28,28 @@ std::string describe_offsets(const stored::Volume& volume, uint64_t log_id) {
 
 Task<bool> LogRecovery::plan_recovery() {
   Inventory& inventory = context_.inventory;
-  if (const auto log = logs_.find_live_log(log_id_); !log || !(*log)->record.is_created()) {
+  if (!logs_.find_live_log(log_id_)) {
     co_return false;
   }
   layout_ = build_labeled_log_layout(inventory, log_id_);
   co_await inventory.sync();
-  const Result<repair::Survey> survey = co_await repair::survey_replicas(context_.clients, layout_);
+  Result<repair::Survey> survey = co_await repair::survey_replicas(context_.clients, layout_);
+  if (!survey || !needs_recovery(*survey)) {
+    co_return false;
+  }
+  const Result<> inspection = co_await repair::find_mixed_replicas(context_.clients, log_id_, *survey);
   const auto log = logs_.find_live_log(log_id_);
-  if (!log || !survey || survey->has_trusted_quorum(layout_.membership())) {
+  if (!log) {
     co_return false;
   }
-  Result<> absent = check_absent_members(*survey);
-  // The repair reinstates unconfirmed replicas by itself.
-  if (absent && survey->has_quorum(layout_.membership())) {
-    co_return false;
-  }
+  Result<> absent = inspection ? check_absent_members(*survey) : inspection;
   report_.set_log_id(log_id_);
   const repair::ReplicaReply* source = survey->find_source();
   if (source != nullptr) {
     report_.set_source(source->server.name());
     *report_.mutable_position() = source->response->state().last();
     recovery_.minimum = source->get_last_position();
+    recovery_.accepts_mixed_source = survey->mixed_server_ids.contains(source->server.server_id());
   }
   Result<> result = assess_loss(**log, source);
   // An absent member that may return comes first, because it may avoid the loss.
@@ -63,6 +64,20 @@ Task<bool> LogRecovery::plan_recovery() {
     report_.set_reason(sanitize_reason(result.error().message));
   }
   co_return true;
+}
+
+bool LogRecovery::needs_recovery(const repair::Survey& survey) const {
+  const wire::Membership& membership = layout_.membership();
+  const auto has_answered = [&](const wire::StorageServer& server) {
+    return repair::find_reply(survey.replies, server).response.has_value();
+  };
+  if (const auto log = logs_.find_live_log(log_id_); !log || !(*log)->record.is_created()) {
+    return log && !wire::has_quorum(membership, has_answered);
+  }
+  // The repair reinstates unconfirmed replicas by itself, unless a member that may know more is absent.
+  return !survey.has_trusted_quorum(membership) &&
+         !(survey.has_quorum(membership) &&
+           std::ranges::all_of(wire::list_servers(membership), has_answered));
 }
 
 Task<> LogRecovery::run_recovery() {
@@ -156,6 +171,12 @@ Result<> LogRecovery::assess_loss(const Log& log, const repair::ReplicaReply* so
     report_.set_data_loss(v1::DATA_LOSS_TOTAL);
     report_.set_loss_description(fmt::format("all writes to {}, which then reads as {}", offsets,
                                              disk->record.base_image().empty() ? "zeros" : "its base image"));
+  } else if (recovery_.accepts_mixed_source) {
+    report_.set_data_loss(v1::DATA_LOSS_CERTAIN);
+    report_.set_loss_description(
+        fmt::format("some of the writes to {} after record {} of epoch {}; the source was partly copied, so "
+                    "the disk mixes older and newer sectors in a way that no crash would leave",
+                    offsets, position.sequence, position.epoch));
   } else if (log.seen_position > position) {
     report_.set_data_loss(v1::DATA_LOSS_CERTAIN);
     report_.set_loss_description(fmt::format(

@@ -20,6 +20,7 @@ class LogRecovery {
   const v1::LogRecovery& get_report() const { return report_; }
 
  private:
+  bool needs_recovery(const repair::Survey& survey) const;
   Result<> check_absent_members(const repair::Survey& survey) const;
   Result<> select_members(const Log& log, const repair::Survey& survey);
   Result<> assess_loss(const Log& log, const repair::ReplicaReply* source);

@@ -50,6 +50,21 @@ Result<> RecordRebuilder::add_image(stored::Image record, const wire::VolumeLayo
   return {};
 }
 
+Result<> RecordRebuilder::delete_logs(const std::vector<wire::LogLayout>& layouts) {
+  if (layouts.size() > kMaxLogsPerImage + 1) {
+    return make_error(ErrorCode::kLimitExceeded, "too many logs for one image: log_count={}", layouts.size());
+  }
+  for (const wire::LogLayout& layout : layouts) {
+    RETURN_IF_ERROR(check_log_is_new(layout));
+  }
+  const auto batch = inventory_.begin_batch();
+  for (const wire::LogLayout& layout : layouts) {
+    RETURN_IF_ERROR(add_log({}, layout));
+    logs_.delete_log(layout.log_id());
+  }
+  return {};
+}
+
 Result<> RecordRebuilder::check_disk(const MissingDisk& disk) const {
   const std::string& name = disk.record.name();
   RETURN_IF_ERROR(validate_name("disk", name));

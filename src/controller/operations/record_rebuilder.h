@@ -24,6 +24,8 @@ class RecordRebuilder {
 
   // Sets the record's volume from `layout`. An image whose name is empty or in use becomes recovered-ID.
   Result<> add_image(stored::Image record, const wire::VolumeLayout& layout);
+  // Records the logs of an import as deleted, all or none, so that their replicas are removed.
+  Result<> delete_logs(const std::vector<wire::LogLayout>& layouts);
   // Precondition: the disk belongs to no live ownership log.
   Result<> add_disk(MissingDisk disk);
   // Takes the disks from the groups in which the backup has them. If the backup has this group already, from

@@ -1,11 +1,15 @@
 #include "controller/operations/replica_scanner.h"
 
+#include <fmt/ranges.h>
+
 #include "common/log.h"
+#include "io/combinators.h"
 
 namespace handoff::controller {
 namespace {
 
 constexpr size_t kMaxConcurrentListingCount = 16;
+constexpr Duration kFailedScanInterval = 5s;
 
 }  // namespace
 
@@ -20,10 +24,41 @@ Future<ReplicaScanner::ServerIds> ReplicaScanner::request_scan() {
   return requested_scan_ ? *requested_scan_ : requested_scan_.emplace();
 }
 
+void ReplicaScanner::invalidate_listing(uint64_t server_id) {
+  invalidated_ids_.insert(server_id);
+  repair_.set_listed_shards(server_id, {});
+  validating_scan_ = request_scan();
+}
+
+Task<> ReplicaScanner::wait_for_invalidated_listings(TimePoint deadline) {
+  while (validating_scan_ && !validating_scan_->is_ready() && get_time() < deadline) {
+    co_await validating_scan_->wait_until(deadline);
+  }
+}
+
+Task<Result<>> ReplicaScanner::confirm_memberships() {
+  std::vector<std::string> names;
+  for (const uint64_t server_id : co_await request_scan().wait()) {
+    const StorageServer& server = context_.inventory.servers.at(server_id);
+    if (!server.is_retired() && !server.record.is_declared_lost()) {
+      names.push_back(server.get_name());
+    }
+  }
+  if (!names.empty()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "a log's members may be outdated, because these storage servers did not list their "
+                         "logs; start each, or run 'handoff storage declare-lost' for it: {}",
+                         sanitize_reason(fmt::to_string(fmt::join(names, ", "))));
+  }
+  co_return {};
+}
+
 Task<> ReplicaScanner::scan_periodically() {
   while (true) {
     if (!requested_scan_) {
-      co_await scan_requested_.wait_until(get_time() + context_.options.replica_scan_interval);
+      const Duration interval = context_.options.replica_scan_interval;
+      co_await scan_requested_.wait_until(
+          get_time() + (has_failed_listing_ ? std::min(interval, kFailedScanInterval) : interval));
     }
     const Future<ServerIds> result =
         std::exchange(requested_scan_, std::nullopt).value_or(Future<ServerIds>());
@@ -33,6 +68,7 @@ Task<> ReplicaScanner::scan_periodically() {
 
 Task<ReplicaScanner::ServerIds> ReplicaScanner::scan_servers() {
   create_expectations();
+  invalidated_ids_.clear();
   ServerIds unlisted_ids;
   std::vector<uint64_t> up_ids;
   for (const auto& [server_id, server] : context_.inventory.servers) {
@@ -41,16 +77,56 @@ Task<ReplicaScanner::ServerIds> ReplicaScanner::scan_servers() {
       up_ids.push_back(server_id);
     }
   }
-  co_await run_for_each(up_ids, kMaxConcurrentListingCount,
-                        std::bind_front(&ReplicaScanner::collect_expectations, this));
+  // The shards that have answered in every pass, by server ID.
+  std::map<uint64_t, std::set<uint64_t>> listed_shards;
+  co_await run_for_each(up_ids, kMaxConcurrentListingCount, [&](uint64_t server_id) -> Task<> {
+    listed_shards[server_id] = co_await collect_expectations(server_id);
+  });
   co_await run_for_each(up_ids, kMaxConcurrentListingCount, [&](uint64_t server_id) -> Task<> {
     const StorageServer& server = context_.inventory.servers.at(server_id);
-    if (const auto listing = co_await repair::list_logs(context_.clients, server.get_descriptor())) {
-      check_replicas(server, *listing);
-      unlisted_ids.erase(server_id);
-    }
+    const Listing listing = co_await list_replicas(server);
+    check_replicas(server, listing);
+    std::erase_if(listed_shards.at(server_id),
+                  [&](uint64_t index) { return !listing.shard_indexes.contains(index); });
   });
+  // Only now have all replicas of a log been compared with each other.
+  const bool had_failed_listing = std::exchange(has_failed_listing_, false);
+  for (auto& [server_id, shard_indexes] : listed_shards) {
+    const StorageServer& server = context_.inventory.servers.at(server_id);
+    const size_t unlisted_count = server.get_descriptor().shard_count() - shard_indexes.size();
+    if (unlisted_count == 0) {
+      unlisted_ids.erase(server_id);
+    } else if (std::cmp_greater(unlisted_count, server.record.status().offline_shards_size())) {
+      has_failed_listing_ = true;
+      if (!had_failed_listing) {
+        log_warning(
+            "storage server did not list its replicas, which count as degraded: server={} shard_count={}",
+            server.get_name(), unlisted_count);
+      }
+    }
+    if (!invalidated_ids_.contains(server_id)) {
+      repair_.set_listed_shards(server_id, std::move(shard_indexes));
+    }
+  }
   co_return unlisted_ids;
+}
+
+Task<ReplicaScanner::Listing> ReplicaScanner::list_replicas(const StorageServer& server) const {
+  std::vector<Task<Result<std::vector<repair::ReplicaSummary>>>> calls;
+  calls.reserve(server.get_descriptor().shard_count());
+  for (uint32_t index = 0; index < server.get_descriptor().shard_count(); ++index) {
+    calls.push_back(repair::list_shard_logs(context_.clients, server.get_descriptor(), index));
+  }
+  const auto results = co_await collect_results(std::move(calls));
+  Listing listing;
+  for (size_t index = 0; index < results.size(); ++index) {
+    if (results[index]) {
+      listing.shard_indexes.insert(index);
+      listing.replicas.insert(listing.replicas.end(), results[index]->begin(), results[index]->end());
+    }
+  }
+  std::ranges::sort(listing.replicas, {}, &repair::ReplicaSummary::log_id);
+  co_return std::move(listing);
 }
 
 void ReplicaScanner::create_expectations() {
@@ -77,11 +153,10 @@ ReplicaScanner::Expectation* ReplicaScanner::find_expectation(uint64_t log_id) {
   return entry == log_ids_.end() || *entry != log_id ? nullptr : &expectations_[entry - log_ids_.begin()];
 }
 
-Task<> ReplicaScanner::collect_expectations(uint64_t server_id) {
+Task<std::set<uint64_t>> ReplicaScanner::collect_expectations(uint64_t server_id) {
   const StorageServer& server = context_.inventory.servers.at(server_id);
-  const Listing listing =
-      (co_await repair::list_logs(context_.clients, server.get_descriptor())).value_or(Listing());
-  for (const repair::ReplicaSummary& replica : listing) {
+  const Listing listing = co_await list_replicas(server);
+  for (const repair::ReplicaSummary& replica : listing.replicas) {
     Expectation* expected = find_expectation(replica.log_id);
     const bool is_expected = expected != nullptr &&
                              replica.membership_number <= expected->membership_number &&
@@ -92,6 +167,7 @@ Task<> ReplicaScanner::collect_expectations(uint64_t server_id) {
       expected->highest_last_position = std::max(replica.last, expected->highest_last_position);
     }
   }
+  co_return listing.shard_indexes;
 }
 
 Task<bool> ReplicaScanner::handle_unexpected_replica(const StorageServer& server,
@@ -101,11 +177,11 @@ Task<bool> ReplicaScanner::handle_unexpected_replica(const StorageServer& server
     co_await remove_if_deleted(server, replica.log_id);
   }
   const auto log = logs_.find_live_log(replica.log_id);
-  if (!log || find_expectation(replica.log_id) == nullptr) {
+  if (log && replica.membership_number > (*log)->record.membership_number()) {
+    co_await adopt_membership(server, replica.log_id);
     co_return false;
   }
-  if (replica.membership_number > (*log)->record.membership_number()) {
-    co_await adopt_membership(server, replica.log_id);
+  if (!log || find_expectation(replica.log_id) == nullptr) {
     co_return false;
   }
   // A rollback has brought back a replica that was removed.
@@ -146,31 +222,22 @@ Task<> ReplicaScanner::adopt_membership(const StorageServer& server, uint64_t lo
   const repair::ReplicaCaller caller(context_.clients, log_id);
   const auto response = co_await caller.call(server.get_descriptor(), wire::kProbe);
   const auto log = logs_.find_live_log(log_id);
-  if (!response || !log) {
-    co_return;
-  }
-  const wire::Membership& membership = response->state().membership();
-  if (membership.number() <= (*log)->record.membership_number() || !wire::validate_membership(membership)) {
-    co_return;
-  }
-  context_.inventory.add_absent_servers(membership);
-  if (logs_.set_membership(**log, membership)) {
-    log_warning("adopted a membership that etcd did not record: log_id={} number={}", log_id,
-                membership.number());
-    repair_.request_repair(log_id);
+  if (response && log && response->state().membership().number() > (*log)->record.membership_number()) {
+    repair_.adopt_membership(**log, response->state().membership());
   }
 }
 
 void ReplicaScanner::check_replicas(const StorageServer& server, const Listing& listing) {
   for (const uint64_t log_id : server.log_ids) {
     const Expectation* expected = find_expectation(log_id);
-    if (expected == nullptr) {
+    if (expected == nullptr || !listing.shard_indexes.contains(server.get_shard_index(log_id))) {
       continue;
     }
     wire::Position& seen_position = context_.inventory.logs.at(log_id).seen_position;
     seen_position = std::max(seen_position, expected->position);
-    const auto replica = std::ranges::lower_bound(listing, log_id, {}, &repair::ReplicaSummary::log_id);
-    const bool is_lagging = replica == listing.end() || replica->log_id != log_id ||
+    const auto replica =
+        std::ranges::lower_bound(listing.replicas, log_id, {}, &repair::ReplicaSummary::log_id);
+    const bool is_lagging = replica == listing.replicas.end() || replica->log_id != log_id ||
                             replica->membership_number < expected->membership_number ||
                             replica->last < expected->position ||
                             replica->trust != wire::REPLICA_TRUST_CONFIRMED;

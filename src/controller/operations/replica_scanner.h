@@ -21,6 +21,13 @@ class ReplicaScanner {
 
   // The future has the servers that a scan, started after this call, could not list.
   Future<ServerIds> request_scan();
+  // For a server that may have missed writes. Its replicas count as current again only after the next scan.
+  void invalidate_listing(uint64_t server_id);
+  // Waits until that scan has ended, or until `deadline`.
+  Task<> wait_for_invalidated_listings(TimePoint deadline);
+  // Scans, and so adopts the memberships that a restored etcd backup lacks. Fails, naming them, if servers
+  // that are neither retired nor declared lost were not listed.
+  Task<Result<>> confirm_memberships();
 
  private:
   // The first four members describe the log at the start of the scan. They spare a healthy replica the
@@ -34,13 +41,19 @@ class ReplicaScanner {
     wire::Position position;
     wire::Position highest_last_position;
   };
-  using Listing = std::vector<repair::ReplicaSummary>;
+  // Of the shards that have answered.
+  struct Listing {
+    std::set<uint64_t> shard_indexes;
+    std::vector<repair::ReplicaSummary> replicas;
+  };
 
   Task<> scan_periodically();
   Task<ServerIds> scan_servers();
   void create_expectations();
   Expectation* find_expectation(uint64_t log_id);
-  Task<> collect_expectations(uint64_t server_id);
+  Task<Listing> list_replicas(const StorageServer& server) const;
+  // Returns the shards that have answered.
+  Task<std::set<uint64_t>> collect_expectations(uint64_t server_id);
   // Returns whether the replica is that of a member.
   Task<bool> handle_unexpected_replica(const StorageServer& server, repair::ReplicaSummary replica);
   Task<> remove_if_deleted(const StorageServer& server, uint64_t log_id);
@@ -53,6 +66,12 @@ class ReplicaScanner {
   std::function<void()> on_unknown_log_;
   std::optional<Future<ServerIds>> requested_scan_;
   Condition scan_requested_;
+  // Since the start of the running or the last scan.
+  ServerIds invalidated_ids_;
+  // The scan that the last invalidation has requested.
+  std::optional<Future<ServerIds>> validating_scan_;
+  // A shard that was online did not answer in the last scan.
+  bool has_failed_listing_ = false;
   // Both have one element for each log, in ascending ID order.
   std::vector<uint64_t> log_ids_;
   std::vector<Expectation> expectations_;

@@ -53,13 +53,16 @@ void ShardRecovery::handle_online_shard(const StorageServer& server, const wire:
                                         ShardState& state) {
   const ShardState previous =
       std::exchange(state, {witness.start_id(), wire::get_generation(witness.durable_counter())});
-  if (state.start_id != previous.start_id &&
-      (server.record.status().untrusted_replica_count() > 0 || state.generation != previous.generation ||
-       previous.offline_time)) {
+  // A shard whose device was stalled returns with the same start.
+  if (state.start_id == previous.start_id && !previous.offline_time) {
+    return;
+  }
+  scanner_.invalidate_listing(server.get_id());
+  if (server.record.status().untrusted_replica_count() > 0 || state.generation != previous.generation ||
+      previous.offline_time) {
     for (const uint64_t log_id : list_shard_logs(server, witness.shard_index())) {
       repair_.request_repair(log_id);
     }
-    scanner_.request_scan();
   }
 }
 

@@ -5,12 +5,14 @@
 #include "controller/operations/storage_admission.h"
 #include "protocol/cluster_id.h"
 #include "protocol/enum_names.h"
+#include "protocol/limits.h"
 #include "protocol/witnesses.h"
 
 namespace handoff::controller {
 namespace {
 
 constexpr Duration kTimeoutCheckInterval = 250ms;
+constexpr Duration kClusterIdDelay = 3 * wire::kReportInterval;
 
 }  // namespace
 
@@ -33,9 +35,14 @@ Task<Result<wire::StorageReportResponse>> StorageRegistry::handle_report(wire::S
   CO_RETURN_IF_ERROR(check_message_size(status));
   CO_RETURN_IF_ERROR(wire::validate_witnesses(status.witnesses(), status.server().shard_count()));
   stored::Cluster& cluster = inventory_.cluster;
-  if (cluster.cluster_id() == 0) {
+  if (cluster.cluster_id() == 0 && (status.cluster_id() != 0 || can_generate_cluster_id())) {
     cluster.set_cluster_id(status.cluster_id() != 0 ? status.cluster_id() : context_.generate_id());
     inventory_.save_record(cluster);
+    inventory_.has_unsynced_cluster_id = true;
+    tasks_.spawn([this]() -> Task<> {
+      co_await inventory_.sync();
+      inventory_.has_unsynced_cluster_id = false;
+    });
   }
   wire::StorageReportResponse response;
   response.set_cluster_id(cluster.cluster_id());
@@ -60,6 +67,19 @@ Task<Result<wire::StorageReportResponse>> StorageRegistry::handle_report(wire::S
     co_await inventory_.sync();
   }
   co_return response;
+}
+
+// A new ID would lock out every node of a cluster whose etcd was lost, or restored from before it had an ID.
+bool StorageRegistry::can_generate_cluster_id() {
+  first_report_time_ = first_report_time_.value_or(get_time());
+  size_t up_count = 0;
+  for (const auto& [server_id, server] : inventory_.servers) {
+    if (!histories_[server_id].has_reported && !server.is_lost) {
+      return false;
+    }
+    up_count += server.is_up() ? 1 : 0;
+  }
+  return up_count >= kReplicaCount && get_time() >= *first_report_time_ + kClusterIdDelay;
 }
 
 void StorageRegistry::record_witnesses(const wire::Witnesses& witnesses) {
@@ -162,8 +182,12 @@ void StorageRegistry::update_state(StorageServer& server) {
   }
   const Duration absence =
       state == v1::NODE_STATE_DOWN ? report_age : shard_recovery_.get_offline_duration(server.get_id());
-  const bool is_lost = server.is_retired() || absence > context_.options.storage_down_timeout ||
-                       (state == v1::NODE_STATE_DOWN && server.record.is_declared_lost());
+  // A damaged shard starts again with an empty engine instead.
+  const bool has_failed_device = std::ranges::any_of(server.record.status().offline_shards(),
+                                                     std::not_fn(&wire::OfflineShard::is_damaged));
+  const bool is_lost =
+      server.is_retired() || absence > context_.options.storage_down_timeout ||
+      ((state == v1::NODE_STATE_DOWN || has_failed_device) && server.record.is_declared_lost());
   // A device that keeps failing is replaced without waiting for the down timeout.
   const bool needs_replacement =
       is_lost || server.record.is_decommissioning() ||
@@ -173,17 +197,21 @@ void StorageRegistry::update_state(StorageServer& server) {
   }
   log_info("storage server state changed: server={} server_id={:x} state={} needs_replacement={}",
            server.get_name(), server.get_id(), wire::get_enum_name(state), needs_replacement);
+  const bool was_up = server.is_up();
   server.state = state;
   server.needs_replacement = needs_replacement;
   server.is_lost = is_lost;
   if (needs_replacement) {
     for (const uint64_t log_id : server.log_ids) {
-      repair_.request_repair(log_id);
+      repair_.request_replacement(log_id, server);
     }
   }
   if (server.is_up()) {
     repair_.retry_repairs();
     scanner_.request_scan();
+  }
+  if (server.is_up() && !was_up) {
+    scanner_.invalidate_listing(server.get_id());
   }
 }
 

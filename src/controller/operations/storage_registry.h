@@ -23,6 +23,8 @@ class StorageRegistry {
     TimePoint last_save_time = get_time();
   };
 
+  // Whether a node that has a cluster ID can no longer be expected to report.
+  bool can_generate_cluster_id();
   static void update_witnesses(StorageServer& server, wire::StorageStatus& status);
   void update_record(StorageServer& server, wire::StorageStatus status);
   void retire_predecessors(const StorageServer& server, wire::StorageReportResponse& response);
@@ -36,6 +38,7 @@ class StorageRegistry {
   ReplicaScanner& scanner_;
   ShardRecovery shard_recovery_{context_, repair_, scanner_};
   std::map<uint64_t, ReportHistory> histories_;
+  std::optional<TimePoint> first_report_time_;
   // Also has the former names of a renamed server.
   std::map<std::string, std::set<uint64_t>> ids_by_name_;
   TaskScope tasks_;

@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "controller/state/failure_domains.h"
 #include "controller/state/layouts.h"
+#include "io/race.h"
 #include "repair/reinstatement.h"
 
 namespace handoff::controller {
@@ -12,31 +13,72 @@ namespace {
 constexpr size_t kMaxConcurrentRepairCount = 64;
 constexpr size_t kMaxConcurrentRebalanceCount = 16;
 
+// The member that is least likely to serve again goes first, because there may be only one spare server.
+const StorageServer* find_member_to_replace(const Inventory& inventory, const stored::Log& log) {
+  const auto get_priority = [&](const StorageServer& server) {
+    return std::tuple(!is_shard_online(server, log.id()), server.is_retired(),
+                      server.record.is_declared_lost(), server.is_lost);
+  };
+  const StorageServer* selected = nullptr;
+  for (const uint64_t server_id : log.member_ids()) {
+    const StorageServer& server = inventory.servers.at(server_id);
+    if (server.needs_replacement && (selected == nullptr || get_priority(server) > get_priority(*selected))) {
+      selected = &server;
+    }
+  }
+  return selected;
+}
+
 }  // namespace
 
 StorageRepair::StorageRepair(const Context& context, LogManager& logs)
-    : context_(context),
-      inventory_(context.inventory),
-      logs_(logs),
-      queues_{make_queue("log repair", kMaxConcurrentRepairCount, kSynchronization),
-              make_queue("replica rebuild", kMaxConcurrentRepairCount, kRebuild),
-              make_queue("replica evacuation", kMaxConcurrentRepairCount, kEvacuation),
-              make_queue("rebalance", kMaxConcurrentRebalanceCount, kRebalance)} {
+    : context_(context), inventory_(context.inventory), logs_(logs) {
   for (const auto& [log_id, log] : inventory_.logs) {
     if (!log.record.next_member_ids().empty() || !log.record.nonmember_ids().empty() ||
-        log.record.has_planned_move()) {
+        log.record.has_planned_move() || !log.record.is_created()) {
       request_repair(log_id);
     }
   }
 }
 
-WorkQueue StorageRepair::make_queue(std::string name, size_t max_concurrency, Stage stage) {
-  return {std::move(name), max_concurrency, 30s, std::bind_front(&StorageRepair::repair_log, this, stage)};
+WorkQueue& StorageRepair::get_queue(QueueKey key) {
+  static constexpr std::array kNames{"log repair", "replica catch-up", "replica rebuild",
+                                     "replica evacuation", "rebalance"};
+  const size_t max_concurrency =
+      key.stage == kRebalance ? kMaxConcurrentRebalanceCount : kMaxConcurrentRepairCount;
+  return queues_
+      .try_emplace(key, kNames.at(key.stage), max_concurrency, 30s,
+                   std::bind_front(&StorageRepair::repair_log, this, key))
+      .first->second;
+}
+
+void StorageRepair::request_replacement(uint64_t log_id, const StorageServer& member) {
+  const Stage stage = is_shard_online(member, log_id) ? kEvacuation : kRebuild;
+  if (const auto entry = active_logs_.find(log_id); entry != active_logs_.end()) {
+    const ActiveLog& active = entry->second;
+    if (active.stage == kCatchUp || (active.stage > stage && active.source_server_id != member.get_id())) {
+      active.cancellation.set_value({});
+    }
+  }
+  request_repair(log_id);
 }
 
 void StorageRepair::retry_repairs() {
-  for (WorkQueue& queue : queues_) {
+  for (auto& [key, queue] : queues_) {
     queue.retry_all();
+  }
+}
+
+void StorageRepair::adopt_membership(Log& log, const wire::Membership& membership) {
+  if (!wire::validate_membership(membership)) {
+    return;
+  }
+  inventory_.add_absent_servers(membership);
+  log.record.set_is_created(true);
+  if (logs_.set_membership(log, membership)) {
+    log_warning("adopted a membership that etcd did not record: log_id={} number={}", log.record.id(),
+                membership.number());
+    request_repair(log.record.id());
   }
 }
 
@@ -70,7 +112,13 @@ bool StorageRepair::is_shedding(uint64_t server_id) const {
 }
 
 bool StorageRepair::is_repairing(uint64_t log_id) const {
-  return std::ranges::any_of(queues_, [&](const WorkQueue& queue) { return queue.contains(log_id); });
+  return std::ranges::any_of(queues_, [&](const auto& entry) { return entry.second.contains(log_id); });
+}
+
+bool StorageRepair::is_listed_replica(uint64_t log_id, uint64_t server_id) const {
+  const auto entry = listed_shards_.find(server_id);
+  return entry != listed_shards_.end() &&
+         entry->second.contains(inventory_.servers.at(server_id).get_shard_index(log_id));
 }
 
 bool StorageRepair::is_healthy_replica(const Log& log, uint64_t server_id) const {
@@ -81,18 +129,25 @@ bool StorageRepair::has_healthy_quorum(const Log& log, const std::set<uint64_t>&
   return wire::has_quorum(build_log_layout(inventory_, log.record.id()).membership(),
                           [&](const auto& server) {
                             return is_healthy_replica(log, server.server_id()) &&
+                                   is_listed_replica(log.record.id(), server.server_id()) &&
                                    !excluded_server_ids.contains(server.server_id());
                           });
 }
 
 v1::ReplicaHealth StorageRepair::compute_health() const {
   v1::ReplicaHealth health;
-  for (const WorkQueue& queue : queues_) {
-    health.set_repairing_log_count(health.repairing_log_count() + queue.size());
+  std::set<uint64_t> repairing_ids;
+  for (const auto& [key, queue] : queues_) {
+    std::ranges::copy_if(queue.list_ids(), std::inserter(repairing_ids, repairing_ids.end()),
+                         [this](uint64_t log_id) { return logs_.find_live_log(log_id).has_value(); });
   }
+  health.set_repairing_log_count(repairing_ids.size());
   const FailureDomains domains(inventory_);
-  const bool are_all_members_up = std::ranges::all_of(inventory_.servers, [](const auto& entry) {
-    return entry.second.is_up() || entry.second.log_ids.empty();
+  const bool are_all_members_up = std::ranges::all_of(inventory_.servers, [this](const auto& entry) {
+    const auto listed = listed_shards_.find(entry.first);
+    return entry.second.log_ids.empty() ||
+           (entry.second.is_up() && listed != listed_shards_.end() &&
+            listed->second.size() == entry.second.get_descriptor().shard_count());
   });
   for (const auto& [log_id, log] : inventory_.logs) {
     if (log.record.is_deleted()) {
@@ -102,12 +157,16 @@ v1::ReplicaHealth StorageRepair::compute_health() const {
     const bool is_misplaced = domains.is_misplaced(log.record);
     health.set_misplaced_log_count(health.misplaced_log_count() + (is_misplaced ? 1 : 0));
     if ((are_all_members_up && log.lagging_server_ids.empty()) ||
-        std::ranges::all_of(log.indexed_server_ids,
-                            [&](uint64_t id) { return is_healthy_replica(log, id); })) {
+        std::ranges::all_of(log.indexed_server_ids, [&](uint64_t id) {
+          return is_healthy_replica(log, id) && is_listed_replica(log_id, id);
+        })) {
       health.set_degraded_log_count(health.degraded_log_count() + (is_misplaced ? 1 : 0));
       continue;
     }
-    if (has_healthy_quorum(log, {})) {
+    health.set_unhealthy_log_count(health.unhealthy_log_count() + 1);
+    // A replica that is not listed makes the log degraded, but does not prove it unavailable.
+    if (wire::has_quorum(build_log_layout(inventory_, log_id).membership(),
+                         [&](const auto& server) { return is_healthy_replica(log, server.server_id()); })) {
       health.set_degraded_log_count(health.degraded_log_count() + 1);
     } else {
       health.set_unavailable_log_count(health.unavailable_log_count() + 1);
@@ -117,52 +176,113 @@ v1::ReplicaHealth StorageRepair::compute_health() const {
 }
 
 Task<Result<>> StorageRepair::run_exclusively(uint64_t log_id, Task<Result<>> task) {
+  const auto reservation = reserved_log_ids_.insert(log_id);
+  const ScopeExit end_reservation([this, reservation] { reserved_log_ids_.erase(reservation); });
   while (!active_logs_.try_emplace(log_id).second) {
+    active_logs_.at(log_id).cancellation.set_value({});
     co_await sleep_for(10ms);
   }
-  const ScopeExit release_log([this, log_id] { active_logs_.erase(log_id); });
+  const ScopeExit unlock_log([this, log_id] { active_logs_.erase(log_id); });
   co_return co_await task;
 }
 
-Task<Result<>> StorageRepair::repair_log(Stage stage, uint64_t log_id) {
-  const auto [active, is_first] = active_logs_.try_emplace(log_id);
+// Only a synchronization, which an event has requested, ends the backoff of another stage.
+void StorageRepair::request_next_stage(uint64_t log_id, QueueKey key) {
+  ActiveLog& active = active_logs_.at(log_id);
+  if (active.stage == kSynchronization || !get_queue(key).contains(log_id)) {
+    active.next_queues.insert(key);
+  }
+}
+
+Task<Result<>> StorageRepair::repair_log(QueueKey key, uint64_t log_id) {
+  if (reserved_log_ids_.contains(log_id)) {
+    co_return make_error(ErrorCode::kUnavailable, "the log is being recovered");
+  }
+  const auto [active, is_first] = active_logs_.try_emplace(log_id, key.stage);
   if (!is_first) {
-    active->second.insert(stage);
+    active->second.next_queues.insert(key);
+    get_queue(key).defer_item(log_id);
     co_return {};
   }
-  Result<> result = co_await run_repair_steps(stage, log_id);
-  const std::set<Stage> next_stages = std::move(active_logs_.extract(active).mapped());
+  Result<> result =
+      co_await race_tasks(run_repair_steps(key.stage, log_id), active->second.cancellation.wait());
+  const ActiveLog ended = std::move(active_logs_.extract(active).mapped());
   const bool is_deleted = !logs_.find_live_log(log_id);
-  if (is_deleted || (!result && !next_stages.contains(kEvacuation))) {
+  if (is_deleted || (!result && key.stage != kCatchUp && !ended.next_queues.contains({kEvacuation}))) {
     shedding_moves_.erase(log_id);
   }
-  for (const Stage next_stage : next_stages) {
-    queues_[next_stage].enqueue(log_id);
+  if (is_deleted) {
+    move_histories_.erase(log_id);
+  }
+  for (const QueueKey next_key : ended.next_queues) {
+    get_queue(next_key).enqueue(log_id);
   }
   co_return is_deleted ? Result<>() : result;
+}
+
+uint64_t StorageRepair::find_lagging_member(Log& log) {
+  for (const uint64_t server_id : log.lagging_server_ids) {
+    const StorageServer& server = inventory_.servers.at(server_id);
+    if (!contains_value(log.indexed_server_ids, server_id) || !is_shard_online(server, log.record.id())) {
+      continue;
+    }
+    // While the others are current, a member that is leaving needs no copy, and may be too slow for one.
+    const bool is_leaving =
+        server.needs_replacement && log.lagging_server_ids.size() == 1 && select_next_move(log);
+    if (!is_leaving) {
+      return server_id;
+    }
+  }
+  return 0;
 }
 
 Task<Result<>> StorageRepair::run_repair_steps(Stage stage, uint64_t log_id) {
   logs_.request_deletion_check(log_id);
   CO_RETURN_IF_ERROR(co_await logs_.create_logs({log_id}));
+  CO_ASSIGN_OR_RETURN(Log * log, logs_.find_live_log(log_id));
+  const bool should_copy = stage == kCatchUp && find_lagging_member(*log) != 0;
   // A failure leaves an untrusted replica, which the synchronization reports.
-  if (const Result<> reinstated = co_await reinstate_replicas(log_id); !reinstated) {
+  if (const Result<> reinstated = co_await reinstate_replicas(log_id, should_copy); !reinstated) {
     log_debug("replicas were not reinstated: log_id={} error={}", log_id, reinstated.error().message);
   }
   CO_ASSIGN_OR_RETURN(const wire::LogLayout layout, co_await get_durable_layout(log_id));
-  if (!layout.membership().next_members().empty()) {
-    CO_RETURN_IF_ERROR(co_await repair::finish_replacement(
-        context_.clients, layout, std::bind_front(&StorageRepair::store_membership, this, log_id, 1)));
+  Result<wire::Membership> membership = layout.membership();
+  if (!membership->next_members().empty()) {
+    membership = co_await repair::finish_replacement(
+        context_.clients, layout, std::bind_front(&StorageRepair::store_membership, this, log_id, 1));
   }
-  Result<> result = co_await synchronize_replicas(log_id);
+  Result<> result =
+      membership ? co_await synchronize_replicas(log_id, should_copy) : Failure(membership.error());
+  CO_ASSIGN_OR_RETURN(log, logs_.find_live_log(log_id));
+  if (const uint64_t lagging_id = find_lagging_member(*log); lagging_id != 0 && !should_copy) {
+    request_next_stage(log_id, {kCatchUp, lagging_id});
+  } else if (lagging_id != 0 && result) {
+    result = make_error(ErrorCode::kUnavailable, "the replica on {} did not catch up",
+                        inventory_.servers.at(lagging_id).get_name());
+  }
+  // A membership that is derived from an outdated one would reuse a number.
+  if (!membership || (!result && result.error().code == ErrorCode::kFailedPrecondition)) {
+    co_await adopt_newer_membership(layout);
+    co_return result;
+  }
+  const bool are_members_current = std::ranges::none_of(
+      log->lagging_server_ids, [&](uint64_t server_id) { return inventory_.servers.at(server_id).is_up(); });
   CO_RETURN_IF_ERROR(check_learners_have_reported(log_id));
   const uint64_t learner_id = co_await find_reusable_learner(log_id);
-  if (result && learner_id == 0) {
+  if (result && are_members_current && learner_id == 0) {
     result = co_await remove_nonmember_replicas(log_id);
   }
   // A member that cannot catch up must not prevent the replacement of another.
   CO_RETURN_IF_ERROR(co_await move_replica(stage, log_id, learner_id));
   co_return result;
+}
+
+Task<> StorageRepair::adopt_newer_membership(wire::LogLayout layout) {
+  const auto membership = co_await repair::find_newer_membership(context_.clients, layout);
+  const auto log = logs_.find_live_log(layout.log_id());
+  if (membership && log && (*log)->record.membership_number() == layout.membership().number()) {
+    adopt_membership(**log, *membership);
+  }
 }
 
 // A new leader sees every server as down until its first report, and would abandon a partial copy.
@@ -193,12 +313,20 @@ Task<Result<>> StorageRepair::store_membership(uint64_t log_id, uint64_t increme
                          "membership changed: log_id={} number={} next_number={}", log_id,
                          log->record.membership_number(), membership.number());
   }
+  for (const wire::StorageServer& server : membership.next_members()) {
+    if (!contains_value(log->indexed_server_ids, server.server_id()) &&
+        inventory_.servers.at(server.server_id()).needs_replacement) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "the destination of a move, {}, was taken out of service during the copy",
+                           server.name());
+    }
+  }
   CO_RETURN_IF_ERROR(logs_.set_membership(*log, membership));
   co_await inventory_.sync();
   co_return {};
 }
 
-Task<Result<>> StorageRepair::reinstate_replicas(uint64_t log_id) {
+Task<Result<>> StorageRepair::reinstate_replicas(uint64_t log_id, bool should_copy) {
   CO_ASSIGN_OR_RETURN(const wire::LogLayout layout, co_await get_durable_layout(log_id));
   repair::AbsentServers absent;
   for (const wire::StorageServer& member : wire::list_servers(layout.membership())) {
@@ -211,47 +339,41 @@ Task<Result<>> StorageRepair::reinstate_replicas(uint64_t log_id) {
       return shard.shard_index() == server.get_shard_index(log_id) && shard.is_damaged() &&
              !shard.is_missing();
     };
-    if (server.is_lost || std::ranges::any_of(server.record.status().offline_shards(), is_corrupt)) {
+    if (std::ranges::any_of(server.record.status().offline_shards(), is_corrupt)) {
       absent.lost_ids.insert(server.get_id());
     }
   }
   co_return co_await repair::reinstate_replicas(
       context_.clients, layout, std::move(absent),
-      std::bind_front(&StorageRepair::store_membership, this, log_id, 2));
+      std::bind_front(&StorageRepair::store_membership, this, log_id, 2), should_copy);
 }
 
-Task<Result<>> StorageRepair::synchronize_replicas(uint64_t log_id) {
+Task<Result<>> StorageRepair::synchronize_replicas(uint64_t log_id, bool should_copy) {
   CO_ASSIGN_OR_RETURN(const wire::LogLayout layout, co_await get_durable_layout(log_id));
-  CO_ASSIGN_OR_RETURN(const auto report, co_await repair::synchronize_log(context_.clients, layout));
+  CO_ASSIGN_OR_RETURN(const auto report,
+                      co_await repair::synchronize_log(context_.clients, layout, should_copy));
   CO_ASSIGN_OR_RETURN(Log* const log, logs_.find_live_log(log_id));
   log->lagging_server_ids = report.failed_server_ids;
-  for (const uint64_t server_id : report.failed_server_ids) {
-    if (const StorageServer& server = inventory_.servers.at(server_id); server.is_up()) {
-      co_return make_error(ErrorCode::kUnavailable, "the replica on {} did not catch up", server.get_name());
-    }
-  }
   co_return {};
 }
 
 Result<std::optional<StorageRepair::StagedMove>> StorageRepair::select_next_move(Log& log) {
   stored::Log& record = log.record;
-  // A member that is not up goes first, because replacing it restores redundancy.
-  for (const bool is_up : {false, true}) {
-    for (const uint64_t server_id : record.member_ids()) {
-      const StorageServer& server = inventory_.servers.at(server_id);
-      if (server.needs_replacement && server.is_up() == is_up) {
-        ASSIGN_OR_RETURN(const uint64_t new_server_id,
-                         select_replacement(inventory_, context_.runtime, log, server_id));
-        return StagedMove{{server_id, new_server_id}, is_up ? kEvacuation : kRebuild};
-      }
-    }
+  const auto history_entry = move_histories_.find(record.id());
+  const MoveHistory history = history_entry == move_histories_.end() ? MoveHistory() : history_entry->second;
+  if (const StorageServer* server = find_member_to_replace(inventory_, record)) {
+    ASSIGN_OR_RETURN(const uint64_t new_server_id,
+                     select_replacement(inventory_, context_.runtime, log, server->get_id(), history));
+    return StagedMove{{server->get_id(), new_server_id},
+                      is_shard_online(*server, record.id()) ? kEvacuation : kRebuild};
   }
-  if (const auto move = select_domain_repair(inventory_, context_.runtime, log)) {
+  if (const auto move = select_domain_repair(inventory_, context_.runtime, log, history)) {
     return StagedMove{*move, kEvacuation};
   }
   if (const auto entry = shedding_moves_.find(record.id()); entry != shedding_moves_.end()) {
     const ReplicaMove move = entry->second;
-    if (is_valid_move(inventory_, log, move) && inventory_.servers.at(move.destination_server_id).is_up()) {
+    if (is_valid_move(inventory_, log, move, history) &&
+        is_shard_online(inventory_.servers.at(move.destination_server_id), record.id())) {
       return StagedMove{move, kEvacuation};
     }
     shedding_moves_.erase(entry);
@@ -261,9 +383,9 @@ Result<std::optional<StorageRepair::StagedMove>> StorageRepair::select_next_move
   }
   const ReplicaMove move{record.planned_move().source_server_id(),
                          record.planned_move().destination_server_id()};
-  if (is_valid_move(inventory_, log, move)) {
+  if (is_valid_move(inventory_, log, move, history)) {
     if (const StorageServer& destination = inventory_.servers.at(move.destination_server_id);
-        !destination.is_up()) {
+        !is_shard_online(destination, record.id())) {
       return make_error(ErrorCode::kUnavailable, "the destination of a move, {}, is down",
                         destination.get_name());
     }
@@ -279,21 +401,31 @@ Task<uint64_t> StorageRepair::find_reusable_learner(uint64_t log_id) {
   auto log = logs_.find_live_log(log_id);
   const auto server_ids = log ? (*log)->record.nonmember_ids() : google::protobuf::RepeatedField<uint64_t>();
   const repair::ReplicaCaller caller(context_.clients, log_id);
+  if (const auto history = move_histories_.find(log_id); history != move_histories_.end()) {
+    history->second.copied_bytes.clear();
+  }
   for (const uint64_t server_id : server_ids) {
     const StorageServer& server = inventory_.servers.at(server_id);
-    if (!server.is_up()) {
+    if (!is_shard_online(server, log_id)) {
       continue;
     }
     const auto response = co_await caller.call(server.get_descriptor(), wire::kProbe);
+    const uint64_t copied_bytes =
+        response && response->has_state()
+            ? co_await repair::fetch_live_bytes(context_.clients, server.get_descriptor(), log_id)
+            : 0;
     log = logs_.find_live_log(log_id);
     if (!log || !response || response->status() != wire::LOG_STATUS_UNKNOWN_LOG ||
         response->state().membership().number() != (*log)->record.membership_number()) {
       continue;
     }
+    MoveHistory& history = move_histories_[log_id];
+    history.copied_bytes[server_id] = copied_bytes;
     if (const auto move = select_next_move(**log).value_or(std::nullopt);
         move && (move->destination_server_id == server_id ||
                  (inventory_.servers.at(move->source_server_id).needs_replacement &&
-                  is_valid_move(inventory_, **log, {move->source_server_id, server_id})))) {
+                  !history.failed_server_ids.contains(server_id) &&
+                  is_valid_move(inventory_, **log, {move->source_server_id, server_id}, history)))) {
       co_return server_id;
     }
   }
@@ -304,10 +436,11 @@ Task<Result<>> StorageRepair::move_replica(Stage stage, uint64_t log_id, uint64_
   CO_ASSIGN_OR_RETURN(Log* const log, logs_.find_live_log(log_id));
   CO_ASSIGN_OR_RETURN(std::optional<StagedMove> move, select_next_move(*log));
   if (!move) {
+    move_histories_.erase(log_id);
     co_return {};
   }
   if (move->stage != stage) {
-    active_logs_.at(log_id).insert(move->stage);
+    request_next_stage(log_id, {move->stage});
     co_return {};
   }
   if (learner_id != 0) {
@@ -325,10 +458,17 @@ Task<Result<>> StorageRepair::move_replica(Stage stage, uint64_t log_id, uint64_
     --destination.learner_count;
     destination.learner_bytes -= log_bytes;
   });
+  active_logs_.at(log_id).source_server_id = move->source_server_id;
+  // A move that is cancelled counts as failed too. Once every choice has failed, all are tried again.
+  std::set<uint64_t>& failed_ids = move_histories_[log_id].failed_server_ids;
+  if (!failed_ids.insert(destination.get_id()).second) {
+    failed_ids = {destination.get_id()};
+  }
   CO_ASSIGN_OR_RETURN(const wire::LogLayout layout, co_await get_durable_layout(log_id));
   CO_RETURN_IF_ERROR(co_await repair::replace_member(
       context_.clients, layout, move->source_server_id, destination.get_descriptor(),
       std::bind_front(&StorageRepair::store_membership, this, log_id, 1)));
+  move_histories_.erase(log_id);
   log_info("replica moved: log_id={} source={} destination={}", log_id,
            inventory_.servers.at(move->source_server_id).get_name(), destination.get_name());
   request_repair(log_id);
@@ -339,12 +479,12 @@ Task<Result<>> StorageRepair::move_replica(Stage stage, uint64_t log_id, uint64_
 Task<Result<>> StorageRepair::remove_nonmember_replicas(uint64_t log_id) {
   CO_ASSIGN_OR_RETURN(Log * log, logs_.find_live_log(log_id));
   const stored::Log record = log->record;
+  const wire::LogLayout layout = build_log_layout(inventory_, log_id);
   google::protobuf::RepeatedField<uint64_t> remaining_ids;
   for (const uint64_t server_id : record.nonmember_ids()) {
     const StorageServer& server = inventory_.servers.at(server_id);
-    if (server.is_up()) {
-      CO_RETURN_IF_ERROR(co_await repair::remove_replica(context_.clients, server.get_descriptor(), log_id,
-                                                         record.membership_number()));
+    if (is_shard_online(server, log_id)) {
+      CO_RETURN_IF_ERROR(co_await repair::retire_replica(context_.clients, layout, server.get_descriptor()));
     } else if (!server.record.status().is_quarantined()) {
       remaining_ids.Add(server_id);
     }

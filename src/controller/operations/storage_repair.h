@@ -10,10 +10,19 @@ class StorageRepair {
  public:
   StorageRepair(const Context& context, LogManager& logs);
 
-  void request_repair(uint64_t log_id) { queues_[kSynchronization].enqueue(log_id); }
+  void request_repair(uint64_t log_id) { get_queue({kSynchronization}).enqueue(log_id); }
+  // For a member that has come to need a replacement. It cancels the less urgent work on the log.
+  void request_replacement(uint64_t log_id, const StorageServer& member);
   void retry_repairs();
-  // Runs `task` while no stage runs on the log. The caller must request a repair afterwards.
+  // Cancels the stage that runs on the log, and runs `task` before any other. The caller must request a
+  // repair afterwards.
   Task<Result<>> run_exclusively(uint64_t log_id, Task<Result<>> task);
+  // Records a membership that storage has and a restored etcd backup lacks.
+  void adopt_membership(Log& log, const wire::Membership& membership);
+  // Only the replicas on these shards can count as current. A new term has none.
+  void set_listed_shards(uint64_t server_id, std::set<uint64_t> shard_indexes) {
+    listed_shards_[server_id] = std::move(shard_indexes);
+  }
   // Returns the number of replicas that will move. It replaces the moves that have not started.
   size_t start_rebalance();
   // Each move is attempted once.
@@ -29,29 +38,54 @@ class StorageRepair {
  private:
   // In descending urgency. Each has a queue of its own, so that none waits for a less urgent one.
   enum Stage {
-    // Everything except moves.
+    // Everything except copies.
     kSynchronization,
+    // Copies to a member that lags. Each server has its own queue, so that a slow one delays no other.
+    kCatchUp,
     // Replaces a member that is lost.
     kRebuild,
     // Moves a replica off a server that is decommissioned, filling or in the domain of another member.
     kEvacuation,
     kRebalance,
-    kStageCount,
   };
 
   struct StagedMove : ReplicaMove {
     Stage stage;
   };
 
-  WorkQueue make_queue(std::string name, size_t max_concurrency, Stage stage);
+  struct QueueKey {
+    Stage stage;
+    // The lagging member of kCatchUp.
+    uint64_t server_id = 0;
+
+    friend auto operator<=>(const QueueKey&, const QueueKey&) = default;
+  };
+
+  struct ActiveLog {
+    // Absent for the task of run_exclusively.
+    std::optional<Stage> stage;
+    // The member that a running move replaces.
+    uint64_t source_server_id = 0;
+    Future<Result<>> cancellation{};
+    // The log is enqueued there when the work ends.
+    std::set<QueueKey> next_queues{};
+  };
+
+  WorkQueue& get_queue(QueueKey key);
+  void request_next_stage(uint64_t log_id, QueueKey key);
+  bool is_listed_replica(uint64_t log_id, uint64_t server_id) const;
+  // Whether nothing shows that the replica is absent or lags.
   bool is_healthy_replica(const Log& log, uint64_t server_id) const;
-  Task<Result<>> repair_log(Stage stage, uint64_t log_id);
+  // Returns a member that needs a catch-up now, or 0.
+  uint64_t find_lagging_member(Log& log);
+  Task<Result<>> repair_log(QueueKey key, uint64_t log_id);
   Task<Result<>> run_repair_steps(Stage stage, uint64_t log_id);
+  Task<> adopt_newer_membership(wire::LogLayout layout);
   Result<> check_learners_have_reported(uint64_t log_id);
   Task<Result<wire::LogLayout>> get_durable_layout(uint64_t log_id);
   Task<Result<>> store_membership(uint64_t log_id, uint64_t increment, wire::Membership membership);
-  Task<Result<>> reinstate_replicas(uint64_t log_id);
-  Task<Result<>> synchronize_replicas(uint64_t log_id);
+  Task<Result<>> reinstate_replicas(uint64_t log_id, bool should_copy);
+  Task<Result<>> synchronize_replicas(uint64_t log_id, bool should_copy);
   Result<std::optional<StagedMove>> select_next_move(Log& log);
   // Returns the server of a learner that can serve the log's next move, or 0.
   Task<uint64_t> find_reusable_learner(uint64_t log_id);
@@ -62,9 +96,14 @@ class StorageRepair {
   Inventory& inventory_;
   LogManager& logs_;
   MovePlan shedding_moves_;
-  // The logs on which a stage is running. The value has the stages that are enqueued when it ends.
-  std::map<uint64_t, std::set<Stage>> active_logs_;
-  std::array<WorkQueue, kStageCount> queues_;
+  std::map<uint64_t, MoveHistory> move_histories_;
+  // The key is the server's ID.
+  std::map<uint64_t, std::set<uint64_t>> listed_shards_;
+  // The logs on which a stage or the task of run_exclusively is running.
+  std::map<uint64_t, ActiveLog> active_logs_;
+  // One element for each call of run_exclusively.
+  std::multiset<uint64_t> reserved_log_ids_;
+  std::map<QueueKey, WorkQueue> queues_;
 };
 
 }  // namespace handoff::controller

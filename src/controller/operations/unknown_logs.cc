@@ -34,6 +34,8 @@ Task<bool> collect_unknown_logs(const Context& context, const StorageServer& ser
     }
     UnknownLog& log = logs[replica.log_id];
     log.layout.set_log_id(replica.log_id);
+    log.holder_ids.insert(server.get_id());
+    log.has_voter |= response->status() == wire::LOG_STATUS_OK;
     if (response->state().membership().number() > log.layout.membership().number()) {
       *log.layout.mutable_membership() = response->state().membership();
     }
@@ -61,8 +63,13 @@ Task<LogSearch> search_unknown_logs(const Context& context) {
       searched_ids.insert(server_id);
     }
   });
-  for (const auto& [log_id, log] : search.logs) {
+  for (auto& [log_id, log] : search.logs) {
     inventory.add_absent_servers(log.layout.membership());
+    log.can_regain_quorum = wire::has_quorum(log.layout.membership(), [&](const wire::StorageServer& member) {
+      const uint64_t server_id = member.server_id();
+      return searched_ids.contains(server_id) ? log.holder_ids.contains(server_id)
+                                              : !inventory.servers.at(server_id).is_retired();
+    });
   }
   std::vector<std::string> unsearched_names;
   for (const auto& [server_id, server] : inventory.servers) {

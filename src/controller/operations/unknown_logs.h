@@ -9,6 +9,11 @@ struct UnknownLog {
   // With the highest-numbered membership of any replica.
   wire::LogLayout layout;
   stored::LogLabel label;
+  // Some replica is not quarantined.
+  bool has_voter = false;
+  // The servers that have a replica, or that are not retired and were not searched, form a quorum.
+  bool can_regain_quorum = false;
+  std::set<uint64_t> holder_ids;
 };
 
 // The key is the log's ID.

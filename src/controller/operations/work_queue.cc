@@ -33,6 +33,9 @@ Task<> WorkQueue::process_item(uint64_t id, Item& item) {
     item.is_requested = false;
     const Result<> result = co_await handler_(id);
     slot.reset();
+    if (std::exchange(item.is_deferred, false) && !item.is_requested) {
+      co_await item.requested.wait();
+    }
     if (result) {
       continue;
     }

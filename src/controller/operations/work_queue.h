@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <ranges>
 
 #include "common/result.h"
 #include "io/sync.h"
@@ -23,13 +24,17 @@ class WorkQueue {
   // Also ends the backoff of `id`.
   void enqueue(uint64_t id);
   void retry_all();
+  // For the handler of `id`: after its successful return, the ID keeps its backoff and waits for enqueue.
+  void defer_item(uint64_t id) { items_.at(id).is_deferred = true; }
 
   bool contains(uint64_t id) const { return items_.contains(id); }
+  auto list_ids() const { return std::views::keys(items_); }
   size_t size() const { return items_.size(); }
 
  private:
   struct Item {
     bool is_requested = true;
+    bool is_deferred = false;
     Condition requested;
   };
 

@@ -83,6 +83,8 @@ class Inventory {
   // A search of the servers in this term has found no log whose record is missing, and no scan has seen one
   // since. Until then, the records may be those of an old backup.
   bool is_complete = false;
+  // cluster.cluster_id is not yet in etcd, so no node may adopt it.
+  bool has_unsynced_cluster_id = false;
 
   MacAddressIndex mac_addresses;
   // Has the default policy.

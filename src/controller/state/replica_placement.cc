@@ -37,6 +37,11 @@ Fullness classify_fullness(const StorageServer& server, double live_fraction) {
   return live_fraction > kFillingFraction ? Fullness::kFilling : Fullness::kNormal;
 }
 
+uint64_t subtract_copied_bytes(uint64_t log_bytes, const MoveHistory& history, const StorageServer& server) {
+  const auto entry = history.copied_bytes.find(server.get_id());
+  return log_bytes - std::min(log_bytes, entry == history.copied_bytes.end() ? 0 : entry->second);
+}
+
 std::vector<uint64_t> list_peer_ids(const stored::Log& log, uint64_t server_id) {
   std::vector<uint64_t> peer_ids(log.member_ids().begin(), log.member_ids().end());
   std::erase(peer_ids, server_id);
@@ -121,9 +126,9 @@ class ServerSelector {
   template <typename Predicate>
   const StorageServer* select_server(std::span<const uint64_t> peer_ids, uint64_t log_bytes,
                                      Predicate is_allowed) const {
-    constexpr std::tuple kNoDrawback(size_t{0}, false, Fullness::kNormal);
+    constexpr std::tuple kNoDrawback(size_t{0}, std::pair(false, false), Fullness::kNormal);
     const StorageServer* best_server = nullptr;
-    std::tuple<std::tuple<size_t, bool, Fullness>, size_t, double> best_rank;
+    std::tuple<std::tuple<size_t, std::pair<bool, bool>, Fullness>, size_t, double> best_rank;
     size_t sampled_count = 0;
     auto entry = select_sample_start();
     for (size_t index = 0; index < inventory_.servers.size(); ++index, ++entry) {
@@ -133,7 +138,8 @@ class ServerSelector {
           !is_allowed(server)) {
         continue;
       }
-      const std::tuple drawbacks(domains_.count_conflicts(server, peer_ids), !server.is_up(),
+      const std::tuple drawbacks(domains_.count_conflicts(server, peer_ids),
+                                 std::pair(!server.is_up(), !server.record.status().offline_shards().empty()),
                                  get_fullness(server, log_bytes));
       // The random fraction varies the replica sets, so that many servers share a rebuild.
       const double random_fraction = runtime_.generate_random() % 1024 / 1024.0;
@@ -151,18 +157,26 @@ class ServerSelector {
     return best_server;
   }
 
-  // The replacement is up, satisfies is_allowed, and shares its domain with no more members than the old one.
+  // The replacement is in service, satisfies is_allowed, and shares its domain with no more members than the
+  // old one. A server in avoided_ids is selected only if there is no other.
   template <typename Predicate>
-  const StorageServer* select_replacement(const Log& log, uint64_t old_server_id,
-                                          Predicate is_allowed) const {
+  const StorageServer* select_replacement(const Log& log, uint64_t old_server_id, Predicate is_allowed,
+                                          const std::set<uint64_t>& avoided_ids = {}) const {
     const std::vector<uint64_t> member_ids = list_member_ids(log.record);
     const std::vector<uint64_t> peer_ids = list_peer_ids(log.record, old_server_id);
     const size_t max_conflict_count =
         domains_.count_conflicts(inventory_.servers.at(old_server_id), peer_ids);
-    return select_server(peer_ids, estimate_log_bytes(inventory_, log), [&](const StorageServer& server) {
-      return server.is_up() && !contains_value(member_ids, server.get_id()) && is_allowed(server) &&
+    const auto is_possible = [&](const StorageServer& server) {
+      return is_shard_online(server, log.record.id()) && !server.needs_replacement &&
+             !contains_value(member_ids, server.get_id()) && is_allowed(server) &&
              domains_.count_conflicts(server, peer_ids) <= max_conflict_count;
+    };
+    const uint64_t log_bytes = estimate_log_bytes(inventory_, log);
+    const StorageServer* preferred = select_server(peer_ids, log_bytes, [&](const StorageServer& server) {
+      return !avoided_ids.contains(server.get_id()) && is_possible(server);
     });
+    return preferred != nullptr || avoided_ids.empty() ? preferred
+                                                       : select_server(peer_ids, log_bytes, is_possible);
   }
 
  private:
@@ -244,6 +258,12 @@ void add_balancing_moves(const Inventory& inventory, ServerSelector& selector, P
 
 }  // namespace
 
+bool is_shard_online(const StorageServer& server, uint64_t log_id) {
+  return server.is_up() &&
+         std::ranges::count(server.record.status().offline_shards(), server.get_shard_index(log_id),
+                            &wire::OfflineShard::shard_index) == 0;
+}
+
 Result<std::vector<uint64_t>> select_replica_set(const Inventory& inventory, Runtime& runtime) {
   const ServerSelector selector(inventory, runtime, Purpose::kNewLog);
   const FailureDomains& domains = selector.get_domains();
@@ -299,7 +319,7 @@ uint64_t estimate_log_bytes(const Inventory& inventory, const Log& log) {
 }
 
 Result<uint64_t> select_replacement(const Inventory& inventory, Runtime& runtime, const Log& log,
-                                    uint64_t old_server_id) {
+                                    uint64_t old_server_id, const MoveHistory& history) {
   const ServerSelector selector(inventory, runtime, Purpose::kReplacement);
   const StorageServer& old_server = inventory.servers.at(old_server_id);
   // A replica that filled its destination would stop every disk there. In a pool of equal servers, the
@@ -308,10 +328,13 @@ Result<uint64_t> select_replacement(const Inventory& inventory, Runtime& runtime
       std::max(kNearlyFullFraction, compute_highest_live_fraction(inventory, log.record));
   const uint64_t log_bytes = estimate_log_bytes(inventory, log);
   const auto has_space = [&](const StorageServer& server) {
-    return log_bytes == 0 || (!server.record.status().is_full() &&
-                              selector.compute_live_fraction(server, log_bytes) <= max_live_fraction);
+    return log_bytes == 0 ||
+           (!server.record.status().is_full() &&
+            selector.compute_live_fraction(server, subtract_copied_bytes(log_bytes, history, server)) <=
+                max_live_fraction);
   };
-  const StorageServer* server = selector.select_replacement(log, old_server_id, has_space);
+  const StorageServer* server =
+      selector.select_replacement(log, old_server_id, has_space, history.failed_server_ids);
   if (server == nullptr) {
     return make_error(
         ErrorCode::kFailedPrecondition,
@@ -321,8 +344,8 @@ Result<uint64_t> select_replacement(const Inventory& inventory, Runtime& runtime
   return server->get_id();
 }
 
-std::optional<ReplicaMove> select_domain_repair(const Inventory& inventory, Runtime& runtime,
-                                                const Log& log) {
+std::optional<ReplicaMove> select_domain_repair(const Inventory& inventory, Runtime& runtime, const Log& log,
+                                                const MoveHistory& history) {
   if (!FailureDomains(inventory).is_misplaced(log.record)) {
     return std::nullopt;
   }
@@ -340,19 +363,22 @@ std::optional<ReplicaMove> select_domain_repair(const Inventory& inventory, Runt
     const size_t conflict_count = domains.count_conflicts(inventory.servers.at(member_id), peer_ids);
     const auto is_improvement = [&](const StorageServer& server) {
       return domains.count_conflicts(server, peer_ids) < conflict_count &&
-             selector.get_fullness(server, log_bytes) != Fullness::kNearlyFull;
+             selector.get_fullness(server, subtract_copied_bytes(log_bytes, history, server)) !=
+                 Fullness::kNearlyFull;
     };
-    if (const StorageServer* destination = selector.select_replacement(log, member_id, is_improvement)) {
+    if (const StorageServer* destination =
+            selector.select_replacement(log, member_id, is_improvement, history.failed_server_ids)) {
       return ReplicaMove{member_id, destination->get_id()};
     }
   }
   return std::nullopt;
 }
 
-bool is_valid_move(const Inventory& inventory, const Log& log, const ReplicaMove& move) {
+bool is_valid_move(const Inventory& inventory, const Log& log, const ReplicaMove& move,
+                   const MoveHistory& history) {
   const StorageServer& destination = inventory.servers.at(move.destination_server_id);
-  const double live_bytes =
-      destination.get_live_bytes() + destination.learner_bytes + estimate_log_bytes(inventory, log);
+  const double live_bytes = destination.get_live_bytes() + destination.learner_bytes +
+                            subtract_copied_bytes(estimate_log_bytes(inventory, log), history, destination);
   const FailureDomains domains(inventory);
   const std::vector<uint64_t> peer_ids = list_peer_ids(log.record, move.source_server_id);
   return classify_fullness(destination, live_bytes / get_capacity_bytes(destination)) !=

@@ -19,6 +19,17 @@ struct ReplicaMove {
   uint64_t destination_server_id = 0;
 };
 
+// What the unfinished attempts to move a replica of one log have left.
+struct MoveHistory {
+  // They are the last choice.
+  std::set<uint64_t> failed_server_ids;
+  // The part of the log that a learner already has, by server ID.
+  std::map<uint64_t, uint64_t> copied_bytes;
+};
+
+// Whether the server is up, and its shard for log_id is not offline.
+bool is_shard_online(const StorageServer& server, uint64_t log_id);
+
 // Returns kReplicaCount server IDs. It includes one server that is down only if there is no alternative.
 Result<std::vector<uint64_t>> select_replica_set(const Inventory& inventory, Runtime& runtime);
 
@@ -32,13 +43,15 @@ uint64_t estimate_log_bytes(const Inventory& inventory, const Log& log);
 
 // Returns a server that is up and can replace the member old_server_id.
 Result<uint64_t> select_replacement(const Inventory& inventory, Runtime& runtime, const Log& log,
-                                    uint64_t old_server_id);
+                                    uint64_t old_server_id, const MoveHistory& history = {});
 
 // Returns a move that leaves fewer replicas of `log` in one failure domain, if there is one.
-std::optional<ReplicaMove> select_domain_repair(const Inventory& inventory, Runtime& runtime, const Log& log);
+std::optional<ReplicaMove> select_domain_repair(const Inventory& inventory, Runtime& runtime, const Log& log,
+                                                const MoveHistory& history = {});
 
 // Whether a move that was planned earlier is still possible, once its destination is up.
-bool is_valid_move(const Inventory& inventory, const Log& log, const ReplicaMove& move);
+bool is_valid_move(const Inventory& inventory, const Log& log, const ReplicaMove& move,
+                   const MoveHistory& history = {});
 
 // At most one move for each log. The key is the log ID.
 using MovePlan = std::map<uint64_t, ReplicaMove>;

@@ -12,7 +12,7 @@ ControllerTest::ControllerTest(FleetOptions options)
     : simulation(options.seed),
       controllers(simulation, 2, true),
       storage(simulation, {.server_count = options.server_count,
-                           .shard_count = 1,
+                           .shard_count = options.shard_count,
                            .has_identities = true,
                            .controller_addresses = controllers.get_addresses()}) {
   options.vm_memory_capacities.resize(options.host_count);
@@ -146,6 +146,9 @@ ControllerTest::Chunks ControllerTest::export_volume(const std::string& request_
        get_value(simulation.run(controllers.call_leader("ExportVolume", {request})))) {
     v1::DataChunk chunk;
     chunk.ParseFromString(message);
+    if (chunk.data().empty()) {
+      continue;
+    }
     const bool is_adjacent =
         !chunks.empty() && chunks.rbegin()->first + chunks.rbegin()->second.size() == chunk.offset();
     (is_adjacent ? chunks.rbegin()->second : chunks[chunk.offset()]) += chunk.data();

@@ -17,6 +17,8 @@ struct FleetOptions {
   uint64_t seed = 1;
   // By host index. The other hosts have no limit.
   std::vector<uint64_t> vm_memory_capacities;
+  // Of each storage server.
+  size_t shard_count = 1;
 };
 
 // Production controllers, hosts and storage servers. Host i is "host-i" and has the label rack=<i / 2>.

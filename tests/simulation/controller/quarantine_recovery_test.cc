@@ -71,12 +71,14 @@ TEST_F(QuarantineRecoveryTest, RestartedHostWitnessesTheRollbackOfAllServersAndE
   EXPECT_THAT(refused.error().message, testing::HasSubstr("QUARANTINED"));
 }
 
-TEST_F(QuarantineRecoveryTest, DownTimeoutEndsTheWait) {
+TEST_F(QuarantineRecoveryTest, DownTimeoutDoesNotGiveUpTheReplicaThatKnowsMore) {
   roll_back_unwitnessed(false);
-  simulation.run_for(9min);
+  simulation.run_for(11min);
   EXPECT_FALSE(take_over_disk());
-  simulation.run_for(1min);
+  storage.restart_server(1);
+  simulation.run_for(1s);
   EXPECT_OK(take_over_disk());
+  expect_intact_disk();
 }
 
 TEST_F(QuarantineRecoveryTest, OperatorEndsTheWaitAndTheReturningReplicaAgrees) {
@@ -84,11 +86,34 @@ TEST_F(QuarantineRecoveryTest, OperatorEndsTheWaitAndTheReturningReplicaAgrees) 
   EXPECT_TRUE(is_refused("DeclareStorageServerLost", "name: 'storage-0'", ErrorCode::kFailedPrecondition,
                          "has reported"));
   call("DeclareStorageServerLost", "name: 'storage-1'");
-  simulation.run_for(1s);
+  simulation.run_for(1min);
+  EXPECT_FALSE(take_over_disk());
+  const auto plan = call<v1::StorageRecovery>("RecoverStorage");
+  ASSERT_EQ(plan.lossy_log_count(), 1);
+  EXPECT_EQ(plan.logs(0).subject(), "disk data");
+  EXPECT_EQ(plan.logs(0).data_loss(), v1::DATA_LOSS_POSSIBLE);
+  EXPECT_EQ(plan.recovered_log_count(), 0);
+  EXPECT_EQ(call<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true").recovered_log_count(), 2);
   ASSERT_OK_AND_ASSIGN(attachment, take_over_disk());
   block.assign(4096, 'a');
   storage.restart_server(1);
   expect_intact_disk();
+}
+
+TEST_F(QuarantineRecoveryTest, CorruptLastBatchBesideADestroyedMemberIsNotReadAsOlderData) {
+  storage.get_node(2).kill();
+  write_block('b');
+  hosts[0].get_node().cut_power();
+  for (Node* node : storage.get_nodes()) {
+    node->cut_power();
+  }
+  std::ranges::for_each(controllers.get_nodes(), &Node::restart);
+  ASSERT_GT(storage.get_node(0).get_disk().corrupt_pattern(block), 0);
+  storage.get_node(1).get_disk().wipe();
+  std::ranges::for_each(storage.get_nodes(), &Node::restart);
+  simulation.run_for(1min);
+  EXPECT_FALSE(take_over_disk());
+  EXPECT_EQ(call<v1::StorageRecovery>("RecoverStorage").lossy_log_count(), 1);
 }
 
 TEST_F(QuarantineRecoveryTest, RunningOwnerContinuesOnTwoServersAfterAPowerLossWithoutControllers) {

@@ -4,10 +4,10 @@
 
 namespace handoff::sim {
 
-// Three servers, so that no replica can move, and one disk that host-0 has attached and written.
+// One disk that host-0 has attached and written. By default three servers, so that no replica can move.
 class StoragePoolTest : public ControllerTest {
  protected:
-  StoragePoolTest() : ControllerTest({.host_count = 2}) {
+  explicit StoragePoolTest(FleetOptions options = {.host_count = 2}) : ControllerTest(std::move(options)) {
     call("CreateDisk", "name: 'data' size: 1048576");
     attachment = call<v1::Attachment>("AttachDisk", "name: 'data' host: 'host-0'");
     write_block('a');
@@ -31,13 +31,19 @@ class StoragePoolTest : public ControllerTest {
     storage.get_node(index).restart();
   }
 
+  [[nodiscard]] testing::AssertionResult wait_until_healthy(Duration timeout = 60s) {
+    const auto is_healthy = [&] {
+      const v1::ReplicaHealth health = get_health();
+      return health.degraded_log_count() + health.unavailable_log_count() + health.repairing_log_count() == 0;
+    };
+    return wait_until(is_healthy, timeout) ? testing::AssertionSuccess()
+                                           : testing::AssertionFailure() << get_health().DebugString();
+  }
+
   // Expects three identical, confirmed replicas with the last block. It detaches the disk.
   void expect_intact_disk() {
     simulation.run_for(3s);
-    ASSERT_TRUE(wait_until([&] {
-      const v1::ReplicaHealth health = get_health();
-      return health.degraded_log_count() + health.unavailable_log_count() + health.repairing_log_count() == 0;
-    })) << get_health().DebugString();
+    ASSERT_TRUE(wait_until_healthy());
     call("DetachDisk", "name: 'data'");
     EXPECT_THAT(call<v1::StorageVerification>("VerifyStorage").problems(), testing::IsEmpty());
     EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));

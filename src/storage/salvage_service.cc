@@ -1,0 +1,172 @@
+#include "storage/salvage_service.h"
+
+#include "common/log.h"
+#include "common/ranges.h"
+#include "protocol/extents.h"
+#include "storage/exported_tail.h"
+#include "storage/peer_methods.h"
+#include "storage/record_codec.h"
+
+namespace handoff::storage {
+namespace {
+
+// A request starts no page or extent after this time.
+constexpr Duration kMaxRequestDuration = 1s;
+
+// Returns the parts of `page` that are intact copies of `lost`.
+engine::ExtentData select_version(const engine::ExtentData& page, const engine::VersionedExtent& lost) {
+  const Buffer payload = concatenate_buffers(page.payload);
+  engine::ExtentData selected;
+  uint64_t payload_offset = 0;
+  for (const engine::VersionedExtent& extent : page.extents) {
+    const ByteRange part = intersect_ranges(extent.range, lost.range);
+    if (extent.kind == ExtentKind::kData && extent.sequence == lost.sequence && part.length > 0) {
+      selected.extents.push_back({part, extent.kind, extent.sequence});
+      selected.payload.push_back(
+          payload.slice(payload_offset + part.offset - extent.range.offset, part.length));
+    }
+    payload_offset += get_data_size({&extent, 1});
+  }
+  return selected;
+}
+
+// Reads one export of the former member, which begins at the first lost extent.
+class Salvage {
+ public:
+  Salvage(ShardContext& context, const Replica& replica, wire::StorageServer source)
+      : context_(context), replica_(replica), source_(std::move(source)) {}
+
+  Task<Result<>> restore_extent(engine::VersionedExtent lost) {
+    if (!snapshot_) {
+      wire::BeginExportRequest request;
+      request.set_log_id(replica_.get_log_id());
+      CO_ASSIGN_OR_RETURN(auto reply, co_await call_source(wire::kBeginExport, request));
+      snapshot_ = std::move(reply.message);
+    }
+    if (lost.sequence <= snapshot_->committed().sequence()) {
+      co_return co_await copy_applied_version(lost);
+    }
+    co_return lost.sequence <= snapshot_->last().sequence() ? co_await copy_tail_version(lost) : Result<>();
+  }
+
+  Task<> end_export() {
+    if (snapshot_) {
+      wire::EndExportRequest request;
+      request.set_export_id(snapshot_->export_id());
+      // If the call fails, the export expires.
+      std::ignore = co_await call_source(wire::kEndExport, request);
+    }
+  }
+
+ private:
+  template <typename Request, typename Response>
+  Task<Result<rpc::Reply<Response>>> call_source(const rpc::Method<Request, Response>& method,
+                                                 Request request) {
+    return context_.call_peer(source_, replica_.get_log_id(), method, std::move(request),
+                              wire::TRAFFIC_CLASS_REPAIR);
+  }
+
+  Task<Result<>> copy_applied_version(engine::VersionedExtent lost) {
+    wire::ReadExportPageRequest request;
+    request.set_export_id(snapshot_->export_id());
+    request.set_after_sequence(lost.sequence - 1);
+    request.set_traffic_class(wire::TRAFFIC_CLASS_REPAIR);
+    request.set_max_data_size(lost.range.length);
+    for (request.set_offset(lost.range.offset); request.offset() < lost.range.end();) {
+      CO_ASSIGN_OR_RETURN(const auto reply, co_await call_source(wire::kReadExportPage, request));
+      CO_ASSIGN_OR_RETURN(const engine::ExtentData page, decode_page(reply));
+      CO_RETURN_IF_ERROR(co_await store_version(page, lost, wire::decode_position(snapshot_->committed())));
+      request.set_offset(std::max(reply.message.next_offset(), request.offset() + kSectorSize));
+    }
+    co_return {};
+  }
+
+  Task<Result<>> copy_tail_version(engine::VersionedExtent lost) {
+    if (tail_.empty()) {
+      CO_ASSIGN_OR_RETURN(tail_,
+                          co_await fetch_exported_tail(context_, replica_.get_log_id(), source_, *snapshot_));
+    }
+    const engine::Record& record = tail_.at(lost.sequence - snapshot_->committed().sequence() - 1);
+    const engine::RecordHeader& header = record.header;
+    engine::ExtentData data{.payload = {record.payload}};
+    for (const Extent& extent : header.extents) {
+      data.extents.push_back({extent.range, extent.kind, header.position.sequence});
+    }
+    co_return co_await store_version(std::move(data), lost, header.position);
+  }
+
+  // `data` is as of source_position. After a fork, an equal sequence is another record.
+  Task<Result<>> store_version(engine::ExtentData data, engine::VersionedExtent lost,
+                               wire::Position source_position) {
+    engine::ExtentData selected = select_version(data, lost);
+    const AppliedHistory history{replica_.get_log().applied, replica_.get_log().epoch_ends};
+    if (selected.extents.empty() || history.excludes_position(source_position)) {
+      co_return {};
+    }
+    // Version 0.1 did not detect forks, and a lost extent may stand for a conflict between their branches.
+    const bool may_be_conflict =
+        replica_.has_conflict() && lost.sequence <= replica_.get_attributes().legacy_sequence();
+    if (may_be_conflict || !history.includes_position(source_position)) {
+      co_return make_error(
+          ErrorCode::kUnavailable,
+          "a former member may have the only copy of a sector, but its position is not known to be in the "
+          "log's history: log_id={} offset={} source={} position=({}, {})",
+          replica_.get_log_id(), lost.range.offset, source_.name(), source_position.epoch,
+          source_position.sequence);
+    }
+    CO_RETURN_IF_ERROR(
+        co_await context_.engine.repair(replica_.get_log_id(), std::move(selected), lost.sequence));
+    ++context_.statistics.repaired_range_count;
+    log_warning("repaired a lost range from a former member: log_id={} offset={} length={} source={}",
+                replica_.get_log_id(), lost.range.offset, lost.range.length, source_.name());
+    co_return {};
+  }
+
+  ShardContext& context_;
+  const Replica& replica_;
+  const wire::StorageServer source_;
+  std::optional<wire::BeginExportResponse> snapshot_;
+  std::vector<engine::Record> tail_;
+};
+
+bool has_lost_tail_extent(const engine::LogState& log) {
+  return std::ranges::any_of(log.tail, [](const auto& record) {
+    return std::ranges::count(record->extents, ExtentKind::kLost, &Extent::kind) > 0;
+  });
+}
+
+}  // namespace
+
+Task<Result<wire::SalvageResponse>> SalvageService::handle_salvage(const wire::SalvageRequest& request) {
+  CO_RETURN_IF_ERROR(wire::validate_server(request.source()));
+  CO_RETURN_IF_ERROR(wire::validate_range({request.offset(), kSectorSize}));
+  const uint64_t log_id = request.log_id();
+  const Replica* const replica = replicas_.find_entry(log_id);
+  if (replicas_.check_member(log_id) != wire::LOG_STATUS_OK || replica->is_partly_copied() ||
+      has_lost_tail_extent(replica->get_log())) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the replica cannot tell yet which sectors it has lost: log_id={}", log_id);
+  }
+  Salvage salvage(context_, *replica, request.source());
+  Result<> result;
+  uint64_t offset = request.offset();
+  const TimePoint deadline = get_time() + kMaxRequestDuration;
+  do {
+    CO_ASSIGN_OR_RETURN(const engine::LogPage page,
+                        co_await context_.engine.read_page(log_id, {make_range(offset, kMaxDiskSize)}));
+    const auto lost = std::ranges::find(page.data.extents, ExtentKind::kLost, &engine::VersionedExtent::kind);
+    offset = lost == page.data.extents.end() ? page.next_offset : lost->range.end();
+    if (lost != page.data.extents.end()) {
+      result = co_await salvage.restore_extent(*lost);
+      // The other members then copy it from this one.
+      scrubber_.schedule_repair(log_id, lost->range);
+    }
+  } while (result && offset < kMaxDiskSize && get_time() < deadline);
+  co_await salvage.end_export();
+  CO_RETURN_IF_ERROR(result);
+  wire::SalvageResponse response;
+  response.set_next_offset(offset);
+  co_return response;
+}
+
+}  // namespace handoff::storage

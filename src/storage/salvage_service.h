@@ -1,0 +1,21 @@
+#pragma once
+
+#include "storage/scrubber.h"
+
+namespace handoff::storage {
+
+// Replaces a member's lost extents with the copies of a former member, before that replica is removed.
+class SalvageService {
+ public:
+  SalvageService(ShardContext& context, ReplicaTable& replicas, Scrubber& scrubber)
+      : context_(context), replicas_(replicas), scrubber_(scrubber) {}
+
+  Task<Result<wire::SalvageResponse>> handle_salvage(const wire::SalvageRequest& request);
+
+ private:
+  ShardContext& context_;
+  ReplicaTable& replicas_;
+  Scrubber& scrubber_;
+};
+
+}  // namespace handoff::storage

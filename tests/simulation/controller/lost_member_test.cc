@@ -1,0 +1,128 @@
+// What is kept, and what is reported, when members are lost for good or return after their replacement.
+
+#include "protocol/repair_methods.h"
+#include "repair/replica_calls.h"
+#include "tests/simulation/controller/repair_test.h"
+
+namespace handoff::sim {
+namespace {
+
+using testing::HasSubstr;
+
+class LostMemberTest : public RepairTest {
+ protected:
+  LostMemberTest() : RepairTest(5) {}
+
+  v1::StorageRecovery recover_storage(const std::string& request_text = "") {
+    return get_value(simulation.run(run_with_timeout(
+        call_async<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true " + request_text), 60s,
+        "the recovery")));
+  }
+
+  const Indexes members = list_members("data");
+};
+
+TEST_F(LostMemberTest, RecoveryWorksAfterAControllerRestart) {
+  storage.get_node(members[0]).kill();
+  storage.get_node(members[1]).kill();
+  restart_leader();
+  simulation.run_for(10s);
+  call_for_server("DeclareStorageServerLost", members[0]);
+  EXPECT_TRUE(is_refused("RecoverStorage", "accepts_data_loss: true", ErrorCode::kFailedPrecondition,
+                         fmt::format("storage-{}", members[1])));
+  call_for_server("DeclareStorageServerLost", members[1]);
+  EXPECT_EQ(recover_storage().recovered_log_count(), 2);
+  EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
+}
+
+TEST_F(LostMemberTest, RecoveryEndsWhileRepairsWaitForMachinesWithoutPower) {
+  declare_servers_lost({members[0], members[1]});
+  simulation.run_for(20s);
+  EXPECT_EQ(recover_storage().recovered_log_count(), 2);
+  EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
+}
+
+TEST_F(LostMemberTest, RecoveryOfADiskIncludesItsBaseImage) {
+  const Chunks chunks{{0, std::string(4096, 'i')}};
+  import_image("base", kMiB, chunks);
+  call("CreateDisk", "name: 'clone' base_image: 'base'");
+  const auto base = call<v1::Disk>("GetDisk", "name: 'clone'").layout().disks(0).base().logs(0).membership();
+  declare_servers_lost(
+      {storage.get_server_index(base.members(0)), storage.get_server_index(base.members(1))});
+  EXPECT_THAT(recover_storage("disk: 'clone'").logs(),
+              testing::Contains(testing::Property(&v1::LogRecovery::subject, "image base")));
+  EXPECT_EQ(export_volume("disk: 'clone'"), chunks);
+}
+
+TEST_F(LostMemberTest, FormerMemberRestoresABlockBeforeItsReplicaIsRemoved) {
+  storage.get_node(members[2]).kill();
+  write_block('b');
+  detach_disk("data");
+  simulation.run_for(10s);
+  storage.get_node(members[0]).kill();
+  ASSERT_GT(storage.get_node(members[1]).get_disk().corrupt_pattern(block), 0);
+  storage.restart_server(members[2]);
+  simulation.run_for(10s);
+  call_for_server("DeclareStorageServerLost", members[0]);
+  ASSERT_TRUE(wait_until([&] { return !is_member("data", members[0]); }, 5min));
+  ASSERT_TRUE(wait_until([&] { return get_health().damaged_log_count() == 1; }, 2min));
+
+  storage.restart_server(members[0]);
+  EXPECT_TRUE(wait_until([&] { return count_replicas(members[0]) == 0; }));
+  ASSERT_TRUE(wait_until([&] { return get_health().damaged_log_count() == 0; }, 2min));
+  EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
+}
+
+// The parameter is whether the survivor has any record.
+class PartlyCopiedSurvivorTest : public LostMemberTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(PartlyCopiedSurvivorTest, RecoveryReportsTheMixtureAndLaterWritesWin) {
+  constexpr uint64_t kSize = 24 * kMiB;
+  create_disk("mixed");
+  const Indexes indexes = list_members("mixed");
+  if (GetParam()) {
+    fill_disk("mixed", kSize, 'a');
+  }
+  simulation.run_for(2s);
+  storage.get_node(indexes[2]).kill();
+  // More records than the test appends after the recovery.
+  for (int count = 0; count < 2; ++count) {
+    fill_disk("mixed", kSize, 'b');
+  }
+  set_device_bandwidth(indexes[2], 2 * kMiB);
+  storage.restart_server(indexes[2]);
+  ASSERT_TRUE(wait_until([&] { return storage.get_status(indexes[2]).appended_bytes() > kSize / 2; }));
+  declare_servers_lost({indexes[0], indexes[1]});
+  set_device_bandwidth(indexes[2], 0);
+
+  const v1::StorageRecovery recovery = recover_storage("disk: 'mixed'");
+  ASSERT_EQ(recovery.recovered_log_count(), 2) << recovery.DebugString();
+  EXPECT_EQ(recovery.logs(0).data_loss(), v1::DATA_LOSS_CERTAIN);
+  EXPECT_THAT(recovery.logs(0).loss_description(), HasSubstr("mixes older and newer sectors"));
+  EXPECT_THAT(call<v1::StorageVerification>("VerifyStorage", "disk: 'mixed'").problems(), testing::IsEmpty());
+
+  // One member misses an overwrite of a sector that had a lost version, and must not win with that.
+  const size_t absent_index = list_members("mixed").back();
+  storage.get_node(absent_index).kill();
+  fill_disk("mixed", 4096, 'c');
+  storage.restart_server(absent_index);
+  simulation.run_for(10s);
+  EXPECT_THAT(call<v1::StorageVerification>("VerifyStorage", "disk: 'mixed'").problems(), testing::IsEmpty());
+  EXPECT_EQ(export_volume("disk: 'mixed'").at(0).substr(0, 8192),
+            std::string(4096, 'c') + std::string(4096, 'b'));
+  for (const size_t index : list_members("mixed")) {
+    const wire::LogLayout log = get_data_log("mixed");
+    wire::ResolvePartialCopyRequest request;
+    request.set_after_sequence(storage.probe_replica(index, log.log_id()).value().state().last().sequence());
+    ASSERT_OK_AND_ASSIGN(const auto response,
+                         storage.get_admin_node().run(
+                             repair::ReplicaCaller(storage.get_admin_pool(), log)
+                                 .call(storage.get_server(index), wire::kResolvePartialCopy, request)));
+    EXPECT_FALSE(response.has_newer_version()) << index;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, PartlyCopiedSurvivorTest, testing::Bool());
+
+}  // namespace
+}  // namespace handoff::sim
