@@ -37,12 +37,17 @@ class LoopFileSystem:
         self.image_path.touch()
         os.truncate(self.image_path, size)
         run_program(f"mkfs.{file_system_type}", "-q", *MKFS_OPTIONS[file_system_type], self.image_path)
+        # Unlike `mount -o loop`, this does not examine the machine's other loop devices, which may hang.
+        self.device = run_program("losetup", "--find", "--show", self.image_path).stdout.strip()
+        # The device is released with its last user, also if this process is killed.
+        self.device_descriptor = os.open(self.device, os.O_RDWR)
+        run_program("losetup", "--detach", self.device)
         self.mount()
         self.path.chmod(0o700)
 
     def mount(self):
         """After a lazy unmount, this attaches the same file system again if it still has open files."""
-        run_program("mount", "-o", "loop", self.image_path, self.path)
+        run_program("mount", self.device, self.path)
 
     def unmount(self, is_lazy=False):
         run_program("umount", *(["--lazy"] if is_lazy else []), self.path)
@@ -50,6 +55,7 @@ class LoopFileSystem:
     def destroy(self):
         if self.path.is_mount():
             self.unmount(is_lazy=True)
+        os.close(self.device_descriptor)
         self.image_path.unlink()
 
     def fill_space(self):

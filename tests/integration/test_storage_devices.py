@@ -53,11 +53,12 @@ def corrupt_inode(file_system, path):
     # The kernel releases the files of a closed io_uring instance in the background.
     wait_until(lambda: run_program("umount", file_system.path, exit_code=None).returncode == 0,
                "the file system is unmounted")
-    location = run_program("debugfs", "-R", f"imap <{inode_number}>", file_system.image_path).stdout
+    location = run_program("debugfs", "-R", f"imap <{inode_number}>", file_system.device).stdout
     match = re.search(r"block (\d+), offset (0x\w+)", location)
     offset = int(match[1]) * BLOCK_SIZE + int(match[2], 16) + ACCESS_TIME_OFFSET
-    with file_system.image_path.open("r+b") as image:
-        os.pwrite(image.fileno(), bytes([os.pread(image.fileno(), 1, offset)[0] ^ 1]), offset)
+    descriptor = file_system.device_descriptor
+    os.pwrite(descriptor, bytes([os.pread(descriptor, 1, offset)[0] ^ 1]), offset)
+    os.fsync(descriptor)
     file_system.mount()
     with pytest.raises(OSError):
         path.stat()
