@@ -1,8 +1,11 @@
 /*
  * A catch-up that writes in place: storage/catch_up_pass.cc and storage/engine/log_import.cc.
  *
- * The committed history is fixed in advance, and each record writes one sector. A source is any position of it
- * that does not decrease during a pass. The replica may apply a record, lose its pass or crash at any step.
+ * Each record of the committed history writes one sector. A source is any position of it that does not decrease
+ * during a pass. The replica may apply a record, lose its pass or crash at any step.
+ *
+ * Once, a forced recovery may replace the records after a position that the replica has not reached.
+ * No owner then has the records that the replica lacks, so only a catch-up advances it.
  */
 
 #include "checks.pml"
@@ -11,7 +14,7 @@
 
 mtype = {
   cursor_position, cursor_sequence, flush_before_cursor, flush_before_install, origin_check, start_position,
-  has_future_version, installs_after_resuming
+  source_position, has_future_version, installs_after_resuming
 };
 
 /* Indexed by sequence. */
@@ -20,7 +23,10 @@ byte written_sector[RECORD_COUNT + 1];
 byte applied, version[SECTOR_COUNT];
 /* The last checkpoint. Replay adds the records up to `applied`, and no page. */
 byte stored_version[SECTOR_COUNT];
-byte cursor_applied, cursor_offset, cursor_as_of;
+byte cursor_applied, cursor_offset, cursor_as_of, cursor_source;
+/* After a fork, versions above kept_sequence are of the lost branch until the next pass begins. */
+byte kept_sequence = RECORD_COUNT;
+bool has_forked, needs_pass;
 
 bool is_copying, has_unflushed_page, has_resumed;
 byte origin, target, source, offset, initial_offset, initial_as_of;
@@ -43,6 +49,12 @@ inline end_pass() {
   origin = 0; target = 0; source = 0; offset = 0; initial_offset = 0; initial_as_of = 0
 }
 
+inline discard_data() {
+  applied = 0; cursor_applied = 0; cursor_offset = 0; cursor_as_of = 0; cursor_source = 0;
+  for (sector_index : 0 .. SECTOR_COUNT - 1) { version[sector_index] = 0 }
+  write_checkpoint()
+}
+
 #define IS_CURRENT (applied == origin || !GUARD(origin_check))
 
 active proctype replica() {
@@ -52,9 +64,25 @@ active proctype replica() {
   }
   do
   /* Applying a record does not look at the version that it overwrites. */
-  :: d_step { applied < RECORD_COUNT ->
+  :: d_step { applied < RECORD_COUNT && !needs_pass ->
        applied++; version[written_sector[applied]] = applied; stored_version[written_sector[applied]] = applied }
-  :: atomic { !is_copying && applied < RECORD_COUNT ->
+  :: atomic { !has_forked && !is_copying && cursor_source > 0 ->
+       select(kept_sequence : 1 .. RECORD_COUNT);
+       if
+       :: applied < kept_sequence && kept_sequence < RECORD_COUNT ->
+          has_forked = true; needs_pass = true;
+          for (record : 1 .. RECORD_COUNT) {
+            if :: record > kept_sequence -> written_sector[record] = 1 - written_sector[record] :: skip fi
+          }
+       :: else -> kept_sequence = RECORD_COUNT
+       fi }
+  :: d_step { needs_pass ->
+       WHEN(cursor_source > kept_sequence && GUARD(source_position), discard_data());
+       for (sector_index : 0 .. SECTOR_COUNT - 1) {
+         assert(version[sector_index] <= kept_sequence && stored_version[sector_index] <= kept_sequence)
+       }
+       needs_pass = false; kept_sequence = RECORD_COUNT }
+  :: atomic { !is_copying && applied < RECORD_COUNT && !needs_pass ->
        select(target : 1 .. RECORD_COUNT);
        if
        :: target > applied ->
@@ -67,12 +95,12 @@ active proctype replica() {
   :: d_step { is_copying && offset < SECTOR_COUNT && IS_CURRENT ->
        find_version(offset, source);
        WHEN(found > (offset < initial_offset -> (GUARD(cursor_sequence) -> initial_as_of : RECORD_COUNT) : origin),
-            version[offset] = found; has_unflushed_page = true);
+            version[offset] = found; has_unflushed_page = true; cursor_source = MAX(cursor_source, source));
        offset++ }
   :: d_step { write_checkpoint() }
   :: d_step { is_copying && IS_CURRENT && offset >= initial_offset &&
               (!has_unflushed_page || !GUARD(flush_before_cursor)) ->
-       cursor_applied = origin; cursor_offset = offset; cursor_as_of = target }
+       cursor_applied = origin; cursor_offset = offset; cursor_as_of = target; cursor_source = MAX(cursor_source, target) }
   :: d_step { is_copying && offset == SECTOR_COUNT && IS_CURRENT && applied <= target &&
               (!has_unflushed_page || !GUARD(flush_before_install)) ->
        COVER(installs_after_resuming, has_resumed);

@@ -38,7 +38,7 @@ Task<Result<>> CatchUpPass::begin_export() {
     if (replica_.is_partly_copied()) {
       initial_cursor_ = replica_.get_attributes().copy_cursor();
     }
-    source_position_ = std::max(history.position, wire::decode_position(initial_cursor_.source_position()));
+    source_position_ = std::max(history.position, get_stored_source_position());
     next_offset_ = 0;
   }
   co_return {};
@@ -186,7 +186,7 @@ Task<Result<>> CatchUpPass::write_page(wire::TrafficClass traffic_class, engine:
   if (!replica_.is_partly_copied()) {
     store_cursor(0);
   } else if (CopyCursor cursor = replica_.get_attributes().copy_cursor();
-             wire::decode_position(cursor.source_position()) < source_position_) {
+             get_stored_source_position() < source_position_) {
     *cursor.mutable_source_position() = wire::encode_position(source_position_);
     replica_.set_copy_cursor(cursor);
   }
@@ -227,10 +227,8 @@ void CatchUpPass::store_cursor(uint64_t offset) {
 
 void CatchUpPass::discard_forked_data(const AppliedHistory& history) {
   const wire::Position applied = replica_.get_log().applied;
-  const wire::Position copied =
-      replica_.is_partly_copied()
-          ? wire::decode_position(replica_.get_attributes().copy_cursor().source_position())
-          : applied;
+  // A finished copy, too, may have versions that are newer than its position.
+  const wire::Position copied = std::max(applied, get_stored_source_position());
   if (history.excludes_position(applied) || history.excludes_position(copied)) {
     log_error(
         "replica has applied records that a later epoch lost, and is copied anew: log_id={} position=({}, "
@@ -245,6 +243,10 @@ void CatchUpPass::discard_forked_data(const AppliedHistory& history) {
         log_id_, applied.epoch, applied.sequence, source_.name());
     replica_.discard_data();
   }
+}
+
+wire::Position CatchUpPass::get_stored_source_position() const {
+  return wire::decode_position(replica_.get_attributes().copy_cursor().source_position());
 }
 
 void CatchUpPass::record_source_position(const engine::ExtentData& page, const wire::LogPosition& position) {

@@ -41,6 +41,7 @@ class CatchUpPass {
   void discard_forked_data(const AppliedHistory& history);
   // Must precede the write of `page`, which the source has read at `position` or before.
   void record_source_position(const engine::ExtentData& page, const wire::LogPosition& position);
+  wire::Position get_stored_source_position() const;
   uint64_t get_legacy_sequence() const;
 
   ShardContext& context_;
