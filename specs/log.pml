@@ -1,5 +1,6 @@
 /*
- * One log on 3 replicas: appends, commit, recovery, handoff without a fence, catch-up and a wiped replica.
+ * One log on 3 replicas: appends, commit, recovery, handoff without a fence, the withdrawal of a record,
+ * catch-up and a wiped replica.
  * Models src/replication/{log_leader,recovery,replica_sender}.cc and src/storage/{replica,catch_up_pass}.cc.
  *
  * Each epoch has one leader, as ownership.pml shows. A leader never learns that it was deposed, and any of
@@ -9,10 +10,10 @@
 #include "records.pml"
 
 mtype = { epoch_check, predecessor_check, own_epoch_commit, fenced_replies_only, rank_by_epoch,
-          catch_up_is_newer, catch_up_promise, final_position, server_identity };
+          catch_up_is_newer, catch_up_promise, final_position, server_identity, uncommitted_withdrawal };
 mtype = { divergent_tail, second_recovery, uncommitted_record_recovered, catch_up_truncates, handoff_commits,
-          recovery_after_wipe };
-mtype = { unused, recovering, leading, released };
+          recovery_after_wipe, withdrawn_record_recovered };
+mtype = { unused, recovering, leading, released, withdrawn };
 
 typedef Leader {
   mtype state = unused;
@@ -56,6 +57,7 @@ inline count_acknowledgement(sequence) {
      assert(HAS_PREFIX(sent, committed) || HAS_PREFIX(committed, sent));
      COVER(second_recovery, sent == 13 && replicas[0].log == 2);
      COVER(uncommitted_record_recovered, sent == 12 && committed == 0);
+     COVER(withdrawn_record_recovered, sent == 113 && leaders[1].state == withdrawn && leaders[2].log == 12);
      COVER(handoff_commits, leaders[epoch - 1].state == released);
      for (other : 0 .. 2) {
        WHEN(GET_MATCHED(replicas[other]) <= sequence, SET_MATCHED(replicas[other], 0))
@@ -67,7 +69,7 @@ inline count_acknowledgement(sequence) {
 
 /* Replica::merge_records, for the record at `sequence`. It compares only positions. */
 inline deliver_record(sequence) {
-  (self.state == leading || self.state == released) && sequence <= GET_LENGTH(self.log) &&
+  self.state != unused && self.state != recovering && sequence <= GET_LENGTH(self.log) &&
   sequence <= GET_LENGTH(replica.log) + 1 && IS_MEMBER(replica) &&
   (epoch >= replica.promised_epoch || !GUARD(epoch_check)) ->
     replica.promised_epoch = MAX(replica.promised_epoch, epoch);
@@ -83,7 +85,8 @@ inline deliver_record(sequence) {
           replica.log = stored
        :: else
        fi;
-       WHEN(GET_LAST_EPOCH(sent) == epoch || !GUARD(own_epoch_commit), count_acknowledgement(sequence))
+       WHEN(self.state != withdrawn && (GET_LAST_EPOCH(sent) == epoch || !GUARD(own_epoch_commit)),
+            count_acknowledgement(sequence))
     :: else
     fi;
     sort_replicas()
@@ -128,6 +131,17 @@ proctype run_leader(byte epoch) {
        WHEN(GUARD(final_position), self.state = released);
        leaders[epoch + 1].state = leading;
        leaders[epoch + 1].log = ADD_RECORD(self.log, epoch + 1) }
+  /* LogLeader::withdraw_records: the same holder starts the next epoch in place of its last record. */
+  :: d_step { self.state == leading && GET_LAST_EPOCH(self.log / 10) == epoch &&
+              (!HAS_PREFIX(committed, self.log) || !GUARD(uncommitted_withdrawal)) &&
+              epoch < MAX_EPOCH && leaders[epoch + 1].state == unused ->
+       self.state = withdrawn;
+       for (other : 0 .. 2) {
+         SET_MATCHED(replicas[other], 0)
+       }
+       leaders[epoch + 1].state = leading;
+       leaders[epoch + 1].log = ADD_RECORD(self.log / 10, epoch + 1);
+       sort_replicas() }
   od
 }
 

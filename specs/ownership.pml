@@ -4,6 +4,7 @@
  *
  * A replica keeps only its last record, as log.pml justifies. The lease wait is one step, as lease.pml and
  * lease_quorum.pml justify. Timeouts and probes only decide when a host acts, so here it may act at any time.
+ * No promise ends an ownership. A fence's reply counts as it was when the replica accepted the fence.
  */
 #include "checks.pml"
 
@@ -14,7 +15,7 @@
 mtype = { epoch_check, fence_condition, repetition_holder, election_offset, commit_quorum, lease_wait,
           reacquisition_check, resumed_record, in_doubt_pause, revocation_before_serving };
 mtype = { second_handoff, abort_in_doubt, abort_discards_resumed, destination_reacquires, owner_reacquires,
-          attach_after_detach, takeover_during_handoff, abort_ignores_resumed };
+          attach_after_detach, takeover_during_handoff, abort_ignores_resumed, reacquisition_after_late_fence };
 
 /* In the order in which one epoch can write them, so that a later record has a higher value. */
 #define OWNED 1
@@ -254,7 +255,9 @@ proctype deliver_requests(byte host_index; byte replica_index) {
        start_election(electing) }
   :: d_step { election_count < MAX_ELECTION_COUNT && replica.promised_epoch >= EPOCH &&
               (self.state == owned || self.state == resuming || self.state == reacquiring ||
-               self.state == detached /* A graceful restart, which the guest survives. */) ->
+               self.state == acquiring /* A late fence has rejected its record. */ ||
+               self.state == detached /* The same, or a graceful restart, which the guest survives. */) ->
+       COVER(reacquisition_after_late_fence, self.state == acquiring && replica.promised_epoch > EPOCH);
        start_election(reacquiring) }
   od
 }

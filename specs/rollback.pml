@@ -1,7 +1,8 @@
 /*
  * Server 0 returns to an earlier state, or loses its shard, while two hosts lead one log in turn and the
  * controller reinstates replicas. One server may restart without a loss. No witness is assumed to answer.
- * Models src/storage/shard_history.cc, src/protocol/trust.h and src/repair/reinstatement.cc.
+ * Models src/storage/shard_history.cc, src/protocol/trust.h, src/repair/reinstatement.cc and
+ * src/replication/ownership_confirmation.cc.
  */
 #include "checks.pml"
 #include "records.pml"
@@ -11,8 +12,9 @@
 #define ALL_SERVERS 7
 
 mtype = { unvouched_start, all_members, owner_witness, quarantine, skipped_number, same_start, copy_promise };
-mtype = { copy_records, waits_for_absent_member, no_deposed_owner };
+mtype = { copy_records, waits_for_absent_member, vouched_start };
 mtype = { election_with_unconfirmed_vote, commit_with_reinstated_replica, confirmation_by_owner };
+mtype = { repeated_fence, confirmation_without_controller };
 
 #define CONFIRMED 0
 #define UNCONFIRMED 1
@@ -29,7 +31,7 @@ typedef Poll {
 typedef Host {
   byte membership;
   bit is_leading;
-  bit has_ended;
+  bit has_fenced_quorum;  /* In its first round. Only the second decides. */
   bit has_later_counter;  /* It has a stamp of server 0 from after the snapshot. */
   Poll poll               /* Once it leads: its log, and the servers that have accepted that. */
 };
@@ -45,6 +47,8 @@ Host hosts[HOST_COUNT];
 Server servers[SERVER_COUNT];
 Server snapshot;
 bit has_snapshot, has_rolled_back, has_restarted, has_new_generation, has_reinstated;
+bit has_started_takeover;  /* Until then, the controller confirms host 0 as the owner. */
+byte vouched;              /* The servers for whose current start host 0 vouches. Host 1 has no successor. */
 byte committed;  /* For checking only. */
 
 /* etcd, and the controller's memory. `targets` were untrusted before the membership was stored. */
@@ -59,10 +63,20 @@ byte highest_epoch, targets;
 #define HAS_ALL_MEMBERS(poll) ((poll.accepted | poll.abstained) == ALL_SERVERS)
 #define HAS_TRUSTED_QUORUM(poll, needs_all_members) (IS_MAJORITY(poll.confirmed) || \
   (IS_MAJORITY(poll.accepted) && (HAS_ALL_MEMBERS(poll) || !needs_all_members)))
+#define IS_DECIDING (self.has_fenced_quorum || !GUARD(repeated_fence))
 #define CAN_VOTE (server.trust != QUARANTINED || !GUARD(quarantine))
 #define PROVES_ROLLBACK (server_index == 0 && has_rolled_back && !has_new_generation && self.has_later_counter && \
                          GUARD(owner_witness))
-#define CAN_DELIVER (!self.has_ended && !PROVES_ROLLBACK && self.membership >= server.membership)
+#define CAN_DELIVER (!PROVES_ROLLBACK && self.membership >= server.membership)
+#define CAN_APPEND (server.trust != UNCONFIRMED || host_index == 1 || HAS_BIT(vouched, server_index) || \
+                    !has_started_takeover || !GUARD(vouched_start))
+#define GET_MASK(predicate) (predicate(0) + 2 * predicate(1) + 4 * predicate(2))
+#define IS_UNCONFIRMED(index) (servers[index].trust == UNCONFIRMED)
+#define IS_CONFIRMED_WITHOUT_SUCCESSOR(index) (servers[index].promised_epoch == 1 && \
+  (servers[index].trust == CONFIRMED || HAS_BIT(vouched, index)))
+#define SHOWS_NO_SUCCESSOR(index) (servers[index].promised_epoch == 1 || servers[index].trust == QUARANTINED)
+#define PROBE_FINDS_NO_SUCCESSOR \
+  (IS_MAJORITY(GET_MASK(IS_CONFIRMED_WITHOUT_SUCCESSOR)) || GET_MASK(SHOWS_NO_SUCCESSOR) == ALL_SERVERS)
 
 inline merge_log(target, source) {
   WHEN(GET_LAST_POSITION(source) > GET_LAST_POSITION(target), target = source)
@@ -97,7 +111,13 @@ inline restore_snapshot() {
   snapshot.log = 0
 }
 
+inline confirm_replica() {
+  server.trust = CONFIRMED;
+  vouched = vouched & ~BIT(server_index)
+}
+
 inline start_again(index) {
+  vouched = vouched & ~BIT(index);
   WHEN(GUARD(same_start), targets = targets & ~BIT(index))
 }
 
@@ -111,24 +131,30 @@ inline quarantine_shard() {
 
 proctype deliver_requests(byte host_index; byte server_index) {
   do
-  :: d_step { !self.has_ended && PROVES_ROLLBACK ->
+  :: d_step { PROVES_ROLLBACK ->
        quarantine_shard() }
   :: d_step { !self.is_leading && CAN_DELIVER && CAN_VOTE && server.promised_epoch <= EPOCH ->
+       WHEN(!has_started_takeover, has_started_takeover = true; vouched = GET_MASK(IS_UNCONFIRMED));
        server.promised_epoch = EPOCH;
-       add_vote(self.poll);
+       if
+       :: IS_DECIDING -> add_vote(self.poll)
+       :: else ->
+          self.poll.accepted = self.poll.accepted | BIT(server_index);
+          WHEN(IS_MAJORITY(self.poll.accepted), self.has_fenced_quorum = true; self.poll.accepted = 0)
+       fi;
        receive_stamp() }
-  :: d_step { !self.is_leading && CAN_DELIVER && !CAN_VOTE ->
+  :: d_step { !self.is_leading && IS_DECIDING && CAN_DELIVER && !CAN_VOTE ->
        self.poll.abstained = self.poll.abstained | BIT(server_index) }
   /* An earlier append of the owner. It confirms the replica too, so the owner's witness must come first. */
   :: d_step { self.is_leading && CAN_DELIVER && server.trust == UNCONFIRMED && server.promised_epoch == EPOCH &&
-              GET_LAST_EPOCH(server.log) == EPOCH ->
-       server.trust = CONFIRMED }
+              GET_LAST_EPOCH(server.log) == EPOCH && CAN_APPEND ->
+       confirm_replica() }
   /* An accepted append confirms the replica. */
-  :: d_step { self.is_leading && CAN_DELIVER && CAN_VOTE && server.promised_epoch <= EPOCH ->
+  :: d_step { self.is_leading && CAN_DELIVER && CAN_VOTE && CAN_APPEND && server.promised_epoch <= EPOCH ->
        COVER(confirmation_by_owner, server.trust == UNCONFIRMED && server_index == 0);
        server.promised_epoch = EPOCH;
        merge_log(server.log, self.poll.log);
-       WHEN(server.trust == UNCONFIRMED, server.trust = CONFIRMED);
+       WHEN(server.trust == UNCONFIRMED, confirm_replica());
        self.poll.accepted = self.poll.accepted | BIT(server_index);
        receive_stamp() }
   od
@@ -136,23 +162,28 @@ proctype deliver_requests(byte host_index; byte server_index) {
 
 proctype run_host(byte host_index) {
   do
-  :: d_step { !self.has_ended && !self.is_leading && HAS_TRUSTED_QUORUM(self.poll, GUARD(all_members)) ->
+  :: d_step { !self.is_leading && IS_DECIDING && HAS_TRUSTED_QUORUM(self.poll, GUARD(all_members)) ->
        COVER(election_with_unconfirmed_vote, !IS_MAJORITY(self.poll.confirmed) && committed > 0);
        self.is_leading = true;
        clear_votes(self.poll);
        self.poll.log = ADD_RECORD(self.poll.log, EPOCH) }
-  :: d_step { !self.has_ended && self.is_leading && IS_MAJORITY(self.poll.accepted) ->
+  :: d_step { self.is_leading && IS_MAJORITY(self.poll.accepted) ->
        /* No commit is lost. */
        assert(HAS_PREFIX(self.poll.log, committed) || HAS_PREFIX(committed, self.poll.log));
        COVER(commit_with_reinstated_replica, has_reinstated && has_new_generation && self.poll.accepted == 3);
        committed = MAX(committed, self.poll.log) }
+  /* Promises only rise, so a probe can be one step. */
+  :: d_step { host_index == 0 && has_started_takeover && (GET_MASK(IS_UNCONFIRMED) & ~vouched) &&
+              PROBE_FINDS_NO_SUCCESSOR ->
+       COVER(confirmation_without_controller, true);
+       vouched = GET_MASK(IS_UNCONFIRMED) }
   /* The owner writes a second record. */
-  :: d_step { HAS_SECOND_RECORD && !self.has_ended && host_index == 0 && self.poll.log == ADD_RECORD(0, 1) ->
+  :: d_step { HAS_SECOND_RECORD && host_index == 0 && self.poll.log == ADD_RECORD(0, 1) ->
        self.poll.accepted = 0;
        self.poll.log = ADD_RECORD(self.poll.log, EPOCH) }
-  :: d_step { !self.has_ended && self.membership < stored_membership ->
+  :: d_step { self.membership < stored_membership ->
        self.membership = stored_membership;
-       WHEN(!self.is_leading || GUARD(skipped_number), clear_votes(self.poll));
+       WHEN((self.is_leading -> GUARD(skipped_number) : IS_DECIDING), clear_votes(self.poll));
        WHEN(!self.is_leading, self.poll.log = 0) }
   od
 }
@@ -164,13 +195,8 @@ active proctype inject_faults() {
        snapshot.membership = servers[0].membership;
        snapshot.promised_epoch = servers[0].promised_epoch;
        snapshot.log = servers[0].log }
-  /*
-   * No witness notices. The one case that is excluded: the server forgets a takeover while the deposed owner
-   * still runs. That owner and its other replica see exactly what they would see after a power loss.
-   */
+  /* No witness notices. */
   :: d_step { has_snapshot && !has_rolled_back ->
-       WHEN(servers[0].promised_epoch == 2 && snapshot.promised_epoch < 2 && GUARD(no_deposed_owner),
-            hosts[0].has_ended = true; hosts[0].has_later_counter = false; hosts[0].poll.accepted = 0);
        restore_snapshot();
        servers[0].trust = (GUARD(unvouched_start) -> UNCONFIRMED : CONFIRMED);
        start_again(0) }
@@ -200,7 +226,7 @@ proctype reinstate_replica(byte server_index) {
               HAS_BIT(targets, server_index) ->
        WHEN(GUARD(copy_records), merge_log(server.log, replies.log));
        WHEN(GUARD(copy_promise), server.promised_epoch = MAX(server.promised_epoch, highest_epoch));
-       server.trust = CONFIRMED;
+       confirm_replica();
        has_reinstated = true }
   od
 }

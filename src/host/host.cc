@@ -42,7 +42,11 @@ Task<Result<rpc::Reply<Response>>> wrap_in_reply(Task<Result<Response>> task) {
 ControllerLease make_controller_lease(const wire::HostStatus& status,
                                       const wire::HostReportResponse& response) {
   const Duration duration(std::min<uint64_t>(response.run_lease_ns(), kMaxRunLease.count()));
-  ControllerLease lease{TimePoint(Duration(status.time_ns())) + wire::subtract_drift_margin(duration)};
+  const TimePoint report_time{Duration(status.time_ns())};
+  ControllerLease lease{
+      .end_time = report_time + wire::subtract_drift_margin(duration),
+      .report_time = report_time,
+      .confirmed_group_ids = {response.confirmed_group_ids().begin(), response.confirmed_group_ids().end()}};
   for (const wire::GroupStatus& group : status.groups()) {
     lease.group_epochs[group.group_id()] = group.epoch();
   }

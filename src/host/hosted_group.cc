@@ -203,6 +203,9 @@ void HostedGroup::record_controller_lease(const ControllerLease& lease) {
   if (reported != lease.group_epochs.end() && reported->second == get_epoch()) {
     has_restart_lease_ |= lease.is_for_restart && !attachment_.get_run_lease().has_expired();
     attachment_.get_run_lease().record_controller_lease(lease.end_time);
+    if (lease.confirmed_group_ids.contains(group_id_)) {
+      attachment_.get_ownership().record_controller_confirmation(lease.report_time);
+    }
   }
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "host/clean_stop.pb.h"
 #include "host/command_deadline.h"
@@ -19,6 +20,9 @@ struct ControllerLease {
   TimePoint end_time;
   // The reported epochs of the groups that it does not restart elsewhere before then, by group ID.
   std::map<uint64_t, uint64_t> group_epochs;
+  // When the report was collected, and HostReportResponse.confirmed_group_ids.
+  TimePoint report_time;
+  std::set<uint64_t> confirmed_group_ids;
   // It has the length of host_restart_timeout.
   bool is_for_restart = false;
 };

@@ -17,6 +17,8 @@ constexpr Duration kMaxOptionDuration = 24h;
 // Added to the longest time for which a live source sends no request.
 constexpr Duration kIdleTimeoutMargin = 2s;
 constexpr Duration kCommitRetryInterval = 50ms;
+// Longer than the time that a destination needs to reconnect after a network outage.
+constexpr Duration kRevocationTimeout = 10s;
 // The source commits only shortly after the destination has shown that it is alive and reaches storage.
 // For this long the admission shows that, and afterwards only a separate acquire request.
 constexpr Duration kMaxAdmissionAge = 15ms;
@@ -254,9 +256,13 @@ Task<OutgoingMigration::Decision> OutgoingMigration::commit_handoff() {
 
 // Storage is not consulted meanwhile: it may show the RESUMED record of a destination that has given up.
 Task<bool> OutgoingMigration::revoke_commit() {
-  for (const TimePoint deadline = get_time() + wire::kLeaseDuration; get_time() < deadline;) {
+  for (TimePoint deadline = get_time() + kRevocationTimeout; get_time() < deadline;) {
     if (const Result<bool> is_revoked = co_await destination_.revoke_commit()) {
       co_return *is_revoked;
+    }
+    // The destination's silence is no evidence of its failure while the source itself is partitioned.
+    if (!attachment_.get_ownership().is_quorum_reachable()) {
+      deadline = get_time() + kRevocationTimeout;
     }
     co_await sleep_for(kCommitRetryInterval);
   }

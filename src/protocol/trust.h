@@ -9,7 +9,7 @@ namespace handoff::wire {
 enum class Contribution {
   // It has not answered, or its answer does not count. It may know more than those that do.
   kNone,
-  // It is quarantined, or the operator or the down timeout has given it up.
+  // It is quarantined, or its shard is corrupt.
   kAbstention,
   kUnconfirmedVote,
   kConfirmedVote,

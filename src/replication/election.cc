@@ -114,7 +114,7 @@ Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::
       fence.max_record_epoch = mode == wire::OPEN_MODE_TAKEOVER
                                    ? max_owner_epoch
                                    : polls.front().find_most_advanced()->state.last().epoch();
-      Recovery recovery = co_await recover_log(replicas, fence);
+      Recovery recovery = co_await recover_ownership_log(replicas, fence);
       if (recovery.tail) {
         co_await sleep_for(get_lease_wait(recovery.poll));
         co_return Election{fence.epoch, std::move(*recovery.tail)};

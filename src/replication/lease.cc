@@ -10,6 +10,7 @@ namespace {
 
 // Per shard. A lease that cannot be listed is renewed with the others, which is safe.
 constexpr size_t kMaxDroppedLeaseCount = 16384;
+constexpr Duration kUsableLeaseDuration = wire::kLeaseDuration - wire::kLeaseDriftMargin;
 
 }  // namespace
 
@@ -44,7 +45,7 @@ Task<> HeartbeatSender::send_heartbeat(ShardLeases& entry) {
     dropped.set_log_id(log_id);
     dropped.set_epoch(epoch);
   }
-  const TimePoint send_time = get_time();
+  const LeaseTime send_time = LeaseTime::read_clocks(runtime_);
   const auto reply = co_await entry.shard->call(wire::kHeartbeat, request);
   if (!reply) {
     co_return;
@@ -65,7 +66,8 @@ Task<> HeartbeatSender::send_heartbeat(ShardLeases& entry) {
 
 ReplicaLease::ReplicaLease(HeartbeatSender& sender, ShardClient& shard, uint64_t log_id, uint64_t epoch,
                            std::function<void()> on_heartbeat)
-    : shard_leases_(sender.activate_shard(shard)),
+    : runtime_(sender.runtime_),
+      shard_leases_(sender.activate_shard(shard)),
       registration_(shard_leases_.leases.emplace(log_id, this)),
       epoch_(epoch),
       on_heartbeat_(std::move(on_heartbeat)) {}
@@ -79,23 +81,31 @@ void ReplicaLease::report_dropped() {
   }
 }
 
-TimePoint ReplicaLease::get_end_time() const {
-  return renewal_time_ + (wire::kLeaseDuration - wire::kLeaseDriftMargin);
+TimePoint ReplicaLease::get_end_time() const { return renewal_time_.monotonic + kUsableLeaseDuration; }
+
+bool ReplicaLease::is_valid(LeaseTime now) const {
+  return now.monotonic < get_end_time() && now.wall < renewal_time_.wall + kUsableLeaseDuration;
+}
+
+void ReplicaLease::renew_from(LeaseTime send_time) {
+  if (send_time.monotonic >= renewal_time_.monotonic) {
+    renewal_time_ = send_time;
+  }
 }
 
 void ReplicaLease::record_accepted_append(AppendStamp stamp) {
-  renewal_time_ = std::max(renewal_time_, stamp.send_time);
+  renew_from(stamp.send_time);
   // A change that was reported while the append was in flight may have followed its acceptance.
   is_renewable_ |= stamp.change_count == change_count_;
 }
 
-void ReplicaLease::record_heartbeat(TimePoint send_time, bool is_changed) {
+void ReplicaLease::record_heartbeat(LeaseTime send_time, bool is_changed) {
   if (is_changed && is_guard_enabled("lease_change_check")) {
     ++change_count_;
     is_renewable_ = false;
   }
   if (is_renewable_) {
-    renewal_time_ = std::max(renewal_time_, send_time);
+    renew_from(send_time);
   }
   on_heartbeat_();
 }

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kDeadlineCheckInterval = 15ms;
 // Longer than the gaps between the records of a log that has a small share of storage.
 constexpr Duration kIdleInterval = 400ms;
+// A record that a full server still has room for commits within this time.
+constexpr Duration kMinRefusedRecordAge = 250ms;
 
 }  // namespace
 
@@ -16,10 +18,64 @@ LogLeader::LogLeader(ReplicaSet& replicas, const LogObserver& observer, LogTail 
 
 void LogLeader::start_epoch(uint64_t epoch, Record record) {
   end_epoch();
+  std::vector<Record> withdrawn_records = withdraw_records();
   replicas_.set_epoch(epoch);
   epoch_start_sequence_ = window_.get_last_sequence() + 1;
   update_senders();
   append_record(std::move(record));
+  for (Record& withdrawn : withdrawn_records) {
+    append_record(std::move(withdrawn));
+  }
+}
+
+// Nobody has applied or acknowledged these records, so a higher epoch may reuse their sequences. Recovered
+// records stay, because an earlier leader may have committed them. The result starts with a copy of each
+// discard; the original keeps its position among the writes, so the final contents are the same.
+std::vector<Record> LogLeader::withdraw_records() {
+  std::vector<Record> records;
+  if (epoch_start_sequence_ == 0) {
+    return records;
+  }
+  forwarder_.cancel_transfers();
+  std::vector<Record> originals =
+      window_.take_records_after(std::max(window_.get_committed_sequence(), epoch_start_sequence_));
+  for (Record& original : originals) {
+    original.staged.reset();
+    original.route = PayloadRoute::kFanOut;
+    if (original.is_discard() && !std::exchange(original.has_overtaken_data, true)) {
+      records.emplace_back(original).completion = {};
+    }
+  }
+  std::ranges::move(originals, std::back_inserter(records));
+  return records;
+}
+
+bool LogLeader::has_blocked_discard() const {
+  const uint64_t first_sequence = window_.get_committed_sequence() + 1;
+  const auto is_full = [](const auto& replica) { return replica->shard->is_full(); };
+  const auto has_space = [](const Replica& replica) {
+    return !replica.shard->is_full() && replica.shard->is_reachable();
+  };
+  if (first_sequence > window_.get_last_sequence() ||
+      get_time() < window_.get_record(first_sequence).append_time + kMinRefusedRecordAge ||
+      window_.get_record(first_sequence).payload.empty() ||
+      std::ranges::none_of(replicas_.get_replicas(), is_full) || replicas_.has_quorum(has_space)) {
+    return false;
+  }
+  for (uint64_t sequence = first_sequence; sequence <= window_.get_last_sequence(); ++sequence) {
+    if (const Record& record = window_.get_record(sequence);
+        record.is_discard() && !record.has_overtaken_data) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void LogLeader::check_replica_starts(TimePoint time) {
+  for (const auto& replica : replicas_.get_replicas()) {
+    replica->shard->ping_if_silent_since(time);
+  }
+  send_requests();
 }
 
 void LogLeader::end_epoch() {
@@ -154,6 +210,11 @@ const Record* LogLeader::find_last_uncommitted_record() const {
 }
 
 bool LogLeader::is_settled() const { return std::ranges::all_of(senders_, &ReplicaSender::is_settled); }
+
+bool LogLeader::has_lease() const {
+  const LeaseTime now = LeaseTime::read_clocks(replicas_.get_context().runtime);
+  return replicas_.has_quorum([&](const Replica& replica) { return get_sender(replica).has_lease(now); });
+}
 
 bool LogLeader::has_lease_until(TimePoint time) const {
   return replicas_.has_quorum(

@@ -25,6 +25,7 @@ class LogLeader {
   ~LogLeader() { end_epoch(); }
 
   // Appends the first record of `epoch`. Precondition: no other holder has led the log since `tail` was read.
+  // The uncommitted records of the previous epoch follow it, because a full server may be refusing them.
   void start_epoch(uint64_t epoch, Record record);
   void append_record(Record record);
   void apply_membership();
@@ -36,7 +37,12 @@ class LogLeader {
   void announce_commit();
   bool is_settled() const;
 
-  bool has_lease() const { return has_lease_until(get_time() + 1ns); }
+  // Pings the shards that have not replied after `time`, and appends to those that have restarted.
+  void check_replica_starts(TimePoint time);
+  // Whether a discard waits behind data that full servers refuse. start_epoch lets it overtake that data.
+  bool has_blocked_discard() const;
+
+  bool has_lease() const;
   TimePoint get_lease_end_time() const;
   std::vector<wire::LogResponse> list_rejections() const;
   bool has_accepting_quorum() const;
@@ -54,6 +60,7 @@ class LogLeader {
   const ReplicaSender& get_sender(const Replica& replica) const;
   bool has_lease_until(TimePoint time) const;
   void end_epoch();
+  std::vector<Record> withdraw_records();
   void update_senders();
   void send_requests();
   void advance_commit();

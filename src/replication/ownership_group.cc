@@ -14,10 +14,13 @@ namespace {
 constexpr Duration kAcquisitionTimeout = 30s;
 constexpr Duration kSettleTimeout = 100ms;
 constexpr Duration kMaxLatencySampleAge = 100ms;
+constexpr Duration kDataLogCheckInterval = 1s;
+constexpr Duration kIdleShardPingInterval = 2s;
 
 // Indexed by OwnershipGroup::State.
-constexpr std::string_view kStateNames[] = {"unowned", "acquiring", "preparing", "prepared", "resuming",
-                                            "owned",   "draining",  "releasing", "released", "reacquiring"};
+constexpr std::string_view kStateNames[] = {"unowned",  "acquiring",   "preparing",   "prepared",
+                                            "resuming", "owned",       "draining",    "releasing",
+                                            "released", "reacquiring", "surrendering"};
 
 void open_connections(ReplicatedLog& log) {
   for (const auto& replica : log.get_replicas().get_replicas()) {
@@ -45,6 +48,7 @@ OwnershipGroup::OwnershipGroup(StoragePool& pool, wire::GroupLayout layout)
       lease_observer_(ownership_log_->find_leader()->get_lease_end_time());
     }
     changed_.notify_all();
+    schedule_data_log_check();
   };
   ownership_log_ = std::make_unique<ReplicatedLog>(context_, layout_.ownership_log(), observer);
   logs_.push_back(ownership_log_.get());
@@ -55,6 +59,9 @@ OwnershipGroup::OwnershipGroup(StoragePool& pool, wire::GroupLayout layout)
       data_logs_.push_back(log.get());
       logs_.push_back(log.get());
     }
+  }
+  for (ReplicatedLog* log : logs_) {
+    log->get_replicas().set_unconfirmed_observer([this] { schedule_vouching(); });
   }
 }
 
@@ -120,6 +127,7 @@ void OwnershipGroup::start_serving() {
   for (const auto& disk : disks_) {
     disk->enable_appends();
   }
+  is_handoff_undecided_ = false;
   set_state(State::kOwned);
 }
 
@@ -134,6 +142,8 @@ void OwnershipGroup::end_ownership(State final_state, std::string_view cause) {
   reacquisition_.cancel_all();
   rejection_check_.cancel_all();
   takeover_timer_.cancel_all();
+  data_log_check_.cancel_all();
+  vouching_.cancel_all();
   for (ReplicatedLog* log : logs_) {
     log->close(end_error_);
   }
@@ -228,6 +238,7 @@ Task<Result<>> OwnershipGroup::start_recovered_epoch(uint64_t epoch, LogTail own
   epoch_ = epoch;
   outgoing_migration_id_.reset();
   is_commit_revoked_ = false;
+  fenced_replicas_.clear();
   const auto owned = ownership_log_->start_epoch(epoch, std::move(ownership_tail),
                                                  encode_record(wire::OWNERSHIP_STATE_OWNED));
   CO_RETURN_IF_ERROR(co_await owned.wait());
@@ -248,7 +259,7 @@ Task<> OwnershipGroup::wait_for_reacquisition() {
 
 // On success every record has committed, later data records are deferred, and the state is kReleasing.
 Task<Result<>> OwnershipGroup::drain_logs(std::string_view operation) {
-  // A quorum that an aborting source has fenced needs a reacquisition, which the later states do not start.
+  // A quorum that another holder has fenced needs a reacquisition first.
   while (state_ == State::kOwned && !ownership_log_->find_leader()->has_accepting_quorum()) {
     co_await changed_.wait();
   }
@@ -282,12 +293,45 @@ Task<> OwnershipGroup::settle_logs() {
   }
 }
 
+// Heartbeat responses drive this, so that a group needs no timer.
+void OwnershipGroup::schedule_data_log_check() {
+  if (state_ == State::kOwned && get_time() >= next_data_log_check_time_) {
+    next_data_log_check_time_ = get_time() + kDataLogCheckInterval;
+    data_log_check_.spawn([this]() -> Task<> { co_return check_data_logs(); });
+  }
+}
+
+void OwnershipGroup::check_data_logs() {
+  if (state_ != State::kOwned) {
+    return;
+  }
+  bool has_blocked_discard = false;
+  for (ReplicatedLog* log : data_logs_) {
+    log->find_leader()->check_replica_starts(get_time() - kIdleShardPingInterval);
+    has_blocked_discard |= log->find_leader()->has_blocked_discard();
+  }
+  if (has_blocked_discard && get_rejecting_epoch() == 0) {
+    log_info("starting a new epoch for a discard that waits behind refused writes: group_id={} epoch={}",
+             layout_.group_id(), epoch_);
+    start_reacquisition(make_election_fence(epoch_));
+  }
+}
+
+Task<Result<>> OwnershipGroup::commit_detachment(bool is_vm_stopped) {
+  CO_RETURN_IF_ERROR(co_await drain_logs("detach"));
+  co_return co_await ownership_log_
+      ->append_metadata(encode_record(wire::OWNERSHIP_STATE_DETACHED, is_vm_stopped))
+      .wait();
+}
+
 Task<Result<>> OwnershipGroup::detach(bool is_vm_stopped) {
   if (state_ != State::kUnowned) {
-    CO_RETURN_IF_ERROR(co_await drain_logs("detach"));
-    const auto detached =
-        ownership_log_->append_metadata(encode_record(wire::OWNERSHIP_STATE_DETACHED, is_vm_stopped));
-    CO_RETURN_IF_ERROR(co_await detached.wait());
+    Result<> detached;
+    // The reacquisition after a failed takeover interrupts an attempt.
+    do {
+      detached = co_await commit_detachment(is_vm_stopped);
+    } while (!detached && (state_ == State::kReacquiring || state_ == State::kOwned));
+    CO_RETURN_IF_ERROR(detached);
   }
   const ScopeExit end_detached([this] { end_ownership(State::kEnded, "the group was detached"); });
   if (state_ == State::kReleasing) {

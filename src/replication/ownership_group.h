@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "protocol/host.pb.h"
 #include "protocol/ownership.pb.h"
 #include "replication/storage_pool.h"
@@ -69,7 +71,8 @@ class OwnershipGroup {
   // if release() was cancelled or never started. Fails only with kNotOwner.
   Task<Result<>> abort_release();
   // Source that sent commit and got no answer. It fences the destination only once that has surrendered or
-  // its lease has expired. Ownership has ended unless the result is kReacquired.
+  // its lease has expired. It waits for a limited time for a replica that could show that a RESUMED record
+  // has not committed. Ownership has ended unless the result is kReacquired.
   Task<InDoubtOutcome> resolve_in_doubt();
   // Source: whether nothing is in progress that would end the ownership on finding a RESUMED record.
   bool can_revoke_commit() const { return state_ == State::kReleased; }
@@ -93,6 +96,8 @@ class OwnershipGroup {
   // After each renewal, `observer` gets the time before which no takeover can finish its lease wait. Only a
   // detach shortens that time.
   void set_lease_observer(std::function<void(TimePoint)> observer) { lease_observer_ = std::move(observer); }
+  // A controller has answered a report that was collected at report_time: it knows of no other owner.
+  void record_controller_confirmation(TimePoint report_time) { confirmed_report_time_ = report_time; }
   // Waits through release, abort and lease loss. Fails with kNotOwner once ownership has ended or is lost.
   Task<Result<>> wait_until_serving();
   // Returns the cause once another holder has displaced this one. A release or detach is not a loss.
@@ -123,8 +128,16 @@ class OwnershipGroup {
     kReleasing,  // Every record has committed, or the DETACHED record was sent.
     kReleased,
     kReacquiring,
+    kSurrendering,
     kEnded,
     kLost,
+  };
+
+  // What the last record of a replica of the ownership log shows about this group's ownership.
+  enum class Displacement {
+    kNone,
+    kUnconfirmed,  // Another holder may serve if the record has committed, which the replica does not know.
+    kConfirmed,
   };
 
   // ownership_group.cc: state, attach and detach.
@@ -142,20 +155,33 @@ class OwnershipGroup {
                                        Duration straggler_timeout = {});
   Task<> wait_for_reacquisition();
   Task<Result<>> drain_logs(std::string_view operation);
+  Task<Result<>> commit_detachment(bool is_vm_stopped);
   Task<> settle_logs();
+  void schedule_data_log_check();
+  void check_data_logs();
+
+  // ownership_confirmation.cc.
+  void schedule_vouching();
+  Task<> vouch_for_replicas();
 
   // ownership_handoff.cc.
   // Sends the first record of every log, in the order of logs_, and returns their completions.
   Task<Result<std::vector<Future<Result<>>>>> start_released_epoch(wire::Release release, State state);
   Task<Result<>> serve_when_committed(Future<Result<>> resumed_record);
+  Task<Result<>> reacquire_released();
 
   // ownership_reacquisition.cc: everything that follows from another holder's promise or record.
   uint64_t get_rejecting_epoch() const;
   void schedule_rejection_check();
   void check_rejections();
   Task<> supersede_failed_takeover();
-  bool can_reacquire() const { return state_ == State::kOwned || state_ == State::kResuming; }
-  bool is_unconfirmed_resume(const Vote& vote) const;
+  Task<std::optional<Poll>> probe_for_displacement();
+  bool may_have_guest() const;
+  bool can_reacquire() const;
+  Displacement get_displacement(const Vote& vote) const;
+  bool is_unconfirmed_record(const Vote& vote) const;
+  void end_displaced_ownership(const Vote& vote);
+  void record_fenced_replicas(const Poll& poll);
   bool end_if_displaced(const Poll& poll);
   // Returns whether a quorum of every data log has answered, and none has a record of a later owner.
   Task<bool> probe_data_logs();
@@ -182,6 +208,12 @@ class OwnershipGroup {
   std::optional<uint64_t> outgoing_migration_id_;
   bool has_destination_resumed_ = false;
   bool is_commit_revoked_ = false;
+  // The membership numbers and server IDs of the replicas that the abort fenced before they had RESUMED.
+  std::set<std::pair<uint64_t, uint64_t>> fenced_replicas_;
+  // The other host of a handoff may have become the owner, which no controller need know.
+  bool is_handoff_undecided_ = false;
+  TimePoint confirmed_report_time_ = TimePoint::min();
+  TimePoint next_data_log_check_time_ = TimePoint::min();
   std::function<void(TimePoint)> lease_observer_;
   Error end_error_{};
   // Notified when the state changes or the lease is renewed.
@@ -190,6 +222,8 @@ class OwnershipGroup {
   TaskScope reacquisition_;
   TaskScope rejection_check_;
   TaskScope takeover_timer_;
+  TaskScope data_log_check_;
+  TaskScope vouching_;
 };
 
 }  // namespace handoff::replication

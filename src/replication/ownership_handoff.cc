@@ -29,12 +29,33 @@ Result<std::vector<wire::Position>> decode_final_positions(const wire::Release& 
   return positions;
 }
 
+void add_witnesses(wire::Release& release, std::span<ReplicatedLog* const> logs) {
+  std::set<ShardClient::Key> shard_keys;
+  for (ReplicatedLog* log : logs) {
+    for (const auto& replica : log->get_replicas().get_replicas()) {
+      if (const ShardClient& shard = *replica->shard; shard_keys.insert(shard.get_key()).second) {
+        (*release.add_witnesses() = shard.get_witness()).set_shard_index(shard.get_key().second);
+      }
+    }
+  }
+}
+
+void adopt_witnesses(const wire::Release& release, PoolContext& context) {
+  for (const wire::ServerWitness& witness : release.witnesses()) {
+    if (const auto shard = context.shards.find({witness.server_id(), witness.shard_index()});
+        shard != context.shards.end()) {
+      shard->second->raise_witness(witness.durable_counter(), witness.start_id());
+    }
+  }
+}
+
 }  // namespace
 
 Task<Result<wire::Release>> OwnershipGroup::release(uint64_t migration_id, std::string destination_host) {
   CO_RETURN_IF_ERROR(co_await drain_logs("release"));
   outgoing_migration_id_ = migration_id;
   is_commit_revoked_ = false;
+  is_handoff_undecided_ = true;
   wire::Release release;
   release.set_migration_id(migration_id);
   release.set_epoch(epoch_);
@@ -44,11 +65,17 @@ Task<Result<wire::Release>> OwnershipGroup::release(uint64_t migration_id, std::
     entry.set_log_id(log->get_replicas().get_log_id());
     *entry.mutable_position() = wire::encode_position(log->get_replicas().get_read_floor());
   }
+  add_witnesses(release, logs_);
   set_state(State::kReleased);
   co_return std::move(release);
 }
 
 Task<Result<>> OwnershipGroup::abort_release() {
+  is_handoff_undecided_ = false;
+  co_return co_await reacquire_released();
+}
+
+Task<Result<>> OwnershipGroup::reacquire_released() {
   if (state_ == State::kDraining) {
     start_serving();
   } else if (state_ == State::kReleasing || state_ == State::kReleased) {
@@ -72,7 +99,7 @@ Task<InDoubtOutcome> OwnershipGroup::resolve_in_doubt() {
     return vote.state.promised_epoch() < destination_epoch || vote.state.lease_remaining_ns() == 0 ||
            decode_ownership_record(vote).state() == wire::OWNERSHIP_STATE_SURRENDERED;
   };
-  const VotePredicate is_unconfirmed = std::bind_front(&OwnershipGroup::is_unconfirmed_resume, this);
+  const VotePredicate is_unconfirmed = std::bind_front(&OwnershipGroup::is_unconfirmed_record, this);
   // A record that decides the outcome must not wait for a replica that is frozen.
   const VotePredicate is_decisive = [&](const Vote& vote) {
     return !is_unconfirmed(vote) && (is_destination_gone(vote) ||
@@ -81,17 +108,17 @@ Task<InDoubtOutcome> OwnershipGroup::resolve_in_doubt() {
   Backoff backoff(2ms, 50ms);
   while (state_ == State::kReleased) {
     Poll poll = co_await probe_replicas(ownership_log_->get_replicas(), is_decisive);
-    // RESUMED on a minority decides only once the destination is gone, and only if no quorum lacks it.
-    if (poll.has_quorum(std::not_fn(is_unconfirmed)) ||
-        !(poll.has_quorum(is_unconfirmed) || poll.has_quorum(is_destination_gone))) {
+    // A live destination announces the commit of its RESUMED record.
+    const bool is_gone = poll.has_quorum(is_destination_gone);
+    if (!is_gone) {
       std::erase_if(poll.votes, is_unconfirmed);
     }
-    if (end_if_displaced(poll) || poll.has_quorum(is_destination_gone)) {
+    if (end_if_displaced(poll) || is_gone) {
       break;
     }
     co_await backoff.wait_for_retry();
   }
-  if (co_await abort_release()) {
+  if (co_await reacquire_released()) {
     co_return InDoubtOutcome::kReacquired;
   }
   co_return has_destination_resumed_ ? InDoubtOutcome::kDestinationResumed : InDoubtOutcome::kLost;
@@ -115,6 +142,8 @@ Task<Result<std::vector<Future<Result<>>>>> OwnershipGroup::start_released_epoch
                          release.migration_id(), release.epoch(), *connected_epoch_);
   }
   set_state(state);
+  is_handoff_undecided_ = true;
+  adopt_witnesses(release, context_);
   epoch_ = release.epoch() + kHandoffEpochOffset;
   incoming_migration_id_ = release.migration_id();
   const std::string record = encode_record(state == State::kResuming ? wire::OWNERSHIP_STATE_RESUMED
@@ -159,6 +188,8 @@ Task<Result<>> OwnershipGroup::resume_released(wire::Release release) {
 Task<Result<>> OwnershipGroup::serve_when_committed(Future<Result<>> resumed_record) {
   if (state_ == State::kResuming && (!is_guard_enabled("resumed_record") || co_await resumed_record.wait()) &&
       state_ == State::kResuming) {
+    // A source in doubt needs this to report the handoff as completed.
+    ownership_log_->find_leader()->announce_commit();
     start_serving();
   }
   // If an abandoned promise blocks the record, the OWNED record of the reacquisition replaces it.
@@ -179,7 +210,7 @@ Task<Result<>> OwnershipGroup::surrender() {
   if (state_ == State::kUnowned) {
     co_return {};
   }
-  set_state(State::kReleasing);
+  set_state(State::kSurrendering);
   // The epoch's first record must commit now, so that a second use of the release is detected. A failure
   // means that another holder has fenced this one, which makes the record unnecessary.
   const Record* prepared = ownership_log_->find_leader()->find_last_uncommitted_record();

@@ -13,6 +13,8 @@ namespace {
 
 // A takeover that has written no record this long after its fence has failed.
 constexpr Duration kTakeoverTimeout = wire::kLeaseDuration + 2s;
+// With the wait for the destination's lease, a source in doubt keeps its guest paused for 30 s.
+constexpr Duration kInDoubtTimeout = 30s - wire::kLeaseDuration;
 
 std::string describe_takeover(const std::string& host_name, uint64_t epoch) {
   return fmt::format("{} took over at epoch {}", host_name.empty() ? "another host" : "host " + host_name,
@@ -40,14 +42,21 @@ void OwnershipGroup::schedule_rejection_check() {
   }
 }
 
+// Whether the end of the ownership would cost a guest or its unflushed writes.
+bool OwnershipGroup::may_have_guest() const {
+  return state_ == State::kResuming || state_ == State::kOwned || state_ == State::kDraining ||
+         state_ == State::kReleasing || state_ == State::kReacquiring;
+}
+
+// A reacquisition that has not sent its record yet raises its own fence.
+bool OwnershipGroup::can_reacquire() const {
+  return may_have_guest() && ownership_log_->find_leader() != nullptr;
+}
+
 void OwnershipGroup::check_rejections() {
   if (state_ == State::kReleased) {
     return;
   }
-  // Only the aborting source of this group's handoff fences at the next epoch. It stops if it finds
-  // RESUMED.
-  const bool is_fenced_by_source =
-      can_reacquire() && get_rejecting_epoch() == epoch_ - kHandoffEpochOffset + kAbortEpochOffset;
   for (ReplicatedLog* log : logs_) {
     const LogLeader* leader = log->find_leader();
     if (leader == nullptr) {
@@ -61,8 +70,12 @@ void OwnershipGroup::check_rejections() {
       if (rejection.status() == wire::LOG_STATUS_BEHIND) {
         return end_ownership(State::kLost, "storage was recovered without some of the flushed writes");
       }
-      // A record of a higher epoch proves that a quorum has promised that epoch.
-      if (state.last().epoch() > epoch_ || (!leader->has_accepting_quorum() && !is_fenced_by_source)) {
+      // A holder serves, and touches a data log, only after its ownership record has committed.
+      if (log == ownership_log_.get() && may_have_guest()) {
+        if (const Vote vote{.state = state}; get_displacement(vote) == Displacement::kConfirmed) {
+          return end_displaced_ownership(vote);
+        }
+      } else if (state.last().epoch() > epoch_ || !leader->has_accepting_quorum()) {
         return end_ownership(State::kLost,
                              describe_takeover(state.holder().host_name(), state.promised_epoch()));
       }
@@ -73,62 +86,122 @@ void OwnershipGroup::check_rejections() {
   }
 }
 
-// A promise cannot be withdrawn, so the owner regains a replica that a failed takeover has fenced by moving
-// to a still higher epoch. It waits first, so that it does not compete with a takeover that is in progress.
+// Returns nullopt if the poll has ended the ownership. resolve_in_doubt decides for a released group.
+Task<std::optional<Poll>> OwnershipGroup::probe_for_displacement() {
+  Poll poll = co_await probe_replicas(ownership_log_->get_replicas(),
+                                      [this](const Vote& vote) { return !is_unconfirmed_record(vote); });
+  if (state_ != State::kReleased && end_if_displaced(poll)) {
+    co_return std::nullopt;
+  }
+  co_return std::move(poll);
+}
+
+// A promise cannot be withdrawn, so the owner regains the replicas that a failed takeover has fenced by
+// moving to a still higher epoch. It waits first, so that it does not compete with a takeover that is in
+// progress. A replica that has rejected this epoch gets no further append, so only probes find that
+// takeover's record.
 Task<> OwnershipGroup::supersede_failed_takeover() {
+  const VotePredicate is_undisplaced = [this](const Vote& vote) {
+    return get_displacement(vote) == Displacement::kNone;
+  };
+  uint64_t promised_epoch = 0;
+  TimePoint deadline = kNoDeadline;
+  Backoff backoff(10ms, wire::kHeartbeatInterval);
   while (const uint64_t rejecting_epoch = get_rejecting_epoch()) {
-    ReplicaSet& replicas = ownership_log_->get_replicas();
-    const uint64_t promised_epoch =
-        std::max(rejecting_epoch, (co_await probe_replicas(replicas)).get_max_promised_epoch());
-    co_await sleep_for(kTakeoverTimeout);
     const uint64_t probed_epoch = can_reacquire() ? epoch_ : 0;
-    const Poll poll = co_await probe_replicas(replicas);
-    if (!can_reacquire() || epoch_ != probed_epoch || epoch_ >= promised_epoch) {
-      continue;
+    const std::optional<Poll> poll = co_await probe_for_displacement();
+    if (!poll) {
+      co_return;
     }
-    if (!end_if_displaced(poll) && poll.has_quorum() && poll.get_max_promised_epoch() <= promised_epoch) {
+    if (const uint64_t epoch = std::max(rejecting_epoch, poll->get_max_promised_epoch());
+        epoch > promised_epoch) {
+      promised_epoch = epoch;
+      deadline = get_time() + kTakeoverTimeout;
+    }
+    if (get_time() >= deadline && can_reacquire() && epoch_ == probed_epoch && epoch_ < promised_epoch &&
+        poll->has_quorum(is_undisplaced)) {
       log_info("superseding a failed takeover: group_id={} epoch={} promised_epoch={}", layout_.group_id(),
                epoch_, promised_epoch);
       start_reacquisition(make_election_fence(promised_epoch));
-      co_await wait_for_reacquisition();
+    }
+    const TimePoint probe_time = get_time() + backoff.take_delay();
+    co_await sleep_until(get_time() < deadline ? std::min(probe_time, deadline) : probe_time);
+  }
+}
+
+OwnershipGroup::Displacement OwnershipGroup::get_displacement(const Vote& vote) const {
+  const wire::ReplicaState& state = vote.state;
+  if (state.last().epoch() <= epoch_ || !is_guard_enabled("reacquisition_check")) {
+    return Displacement::kNone;
+  }
+  const wire::OwnershipState record_state = decode_ownership_record(vote).state();
+  if (outgoing_migration_id_ && state.last().epoch() == epoch_ + kHandoffEpochOffset) {
+    if (is_commit_revoked_ || record_state == wire::OWNERSHIP_STATE_PREPARED ||
+        record_state == wire::OWNERSHIP_STATE_SURRENDERED) {
+      return Displacement::kNone;
+    }
+    if (record_state == wire::OWNERSHIP_STATE_RESUMED &&
+        state.committed().sequence() < state.last().sequence()) {
+      // A fenced replica can copy the record from a peer, but cannot acknowledge it to the destination.
+      const bool is_copy = vote.replica && fenced_replicas_.contains({state.membership().number(),
+                                                                      vote.replica->server.server_id()});
+      return is_copy ? Displacement::kNone : Displacement::kUnconfirmed;
+    }
+  }
+  return record_state == wire::OWNERSHIP_STATE_OWNED && state.committed().epoch() < state.last().epoch()
+             ? Displacement::kUnconfirmed
+             : Displacement::kConfirmed;
+}
+
+bool OwnershipGroup::is_unconfirmed_record(const Vote& vote) const {
+  return get_displacement(vote) == Displacement::kUnconfirmed;
+}
+
+void OwnershipGroup::record_fenced_replicas(const Poll& poll) {
+  for (const Vote& vote : poll.votes) {
+    if (vote.is_accepted && vote.state.trust() == wire::REPLICA_TRUST_CONFIRMED &&
+        get_displacement(vote) == Displacement::kNone) {
+      fenced_replicas_.emplace(vote.state.membership().number(), vote.replica->server.server_id());
     }
   }
 }
 
-// Whether `vote` ends with the destination's RESUMED record, and does not show that it has committed.
-bool OwnershipGroup::is_unconfirmed_resume(const Vote& vote) const {
-  return !is_commit_revoked_ && vote.state.last().epoch() == epoch_ + kHandoffEpochOffset &&
-         vote.state.committed().sequence() < vote.state.last().sequence() &&
-         decode_ownership_record(vote).state() == wire::OWNERSHIP_STATE_RESUMED;
-}
-
-// Ends ownership and returns true if `poll` contains a record after which another holder may have served.
+// Ends ownership and returns true if `poll` shows that another holder has served, or that no quorum is left
+// that could show the opposite.
 bool OwnershipGroup::end_if_displaced(const Poll& poll) {
   if (poll.is_deleted) {
     end_ownership(State::kLost, "the disk was deleted");
     return true;
   }
-  const Vote* vote = poll.find_most_advanced(false);
-  if (vote == nullptr || vote->state.last().epoch() <= epoch_ || !is_guard_enabled("reacquisition_check")) {
+  const auto get_rank = [this](const Vote& vote) {
+    return std::pair(get_displacement(vote), vote.get_last_position());
+  };
+  const auto vote = std::ranges::max_element(poll.votes, {}, get_rank);
+  const auto is_displacing = [this](const Vote& other) {
+    return get_displacement(other) != Displacement::kNone;
+  };
+  if (vote == poll.votes.end() ||
+      (get_displacement(*vote) != Displacement::kConfirmed && !poll.is_in_every_quorum(is_displacing))) {
     return false;
   }
-  const wire::OwnershipRecord record = decode_ownership_record(*vote);
-  if (outgoing_migration_id_) {
-    if (record.epoch() == epoch_ + kHandoffEpochOffset &&
-        (is_commit_revoked_ || record.state() == wire::OWNERSHIP_STATE_PREPARED ||
-         record.state() == wire::OWNERSHIP_STATE_SURRENDERED)) {
-      return false;
-    }
-    // A record at the abort epoch was written by the destination of the next handoff.
-    has_destination_resumed_ =
-        record.epoch() <= epoch_ + kAbortEpochOffset || record.migration_id() == *outgoing_migration_id_;
-  }
-  if (has_destination_resumed_) {
-    end_ownership(State::kEnded, "the destination of the handoff has resumed");
-  } else {
-    end_ownership(State::kLost, describe_takeover(record.host_name(), record.epoch()));
-  }
+  end_displaced_ownership(*vote);
   return true;
+}
+
+void OwnershipGroup::end_displaced_ownership(const Vote& vote) {
+  const wire::OwnershipRecord record = decode_ownership_record(vote);
+  // A record at the abort epoch was written by the destination of the next handoff.
+  const bool is_destination = outgoing_migration_id_ && (record.epoch() <= epoch_ + kAbortEpochOffset ||
+                                                         record.migration_id() == *outgoing_migration_id_);
+  if (!is_destination) {
+    return end_ownership(State::kLost, describe_takeover(record.host_name(), record.epoch()));
+  }
+  if (is_unconfirmed_record(vote)) {
+    return end_ownership(State::kLost,
+                         "storage does not show whether the destination of the handoff has resumed");
+  }
+  has_destination_resumed_ = true;
+  end_ownership(State::kEnded, "the destination of the handoff has resumed");
 }
 
 wire::LogCheckpoints OwnershipGroup::list_checkpoints() const {
@@ -171,6 +244,12 @@ Task<Result<>> OwnershipGroup::reacquire_after_restart(uint64_t last_epoch,
     log->restore_checkpoint(checkpoint != checkpoints.logs().end() ? *checkpoint
                                                                    : log->get_checkpoint(epoch_));
   }
+  // With its checkpoints, this process knows the end of each log as well as the earlier one did.
+  if (!checkpoints.logs().empty()) {
+    for (ReplicatedLog* log : logs_) {
+      log->get_replicas().set_epoch(last_epoch);
+    }
+  }
   set_state(State::kAcquiring);
   for (Backoff backoff(1ms, 200ms); state_ == State::kAcquiring;) {
     const Poll poll = co_await probe_replicas(ownership_log_->get_replicas());
@@ -188,6 +267,7 @@ Task<Result<>> OwnershipGroup::reacquire_after_restart(uint64_t last_epoch,
 // The task belongs to the group, so that cancelling a caller never repeats the recovery of a started epoch.
 void OwnershipGroup::start_reacquisition(Fence fence) {
   set_state(State::kReacquiring);
+  reacquisition_.cancel_all();
   ownership_log_->stop_leading({ErrorCode::kCancelled, "the release was aborted"});
   reacquisition_.spawn(run_reacquisition(fence));
 }
@@ -197,22 +277,28 @@ Task<> OwnershipGroup::run_reacquisition(Fence fence) {
   Backoff backoff(1ms, 200ms);
   uint64_t conflicting_epoch = 0;
   TimePoint conflict_deadline = kNoDeadline;
-  // A RESUMED record that a fenced quorum lacks has not committed, so the destination has not resumed.
-  const auto lacks_resume = [this](const Vote& vote) { return !is_unconfirmed_resume(vote); };
+  TimePoint doubt_deadline = kNoDeadline;
+  // A record that a fenced quorum lacks has not committed, so its writer has not served.
+  const VotePredicate is_unconfirmed = std::bind_front(&OwnershipGroup::is_unconfirmed_record, this);
   while (true) {
-    auto [poll, tail] = co_await recover_log(ownership_log_->get_replicas(), fence, lacks_resume);
+    auto [poll, tail] =
+        co_await recover_ownership_log(ownership_log_->get_replicas(), fence, std::not_fn(is_unconfirmed));
     if (end_if_displaced(poll)) {
       co_return;
     }
-    if (tail) {
+    const auto unconfirmed_vote = std::ranges::find_if(poll.votes, is_unconfirmed);
+    if (tail && unconfirmed_vote == poll.votes.end()) {
       const Result<> status = co_await start_recovered_epoch(fence.epoch, std::move(*tail));
       co_return status ? start_serving() : end_ownership(State::kLost, status.error().message);
     }
-    for (const Vote& vote : poll.votes) {
-      if (vote.state.promised_epoch() > fence.epoch && poll.is_superseded(fence.epoch)) {
-        co_return end_ownership(
-            State::kLost, describe_takeover(vote.state.holder().host_name(), vote.state.promised_epoch()));
+    record_fenced_replicas(poll);
+    if (is_handoff_undecided_ && outgoing_migration_id_ && tail) {
+      doubt_deadline = std::min(doubt_deadline, get_time() + kInDoubtTimeout);
+      if (get_time() >= doubt_deadline) {
+        co_return end_displaced_ownership(*unconfirmed_vote);
       }
+    }
+    for (const Vote& vote : poll.votes) {
       if (!vote.is_accepted && vote.state.promised_epoch() > conflicting_epoch) {
         conflicting_epoch = vote.state.promised_epoch();
         conflict_deadline = get_time() + kTakeoverTimeout;

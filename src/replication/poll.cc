@@ -25,15 +25,22 @@ void add_reply(Poll& poll, ReplicaSet& replicas, const std::shared_ptr<Replica>&
   replicas.adopt_membership(reply->message.state().membership());
   poll.is_deleted |= status == wire::LOG_STATUS_DELETED;
   if (status == wire::LOG_STATUS_OK || status == wire::LOG_STATUS_STALE_EPOCH) {
-    poll.votes.push_back({replica, status == wire::LOG_STATUS_OK, reply->message.state()});
+    Vote& vote = poll.votes.emplace_back(replica, status == wire::LOG_STATUS_OK, reply->message.state());
+    if (vote.state.trust() == wire::REPLICA_TRUST_UNCONFIRMED) {
+      if (replica->vouched_start_id == reply->message.stamp().start_id()) {
+        vote.state.set_trust(wire::REPLICA_TRUST_CONFIRMED);
+      } else {
+        replicas.report_unconfirmed_replica();
+      }
+    }
   }
   if (status == wire::LOG_STATUS_QUARANTINED) {
     poll.quarantined_server_ids.insert(replica->server.server_id());
   }
-  if (status == wire::LOG_STATUS_OK && reply->message.state().trust() != wire::REPLICA_TRUST_CONFIRMED) {
+  if (status == wire::LOG_STATUS_OK && poll.votes.back().state.trust() != wire::REPLICA_TRUST_CONFIRMED) {
     poll.failures += fmt::format(
         "; {}: unconfirmed since its restart, and waits for the other replicas or for 'handoff storage "
-        "declare-lost'",
+        "recover'",
         replica->server.name());
   }
   if (status != wire::LOG_STATUS_OK) {
@@ -109,13 +116,14 @@ bool Poll::has_quorum(const VotePredicate& predicate) const {
   });
 }
 
-bool Poll::is_superseded(uint64_t epoch) const {
-  const VotePredicate has_higher_promise = [&](const Vote& vote) {
-    return vote.state.promised_epoch() > epoch;
-  };
+bool Poll::is_in_every_quorum(const VotePredicate& predicate) const {
   return !wire::has_quorum(membership, [&](const wire::StorageServer& server) {
-    return !has_matching_vote(*this, server, has_higher_promise);
+    return !has_matching_vote(*this, server, predicate);
   });
+}
+
+bool Poll::is_superseded(uint64_t epoch) const {
+  return is_in_every_quorum([&](const Vote& vote) { return vote.state.promised_epoch() > epoch; });
 }
 
 uint64_t Poll::get_max_promised_epoch() const {
@@ -136,11 +144,10 @@ wire::Position Poll::get_committed_position() const {
   return position;
 }
 
-const Vote* Poll::find_most_advanced(bool must_be_accepted) const {
+const Vote* Poll::find_most_advanced() const {
   const Vote* best = nullptr;
   for (const Vote& vote : votes) {
-    if ((vote.is_accepted || !must_be_accepted) &&
-        (best == nullptr || vote.get_last_position() > best->get_last_position())) {
+    if (vote.is_accepted && (best == nullptr || vote.get_last_position() > best->get_last_position())) {
       best = &vote;
     }
   }

@@ -32,12 +32,14 @@ struct Poll {
   // Whether a quorum voted, or voted and satisfies `predicate`. wire::has_trusted_quorum has the rule.
   bool has_quorum() const;
   bool has_quorum(const VotePredicate& predicate) const;
+  // Whether every quorum contains a replica whose vote satisfies `predicate`.
+  bool is_in_every_quorum(const VotePredicate& predicate) const;
   // Whether every quorum contains a replica that has promised a higher epoch than `epoch`.
   bool is_superseded(uint64_t epoch) const;
   uint64_t get_max_promised_epoch() const;
   wire::Position get_committed_position() const;
-  // Returns the vote with the highest last position, or nullptr if there is none.
-  const Vote* find_most_advanced(bool must_be_accepted = true) const;
+  // Returns the accepted vote with the highest last position, or nullptr if there is none.
+  const Vote* find_most_advanced() const;
   // Explains the lack of an accepting quorum.
   Failure make_quorum_error() const;
 };

@@ -38,7 +38,7 @@ struct PoolContext {
   std::map<ShardClient::Key, wire::ServerWitness> earlier_witnesses;
   TimePoint next_connection_sweep_time = TimePoint::min();
   std::map<ShardClient::Key, CreditAccount> credit_accounts;
-  HeartbeatSender heartbeats{holder};
+  HeartbeatSender heartbeats{runtime, holder};
 };
 
 }  // namespace handoff::replication

@@ -69,6 +69,16 @@ const Record& RecordWindow::commit_next_record() {
   return record;
 }
 
+std::vector<Record> RecordWindow::take_records_after(uint64_t sequence) {
+  const auto first = records_.begin() + static_cast<ptrdiff_t>(sequence - base_.sequence);
+  std::vector<Record> records(std::make_move_iterator(first), std::make_move_iterator(records_.end()));
+  records_.erase(first, records_.end());
+  for (uint64_t& last_sequence : last_sequences_by_class_) {
+    last_sequence = std::min(last_sequence, sequence);
+  }
+  return records;
+}
+
 void RecordWindow::fail_uncommitted_records(const Error& error) {
   for (const Record& record : records_) {
     record.completion.set_value(Failure(error));

@@ -34,7 +34,10 @@ struct Record {
   Future<Result<>> completion;
   // The sum of the memory sizes of this record and the earlier ones in its window.
   uint64_t end_offset = 0;
+  // Of a discard: it, or a copy of it, has been moved ahead of the data records that preceded it.
+  bool has_overtaken_data = false;
 
+  bool is_discard() const { return payload.empty() && header.extents().offsets_size() > 0; }
   uint64_t get_cost() const {
     return wire::compute_transfer_cost(get_total_size(payload), header.extents().offsets_size());
   }
@@ -79,6 +82,8 @@ class RecordWindow {
   void add_record(uint64_t epoch, Record record);
   // Marks the first uncommitted record of the window as committed, and returns it.
   const Record& commit_next_record();
+  // Removes and returns the records after `sequence`. Precondition: none of them has committed.
+  std::vector<Record> take_records_after(uint64_t sequence);
   void fail_uncommitted_records(const Error& error);
   // Drops the committed records up to unneeded_sequence, and further ones while a size limit is exceeded.
   void trim_records(uint64_t unneeded_sequence);

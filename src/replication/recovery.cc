@@ -134,4 +134,12 @@ Task<Recovery> recover_log(ReplicaSet& replicas, Fence fence, VotePredicate is_p
   }
 }
 
+Task<Recovery> recover_ownership_log(ReplicaSet& replicas, Fence fence, VotePredicate is_preferred) {
+  if (Poll poll = co_await fence_replicas(replicas, fence); !poll.has_quorum(&Vote::is_accepted)) {
+    Failure failure = poll.make_quorum_error();
+    co_return Recovery{std::move(poll), std::move(failure)};
+  }
+  co_return co_await recover_log(replicas, fence, std::move(is_preferred));
+}
+
 }  // namespace handoff::replication

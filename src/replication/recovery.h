@@ -17,4 +17,9 @@ struct Recovery {
 // other votes are dropped.
 Task<Recovery> recover_log(ReplicaSet& replicas, Fence fence, VotePredicate is_preferred = nullptr);
 
+// recover_log, after a separate round of the same fence. A rollback can erase the first promise of a round
+// before the second is made, so that the owner finds neither and vouches for that replica. The next round
+// carries the witness that proves such a rollback.
+Task<Recovery> recover_ownership_log(ReplicaSet& replicas, Fence fence, VotePredicate is_preferred = nullptr);
+
 }  // namespace handoff::replication

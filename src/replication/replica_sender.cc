@@ -124,9 +124,18 @@ bool ReplicaSender::can_send(Channel channel) const {
          loads_[channel].byte_count < kMaxPendingBytes;
 }
 
-bool ReplicaSender::is_payload_in_transit(uint64_t sequence) const {
+// A full server fails an append that has data, which discards the pending acknowledgements and the commit
+// sequence. It must acknowledge and apply the earlier records first, because those may free space.
+bool ReplicaSender::has_unacknowledged_progress() const {
+  return replica_->shard->is_full() && sent_sequence_ >= leader_.epoch_start_sequence_ &&
+         (replica_->matched_sequence < sent_sequence_ ||
+          announced_sequence_ < std::min(window_.get_committed_sequence(), sent_sequence_));
+}
+
+bool ReplicaSender::is_record_held(uint64_t sequence) const {
   const Record& record = window_.get_record(sequence);
-  return record.staged && record.staged->is_in_transit;
+  return (record.staged && record.staged->is_in_transit) ||
+         (!record.payload.empty() && has_unacknowledged_progress());
 }
 
 bool ReplicaSender::has_credit(uint64_t sequence) const {
@@ -156,14 +165,15 @@ void ReplicaSender::request_credit() {
 }
 
 // An append without records raises the class of the pending ones, verifies the replica's log, announces the
-// commit sequence, or makes the lease renewable.
+// commit sequence, makes the lease renewable, or confirms a replica whose server has restarted.
 bool ReplicaSender::needs_empty_append() const {
   const bool is_unverified = replica_->matched_sequence < sent_sequence_;
   if (has_pending_requests()) {
     return is_unverified && get_traffic_class(sent_sequence_) < sent_class_;
   }
   return is_unverified || announced_sequence_ < leader_.announcement_sequence_ ||
-         (lease_ && !lease_->is_renewable());
+         (lease_ && !lease_->is_renewable()) || has_unacknowledged_progress() ||
+         accepted_start_id_ != replica_->shard->get_witness().start_id();
 }
 
 void ReplicaSender::send_requests() {
@@ -176,7 +186,7 @@ void ReplicaSender::send_requests() {
     }
     sent_sequence_ = window_.get_last_sequence();
   }
-  while (sent_sequence_ < window_.get_last_sequence() && !is_payload_in_transit(sent_sequence_ + 1)) {
+  while (sent_sequence_ < window_.get_last_sequence() && !is_record_held(sent_sequence_ + 1)) {
     const wire::TrafficClass traffic_class = get_traffic_class(sent_sequence_ + 1);
     if (!can_send(get_channel(traffic_class))) {
       return;
@@ -202,6 +212,7 @@ void ReplicaSender::send_batch(wire::TrafficClass traffic_class) {
   *request.mutable_previous() = wire::encode_position(window_.get_position(previous_sequence));
   request.set_commit_sequence(window_.get_committed_sequence());
   request.set_traffic_class(traffic_class);
+  request.set_vouched_start_id(replica_->vouched_start_id);
 
   BufferList payload = add_records(request);
   sent_class_ = traffic_class;
@@ -230,7 +241,7 @@ BufferList ReplicaSender::add_records(wire::AppendRequest& request) {
            (staged == nullptr || !staged->server_ids.contains(replica_->server.server_id()));
   };
   BufferList payload;
-  while (sent_sequence_ < max_sequence && !is_payload_in_transit(sent_sequence_ + 1) &&
+  while (sent_sequence_ < max_sequence && !is_record_held(sent_sequence_ + 1) &&
          (request.records().empty() || can_share_request(sent_sequence_ + 1))) {
     const Record& record = window_.get_record(++sent_sequence_);
     // A grant is for an estimated cost, and the surpluses must not add up.
@@ -265,6 +276,7 @@ Task<> ReplicaSender::run_append(Batch batch, wire::AppendRequest request, Buffe
 void ReplicaSender::handle_acceptance(const Batch& batch) {
   replica_->shard->record_append_acceptance();
   backoff_.reset_delay();
+  accepted_start_id_ = replica_->shard->get_witness().start_id();
   // Records of earlier epochs never count: a catch-up may still replace them.
   if (batch.last_sequence >= leader_.epoch_start_sequence_) {
     replica_->matched_sequence = std::max(replica_->matched_sequence, batch.last_sequence);
@@ -285,6 +297,10 @@ void ReplicaSender::handle_refusal(const Batch& batch, const wire::LogResponse& 
       break;
     case wire::LOG_STATUS_PAYLOAD_MISSING:
       replica_->shard->suspend_forwarding();
+      restart_after(wait_before_retry());
+      break;
+    case wire::LOG_STATUS_UNCONFIRMED:
+      replicas_.report_unconfirmed_replica();
       restart_after(wait_before_retry());
       break;
     case wire::LOG_STATUS_STALE_EPOCH:

@@ -17,6 +17,7 @@ class ReplicaSender {
 
   const Replica& get_replica() const { return *replica_; }
   TimePoint get_lease_end_time() const { return lease_ ? lease_->get_end_time() : TimePoint::min(); }
+  bool has_lease(LeaseTime now) const { return lease_ && lease_->is_valid(now); }
   // The response with which the replica permanently refused this epoch, if it did.
   const std::optional<wire::LogResponse>& get_rejection() const { return rejection_; }
   // The window need not keep the records up to this sequence for this replica.
@@ -49,7 +50,8 @@ class ReplicaSender {
   bool has_other_quorum() const;
   wire::TrafficClass get_traffic_class(uint64_t sequence) const;
   bool can_send(Channel channel) const;
-  bool is_payload_in_transit(uint64_t sequence) const;
+  bool has_unacknowledged_progress() const;
+  bool is_record_held(uint64_t sequence) const;
   bool has_credit(uint64_t sequence) const;
   void request_credit();
   bool needs_empty_append() const;
@@ -77,6 +79,8 @@ class ReplicaSender {
   uint64_t sent_sequence_;
   wire::TrafficClass sent_class_ = wire::TRAFFIC_CLASS_SWITCHOVER;
   uint64_t announced_sequence_ = 0;
+  // The shard's start when the replica last accepted an append.
+  uint64_t accepted_start_id_ = 0;
   std::array<Load, kChannelCount> loads_{};
   // A retry delay or a catch-up is in progress.
   bool is_paused_ = false;

@@ -18,6 +18,8 @@ struct Replica {
   uint64_t matched_sequence = 0;
   // Bulk credit that the shard has granted for this log, and that no append has used yet.
   uint64_t credit = 0;
+  // AppendRequest.vouched_start_id. The replica's votes of that start count as confirmed for this holder.
+  uint64_t vouched_start_id = 0;
   // Until then, reads prefer other replicas.
   TimePoint read_penalty_end = TimePoint::min();
 };
@@ -55,6 +57,14 @@ class ReplicaSet {
   wire::Position get_read_floor() const { return read_floor_; }
   void raise_read_floor(wire::Position committed) { read_floor_ = std::max(read_floor_, committed); }
 
+  // `observer` is called when an unconfirmed replica answers, if this holder has an epoch.
+  void set_unconfirmed_observer(std::function<void()> observer) { on_unconfirmed_ = std::move(observer); }
+  void report_unconfirmed_replica() const {
+    if (epoch_ != 0 && on_unconfirmed_) {
+      on_unconfirmed_();
+    }
+  }
+
   // An error once the holder has stopped using the log. Operations that retry must check it.
   const Result<>& get_status() const { return status_; }
   void set_error(Error error) { status_ = Failure(std::move(error)); }
@@ -66,6 +76,7 @@ class ReplicaSet {
   PoolContext& context_;
   uint64_t log_id_;
   std::function<void()> on_membership_change_;
+  std::function<void()> on_unconfirmed_;
   wire::Membership membership_;
   ReplicaList replicas_;
   uint64_t epoch_ = 0;

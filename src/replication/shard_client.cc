@@ -78,8 +78,10 @@ bool ShardClient::are_appends_stalled() const {
   return append_wait_start_time_ <= get_time() - kAppendStallTimeout;
 }
 
-void ShardClient::check_health() {
-  if (last_reply_time_ + kRecentReplyAge <= get_time()) {
+void ShardClient::check_health() { ping_if_silent_since(get_time() - kRecentReplyAge); }
+
+void ShardClient::ping_if_silent_since(TimePoint time) {
+  if (last_reply_time_ <= time) {
     start_health_check();
   }
 }
@@ -119,11 +121,15 @@ Task<> ShardClient::monitor_connection(Channel channel) {
   }
 }
 
-void ShardClient::record_reply(const wire::ServerStamp& stamp) {
-  if (stamp.durable_counter() >= witness_.durable_counter()) {
-    witness_.set_durable_counter(stamp.durable_counter());
-    witness_.set_start_id(stamp.start_id());
+void ShardClient::raise_witness(uint64_t durable_counter, uint64_t start_id) {
+  if (durable_counter >= witness_.durable_counter()) {
+    witness_.set_durable_counter(durable_counter);
+    witness_.set_start_id(start_id);
   }
+}
+
+void ShardClient::record_reply(const wire::ServerStamp& stamp) {
+  raise_witness(stamp.durable_counter(), stamp.start_id());
   is_full_ = stamp.is_full();
   bulk_record_size_ = stamp.bulk_record_size();
   last_reply_time_ = get_time();

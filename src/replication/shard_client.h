@@ -47,6 +47,8 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
 
   const wire::ServerWitness& get_witness() const { return witness_; }
   void set_witness(const wire::ServerWitness& witness) { witness_ = witness; }
+  // Keeps the witness with the higher counter.
+  void raise_witness(uint64_t durable_counter, uint64_t start_id);
   Key get_key() const { return {server_.server_id(), shard_index_}; }
   const wire::StorageServer& get_server() const { return server_; }
   // Adopts the address of `server` if its version is higher.
@@ -63,6 +65,8 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
 
   // Pings the shard unless it has just replied. A silent shard is unresponsive about 20 ms later.
   void check_health();
+  // Pings the shard unless it has replied after `time`.
+  void ping_if_silent_since(TimePoint time);
   // Returns once the shard has replied to the health check or is unresponsive.
   Task<> wait_for_health_check();
   bool is_responsive() const { return health_ == Health::kResponsive; }

@@ -29,6 +29,12 @@ stored::Host make_host_record(const wire::HostStatus& status) {
   return record;
 }
 
+// An open that was never answered may have taken the group over.
+bool is_only_owner(const stored::Group& record, const std::string& host_name) {
+  return record.opening_host() == host_name ||
+         (record.owner().host() == host_name && !record.has_unanswered_open());
+}
+
 }  // namespace
 
 HostRegistry::HostRegistry(const Context& context, HostClient& host_client, RunLeases& run_leases,
@@ -103,6 +109,8 @@ wire::HostReportResponse HostRegistry::make_response(const Host& host, const wir
         ((*group)->record.epoch() > reported.epoch() ||
          (!(*group)->record.opening_host().empty() && (*group)->record.opening_host() != host.get_name()))) {
       response.add_excluded_group_ids(reported.group_id());
+    } else if (group && is_only_owner((*group)->record, host.get_name())) {
+      response.add_confirmed_group_ids(reported.group_id());
     }
   }
   for (const StorageServer* server : sample_servers(context_.inventory, host.get_name())) {

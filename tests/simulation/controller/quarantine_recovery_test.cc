@@ -116,8 +116,7 @@ TEST_F(QuarantineRecoveryTest, CorruptLastBatchBesideADestroyedMemberIsNotReadAs
   EXPECT_EQ(call<v1::StorageRecovery>("RecoverStorage").lossy_log_count(), 1);
 }
 
-TEST_F(QuarantineRecoveryTest, RunningOwnerContinuesOnTwoServersAfterAPowerLossWithoutControllers) {
-  std::ranges::for_each(controllers.get_nodes(), &Node::kill);
+TEST_F(QuarantineRecoveryTest, RunningOwnerContinuesOnTwoServersAfterAPowerLoss) {
   for (Node* node : storage.get_nodes()) {
     node->cut_power();
   }

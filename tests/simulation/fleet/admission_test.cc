@@ -159,5 +159,26 @@ TEST_P(RevocationTest, LostReplyToTheRevocationIsRepeated) {
   EXPECT_TRUE(is_served_on(vm, source));
 }
 
+TEST_P(RevocationTest, NetworkOutageAfterTheRevocationKeepsTheVm) {
+  block_replies_to_destination();
+  ASSERT_TRUE(simulation.run_until([&] { return vm.guests.size() == 1; }));
+  topology.reset_connections(source.get_node(), destination.get_node());
+  for (Node* node : get_all_nodes()) {
+    topology.isolate_node(*node);
+  }
+  simulation.run_for(20s);
+  for (Node* server : storage.get_nodes()) {
+    topology.reset_connections(destination.get_node(), *server);
+  }
+  topology.heal_partitions();
+  topology.partition_nodes({&source.get_node()}, {&destination.get_node()});
+  simulation.run_for(4s);
+  topology.heal_partitions();
+  simulation.run_for(10s);
+
+  EXPECT_TRUE(is_served_on(vm, source));
+  EXPECT_EQ(vm.get_boot_count(), 1);
+}
+
 }  // namespace
 }  // namespace handoff::sim

@@ -322,16 +322,36 @@ TEST_P(CommitFailureTest, VmSurvivesAGracefulRestartOfTheDestinationAfterTheOutc
   EXPECT_TRUE(is_served_on(vm, destination));
 }
 
-TEST_P(CommitFailureTest, VmRestartsIfTheDestinationCrashesBeforeItsCommitReplyArrives) {
-  restarts = VmRestarts::kAllowed;
-  const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration);
-  topology.block_link(destination.get_node(), source.get_node());
-  ASSERT_TRUE(simulation.run_until([&] { return vm.guests.back()->is_running(); }));
-  destination.get_node().cut_power();
-  destination.get_node().restart();
+// The destination loses power once its guest runs, and the source gets no reply to its commit.
+class DestinationCrashTest : public CommitFailureTest {
+ protected:
+  void expect_restart(wire::MigrationOutcome expected_outcome, const std::function<void()>& before_crash) {
+    restarts = VmRestarts::kAllowed;
+    const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration);
+    topology.block_link(destination.get_node(), source.get_node());
+    ASSERT_TRUE(simulation.run_until([&] { return vm.guests.back()->is_running(); }));
+    before_crash();
+    destination.get_node().cut_power();
+    destination.get_node().restart();
 
-  EXPECT_THAT(finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
-  EXPECT_TRUE(wait_until([&] { return vm.get_boot_count() == 2; }, 5s));
+    EXPECT_THAT(finish_migration(migration_id), has_outcome(expected_outcome));
+    EXPECT_TRUE(wait_until([&] { return vm.get_boot_count() == 2; }, 5s));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, DestinationCrashTest, testing::Bool());
+
+TEST_P(DestinationCrashTest, VmRestartsAndTheAnnouncedCommitIsReported) {
+  expect_restart(wire::MIGRATION_OUTCOME_COMPLETED, [&] { simulation.run_for(2ms); });
+}
+
+// Storage then looks as if the destination had crashed before it resumed.
+TEST_P(DestinationCrashTest, VmRestartsAndALostAnnouncementIsReportedAsAFailure) {
+  expect_restart(wire::MIGRATION_OUTCOME_FAILED, [&] {
+    for (Node* server : storage.get_nodes()) {
+      topology.reset_connections(destination.get_node(), *server);
+    }
+  });
 }
 
 TEST_F(HandoffTest, CompletionIsReportedAfterBothTheControllerAndTheSourceRestart) {

@@ -53,8 +53,10 @@ TEST_F(ContendedHandoffTest, SourceInDoubtGivesUpIfTheResumeMayHaveCommitted) {
   crash_host(second);
   storage.get_node(1).kill();
 
-  EXPECT_EQ(first.node.run(first.group->resolve_in_doubt(), {.timeout = 4s}),
-            InDoubtOutcome::kDestinationResumed);
+  const auto outcome = first.start(first.group->resolve_in_doubt());
+  EXPECT_FALSE(simulation.run_until([&] { return outcome.is_ready() || first.can_serve(); }, 29s));
+  EXPECT_EQ(first.node.run(outcome.wait(), {.timeout = 2s}), InDoubtOutcome::kLost);
+  EXPECT_ERROR(first.run(first.group->wait_until_serving()), ErrorCode::kNotOwner);
 }
 
 TEST(ContendedAttachTest, DelayedFenceDoesNotDisplaceTheWinner) {

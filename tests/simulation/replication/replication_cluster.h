@@ -44,6 +44,16 @@ struct Host {
     return node.run(run_with_timeout(std::move(task), timeout, "the test operation"));
   }
 
+  // Runs `task` in the background, until the process restarts.
+  template <typename T>
+  Future<T> start(Task<T> task) {
+    Future<T> result;
+    node.spawn([result, owned = std::make_shared<Task<T>>(std::move(task))](Runtime&) -> Task<> {
+      result.set_value(co_await *owned);
+    });
+    return result;
+  }
+
   sim::Node& node;
   std::unique_ptr<StoragePool> pool;
   std::unique_ptr<OwnershipGroup> group;

@@ -1,0 +1,48 @@
+// When an OwnershipGroup vouches for replicas whose servers have rebooted. docs/quarantine.md has the rules.
+
+#include "io/backoff.h"
+#include "replication/ownership_group.h"
+#include "replication/poll.h"
+#include "replication/replicated_log.h"
+
+namespace handoff::replication {
+
+void OwnershipGroup::schedule_vouching() {
+  if (vouching_.empty() && !has_ended()) {
+    vouching_.spawn(vouch_for_replicas());
+  }
+}
+
+// The witnesses show that a start has kept what this holder wrote, but not that it has kept the promise to a
+// successor. Evidence that no successor exists counts only if it is newer than the start.
+Task<> OwnershipGroup::vouch_for_replicas() {
+  // A destination's record needs no fence, so no probe shows that it will not commit.
+  if (is_handoff_undecided_ && outgoing_migration_id_) {
+    co_return;
+  }
+  std::vector<std::pair<std::shared_ptr<Replica>, uint64_t>> starts;
+  for (ReplicatedLog* log : logs_) {
+    // Without an epoch, this holder has no witness of the log's last records.
+    if (log->get_replicas().get_epoch() != 0) {
+      for (const auto& replica : log->get_replicas().get_replicas()) {
+        starts.emplace_back(replica, replica->shard->get_witness().start_id());
+      }
+    }
+  }
+  const TimePoint observation_time = get_time();
+  const VotePredicate has_no_successor = [this](const Vote& vote) {
+    return vote.state.promised_epoch() <= epoch_;
+  };
+  for (Backoff backoff(1ms, 200ms); is_handoff_undecided_ || confirmed_report_time_ <= observation_time;) {
+    const Poll poll = co_await probe_replicas(ownership_log_->get_replicas(), has_no_successor);
+    if (poll.has_quorum(has_no_successor) && !poll.is_deleted) {
+      break;
+    }
+    co_await backoff.wait_for_retry();
+  }
+  for (const auto& [replica, start_id] : starts) {
+    replica->vouched_start_id = start_id;
+  }
+}
+
+}  // namespace handoff::replication

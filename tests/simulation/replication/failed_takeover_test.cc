@@ -1,0 +1,176 @@
+#include "tests/simulation/replication/replication_cluster.h"
+
+namespace handoff::replication {
+namespace {
+
+class FailedTakeoverTest : public AttachedGroupTest {
+ protected:
+  void fence_all_replicas(uint64_t epoch) {
+    for (size_t index = 0; index < 3; ++index) {
+      fence_replica(index, epoch);
+    }
+  }
+
+  // Returns while `second` waits for the lease of `first`.
+  void start_takeover() {
+    second.open_group(layout);
+    second.start(second.group->acquire(wire::OPEN_MODE_TAKEOVER));
+    simulation.run_for(1500ms);
+    ASSERT_EQ(second.group->get_epoch(), 0);
+  }
+
+  void expect_first_serves() {
+    ASSERT_OK(first.run(first.group->wait_until_serving(), 12s));
+    ASSERT_OK(first.write_block(0, 9));
+    EXPECT_FALSE(simulation.run_until([&] { return !first.can_serve(); }, 10s));
+    expect_identical_replicas();
+  }
+};
+
+TEST_F(FailedTakeoverTest, OwnerSurvivesTakeoverThatCrashesAfterItsFence) {
+  start_takeover();
+  crash_host(second);
+  simulation.run_for(2s);
+
+  EXPECT_FALSE(first.can_serve());
+  expect_first_serves();
+}
+
+TEST_F(FailedTakeoverTest, OwnerSurvivesTakeoverWhoseRecordReachesOneReplica) {
+  start_takeover();
+  partition_servers(second, {1, 2});
+  simulation.run_for(2s);
+  ASSERT_GT(get_replica_state(0, layout.ownership_log()).last().epoch(), first.group->get_epoch());
+  crash_host(second);
+
+  expect_first_serves();
+}
+
+TEST_F(FailedTakeoverTest, FrozenTakeoverFailsAfterTheOwnerHasReacquired) {
+  start_takeover();
+  second.node.freeze();
+  simulation.run_for(6s);
+  second.node.thaw();
+
+  EXPECT_FALSE(simulation.run_until([&] { return second.can_serve(); }, 5s));
+  expect_first_serves();
+}
+
+TEST_F(FailedTakeoverTest, OwnerWaitsForTheReplicaThatMayHaveCommittedTheRecord) {
+  start_takeover();
+  partition_servers(first, {1});
+  partition_servers(second, {2});
+  ASSERT_TRUE(simulation.run_until([&] { return second.can_serve(); }, 3s));
+  second.restart_process();
+
+  EXPECT_FALSE(simulation.run_until([&] { return first.can_serve(); }, 1min));
+  heal_and_drop_traffic(first);
+  EXPECT_ERROR(first.run(first.group->wait_until_serving(), 2s), ErrorCode::kNotOwner);
+}
+
+TEST_F(FailedTakeoverTest, DetachCompletesAfterALateFence) {
+  fence_all_replicas(first.group->get_epoch() + 3);
+
+  ASSERT_OK(first.run(first.group->detach(), 6s));
+  ASSERT_OK(acquire_group(second));
+  EXPECT_EQ(second.read_block(0).value(), 1);
+}
+
+TEST_F(FailedTakeoverTest, AbortCompletesAfterALateFence) {
+  ASSERT_OK(prepare_handoff(first, second));
+  fence_all_replicas(first.group->get_epoch() + 4);
+
+  ASSERT_OK(first.run(first.group->abort_release(), 6s));
+  expect_first_serves();
+}
+
+TEST_F(FailedTakeoverTest, AbortCompletesAfterALateFenceRejectsItsRecord) {
+  ASSERT_OK(release_group(first, second));
+  const uint64_t epoch = first.group->get_epoch();
+  for (size_t index = 0; index < 3; ++index) {
+    simulation.get_topology().set_link_options(first.node, storage.get_node(index),
+                                               sim::LinkOptions{.delay = 50ms});
+  }
+  const auto aborted = first.start(first.group->abort_release());
+  ASSERT_TRUE(simulation.run_until([&] { return first.group->get_epoch() > epoch; }, 1s));
+  fence_all_replicas(epoch + 5);
+
+  ASSERT_OK(first.run(aborted.wait(), 7s));
+  EXPECT_EQ(first.group->get_epoch(), epoch + 8);
+  expect_first_serves();
+}
+
+TEST_F(FailedTakeoverTest, DestinationResumesAfterALateFence) {
+  ASSERT_OK(prepare_handoff(first, second));
+  fence_all_replicas(second.group->get_epoch() + 3);
+
+  ASSERT_OK(second.run(second.group->record_resumed(), 6s));
+  EXPECT_OK(second.write_block(0, 2));
+}
+
+// The RESUMED record of a destination that has crashed is on server 0, and server 2 is down.
+class UnconfirmedResumeTest : public AttachedGroupTest {
+ protected:
+  void SetUp() override {
+    AttachedGroupTest::SetUp();
+    ASSERT_OK(prepare_handoff(first, second));
+    storage.get_node(2).kill();
+    partition_servers(second, {1});
+    EXPECT_ERROR(second.run(second.group->record_resumed(), 100ms), ErrorCode::kTimeout);
+    crash_host(second);
+    outcome = first.start(first.group->resolve_in_doubt());
+  }
+
+  bool wait_for_outcome(Duration timeout) {
+    return simulation.run_until([&] { return outcome.is_ready(); }, timeout);
+  }
+
+  Future<InDoubtOutcome> outcome;
+};
+
+TEST_F(UnconfirmedResumeTest, SourceReacquiresWhenTheThirdReplicaReturns) {
+  EXPECT_FALSE(wait_for_outcome(20s));
+  storage.restart_server(2);
+
+  ASSERT_TRUE(wait_for_outcome(1s));
+  EXPECT_EQ(first.node.run(outcome.wait()), InDoubtOutcome::kReacquired);
+  EXPECT_OK(first.write_block(0, 2));
+  expect_identical_replicas();
+}
+
+TEST_F(UnconfirmedResumeTest, SourceReacquiresAfterARepairCopiedTheRecordToAFencedReplica) {
+  EXPECT_FALSE(wait_for_outcome(5s));
+  ASSERT_OK(storage.get_admin_node().run(
+      repair::synchronize_log(storage.get_admin_pool(), layout.ownership_log())));
+  ASSERT_EQ(get_replica_state(1, layout.ownership_log()).metadata(),
+            get_replica_state(0, layout.ownership_log()).metadata());
+  EXPECT_FALSE(wait_for_outcome(5s));
+  storage.restart_server(2);
+
+  ASSERT_TRUE(wait_for_outcome(1s));
+  EXPECT_EQ(first.node.run(outcome.wait()), InDoubtOutcome::kReacquired);
+  EXPECT_OK(first.write_block(0, 2));
+}
+
+TEST_F(UnconfirmedResumeTest, SourceReportsNoCompletionAtItsTimeLimit) {
+  EXPECT_FALSE(wait_for_outcome(29s));
+
+  ASSERT_TRUE(wait_for_outcome(2s));
+  EXPECT_EQ(first.node.run(outcome.wait()), InDoubtOutcome::kLost);
+}
+
+using SourceInDoubtTest = AttachedGroupTest;
+
+TEST_F(SourceInDoubtTest, ReportsNoCompletionIfTheDestinationNeverLearnedOfItsCommit) {
+  ASSERT_OK(prepare_handoff(first, second));
+  for (sim::Node* server : storage.get_nodes()) {
+    simulation.get_topology().block_link(*server, second.node);
+  }
+  EXPECT_ERROR(second.run(second.group->record_resumed(), 100ms), ErrorCode::kTimeout);
+  crash_host(second);
+
+  EXPECT_EQ(first.node.run(first.group->resolve_in_doubt(), {.timeout = 4s}), InDoubtOutcome::kLost);
+}
+
+}  // namespace
+}  // namespace handoff::replication

@@ -1,0 +1,77 @@
+#include "tests/simulation/replication/replication_cluster.h"
+
+namespace handoff::replication {
+namespace {
+
+// The servers are full, and the first data log has records in flight that they refuse.
+class RefusedRecordTest : public testing::Test, protected ReplicationCluster {
+ protected:
+  RefusedRecordTest() : ReplicationCluster(1, {.shard_count = 1, .capacity_bytes = 128 * kMiB}) {}
+
+  void SetUp() override {
+    ASSERT_OK(acquire_group(first));
+    while (commits.empty() || simulation.run_until([&] { return commits.back().is_ready(); }, 5s)) {
+      ASSERT_LT(commits.size(), 128);
+      start_next_write();
+    }
+    start_next_write();
+  }
+
+  // The first data log has the even segments.
+  static uint64_t get_block_index(uint64_t record_index) {
+    return record_index / 4 * 2 * kBlocksPerSegment + record_index % 4 * kBlocksPerRecord;
+  }
+
+  // Record i writes version i + 1.
+  void start_next_write() {
+    commits.push_back(first.node.call([&] {
+      return append_blocks(first.group->get_disk(0), get_block_index(commits.size()), commits.size() + 1,
+                           wire::TRAFFIC_CLASS_GUEST, kBlocksPerRecord);
+    }));
+  }
+
+  Future<Result<>> start_discard(const std::vector<uint64_t>& record_indexes) {
+    std::vector<Extent> extents;
+    extents.reserve(record_indexes.size());
+    for (const uint64_t index : record_indexes) {
+      extents.push_back({{get_block_index(index) * kBlockSize, kMiB}, ExtentKind::kZero});
+    }
+    return first.node.call(
+        [&] { return first.group->get_disk(0).append(0, extents, {}, wire::TRAFFIC_CLASS_GUEST); });
+  }
+
+  std::vector<Future<Result<>>> commits;
+};
+
+TEST_F(RefusedRecordTest, DiscardFreesSpaceAndKeepsItsOrderAmongWrites) {
+  const uint64_t last_index = commits.size() - 1;
+  std::vector<uint64_t> discarded_indexes;
+  for (uint64_t index = 0; index < 48; ++index) {
+    discarded_indexes.push_back(index);
+  }
+  discarded_indexes.push_back(last_index);
+  const auto discarded = start_discard(discarded_indexes);
+  const auto overwritten = first.start_write(0, 1000);
+
+  ASSERT_OK(first.run(discarded.wait(), 10s));
+  ASSERT_OK(first.run(overwritten.wait(), 10s));
+  EXPECT_OK(first.run(commits.back().wait()));
+  EXPECT_EQ(first.read_block(0).value(), 1000);
+  EXPECT_EQ(first.read_block(1).value(), 0);
+  EXPECT_EQ(first.read_block(get_block_index(last_index - 1)).value(), last_index);
+  EXPECT_EQ(first.read_block(get_block_index(last_index)).value(), 0);
+  expect_identical_replicas();
+}
+
+TEST_F(RefusedRecordTest, DiscardThatFreesNothingCostsOneEpoch) {
+  const uint64_t epoch = first.group->get_epoch();
+  const auto discarded = start_discard({400});
+  simulation.run_for(1min);
+
+  EXPECT_FALSE(discarded.is_ready());
+  EXPECT_EQ(first.group->get_epoch(), epoch + 3);
+  EXPECT_TRUE(first.can_serve());
+}
+
+}  // namespace
+}  // namespace handoff::replication

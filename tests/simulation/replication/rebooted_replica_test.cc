@@ -1,0 +1,158 @@
+#include "tests/simulation/replication/replication_cluster.h"
+#include "tests/support/known_bug.h"
+
+namespace handoff::replication {
+namespace {
+
+class RebootedReplicaTest : public AttachedGroupTest {
+ protected:
+  void reboot_server(size_t server_index) {
+    storage.get_node(server_index).cut_power();
+    simulation.run_for(5s);
+    storage.restart_server(server_index);
+  }
+
+  // Stands in for a controller that records `host` as the owner.
+  static void start_controller_confirmations(Host& host) {
+    host.node.spawn([&host](Runtime&) -> Task<> {
+      while (true) {
+        host.group->record_controller_confirmation(get_time());
+        co_await sleep_for(wire::kReportInterval);
+      }
+    });
+  }
+
+  // Server 0 forgets that `second` has become the owner and written version 2. It then reaches only `first`
+  // and server 2, which have missed that.
+  void roll_back_change_of_owner(const std::function<Result<>()>& change_owner) {
+    sim::Topology& topology = simulation.get_topology();
+    sim::Node& server = storage.get_node(0);
+    topology.isolate_node(first.node);
+    topology.isolate_node(storage.get_node(2));
+    const sim::DiskSnapshot snapshot = server.get_disk().take_snapshot();
+    ASSERT_OK(change_owner());
+    ASSERT_OK(second.write_block(0, 2));
+    server.cut_power();
+    server.get_disk().restore_snapshot(snapshot);
+    reset_connections(first.node);
+    reset_connections(second.node);
+    reset_connections(storage.get_node(2));
+    topology.heal_partitions();
+    topology.partition_nodes({&first.node, &server, &storage.get_node(2)},
+                             {&second.node, &storage.get_node(1)});
+    storage.restart_server(0);
+  }
+
+  void expect_unconfirmed_replicas(size_t server_index) {
+    reset_connections(storage.get_admin_node());
+    simulation.run_for(10ms);
+    for (const wire::LogLayout* log : list_logs()) {
+      EXPECT_EQ(get_replica_state(server_index, *log).trust(), wire::REPLICA_TRUST_UNCONFIRMED);
+    }
+  }
+};
+
+TEST_F(RebootedReplicaTest, DeposedOwnerNeitherServesNorCommitsAfterARollback) {
+  roll_back_change_of_owner([&] { return acquire_group(second, wire::OPEN_MODE_TAKEOVER); });
+  const auto stale_commit = first.start_write(0, 3);
+
+  EXPECT_FALSE(simulation.run_until([&] { return first.can_serve() || stale_commit.is_ready(); }, 30s));
+  expect_unconfirmed_replicas(0);
+  heal_and_drop_traffic(first);
+  EXPECT_ERROR(first.run(stale_commit.wait()), ErrorCode::kNotOwner);
+  EXPECT_EQ(second.read_block(0).value(), 2);
+}
+
+// The controller may not know yet that the handoff has completed.
+TEST_F(RebootedReplicaTest, SourceInDoubtDoesNotReacquireAfterARollback) {
+  start_controller_confirmations(first);
+  ASSERT_OK_AND_ASSIGN(const auto release, release_group(first, second));
+  roll_back_change_of_owner([&] { return second.run(second.group->resume_released(release)); });
+  const auto outcome = first.start(first.group->resolve_in_doubt());
+
+  EXPECT_FALSE(simulation.run_until([&] { return outcome.is_ready(); }, 1min));
+  expect_unconfirmed_replicas(0);
+}
+
+TEST_F(RebootedReplicaTest, OwnerNeedsAConfirmationThatIsNewerThanTheReboot) {
+  first.node.call([&] { first.group->record_controller_confirmation(get_time()); });
+  storage.get_node(2).kill();
+  reboot_server(1);
+  EXPECT_FALSE(simulation.run_until([&] { return first.can_serve(); }, 20s));
+
+  start_controller_confirmations(first);
+  ASSERT_OK(first.run(first.group->wait_until_serving(), 2s));
+  EXPECT_OK(first.write_block(0, 2, 2s));
+}
+
+TEST_F(RebootedReplicaTest, OwnerNeedsNoControllerIfAllMembersReturn) {
+  for (size_t index = 0; index < 3; ++index) {
+    storage.get_node(index).cut_power();
+  }
+  simulation.run_for(5s);
+  for (size_t index = 0; index < 3; ++index) {
+    storage.get_node(index).restart();
+  }
+
+  ASSERT_OK(first.run(first.group->wait_until_serving(), 3s));
+  EXPECT_OK(first.write_block(0, 2, 2s));
+}
+
+TEST_F(RebootedReplicaTest, IdleOwnerConfirmsEveryLogForItsSuccessor) {
+  start_controller_confirmations(first);
+  storage.get_node(2).kill();
+  reboot_server(1);
+  simulation.run_for(7s);
+  crash_host(first);
+
+  ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
+  EXPECT_EQ(second.read_block(0).value(), 1);
+}
+
+TEST_F(RebootedReplicaTest, AbortCompletesOnTwoServersAfterAReboot) {
+  start_controller_confirmations(first);
+  storage.get_node(2).kill();
+  ASSERT_OK(prepare_handoff(first, second));
+  second.restart_process();
+  reboot_server(1);
+
+  ASSERT_OK(first.run(first.group->abort_release(), 4s));
+  EXPECT_EQ(first.read_block(0).value(), 1);
+  EXPECT_OK(first.write_block(0, 2));
+}
+
+TEST_F(RebootedReplicaTest, ReleaseCarriesTheWitnessesOfTheFinalFlush) {
+  second.open_group(layout);
+  ASSERT_OK(second.run(second.group->connect()));
+  sim::Node& server = storage.get_node(0);
+  simulation.get_topology().partition_nodes({&server}, {&second.node, &storage.get_node(1)});
+  storage.get_node(2).kill();
+  const sim::DiskSnapshot snapshot = server.get_disk().take_snapshot();
+  ASSERT_OK(first.write_block(0, 2));
+  ASSERT_OK_AND_ASSIGN(const auto release, first.run(first.group->release(kMigrationId, "host-2")));
+  first.restart_process();
+  server.cut_power();
+  server.get_disk().restore_snapshot(snapshot);
+  storage.get_node(1).kill();
+  heal_and_drop_traffic(second);
+  storage.get_node(2).restart();
+  storage.restart_server(0);
+
+  second.start(second.group->resume_released(release));
+  simulation.run_for(10s);
+  reset_connections(storage.get_admin_node());
+  simulation.run_for(10ms);
+  EXPECT_EQ(storage.probe_replica(0, get_data_log().log_id()).value().status(), wire::LOG_STATUS_QUARANTINED);
+}
+
+TEST_F(RebootedReplicaTest, DetachedDiskCanBeAttachedOnTwoServersAfterAReboot) {
+  ASSERT_OK(first.run(first.group->detach()));
+  storage.get_node(2).kill();
+  reboot_server(1);
+
+  EXPECT_KNOWN_BUG("storage_reboot_blocks_takeover", "unconfirmed since its restart",
+                   EXPECT_OK(acquire_group(second)));
+}
+
+}  // namespace
+}  // namespace handoff::replication
