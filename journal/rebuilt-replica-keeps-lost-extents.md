@@ -14,4 +14,5 @@ because each request waited 20 s.
 
 **Cost.** Merged ranges include intact sectors, which a repair reads too.
 
-**Test.** `DamagedCopyTest.RebuildRestoresMoreLostExtentsThanTheServerLists` and `DamagedCopyTest.EveryCorruptReadIsRepaired`.
+**Test.** `DamagedCopyTest.RebuildRestoresMoreLostExtentsThanTheServerLists`, `EveryCorruptReadIsRepaired` and
+`ReplacementFailsIfTheOnlyIntactMemberStopsAnswering`.

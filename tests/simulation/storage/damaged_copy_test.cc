@@ -63,6 +63,20 @@ TEST_F(DamagedCopyTest, RebuildRestoresMoreLostExtentsThanTheServerLists) {
   EXPECT_EQ(storage.get_status(3).damaged_log_ids_size(), 0);
 }
 
+TEST_F(DamagedCopyTest, ReplacementFailsIfTheOnlyIntactMemberStopsAnswering) {
+  const std::vector<TestWrite> writes = write_corrupt_blocks(source_index, 300);
+  storage.get_node(third_index).kill();
+  // Probes pass, and pages do not.
+  sim::Topology& topology = simulation.get_topology();
+  sim::Node& intact_node = storage.get_node(second_index);
+  for (const size_t index : {source_index, size_t{3}}) {
+    topology.set_link_options(intact_node, storage.get_node(index),
+                              sim::LinkOptions{.max_delivered_size = kKiB});
+  }
+  EXPECT_ERROR(admin.run(replace_server(second_index, 3)), ErrorCode::kUnavailable);
+  EXPECT_EQ(count_unreadable_writes(second_index, writes), 0U);
+}
+
 TEST_F(DamagedCopyTest, EveryCorruptReadIsRepaired) {
   const std::vector<TestWrite> writes = write_corrupt_blocks(0, 300);
   // The first repair waits for this peer, so the others queue.
