@@ -41,9 +41,7 @@ Task<Result<wire::LogResponse>> MembershipService::handle_set_label(const wire::
   CO_RETURN_IF_ERROR(validate_label(request.label()));
   const wire::LogStatus status = replicas_.check_replica(request.log_id());
   if (status == wire::LOG_STATUS_OK) {
-    Replica& replica = *replicas_.find_entry(request.log_id());
-    replica.set_label(request.label());
-    replica.set_membership(wire::Membership(replica.get_attributes().membership()));
+    replicas_.find_entry(request.log_id())->replace_label(request.label());
   }
   co_return co_await replicas_.make_response(request.log_id(), status);
 }

@@ -122,6 +122,11 @@ void Replica::adopt_copied_epoch(uint64_t epoch) {
   }
 }
 
+void Replica::replace_label(const std::string& label) {
+  set_label(label);
+  store_attributes();
+}
+
 void Replica::set_membership(const wire::Membership& membership) {
   report_change_to_holder();
   update_counts(-1);

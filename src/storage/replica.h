@@ -43,6 +43,7 @@ class Replica {
   void adopt_copied_epoch(uint64_t epoch);
   // The next set_membership stores it.
   void set_label(const std::string& label) { attributes_.set_label(label); }
+  void replace_label(const std::string& label);
   void set_membership(const wire::Membership& membership);
   void convert_to_tombstone(uint64_t excluding_membership_number);
 

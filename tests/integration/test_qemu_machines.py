@@ -3,6 +3,7 @@
 import re
 from pathlib import Path
 
+from harness.etcd_backup import EtcdBackup
 from harness.polling import wait_until
 from harness.qemu import list_qemu_processes, write_qemu_program
 
@@ -38,6 +39,20 @@ def test_the_first_boot_decides_for_migrations_and_later_boots(make_cluster):
     cluster.start()
     cluster.run_json("vm", "start", "vm", "--host", "host-1")
     assert get_running_machine(cluster) == expected_machine
+
+
+def test_a_backup_from_before_the_first_boot_keeps_the_machine(make_cluster, scratch_directory):
+    cluster = start_cluster(make_cluster, "host-0:qemu-cpu=Nehalem")
+    create_vm(cluster, "recorded", "--stopped")
+    backup = EtcdBackup(cluster, scratch_directory)
+    cluster.run_json("vm", "start", "recorded", "--host", "host-0")
+    create_vm(cluster, "unrecorded", "--host", "host-0")
+    for name in ("recorded", "unrecorded"):
+        cluster.run_json("vm", "stop", name)
+    backup.restore_snapshot()
+    for name in ("recorded", "unrecorded"):
+        vm = cluster.wait_for_success("vm", "start", name, "--host", "host-1")
+        assert vm["spec"]["qemu"]["machine"]["cpu_model"] == "Nehalem", name
 
 
 def test_placement_and_the_dry_run_skip_a_host_that_lacks_the_machine(make_cluster, tmp_path):

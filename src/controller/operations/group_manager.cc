@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/names.h"
+#include "controller/operations/hardware_label.h"
 #include "controller/state/group_record.h"
 #include "controller/state/host_placement.h"
 #include "controller/state/layouts.h"
@@ -236,6 +237,7 @@ Task<Result<>> GroupManager::start_vm(Group& group, std::string host_name, Start
     if (!failures.empty() && mode != wire::OPEN_MODE_ACQUIRE) {
       co_return Failure(failures.at(group.boot_host));
     }
+    CO_RETURN_IF_ERROR(co_await adopt_hardware_label(context_, group));
     CO_ASSIGN_OR_RETURN(group.boot_host, host_name.empty() ? select_start_host(group) : host_name);
     if (failures.contains(group.boot_host)) {
       co_return Failure(failures.at(group.boot_host));
@@ -261,6 +263,7 @@ Task<Result<>> GroupManager::start_vm(Group& group, std::string host_name, Start
   }
   group.boot_time = get_time();
   group.reason.clear();
+  co_await store_hardware_label(context_, group);
   co_return {};
 }
 
@@ -288,6 +291,7 @@ Task<Result<>> GroupManager::close_on_host(Group& group, std::string host_name, 
   }
   record_absence(group.record, host_name);
   inventory_.save_group(group);
+  co_await store_hardware_label(context_, group);
   co_return {};
 }
 

@@ -39,7 +39,9 @@ Task<bool> collect_unknown_logs(const Context& context, const StorageServer& ser
     if (response->state().membership().number() > log.layout.membership().number()) {
       *log.layout.mutable_membership() = response->state().membership();
     }
-    if (stored::LogLabel label; !response->label().empty() && label.ParseFromString(response->label())) {
+    if (stored::LogLabel label; !response->label().empty() &&
+                                !log.label.group().vm().qemu().machine().has_boot() &&
+                                label.ParseFromString(response->label())) {
       log.label = std::move(label);
     }
   }

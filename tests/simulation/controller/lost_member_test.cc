@@ -3,6 +3,7 @@
 #include "protocol/repair_methods.h"
 #include "repair/replica_calls.h"
 #include "tests/simulation/controller/repair_test.h"
+#include "tests/support/known_bug.h"
 
 namespace handoff::sim {
 namespace {
@@ -71,6 +72,25 @@ TEST_F(LostMemberTest, FormerMemberRestoresABlockBeforeItsReplicaIsRemoved) {
   EXPECT_TRUE(wait_until([&] { return count_replicas(members[0]) == 0; }));
   ASSERT_TRUE(wait_until([&] { return get_health().damaged_log_count() == 0; }, 2min));
   EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
+}
+
+TEST_F(LostMemberTest, CorruptLastBatchBesideADamagedShardIsNotReadAsOlderData) {
+  storage.get_node(members[2]).kill();
+  write_block('b');
+  hosts[0].get_node().cut_power();
+  for (Node* node : storage.get_nodes()) {
+    node->cut_power();
+  }
+  std::ranges::for_each(controllers.get_nodes(), &Node::restart);
+  ASSERT_GT(storage.get_node(members[0]).get_disk().corrupt_pattern(block), 0);
+  ASSERT_OK(
+      storage.get_node(members[1]).get_disk().corrupt_byte(get_shard_path(members[1]) + "/index/entries", 0));
+  std::ranges::for_each(storage.get_nodes(), &Node::restart);
+  simulation.run_for(1min);
+  EXPECT_KNOWN_BUG(
+      "damaged_shard_confirms_older_data", "the takeover accepted older data",
+      EXPECT_FALSE(try_call("AttachDisk", "name: 'data' host: 'host-1' mode: ATTACH_MODE_TAKEOVER"))
+          << "the takeover accepted older data");
 }
 
 // The parameter is whether the survivor has any record.
