@@ -4,7 +4,7 @@
 
 **How it showed.** Up to 180 MB stayed, with no image.
 
-**Cause.** The adoption ignored every image whose import log still had a replica. One stale replica hid a finished image in the same way.
+**Cause.** The adoption ignored every image whose import log still had a replica.
 
 **Fix.** A quorum of that log decides. An import without a final record and without a clone is deleted, and any other is adopted.
 
