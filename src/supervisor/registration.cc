@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "common/log.h"
+#include "io/uring/descriptor_passing.h"
 #include "io/uring/system_call.h"
 
 namespace handoff::supervisor {
@@ -57,14 +58,9 @@ bool DeadlineTimer::has_expired() const {
 }
 
 Result<> send_registration(const uring::Descriptor& connection, const Registration& registration) {
-  MessageBuffers buffers{{.pid = registration.process.pid, .start_time = registration.process.start_time}};
-  cmsghdr* rights = CMSG_FIRSTHDR(&buffers.header);
-  rights->cmsg_len = CMSG_LEN(sizeof(int));
-  rights->cmsg_level = SOL_SOCKET;
-  rights->cmsg_type = SCM_RIGHTS;
-  const int timer = registration.timer.get_descriptor();
-  std::memcpy(CMSG_DATA(rights), &timer, sizeof(timer));
-  return check_system_call(sendmsg(connection.get(), &buffers.header, MSG_NOSIGNAL), "send to", kProgramName);
+  const Message message{.pid = registration.process.pid, .start_time = registration.process.start_time};
+  return uring::send_descriptor(connection, std::as_bytes(std::span(&message, 1)),
+                                registration.timer.get_descriptor(), kProgramName);
 }
 
 Result<Registration> receive_registration(const uring::Descriptor& connection) {

@@ -6,6 +6,7 @@
 
 #include "common/log.h"
 #include "io/backoff.h"
+#include "io/uring/blocking_call.h"
 #include "io/uring/event_loop.h"
 #include "io/uring/process_handle.h"
 #include "io/uring/socket_address.h"
@@ -37,12 +38,17 @@ Result<SharedDescriptor> replace_listener(const SocketAddress& address) {
 }
 
 // A new supervisor inherits a listener that already has the connection, so nothing waits for its start.
-Result<SharedDescriptor> connect_or_start_supervisor(const SupervisorOptions& options) {
+// It is returned in `started`, which the caller must destroy on its shard.
+Result<SharedDescriptor> connect_or_start_supervisor(const SupervisorOptions& options,
+                                                     std::unique_ptr<Subprocess>& started) {
   ASSIGN_OR_RETURN(const auto addresses, uring::parse_numeric_address("unix:" + options.socket_path));
   const SocketAddress& address = addresses.front();
   ASSIGN_OR_RETURN(SharedDescriptor connection, create_socket());
   const auto try_connect = [&] { return connect(connection->get(), address.as_sockaddr(), address.length); };
-  // Two shards must not both start one.
+  if (try_connect() == 0) {
+    return connection;
+  }
+  // Two threads must not both start one.
   static std::mutex mutex;
   const std::lock_guard lock(mutex);
   if (const int result = try_connect(); result == 0 || (errno != ENOENT && errno != ECONNREFUSED)) {
@@ -54,21 +60,32 @@ Result<SharedDescriptor> connect_or_start_supervisor(const SupervisorOptions& op
   ASSIGN_OR_RETURN(const std::string program, options.program_path.empty()
                                                   ? uring::get_sibling_program_path(kProgramName)
                                                   : options.program_path);
-  RETURN_IF_ERROR(
-      Subprocess::start({.arguments = {program, std::to_string(listener->get()), options.socket_path},
-                         .inherited_descriptors = {listener->get()},
-                         .die_with_parent = false}));
+  ASSIGN_OR_RETURN(started, Subprocess::start(
+                                {.arguments = {program, std::to_string(listener->get()), options.socket_path},
+                                 .inherited_descriptors = {listener->get()},
+                                 .die_with_parent = false}));
   return connection;
 }
 
 }  // namespace
+
+Task<Result<SharedDescriptor>> connect_to_supervisor(SupervisorOptions options) {
+  const auto connect_or_start = [options] {
+    std::unique_ptr<Subprocess> started;
+    Result<SharedDescriptor> connection = connect_or_start_supervisor(options, started);
+    return std::pair(std::move(connection), std::move(started));
+  };
+  co_return (co_await uring::call_on_worker(connect_or_start)).first;
+}
 
 Result<std::unique_ptr<Supervision>> Supervision::start(SupervisorOptions options, ProcessIdentity process,
                                                         std::shared_ptr<hypervisor::RunDeadline> deadline) {
   ASSIGN_OR_RETURN(DeadlineTimer timer, DeadlineTimer::create());
   std::unique_ptr<Supervision> supervision(
       new Supervision(std::move(options), {process, std::move(timer)}, std::move(deadline)));
-  RETURN_IF_ERROR(supervision->register_process());
+  std::unique_ptr<Subprocess> started;
+  ASSIGN_OR_RETURN(SharedDescriptor connection, connect_or_start_supervisor(supervision->options_, started));
+  supervision->register_process(std::move(connection));
   supervision->tasks_.spawn(supervision->maintain_registration());
   return supervision;
 }
@@ -81,13 +98,12 @@ Supervision::Supervision(SupervisorOptions options, Registration registration,
   deadline_->set_observer(update_timer);
 }
 
-Result<> Supervision::register_process() {
-  ASSIGN_OR_RETURN(connection_, connect_or_start_supervisor(options_));
+void Supervision::register_process(SharedDescriptor connection) {
+  connection_ = std::move(connection);
   // This fails if the supervisor has just exited, which maintain_registration notices.
   if (!send_registration(*connection_, registration_)) {
     shutdown(connection_->get(), SHUT_RDWR);
   }
-  return {};
 }
 
 Task<> Supervision::maintain_registration() {
@@ -100,8 +116,10 @@ Task<> Supervision::maintain_registration() {
       co_return;
     }
     log_warning("the connection to {} was lost: pid={}", kProgramName, pid);
-    if (const Result<> registered = register_process(); !registered) {
-      log_error("cannot supervise a guest: pid={} error={}", pid, registered.error().message);
+    if (Result<SharedDescriptor> connection = co_await connect_to_supervisor(options_)) {
+      register_process(std::move(*connection));
+    } else {
+      log_error("cannot supervise a guest: pid={} error={}", pid, connection.error().message);
     }
   }
 }

@@ -12,11 +12,15 @@ struct SupervisorOptions {
   std::string program_path;
 };
 
+// Starts the supervisor unless it runs, without blocking the event loop.
+Task<Result<uring::SharedDescriptor>> connect_to_supervisor(SupervisorOptions options);
+
 // Makes the host's supervisor enforce a RunDeadline on one process, and restarts the supervisor if it exits.
 // After destruction, the last deadline stays in force until the process ends or is registered again.
 // Create, use and destroy it on one shard of a ShardGroup.
 class Supervision {
  public:
+  // It blocks if it has to start the supervisor.
   static Result<std::unique_ptr<Supervision>> start(SupervisorOptions options, ProcessIdentity process,
                                                     std::shared_ptr<hypervisor::RunDeadline> deadline);
   ~Supervision() { deadline_->set_observer(nullptr); }
@@ -27,7 +31,7 @@ class Supervision {
   Supervision(SupervisorOptions options, Registration registration,
               std::shared_ptr<hypervisor::RunDeadline> deadline);
 
-  Result<> register_process();
+  void register_process(uring::SharedDescriptor connection);
   Task<> maintain_registration();
 
   SupervisorOptions options_;

@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "io/combinators.h"
 #include "io/cross_shard.h"
+#include "io/uring/blocking_call.h"
 #include "io/uring/spawn_process.h"
 #include "supervisor/oom_score.h"
 
@@ -49,7 +50,7 @@ Task<Result<>> GuestProcess::start_and_connect() {
                            command_.output_path);
     }
     if (!process_) {
-      CO_RETURN_IF_ERROR(start_process());
+      CO_RETURN_IF_ERROR(co_await start_process());
     }
     // The process listens on its addresses in order.
     if (co_await runtimes_[0]->get_network().connect(get_address(runtimes_.size() - 1))) {
@@ -58,17 +59,24 @@ Task<Result<>> GuestProcess::start_and_connect() {
   }
 }
 
-Result<> GuestProcess::start_process() {
-  // The kernel tears down an io_uring asynchronously, so the sockets of a dead process may still be
-  // listening.
-  for (const std::string& path : socket_paths_) {
-    std::error_code error;
-    std::filesystem::remove(path, error);
+Task<Result<>> GuestProcess::start_process() {
+  const Semaphore::Permit permit = co_await start_mutex_.acquire();
+  if (process_) {
+    co_return {};
   }
-  ASSIGN_OR_RETURN(process_, Subprocess::start(command_));
+  const auto start_program = [socket_paths = socket_paths_, command = command_] {
+    // The kernel tears down an io_uring asynchronously, so the sockets of a dead process may still be
+    // listening.
+    for (const std::string& path : socket_paths) {
+      std::error_code error;
+      std::filesystem::remove(path, error);
+    }
+    return Subprocess::start(command);
+  };
+  CO_ASSIGN_OR_RETURN(process_, co_await uring::call_on_worker(start_program));
   supervisor::prefer_as_oom_victim(process_->get_identity().pid);
   tasks_->spawn(watch_process());
-  return {};
+  co_return {};
 }
 
 Task<> GuestProcess::watch_process() {

@@ -26,13 +26,14 @@ class GuestProcess {
 
  private:
   Task<Result<>> start_and_connect();
-  Result<> start_process();
+  Task<Result<>> start_process();
   Task<> watch_process();
 
   const std::vector<Runtime*> runtimes_;
   std::vector<std::string> socket_paths_;
   SubprocessOptions command_;
   std::unique_ptr<Subprocess> process_;
+  Semaphore start_mutex_{1};
   const std::shared_ptr<TaskScope> tasks_ = std::make_shared<TaskScope>();
 };
 

@@ -2,9 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 
-#include <filesystem>
-
-#include "common/names.h"
+#include "hypervisor/qemu/boot_file.h"
 #include "hypervisor/qemu/qmp_client.h"
 #include "hypervisor/qemu/vm_spec.h"
 
@@ -28,11 +26,7 @@ Result<> add_boot_file(Arguments& arguments, std::string option_name, const std:
   if (path.empty()) {
     return {};
   }
-  // QEMU would block on a FIFO, and read a device without end.
-  if (std::error_code error; !std::filesystem::is_regular_file(path, error)) {
-    return make_error(ErrorCode::kInvalidArgument, "boot file {} is not a regular file on this host",
-                      quote_text(path));
-  }
+  RETURN_IF_ERROR(check_boot_file(path));
   add_option(arguments, std::move(option_name), path);
   return {};
 }

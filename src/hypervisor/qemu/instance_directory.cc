@@ -2,18 +2,19 @@
 
 #include <absl/strings/ascii.h>
 #include <fcntl.h>
+#include <sys/uio.h>
 
 #include <algorithm>
 #include <csignal>
 #include <filesystem>
-#include <fstream>
 
+#include "io/uring/blocking_call.h"
 #include "io/uring/system_call.h"
 
 namespace handoff::qemu {
 namespace {
 
-constexpr std::streamoff kLogTailSize = 400;
+constexpr off_t kLogTailSize = 400;
 
 }  // namespace
 
@@ -30,10 +31,15 @@ Result<uring::ProcessHandle> InstanceDirectory::find_process() const {
 }
 
 std::string InstanceDirectory::read_log_tail() const {
-  std::ifstream log(get_log_path(), std::ios::ate);
-  log.seekg(std::max<std::streamoff>(log.tellg() - kLogTailSize, 0));
-  std::string text;
-  std::getline(log, text, '\0');
+  const uring::Descriptor log(open(get_log_path().c_str(), O_RDONLY | O_CLOEXEC | O_NOATIME));
+  const off_t offset = std::max<off_t>(lseek(log.get(), 0, SEEK_END) - kLogTailSize, 0);
+  std::string text(kLogTailSize, '\0');
+  const iovec buffer{text.data(), text.size()};
+  ssize_t size = preadv2(log.get(), &buffer, 1, offset, RWF_NOWAIT);
+  if (size < 0 && errno == EOPNOTSUPP) {
+    size = preadv(log.get(), &buffer, 1, offset);
+  }
+  text.resize(std::max<ssize_t>(size, 0));
   std::ranges::replace_if(text, std::not_fn(absl::ascii_isprint), ' ');
   absl::RemoveExtraAsciiWhitespace(&text);
   return text;
@@ -46,6 +52,10 @@ void InstanceDirectory::kill_process_and_remove_files() const {
   // The next start of the host tries again.
   std::error_code ignored;
   std::filesystem::remove_all(path, ignored);
+}
+
+void InstanceDirectory::start_removal() const {
+  uring::get_process_workers().enqueue([directory = *this] { directory.kill_process_and_remove_files(); });
 }
 
 }  // namespace handoff::qemu

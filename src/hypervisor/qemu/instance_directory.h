@@ -12,16 +12,17 @@ struct InstanceDirectory {
 
   std::string get_monitor_path() const { return path + "/qmp"; }
   std::string get_incoming_memory_address() const { return "unix:" + path + "/in"; }
-  std::string get_outgoing_memory_address() const { return "unix:" + path + "/out"; }
   std::string get_pid_path() const { return path + "/pid"; }
   std::string get_log_path() const { return path + "/log"; }
 
   // Returns the process that has locked the PID file, so a reused PID is never returned, or kNotFound.
   Result<uring::ProcessHandle> find_process() const;
-  // Returns the end of the log as one line.
+  // Returns the end of the log as one line. It waits for no device, so old output may be missing.
   std::string read_log_tail() const;
   // A QEMU that has not yet locked the PID file exits, because it cannot create its files.
   void kill_process_and_remove_files() const;
+  // The same in the background.
+  void start_removal() const;
 };
 
 }  // namespace handoff::qemu

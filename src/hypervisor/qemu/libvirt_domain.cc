@@ -7,6 +7,7 @@
 #include "hypervisor/qemu/command_line.h"
 #include "hypervisor/qemu/vm_spec.h"
 #include "io/combinators.h"
+#include "io/uring/blocking_call.h"
 
 namespace handoff::qemu {
 namespace {
@@ -88,10 +89,10 @@ Task<Result<>> create_domain(FileSystem& file_system, std::string libvirt_uri, s
   const std::string xml_path = directory.path + "/domain.xml";
   CO_ASSIGN_OR_RETURN(const auto file, co_await file_system.open_file(xml_path, {.create = true}));
   CO_RETURN_IF_ERROR(co_await file->write_at(0, BufferList(1, Buffer::copy_from(xml))));
-  CO_ASSIGN_OR_RETURN(const auto virsh,
-                      Subprocess::start({.arguments = {"virsh", "--quiet", "--connect", libvirt_uri, "create",
-                                                       "--paused", xml_path},
-                                         .output_path = directory.get_log_path()}));
+  const SubprocessOptions options{
+      .arguments = {"virsh", "--quiet", "--connect", libvirt_uri, "create", "--paused", xml_path},
+      .output_path = directory.get_log_path()};
+  CO_ASSIGN_OR_RETURN(const auto virsh, co_await uring::start_subprocess(options));
   CO_ASSIGN_OR_RETURN(const ExitStatus status,
                       co_await run_with_timeout(virsh->wait_for_exit(), kCreateTimeout, "virsh create"));
   if (status.exit_code != 0) {

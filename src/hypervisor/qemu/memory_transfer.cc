@@ -156,8 +156,10 @@ Task<Result<>> MemoryTransfer::start_migration(const MemoryConvergence& converge
       {"max-cpu-throttle", convergence.get_max_throttle_percentage()}};
   CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate-set-parameters", parameters));
   CO_RETURN_IF_ERROR(co_await set_downtime_limit(convergence.get_downtime_limit()));
-  relays_.spawn(relay_connection());
-  CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate", {{"uri", listener_->get_address()}}));
+  CO_ASSIGN_OR_RETURN(local_stream_, co_await monitor_.open_stream("memory"));
+  relays_.spawn(relay_bytes(*local_stream_, *options_.memory_stream, send_duration_));
+  relays_.spawn(relay_bytes(*options_.memory_stream, *local_stream_, receive_duration_));
+  CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate", {{"uri", "fd:memory"}}));
   co_return {};
 }
 
@@ -165,16 +167,6 @@ Task<Result<>> MemoryTransfer::set_downtime_limit(Duration downtime_limit) {
   CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate-set-parameters",
                                                        {{"downtime-limit", downtime_limit / 1ms}}));
   co_return {};
-}
-
-Task<> MemoryTransfer::relay_connection() {
-  Result<std::unique_ptr<Stream>> stream = co_await listener_->accept();
-  if (!stream) {
-    co_return report_failure(stream.error());
-  }
-  local_stream_ = std::move(*stream);
-  relays_.spawn(relay_bytes(*local_stream_, *options_.memory_stream, send_duration_));
-  relays_.spawn(relay_bytes(*options_.memory_stream, *local_stream_, receive_duration_));
 }
 
 // QEMU decides whether the end of the stream is a failure.

@@ -9,12 +9,12 @@ namespace handoff::qemu {
 // Enables the migration capabilities that both sides need, and `names`.
 Task<Result<>> enable_capabilities(QmpClient& monitor, std::vector<std::string> names);
 
-// One outgoing migration of QEMU, whose stream is relayed between `listener` and options.memory_stream.
+// One outgoing migration of QEMU, whose stream is relayed between QEMU and options.memory_stream.
 // Destruction closes QEMU's socket. Like the yank command, that unblocks a QEMU whose destination is frozen.
 class MemoryTransfer {
  public:
-  MemoryTransfer(QmpClient& monitor, std::unique_ptr<Listener> listener, hypervisor::PrecopyOptions options)
-      : monitor_(monitor), listener_(std::move(listener)), options_(std::move(options)) {}
+  MemoryTransfer(QmpClient& monitor, hypervisor::PrecopyOptions options)
+      : monitor_(monitor), options_(std::move(options)) {}
 
   // Copies memory until QEMU has stopped the guest and flushed its disks. Fails if QEMU answers no command
   // for freeze_timeout.
@@ -36,12 +36,10 @@ class MemoryTransfer {
   void record_stop(TimePoint event_time);
   Task<Result<>> start_migration(const MemoryConvergence& convergence);
   Task<Result<>> set_downtime_limit(Duration downtime_limit);
-  Task<> relay_connection();
   Task<> relay_bytes(Stream& input, Stream& output, Duration& busy_duration);
   void report_failure(const Error& error);
 
   QmpClient& monitor_;
-  std::unique_ptr<Listener> listener_;
   hypervisor::PrecopyOptions options_;
   std::unique_ptr<Stream> local_stream_;
   // The first error of the relay. It is also set when the destination closes a complete stream.

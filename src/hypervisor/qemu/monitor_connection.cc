@@ -1,6 +1,7 @@
 #include "hypervisor/qemu/monitor_connection.h"
 
 #include "io/combinators.h"
+#include "io/uring/event_loop.h"
 
 namespace handoff::qemu {
 namespace {
@@ -8,14 +9,17 @@ namespace {
 constexpr Duration kStartTimeout = 30s;
 constexpr Duration kConnectRetryInterval = 5ms;
 
-Task<Result<std::unique_ptr<Stream>>> connect_until_exit(Network& network, std::string address,
-                                                         Task<std::string> exit_description) {
+Task<Result<uring::ConnectedSocket>> connect_until_exit(std::string address,
+                                                        Task<std::string> exit_description) {
+  CO_ASSIGN_OR_RETURN(const auto addresses, uring::parse_numeric_address(address));
+  uring::Ring& ring = uring::EventLoop::get_current().get_ring();
   const Future<std::string> exit;
   TaskScope scope;
   scope.spawn([&]() -> Task<> { exit.set_value(co_await exit_description); });
   while (true) {
-    if (auto stream = co_await network.connect(address); stream || !is_transient(stream.error())) {
-      co_return std::move(stream);
+    if (auto socket = co_await uring::connect_socket(ring, addresses.front());
+        socket || !is_transient(socket.error())) {
+      co_return std::move(socket);
     }
     if (const auto description = co_await exit.wait_until(get_time() + kConnectRetryInterval)) {
       co_return make_error(ErrorCode::kFailedPrecondition, "{}", *description);
@@ -25,9 +29,9 @@ Task<Result<std::unique_ptr<Stream>>> connect_until_exit(Network& network, std::
 
 }  // namespace
 
-Task<Result<std::unique_ptr<Stream>>> connect_to_monitor(Network& network, std::string socket_path,
-                                                         Task<std::string> exit_description) {
-  return run_with_timeout(connect_until_exit(network, "unix:" + socket_path, std::move(exit_description)),
+Task<Result<uring::ConnectedSocket>> connect_to_monitor(std::string socket_path,
+                                                        Task<std::string> exit_description) {
+  return run_with_timeout(connect_until_exit("unix:" + socket_path, std::move(exit_description)),
                           kStartTimeout, "connecting to QEMU's monitor");
 }
 

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "io/uring/blocking_call.h"
 #include "supervisor/oom_score.h"
 
 namespace handoff::qemu {
@@ -13,15 +14,27 @@ Process::~Process() {
   if (subprocess_) {
     std::ignore = subprocess_->send_signal(SIGKILL);
   }
-  directory_.kill_process_and_remove_files();
+  directory_.start_removal();
 }
 
-Result<> Process::start(std::vector<std::string> arguments, std::vector<int> inherited_descriptors) {
-  ASSIGN_OR_RETURN(subprocess_, Subprocess::start({.arguments = std::move(arguments),
-                                                   .output_path = directory_.get_log_path(),
-                                                   .inherited_descriptors = std::move(inherited_descriptors),
-                                                   .die_with_parent = false}));
-  return kill_pipe_.arm(subprocess_->get_identity().pid);
+Task<Result<>> Process::start(std::vector<std::string> arguments,
+                              std::vector<uring::SharedDescriptor> inherited_descriptors) {
+  SubprocessOptions options{
+      .arguments = std::move(arguments), .output_path = directory_.get_log_path(), .die_with_parent = false};
+  for (const uring::SharedDescriptor& descriptor : inherited_descriptors) {
+    options.inherited_descriptors.push_back(descriptor->get());
+  }
+  // The worker arms the pipe, whose destruction ends the process if this call has been cancelled.
+  const auto start_armed = [options, inherited_descriptors] {
+    Result<std::unique_ptr<Subprocess>> subprocess = Subprocess::start(options);
+    supervisor::KillPipe kill_pipe;
+    Result<> armed = subprocess ? kill_pipe.arm((*subprocess)->get_identity().pid) : Result<>();
+    return std::tuple(std::move(subprocess), std::move(kill_pipe), std::move(armed));
+  };
+  auto [subprocess, kill_pipe, armed] = co_await uring::call_on_worker(start_armed);
+  CO_ASSIGN_OR_RETURN(subprocess_, std::move(subprocess));
+  kill_pipe_ = std::move(kill_pipe);
+  co_return armed;
 }
 
 Result<> Process::adopt() {
@@ -30,8 +43,16 @@ Result<> Process::adopt() {
   return kill_pipe_.arm(subprocess_->get_identity().pid);
 }
 
-Result<> Process::supervise(std::string supervisor_socket_path,
-                            std::shared_ptr<hypervisor::RunDeadline> deadline) {
+Task<Result<>> Process::supervise(std::string supervisor_socket_path,
+                                  std::shared_ptr<hypervisor::RunDeadline> deadline) {
+  // While this connection is open, the supervisor runs, and the next one needs no write to the file system.
+  CO_ASSIGN_OR_RETURN(const uring::SharedDescriptor connection,
+                      co_await supervisor::connect_to_supervisor({supervisor_socket_path}));
+  co_return supervise_now(std::move(supervisor_socket_path), std::move(deadline));
+}
+
+Result<> Process::supervise_now(std::string supervisor_socket_path,
+                                std::shared_ptr<hypervisor::RunDeadline> deadline) {
   supervisor::prefer_as_oom_victim(subprocess_->get_identity().pid);
   ASSIGN_OR_RETURN(supervision_,
                    supervisor::Supervision::start({std::move(supervisor_socket_path)},

@@ -15,11 +15,17 @@ class Process {
   Process(const Process&) = delete;
   Process& operator=(const Process&) = delete;
 
-  Result<> start(std::vector<std::string> arguments, std::vector<int> inherited_descriptors = {});
+  Task<Result<>> start(std::vector<std::string> arguments,
+                       std::vector<uring::SharedDescriptor> inherited_descriptors);
   // Takes over the running process of the directory.
   Result<> adopt();
   // After start or adopt. `deadline` stays in force after detach.
-  Result<> supervise(std::string supervisor_socket_path, std::shared_ptr<hypervisor::RunDeadline> deadline);
+  Task<Result<>> supervise(std::string supervisor_socket_path,
+                           std::shared_ptr<hypervisor::RunDeadline> deadline);
+  // The same for a guest whose earlier deadline must be replaced before the host's first report. It may
+  // block.
+  Result<> supervise_now(std::string supervisor_socket_path,
+                         std::shared_ptr<hypervisor::RunDeadline> deadline);
   Result<> detach();
 
   const InstanceDirectory& get_directory() const { return directory_; }

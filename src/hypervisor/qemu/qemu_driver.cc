@@ -6,6 +6,7 @@
 #include <set>
 
 #include "common/log.h"
+#include "common/scope_exit.h"
 #include "hypervisor/qemu/command_line.h"
 #include "hypervisor/qemu/libvirt_domain.h"
 #include "hypervisor/qemu/machine_selection.h"
@@ -13,6 +14,7 @@
 #include "hypervisor/qemu/qemu_vm.h"
 #include "hypervisor/qemu/tap_device.h"
 #include "hypervisor/qemu/vm_spec.h"
+#include "io/uring/blocking_call.h"
 
 namespace handoff::qemu {
 namespace {
@@ -63,13 +65,27 @@ class QemuDriver final : public hypervisor::Hypervisor {
     }
     auto process = std::make_unique<Process>(InstanceDirectory{state.instance_directory()});
     CO_RETURN_IF_ERROR(process->adopt());
+    CO_RETURN_IF_ERROR(process->supervise_now(options_.supervisor_socket_path, config.run_deadline));
     const bool is_unrecorded = !config.spec.qemu().machine().has_boot();
+    bool is_waiting = true;
+    const ScopeExit detach_if_cancelled([&] {
+      if (is_waiting) {
+        std::ignore = process->detach();
+      }
+    });
+    wire::QemuSupport support;
+    if (is_unrecorded) {
+      support = co_await probe_.wait_for_support();
+    }
+    Result<uring::ConnectedSocket> socket = co_await connect_to_process(*process);
+    is_waiting = false;
+    CO_RETURN_IF_ERROR(socket);
     if (is_unrecorded) {
       CO_ASSIGN_OR_RETURN(const auto arguments, read_arguments(process->get_directory()));
-      const wire::QemuSupport support = co_await probe_.wait_for_support();
       *config.spec.mutable_qemu()->mutable_machine() = parse_machine(support, arguments);
     }
-    CO_ASSIGN_OR_RETURN(auto vm, co_await connect_to_vm(std::move(config), std::move(process)));
+    auto vm = std::make_unique<QemuVm>(runtime_.get_network(), std::move(config), std::move(process),
+                                       std::move(*socket));
     vm->initialize_adopted(state, is_unrecorded);
     co_return std::move(vm);
   }
@@ -80,14 +96,19 @@ class QemuDriver final : public hypervisor::Hypervisor {
     auto process = std::make_unique<Process>(directory);
     CO_RETURN_IF_ERROR(co_await runtime_.get_file_system().create_directories(directory.path));
     if (config.spec.qemu().uses_libvirt()) {
-      CO_ASSIGN_OR_RETURN(std::string xml, make_domain_xml(config, directory, is_incoming));
+      // Like make_command_line, this reads the boot files.
+      const auto make_xml = [=] { return make_domain_xml(config, directory, is_incoming); };
+      CO_ASSIGN_OR_RETURN(std::string xml, co_await uring::call_on_worker(make_xml));
       CO_RETURN_IF_ERROR(co_await create_domain(runtime_.get_file_system(), options_.libvirt_uri,
                                                 std::move(xml), directory));
       CO_RETURN_IF_ERROR(process->adopt());
     } else {
       CO_RETURN_IF_ERROR(co_await start_process(*process, config, is_incoming));
     }
-    co_return co_await connect_to_vm(std::move(config), std::move(process));
+    CO_RETURN_IF_ERROR(co_await process->supervise(options_.supervisor_socket_path, config.run_deadline));
+    CO_ASSIGN_OR_RETURN(uring::ConnectedSocket socket, co_await connect_to_process(*process));
+    co_return std::make_unique<QemuVm>(runtime_.get_network(), std::move(config), std::move(process),
+                                       std::move(socket));
   }
 
   Task<Result<>> start_process(Process& process, const VmConfig& config, bool is_incoming) const {
@@ -99,18 +120,15 @@ class QemuDriver final : public hypervisor::Hypervisor {
                                                              process.get_directory()));
       tap_descriptors.push_back(taps.emplace_back(std::move(tap))->get());
     }
-    CO_ASSIGN_OR_RETURN(auto arguments, make_command_line(options_, config, process.get_directory(),
-                                                          is_incoming, tap_descriptors));
-    co_return process.start(std::move(arguments), tap_descriptors);
+    const auto make_arguments = [=, options = options_, directory = process.get_directory()] {
+      return make_command_line(options, config, directory, is_incoming, tap_descriptors);
+    };
+    CO_ASSIGN_OR_RETURN(auto arguments, co_await uring::call_on_worker(make_arguments));
+    co_return co_await process.start(std::move(arguments), std::move(taps));
   }
 
-  Task<Result<std::unique_ptr<QemuVm>>> connect_to_vm(VmConfig config, std::unique_ptr<Process> process) {
-    CO_RETURN_IF_ERROR(process->supervise(options_.supervisor_socket_path, config.run_deadline));
-    Network& network = runtime_.get_network();
-    CO_ASSIGN_OR_RETURN(auto stream,
-                        co_await connect_to_monitor(network, process->get_directory().get_monitor_path(),
-                                                    process->wait_for_exit()));
-    co_return std::make_unique<QemuVm>(network, std::move(config), std::move(process), std::move(stream));
+  static Task<Result<uring::ConnectedSocket>> connect_to_process(Process& process) {
+    return connect_to_monitor(process.get_directory().get_monitor_path(), process.wait_for_exit());
   }
 
   Runtime& runtime_;

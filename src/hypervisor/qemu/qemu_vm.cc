@@ -39,11 +39,11 @@ hypervisor::VmExit make_guest_shutdown() {
 }  // namespace
 
 QemuVm::QemuVm(Network& network, hypervisor::VmConfig config, std::unique_ptr<Process> process,
-               std::unique_ptr<Stream> monitor_stream)
+               uring::ConnectedSocket monitor_socket)
     : network_(network),
       config_(std::move(config)),
       process_(std::move(process)),
-      monitor_(std::move(monitor_stream), std::bind_front(&QemuVm::handle_event, this)) {
+      monitor_(std::move(monitor_socket), std::bind_front(&QemuVm::handle_event, this)) {
   tasks_.spawn([this]() -> Task<> { exit_.set_value({.reason = co_await process_->wait_for_exit()}); });
   tasks_.spawn(retry_failed_requests());
 }
@@ -107,9 +107,7 @@ Task<Result<>> QemuVm::precopy_memory(hypervisor::PrecopyOptions options) {
     }
     co_await sleep_for(kInterruptDelay);
   }
-  CO_ASSIGN_OR_RETURN(auto listener,
-                      network_.listen(process_->get_directory().get_outgoing_memory_address()));
-  transfer_ = std::make_unique<MemoryTransfer>(monitor_, std::move(listener), std::move(options));
+  transfer_ = std::make_unique<MemoryTransfer>(monitor_, std::move(options));
   co_return {};
 }
 

@@ -13,7 +13,7 @@ class QemuVm final : public hypervisor::VirtualMachine {
  public:
   // config.spec has a complete machine.
   QemuVm(Network& network, hypervisor::VmConfig config, std::unique_ptr<Process> process,
-         std::unique_ptr<Stream> monitor_stream);
+         uring::ConnectedSocket monitor_socket);
 
   Task<Result<>> initialize_new();
   // is_unrecorded: the guest comes from a handoff-host that neither recorded its machine nor preserved the

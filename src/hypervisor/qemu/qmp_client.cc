@@ -1,9 +1,16 @@
 #include "hypervisor/qemu/qmp_client.h"
 
+#include <sys/socket.h>
+
+#include <array>
+
 #include "common/names.h"
 #include "common/scope_exit.h"
 #include "common/sizes.h"
 #include "common/units.h"
+#include "io/uring/descriptor_passing.h"
+#include "io/uring/event_loop.h"
+#include "io/uring/system_call.h"
 
 namespace handoff::qemu {
 namespace {
@@ -47,6 +54,30 @@ QmpClient::QmpClient(std::unique_ptr<Stream> stream, std::function<void(const Js
       response.set_value(Failure(connection_status_.error()));
     }
   });
+}
+
+QmpClient::QmpClient(uring::ConnectedSocket socket, std::function<void(const Json&)> handle_event)
+    : QmpClient(uring::make_socket_stream(uring::EventLoop::get_current().get_ring(), socket),
+                std::move(handle_event)) {
+  socket_ = std::move(socket.descriptor);
+}
+
+Task<Result<std::unique_ptr<Stream>>> QmpClient::open_stream(std::string name) {
+  std::array<int, 2> ends{};
+  CO_RETURN_IF_ERROR(uring::check_system_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()),
+                                              "create a socket pair for", name));
+  auto stream = uring::make_socket_stream(uring::EventLoop::get_current().get_ring(),
+                                          {std::make_shared<uring::Descriptor>(ends[0]), "QEMU"});
+  const uring::Descriptor remote_end(ends[1]);
+  // The descriptor accompanies a space, which must not divide a command.
+  while (writer_.get_queued_bytes() > 0) {
+    CO_RETURN_IF_ERROR(co_await writer_.flush());
+  }
+  CO_RETURN_IF_ERROR(
+      uring::send_descriptor(*socket_, std::as_bytes(std::span(" ", 1)), remote_end.get(), "QEMU"));
+  const Json arguments{{"fdname", name}};
+  CO_RETURN_IF_ERROR(co_await execute_command("getfd", arguments));
+  co_return std::move(stream);
 }
 
 Task<Result<Json>> QmpClient::execute_command(std::string command, Json arguments, Duration timeout) {

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "io/stream_writer.h"
+#include "io/uring/socket_stream.h"
 
 namespace handoff::qemu {
 
@@ -28,11 +29,15 @@ class QmpClient {
  public:
   // handle_event is called for each event, before any command that was answered later returns.
   QmpClient(std::unique_ptr<Stream> stream, std::function<void(const Json&)> handle_event);
+  QmpClient(uring::ConnectedSocket socket, std::function<void(const Json&)> handle_event);
 
   // Returns the command's return value. QEMU executes commands in order, even after a timeout or a
   // cancellation. An error response is kFailedPrecondition.
   Task<Result<Json>> execute_command(std::string command, Json arguments = Json::object(),
                                      Duration timeout = 30s);
+  // Gives QEMU one end of a new socket pair as the descriptor `name`, and returns the other. Unlike a socket
+  // with a path, that needs nothing of the file system. Precondition: this client was created from a socket.
+  Task<Result<std::unique_ptr<Stream>>> open_stream(std::string name);
   // Returns for how long QEMU has answered no command although one is awaited.
   Duration get_response_delay() const;
 
@@ -41,6 +46,7 @@ class QmpClient {
   Result<> dispatch_message(std::string_view line);
 
   std::unique_ptr<Stream> stream_;
+  uring::SharedDescriptor socket_;
   StreamWriter writer_;
   std::function<void(const Json&)> handle_event_;
   uint64_t last_command_id_ = 0;

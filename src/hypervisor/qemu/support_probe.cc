@@ -6,10 +6,10 @@
 
 #include "common/checksum.h"
 #include "common/log.h"
-#include "common/scope_exit.h"
 #include "hypervisor/qemu/instance_directory.h"
 #include "hypervisor/qemu/monitor_connection.h"
 #include "io/combinators.h"
+#include "io/uring/blocking_call.h"
 #include "protocol/qemu_machine.h"
 
 namespace handoff::qemu {
@@ -122,19 +122,27 @@ Task<Result<>> SupportProbe::probe_accelerator(wire::QemuSupport& support,
                                                wire::QemuAccelerator& accelerator) {
   const InstanceDirectory directory{directory_ + "/probe"};
   CO_RETURN_IF_ERROR(co_await runtime_.get_file_system().create_directories(directory.path));
-  const ScopeExit remove_directory([&] { directory.kill_process_and_remove_files(); });
+  const Result<> result = co_await run_probe_process(directory, support, accelerator);
+  // Awaited, because the next probe uses the same directory.
+  co_await uring::EventLoop::get_current().run_blocking(
+      uring::get_process_workers(), [directory] { directory.kill_process_and_remove_files(); });
+  co_return result;
+}
+
+Task<Result<>> SupportProbe::run_probe_process(InstanceDirectory directory, wire::QemuSupport& support,
+                                               wire::QemuAccelerator& accelerator) {
   const std::string monitor_option =
       "unix:" + absl::StrReplaceAll(directory.get_monitor_path(), {{",", ",,"}}) + ",server=on,wait=off";
+  const SubprocessOptions options{
+      .arguments = {options_.program, "-nodefaults", "-no-user-config", "-machine", "none", "-accel",
+                    accelerator.name(), "-display", "none", "-qmp", monitor_option, "-pidfile",
+                    directory.get_pid_path()},
+      .output_path = directory.get_log_path()};
+  CO_ASSIGN_OR_RETURN(const auto process, co_await uring::start_subprocess(options));
   CO_ASSIGN_OR_RETURN(
-      const auto process,
-      Subprocess::start({.arguments = {options_.program, "-nodefaults", "-no-user-config", "-machine", "none",
-                                       "-accel", accelerator.name(), "-display", "none", "-qmp",
-                                       monitor_option, "-pidfile", directory.get_pid_path()},
-                         .output_path = directory.get_log_path()}));
-  CO_ASSIGN_OR_RETURN(auto stream,
-                      co_await connect_to_monitor(runtime_.get_network(), directory.get_monitor_path(),
-                                                  describe_exit(*process, directory)));
-  QmpClient monitor(std::move(stream), [](const Json& /*event*/) {});
+      uring::ConnectedSocket socket,
+      co_await connect_to_monitor(directory.get_monitor_path(), describe_exit(*process, directory)));
+  QmpClient monitor(std::move(socket), [](const Json& /*event*/) {});
   const Result<> result = co_await query_support(monitor, support, accelerator);
   if (!result && co_await run_with_timeout(process->wait_for_exit(), kExitTimeout, "the exit of QEMU")) {
     co_return make_error(ErrorCode::kFailedPrecondition, "{}", co_await describe_exit(*process, directory));

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "hypervisor/qemu/instance_directory.h"
 #include "hypervisor/qemu/options.h"
 #include "hypervisor/qemu/qmp_client.h"
 #include "io/runtime.h"
@@ -27,6 +28,8 @@ class SupportProbe {
  private:
   Task<> probe_until_usable();
   Task<Result<>> probe_accelerator(wire::QemuSupport& support, wire::QemuAccelerator& accelerator);
+  Task<Result<>> run_probe_process(InstanceDirectory directory, wire::QemuSupport& support,
+                                   wire::QemuAccelerator& accelerator);
 
   Runtime& runtime_;
   Options options_;

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "io/combinators.h"
+#include "io/uring/blocking_call.h"
 #include "io/uring/system_call.h"
 
 namespace handoff::qemu {
@@ -38,12 +39,11 @@ Task<Result<uring::SharedDescriptor>> open_tap_device(std::string helper_program
   CO_RETURN_IF_ERROR(uring::check_system_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()),
                                               "create a socket pair for", helper_program));
   const uring::Descriptor local_end(ends[0]);
-  const uring::Descriptor helper_end(ends[1]);
-  CO_ASSIGN_OR_RETURN(const auto helper,
-                      Subprocess::start({.arguments = {helper_program, "--use-vnet", "--br=" + bridge,
-                                                       fmt::format("--fd={}", helper_end.get())},
-                                         .output_path = directory.get_log_path(),
-                                         .inherited_descriptors = {helper_end.get()}}));
+  const std::vector<uring::SharedDescriptor> helper_ends(1, std::make_shared<uring::Descriptor>(ends[1]));
+  const SubprocessOptions options{
+      .arguments = {helper_program, "--use-vnet", "--br=" + bridge, fmt::format("--fd={}", ends[1])},
+      .output_path = directory.get_log_path()};
+  CO_ASSIGN_OR_RETURN(const auto helper, co_await uring::start_subprocess(options, helper_ends));
   CO_RETURN_IF_ERROR(co_await run_with_timeout(helper->wait_for_exit(), kHelperTimeout, helper_program));
   if (uring::SharedDescriptor tap = receive_descriptor(local_end)) {
     co_return tap;

@@ -1,0 +1,163 @@
+"""Faults of a host's directories, start and signals, none of which may end a healthy guest."""
+
+import contextlib
+import errno
+import itertools
+import os
+import signal
+import socket
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import LONG_HANDOFF_LIMITS, is_process_stopped
+from harness.nbd_client import connect_to_export, write_flushed_data
+from harness.polling import wait_until
+from harness.programs import get_program_path, run_program
+from harness.qemu import OBSERVED_QEMU, list_qemu_processes
+
+
+def start_cluster(make_cluster, shard_count=2):
+    return make_cluster().start("--hosts", 2, "--host-option", f"qemu-program={OBSERVED_QEMU}",
+                                "--host-option", f"shards={shard_count}")
+
+
+def start_guest(cluster):
+    """Starts the VM "idle" on host-0, and returns its QemuProcess. It stays in its firmware."""
+    cluster.run_json("disk", "create", "root", "--size", "1M")
+    cluster.run_json("vm", "create", "idle", "--host", "host-0", "--disk", "root", "--driver", "qemu",
+                     "--memory", "16M")
+    [process] = list_qemu_processes(cluster)
+    return process
+
+
+def assert_guest_survives(cluster, process):
+    cluster.start()
+    # The host serves the console of an adopted VM only once it has reacquired the disks.
+    cluster.wait_for_success("vm", "console", "idle")
+    assert list_qemu_processes(cluster) == [process]
+    assert cluster.run_json("vm", "show", "idle")["restart_count"] == 0
+
+
+def read_host_arguments(cluster):
+    return Path(f"/proc/{cluster.get_nodes()['host-0']['pid']}/cmdline").read_text().split("\0")[:-1]
+
+
+def find_socket_directory(cluster):
+    options = dict(argument.partition("=")[::2] for argument in read_host_arguments(cluster))
+    return Path(options["--socket-dir"])
+
+
+@pytest.fixture
+def mounted_host(make_file_system, make_cluster):
+    """A cluster whose host-0 has one shard, and the file system that is its socket directory."""
+    cluster = start_cluster(make_cluster, shard_count=1)
+    directory = find_socket_directory(cluster)
+    cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+    file_system = make_file_system(directory, size=32 << 20)
+    yield cluster.start(), file_system
+    file_system.unmount(is_lazy=True)
+
+
+def migrate_guest(cluster):
+    migration = cluster.run_json("vm", "migrate", "idle", "--to", "host-1", *LONG_HANDOFF_LIMITS)
+    assert migration["outcome"] == "completed"
+
+
+@pytest.mark.parametrize("is_restarting", [False, True])
+def test_a_second_host_with_the_same_socket_directory_is_refused(make_cluster, tmp_path, is_restarting):
+    cluster = start_cluster(make_cluster)
+    process = start_guest(cluster)
+    socket_directory = find_socket_directory(cluster)
+    if is_restarting:
+        cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+    result = run_program("timeout", 30, get_program_path("handoff-host"), "--name", "second", "--listen",
+                         "127.0.0.1:0", "--data-dir", tmp_path / "second", "--cache-size", "16MiB",
+                         "--socket-dir", socket_directory, exit_code=None)
+    assert_guest_survives(cluster, process)
+    assert result.returncode == 1 and "needs its own" in result.stderr, result.stderr
+
+
+def test_a_start_that_fails_on_one_shard_leaves_the_guests_to_the_next(make_cluster):
+    cluster = start_cluster(make_cluster)
+    process = start_guest(cluster)
+    arguments, socket_directory = read_host_arguments(cluster), find_socket_directory(cluster)
+    cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+    for shard_index in range(2):
+        obstacle = socket_directory / f"nbd-{shard_index}.sock"
+        obstacle.mkdir()
+        assert obstacle.name in run_program("timeout", 30, *arguments, exit_code=1).stderr
+        obstacle.rmdir()
+    assert_guest_survives(cluster, process)
+
+
+def test_a_stop_does_not_wait_for_the_adoption_of_a_guest(make_cluster):
+    cluster = start_cluster(make_cluster)
+    process = start_guest(cluster)
+    cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+    with contextlib.ExitStack() as connections:
+        def open_connection():
+            connection = connections.enter_context(socket.socket(socket.AF_UNIX))
+            connection.settimeout(60)
+            return connection
+
+        # QEMU accepts one client. With a full backlog, the connection of the next daemon waits.
+        client = open_connection()
+        client.connect(str(process.directory / "qmp"))
+        assert client.recv(1)
+        while open_connection().connect_ex(str(process.directory / "qmp")) == 0:
+            pass
+        cluster.start()
+        cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+    assert_guest_survives(cluster, process)
+
+
+def test_sighup_does_not_end_a_host(make_cluster):
+    # Under nohup, the daemons would inherit an ignored SIGHUP.
+    cluster = make_cluster()
+    cluster.command[:0] = ["env", "--default-signal=HUP"]
+    cluster.start("--hosts", 1, "--host-option", "max-dirty-age=1h")
+    export = connect_to_export(cluster.attach_new_disk("data"))
+    export.pwrite(b"a" * 4096, 0)
+    cluster.signal_nodes(signal.SIGHUP, "host-0")
+    export.flush()
+    assert export.pread(4096, 0) == b"a" * 4096
+
+
+def test_a_shutdown_that_failed_does_not_press_the_power_button_later(make_cluster):
+    cluster = start_cluster(make_cluster)
+    process = start_guest(cluster)
+    monitor = process.connect_monitor()
+    os.kill(process.pid, signal.SIGSTOP)
+    wait_until(lambda: is_process_stopped(process.pid), "QEMU has stopped")
+    cluster.expect_error("vm", "shutdown", "idle")
+    os.kill(process.pid, signal.SIGCONT)
+    # QEMU answers in order, so each of these follows one more of the host's delayed commands.
+    for _ in range(3):
+        wait_until(lambda: cluster.run_json("vm", "show", "idle")["state"] == "running", "QEMU answers")
+        cluster.wait_for_success("vm", "console", "idle")
+    assert "POWERDOWN" not in monitor.list_event_names()
+    cluster.run_json("vm", "shutdown", "idle")
+    monitor.wait_for_event("POWERDOWN")
+
+
+def test_a_stalled_directory_blocks_no_migration_and_no_disk(mounted_host):
+    cluster, file_system = mounted_host
+    start_guest(cluster)
+    export = connect_to_export(cluster.attach_new_disk("data"))
+    with file_system.stall_writes():
+        migrate_guest(cluster)
+        wait_until(lambda: [process.get_host() for process in list_qemu_processes(cluster)] == ["host-1"],
+                   "the source's QEMU has exited")
+        write_flushed_data(export, 4096)
+    assert cluster.run_json("vm", "show", "idle")["restart_count"] == 0
+
+
+def test_a_host_without_a_free_inode_can_be_drained(mounted_host):
+    cluster, file_system = mounted_host
+    start_guest(cluster)
+    with pytest.raises(OSError) as error:
+        for index in itertools.count():
+            (file_system.path / f"filler-{index}").touch()
+    assert error.value.errno == errno.ENOSPC
+    migrate_guest(cluster)
