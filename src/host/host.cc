@@ -78,6 +78,7 @@ Host::Host(const std::vector<Runtime*>& runtimes, HostOptions options)
 Task<Result<>> Host::start(CleanStop clean_stop) {
   co_await cordons_.load_state();
   co_await directory_.load_files();
+  clean_stop.mutable_groups()->MergeFrom(clean_stop.incoming_groups());
   CO_RETURN_IF_ERROR(co_await shards_.start(
       [this, &clean_stop](size_t shard_index) { return create_shard(shard_index, clean_stop); }));
   // No VM is adopted before this, so a start that fails leaves the guests and the record to the next one.
@@ -185,7 +186,10 @@ Task<Result<>> Host::suspend_groups() {
   *clean_stop.mutable_settings() = get_client_settings(options_, shards_.size());
   for (auto& result : co_await collect_results(shards_.call_all(*runtimes_[0], suspend_shard))) {
     CO_ASSIGN_OR_RETURN(const auto groups, std::move(result));
-    clean_stop.mutable_groups()->Add(groups.begin(), groups.end());
+    for (const SuspendedGroup& group : groups) {
+      const bool is_incoming = group.definition().mode() == wire::OPEN_MODE_INCOMING;
+      *(is_incoming ? clean_stop.add_incoming_groups() : clean_stop.add_groups()) = group;
+    }
   }
   co_await collect_witnesses();
   co_await directory_.save_witnesses();

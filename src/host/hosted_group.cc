@@ -46,6 +46,9 @@ void HostedGroup::open_as_owner(wire::OpenGroupRequest request,
 }
 
 void HostedGroup::open_suspended(SuspendedGroup suspended) {
+  if (suspended.definition().mode() == wire::OPEN_MODE_INCOMING) {
+    return open_as_incoming();
+  }
   attachment_.get_run_lease().inherit_deadline(TimePoint(Duration(suspended.run_deadline_ns())));
   has_unadopted_vm_ = suspended.definition().has_vm();
   reopened_ = std::move(suspended);
@@ -161,7 +164,7 @@ bool HostedGroup::has_surviving_vm() const {
 }
 
 uint64_t HostedGroup::get_max_suspended_size() const {
-  if (is_close_requested_ || state_ == wire::GROUP_STATE_INCOMING ||
+  if (is_close_requested_ || (incoming_ && !has_incoming_clients_) ||
       (attachment_.get_vm_spec() && !has_surviving_vm())) {
     return 0;
   }
@@ -172,12 +175,21 @@ uint64_t HostedGroup::get_max_suspended_size() const {
 }
 
 bool HostedGroup::needs_restart_lease() const {
-  return has_surviving_vm() && !has_restart_lease_ && !attachment_.get_run_lease().has_expired();
+  // An incoming guest gets a new deadline when it resumes.
+  return has_surviving_vm() && !incoming_ && !has_restart_lease_ &&
+         !attachment_.get_run_lease().has_expired();
 }
 
 Future<std::optional<SuspendedGroup>> HostedGroup::request_suspend() {
   host_stopping_.set_value(true);
   is_suspend_requested_ = !is_close_requested_;
+  if (is_suspend_requested_ && has_incoming_clients_ && state_ == wire::GROUP_STATE_INCOMING && !incoming_) {
+    SuspendedGroup suspended;
+    *suspended.mutable_definition() = get_definition();
+    suspended.mutable_definition()->set_mode(wire::OPEN_MODE_INCOMING);
+    suspended.set_attachment_id(attachment_.get_id());
+    suspended_.set_value(std::move(suspended));
+  }
   request_close();
   if (reopened_) {
     life_cycle_.cancel_all();
@@ -201,7 +213,7 @@ Future<Result<>> HostedGroup::check_free_space() {
 void HostedGroup::record_controller_lease(const ControllerLease& lease) {
   const auto reported = lease.group_epochs.find(group_id_);
   if (reported != lease.group_epochs.end() && reported->second == get_epoch()) {
-    has_restart_lease_ |= lease.is_for_restart && !attachment_.get_run_lease().has_expired();
+    has_restart_lease_ |= lease.is_for_restart && !incoming_ && !attachment_.get_run_lease().has_expired();
     attachment_.get_run_lease().record_controller_lease(lease.end_time);
   }
 }

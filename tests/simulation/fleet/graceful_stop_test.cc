@@ -107,6 +107,58 @@ TEST_F(GracefulStopTest, AttachInAStorageOutageDoesNotDelayTheExit) {
   EXPECT_TRUE(wait_for_exit(kMaxStopDuration));
 }
 
+TEST_F(GracefulStopTest, IncomingExportKeepsItsName) {
+  create_disk(kDiskName, kMiB, /*has_base_image=*/false);
+  ASSERT_OK(connect(attach_disk(source)).write_blocks(0, 'a'));
+  const v1::Attachment incoming = attach_disk(destination, v1::ATTACH_MODE_INCOMING);
+  stop_gracefully(destination);
+  destination.get_node().restart();
+  simulation.run_for(2 * wire::kReportInterval);
+  EXPECT_EQ(transfer_disk(destination).nbd_uri(), incoming.nbd_uri());
+  EXPECT_EQ(connect(incoming).read_block(0), 'a');
+}
+
+// Calls `check` for each delay of a sweep, with a new fleet in which host-0 runs an idle VM.
+void sweep_stop_delays(const std::function<void(TestFleet&, VmOracle&, Duration)>& check) {
+  for (Duration delay = 0s; delay < 20ms && !testing::Test::HasFailure(); delay += 50us + delay / 30) {
+    SCOPED_TRACE(fmt::format("delay_ns={}", delay.count()));
+    TestFleet fleet({.host_count = 2});
+    VmOracle& vm = fleet.create_vm(0, kIdleGuest);
+    fleet.simulation.run_for(wire::kReportInterval);
+    check(fleet, vm, delay);
+    EXPECT_OK(fleet.get_verdict());
+  }
+}
+
+TEST(GracefulStopSweepTest, StartEitherFailsWithoutAGuestOrLeavesARunningOne) {
+  sweep_stop_delays([](TestFleet& fleet, VmOracle& vm, Duration delay) {
+    ASSERT_OK(fleet.run(fleet.call_with_name("StopVm", vm.name)));
+    v1::StartVmRequest request;
+    request.set_name(vm.name);
+    request.set_host(fleet.source.get_name());
+    std::optional<Result<wire::Empty>> started;
+    fleet.get_operator_node().spawn(
+        [&](Runtime&) -> Task<> { started = co_await fleet.call_api("StartVm", request); });
+    fleet.simulation.run_for(delay);
+    fleet.stop_gracefully(fleet.source);
+    ASSERT_TRUE(fleet.simulation.run_until([&] { return started.has_value(); }, 2min));
+    fleet.simulation.run_for(2 * wire::kLeaseDuration);
+    ASSERT_EQ(vm.guests.size(), *started ? 1 : 0);
+    EXPECT_TRUE(vm.guests.empty() || !vm.guests.front()->was_fenced());
+  });
+}
+
+TEST(GracefulStopSweepTest, GuestThatArrivesDuringTheStopGetsTheRunLease) {
+  sweep_stop_delays([](TestFleet& fleet, VmOracle& vm, Duration delay) {
+    fleet.hold_migration(vm, wire::MIGRATION_PHASE_RELEASE, 5ms);
+    fleet.simulation.run_for(delay);
+    fleet.stop_gracefully(fleet.destination);
+    fleet.simulation.run_for(3 * wire::kLeaseDuration);
+    ASSERT_EQ(vm.guests.size(), 1);
+    EXPECT_TRUE(vm.guests.front()->is_executing());
+  });
+}
+
 // The host has restarted while storage is unreachable, and has not reacquired the disks.
 class RestartInOutageTest : public GracefulStopTest {
  protected:
