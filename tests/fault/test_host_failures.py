@@ -86,30 +86,6 @@ def test_a_crashed_host_refuses_its_old_export_even_after_an_earlier_clean_stop(
         connect_to_export(attachment)
 
 
-def test_a_stopping_host_refuses_to_detach_a_disk_that_it_will_reopen(cluster):
-    def is_export_removed():
-        try:
-            connect_to_export(attachment)
-        except nbd.Error:
-            return True
-
-    attachment = cluster.attach_new_disk("clean")
-    expected = write_flushed_data(connect_to_export(attachment), 512)
-    # The host cannot exit while this write is dirty and storage is frozen.
-    connect_to_export(cluster.attach_new_disk("dirty")).pwrite(b"\7" * 512, 0)
-    cluster.signal_nodes(signal.SIGSTOP, *STORAGE_NAMES)
-    host_pids = cluster.signal_nodes(signal.SIGTERM, "host-0")
-    wait_until(is_export_removed, "host-0 has removed the export")
-    assert "the host is stopping" in cluster.expect_error("disk", "detach", "clean")
-
-    cluster.signal_nodes(signal.SIGCONT, *STORAGE_NAMES)
-    wait_until(lambda: not host_pids & cluster.list_pids(), "host-0 has exited")
-    cluster.start()
-    assert connect_to_export(attachment).pread(512, 0) == expected
-    cluster.wait_for_success("disk", "detach", "clean")
-    assert is_export_removed()
-
-
 def test_a_failed_start_keeps_the_exports_of_the_clean_stop(cluster):
     attachment = cluster.attach_new_disk("data")
     expected = write_flushed_data(connect_to_export(attachment), 512)

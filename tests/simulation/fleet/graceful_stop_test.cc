@@ -107,6 +107,31 @@ TEST_F(GracefulStopTest, AttachInAStorageOutageDoesNotDelayTheExit) {
   EXPECT_TRUE(wait_for_exit(kMaxStopDuration));
 }
 
+TEST_F(GracefulStopTest, RefusesToDetachADiskThatItWillReopen) {
+  create_disk(kDiskName, kMiB, /*has_base_image=*/false);
+  const v1::Attachment attachment = attach_disk(source);
+  DiskClient client = connect(attachment);
+  ASSERT_OK(client.write_blocks(0, 'a'));
+  ASSERT_OK(client.flush());
+  // The host removes the export, and cannot exit while its local file system is stalled.
+  std::ranges::for_each(controllers.get_nodes(), &Node::freeze);
+  ASSERT_FALSE(wait_for_exit(500ms));
+  source.get_node().get_disk().set_stalled(true);
+  std::ranges::for_each(controllers.get_nodes(), &Node::thaw);
+  ASSERT_TRUE(wait_until([&] { return !try_connect(attachment); }, 10s));
+  const auto detached = run(call_with_name("DetachDisk", kDiskName));
+  ASSERT_FALSE(detached);
+  EXPECT_THAT(detached.error().message, testing::HasSubstr("the host is stopping"));
+
+  source.get_node().get_disk().set_stalled(false);
+  ASSERT_TRUE(wait_for_exit(kMaxStopDuration));
+  source.get_node().restart();
+  simulation.run_for(2 * wire::kReportInterval);
+  EXPECT_EQ(connect(attachment).read_block(0), 'a');
+  EXPECT_OK(run(call_with_name("DetachDisk", kDiskName)));
+  EXPECT_FALSE(try_connect(attachment));
+}
+
 TEST_F(GracefulStopTest, IncomingExportKeepsItsName) {
   create_disk(kDiskName, kMiB, /*has_base_image=*/false);
   ASSERT_OK(connect(attach_disk(source)).write_blocks(0, 'a'));

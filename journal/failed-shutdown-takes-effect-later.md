@@ -1,0 +1,14 @@
+# A failed `vm shutdown` powered the guest off later
+
+**Found by** an independent test, model-run (`failed_shutdown_takes_effect_later.py`).
+
+**How it showed.** The command failed while QEMU was frozen, and took effect when QEMU continued 20 s later.
+
+**Cause.** The host queued the commands for QEMU without checking the deadline again.
+
+**Fix.** It first waits for the answer to a query, and then checks the deadline. Once it has sent the commands, which cannot be withdrawn, a
+timeout is no failure.
+
+**Cost.** One more round trip to QEMU.
+
+**Test.** `test_a_shutdown_that_failed_does_not_press_the_power_button_later` in `tests/fault/test_host_process.py`.
