@@ -64,8 +64,9 @@ TEST_F(DamagedCopyTest, RebuildRestoresMoreLostExtentsThanTheServerLists) {
 }
 
 TEST_F(DamagedCopyTest, ReplacementFailsIfTheOnlyIntactMemberStopsAnswering) {
-  const std::vector<TestWrite> writes = write_corrupt_blocks(source_index, 300);
+  const std::vector<TestWrite> writes = write_corrupt_blocks(third_index, 300);
   storage.get_node(third_index).kill();
+  restart_with_damage(source_index, {.max_end_offset = 3 * kMiB});
   // Probes pass, and pages do not.
   sim::Topology& topology = simulation.get_topology();
   sim::Node& intact_node = storage.get_node(second_index);
