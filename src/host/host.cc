@@ -296,6 +296,7 @@ Task<Result<wire::HostStatus>> Host::collect_status() {
   wire::HostStatus total = identity_;
   total.set_cluster_id(directory_.get_cluster_id());
   total.set_time_ns(get_time().time_since_epoch().count());
+  total.set_run_lease_remaining_ns((std::max(run_lease_end_time_, get_time()) - get_time()).count());
   options_.add_driver_status(total);
   const auto collect = [](HostShard& shard) -> Task<Result<wire::HostStatus>> {
     wire::HostStatus status;
@@ -351,8 +352,9 @@ Task<Result<>> Host::send_report(Duration timeout) {
   cordons_.start_update(response.cordons());
   directory_.adopt_cluster_id(response.cluster_id());
   storage_check_.ping_servers(response.check_servers());
-  const auto record_lease =
-      [lease = make_controller_lease(status, response)](HostShard& shard) -> Task<Result<>> {
+  const ControllerLease lease = make_controller_lease(status, response);
+  run_lease_end_time_ = std::max(run_lease_end_time_, lease.end_time);
+  const auto record_lease = [lease](HostShard& shard) -> Task<Result<>> {
     shard.groups.record_controller_lease(lease);
     co_return {};
   };

@@ -56,6 +56,7 @@ class Host {
   // Both follow from the last answered report that had witnesses.
   uint64_t reported_removed_group_count_ = 0;
   TimePoint next_witness_report_time_ = TimePoint::min();
+  TimePoint run_lease_end_time_ = TimePoint::min();
   Sharded<HostShard> shards_;
   TaskScope reporter_;
 };

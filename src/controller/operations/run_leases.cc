@@ -1,6 +1,12 @@
 #include "controller/operations/run_leases.h"
 
 namespace handoff::controller {
+namespace {
+
+// Hosts accept no longer lease.
+constexpr Duration kMaxReportedDuration = 24h;
+
+}  // namespace
 
 bool is_successor(const stored::Host& record, const wire::HostStatus& status) {
   return record.incarnation() == 0 || record.incarnation() == status.incarnation() ||
@@ -51,6 +57,9 @@ void RunLeases::record_report(const stored::Host& record, const wire::HostStatus
   if (has_restart_ended && !status.is_restarting()) {
     lease.end_time = inherited_report_end_time_;
   }
+  // The inverse of wire::subtract_drift_margin.
+  const Duration remainder(std::min<uint64_t>(status.run_lease_remaining_ns(), kMaxReportedDuration.count()));
+  record_grant(status.name(), remainder + remainder / 9);
 }
 
 void RunLeases::record_grant(const std::string& host_name, Duration duration) {

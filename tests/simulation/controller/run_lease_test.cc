@@ -128,6 +128,18 @@ TEST_F(RunLeaseTest, LoweredNodeTimeoutDoesNotShortenAGrantedLease) {
   EXPECT_TRUE(wait_until([&] { return guests.boot_counts["web"] == 3; }, 10s));
 }
 
+TEST_F(RunLeaseTest, HostReportsALeaseWhoseDurationARestoreHasLost) {
+  const Backup backup = create_backup();
+  controllers.get_options().node_timeout = 40s;
+  restart_controllers();
+  simulation.run_for(10s);
+  controllers.get_options().node_timeout = 5s;
+  restore_backup(backup);
+  simulation.run_for(5s);
+  hosts[0].get_node().freeze();
+  wait_for_replacement(40s);
+}
+
 TEST_F(RunLeaseTest, LoweredRestartTimeoutDoesNotShortenAGrantedLease) {
   controllers.get_options().host_restart_timeout = 5min;
   restart_controllers();

@@ -1,0 +1,13 @@
+# Two copies ran after a restore that lost a longer node timeout
+
+**Found by** `RandomRunLeaseTest`, in 10 of its first 300 seeds. A host with a run lease of 30 s reported once to a restored controller with a
+timeout of 5 s, and was then cut off. Its replacement booted while the lease lasted. It was not run with real processes.
+
+**Cause.** The [stored duration](run-lease-outlives-node-timeout.md) was newer than the backup, and the first report ended the assumption that
+[covers a restore](restore-two-running-copies.md).
+
+**Fix.** Each report has the time left of the host's longest lease, and the controller waits for that too.
+
+**Limit.** For a host that never reports after a restore, the controller knows only the durations in the backup and its own options.
+
+**Test.** In `run_lease_test.cc`: `HostReportsALeaseWhoseDurationARestoreHasLost`.
