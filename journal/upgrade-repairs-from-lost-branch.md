@@ -16,6 +16,9 @@ the replicas keep their data, the sector reads as `EIO`, and the log is reported
 - A new replica stores a lost extent for a conflict, so that replacing the members on one side does not decide it.
 - Both branches can give a sector the same sequence, so this verification compares checksums.
 
+The first version of the fix made a replacement endless. Each repeated catch-up request started one more transfer, and each transfer of a learner that
+stays unverified outlasted the request. A learner's request now starts no further transfer after one that was itself such a successor.
+
 **Cost.** After an upgrade from 0.1, each replica reads all three copies of its data once. A sector that two replicas had copied incompletely
 over an older version now reads as `EIO` instead of being repaired. A log with a conflict stays unverified until an overwrite.
 

@@ -27,9 +27,14 @@ Task<Result<wire::LogResponse>> CatchUpService::handle_catch_up(const wire::Catc
     const bool was_running = running != transfers_.end();
     const bool has_same_source =
         was_running && running->second.request.source().server_id() == request.source().server_id();
+    // A learner that stays unverified compares all data in each transfer, which may outlast every request.
+    const bool is_repeated_request =
+        has_same_source && running->second.is_successor && !replicas_.find_entry(log_id)->is_member();
     std::optional<Result<>> result = co_await get_or_start_transfer(request).wait_until(deadline);
-    if (was_running && result && (*result || !has_same_source)) {
-      result = co_await get_or_start_transfer(request).wait_until(deadline);
+    if (was_running && !is_repeated_request && result && (*result || !has_same_source)) {
+      const Future<Result<>> successor = get_or_start_transfer(request);
+      transfers_.at(log_id).is_successor = true;
+      result = co_await successor.wait_until(deadline);
     }
     if (!result) {
       co_return make_error(ErrorCode::kTimeout, "catch-up is still running: log_id={}", log_id);

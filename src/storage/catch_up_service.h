@@ -32,6 +32,8 @@ class CatchUpService {
     // The first request of the highest urgency.
     wire::CatchUpRequest request;
     Condition urgency_raised;
+    // It follows a transfer that was running when its request arrived.
+    bool is_successor = false;
   };
 
   Future<Result<>> get_or_start_transfer(const wire::CatchUpRequest& request);

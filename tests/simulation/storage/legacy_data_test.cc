@@ -161,6 +161,14 @@ TEST_F(LegacyDataTest, VerifiedPeerConfirmsReadsWhileTheThirdIsDown) {
   expect_all_data(0);
 }
 
+// The learner stays unverified, so each of its transfers compares all data again.
+TEST_F(LegacyDataTest, ReplacementEndsAlthoughEachVerificationOutlastsARequest) {
+  write_fork(1, 2);
+  upgrade_servers({0, 1, 2});
+  storage.get_node(3).get_disk().get_options().read_latency = 40s;
+  EXPECT_OK(admin.run(replace_server(0, 3)));
+}
+
 // The index of the forked replica, and that of the first member that is replaced.
 class LegacyReplacementTest : public LegacyDataTest,
                               public testing::WithParamInterface<std::tuple<size_t, size_t>> {};
