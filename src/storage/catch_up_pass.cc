@@ -34,6 +34,10 @@ Task<Result<>> CatchUpPass::begin_export() {
   }
   if (is_snapshot_newer() && !replica_.commit_position(history.position)) {
     CO_ASSIGN_OR_RETURN(import_, context_.engine.begin_import(log_id_));
+    // The other members may have used it for the same data. A learner must not fill its server.
+    if (replica_.is_member()) {
+      import_->allow_space_margin();
+    }
     applied_sequence_ = replica_.get_log().applied.sequence;
     if (replica_.is_partly_copied()) {
       initial_cursor_ = replica_.get_attributes().copy_cursor();

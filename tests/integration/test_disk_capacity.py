@@ -1,7 +1,9 @@
 """Large disks, many disks, small caches and a full pool."""
 
 import errno
+import os
 import random
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import nbd
@@ -130,14 +132,20 @@ def test_a_full_pool_loses_nothing_and_allows_abort_and_delete(small_pool):
 def test_shards_share_the_capacity_and_a_disk_can_be_deleted_when_it_is_full(make_cluster):
     cluster = make_cluster().start("--storage-option", "capacity=256M", "--storage-option", "shards=4")
     export = connect_to_export(cluster.attach_new_disk("data", size="1G"))
-    assert len(fill_pool(export, 256)) > 0.75 * 256
+    chunk_count = len(fill_pool(export, 256))
+    assert chunk_count > 0.75 * 256
 
     def get_status():
         return cluster.run_json("cluster", "status")
 
-    wait_until(lambda: len(get_status()["full_storage_servers"]) == 3, "all servers are reported as full")
-    status = get_status()
-    assert status["full_storage_servers"][0]["disks"] == ["data"]
+    def are_all_servers_current():
+        servers = cluster.run_json("storage", "list")["servers"]
+        return all(server["live_bytes"] >= (chunk_count - 1) * MIB for server in servers)
+
+    # The host stops writing when the first replica is full, so the other two can stay just below the limit.
+    wait_until(are_all_servers_current, "each server has the flushed data")
+    status = wait_until(lambda: (found := get_status())["full_storage_servers"] and found, "a server is full")
+    assert all(server["disks"] == ["data"] for server in status["full_storage_servers"])
     assert status["storage_machine_count"] == 1 and "one machine" in status["warnings"][0]
 
     export.pwrite(random.randbytes(32 * MIB), 512 * MIB)
@@ -147,3 +155,13 @@ def test_shards_share_the_capacity_and_a_disk_can_be_deleted_when_it_is_full(mak
     cluster.run_json("disk", "detach", "data", "--discard-unflushed")
     cluster.run_json("disk", "delete", "data")
     wait_until(lambda: not get_status()["full_storage_servers"], "the space is reclaimed")
+
+
+def test_a_replica_that_missed_the_last_writes_to_a_full_pool_catches_up(make_cluster):
+    cluster = make_cluster().start("--storage-option", "capacity=256M", "--storage-option", "shards=4")
+    export = connect_to_export(cluster.attach_new_disk("data", size="1G"))
+    [pid] = cluster.signal_nodes(signal.SIGSTOP, "storage-1")
+    flushed_size = (len(fill_pool(export, 256)) - 1) * MIB
+    os.kill(pid, signal.SIGCONT)
+    wait_until(lambda: cluster.run_json("storage", "show", "storage-1")["live_bytes"] >= flushed_size,
+               "storage-1 has the flushed data")

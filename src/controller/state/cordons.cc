@@ -66,10 +66,8 @@ void adopt_cordons(Inventory& inventory, Host& host, const wire::CordonState& re
   if (reported.version() > host.record.cordon_version()) {
     host.record.set_cordon_version(reported.version());
     for (const std::string& owner : reported.owners()) {
-      if (!contains_value(host.record.cordon_owners(), owner)) {
-        // Only an operator can remove the cordon of a rollout whose record was lost too.
-        add_cordon(inventory, host, inventory.rollouts.contains(owner) ? owner : kOperatorOwner);
-      }
+      // A rollout whose record was lost too stays the owner, which keeps other rollouts off the host.
+      add_cordon(inventory, host, owner);
     }
     save_cordons(inventory, host);
   }

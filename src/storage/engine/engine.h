@@ -17,6 +17,8 @@ class Import {
  public:
   virtual ~Import() = default;
 
+  // Lets pages use the margin behind Engine::is_full(), as records do.
+  virtual void allow_space_margin() = 0;
   // Precondition: the extents are committed, and newer than the log's position. Calls may overlap.
   // Returns kNoSpace while the engine is full.
   virtual Task<Result<>> add_page(ExtentData page,

@@ -18,9 +18,10 @@ Task<Result<MapId>> wait_for_base_map(const ImportTarget& target) {
 // Appends the payload of `data` to the data log. Calls assign_extents when it is durable, also if the task
 // was cancelled. Replay ignores the operation, so only a checkpoint makes the index entries durable.
 Task<Result<>> write_extents(const ImportTarget& target, const ExtentData& data,
-                             wire::TrafficClass traffic_class, AssignExtents assign_extents) {
+                             wire::TrafficClass traffic_class, SpaceLevel level,
+                             AssignExtents assign_extents) {
   const uint64_t data_size = get_total_size(data.payload);
-  CO_RETURN_IF_ERROR(target.admission.admit_data(data_size, SpaceLevel::kFull));
+  CO_RETURN_IF_ERROR(target.admission.admit_data(data_size, level));
   std::vector<VersionedExtent> data_extents = data.extents;
   std::erase_if(data_extents, [](const VersionedExtent& extent) { return extent.kind != ExtentKind::kData; });
   format::Operation operation = make_operation({.log_id = target.log.get_log_id()});
@@ -57,6 +58,8 @@ class LogImport final : public Import {
   explicit LogImport(ImportTarget target)
       : target_(target), origin_(std::make_shared<ImportOrigin>(ImportOrigin{target.log})) {}
 
+  void allow_space_margin() override { space_level_ = SpaceLevel::kExhausted; }
+
   Task<Result<>> add_page(ExtentData page, wire::TrafficClass traffic_class) override {
     ++started_count_;
     CO_RETURN_IF_ERROR(validate_payload(page.extents, get_total_size(page.payload)));
@@ -70,7 +73,7 @@ class LogImport final : public Import {
         }
       }
     };
-    CO_RETURN_IF_ERROR(co_await write_extents(target_, page, traffic_class, assign_extents));
+    CO_RETURN_IF_ERROR(co_await write_extents(target_, page, traffic_class, space_level_, assign_extents));
     ++written_count_;
     co_return origin_->check_is_current();
   }
@@ -106,6 +109,7 @@ class LogImport final : public Import {
   ImportTarget target_;
   // A page that outlives the import is dropped, because a later import may have written a newer version.
   std::shared_ptr<ImportOrigin> origin_;
+  SpaceLevel space_level_ = SpaceLevel::kFull;
   // Of pages.
   size_t started_count_ = 0;
   size_t written_count_ = 0;
@@ -200,8 +204,8 @@ Task<Result<>> repair_extents(ImportTarget target, ExtentData data, uint64_t seq
       }
     }
   };
-  CO_RETURN_IF_ERROR(
-      co_await write_extents(target, data, wire::TRAFFIC_CLASS_REPAIR, std::move(assign_extents)));
+  CO_RETURN_IF_ERROR(co_await write_extents(target, data, wire::TRAFFIC_CLASS_REPAIR, SpaceLevel::kExhausted,
+                                            std::move(assign_extents)));
   if (log.get_drop_count() != drop_count) {
     co_return make_error(ErrorCode::kNotFound, "log was dropped during a repair: log_id={}",
                          log.get_log_id());
