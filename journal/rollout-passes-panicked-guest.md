@@ -12,3 +12,6 @@ before the next report. An `unresponsive` VM stops the soak time, and fails the 
 **Cost.** A guest that panics for its own reasons fails a soaking host.
 
 **Test.** `test_a_panic_beside_a_running_vm_fails_the_soak`
+
+The script requires that the host is still soaking just after the panic is visible. If the rollout polls first and fails the host, which is the
+right result, the script reports a setup error.

@@ -78,8 +78,11 @@ Result<> apply_workload_setting(wire::WorkloadSpec& spec, const std::string& set
   } else if (field->cpp_type() == FieldDescriptor::CPPTYPE_UINT64) {
     ASSIGN_OR_RETURN(const uint64_t value, parse_quantity(*field, text));
     reflection.SetUInt64(&spec, field, value);
-  } else {
+  } else if (field->number() == wire::WorkloadSpec::kSizesFieldNumber) {
     return set_request_sizes(spec, text);
+  } else {
+    return make_error(ErrorCode::kInvalidArgument, "{} can be set only in a scenario or through the API",
+                      quote_text(key));
   }
   return {};
 }

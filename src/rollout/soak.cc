@@ -193,6 +193,9 @@ Result<bool> offer_vm(Step& step, v1::RolloutHost& host) {
 
 // Returns whether the soak time advances. Otherwise it records the cause in `host`, which may fail.
 Result<bool> check_vms(Step& step, v1::RolloutHost& host) {
+  if (fail_after_vm_crash(host, step.reported_hosts[host.name()])) {
+    return false;
+  }
   HostObservation& observation = step.get_observation(host);
   if (observation.migration_id != 0) {
     ASSIGN_OR_RETURN(const bool is_migrating, poll_migration(step, host));
@@ -268,9 +271,6 @@ Result<> poll_soak(Step& step, v1::RolloutHost& host) {
     return {};
   }
   if (soak_duration > 0s) {
-    if (fail_after_vm_crash(host, step.reported_hosts[host.name()])) {
-      return {};
-    }
     if (!observation.take_poll(std::min(kPollInterval, soak_duration / 4)) && !is_last_poll) {
       return {};
     }
