@@ -185,7 +185,9 @@ void Shard::add_handler(const rpc::Method<Request, Response>& method, Service& s
         if constexpr (requires { call.message.log_id(); }) {
           pin.emplace(replicas_, call.message.log_id());
           if (replicas_.find_entry(call.message.log_id()) == nullptr) {
-            CO_RETURN_IF_ERROR(co_await replicas_.restore_tombstone(call.message.log_id()));
+            const Result<> restored = co_await replicas_.restore_tombstone(call.message.log_id());
+            CO_RETURN_IF_ERROR(check_failure());
+            CO_RETURN_IF_ERROR(restored);
           }
         }
         auto result = co_await start_handler(call);
@@ -227,6 +229,7 @@ void Shard::register_handlers() {
   add_handler(wire::kEndExport, exports_, &ExportService::handle_end);
   add_handler(wire::kCatchUp, catch_up_, &CatchUpService::handle_catch_up);
   add_handler(wire::kResolvePartialCopy, partial_copies_, &PartialCopyService::handle_resolve);
+  add_handler(wire::kSalvage, salvage_, &SalvageService::handle_salvage);
   add_handler(wire::kSetLabel, membership_, &MembershipService::handle_set_label);
   add_handler(wire::kTestWrite, *this, &Shard::handle_test_write);
 }
