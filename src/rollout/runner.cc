@@ -96,8 +96,13 @@ class Runner {
   }
 
   Result<v1::Rollout> load_record() {
-    ASSIGN_OR_RETURN(v1::Rollout stored, load_rollout(client_, rollout_.name()));
-    if (stored.start_time_ns() != rollout_.start_time_ns()) {
+    Result<v1::Rollout> loaded = load_rollout(client_, rollout_.name());
+    // The backup of a restore can be older than the rollout. The controller refuses to store a deleted one.
+    if (!loaded && loaded.error().code != ErrorCode::kNotFound) {
+      return loaded;
+    }
+    const v1::Rollout stored = loaded.value_or(v1::Rollout());
+    if (loaded && stored.start_time_ns() != rollout_.start_time_ns()) {
       return make_error(ErrorCode::kNotFound, "another rollout has replaced {}", rollout_.name());
     }
     if (stored.revision() >= rollout_.revision()) {

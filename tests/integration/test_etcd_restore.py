@@ -31,6 +31,19 @@ def test_a_restored_snapshot_is_reconciled_without_stopping_a_guest(cluster, scr
     assert export.pread(4096, 0) == contents
 
 
+def test_a_running_rollout_survives_a_backup_that_lacks_it(cluster, scratch_directory):
+    backup = EtcdBackup(cluster, scratch_directory)
+    gate = GatedCommand(cluster)
+    with start_runner(cluster, "host-0", "host-1", *gate.arguments) as runner:
+        gate.end_run("host-0")
+        gate.wait_for_run("host-1")
+        backup.restore_snapshot()
+        wait_for_states(cluster, "done", "executing")
+        gate.end_run("host-1")
+        assert runner.wait() == 0
+    assert gate.list_hosts() == ["host-0", "host-1"] and cluster.list_cordoned_hosts() == []
+
+
 def test_a_running_rollout_replaces_its_restored_record(cluster, scratch_directory):
     gate = GatedCommand(cluster)
     with start_runner(cluster, *gate.arguments) as runner:

@@ -49,6 +49,11 @@ Result<v1::Rollout> put_rollout(Term& term, const v1::PutRolloutRequest& request
   auto& rollouts = term.inventory.rollouts;
   const bool is_new = !rollouts.contains(update.name());
   RETURN_IF_ERROR(check_limit("rollout_count", rollouts.size() + (is_new ? 1 : 0), kMaxRolloutCount));
+  if (is_new && update.start_time_ns() != 0 &&
+      std::ranges::count(term.inventory.cluster.deleted_rollout_start_times_ns(), update.start_time_ns()) >
+          0) {
+    return make_error(ErrorCode::kNotFound, "rollout {} was deleted", update.name());
+  }
   Rollout rollout = is_new ? Rollout{.lease_expiry_time = get_time()} : rollouts.at(update.name());
   RETURN_IF_ERROR(check_update(rollout, update));
 
@@ -92,6 +97,12 @@ Result<wire::Empty> delete_rollout(Term& term, const v1::NameRequest& request) {
   v1::Rollout cancelled = rollout->record;
   cancelled.set_is_cancelled(true);
   release_rollout_cordons(term.inventory, rollout->record, cancelled);
+  auto& start_times = *term.inventory.cluster.mutable_deleted_rollout_start_times_ns();
+  if (std::cmp_greater_equal(start_times.size(), kMaxRolloutCount)) {
+    start_times.erase(start_times.begin());
+  }
+  start_times.Add(rollout->record.start_time_ns());
+  term.inventory.save_record(term.inventory.cluster);
   term.inventory.erase_record(rollout->record);
   term.inventory.rollouts.erase(request.name());
   return wire::Empty();

@@ -130,6 +130,19 @@ void release_rollout_cordons(Inventory& inventory, const v1::Rollout& current, c
     }
     remove_cordon(inventory, **host, current.name());
   }
+  // After a restore, `current` can predate a cordon that the host has reported.
+  std::map<std::string, v1::RolloutHostState> current_states;
+  for (const v1::RolloutHost& status : current.hosts()) {
+    current_states[status.name()] = status.state();
+  }
+  for (const v1::RolloutHost& status : next.hosts()) {
+    const bool is_in_service =
+        status.state() == v1::ROLLOUT_HOST_STATE_SOAKING || status.state() == v1::ROLLOUT_HOST_STATE_DONE;
+    if (const auto host = inventory.find_host(status.name());
+        host && is_in_service && current_states[status.name()] != status.state()) {
+      remove_cordon(inventory, **host, next.name());
+    }
+  }
 }
 
 void restore_cordon_owners(Inventory& inventory) {

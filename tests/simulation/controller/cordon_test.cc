@@ -100,5 +100,25 @@ TEST_F(CordonTest, CordonsThatWereStoredWithoutOwnersReceiveThem) {
   EXPECT_THAT(list_owners("host-3"), IsEmpty());
 }
 
+TEST_F(CordonTest, ACordonThatARestoreHasForgottenKeepsItsOwnerUntilTheHostReturnsToService) {
+  const auto backup = controllers.get_store().create_backup();
+  call("PutRollout",
+       "rollout { name: 'night' hosts { name: 'host-0' state: ROLLOUT_HOST_STATE_EXECUTING } }");
+  simulation.run_for(3s);
+  restore_backup(backup);
+  simulation.run_for(3s);
+  EXPECT_THAT(list_owners(), ElementsAre("night"));
+  call("PutRollout", "rollout { name: 'night' hosts { name: 'host-0' state: ROLLOUT_HOST_STATE_SOAKING } }");
+  EXPECT_THAT(list_owners(), IsEmpty());
+}
+
+TEST_F(CordonTest, ARunnerCannotStoreADeletedRolloutAgain) {
+  call("PutRollout", "rollout { name: 'night' start_time_ns: 1 }");
+  call("DeleteRollout", "name: 'night'");
+  restart_leader();
+  EXPECT_ERROR(try_call("PutRollout", "rollout { name: 'night' start_time_ns: 1 }"), ErrorCode::kNotFound);
+  EXPECT_OK(try_call("PutRollout", "rollout { name: 'night' start_time_ns: 2 }"));
+}
+
 }  // namespace
 }  // namespace handoff::sim
