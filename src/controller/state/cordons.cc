@@ -66,10 +66,8 @@ void adopt_cordons(Inventory& inventory, Host& host, const wire::CordonState& re
   if (reported.version() > host.record.cordon_version()) {
     host.record.set_cordon_version(reported.version());
     for (const std::string& owner : reported.owners()) {
-      if (!contains_value(host.record.cordon_owners(), owner)) {
-        // Only an operator can remove the cordon of a rollout whose record was lost too.
-        add_cordon(inventory, host, inventory.rollouts.contains(owner) ? owner : kOperatorOwner);
-      }
+      // A rollout whose record was lost too stays the owner, which keeps other rollouts off the host.
+      add_cordon(inventory, host, owner);
     }
     save_cordons(inventory, host);
   }
@@ -131,6 +129,19 @@ void release_rollout_cordons(Inventory& inventory, const v1::Rollout& current, c
       add_cordon(inventory, **host, kOperatorOwner);
     }
     remove_cordon(inventory, **host, current.name());
+  }
+  // After a restore, `current` can predate a cordon that the host has reported.
+  std::map<std::string, v1::RolloutHostState> current_states;
+  for (const v1::RolloutHost& status : current.hosts()) {
+    current_states[status.name()] = status.state();
+  }
+  for (const v1::RolloutHost& status : next.hosts()) {
+    const bool is_in_service =
+        status.state() == v1::ROLLOUT_HOST_STATE_SOAKING || status.state() == v1::ROLLOUT_HOST_STATE_DONE;
+    if (const auto host = inventory.find_host(status.name());
+        host && is_in_service && current_states[status.name()] != status.state()) {
+      remove_cordon(inventory, **host, next.name());
+    }
   }
 }
 
