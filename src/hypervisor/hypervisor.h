@@ -77,6 +77,9 @@ class VirtualMachine {
   // deadline. Returns the state for load_state once the guest has no disk request in flight.
   // kLimitExceeded means that memory does not converge.
   virtual Task<Result<std::string>> stop_for_switchover(Future<TimePoint> stop_time) = 0;
+  // Whether a read or write that fails after stop_time becomes part of the guest's state, and is repeated by
+  // the copy that resumes. The errors are those of VmConfig::interrupt_requests.
+  virtual bool can_repeat_requests() const { return false; }
   // Whether memory remains to be sent once the guest has stopped.
   virtual bool has_final_memory() const { return false; }
   // Called if has_final_memory(). Runs during Release and Acquire, and returns when the destination has all

@@ -23,6 +23,7 @@ class QemuVm final : public hypervisor::VirtualMachine {
 
   Task<Result<>> precopy_memory(hypervisor::PrecopyOptions options) override;
   Task<Result<std::string>> stop_for_switchover(Future<TimePoint> stop_time) override;
+  bool can_repeat_requests() const override { return can_retry_reads_; }
   bool has_final_memory() const override { return true; }
   Task<Result<>> send_final_memory() override { return transfer_->send_final_pass(); }
   Task<Result<>> load_state(std::string state) override;
