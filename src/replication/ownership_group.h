@@ -185,6 +185,7 @@ class OwnershipGroup {
   bool end_if_displaced(const Poll& poll);
   // Returns whether a quorum of every data log has answered, and none has a record of a later owner.
   Task<bool> probe_data_logs();
+  Result<> check_data_record(ReplicatedLog& log, wire::Position position) const;
   void start_reacquisition(Fence fence);
   Task<> run_reacquisition(Fence fence);
 

@@ -68,6 +68,10 @@ void OwnershipGroup::check_rejections() {
         return end_ownership(State::kLost, "the disk was deleted");
       }
       if (rejection.status() == wire::LOG_STATUS_BEHIND) {
+        // The data logs show whether the lost ownership records include a successor's.
+        if (log == ownership_log_.get() && may_have_guest()) {
+          return start_reacquisition(make_election_fence(epoch_));
+        }
         return end_ownership(State::kLost, "storage was recovered without some of the flushed writes");
       }
       // A holder serves, and touches a data log, only after its ownership record has committed.
@@ -212,6 +216,19 @@ wire::LogCheckpoints OwnershipGroup::list_checkpoints() const {
   return checkpoints;
 }
 
+// Fails if another holder has served before it wrote the record at `position`.
+Result<> OwnershipGroup::check_data_record(ReplicatedLog& log, wire::Position position) const {
+  RETURN_IF_ERROR(log.check_record_epoch(position));
+  // A destination starts its epoch directly after the final position, before it serves.
+  const wire::Position epoch_start{epoch_ + kHandoffEpochOffset,
+                                   log.get_replicas().get_read_floor().sequence + 1};
+  if (position.epoch > epoch_ && !(outgoing_migration_id_ && position == epoch_start)) {
+    return make_error(ErrorCode::kNotOwner, "another host has written to the disk: log_id={} record_epoch={}",
+                      log.get_replicas().get_log_id(), position.epoch);
+  }
+  return {};
+}
+
 // A forced recovery of the ownership log may have erased a takeover, whose owner must not be fenced.
 Task<bool> OwnershipGroup::probe_data_logs() {
   std::vector<Task<Poll>> probes;
@@ -225,7 +242,7 @@ Task<bool> OwnershipGroup::probe_data_logs() {
       end_ownership(State::kLost, "the disk was deleted");
     }
     for (const Vote& vote : polls[index].votes) {
-      if (const Result<> checked = data_logs_[index]->check_record_epoch(vote.get_last_position());
+      if (const Result<> checked = check_data_record(*data_logs_[index], vote.get_last_position());
           !checked) {
         end_ownership(State::kLost, checked.error().message);
       }
@@ -288,6 +305,10 @@ Task<> OwnershipGroup::run_reacquisition(Fence fence) {
     }
     const auto unconfirmed_vote = std::ranges::find_if(poll.votes, is_unconfirmed);
     if (tail && unconfirmed_vote == poll.votes.end()) {
+      is_handoff_undecided_ = is_handoff_undecided_ && !outgoing_migration_id_;
+      while (!co_await probe_data_logs()) {
+        co_await backoff.wait_for_retry();
+      }
       const Result<> status = co_await start_recovered_epoch(fence.epoch, std::move(*tail));
       co_return status ? start_serving() : end_ownership(State::kLost, status.error().message);
     }

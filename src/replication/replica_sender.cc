@@ -21,9 +21,9 @@ constexpr uint64_t kMaxUrgentBacklogBytes = 256 * kKiB;
 
 // Every quorum has each committed record, unless an operator has recovered the log from a minority that
 // lacked it.
-Task<bool> check_record_is_lost(ReplicaSet& replicas, uint64_t committed_sequence) {
+Task<bool> check_record_is_lost(ReplicaSet& replicas, wire::Position committed) {
   if (replicas.has_quorum(
-          [&](const Replica& replica) { return replica.matched_sequence >= committed_sequence; })) {
+          [&](const Replica& replica) { return replica.matched_sequence >= committed.sequence; })) {
     co_return false;
   }
   const uint64_t membership_number = replicas.get_membership().number();
@@ -34,7 +34,7 @@ Task<bool> check_record_is_lost(ReplicaSet& replicas, uint64_t committed_sequenc
     CO_ASSIGN_OR_RETURN(const auto reply, co_await replica->shard->call(wire::kProbe, std::move(request)));
     const wire::ReplicaState& state = reply.message.state();
     if (reply.message.status() == wire::LOG_STATUS_OK && state.membership().number() == membership_number &&
-        state.last().sequence() < committed_sequence) {
+        (state.last().sequence() < committed.sequence || state.last().epoch() < committed.epoch)) {
       lacking_server_ids.insert(replica->server.server_id());
     }
     co_return {};
@@ -423,7 +423,7 @@ Task<> ReplicaSender::catch_up_from_peer() {
   }
   // The retry does not wait for this check, and cancels it.
   tasks_.spawn([this]() -> Task<> {
-    if (co_await check_record_is_lost(replicas_, window_.get_base_sequence())) {
+    if (co_await check_record_is_lost(replicas_, window_.get_position(window_.get_base_sequence()))) {
       rejection_.emplace().set_status(wire::LOG_STATUS_BEHIND);
       leader_.observer_.on_rejection();
     }

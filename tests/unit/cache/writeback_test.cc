@@ -1,3 +1,4 @@
+#include "io/combinators.h"
 #include "tests/unit/cache/cache_fixture.h"
 
 namespace handoff::cache {
@@ -130,6 +131,23 @@ TEST_F(WritebackTest, FlushFailsIfThePoolFillsWhileItsRecordsAreInFlight) {
     EXPECT_OK(disk.flush_disk());
     EXPECT_EQ(volume.get_version((block_count - 1) * kBlockSize), block_count);
   }
+}
+
+TEST_F(WritebackTest, DiscardIsAppendedBehindAFullWindowOfRefusedRecords) {
+  TestDisk disk(host, volume);
+  disk.store.commit_control.hold_completions();
+  // Each flush leaves one record in flight.
+  for (uint64_t index = 0; index < 64; ++index) {
+    ASSERT_OK(disk.write_version(get_block_range(index), 1));
+    EXPECT_ERROR(disk.run_task(run_with_timeout(disk.disk.flush(), 10ms, "the flush")), ErrorCode::kTimeout);
+  }
+  disk.store.is_full = true;
+  EXPECT_OK(disk.run_task(disk.disk.write_zeroes(get_block_range(0, 64), false)));
+
+  disk.store.is_full = false;
+  disk.store.commit_control.release_completions();
+  EXPECT_OK(disk.flush_disk());
+  EXPECT_EQ(volume.get_version(0), 0);
 }
 
 TEST_F(WritebackTest, FailedAppendFailsEveryLaterFlushAndWrite) {
