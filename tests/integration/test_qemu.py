@@ -6,7 +6,8 @@ import pytest
 
 from harness.polling import wait_until
 from harness.programs import Cli, run_program
-from harness.qemu import QemuGuest, get_guest_directory, list_qemu_processes, start_qemu_cluster
+from harness.qemu import (QemuGuest, get_guest_directory, list_qemu_processes, start_qemu_cluster,
+                          write_qemu_program)
 
 SHORT_SCENARIO = """
 [fleet]
@@ -142,8 +143,9 @@ def test_a_destination_without_enough_memory_is_refused(make_cluster):
     assert len(list_qemu_processes(cluster)) == 2
 
 
-def test_memory_that_does_not_converge_is_refused_or_throttled(make_cluster):
-    guest = QemuGuest(start_qemu_cluster(make_cluster()), rewrite_memory_mib=16)
+def test_memory_that_does_not_converge_is_refused_or_throttled(make_cluster, tmp_path):
+    program = write_qemu_program(tmp_path / "qemu", 10)
+    guest = QemuGuest(start_qemu_cluster(make_cluster(), program=program), rewrite_memory_mib=16)
     source = guest.find_process("host-0").connect_monitor()
 
     # On a slow machine, disk admission can reach the same timeout before or during the memory copy. The

@@ -14,22 +14,40 @@ def get_memory_size(guest, host):
     return monitor.execute_command("query-memory-size-summary")["base-memory"]
 
 
-@pytest.mark.parametrize("version, padding_size", [(7, 8192), (10, 0)])
-def test_a_guest_that_rewrites_its_memory_migrates_intact(make_cluster, tmp_path, version, padding_size):
+@pytest.mark.parametrize("version", [7, 10])
+def test_a_guest_that_rewrites_its_memory_migrates_intact(make_cluster, tmp_path, version):
     cluster = start_qemu_cluster(make_cluster(), program=write_qemu_program(tmp_path / "qemu", version))
     guest = QemuGuest(cluster, rewrite_memory_mib=4)
-    assert get_memory_size(guest, "host-0") == (160 << 20) + padding_size
+    assert get_memory_size(guest, "host-0") == 160 << 20
     for host in ["host-1", "host-0"] * 2:
         guest.migrate_to(host)
     guest.assert_file_system_is_clean()
 
 
-def test_a_guest_moves_to_a_newer_qemu_and_loses_its_padding_at_the_next_boot(make_cluster, tmp_path):
+def test_qemu_7_synchronizes_its_dirty_bitmap_only_at_the_start_and_after_the_stop(make_cluster):
+    guest = QemuGuest(start_qemu_cluster(make_cluster()), rewrite_memory_mib=16)
+    source = guest.find_process("host-0").connect_monitor()
+    guest.hold_migration("host-1", "commit", "5m")
+    assert source.execute_command("query-migrate")["ram"]["dirty-sync-count"] == 2
+
+
+def test_a_second_pass_of_qemu_7_aborts_the_migration(make_cluster):
+    guest = QemuGuest(start_qemu_cluster(make_cluster()), rewrite_memory_mib=4)
+    source = guest.find_process("host-0").connect_monitor()
+    migration_id = guest.start_migration("host-1", "--bandwidth", "2M")
+    source.wait_for_event("MIGRATION", "active")
+    source.execute_command("migrate-set-parameters", {"downtime-limit": 1000, "max-bandwidth": 64 << 20})
+    migration = guest.wait_for_outcome(migration_id, "aborted")
+    assert "did not stop the guest after one pass" in migration["reason"]
+    guest.assert_runs_only_on("host-0")
+
+
+def test_a_guest_moves_to_a_newer_qemu_and_cannot_return_after_a_boot_there(make_cluster, tmp_path):
     program = write_qemu_program(tmp_path / "qemu", 10)
     cluster = start_qemu_cluster(make_cluster(), "--node-option", f"host-1:qemu-program={program}")
     guest = QemuGuest(cluster, rewrite_memory_mib=4)
     guest.migrate_to("host-1")
-    assert get_memory_size(guest, "host-1") == (160 << 20) + 8192
+    assert get_memory_size(guest, "host-1") == 160 << 20
 
     cluster.run_json("vm", "stop", "linux")
     cluster.run_json("vm", "start", "linux", "--host", "host-1")

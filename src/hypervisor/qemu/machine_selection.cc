@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/sizes.h"
+#include "common/units.h"
 #include "hypervisor/qemu/vm_spec.h"
 #include "protocol/qemu_machine.h"
 
@@ -50,8 +52,7 @@ Result<wire::QemuMachine> select_boot_machine(const wire::QemuSupport& support, 
   wire::QemuBoot& boot = *machine.mutable_boot();
   boot.set_device_set_version(kDeviceSetVersion);
   // libvirt chooses its own QEMU, whose version is unknown.
-  boot.set_has_memory_padding(machine.accelerator() == "tcg" &&
-                              (support.needs_memory_padding() || spec.uses_libvirt()));
+  boot.set_allows_older_qemu(support.needs_memory_padding() || spec.uses_libvirt());
   boot.set_host_cpu_digest(get_host_cpu_digest(support, machine));
   return machine;
 }
@@ -73,6 +74,30 @@ wire::QemuMachine parse_machine(const wire::QemuSupport& support, const std::vec
   machine.set_cpu_model(find_option(arguments, "-cpu"));
   machine.set_accelerator(find_option(arguments, "-accel"));
   return add_unrecorded_boot(support, wire::apply_machine_defaults(support, machine));
+}
+
+bool needs_single_pass(const wire::QemuMachine& machine, bool is_before_qemu_9) {
+  return machine.accelerator() == "tcg" && (is_before_qemu_9 || machine.boot().has_memory_padding());
+}
+
+// With padding, QEMU takes up to about 1 s for each GiB of RAM and each vCPU.
+Duration estimate_freeze(const wire::VmSpec& spec) {
+  if (!spec.qemu().machine().boot().has_memory_padding()) {
+    return 0s;
+  }
+  return std::chrono::milliseconds(spec.memory_bytes() / kMiB * spec.vcpu_count() * 1000 / (kGiB / kMiB));
+}
+
+Result<> check_freeze_fits(const wire::VmSpec& spec, Duration pause_deadline) {
+  if (estimate_freeze(spec) <= pause_deadline) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kLimitExceeded,
+      "QEMU would freeze the guest for up to {}, which exceeds the pause deadline of {}, because "
+      "an older handoff-host padded its RAM for versions before QEMU 9; raise --pause-deadline, "
+      "or stop and start the VM, which removes the padding",
+      format_duration(estimate_freeze(spec)), format_duration(pause_deadline));
 }
 
 }  // namespace handoff::qemu

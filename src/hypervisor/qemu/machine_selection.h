@@ -1,7 +1,8 @@
 #pragma once
 
-// Completes the QemuMachine of a VM that this host is about to run.
+// Completes the QemuMachine of a VM that this host is about to run, and derives how it may migrate.
 
+#include "common/clock.h"
 #include "common/result.h"
 #include "protocol/vm.pb.h"
 
@@ -17,5 +18,14 @@ Result<wire::QemuMachine> select_incoming_machine(const wire::QemuSupport& suppo
 
 // Returns the machine of a QEMU that an older handoff-host started with `arguments`.
 wire::QemuMachine parse_machine(const wire::QemuSupport& support, const std::vector<std::string>& arguments);
+
+// Returns whether QEMU loses writes of the running guest after each synchronization of its dirty bitmap but
+// the first. The guest must then stop at the end of the first pass.
+bool needs_single_pass(const wire::QemuMachine& machine, bool is_before_qemu_9);
+
+// Returns for how long QEMU's first synchronization keeps the guest from running and answers no command.
+Duration estimate_freeze(const wire::VmSpec& spec);
+// Returns kLimitExceeded if that is longer than pause_deadline.
+Result<> check_freeze_fits(const wire::VmSpec& spec, Duration pause_deadline);
 
 }  // namespace handoff::qemu

@@ -107,7 +107,16 @@ void MemoryTransfer::handle_event(const Json& event) {
   if ((name == "STOP" || status == "pre-switchover") && !stop_time_.is_ready()) {
     record_stop(get_event_time(event));
   }
-  if (status == "active") {
+  if (is_single_pass_ && name == "MIGRATION_PASS" && get_integer(event, "/data/pass") > 1 &&
+      !has_started_final_pass_) {
+    report_failure(
+        {ErrorCode::kFailedPrecondition,
+         "QEMU did not stop the guest after one pass, so its copy of the RAM may lack writes; boot "
+         "the guest under QEMU 9.0 or later, or with accelerator kvm"});
+  } else if (name == "SUSPEND") {
+    // After a final pass, QEMU 10 crashes if it resumes such a guest, and QEMU 7.2 never starts it.
+    report_failure({ErrorCode::kFailedPrecondition, "the guest suspended itself during the memory copy"});
+  } else if (status == "active") {
     activated_.set_value(true);
   } else if (status == "pre-switchover") {
     switchover_reached_.set_value({});
@@ -163,9 +172,10 @@ Task<Result<>> MemoryTransfer::start_migration(const MemoryConvergence& converge
   co_return {};
 }
 
+// With a limit of 0, QEMU stops the guest when the first pass ends.
 Task<Result<>> MemoryTransfer::set_downtime_limit(Duration downtime_limit) {
-  CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate-set-parameters",
-                                                       {{"downtime-limit", downtime_limit / 1ms}}));
+  const Json parameters{{"downtime-limit", is_single_pass_ ? 0 : downtime_limit / 1ms}};
+  CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate-set-parameters", parameters));
   co_return {};
 }
 

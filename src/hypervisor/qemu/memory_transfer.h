@@ -13,8 +13,9 @@ Task<Result<>> enable_capabilities(QmpClient& monitor, std::vector<std::string> 
 // Destruction closes QEMU's socket. Like the yank command, that unblocks a QEMU whose destination is frozen.
 class MemoryTransfer {
  public:
-  MemoryTransfer(QmpClient& monitor, hypervisor::PrecopyOptions options)
-      : monitor_(monitor), options_(std::move(options)) {}
+  // is_single_pass: see needs_single_pass.
+  MemoryTransfer(QmpClient& monitor, hypervisor::PrecopyOptions options, bool is_single_pass)
+      : monitor_(monitor), options_(std::move(options)), is_single_pass_(is_single_pass) {}
 
   // Copies memory until QEMU has stopped the guest and flushed its disks. Fails if QEMU answers no command
   // for freeze_timeout.
@@ -41,6 +42,7 @@ class MemoryTransfer {
 
   QmpClient& monitor_;
   hypervisor::PrecopyOptions options_;
+  bool is_single_pass_;
   std::unique_ptr<Stream> local_stream_;
   // The first error of the relay. It is also set when the destination closes a complete stream.
   std::optional<Error> relay_error_;

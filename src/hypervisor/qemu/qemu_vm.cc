@@ -4,6 +4,7 @@
 #include "common/sizes.h"
 #include "common/units.h"
 #include "hypervisor/qemu/command_line.h"
+#include "hypervisor/qemu/machine_selection.h"
 #include "hypervisor/qemu/support_probe.h"
 #include "hypervisor/qemu/write_cache.h"
 #include "io/combinators.h"
@@ -25,12 +26,7 @@ bool has_migration_ended(const std::string& status) {
   return status.empty() || status == "completed" || status == "failed" || status == "cancelled";
 }
 
-// With padding, QEMU takes about 1 s for each GiB of dirty pages and each vCPU, and answers no command.
-Duration get_freeze_timeout(const wire::VmSpec& spec) {
-  const bool has_padding = spec.qemu().machine().boot().has_memory_padding();
-  return kResponseTimeout +
-         (has_padding ? static_cast<int64_t>(spec.memory_bytes() / kGiB) * spec.vcpu_count() * 2s : 0s);
-}
+Duration get_freeze_timeout(const wire::VmSpec& spec) { return kResponseTimeout + 2 * estimate_freeze(spec); }
 
 hypervisor::VmExit make_guest_shutdown() {
   return {.is_guest_shutdown = true, .reason = "the guest powered itself off"};
@@ -86,20 +82,11 @@ void QemuVm::initialize_adopted(const DetachedState& state, bool is_unrecorded) 
   });
 }
 
-Task<Result<>> QemuVm::initialize_monitor() {
-  CO_RETURN_IF_ERROR(co_await run_command("qmp_capabilities"));
-  CO_ASSIGN_OR_RETURN(const Json version, co_await monitor_.execute_command("query-version"));
-  const wire::QemuMachine& machine = config_.spec.qemu().machine();
-  if (machine.accelerator() == "tcg" && !machine.boot().has_memory_padding() &&
-      needs_memory_padding(version)) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "QEMU was replaced by an older version; restart handoff-host");
-  }
-  co_return {};
-}
+Task<Result<>> QemuVm::initialize_monitor() { return run_command("qmp_capabilities"); }
 
 // QEMU chooses when it stops the guest, so the copy starts only after admission.
 Task<Result<>> QemuVm::precopy_memory(hypervisor::PrecopyOptions options) {
+  CO_RETURN_IF_ERROR(check_freeze_fits(config_.spec, options.pause_deadline));
   for (const TimePoint deadline = get_time() + kResponseTimeout; !abort_.empty();) {
     if (get_time() > deadline) {
       co_return make_error(ErrorCode::kTimeout, "QEMU has not answered its earlier commands within {}",
@@ -107,7 +94,12 @@ Task<Result<>> QemuVm::precopy_memory(hypervisor::PrecopyOptions options) {
     }
     co_await sleep_for(kInterruptDelay);
   }
-  transfer_ = std::make_unique<MemoryTransfer>(monitor_, std::move(options));
+  // libvirt, an upgrade or an adoption can make this process differ from the host's QemuSupport.
+  CO_ASSIGN_OR_RETURN(const Json version,
+                      co_await monitor_.execute_command("query-version", Json::object(), kResponseTimeout));
+  transfer_ = std::make_unique<MemoryTransfer>(
+      monitor_, std::move(options),
+      needs_single_pass(config_.spec.qemu().machine(), needs_memory_padding(version)));
   co_return {};
 }
 

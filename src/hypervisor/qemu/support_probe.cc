@@ -36,6 +36,7 @@ Task<Result<>> query_support(QmpClient& monitor, wire::QemuSupport& support,
   support.set_version(fmt::format("{}.{}.{}", get_integer(version, "/qemu/major"),
                                   get_integer(version, "/qemu/minor"), get_integer(version, "/qemu/micro")));
   support.set_needs_memory_padding(needs_memory_padding(version));
+  support.set_can_copy_in_single_pass(true);
 
   CO_ASSIGN_OR_RETURN(const Json machines, co_await monitor.execute_command("query-machines"));
   support.clear_machine_types();

@@ -25,6 +25,7 @@ wire::QemuSupport make_support(bool needs_memory_padding = false, uint64_t host_
       accelerators { name: "tcg" cpu_models: ["qemu64", "Nehalem", "max"] }
       accelerators { name: "kvm" error: "no /dev/kvm" })");
   support.set_needs_memory_padding(needs_memory_padding);
+  support.set_can_copy_in_single_pass(true);
   support.mutable_accelerators(0)->set_host_cpu_digest(host_cpu_digest);
   return support;
 }
@@ -52,10 +53,10 @@ TEST(MachineSelectionTest, ARefusalNamesWhatTheHostLacks) {
   }
 }
 
-TEST(MachineSelectionTest, AGuestWithoutPaddingReachesAnOlderQemuOnlyByABoot) {
+TEST(MachineSelectionTest, AGuestOfANewerQemuReachesAnOlderQemuOnlyByABoot) {
   const auto old_host = make_support(/*needs_memory_padding=*/true);
   const auto new_host = make_support();
-  ASSERT_OK_AND_ASSIGN(const auto padded, boot_machine(old_host, ""));
+  ASSERT_OK_AND_ASSIGN(const auto padded, select_incoming_machine(old_host, {}));
   ASSERT_OK_AND_ASSIGN(const auto unpadded, boot_machine(new_host, padded.ShortDebugString()));
   EXPECT_TRUE(padded.boot().has_memory_padding());
   EXPECT_FALSE(unpadded.boot().has_memory_padding());
@@ -63,7 +64,41 @@ TEST(MachineSelectionTest, AGuestWithoutPaddingReachesAnOlderQemuOnlyByABoot) {
   EXPECT_OK(wire::check_machine_support(new_host, padded));
   EXPECT_ERROR(wire::check_machine_support(old_host, unpadded), ErrorCode::kFailedPrecondition);
   ASSERT_OK_AND_ASSIGN(const auto rebooted, boot_machine(old_host, unpadded.ShortDebugString()));
-  EXPECT_TRUE(rebooted.boot().has_memory_padding());
+  EXPECT_FALSE(rebooted.boot().has_memory_padding());
+  EXPECT_OK(wire::check_machine_support(old_host, rebooted));
+  EXPECT_OK(wire::check_machine_support(new_host, rebooted));
+}
+
+TEST(MachineSelectionTest, AGuestWithoutPaddingNeedsAHostThatCopiesInASinglePass) {
+  auto support = make_support(/*needs_memory_padding=*/true);
+  ASSERT_OK_AND_ASSIGN(
+      const auto machine,
+      select_boot_machine(make_support(), parse_message<wire::QemuSpec>("uses_libvirt: true")));
+  EXPECT_FALSE(machine.boot().has_memory_padding());
+  EXPECT_OK(wire::check_machine_support(support, machine));
+  support.clear_can_copy_in_single_pass();
+  EXPECT_ERROR(wire::check_machine_support(support, machine), ErrorCode::kFailedPrecondition);
+}
+
+TEST(MachineSelectionTest, AnEmulatedGuestNeedsASinglePassWithPaddingOrBeforeQemu9) {
+  ASSERT_OK_AND_ASSIGN(const auto padded, select_incoming_machine(make_support(), {}));
+  ASSERT_OK_AND_ASSIGN(auto unpadded, boot_machine(make_support(), ""));
+  EXPECT_TRUE(needs_single_pass(padded, /*is_before_qemu_9=*/true));
+  EXPECT_TRUE(needs_single_pass(padded, /*is_before_qemu_9=*/false));
+  EXPECT_TRUE(needs_single_pass(unpadded, /*is_before_qemu_9=*/true));
+  EXPECT_FALSE(needs_single_pass(unpadded, /*is_before_qemu_9=*/false));
+  unpadded.set_accelerator("kvm");
+  EXPECT_FALSE(needs_single_pass(unpadded, /*is_before_qemu_9=*/true));
+}
+
+TEST(MachineSelectionTest, AFreezeBeyondThePauseDeadlineIsRefused) {
+  auto spec = parse_message<wire::VmSpec>("vcpu_count: 4 memory_bytes: 4294967296");
+  EXPECT_OK(check_freeze_fits(spec, 1ms));
+  spec.mutable_qemu()->mutable_machine()->mutable_boot()->set_has_memory_padding(true);
+  EXPECT_OK(check_freeze_fits(spec, 16s));
+  const Result<> refusal = check_freeze_fits(spec, 250ms);
+  ASSERT_TRUE(sim::check_error(refusal, ErrorCode::kLimitExceeded));
+  EXPECT_THAT(refusal.error().message, testing::AllOf(HasSubstr("QEMU 9"), HasSubstr("--pause-deadline")));
 }
 
 TEST(MachineSelectionTest, AModelWithTheHostsFeaturesMovesOnlyBetweenEqualHosts) {
