@@ -138,6 +138,7 @@ Task<Result<v1::StorageRebootCheck>> check_reboot(Term& term, const v1::CheckSto
   for (const uint64_t server_id : rebooting_ids) {
     const std::set<uint64_t>& server_log_ids = term.inventory.servers.at(server_id).log_ids;
     log_ids.insert(server_log_ids.begin(), server_log_ids.end());
+    std::ranges::copy(term.repair.list_logs_moving_to(server_id), std::inserter(log_ids, log_ids.end()));
   }
   const std::set<uint64_t> affected_log_ids = log_ids;
   excluded_ids.merge(co_await find_stalled_servers(term, log_ids, excluded_ids));
@@ -172,6 +173,13 @@ Task<Result<v1::StorageRebootCheck>> check_reboot(Term& term, const v1::CheckSto
       state = excluded_ids.contains(server_id) ? "unreachable" : state;
       reason += fmt::format(" {}={}", term.inventory.servers.at(server_id).get_name(),
                             rebooting_ids.contains(server_id) ? "rebooting" : state);
+    }
+    for (const uint64_t server_id : log.record.nonmember_ids()) {
+      if (excluded_ids.contains(server_id) &&
+          contains_value(term.repair.list_logs_moving_to(server_id), *log_id)) {
+        reason +=
+            fmt::format("; {} is about to replace a member", term.inventory.servers.at(server_id).get_name());
+      }
     }
     if (reach_problems.contains(*log_id)) {
       reason += "; " + reach_problems.at(*log_id);

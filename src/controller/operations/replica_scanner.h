@@ -23,6 +23,8 @@ class ReplicaScanner {
   Future<ServerIds> request_scan();
   // For a server that may have missed writes. Its replicas count as current again only after the next scan.
   void invalidate_listing(uint64_t server_id);
+  // For a server without a record that has, or may have, replicas.
+  void handle_unknown_server() { on_unknown_log_(); }
   // Waits until that scan has ended, or until `deadline`.
   Task<> wait_for_invalidated_listings(TimePoint deadline);
   // Scans, and so adopts the memberships that a restored etcd backup lacks. Fails, naming them, if servers

@@ -52,6 +52,11 @@ Task<Result<wire::StorageReportResponse>> StorageRegistry::handle_report(wire::S
   CO_RETURN_IF_ERROR(co_await check_storage_admission(context_, status));
 
   const bool adopts_cluster_id = status.cluster_id() == 0 && status.incarnation() != 0;
+  const bool may_have_data = status.log_count() > 0 || !status.offline_shards().empty() ||
+                             !status.retained_server_ids().empty() || !status.damaged_directories().empty();
+  if (may_have_data && !inventory_.servers.contains(status.server().server_id())) {
+    scanner_.handle_unknown_server();
+  }
   StorageServer& server = inventory_.servers[status.server().server_id()];
   update_record(server, std::move(status));
   ids_by_name_[server.get_name()].insert(server.get_id());

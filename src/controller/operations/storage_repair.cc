@@ -56,7 +56,10 @@ void StorageRepair::request_replacement(uint64_t log_id, const StorageServer& me
   const Stage stage = is_shard_online(member, log_id) ? kEvacuation : kRebuild;
   if (const auto entry = active_logs_.find(log_id); entry != active_logs_.end()) {
     const ActiveLog& active = entry->second;
-    if (active.stage == kCatchUp || (active.stage > stage && active.source_server_id != member.get_id())) {
+    // The moves of a rebalance share few destinations, so even one off the lost member would be slow.
+    const bool is_same_move = active.move.source_server_id == member.get_id() &&
+                              (active.stage == kEvacuation || stage == kEvacuation);
+    if (active.stage == kCatchUp || (active.stage > stage && !is_same_move)) {
       active.cancellation.set_value({});
     }
   }
@@ -111,6 +114,16 @@ bool StorageRepair::is_shedding(uint64_t server_id) const {
                              [&](const auto& entry) { return entry.second.source_server_id == server_id; });
 }
 
+std::vector<uint64_t> StorageRepair::list_logs_moving_to(uint64_t server_id) const {
+  std::vector<uint64_t> log_ids;
+  for (const auto& [log_id, active] : active_logs_) {
+    if (active.move.destination_server_id == server_id && logs_.find_live_log(log_id)) {
+      log_ids.push_back(log_id);
+    }
+  }
+  return log_ids;
+}
+
 bool StorageRepair::is_repairing(uint64_t log_id) const {
   return std::ranges::any_of(queues_, [&](const auto& entry) { return entry.second.contains(log_id); });
 }
@@ -126,12 +139,16 @@ bool StorageRepair::is_healthy_replica(const Log& log, uint64_t server_id) const
 }
 
 bool StorageRepair::has_healthy_quorum(const Log& log, const std::set<uint64_t>& excluded_server_ids) const {
-  return wire::has_quorum(build_log_layout(inventory_, log.record.id()).membership(),
-                          [&](const auto& server) {
-                            return is_healthy_replica(log, server.server_id()) &&
-                                   is_listed_replica(log.record.id(), server.server_id()) &&
-                                   !excluded_server_ids.contains(server.server_id());
-                          });
+  const auto active = active_logs_.find(log.record.id());
+  const bool is_successor_excluded =
+      active != active_logs_.end() && excluded_server_ids.contains(active->second.move.destination_server_id);
+  const uint64_t leaving_id = is_successor_excluded ? active->second.move.source_server_id : 0;
+  return wire::has_quorum(
+      build_log_layout(inventory_, log.record.id()).membership(), [&](const auto& server) {
+        return is_healthy_replica(log, server.server_id()) &&
+               is_listed_replica(log.record.id(), server.server_id()) &&
+               !excluded_server_ids.contains(server.server_id()) && server.server_id() != leaving_id;
+      });
 }
 
 v1::ReplicaHealth StorageRepair::compute_health() const {
@@ -458,7 +475,7 @@ Task<Result<>> StorageRepair::move_replica(Stage stage, uint64_t log_id, uint64_
     --destination.learner_count;
     destination.learner_bytes -= log_bytes;
   });
-  active_logs_.at(log_id).source_server_id = move->source_server_id;
+  active_logs_.at(log_id).move = {move->source_server_id, move->destination_server_id};
   // A move that is cancelled counts as failed too. Once every choice has failed, all are tried again.
   std::set<uint64_t>& failed_ids = move_histories_[log_id].failed_server_ids;
   if (!failed_ids.insert(destination.get_id()).second) {

@@ -29,8 +29,10 @@ class StorageRepair {
   void start_shedding(const MovePlan& moves);
   bool is_shedding(uint64_t server_id) const;
 
+  std::vector<uint64_t> list_logs_moving_to(uint64_t server_id) const;
   bool is_repairing(uint64_t log_id) const;
-  // Whether a quorum of current replicas is on servers that are up and not in excluded_server_ids.
+  // Whether a quorum of current replicas is on servers that are up and not in excluded_server_ids. A member
+  // that is being replaced with such a server does not count either.
   bool has_healthy_quorum(const Log& log, const std::set<uint64_t>& excluded_server_ids) const;
   // Takes time proportional to the number of logs.
   v1::ReplicaHealth compute_health() const;
@@ -64,8 +66,8 @@ class StorageRepair {
   struct ActiveLog {
     // Absent for the task of run_exclusively.
     std::optional<Stage> stage;
-    // The member that a running move replaces.
-    uint64_t source_server_id = 0;
+    // The running move, or zeros.
+    ReplicaMove move{};
     Future<Result<>> cancellation{};
     // The log is enqueued there when the work ends.
     std::set<QueueKey> next_queues{};

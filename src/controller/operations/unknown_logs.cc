@@ -85,6 +85,11 @@ Task<LogSearch> search_unknown_logs(const Context& context) {
         ErrorCode::kUnavailable, "{} storage servers did not list their logs: {}", unsearched_names.size(),
         sanitize_reason(fmt::to_string(fmt::join(unsearched_names, ", "))));
   }
+  // An empty etcd names no server, and a log is found only if one of its servers has reported.
+  if (search.completeness && searched_ids.size() < 2 && !inventory.is_complete) {
+    search.completeness = make_error(ErrorCode::kUnavailable,
+                                     "only {} storage servers have listed their logs", searched_ids.size());
+  }
   co_return std::move(search);
 }
 

@@ -62,6 +62,20 @@ TEST_F(ReplicaHealthTest, RebootIsUnsafeWhileAnIdleMemberCannotWrite) {
   EXPECT_TRUE(wait_until([&] { return is_safe_to_reboot(members[0]); }));
 }
 
+TEST_F(ReplicaHealthTest, RebootOfAMemberAndOfTheSuccessorOfAnotherIsUnsafe) {
+  const size_t learner_index = list_spares("data").front();
+  detach_disk("data");
+  fill_disk("data", kMiB, 'b');
+  set_device_bandwidth(learner_index, 64 * kKiB);
+  call_for_server("DecommissionStorageServer", members[0]);
+  ASSERT_TRUE(wait_until([&] { return get_server(members[0]).replica_count() == 1; }));
+  const auto check = call<v1::StorageRebootCheck>(
+      "CheckStorageReboot", fmt::format("names: ['storage-{}', 'storage-{}']", members[1], learner_index));
+  ASSERT_FALSE(is_member("data", learner_index));
+  EXPECT_THAT(check.reasons(), testing::Contains(testing::StartsWith(
+                                   fmt::format("log {} of disk data", get_data_log("data").log_id()))));
+}
+
 TEST_F(ReplicaHealthTest, NewLeaderNeverReportsALaggingReplicaAsCurrent) {
   restart_as_lagging_member(members[0]);
   ASSERT_TRUE(wait_until([&] { return get_health().degraded_log_count() > 0; }));

@@ -66,6 +66,24 @@ TEST_F(StorageRestoreTest, EmptyServerThatReportsFirstDoesNotNameTheCluster) {
   EXPECT_TRUE(wait_until([&] { return get_server(0).status().cluster_id() == cluster_id; }));
 }
 
+TEST_F(StorageRestoreTest, EmptyEtcdResetsNoShardBeforeItKnowsTheLogs) {
+  const size_t damaged_index = list_members("data").front();
+  std::ranges::for_each(storage.get_nodes(), &Node::kill);
+  ASSERT_OK(storage.get_node(damaged_index)
+                .get_disk()
+                .corrupt_byte(get_shard_path(damaged_index) + "/index/entries", 0));
+  restore_backup({});
+  simulation.run_for(10s);
+  storage.get_node(damaged_index).restart();
+  simulation.run_for(1min);
+  EXPECT_EQ(get_server(damaged_index).status().offline_shards_size(), 1);
+  for (Node* node : storage.get_nodes()) {
+    node->restart();
+  }
+  EXPECT_TRUE(wait_until([&] { return get_server(damaged_index).status().offline_shards().empty(); }, 2min));
+  expect_verified_pool();
+}
+
 TEST_F(StorageRestoreTest, BackupWithoutAClusterIdWaitsForEveryRecordedServer) {
   Backup backup = create_backup();
   stored::Cluster cluster;
