@@ -41,7 +41,7 @@ TEST_F(BootFileTest, RefusesPrivateKeysUnderAnyName) {
 
 TEST_F(BootFileTest, RefusesTheFilesOfDaemonsAlsoThroughALink) {
   for (const std::string marker : {"daemon.lock", "socket-owner"}) {
-    write_file(marker + ".d/" + marker, "");
+    write_file(fmt::format("{0}.d/{0}", marker), "");
     const std::string link_path = directory.get_child_path(marker + ".link");
     fs::create_symlink(write_file(marker + ".d/shard-0/segment", "data"), link_path);
     EXPECT_ERROR(check_boot_file(link_path), ErrorCode::kInvalidArgument) << marker;
