@@ -32,6 +32,11 @@ class Stream {
   virtual void close() = 0;
   // True if the peer is known to have closed the connection, even while received data is still unread.
   virtual bool is_peer_closed() const { return false; }
+  // Makes get_close_index available. A stream that is already closed counts as closed now.
+  virtual Result<> track_close() { return {}; }
+  // Returns nullopt until either side has closed the connection. The indexes of one shard's streams rise in
+  // the order of the closes, even if the process did not run between them.
+  virtual std::optional<uint64_t> get_close_index() const { return std::nullopt; }
   // Returns nullopt on a connection without TLS, which is possible only inside one machine.
   virtual std::optional<PeerIdentity> get_peer_identity() const { return std::nullopt; }
 };

@@ -71,6 +71,9 @@ Task<> Server::accept_connections() {
     } else if (connection_count_ >= options_.max_connection_count) {
       log_warning("NBD connection refused: address={} max_connection_count={}", listener_->get_address(),
                   options_.max_connection_count);
+    } else if (const Result<> tracked = (*stream)->track_close(); !tracked) {
+      log_warning("NBD connection refused: address={} error={}", listener_->get_address(),
+                  tracked.error().message);
     } else {
       scope_.spawn(negotiate_connection(std::make_unique<Connection>(*this, std::move(*stream))));
     }

@@ -47,7 +47,17 @@ RequestKind get_request_kind(const RequestHeader& request) {
                                                                                    : RequestKind::kWrite;
 }
 
+size_t get_max_descriptor_count(const RequestHeader& request) {
+  return (request.flags & kFlagRequestOne) != 0
+             ? 1
+             : std::min<size_t>(request.length / kSectorSize, kMaxDescriptorCount);
+}
+
+// Of the payload, or of the largest possible reply.
 uint64_t get_transfer_size(const RequestHeader& request) {
+  if (request.command == kCommandBlockStatus) {
+    return get_max_descriptor_count(request) * sizeof(BlockDescriptor);
+  }
   return request.command == kCommandRead || request.command == kCommandWrite ? request.length.value() : 0;
 }
 
@@ -173,14 +183,14 @@ bool ServerSession::has_pending_writes() const {
   return !has_received_disconnect_ || !std::ranges::all_of(writes_.requests, &Request::is_answered);
 }
 
-// Closed sessions precede open ones, and are ordered by age, so no two sessions wait for each other.
+// A request that was sent after another connection's close belongs to a connection that is open or has closed
+// later. The closes have one order, so no two sessions wait for each other.
 bool ServerSession::is_behind_closed_session() {
   bool is_behind = false;
   for (ServerSession* other : group_.sessions) {
-    if (other != this) {
-      is_behind |= other->has_pending_writes() && other->check_input_closed();
-    } else if (is_input_closed_) {
-      break;
+    if (other != this && other->has_pending_writes() && other->check_input_closed()) {
+      const uint64_t other_index = other->channel_.stream->get_close_index().value_or(UINT64_MAX);
+      is_behind |= other_index < channel_.stream->get_close_index().value_or(UINT64_MAX);
     }
   }
   return is_behind;
@@ -346,8 +356,7 @@ void ServerSession::send_reply(const RequestHeader& request, const Result<std::v
     send_error(request, extents.error());
     return;
   }
-  const auto descriptors =
-      build_descriptors(*extents, (request.flags & kFlagRequestOne) != 0 ? 1 : kMaxDescriptorCount);
+  const auto descriptors = build_descriptors(*extents, get_max_descriptor_count(request));
   const auto descriptor_bytes = std::as_bytes(std::span(descriptors));
   const BigEndian32 context_id = kAllocationContextId;
   channel_.writer.enqueue(encode_fields(ChunkHeader{.type = kChunkBlockStatus, .cookie = request.cookie},

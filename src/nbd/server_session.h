@@ -9,7 +9,8 @@ namespace handoff::nbd {
 // The transmission phase of one connection. Destruction cancels the requests in flight.
 //
 // A client repeats the unanswered writes of a lost connection on another one, and then writes newer data. A
-// session therefore starts a write only when every closed connection of the export has ended its writes.
+// session therefore starts a write only when every connection of the export that closed before its own has
+// ended its writes.
 class ServerSession {
  public:
   ServerSession(Channel& channel, BlockDevice& device, SessionGroup& group, NegotiatedOptions negotiated,

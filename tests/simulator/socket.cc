@@ -14,6 +14,11 @@ constexpr size_t kMaxSegmentSize = 64 * kKiB;
 // Splitting segments at random offsets exercises the handling of short reads.
 constexpr double kSegmentSplitProbability = 0.05;
 
+void assign_close_index(std::optional<uint64_t>& close_index) {
+  thread_local uint64_t close_count = 0;
+  close_index = close_index.value_or(close_count++);
+}
+
 class SocketStream final : public Stream {
  public:
   SocketStream(std::shared_ptr<Socket> socket, bool is_authenticated)
@@ -26,6 +31,7 @@ class SocketStream final : public Stream {
   Task<Result<>> write_all(BufferList buffers) override { return socket_->write_all(std::move(buffers)); }
   void close() override { socket_->close(); }
   bool is_peer_closed() const override { return socket_->is_peer_closed(); }
+  std::optional<uint64_t> get_close_index() const override { return socket_->get_close_index(); }
   std::optional<PeerIdentity> get_peer_identity() const override {
     return is_authenticated_ ? socket_->get_peer_node().get_options().identity : std::nullopt;
   }
@@ -160,6 +166,7 @@ void Socket::receive_first_segment() {
   const Segment& segment = in_flight_segments_.front();
   if (segment.type != SegmentType::kData) {
     has_input_ended_ = true;
+    assign_close_index(close_index_);
     has_received_reset_ |= segment.type == SegmentType::kReset;
     writable_.notify_all();
   } else if (is_closed_) {
@@ -196,6 +203,7 @@ void Socket::reset() {
 
 void Socket::close_silently() {
   is_closed_ = true;
+  assign_close_index(close_index_);
   unlink();
   for (const Segment& segment : std::exchange(received_segments_, {})) {
     release_window(segment.data.size());

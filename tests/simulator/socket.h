@@ -22,6 +22,7 @@ class Socket : public detail::ListHook {
       : topology_(topology), inbound_link_(inbound_link) {}
 
   bool is_peer_closed() const { return has_input_ended_; }
+  std::optional<uint64_t> get_close_index() const { return close_index_; }
   Node& get_peer_node() const { return *inbound_link_.source->node; }
 
   Task<Result<size_t>> read_some(Buffer destination);
@@ -71,6 +72,7 @@ class Socket : public detail::ListHook {
   bool has_input_ended_ = false;
   bool has_received_reset_ = false;
   bool is_closed_ = false;
+  std::optional<uint64_t> close_index_;
   Condition readable_;
   Condition writable_;
 };

@@ -8,6 +8,7 @@
 
 #include "common/log.h"
 #include "common/sizes.h"
+#include "io/uring/close_tracker.h"
 #include "io/uring/event_loop.h"
 #include "io/uring/system_call.h"
 #include "io/uring/write_cursor.h"
@@ -79,7 +80,12 @@ class SocketStream final : public Stream {
  public:
   SocketStream(Ring& ring, ConnectedSocket socket)
       : connection_(std::make_shared<Connection>(ring, std::move(socket))) {}
-  ~SocketStream() override { close(); }
+  ~SocketStream() override {
+    if (close_tracker_) {
+      close_tracker_->remove_socket(*connection_->socket.descriptor);
+    }
+    close();
+  }
 
   Task<Result<size_t>> read_some(Buffer destination) override {
     return receive_some(connection_, std::move(destination));
@@ -97,8 +103,18 @@ class SocketStream final : public Stream {
     return poll(&entry, 1, 0) == 1 && (entry.revents & (POLLHUP | POLLRDHUP)) != 0;
   }
 
+  Result<> track_close() override {
+    ASSIGN_OR_RETURN(close_tracker_, CloseTracker::get_current());
+    return close_tracker_->add_socket(*connection_->socket.descriptor);
+  }
+
+  std::optional<uint64_t> get_close_index() const override {
+    return close_tracker_ ? close_tracker_->find_close_index(*connection_->socket.descriptor) : std::nullopt;
+  }
+
  private:
   std::shared_ptr<Connection> connection_;
+  std::shared_ptr<CloseTracker> close_tracker_;
 };
 
 Result<> set_tcp_options(const Descriptor& descriptor) {

@@ -34,12 +34,18 @@ struct InstrumentedDevice final : sim::MemoryBlockDevice {
     return MemoryBlockDevice::flush();
   }
 
+  Task<Result<std::vector<Extent>>> get_block_status(ByteRange range) override {
+    ++block_status_count;
+    return MemoryBlockDevice::get_block_status(range);
+  }
+
   Duration write_delay{};
   Result<> write_result;
   int read_count = 0;
   int in_flight_write_count = 0;
   int fua_write_count = 0;
   int flush_count = 0;
+  int block_status_count = 0;
 };
 
 class ServerFixture : public testing::Test {

@@ -44,6 +44,15 @@ class NbdServerTest : public ServerFixture {
     channel->writer.enqueue(BufferList{encode_fields(request), payload});
   }
 
+  // Closes the connection without waiting for the reply.
+  void write_and_disconnect(const Buffer& data) {
+    send_request({.command = kCommandWrite, .length = data.size()}, data);
+    send_request({.command = kCommandDisconnect});
+    simulation.run_for(10ms);
+    channel.reset();
+    simulation.run_for(10ms);
+  }
+
   void expect_closed_connection() {
     simulation.run_for(1ms);
     EXPECT_EQ(server.get_connection_count(), 0);
@@ -243,6 +252,36 @@ TEST_F(NbdServerTest, WritesBeforeDisconnectCompleteAlthoughTheClientHasClosed) 
       EXPECT_TRUE(read_bytes(*client, {index * kBlockSize, kBlockSize}) == data.as_string_view()) << index;
     }
   }
+}
+
+// The newer connection closes first. A third one arrives while the write of the older one waits.
+TEST_F(NbdServerTest, WritesOfClosedConnectionsEndInTheOrderOfTheCloses) {
+  start_transmission();
+  std::unique_ptr<Channel> older_channel = std::move(channel);
+  start_transmission();
+  device->write_delay = 1s;
+  write_and_disconnect(sim::generate_test_data(kBlockSize, 2));
+  device->write_delay = 0s;
+  channel = std::move(older_channel);
+  write_and_disconnect(block);
+
+  const auto client = open_client().value();
+  ASSERT_OK(simulation.run(client->flush()));
+  EXPECT_TRUE(read_bytes(*client, {0, kBlockSize}) == block.as_string_view());
+}
+
+TEST_F(NbdServerTest, BlockStatusRequestWaitsForTheExportsByteLimit) {
+  const auto client = open_client().value();
+  start_transmission();
+  send_request({.command = kCommandRead, .length = 32 * kMiB});
+  simulation.run_for(10ms);
+
+  EXPECT_ERROR(simulation.run(run_with_timeout(client->get_block_status({0, kMiB}), 1s, "block status")),
+               ErrorCode::kTimeout);
+  EXPECT_EQ(device->block_status_count, 0);
+  channel.reset();
+  simulation.run_for(10ms);
+  EXPECT_EQ(device->block_status_count, 1);
 }
 
 TEST_F(NbdServerTest, FailRequestsAnswersAndCancelsOnlyTheSelectedKind) {

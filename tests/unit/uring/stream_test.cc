@@ -140,6 +140,29 @@ TEST_F(SocketStreamTest, DetectsAClosedUnixPeerDespiteUnreadData) {
   });
 }
 
+// Nothing examines a stream until all are closed, and data arrives in another order than the closes.
+TEST_F(SocketStreamTest, CloseIndexesFollowTheOrderOfUnobservedCloses) {
+  run_task([&]() -> Task<> {
+    const std::string address = "unix:" + directory_.get_child_path("socket");
+    CO_ASSERT_OK_AND_ASSIGN(const auto listener, get_network().listen(address));
+    std::vector<StreamPair> pairs(4);
+    for (StreamPair& pair : pairs) {
+      CO_ASSERT_OK_AND_ASSIGN(pair.client, co_await get_network().connect(address));
+      CO_ASSERT_OK_AND_ASSIGN(pair.server, co_await listener->accept());
+      CO_ASSERT_OK(pair.server->track_close());
+      CO_ASSERT_OK(co_await pair.client->write_all({Buffer::copy_from("unread")}));
+    }
+    pairs[2].client.reset();
+    pairs[0].server->close();
+    pairs[1].client.reset();
+
+    EXPECT_EQ(pairs[1].server->get_close_index(), 2);
+    EXPECT_EQ(pairs[0].server->get_close_index(), 1);
+    EXPECT_EQ(pairs[2].server->get_close_index(), 0);
+    EXPECT_EQ(pairs[3].server->get_close_index(), std::nullopt);
+  });
+}
+
 // Sanitizers cannot see the kernel's writes, so this test observes the buffer's lifetime directly.
 TEST_F(SocketStreamTest, CancelledReadOwnsItsBufferUntilTheCompletion) {
   run_task([&]() -> Task<> {
