@@ -103,9 +103,23 @@ void BaseLayer::fill_range(const Image& image, ByteRange range, const std::byte*
   }
 }
 
+BaseLayer::Stripe& BaseLayer::select_victim_stripe() {
+  const size_t attachment_count = attachment_count_;
+  return *std::ranges::max_element(stripes_, {}, [&](const Stripe& candidate) {
+    return candidate.block_count + candidate.surplus_count * attachment_count;
+  });
+}
+
+bool BaseLayer::promote_blocks() {
+  Stripe& stripe = select_victim_stripe();
+  const std::lock_guard lock(stripe.mutex);
+  const bool has_promoted = stripe.table.promote_blocks();
+  update_block_count(stripe);
+  return has_promoted;
+}
+
 size_t BaseLayer::evict_blocks(size_t count, BlockList& free_blocks) {
-  Stripe& stripe = *std::ranges::max_element(
-      stripes_, {}, [](const Stripe& candidate) { return candidate.block_count.load(); });
+  Stripe& stripe = select_victim_stripe();
   const std::lock_guard lock(stripe.mutex);
   const size_t evicted_count = stripe.table.evict_blocks(count, free_blocks);
   update_block_count(stripe);
@@ -115,12 +129,17 @@ size_t BaseLayer::evict_blocks(size_t count, BlockList& free_blocks) {
 size_t BaseLayer::get_share() const {
   constexpr size_t kUnusedShareFactor = 32;
   const size_t attachment_count = attachment_count_;
-  return attachment_count > 0 ? block_count_ / attachment_count : block_count_ * kUnusedShareFactor;
+  const size_t block_count = block_count_;
+  const size_t surplus_count = std::min<size_t>(surplus_count_, block_count);
+  return attachment_count > 0 ? surplus_count + (block_count - surplus_count) / attachment_count
+                              : block_count * kUnusedShareFactor;
 }
 
 void BaseLayer::update_block_count(Stripe& stripe) {
   const size_t block_count = stripe.table.get_block_count();
   block_count_ += block_count - stripe.block_count.exchange(block_count);
+  const size_t surplus_count = stripe.table.get_surplus_count();
+  surplus_count_ += surplus_count - stripe.surplus_count.exchange(surplus_count);
 }
 
 }  // namespace handoff::cache

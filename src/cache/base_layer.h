@@ -37,10 +37,14 @@ class BaseLayer {
   void fill_range(const Image& image, ByteRange range, const std::byte* data, bool is_counted,
                   BlockList& free_blocks);
 
+  // Lowers get_share() by blocks that were read repeatedly. Returns false if the next victim was read only
+  // once.
+  bool promote_blocks();
   size_t evict_blocks(size_t count, BlockList& free_blocks);
   size_t get_block_count() const { return block_count_; }
   // The size that is compared with the disks' block counts to select what to evict: the block count for each
-  // attached disk. A layer that no disk uses has a small weight.
+  // attached disk. Blocks that only one disk has read serve no other, so the small queues' surplus counts in
+  // full. A layer that no disk uses has a small weight.
   size_t get_share() const;
 
  private:
@@ -59,13 +63,15 @@ class BaseLayer {
     std::mutex mutex;
     BlockTable table;
     std::list<Fill> fills;
-    // table.get_block_count(), readable without the lock.
+    // The table's counts, readable without the lock.
     std::atomic<size_t> block_count = 0;
+    std::atomic<size_t> surplus_count = 0;
   };
 
   struct FillCompletion;
 
   Stripe& get_stripe(uint64_t address) { return stripes_[address / kChunkSize % kStripeCount]; }
+  Stripe& select_victim_stripe();
   Task<> run_fill(CacheShard& shard, Image image, bool is_counted,
                   std::unique_ptr<FillCompletion> completion);
   // These require the stripe's lock.
@@ -74,6 +80,7 @@ class BaseLayer {
 
   std::array<Stripe, kStripeCount> stripes_;
   std::atomic<size_t> block_count_ = 0;
+  std::atomic<size_t> surplus_count_ = 0;
   std::atomic<size_t> attachment_count_ = 0;
   std::mutex addresses_mutex_;
   std::map<uint64_t, uint64_t> addresses_by_volume_id_;

@@ -14,6 +14,7 @@ class BlockTable {
  public:
   size_t get_block_count() const { return index_.size(); }
   size_t get_clean_count() const { return policy_.get_block_count(); }
+  size_t get_surplus_count() const { return policy_.get_surplus_count(); }
 
   // Copies the valid sectors of `range` to `target`, and appends the others to `missing`.
   void read_range(ByteRange range, const ReadTarget& target, RangeList& missing);
@@ -29,6 +30,7 @@ class BlockTable {
   // Precondition: `block` is clean and in no list.
   void unpin_block(Block& block, BlockList& free_blocks);
 
+  bool promote_blocks() { return policy_.promote_blocks(); }
   // Evicts up to `count` clean blocks and returns their number.
   size_t evict_blocks(size_t count, BlockList& free_blocks);
   // Frees up to `count` blocks in any state. Afterwards only this method and get_block_count may be called.

@@ -147,9 +147,11 @@ size_t CacheShard::get_largest_share() const {
 bool CacheShard::evict_batch(BlockList& output) {
   const size_t count = get_limits().batch_block_count;
   BlockTable* table = find_largest_table();
-  if (table != nullptr && table->get_block_count() >= get_base_layer().get_share()) {
-    return table->evict_blocks(count, output) > 0;
-  }
+  do {
+    if (table != nullptr && table->get_block_count() >= get_base_layer().get_share()) {
+      return table->evict_blocks(count, output) > 0;
+    }
+  } while (get_base_layer().promote_blocks());
   const size_t evicted_count = get_base_layer().evict_blocks(count, output);
   counters_.base_evicted_bytes += evicted_count * kBlockSize;
   return evicted_count > 0;

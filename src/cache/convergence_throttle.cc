@@ -41,8 +41,9 @@ TimePoint ConvergenceThrottle::get_reply_time(TimePoint arrival_time) const {
 void ConvergenceThrottle::record_reply(int64_t block_count) {
   const TimePoint now = get_time();
   const TimePoint paced_time = get_paced_time();
-  // A reply that precedes its paced time has waited for max_delay_.
-  capped_delay_sum_ += paced_time > now ? max_delay_ : 0s;
+  // A reply that precedes its paced time has waited for at least max_delay_, here or at a dirty limit.
+  unpaced_block_count_ += paced_time > now ? pacer_.get_charged_block_count() : 0;
+  added_block_count_ += pacer_.get_charged_block_count();
   evaluate_progress(now);
   pacer_.start_write(
       paced_time, now,
@@ -74,9 +75,10 @@ void ConvergenceThrottle::evaluate_progress(TimePoint now) {
     }
     const double min_progress =
         meter_.sustained.get_blocks_per_second() * to_seconds(elapsed) * kMinProgressFactor;
-    // Unless the limit applies most of the time, storage is the cause, and a longer delay would not help.
+    // Unless the limit lets many blocks escape the pacing, storage is the cause, and a longer delay would not
+    // help.
     if (initial_block_count_ - dirty_blocks_.get_backlog().block_count < min_progress &&
-        capped_delay_sum_ >= elapsed * 3 / 4) {
+        unpaced_block_count_ > added_block_count_ / 4) {
       max_delay_ = std::min(max_delay_ * 2, kHighestMaxDelay);
     }
   }
@@ -86,7 +88,8 @@ void ConvergenceThrottle::evaluate_progress(TimePoint now) {
 void ConvergenceThrottle::start_interval(TimePoint now) {
   interval_start_time_ = now;
   initial_block_count_ = dirty_blocks_.get_backlog().block_count;
-  capped_delay_sum_ = 0s;
+  added_block_count_ = 0;
+  unpaced_block_count_ = 0;
 }
 
 }  // namespace handoff::cache

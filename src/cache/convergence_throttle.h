@@ -39,7 +39,9 @@ class ConvergenceThrottle {
   // These describe the interval over which progress is being evaluated.
   TimePoint interval_start_time_;
   int64_t initial_block_count_ = 0;
-  Duration capped_delay_sum_{};
+  int64_t added_block_count_ = 0;
+  // Those of them after which max_delay_ let the next reply precede its paced time.
+  int64_t unpaced_block_count_ = 0;
 };
 
 }  // namespace handoff::cache

@@ -8,9 +8,19 @@ constexpr TimePoint kImmediately = TimePoint::min();
 constexpr double kPacingThreshold = 0.75;
 constexpr double kRateFactorAtLimit = 0.25;
 
-// The rest of the host's limit is a reserve. A disk whose writeback is blocked cannot exhaust it.
-size_t get_shared_block_count(const CacheLimits& limits) {
-  return limits.host_dirty_block_count - limits.host_dirty_block_count / 8;
+// The last part of the host's limit, which disks whose writeback is blocked cannot exhaust. That takes at
+// least one block for each disk.
+size_t get_reserve_block_count(const CacheShard& shard) {
+  const size_t limit = shard.get_limits().host_dirty_block_count;
+  return std::clamp(2 * shard.get_host_disk_count(), limit / 8, limit / 2);
+}
+
+size_t get_shared_block_count(const CacheShard& shard) {
+  return shard.get_limits().host_dirty_block_count - get_reserve_block_count(shard);
+}
+
+size_t subtract_saturating(size_t minuend, size_t subtrahend) {
+  return minuend - std::min(minuend, subtrahend);
 }
 
 }  // namespace
@@ -22,7 +32,7 @@ TimePoint DirtyLimiter::get_admission_time() const {
   const double host_block_count =
       std::min<double>(shard_.get_host_dirty_block_count(), 2 * block_count * shard_.get_host_disk_count());
   const double usage = std::max(block_count / limits.disk_dirty_block_count,
-                                host_block_count / get_shared_block_count(limits));
+                                host_block_count / get_shared_block_count(shard_));
   return usage > kPacingThreshold ? pacer_.get_paced_time(WritePacer::compute_rate_factor(
                                         usage, kPacingThreshold, kRateFactorAtLimit))
                                   : kImmediately;
@@ -33,17 +43,17 @@ void DirtyLimiter::admit_write(TimePoint now) {
   pacer_.start_write(admission_time == kImmediately ? now : admission_time, now);
 }
 
-bool DirtyLimiter::has_dirty_capacity(size_t block_count) const {
+size_t DirtyLimiter::get_available_block_count() const {
   const CacheLimits& limits = shard_.get_limits();
   const size_t disk_block_count = dirty_blocks_.get_backlog().block_count;
   const size_t host_block_count = shard_.get_host_dirty_block_count();
-  if (disk_block_count + block_count > limits.disk_dirty_block_count ||
-      host_block_count + block_count > limits.host_dirty_block_count) {
-    return false;
-  }
+  const size_t host_available_count = subtract_saturating(limits.host_dirty_block_count, host_block_count);
   // Each disk may hold an equal share of what is left of the reserve, so all together leave about a third.
-  return host_block_count < get_shared_block_count(limits) ||
-         disk_block_count * shard_.get_host_disk_count() < limits.host_dirty_block_count - host_block_count;
+  const size_t reserve_share = std::max<size_t>(
+      std::min(host_available_count, get_reserve_block_count(shard_)) / shard_.get_host_disk_count(), 1);
+  return std::min({subtract_saturating(limits.disk_dirty_block_count, disk_block_count), host_available_count,
+                   std::max(subtract_saturating(get_shared_block_count(shard_), host_block_count),
+                            subtract_saturating(reserve_share, disk_block_count))});
 }
 
 }  // namespace handoff::cache

@@ -16,8 +16,8 @@ class DirtyLimiter {
   // Must be called when a write that has reached its admission time starts.
   void admit_write(TimePoint now);
   void charge_blocks(int64_t block_count) { pacer_.charge_blocks(block_count); }
-  // Returns whether block_count more blocks are within the limits.
-  bool has_dirty_capacity(size_t block_count) const;
+  // Returns how many more blocks are within the limits.
+  size_t get_available_block_count() const;
 
  private:
   const CacheShard& shard_;

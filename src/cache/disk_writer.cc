@@ -36,15 +36,16 @@ Task<Result<>> DiskWriter::write(uint64_t offset, Buffer data, bool force_unit_a
 
   int64_t added_block_count = 0;
   for (ByteRange remaining{offset, data.size()}; remaining.length > 0;) {
-    const ByteRange part = take_aligned_prefix(remaining, part_size_);
-    if (!try_reserve_blocks(part)) {
+    std::optional<ByteRange> part = try_reserve_blocks(remaining);
+    if (!part) {
       if (!permit) {
         permit = co_await admission_mutex_.acquire();
       }
-      CO_RETURN_IF_ERROR(co_await wait_for_blocks(part));
+      CO_ASSIGN_OR_RETURN(part, co_await wait_for_blocks(remaining));
       now = get_time();
     }
-    const Backlog growth = writeback_.write_range(part, data.data() + (part.offset - offset));
+    remaining = make_range(part->end(), remaining.end());
+    const Backlog growth = writeback_.write_range(*part, data.data() + (part->offset - offset));
     limiter_.charge_blocks(growth.block_count);
     added_block_count += growth.block_count;
     dirty_rate_.record(growth.byte_count, now);
@@ -70,14 +71,22 @@ Task<> DiskWriter::wait_until(std::function<TimePoint()> get_deadline) {
   }
 }
 
-bool DiskWriter::try_reserve_blocks(ByteRange range) {
-  const size_t block_count = count_blocks(range);
-  return limiter_.has_dirty_capacity(block_count) && shard_.reserve_blocks(block_count).size() >= block_count;
+std::optional<ByteRange> DiskWriter::try_reserve_blocks(ByteRange range) {
+  const uint64_t available_size = kBlockSize * std::bit_floor(limiter_.get_available_block_count());
+  if (available_size == 0) {
+    return std::nullopt;
+  }
+  const ByteRange part = get_aligned_prefix(range, std::min(part_size_, available_size));
+  const size_t block_count = count_blocks(part);
+  return shard_.reserve_blocks(block_count).size() >= block_count ? std::optional(part) : std::nullopt;
 }
 
-Task<Result<>> DiskWriter::wait_for_blocks(ByteRange range) {
+Task<Result<ByteRange>> DiskWriter::wait_for_blocks(ByteRange range) {
   TimePoint probe_time = get_time() + kSpaceProbeInterval;
-  while (!try_reserve_blocks(range)) {
+  while (true) {
+    if (const std::optional<ByteRange> part = try_reserve_blocks(range)) {
+      co_return *part;
+    }
     co_await writeback_.get_progress_condition().wait_until(get_time() + kCapacityPollInterval);
     CO_RETURN_IF_ERROR(writeback_.get_status());
     if (get_time() >= probe_time) {
@@ -89,7 +98,6 @@ Task<Result<>> DiskWriter::wait_for_blocks(ByteRange range) {
       probe_time = get_time() + kSpaceProbeInterval;
     }
   }
-  co_return {};
 }
 
 void DiskWriter::start_convergence(uint64_t max_bytes_per_second) {
@@ -106,17 +114,19 @@ void DiskWriter::stop_convergence() {
 WritebackStatus DiskWriter::get_writeback_status() const {
   const Backlog backlog = dirty_blocks_.get_backlog();
   const WritebackMeter& meter = writeback_.get_meter();
-  Duration flush_duration = writeback_.estimate_latency();
+  const Duration latency = writeback_.estimate_latency();
+  Duration transfer_duration{};
   const int64_t excess_block_count = backlog.block_count - ConvergenceThrottle::kMinTargetBlockCount;
   if (const double rate = meter.burst.get_blocks_per_second(); rate > 0 && excess_block_count > 0) {
-    flush_duration += compute_duration(excess_block_count, rate);
+    transfer_duration = compute_duration(excess_block_count, rate);
   }
   return {
       .dirty_bytes = static_cast<uint64_t>(backlog.byte_count),
       .dirty_extent_count = static_cast<uint64_t>(backlog.block_count),
       .dirty_bytes_per_second = dirty_rate_.get_rate(get_time()),
       .writeback_bytes_per_second = meter.sustained.get_bytes_per_second(),
-      .estimated_flush_duration = flush_duration,
+      .estimated_flush_duration = latency + transfer_duration,
+      .queueing_duration = std::max<Duration>(transfer_duration - latency, 0s),
       .is_converged = throttle_.is_converged(),
   };
 }

@@ -22,14 +22,15 @@ class DiskWriter {
 
  private:
   Task<> wait_until(std::function<TimePoint()> get_deadline);
-  bool try_reserve_blocks(ByteRange range);
-  Task<Result<>> wait_for_blocks(ByteRange range);
+  // Both return the prefix of `range` for which they have reserved blocks.
+  std::optional<ByteRange> try_reserve_blocks(ByteRange range);
+  Task<Result<ByteRange>> wait_for_blocks(ByteRange range);
 
   CacheShard& shard_;
   replication::VolumeStore& store_;
   const DirtyBlocks& dirty_blocks_;
   Writeback& writeback_;
-  // A write is copied in parts of this size, so it may be larger than the dirty limits.
+  // A write is copied in parts of at most this size, so it may be larger than the dirty limits.
   uint64_t part_size_;
   DirtyLimiter limiter_;
   ConvergenceThrottle throttle_;

@@ -19,6 +19,10 @@ uint16_t get_fingerprint(size_t hash) { return (hash >> 48) | 1; }
 
 }  // namespace
 
+size_t EvictionPolicy::get_surplus_count() const {
+  return small_queue_.size() - std::min(small_queue_.size(), get_block_count() / kSmallQueueDivisor);
+}
+
 void EvictionPolicy::classify_new_block(Block& block) const {
   const size_t hash = hash_offset(block);
   block.is_in_main_queue = !eviction_history_.empty() &&
@@ -36,10 +40,25 @@ Block& EvictionPolicy::remove_victim() {
       }
       return block;
     }
-    --block.read_count;
-    block.is_in_main_queue = true;
-    insert_block(block);
+    reinsert_block(block);
   }
+}
+
+bool EvictionPolicy::promote_blocks() {
+  size_t count = 0;
+  for (; count < kMaxReinsertionCount && get_surplus_count() > 0 && small_queue_.front().read_count > 1;
+       ++count) {
+    Block& block = small_queue_.front();
+    remove_block(block);
+    reinsert_block(block);
+  }
+  return count > 0;
+}
+
+void EvictionPolicy::reinsert_block(Block& block) {
+  --block.read_count;
+  block.is_in_main_queue = true;
+  insert_block(block);
 }
 
 void EvictionPolicy::record_eviction(const Block& block) {

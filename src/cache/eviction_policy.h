@@ -13,15 +13,21 @@ class EvictionPolicy {
   static constexpr uint8_t kMaxReadCount = 7;
 
   size_t get_block_count() const { return small_queue_.size() + main_queue_.size(); }
+  // Returns by how many blocks the small queue exceeds its target size, as it does in a scan.
+  size_t get_surplus_count() const;
   // Selects the queue of a block that has just received its offset.
   void classify_new_block(Block& block) const;
   void insert_block(Block& block) { get_queue(block).push_back(block); }
   void remove_block(Block& block) { get_queue(block).erase(BlockList::s_iterator_to(block)); }
+  // Moves the oldest blocks of that surplus to the main queue, as far as they were read repeatedly. Returns
+  // false if there was none.
+  bool promote_blocks();
   // Precondition: get_block_count() > 0.
   Block& remove_victim();
 
  private:
   BlockList& get_queue(const Block& block) { return block.is_in_main_queue ? main_queue_ : small_queue_; }
+  void reinsert_block(Block& block);
   void record_eviction(const Block& block);
 
   BlockList small_queue_;

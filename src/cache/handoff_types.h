@@ -18,6 +18,9 @@ struct WritebackStatus {
   // Measured over the time in which writeback was active; 0 before the first commit.
   double writeback_bytes_per_second = 0;
   Duration estimated_flush_duration{};
+  // The part of that estimate for data beyond what is in flight during one commit latency. Disks that share a
+  // link add these durations, and overlap the rest.
+  Duration queueing_duration{};
   bool is_converged = true;
   // Why storage refuses the dirty data, or an empty string.
   std::string obstacle;

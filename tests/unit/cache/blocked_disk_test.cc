@@ -55,5 +55,25 @@ TEST_F(BlockedDiskTest, ManyDisksWithoutAQuorumDoNotStopAnother) {
   expect_progress(healthy);
 }
 
+TEST_F(BlockedDiskTest, LargeWritesOfBlockedDisksLeaveAPartOfTheReserve) {
+  for (const uint64_t limit_block_count : {kLimitBlockCount, uint64_t{128}}) {
+    SCOPED_TRACE(limit_block_count);
+    TestHost limited_host = create_host({.max_dirty_bytes = limit_block_count * kBlockSize});
+    const ByteRange range = get_block_range(0, limit_block_count);
+    TestDisk healthy(limited_host, other_volume);
+    std::deque<TestDisk> blocked_disks;
+    for (size_t index = 0; index < 32; ++index) {
+      blocked_disks.emplace_back(limited_host, volume).store.commit_control.hold_completions();
+    }
+    for (TestDisk& disk : blocked_disks) {
+      disk.start_task(disk.disk.write(range.offset, encode_sectors(range, 1), false));
+      simulation.run_for(100ms);
+    }
+    EXPECT_LE(limited_host.get_stats().dirty_bytes(), limit_block_count * kBlockSize);
+    EXPECT_OK(healthy.run_task(
+        run_with_timeout(healthy.disk.write(range.offset, encode_sectors(range, 2), true), 10s, "a write")));
+  }
+}
+
 }  // namespace
 }  // namespace handoff::cache

@@ -1,3 +1,5 @@
+#include <deque>
+
 #include "tests/unit/cache/cache_fixture.h"
 
 namespace handoff::cache {
@@ -39,6 +41,36 @@ TEST_F(CacheMemoryTest, ScanDoesNotEvictRepeatedlyReadBlocks) {
   scan_disk(disk);
   simulation.run_for(10ms);
   EXPECT_LE(count_misses(disk, 4 * kMiB), 10);
+}
+
+TEST_F(CacheMemoryTest, ScanOfABaseImageDoesNotEvictAnotherDisksRepeatedlyReadBlocks) {
+  const auto large_base = std::make_shared<MemoryVolumeStore>(other_volume);
+  std::deque<TestDisk> clones;
+  for (size_t index = 0; index < 30; ++index) {
+    clones.emplace_back(small_host, empty_volume, large_base, index % 2);
+  }
+  TestDisk disk(small_host, volume);
+  count_misses(disk, 2 * kMiB);
+  count_misses(disk, 2 * kMiB);
+  for (size_t clone_index : {0, 1}) {
+    scan_disk(clones[clone_index]);
+    EXPECT_EQ(count_misses(disk, 2 * kMiB), 0) << "clone_index=" << clone_index;
+  }
+}
+
+TEST_F(CacheMemoryTest, RepeatedlyReadBaseBlocksKeepTheWeightOfTheirClones) {
+  const auto large_base = std::make_shared<MemoryVolumeStore>(other_volume);
+  std::deque<TestDisk> clones;
+  for (size_t index = 0; index < 30; ++index) {
+    clones.emplace_back(small_host, empty_volume, large_base);
+  }
+  count_misses(clones[0], 6 * kMiB);
+  count_misses(clones[1], 6 * kMiB);
+  TestDisk scanner(small_host, volume);
+  scan_disk(scanner);
+  large_base->reads.clear();
+  count_misses(clones[2], 6 * kMiB);
+  EXPECT_LE(large_base->reads.size(), 6 * kMiB / kBlockSize / 50);
 }
 
 TEST_F(CacheMemoryTest, OneShardCanUseTheWholeCapacity) {

@@ -102,6 +102,15 @@ TEST_F(ThrottleTest, OutstandingWritesAddNothingToTheFinalFlush) {
   EXPECT_LE(disk.disk.get_writeback_status().dirty_bytes, 4 * kMiB);
 }
 
+TEST_F(ThrottleTest, LargeWritesAtTheDirtyLimitConverge) {
+  TestHost limited_host = create_host({.max_dirty_bytes_per_disk = 32 * kMiB});
+  TestDisk disk(limited_host, other_volume);
+  start_guest(disk, {.write_size = 4 * kMiB});
+  simulation.run_for(2s);
+  disk.disk.start_convergence(0);
+  EXPECT_LT(wait_for_convergence(disk), 20s);
+}
+
 class ConvergenceTest : public ThrottleTest, public testing::WithParamInterface<Workload> {};
 
 TEST_P(ConvergenceTest, FastWriterConvergesStaysConvergedAndRecoversItsSpeed) {

@@ -90,18 +90,19 @@ TEST_F(WritebackTest, ZeroingTheLargestDiskIsOrderedAgainstWrites) {
 }
 
 TEST_F(WritebackTest, FullPoolFailsFlushesAndBlockedWritesAndKeepsDirtyData) {
-  TestHost small_host = create_host({.max_dirty_bytes = 16 * kBlockSize});
+  // Four of these blocks are the reserve, of which `other` may take two.
+  TestHost small_host = create_host({.max_dirty_bytes = 20 * kBlockSize});
   TestDisk disk(small_host, volume);
   TestDisk other(small_host, other_volume, nullptr, 1);
   disk.store.is_full = other.store.is_full = true;
   ASSERT_OK(disk.write_version(get_block_range(0, 16), 1));
   EXPECT_ERROR(disk.flush_disk(), ErrorCode::kNoSpace);
   EXPECT_ERROR(disk.write_version(get_block_range(20), 2), ErrorCode::kNoSpace);
-  EXPECT_ERROR(other.write_version(get_block_range(20), 2), ErrorCode::kNoSpace);
+  EXPECT_ERROR(other.write_version(get_block_range(20, 3), 2), ErrorCode::kNoSpace);
   EXPECT_OK(disk.run_task(disk.disk.write_zeroes(get_block_range(30), true)));
   EXPECT_THAT(disk.read_versions(get_block_range(0, 16)), has_version(1));
 
-  disk.store.is_full = false;
+  disk.store.is_full = other.store.is_full = false;
   simulation.run_for(1min);
   EXPECT_EQ(small_host.get_stats().dirty_bytes(), 0);
   EXPECT_THAT(TestDisk(host, volume).read_versions(get_block_range(0, 16)), has_version(1));
