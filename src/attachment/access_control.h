@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <list>
 #include <memory>
 #include <type_traits>
 
@@ -14,7 +16,7 @@ enum class AccessMode {
   kOwner,     // Requests are served while the lease is valid, and wait otherwise.
 };
 
-enum class RequestKind { kRead, kWrite };
+enum class RequestKind { kRead, kWrite, kFlush };
 
 // Decides, for every guest request of a group, whether it runs, waits or fails.
 class AccessControl {
@@ -27,11 +29,23 @@ class AccessControl {
 
   void set_mode(AccessMode mode) {
     mode_ = mode;
+    max_request_size_ = UINT64_MAX;
     ++mode_change_count_;
     mode_changed_.notify_all();
   }
 
-  // Holds new requests, and waits for those that were started as the owner.
+  // Until the next change of the mode, larger reads and writes must be rejected.
+  void set_max_request_size(uint64_t size) { max_request_size_ = size; }
+  uint64_t get_max_request_size() const { return max_request_size_; }
+
+  // Returns how long the reads in flight may take, judging by their age and by the last one that completed.
+  Duration estimate_read_duration() const {
+    return read_start_times_.empty() ? Duration()
+                                     : std::max(get_time() - read_start_times_.front(), last_read_duration_);
+  }
+
+  // Holds new requests, and waits for the writes and flushes that were started as the owner. A read changes
+  // nothing, so one that is in flight is held like a new one.
   Task<> quiesce_requests() {
     set_mode(AccessMode::kHeld);
     while (owner_request_count_ > 0) {
@@ -43,19 +57,28 @@ class AccessControl {
   template <typename Operation>
   std::invoke_result_t<Operation&, cache::CachedDisk&> run_request(size_t disk_index, RequestKind kind,
                                                                    Operation operation) {
-    while (mode_ != AccessMode::kOwner || !disks_->get_ownership().can_serve()) {
+    while (true) {
       if (mode_ == AccessMode::kHeld) {
         co_await mode_changed_.wait();
-      } else if (mode_ == AccessMode::kOwner) {
+      } else if (mode_ == AccessMode::kOwner && !disks_->get_ownership().can_serve()) {
         CO_RETURN_IF_ERROR(co_await disks_->get_ownership().wait_until_serving());
+      } else if (mode_ == AccessMode::kOwner && kind != RequestKind::kRead) {
+        break;
       } else if (kind == RequestKind::kWrite) {
         co_return make_error(ErrorCode::kNotOwner, "an incoming export accepts no writes");
       } else {
         const std::shared_ptr<DiskSet> disks = disks_;
         const uint64_t initial_change_count = mode_change_count_;
+        const auto start_time = read_start_times_.insert(read_start_times_.end(), get_time());
+        const ScopeExit end_read([&] { read_start_times_.erase(start_time); });
         auto result = co_await operation(*disks->get_caches()[disk_index]);
-        // A read that overlapped an acquisition may predate the last delta, so it is reissued.
+        last_read_duration_ = get_time() - *start_time;
+        // A read that overlapped an acquisition may predate the last delta, and one that overlapped a release
+        // may have failed for its epoch, so both are reissued.
         if (mode_change_count_ == initial_change_count) {
+          if (mode_ == AccessMode::kOwner && !disks->get_ownership().can_serve()) {
+            CO_RETURN_IF_ERROR(co_await disks->get_ownership().wait_until_serving());
+          }
           co_return std::move(result);
         }
       }
@@ -77,7 +100,12 @@ class AccessControl {
   std::shared_ptr<DiskSet> disks_;
   AccessMode mode_ = AccessMode::kHeld;
   uint64_t mode_change_count_ = 0;
+  uint64_t max_request_size_ = UINT64_MAX;
+  // Writes and flushes.
   size_t owner_request_count_ = 0;
+  // From oldest to newest.
+  std::list<TimePoint> read_start_times_;
+  Duration last_read_duration_{};
   Condition mode_changed_;
   Condition owner_requests_ended_;
 };

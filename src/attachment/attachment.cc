@@ -61,16 +61,31 @@ void Attachment::remove_exports() {
   }
 }
 
-// A read gets ENOSPC, which storage never causes for a read, so that a hypervisor can repeat it and still
-// report EIO to the guest.
+// The guest's queue may be far longer than the requests in flight show, so no estimate could bound its
+// duration. The writes in flight have entered the cache already, and the hypervisor's final flush must
+// succeed.
+Task<> Attachment::reject_slow_requests() {
+  // QEMU saves 48 KiB of state for each failed request, so a small one is cheaper to serve.
+  constexpr uint64_t kMaxServedRequestSize = 16 * kKiB;
+  constexpr Duration kMaxServiceDuration = 20ms;
+  access_.set_max_request_size(kMaxServedRequestSize);
+  co_await sleep_for(kMaxServiceDuration);
+  access_.set_max_request_size(0);
+  fail_requests(RequestKind::kRead);
+}
+
 void Attachment::interrupt_requests(bool should_include_reads) {
-  const std::string message = "the request was interrupted to resume the guest";
+  fail_requests(RequestKind::kWrite);
+  if (should_include_reads) {
+    fail_requests(RequestKind::kRead);
+  }
+}
+
+void Attachment::fail_requests(RequestKind kind) {
   for (const hypervisor::DiskAttachment& disk : exports_) {
-    nbd::Server& server = environment_.nbd_server;
-    server.fail_requests(disk.export_name, nbd::RequestKind::kWrite, {ErrorCode::kIoError, message});
-    if (should_include_reads) {
-      server.fail_requests(disk.export_name, nbd::RequestKind::kRead, {ErrorCode::kNoSpace, message});
-    }
+    environment_.nbd_server.fail_requests(
+        disk.export_name, kind == RequestKind::kRead ? nbd::RequestKind::kRead : nbd::RequestKind::kWrite,
+        make_interruption_error(kind));
   }
 }
 

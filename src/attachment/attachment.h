@@ -42,9 +42,18 @@ class Attachment {
   // Precondition: no call on the VM is in progress.
   void destroy_vm() { vm_.reset(); }
 
+  // For a guest that has stopped and can repeat requests: fails those that would extend its pause, until the
+  // access mode changes. Must be cancelled by then.
+  Task<> reject_slow_requests();
+
+  // Of the handoff that brought the group here, until it resumed. 0 if that is unknown.
+  Duration get_incoming_pause() const { return incoming_pause_; }
+  void set_incoming_pause(Duration pause) { incoming_pause_ = pause; }
+
  private:
   void observe_storage_lease();
   void interrupt_requests(bool should_include_reads);
+  void fail_requests(RequestKind kind);
   template <typename Factory>
   Task<Result<>> create_vm(wire::VmSpec spec, Factory create);
 
@@ -53,6 +62,7 @@ class Attachment {
   RunLease run_lease_;
   AccessControl access_;
   std::vector<hypervisor::DiskAttachment> exports_;
+  Duration incoming_pause_{};
   std::optional<wire::VmSpec> vm_spec_;
   std::unique_ptr<hypervisor::VirtualMachine> vm_;
 };

@@ -15,16 +15,19 @@ DiskSet::DiskSet(const Environment& environment, const wire::GroupLayout& layout
 
 cache::WritebackStatus DiskSet::get_writeback_status() const {
   cache::WritebackStatus total;
+  Duration max_latency{};
   for (const auto& cache : caches_) {
     const cache::WritebackStatus status = cache->get_writeback_status();
     total.dirty_bytes += status.dirty_bytes;
     total.dirty_extent_count += status.dirty_extent_count;
     total.dirty_bytes_per_second += status.dirty_bytes_per_second;
     total.writeback_bytes_per_second += status.writeback_bytes_per_second;
-    total.estimated_flush_duration += status.estimated_flush_duration;
+    total.queueing_duration += status.queueing_duration;
+    max_latency = std::max(max_latency, status.estimated_flush_duration - status.queueing_duration);
     total.is_converged = total.is_converged && status.is_converged;
     total.obstacle = status.obstacle.empty() ? total.obstacle : status.obstacle;
   }
+  total.estimated_flush_duration = max_latency + total.queueing_duration;
   return total;
 }
 

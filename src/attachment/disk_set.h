@@ -18,7 +18,7 @@ class DiskSet {
   // In layout order.
   const std::vector<std::unique_ptr<cache::CachedDisk>>& get_caches() const { return caches_; }
 
-  // Returns the sum over all disks.
+  // Returns the sum over all disks, and the duration of their parallel flushes.
   cache::WritebackStatus get_writeback_status() const;
   Task<Result<>> flush();
   Task<Result<>> check_free_space();

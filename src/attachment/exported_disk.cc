@@ -4,27 +4,51 @@ namespace handoff::attachment {
 
 using cache::CachedDisk;
 
+namespace {
+
+template <typename T = void>
+Task<Result<T>> reject_request(RequestKind kind) {
+  co_return Failure(make_interruption_error(kind));
+}
+
+}  // namespace
+
+Error make_interruption_error(RequestKind kind) {
+  return {kind == RequestKind::kRead ? ErrorCode::kNoSpace : ErrorCode::kIoError,
+          "the request was interrupted to resume the guest"};
+}
+
 uint64_t ExportedDisk::get_size() const { return access_.get_disks().get_caches()[disk_index_]->get_size(); }
 
 Task<Result<BufferList>> ExportedDisk::read(ByteRange range) {
+  if (range.length > access_.get_max_request_size()) {
+    return reject_request<BufferList>(RequestKind::kRead);
+  }
   return access_.run_request(disk_index_, RequestKind::kRead,
                              [range](CachedDisk& disk) { return disk.read(range); });
 }
 
 Task<Result<>> ExportedDisk::write(uint64_t offset, Buffer data, bool force_unit_access) {
+  if (data.size() > access_.get_max_request_size()) {
+    return reject_request(RequestKind::kWrite);
+  }
   return access_.run_request(disk_index_, RequestKind::kWrite, [=, data = std::move(data)](CachedDisk& disk) {
     return disk.write(offset, data, force_unit_access);
   });
 }
 
 Task<Result<>> ExportedDisk::write_zeroes(ByteRange range, bool force_unit_access) {
+  // Any range costs one small record.
+  if (kSectorSize > access_.get_max_request_size()) {
+    return reject_request(RequestKind::kWrite);
+  }
   return access_.run_request(disk_index_, RequestKind::kWrite,
                              [=](CachedDisk& disk) { return disk.write_zeroes(range, force_unit_access); });
 }
 
 // An incoming disk has no dirty data, so its flush succeeds like a read.
 Task<Result<>> ExportedDisk::flush() {
-  return access_.run_request(disk_index_, RequestKind::kRead, [](CachedDisk& disk) { return disk.flush(); });
+  return access_.run_request(disk_index_, RequestKind::kFlush, [](CachedDisk& disk) { return disk.flush(); });
 }
 
 Task<Result<std::vector<Extent>>> ExportedDisk::get_block_status(ByteRange range) {

@@ -5,6 +5,10 @@
 
 namespace handoff::attachment {
 
+// The error for a request that the hypervisor will repeat. A read gets ENOSPC, which storage never causes for
+// a read, so that a hypervisor can repeat it and still report EIO to the guest.
+Error make_interruption_error(RequestKind kind);
+
 // The device behind an NBD export: one cached disk, subject to its group's AccessControl.
 class ExportedDisk final : public BlockDevice {
  public:

@@ -202,8 +202,17 @@ Task<Result<wire::ReadConsoleResponse>> read_console(GroupTable& table, wire::Re
 Task<Result<wire::GetResponseDelayResponse>> get_response_delay(GroupTable& table,
                                                                 wire::GetResponseDelayRequest request) {
   CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(request.group_id()));
-  const auto wait_for_delay = [](VirtualMachine& vm) -> Task<Result<wire::GetResponseDelayResponse>> {
-    wire::GetResponseDelayResponse response;
+  if (group->get_incoming() != nullptr) {
+    co_return make_error(ErrorCode::kUnavailable, "the group has not resumed: group_id={}",
+                         request.group_id());
+  }
+  wire::GetResponseDelayResponse response;
+  response.set_pause_ns(group->get_attachment().get_incoming_pause().count());
+  if (group->get_attachment().get_vm() == nullptr) {
+    co_return response;
+  }
+  const auto wait_for_delay =
+      [response](VirtualMachine& vm) mutable -> Task<Result<wire::GetResponseDelayResponse>> {
     response.set_delay_ns((co_await vm.wait_for_response_delay()).count());
     co_return response;
   };

@@ -18,6 +18,10 @@ constexpr int kMaxIdleRetryCount = 5;
 // deadline: a short latency spike is waited out, and storage that is always slower still gets migrations.
 constexpr Duration kInitialPauseBudget = 20ms;
 constexpr int kBudgetGrowthDivisor = 20;
+// A backlog recovers from a burst if it falls at this fraction of the writeback rate. The count limits the
+// wait for a guest whose bursts never end.
+constexpr double kMinRecoveryFactor = 0.2;
+constexpr int kMaxRecoveryCount = 4;
 constexpr Duration kRecheckInterval = 25ms;
 constexpr Duration kDestinationRecheckInterval = 100ms;
 
@@ -28,17 +32,57 @@ std::string describe_writeback(const cache::WritebackStatus& status) {
                      status.obstacle.empty() ? "" : ": " + status.obstacle);
 }
 
+// For the estimate together with the hypervisor's part. The rest of the deadline is left for the final RAM.
+Duration get_total_budget(Duration pause_deadline) { return pause_deadline * 4 / 5; }
+
+// While QEMU loads the device state, it rebuilds the address space of every vCPU and PCI device 12 times, and
+// 4 more times for each such device. The constant is from QEMU 10 under emulation. QEMU does as much when it
+// starts, so a quick start shows that the destination is faster.
+Duration estimate_device_duration(const wire::VmSpec& spec, size_t disk_count, Duration prepare_duration) {
+  constexpr Duration kRebuildDuration = 90us;
+  const int64_t device_count = disk_count + spec.qemu().network_devices_size();
+  const int64_t rebuild_count = (12 + 4 * device_count) * (spec.vcpu_count() + device_count + 2);
+  return std::min(rebuild_count * kRebuildDuration, prepare_duration * 3 / 4);
+}
+
 }  // namespace
+
+Result<> Admission::check_device_duration(Duration prepare_duration) {
+  const std::optional<wire::VmSpec>& spec = attachment_.get_vm_spec();
+  if (!spec || !spec->has_qemu()) {
+    return {};
+  }
+  const size_t disk_count = disks_.get_caches().size();
+  device_duration_ = estimate_device_duration(*spec, disk_count, prepare_duration);
+  if (device_duration_ <= get_total_budget(pause_deadline_)) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kLimitExceeded,
+      "QEMU would need about {} of the pause deadline of {} to load the device state; use a longer "
+      "--pause-deadline: vcpu_count={} disk_count={}",
+      format_duration(device_duration_), format_duration(pause_deadline_), spec->vcpu_count(), disk_count);
+}
 
 Task<Result<>> Admission::wait_until_converged() {
   if (!is_guard_enabled("convergence")) {
     co_return {};
   }
   uint64_t lowest_dirty_bytes = UINT64_MAX;
+  // The highest backlog in the second half of the timeout.
+  uint64_t recent_peak_bytes = 0;
+  int recovery_count = 0;
   TimePoint deadline = kNoDeadline;
   for (auto status = disks_.get_writeback_status(); !status.is_converged;
        status = disks_.get_writeback_status()) {
-    if (status.dirty_bytes < lowest_dirty_bytes) {
+    recent_peak_bytes =
+        get_time() > deadline - timeout_ / 2 ? std::max(recent_peak_bytes, status.dirty_bytes) : 0;
+    const double min_recovery_bytes =
+        kMinRecoveryFactor * status.writeback_bytes_per_second * to_seconds(timeout_ / 2);
+    const bool is_recovering = get_time() >= deadline &&
+                               recent_peak_bytes > status.dirty_bytes + min_recovery_bytes &&
+                               ++recovery_count <= kMaxRecoveryCount;
+    if (status.dirty_bytes < lowest_dirty_bytes || is_recovering) {
       lowest_dirty_bytes = status.dirty_bytes;
       deadline = get_time() + timeout_;
     } else if (get_time() >= deadline) {
@@ -156,6 +200,16 @@ std::string Admission::find_pause_obstacle(int step_count, Duration budget,
         "destination_round_trip={} {}",
         format_duration(estimate), format_duration(budget), format_duration(commit_latency),
         format_duration(round_trip_time), describe_writeback(status));
+  }
+  // A guest that cannot repeat its reads stays paused until they are answered.
+  const hypervisor::VirtualMachine* vm = attachment_.get_vm();
+  const Duration read_duration =
+      vm != nullptr && !vm->can_repeat_requests() ? attachment_.get_access().estimate_read_duration() : 0s;
+  if (estimate + read_duration + device_duration_ > get_total_budget(pause_deadline_)) {
+    return fmt::format(
+        "the pause would approach its deadline of {}: estimate={} reads_in_flight={} device_state={}",
+        format_duration(pause_deadline_), format_duration(estimate), format_duration(read_duration),
+        format_duration(device_duration_));
   }
   return !start_time || ownership.is_commit_latency_recent(*start_time) ? "" : "measuring the commit latency";
 }

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "attachment/disk_set.h"
+#include "attachment/attachment.h"
 #include "migration/cache_sender.h"
 #include "migration/memory_sender.h"
 
@@ -11,15 +11,20 @@ namespace handoff::migration {
 // Decides when a guest may be paused. Each wait fails with kLimitExceeded and the figures at its timeout.
 class Admission {
  public:
-  Admission(attachment::DiskSet& disks, DestinationClient& destination, const CacheSender& cache_sender,
-            Duration pause_deadline, Duration timeout)
-      : disks_(disks),
+  Admission(attachment::Attachment& attachment, DestinationClient& destination,
+            const CacheSender& cache_sender, Duration pause_deadline, Duration timeout)
+      : attachment_(attachment),
+        disks_(attachment.get_disks()),
         destination_(destination),
         cache_sender_(cache_sender),
         pause_deadline_(pause_deadline),
         timeout_(timeout) {}
 
-  // Waits until the dirty data fits a short final flush. The timeout restarts whenever it reaches a new low.
+  // Fails with kLimitExceeded if the guest's devices alone would use up the pause deadline. prepare_duration
+  // is the time that the destination needed to create the VM.
+  Result<> check_device_duration(Duration prepare_duration);
+  // Waits until the dirty data fits a short final flush. The timeout restarts whenever it reaches a new low,
+  // and a few times if it is falling steadily after a burst.
   Task<Result<>> wait_until_converged();
   // Waits until the pause, estimated from measured rates and latencies, fits the budget, and the destination
   // has just reached a quorum of every log. Each of the pause's steps is a request to the destination and a
@@ -39,11 +44,13 @@ class Admission {
   // With start_time, the commit latency must have been measured since about then.
   std::string find_pause_obstacle(int step_count, Duration budget, std::optional<TimePoint> start_time);
 
+  attachment::Attachment& attachment_;
   attachment::DiskSet& disks_;
   DestinationClient& destination_;
   const CacheSender& cache_sender_;
   Duration pause_deadline_;
   Duration timeout_;
+  Duration device_duration_{};
   std::string wait_reason_;
 };
 

@@ -94,6 +94,10 @@ Future<Result<>> IncomingMigration::request_acquire(wire::AcquireRequest request
 }
 
 Future<Result<>> IncomingMigration::request_commit(const wire::CommitRequest& request) {
+  if (request.elapsed_pause_ns() > 0) {
+    const Duration elapsed(std::min<uint64_t>(request.elapsed_pause_ns(), kMaxIdleTimeout.count()));
+    pause_start_time_ = std::min(pause_start_time_, get_time() - elapsed);
+  }
   commit_requested_.set_value(true);
   if (request.has_acquire()) {
     request_acquire(request.acquire());
@@ -198,6 +202,7 @@ Task<Result<>> IncomingMigration::resume_as_owner() {
     attachment_.get_run_lease().end_incoming();
     CO_RETURN_IF_ERROR(co_await attachment_.get_vm()->resume());
   }
+  attachment_.set_incoming_pause(get_time() - std::min(pause_start_time_, get_time()));
   co_return {};
 }
 

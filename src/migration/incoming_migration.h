@@ -52,6 +52,8 @@ class IncomingMigration {
   wire::PrepareRequest request_;
   wire::HandoffId id_;
   TimePoint last_request_time_;
+  // On this host's clock. kNoDeadline until a commit request has stated it.
+  TimePoint pause_start_time_ = kNoDeadline;
   // Set when this destination aborts, before it destroys the VM.
   std::optional<std::string> failure_;
   std::shared_ptr<MemoryReceiver> memory_receiver_;

@@ -47,8 +47,7 @@ OutgoingMigration::OutgoingMigration(Runtime& runtime, attachment::Attachment& a
       request_(std::move(request)),
       destination_(runtime, request_),
       cache_sender_(attachment.get_disks(), destination_, request_.options().max_bytes_per_second()),
-      admission_(attachment.get_disks(), destination_, cache_sender_,
-                 Duration(request_.options().pause_deadline_ns()),
+      admission_(attachment, destination_, cache_sender_, Duration(request_.options().pause_deadline_ns()),
                  Duration(request_.options().converge_timeout_ns())) {
   status_.set_migration_id(request_.migration_id());
   status_.set_group_id(request_.layout().group_id());
@@ -74,7 +73,10 @@ Task<wire::MigrationOutcome> OutgoingMigration::run() {
       decision = {wire::MIGRATION_OUTCOME_FAILED,
                   fmt::format("{}; the abort failed: {}", decision.reason, resumed.error().message)};
     }
-    record_pause();
+    // A guest's pause has ended with its resume, unless a failure came first.
+    if (attachment_.get_vm() == nullptr || status_.pause_ns() == 0) {
+      record_pause();
+    }
     const std::string cause = co_await destination_.abort_handoff();
     if (decision.outcome == wire::MIGRATION_OUTCOME_ABORTED &&
         decision.reason.find(cause) == std::string::npos) {
@@ -121,6 +123,7 @@ void OutgoingMigration::spawn_step(Task<Result<>> step, Future<bool> succeeded) 
 Task<Result<>> OutgoingMigration::run_until_commit() {
   co_await enter_phase(wire::MIGRATION_PHASE_PREPARE);
   CO_RETURN_IF_ERROR(co_await prepare_destination());
+  CO_RETURN_IF_ERROR(admission_.check_device_duration(get_time() - phase_start_time_));
 
   co_await enter_phase(wire::MIGRATION_PHASE_CONVERGE);
   CO_RETURN_IF_ERROR(co_await converge_disks_and_memory());
@@ -193,6 +196,13 @@ Task<Result<std::string>> OutgoingMigration::pause_guest() {
   status_.set_reason("waiting for the hypervisor to copy memory and stop the guest");
   if (is_guard_enabled("admission_until_stop")) {
     spawn_step(maintain_admission_until_stop());
+  }
+  TaskScope scope;
+  if (attachment_.get_vm()->can_repeat_requests()) {
+    scope.spawn([this]() -> Task<> {
+      co_await guest_stopped_.wait();
+      co_await attachment_.reject_slow_requests();
+    });
   }
   co_return co_await attachment_.get_vm()->stop_for_switchover(guest_stopped_);
 }
@@ -278,6 +288,7 @@ Task<OutgoingMigration::Decision> OutgoingMigration::wait_for_commit_outcome() {
 Task<OutgoingMigration::Decision> OutgoingMigration::repeat_commit(Future<std::string> first_failure) {
   const auto send_commit = [this] {
     const Duration remaining = *pause_start_time_ + get_pause_timeout() - get_time();
+    commit_request_.set_elapsed_pause_ns((get_time() - get_pause_start_time()).count());
     commit_request_.set_timeout_ns(is_commit_revocable_ ? std::max<Duration>(remaining, 1ms).count() : 0);
     return destination_.commit_handoff(commit_request_);
   };
@@ -326,6 +337,7 @@ Task<Result<>> OutgoingMigration::resume_on_source() {
 // An unresponsive hypervisor must neither keep the migration pending nor cost the VM.
 Task<Result<>> OutgoingMigration::resume_vm() {
   const Result<> resumed = co_await attachment_.get_vm()->resume();
+  record_pause();
   if (!resumed && resumed.error().code == ErrorCode::kTimeout) {
     resume_delay_note_ = "; " + resumed.error().message;
     co_return {};
@@ -349,10 +361,15 @@ void OutgoingMigration::record_phase_duration() {
   status_.set_phase_durations_ns(status_.phase(), (now - std::exchange(phase_start_time_, now)).count());
 }
 
+// Returns kNoDeadline if the guest runs.
+TimePoint OutgoingMigration::get_pause_start_time() const {
+  return interruptions_->start_time.value_or(pause_start_time_.value_or(kNoDeadline));
+}
+
 void OutgoingMigration::record_pause() {
   const TimePoint now = get_time();
-  const TimePoint start_time = interruptions_->start_time.value_or(pause_start_time_.value_or(now));
-  status_.set_pause_ns(std::max(now - start_time, interruptions_->longest_duration).count());
+  const Duration duration = now - std::min(get_pause_start_time(), now);
+  status_.set_pause_ns(std::max(duration, interruptions_->longest_duration).count());
 }
 
 // A rehearsal's hold inside the pause extends the deadline, so that the handoff continues after it.

@@ -49,6 +49,7 @@ class OutgoingMigration {
   Task<Result<>> resume_vm();
   Task<> enter_phase(wire::MigrationPhase phase);
   void record_phase_duration();
+  TimePoint get_pause_start_time() const;
   void record_pause();
   Duration get_pause_timeout() const;
   bool has_final_memory() const;

@@ -45,11 +45,17 @@ void Guest::start_burst() {
 Task<ExecutionId> Guest::save_state() {
   if (state_ == State::kRunning) {
     state_ = State::kStopping;
+    for (GuestDisk& disk : disks_) {
+      disk.set_accepts_failures(vm_.options.can_repeat_requests);
+    }
   }
   while (in_flight_count_ > 0 || state_ != State::kStopping) {
     co_await request_completed_.wait();
   }
   state_ = State::kSaved;
+  for (GuestDisk& disk : disks_) {
+    disk.set_accepts_failures(false);
+  }
   tasks_.spawn(issue_reads_while_stopped());
   co_return execution_;
 }

@@ -14,6 +14,10 @@ constexpr Duration kReconnectInterval = 100ms;
 
 template <typename Operation>
 std::invoke_result_t<Operation&, BlockDevice&> GuestDisk::run_request(Operation operation) {
+  Semaphore::Permit slot;
+  if (vm_.options.can_repeat_requests) {
+    slot = co_await request_slots_.acquire();
+  }
   while (true) {
     const std::shared_ptr<BlockDevice> device = co_await connect();
     const bool may_be_served = vm_.is_latest_execution(execution_);
@@ -30,7 +34,8 @@ std::invoke_result_t<Operation&, BlockDevice&> GuestDisk::run_request(Operation 
     if (!vm_.is_latest_boot(execution_)) {
       co_return make_error(ErrorCode::kStaleEpoch, "the VM has been booted again");
     }
-    if (!result && result.error().code != ErrorCode::kNoSpace && vm_.is_latest_execution(execution_)) {
+    if (!result && result.error().code != ErrorCode::kNoSpace && !accepts_failures_ &&
+        vm_.is_latest_execution(execution_)) {
       vm_.report_violation(fmt::format("a request failed: uri={} error={}", uri_, result.error().message));
     }
     co_return std::move(result);

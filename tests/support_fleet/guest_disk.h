@@ -32,6 +32,8 @@ class GuestDisk {
 
   // The host has crashed, so a successful reconnection is a violation.
   void record_host_crash() { has_host_crashed_ = true; }
+  // A failed request is then no violation. It counts as unacknowledged.
+  void set_accepts_failures(bool accepts_failures) { accepts_failures_ = accepts_failures; }
 
  private:
   // The result is an error if the request failed, or if the VM has been booted again.
@@ -45,7 +47,9 @@ class GuestDisk {
   DiskOracle& oracle_;
   const ExecutionId& execution_;
   bool has_host_crashed_ = false;
+  bool accepts_failures_ = false;
   Semaphore connect_mutex_{1};
+  Semaphore request_slots_{16};
   std::shared_ptr<BlockDevice> device_;
   std::list<ByteRange> writes_in_flight_;
 };

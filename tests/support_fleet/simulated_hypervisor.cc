@@ -72,6 +72,7 @@ class SimulatedVm final : public VirtualMachine {
     co_return fmt::format("{} {}", saved.boot_epoch, saved.resume_count);
   }
 
+  bool can_repeat_requests() const override { return guest_->get_vm().options.can_repeat_requests; }
   bool has_final_memory() const override { return guest_->get_vm().options.has_final_memory; }
   Task<Result<>> send_final_memory() override { return run_step("send_final_memory"); }
 
@@ -79,6 +80,7 @@ class SimulatedVm final : public VirtualMachine {
     ExecutionId saved;
     std::istringstream(state) >> saved.boot_epoch >> saved.resume_count;
     guest_->load_state(saved);
+    resume_duration_ = guest_->get_vm().options.incoming_resume_duration;
     return run_step("load_state");
   }
 
@@ -88,6 +90,9 @@ class SimulatedVm final : public VirtualMachine {
 
   Task<Result<>> resume() override {
     memory_stream_.reset();
+    if (resume_duration_ > 0s) {
+      co_await sleep_for(std::exchange(resume_duration_, 0s));
+    }
     if (scheduler_.generate_bool(guest_->get_vm().options.start_failure_probability)) {
       guest_->exit();
     }
@@ -130,6 +135,7 @@ class SimulatedVm final : public VirtualMachine {
   std::unique_ptr<Guest> guest_;
   std::shared_ptr<hypervisor::RunDeadline> run_deadline_;
   std::shared_ptr<Stream> memory_stream_;
+  Duration resume_duration_{};
   bool is_detached_ = false;
 };
 

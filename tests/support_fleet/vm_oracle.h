@@ -46,6 +46,11 @@ struct GuestOptions {
   uint64_t memory_size = 0;
   // Without it, the commit request may include the acquire request.
   bool has_final_memory = true;
+  // Like QEMU, the guest then sends at most 16 requests of a disk at once, and accepts their failure once it
+  // has stopped for a handoff.
+  bool can_repeat_requests = false;
+  // From the call of resume until an incoming copy runs.
+  Duration incoming_resume_duration{};
   // Of each hypervisor step whose failure must only abort the handoff.
   double step_failure_probability = 0;
   // Of a boot and of a resume, whose failure ends the guest.

@@ -11,6 +11,7 @@
 #include <termios.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <chrono>
 #include <cstdio>
 #include <cstring>
@@ -101,6 +102,24 @@ void rewrite_memory(uint64_t mebibyte_count) {
   }
 }
 
+// Overwrites 512 KiB of the raw disk without pause, and reads each version back.
+void rewrite_raw_range(const std::stop_token& stop_token, uint64_t writer_index) {
+  const BlockFile disk("/dev/vda", O_DIRECT);
+  std::vector<Block> blocks(128);
+  const uint64_t first_index = writer_index * blocks.size();
+  for (uint64_t version = 1; !stop_token.stop_requested(); ++version) {
+    std::ranges::for_each(blocks, [&](Block& block) { block.version = version; });
+    disk.write_blocks(first_index, blocks);
+    std::ranges::for_each(blocks, [](Block& block) { block.version = 0; });
+    disk.read_blocks(first_index, blocks);
+    if (!std::ranges::all_of(blocks, [&](const Block& block) { return block.version == version; })) {
+      std::printf("verifier error: wrong read: writer_index=%lu expected_version=%lu\n", writer_index,
+                  version);
+      _exit(EXIT_FAILURE);
+    }
+  }
+}
+
 void run_until_power_button(Verifier& verifier, int button_descriptor) {
   const auto interval_ms = static_cast<int>(get_setting("interval_ms", 4));
   pollfd button{.fd = button_descriptor, .events = POLLIN};
@@ -129,6 +148,11 @@ void verify_disks(int button_descriptor) {
   }
   if (const uint64_t mebibyte_count = get_setting("rewrite_memory_mib", 0)) {
     std::thread(rewrite_memory, mebibyte_count).detach();
+  }
+  // A request that is never answered keeps this function from returning.
+  std::vector<std::jthread> writers;
+  while (writers.size() < get_setting("raw_writer_count", 0)) {
+    writers.emplace_back(rewrite_raw_range, writers.size());
   }
   run_until_power_button(verifier, button_descriptor);
   verifier.verify_all_blocks();

@@ -20,6 +20,8 @@ constexpr Duration kDestinationBackoff = 5s;
 // For a source that reports but does not answer.
 constexpr Duration kSourceTimeout = 30s;
 constexpr Duration kCancellationTimeout = 2 * kSourceTimeout;
+// For a destination that reports but does not resume its guest.
+constexpr Duration kResumeTimeout = 30s;
 
 wire::MigrationStatus make_final_status(const v1::Migration& migration, wire::MigrationOutcome outcome,
                                         const std::string& reason) {
@@ -343,17 +345,27 @@ Task<bool> MigrationManager::has_silent_lease_holder(const Group& group) {
       is_silent_holder(group.migration->destination_host());
 }
 
-// The pause of a guest with a network lasts until it answers again, which only the destination sees.
+// Only the destination sees when a guest with a network answers again. If the source has concluded from
+// storage that the handoff completed, it has not seen the resume either.
 Task<> MigrationManager::add_response_delay(const Group& group, wire::MigrationStatus& status) {
   if (status.outcome() != wire::MIGRATION_OUTCOME_COMPLETED ||
-      group.record.vm().qemu().network_devices().empty()) {
+      (status.has_destination_group() && group.record.vm().qemu().network_devices().empty())) {
     co_return;
   }
+  const Host& destination = *inventory_.hosts.at(group.migration->destination_host());
   wire::GetResponseDelayRequest request;
   request.set_group_id(group.get_id());
-  if (const auto response =
-          co_await host_client_.call(group.migration->destination_host(), wire::kGetResponseDelay, request)) {
-    status.set_pause_ns(status.pause_ns() + response->delay_ns());
+  for (const TimePoint deadline = get_time() + kResumeTimeout;
+       !destination.is_timed_out && get_time() < deadline;) {
+    const auto response =
+        co_await host_client_.call(destination.get_name(), wire::kGetResponseDelay, request);
+    if (response) {
+      status.set_pause_ns(std::max(status.pause_ns(), response->pause_ns()) + response->delay_ns());
+    }
+    if (response || status.has_destination_group() || !is_transient(response.error())) {
+      co_return;
+    }
+    co_await sleep_for(kRetryInterval);
   }
 }
 

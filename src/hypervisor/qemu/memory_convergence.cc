@@ -19,6 +19,8 @@ constexpr Duration kThrottleTimeSlice = 10ms;
 // QEMU's first step, and the step that stops a vCPU for 90 ms.
 constexpr uint64_t kLowestThrottlePercentage = 20;
 constexpr uint64_t kHighestThrottlePercentage = 90;
+// A longer interval is a freeze of QEMU, which has its own timeout.
+constexpr Duration kMaxSampleInterval = 200ms;
 
 }  // namespace
 
@@ -35,7 +37,8 @@ MemoryConvergence::MemoryConvergence(Duration pause_deadline, Duration converge_
       converge_timeout_(converge_timeout),
       max_bytes_per_second_(max_bytes_per_second),
       pass_start_time_(start_time),
-      last_improvement_time_(start_time) {}
+      last_improvement_time_(start_time),
+      last_sample_time_(start_time) {}
 
 Duration MemoryConvergence::get_downtime_limit() const {
   return std::min(std::chrono::duration_cast<Duration>(downtime_limit_ * bandwidth_correction_),
@@ -47,7 +50,21 @@ uint64_t MemoryConvergence::get_max_throttle_percentage() const {
                               kLowestThrottlePercentage, kHighestThrottlePercentage);
 }
 
+Result<> MemoryConvergence::check_copy_advances(const MemoryProgress& progress, TimePoint now) {
+  const Duration interval = std::min(now - std::exchange(last_sample_time_, now), kMaxSampleInterval);
+  const bool has_advanced = std::exchange(last_copied_bytes_, progress.copied_bytes) != progress.copied_bytes;
+  stall_duration_ = has_advanced ? 0s : stall_duration_ + interval;
+  if (stall_duration_ < converge_timeout_) {
+    return {};
+  }
+  return make_error(ErrorCode::kLimitExceeded,
+                    "the memory copy made no progress for {}: copied={} remaining={}",
+                    format_duration(converge_timeout_), format_size(progress.copied_bytes),
+                    format_size(progress.remaining_bytes));
+}
+
 Result<> MemoryConvergence::record_progress(const MemoryProgress& progress, TimePoint now) {
+  RETURN_IF_ERROR(check_copy_advances(progress, now));
   if (progress.sync_count <= pass_start_.sync_count ||
       progress.copied_bytes < pass_start_.copied_bytes + pass_start_.remaining_bytes) {
     return {};

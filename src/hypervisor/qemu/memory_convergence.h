@@ -35,10 +35,12 @@ class MemoryConvergence {
   // The values of QEMU's parameters downtime-limit and max-cpu-throttle.
   Duration get_downtime_limit() const;
   uint64_t get_max_throttle_percentage() const;
-  // Returns kLimitExceeded if, for converge_timeout, no pass was smaller and the throttle did not rise.
+  // Returns kLimitExceeded if, for converge_timeout, no pass was smaller and the throttle did not rise, or
+  // nothing was copied.
   Result<> record_progress(const MemoryProgress& progress, TimePoint now);
 
  private:
+  Result<> check_copy_advances(const MemoryProgress& progress, TimePoint now);
   void update_downtime_limit(const MemoryProgress& previous, double pass_bytes, Duration elapsed);
 
   Duration max_downtime_limit_;
@@ -52,6 +54,10 @@ class MemoryConvergence {
   TimePoint pass_start_time_;
   double smallest_pass_bytes_ = std::numeric_limits<double>::infinity();
   TimePoint last_improvement_time_;
+  TimePoint last_sample_time_;
+  uint64_t last_copied_bytes_ = 0;
+  // For how long the samples have shown last_copied_bytes_.
+  Duration stall_duration_{};
 };
 
 }  // namespace handoff::qemu

@@ -145,14 +145,14 @@ void MemoryTransfer::record_interruption(Duration duration) const {
   options_.interruptions->longest_duration = std::max(options_.interruptions->longest_duration, duration);
 }
 
-// QEMU may wait for the guest's disk requests before it reports the stop. If that has used up the pause
-// deadline, the handoff must abort at once. Its last synchronization also waits for a throttled vCPU.
+// The pause and its deadline start when QEMU ceased to answer: it reports the stop only after it has stopped
+// its devices, and its last synchronization also waits for a throttled vCPU.
 void MemoryTransfer::record_stop(TimePoint event_time) {
   freeze_probe_.cancel_all();
   std::optional<TimePoint>& start_time = options_.interruptions->start_time;
   const TimePoint freeze_time = std::min(start_time.value_or(event_time), event_time);
   start_time = freeze_time - throttle_duration_;
-  stop_time_.set_value(get_time() - freeze_time >= options_.pause_deadline ? freeze_time : event_time);
+  stop_time_.set_value(freeze_time);
 }
 
 Task<Result<>> MemoryTransfer::start_migration(const MemoryConvergence& convergence) {

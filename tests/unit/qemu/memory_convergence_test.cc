@@ -34,6 +34,17 @@ TEST_F(MemoryConvergenceTest, ShrinkingPassesMayTakeLongerThanTheTimeout) {
   EXPECT_EQ(convergence_.get_downtime_limit(), 100ms);
 }
 
+TEST_F(MemoryConvergenceTest, RefusesAPassThatStopsAdvancing) {
+  progress_.remaining_bytes = kGiB;
+  for (int sample_index = 0; sample_index < 600; ++sample_index) {
+    progress_.copied_bytes += sample_index % 100 == 0 ? kBlockSize : 0;
+    ASSERT_OK(convergence_.record_progress(progress_, now_ += 100ms));
+  }
+  const Result<> result = convergence_.record_progress(progress_, now_ += 100ms);
+  ASSERT_TRUE(sim::check_error(result, ErrorCode::kLimitExceeded));
+  EXPECT_THAT(result.error().message, testing::HasSubstr("no progress for 10s: copied=24KiB"));
+}
+
 TEST_F(MemoryConvergenceTest, RefusesOnlyOnceTheThrottleHasStoppedRising) {
   for (const uint64_t percentage : {0, 20, 60, 90}) {
     progress_.throttle_percentage = percentage;

@@ -1,0 +1,162 @@
+// Guests whose requests, disks or bursts could extend the pause or prevent the migration, and the reported
+// pause.
+
+#include "tests/simulation/fleet/test_fleet.h"
+
+namespace handoff::sim {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr uint64_t kStorageBytesPerSecond = 16 * kMiB;
+const FleetConfig kSlowDevices{.cache = {.capacity_bytes = 32 * kMiB},
+                               .storage = {.device_bytes_per_second = kStorageBytesPerSecond}};
+
+GuestOptions make_deep_queue_options(double read_share, bool can_repeat_requests) {
+  return {.has_base_image = false,
+          .region_size = 16 * kMiB,
+          .queue_depth = 64,
+          .max_request_size = kMiB,
+          .max_request_interval = 1ms,
+          .flush_share = 0,
+          .read_share = read_share,
+          .discard_share = 0,
+          .fua_share = 0,
+          .reads_while_stopped = false,
+          .can_repeat_requests = can_repeat_requests};
+}
+
+void expect_short_pause(const wire::MigrationStatus& status) {
+  EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_COMPLETED)) << status.reason();
+  EXPECT_LT(Duration(status.pause_ns()), 150ms);
+}
+
+// Each read of a server takes 100 ms or more, and the cache keeps almost nothing.
+class SlowReadTest : public testing::Test, protected TestFleet {
+ protected:
+  SlowReadTest() : TestFleet({.cache = {.capacity_bytes = 256 * kKiB}}) {}
+
+  void slow_down_reads() {
+    for (Node* server : storage.get_nodes()) {
+      server->get_disk().get_options().read_latency = 400ms;
+    }
+  }
+
+  VmOracle& create_reader(bool can_repeat_requests) {
+    VmOracle& vm = create_vm(0, {.region_size = 2 * kMiB,
+                                 .queue_depth = 32,
+                                 .max_request_size = 64 * kKiB,
+                                 .max_request_interval = 1ms,
+                                 .flush_share = 0,
+                                 .read_share = 0,
+                                 .discard_share = 0,
+                                 .fua_share = 0,
+                                 .reads_while_stopped = false,
+                                 .can_repeat_requests = can_repeat_requests});
+    simulation.run_for(100ms);
+    vm.options.read_share = 1;
+    simulation.run_for(100ms);
+    slow_down_reads();
+    simulation.run_for(1s);
+    return vm;
+  }
+};
+
+TEST_F(SlowReadTest, GuestThatCanRepeatItsReadsMigrates) {
+  expect_short_pause(migrate_to(create_reader(/*can_repeat_requests=*/true), destination));
+  EXPECT_OK(get_verdict());
+}
+
+TEST_F(SlowReadTest, GuestThatCannotRepeatItsReadsIsRefusedWithoutAPause) {
+  const wire::MigrationStatus status = migrate_to(create_reader(/*can_repeat_requests=*/false), destination);
+  EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_REFUSED));
+  EXPECT_THAT(status.reason(), HasSubstr("the pause would approach its deadline"));
+  EXPECT_EQ(status.pause_ns(), 0);
+}
+
+TEST_F(SlowReadTest, TransferDoesNotWaitForARead) {
+  create_disk(kDiskName, kGiB, /*has_base_image=*/false);
+  DiskClient client = connect(attach_disk(source));
+  ASSERT_OK(client.write_blocks(0, 'a', 256));
+  ASSERT_OK(client.flush());
+  for (Node* server : storage.get_nodes()) {
+    server->get_disk().get_options().read_latency = 3s;
+  }
+  EXPECT_ERROR(client.read_block(0), ErrorCode::kTimeout);
+
+  expect_short_pause(get_value(run(start_transfer(kDiskName, destination.get_name()))).status());
+}
+
+TEST(PauseTest, DeepWriteQueueAddsNothingToThePause) {
+  TestFleet fleet(kSlowDevices);
+  VmOracle& vm = fleet.create_vm(0, make_deep_queue_options(0, /*can_repeat_requests=*/true));
+  fleet.simulation.run_for(200ms);
+
+  expect_short_pause(fleet.migrate_to(vm, fleet.destination));
+  EXPECT_OK(fleet.get_verdict());
+}
+
+TEST(PauseTest, GuestThatWritesToManyDisksIsAdmitted) {
+  TestFleet fleet({.storage = {.disk = {.sync_latency = 10ms}}});
+  VmOracle& vm = fleet.create_vm(0, {.disk_count = 16,
+                                     .has_base_image = false,
+                                     .queue_depth = 8,
+                                     .max_request_size = kBlockSize,
+                                     .max_request_interval = 8ms,
+                                     .flush_share = 0,
+                                     .read_share = 0,
+                                     .discard_share = 0,
+                                     .fua_share = 0});
+
+  expect_short_pause(fleet.migrate_to(vm, fleet.destination));
+}
+
+// The burst takes twice the converge timeout to write back, and is smaller than the initial backlog.
+TEST(PauseTest, BurstDuringConvergenceOnlyDelaysATransfer) {
+  TestFleet fleet({.cache = {.capacity_bytes = 64 * kMiB}});
+  fleet.create_disk(kDiskName, kGiB, /*has_base_image=*/false);
+  DiskClient client = fleet.connect(fleet.attach_disk(fleet.source));
+  ASSERT_OK(client.write_blocks(0, 'a', 20 * kMiB / kBlockSize));
+  wire::MigrationOptions options;
+  options.set_max_bytes_per_second(4 * kMiB);
+  options.set_converge_timeout_ns(Duration(2s).count());
+  const Future<Result<v1::Migration>> transfer;
+  TaskScope scope;
+  fleet.get_operator_node().call([&] {
+    scope.spawn([&]() -> Task<> {
+      transfer.set_value(co_await fleet.start_transfer(kDiskName, fleet.destination.get_name(), options));
+    });
+  });
+  fleet.simulation.run_for(4500ms);
+  ASSERT_OK(client.write_blocks(32 * kMiB / kBlockSize, 'b', 16 * kMiB / kBlockSize));
+
+  expect_short_pause(fleet.run(transfer.wait()).value().status());
+}
+
+// The source learns from storage that the handoff has completed, long before the guest runs.
+TEST(PauseTest, ReportedPauseIncludesASlowResumeAfterTheCommit) {
+  TestFleet fleet;
+  VmOracle& vm = fleet.create_vm(0, {.incoming_resume_duration = 6s});
+
+  const wire::MigrationStatus status = fleet.migrate_to(vm, fleet.destination);
+  EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
+  EXPECT_NEAR(to_seconds(Duration(status.pause_ns())), 6, 0.1);
+  EXPECT_TRUE(fleet.is_served_on(vm, fleet.destination));
+}
+
+TEST(PauseTest, ReportedPauseOfAnAbortEndsWhenTheGuestRuns) {
+  TestFleet fleet;
+  VmOracle& vm = fleet.create_vm(0);
+  const uint64_t migration_id = fleet.hold_migration(vm, wire::MIGRATION_PHASE_ACQUIRE, 20ms);
+  fleet.storage.get_node(0).freeze();
+  fleet.storage.get_node(1).freeze();
+  fleet.simulation.run_for(2s);
+  fleet.end_faults();
+
+  const wire::MigrationStatus status = fleet.finish_migration(migration_id);
+  EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_ABORTED));
+  EXPECT_NEAR(to_milliseconds(Duration(status.pause_ns())), 270, 5);
+}
+
+}  // namespace
+}  // namespace handoff::sim
