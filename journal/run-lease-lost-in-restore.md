@@ -8,6 +8,9 @@ timeout of 5 s, and was then cut off. Its replacement booted while the lease las
 
 **Fix.** Each report has the time left of the host's longest lease, and the controller waits for that too.
 
+**Failed attempt.** The first version read the clock twice. With a real clock, an ended lease had a negative remainder, which the controller
+took for a day, so it restarted no VM. The simulated clock hid that; the host crashes of `test_qemu_migration_faults.py` show it.
+
 **Limit.** For a host that never reports after a restore, the controller knows only the durations in the backup and its own options.
 
 **Test.** In `run_lease_test.cc`: `HostReportsALeaseWhoseDurationARestoreHasLost`.

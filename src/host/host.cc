@@ -299,8 +299,9 @@ Task<Result<wire::HostStatus>> Host::collect_status() {
   identity_.set_status_sequence(identity_.status_sequence() + 1);
   wire::HostStatus total = identity_;
   total.set_cluster_id(directory_.get_cluster_id());
-  total.set_time_ns(get_time().time_since_epoch().count());
-  total.set_run_lease_remaining_ns((std::max(run_lease_end_time_, get_time()) - get_time()).count());
+  const TimePoint now = get_time();
+  total.set_time_ns(now.time_since_epoch().count());
+  total.set_run_lease_remaining_ns((std::max(run_lease_end_time_, now) - now).count());
   options_.add_driver_status(total);
   const auto collect = [](HostShard& shard) -> Task<Result<wire::HostStatus>> {
     wire::HostStatus status;
