@@ -88,7 +88,7 @@ TEST_P(RandomRunLeaseTest, AtMostOneGuestOfAVmExecutes) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomRunLeaseTest, testing::Range<uint64_t>(0, 20));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomRunLeaseTest, testing::Range<uint64_t>(0, 300));
 
 }  // namespace
 }  // namespace handoff::sim
