@@ -19,7 +19,7 @@ struct BootRecord {
 using BootRecordOpener =
     std::function<Result<std::shared_ptr<BootRecord>>(uint64_t server_id, size_t shard_index)>;
 
-// Maps a POSIX shared memory object.
+// Maps a POSIX shared memory object. One that was restored from a copy vouches for no start.
 Result<std::shared_ptr<BootRecord>> open_shared_boot_record(uint64_t server_id, size_t shard_index);
 
 }  // namespace handoff::storage

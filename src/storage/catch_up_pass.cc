@@ -4,6 +4,7 @@
 #include "common/ranges.h"
 #include "io/combinators.h"
 #include "storage/exported_tail.h"
+#include "storage/lost_writes.h"
 #include "storage/peer_methods.h"
 #include "storage/record_codec.h"
 
@@ -23,7 +24,7 @@ Task<Result<>> CatchUpPass::begin_export() {
   snapshot_ = std::move(reply.message);
   const AppliedHistory history{wire::decode_position(snapshot_.committed()),
                                wire::decode_positions(snapshot_.epoch_ends())};
-  discard_forked_data(history);
+  CO_RETURN_IF_ERROR(co_await discard_forked_data(history));
   // The copy replaces the tail, which may hold the last intact copy of a committed record.
   const auto& tail = replica_.get_log().tail;
   const auto last_committed = std::find_if(tail.rbegin(), tail.rend(), [&](const auto& record) {
@@ -229,10 +230,15 @@ void CatchUpPass::store_cursor(uint64_t offset) {
   }
 }
 
-void CatchUpPass::discard_forked_data(const AppliedHistory& history) {
+Task<Result<>> CatchUpPass::discard_forked_data(const AppliedHistory& history) {
   const wire::Position applied = replica_.get_log().applied;
   // A finished copy, too, may have versions that are newer than its position.
   const wire::Position copied = std::max(applied, get_stored_source_position());
+  // After an undetected rollback of another member, this is the only copy of flushed writes.
+  if (history.excludes_position(applied)) {
+    CO_ASSIGN_OR_RETURN(const std::string path, co_await save_lost_writes(context_, log_id_, history));
+    log_error("saved the writes that a later epoch lost: log_id={} path={}", log_id_, path);
+  }
   if (history.excludes_position(applied) || history.excludes_position(copied)) {
     log_error(
         "replica has applied records that a later epoch lost, and is copied anew: log_id={} position=({}, "
@@ -247,6 +253,7 @@ void CatchUpPass::discard_forked_data(const AppliedHistory& history) {
         log_id_, applied.epoch, applied.sequence, source_.name());
     replica_.discard_data();
   }
+  co_return {};
 }
 
 wire::Position CatchUpPass::get_stored_source_position() const {

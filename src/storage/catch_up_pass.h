@@ -38,7 +38,7 @@ class CatchUpPass {
   Task<Result<>> save_cursor(uint64_t offset);
   void store_cursor(uint64_t offset);
   // Empties the replica unless `history` includes all that it has applied or partly copied.
-  void discard_forked_data(const AppliedHistory& history);
+  Task<Result<>> discard_forked_data(const AppliedHistory& history);
   // Must precede the write of `page`, which the source has read at `position` or before.
   void record_source_position(const engine::ExtentData& page, const wire::LogPosition& position);
   wire::Position get_stored_source_position() const;

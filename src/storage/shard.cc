@@ -102,7 +102,7 @@ Shard::Shard(Runtime& runtime, ShardLocation location, std::unique_ptr<FileSyste
       file_system_(std::move(file_system)),
       engine_(std::move(engine)),
       history_(std::move(history)),
-      context_{runtime, *engine_, location_.identity.server_id(), history_} {
+      context_{runtime, *engine_, location_.identity.server_id(), history_, location_.directory} {
   register_handlers();
   scope_.spawn([this]() -> Task<> { failure_.set_value(co_await engine_->wait_for_fault()); });
 }

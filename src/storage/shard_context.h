@@ -43,6 +43,7 @@ struct ShardContext {
   engine::Engine& engine;
   uint64_t server_id;
   const ShardHistory& history;
+  const std::string& directory;
   rpc::ClientPool peers{runtime};
   LeaseTable leases{runtime};
   CreditScheduler credits{};

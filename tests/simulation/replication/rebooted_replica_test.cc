@@ -145,6 +145,32 @@ TEST_F(RebootedReplicaTest, ReleaseCarriesTheWitnessesOfTheFinalFlush) {
   EXPECT_EQ(storage.probe_replica(0, get_data_log().log_id()).value().status(), wire::LOG_STATUS_QUARANTINED);
 }
 
+// A snapshot of a machine's memory includes its boot records with all their metadata.
+TEST_F(RebootedReplicaTest, TakeoverAfterTheRollbackOfAMachineWithItsMemoryKeepsAFlushedWrite) {
+  sim::Node& server = storage.get_node(0);
+  storage.get_node(2).kill();
+  const auto record = storage.get_options(0)
+                          .open_boot_record(storage.get_server(0).server_id(), get_data_log().log_id() % 2)
+                          .value();
+  const uint64_t snapshot_counter = record->durable_counter;
+  const sim::DiskSnapshot snapshot = server.get_disk().take_snapshot();
+  ASSERT_OK(first.write_block(0, 2));
+  crash_host(first);
+  storage.get_node(1).freeze();
+  server.kill();
+  server.get_disk().restore_snapshot(snapshot);
+  record->durable_counter = snapshot_counter;
+  storage.get_node(2).restart();
+  storage.restart_server(0);
+  storage.wait_until_serving(2);
+
+  if (!acquire_group(second, wire::OPEN_MODE_TAKEOVER)) {
+    storage.get_node(1).thaw();
+    ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
+  }
+  EXPECT_KNOWN_BUG("rollback_with_boot_record", "read_block", EXPECT_EQ(second.read_block(0).value(), 2));
+}
+
 TEST_F(RebootedReplicaTest, DetachedDiskCanBeAttachedOnTwoServersAfterAReboot) {
   ASSERT_OK(first.run(first.group->detach()));
   storage.get_node(2).kill();

@@ -5,6 +5,8 @@
 #include <filesystem>
 #include <fstream>
 #include <random>
+#include <sstream>
+#include <thread>
 
 #include "io/uring/shard_group.h"
 #include "protocol/membership.h"
@@ -96,6 +98,37 @@ TEST(BootRecordTest, OutlivesItsMapping) {
   ASSERT_TRUE(std::filesystem::remove(path));
   EXPECT_EQ(open_shared_boot_record(server_id, 0).value()->durable_counter, 0U);
   std::filesystem::remove(path);
+}
+
+class RestoredBootRecordTest : public testing::Test {
+ protected:
+  ~RestoredBootRecordTest() override { std::filesystem::remove(path); }
+
+  uint64_t read_start_id() const { return open_shared_boot_record(server_id, 0).value()->start_id; }
+  void write_file(const std::string& contents) const { std::ofstream(path, std::ios::binary) << contents; }
+
+  const uint64_t server_id = std::random_device()();
+  const std::string path = fmt::format("/dev/shm/handoff-storage-{:016x}-0", server_id);
+};
+
+TEST_F(RestoredBootRecordTest, CopyOfTheFileVouchesForNothing) {
+  open_shared_boot_record(server_id, 0).value()->start_id = 7;
+  ASSERT_EQ(read_start_id(), 7U);
+  std::ostringstream backup;
+  backup << std::ifstream(path, std::ios::binary).rdbuf();
+  // Longer than the granularity of file times.
+  std::this_thread::sleep_for(20ms);
+  write_file(backup.str());
+
+  EXPECT_EQ(read_start_id(), 0U);
+}
+
+TEST_F(RestoredBootRecordTest, RecordOfAnEarlierReleaseStillVouches) {
+  const std::array<uint64_t, 2> fields{7, 9};
+  write_file({reinterpret_cast<const char*>(fields.data()), sizeof(fields)});
+
+  EXPECT_EQ(read_start_id(), 7U);
+  EXPECT_EQ(read_start_id(), 7U);
 }
 
 }  // namespace
