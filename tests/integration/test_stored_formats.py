@@ -1,4 +1,4 @@
-"""A cluster directory that release 0.1.0 wrote must open whole.
+"""A cluster directory that an earlier release wrote must open whole.
 
 To write the archive of another release, run this in tests/:
   HANDOFF_BUILD_DIR=RELEASE_BUILD PYTHONPATH=. python3 integration/test_stored_formats.py ARCHIVE.tar.xz
@@ -14,11 +14,12 @@ import tempfile
 from pathlib import Path
 from urllib.parse import unquote
 
+import pytest
+
 from harness.cluster import Cluster
 from harness.nbd_client import connect_to_export
 from harness.polling import wait_until
 
-ARCHIVE_PATH = Path(__file__).parent / "data/cluster-0.1.0.tar.xz"
 SECTOR_SIZE = 512
 SECTOR_COUNT = 2048
 # (first sector, sector count, version). Version 0 is a discard.
@@ -52,8 +53,12 @@ def send_writes(export, writes):
 
 @contextlib.contextmanager
 def isolate_cluster(cluster):
-    """Gives the cluster its own loopback and /dev/shm, because the archive fixes its ports and server IDs."""
-    script = "ip link set lo up && mount -t tmpfs tmpfs /dev/shm && echo && cat"
+    """Gives the cluster its own loopback and /dev/shm, because the archive fixes its ports and server IDs.
+
+    It also gets a new boot ID. In the same boot, a host refuses to resume in another socket directory.
+    """
+    script = """cd /proc/sys/kernel/random && ip link set lo up && mount -t tmpfs tmpfs /dev/shm &&
+                cat uuid >/dev/shm/boot_id && mount --bind /dev/shm/boot_id boot_id && echo && cat"""
     arguments = ["unshare", "--map-root-user", "--net", "--mount", "sh", "-c", script]
     with (tempfile.TemporaryDirectory(dir="/tmp") as runtime_directory,
           subprocess.Popen(arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder):
@@ -100,9 +105,10 @@ def write_archive(cluster, archive_path):
             archive.add(cluster.directory / name, name)
 
 
-def extract_archive(cluster):
+def extract_archive(cluster, release):
+    archive_path = Path(__file__).parent / f"data/cluster-{release}.tar.xz"
     cluster.directory.mkdir(mode=0o700)
-    subprocess.run(["tar", "--no-same-owner", "-xf", ARCHIVE_PATH, "-C", cluster.directory], check=True)
+    subprocess.run(["tar", "--no-same-owner", "-xf", archive_path, "-C", cluster.directory], check=True)
     # The ID selects the processes that `cluster down` kills, so concurrent tests must not share it.
     cluster.state_path.write_text(
         re.sub(r'cluster_id: "\w+"', f'cluster_id: "{secrets.token_hex(8)}"', cluster.state_path.read_text()))
@@ -114,9 +120,10 @@ def read_disk(cluster, name):
     return path.read_bytes()
 
 
-def test_the_records_and_data_of_the_first_release_open_whole(make_cluster):
+@pytest.mark.parametrize("release", ["0.1.0", "3101ec1"])
+def test_the_records_and_data_of_a_release_open_whole(make_cluster, release):
     cluster = make_cluster()
-    extract_archive(cluster)
+    extract_archive(cluster, release)
     with isolate_cluster(cluster):
         cluster.start()
         assert cluster.list_cordoned_hosts() == ["host-1"]

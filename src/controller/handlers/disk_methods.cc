@@ -49,7 +49,7 @@ Result<uint64_t> validate_new_disk(Inventory& inventory, const v1::CreateDiskReq
   }
   const uint64_t size = request.size() == 0 ? base_size : request.size();
   if (size == 0 || size % kSectorSize != 0 || size > kMaxDiskSize) {
-    return make_error(ErrorCode::kInvalidArgument,
+    return make_error(size > kMaxDiskSize ? ErrorCode::kLimitExceeded : ErrorCode::kInvalidArgument,
                       "the size of a disk must be a positive multiple of {}, up to {}: size={}", kSectorSize,
                       format_size(kMaxDiskSize), size);
   }
@@ -131,8 +131,8 @@ Task<Result<wire::OpenMode>> select_attach_mode(Term& term, Group& group,
   }
   if (request.mode() == v1::ATTACH_MODE_INCOMING && request.host() != record.owner().host() &&
       request.host() != record.opening_host()) {
-    CO_RETURN_IF_ERROR(
-        check_limit("incoming_export_count", record.incoming_size() + 1, kMaxIncomingExportCount));
+    CO_RETURN_IF_ERROR(check_limit("incoming_export_count", record.incoming_size() + 1,
+                                   kMaxIncomingExportCount, ErrorCode::kLimitExceeded));
     co_return wire::OPEN_MODE_INCOMING;
   }
   if (is_attached(record)) {

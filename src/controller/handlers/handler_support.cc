@@ -2,9 +2,9 @@
 
 namespace handoff::controller {
 
-Result<> check_limit(std::string_view field, uint64_t value, uint64_t max_value) {
+Result<> check_limit(std::string_view field, uint64_t value, uint64_t max_value, ErrorCode code) {
   if (value > max_value) {
-    return make_error(ErrorCode::kInvalidArgument, "{}={} exceeds the limit of {}", field, value, max_value);
+    return make_error(code, "{}={} exceeds the limit of {}", field, value, max_value);
   }
   return {};
 }

@@ -31,7 +31,9 @@ inline TimePoint get_wait_deadline(const v1::OperationRequest& request) {
 }
 
 // Fails with kInvalidArgument, naming `field`, if value exceeds max_value.
-Result<> check_limit(std::string_view field, uint64_t value, uint64_t max_value);
+// `code` is kLimitExceeded for a size or a count of objects.
+Result<> check_limit(std::string_view field, uint64_t value, uint64_t max_value,
+                     ErrorCode code = ErrorCode::kInvalidArgument);
 Result<> validate_migration_options(const wire::MigrationOptions& options);
 
 // Fails if the request's optional `host` field names no host.

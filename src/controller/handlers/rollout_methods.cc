@@ -48,7 +48,8 @@ Result<v1::Rollout> put_rollout(Term& term, const v1::PutRolloutRequest& request
   RETURN_IF_ERROR(check_limit("lease_duration_ns", request.lease_duration_ns(), kMaxLeaseDuration.count()));
   auto& rollouts = term.inventory.rollouts;
   const bool is_new = !rollouts.contains(update.name());
-  RETURN_IF_ERROR(check_limit("rollout_count", rollouts.size() + (is_new ? 1 : 0), kMaxRolloutCount));
+  RETURN_IF_ERROR(check_limit("rollout_count", rollouts.size() + (is_new ? 1 : 0), kMaxRolloutCount,
+                              ErrorCode::kLimitExceeded));
   if (is_new && update.start_time_ns() != 0 &&
       std::ranges::count(term.inventory.cluster.deleted_rollout_start_times_ns(), update.start_time_ns()) >
           0) {

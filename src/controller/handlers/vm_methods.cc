@@ -41,8 +41,9 @@ Result<stored::Group> make_vm_record(Term& term, const v1::CreateVmRequest& requ
   record.set_preferred_host(request.host());
   record.set_create_time_ns(term.context.get_wall_time_ns());
   RETURN_IF_ERROR(term.groups.validate_new_group(record));
-  RETURN_IF_ERROR(check_limit("vcpu_count", spec.vcpu_count(), kMaxVcpuCount));
-  RETURN_IF_ERROR(check_limit("memory_bytes", spec.memory_bytes(), kMaxMemorySize));
+  RETURN_IF_ERROR(check_limit("vcpu_count", spec.vcpu_count(), kMaxVcpuCount, ErrorCode::kLimitExceeded));
+  RETURN_IF_ERROR(
+      check_limit("memory_bytes", spec.memory_bytes(), kMaxMemorySize, ErrorCode::kLimitExceeded));
   if (spec.driver_case() == wire::VmSpec::DRIVER_NOT_SET) {
     return make_error(ErrorCode::kInvalidArgument, "vm {} has no driver", spec.name());
   }

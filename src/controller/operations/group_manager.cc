@@ -327,9 +327,10 @@ Result<> GroupManager::validate_new_group(const stored::Group& record) const {
   const std::set<std::string> disk_names(record.disks().begin(), record.disks().end());
   if (disk_names.empty() || disk_names.size() > wire::kMaxDisksPerGroup ||
       std::ssize(disk_names) != record.disks_size()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "a VM needs 1 to {} distinct disks: disk_count={} distinct_count={}",
-                      wire::kMaxDisksPerGroup, record.disks_size(), disk_names.size());
+    return make_error(
+        disk_names.size() > wire::kMaxDisksPerGroup ? ErrorCode::kLimitExceeded : ErrorCode::kInvalidArgument,
+        "a VM needs 1 to {} distinct disks: disk_count={} distinct_count={}", wire::kMaxDisksPerGroup,
+        record.disks_size(), disk_names.size());
   }
   if (record.has_vm()) {
     RETURN_IF_ERROR(validate_name("vm", record.vm().name()));

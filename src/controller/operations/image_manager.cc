@@ -81,8 +81,9 @@ ImageManager::ImageManager(const Context& context, LogManager& logs)
 Result<stored::Image*> ImageManager::allocate_image(const v1::ImageHeader& header) {
   RETURN_IF_ERROR(validate_name("image", header.name()));
   if (header.size() == 0 || header.size() > kMaxDiskSize) {
-    return make_error(ErrorCode::kInvalidArgument, "the size of an image must be 1 byte to {}: size={}",
-                      format_size(kMaxDiskSize), header.size());
+    return make_error(header.size() == 0 ? ErrorCode::kInvalidArgument : ErrorCode::kLimitExceeded,
+                      "the size of an image must be 1 byte to {}: size={}", format_size(kMaxDiskSize),
+                      header.size());
   }
   if (inventory_.find_image(header.name())) {
     return make_error(ErrorCode::kAlreadyExists, "image {} already exists", header.name());

@@ -93,6 +93,13 @@ TEST_F(VmTest, RefusedCreationLeavesNoVm) {
   EXPECT_TRUE(is_refused("CreateVm", request + "host: 'host-9'", kNotFound, "host-9"));
   EXPECT_TRUE(is_refused("CreateVm", request + "disks: 'd'", kInvalidArgument, "distinct"));
   EXPECT_TRUE(is_refused("CreateVm", "spec { name: 'vm' } disks: 'd'", kInvalidArgument, "driver"));
+  EXPECT_TRUE(is_refused("CreateVm", "spec { name: 'vm' vcpu_count: 1025 } disks: 'd'", kLimitExceeded,
+                         "vcpu_count"));
+  std::string disks;
+  for (int index = 0; index < 17; ++index) {
+    disks += fmt::format("disks: 'd{}' ", index);
+  }
+  EXPECT_TRUE(is_refused("CreateVm", "spec { name: 'vm' } " + disks, kLimitExceeded, "disk_count=17"));
   EXPECT_TRUE(call<v1::VmList>("ListVms").vms().empty());
   EXPECT_EQ(call<v1::Vm>("CreateVm", request + "host: 'host-2'").state(), v1::VM_STATE_RUNNING);
 }

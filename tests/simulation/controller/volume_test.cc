@@ -23,7 +23,7 @@ TEST_F(VolumeTest, RejectsInvalidDisks) {
   EXPECT_TRUE(is_refused("CreateDisk", "name: '../e' size: 512", kInvalidArgument, "../e"));
   EXPECT_TRUE(is_refused("CreateDisk", "name: 'e'", kInvalidArgument, "size=0"));
   EXPECT_TRUE(is_refused("CreateDisk", "name: 'e' size: 513", kInvalidArgument, "size=513"));
-  EXPECT_TRUE(is_refused("CreateDisk", "name: 'e' size: 17592186044928", kInvalidArgument, "16TiB"));
+  EXPECT_TRUE(is_refused("CreateDisk", "name: 'e' size: 17592186044928", kLimitExceeded, "16TiB"));
   EXPECT_TRUE(
       is_refused("CreateDisk", "name: 'e' size: 512 base_image: 'base'", kInvalidArgument, "smaller"));
   EXPECT_TRUE(is_refused("CreateDisk", "name: 'e' base_image: 'missing'", kNotFound, "missing"));
