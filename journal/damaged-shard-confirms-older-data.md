@@ -1,14 +1,18 @@
-# Open: a damaged shard lets two unconfirmed replicas confirm older data
+# A damaged shard let two unconfirmed replicas confirm older data
 
-**Found by** the search for other cases of [the lost member](returning-member-loses-writes.md), model-run, in the simulation. It has no script.
+**Found by** the search for other cases of [the corrupt last batch](corrupt-last-batch-read-as-old-data.md), model-run, in the simulation. It has no script.
 
-**How it shows.** A write is flushed to two servers, and all three lose power. One of the two has a corrupt last batch, and the other a corrupt index.
-A takeover succeeds without the write, and nothing reports the loss.
+**How it showed.** A write was flushed to two servers, and all three lost power. One of the two had a corrupt last batch, and the other a corrupt index.
+A takeover succeeded without the write, and nothing reported the loss.
 
 **Cause.** A quarantined replica, or a corrupt shard, abstains, and so completes a quorum of unconfirmed ones.
 
-**Not fixed.** Both copies are gone, so only the silence can be removed. Without the abstention, every power loss that damages or rolls back one server
-would need `storage recover --accept-data-loss`, although one server's quarantine is promised to end by itself. A replica that has dropped a batch with a valid
-header could remember that, and refuse to count beside an abstention. That would leave only an unwitnessed rollback.
+**Fix.** An unconfirmed replica stores that its restart dropped a batch with one of its writes. Until it is confirmed, it does not count beside an abstention.
 
-**Tests.** `CorruptLastBatchBesideADamagedShardIsNotReadAsOlderData` in `lost_member_test.cc` is expected to fail.
+**Still open.** An unwitnessed rollback, or a corrupt batch header, leaves no trace on the first server, and has the same result. Both copies are gone, so only the
+silence could be removed. That would make every power loss that damages or rolls back one server need `storage recover --accept-data-loss`, although one server's
+quarantine is promised to end by itself.
+
+**Cost.** Two optional fields. A power loss that tears a write on one server and damages another needs `storage recover` for the logs of that batch.
+
+**Tests.** `DamagedMemberTest` in `lost_member_test.cc`. Its `UnwitnessedRollbackIsNotReadAsOlderData` is expected to fail.

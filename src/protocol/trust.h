@@ -11,26 +11,35 @@ enum class Contribution {
   kNone,
   // It is quarantined, or its shard is corrupt.
   kAbstention,
+  // Unconfirmed, and it has dropped a write that it may have acknowledged.
+  kSuspectVote,
   kUnconfirmedVote,
   kConfirmedVote,
 };
 
 inline Contribution get_vote_contribution(const ReplicaState& state) {
-  return state.trust() == REPLICA_TRUST_CONFIRMED ? Contribution::kConfirmedVote
-                                                  : Contribution::kUnconfirmedVote;
+  if (state.trust() == REPLICA_TRUST_CONFIRMED) {
+    return Contribution::kConfirmedVote;
+  }
+  return state.has_dropped_write() ? Contribution::kSuspectVote : Contribution::kUnconfirmedVote;
 }
 
 // An unconfirmed replica may have forgotten what it shared with one other member, so it completes a quorum
-// only if no member is left out. get_contribution is (const StorageServer&) -> Contribution.
+// only if no member is left out, and a suspect one only if none abstains either. get_contribution is (const
+// StorageServer&) -> Contribution.
 template <typename Function>
 bool has_trusted_quorum(const Membership& membership, Function get_contribution) {
   const auto is_at_least = [&](Contribution minimum) {
     return [&, minimum](const StorageServer& server) { return get_contribution(server) >= minimum; };
   };
+  const auto are_all_at_least = [&](Contribution minimum) {
+    return std::ranges::all_of(membership.members(), is_at_least(minimum)) &&
+           std::ranges::all_of(membership.next_members(), is_at_least(minimum));
+  };
   return has_quorum(membership, is_at_least(Contribution::kConfirmedVote)) ||
+         are_all_at_least(Contribution::kSuspectVote) ||
          (has_quorum(membership, is_at_least(Contribution::kUnconfirmedVote)) &&
-          std::ranges::all_of(membership.members(), is_at_least(Contribution::kAbstention)) &&
-          std::ranges::all_of(membership.next_members(), is_at_least(Contribution::kAbstention)));
+          are_all_at_least(Contribution::kAbstention));
 }
 
 }  // namespace handoff::wire

@@ -36,7 +36,7 @@ Failure make_quorum_error(const wire::Membership& membership, const ReplicaRepli
   for (const ReplicaReply& reply : replies) {
     if (const Result<> result = check_response(reply.server, reply.response); !result) {
       causes += "; " + result.error().message;
-    } else if (reply.get_contribution() == wire::Contribution::kUnconfirmedVote) {
+    } else if (reply.get_contribution() != wire::Contribution::kConfirmedVote) {
       causes += fmt::format(
           "; {}: unconfirmed since its restart, and waits for the other replicas or for 'handoff storage "
           "recover'",

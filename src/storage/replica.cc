@@ -65,6 +65,13 @@ void Replica::confirm() {
   }
 }
 
+void Replica::record_dropped_write() {
+  if (!is_tombstone() && get_trust() != wire::REPLICA_TRUST_CONFIRMED) {
+    attributes_.set_has_dropped_write(true);
+    store_attributes();
+  }
+}
+
 void Replica::quarantine(std::string_view cause) {
   log_error("quarantined: log_id={} cause={}", log_id_, cause);
   report_change_to_holder();
@@ -75,6 +82,7 @@ void Replica::quarantine(std::string_view cause) {
 void Replica::set_trust_mark(const TrustMark& mark) {
   *attributes_.mutable_trust_mark() = mark;
   attributes_.clear_is_quarantined();
+  attributes_.clear_has_dropped_write();
 }
 
 wire::ReplicaTrust Replica::compute_trust(const ReplicaAttributes& attributes) const {
@@ -317,6 +325,7 @@ wire::ReplicaState Replica::get_durable_state() const {
   wire::ReplicaState state;
   state.set_promised_epoch(attributes.promised_epoch());
   state.set_trust(compute_trust(attributes));
+  state.set_has_dropped_write(attributes.has_dropped_write());
   state.mutable_holder()->Swap(attributes.mutable_holder());
   state.mutable_membership()->Swap(attributes.mutable_membership());
   *state.mutable_committed() = wire::encode_position(log->applied);

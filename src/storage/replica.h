@@ -29,6 +29,9 @@ class Replica {
   bool is_quarantined() const { return get_trust() == wire::REPLICA_TRUST_QUARANTINED; }
   // For a replica that has everything that it may have acknowledged.
   void confirm();
+  // Lasts until the replica is confirmed. It has no effect on a confirmed one, which has every acknowledged
+  // write.
+  void record_dropped_write();
   // Must precede the loss of acknowledged state. The replica does not vote until it is confirmed.
   void quarantine(std::string_view cause);
   // The next set_membership stores it. An empty mark is trusted only by a shard that has never had a doubt.

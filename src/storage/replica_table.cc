@@ -15,6 +15,9 @@ Result<> ReplicaTable::load_replicas() {
   for (const uint64_t log_id : context_.engine.list_logs(0, std::numeric_limits<size_t>::max())) {
     if (!is_reserved_log_id(log_id)) {
       RETURN_IF_ERROR(add_stored_entry(log_id));
+      if (context_.engine.has_dropped_mutation(log_id)) {
+        find_entry(log_id)->record_dropped_write();
+      }
     }
   }
   // It ends only after an engine fault, which closes the shard.

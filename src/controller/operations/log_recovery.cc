@@ -74,10 +74,14 @@ bool LogRecovery::needs_recovery(const repair::Survey& survey) const {
   if (const auto log = logs_.find_live_log(log_id_); !log || !(*log)->record.is_created()) {
     return log && !wire::has_quorum(membership, has_answered);
   }
-  // The repair reinstates unconfirmed replicas by itself, unless a member that may know more is absent.
-  return !survey.has_trusted_quorum(membership) &&
-         !(survey.has_quorum(membership) &&
-           std::ranges::all_of(wire::list_servers(membership), has_answered));
+  // The repair creates a missing replica by itself, which may complete a trusted quorum.
+  const auto is_missing = [](const repair::ReplicaReply& reply) {
+    return reply.get_contribution() == wire::Contribution::kNone;
+  };
+  const bool can_be_repaired = survey.has_quorum(membership) &&
+                               std::ranges::all_of(wire::list_servers(membership), has_answered) &&
+                               std::ranges::any_of(survey.replies, is_missing);
+  return !survey.has_trusted_quorum(membership) && !can_be_repaired;
 }
 
 Task<> LogRecovery::run_recovery() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "common/threshold.h"
 #include "storage/engine/catalog.h"
 #include "storage/engine/log_writer.h"
@@ -27,6 +29,7 @@ struct Core : Context {
   SegmentPool segments{*this};
   LogWriter writer{*this, segments};
   MapUsageTable map_usage;
+  std::set<uint64_t> torn_log_ids;
 };
 
 // Factors for is_index_backlog_below. Bulk traffic stops first, so that it delays nothing else.

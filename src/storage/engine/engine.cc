@@ -54,6 +54,8 @@ class LogStructuredEngine final : public Engine {
     return log_ids;
   }
 
+  bool has_dropped_mutation(uint64_t log_id) const override { return core_.torn_log_ids.contains(log_id); }
+
   void set_attributes(uint64_t log_id, std::string attributes) override {
     HANDOFF_CHECK(log_id != kBackgroundStreamId, "log_id={} is reserved", log_id);
     logs_.try_emplace(log_id, core_, log_id).first->second.set_attributes(std::move(attributes));

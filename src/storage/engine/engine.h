@@ -46,6 +46,10 @@ class Engine {
   // Returns IDs above after_log_id in ascending order.
   virtual std::vector<uint64_t> list_logs(uint64_t after_log_id, size_t max_count) const = 0;
 
+  // Whether the recovery dropped a mutation of the log with a last batch whose payload failed its checksum.
+  // That batch was torn, or else durable and then corrupted.
+  virtual bool has_dropped_mutation(uint64_t log_id) const = 0;
+
   // Mutations. set_attributes creates the log; for the others, its existence is a precondition.
   virtual void set_attributes(uint64_t log_id, std::string attributes) = 0;
   // Returns kInvalidArgument unless the record is well-formed, within protocol/limits.h and has the next

@@ -82,6 +82,11 @@ class LogReplay {
       checksums.insert(checksums.end(), operation.checksums().begin(), operation.checksums().end());
     }
     if (!verify_blocks(blocks.as_span().subspan(header.get_prefix_size()), checksums)) {
+      for (const format::Operation& operation : batch.list.operations()) {
+        if (!operation.has_rewrite()) {
+          core_.torn_log_ids.insert(operation.log_id());
+        }
+      }
       co_return {};
     }
     // The batch may be readable without being durable, if its sync never ran or failed.

@@ -74,23 +74,54 @@ TEST_F(LostMemberTest, FormerMemberRestoresABlockBeforeItsReplicaIsRemoved) {
   EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
 }
 
-TEST_F(LostMemberTest, CorruptLastBatchBesideADamagedShardIsNotReadAsOlderData) {
-  storage.get_node(members[2]).kill();
-  write_block('b');
-  hosts[0].get_node().cut_power();
-  for (Node* node : storage.get_nodes()) {
-    node->cut_power();
+// Two members have the last write when all lose power, and the shard of the second is damaged.
+class DamagedMemberTest : public LostMemberTest {
+ protected:
+  DamagedMemberTest() {
+    storage.get_node(members[2]).kill();
+    old_snapshot = storage.get_node(members[0]).get_disk().take_snapshot();
+    write_block('b');
+    hosts[0].get_node().cut_power();
+    for (Node* node : storage.get_nodes()) {
+      node->cut_power();
+    }
+    std::ranges::for_each(controllers.get_nodes(), &Node::restart);
+    EXPECT_OK(storage.get_node(members[1])
+                  .get_disk()
+                  .corrupt_byte(get_shard_path(members[1]) + "/index/entries", 0));
   }
-  std::ranges::for_each(controllers.get_nodes(), &Node::restart);
+
+  bool take_over_after_restart() {
+    std::ranges::for_each(storage.get_nodes(), &Node::restart);
+    simulation.run_for(1min);
+    return try_call("AttachDisk", "name: 'data' host: 'host-1' mode: ATTACH_MODE_TAKEOVER").has_value();
+  }
+
+  DiskSnapshot old_snapshot;
+};
+
+TEST_F(DamagedMemberTest, IntactLastBatchNeedsNoOperator) {
+  EXPECT_TRUE(take_over_after_restart());
+  EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
+}
+
+TEST_F(DamagedMemberTest, CorruptLastBatchIsNotReadAsOlderData) {
   ASSERT_GT(storage.get_node(members[0]).get_disk().corrupt_pattern(block), 0);
-  ASSERT_OK(
-      storage.get_node(members[1]).get_disk().corrupt_byte(get_shard_path(members[1]) + "/index/entries", 0));
-  std::ranges::for_each(storage.get_nodes(), &Node::restart);
-  simulation.run_for(1min);
-  EXPECT_KNOWN_BUG(
-      "damaged_shard_confirms_older_data", "the takeover accepted older data",
-      EXPECT_FALSE(try_call("AttachDisk", "name: 'data' host: 'host-1' mode: ATTACH_MODE_TAKEOVER"))
-          << "the takeover accepted older data");
+  EXPECT_FALSE(take_over_after_restart());
+  // The next start no longer sees the batch.
+  EXPECT_FALSE(take_over_after_restart());
+  call_for_server("DeclareStorageServerLost", members[1]);
+  simulation.run_for(20s);
+  const v1::StorageRecovery recovery = recover_storage();
+  ASSERT_EQ(recovery.recovered_log_count(), 1);
+  EXPECT_EQ(recovery.logs(0).data_loss(), v1::DATA_LOSS_POSSIBLE);
+  EXPECT_TRUE(take_over_after_restart());
+}
+
+TEST_F(DamagedMemberTest, UnwitnessedRollbackIsNotReadAsOlderData) {
+  storage.get_node(members[0]).get_disk().restore_snapshot(old_snapshot);
+  EXPECT_KNOWN_BUG("rollback_beside_damaged_shard", "the takeover accepted older data",
+                   EXPECT_FALSE(take_over_after_restart()) << "the takeover accepted older data");
 }
 
 // The parameter is whether the survivor has any record.
