@@ -19,7 +19,7 @@ owner's probe find neither. A fence of the ownership log now has a second round,
 An attach, a takeover and an abort take one more round trip. An etcd restore can still erase the controller's knowledge of a takeover.
 
 **Test.** `RebootedReplicaTest`, `PowerLossTest`, and the guards `vouched_start` and `repeated_fence` of `specs/rollback.pml`. `PowerLossTest`
-replaces a test that required guests to continue in the case that now waits.
+replaces a test that required guests to continue in the case that now waits. Rollbacks now overlap other faults in the fault simulation.
 
 A release also carried no witnesses, so a source that crashed after it took the only evidence of its final flush with it. It now carries them
 (`RebootedReplicaTest.ReleaseCarriesTheWitnessesOfTheFinalFlush`).

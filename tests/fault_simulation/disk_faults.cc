@@ -60,8 +60,6 @@ Task<> roll_back_disk(FaultContext& context) {
 }
 
 // Only the owners and one other replica have seen what the server forgets, and all of them may crash with it.
-// It is exclusive because of the one case that docs/quarantine.md lists as undetectable: a forgotten
-// takeover.
 Task<> roll_back_unwitnessed(FaultContext& context) {
   Damage& damage = *co_await add_damage(context);
   Node& node = context.get_node(damage);
@@ -185,12 +183,9 @@ Task<Damage*> add_damage(FaultContext& context) {
 std::vector<FaultKind> list_disk_faults() {
   return {
       {.name = "wipe", .inject = wipe_disk},
-      {.name = "rollback", .inject = roll_back_disk, .is_exclusive = true},
+      {.name = "rollback", .inject = roll_back_disk},
       {.name = "failed_sync", .inject = fail_sync},
-      {.name = "unwitnessed_rollback",
-       .inject = roll_back_unwitnessed,
-       .may_restart_vms = true,
-       .is_exclusive = true},
+      {.name = "unwitnessed_rollback", .inject = roll_back_unwitnessed, .may_restart_vms = true},
       {.name = "damaged_shard", .inject = damage_shard},
       {.name = "failed_devices", .inject = fail_devices},
       {.name = "corruption", .inject = corrupt_sectors},

@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "tests/simulation/replication/replication_cluster.h"
 
 namespace handoff::replication {
@@ -45,10 +47,8 @@ class RefusedRecordTest : public testing::Test, protected ReplicationCluster {
 
 TEST_F(RefusedRecordTest, DiscardFreesSpaceAndKeepsItsOrderAmongWrites) {
   const uint64_t last_index = commits.size() - 1;
-  std::vector<uint64_t> discarded_indexes;
-  for (uint64_t index = 0; index < 48; ++index) {
-    discarded_indexes.push_back(index);
-  }
+  std::vector<uint64_t> discarded_indexes(48);
+  std::iota(discarded_indexes.begin(), discarded_indexes.end(), 0);
   discarded_indexes.push_back(last_index);
   const auto discarded = start_discard(discarded_indexes);
   const auto overwritten = first.start_write(0, 1000);
