@@ -14,6 +14,8 @@ from harness.programs import get_program_path, run_program
 OBSERVED_QEMU = Path(__file__).parents[2] / "benchmarks/qemu/observed-qemu.sh"
 # No test depends on how fast a loaded machine completes a switchover.
 LONG_PAUSE_DEADLINE = "30s"
+# Prints "T" on the serial port at each timer interrupt.
+TICKING_BOOT_SECTOR = bytes.fromhex("fb f4 baf803 b054 ee ebf7").ljust(510, b"\0") + b"\x55\xaa"
 
 
 @functools.cache
@@ -39,6 +41,31 @@ def start_qemu_cluster(cluster, *arguments, program=OBSERVED_QEMU, **run_options
     cluster.start("--hosts", 2, "--host-option", f"qemu-program={program}", *arguments, **run_options)
     cluster.run_json("image", "import", "base", get_guest_directory() / "root.img")
     return cluster
+
+
+def boot_sector(cluster, contents, *options, driver="qemu"):
+    cluster.import_image("boot", contents.ljust(1 << 20, b"\0"))
+    cluster.run_json("disk", "create", "root", "--size", "1G", "--base", "boot")
+    cluster.run_json("vm", "create", "vm", "--disk", "root", "--driver", driver, "--memory=32M",
+                     "--host=host-0", *options)
+
+
+def wait_for_state(cluster, name, expected_state):
+    """Returns the VM's reason."""
+    def find_vm():
+        vm = cluster.run_json("vm", "show", name)
+        return vm["state"] == expected_state and vm
+
+    return wait_until(find_vm, f"the VM's state is {expected_state}")["reason"]
+
+
+def wait_for_output(cluster, name):
+    """Waits until the VM's console has grown."""
+    def read_console():
+        return cluster.run_json("vm", "console", name, exit_code=None).get("output", "")
+
+    size = len(wait_until(read_console, "the console has output"))
+    wait_until(lambda: len(read_console()) > size, "the console grows")
 
 
 @dataclass

@@ -76,7 +76,10 @@ Result<Arguments> make_common_arguments(const hypervisor::VmConfig& config,
   add_option(arguments, "-chardev",
              "socket,id=control,server=on,wait=off,path=" + escape_commas(directory.get_monitor_path()));
   add_option(arguments, "-mon", "chardev=control,mode=control");
-  add_option(arguments, "-chardev", fmt::format("ringbuf,id={},size={}", kConsoleDevice, kConsoleSize));
+  const std::string log_option =
+      spec.qemu().uses_libvirt() ? ",logfile=" + escape_commas(directory.get_console_log_path()) : "";
+  add_option(arguments, "-chardev",
+             fmt::format("ringbuf,id={},size={}{}", kConsoleDevice, kConsoleSize, log_option));
   add_option(arguments, "-serial", fmt::format("chardev:{}", kConsoleDevice));
   const wire::QemuBoot& boot = spec.qemu().machine().boot();
   if (boot.host_cpu_digest() == 0) {

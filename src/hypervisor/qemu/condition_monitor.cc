@@ -7,15 +7,36 @@ namespace {
 
 constexpr Duration kUnresponsiveTimeout = 5s;
 
+// A vCPU remembers its panic until a reset. Without Hyper-V's crash registers, only the text of the error
+// shows that.
+Task<Result<bool>> query_panic(QmpClient& monitor) {
+  CO_ASSIGN_OR_RETURN(const Json cpus,
+                      co_await monitor.execute_command("query-cpus-fast", Json::object(), kNoCommandTimeout));
+  for (const Json& cpu : get_array(cpus)) {
+    const Json property{{"path", get_string(cpu, "/qom-path")}, {"property", "crash-information"}};
+    const Result<Json> crash = co_await monitor.execute_command("qom-get", property, kNoCommandTimeout);
+    if (crash || crash.error().message.ends_with("No crash information")) {
+      co_return true;
+    }
+    if (!crash.error().message.ends_with("No crash occurred")) {
+      co_return Failure(crash.error());
+    }
+  }
+  co_return false;
+}
+
 }  // namespace
 
 void ConditionMonitor::handle_event(const Json& event) {
   const std::string name = get_string(event, "/event");
   if (name == "GUEST_PANICKED" || name == "GUEST_CRASHLOADED") {
     has_panicked_ = true;
+    has_started_crash_kernel_ |= name == "GUEST_CRASHLOADED";
     ++fault_count_;
   } else if (name == "RESET") {
     has_panicked_ = false;
+    has_started_crash_kernel_ = false;
+    ++reset_count_;
   } else if (name == "RESUME" || name == "WAKEUP") {
     run_state_ = "running";
   } else if (name == "BLOCK_IO_ERROR" && get_string(event, "/data/action") == "stop") {
@@ -30,9 +51,31 @@ Task<Result<std::string>> ConditionMonitor::update_run_state() {
                       co_await monitor_.execute_command("query-status", Json::object(), kNoCommandTimeout));
   const std::string previous_state = std::exchange(run_state_, get_string(status, "/status"));
   fault_count_ += run_state_ == "internal-error" && run_state_ != previous_state ? 1 : 0;
+  has_new_io_error_ |= run_state_ == "io-error";
   io_error_update_count_ =
       std::exchange(has_new_io_error_, false) ? std::min(io_error_update_count_ + 1, 2) : 0;
   co_return run_state_;
+}
+
+Task<Result<>> ConditionMonitor::refresh_panic_state() {
+  const auto event_counts = std::pair(fault_count_, reset_count_);
+  CO_ASSIGN_OR_RETURN(const bool has_panicked, co_await query_panic(monitor_));
+  // An event meanwhile may be newer than the answer.
+  if (event_counts == std::pair(fault_count_, reset_count_)) {
+    fault_count_ += has_panicked && !has_panicked_ ? 1 : 0;
+    has_panicked_ = has_panicked || has_started_crash_kernel_;
+  }
+  co_return {};
+}
+
+void ConditionMonitor::save_panic_state(GuestState& state) const {
+  state.set_has_panicked(has_panicked_);
+  state.set_has_started_crash_kernel(has_started_crash_kernel_);
+}
+
+void ConditionMonitor::load_panic_state(const GuestState& state) {
+  has_panicked_ = state.has_panicked();
+  has_started_crash_kernel_ = state.has_started_crash_kernel();
 }
 
 void ConditionMonitor::add_condition(wire::GroupStatus& status) const {

@@ -2,6 +2,7 @@
 
 #include "hypervisor/qemu/instance_directory.h"
 #include "hypervisor/qemu/qmp_client.h"
+#include "hypervisor/qemu/state.pb.h"
 #include "protocol/host.pb.h"
 
 namespace handoff::qemu {
@@ -15,10 +16,14 @@ class ConditionMonitor {
   void handle_event(const Json& event);
   // Queries and returns the run state. Call it about once a second.
   Task<Result<std::string>> update_run_state();
+  // For a run state io-error that another query has returned.
+  void record_io_error() { has_new_io_error_ = true; }
+  // Queries whether the guest has panicked, because QEMU drops events while no monitor is connected.
+  Task<Result<>> refresh_panic_state();
   void add_condition(wire::GroupStatus& status) const;
 
-  bool has_panicked() const { return has_panicked_; }
-  void set_panicked(bool has_panicked) { has_panicked_ = has_panicked; }
+  void save_panic_state(GuestState& state) const;
+  void load_panic_state(const GuestState& state);
 
  private:
   std::pair<wire::VmCondition, std::string> get_condition() const;
@@ -27,8 +32,10 @@ class ConditionMonitor {
   InstanceDirectory directory_;
   std::string run_state_;
   bool has_panicked_ = false;
+  bool has_started_crash_kernel_ = false;
+  uint64_t reset_count_ = 0;
   uint64_t fault_count_ = 0;
-  std::string last_io_error_;
+  std::string last_io_error_ = "a disk request keeps failing";
   bool has_new_io_error_ = false;
   // The consecutive updates that followed an I/O error. The driver resumes the guest after each error, so
   // the run state alternates.

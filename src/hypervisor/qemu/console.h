@@ -2,6 +2,7 @@
 
 #include "hypervisor/qemu/qmp_client.h"
 #include "hypervisor/qemu/state.pb.h"
+#include "io/sync.h"
 
 namespace handoff::qemu {
 
@@ -9,6 +10,10 @@ namespace handoff::qemu {
 class Console {
  public:
   explicit Console(QmpClient& monitor) : monitor_(monitor) {}
+
+  // Makes the fetches read the ring buffer's log file, which outlives QEMU, from `offset`.
+  void use_log(std::string path, uint64_t offset);
+  std::optional<uint64_t> get_log_offset() const { return log_offset_; }
 
   // Moves new output from QEMU's ring buffer into the history. QEMU returns each byte only once, so the fetch
   // continues if its caller is cancelled.
@@ -22,10 +27,15 @@ class Console {
 
  private:
   Task<Result<>> read_ring_buffer();
+  Task<Result<>> read_log();
+  void append_output(std::string_view new_output);
 
   QmpClient& monitor_;
   uint64_t start_offset_ = 0;
   std::string output_;
+  std::string log_path_;
+  std::optional<uint64_t> log_offset_;
+  Semaphore log_mutex_{1};
   TaskScope fetches_;
 };
 

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <csignal>
 #include <filesystem>
+#include <fstream>
 
 #include "io/uring/blocking_call.h"
 #include "io/uring/system_call.h"
@@ -15,6 +16,8 @@ namespace handoff::qemu {
 namespace {
 
 constexpr off_t kLogTailSize = 400;
+// QEMU's ShutdownCause guest-shutdown.
+constexpr std::string_view kPowerOffTrace = "qemu_system_shutdown_request reason=6";
 
 }  // namespace
 
@@ -43,6 +46,12 @@ std::string InstanceDirectory::read_log_tail() const {
   std::ranges::replace_if(text, std::not_fn(absl::ascii_isprint), ' ');
   absl::RemoveExtraAsciiWhitespace(&text);
   return text;
+}
+
+bool InstanceDirectory::has_guest_powered_off() const {
+  std::string first_line;
+  std::getline(std::ifstream(get_shutdown_trace_path()), first_line);
+  return first_line.ends_with(kPowerOffTrace);
 }
 
 void InstanceDirectory::kill_process_and_remove_files() const {

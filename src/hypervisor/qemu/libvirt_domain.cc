@@ -21,7 +21,7 @@ constexpr std::string_view kDomainTemplate =
 <title>{name}</title>
 <memory unit="b">{memory_bytes}</memory>
 <vcpu>{vcpu_count}</vcpu>
-<cpu mode="custom" check="none"><model fallback="forbid">{cpu_model}</model></cpu>
+{cpu}
 <os><type arch="x86_64" machine="{machine}">hvm</type></os>
 <features><acpi/></features>
 <on_crash>preserve</on_crash>
@@ -35,6 +35,14 @@ constexpr std::string_view kInterfaceTemplate = R"(
 
 std::string escape_xml(const std::string& text) {
   return absl::StrReplaceAll(text, {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"\"", "&quot;"}});
+}
+
+// libvirt has modes instead of QEMU's models max and host.
+std::string make_cpu_element(const std::string& model) {
+  if (model == "max" || model == "host") {
+    return fmt::format(R"(<cpu mode="{}" check="none"/>)", model == "max" ? "maximum" : "host-passthrough");
+  }
+  return fmt::format(R"(<cpu mode="custom" check="none"><model fallback="forbid">{}</model></cpu>)", model);
 }
 
 // libvirt rounds the RAM size to 1 MiB. QEMU uses the last of repeated options.
@@ -57,6 +65,11 @@ Result<std::string> make_domain_xml(const hypervisor::VmConfig& config, const In
   std::ranges::move(make_memory_override(spec), std::back_inserter(arguments));
   // Hides the domain's UUID, which differs on each host, from the guest.
   arguments.insert(arguments.end(), {"-uuid", "00000000-0000-0000-0000-000000000000"});
+  // Preserves a power-off that happens while handoff-host restarts. QEMU rejects a log path with '%'.
+  if (directory.path.find('%') == std::string::npos) {
+    arguments.insert(arguments.end(),
+                     {"-trace", "qemu_system_shutdown_request", "-D", directory.get_shutdown_trace_path()});
+  }
   std::string argument_elements;
   for (const std::string& argument : arguments) {
     argument_elements += fmt::format("\n<qemu:arg value=\"{}\"/>", escape_xml(argument));
@@ -76,8 +89,9 @@ Result<std::string> make_domain_xml(const hypervisor::VmConfig& config, const In
                      fmt::arg("name", spec.name()),
                      fmt::arg("instance", std::filesystem::path(directory.path).filename().string()),
                      fmt::arg("memory_bytes", spec.memory_bytes()), fmt::arg("vcpu_count", spec.vcpu_count()),
-                     fmt::arg("cpu_model", machine.cpu_model()), fmt::arg("machine", machine.type()),
-                     fmt::arg("interfaces", interfaces), fmt::arg("arguments", argument_elements));
+                     fmt::arg("cpu", make_cpu_element(machine.cpu_model())),
+                     fmt::arg("machine", machine.type()), fmt::arg("interfaces", interfaces),
+                     fmt::arg("arguments", argument_elements));
 }
 
 Task<Result<>> create_domain(FileSystem& file_system, std::string libvirt_uri, std::string xml,

@@ -67,7 +67,10 @@ Result<> Process::detach() {
 }
 
 Task<std::string> Process::wait_for_exit() {
-  const ExitStatus status = (co_await subprocess_->wait_for_exit()).value_or(ExitStatus());
+  ExitStatus status;
+  if (subprocess_) {
+    status = (co_await subprocess_->wait_for_exit()).value_or(ExitStatus());
+  }
   std::string description = "QEMU exited";
   if (status.exit_code) {
     description += fmt::format(" with code {}", *status.exit_code);

@@ -29,7 +29,7 @@ class Process {
   Result<> detach();
 
   const InstanceDirectory& get_directory() const { return directory_; }
-  // Returns the exit status and the last output as text.
+  // Returns the exit status and the last output as text. Without a process, it returns at once.
   Task<std::string> wait_for_exit();
 
  private:

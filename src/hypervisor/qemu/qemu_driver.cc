@@ -64,8 +64,13 @@ class QemuDriver final : public hypervisor::Hypervisor {
                            config.spec.name(), directory_);
     }
     auto process = std::make_unique<Process>(InstanceDirectory{state.instance_directory()});
-    CO_RETURN_IF_ERROR(process->adopt());
-    CO_RETURN_IF_ERROR(process->supervise_now(options_.supervisor_socket_path, config.run_deadline));
+    Result<> adopted = process->adopt();
+    if (adopted) {
+      adopted = process->supervise_now(options_.supervisor_socket_path, config.run_deadline);
+    }
+    if (!adopted) {
+      co_return adopt_if_powered_off(std::move(config), std::move(process), state, adopted.error());
+    }
     const bool is_unrecorded = !config.spec.qemu().machine().has_boot();
     bool is_waiting = true;
     const ScopeExit detach_if_cancelled([&] {
@@ -79,7 +84,9 @@ class QemuDriver final : public hypervisor::Hypervisor {
     }
     Result<uring::ConnectedSocket> socket = co_await connect_to_process(*process);
     is_waiting = false;
-    CO_RETURN_IF_ERROR(socket);
+    if (!socket) {
+      co_return adopt_if_powered_off(std::move(config), std::move(process), state, socket.error());
+    }
     if (is_unrecorded) {
       CO_ASSIGN_OR_RETURN(const auto arguments, read_arguments(process->get_directory()));
       *config.spec.mutable_qemu()->mutable_machine() = parse_machine(support, arguments);
@@ -91,6 +98,22 @@ class QemuDriver final : public hypervisor::Hypervisor {
   }
 
  private:
+  // Returns a VM that has exited, or else adoption_error.
+  Result<std::unique_ptr<VirtualMachine>> adopt_if_powered_off(VmConfig config,
+                                                               std::unique_ptr<Process> process,
+                                                               const DetachedState& state,
+                                                               const Error& adoption_error) {
+    if (!process->get_directory().has_guest_powered_off()) {
+      return Failure(adoption_error);
+    }
+    // Every command fails on a socket without a descriptor.
+    auto vm =
+        std::make_unique<QemuVm>(runtime_.get_network(), std::move(config), std::move(process),
+                                 uring::ConnectedSocket{std::make_shared<uring::Descriptor>(-1), "QEMU"});
+    vm->initialize_powered_off(state);
+    return vm;
+  }
+
   Task<Result<std::unique_ptr<QemuVm>>> start_vm(VmConfig config, bool is_incoming) {
     const InstanceDirectory directory{fmt::format("{}/{:016x}", directory_, runtime_.generate_random())};
     auto process = std::make_unique<Process>(directory);

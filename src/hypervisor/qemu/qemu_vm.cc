@@ -4,10 +4,13 @@
 #include "common/sizes.h"
 #include "common/units.h"
 #include "hypervisor/qemu/command_line.h"
+#include "hypervisor/qemu/disk_reconnection.h"
+#include "hypervisor/qemu/firmware_check.h"
 #include "hypervisor/qemu/machine_selection.h"
 #include "hypervisor/qemu/support_probe.h"
 #include "hypervisor/qemu/write_cache.h"
 #include "io/combinators.h"
+#include "io/uring/blocking_call.h"
 
 namespace handoff::qemu {
 namespace {
@@ -28,6 +31,16 @@ bool has_migration_ended(const std::string& status) {
 
 Duration get_freeze_timeout(const wire::VmSpec& spec) { return kResponseTimeout + 2 * estimate_freeze(spec); }
 
+// A reset changes each of the others into prelaunch.
+bool is_resumable(const std::string& run_state) {
+  return run_state == "paused" || run_state == "io-error" || run_state == "postmigrate" ||
+         run_state == "prelaunch";
+}
+
+std::string format_version(const Json& version) {
+  return fmt::format("{}.{}", get_integer(version, "/qemu/major"), get_integer(version, "/qemu/minor"));
+}
+
 hypervisor::VmExit make_guest_shutdown() {
   return {.is_guest_shutdown = true, .reason = "the guest powered itself off"};
 }
@@ -40,7 +53,7 @@ QemuVm::QemuVm(Network& network, hypervisor::VmConfig config, std::unique_ptr<Pr
       config_(std::move(config)),
       process_(std::move(process)),
       monitor_(std::move(monitor_socket), std::bind_front(&QemuVm::handle_event, this)) {
-  tasks_.spawn([this]() -> Task<> { exit_.set_value({.reason = co_await process_->wait_for_exit()}); });
+  tasks_.spawn(watch_process());
   tasks_.spawn(retry_failed_requests());
 }
 
@@ -54,6 +67,7 @@ Task<Result<>> QemuVm::initialize_new() {
 Task<Result<>> QemuVm::initialize_incoming(bool is_unrecorded) {
   is_source_unrecorded_ = is_unrecorded;
   CO_RETURN_IF_ERROR(co_await initialize_monitor());
+  CO_ASSIGN_OR_RETURN(version_, co_await monitor_.execute_command("query-version"));
   CO_RETURN_IF_ERROR(co_await enable_capabilities(monitor_, {}));
   co_await response_probe_.find_network_device();
   const std::string address = process_->get_directory().get_incoming_memory_address();
@@ -64,25 +78,35 @@ Task<Result<>> QemuVm::initialize_incoming(bool is_unrecorded) {
 
 // Does not wait for QEMU, which may be blocked in a flush until the caller serves the disks.
 void QemuVm::initialize_adopted(const DetachedState& state, bool is_unrecorded) {
-  load_guest_state(state.guest());
-  can_retry_reads_ = state.can_retry_reads();
+  load_detached_state(state);
+  adoption_time_ = get_time();
   abort_.spawn([this, is_unrecorded]() -> Task<> {
     std::ignore = co_await run_command("qmp_capabilities", Json::object(), kNoCommandTimeout);
+    std::ignore = co_await condition_.refresh_panic_state();
     if (is_unrecorded) {
       // An earlier migration may have turned the write caches on.
       std::ignore = co_await reapply_write_cache_modes(monitor_);
     }
     // The previous handoff-host may have stopped before QEMU answered its abort.
     std::ignore = co_await wait_for_migration_end();
-    const std::string status = (co_await query_status("query-status")).value_or("");
-    if (status == "io-error" || status == "postmigrate") {
+    if (is_resumable((co_await query_status("query-status")).value_or(""))) {
       request_failed_.set_value(true);
     }
     tasks_.spawn(watch_guest());
   });
 }
 
-Task<Result<>> QemuVm::initialize_monitor() { return run_command("qmp_capabilities"); }
+void QemuVm::initialize_powered_off(const DetachedState& state) {
+  load_detached_state(state);
+  exit_.set_value(make_guest_shutdown());
+}
+
+Task<Result<>> QemuVm::initialize_monitor() {
+  if (config_.spec.qemu().uses_libvirt()) {
+    console_.use_log(process_->get_directory().get_console_log_path(), 0);
+  }
+  return run_command("qmp_capabilities");
+}
 
 // QEMU chooses when it stops the guest, so the copy starts only after admission.
 Task<Result<>> QemuVm::precopy_memory(hypervisor::PrecopyOptions options) {
@@ -94,12 +118,15 @@ Task<Result<>> QemuVm::precopy_memory(hypervisor::PrecopyOptions options) {
     }
     co_await sleep_for(kInterruptDelay);
   }
+  if (adoption_time_) {
+    co_await wait_for_disk_reconnection(monitor_, *adoption_time_);
+  }
   // libvirt, an upgrade or an adoption can make this process differ from the host's QemuSupport.
-  CO_ASSIGN_OR_RETURN(const Json version,
+  CO_ASSIGN_OR_RETURN(version_,
                       co_await monitor_.execute_command("query-version", Json::object(), kResponseTimeout));
   transfer_ = std::make_unique<MemoryTransfer>(
       monitor_, std::move(options),
-      needs_single_pass(config_.spec.qemu().machine(), needs_memory_padding(version)));
+      needs_single_pass(config_.spec.qemu().machine(), needs_memory_padding(version_)));
   co_return {};
 }
 
@@ -107,6 +134,7 @@ Task<Result<std::string>> QemuVm::stop_for_switchover(Future<TimePoint> stop_tim
   // The first fetch leaves little output for the second, which overlaps QEMU's flush.
   CO_RETURN_IF_ERROR(
       co_await run_with_timeout(console_.fetch_output(), kResponseTimeout, "a command to QEMU"));
+  CO_RETURN_IF_ERROR(co_await prepare_guest_for_copy());
   const Future<Result<>> last_fetch;
   TaskScope scope;
   scope.spawn([&]() -> Task<> {
@@ -121,6 +149,7 @@ Task<Result<std::string>> QemuVm::stop_for_switchover(Future<TimePoint> stop_tim
   CO_ASSIGN_OR_RETURN(const auto write_through_disks, co_await list_write_through_disks(monitor_));
   CO_RETURN_IF_ERROR(co_await last_fetch.wait());
   GuestState state = save_guest_state();
+  state.set_qemu_version(format_version(version_));
   state.mutable_write_through_disks()->Assign(write_through_disks.begin(), write_through_disks.end());
   co_return state.SerializeAsString();
 }
@@ -133,6 +162,7 @@ Task<Result<>> QemuVm::load_state(std::string state) {
   load_guest_state(guest);
   // QEMU exits if it cannot load the stream.
   co_await memory_loaded_.wait();
+  CO_RETURN_IF_ERROR(co_await check_loaded_guest(guest));
   co_await response_probe_.read_initial_count();
   if (is_source_unrecorded_) {
     co_return co_await reapply_write_cache_modes(monitor_);
@@ -205,6 +235,9 @@ Result<std::string> QemuVm::detach() {
   state.set_instance_directory(process_->get_directory().path);
   *state.mutable_guest() = save_guest_state();
   state.set_can_retry_reads(can_retry_reads_);
+  if (const std::optional<uint64_t> offset = console_.get_log_offset()) {
+    state.set_console_log_offset(*offset);
+  }
   return state.SerializeAsString();
 }
 
@@ -236,13 +269,69 @@ Task<Result<std::string>> QemuVm::query_status(std::string command) {
 GuestState QemuVm::save_guest_state() const {
   GuestState state;
   console_.save_history(state);
-  state.set_has_panicked(condition_.has_panicked());
+  condition_.save_panic_state(state);
   return state;
 }
 
 void QemuVm::load_guest_state(const GuestState& state) {
   console_.load_history(state);
-  condition_.set_panicked(state.has_panicked());
+  condition_.load_panic_state(state);
+}
+
+void QemuVm::load_detached_state(const DetachedState& state) {
+  load_guest_state(state.guest());
+  can_retry_reads_ = state.can_retry_reads();
+  if (state.has_console_log_offset()) {
+    console_.use_log(process_->get_directory().get_console_log_path(), state.console_log_offset());
+  }
+}
+
+// libvirt may end QEMU after a power-off whose event this process has not received.
+Task<> QemuVm::watch_process() {
+  hypervisor::VmExit exit{.reason = co_await process_->wait_for_exit()};
+  const auto check_trace = [directory = process_->get_directory()] {
+    return directory.has_guest_powered_off();
+  };
+  if (config_.spec.qemu().uses_libvirt() && co_await uring::call_on_worker(check_trace)) {
+    exit = make_guest_shutdown();
+  }
+  exit_.set_value(std::move(exit));
+}
+
+// Returns while the guest runs, so the transfer receives an event for whatever stops it. A guest that is
+// already stopped would pause for the whole copy, and a suspended one may never run again.
+Task<Result<>> QemuVm::prepare_guest_for_copy() {
+  for (const TimePoint deadline = get_time() + kResponseTimeout;; co_await sleep_for(kInterruptDelay)) {
+    const uint64_t previous_stop_count = stop_count_;
+    CO_ASSIGN_OR_RETURN(
+        const std::string status,
+        co_await run_with_timeout(query_status("query-status"), kResponseTimeout, "a command to QEMU"));
+    if (status == "running" && stop_count_ == previous_stop_count) {
+      co_return {};
+    }
+    if (get_time() > deadline) {
+      co_return make_error(ErrorCode::kLimitExceeded, "the guest has not run for {}: run_state={}",
+                           format_duration(kResponseTimeout), status);
+    }
+    // retry_failed_requests ends an io-error.
+    if (status == "suspended" || (is_resumable(status) && status != "io-error")) {
+      std::ignore = co_await monitor_.execute_command(status == "suspended" ? "system_wakeup" : "cont",
+                                                      Json::object(), kResponseTimeout);
+    }
+  }
+}
+
+// Fails if cont, which follows the point of no return, would not make the guest run.
+Task<Result<>> QemuVm::check_loaded_guest(const GuestState& state) {
+  CO_ASSIGN_OR_RETURN(const std::string status, co_await query_status("query-status"));
+  if (!is_resumable(status)) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "QEMU cannot resume the guest: run_state={}",
+                         status);
+  }
+  if (!config_.spec.qemu().kernel_path().empty() && state.qemu_version() != format_version(version_)) {
+    co_return co_await check_firmware_has_ended(monitor_, config_.spec.memory_bytes());
+  }
+  co_return {};
 }
 
 // Has no deadline, because a failure would destroy a VM that only waits for storage or for a CPU.
@@ -278,7 +367,7 @@ Task<Result<>> QemuVm::wait_for_migration_end() {
 Task<Result<>> QemuVm::ensure_guest_runs() {
   while (true) {
     CO_ASSIGN_OR_RETURN(const std::string status, co_await query_status("query-status"));
-    if (status == "postmigrate" || status == "paused" || status == "io-error") {
+    if (is_resumable(status)) {
       CO_RETURN_IF_ERROR(co_await run_command("cont", Json::object(), kNoCommandTimeout));
     } else if (status == "finish-migrate") {
       co_await sleep_for(kStatusPollInterval);
@@ -301,17 +390,29 @@ Task<> QemuVm::interrupt_blocking_requests(Duration min_delay) {
   }
 }
 
+// Only the run state shows why the guest has stopped: QEMU 10 drops most BLOCK_IO_ERROR events.
 Task<> QemuVm::retry_failed_requests() {
+  // During the memory copy and the pause, only resume may start the guest.
+  const auto may_start_guest = [this] {
+    return !(transfer_ && transfer_->has_started()) && !incoming_stream_;
+  };
   while (true) {
     co_await request_failed_.wait();
     if (!std::exchange(has_interrupted_requests_, false)) {
       co_await sleep_for(kRequestRetryInterval);
     }
-    // During the memory copy and the pause, only resume may start the guest.
-    if (!(transfer_ && transfer_->has_started()) && !incoming_stream_) {
-      request_failed_ = {};
-      TaskScope interrupter;
-      interrupter.spawn(interrupt_blocking_requests(kInterruptDelay));
+    if (!may_start_guest()) {
+      continue;
+    }
+    request_failed_ = {};
+    TaskScope interrupter;
+    interrupter.spawn(interrupt_blocking_requests(kInterruptDelay));
+    const std::string status = (co_await query_status("query-status")).value_or("");
+    if (status == "io-error") {
+      condition_.record_io_error();
+    }
+    // Another monitor client has paused the guest on purpose.
+    if (is_resumable(status) && status != "paused" && may_start_guest()) {
       std::ignore = co_await run_command("cont", Json::object(), kNoCommandTimeout);
     }
   }
@@ -322,6 +423,8 @@ Task<> QemuVm::watch_guest() {
   while (const Result<std::string> run_state = co_await condition_.update_run_state()) {
     if (*run_state == "shutdown") {
       exit_.set_value(make_guest_shutdown());
+    } else if (*run_state == "io-error") {
+      request_failed_.set_value(true);
     }
     std::ignore = co_await console_.fetch_output();
     co_await sleep_for(kWatchInterval);
@@ -333,6 +436,10 @@ void QemuVm::handle_event(const Json& event) {
   log_debug("QEMU event: vm={} event={} status={}", config_.spec.name(), name,
             get_string(event, "/data/status"));
   condition_.handle_event(event);
+  stop_count_ += name == "STOP" || name == "SUSPEND" ? 1 : 0;
+  if (name == "STOP" && !(transfer_ && transfer_->has_started())) {
+    request_failed_.set_value(true);
+  }
   if (name == "SHUTDOWN" && get_string(event, "/data/reason") == "guest-shutdown") {
     exit_.set_value(make_guest_shutdown());
   } else if (name == "BLOCK_IO_ERROR" && get_string(event, "/data/action") == "stop") {

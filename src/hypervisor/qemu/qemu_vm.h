@@ -20,6 +20,8 @@ class QemuVm final : public hypervisor::VirtualMachine {
   // modes of its write caches.
   Task<Result<>> initialize_incoming(bool is_unrecorded);
   void initialize_adopted(const DetachedState& state, bool is_unrecorded);
+  // For a detached guest that has powered itself off, and whose process has ended.
+  void initialize_powered_off(const DetachedState& state);
 
   Task<Result<>> precopy_memory(hypervisor::PrecopyOptions options) override;
   Task<Result<std::string>> stop_for_switchover(Future<TimePoint> stop_time) override;
@@ -47,6 +49,10 @@ class QemuVm final : public hypervisor::VirtualMachine {
   Task<Result<std::string>> query_status(std::string command);
   GuestState save_guest_state() const;
   void load_guest_state(const GuestState& state);
+  void load_detached_state(const DetachedState& state);
+  Task<> watch_process();
+  Task<Result<>> prepare_guest_for_copy();
+  Task<Result<>> check_loaded_guest(const GuestState& state);
   Task<Result<>> abort_migration(bool should_cancel);
   Task<Result<>> wait_for_migration_end();
   Task<Result<>> ensure_guest_runs();
@@ -69,6 +75,12 @@ class QemuVm final : public hypervisor::VirtualMachine {
   Future<bool> memory_loaded_;
   // Set on a source from precopy_memory until resume.
   std::unique_ptr<MemoryTransfer> transfer_;
+  // The answer to query-version, before a handoff.
+  Json version_;
+  std::optional<TimePoint> adoption_time_;
+  // Of the events STOP and SUSPEND.
+  uint64_t stop_count_ = 0;
+  // Set if a failed request may have stopped the guest.
   Future<bool> request_failed_;
   bool can_retry_reads_ = true;
   bool has_interrupted_requests_ = false;

@@ -30,6 +30,25 @@ class ConditionMonitorTest : public testing::Test {
     return status;
   }
 
+  // QEMU lists one vCPU, and answers the query of its crash information with error_text.
+  wire::GroupStatus refresh_panic_state(const std::string& error_text) {
+    const Json cpus{{"id", ++command_count_}, {"return", Json::array({{{"qom-path", "/cpu"}}})}};
+    const Json error{{"id", ++command_count_}, {"error", {{"desc", error_text}}}};
+    std::ignore = simulation_.run([&](Runtime& /*runtime*/) -> Task<Result<>> {
+      TaskScope qemu;
+      qemu.spawn([&]() -> Task<> {
+        for (const Json& response : {cpus, error}) {
+          co_await sleep_for(1s);
+          qemu_writer_.enqueue(Buffer::copy_from(format_json(response) + "\n"));
+        }
+      });
+      co_return co_await condition_.refresh_panic_state();
+    });
+    wire::GroupStatus status;
+    condition_.add_condition(status);
+    return status;
+  }
+
   sim::Simulation simulation_;
   sim::StreamPair streams_ =
       sim::connect_nodes(simulation_.get_default_node(), simulation_.get_default_node());
@@ -46,6 +65,30 @@ TEST_F(ConditionMonitorTest, AnIoErrorIsReportedOnlyWhileItRecurs) {
   EXPECT_EQ(status.vm_condition(), wire::VM_CONDITION_IO_ERROR);
   EXPECT_THAT(status.vm_reason(), HasSubstr("write on disk1 keeps failing: No space left on device"));
   EXPECT_EQ(update_condition("running").vm_condition(), wire::VM_CONDITION_NORMAL);
+}
+
+TEST_F(ConditionMonitorTest, AnIoErrorIsReportedIfQemuDropsItsEvent) {
+  constexpr std::string_view kReadError = R"({"event": "BLOCK_IO_ERROR", "data": {"action": "report"}})";
+  update_condition("io-error", kReadError);
+  const wire::GroupStatus status = update_condition("io-error", kReadError);
+  EXPECT_EQ(status.vm_condition(), wire::VM_CONDITION_IO_ERROR);
+  EXPECT_THAT(status.vm_reason(), HasSubstr("keeps failing"));
+}
+
+TEST_F(ConditionMonitorTest, APanicWithoutAnEventCountsAsOneFault) {
+  EXPECT_EQ(refresh_panic_state("No crash occurred").vm_fault_count(), 0);
+  for (int index = 0; index < 2; ++index) {
+    const wire::GroupStatus status = refresh_panic_state("No crash information");
+    EXPECT_EQ(status.vm_condition(), wire::VM_CONDITION_PANICKED);
+    EXPECT_EQ(status.vm_fault_count(), 1);
+  }
+  EXPECT_EQ(refresh_panic_state("Property not found").vm_condition(), wire::VM_CONDITION_PANICKED);
+  EXPECT_EQ(refresh_panic_state("No crash occurred").vm_condition(), wire::VM_CONDITION_NORMAL);
+}
+
+TEST_F(ConditionMonitorTest, ThePanicOfAGuestWithACrashKernelSurvivesARefresh) {
+  update_condition("running", R"({"event": "GUEST_CRASHLOADED"})");
+  EXPECT_EQ(refresh_panic_state("No crash occurred").vm_condition(), wire::VM_CONDITION_PANICKED);
 }
 
 TEST_F(ConditionMonitorTest, AnErrorOfTheAcceleratorIsReported) {
