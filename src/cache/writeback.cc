@@ -20,7 +20,8 @@ constexpr uint64_t kMinBulkWindowSize = 1 * kMiB;
 // For each log. Flushes may use twice as much, so that background writeback cannot block them.
 constexpr uint64_t kMaxBulkWindowSize = 8 * kMiB;
 constexpr size_t kMaxBulkWindowRecordCount = 32;
-constexpr size_t kMaxDiscardWindowRecordCount = 4 * kMaxBulkWindowRecordCount;
+// For discards behind refused data. With their copies, they stay below the tail limit of storage.
+constexpr size_t kMaxDiscardWindowRecordCount = 16384;
 
 // A guest flush writes the remainder of a log as bulk traffic, so that it cannot starve other guests.
 constexpr int64_t kMaxGuestClassFlushSize = 8 * kMiB;
@@ -147,13 +148,14 @@ bool Writeback::has_window_capacity(size_t log_index, wire::TrafficClass traffic
 
 Task<Result<>> Writeback::prepare_append(size_t log_index, Backlog amount, wire::TrafficClass traffic_class) {
   // A discard must reach the log even if full servers refuse a whole window of data, to free their space.
-  const auto has_capacity = [&] {
-    return amount.byte_count == 0 && logs_[log_index].in_flight_bytes > 0
-               ? logs_[log_index].in_flight.size() < kMaxDiscardWindowRecordCount
-               : has_window_capacity(log_index, traffic_class);
+  const auto can_exceed_window = [&] {
+    return amount.byte_count == 0 && !last_data_credit_ && has_overdue_data(log_index) &&
+           logs_[log_index].in_flight.size() < kMaxDiscardWindowRecordCount;
   };
-  while (status_ && !has_capacity()) {
-    CO_RETURN_IF_ERROR(co_await wait_for_progress(log_index));
+  while (status_ && !has_window_capacity(log_index, traffic_class) && !can_exceed_window()) {
+    if (const Result<> progress = co_await wait_for_progress(log_index); !progress && !can_exceed_window()) {
+      co_return progress;
+    }
   }
   CO_RETURN_IF_ERROR(status_);
   const Result<> credit =

@@ -245,8 +245,15 @@ Task<Result<>> OwnershipGroup::start_recovered_epoch(uint64_t epoch, LogTail own
   std::vector<Task<Result<>>> starts;
   starts.reserve(data_logs_.size());
   for (ReplicatedLog* log : data_logs_) {
-    starts.push_back(log->find_leader() ? log->start_epoch(epoch, std::nullopt).wait()
-                                        : log->recover_and_start_epoch(epoch, straggler_timeout));
+    if (log->find_leader() == nullptr) {
+      starts.push_back(log->recover_and_start_epoch(epoch, straggler_timeout));
+      continue;
+    }
+    // Reads need only a known end of the log, and a full server may never accept the epoch start.
+    const Future<Result<>> start = log->start_epoch(epoch, std::nullopt);
+    if (log->get_replicas().get_read_floor().sequence == 0) {
+      starts.push_back(start.wait());
+    }
   }
   co_return co_await run_all(std::move(starts));
 }
@@ -310,7 +317,7 @@ void OwnershipGroup::check_data_logs() {
     log->find_leader()->check_replica_starts(get_time() - kIdleShardPingInterval);
     has_blocked_discard |= log->find_leader()->has_blocked_discard();
   }
-  if (has_blocked_discard && get_rejecting_epoch() == 0) {
+  if (has_blocked_discard && get_rejecting_epoch() == 0 && is_quorum_reachable()) {
     log_info("starting a new epoch for a discard that waits behind refused writes: group_id={} epoch={}",
              layout_.group_id(), epoch_);
     start_reacquisition(make_election_fence(epoch_));

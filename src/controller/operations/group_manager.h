@@ -52,6 +52,7 @@ class GroupManager {
                               GracePeriods grace_periods = GracePeriods::kApply);
   // Whether the recorded owner answers that it has ended the guest, and is flushing or detaching the disks.
   Task<bool> is_closing(const Group& group);
+  Task<> resolve_unanswered_open(Group& group) { return authority_.resolve_unanswered_open(group); }
 
   void add_standalone_group(const std::string& disk_name);
   // Checks the disk list, and the name and size of the VM.

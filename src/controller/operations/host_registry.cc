@@ -111,6 +111,8 @@ wire::HostReportResponse HostRegistry::make_response(const Host& host, const wir
       response.add_excluded_group_ids(reported.group_id());
     } else if (group && is_only_owner((*group)->record, host.get_name())) {
       response.add_confirmed_group_ids(reported.group_id());
+    } else if (group && (*group)->record.owner().host() == host.get_name() && !(*group)->is_busy()) {
+      reconciler_.request_reconciliation(reported.group_id());
     }
   }
   for (const StorageServer* server : sample_servers(context_.inventory, host.get_name())) {

@@ -376,6 +376,20 @@ Task<Result<>> OwnershipAuthority::adopt_unknown_stop(Group& group) {
                        group.get_name(), is_deleted ? "deleted" : "stopped");
 }
 
+Task<> OwnershipAuthority::resolve_unanswered_open(Group& group) {
+  stored::Group& record = group.record;
+  // A command of the previous leader may be valid until then.
+  if (!record.has_unanswered_open() || !record.has_owner() || !record.opening_host().empty() ||
+      get_time() < term_start_time_ + wire::kCommandLifetime) {
+    co_return;
+  }
+  const auto replies = co_await logs_.probe_log(record.ownership_log_id());
+  if (replies && repair::get_max_promised_epoch(*replies) == record.epoch()) {
+    record.clear_has_unanswered_open();
+    inventory_.save_record(record);
+  }
+}
+
 Task<Result<>> OwnershipAuthority::force_detachment(Group& group, GracePeriods grace_periods) {
   if (group.record.has_unanswered_open()) {
     // HostClient has waited for the expiry of this leader's commands, but not for that of its predecessor's.

@@ -53,6 +53,10 @@ class OwnershipAuthority {
   // Returns the epoch of the latest ownership record.
   Task<Result<uint64_t>> read_owner_epoch(Group& group);
 
+  // Clears has_unanswered_open if storage shows that the open has not fenced the recorded owner, and no
+  // longer can.
+  Task<> resolve_unanswered_open(Group& group);
+
   // Returns the names of the holders of live leases. It changes nothing, and needs no lock.
   Task<Result<std::set<std::string>>> list_lease_holders(const Group& group);
 

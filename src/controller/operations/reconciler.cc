@@ -84,6 +84,10 @@ Task<Result<>> Reconciler::reconcile_group(uint64_t group_id) {
       layout_publisher_.publish_group(group_id);
     }
   });
+  // The flag also explains the owner of a VM that must be stopped.
+  if (!group.record.has_vm() || group.record.should_run()) {
+    co_await groups_.resolve_unanswered_open(group);
+  }
   if (!group.record.has_vm()) {
     co_await groups_.refresh_group(group);
     co_return {};

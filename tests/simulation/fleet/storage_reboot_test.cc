@@ -41,6 +41,21 @@ TEST_P(PowerLossTest, OwnerOnTwoServersWaitsForAControllerOrTheThirdServer) {
   EXPECT_EQ(client.read_block(0).value(), 'a');
 }
 
+TEST_F(StorageRebootTest, OwnerContinuesAfterATakeoverThatNeverReachedItsHost) {
+  create_disk(kDiskName, 64 * kMiB, false);
+  DiskClient client = connect(attach_disk(source));
+  destination.get_node().kill();
+  ASSERT_FALSE(run(start_attach(kDiskName, destination.get_name(), v1::ATTACH_MODE_TAKEOVER)));
+  simulation.run_for(15s);
+  ASSERT_OK(client.write_blocks(0, 'a'));
+  storage.get_node(2).kill();
+  reboot_server(1);
+
+  EXPECT_TRUE(wait_until([&] { return client.flush().has_value(); }, 10s));
+  EXPECT_OK(client.write_blocks(0, 'b'));
+  EXPECT_OK(client.flush());
+}
+
 TEST_F(StorageRebootTest, VmOfACrashedHostRestartsOnTwoServers) {
   const VmOracle& vm = create_vm(0, {.queue_depth = 0, .reads_while_stopped = false});
   storage.get_node(2).kill();

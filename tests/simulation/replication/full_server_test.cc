@@ -24,6 +24,12 @@ class RefusedRecordTest : public testing::Test, protected ReplicationCluster {
     return record_index / 4 * 2 * kBlocksPerSegment + record_index % 4 * kBlocksPerRecord;
   }
 
+  static std::vector<uint64_t> list_first_records(size_t record_count) {
+    std::vector<uint64_t> indexes(record_count);
+    std::iota(indexes.begin(), indexes.end(), 0);
+    return indexes;
+  }
+
   // Record i writes version i + 1.
   void start_next_write() {
     commits.push_back(first.node.call([&] {
@@ -47,8 +53,7 @@ class RefusedRecordTest : public testing::Test, protected ReplicationCluster {
 
 TEST_F(RefusedRecordTest, DiscardFreesSpaceAndKeepsItsOrderAmongWrites) {
   const uint64_t last_index = commits.size() - 1;
-  std::vector<uint64_t> discarded_indexes(48);
-  std::iota(discarded_indexes.begin(), discarded_indexes.end(), 0);
+  std::vector<uint64_t> discarded_indexes = list_first_records(48);
   discarded_indexes.push_back(last_index);
   const auto discarded = start_discard(discarded_indexes);
   const auto overwritten = first.start_write(0, 1000);
@@ -63,6 +68,24 @@ TEST_F(RefusedRecordTest, DiscardFreesSpaceAndKeepsItsOrderAmongWrites) {
   expect_identical_replicas();
 }
 
+TEST_F(RefusedRecordTest, ThousandsOfSmallDiscardsDoNotBlockALargeOne) {
+  for (int count = 0; count < 10'000; ++count) {
+    start_discard({400});
+  }
+  simulation.run_for(3s);
+
+  EXPECT_OK(first.run(start_discard(list_first_records(48)).wait(), 10s));
+}
+
+TEST_F(RefusedRecordTest, DiscardStartsNoEpochWithoutAQuorum) {
+  storage.get_node(1).kill();
+  storage.get_node(2).kill();
+  start_discard({400});
+  simulation.run_for(1500ms);
+
+  EXPECT_TRUE(first.can_serve());
+}
+
 TEST_F(RefusedRecordTest, DiscardThatFreesNothingCostsOneEpoch) {
   const uint64_t epoch = first.group->get_epoch();
   const auto discarded = start_discard({400});
@@ -71,6 +94,26 @@ TEST_F(RefusedRecordTest, DiscardThatFreesNothingCostsOneEpoch) {
   EXPECT_FALSE(discarded.is_ready());
   EXPECT_EQ(first.group->get_epoch(), epoch + 3);
   EXPECT_TRUE(first.can_serve());
+}
+
+// Server 0 is smaller, and lacks committed records that it has no room for.
+class LaggingFullServerTest : public RefusedRecordTest {
+ protected:
+  LaggingFullServerTest() {
+    storage.get_options(0).capacity_bytes = 96 * kMiB;
+    storage.restart_server(0);
+  }
+};
+
+TEST_F(LaggingFullServerTest, ReadsContinueWhileAnEpochStartCannotCommit) {
+  const uint64_t epoch = first.group->get_epoch();
+  storage.get_node(2).kill();
+  start_discard({400});
+  simulation.run_for(10s);
+
+  ASSERT_GT(first.group->get_epoch(), epoch);
+  EXPECT_TRUE(first.can_serve());
+  EXPECT_EQ(first.read_block(0).value(), 1);
 }
 
 }  // namespace
