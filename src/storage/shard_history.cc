@@ -20,7 +20,9 @@ Task<Result<ShardHistory>> ShardHistory::add_start(engine::Engine& engine, BootR
   StoredHistory& stored = history.stored_ = attributes.history();
   TrustMark& mark = *stored.mutable_mark();
   if (lost_counter) {
-    mark.set_generation(std::max(mark.generation(), wire::get_generation(*lost_counter)) + 1);
+    // A replaced engine has forgotten its generation, which only a host may have witnessed so far.
+    const uint64_t issued_counter = std::max(*lost_counter, boot_record.durable_counter.load());
+    mark.set_generation(std::max(mark.generation(), wire::get_generation(issued_counter)) + 1);
     stored.clear_starts();
   } else if (!history.is_vouched_for()) {
     mark.set_unvouched_start_count(mark.unvouched_start_count() + 1);

@@ -53,6 +53,22 @@ TEST_F(HostRestartTest, LosslessRecoveryAfterRestartKeepsTheOwnership) {
   expect_intact_disk();
 }
 
+// A host may be the only witness of a generation, and report it after the shard has been reinstated.
+TEST_F(HostRestartTest, EngineThatIsReplacedTwiceDoesNotRepeatAGeneration) {
+  for (uint64_t expected_generation = 1; expected_generation <= 2; ++expected_generation) {
+    storage.get_node(0).kill();
+    ASSERT_OK(storage.get_node(0).get_disk().corrupt_byte(get_shard_path(0) + "/index/entries", 0));
+    storage.restart_server(0);
+    Result<wire::LogResponse> response;
+    for (int attempt_count = 0; attempt_count < 1000 && !(response = storage.probe_replica(0, 1));
+         ++attempt_count) {
+      simulation.run_for(10ms);
+    }
+    ASSERT_OK(response);
+    EXPECT_EQ(wire::get_generation(response->stamp().durable_counter()), expected_generation);
+  }
+}
+
 // The last flush is on storage-0 and storage-1. Before any other witness learns of it, storage-0 is rolled
 // back and storage-1 fails.
 class LastWitnessTest : public HostRestartTest {
