@@ -1,4 +1,5 @@
 #include "tests/simulation/replication/replication_cluster.h"
+#include "tests/support/known_bug.h"
 
 namespace handoff::replication {
 namespace {
@@ -150,6 +151,16 @@ TEST_F(UnconfirmedResumeTest, SourceReacquiresAfterARepairCopiedTheRecordToAFenc
   ASSERT_TRUE(wait_for_outcome(1s));
   EXPECT_EQ(first.node.run(outcome.wait()), InDoubtOutcome::kReacquired);
   EXPECT_OK(first.write_block(0, 2));
+}
+
+TEST_F(UnconfirmedResumeTest, SourceReacquiresWhenTheThirdReplicaReturnsAfterAReboot) {
+  storage.get_node(2).cut_power();
+  EXPECT_FALSE(wait_for_outcome(10s));
+  storage.restart_server(2);
+
+  ASSERT_TRUE(wait_for_outcome(21s));
+  EXPECT_KNOWN_BUG("in_doubt_rebooted_replica_kills_vm", "kReacquired",
+                   EXPECT_EQ(first.node.run(outcome.wait()), InDoubtOutcome::kReacquired));
 }
 
 TEST_F(UnconfirmedResumeTest, SourceReportsNoCompletionAtItsTimeLimit) {
