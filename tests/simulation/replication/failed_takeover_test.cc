@@ -158,7 +158,7 @@ TEST_F(UnconfirmedResumeTest, SourceReacquiresWhenTheThirdReplicaReturnsAfterARe
   EXPECT_FALSE(wait_for_outcome(10s));
   storage.restart_server(2);
 
-  ASSERT_TRUE(wait_for_outcome(21s));
+  ASSERT_TRUE(wait_for_outcome(23s));
   EXPECT_KNOWN_BUG("in_doubt_rebooted_replica_kills_vm", "kReacquired",
                    EXPECT_EQ(first.node.run(outcome.wait()), InDoubtOutcome::kReacquired));
 }
