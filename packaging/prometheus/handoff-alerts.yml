@@ -90,7 +90,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} logs have two replicas in one failure domain."
-          runbook: lost-storage-server
+          runbook: misplaced-logs
       - alert: HandoffTooFewStorageMachines
         expr: handoff_controller_storage_machines < 3
         for: 15m
@@ -110,7 +110,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The device of {{ $labels.instance }} returned data with a wrong checksum."
-          runbook: lost-storage-server
+          runbook: damaged-data
       - alert: HandoffDataDamaged
         expr: handoff_storage_damaged_logs > 0
         for: 2m

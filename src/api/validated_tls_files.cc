@@ -35,7 +35,7 @@ Result<PemTexts> read_texts(const TlsFiles& files) {
 }
 
 Result<SharedDescriptor> create_memory_file(std::string_view text) {
-  const auto file = std::make_shared<const uring::Descriptor>(memfd_create("tls", MFD_CLOEXEC));
+  auto file = std::make_shared<const uring::Descriptor>(memfd_create("tls", MFD_CLOEXEC));
   const bool is_written =
       file->get() >= 0 && write(file->get(), text.data(), text.size()) == std::ssize(text);
   RETURN_IF_ERROR(uring::check_system_call(is_written ? 0 : -1, "copy", "the TLS files"));

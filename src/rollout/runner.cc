@@ -101,7 +101,7 @@ class Runner {
     if (!loaded && loaded.error().code != ErrorCode::kNotFound) {
       return loaded;
     }
-    const v1::Rollout stored = loaded.value_or(v1::Rollout());
+    v1::Rollout stored = loaded.value_or(v1::Rollout());
     if (loaded && stored.start_time_ns() != rollout_.start_time_ns()) {
       return make_error(ErrorCode::kNotFound, "another rollout has replaced {}", rollout_.name());
     }
