@@ -1,24 +1,49 @@
 """Guests whose requests or devices would extend the pause. The simulation checks the pause's length."""
 
+import os
+import signal
+
 import pytest
 
+from harness.polling import wait_until
 from harness.qemu import QemuGuest, start_qemu_cluster, write_qemu_program
+
+
+def start_deep_queue_guest(make_cluster, program):
+    """The guest keeps twice as many writes outstanding as QEMU sends."""
+    cluster = start_qemu_cluster(make_cluster(), "--storage-option", "device-bandwidth=40MiB/s",
+                                 program=program)
+    return QemuGuest(cluster, raw_writer_count=32, interval_ms=0)
+
+
+def cancel_in_pause(guest):
+    """Returns whether QEMU saved a request with the state of the stopped guest."""
+    source = guest.find_process("host-0").connect_monitor()
+    migration_id = guest.hold_migration("host-1", "acquire", "60s")
+    has_saved_request = "BLOCK_IO_ERROR" in source.list_event_names()
+    guest.cluster.run_json("migration", "cancel", migration_id)
+    guest.wait_for_outcome(migration_id, "cancelled")
+    return has_saved_request
 
 
 @pytest.mark.parametrize("version", [7, 10])
 def test_the_requests_of_a_deep_queue_are_repeated_after_the_pause(make_cluster, tmp_path, version):
-    cluster = start_qemu_cluster(make_cluster(), "--storage-option", "device-bandwidth=40MiB/s",
-                                 program=write_qemu_program(tmp_path / "qemu", version))
-    guest = QemuGuest(cluster, raw_writer_count=48, interval_ms=0)
-    source = guest.find_process("host-0").connect_monitor()
-
-    migration_id = guest.hold_migration("host-1", "acquire", "60s")
-    source.wait_for_event("BLOCK_IO_ERROR")
-    cluster.run_json("migration", "cancel", migration_id)
-    guest.wait_for_outcome(migration_id, "cancelled")
-
-    guest.migrate_to("host-1")
+    guest = start_deep_queue_guest(make_cluster, write_qemu_program(tmp_path / "qemu", version))
+    wait_until(lambda: cancel_in_pause(guest), "a stop finds a request in the guest's queue")
+    guest.wait_for_outcome(guest.start_migration("host-1"), "completed")
     guest.assert_file_system_is_clean()
+
+
+@pytest.mark.known_bug("throttled_writes_extend_pause", "the pause waited for the whole queue")
+def test_the_queue_of_an_earlier_releases_qemu_process_is_not_drained_in_the_pause(make_cluster, tmp_path):
+    """Earlier releases started QEMU with ioeventfd."""
+    program = tmp_path / "qemu-with-ioeventfd"
+    program.write_text(f"""#!/bin/bash
+exec {write_qemu_program(tmp_path / "qemu", 10)} "${{@//'"ioeventfd":false'/'"ioeventfd":true'}}"
+""")
+    program.chmod(0o755)
+    guest = start_deep_queue_guest(make_cluster, program)
+    assert cancel_in_pause(guest), "the pause waited for the whole queue"
 
 
 def test_a_guest_whose_devices_exceed_the_pause_deadline_is_refused_without_a_pause(make_cluster):
@@ -28,3 +53,16 @@ def test_a_guest_whose_devices_exceed_the_pause_deadline_is_refused_without_a_pa
     assert "to load the device state" in migration["reason"]
     assert migration["pause_ms"] == 0
     guest.migrate_to("host-1")
+
+
+def test_the_pause_includes_a_freeze_during_the_abort(make_cluster):
+    guest = QemuGuest(start_qemu_cluster(make_cluster()))
+    migration_id = guest.hold_migration("host-1", "admit", "60s")
+    pid = guest.find_process("host-0").pid
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        guest.cluster.run_json("migration", "cancel", migration_id)
+        assert guest.wait_for_outcome(migration_id, "cancelled")["pause_ms"] > 5000
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    guest.assert_runs_only_on("host-0")

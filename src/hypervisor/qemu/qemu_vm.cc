@@ -124,6 +124,7 @@ Task<Result<>> QemuVm::precopy_memory(hypervisor::PrecopyOptions options) {
   // libvirt, an upgrade or an adoption can make this process differ from the host's QemuSupport.
   CO_ASSIGN_OR_RETURN(version_,
                       co_await monitor_.execute_command("query-version", Json::object(), kResponseTimeout));
+  interruptions_ = options.interruptions;
   transfer_ = std::make_unique<MemoryTransfer>(
       monitor_, std::move(options),
       needs_single_pass(config_.spec.qemu().machine(), needs_memory_padding(version_)));
@@ -345,7 +346,9 @@ Task<Result<>> QemuVm::abort_migration(bool should_cancel) {
   CO_RETURN_IF_ERROR(co_await ensure_guest_runs());
   // The destination announces the guest's MAC addresses when it has loaded the state, before any commit.
   const Json announcement{{"initial", 50}, {"max", 550}, {"rounds", 5}, {"step", 100}};
-  co_return co_await run_command("announce-self", announcement, kNoCommandTimeout);
+  CO_RETURN_IF_ERROR(co_await run_command("announce-self", announcement, kNoCommandTimeout));
+  // An interrupted request may have stopped the guest since.
+  co_return co_await ensure_guest_runs();
 }
 
 Task<Result<>> QemuVm::wait_for_migration_end() {
@@ -383,6 +386,10 @@ Task<> QemuVm::interrupt_blocking_requests(Duration min_delay) {
   while (true) {
     const Duration delay = monitor_.get_response_delay();
     if (delay >= min_delay) {
+      // The freeze probe has ended with the transfer.
+      if (interruptions_ && !abort_.empty() && !interruptions_->start_time) {
+        interruptions_->start_time = get_time() - delay;
+      }
       has_interrupted_requests_ = true;
       config_.interrupt_requests(can_retry_reads_);
     }

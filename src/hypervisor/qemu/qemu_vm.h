@@ -75,6 +75,8 @@ class QemuVm final : public hypervisor::VirtualMachine {
   Future<bool> memory_loaded_;
   // Set on a source from precopy_memory until resume.
   std::unique_ptr<MemoryTransfer> transfer_;
+  // Of the latest outgoing migration.
+  std::shared_ptr<hypervisor::Interruptions> interruptions_;
   // The answer to query-version, before a handoff.
   Json version_;
   std::optional<TimePoint> adoption_time_;
