@@ -34,12 +34,8 @@ Task<bool> is_pool_healthy(Fleet& fleet) {
   co_return true;
 }
 
-Task<Node*> select_damaged_server(FaultContext& context) {
-  co_return &context.get_node(*co_await add_damage(context));
-}
-
 Task<> wipe_disk(FaultContext& context) {
-  Node& node = *co_await select_damaged_server(context);
+  Node& node = context.get_node(*co_await add_damage(context));
   node.kill();
   node.get_disk().wipe();
   co_await context.hold_fault("wipe of " + node.get_name());
@@ -121,7 +117,9 @@ Task<> fail_sync(FaultContext& context) {
 }
 
 Task<> corrupt_sectors(FaultContext& context) {
-  Node& node = *co_await select_damaged_server(context);
+  Damage& damage = *co_await add_damage(context);
+  damage.affects_whole_replicas = false;
+  Node& node = context.get_node(damage);
   size_t occurrence_count = 0;
   for (size_t index = 0; index < kMaxCorruptionAttemptCount && occurrence_count == 0; ++index) {
     VmOracle& vm = context.select_vm();

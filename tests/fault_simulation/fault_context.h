@@ -8,6 +8,8 @@ struct Damage {
   wire::StorageServer server;
   // The fault has ended, and the controller sees all of its effects. Otherwise only a wipe repairs it.
   bool is_visible = false;
+  // Corrupt sectors leave the replicas their votes.
+  bool affects_whole_replicas = true;
 };
 
 // What the faults of one run share.

@@ -25,8 +25,8 @@ class RandomRun {
     report_.verdict = run_faults_and_migrations();
     log_info("faults ended: time={:.6f}", to_seconds(random_.get_elapsed_time()));
     if (report_.verdict) {
-      report_.verdict =
-          check_recovery(fleet_, may_restart_vms_ ? VmRestarts::kAllowed : VmRestarts::kForbidden);
+      report_.verdict = check_recovery(
+          fleet_, may_restart_vms_ ? VmRestarts::kAllowed : VmRestarts::kForbidden, list_data_loss_servers());
     }
     for (const auto& [name, vm] : fleet_.vms) {
       report_.counts["guests.boots"] += vm.get_boot_count();
@@ -37,6 +37,16 @@ class RandomRun {
   }
 
  private:
+  DataLossServers list_data_loss_servers() const {
+    DataLossServers names;
+    for (const Damage& damage : context_.damages) {
+      if (damage.affects_whole_replicas) {
+        names.insert(damage.server.name());
+      }
+    }
+    return names;
+  }
+
   Result<> run_faults_and_migrations() {
     std::optional<StandaloneDisk> disk;
     if (config_.standalone_disk) {

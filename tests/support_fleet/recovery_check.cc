@@ -188,22 +188,44 @@ Task<Result<>> give_up_stray_server(Fleet& fleet, std::string name) {
   co_return make_unmet_condition("a server has not taken its place back: {}", server.ShortDebugString());
 }
 
-// The runbook's procedure for servers that rebooted while a log's third member was destroyed. A log without
-// two replicas outside quarantine is never recovered, so it fails the check, as does any write that is lost.
-Task<Result<>> recover_unconfirmed_logs(Fleet& fleet) {
+// Whether one member has lost its replica to an injected fault, and the other two vote, but not as a quorum
+// because of an injected reboot.
+Task<bool> is_recovery_permitted(Fleet& fleet, uint64_t log_id, const DataLossServers& data_loss_servers) {
+  const repair::ReplicaCaller caller(fleet.storage.get_admin_pool(), log_id);
+  wire::Membership membership;
+  for (size_t index = 0; index < fleet.storage.get_server_count(); ++index) {
+    const auto probe = co_await caller.call(fleet.storage.get_server(index), wire::kProbe);
+    if (probe && probe->state().membership().number() > membership.number()) {
+      membership = probe->state().membership();
+    }
+  }
+  size_t voter_count = 0;
+  bool has_lost_replica = false;
+  bool has_rebooted_voter = false;
+  for (const repair::ReplicaReply& reply : co_await caller.probe_servers(membership)) {
+    if (!reply.is_ok()) {
+      has_lost_replica = has_lost_replica || data_loss_servers.contains(reply.server.name());
+      continue;
+    }
+    ++voter_count;
+    const Node& node = fleet.storage.get_node(fleet.storage.get_server_index(reply.server));
+    has_rebooted_voter =
+        has_rebooted_voter ||
+        (reply.get_contribution() != wire::Contribution::kConfirmedVote && node.get_boot_index() > 0);
+  }
+  co_return voter_count >= 2 && has_lost_replica&& has_rebooted_voter;
+}
+
+// The runbook's procedure for servers that rebooted while a log's third member was destroyed. Any other log
+// without a quorum prevents it, and so fails the check, as does any write that is lost.
+Task<Result<>> recover_unconfirmed_logs(Fleet& fleet, const DataLossServers& data_loss_servers) {
   v1::RecoverStorageRequest request;
   request.set_is_dry_run(true);
   CO_ASSIGN_OR_RETURN(const auto plan,
                       co_await fleet.call_api<v1::StorageRecovery>("RecoverStorage", request));
   for (const v1::LogRecovery& log : plan.logs()) {
-    const repair::ReplicaCaller caller(fleet.storage.get_admin_pool(), log.log_id());
-    size_t voter_count = 0;
-    for (size_t index = 0; index < fleet.storage.get_server_count(); ++index) {
-      const auto probe = co_await caller.call(fleet.storage.get_server(index), wire::kProbe);
-      voter_count += probe && probe->status() == wire::LOG_STATUS_OK ? 1 : 0;
-    }
-    if (voter_count < 2) {
-      co_return make_unmet_condition("a log has lost its quorum: {}", log.ShortDebugString());
+    if (!co_await is_recovery_permitted(fleet, log.log_id(), data_loss_servers)) {
+      co_return make_unmet_condition("no injected fault justifies a recovery: {}", log.ShortDebugString());
     }
   }
   request.set_is_dry_run(plan.logs().empty());
@@ -212,12 +234,12 @@ Task<Result<>> recover_unconfirmed_logs(Fleet& fleet) {
   co_return {};
 }
 
-Task<Result<>> check_progress(Fleet& fleet, VmRestarts restarts) {
+Task<Result<>> check_progress(Fleet& fleet, VmRestarts restarts, const DataLossServers& data_loss_servers) {
   TaskScope recovery;
-  recovery.spawn([&fleet]() -> Task<> {
-    while (true) {
+  recovery.spawn([&]() -> Task<> {
+    while (!data_loss_servers.empty()) {
       co_await sleep_for(kRecoveryInterval);
-      std::ignore = co_await recover_unconfirmed_logs(fleet);
+      std::ignore = co_await recover_unconfirmed_logs(fleet, data_loss_servers);
     }
   });
   // A drain request that waited in a frozen controller cordons its host only now.
@@ -251,10 +273,10 @@ Task<Result<std::string>> wait_until_vm_runs(Fleet& fleet, VmOracle& vm) {
   return retry_until_success([&fleet, &vm] { return check_vm_runs(fleet, vm); });
 }
 
-Result<> check_recovery(Fleet& fleet, VmRestarts restarts) {
+Result<> check_recovery(Fleet& fleet, VmRestarts restarts, const DataLossServers& data_loss_servers) {
   RETURN_IF_ERROR(fleet.get_verdict());
   fleet.end_faults();
-  Result<> progress = fleet.run(check_progress(fleet, restarts));
+  Result<> progress = fleet.run(check_progress(fleet, restarts, data_loss_servers));
   RETURN_IF_ERROR(fleet.get_verdict());
   return progress;
 }

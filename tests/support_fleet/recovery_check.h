@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "tests/support_fleet/fleet.h"
 
 namespace handoff::sim {
@@ -11,11 +13,16 @@ enum class VmRestarts { kForbidden, kAllowed };
 // and read all of its data. Returns that host's name.
 Task<Result<std::string>> wait_until_vm_runs(Fleet& fleet, VmOracle& vm);
 
+// The names of the storage servers whose replicas an injected fault has destroyed, rolled back or displaced.
+using DataLossServers = std::set<std::string>;
+
 // Ends the faults and runs the progress checks, which leave the fleet empty:
 // 1. Every VM runs exactly once, completes a migration, and has its flushed data after a stop and a start.
 // 2. Every log has three healthy replicas with identical bytes.
 // 3. After everything is deleted, no host has a group, a guest, dirty data or a timer, and no server has a
 // replica. Returns the oracle's violation if there is one, and otherwise the first check that failed.
-Result<> check_recovery(Fleet& fleet, VmRestarts restarts = VmRestarts::kForbidden);
+// It runs `storage recover` only for logs with one member in data_loss_servers and another that has rebooted.
+Result<> check_recovery(Fleet& fleet, VmRestarts restarts = VmRestarts::kForbidden,
+                        const DataLossServers& data_loss_servers = {});
 
 }  // namespace handoff::sim
