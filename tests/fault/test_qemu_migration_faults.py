@@ -177,3 +177,16 @@ def test_a_busy_guest_resumes_without_an_error_if_storage_stalls_at_its_stop(mak
     guest.assert_runs_only_on("host-0")
     guest.migrate_to("host-1")
     guest.assert_file_system_is_clean()
+
+
+def test_a_migration_that_an_interrupted_flush_ends_names_the_pause_deadline(make_cluster):
+    """The hold postpones the handoff's own deadline, so the interruption comes first."""
+    guest = QemuGuest(start_cluster_that_stops_guests_in_an_outage(make_cluster))
+    source = guest.find_process("host-0").connect_monitor()
+    migration_id = guest.start_migration("host-1", "--bandwidth", "2M", "--hold-phase", "commit",
+                                         "--hold-duration", SHORT_HOLD, pause_deadline="3s")
+    source.wait_for_event("MIGRATION", "active")
+    with freeze_storage_quorum(guest.cluster):
+        source.execute_command("migrate-set-parameters", {"max-bandwidth": 1 << 40})
+        source.wait_for_event("RESUME")
+    assert "reached its deadline" in guest.wait_for_outcome(migration_id, "aborted")["reason"]

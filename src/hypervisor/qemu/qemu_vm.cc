@@ -146,7 +146,15 @@ Task<Result<std::string>> QemuVm::stop_for_switchover(Future<TimePoint> stop_tim
     co_await transfer_->wait_until_active();
     co_await interrupt_blocking_requests(transfer_->get_pause_deadline());
   });
-  CO_RETURN_IF_ERROR(co_await transfer_->copy_until_switchover(stop_time, get_freeze_timeout(config_.spec)));
+  const uint64_t previous_interrupt_count = interrupt_count_;
+  const Result<> copied =
+      co_await transfer_->copy_until_switchover(stop_time, get_freeze_timeout(config_.spec));
+  // An interrupted flush fails QEMU's migration, possibly before the handoff's own timer expires.
+  if (!copied && stop_time.is_ready() && interrupt_count_ != previous_interrupt_count) {
+    co_return make_error(ErrorCode::kTimeout, "the pause reached its deadline of {}; {}",
+                         format_duration(transfer_->get_pause_deadline()), copied.error().message);
+  }
+  CO_RETURN_IF_ERROR(copied);
   CO_ASSIGN_OR_RETURN(const auto write_through_disks, co_await list_write_through_disks(monitor_));
   CO_RETURN_IF_ERROR(co_await last_fetch.wait());
   GuestState state = save_guest_state();
@@ -391,6 +399,7 @@ Task<> QemuVm::interrupt_blocking_requests(Duration min_delay) {
         interruptions_->start_time = get_time() - delay;
       }
       has_interrupted_requests_ = true;
+      ++interrupt_count_;
       config_.interrupt_requests(can_retry_reads_);
     }
     co_await sleep_for(delay < min_delay ? min_delay - delay : kInterruptDelay);

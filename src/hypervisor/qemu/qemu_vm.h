@@ -86,6 +86,7 @@ class QemuVm final : public hypervisor::VirtualMachine {
   Future<bool> request_failed_;
   bool can_retry_reads_ = true;
   bool has_interrupted_requests_ = false;
+  uint64_t interrupt_count_ = 0;
   bool is_detached_ = false;
   // Ends an outgoing migration. It continues if resume times out.
   TaskScope abort_;
