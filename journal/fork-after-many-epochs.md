@@ -12,6 +12,7 @@ list has dropped nothing, and only data of version 0.1 precedes it.
 A partly copied replica had the same fault: its position was a true prefix, but its pages came from the lost branch. Its cursor now stores the
 source's position, which the next catch-up checks in the same way.
 
-**Cost.** A replica that has missed more than 32 epochs is copied whole, and not only where it changed.
+**Cost.** A replica that has missed more than the remembered epochs is copied whole, and not only where it changed.
+[Their number is now 4,096](absent-member-discards-intact-copy.md).
 
-**Test.** `DamagedCopyTest.ForkThatIsOlderThanTheRememberedEpochsIsCopiedAnew` and `DamagedCopyTest.PartialCopyOfALostBranchIsDiscarded`.
+**Test.** `MissedEpochsTest.ForkIsCopiedAnew` and `DamagedCopyTest.PartialCopyOfALostBranchIsDiscarded`.

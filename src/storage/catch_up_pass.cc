@@ -16,7 +16,7 @@ constexpr Duration kCursorSaveInterval = 2s;
 
 }  // namespace
 
-Task<Result<>> CatchUpPass::begin_export() {
+Task<Result<>> CatchUpPass::begin_export(wire::TrafficClass traffic_class) {
   wire::BeginExportRequest request;
   request.set_log_id(log_id_);
   CO_ASSIGN_OR_RETURN(auto reply, co_await context_.call_peer(source_, log_id_, wire::kBeginExport, request,
@@ -24,7 +24,7 @@ Task<Result<>> CatchUpPass::begin_export() {
   snapshot_ = std::move(reply.message);
   const AppliedHistory history{wire::decode_position(snapshot_.committed()),
                                wire::decode_positions(snapshot_.epoch_ends())};
-  CO_RETURN_IF_ERROR(co_await discard_forked_data(history));
+  CO_RETURN_IF_ERROR(co_await discard_forked_data(history, traffic_class));
   // The copy replaces the tail, which may hold the last intact copy of a committed record.
   const auto& tail = replica_.get_log().tail;
   const auto last_committed = std::find_if(tail.rbegin(), tail.rend(), [&](const auto& record) {
@@ -158,25 +158,32 @@ std::pair<ByteRange, uint64_t> CatchUpPass::get_copied_sequence(uint64_t offset)
   return {make_range(offset, kMaxDiskSize), applied_sequence_};
 }
 
-Task<Result<>> CatchUpPass::fetch_page(wire::TrafficClass traffic_class, engine::ExtentData& page) {
+Task<Result<rpc::Reply<wire::ExtentPage>>> CatchUpPass::read_export_page(uint64_t offset,
+                                                                         uint64_t after_sequence,
+                                                                         wire::TrafficClass traffic_class) {
   if (replica_.is_tombstone()) {
     co_return make_error(ErrorCode::kNotFound, "replica was removed during the transfer");
   }
   wire::ReadExportPageRequest request;
   request.set_export_id(snapshot_.export_id());
-  const auto [range, sequence] = get_copied_sequence(next_offset_);
-  request.set_after_sequence(sequence);
-  request.set_offset(next_offset_);
+  request.set_after_sequence(after_sequence);
+  request.set_offset(offset);
   request.set_traffic_class(traffic_class);
   // A page is written whole, so a larger one would delay urgent commits.
   request.set_max_data_size(is_bulk_class(traffic_class) ? context_.engine.get_batch_target_size()
                                                          : wire::kMaxRecordPayloadSize);
-  CO_ASSIGN_OR_RETURN(const auto reply, co_await context_.call_peer(source_, log_id_, wire::kReadExportPage,
-                                                                    request, traffic_class));
-  if (reply.message.next_offset() <= next_offset_) {
+  CO_ASSIGN_OR_RETURN(auto reply, co_await context_.call_peer(source_, log_id_, wire::kReadExportPage,
+                                                              request, traffic_class));
+  if (reply.message.next_offset() <= offset) {
     co_return make_error(ErrorCode::kProtocolError, "export made no progress: offset={} next_offset={}",
-                         next_offset_, reply.message.next_offset());
+                         offset, reply.message.next_offset());
   }
+  co_return std::move(reply);
+}
+
+Task<Result<>> CatchUpPass::fetch_page(wire::TrafficClass traffic_class, engine::ExtentData& page) {
+  const auto [range, sequence] = get_copied_sequence(next_offset_);
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await read_export_page(next_offset_, sequence, traffic_class));
   CO_ASSIGN_OR_RETURN(page, decode_page(reply));
   record_source_position(page, reply.message.committed());
   next_offset_ = std::min(reply.message.next_offset(), range.end());
@@ -230,14 +237,32 @@ void CatchUpPass::store_cursor(uint64_t offset) {
   }
 }
 
-Task<Result<>> CatchUpPass::discard_forked_data(const AppliedHistory& history) {
+Task<Result<>> CatchUpPass::discard_forked_data(const AppliedHistory& history,
+                                                wire::TrafficClass traffic_class) {
   const wire::Position applied = replica_.get_log().applied;
   // A finished copy, too, may have versions that are newer than its position.
   const wire::Position copied = std::max(applied, get_stored_source_position());
+  if (!history.may_exclude_position(applied) && !history.may_exclude_position(copied)) {
+    co_return {};
+  }
   // After an undetected rollback of another member, this is the only copy of flushed writes.
   if (history.excludes_position(applied)) {
     CO_ASSIGN_OR_RETURN(const std::string path, co_await save_lost_writes(context_, log_id_, history));
     log_error("saved the writes that a later epoch lost: log_id={} path={}", log_id_, path);
+  }
+  // The position does not prove that an equal version is the same record, so such data cannot stay in the
+  // log.
+  if (applied.sequence > 0) {
+    CO_ASSIGN_OR_RETURN(auto lost_extents, co_await list_lost_extents(traffic_class));
+    CO_ASSIGN_OR_RETURN(const auto path,
+                        co_await save_intact_copies(context_, log_id_, std::move(lost_extents)));
+    if (path) {
+      log_error("saved sectors of which the source has no intact copy: log_id={} path={}", log_id_, *path);
+    }
+  }
+  if (replica_.get_log().applied != applied) {
+    co_return make_error(ErrorCode::kUnavailable, "replica has changed during the transfer: log_id={}",
+                         log_id_);
   }
   if (history.excludes_position(applied) || history.excludes_position(copied)) {
     log_error(
@@ -245,15 +270,27 @@ Task<Result<>> CatchUpPass::discard_forked_data(const AppliedHistory& history) {
         "{}) source={}",
         log_id_, applied.epoch, applied.sequence, source_.name());
     ++context_.statistics.divergent_range_count;
-    replica_.discard_data();
-  } else if (history.has_forgotten_position(applied) || history.has_forgotten_position(copied)) {
+  } else {
     log_warning(
         "replica is older than the epochs that its source remembers, and is copied anew: log_id={} "
         "position=({}, {}) source={}",
         log_id_, applied.epoch, applied.sequence, source_.name());
-    replica_.discard_data();
   }
+  replica_.discard_data();
   co_return {};
+}
+
+Task<Result<std::vector<engine::VersionedExtent>>> CatchUpPass::list_lost_extents(
+    wire::TrafficClass traffic_class) {
+  std::vector<engine::VersionedExtent> lost_extents;
+  for (uint64_t offset = 0; offset < kMaxDiskSize;) {
+    CO_ASSIGN_OR_RETURN(const auto reply, co_await read_export_page(offset, 0, traffic_class));
+    CO_ASSIGN_OR_RETURN(const auto extents, decode_page_extents(reply.message));
+    std::ranges::copy_if(extents, std::back_inserter(lost_extents),
+                         [](const auto& extent) { return extent.kind == ExtentKind::kLost; });
+    offset = reply.message.next_offset();
+  }
+  co_return std::move(lost_extents);
 }
 
 wire::Position CatchUpPass::get_stored_source_position() const {

@@ -14,7 +14,7 @@ class CatchUpPass {
   CatchUpPass(ShardContext& context, Replica& replica, uint64_t log_id, wire::StorageServer source)
       : context_(context), replica_(replica), log_id_(log_id), source_(std::move(source)) {}
 
-  Task<Result<>> begin_export();
+  Task<Result<>> begin_export(wire::TrafficClass traffic_class);
   // Copies changed extents until get_cost() reaches max_cost. Returns whether none remain.
   Task<Result<bool>> copy_pages(wire::TrafficClass traffic_class, uint64_t max_cost);
   // Copies only the zero extents, so that a full server frees the space that a later pass needs.
@@ -31,6 +31,9 @@ class CatchUpPass {
   bool is_snapshot_newer() const;
   // The range from `offset` on in which the replica has the versions up to one sequence, and that sequence.
   std::pair<ByteRange, uint64_t> get_copied_sequence(uint64_t offset) const;
+  // Returns the source's next page from `offset` on. Its next_offset exceeds `offset`.
+  Task<Result<rpc::Reply<wire::ExtentPage>>> read_export_page(uint64_t offset, uint64_t after_sequence,
+                                                              wire::TrafficClass traffic_class);
   Task<Result<>> fetch_page(wire::TrafficClass traffic_class, engine::ExtentData& page);
   Task<Result<>> write_page(wire::TrafficClass traffic_class, engine::ExtentData page);
   Task<Result<>> flush_pages();
@@ -38,7 +41,9 @@ class CatchUpPass {
   Task<Result<>> save_cursor(uint64_t offset);
   void store_cursor(uint64_t offset);
   // Empties the replica unless `history` includes all that it has applied or partly copied.
-  Task<Result<>> discard_forked_data(const AppliedHistory& history);
+  Task<Result<>> discard_forked_data(const AppliedHistory& history, wire::TrafficClass traffic_class);
+  // Reads all data of the source, and returns the extents of which it has no intact copy.
+  Task<Result<std::vector<engine::VersionedExtent>>> list_lost_extents(wire::TrafficClass traffic_class);
   // Must precede the write of `page`, which the source has read at `position` or before.
   void record_source_position(const engine::ExtentData& page, const wire::LogPosition& position);
   wire::Position get_stored_source_position() const;

@@ -90,7 +90,7 @@ Task<Result<>> CatchUpService::run_transfer(wire::CatchUpRequest request) {
   uint64_t previous_cost = std::numeric_limits<uint64_t>::max();
   for (int pass_count = 0; pass_count < kMaxPassCount && previous_cost >= kShortPassCost; ++pass_count) {
     CatchUpPass pass(context_, *replicas_.find_entry(transfer.log_id), transfer.log_id, transfer.source);
-    CO_RETURN_IF_ERROR(co_await pass.begin_export());
+    CO_RETURN_IF_ERROR(co_await pass.begin_export(transfer.traffic_class));
     auto result = co_await run_pass(transfer, pass);
     scope_.spawn(pass.end_export());
     if (!result && result.error().code == ErrorCode::kNoSpace) {

@@ -188,9 +188,14 @@ Task<Result<>> DataDirectory::delete_files(std::string path) const {
     co_return {};
   }
   CO_ASSIGN_OR_RETURN(const auto names, co_await file_system_.list_directory(path));
+  // An entry with a corrupt inode must not keep the others from being deleted.
+  Result<> result;
   for (const std::string& name : names) {
-    CO_RETURN_IF_ERROR(co_await delete_files(fmt::format("{}/{}", path, name)));
+    if (Result<> deleted = co_await delete_files(fmt::format("{}/{}", path, name)); !deleted) {
+      result = std::move(deleted);
+    }
   }
+  CO_RETURN_IF_ERROR(result);
   CO_RETURN_IF_ERROR(co_await file_system_.remove_file(path));
   co_return co_await file_system_.sync_directory(get_parent_directory(path));
 }

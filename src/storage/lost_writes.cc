@@ -6,19 +6,6 @@
 namespace handoff::storage {
 namespace {
 
-// Returns the last sequence that both histories are known to include, or 0.
-uint64_t find_common_sequence(const engine::LogState& log, const AppliedHistory& history) {
-  uint64_t sequence = 0;
-  for (const wire::Position end : history.epoch_ends) {
-    const auto own_end = std::ranges::find(log.epoch_ends, end.epoch, &wire::Position::epoch);
-    const wire::Position own = own_end == log.epoch_ends.end() ? log.applied : *own_end;
-    if (own.epoch == end.epoch) {
-      sequence = std::max(sequence, std::min(own.sequence, end.sequence));
-    }
-  }
-  return sequence;
-}
-
 std::string format_index(const engine::ExtentData& page) {
   std::string lines;
   for (const engine::VersionedExtent& extent : page.extents) {
@@ -37,23 +24,40 @@ Task<Result<>> append_to_file(File& file, BufferList buffers) {
   co_return co_await file.write_at(size, std::move(buffers));
 }
 
-Task<Result<>> write_extents(ShardContext& context, uint64_t log_id, uint64_t after_sequence,
+Task<Result<>> write_extents(ShardContext& context, uint64_t log_id, std::vector<engine::PageQuery> queries,
                              std::string path) {
   FileSystem& file_system = context.runtime.get_file_system();
   constexpr OpenOptions kOptions{.create = true, .truncate = true};
   CO_ASSIGN_OR_RETURN(const auto index, co_await file_system.open_file(path + ".index", kOptions));
   CO_ASSIGN_OR_RETURN(const auto data, co_await file_system.open_file(path + ".data", kOptions));
-  for (uint64_t offset = 0; offset < kMaxDiskSize;) {
-    const engine::PageQuery query{make_range(offset, kMaxDiskSize), after_sequence,
-                                  wire::kMaxRecordPayloadSize};
-    CO_ASSIGN_OR_RETURN(engine::LogPage page, co_await context.engine.read_page(log_id, query));
-    CO_RETURN_IF_ERROR(co_await append_to_file(*index, {Buffer::copy_from(format_index(page.data))}));
-    CO_RETURN_IF_ERROR(co_await append_to_file(*data, std::move(page.data.payload)));
-    offset = page.next_offset;
+  for (engine::PageQuery query : queries) {
+    query.max_data_size = wire::kMaxRecordPayloadSize;
+    while (query.range.length > 0) {
+      CO_ASSIGN_OR_RETURN(engine::LogPage page, co_await context.engine.read_page(log_id, query));
+      CO_RETURN_IF_ERROR(co_await append_to_file(*index, {Buffer::copy_from(format_index(page.data))}));
+      CO_RETURN_IF_ERROR(co_await append_to_file(*data, std::move(page.data.payload)));
+      query.range = make_range(page.next_offset, query.range.end());
+    }
   }
   CO_RETURN_IF_ERROR(co_await index->sync_data());
   CO_RETURN_IF_ERROR(co_await data->sync_data());
   co_return co_await file_system.sync_directory(context.directory);
+}
+
+Task<Result<std::string>> save_extents(ShardContext& context, uint64_t log_id, std::string name,
+                                       std::vector<engine::PageQuery> queries) {
+  const wire::Position applied = context.engine.find_log(log_id)->applied;
+  std::string path =
+      fmt::format("{}/{}-{}-{}-{}", context.directory, name, log_id, applied.epoch, applied.sequence);
+  const Result<> written = co_await write_extents(context, log_id, std::move(queries), path);
+  if (!written) {
+    // An incomplete file would occupy the space whose lack may have caused the failure.
+    std::ignore = co_await context.runtime.get_file_system().remove_file(path + ".data");
+    co_return make_error(written.error().code,
+                         "cannot save extents before the replica is emptied: path={}: {}", path,
+                         written.error().message);
+  }
+  co_return std::move(path);
 }
 
 }  // namespace
@@ -61,16 +65,30 @@ Task<Result<>> write_extents(ShardContext& context, uint64_t log_id, uint64_t af
 Task<Result<std::string>> save_lost_writes(ShardContext& context, uint64_t log_id,
                                            const AppliedHistory& history) {
   const engine::LogState& log = *context.engine.find_log(log_id);
-  std::string path = fmt::format("{}/lost-writes-{}-{}-{}", context.directory, log_id, log.applied.epoch,
-                                 log.applied.sequence);
-  const Result<> written = co_await write_extents(context, log_id, find_common_sequence(log, history), path);
-  if (!written) {
-    // An incomplete file would occupy the space whose lack may have caused the failure.
-    std::ignore = co_await context.runtime.get_file_system().remove_file(path + ".data");
-    co_return make_error(written.error().code, "cannot save the writes that a later epoch lost: path={}: {}",
-                         path, written.error().message);
+  const uint64_t sequence = history.find_common_sequence({log.applied, log.epoch_ends});
+  return save_extents(context, log_id, "lost-writes", {{.after_sequence = sequence}});
+}
+
+Task<Result<std::optional<std::string>>> save_intact_copies(
+    ShardContext& context, uint64_t log_id, std::vector<engine::VersionedExtent> lost_extents) {
+  std::vector<engine::PageQuery> queries;
+  for (const engine::VersionedExtent& lost : lost_extents) {
+    for (ByteRange range = lost.range; range.length > 0;) {
+      CO_ASSIGN_OR_RETURN(const engine::LogPage page, co_await context.engine.read_page(log_id, {range}));
+      for (const engine::VersionedExtent& extent : page.data.extents) {
+        if (extent.kind == ExtentKind::kData && extent.sequence == lost.sequence) {
+          queries.push_back({extent.range});
+        }
+      }
+      range = make_range(page.next_offset, range.end());
+    }
   }
-  co_return std::move(path);
+  if (queries.empty()) {
+    co_return std::nullopt;
+  }
+  CO_ASSIGN_OR_RETURN(std::string path,
+                      co_await save_extents(context, log_id, "intact-copies", std::move(queries)));
+  co_return std::optional(std::move(path));
 }
 
 }  // namespace handoff::storage

@@ -8,6 +8,9 @@
 namespace handoff::storage {
 namespace {
 
+// The smallest value of LogState::kMaxEpochEndCount in any release.
+constexpr size_t kMinTruncatedEpochEndCount = 32;
+
 // What one replica has at an offset.
 struct Version {
   uint64_t sequence = 0;
@@ -193,8 +196,20 @@ bool AppliedHistory::excludes_position(wire::Position other) const {
 
 // A shorter list has dropped no epoch. It can only lack those of version 0.1, whose data LegacyScope covers.
 bool AppliedHistory::has_forgotten_position(wire::Position other) const {
-  return other.sequence > 0 && epoch_ends.size() >= engine::LogState::kMaxEpochEndCount &&
+  return other.sequence > 0 && epoch_ends.size() >= kMinTruncatedEpochEndCount &&
          other.epoch < epoch_ends.front().epoch;
+}
+
+uint64_t AppliedHistory::find_common_sequence(const AppliedHistory& fork) const {
+  uint64_t sequence = 0;
+  for (const wire::Position end : epoch_ends) {
+    const auto listed = std::ranges::lower_bound(fork.epoch_ends, end.epoch, {}, &wire::Position::epoch);
+    const wire::Position fork_end = listed == fork.epoch_ends.end() ? fork.position : *listed;
+    if (fork_end.epoch == end.epoch) {
+      sequence = std::max(sequence, std::min(fork_end.sequence, end.sequence));
+    }
+  }
+  return sequence;
 }
 
 Result<ReplicaPage> decode_replica_page(wire::StorageServer server, const wire::ReadPageRequest& request,
@@ -208,7 +223,8 @@ Result<ReplicaPage> decode_replica_page(wire::StorageServer server, const wire::
       .is_verified = message.is_verified(),
       .legacy_sequence = message.legacy_sequence(),
       .original_sequence = message.original_sequence(),
-      .copied_sequence = message.copied_sequence()};
+      .copied_sequence = message.copied_sequence(),
+      .is_lagging = message.is_lagging()};
   ASSIGN_OR_RETURN(page.extents, decode_page_extents(message));
   const uint64_t checksum_count =
       request.content() == wire::PAGE_CONTENT_CHECKSUMS ? get_data_size(page.extents) / kSectorSize : 0;
@@ -225,7 +241,9 @@ PageDifferences find_differences(std::span<const ReplicaPage> pages, ByteRange r
   uint64_t common_sequence = UINT64_MAX;
   std::vector<PageCursor> cursors;
   for (const ReplicaPage& page : pages) {
-    common_sequence = std::min(common_sequence, page.history.position.sequence);
+    if (!page.is_lagging) {
+      common_sequence = std::min(common_sequence, page.history.position.sequence);
+    }
     cursors.emplace_back(page);
   }
   PageDifferences result;
@@ -234,6 +252,10 @@ PageDifferences find_differences(std::span<const ReplicaPage> pages, ByteRange r
     uint64_t end_offset = range.end();
     for (size_t index = 0; index < pages.size(); ++index) {
       versions[index] = cursors[index].read_version(offset, end_offset);
+      // An unfinished catch-up has copied that version, possibly from a lost branch.
+      if (pages[index].is_lagging && versions[index].sequence > pages[index].history.position.sequence) {
+        versions[index] = {};
+      }
     }
     const uint64_t sequence = std::ranges::max(versions, {}, &Version::sequence).sequence;
     bool is_legacy = legacy.sequence > 0 && sequence <= legacy.sequence;

@@ -24,6 +24,9 @@ struct AppliedHistory {
   // Returns true if `other` is older than every epoch that this history still lists, so that it may be a
   // fork.
   bool has_forgotten_position(wire::Position other) const;
+  // Returns the last sequence that this history is known to share with `fork`, or 0. Only the epochs
+  // that have ended in this history count.
+  uint64_t find_common_sequence(const AppliedHistory& fork) const;
   bool may_exclude_position(wire::Position other) const {
     return excludes_position(other) || has_forgotten_position(other);
   }
@@ -42,6 +45,7 @@ struct ReplicaPage {
   uint64_t legacy_sequence = 0;
   uint64_t original_sequence = 0;
   uint64_t copied_sequence = 0;
+  bool is_lagging = false;
 };
 
 Result<ReplicaPage> decode_replica_page(wire::StorageServer server, const wire::ReadPageRequest& request,
@@ -84,7 +88,7 @@ struct LegacyScope {
   bool has_all_replicas = false;
 };
 
-// Precondition: every page covers `range`.
+// Precondition: every page covers `range`, and the first one is not lagging.
 PageDifferences find_differences(std::span<const ReplicaPage> pages, ByteRange range, LegacyScope legacy);
 
 }  // namespace handoff::storage

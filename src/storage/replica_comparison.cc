@@ -89,7 +89,7 @@ Task<Result<rpc::Reply<wire::ExtentPage>>> read_replica_page(ShardContext& conte
   CO_RETURN_IF_ERROR(wire::validate_range(range));
   const wire::Position minimum = wire::decode_position(request.minimum());
   const TimePoint deadline = get_time() + kPositionTimeout;
-  while (replica.is_tombstone() || !replica.make_readable(minimum)) {
+  while (replica.is_tombstone() || (!replica.make_readable(minimum) && !request.allows_lagging())) {
     if (get_time() >= deadline) {
       co_return make_error(ErrorCode::kFailedPrecondition, "replica is behind: log_id={} position=({}, {})",
                            request.log_id(), minimum.epoch, minimum.sequence);
@@ -101,7 +101,9 @@ Task<Result<rpc::Reply<wire::ExtentPage>>> read_replica_page(ShardContext& conte
   *header.mutable_committed() = wire::encode_position(log.applied);
   *header.mutable_epoch_ends() = wire::encode_positions(log.epoch_ends);
   header.set_metadata_crc32c(compute_crc32c(std::as_bytes(std::span(log.metadata))));
-  header.set_is_verified(replica.is_verified());
+  header.set_is_lagging(!replica.contains_position(minimum) || replica.is_partly_copied() ||
+                        replica.is_quarantined());
+  header.set_is_verified(replica.is_verified() && !header.is_lagging());
   const ReplicaAttributes& attributes = replica.get_attributes();
   header.set_legacy_sequence(attributes.legacy_sequence());
   header.set_original_sequence(std::max(attributes.upgrade_sequence(), attributes.verified_sequence()));
@@ -189,14 +191,19 @@ Task<Result<uint64_t>> ReplicaComparison::repair_prefix(ByteRange& range) {
 Task<Result<std::vector<Difference>>> ReplicaComparison::check_prefix(ByteRange& range) {
   ByteRange prefix = range;
   const std::vector<wire::StorageServer> peers = peers_;
-  CO_ASSIGN_OR_RETURN(Pages pages, co_await collect_pages(prefix, /*should_wait_for_all=*/false));
-  PageDifferences result = find_differences(pages, prefix, get_legacy_scope(pages));
+  // Such a read needs every replica, and a catch-up that no quorum needs has no time limit.
+  allows_lagging_peers_ = replica_.get_attributes().legacy_sequence() > 0;
+  Pages pages;
+  CO_ASSIGN_OR_RETURN(PageDifferences result,
+                      co_await compare_for_read(pages, prefix, /*should_wait_for_all=*/false));
   if (result.is_undecided && !has_older_peer_) {
     peers_ = peers;
-    CO_ASSIGN_OR_RETURN(pages, co_await collect_pages(prefix, /*should_wait_for_all=*/true));
-    result = find_differences(pages, prefix, get_legacy_scope(pages));
+    allows_lagging_peers_ = true;
+    CO_ASSIGN_OR_RETURN(result, co_await compare_for_read(pages, prefix, /*should_wait_for_all=*/true));
   }
-  const bool lacks_peer = result.is_undecided || (pages.size() == 1 && required_peer_count_ > 0);
+  const bool lacks_peer =
+      result.is_undecided ||
+      (std::ranges::count(pages, false, &ReplicaPage::is_lagging) == 1 && required_peer_count_ > 0);
   if (result.is_first_page_overtaken || result.has_undecided_difference || (lacks_peer && !has_older_peer_)) {
     co_return make_error(ErrorCode::kUnavailable, "no peer confirms the range: log_id={} offset={}",
                          replica_.get_log_id(), prefix.offset);
@@ -206,8 +213,41 @@ Task<Result<std::vector<Difference>>> ReplicaComparison::check_prefix(ByteRange&
     return difference.page_index != 0 || difference.kind == wire::FINDING_KIND_LOST ||
            difference.kind == wire::FINDING_KIND_CORRUPT;
   });
+  CO_RETURN_IF_ERROR(co_await copy_from_lagging_peers(pages, result.differences));
   range = make_range(prefix.end(), range.end());
   co_return std::move(result.differences);
+}
+
+Task<Result<PageDifferences>> ReplicaComparison::compare_for_read(Pages& pages, ByteRange& range,
+                                                                  bool should_wait_for_all) {
+  CO_ASSIGN_OR_RETURN(pages, co_await collect_pages(range, should_wait_for_all));
+  // A lagging peer confirms nothing. It only completes the set of replicas that a legacy sector needs.
+  if (!has_all_replicas(pages)) {
+    std::erase_if(pages, [](const ReplicaPage& page) { return page.is_lagging; });
+  }
+  co_return find_differences(pages, range, get_legacy_scope(pages));
+}
+
+// repair_prefix would leave these peers out.
+Task<Result<>> ReplicaComparison::copy_from_lagging_peers(const Pages& pages,
+                                                          std::span<const Difference> differences) {
+  for (size_t index = 1; index < pages.size(); ++index) {
+    std::vector<Difference> selected;
+    std::ranges::copy_if(differences, std::back_inserter(selected), [&](const Difference& difference) {
+      return pages[index].is_lagging && difference.is_repairable() && difference.source_index == index;
+    });
+    if (selected.empty()) {
+      continue;
+    }
+    const Semaphore::Permit permit = co_await replica_.get_repair_mutex().acquire();
+    const size_t range_count = selected.size();
+    CO_ASSIGN_OR_RETURN(const auto lost_ranges, co_await copy_differences(pages, index, std::move(selected)));
+    context_.statistics.divergent_range_count += range_count;
+    context_.statistics.repaired_range_count += range_count - std::min(range_count, lost_ranges.size());
+    log_warning("repaired a replica from a lagging peer: log_id={} range_count={} source={}",
+                replica_.get_log_id(), range_count, pages[index].server.name());
+  }
+  co_return {};
 }
 
 LegacyScope ReplicaComparison::get_legacy_scope(const Pages& pages) const {
@@ -231,6 +271,7 @@ wire::ReadPageRequest ReplicaComparison::make_request(ByteRange range) const {
 
 Task<Result<ReplicaPage>> ReplicaComparison::fetch_page(wire::StorageServer peer,
                                                         wire::ReadPageRequest request) {
+  request.set_allows_lagging(allows_lagging_peers_);
   CO_ASSIGN_OR_RETURN(const auto reply, co_await context_.call_peer(peer, request.log_id(), wire::kReadPage,
                                                                     request, request.traffic_class()));
   co_return decode_replica_page(std::move(peer), request, reply.message);
@@ -246,7 +287,7 @@ Task<Result<ReplicaComparison::Pages>> ReplicaComparison::collect_pages(ByteRang
   const auto get_grace_period = [&](const std::vector<Result<ReplicaPage>>& results) {
     std::optional<Duration> grace_period;
     for (const Result<ReplicaPage>& page : results) {
-      if (page && !should_wait_for_all) {
+      if (page && !page->is_lagging && !should_wait_for_all) {
         grace_period = page->is_verified ? Duration() : grace_period.value_or(kGracePeriod);
       }
     }
@@ -283,6 +324,12 @@ Result<> ReplicaComparison::exclude_forked_pages(Pages& pages) {
   if (latest.may_exclude_position(pages.front().history.position)) {
     return make_error(ErrorCode::kFailedPrecondition, "replica has forked from its peers: log_id={}",
                       replica_.get_log_id());
+  }
+  for (ReplicaPage& page : pages) {
+    // Its catch-up starts by emptying it, so it has no version to wait for.
+    if (page.is_lagging && latest.may_exclude_position(page.history.position)) {
+      page = {.server = page.server, .next_offset = page.next_offset, .is_lagging = true};
+    }
   }
   std::erase_if(pages, [&](const ReplicaPage& page) {
     const bool is_forked = latest.may_exclude_position(page.history.position);
@@ -359,13 +406,17 @@ void ReplicaComparison::record_damage(const Pages& pages, ByteRange range,
 }
 
 Task<Result<std::vector<ByteRange>>> ReplicaComparison::copy_differences(
-    wire::StorageServer source, std::vector<Difference> differences) {
+    const Pages& pages, size_t source_index, std::vector<Difference> differences) {
+  const wire::StorageServer& source = pages[source_index].server;
+  const bool is_lagging = pages[source_index].is_lagging;
   std::vector<ByteRange> lost_ranges;
   for (std::span<const Difference> remaining = differences; !remaining.empty();) {
     const ByteRange range = make_range(remaining.front().range.offset, remaining.back().range.end());
-    const wire::Position position = replica_.get_log().applied;
+    // A lagging source lacks the writes that have followed the comparison, so those must stay.
+    const wire::Position position = is_lagging ? pages.front().history.position : replica_.get_log().applied;
     wire::ReadPageRequest request = make_request(range);
     *request.mutable_minimum() = wire::encode_position(position);
+    request.set_allows_lagging(is_lagging);
     request.set_content(wire::PAGE_CONTENT_DATA);
     request.set_traffic_class(wire::TRAFFIC_CLASS_REPAIR);
     CO_ASSIGN_OR_RETURN(const auto reply,
@@ -376,6 +427,14 @@ Task<Result<std::vector<ByteRange>>> ReplicaComparison::copy_differences(
     // Splitting the page at the differences must not exceed the extent limit of a repair.
     uint64_t next_offset = page.next_offset;
     engine::ExtentData repairs = select_repairs(data, remaining, lost_ranges);
+    const auto is_copied = [&](const auto& extent) {
+      return extent.sequence > page.history.position.sequence;
+    };
+    if (page.is_lagging && (page.history.position != pages[source_index].history.position ||
+                            std::ranges::any_of(repairs.extents, is_copied))) {
+      co_return make_error(ErrorCode::kUnavailable, "a lagging source has changed: log_id={} source={}",
+                           request.log_id(), source.name());
+    }
     if (repairs.extents.size() > wire::kMaxRecordExtentCount) {
       next_offset = repairs.extents[wire::kMaxRecordExtentCount].range.offset;
       repairs.extents.resize(wire::kMaxRecordExtentCount);
@@ -413,7 +472,7 @@ Task<Result<>> ReplicaComparison::repair_local_replica(const Pages& pages,
   Result<> result;
   for (const auto& [source_index, repairs] : differences_by_source) {
     const wire::StorageServer& source = pages[source_index].server;
-    const auto lost_ranges = co_await copy_differences(source, repairs);
+    const auto lost_ranges = co_await copy_differences(pages, source_index, repairs);
     if (!lost_ranges) {
       for (const Difference& difference : repairs) {
         damaged_ranges.push_back(difference.range);

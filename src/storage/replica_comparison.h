@@ -36,7 +36,8 @@ class ReplicaComparison {
   Task<Result<uint64_t>> repair_prefix(ByteRange& range);
   // Compares a non-empty prefix of `range` with the peers that answer first, and removes it from `range`.
   // Returns where the local replica would answer wrongly or is in conflict, or kUnavailable if a peer may
-  // have newer data.
+  // have newer data. For data of version 0.1, a lagging peer is compared at its own position, and the local
+  // replica copies the versions that only such a peer has.
   Task<Result<std::vector<Difference>>> check_prefix(ByteRange& range);
 
   bool has_required_peers() const { return peers_.size() >= required_peer_count_; }
@@ -55,6 +56,8 @@ class ReplicaComparison {
   Task<Result<ReplicaPage>> fetch_page(wire::StorageServer peer, wire::ReadPageRequest request);
   // Shortens `range` to what all pages cover.
   Task<Result<Pages>> collect_pages(ByteRange& range, bool should_wait_for_all);
+  Task<Result<PageDifferences>> compare_for_read(Pages& pages, ByteRange& range, bool should_wait_for_all);
+  Task<Result<>> copy_from_lagging_peers(const Pages& pages, std::span<const Difference> differences);
   Result<> exclude_forked_pages(Pages& pages);
   void exclude_peer(const wire::StorageServer& peer, wire::FindingKind kind, const std::string& cause);
   LegacyScope get_legacy_scope(const Pages& pages) const;
@@ -64,7 +67,7 @@ class ReplicaComparison {
   void record_damage(const Pages& pages, ByteRange range, std::span<const Difference> differences,
                      std::vector<ByteRange> damaged_ranges);
   // Returns the ranges in which the source has no intact copy either.
-  Task<Result<std::vector<ByteRange>>> copy_differences(wire::StorageServer source,
+  Task<Result<std::vector<ByteRange>>> copy_differences(const Pages& pages, size_t source_index,
                                                         std::vector<Difference> differences);
   // Adds what it could not repair to damaged_ranges.
   Task<Result<>> repair_local_replica(const Pages& pages, std::span<const Difference> differences,
@@ -84,6 +87,7 @@ class ReplicaComparison {
   std::set<uint64_t> unrepaired_peer_ids_;
   // A peer runs a release without ReadPage.
   bool has_older_peer_ = false;
+  bool allows_lagging_peers_ = false;
   bool has_interrupted_peer_ = false;
   bool is_undecided_ = false;
   bool has_legacy_conflict_ = false;

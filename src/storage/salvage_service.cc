@@ -100,13 +100,16 @@ class Salvage {
                                wire::Position source_position) {
     engine::ExtentData selected = select_version(data, lost);
     const AppliedHistory history{replica_.get_log().applied, replica_.get_log().epoch_ends};
-    if (selected.extents.empty() || history.excludes_position(source_position)) {
+    const bool is_shared =
+        lost.sequence <= history.find_common_sequence({wire::decode_position(snapshot_->committed()),
+                                                       wire::decode_positions(snapshot_->epoch_ends())});
+    if (selected.extents.empty() || (!is_shared && history.excludes_position(source_position))) {
       co_return {};
     }
     // Version 0.1 did not detect forks, and a lost extent may stand for a conflict between their branches.
     const bool may_be_conflict =
         replica_.has_conflict() && lost.sequence <= replica_.get_attributes().legacy_sequence();
-    if (may_be_conflict || !history.includes_position(source_position)) {
+    if (may_be_conflict || (!is_shared && !history.includes_position(source_position))) {
       co_return make_error(
           ErrorCode::kUnavailable,
           "a former member may have the only copy of a sector, but its position is not known to be in the "

@@ -282,9 +282,14 @@ Task<> Server::store_admission(uint64_t cluster_id) {
 
 // Also updates the lists of the next report, which must not wait for the device.
 Task<Result<>> Server::delete_released_files(wire::StorageReportResponse response) {
+  // A directory that cannot be deleted must not keep the others.
+  Result<> result;
   for (const uint64_t server_id : response.releasable_server_ids()) {
     if (std::ranges::count(retained_server_ids_, server_id) > 0) {
-      CO_RETURN_IF_ERROR(co_await directory_.delete_retained_data(server_id));
+      if (Result<> deleted = co_await directory_.delete_retained_data(server_id); !deleted) {
+        result = std::move(deleted);
+        continue;
+      }
       log_info("deleted quarantined data that no log needs: server_id={:016x}", server_id);
       std::erase(retained_server_ids_, server_id);
     }
@@ -292,12 +297,15 @@ Task<Result<>> Server::delete_released_files(wire::StorageReportResponse respons
   for (const std::string& name : response.releasable_directories()) {
     if (std::ranges::count(damaged_directories_, name) > 0) {
       const std::string path = fmt::format("{}/{}", directory_.get_server_path(identity_.server_id()), name);
-      CO_RETURN_IF_ERROR(co_await directory_.delete_files(path));
+      if (Result<> deleted = co_await directory_.delete_files(path); !deleted) {
+        result = std::move(deleted);
+        continue;
+      }
       log_info("deleted quarantined data that no log needs: path={}", path);
     }
   }
   CO_ASSIGN_OR_RETURN(damaged_directories_, co_await directory_.list_damaged_shards(identity_.server_id()));
-  co_return {};
+  co_return result;
 }
 
 }  // namespace handoff::storage

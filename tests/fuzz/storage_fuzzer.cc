@@ -1,5 +1,6 @@
 // Sends requests to two storage servers that share a log. No request may lower the promised epoch, and after
-// a power loss a server must recover the same identity and replica state.
+// a crash or a power loss a server must recover the same identity and replica state. Only the power loss
+// must make a confirmed replica unconfirmed.
 
 #include "common/checksum.h"
 #include "protocol/membership.h"
@@ -49,30 +50,38 @@ class StorageFuzzer {
 
   void check_recovery() {
     simulation_.run_for(100ms);
-    const std::string expected = describe_durable_state();
+    wire::ReplicaState expected = probe_replica();
+    const uint64_t server_id = storage_.get_server(server_index_).server_id();
+    storage_.get_node(server_index_).kill();
+    check_state_after_restart(server_id, expected);
+
+    if (expected.has_membership() && expected.trust() == wire::REPLICA_TRUST_CONFIRMED) {
+      expected.set_trust(wire::REPLICA_TRUST_UNCONFIRMED);
+    }
     storage_.get_node(server_index_).cut_power();
-    storage_.restart_server(server_index_);
-    simulation_.get_topology().reset_connections(storage_.get_admin_node(), storage_.get_node(server_index_));
-    simulation_.run_for(1ms);
-    const std::string recovered = describe_durable_state();
-    HANDOFF_CHECK(recovered == expected, "recovered={} expected={}", recovered, expected);
+    check_state_after_restart(server_id, expected);
   }
 
  private:
+  void check_state_after_restart(uint64_t server_id, const wire::ReplicaState& state) {
+    const std::string expected = describe_durable_state(server_id, state);
+    storage_.restart_server(server_index_);
+    simulation_.get_topology().reset_connections(storage_.get_admin_node(), storage_.get_node(server_index_));
+    simulation_.run_for(1ms);
+    const std::string recovered =
+        describe_durable_state(storage_.get_server(server_index_).server_id(), probe_replica());
+    HANDOFF_CHECK(recovered == expected, "recovered={} expected={}", recovered, expected);
+  }
+
   wire::ReplicaState probe_replica() {
     return require_success(storage_.probe_replica(server_index_, log_.log_id())).state();
   }
 
-  std::string describe_durable_state() {
-    wire::ReplicaState state = probe_replica();
+  static std::string describe_durable_state(uint64_t server_id, wire::ReplicaState state) {
     state.clear_committed();
-    // A power loss removes the confirmation. A quarantine must survive it.
-    if (state.trust() == wire::REPLICA_TRUST_UNCONFIRMED) {
-      state.set_trust(wire::REPLICA_TRUST_CONFIRMED);
-    }
     state.clear_lease_remaining_ns();
     state.clear_previous_leases_remaining_ns();
-    return fmt::format("{:x} {}", storage_.get_server(server_index_).server_id(), state.ShortDebugString());
+    return fmt::format("{:x} {}", server_id, state.ShortDebugString());
   }
 
   // Returns an empty response after an error.
@@ -145,7 +154,7 @@ class StorageFuzzer {
   void send_controller_request() {
     wire::Membership membership = log_.membership();
     membership.set_number(state_.membership().number() + 1);
-    switch (input_.consume_index(6)) {
+    switch (input_.consume_index(10)) {
       case 0:
         send_request(wire::kProbe, "");
         break;
@@ -160,6 +169,19 @@ class StorageFuzzer {
         break;
       case 4:
         send_request(wire::kListLogs, "");
+        break;
+      case 5:
+        send_request(wire::kResolvePartialCopy, "action: {}", input_.consume_index(5));
+        break;
+      case 6:
+        send_request(wire::kTestWrite, "");
+        break;
+      case 7:
+        send_request(wire::kSetLabel, "label: 'label'");
+        break;
+      case 8:
+        send_request(wire::kSalvage, "source {{ {} }}",
+                     storage_.get_server(1 - server_index_).ShortDebugString());
         break;
       default:
         send_request(wire::kCompareReplicas, "length: 1048576 minimum {{ {} }}",
@@ -183,7 +205,8 @@ class StorageFuzzer {
         send_request(wire::kEndExport, "export_id: {}", export_id_);
         break;
       case 4:
-        send_request(wire::kReadPage, "length: 131072 content: PAGE_CONTENT_CHECKSUMS");
+        send_request(wire::kReadPage, "length: 131072 content: PAGE_CONTENT_CHECKSUMS allows_lagging: {}",
+                     input_.ConsumeBool());
         break;
       default:
         send_request(wire::kRecordCounters,

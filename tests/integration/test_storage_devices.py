@@ -96,6 +96,18 @@ def test_a_corrupt_inode_costs_at_most_its_shard(file_system, cluster, pattern):
     assert list(file_system.path.glob("*/shard-1.damaged-*")) == []
 
 
+def test_an_undeletable_file_keeps_no_other_file_of_a_replaced_shard(file_system, cluster):
+    cluster.kill_nodes(SERVER_NAME)
+    corrupt_inode(file_system, min(file_system.path.glob("*/shard-0/data/*.segment")))
+
+    def list_old_files():
+        directories = list(file_system.path.glob("*/shard-0.damaged-*"))
+        return [name for directory in directories for _, _, names in os.walk(directory) for name in names]
+
+    cluster.start()
+    wait_until(lambda: len(list_old_files()) == 1, "only the file with the corrupt inode remains")
+
+
 def test_a_server_that_waits_for_space_reports_that_and_can_be_stopped(file_system, cluster):
     write_flushed_data(connect_to_export(cluster.attach_new_disk("data")), 1 << 20)
     cluster.kill_nodes(SERVER_NAME)

@@ -57,7 +57,7 @@ struct Record {
 };
 
 struct LogState {
-  static constexpr size_t kMaxEpochEndCount = 32;
+  static constexpr size_t kMaxEpochEndCount = 4096;
 
   std::string attributes;
   wire::Position applied;

@@ -1,6 +1,8 @@
 // Copies from a source that is corrupt or forked, and the record of the damage that remains.
 
+#include "io/file_util.h"
 #include "tests/simulation/storage/copy_verification_test.h"
+#include "tests/support/known_bug.h"
 
 namespace handoff::storage {
 namespace {
@@ -138,7 +140,48 @@ TEST_F(CorruptTailTest, LearnerReadsARecordThatOnlyTheSourceHasNotApplied) {
   EXPECT_TRUE(first_host.check_data(4, write));
 }
 
-TEST_F(DamagedCopyTest, ForkThatIsOlderThanTheRememberedEpochsIsCopiedAnew) {
+// The number of epochs that server 2 misses.
+class MissedEpochsTest : public DamagedCopyTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  // Afterwards, server 2 has been the only one with an intact copy of get_write(1), and has caught up.
+  void return_with_only_intact_copy() {
+    write_committed_records({0, 1, 2}, 2);
+    write_epochs({0, 1}, 6, GetParam());
+    simulation.run_for(5s);
+    corrupt_block(0, get_write(1));
+    corrupt_block(1, get_write(1));
+    ASSERT_OK(admin.run(repair::synchronize_log(pool, log)));
+    simulation.run_for(2 * Scrubber::kFirstPassDelay);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Counts, MissedEpochsTest, testing::Values(50, 4000, 4200));
+
+TEST_P(MissedEpochsTest, ReturningMemberRepairsItsPeers) {
+  return_with_only_intact_copy();
+  const auto expect_repair = [&] {
+    EXPECT_TRUE(first_host.check_data(0, get_write(1), last)) << "the block is not repaired";
+  };
+  if (GetParam() < 4096) {
+    expect_repair();
+    return;
+  }
+  EXPECT_KNOWN_BUG("emptied_member_only_saves_intact_copy", "the block is not repaired", expect_repair());
+  sim::Node& node = storage.get_node(2);
+  node.cut_power();
+  restart_server(2);
+  const auto read_saved_file = [&](std::string_view extension) {
+    return node.run(read_file(node.get_runtime().get_file_system(),
+                              fmt::format("/storage/{:016x}/shard-1/intact-copies-{}-3-2.{}",
+                                          storage.get_server(2).server_id(), log.log_id(), extension)));
+  };
+  ASSERT_OK_AND_ASSIGN(const Buffer index, read_saved_file("index"));
+  EXPECT_EQ(index.as_string_view(), "0 4096 data\n");
+  ASSERT_OK_AND_ASSIGN(const Buffer data, read_saved_file("data"));
+  EXPECT_TRUE(data.as_string_view() == get_write(1).get_data().as_string_view().substr(0, kBlockSize));
+}
+
+TEST_P(MissedEpochsTest, ForkIsCopiedAnew) {
   write_committed_records({0, 1, 2}, 2);
   wire::Position previous = last;
   for (uint64_t index = 0; index < 4; ++index) {
@@ -149,7 +192,7 @@ TEST_F(DamagedCopyTest, ForkThatIsOlderThanTheRememberedEpochsIsCopiedAnew) {
   const TestWrite flushed{last, 6, 70, {5 * kMiB, kBlockSize}, last.sequence + 1};
   first_host.replicate_record({0, 1}, flushed);
   last = flushed.get_position();
-  write_epochs({0, 1}, 9, 50);
+  write_epochs({0, 1}, 9, GetParam());
 
   ASSERT_OK(admin.run(repair::synchronize_log(pool, log)));
   simulation.run_for(20s);

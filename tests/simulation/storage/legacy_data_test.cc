@@ -1,5 +1,7 @@
 // Data that version 0.1 stored. Its replicas may have forked or may be incomplete, without any record of it.
 
+#include "protocol/repair_methods.h"
+#include "repair/replica_calls.h"
 #include "tests/simulation/storage/copy_verification_test.h"
 
 namespace handoff::storage {
@@ -152,6 +154,89 @@ TEST_F(LegacyDataTest, TwoIncompleteReplicasWaitForTheThirdExceptForLaterWrites)
   ASSERT_OK(admin.run(repair::synchronize_log(pool, log)));
   simulation.run_for(30s);
   expect_verified_data({0, 1, 2}, get_write(kRecordCount));
+}
+
+// Nothing starts a catch-up of server 2 in this test and the next ones.
+TEST_F(LegacyDataTest, ReadsDoNotWaitForALaggingMember) {
+  write_committed_records({0, 1, 2}, 2);
+  append_committed_record({0, 1}, kFlushedWrite);
+  simulation.run_for(5s);
+  upgrade_servers({0, 1, 2});
+  const TestWrite overwrite{.seed = 53, .range = get_write(2).range};
+  append_committed_record({0, 1}, overwrite);
+  const Duration start_time = simulation.get_elapsed_time();
+  for (const size_t index : {0, 1}) {
+    for (const TestWrite& write :
+         {get_write(1), kFlushedWrite, overwrite, {.seed = 0, .range = {9 * kMiB, kMiB}}}) {
+      EXPECT_TRUE(first_host.check_data(index, write, last)) << "offset=" << write.range.offset;
+    }
+  }
+  EXPECT_LT(simulation.get_elapsed_time() - start_time, 500ms);
+  expect_deferred_read(2, get_write(1).range);
+}
+
+TEST_F(LegacyDataTest, ReadsDoNotWaitForAPartlyCopiedMember) {
+  write_committed_records({0, 1, 2}, 2);
+  const wire::Position stop_position = last;
+  for (uint64_t index = 0; index < 40; ++index) {
+    append_committed_record({0, 1}, {.seed = 200 + index, .range = {(index + 1) * kMiB, kMiB}});
+  }
+  simulation.run_for(5s);
+  upgrade_servers({0, 1, 2});
+  second_host.node.spawn([&](Runtime&) -> Task<> {
+    wire::CatchUpRequest request;
+    *request.mutable_source() = storage.get_server(0);
+    std::ignore = co_await second_host.start_call(2, wire::kCatchUp, request);
+  });
+  ASSERT_TRUE(simulation.run_until(
+      [&] { return storage.get_node(2).get_disk().get_statistics().written_bytes > 24 * kMiB; }, 10s));
+  EXPECT_TRUE(first_host.check_data(1, get_write(1), last));
+  EXPECT_TRUE(first_host.check_data(1, {.seed = 200, .range = {kMiB, kMiB}}, last));
+  EXPECT_EQ(wire::decode_position(get_state(2).last()), stop_position);
+}
+
+TEST_F(LegacyDataTest, ReadsDoNotWaitForAQuarantinedMember) {
+  write_committed_records({0, 1, 2});
+  upgrade_servers({0, 1, 2});
+  wire::ResolvePartialCopyRequest request;
+  request.set_action(wire::PARTIAL_COPY_ACTION_DISCARD);
+  request.set_log_id(log.log_id());
+  ASSERT_OK(admin.run(
+      repair::ReplicaCaller(pool, log).call(storage.get_server(2), wire::kResolvePartialCopy, request)));
+  ASSERT_EQ(get_state(2).trust(), wire::REPLICA_TRUST_QUARANTINED);
+  expect_all_data(0);
+  EXPECT_EQ(storage.get_status(0).unverified_replica_count(), 1U);
+}
+
+TEST_F(LegacyDataTest, CompleteReplicaAnswersBesideAnIncompleteAndALaggingOne) {
+  write_committed_records({0, 1, 2}, kRecordCount - 1);
+  append_committed_record({0, 1}, get_write(kRecordCount));
+  simulation.run_for(5s);
+  restart_with_damage(1, {.max_end_offset = 2 * kMiB});
+  upgrade_servers({0, 1, 2});
+  expect_all_data(0);
+  expect_no_wrong_data(1);
+}
+
+TEST_F(LegacyDataTest, LaggingMemberRevealsAConflict) {
+  write_fork(2, 2);
+  upgrade_servers({0, 1, 2});
+  append_committed_record({0, 1}, {.range = {30 * kMiB, kBlockSize}});
+  EXPECT_ERROR(read_range(0, kForkedRange), ErrorCode::kCorruption);
+}
+
+TEST_F(LegacyDataTest, LaggingMemberSuppliesWhatTwoIncompleteReplicasLack) {
+  write_committed_records({0, 1, 2});
+  for (const size_t index : {0, 1}) {
+    restart_with_damage(index, {.max_end_offset = 3 * kMiB});
+  }
+  upgrade_servers({0, 1});
+  const TestWrite overwrite{.seed = 53, .range = get_write(kRecordCount - 1).range};
+  append_committed_record({0, 1}, overwrite);
+  restart_with_damage(2, {.should_remove_verification = true});
+  expect_deferred_read(0, {overwrite.range.offset, 2 * kMiB});
+  EXPECT_TRUE(first_host.check_data(0, get_write(kRecordCount), last));
+  EXPECT_TRUE(first_host.check_data(0, overwrite, last));
 }
 
 TEST_F(LegacyDataTest, VerifiedPeerConfirmsReadsWhileTheThirdIsDown) {

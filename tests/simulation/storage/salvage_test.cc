@@ -79,6 +79,42 @@ TEST_P(SalvageTest, OlderVersionDoesNotReplaceALostOverwrite) {
       ErrorCode::kCorruption);
 }
 
+using ForkedSalvageTest = StorageTest;
+
+// Server 0 has the only intact copy of a record before the fork, and another record with the next sequence.
+TEST_F(ForkedSalvageTest, MembersCopyOnlyVersionsOfTheSharedHistory) {
+  const TestWrite shared{.seed = 7, .range = {kMiB, kBlockSize}, .commit_sequence = 1};
+  const TestWrite lost{shared.get_position(), 3, 8, {2 * kMiB, kBlockSize}, 2};
+  const TestWrite flushed{shared.get_position(), 6, 9, lost.range, 2};
+  first_host.replicate_record({0, 1, 2}, shared);
+  first_host.replicate_record({0}, lost);
+  second_host.replicate_record({1, 2}, flushed);
+  simulation.run_for(5s);
+  storage.get_node(0).kill();
+  for (const size_t index : {1, 2}) {
+    for (const TestWrite& write : {shared, flushed}) {
+      ASSERT_GT(
+          storage.get_node(index).get_disk().corrupt_pattern(write.get_data().as_string_view().substr(0, 32)),
+          0U);
+    }
+  }
+  ASSERT_OK(
+      admin.run(repair::replace_member(pool, log, storage.get_server(0).server_id(), storage.get_server(3),
+                                       [this](wire::Membership next) -> Task<Result<>> {
+                                         *log.mutable_membership() = std::move(next);
+                                         co_return {};
+                                       })));
+  first_host.log = log;
+  for (const size_t index : {0, 1, 2, 3}) {
+    restart_server(index);
+  }
+  ASSERT_OK(admin.run(repair::retire_replica(pool, log, storage.get_server(0))));
+  EXPECT_TRUE(first_host.check_data(3, shared, flushed.get_position()));
+  EXPECT_ERROR(
+      first_host.try_call(3, wire::kRead, TestHost::make_read(flushed.get_position(), flushed.range)),
+      ErrorCode::kCorruption);
+}
+
 INSTANTIATE_TEST_SUITE_P(AppliedOrInTheTail, SalvageTest, testing::Bool());
 
 }  // namespace
