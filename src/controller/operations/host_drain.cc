@@ -15,6 +15,8 @@ constexpr uint32_t kMaxBackoffDoublingCount = 5;
 constexpr Duration kCapacityRetryInterval = 1s;
 // How long a VM waits for a destination, and a host for a blocker that may disappear by itself.
 constexpr Duration kBlockerTimeout = 15s;
+// With host_restart_timeout, it exceeds the default grace periods before the VMs of a silent host restart.
+constexpr Duration kRestartMargin = 30s;
 constexpr Duration kMinConfirmationInterval = 5ms;
 constexpr Duration kMaxConfirmationInterval = 500ms;
 constexpr int kMaxPauseCount = 50'000;
@@ -64,17 +66,27 @@ bool HostDrain::has_free_slot(TimePoint& wake_time) const {
   return false;
 }
 
-bool HostDrain::is_movable(const Group& group) const {
-  if (!group.record.should_run() || group.record.owner().host() != host_->get_name() ||
-      !host_->is_reporting()) {
+bool HostDrain::needs_migration(const Group& group) const {
+  if (!group.record.should_run() || group.record.owner().host() != host_->get_name()) {
     return false;
   }
   const auto attempts = attempts_.find(group.get_name());
   return attempts == attempts_.end() || !attempts->second.is_left_behind;
 }
 
+bool HostDrain::is_movable(const Group& group) const {
+  return needs_migration(group) && host_->is_reporting() &&
+         !host_->unconfirmed_group_ids.contains(group.get_id());
+}
+
 HostDrain::StartResult HostDrain::start_next_migration(TimePoint& wake_time) {
   const TimePoint now = get_time();
+  // The destinations may share the source's outage, and return after it.
+  if (!host_->is_reporting()) {
+    for (auto& [name, attempts] : attempts_) {
+      attempts.capacity_deadline.reset();
+    }
+  }
   // A placement that fails may examine every host, so its failure is reused for the VMs of the same size and
   // machine.
   std::map<std::pair<int64_t, std::string>, Error> errors_by_demand;
@@ -247,7 +259,13 @@ Task<> HostDrain::confirm_completion() {
     v1::DrainHost status = record_.status();
     const bool is_transient = list_blockers(host_status, status);
     const Duration idle_duration = get_time() - start_time;
-    if (is_transient && idle_duration < kBlockerTimeout && drain_.state() == v1::DRAIN_STATE_RUNNING) {
+    // Such a VM becomes movable when its host returns, or is restarted elsewhere.
+    const bool has_waiting_vm = std::ranges::any_of(host_->group_ids, [this](uint64_t group_id) {
+      return needs_migration(*context_.inventory.groups.at(group_id));
+    });
+    const Duration timeout =
+        has_waiting_vm ? context_.options.host_restart_timeout + kRestartMargin : kBlockerTimeout;
+    if (is_transient && idle_duration < timeout && drain_.state() == v1::DRAIN_STATE_RUNNING) {
       co_await sleep_for(std::clamp(idle_duration, kMinConfirmationInterval, kMaxConfirmationInterval));
       continue;
     }

@@ -47,6 +47,8 @@ class HostDrain {
     bool is_left_behind = false;
   };
 
+  // Whether the drain would move the VM if its host served it.
+  bool needs_migration(const Group& group) const;
   bool is_movable(const Group& group) const;
   Result<> start_migration(Group& group, const VmAttempts& attempts, TimePoint& wake_time);
   Task<> confirm_completion();

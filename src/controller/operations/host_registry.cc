@@ -76,6 +76,7 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
     order.previous_incarnation = host->record.incarnation();
     host->cache.Clear();
     host->health = {};
+    host->unconfirmed_group_ids = host->group_ids;
   }
   if (host->reports.record_report()) {
     takeover_gate_.notify_host_returned();
@@ -178,6 +179,15 @@ void HostRegistry::update_state(Host& host, const wire::HostStatus& status) {
   host.stall_reasons.clear();
   host.vm_conditions.clear();
   host.ended_guest_epochs.clear();
+  const size_t unconfirmed_count = host.unconfirmed_group_ids.size();
+  std::erase_if(host.unconfirmed_group_ids, [&](uint64_t group_id) {
+    const wire::GroupStatus* group = find_group_status(status, group_id);
+    return !host.group_ids.contains(group_id) ||
+           (group != nullptr && group->state() == wire::GROUP_STATE_OWNED);
+  });
+  if (host.unconfirmed_group_ids.size() != unconfirmed_count) {
+    context_.inventory.notify_host_changed(host.get_name());
+  }
   for (const wire::GroupStatus& group : status.groups()) {
     // A stopping daemon closes its groups, and leaves their guests running.
     if (!status.is_restarting() && (group.state() == wire::GROUP_STATE_CLOSING || has_guest_exited(group))) {
