@@ -64,19 +64,27 @@ Task<Result<>> close_if_present(GroupTable& table, uint64_t group_id) {
         "them. Free space, or drop them with --discard-unflushed",
         obstacle.message);
   }
-  co_return make_error(ErrorCode::kTimeout, "the disks are still being detached: {}", obstacle.message);
+  co_return make_error(ErrorCode::kTimeout,
+                       "the disks are still being detached, which the host completes by itself: {}",
+                       obstacle.message);
 }
 
-// A close would remove the exports, through which a discard can free the space that it needs.
-Task<Result<>> refuse_close_if_full(HostedGroup& group) {
-  const auto result = co_await group.check_free_space().wait_until(get_time() + kCloseResponseTimeout);
-  if (result && !*result && result->error().code == ErrorCode::kNoSpace) {
+// A close cannot be revoked. It also removes the exports, through which a discard can free space.
+Task<Result<>> wait_until_closable(GroupTable& table, uint64_t group_id) {
+  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(group_id));
+  const auto result = co_await group->prepare_close().wait_until(get_time() + kCloseResponseTimeout);
+  if (!result) {
+    CO_ASSIGN_OR_RETURN(group, table.find_group(group_id));
+    co_return make_error(ErrorCode::kTimeout, "{}; the disk stays attached",
+                         group->get_close_obstacle().message);
+  }
+  if (!*result && result->error().code == ErrorCode::kNoSpace) {
     co_return make_error(ErrorCode::kNoSpace,
                          "{}; the disk stays attached. Free space, or drop its unflushed writes with "
                          "--discard-unflushed",
                          result->error().message);
   }
-  co_return {};
+  co_return *result;
 }
 
 }  // namespace
@@ -113,8 +121,8 @@ Task<Result<wire::GroupStatus>> open_group(GroupTable& table, wire::OpenGroupReq
 
 Task<Result<wire::Empty>> close_group(GroupTable& table, wire::CloseGroupRequest request) {
   const std::shared_ptr<const CommandDeadline> deadline = table.track_deadline(CommandDeadline(request));
-  if (const auto group = table.find_group(request.group_id()); group && !request.discard_if_full()) {
-    CO_RETURN_IF_ERROR(co_await refuse_close_if_full(**group));
+  if (table.find_group(request.group_id()) && !request.discard_if_full() && !table.is_stopping()) {
+    CO_RETURN_IF_ERROR(co_await wait_until_closable(table, request.group_id()));
   }
   CO_RETURN_IF_ERROR(deadline->check_not_expired());
   // The next start reopens a suspended group, although it has left the table.

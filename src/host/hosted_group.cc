@@ -1,7 +1,6 @@
 #include "host/hosted_group.h"
 
 #include "common/log.h"
-#include "common/scope_exit.h"
 #include "io/combinators.h"
 #include "io/race.h"
 
@@ -198,16 +197,41 @@ Future<std::optional<SuspendedGroup>> HostedGroup::request_suspend() {
   return suspended_;
 }
 
-Future<Result<>> HostedGroup::check_free_space() {
-  Future<Result<>> result;
-  if (state_ == wire::GROUP_STATE_OWNED && !attachment_.get_vm_spec()) {
-    vm_tasks_.spawn([this, result]() -> Task<> {
-      result.set_value(co_await attachment_.get_disks().check_free_space());
-    });
-  } else {
-    result.set_value({});
+Future<Result<>> HostedGroup::prepare_close() {
+  if (!close_preparation_ || close_preparation_->is_ready()) {
+    close_preparation_.emplace();
+    const bool is_standalone = reopened_ ? !reopened_->definition().has_vm()
+                                         : state_ == wire::GROUP_STATE_OWNED && !attachment_.get_vm_spec();
+    if (is_standalone && !is_close_requested_) {
+      close_preparation_ = spawn_call<void>([this] { return flush_and_reach_quorum(); });
+    } else {
+      close_preparation_->set_value({});
+    }
   }
-  return result;
+  return *close_preparation_;
+}
+
+Task<Result<>> HostedGroup::flush_and_reach_quorum() {
+  while (reopened_) {
+    close_obstacle_ = {ErrorCode::kTimeout, "the host has restarted, and has not yet reacquired the disk"};
+    co_await sleep_for(kFlushRetryInterval);
+  }
+  while (true) {
+    close_obstacle_ = {ErrorCode::kTimeout, "storage has not committed the remaining writes"};
+    Result<> result = co_await attachment_.get_disks().check_free_space();
+    // Only the close ends a handoff, which may block the flush.
+    if (result && !outgoing_) {
+      result = co_await attachment_.get_disks().flush();
+    }
+    if (result && !outgoing_) {
+      result = co_await attachment_.get_ownership().connect();
+    }
+    if (result || result.error().code == ErrorCode::kNoSpace) {
+      co_return result;
+    }
+    close_obstacle_ = result.error();
+    co_await sleep_for(kFlushRetryInterval);
+  }
 }
 
 void HostedGroup::record_controller_lease(const ControllerLease& lease) {
@@ -435,7 +459,8 @@ Task<Result<>> HostedGroup::fail_after_stop() {
 Task<> HostedGroup::stop_clients() {
   state_ = wire::GROUP_STATE_CLOSING;
   vm_tasks_.cancel_all();
-  if (attachment_.get_vm() != nullptr && attachment_.get_vm_spec()->has_qemu()) {
+  // The console of a guest that outlives this process is not final.
+  if (attachment_.get_vm() != nullptr && attachment_.get_vm_spec()->has_qemu() && !is_suspend_requested_) {
     if (auto console = co_await read_vm_console(*attachment_.get_vm(), 0)) {
       consoles_.save_console(group_id_, std::move(*console));
     }

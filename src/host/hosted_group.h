@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 
+#include "common/scope_exit.h"
 #include "host/clean_stop.pb.h"
 #include "host/command_deadline.h"
 #include "host/console_archive.h"
@@ -71,11 +72,12 @@ class HostedGroup {
   void record_controller_lease(const ControllerLease& lease);
 
   Future<Result<>> get_open_result() const { return opened_; }
-  // Why a close has not finished.
+  // Why a close or its preparation has not finished.
   const Error& get_close_obstacle() const { return close_obstacle_; }
-  // kNoSpace if this is an owned standalone disk whose dirty data a full server would refuse. The future gets
-  // no value if the group closes meanwhile.
-  Future<Result<>> check_free_space();
+  // For a standalone disk, whose exports a close removes irrevocably: flushes while requests are served, and
+  // waits for a quorum of every log. kNoSpace if a full server refuses the dirty data. Concurrent calls share
+  // the result.
+  Future<Result<>> prepare_close();
 
   wire::GroupStatus get_status() const;
   replication::IoStall describe_io_stall() const;
@@ -85,22 +87,34 @@ class HostedGroup {
   migration::IncomingMigration* get_incoming() const { return incoming_.get(); }
   migration::OutgoingMigration* get_outgoing() const { return outgoing_.get(); }
 
-  // The future gets no value if the VM is destroyed during the call.
+  // The result is kUnavailable if the VM is destroyed during the call, or its disks are being reacquired.
   template <typename T>
   Future<Result<T>> call_vm(std::function<Task<Result<T>>(hypervisor::VirtualMachine&)> function) {
-    Future<Result<T>> result;
     if (state_ == wire::GROUP_STATE_OWNED && attachment_.get_vm() != nullptr) {
-      vm_tasks_.spawn([this, result, function = std::move(function)]() -> Task<> {
-        result.set_value(co_await function(*attachment_.get_vm()));
-      });
-    } else {
-      result.set_value(
-          make_error(ErrorCode::kFailedPrecondition, "the group has no running VM: group_id={}", group_id_));
+      return spawn_call<T>(
+          [this, function = std::move(function)] { return function(*attachment_.get_vm()); });
     }
+    Future<Result<T>> result;
+    result.set_value(make_error(reopened_ ? ErrorCode::kUnavailable : ErrorCode::kFailedPrecondition,
+                                "the group has no running VM: group_id={}", group_id_));
     return result;
   }
 
  private:
+  // Runs `function` in vm_tasks_. A cancellation results in kUnavailable.
+  template <typename T>
+  Future<Result<T>> spawn_call(std::function<Task<Result<T>>()> function) {
+    Future<Result<T>> result;
+    vm_tasks_.spawn([result, group_id = group_id_, function = std::move(function)]() -> Task<> {
+      const ScopeExit fail_if_cancelled([&] {
+        result.set_value(make_error(ErrorCode::kUnavailable,
+                                    "the group left the host during the request: group_id={}", group_id));
+      });
+      result.set_value(co_await function());
+    });
+    return result;
+  }
+  Task<Result<>> flush_and_reach_quorum();
   Task<Result<>> acquire_and_boot(wire::OpenGroupRequest request,
                                   std::shared_ptr<const CommandDeadline> deadline);
   Task<Result<>> reacquire_and_adopt();
@@ -153,6 +167,7 @@ class HostedGroup {
   Future<bool> stop_step_result_;
   Future<Result<>> opened_;
   Future<std::optional<SuspendedGroup>> suspended_;
+  std::optional<Future<Result<>>> close_preparation_;
   Future<Result<>> closed_;
   attachment::Attachment attachment_;
   std::unique_ptr<migration::IncomingMigration> incoming_;

@@ -100,7 +100,14 @@ Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::
   Failure failure = make_error(ErrorCode::kFailedPrecondition,
                                "another host is acquiring the disk: log_id={}", replicas.get_log_id());
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
-    CO_ASSIGN_OR_RETURN(const auto polls, co_await probe_logs(logs, kElectionStragglerTimeout));
+    const auto probes = co_await probe_logs(logs, kElectionStragglerTimeout);
+    // A replica answers no probe until the previous attempt's fence is durable, which a busy device delays.
+    if (!probes && attempt_count > 0 && is_transient(probes.error())) {
+      failure = Failure(probes.error());
+      continue;
+    }
+    CO_RETURN_IF_ERROR(probes);
+    const std::vector<Poll>& polls = *probes;
     CO_RETURN_IF_ERROR(co_await check_mode(replicas, polls.front(), mode));
     CO_RETURN_IF_ERROR(check_owner_epoch(polls.front(), max_owner_epoch));
     const bool should_yield =

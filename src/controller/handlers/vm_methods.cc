@@ -8,6 +8,9 @@ namespace {
 
 constexpr Duration kPowerButtonTimeout = 20s;
 constexpr Duration kPowerButtonRetryInterval = 50ms;
+// Below the timeout of the API method.
+constexpr Duration kConsoleTimeout = 45s;
+constexpr Duration kConsoleRetryInterval = 50ms;
 constexpr uint64_t kMaxVcpuCount = 1024;
 constexpr uint64_t kMaxMemorySize = 16 * kTiB;
 
@@ -228,18 +231,35 @@ Task<Result<v1::Vm>> shut_down_vm(Term& term, const v1::NameRequest& request) {
   }
 }
 
-// The last host of a stopped VM keeps its console.
+// Whether the recorded owner may lack a guest that continues to run.
+bool is_guest_in_transition(const Term& term, const Group& group) {
+  const auto owner = term.inventory.find_host(group.record.owner().host());
+  return owner && !(*owner)->is_timed_out &&
+         (group.migration || (*owner)->record.is_restarting() ||
+          (*owner)->unconfirmed_group_ids.contains(group.get_id()));
+}
+
+// The last host of a stopped VM keeps its console. A migration's source may have that of an earlier boot.
 Task<Result<wire::ReadConsoleResponse>> read_console(Term& term, const v1::ReadConsoleRequest& request) {
-  CO_ASSIGN_OR_RETURN(const auto group, term.inventory.find_vm(request.name()));
-  wire::ReadConsoleRequest host_request;
-  host_request.set_group_id(group->get_id());
-  host_request.set_offset(request.offset());
-  auto response = co_await term.host_client.call(group->record.last_host(), wire::kReadConsole, host_request);
-  if (!response && !group->record.has_owner()) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "vm {} is not running, and no host has its console",
-                         request.name());
+  for (const TimePoint deadline = get_time() + kConsoleTimeout;;) {
+    CO_ASSIGN_OR_RETURN(const auto group, term.inventory.find_vm(request.name()));
+    wire::ReadConsoleRequest host_request;
+    host_request.set_group_id(group->get_id());
+    host_request.set_offset(request.offset());
+    const std::string host_name = group->record.last_host();
+    const bool was_in_transition = is_guest_in_transition(term, *group);
+    auto response = co_await term.host_client.call(host_name, wire::kReadConsole, host_request);
+    if (!response && !group->record.has_owner()) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "vm {} is not running, and no host has its console", request.name());
+    }
+    const bool may_succeed_later =
+        was_in_transition || is_guest_in_transition(term, *group) || group->record.last_host() != host_name;
+    if ((response && !response->is_final()) || !may_succeed_later || get_time() > deadline) {
+      co_return response;
+    }
+    co_await sleep_for(kConsoleRetryInterval);
   }
-  co_return response;
 }
 
 }  // namespace

@@ -103,7 +103,8 @@ Task<std::optional<wire::GroupStatus>> GroupManager::refresh_group(Group& group)
     if (stale.status.migration_id() == 0) {
       log_warning("closing a stale-epoch copy: {}={} host={} epoch={} current_epoch={}", group.get_kind(),
                   group.get_name(), stale.host_name, stale.status.epoch(), group.record.epoch());
-      std::ignore = co_await send_close(group, stale.host_name, kHostCallTimeout);
+      // No flush of that copy can succeed, so the close must not wait for one before it removes the exports.
+      std::ignore = co_await send_close(group, stale.host_name, kHostCallTimeout, /*discard_if_full=*/true);
     }
   }
   co_return owner_status;

@@ -115,6 +115,29 @@ Task<bool> OwnershipAuthority::is_held_by_controller(std::string holder_name) {
   co_return status.has_value() && std::ranges::all_of((*status)->groups(), is_known);
 }
 
+// No owner can use a disk whose first log cannot regain a quorum.
+Task<Result<>> OwnershipAuthority::check_disks_are_lost(const Group& group, Error probe_error) {
+  for (const std::string& disk_name : group.record.disks()) {
+    const wire::LogLayout layout =
+        build_log_layout(inventory_, inventory_.disks.at(disk_name).record.volume().log_ids(0));
+    const repair::ReplicaCaller caller(context_.clients, layout);
+    const repair::ReplicaReplies replies = co_await caller.probe_servers(layout.membership());
+    const auto may_vote = [&](const wire::StorageServer& member) {
+      const repair::ReplicaReply& reply = repair::find_reply(replies, member);
+      const auto server = inventory_.servers.find(member.server_id());
+      return reply.is_ok() ||
+             (!reply.response && server != inventory_.servers.end() && !server->second.is_lost);
+    };
+    if (wire::has_quorum(layout.membership(), may_vote)) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "disk {} may have an owner that etcd does not record; repeat the command when its "
+                           "servers are up or declared lost: {}",
+                           disk_name, probe_error.message);
+    }
+  }
+  co_return {};
+}
+
 Task<Result<>> OwnershipAuthority::check_disks_are_unused(Group& group) {
   // A backup can be older than the creation of a log that it records.
   if (has_ownership_log(inventory_, group.record) &&
@@ -127,9 +150,10 @@ Task<Result<>> OwnershipAuthority::check_disks_are_unused(Group& group) {
     }
   }
   const Result<UnknownReleases> releases = co_await check_disks_are_unclaimed(group);
-  if (!releases) {
-    co_return is_transient(releases.error()) ? Result<>() : Failure(releases.error());
+  if (!releases && is_transient(releases.error())) {
+    co_return co_await check_disks_are_lost(group, releases.error());
   }
+  CO_RETURN_IF_ERROR(releases);
   // Otherwise a VM that gets the disk would appear to have been deleted after a backup.
   for (const auto& [disk_name, epoch] : *releases) {
     stored::Disk& disk = inventory_.disks.at(disk_name).record;

@@ -32,7 +32,7 @@ class OwnershipAuthority {
   Task<Result<>> create_missing_logs(Group& group);
 
   // Fails if storage shows a live owner, or an ownership log without a record that has one of the disks.
-  // Succeeds if too few servers answer to show either, so that a disk with lost logs can be deleted.
+  // If too few servers answer to show either, it succeeds only for a disk whose first log is lost.
   Task<Result<>> check_disks_are_unused(Group& group);
 
   // Returns the mode that acquires the group without displacing a live owner. Fails with
@@ -88,6 +88,7 @@ class OwnershipAuthority {
 
   Task<Result<UnknownReleases>> check_disks_are_unclaimed(const Group& group);
   Task<Result<>> check_disk_was_released(std::string disk_name, repair::ReplicaReplies replies);
+  Task<Result<>> check_disks_are_lost(const Group& group, Error probe_error);
   Task<bool> is_held_by_controller(std::string holder_name);
   bool is_deletion_started(const Group& group) const;
   Task<Result<LeaseState>> probe_leases(Group& group);

@@ -53,6 +53,13 @@ TEST(MachineSelectionTest, ARefusalNamesWhatTheHostLacks) {
   }
 }
 
+TEST(MachineSelectionTest, AHostThatReportsNoHardwareGetsNoVmWithRecordedHardware) {
+  ASSERT_OK_AND_ASSIGN(auto machine, boot_machine(make_support(), ""));
+  machine.clear_boot();
+  EXPECT_ERROR(wire::check_machine_support({}, machine), ErrorCode::kFailedPrecondition);
+  EXPECT_OK(wire::check_machine_support({}, {}));
+}
+
 TEST(MachineSelectionTest, AGuestOfANewerQemuReachesAnOlderQemuOnlyByABoot) {
   const auto old_host = make_support(/*needs_memory_padding=*/true);
   const auto new_host = make_support();

@@ -1,0 +1,14 @@
+# `vm stop` failed with "Probe timed out after 1000 ms" while all servers were up
+
+**Found by** a model-run test on a machine with a saturated device. It has no script; the simulation reproduced it with stalled devices, also
+for `vm start`.
+
+**Cause.** Both commands hold an election. If its fence is not durable within 1 s, it tries again, but a replica answers no probe until that
+fence is durable, and a failed probe ended the election.
+
+**Fix.** After the first attempt, which has shown that a quorum is up, a failed probe only uses one of the five attempts. That covers a stall of
+about 10 s. Devices that need more than 1 s for every sync still fail an election.
+
+**Cost.** An election whose servers fail between its probe and its fence reports that about 7 s later.
+
+**Tests.** `StopWaitsForStalledDevices` and `StartWaitsForStalledDevices` in `tests/simulation/controller/command_outage_test.cc`.

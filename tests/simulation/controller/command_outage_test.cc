@@ -1,0 +1,183 @@
+// Commands during a migration, a restart of their host, or an outage or stall of storage.
+
+#include "tests/simulation/controller/ownership_test.h"
+
+namespace handoff::sim {
+namespace {
+
+using enum ErrorCode;
+
+class ConsoleFollowerTest : public OwnershipTest {
+ protected:
+  ConsoleFollowerTest() { create_vm("vm", "host-0"); }
+
+  // Reads the console as `vm console --follow` does, but without pauses.
+  Task<> follow_console(Duration duration) {
+    const TimePoint end_time = get_time() + duration;
+    do {
+      const auto console = co_await call_async<wire::ReadConsoleResponse>("ReadConsole", "name: 'vm'");
+      if (!console || console->is_final()) {
+        ADD_FAILURE() << (console ? "the console is final" : console.error().message);
+        co_return;
+      }
+      EXPECT_EQ(console->output(), "console of vm");
+    } while (get_time() < end_time);
+  }
+};
+
+TEST_F(ConsoleFollowerTest, ContinuesAcrossMigrations) {
+  for (int index = 1; index <= 8; ++index) {
+    call("MigrateVm", fmt::format("name: 'vm' destination_host: 'host-{}'", index % 2));
+    simulation.run(follow_console(500ms));
+    ASSERT_EQ(get_vm("vm").host(), fmt::format("host-{}", index % 2));
+  }
+}
+
+TEST_F(ConsoleFollowerTest, ContinuesAcrossAGracefulRestart) {
+  stop_host(0);
+  TaskScope restart;
+  storage.get_admin_node().call([&] {
+    restart.spawn([&]() -> Task<> {
+      co_await sleep_for(5s);
+      hosts[0].get_node().restart();
+    });
+  });
+  simulation.run(follow_console(6s));
+}
+
+class CommandOutageTest : public OwnershipTest {
+ protected:
+  void set_devices_stalled(bool is_stalled) {
+    for (Node* server : storage.get_nodes()) {
+      server->get_disk().set_stalled(is_stalled);
+    }
+  }
+
+  // Stalls every device for 6 s from `delay` after the start of the command.
+  Result<wire::Empty> call_during_stall(const std::string& method_name, Duration delay) {
+    TaskScope stall;
+    storage.get_admin_node().call([&] {
+      stall.spawn([&]() -> Task<> {
+        co_await sleep_for(delay);
+        set_devices_stalled(true);
+        co_await sleep_for(6s);
+        set_devices_stalled(false);
+      });
+    });
+    const auto response = try_call(method_name, "name: 'vm'");
+    EXPECT_TRUE(simulation.run_until([&] { return stall.empty(); }));
+    return response;
+  }
+
+  v1::Attachment attach_new_disk() {
+    call("CreateDisk", "name: 'd' size: 4096");
+    return call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-0'");
+  }
+
+  void expect_failed_detachment_has_no_effect(const v1::Attachment& attachment) {
+    const auto detachment = try_call("DetachDisk", "name: 'd'");
+    ASSERT_FALSE(detachment);
+    EXPECT_THAT(detachment.error().message, testing::HasSubstr("stays attached"));
+    topology.heal_partitions();
+    simulation.run_for(30s);
+    EXPECT_EQ(get_owner("d").nbd_uri(), attachment.nbd_uri());
+    EXPECT_OK(write_disk(attachment, 0, std::string(kSectorSize, 'y')));
+    EXPECT_FALSE(call<v1::Disk>("DetachDisk", "name: 'd'").has_owner());
+  }
+
+  void disconnect_from_storage() { topology.partition_nodes({&hosts[0].get_node()}, storage.get_nodes()); }
+};
+
+TEST_F(CommandOutageTest, StopWaitsForStalledDevices) {
+  create_vm("vm", "host-0");
+  for (Duration delay = 0s; delay < 5ms; delay += 200us) {
+    ASSERT_OK(call_during_stall("StopVm", delay)) << "delay_us=" << delay / 1us;
+    call("StartVm", "name: 'vm'");
+  }
+}
+
+TEST_F(CommandOutageTest, StartWaitsForStalledDevices) {
+  create_vm("vm", "host-0");
+  for (Duration delay = 0s; delay < 5ms; delay += 200us) {
+    call("StopVm", "name: 'vm'");
+    ASSERT_OK(call_during_stall("StartVm", delay)) << "delay_us=" << delay / 1us;
+  }
+}
+
+TEST_F(CommandOutageTest, FailedDetachmentKeepsACleanDiskAttached) {
+  const v1::Attachment attachment = attach_new_disk();
+  disconnect_from_storage();
+  expect_failed_detachment_has_no_effect(attachment);
+}
+
+TEST_F(CommandOutageTest, FailedDetachmentKeepsADirtyDiskAttached) {
+  const v1::Attachment attachment = attach_new_disk();
+  ASSERT_OK(write_without_flush(attachment, std::string(kSectorSize, 'x')));
+  disconnect_from_storage();
+  expect_failed_detachment_has_no_effect(attachment);
+}
+
+TEST_F(CommandOutageTest, FailedDetachmentKeepsADiskThatARestartedHostReacquires) {
+  const v1::Attachment attachment = attach_new_disk();
+  stop_host(0);
+  disconnect_from_storage();
+  hosts[0].get_node().restart();
+  simulation.run_for(2s);
+  expect_failed_detachment_has_no_effect(attachment);
+}
+
+TEST_F(CommandOutageTest, DetachmentWaitsForTheEndOfAnOutage) {
+  ASSERT_OK(write_without_flush(attach_new_disk(), std::string(kSectorSize, 'x')));
+  disconnect_from_storage();
+  start_call("DetachDisk", "name: 'd'");
+  simulation.run_for(50s);
+  topology.heal_partitions();
+  EXPECT_TRUE(wait_until([&] { return get_owner("d").host().empty(); }));
+}
+
+class DeletionOutageTest : public CommandOutageTest {
+ protected:
+  // Restores a backup that lacks the disk's owner, which is unreachable, as are two of the three servers.
+  void restore_during_outage(const Backup& backup) {
+    disconnect_from_controllers({&hosts[0].get_node(), &storage.get_node(0), &storage.get_node(1)});
+    restore_backup(backup);
+  }
+};
+
+TEST_F(DeletionOutageTest, KeepsTheDiskOfAVmThatTheBackupLacks) {
+  call("CreateDisk", "name: 'd' size: 4096");
+  const Backup backup = create_backup();
+  call("CreateVm", "spec { name: 'vm' workload {} } disks: 'd' host: 'host-0'");
+  restore_during_outage(backup);
+  EXPECT_TRUE(is_refused("DeleteDisk", "name: 'd'", kFailedPrecondition, "may have an owner"));
+  topology.heal_partitions();
+  EXPECT_TRUE(wait_until([&] { return try_call("GetVm", "name: 'vm'") && is_running_as_recorded("vm"); }));
+  EXPECT_EQ(guests.boot_counts["vm"], 1);
+}
+
+TEST_F(DeletionOutageTest, KeepsADiskThatWasAttachedAgainAfterTheBackup) {
+  attach_new_disk();
+  call("DetachDisk", "name: 'd'");
+  const Backup backup = create_backup();
+  const auto attachment = call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-0'");
+  restore_during_outage(backup);
+  EXPECT_TRUE(is_refused("DeleteDisk", "name: 'd'", kFailedPrecondition, "may have an owner"));
+  topology.heal_partitions();
+  simulation.run_for(1min);
+  EXPECT_OK(write_disk(attachment, 0, std::string(kSectorSize, 'x')));
+}
+
+TEST_F(DeletionOutageTest, DeletesADiskWhoseServersAreDeclaredLost) {
+  attach_new_disk();
+  call("DetachDisk", "name: 'd'");
+  storage.get_node(0).kill();
+  storage.get_node(1).kill();
+  restart_leader();
+  simulation.run_for(10s);
+  call("DeclareStorageServerLost", "name: 'storage-0'");
+  call("DeclareStorageServerLost", "name: 'storage-1'");
+  EXPECT_OK(try_call("DeleteDisk", "name: 'd'"));
+}
+
+}  // namespace
+}  // namespace handoff::sim
