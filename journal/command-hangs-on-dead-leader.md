@@ -6,12 +6,14 @@
 
 **Cause.** Nothing probed the leader during a call.
 
-**Fix.** While a call or a stream's operation is pending, the client probes the leader each second, and cancels after two probes of 4 s
-without an answer.
+**Fix.** While a call or a stream's operation is pending, the client probes the leader each second. It cancels the call if that probe fails and
+another controller answers as the leader. A connection whose packets are lost ends by [its own timeout](etcd-connection-backoff.md).
 
-**Rejected or failed.** gRPC's pings are answered while the event loop hangs, and older controllers close a connection that pings often.
+**Rejected or failed.** The first version cancelled after 8 s of silence alone. An independent test, model-run, showed that imports and exports
+then fail below about 0.7 Mbit/s, because the probes wait behind the chunks (`slow_link_fails_transfers.py`;
+`ApiClientTest.WaitsForASlowLeaderThatHasNoSuccessor`). gRPC's pings are answered while the event loop hangs, and older controllers close a
+connection that pings often.
 
-**Cost.** One small call each second for each waiting command. A command that is not idempotent fails with "may have taken effect" if the
-leader stalls for 10 s.
+**Cost.** One small call each second for each waiting command. A command still waits for the only controller while that is frozen.
 
 **Test.** `ApiClientTest.RepeatsACallLongBeforeItsTimeoutIfTheLeaderFallsSilent`

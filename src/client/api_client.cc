@@ -20,12 +20,8 @@ using google::protobuf::Message;
 // A frozen controller delays the search by this much. It doubles after each probe that times out.
 constexpr Duration kInitialProbeTimeout = 1s;
 constexpr Duration kProbeInterval = 25ms;
-constexpr std::string_view kProbeMethod = "CheckLeader";
-// While a call is pending, the leader is probed. One that answers no probe for this long has lost its lease,
-// unless only the client is cut off.
 constexpr Duration kLivenessInterval = 1s;
-constexpr Duration kLivenessTimeout = 4s;
-constexpr int kMaxSilentProbeCount = 2;
+constexpr Duration kLivenessTimeout = 3s;
 
 std::string get_method_path(std::string_view name, const Message& request, const Message& response) {
   const auto* service = v1::NameRequest::descriptor()->file()->service(0);
@@ -37,7 +33,8 @@ std::string get_method_path(std::string_view name, const Message& request, const
 }
 
 Result<> invoke_method(const std::shared_ptr<grpc::Channel>& channel, std::string_view name, Duration timeout,
-                       const Message& request, Message& response) {
+                       const Message& request, Message& response,
+                       const std::function<Result<>()>& check_progress) {
   grpc::CompletionQueue queue;
   grpc::ClientContext context;
   context.set_deadline(gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN));
@@ -47,7 +44,7 @@ Result<> invoke_method(const std::shared_ptr<grpc::Channel>& channel, std::strin
   grpc::Status status;
   call->StartCall();
   call->Finish(&response, &status, nullptr);
-  RETURN_IF_ERROR(wait_for_completion(name == kProbeMethod ? nullptr : channel, context, queue));
+  RETURN_IF_ERROR(wait_for_completion(context, queue, check_progress));
   // gRPC reports these for a call that a stopping server has not passed to its handler, or has not answered.
   if (status.error_code() == grpc::CANCELLED || status.error_code() == grpc::UNKNOWN) {
     return make_error(ErrorCode::kUnavailable, "the controller ended the call: {}", status.error_message());
@@ -59,28 +56,28 @@ Result<> probe_leader(const std::shared_ptr<grpc::Channel>& channel, Duration ti
   // A call on a failed channel returns at once, and gRPC advances a reconnection only while a thread waits.
   channel->WaitForConnected(gpr_time_from_nanos(kProbeInterval.count(), GPR_TIMESPAN));
   wire::Empty response;
-  return invoke_method(channel, kProbeMethod, timeout, wire::Empty(), response);
+  return invoke_method(channel, "CheckLeader", timeout, wire::Empty(), response, [] { return Result<>(); });
 }
 
 }  // namespace
 
-Result<bool> wait_for_completion(const std::shared_ptr<grpc::Channel>& leader, grpc::ClientContext& context,
-                                 grpc::CompletionQueue& queue, Duration timeout) {
-  const TimePoint start_time = TimePoint::clock::now();
+Result<bool> wait_for_completion(grpc::ClientContext& context, grpc::CompletionQueue& queue,
+                                 const std::function<Result<>()>& check_progress) {
   void* tag = nullptr;
   bool is_ok = false;
-  int silent_probe_count = 0;
-  while (queue.AsyncNext(&tag, &is_ok, gpr_time_from_nanos(kLivenessInterval.count(), GPR_TIMESPAN)) ==
-         grpc::CompletionQueue::TIMEOUT) {
-    if (silent_probe_count == kMaxSilentProbeCount || TimePoint::clock::now() - start_time > timeout) {
+  const auto is_pending = [&](Duration duration) {
+    return queue.AsyncNext(&tag, &is_ok, gpr_time_from_nanos(duration.count(), GPR_TIMESPAN)) ==
+           grpc::CompletionQueue::TIMEOUT;
+  };
+  while (is_pending(kLivenessInterval)) {
+    if (const Result<> progress = check_progress(); !progress) {
+      if (!is_pending(0s)) {
+        break;
+      }
       context.TryCancel();
       queue.Next(&tag, &is_ok);
-      return make_error(silent_probe_count > 0 ? ErrorCode::kUnavailable : ErrorCode::kTimeout,
-                        "the controller did not respond for {}",
-                        format_duration(TimePoint::clock::now() - start_time));
+      return Failure(progress.error());
     }
-    const Result<> probe = leader ? probe_leader(leader, kLivenessTimeout) : Result<>();
-    silent_probe_count = !probe && probe.error().code == ErrorCode::kTimeout ? silent_probe_count + 1 : 0;
   }
   return is_ok;
 }
@@ -124,12 +121,30 @@ Result<std::shared_ptr<grpc::Channel>> ApiClient::find_leader() const {
                     format_duration(config_.failover_timeout), fmt::join(failures, "; "));
 }
 
+// Silence alone proves nothing, because a probe waits behind the data of a slow transfer. The probe also lets
+// the kernel end a connection whose packets are lost.
+Result<> ApiClient::check_is_not_replaced(const std::shared_ptr<grpc::Channel>& leader) const {
+  if (probe_leader(leader, kLivenessTimeout)) {
+    return {};
+  }
+  for (size_t index = 0; index < channels_.size(); ++index) {
+    if (channels_[index] != leader && probe_leader(channels_[index], kInitialProbeTimeout)) {
+      leader_index_ = index;
+      return make_error(ErrorCode::kUnavailable,
+                        "the controller stopped responding, and {} is now the leader",
+                        config_.controller_addresses[index]);
+    }
+  }
+  return {};
+}
+
 Result<> ApiClient::call_leader(const MethodProperties& method, const Message& request,
                                 Message& response) const {
   constexpr int kMaxAttemptCount = 3;
   for (int attempt = 1;; ++attempt) {
     ASSIGN_OR_RETURN(const auto leader, find_leader());
-    Result<> result = invoke_method(leader, method.name, method.timeout, request, response);
+    Result<> result = invoke_method(leader, method.name, method.timeout, request, response,
+                                    [&] { return check_is_not_replaced(leader); });
     if (result || !is_transient(result.error())) {
       return result;
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <type_traits>
 
@@ -50,6 +51,8 @@ class ApiClient {
 
   // Returns the leader's channel, for streaming calls. kUnavailable after the failover timeout.
   Result<std::shared_ptr<grpc::Channel>> find_leader() const;
+  // Fails if `leader` does not answer as the leader, and another controller does.
+  Result<> check_is_not_replaced(const std::shared_ptr<grpc::Channel>& leader) const;
 
  private:
   explicit ApiClient(ClientConfig config) : config_(std::move(config)) {}
@@ -62,10 +65,10 @@ class ApiClient {
   mutable std::atomic<size_t> leader_index_ = 0;
 };
 
-// Waits for the only operation on `queue`, and returns whether gRPC completed it successfully. Cancels the
-// call and fails after `timeout`, or if `leader` is not null and stops answering probes.
-Result<bool> wait_for_completion(const std::shared_ptr<grpc::Channel>& leader, grpc::ClientContext& context,
-                                 grpc::CompletionQueue& queue, Duration timeout = Duration::max());
+// Waits for the only operation on `queue`, and returns whether gRPC completed it successfully. Calls
+// check_progress once a second meanwhile. If that fails, it cancels the call and returns the error.
+Result<bool> wait_for_completion(grpc::ClientContext& context, grpc::CompletionQueue& queue,
+                                 const std::function<Result<>()>& check_progress);
 
 v1::NameRequest make_name_request(const std::string& name);
 v1::OperationRequest make_operation_request(uint64_t id, Duration wait_duration = 0s);

@@ -22,14 +22,22 @@ constexpr Duration kMaxIdleDuration = 1s;
 // A streaming call has no overall deadline. Instead, each of its operations has a timeout.
 class StreamingCall {
  public:
-  explicit StreamingCall(std::shared_ptr<grpc::Channel> leader) : leader_(std::move(leader)) {}
+  StreamingCall(const ApiClient& client, std::shared_ptr<grpc::Channel> leader)
+      : client_(client), leader_(std::move(leader)) {}
 
   grpc::ClientContext* get_context() { return &context_; }
   grpc::CompletionQueue* get_queue() { return &queue_; }
 
   // Waits for the operation that was just started. Returns false if the stream has ended.
   bool wait_for_operation() {
-    const Result<bool> is_ok = wait_for_completion(leader_, context_, queue_, kMessageTimeout);
+    const TimePoint deadline = TimePoint::clock::now() + kMessageTimeout;
+    const Result<bool> is_ok = wait_for_completion(context_, queue_, [&]() -> Result<> {
+      if (TimePoint::clock::now() > deadline) {
+        return make_error(ErrorCode::kTimeout, "the controller did not respond for {}",
+                          format_duration(kMessageTimeout));
+      }
+      return client_.check_is_not_replaced(leader_);
+    });
     if (!is_ok) {
       cancel_call(is_ok.error());
     }
@@ -53,6 +61,7 @@ class StreamingCall {
   }
 
  private:
+  const ApiClient& client_;
   const std::shared_ptr<grpc::Channel> leader_;
   grpc::CompletionQueue queue_;
   grpc::ClientContext context_;
@@ -92,9 +101,9 @@ Result<> copy_nonzero_data(uint64_t offset, std::string_view data, TransferProgr
 
 class ImageUpload {
  public:
-  explicit ImageUpload(const std::shared_ptr<grpc::Channel>& channel)
+  ImageUpload(const ApiClient& client, const std::shared_ptr<grpc::Channel>& channel)
       : stub_(channel),
-        call_(channel),
+        call_(client, channel),
         writer_(stub_.AsyncImportImage(call_.get_context(), &image_, call_.get_queue(), &call_)),
         is_open_(call_.wait_for_operation()) {}
 
@@ -177,14 +186,14 @@ Result<v1::Image> import_image(const ApiClient& client, const ImportOptions& opt
                       options.path, format_size(kMaxDiskSize), size);
   }
   ASSIGN_OR_RETURN(const auto leader, client.find_leader());
-  return ImageUpload(leader).upload_image(**source, options);
+  return ImageUpload(client, leader).upload_image(**source, options);
 }
 
 Result<> read_volume(const ApiClient& client, const v1::ExportVolumeRequest& request,
                      const std::function<Result<>(const v1::DataChunk&)>& consume_chunk) {
   ASSIGN_OR_RETURN(const auto leader, client.find_leader());
   v1::Controller::Stub stub(leader);
-  StreamingCall call(leader);
+  StreamingCall call(client, leader);
   const auto reader = stub.AsyncExportVolume(call.get_context(), request, call.get_queue(), &call);
   v1::DataChunk chunk;
   for (bool is_open = call.wait_for_operation(); is_open;) {

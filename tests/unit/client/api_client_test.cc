@@ -54,6 +54,14 @@ class MockController : public v1::Controller::Service {
     return handle_call();
   }
 
+  // Answers no probe until it returns, like a controller behind a slow link.
+  Status GetVm(ServerContext*, const v1::NameRequest*, v1::Vm*) override {
+    is_frozen_ = true;
+    std::this_thread::sleep_for(13s);
+    is_frozen_ = false;
+    return handle_call();
+  }
+
   Status ImportImage(ServerContext*, grpc::ServerReader<v1::ImportImageRequest>* reader,
                      v1::Image*) override {
     for (v1::ImportImageRequest request; reader->Read(&request);) {
@@ -176,6 +184,11 @@ TEST_F(ApiClientTest, RepeatsACallLongBeforeItsTimeoutIfTheLeaderFallsSilent) {
   EXPECT_TRUE(create_client()->call(kStopVm, {}, 2min));
   EXPECT_LT(TimePoint::clock::now() - start_time, 1min);
   EXPECT_EQ(standby_.call_count, 1);
+}
+
+TEST_F(ApiClientTest, WaitsForASlowLeaderThatHasNoSuccessor) {
+  EXPECT_TRUE(create_client()->call(kGetVm));
+  EXPECT_EQ(leader_.call_count, 1);
 }
 
 TEST_F(ApiClientTest, TheKernelEndsAConnectionWhosePacketsAreLost) {
