@@ -132,8 +132,10 @@ Task<Result<>> SupportProbe::probe_accelerator(wire::QemuSupport& support,
 
 Task<Result<>> SupportProbe::run_probe_process(InstanceDirectory directory, wire::QemuSupport& support,
                                                wire::QemuAccelerator& accelerator) {
+  // Without a machine, QEMU's main loop starts while its monitor's thread takes over the listener. With
+  // wait=off, a connection that arrives then is sometimes never read.
   const std::string monitor_option =
-      "unix:" + absl::StrReplaceAll(directory.get_monitor_path(), {{",", ",,"}}) + ",server=on,wait=off";
+      "unix:" + absl::StrReplaceAll(directory.get_monitor_path(), {{",", ",,"}}) + ",server=on,wait=on";
   const SubprocessOptions options{
       .arguments = {options_.program, "-nodefaults", "-no-user-config", "-machine", "none", "-accel",
                     accelerator.name(), "-display", "none", "-qmp", monitor_option, "-pidfile",
