@@ -9,6 +9,7 @@
 Waiting for the greeting, or sending the command again, did not help.
 
 **Fix.** The probe's monitor uses `wait=on`, so QEMU accepts the connection before that thread exists. None of 3,473 starts hung.
+Nor did any of 3,176 with a machine and `wait=off`, so the guests keep that.
 
 **Cost.** The error of a failed probe may include QEMU's line that it waits for a connection.
 
