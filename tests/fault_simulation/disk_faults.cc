@@ -127,6 +127,7 @@ Task<> corrupt_sectors(FaultContext& context) {
     occurrence_count +=
         node.get_disk().corrupt_pattern(context.select_element(vm.disks).get_sector_pattern(offset));
   }
+  context.fleet.injected_corrupt_bytes[node.get_name()] += occurrence_count * kBlockSize;
   co_await context.hold_fault(
       fmt::format("corruption of {} sectors of {}", occurrence_count, node.get_name()));
 }

@@ -101,6 +101,8 @@ class Fleet {
   SimulatedStorage storage;
   VmOracles vms;
   std::deque<SimulatedHost> hosts;
+  // By server name: the total size of the blocks that faults have corrupted. check_recovery excuses no more.
+  std::map<std::string, uint64_t> injected_corrupt_bytes;
 
  private:
   static constexpr Duration kApiTimeout = 5min;

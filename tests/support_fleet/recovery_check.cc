@@ -101,6 +101,21 @@ Task<Result<>> check_replica_health(Fleet& fleet) {
   co_return {};
 }
 
+// Returns true if `problem` lists only corruption that faults have injected, and deducts that from the
+// fleet's count, so that no block is excused twice.
+bool deduct_injected_corruption(Fleet& fleet, const std::string& problem) {
+  const std::regex pattern(R"([:;] (\S+) had (\d+) bytes from offset \d+ on corrupt)");
+  for (std::sregex_iterator match(problem.begin(), problem.end(), pattern), end; match != end; ++match) {
+    uint64_t& remaining_bytes = fleet.injected_corrupt_bytes[match->str(1)];
+    const uint64_t byte_count = std::stoull(match->str(2));
+    if (byte_count > remaining_bytes) {
+      return false;
+    }
+    remaining_bytes -= byte_count;
+  }
+  return std::regex_replace(problem, pattern, "").find_first_of(":;") == std::string::npos;
+}
+
 Task<Result<v1::StorageVerification>> compare_all_replicas(Fleet& fleet) {
   CO_RETURN_IF_ERROR(co_await check_replica_health(fleet));
   CO_ASSIGN_OR_RETURN(auto verification, co_await fleet.call_api<v1::StorageVerification>("VerifyStorage"));
@@ -108,11 +123,10 @@ Task<Result<v1::StorageVerification>> compare_all_replicas(Fleet& fleet) {
     co_return make_unmet_condition("replicas cannot be compared: {}", verification.ShortDebugString());
   }
   // The verification repairs the injected corruption that no read has found, so a repetition must be clean.
-  const auto is_only_corruption = [](const std::string& problem) {
-    return std::regex_match(problem, std::regex("[^;]* corrupt(;[^;]* corrupt)*"));
-  };
   if (verification.mismatched_log_count() > 0 &&
-      std::ranges::all_of(verification.problems(), is_only_corruption)) {
+      std::cmp_equal(verification.problems_size(), verification.mismatched_log_count()) &&
+      std::ranges::all_of(verification.problems(),
+                          std::bind_front(deduct_injected_corruption, std::ref(fleet)))) {
     co_return make_unmet_condition("replicas have corrupt blocks: {}", verification.ShortDebugString());
   }
   co_return verification;

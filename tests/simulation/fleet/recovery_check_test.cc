@@ -1,0 +1,41 @@
+// The final comparison of the replicas excuses only the corruption that a fault has injected.
+
+#include "tests/support_fleet/recovery_check.h"
+
+#include "tests/simulator/assertions.h"
+
+namespace handoff::sim {
+namespace {
+
+class RecoveryCheckTest : public testing::Test {
+ protected:
+  // No guest reads the image, so only the final comparison finds the corrupt block.
+  void SetUp() override {
+    const Buffer sector = generate_image_data({0, kSectorSize});
+    for (Node* node : fleet.storage.get_nodes()) {
+      if (const size_t count = node->get_disk().corrupt_pattern(sector.as_string_view()); count > 0) {
+        server_name = node->get_name();
+        corrupt_bytes = count * kBlockSize;
+        return;
+      }
+    }
+    FAIL() << "no server has the image";
+  }
+
+  Fleet fleet;
+  std::string server_name;
+  uint64_t corrupt_bytes = 0;
+};
+
+TEST_F(RecoveryCheckTest, ExcusesInjectedCorruption) {
+  fleet.injected_corrupt_bytes[server_name] = corrupt_bytes;
+  EXPECT_OK(check_recovery(fleet));
+}
+
+TEST_F(RecoveryCheckTest, ReportsCorruptionThatWasInjectedOnlyOnAnotherServer) {
+  fleet.injected_corrupt_bytes[server_name == "storage-0" ? "storage-1" : "storage-0"] = corrupt_bytes;
+  EXPECT_ERROR(check_recovery(fleet), ErrorCode::kCorruption);
+}
+
+}  // namespace
+}  // namespace handoff::sim
