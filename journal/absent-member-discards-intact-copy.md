@@ -13,8 +13,7 @@ forked one, first reads its source and saves its own copies of the source's lost
 The same tester's lead had the same kind of cause: the salvage from a former member skipped a forked one entirely. It now copies the versions that
 precede the fork.
 
-**Still open.** The saved copies do not return to the log. Beyond the remembered epochs, an equal version may be a write of a lost branch, and a lost
-extent has no checksum that could tell. Lists that an earlier build had cut to 32 epochs stay that short until they grow.
+**Still open.** [The saved copies do not return to the log](emptied-member-only-saves-intact-copy.md).
 
 **Cost.** Up to about 40 KiB in a log's index entry and in each page of a comparison. A replica that is copied anew reads its source twice.
 
