@@ -22,6 +22,14 @@ struct BaseLayer::FillCompletion {
   }
 };
 
+// In a full cache, the blocks that were read once get only one disk's share. The history must cover all that
+// the layer may hold, or the second clone's reads of a larger image would look like a scan too.
+BaseLayer::BaseLayer(size_t capacity_block_count) {
+  for (Stripe& stripe : stripes_) {
+    stripe.table.set_min_history_size(capacity_block_count / kStripeCount);
+  }
+}
+
 BaseLayer::Image BaseLayer::attach_image(std::shared_ptr<replication::VolumeStore> store) {
   ++attachment_count_;
   const std::lock_guard lock(addresses_mutex_);

@@ -23,6 +23,8 @@ class BaseLayer {
     uint64_t address = 0;
   };
 
+  explicit BaseLayer(size_t capacity_block_count);
+
   // Each disk on a base image attaches it, which raises the layer's weight in eviction.
   Image attach_image(std::shared_ptr<replication::VolumeStore> store);
   void detach_image() { --attachment_count_; }

@@ -15,6 +15,7 @@ class BlockTable {
   size_t get_block_count() const { return index_.size(); }
   size_t get_clean_count() const { return policy_.get_block_count(); }
   size_t get_surplus_count() const { return policy_.get_surplus_count(); }
+  void set_min_history_size(size_t size) { policy_.set_min_history_size(size); }
 
   // Copies the valid sectors of `range` to `target`, and appends the others to `missing`.
   void read_range(ByteRange range, const ReadTarget& target, RangeList& missing);

@@ -35,7 +35,7 @@ CachePool::CachePool(const CacheOptions& options, const std::vector<Runtime*>& s
     : limits_(compute_limits(options, shards.size())),
       dirty_blocks_factory_(options.dirty_blocks_factory),
       allocator_(limits_.block_count),
-      base_layer_(std::make_unique<BaseLayer>()) {
+      base_layer_(std::make_unique<BaseLayer>(limits_.block_count)) {
   for (Runtime* runtime : shards) {
     slots_.emplace_back(std::make_shared<ShardSlot>())->runtime = runtime;
   }

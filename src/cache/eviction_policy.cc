@@ -62,7 +62,7 @@ void EvictionPolicy::reinsert_block(Block& block) {
 }
 
 void EvictionPolicy::record_eviction(const Block& block) {
-  const size_t target_size = get_block_count() + 1;
+  const size_t target_size = std::max(get_block_count() + 1, min_history_size_);
   if (eviction_history_.size() * 2 < target_size || eviction_history_.size() > target_size * 2) {
     eviction_history_ = std::vector<uint16_t>(target_size);
   }

@@ -13,6 +13,8 @@ class EvictionPolicy {
   static constexpr uint8_t kMaxReadCount = 7;
 
   size_t get_block_count() const { return small_queue_.size() + main_queue_.size(); }
+  // The eviction history otherwise has about as many entries as the queues have blocks.
+  void set_min_history_size(size_t size) { min_history_size_ = size; }
   // Returns by how many blocks the small queue exceeds its target size, as it does in a scan.
   size_t get_surplus_count() const;
   // Selects the queue of a block that has just received its offset.
@@ -34,6 +36,7 @@ class EvictionPolicy {
   BlockList main_queue_;
   // A direct-mapped table of the fingerprints of blocks evicted from the small queue.
   std::vector<uint16_t> eviction_history_;
+  size_t min_history_size_ = 0;
 };
 
 }  // namespace handoff::cache

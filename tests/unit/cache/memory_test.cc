@@ -73,6 +73,29 @@ TEST_F(CacheMemoryTest, RepeatedlyReadBaseBlocksKeepTheWeightOfTheirClones) {
   EXPECT_LE(large_base->reads.size(), 6 * kMiB / kBlockSize / 50);
 }
 
+TEST_F(CacheMemoryTest, FullCacheAdmitsABaseImageThatTheClonesReadInTurn) {
+  constexpr size_t kCloneCount = 30;
+  constexpr uint64_t kImageSize = 24 * kMiB;
+  constexpr uint64_t kPrivateSize = 2 * kMiB;
+  TestHost large_host = create_host({.capacity_bytes = kCloneCount * kPrivateSize});
+  const auto large_base = std::make_shared<MemoryVolumeStore>(other_volume);
+  MemoryVolume overlay_volume{volume.get_geometry()};
+  overlay_volume.set_version({0, 2 * kPrivateSize}, 1);
+  std::deque<TestDisk> clones;
+  for (size_t index = 0; index < kCloneCount; ++index) {
+    count_misses(clones.emplace_back(large_host, overlay_volume, large_base), kPrivateSize);
+  }
+  for (size_t clone_index = 0; clone_index < 8; ++clone_index) {
+    large_base->reads.clear();
+    for (uint64_t index = 0; index < kImageSize / kBlockSize; ++index) {
+      ASSERT_THAT(
+          clones[clone_index].read_versions(get_block_range(2 * kPrivateSize / kBlockSize + index * 2)),
+          has_version(1));
+    }
+  }
+  EXPECT_LE(large_base->reads.size(), kImageSize / kBlockSize / 50);
+}
+
 TEST_F(CacheMemoryTest, OneShardCanUseTheWholeCapacity) {
   TestDisk disk(small_host, volume, nullptr, 1);
   count_misses(disk, 7 * kMiB);
