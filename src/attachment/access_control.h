@@ -18,6 +18,11 @@ enum class AccessMode {
 
 enum class RequestKind { kRead, kWrite, kFlush };
 
+struct RequestSizeLimits {
+  uint64_t max_read_size = UINT64_MAX;
+  uint64_t max_write_size = UINT64_MAX;
+};
+
 // Decides, for every guest request of a group, whether it runs, waits or fails.
 class AccessControl {
  public:
@@ -29,14 +34,17 @@ class AccessControl {
 
   void set_mode(AccessMode mode) {
     mode_ = mode;
-    max_request_size_ = UINT64_MAX;
+    size_limits_ = {};
     ++mode_change_count_;
     mode_changed_.notify_all();
   }
 
   // Until the next change of the mode, larger reads and writes must be rejected.
-  void set_max_request_size(uint64_t size) { max_request_size_ = size; }
-  uint64_t get_max_request_size() const { return max_request_size_; }
+  void set_size_limits(RequestSizeLimits limits) { size_limits_ = limits; }
+  const RequestSizeLimits& get_size_limits() const { return size_limits_; }
+
+  // Counts the requests that have been executed, with any result.
+  uint64_t get_served_request_count() const { return served_request_count_; }
 
   // Returns how long the reads in flight may take, judging by their age and by the last one that completed.
   Duration estimate_read_duration() const {
@@ -73,6 +81,7 @@ class AccessControl {
         const ScopeExit end_read([&] { read_start_times_.erase(start_time); });
         auto result = co_await operation(*disks->get_caches()[disk_index]);
         last_read_duration_ = get_time() - *start_time;
+        ++served_request_count_;
         // A read that overlapped an acquisition may predate the last delta, and one that overlapped a release
         // may have failed for its epoch, so both are reissued.
         if (mode_change_count_ == initial_change_count) {
@@ -90,6 +99,7 @@ class AccessControl {
       }
     });
     auto result = co_await operation(*disks_->get_caches()[disk_index]);
+    ++served_request_count_;
     if (!disks_->get_ownership().can_serve()) {
       CO_RETURN_IF_ERROR(co_await disks_->get_ownership().wait_until_serving());
     }
@@ -100,7 +110,8 @@ class AccessControl {
   std::shared_ptr<DiskSet> disks_;
   AccessMode mode_ = AccessMode::kHeld;
   uint64_t mode_change_count_ = 0;
-  uint64_t max_request_size_ = UINT64_MAX;
+  RequestSizeLimits size_limits_;
+  uint64_t served_request_count_ = 0;
   // Writes and flushes.
   size_t owner_request_count_ = 0;
   // From oldest to newest.

@@ -65,12 +65,23 @@ void Attachment::remove_exports() {
 // duration. The writes in flight have entered the cache already, and the hypervisor's final flush must
 // succeed.
 Task<> Attachment::reject_slow_requests() {
-  // QEMU saves 48 KiB of state for each failed request, so a small one is cheaper to serve.
-  constexpr uint64_t kMaxServedRequestSize = 16 * kKiB;
-  constexpr Duration kMaxServiceDuration = 20ms;
-  access_.set_max_request_size(kMaxServedRequestSize);
-  co_await sleep_for(kMaxServiceDuration);
-  access_.set_max_request_size(0);
+  // QEMU saves 48 KiB of state for each failed request, so a smaller one is cheaper to serve. The final flush
+  // sends a write to three replicas.
+  constexpr uint64_t kSavedRequestSize = 48 * kKiB;
+  // The time to send that state at 1 Gbit/s. Each served request extends the service by the time that it
+  // saved, so the service continues only while it is faster than the rejection.
+  constexpr Duration kSavedRequestDuration = 400us;
+  constexpr Duration kMinServiceDuration = 20ms;
+  access_.set_size_limits({.max_read_size = kSavedRequestSize, .max_write_size = kSavedRequestSize / 3});
+  const TimePoint min_end_time = get_time() + kMinServiceDuration;
+  const uint64_t initial_request_count = access_.get_served_request_count();
+  for (TimePoint end_time = min_end_time; get_time() < end_time;) {
+    co_await sleep_until(end_time);
+    const auto served_count =
+        static_cast<int64_t>(access_.get_served_request_count() - initial_request_count);
+    end_time = min_end_time + served_count * kSavedRequestDuration;
+  }
+  access_.set_size_limits({.max_read_size = 0, .max_write_size = 0});
   fail_requests(RequestKind::kRead);
 }
 

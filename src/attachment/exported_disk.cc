@@ -21,7 +21,7 @@ Error make_interruption_error(RequestKind kind) {
 uint64_t ExportedDisk::get_size() const { return access_.get_disks().get_caches()[disk_index_]->get_size(); }
 
 Task<Result<BufferList>> ExportedDisk::read(ByteRange range) {
-  if (range.length > access_.get_max_request_size()) {
+  if (range.length > access_.get_size_limits().max_read_size) {
     return reject_request<BufferList>(RequestKind::kRead);
   }
   return access_.run_request(disk_index_, RequestKind::kRead,
@@ -29,7 +29,7 @@ Task<Result<BufferList>> ExportedDisk::read(ByteRange range) {
 }
 
 Task<Result<>> ExportedDisk::write(uint64_t offset, Buffer data, bool force_unit_access) {
-  if (data.size() > access_.get_max_request_size()) {
+  if (data.size() > access_.get_size_limits().max_write_size) {
     return reject_request(RequestKind::kWrite);
   }
   return access_.run_request(disk_index_, RequestKind::kWrite, [=, data = std::move(data)](CachedDisk& disk) {
@@ -39,7 +39,7 @@ Task<Result<>> ExportedDisk::write(uint64_t offset, Buffer data, bool force_unit
 
 Task<Result<>> ExportedDisk::write_zeroes(ByteRange range, bool force_unit_access) {
   // Any range costs one small record.
-  if (kSectorSize > access_.get_max_request_size()) {
+  if (kSectorSize > access_.get_size_limits().max_write_size) {
     return reject_request(RequestKind::kWrite);
   }
   return access_.run_request(disk_index_, RequestKind::kWrite,

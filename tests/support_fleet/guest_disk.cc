@@ -9,6 +9,8 @@ namespace handoff::sim {
 namespace {
 
 constexpr Duration kReconnectInterval = 100ms;
+// QEMU sends 48 KiB of state in the pause for each failed request, here at 1 Gbit/s.
+constexpr Duration kRequestSaveDuration = 400us;
 
 }  // namespace
 
@@ -27,6 +29,10 @@ std::invoke_result_t<Operation&, BlockDevice&> GuestDisk::run_request(Operation 
         device_.reset();
       }
       continue;
+    }
+    if (!result && accepts_failures_ && vm_.options.can_repeat_requests) {
+      const Semaphore::Permit lock = co_await save_mutex_.acquire();
+      co_await sleep_for(kRequestSaveDuration);
     }
     if (result && !may_be_served) {
       vm_.report_violation("a superseded copy was served: uri=" + uri_);

@@ -50,6 +50,7 @@ class GuestDisk {
   bool accepts_failures_ = false;
   Semaphore connect_mutex_{1};
   Semaphore request_slots_{16};
+  Semaphore save_mutex_{1};
   std::shared_ptr<BlockDevice> device_;
   std::list<ByteRange> writes_in_flight_;
 };

@@ -2,6 +2,7 @@
 // pause.
 
 #include "tests/simulation/fleet/test_fleet.h"
+#include "tests/support/known_bug.h"
 
 namespace handoff::sim {
 namespace {
@@ -36,9 +37,9 @@ class SlowReadTest : public testing::Test, protected TestFleet {
  protected:
   SlowReadTest() : TestFleet({.cache = {.capacity_bytes = 256 * kKiB}}) {}
 
-  void slow_down_reads() {
+  void slow_down_reads(Duration read_latency = 400ms) {
     for (Node* server : storage.get_nodes()) {
-      server->get_disk().get_options().read_latency = 400ms;
+      server->get_disk().get_options().read_latency = read_latency;
     }
   }
 
@@ -85,6 +86,47 @@ TEST_F(SlowReadTest, TransferDoesNotWaitForARead) {
   EXPECT_ERROR(client.read_block(0), ErrorCode::kTimeout);
 
   expect_short_pause(get_value(run(start_transfer(kDiskName, destination.get_name()))).status());
+}
+
+class SmallReadTest : public SlowReadTest {
+ protected:
+  wire::MigrationStatus migrate_reader(size_t queue_depth, Duration read_latency,
+                                       uint64_t max_request_size = kBlockSize) {
+    GuestOptions options = make_deep_queue_options(/*read_share=*/1, /*can_repeat_requests=*/true);
+    options.region_size = 2 * kMiB;
+    options.queue_depth = queue_depth;
+    options.max_request_size = max_request_size;
+    // Reads of unwritten blocks would not reach storage.
+    options.read_share = 0;
+    VmOracle& vm = create_vm(0, options);
+    simulation.run_for(200ms);
+    vm.options.read_share = 1;
+    simulation.run_for(200ms);
+    slow_down_reads(read_latency);
+    simulation.run_for(200ms);
+    const wire::MigrationStatus status = migrate_to(vm, destination);
+    EXPECT_OK(get_verdict());
+    return status;
+  }
+};
+
+TEST_F(SmallReadTest, DeepQueueIsServedIfThatIsFasterThanSavingIt) {
+  expect_short_pause(migrate_reader(/*queue_depth=*/1024, /*read_latency=*/1ms));
+}
+
+TEST_F(SmallReadTest, EveryReadBelowTheSizeOfItsSavedStateIsServed) {
+  expect_short_pause(
+      migrate_reader(/*queue_depth=*/1024, /*read_latency=*/1ms, /*max_request_size=*/48 * kKiB));
+}
+
+TEST_F(SmallReadTest, DeepQueueIsSavedIfThatIsFasterThanServingIt) {
+  expect_short_pause(migrate_reader(/*queue_depth=*/256, /*read_latency=*/40ms));
+}
+
+TEST_F(SmallReadTest, QueueThatCanBeNeitherServedNorSavedInTimeIsRefused) {
+  const wire::MigrationStatus status = migrate_reader(/*queue_depth=*/1024, /*read_latency=*/40ms);
+  EXPECT_KNOWN_BUG("small_reads_extend_pause", "the pause reached its deadline",
+                   EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_REFUSED)) << status.reason());
 }
 
 TEST(PauseTest, DeepWriteQueueAddsNothingToThePause) {

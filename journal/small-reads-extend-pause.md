@@ -1,0 +1,20 @@
+# A guest with a deep queue of small reads no longer migrated
+
+**Found by** an independent test of the pause, model-run. Script: `small_reads_extend_pause.py`.
+
+**How it showed.** A guest with 1,024 uncached reads of 4 KiB outstanding on a 1 Gbit/s link was paused until the deadline in
+every attempt. The [fix for large reads](outstanding-reads-extend-pause.md) had introduced this.
+
+**Cause.** The source failed every request 20 ms after the stop. QEMU sends 48 KiB of state for each failed request, so reads
+of 4 MiB in total became 48 MiB in the pause.
+
+**Fix.** The source serves a request that costs less than its saved state, for as long as storage answers faster than the
+state could be sent.
+
+**Cost.** The rule assumes 1 Gbit/s. On a faster link, it may serve a queue that would have been sent sooner.
+
+**Still open.** A queue that can be neither served nor sent within the deadline aborts the migration after a pause, instead of
+being refused before it. QEMU sends only 16 requests at once, so the admission cannot see the queue. It would have to read
+the guest's virtqueues through the monitor, which was not tried.
+
+**Tests.** `SmallReadTest.*`, of which `QueueThatCanBeNeitherServedNorSavedInTimeIsRefused` is an expected failure.
