@@ -42,7 +42,7 @@ Result<Output> start_vm(Invocation& invocation) {
   return Output(vm);
 }
 
-// A repeated command waits for the migration that the first one started.
+// A repeated command waits for the migration that the first one started, unless it asks for something else.
 Result<v1::Migration> start_or_find_migration(Invocation& invocation, const v1::MigrateRequest& request) {
   Result<v1::Migration> started = invocation.call(client::kMigrateVm, request);
   if (started || started.error().code != ErrorCode::kFailedPrecondition) {
@@ -54,7 +54,9 @@ Result<v1::Migration> start_or_find_migration(Invocation& invocation, const v1::
   const v1::MigrationList active =
       invocation.call(client::kListMigrations, filter).value_or(v1::MigrationList());
   for (const v1::Migration& migration : active.migrations()) {
-    if (request.destination_host().empty() || request.destination_host() == migration.destination_host()) {
+    const std::string options = request.options().SerializeAsString();
+    if ((request.destination_host().empty() || request.destination_host() == migration.destination_host()) &&
+        (options.empty() || options == migration.options().SerializeAsString())) {
       return migration;
     }
   }

@@ -28,7 +28,9 @@ class BoundedServer final : public httplib::Server {
     // Each connection uses the credentials that are current when it is accepted.
     const auto credentials = tls_ ? tls_->get_credentials() : nullptr;
     const security::OpenSslPointer<SSL, SSL_free> ssl(tls_ ? SSL_new(credentials->context.get()) : nullptr);
-    if (tls_ && (!ssl || SSL_set_num_tickets(ssl.get(), 0) != 1)) {
+    // Unlike a daemon, a scraper may lack X25519.
+    if (tls_ && (!ssl || SSL_set_num_tickets(ssl.get(), 0) != 1 ||
+                 SSL_set1_groups_list(ssl.get(), "X25519:P-256:P-384:P-521") != 1)) {
       return false;
     }
     RequestStream stream(socket, ssl.get());

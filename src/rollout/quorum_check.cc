@@ -33,11 +33,16 @@ NameSet resolve_machine(std::string address) {
   return names;
 }
 
-bool is_on_machine(const v1::Node& node, const auto& machine_addresses) {
-  return !machine_addresses.empty() &&
-         std::ranges::any_of(resolve_machine(node.address()), [&](const std::string& name) {
-           return std::ranges::count(machine_addresses, name) > 0;
-         });
+bool is_on_machine(Step& step, const v1::Node& node, const auto& machine_addresses) {
+  if (machine_addresses.empty()) {
+    return false;
+  }
+  NameSet& names = step.resolved_machines[node.address()];
+  if (names.empty()) {
+    names = resolve_machine(node.address());
+  }
+  return std::ranges::any_of(
+      names, [&](const std::string& name) { return std::ranges::count(machine_addresses, name) > 0; });
 }
 
 // A node that is down may return before its machine reboots, and one that seems down may only be slow.
@@ -45,7 +50,7 @@ Result<NameSet> list_machine_nodes(Step& step, const v1::RolloutHost& host) {
   NameSet nodes(host.colocated_nodes().begin(), host.colocated_nodes().end());
   ASSIGN_OR_RETURN(const v1::ClusterStatus* const status, step.fetch_cluster_status());
   for (const v1::Node& node : status->nodes()) {
-    if (node.role() != "host" && is_on_machine(node, host.machine_addresses())) {
+    if (node.role() != "host" && is_on_machine(step, node, host.machine_addresses())) {
       nodes.insert(format_node(node));
     }
   }
@@ -151,7 +156,7 @@ Result<> record_machine(Step& step, const v1::Host& host_status, v1::RolloutHost
   clear_machine(host);
   // If the whole cluster is on one machine, the command does not reboot that machine.
   if (!std::ranges::all_of(status->nodes(),
-                           [&](const v1::Node& node) { return is_on_machine(node, machine); })) {
+                           [&](const v1::Node& node) { return is_on_machine(step, node, machine); })) {
     host.mutable_machine_addresses()->Assign(machine.begin(), machine.end());
   }
   ASSIGN_OR_RETURN(const NameSet nodes, list_machine_nodes(step, host));

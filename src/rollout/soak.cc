@@ -63,8 +63,9 @@ bool is_running(const v1::Vm& vm) {
 
 // Returns whether a VM has crashed on the host since it returned to service, which fails the host.
 bool fail_after_vm_crash(v1::RolloutHost& host, const v1::Host& status) {
-  // A runner of an older version began the soak.
-  if (!host.has_vm_crash_count_after_command()) {
+  // A runner of an older version began the soak, or a restore of etcd has lowered the counter.
+  if (!host.has_vm_crash_count_after_command() ||
+      status.vm_crash_count() < host.vm_crash_count_after_command()) {
     host.set_vm_crash_count_after_command(status.vm_crash_count());
   }
   if (status.vm_crash_count() <= host.vm_crash_count_after_command()) {

@@ -2,6 +2,8 @@
 
 // What the files that advance a rollout's hosts have in common.
 
+#include <set>
+
 #include "api/rollout_state.h"
 #include "client/api_client.h"
 #include "rollout/host_command.h"
@@ -71,6 +73,8 @@ struct Step {
   std::optional<v1::ClusterStatus> cluster_status;
   std::optional<v1::VmList> vms;
   std::optional<v1::StorageServerList> storage_servers;
+  // The names and IP addresses of each node's address.
+  std::map<std::string, std::set<std::string>> resolved_machines;
 
   HostObservation& get_observation(const v1::RolloutHost& host) { return observations.hosts[host.name()]; }
   Result<const v1::ClusterStatus*> fetch_cluster_status();

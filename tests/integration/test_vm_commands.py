@@ -76,9 +76,9 @@ def test_vms_run_again_after_down_and_up(cluster):
 
 def test_a_repeated_migrate_command_waits_for_the_same_migration(cluster):
     cluster.create_workload_vm("web")
-    command = ["vm", "migrate", "web", *LONG_HANDOFF_LIMITS, "--to"]
-    started = cluster.run_json(*command, "host-1", "--no-wait", "--hold-phase", "converge",
-                               "--hold-duration", "15s")
-    assert "is migrating" in cluster.expect_error(*command, "host-2")
-    repeated = cluster.run_json(*command, "host-1")
+    command = ["vm", "migrate", "web", *LONG_HANDOFF_LIMITS, "--hold-phase=converge", "--hold-duration=15s"]
+    started = cluster.run_json(*command, "--to=host-1", "--no-wait")
+    assert "is migrating" in cluster.expect_error(*command, "--to=host-2")
+    assert "is migrating" in cluster.expect_error(*command, "--to=host-1", "--bandwidth=1MiB/s")
+    repeated = cluster.run_json(*command, "--to=host-1")
     assert (repeated["id"], repeated["outcome"]) == (started["id"], "completed")

@@ -15,6 +15,9 @@ Result<std::shared_ptr<v1::Migration>> start_migration(Term& term, const Result<
   Group& group = **lock;
   v1::Migration prototype;
   prototype.set_attempt(1);
+  if (request.options().ByteSizeLong() > 0) {
+    *prototype.mutable_options() = request.options();
+  }
   prototype.set_destination_host(request.destination_host());
   if (request.destination_host().empty() && group.record.has_vm()) {
     const PlacementHints hints{.excluded_host = group.record.owner().host()};

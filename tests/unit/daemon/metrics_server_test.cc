@@ -79,6 +79,8 @@ TEST(MetricsServerTest, RequiresMutualTlsBeyondLoopback) {
     httplib::SSLClient client("127.0.0.1", get_port(*server), files.certificate, files.key);
     // The test certificate has no alternative name.
     client.enable_server_certificate_verification(false);
+    // Not the group that the daemons use among themselves.
+    EXPECT_EQ(SSL_CTX_set1_groups_list(client.ssl_context(), "P-256"), 1);
     return get_status(client.Get("/healthz"));
   };
   EXPECT_EQ(get_health_status({}), 0);
