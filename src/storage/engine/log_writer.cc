@@ -146,7 +146,9 @@ Task<Result<>> LogWriter::write_batch(Batch batch) {
     if (get_segment_offset(start.address) > 0) {
       start.address = make_address(get_segment_id(start.address) + 1, 0);
     }
+    segment_wait_start_time_ = get_time();
     CO_RETURN_IF_ERROR(co_await segments_.wait_for_segment(get_segment_id(start.address), batch.get_size()));
+    segment_wait_start_time_.reset();
   }
   format::OperationList list;
   BufferList buffers(1);

@@ -33,6 +33,9 @@ class LogWriter {
   uint64_t get_pending_bytes() const { return pending_bytes_; }
   uint64_t get_target_size() const { return sizer_.get_target_size(); }
   Duration get_pending_write_duration() const {
+    if (segment_wait_start_time_) {
+      return std::min<Duration>(get_time() - *segment_wait_start_time_, segments_.get_maintenance_duration());
+    }
     return write_start_time_ ? get_time() - *write_start_time_ : Duration();
   }
 
@@ -69,6 +72,7 @@ class LogWriter {
   uint64_t pending_bytes_ = 0;
   BatchSizer sizer_;
   std::optional<TimePoint> write_start_time_;
+  std::optional<TimePoint> segment_wait_start_time_;
   TimePoint bulk_resume_time_ = TimePoint::min();
   // The consecutive batches that left out the oldest operation.
   uint64_t overtaking_batch_count_ = 0;

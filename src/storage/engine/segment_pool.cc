@@ -267,6 +267,7 @@ void SegmentPool::add_open_segment(SegmentId segment_id) {
 Task<Result<>> SegmentPool::run_maintenance() {
   while (context_.status) {
     is_maintenance_requested_ = false;
+    maintenance_start_time_ = get_time();
     const Result<> prepared = co_await prepare_segments();
     CO_RETURN_IF_ERROR(ignore_exhaustion(prepared));
     CO_RETURN_IF_ERROR(ignore_exhaustion(co_await update_index_reserve()));
@@ -279,6 +280,7 @@ Task<Result<>> SegmentPool::run_maintenance() {
       CO_RETURN_IF_ERROR(co_await context_.file_system.remove_file(path));
     }
     CO_RETURN_IF_ERROR(co_await refresh_available_bytes());
+    maintenance_start_time_.reset();
     context_.progress.notify_all();
     if (!is_maintenance_requested_ && removal_time > get_time()) {
       const bool should_poll =

@@ -46,6 +46,10 @@ class SegmentPool {
   // Waits until the segment is prepared and has at least `size` bytes.
   Task<Result<>> wait_for_segment(SegmentId segment_id, uint64_t size);
   void set_head_address(Address head_address);
+  // For how long the current pass of the background work has run, or 0. A full file system fails it quickly.
+  Duration get_maintenance_duration() const {
+    return maintenance_start_time_ ? get_time() - *maintenance_start_time_ : Duration();
+  }
 
   // Reads whole blocks. Returns kCorruption past the end of the file, and kUnavailable if the segment is
   // released before the read completes.
@@ -122,6 +126,7 @@ class SegmentPool {
   SumTerm allocated_bytes_{context_.get_device_space().allocated_bytes};
   bool should_release_index_reserve_ = false;
   bool is_maintenance_requested_ = false;
+  std::optional<TimePoint> maintenance_start_time_;
   Condition maintenance_requested_;
   TaskScope scope_;
 };

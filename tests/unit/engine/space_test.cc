@@ -128,6 +128,22 @@ TEST_F(EngineFixture, RecordsOfTheMaximumSizeFillSmallSegments) {
   EXPECT_LT(engine->get_statistics().used_bytes, 1.03 * kDataSize);
 }
 
+TEST_F(EngineFixture, WriteThatWaitsForAHungSegmentAllocationIsPending) {
+  const Duration write_latency = disk.get_options().write_latency;
+  for (uint64_t index = 0; index < 64; ++index) {
+    const auto commit = [&] { return commit_extent(*engine, kLogId, {{index * kMiB, kMiB}}); };
+    if (!node.run(run_with_timeout(commit(), 40s, "the write"))) {
+      EXPECT_GE(engine->get_statistics().pending_write_duration, 30s);
+      return;
+    }
+    // The writer is idle now, so only operations of the background work start with this latency.
+    disk.get_options().write_latency = 1h;
+    simulation.run_for(1ms);
+    disk.get_options().write_latency = write_latency;
+  }
+  FAIL() << "no write waited for a segment";
+}
+
 TEST_P(EngineSpaceTest, ImportNeedsNoRoomForASecondCopy) {
   constexpr uint64_t kWriteCount = kCapacity * 3 / 5 / kWriteSize;
   for (uint64_t index = 0; index < kWriteCount; ++index) {
