@@ -231,12 +231,7 @@ Task<> HostRegistry::detect_timeouts() {
         }
       }
     }
-    const TimePoint check_time = get_time();
-    co_await sleep_for(kTimeoutCheckInterval);
-    // After a stall of this process, the reports that were sent meanwhile are unread or have timed out.
-    if (get_time() > check_time + wire::kReportInterval) {
-      co_await sleep_for(ReportHistory::kMaxReportGap);
-    }
+    co_await wait_for_timeout_check(kTimeoutCheckInterval);
   }
 }
 

@@ -234,7 +234,7 @@ Task<> StorageRegistry::detect_timeouts() {
         inventory_.save_record(server.record);
       }
     }
-    co_await sleep_for(kTimeoutCheckInterval);
+    co_await wait_for_timeout_check(kTimeoutCheckInterval);
   }
 }
 

@@ -41,4 +41,14 @@ class ReportHistory {
   TimePoint resumption_time_ = TimePoint::min();
 };
 
+// Sleeps for `interval`, and after a stall of this process until every node has had time to report again: the
+// reports that were sent meanwhile are unread or have timed out.
+inline Task<> wait_for_timeout_check(Duration interval) {
+  const TimePoint start_time = get_time();
+  co_await sleep_for(interval);
+  if (get_time() > start_time + wire::kReportInterval) {
+    co_await sleep_for(ReportHistory::kMaxReportGap);
+  }
+}
+
 }  // namespace handoff::controller
