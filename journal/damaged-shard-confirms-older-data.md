@@ -9,10 +9,8 @@ A takeover succeeded without the write, and nothing reported the loss.
 
 **Fix.** An unconfirmed replica stores that its restart dropped a batch with one of its writes. Until it is confirmed, it does not count beside an abstention.
 
-**Still open.** An unwitnessed rollback, or a corrupt batch header, leaves no trace on the first server, and has the same result. Both copies are gone, so only the
-silence could be removed. That would make every power loss that damages or rolls back one server need `storage recover --accept-data-loss`, although one server's
-quarantine is promised to end by itself.
+That left [the case without a trace](rollback-beside-damaged-shard.md), whose fix also covers this one.
 
 **Cost.** Two optional fields. A power loss that tears a write on one server and damages another needs `storage recover` for the logs of that batch.
 
-**Tests.** `DamagedMemberTest` in `lost_member_test.cc`. Its `UnwitnessedRollbackIsNotReadAsOlderData` is expected to fail.
+**Tests.** `DamagedMemberTest` in `lost_member_test.cc`.

@@ -1,6 +1,7 @@
 /*
  * Server 0 returns to an earlier state, or loses its shard, while two hosts lead one log in turn and the
- * controller reinstates replicas. One server may restart without a loss. No witness is assumed to answer.
+ * controller reinstates replicas. One server may restart, or with RESTART_LOSES_SHARD lose its shard as well.
+ * No witness is assumed to answer.
  * Models src/storage/shard_history.cc, src/protocol/trust.h, src/repair/reinstatement.cc and
  * src/replication/ownership_confirmation.cc.
  */
@@ -10,9 +11,12 @@
 #define HOST_COUNT 2
 #define SERVER_COUNT 3
 #define ALL_SERVERS 7
+#ifndef RESTART_LOSES_SHARD
+#define RESTART_LOSES_SHARD 0
+#endif
 
 mtype = { unvouched_start, all_members, owner_witness, quarantine, skipped_number, same_start, copy_promise };
-mtype = { copy_records, waits_for_absent_member, vouched_start };
+mtype = { copy_records, waits_for_absent_member, vouched_start, no_abstention };
 mtype = { election_with_unconfirmed_vote, commit_with_reinstated_replica, confirmation_by_owner };
 mtype = { repeated_fence, confirmation_without_controller };
 
@@ -60,7 +64,7 @@ byte highest_epoch, targets;
 #define server servers[server_index]
 #define EPOCH (host_index + 1)
 #define IS_MAJORITY(mask) (HAS_BIT(mask, 0) + HAS_BIT(mask, 1) + HAS_BIT(mask, 2) >= 2)
-#define HAS_ALL_MEMBERS(poll) ((poll.accepted | poll.abstained) == ALL_SERVERS)
+#define HAS_ALL_MEMBERS(poll) ((poll.accepted | (GUARD(no_abstention) -> 0 : poll.abstained)) == ALL_SERVERS)
 #define HAS_TRUSTED_QUORUM(poll, needs_all_members) (IS_MAJORITY(poll.confirmed) || \
   (IS_MAJORITY(poll.accepted) && (HAS_ALL_MEMBERS(poll) || !needs_all_members)))
 #define IS_DECIDING (self.has_fenced_quorum || !GUARD(repeated_fence))
@@ -70,11 +74,13 @@ byte highest_epoch, targets;
 #define CAN_DELIVER (!PROVES_ROLLBACK && self.membership >= server.membership)
 #define CAN_APPEND (server.trust != UNCONFIRMED || host_index == 1 || HAS_BIT(vouched, server_index) || \
                     !has_started_takeover || !GUARD(vouched_start))
+/* With a lost shard, both faults precede the reinstatement. */
+#define CAN_ROLL_BACK (has_snapshot && !has_rolled_back && !(RESTART_LOSES_SHARD && stored_membership > 0))
 #define GET_MASK(predicate) (predicate(0) + 2 * predicate(1) + 4 * predicate(2))
 #define IS_UNCONFIRMED(index) (servers[index].trust == UNCONFIRMED)
 #define IS_CONFIRMED_WITHOUT_SUCCESSOR(index) (servers[index].promised_epoch == 1 && \
   (servers[index].trust == CONFIRMED || HAS_BIT(vouched, index)))
-#define SHOWS_NO_SUCCESSOR(index) (servers[index].promised_epoch == 1 || servers[index].trust == QUARANTINED)
+#define SHOWS_NO_SUCCESSOR(index) (servers[index].promised_epoch == 1 && servers[index].trust != QUARANTINED)
 #define PROBE_FINDS_NO_SUCCESSOR \
   (IS_MAJORITY(GET_MASK(IS_CONFIRMED_WITHOUT_SUCCESSOR)) || GET_MASK(SHOWS_NO_SUCCESSOR) == ALL_SERVERS)
 
@@ -196,17 +202,18 @@ active proctype inject_faults() {
        snapshot.promised_epoch = servers[0].promised_epoch;
        snapshot.log = servers[0].log }
   /* No witness notices. */
-  :: d_step { has_snapshot && !has_rolled_back ->
+  :: d_step { CAN_ROLL_BACK ->
        restore_snapshot();
        servers[0].trust = (GUARD(unvouched_start) -> UNCONFIRMED : CONFIRMED);
        start_again(0) }
   /* A witness notices before the server answers, or its engine is replaced. */
-  :: d_step { has_snapshot && !has_rolled_back ->
+  :: d_step { CAN_ROLL_BACK ->
        restore_snapshot();
        quarantine_shard() }
   :: d_step { !HAS_SECOND_RECORD && !has_restarted && servers[RESTARTING_SERVER].trust == CONFIRMED ->
        has_restarted = true;
-       servers[RESTARTING_SERVER].trust = UNCONFIRMED;
+       servers[RESTARTING_SERVER].trust = (RESTART_LOSES_SHARD -> QUARANTINED : UNCONFIRMED);
+       WHEN(RESTART_LOSES_SHARD, servers[RESTARTING_SERVER].log = 0; servers[RESTARTING_SERVER].promised_epoch = 0);
        start_again(RESTARTING_SERVER) }
   od
 }

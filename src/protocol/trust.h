@@ -25,21 +25,17 @@ inline Contribution get_vote_contribution(const ReplicaState& state) {
 }
 
 // An unconfirmed replica may have forgotten what it shared with one other member, so it completes a quorum
-// only if no member is left out, and a suspect one only if none abstains either. get_contribution is (const
-// StorageServer&) -> Contribution.
+// only if every member votes. get_contribution is (const StorageServer&) -> Contribution.
 template <typename Function>
 bool has_trusted_quorum(const Membership& membership, Function get_contribution) {
-  const auto is_at_least = [&](Contribution minimum) {
-    return [&, minimum](const StorageServer& server) { return get_contribution(server) >= minimum; };
+  const auto is_confirmed = [&](const StorageServer& server) {
+    return get_contribution(server) == Contribution::kConfirmedVote;
   };
-  const auto are_all_at_least = [&](Contribution minimum) {
-    return std::ranges::all_of(membership.members(), is_at_least(minimum)) &&
-           std::ranges::all_of(membership.next_members(), is_at_least(minimum));
+  const auto is_voter = [&](const StorageServer& server) {
+    return get_contribution(server) > Contribution::kAbstention;
   };
-  return has_quorum(membership, is_at_least(Contribution::kConfirmedVote)) ||
-         are_all_at_least(Contribution::kSuspectVote) ||
-         (has_quorum(membership, is_at_least(Contribution::kUnconfirmedVote)) &&
-          are_all_at_least(Contribution::kAbstention));
+  return has_quorum(membership, is_confirmed) || (std::ranges::all_of(membership.members(), is_voter) &&
+                                                  std::ranges::all_of(membership.next_members(), is_voter));
 }
 
 }  // namespace handoff::wire

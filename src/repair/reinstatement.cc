@@ -21,8 +21,12 @@ bool is_untrusted(const ReplicaReply& reply) {
 
 class Reinstatement {
  public:
-  Reinstatement(rpc::ClientPool& pool, wire::LogLayout log, AbsentServers absent)
-      : caller_(pool, log), log_(std::move(log)), absent_(std::move(absent)) {}
+  Reinstatement(rpc::ClientPool& pool, wire::LogLayout log, AbsentServers absent,
+                std::optional<wire::Position> final_position)
+      : caller_(pool, log),
+        log_(std::move(log)),
+        absent_(std::move(absent)),
+        final_position_(final_position) {}
 
   Task<Result<>> run(StoreMembership store_membership, bool should_copy) {
     wire::Membership& membership = *log_.mutable_membership();
@@ -126,6 +130,18 @@ class Reinstatement {
     if (wire::has_trusted_quorum(old_membership, get_contribution)) {
       return {};
     }
+    // A member that abstains may have had the only other copy of a write that an unconfirmed one has lost.
+    const auto is_voter = [&](const wire::StorageServer& server) {
+      return get_contribution(server) >= wire::Contribution::kUnconfirmedVote;
+    };
+    const auto is_absent = [&](const wire::StorageServer& server) {
+      return get_contribution(server) == wire::Contribution::kNone;
+    };
+    if (final_position_ == get_most_advanced_position(replies) &&
+        wire::has_quorum(old_membership, is_voter) &&
+        std::ranges::none_of(old_membership.members(), is_absent)) {
+      return {};
+    }
     return make_quorum_error(log_.membership(), replies);
   }
 
@@ -164,13 +180,15 @@ class Reinstatement {
   const ReplicaCaller caller_;
   wire::LogLayout log_;
   const AbsentServers absent_;
+  const std::optional<wire::Position> final_position_;
 };
 
 }  // namespace
 
 Task<Result<>> reinstate_replicas(rpc::ClientPool& pool, wire::LogLayout log, AbsentServers absent,
-                                  StoreMembership store_membership, bool should_copy) {
-  Reinstatement reinstatement(pool, std::move(log), std::move(absent));
+                                  StoreMembership store_membership, bool should_copy,
+                                  std::optional<wire::Position> final_position) {
+  Reinstatement reinstatement(pool, std::move(log), std::move(absent), final_position);
   co_return co_await reinstatement.run(std::move(store_membership), should_copy);
 }
 

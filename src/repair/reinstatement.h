@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 
 #include "repair/repair.h"
@@ -17,8 +18,10 @@ struct AbsentServers {
 // Lets the unconfirmed and quarantined replicas of `log` vote again, once they have everything that they may
 // have acknowledged. It also creates missing replicas. Fails, with nothing changed, while a member that might
 // know more is absent. store_membership receives the same servers under a number that is higher by 2.
-// Without should_copy, it leaves out the replicas that are behind.
+// Without should_copy, it leaves out the replicas that are behind. final_position is the log's last record,
+// if the caller knows that no writer has followed it. Only that replaces the vote of a member that abstains.
 Task<Result<>> reinstate_replicas(rpc::ClientPool& pool, wire::LogLayout log, AbsentServers absent,
-                                  StoreMembership store_membership, bool should_copy = true);
+                                  StoreMembership store_membership, bool should_copy = true,
+                                  std::optional<wire::Position> final_position = std::nullopt);
 
 }  // namespace handoff::repair

@@ -12,12 +12,9 @@ bool has_reply_quorum(const wire::Membership& membership, const ReplicaReplies& 
   return wire::has_trusted_quorum(membership, [&](const wire::StorageServer& server) {
     const auto reply = std::ranges::find(replies, server.server_id(),
                                          [](const ReplicaReply& other) { return other.server.server_id(); });
-    if (reply == replies.end()) {
-      return wire::Contribution::kNone;
-    }
-    return std::invoke(predicate, *reply) ? wire::get_vote_contribution(reply->response->state())
-           : reply->is_ok()               ? wire::Contribution::kNone
-                                          : reply->get_contribution();
+    return reply != replies.end() && std::invoke(predicate, *reply)
+               ? wire::get_vote_contribution(reply->response->state())
+               : wire::Contribution::kNone;
   });
 }
 

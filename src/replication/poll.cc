@@ -34,9 +34,6 @@ void add_reply(Poll& poll, ReplicaSet& replicas, const std::shared_ptr<Replica>&
       }
     }
   }
-  if (status == wire::LOG_STATUS_QUARANTINED) {
-    poll.quarantined_server_ids.insert(replica->server.server_id());
-  }
   if (status == wire::LOG_STATUS_OK && poll.votes.back().state.trust() != wire::REPLICA_TRUST_CONFIRMED) {
     poll.failures += fmt::format(
         "; {}: unconfirmed since its restart, and waits for the other replicas or for 'handoff storage "
@@ -111,8 +108,7 @@ bool Poll::has_quorum(const VotePredicate& predicate) const {
                                                     : wire::Contribution::kConfirmedVote;
       }
     }
-    return quarantined_server_ids.contains(server.server_id()) ? wire::Contribution::kAbstention
-                                                               : wire::Contribution::kNone;
+    return wire::Contribution::kNone;
   });
 }
 

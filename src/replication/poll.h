@@ -24,7 +24,6 @@ struct Poll {
   uint64_t log_id = 0;
   wire::Membership membership;
   std::vector<Vote> votes;
-  std::set<uint64_t> quarantined_server_ids;
   bool is_deleted = false;
   // Why replicas did not vote, for error messages.
   std::string failures;

@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kProgressTimeout = 150s;
 constexpr Duration kScanTimeout = 1s;
 constexpr Duration kRecoveryInterval = 60s;
+constexpr Duration kShardResetDuration = 10s;
 
 template <typename... Args>
 Failure make_unmet_condition(fmt::format_string<Args...> format, Args&&... args) {
@@ -202,9 +203,10 @@ Task<Result<>> give_up_stray_server(Fleet& fleet, std::string name) {
   co_return make_unmet_condition("a server has not taken its place back: {}", server.ShortDebugString());
 }
 
-// Whether one member has lost its replica to an injected fault, and the other two vote, but not as a quorum
-// because of an injected reboot.
-Task<bool> is_recovery_permitted(Fleet& fleet, uint64_t log_id, const DataLossServers& data_loss_servers) {
+// Returns the member that has lost its replica to an injected fault, if the other two vote, but not as a
+// quorum because of an injected reboot.
+Task<std::optional<repair::ReplicaReply>> find_cause_of_recovery(Fleet& fleet, uint64_t log_id,
+                                                                 const DataLossServers& data_loss_servers) {
   const repair::ReplicaCaller caller(fleet.storage.get_admin_pool(), log_id);
   wire::Membership membership;
   for (size_t index = 0; index < fleet.storage.get_server_count(); ++index) {
@@ -214,11 +216,11 @@ Task<bool> is_recovery_permitted(Fleet& fleet, uint64_t log_id, const DataLossSe
     }
   }
   size_t voter_count = 0;
-  bool has_lost_replica = false;
+  std::optional<repair::ReplicaReply> lost_member;
   bool has_rebooted_voter = false;
   for (const repair::ReplicaReply& reply : co_await caller.probe_servers(membership)) {
     if (!reply.is_ok()) {
-      has_lost_replica = has_lost_replica || data_loss_servers.contains(reply.server.name());
+      lost_member = data_loss_servers.contains(reply.server.name()) ? reply : lost_member;
       continue;
     }
     ++voter_count;
@@ -227,7 +229,7 @@ Task<bool> is_recovery_permitted(Fleet& fleet, uint64_t log_id, const DataLossSe
         has_rebooted_voter ||
         (reply.get_contribution() != wire::Contribution::kConfirmedVote && node.get_boot_index() > 0);
   }
-  co_return voter_count >= 2 && has_lost_replica&& has_rebooted_voter;
+  co_return voter_count >= 2 && has_rebooted_voter ? lost_member : std::nullopt;
 }
 
 // The runbook's procedure for servers that rebooted while a log's third member was destroyed. Any other log
@@ -237,10 +239,23 @@ Task<Result<>> recover_unconfirmed_logs(Fleet& fleet, const DataLossServers& dat
   request.set_is_dry_run(true);
   CO_ASSIGN_OR_RETURN(const auto plan,
                       co_await fleet.call_api<v1::StorageRecovery>("RecoverStorage", request));
+  std::set<std::string> offline_names;
   for (const v1::LogRecovery& log : plan.logs()) {
-    if (!co_await is_recovery_permitted(fleet, log.log_id(), data_loss_servers)) {
+    const auto lost_member = co_await find_cause_of_recovery(fleet, log.log_id(), data_loss_servers);
+    if (!lost_member) {
       co_return make_unmet_condition("no injected fault justifies a recovery: {}", log.ShortDebugString());
     }
+    if (log.state() == v1::RECOVERY_STATE_BLOCKED && !lost_member->response) {
+      offline_names.insert(lost_member->server.name());
+    }
+  }
+  // A damaged shard that a log depends on stays offline until the operator gives up its files.
+  for (const std::string& name : offline_names) {
+    CO_RETURN_IF_ERROR(co_await fleet.call_with_name("DeclareStorageServerLost", name));
+  }
+  if (!offline_names.empty()) {
+    co_await sleep_for(kShardResetDuration);
+    co_return co_await recover_unconfirmed_logs(fleet, data_loss_servers);
   }
   request.set_is_dry_run(plan.logs().empty());
   request.set_accepts_data_loss(true);

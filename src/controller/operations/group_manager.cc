@@ -287,11 +287,15 @@ Task<Result<>> GroupManager::send_close(const Group& group, std::string host_nam
 
 Task<Result<>> GroupManager::close_on_host(Group& group, std::string host_name, bool discard_if_full) {
   CO_RETURN_IF_ERROR(co_await send_close(group, host_name, kCloseTimeout, discard_if_full));
-  if (group.record.owner().host() == host_name) {
+  const bool was_owner = group.record.owner().host() == host_name;
+  if (was_owner) {
     record_detachment(group.record);
   }
   record_absence(group.record, host_name);
   inventory_.save_group(group);
+  if (was_owner) {
+    co_await authority_.record_final_positions(group, group.record.epoch());
+  }
   co_await store_hardware_label(context_, group);
   co_return {};
 }

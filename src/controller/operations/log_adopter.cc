@@ -75,14 +75,29 @@ Task<Result<>> LogAdopter::adopt_logs() {
   co_return result;
 }
 
-// A disk or a group with a voter is adopted, so that the operator can recover or delete it. Only a quorum
-// proves that an image is complete.
+const stored::LogLabel* LogAdopter::find_clone_label(const stored::Image& image) const {
+  const stored::LogLabel* label = nullptr;
+  for (const auto& [log_id, log] : unknown_logs_) {
+    if (log.label.has_disk() && contains_value(log.label.volume_ids(), image.volume().id()) &&
+        !is_orphaned(log) && (label == nullptr || label->base_sealed_positions().empty())) {
+      label = &log.label;
+    }
+  }
+  return label;
+}
+
+// A disk or a group with a voter is adopted, so that the operator can recover or delete it. Only a quorum or
+// the label of a clone tells where an image's logs end.
 bool LogAdopter::is_orphaned(const UnknownLog& log) const {
   if (!log.label.has_image()) {
     return log.label.parent_case() != stored::LogLabel::PARENT_NOT_SET && !log.has_voter &&
            !log.can_regain_quorum;
   }
   const stored::Image& image = log.label.image();
+  if (const auto* clone = find_clone_label(image);
+      clone != nullptr && !clone->base_sealed_positions().empty()) {
+    return false;
+  }
   return std::ranges::any_of(image.volume().log_ids(), [this](uint64_t log_id) {
     const auto entry = unknown_logs_.find(log_id);
     return entry != unknown_logs_.end() && !entry->second.can_regain_quorum;
@@ -100,6 +115,13 @@ OrphanedLog LogAdopter::describe_orphaned_log(const UnknownLog& log) const {
   for (const uint64_t server_id : log.holder_ids) {
     names.push_back(context_.inventory.servers.at(server_id).get_name());
   }
+  if (const auto* clone = label.has_image() ? find_clone_label(label.image()) : nullptr) {
+    return {0,
+            fmt::format("log {} of {} has no record and can never regain a quorum, so its clones, such as "
+                        "disk {}, cannot be rebuilt; keep {} and restore an etcd backup that has the image",
+                        log.layout.log_id(), sanitize_reason(subject), sanitize_reason(clone->disk().name()),
+                        sanitize_reason(fmt::to_string(fmt::join(names, ", "))))};
+  }
   return {label.has_disk() && !label.volume_ids().empty() ? label.volume_ids(0) : 0,
           fmt::format("log {} of {} has no record and can never regain a quorum; if it was deleted, "
                       "decommission and empty {}",
@@ -108,6 +130,10 @@ OrphanedLog LogAdopter::describe_orphaned_log(const UnknownLog& log) const {
 }
 
 Task<Result<repair::ReplicaReplies>> LogAdopter::probe_log(const UnknownLog& log) const {
+  if (log.holder_ids.size() < wire::list_servers(log.layout.membership()).size() &&
+      co_await has_tombstone(context_, log.layout.log_id())) {
+    co_return make_error(ErrorCode::kNotFound, "log {} was deleted", log.layout.log_id());
+  }
   auto replies = co_await rebuilder_.probe_log(log.layout);
   if (!replies && replies.error().code == ErrorCode::kUnavailable && !log.can_regain_quorum) {
     co_return repair::ReplicaReplies();
@@ -137,14 +163,8 @@ Task<Result<bool>> LogAdopter::is_import_finished(const stored::Image& image) co
 
 // Returns kNotFound if the deletion of the log's volume was interrupted.
 Task<Failure> LogAdopter::explain_missing_log(uint64_t log_id) const {
-  const repair::ReplicaCaller caller(context_.clients, log_id);
-  for (const auto& [server_id, server] : context_.inventory.servers) {
-    if (server.is_up()) {
-      const auto response = co_await caller.call(server.get_descriptor(), wire::kProbe);
-      if (response && response->status() == wire::LOG_STATUS_DELETED) {
-        co_return make_error(ErrorCode::kNotFound, "log {} was deleted", log_id);
-      }
-    }
+  if (co_await has_tombstone(context_, log_id)) {
+    co_return make_error(ErrorCode::kNotFound, "log {} was deleted", log_id);
   }
   co_return make_error(ErrorCode::kFailedPrecondition, "no server has log {} of a volume", log_id);
 }
@@ -182,7 +202,12 @@ Task<Result<>> LogAdopter::adopt_image(const stored::Image& image) {
   CO_ASSIGN_OR_RETURN(const bool is_finished, co_await is_import_finished(image));
   std::vector<uint64_t> unused_ids{image.import_log_id()};
   if (is_finished) {
-    CO_ASSIGN_OR_RETURN(const auto layout, co_await probe_volume(image.volume(), /*is_sealed=*/true));
+    const stored::LogLabel* clone = find_clone_label(image);
+    const bool has_positions = clone != nullptr && !clone->base_sealed_positions().empty();
+    CO_ASSIGN_OR_RETURN(auto layout, co_await probe_volume(image.volume(), /*is_sealed=*/!has_positions));
+    if (has_positions) {
+      *layout.mutable_sealed_positions() = clone->base_sealed_positions();
+    }
     CO_RETURN_IF_ERROR(rebuilder_.add_image(image, layout));
   } else {
     log_warning("deleting an interrupted import that etcd lacked: image={}", quote_text(image.name()));
@@ -221,6 +246,14 @@ Task<Result<>> LogAdopter::adopt_disk(const stored::LogLabel& label) {
     }
   }
   CO_RETURN_IF_ERROR(disk);
+  // A replacement copies the promised epoch without its holder, which is the only evidence of the release.
+  const auto is_ownership_log = [&](const auto& entry) {
+    return entry.second.label.has_group() &&
+           contains_value(entry.second.label.volume_ids(), disk->layout.volume_id());
+  };
+  if (std::ranges::none_of(unknown_logs_, is_ownership_log)) {
+    disk->record.set_released_epoch(co_await rebuilder_.probe_released_epoch(*disk));
+  }
   co_return rebuilder_.add_disk(std::move(*disk));
 }
 

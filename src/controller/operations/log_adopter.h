@@ -35,6 +35,8 @@ class LogAdopter {
   Task<Result<>> adopt_logs();
   // Also fails while an orphaned log remains.
   Task<Result<>> adopt_all_logs();
+  // Returns the label of an unrecorded clone with a voter, if possible one with sealed positions, or null.
+  const stored::LogLabel* find_clone_label(const stored::Image& image) const;
   bool is_orphaned(const UnknownLog& log) const;
   OrphanedLog describe_orphaned_log(const UnknownLog& log) const;
   // Succeeds without replies for a log that cannot regain a quorum without a record.

@@ -1,5 +1,6 @@
 #include "controller/operations/log_manager.h"
 
+#include "controller/state/group_record.h"
 #include "controller/state/layouts.h"
 #include "controller/state/replica_placement.h"
 #include "io/combinators.h"
@@ -11,6 +12,7 @@ namespace {
 
 constexpr size_t kMaxConcurrentDeletionCount = 64;
 constexpr Duration kProbeGracePeriod = 50ms;
+constexpr Duration kFinalPositionTimeout = 500ms;
 // A multiple of every shard count up to 16, and of 32 and 64.
 constexpr uint64_t kCommonShardCountMultiple = 2'882'880;
 
@@ -249,6 +251,44 @@ Task<Result<repair::ReplicaReplies>> LogManager::probe_layout(wire::LogLayout la
     std::erase_if(*replies, std::not_fn(&repair::ReplicaReply::is_ok));
   }
   co_return replies;
+}
+
+Task<> LogManager::record_final_positions(std::vector<uint64_t> log_ids, uint64_t epoch) {
+  const size_t log_count = log_ids.size();
+  co_await run_for_each(std::move(log_ids), log_count, [&](uint64_t log_id) -> Task<> {
+    const auto replies = co_await run_with_timeout(probe_log(log_id), kFinalPositionTimeout, "the probe");
+    const auto log = find_live_log(log_id);
+    if (replies && log && repair::get_most_advanced_position(*replies).epoch == epoch) {
+      *(*log)->record.mutable_final_position() =
+          wire::encode_position(repair::get_most_advanced_position(*replies));
+      inventory_.save_record((*log)->record);
+    }
+  });
+}
+
+std::optional<wire::Position> LogManager::find_final_position(uint64_t log_id) {
+  const auto log = find_live_log(log_id);
+  if (!log) {
+    return std::nullopt;
+  }
+  const stored::Log& record = (*log)->record;
+  if (const Image* image = inventory_.find_image(record.image()).value_or(nullptr)) {
+    const stored::Volume& volume = image->record.volume();
+    const int index = find_log_index(volume, log_id);
+    return index < volume.sealed_positions_size()
+               ? std::optional(wire::decode_position(volume.sealed_positions(index)))
+               : std::nullopt;
+  }
+  const Disk* disk = inventory_.find_disk(record.disk()).value_or(nullptr);
+  const auto group = inventory_.find_group(disk != nullptr ? disk->group_id : record.group_id());
+  if (!group || may_have_owner((*group)->record)) {
+    return std::nullopt;
+  }
+  // A log that has never had an owner ends at the default position.
+  const wire::Position position = wire::decode_position(record.final_position());
+  const uint64_t last_epoch =
+      std::max((*group)->record.epoch(), disk != nullptr ? disk->record.released_epoch() : 0);
+  return position.epoch >= last_epoch ? std::optional(position) : std::nullopt;
 }
 
 Result<> LogManager::set_membership(Log& log, const wire::Membership& membership) {

@@ -32,6 +32,11 @@ class LogManager {
   // Returns the OK replies, at least a quorum. Fails with kNotFound if a server has deleted the log.
   Task<Result<repair::ReplicaReplies>> probe_log(uint64_t log_id);
   Task<Result<repair::ReplicaReplies>> probe_layout(wire::LogLayout layout) const;
+  // Stores the last record of each log whose quorum answers in time, if that record is of `epoch`.
+  // Precondition: the holder of `epoch` commits no further record.
+  Task<> record_final_positions(std::vector<uint64_t> log_ids, uint64_t epoch);
+  // Returns the log's last record if the inventory shows that no writer can have appended a later one.
+  std::optional<wire::Position> find_final_position(uint64_t log_id);
   // Fails with kNotFound unless the log exists and is not marked as deleted.
   Result<Log*> find_live_log(uint64_t log_id);
   // Records `membership` and sends it to the hosts. Fails if it lists a server that has never reported.

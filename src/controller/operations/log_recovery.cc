@@ -8,11 +8,6 @@
 namespace handoff::controller {
 namespace {
 
-// Returns the index of the log in its volume.
-int find_log_index(const stored::Volume& volume, uint64_t log_id) {
-  return static_cast<int>(std::ranges::find(volume.log_ids(), log_id) - volume.log_ids().begin());
-}
-
 std::string describe_offsets(const stored::Volume& volume, uint64_t log_id) {
   if (volume.log_ids_size() == 1) {
     return "the whole disk";

@@ -429,6 +429,7 @@ Task<Result<>> OwnershipAuthority::force_detachment(Group& group, GracePeriods g
   const bool is_vm_stopped = group.record.has_vm() && !group.record.should_run();
   CO_RETURN_IF_ERROR(
       co_await run_with_timeout(ownership->detach(is_vm_stopped), kStorageTimeout, "detachment"));
+  co_await record_final_positions(group, epoch);
   if (mode != wire::OPEN_MODE_ACQUIRE && group.record.has_owner()) {
     group.reason =
         fmt::format("host {} was down, so the unflushed writes may be lost", group.record.owner().host());
@@ -443,6 +444,12 @@ Task<Result<>> OwnershipAuthority::force_detachment(Group& group, GracePeriods g
   co_return {};
 }
 
+Task<> OwnershipAuthority::record_final_positions(const Group& group, uint64_t epoch) {
+  std::vector<uint64_t> log_ids = list_data_log_ids(inventory_, group);
+  log_ids.push_back(group.record.ownership_log_id());
+  return logs_.record_final_positions(std::move(log_ids), epoch);
+}
+
 Task<Result<>> OwnershipAuthority::delete_ownership_log(Group& group) {
   CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await wait_for_open_mode(group, kLeaseExpiryTimeout));
   if (!has_ownership_log(inventory_, group.record)) {
@@ -451,6 +458,7 @@ Task<Result<>> OwnershipAuthority::delete_ownership_log(Group& group) {
   CO_RETURN_IF_ERROR(co_await check_takeover(group, mode, GracePeriods::kSkip));
   // The acquisition recovers the data logs, and its lease refuses delayed commands during the deletion.
   CO_ASSIGN_OR_RETURN(const auto ownership, co_await acquire_group(group, mode));
+  co_await logs_.record_final_positions(list_data_log_ids(inventory_, group), ownership->get_epoch());
   for (const std::string& disk_name : group.record.disks()) {
     stored::Disk& disk = inventory_.disks.at(disk_name).record;
     disk.set_released_epoch(ownership->get_epoch());

@@ -68,6 +68,12 @@ class OwnershipAuthority {
   // record says whether the VM is meant to run.
   Task<Result<>> force_detachment(Group& group, GracePeriods grace_periods = GracePeriods::kApply);
 
+  // Stores where the group's logs end. Precondition: the holder of `epoch` has ended its ownership.
+  Task<> record_final_positions(const Group& group, uint64_t epoch);
+
+  // Fails unless the replies of the disk's first log show that a controller was its last holder.
+  Task<Result<>> check_disk_was_released(std::string disk_name, repair::ReplicaReplies replies);
+
   // Deletes the ownership log, so that no delayed command can acquire the group once its disks belong to
   // another one. Fails if the group has a live owner.
   Task<Result<>> delete_ownership_log(Group& group);
@@ -87,7 +93,6 @@ class OwnershipAuthority {
   using UnknownReleases = std::map<std::string, uint64_t>;
 
   Task<Result<UnknownReleases>> check_disks_are_unclaimed(const Group& group);
-  Task<Result<>> check_disk_was_released(std::string disk_name, repair::ReplicaReplies replies);
   Task<Result<>> check_disks_are_lost(const Group& group, Error probe_error);
   Task<bool> is_held_by_controller(std::string holder_name);
   bool is_deletion_started(const Group& group) const;

@@ -17,6 +17,15 @@ Task<Result<repair::ReplicaReplies>> RecordRebuilder::probe_log(wire::LogLayout 
   co_return co_await logs_.probe_layout(std::move(layout));
 }
 
+Task<uint64_t> RecordRebuilder::probe_released_epoch(const MissingDisk& disk) const {
+  const auto replies = co_await probe_log(disk.layout.logs(0));
+  const uint64_t epoch = replies ? repair::get_max_promised_epoch(*replies) : 0;
+  if (epoch == 0 || !co_await groups_.check_disk_was_released(disk.record.name(), *replies)) {
+    co_return 0;
+  }
+  co_return epoch;
+}
+
 Result<std::string> RecordRebuilder::find_image_name(uint64_t volume_id) const {
   for (const auto& [name, image] : inventory_.images) {
     if (image.record.volume().id() == volume_id && image.is_complete()) {

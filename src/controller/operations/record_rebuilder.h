@@ -19,6 +19,8 @@ class RecordRebuilder {
 
   // Probes a log that has no record. Fails without a quorum, and with kNotFound if a member has deleted it.
   Task<Result<repair::ReplicaReplies>> probe_log(wire::LogLayout layout) const;
+  // Returns the promised epoch of the disk's first log if a controller holds it, and otherwise 0.
+  Task<uint64_t> probe_released_epoch(const MissingDisk& disk) const;
   Result<std::string> find_image_name(uint64_t volume_id) const;
   bool has_disk(const std::string& name, uint64_t volume_id) const;
 

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "common/log.h"
+#include "controller/operations/unknown_logs.h"
 #include "io/combinators.h"
 
 namespace handoff::controller {
@@ -197,23 +198,25 @@ Task<bool> ReplicaScanner::handle_unexpected_replica(const StorageServer& server
   co_return contains_value((*log)->indexed_server_ids, server.get_id());
 }
 
-// A replica without a record may be newer than a restored etcd backup, so only another member's tombstone
+// A replica without a record may be newer than a restored etcd backup, so only another server's tombstone
 // proves that its log was deleted.
 Task<> ReplicaScanner::remove_if_deleted(const StorageServer& server, uint64_t log_id) {
   const repair::ReplicaCaller caller(context_.clients, log_id);
   const wire::LogResponse replica =
       (co_await caller.call(server.get_descriptor(), wire::kProbe)).value_or(wire::LogResponse());
+  bool is_replica_missing = false;
   for (const wire::StorageServer& member : replica.state().membership().members()) {
     const auto peer = context_.inventory.servers.find(member.server_id());
-    if (peer == context_.inventory.servers.end() || !peer->second.is_up() || &peer->second == &server) {
-      continue;
+    if (peer == context_.inventory.servers.end() || !peer->second.is_up()) {
+      is_replica_missing = true;
+    } else if (&peer->second != &server && !is_replica_missing) {
+      const auto response = co_await caller.call(peer->second.get_descriptor(), wire::kProbe);
+      is_replica_missing = !response || response->status() != wire::LOG_STATUS_OK;
     }
-    const auto response = co_await caller.call(peer->second.get_descriptor(), wire::kProbe);
-    if (response && response->status() == wire::LOG_STATUS_DELETED) {
-      // The next scan repeats a failed removal.
-      std::ignore = co_await repair::remove_replica(context_.clients, server.get_descriptor(), log_id, 0);
-      co_return;
-    }
+  }
+  if (is_replica_missing && co_await has_tombstone(context_, log_id)) {
+    // The next scan repeats a failed removal.
+    std::ignore = co_await repair::remove_replica(context_.clients, server.get_descriptor(), log_id, 0);
   }
 }
 

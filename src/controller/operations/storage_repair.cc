@@ -356,13 +356,16 @@ Task<Result<>> StorageRepair::reinstate_replicas(uint64_t log_id, bool should_co
       return shard.shard_index() == server.get_shard_index(log_id) && shard.is_damaged() &&
              !shard.is_missing();
     };
-    if (std::ranges::any_of(server.record.status().offline_shards(), is_corrupt)) {
+    // The stored status of a server that is down may predate the rebuild of that shard.
+    if (server.state != v1::NODE_STATE_DOWN &&
+        std::ranges::any_of(server.record.status().offline_shards(), is_corrupt)) {
       absent.lost_ids.insert(server.get_id());
     }
   }
   co_return co_await repair::reinstate_replicas(
       context_.clients, layout, std::move(absent),
-      std::bind_front(&StorageRepair::store_membership, this, log_id, 2), should_copy);
+      std::bind_front(&StorageRepair::store_membership, this, log_id, 2), should_copy,
+      logs_.find_final_position(log_id));
 }
 
 Task<Result<>> StorageRepair::synchronize_replicas(uint64_t log_id, bool should_copy) {

@@ -99,4 +99,19 @@ Task<Result<UnknownLogs>> find_unknown_logs(const Context& context) {
   co_return std::move(search.logs);
 }
 
+Task<bool> has_tombstone(const Context& context, uint64_t log_id) {
+  std::vector<wire::StorageServer> servers;
+  for (const auto& [server_id, server] : context.inventory.servers) {
+    if (server.is_up()) {
+      servers.push_back(server.get_descriptor());
+    }
+  }
+  const repair::ReplicaCaller caller(context.clients, log_id);
+  const repair::ReplicaReplies replies = co_await repair::call_servers(
+      std::move(servers),
+      [&](const wire::StorageServer& server) { return caller.call(server, wire::kProbe); });
+  co_return std::ranges::any_of(
+      replies, [](const repair::ReplicaReply& reply) { return reply.has_status(wire::LOG_STATUS_DELETED); });
+}
+
 }  // namespace handoff::controller

@@ -30,4 +30,7 @@ Task<LogSearch> search_unknown_logs(const Context& context);
 // The same. Fails unless the search is complete.
 Task<Result<UnknownLogs>> find_unknown_logs(const Context& context);
 
+// Whether a server that is up has deleted the log. A stale replica need not list that server as a member.
+Task<bool> has_tombstone(const Context& context, uint64_t log_id);
+
 }  // namespace handoff::controller

@@ -23,6 +23,10 @@ bool is_recorded(const stored::Group& group, const std::string& host, const wire
 inline bool is_attached(const stored::Group& group) {
   return group.has_owner() || !group.opening_host().empty();
 }
+// Whether storage may also have an owner that the record does not name.
+inline bool may_have_owner(const stored::Group& group) {
+  return is_attached(group) || group.is_abandoned() || group.has_unanswered_open();
+}
 inline const std::string& get_attached_host(const stored::Group& group) {
   return group.has_owner() ? group.owner().host() : group.opening_host();
 }

@@ -18,7 +18,9 @@ stored::LogLabel build_log_label(const Inventory& inventory, const stored::Log& 
     *label.mutable_disk() = disk->second.record;
     label.mutable_disk()->clear_released_epoch();
     if (!label.disk().base_image().empty()) {
-      label.add_volume_ids(inventory.images.at(label.disk().base_image()).record.volume().id());
+      const stored::Volume& base = inventory.images.at(label.disk().base_image()).record.volume();
+      label.add_volume_ids(base.id());
+      *label.mutable_base_sealed_positions() = base.sealed_positions();
     }
   } else if (const auto group = inventory.groups.find(log.group_id()); group != inventory.groups.end()) {
     const stored::Group& record = group->second->record;
@@ -79,6 +81,10 @@ wire::DiskLayout build_disk_layout(const Inventory& inventory, const stored::Dis
         build_volume_layout(inventory, inventory.images.at(disk.base_image()).record.volume());
   }
   return layout;
+}
+
+int find_log_index(const stored::Volume& volume, uint64_t log_id) {
+  return static_cast<int>(std::ranges::find(volume.log_ids(), log_id) - volume.log_ids().begin());
 }
 
 bool has_ownership_log(const Inventory& inventory, const stored::Group& group) {

@@ -16,5 +16,7 @@ wire::LogLayout build_labeled_log_layout(const Inventory& inventory, uint64_t lo
 // The result has no ownership log unless has_ownership_log is true.
 wire::GroupLayout build_group_layout(const Inventory& inventory, const stored::Group& group);
 bool has_ownership_log(const Inventory& inventory, const stored::Group& group);
+// Returns the index of the log in its volume.
+int find_log_index(const stored::Volume& volume, uint64_t log_id);
 
 }  // namespace handoff::controller

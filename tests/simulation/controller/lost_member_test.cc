@@ -3,7 +3,6 @@
 #include "protocol/repair_methods.h"
 #include "repair/replica_calls.h"
 #include "tests/simulation/controller/repair_test.h"
-#include "tests/support/known_bug.h"
 
 namespace handoff::sim {
 namespace {
@@ -43,6 +42,24 @@ TEST_F(LostMemberTest, RecoveryEndsWhileRepairsWaitForMachinesWithoutPower) {
   EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
 }
 
+TEST_F(LostMemberTest, PauseOfTheLeaderTakesNoServerDown) {
+  controllers.get_options().node_timeout = 3s;
+  std::ranges::for_each(controllers.get_nodes(), &Node::restart);
+  simulation.run_for(15s);
+  for (int round = 0; round < 10; ++round) {
+    Node& leader = controllers.get_node(*controllers.find_leader());
+    leader.freeze();
+    simulation.run_for(3s);
+    leader.thaw();
+    for (Duration delay = 0ms; delay < 2s; delay += 20ms) {
+      ASSERT_THAT(call<v1::StorageServerList>("ListStorageServers").servers(),
+                  testing::Each(testing::Property(&v1::StorageServer::state, v1::NODE_STATE_UP)));
+      simulation.run_for(20ms);
+    }
+    simulation.run_for(3100ms);
+  }
+}
+
 TEST_F(LostMemberTest, RecoveryOfADiskIncludesItsBaseImage) {
   const Chunks chunks{{0, std::string(4096, 'i')}};
   import_image("base", kMiB, chunks);
@@ -74,14 +91,15 @@ TEST_F(LostMemberTest, FormerMemberRestoresABlockBeforeItsReplicaIsRemoved) {
   EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
 }
 
-// Two members have the last write when all lose power, and the shard of the second is damaged.
+// All members lose power, and the shard of the second is damaged. The third has missed the last write.
 class DamagedMemberTest : public LostMemberTest {
  protected:
-  DamagedMemberTest() {
+  void write_on_two_members(const std::function<void()>& write) {
     storage.get_node(members[2]).kill();
     old_snapshot = storage.get_node(members[0]).get_disk().take_snapshot();
-    write_block('b');
-    hosts[0].get_node().cut_power();
+    write();
+  }
+  void cut_power_of_storage() {
     for (Node* node : storage.get_nodes()) {
       node->cut_power();
     }
@@ -90,38 +108,106 @@ class DamagedMemberTest : public LostMemberTest {
                   .get_disk()
                   .corrupt_byte(get_shard_path(members[1]) + "/index/entries", 0));
   }
-
-  bool take_over_after_restart() {
+  void cut_power_after_write() {
+    write_on_two_members([this] { write_block('b'); });
+    hosts[0].get_node().cut_power();
+    cut_power_of_storage();
+  }
+  void roll_back_first_member() { storage.get_node(members[0]).get_disk().restore_snapshot(old_snapshot); }
+  void restart_storage() {
     std::ranges::for_each(storage.get_nodes(), &Node::restart);
     simulation.run_for(1min);
+  }
+  bool take_over_after_restart() {
+    restart_storage();
     return try_call("AttachDisk", "name: 'data' host: 'host-1' mode: ATTACH_MODE_TAKEOVER").has_value();
+  }
+  // Expects that the takeover waits for a recovery, also after the shard has started with an empty engine.
+  void expect_takeover_after_recovery() {
+    ASSERT_FALSE(take_over_after_restart());
+    // A dropped batch is no longer visible to this start.
+    ASSERT_FALSE(take_over_after_restart());
+    call_for_server("DeclareStorageServerLost", members[1]);
+    simulation.run_for(20s);
+    ASSERT_FALSE(take_over_after_restart());
+    const v1::StorageRecovery recovery = recover_storage();
+    ASSERT_EQ(recovery.lossy_log_count(), 1);
+    EXPECT_EQ(recovery.logs(0).data_loss(), v1::DATA_LOSS_POSSIBLE);
+    EXPECT_TRUE(take_over_after_restart());
   }
 
   DiskSnapshot old_snapshot;
 };
 
-TEST_F(DamagedMemberTest, IntactLastBatchNeedsNoOperator) {
-  EXPECT_TRUE(take_over_after_restart());
+// No server can tell this case from an unwitnessed rollback.
+TEST_F(DamagedMemberTest, RecoveryKeepsAnIntactLastBatch) {
+  cut_power_after_write();
+  expect_takeover_after_recovery();
   EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
 }
 
 TEST_F(DamagedMemberTest, CorruptLastBatchIsNotReadAsOlderData) {
+  cut_power_after_write();
   ASSERT_GT(storage.get_node(members[0]).get_disk().corrupt_pattern(block), 0);
-  EXPECT_FALSE(take_over_after_restart());
-  // The next start no longer sees the batch.
-  EXPECT_FALSE(take_over_after_restart());
-  call_for_server("DeclareStorageServerLost", members[1]);
-  simulation.run_for(20s);
-  const v1::StorageRecovery recovery = recover_storage();
-  ASSERT_EQ(recovery.recovered_log_count(), 1);
-  EXPECT_EQ(recovery.logs(0).data_loss(), v1::DATA_LOSS_POSSIBLE);
-  EXPECT_TRUE(take_over_after_restart());
+  expect_takeover_after_recovery();
 }
 
 TEST_F(DamagedMemberTest, UnwitnessedRollbackIsNotReadAsOlderData) {
-  storage.get_node(members[0]).get_disk().restore_snapshot(old_snapshot);
-  EXPECT_KNOWN_BUG("rollback_beside_damaged_shard", "the takeover accepted older data",
-                   EXPECT_FALSE(take_over_after_restart()) << "the takeover accepted older data");
+  cut_power_after_write();
+  roll_back_first_member();
+  expect_takeover_after_recovery();
+}
+
+TEST_F(DamagedMemberTest, FinalPositionOfAnEarlierOwnerDoesNotHideARollback) {
+  detach_disk("data");
+  write_on_two_members([this] {
+    attachment = attach_disk("data");
+    write_block('b');
+  });
+  hosts[0].get_node().cut_power();
+  cut_power_of_storage();
+  roll_back_first_member();
+  EXPECT_FALSE(take_over_after_restart());
+}
+
+TEST_F(DamagedMemberTest, RollbackOfADetachedDiskIsNotReadAsOlderData) {
+  write_on_two_members([this] {
+    write_block('b');
+    detach_disk("data");
+  });
+  hosts[0].get_node().cut_power();
+  cut_power_of_storage();
+  roll_back_first_member();
+  EXPECT_FALSE(take_over_after_restart());
+}
+
+TEST_F(DamagedMemberTest, RunningOwnerNeedsNoOperator) {
+  write_on_two_members([this] { write_block('b'); });
+  cut_power_of_storage();
+  restart_storage();
+  write_block('c');
+  expect_intact_disk();
+}
+
+TEST_F(DamagedMemberTest, ImagesAndDisksWithoutAnOwnerNeedNoOperator) {
+  const Chunks chunks{{0, std::string(4096, 'i')}};
+  // Placement is balanced, so the damaged server gets a replica of each kind.
+  for (size_t index = 0; index < storage.get_server_count(); ++index) {
+    import_image(fmt::format("base-{}", index), kMiB, chunks);
+    create_disk(fmt::format("unused-{}", index));
+    create_disk(fmt::format("released-{}", index));
+    call("CreateVm", fmt::format("spec {{ name: 'vm' workload {{}} }} disks: 'released-{}'", index));
+    call("DeleteVm", "name: 'vm'");
+  }
+  simulation.run_for(5s);
+  write_on_two_members([this] {
+    write_block('b');
+    detach_disk("data");
+  });
+  hosts[0].get_node().cut_power();
+  cut_power_of_storage();
+  EXPECT_TRUE(take_over_after_restart());
+  expect_intact_disk();
 }
 
 // The parameter is whether the survivor has any record.

@@ -66,6 +66,19 @@ TEST_F(StorageRestoreTest, EmptyServerThatReportsFirstDoesNotNameTheCluster) {
   EXPECT_TRUE(wait_until([&] { return get_server(0).status().cluster_id() == cluster_id; }));
 }
 
+TEST_F(StorageRestoreTest, RebuiltDiskCanBeAttachedAfterAllOfItsReplicasHaveMoved) {
+  const Backup backup = create_backup();
+  create_disk("late");
+  call("CreateVm", "spec { name: 'vm' workload {} } disks: 'late'");
+  call("DeleteVm", "name: 'vm'");
+  restore_backup(backup);
+  ASSERT_TRUE(wait_until([&] { return try_call("GetDisk", "name: 'late'").has_value(); }));
+  for (const size_t index : list_members("late")) {
+    decommission_server(index);
+  }
+  EXPECT_OK(try_call("AttachDisk", "name: 'late' host: 'host-1'"));
+}
+
 TEST_F(StorageRestoreTest, EmptyEtcdResetsNoShardBeforeItKnowsTheLogs) {
   const size_t damaged_index = list_members("data").front();
   std::ranges::for_each(storage.get_nodes(), &Node::kill);
@@ -265,6 +278,57 @@ TEST_F(StorageRestoreTest, ReplicaOfADeletedDiskBlocksOnlyTheDeletionOfItsBaseIm
   call("DeleteImage", "name: 'base'");
 }
 
+// The parameter is the number of removed servers that return with their replicas.
+class ReturningServerTest : public StorageRestoreTest, public testing::WithParamInterface<size_t> {
+ protected:
+  void delete_stopped_server(size_t index) {
+    ASSERT_TRUE(wait_until([&] {
+      return try_call("DeleteStorageServer", fmt::format("name: 'storage-{}'", index)).has_value();
+    }));
+  }
+};
+
+TEST_P(ReturningServerTest, RevivesNoDeletedVm) {
+  create_disk("kept");
+  call("CreateVm", "spec { name: 'vm' workload {} } disks: 'kept'");
+  call("StopVm", "name: 'vm'");
+  const Indexes members = list_members("kept");
+  for (size_t count = 0; count < GetParam(); ++count) {
+    storage.get_node(members[count]).kill();
+  }
+  simulation.run_for(6s);
+  for (size_t count = 0; count < GetParam(); ++count) {
+    call_for_server("DeclareStorageServerLost", members[count]);
+  }
+  if (GetParam() > 1) {
+    call("RecoverStorage", "accepts_data_loss: true");
+  }
+  for (size_t count = 0; count < GetParam(); ++count) {
+    delete_stopped_server(members[count]);
+  }
+  call("DeleteVm", "name: 'vm'");
+  for (size_t count = GetParam(); count < members.size(); ++count) {
+    decommission_server(members[count]);
+    storage.get_node(members[count]).kill();
+    delete_stopped_server(members[count]);
+  }
+  for (size_t count = 0; count < GetParam(); ++count) {
+    storage.get_node(members[count]).restart();
+  }
+  simulation.run_for(1min);
+  EXPECT_THAT(call<v1::VmList>("ListVms").vms(), testing::IsEmpty());
+  EXPECT_OK(try_call("AttachDisk", "name: 'kept' host: 'host-1'"));
+  expect_verified_pool();
+  const uint64_t log_count = get_health().log_count();
+  size_t replica_count = 0;
+  for (size_t index = 0; index < storage.get_server_count(); ++index) {
+    replica_count += storage.get_node(index).is_running() ? count_replicas(index) : 0;
+  }
+  EXPECT_EQ(replica_count, 3 * log_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(, ReturningServerTest, testing::Values(1, 2));
+
 TEST_F(StorageRestoreTest, InterruptedImportWithoutARecordIsDeleted) {
   const Backup backup = create_backup();
   const size_t replica_count = count_all_replicas();
@@ -315,6 +379,33 @@ TEST_F(StorageRestoreTest, StaleReplicaOfAnImportLogDoesNotHideAFinishedImage) {
   restore_backup(backup);
   ASSERT_TRUE(wait_until([&] { return try_call("GetDisk", "name: 'clone'").has_value(); }, 2min));
   EXPECT_EQ(export_volume("disk: 'clone'"), chunks);
+}
+
+class SmallPoolRestoreTest : public StorageRestoreTest {
+ protected:
+  SmallPoolRestoreTest() : StorageRestoreTest(3) {}
+
+  // Leaves the replicas of an image and its clone only on storage-0, and no record of them.
+  void lose_records_and_two_servers() {
+    std::ranges::for_each(controllers.get_nodes(), &Node::kill);
+    replace_with_empty_server(1);
+    replace_with_empty_server(2);
+    restore_backup(backup);
+    ASSERT_TRUE(wait_until([&] { return try_call("GetDisk", "name: 'clone'").has_value(); }, 2min));
+  }
+
+  const Backup backup = create_backup();
+};
+
+TEST_F(SmallPoolRestoreTest, CloneOfAnImageWithoutAQuorumIsRecovered) {
+  import_image("base", kMiB, {{8192, std::string(4096, 'i')}});
+  call("CreateDisk", "name: 'clone' base_image: 'base'");
+  fill_disk("clone", 4096, 'c');
+  const Chunks chunks = export_volume("disk: 'clone'");
+  ASSERT_NO_FATAL_FAILURE(lose_records_and_two_servers());
+  call("RecoverStorage", "accepts_data_loss: true");
+  EXPECT_EQ(export_volume("disk: 'clone'"), chunks);
+  expect_verified_pool();
 }
 
 }  // namespace
