@@ -37,7 +37,10 @@ Task<Result<>> remove_replica(rpc::ClientPool& pool, wire::StorageServer server,
 
 // Removes the replica of a server that `log` does not list. If that was a member, its successors first copy
 // from it the sectors that they have lost. Fails, with the replica kept, if one of them cannot.
-Task<Result<>> retire_replica(rpc::ClientPool& pool, wire::LogLayout log, wire::StorageServer server);
+// lost_member_id is the absent member that `server` is to replace, or 0. A quarantined replica would prevent
+// that, so the other members then copy in its place.
+Task<Result<>> retire_replica(rpc::ClientPool& pool, wire::LogLayout log, wire::StorageServer server,
+                              uint64_t lost_member_id = 0);
 
 // Returns a membership that the members have in place of that of `log`, as after an etcd restore.
 Task<std::optional<wire::Membership>> find_newer_membership(rpc::ClientPool& pool, wire::LogLayout log);

@@ -141,15 +141,19 @@ Task<Result<>> update_next_members(const ReplicaCaller& caller, wire::Membership
 
 }  // namespace
 
-Task<Result<>> retire_replica(rpc::ClientPool& pool, wire::LogLayout log, wire::StorageServer server) {
+Task<Result<>> retire_replica(rpc::ClientPool& pool, wire::LogLayout log, wire::StorageServer server,
+                              uint64_t lost_member_id) {
   const ReplicaCaller caller(pool, log);
   CO_ASSIGN_OR_RETURN(const wire::LogResponse probe, co_await caller.call(server, wire::kProbe));
   const wire::Membership& former = probe.state().membership();
   const bool was_member = contains_server(former.members(), server.server_id()) ||
                           contains_server(former.next_members(), server.server_id());
+  const bool blocks_rebuild = lost_member_id != 0 && probe.status() == wire::LOG_STATUS_QUARANTINED;
   // A sector that had no intact copy when a member joined is a lost extent there.
   for (const wire::StorageServer& member : log.membership().members()) {
-    if (was_member && !contains_server(former.members(), member.server_id())) {
+    const bool should_salvage = blocks_rebuild ? member.server_id() != lost_member_id
+                                               : !contains_server(former.members(), member.server_id());
+    if (was_member && should_salvage) {
       CO_RETURN_IF_ERROR(co_await salvage_lost_extents(caller, member, server));
     }
   }

@@ -500,11 +500,15 @@ Task<Result<>> StorageRepair::remove_nonmember_replicas(uint64_t log_id) {
   CO_ASSIGN_OR_RETURN(Log * log, logs_.find_live_log(log_id));
   const stored::Log record = log->record;
   const wire::LogLayout layout = build_log_layout(inventory_, log_id);
+  const std::optional<StagedMove> move =
+      record.nonmember_ids().empty() ? std::nullopt : select_next_move(*log).value_or(std::nullopt);
   google::protobuf::RepeatedField<uint64_t> remaining_ids;
   for (const uint64_t server_id : record.nonmember_ids()) {
     const StorageServer& server = inventory_.servers.at(server_id);
     if (is_shard_online(server, log_id)) {
-      CO_RETURN_IF_ERROR(co_await repair::retire_replica(context_.clients, layout, server.get_descriptor()));
+      const bool is_successor = move && move->stage == kRebuild && move->destination_server_id == server_id;
+      CO_RETURN_IF_ERROR(co_await repair::retire_replica(context_.clients, layout, server.get_descriptor(),
+                                                         is_successor ? move->source_server_id : 0));
     } else if (!server.record.status().is_quarantined()) {
       remaining_ids.Add(server_id);
     }

@@ -91,6 +91,33 @@ TEST_F(LostMemberTest, FormerMemberRestoresABlockBeforeItsReplicaIsRemoved) {
   EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
 }
 
+// The parameter is whether the former member returns with a replica that is quarantined.
+class OnlySpareServerTest : public RepairTest, public testing::WithParamInterface<bool> {
+ protected:
+  OnlySpareServerTest() : RepairTest(4) {}
+};
+
+TEST_P(OnlySpareServerTest, FormerMemberReplacesItsLostSuccessor) {
+  const size_t former_index = list_members("data").front();
+  const size_t successor_index = list_spares("data").front();
+  const DiskSnapshot snapshot = storage.get_node(former_index).get_disk().take_snapshot();
+  write_block('b');
+  simulation.run_for(2s);
+  declare_servers_lost({former_index});
+  ASSERT_TRUE(wait_until([&] { return is_member("data", successor_index); }));
+  ASSERT_TRUE(wait_until_healthy());
+  declare_servers_lost({successor_index});
+  if (GetParam()) {
+    storage.get_node(former_index).get_disk().restore_snapshot(snapshot);
+  }
+  storage.restart_server(former_index);
+  ASSERT_TRUE(wait_until([&] { return is_member("data", former_index); }, 2min));
+  storage.restart_server(successor_index);
+  expect_intact_disk();
+}
+
+INSTANTIATE_TEST_SUITE_P(, OnlySpareServerTest, testing::Bool());
+
 // All members lose power, and the shard of the second is damaged. The third has missed the last write.
 class DamagedMemberTest : public LostMemberTest {
  protected:
