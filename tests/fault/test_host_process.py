@@ -4,6 +4,7 @@ import contextlib
 import errno
 import itertools
 import os
+import shutil
 import signal
 import socket
 from pathlib import Path
@@ -62,6 +63,18 @@ def mounted_host(make_file_system, make_cluster):
 def migrate_guest(cluster):
     migration = cluster.run_json("vm", "migrate", "idle", "--to", "host-1", *LONG_HANDOFF_LIMITS)
     assert migration["outcome"] == "completed"
+
+
+def test_a_guest_whose_socket_directory_was_removed_is_killed_before_its_restart(make_cluster):
+    cluster = start_cluster(make_cluster)
+    process = start_guest(cluster)
+    socket_directory = find_socket_directory(cluster)
+    cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+    shutil.rmtree(socket_directory)
+    cluster.start()
+    wait_until(lambda: cluster.run_json("vm", "show", "idle")["restart_count"] == 1, "the VM is restarted")
+    [replacement] = list_qemu_processes(cluster)
+    assert replacement != process
 
 
 @pytest.mark.parametrize("is_restarting", [False, True])

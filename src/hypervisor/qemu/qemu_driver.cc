@@ -32,6 +32,17 @@ Result<std::vector<std::string>> read_arguments(const InstanceDirectory& directo
   return arguments;
 }
 
+// For a guest that cannot be adopted, possibly because its directory is gone. It would otherwise execute for
+// the rest of its run lease, which the controller takes as ended.
+void kill_detached_process(const DetachedState& state) {
+  if (state.pid() == 0 || state.boot_id() != uring::read_boot_id()) {
+    return;
+  }
+  if (const auto process = uring::ProcessHandle::open(ProcessIdentity{state.pid(), state.start_time()})) {
+    std::ignore = process->send_signal(SIGKILL);
+  }
+}
+
 class QemuDriver final : public hypervisor::Hypervisor {
  public:
   QemuDriver(Runtime& runtime, Options options, const SupportProbe& probe, std::string directory)
@@ -69,6 +80,7 @@ class QemuDriver final : public hypervisor::Hypervisor {
       adopted = process->supervise_now(options_.supervisor_socket_path, config.run_deadline);
     }
     if (!adopted) {
+      kill_detached_process(state);
       co_return adopt_if_powered_off(std::move(config), std::move(process), state, adopted.error());
     }
     const bool is_unrecorded = !config.spec.qemu().machine().has_boot();
