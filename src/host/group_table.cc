@@ -86,6 +86,7 @@ Task<bool> GroupTable::run_stop_step(std::function<Future<bool>(HostedGroup&)> s
 }
 
 Task<> GroupTable::flush_while_serving() {
+  is_stopping_ = false;
   for (const auto& [group_id, group] : groups_) {
     group->release_requests();
   }

@@ -167,6 +167,8 @@ Task<> Host::prepare_suspension(CleanStopWriter& writer) {
     };
     if (const Result<> held = co_await run_all(shards_.call_all(*runtimes_[0], hold_groups)); !held) {
       log_warning("the stop serves the guests again, and waits: cause={:?}", held.error().message);
+      // The operator may have to remove what is in the way. The controller still counts the granted leases.
+      identity_.set_is_restarting(false);
       continue;
     }
     // A guest may have started or arrived since the announcement.

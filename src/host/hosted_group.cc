@@ -17,6 +17,7 @@ constexpr Duration kHandoffPollInterval = 5ms;
 constexpr Duration kReacquisitionStallTimeout = 5s;
 // For the scalar fields of a SuspendedGroup, and for memberships that grow during the stop.
 constexpr uint64_t kSuspendedSizeMargin = kKiB;
+constexpr char kUncommittedWritesReason[] = "storage has not committed the remaining writes";
 constexpr char kStopReason[] = "the host is stopping";
 
 }  // namespace
@@ -216,8 +217,8 @@ Task<Result<>> HostedGroup::flush_and_reach_quorum() {
     close_obstacle_ = {ErrorCode::kTimeout, "the host has restarted, and has not yet reacquired the disk"};
     co_await sleep_for(kFlushRetryInterval);
   }
+  close_obstacle_ = {ErrorCode::kTimeout, kUncommittedWritesReason};
   while (true) {
-    close_obstacle_ = {ErrorCode::kTimeout, "storage has not committed the remaining writes"};
     Result<> result = co_await attachment_.get_disks().check_free_space();
     // Only the close ends a handoff, which may block the flush.
     if (result && !outgoing_) {
@@ -227,6 +228,7 @@ Task<Result<>> HostedGroup::flush_and_reach_quorum() {
       result = co_await attachment_.get_ownership().connect();
     }
     if (result || result.error().code == ErrorCode::kNoSpace) {
+      close_obstacle_ = {ErrorCode::kTimeout, kUncommittedWritesReason};
       co_return result;
     }
     close_obstacle_ = result.error();

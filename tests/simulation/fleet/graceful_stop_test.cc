@@ -251,6 +251,15 @@ class BlockedFlushTest : public GracefulStopTest {
     }
   }
 
+  // Starts a stop, and makes the blocked disk dirty while the host announces its restart.
+  void block_second_flush() {
+    block_disk();
+    std::ranges::for_each(controllers.get_nodes(), &Node::freeze);
+    ASSERT_FALSE(wait_for_exit(500ms));
+    ASSERT_OK(client->write_blocks(0, 'a'));
+    std::ranges::for_each(controllers.get_nodes(), &Node::thaw);
+  }
+
   void expect_served_guest_until_the_disk_is_flushed() {
     EXPECT_FALSE(wait_for_exit(90s));
     EXPECT_TRUE(is_served_on(vm, source));
@@ -269,12 +278,18 @@ TEST_F(BlockedFlushTest, StopsNoOtherGuest) {
 }
 
 TEST_F(BlockedFlushTest, WriteAfterTheFirstFlushStopsNoOtherGuest) {
-  block_disk();
-  std::ranges::for_each(controllers.get_nodes(), &Node::freeze);
-  ASSERT_FALSE(wait_for_exit(500ms));
-  ASSERT_OK(client->write_blocks(0, 'a'));
-  std::ranges::for_each(controllers.get_nodes(), &Node::thaw);
+  ASSERT_NO_FATAL_FAILURE(block_second_flush());
   expect_served_guest_until_the_disk_is_flushed();
+}
+
+TEST_F(BlockedFlushTest, RepeatedAttemptAcceptsCommands) {
+  ASSERT_NO_FATAL_FAILURE(block_second_flush());
+  ASSERT_FALSE(wait_for_exit(20s));
+  EXPECT_THAT(migrate_to(vm, destination), has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
+  EXPECT_THAT(migrate_to(vm, source), has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
+  EXPECT_OK(run(call_with_name("StopVm", vm.name)));
+  std::ranges::for_each(storage.get_nodes(), &Node::thaw);
+  EXPECT_TRUE(wait_for_exit(30s));
 }
 
 }  // namespace
