@@ -83,7 +83,9 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
   }
   run_leases_.record_report(host->record, status);
   update_host(*host, status, !order.last_sequence);
-  run_leases_.record_grant(status.name(), get_timeout(*host));
+  // A host applies a lease only to the groups of its report.
+  run_leases_.record_grant(status.name(),
+                           status.groups().empty() ? context_.options.node_timeout : get_timeout(*host));
   order.last_sequence = status.status_sequence();
   if (host->is_reporting()) {
     reconciler_.compare_report(*host, status);

@@ -64,6 +64,17 @@ TEST_F(RunLeaseTest, EmptyDataDirectoryDoesNotEndTheRestartLease) {
   wait_for_replacement();
 }
 
+// Version 0.1 leaves nothing in the data directory of an empty host.
+TEST_F(RunLeaseTest, RestartOfAnEmptyHostLeavesNoLeaseForLaterVms) {
+  stop_host(1);
+  hosts[1].get_node().get_disk().wipe();
+  hosts[1].get_node().restart();
+  simulation.run_for(2s);
+  create_vm("later", "host-1");
+  hosts[1].get_node().restart();
+  EXPECT_TRUE(wait_until([&] { return guests.boot_counts["later"] == 2; }, 15s));
+}
+
 TEST_F(RunLeaseTest, StopAndStartDoNotBypassTheRestartLease) {
   stop_host(0);
   restart_with_empty_directory();
