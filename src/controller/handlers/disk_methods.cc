@@ -170,6 +170,7 @@ Task<Result<v1::Disk>> detach_disk(Term& term, const v1::DetachDiskRequest& requ
                       co_await term.groups.lock_migrating_group(find_standalone_disk(term, request.name())));
   CO_RETURN_IF_ERROR(co_await term.migrations.end_migration(*group, "the disk is being detached"));
   co_await term.groups.refresh_group(*group);
+  const GracePeriods grace_periods = request.allow_takeover() ? GracePeriods::kSkip : GracePeriods::kApply;
   if (!is_attached(group->record) && group->record.has_unanswered_open()) {
     // That command may have taken effect. The probe finds a live owner that has not reported the disk yet.
     const auto mode = co_await term.authority.select_open_mode(*group, kLeaseExpiryTimeout);
@@ -177,6 +178,10 @@ Task<Result<v1::Disk>> detach_disk(Term& term, const v1::DetachDiskRequest& requ
     if (!is_attached(group->record)) {
       CO_RETURN_IF_ERROR(mode);
     }
+  } else if (!is_attached(group->record) && !group->record.is_abandoned() &&
+             group->record.incoming().empty() && request.host().empty()) {
+    CO_RETURN_IF_ERROR(
+        co_await detach_unrecorded_owner(term, *group, request.allow_takeover(), grace_periods));
   }
   const stored::Group record = group->record;
   const auto is_selected = [&](const std::string& host) {
@@ -190,9 +195,7 @@ Task<Result<v1::Disk>> detach_disk(Term& term, const v1::DetachDiskRequest& requ
                            "--takeover loses the unflushed writes",
                            request.name(), record.owner().host());
     }
-    CO_RETURN_IF_ERROR(co_await term.groups.detach_group(
-        *group, request.discard_unflushed(),
-        request.allow_takeover() ? GracePeriods::kSkip : GracePeriods::kApply));
+    CO_RETURN_IF_ERROR(co_await term.groups.detach_group(*group, request.discard_unflushed(), grace_periods));
   }
   for (const stored::Export& incoming : record.incoming()) {
     if (is_selected(incoming.host())) {

@@ -2,6 +2,7 @@
 #include "controller/handlers/handler_support.h"
 #include "controller/state/crash_backoff.h"
 #include "controller/state/group_record.h"
+#include "controller/state/layouts.h"
 
 namespace handoff::controller {
 namespace {
@@ -176,6 +177,13 @@ Task<Result<v1::Vm>> start_vm(Term& term, const v1::StartVmRequest& request) {
       (!owner_status && co_await term.groups.is_closing(*group))) {
     CO_RETURN_IF_ERROR(co_await term.groups.detach_group(*group));
   }
+  if (!owner_status && is_attached(group->record)) {
+    // After a restore, the reconciler would otherwise apply an earlier stop in place of this start.
+    const Result<> adoption = co_await term.authority.adopt_unknown_stop(*group);
+    if (group->record.should_run() || !has_ownership_log(term.inventory, group->record)) {
+      CO_RETURN_IF_ERROR(adoption);
+    }
+  }
   const auto current_host = term.inventory.find_host(get_attached_host(group->record));
   if (!current_host || (*current_host)->is_timed_out) {
     CO_RETURN_IF_ERROR(co_await start_locked_vm(term, *group, request.host(), group->record.should_run()));
@@ -192,7 +200,12 @@ Task<Result<v1::Vm>> start_vm(Term& term, const v1::StartVmRequest& request) {
 Task<Result<v1::Vm>> stop_vm(Term& term, const v1::NameRequest& request) {
   CO_ASSIGN_OR_RETURN(const GroupLock group,
                       co_await term.groups.lock_migrating_group(term.inventory.find_vm(request.name())));
+  const bool was_stopped = !group->record.should_run() && !is_attached(group->record);
   CO_RETURN_IF_ERROR(co_await stop_locked_vm(term, *group));
+  if (was_stopped) {
+    CO_RETURN_IF_ERROR(
+        co_await detach_unrecorded_owner(term, *group, /*allows_takeover=*/true, GracePeriods::kApply));
+  }
   co_return describe_vm(term, *group);
 }
 

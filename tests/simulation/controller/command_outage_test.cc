@@ -179,5 +179,63 @@ TEST_F(DeletionOutageTest, DeletesADiskWhoseServersAreDeclaredLost) {
   EXPECT_OK(try_call("DeleteDisk", "name: 'd'"));
 }
 
+// host-0 restarts its daemon while etcd is restored.
+class RestoredCommandTest : public CommandOutageTest {
+ protected:
+  void restore_during_restart(const Backup& backup) {
+    stop_host(0);
+    restore_backup(backup);
+    simulation.run_for(1s);
+  }
+
+  void finish_restart() {
+    hosts[0].get_node().restart();
+    simulation.run_for(20s);
+  }
+
+  void expect_stop_fails_until_the_host_returns(const Backup& backup) {
+    call("StartVm", "name: 'vm' host: 'host-0'");
+    restore_during_restart(backup);
+    EXPECT_FALSE(try_call("StopVm", "name: 'vm'"));
+    finish_restart();
+    EXPECT_TRUE(is_running_as_recorded("vm"));
+    call("StopVm", "name: 'vm'");
+    EXPECT_TRUE(guests.running_guests.empty());
+  }
+};
+
+TEST_F(RestoredCommandTest, StopFindsAVmThatWasStartedAgain) {
+  create_vm("vm", "host-0");
+  call("StopVm", "name: 'vm'");
+  expect_stop_fails_until_the_host_returns(create_backup());
+}
+
+TEST_F(RestoredCommandTest, StopFindsAVmThatWasStartedForTheFirstTime) {
+  call("CreateDisk", "name: 'd' size: 4096");
+  call("CreateVm", "spec { name: 'vm' workload {} } disks: 'd' is_stopped: true");
+  expect_stop_fails_until_the_host_returns(create_backup());
+}
+
+TEST_F(RestoredCommandTest, StartOverridesAnUnrecordedStop) {
+  create_vm("vm", "host-0");
+  const Backup backup = create_backup();
+  call("StopVm", "name: 'vm'");
+  restore_during_restart(backup);
+  call("StartVm", "name: 'vm'");
+  finish_restart();
+  expect_running("vm", 2);
+}
+
+TEST_F(RestoredCommandTest, DetachmentEndsAnUnrecordedOwnership) {
+  attach_new_disk();
+  call("DetachDisk", "name: 'd'");
+  const Backup backup = create_backup();
+  call("AttachDisk", "name: 'd' host: 'host-0'");
+  restore_during_restart(backup);
+  call("DetachDisk", "name: 'd'");
+  finish_restart();
+  EXPECT_EQ(get_owner("d").host(), "");
+}
+
 }  // namespace
 }  // namespace handoff::sim
