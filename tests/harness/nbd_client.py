@@ -1,8 +1,11 @@
+import errno
 import random
 import select
 
 import nbd
+import pytest
 
+MIB = 1 << 20
 REPLY_TIMEOUT_MS = 300_000
 
 
@@ -21,6 +24,18 @@ def write_flushed_data(export, byte_count, offset=0):
     export.pwrite(contents, offset)
     export.flush()
     return contents
+
+
+def fill_pool(export, max_chunk_count=128):
+    """Writes and flushes until ENOSPC. Returns the acknowledged chunks, of which the last is unflushed."""
+    chunks = []
+    with pytest.raises(nbd.Error) as failure:
+        for index in range(max_chunk_count):
+            chunks.append(random.randbytes(MIB))
+            export.pwrite(chunks[-1], index * MIB)
+            export.flush()
+    assert failure.value.errnum == errno.ENOSPC
+    return chunks
 
 
 def has_unread_reply(export):

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import nbd
 import pytest
 
-from harness.nbd_client import connect_to_export, write_flushed_data
+from harness.nbd_client import connect_to_export, fill_pool, write_flushed_data
 from harness.polling import wait_until
 
 MIB = 1 << 20
@@ -49,18 +49,6 @@ def test_many_disks_share_a_cache_that_is_smaller_than_each(make_cluster):
 @pytest.fixture
 def small_pool(make_cluster):
     return make_cluster().start("--storage-option", "capacity=64M", "--storage-option", "shards=1")
-
-
-def fill_pool(export, max_chunk_count=128):
-    """Writes and flushes until ENOSPC. Returns the acknowledged chunks, of which the last is unflushed."""
-    chunks = []
-    with pytest.raises(nbd.Error) as failure:
-        for index in range(max_chunk_count):
-            chunks.append(random.randbytes(MIB))
-            export.pwrite(chunks[-1], index * MIB)
-            export.flush()
-    assert failure.value.errnum == errno.ENOSPC
-    return chunks
 
 
 def try_flush(export):
