@@ -69,6 +69,7 @@ Task<> roll_back_unwitnessed(FaultContext& context) {
   const DiskSnapshot snapshot = node.get_disk().take_snapshot();
   co_await sleep_for(context.random.generate_duration(300ms));
   std::vector<Node*> crashed_nodes = context.fleet.get_all_nodes();
+  const auto exposure = context.exposure.expose_nodes(crashed_nodes);
   for (Node* crashed : crashed_nodes) {
     crashed->cut_power();
   }
@@ -133,6 +134,7 @@ Task<> corrupt_sectors(FaultContext& context) {
 
 // Another program fills the file systems.
 Task<> fill_disks(FaultContext& context) {
+  const auto exposure = context.exposure.expose_pool_to_no_space();
   const std::vector<Node*> nodes = context.fleet.storage.get_nodes();
   for (Node* node : nodes) {
     if (context.random.generate_bool(0.7)) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "tests/support_fleet/fleet.h"
+#include "tests/fault_simulation/fault_exposure.h"
 
 namespace handoff::sim {
 
@@ -39,6 +39,7 @@ struct FaultContext {
   Duration storage_down_timeout;
   Scheduler& random = fleet.simulation.get_scheduler();
   Topology& topology = fleet.simulation.get_topology();
+  FaultExposure exposure{fleet};
   // The host whose handoff step triggered the latest fault.
   Node* preferred_host = nullptr;
   // The promises cover the loss of one server's data, so no other is damaged until this has been repaired.
@@ -50,7 +51,7 @@ struct FaultKind {
   std::string_view name;
   // Starts the fault, and returns when it has ended.
   Task<> (*inject)(FaultContext& context);
-  // If no fault of a run has this, a second boot of a VM is a violation.
+  // If no fault of a run has this, a second boot of a VM is a violation. Otherwise FaultExposure decides.
   bool may_restart_vms = false;
   // No other fault may overlap it.
   bool is_exclusive = false;

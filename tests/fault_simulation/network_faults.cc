@@ -29,6 +29,7 @@ NodePair select_link(FaultContext& context) {
 
 Task<> block_one_direction(FaultContext& context) {
   const NodePair link = select_link(context);
+  const auto exposure = context.exposure.expose_nodes({&link.source, &link.destination});
   context.topology.block_link(link.source, link.destination);
   co_await context.hold_fault(link.describe("blocked link"));
   // The held data is either lost or delivered late.
@@ -40,6 +41,7 @@ Task<> block_one_direction(FaultContext& context) {
 
 Task<> isolate_node(FaultContext& context) {
   Node& node = select_link(context).source;
+  const auto exposure = context.exposure.expose_nodes({&node});
   context.topology.isolate_node(node);
   co_await context.hold_fault("isolation of " + node.get_name());
   context.topology.reconnect_node(node);
@@ -52,6 +54,10 @@ Task<> separate_nodes(FaultContext& context, std::vector<Node*> nodes) {
     std::erase(other_nodes, node);
     description += " " + node->get_name();
   }
+  // The other hosts are affected only if they lose a controller.
+  const bool has_controller =
+      std::ranges::find_first_of(nodes, context.fleet.controllers.get_nodes()) != nodes.end();
+  const auto exposure = context.exposure.expose_nodes(has_controller ? context.fleet.get_all_nodes() : nodes);
   context.topology.partition_nodes(nodes, other_nodes);
   co_await context.hold_fault(description);
   for (Node* node : nodes) {
@@ -75,6 +81,10 @@ Task<> separate_host_with_one_server(FaultContext& context) {
 
 Task<> degrade_link(FaultContext& context, LinkOptions options, std::string_view fault_name) {
   const NodePair link = select_link(context);
+  // The other degradations delay packets, but lose none for good.
+  const bool drops_packets = options.max_delivered_size != LinkOptions().max_delivered_size;
+  const auto exposure = context.exposure.expose_nodes(
+      drops_packets ? std::vector{&link.source, &link.destination} : std::vector<Node*>());
   context.topology.set_link_options(link.source, link.destination, options);
   const ScopeExit restore(
       [&] { context.topology.set_link_options(link.source, link.destination, std::nullopt); });
@@ -104,6 +114,10 @@ Task<> replay_connections(FaultContext& context, Node& client) {
     context.topology.record_connections(link.source, link.destination);
     context.topology.reset_connections(link.source, link.destination);
     co_await context.hold_fault(link.describe("recording"));
+    // A repeated command can end a guest.
+    const bool is_controller = std::ranges::count(context.fleet.controllers.get_nodes(), &client) > 0;
+    const auto exposure =
+        context.exposure.expose_nodes(is_controller ? std::vector{&link.destination} : std::vector<Node*>());
     context.topology.replay_connections(link.source, link.destination);
   }
 }

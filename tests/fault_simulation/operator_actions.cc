@@ -18,6 +18,7 @@ Task<> cancel_migrations(FaultContext& context) {
 
 Task<> restart_vm(FaultContext& context) {
   VmOracle& vm = context.select_vm();
+  const auto exposure = context.exposure.expose_vm(vm);
   vm.is_stopped_by_operator = true;
   std::ignore = co_await context.fleet.call_with_name("StopVm", vm.name);
   co_await context.hold_fault("stop of " + vm.name);
@@ -32,6 +33,7 @@ Task<> repeat_start(FaultContext& context) {
 Task<> take_over_vm(FaultContext& context) {
   const VmOracle& vm = context.select_vm();
   const SimulatedHost& host = context.select_element(context.fleet.hosts);
+  const auto exposure = context.exposure.expose_vm(vm);
   log_info("forced takeover: vm={} host={}", vm.name, host.get_name());
   std::ignore = co_await context.fleet.take_over_vm(vm, host);
 }

@@ -28,26 +28,30 @@ Task<> restart_later(FaultContext& context, Node& node, std::string_view cause) 
 template <Role kRole>
 Task<> kill_process(FaultContext& context) {
   Node& node = select_node(context, kRole);
+  const auto exposure = context.exposure.expose_nodes({&node});
   node.kill();
-  return restart_later(context, node, "kill");
+  co_await restart_later(context, node, "kill");
 }
 
 template <Role kRole>
 Task<> cut_power(FaultContext& context) {
   Node& node = select_node(context, kRole);
+  const auto exposure = context.exposure.expose_nodes({&node});
   node.cut_power();
-  return restart_later(context, node, "power loss");
+  co_await restart_later(context, node, "power loss");
 }
 
 template <Role kRole>
 Task<> freeze_process(FaultContext& context) {
   Node& node = select_node(context, kRole);
+  const auto exposure = context.exposure.expose_nodes({&node});
   node.freeze();
   co_await context.hold_fault("freeze of " + node.get_name());
   node.thaw();
 }
 
 Task<> cut_power_of_nodes(FaultContext& context, std::vector<Node*> nodes) {
+  const auto exposure = context.exposure.expose_nodes(nodes);
   TaskScope restarts;
   for (Node* node : nodes) {
     node->cut_power();
@@ -75,6 +79,7 @@ Task<> restart_host_gracefully(FaultContext& context) {
 Task<> crash_guest(FaultContext& context) {
   if (const VmOracle& vm = context.select_vm(); !vm.guests.empty()) {
     Guest& guest = *context.select_element(vm.guests);
+    const auto exposure = context.exposure.expose_vm(vm);
     guest.exit();
     co_await context.hold_fault(fmt::format("crash of {} on {}", vm.name, guest.get_host_name()));
   }
@@ -83,6 +88,9 @@ Task<> crash_guest(FaultContext& context) {
 template <double GuestOptions::* kProbability>
 Task<> fail_hypervisor_steps(FaultContext& context) {
   VmOracle& vm = context.select_vm();
+  const auto exposure = kProbability == &GuestOptions::start_failure_probability
+                            ? context.exposure.expose_vm(vm)
+                            : context.exposure.expose_nodes({});
   vm.options.*kProbability = 0.15;
   const ScopeExit end_failures([&] { vm.options.*kProbability = 0; });
   co_await context.hold_fault("hypervisor failures of " + vm.name);

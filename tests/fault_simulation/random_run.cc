@@ -20,13 +20,16 @@ class RandomRun {
   RunReport run() {
     fleet_.simulation.get_topology().set_default_link_options(config_.link);
     for (const GuestOptions& options : config_.vms) {
-      fleet_.create_vm(random_.generate_below(fleet_.hosts.size()), options);
+      context_.exposure.watch_vm(fleet_.create_vm(random_.generate_below(fleet_.hosts.size()), options));
     }
     report_.verdict = run_faults_and_migrations();
     log_info("faults ended: time={:.6f}", to_seconds(random_.get_elapsed_time()));
     if (report_.verdict) {
       report_.verdict = check_recovery(
           fleet_, may_restart_vms_ ? VmRestarts::kAllowed : VmRestarts::kForbidden, list_data_loss_servers());
+    }
+    if (report_.verdict) {
+      report_.verdict = context_.exposure.check_boots();
     }
     for (const auto& [name, vm] : fleet_.vms) {
       report_.counts["guests.boots"] += vm.get_boot_count();

@@ -22,6 +22,7 @@ Task<> save_client_state(Guest& client, Future<ExecutionId> saved) {
 
 StandaloneDisk::StandaloneDisk(FaultContext& context, GuestOptions options)
     : context_(context), oracle_("standalone", limit_to_one_disk(options), kDiskId) {
+  context.exposure.watch_no_space_errors(oracle_);
   context.fleet.create_disk(oracle_.name, oracle_.get_disk_size(), options.has_base_image);
 }
 

@@ -17,6 +17,7 @@ Guest::Guest(Scheduler& scheduler, Runtime& runtime, std::string host_name, VmOr
              const std::vector<hypervisor::DiskAttachment>& disks)
     : scheduler_(scheduler), host_name_(std::move(host_name)), vm_(vm) {
   vm.guests.push_back(this);
+  vm.on_guest_created();
   for (const hypervisor::DiskAttachment& disk : disks) {
     disks_.emplace_back(runtime.get_network(), nbd::format_uri({disk.export_name, disk.socket_path}), vm,
                         disks_.size(), execution_);

@@ -21,6 +21,7 @@ std::invoke_result_t<Operation&, BlockDevice&> GuestDisk::run_request(Operation 
   while (true) {
     const std::shared_ptr<BlockDevice> device = co_await connect();
     const bool may_be_served = vm_.is_latest_execution(execution_);
+    const TimePoint start_time = get_time();
     auto result = co_await operation(*device);
     if (!result && result.error().code == ErrorCode::kUnavailable) {
       if (device_ == device) {
@@ -34,8 +35,8 @@ std::invoke_result_t<Operation&, BlockDevice&> GuestDisk::run_request(Operation 
     if (!vm_.is_latest_boot(execution_)) {
       co_return make_error(ErrorCode::kStaleEpoch, "the VM has been booted again");
     }
-    if (!result && result.error().code != ErrorCode::kNoSpace && !accepts_failures_ &&
-        vm_.is_latest_execution(execution_)) {
+    if (!result && !accepts_failures_ && vm_.is_latest_execution(execution_) &&
+        (result.error().code != ErrorCode::kNoSpace || !vm_.accepts_no_space(get_time() - start_time))) {
       vm_.report_violation(fmt::format("a request failed: uri={} error={}", uri_, result.error().message));
     }
     co_return std::move(result);

@@ -18,6 +18,7 @@ ExecutionId VmOracle::record_boot(uint64_t epoch, const std::string& host_name) 
   if (bypassed_host_names.contains(host_name)) {
     last_bypassing_epoch_ = std::max(last_bypassing_epoch_, epoch);
   }
+  on_boot(epoch, host_name);
   const ExecutionId id{.boot_epoch = epoch};
   if (!resume_counts_.emplace(epoch, 0).second) {
     report_violation(fmt::format("two boots have the same epoch: epoch={}", epoch));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -99,6 +100,11 @@ class VmOracle {
   // Notified when a hypervisor starts a step of a handoff, on last_step_node.
   Condition step_started;
   Node* last_step_node = nullptr;
+  // Called when a copy has been added to `guests`, and for each boot.
+  std::function<void()> on_guest_created = [] {};
+  std::function<void(uint64_t epoch, const std::string& host_name)> on_boot = [](auto&&...) {};
+  // Whether a request that took `latency` may fail with kNoSpace.
+  std::function<bool(Duration latency)> accepts_no_space = [](Duration) { return true; };
 
  private:
   // The key is the epoch of a boot.

@@ -1,0 +1,77 @@
+#include "tests/fault_simulation/fault_exposure.h"
+
+#include "tests/support_fleet/guest.h"
+
+namespace handoff::sim {
+namespace {
+
+// For this long after a fault, its delayed requests can arrive, and a server can still count as full.
+constexpr Duration kFaultEffectDuration = 5s;
+constexpr char kPoolName[] = "pool";
+
+}  // namespace
+
+void FaultExposure::watch_vm(VmOracle& vm) {
+  watch_no_space_errors(vm);
+  BootHistory& history = histories_[vm.name];
+  vm.on_guest_created = [this, &vm, &history] {
+    history.is_next_boot_excused |= is_exposed(vm.guests.back()->get_host_name());
+  };
+  vm.on_boot = [this, &vm, &history](uint64_t epoch, const std::string& host_name) {
+    Result<>& verdict = history.verdicts.emplace_back();
+    if (!std::exchange(history.is_next_boot_excused, is_exposed(vm.name) || is_exposed(host_name))) {
+      verdict = make_error(ErrorCode::kCorruption,
+                           "violation: vm={}: it booted again without a fault of its own or of its host: "
+                           "epoch={} host={} time={:.6f}",
+                           vm.name, epoch, host_name, to_seconds(fleet_.simulation.get_elapsed_time()));
+    }
+  };
+}
+
+void FaultExposure::watch_no_space_errors(VmOracle& vm) {
+  vm.accepts_no_space = [this](Duration latency) { return is_exposed(kPoolName, latency); };
+}
+
+FaultExposure::Guard FaultExposure::expose_nodes(const std::vector<Node*>& nodes) {
+  std::set<std::string> names;
+  for (const Node* node : nodes) {
+    names.insert(node->get_name());
+  }
+  for (auto& [vm_name, history] : histories_) {
+    for (const Guest* guest : fleet_.vms.at(vm_name).guests) {
+      history.is_next_boot_excused |= names.contains(guest->get_host_name());
+    }
+  }
+  return add_fault(std::move(names));
+}
+
+FaultExposure::Guard FaultExposure::expose_vm(const VmOracle& vm) {
+  histories_.at(vm.name).is_next_boot_excused = true;
+  return add_fault({vm.name});
+}
+
+FaultExposure::Guard FaultExposure::expose_pool_to_no_space() { return add_fault({kPoolName}); }
+
+Result<> FaultExposure::check_boots() const {
+  for (const auto& [vm_name, history] : histories_) {
+    for (size_t index = 0; index + 1 < history.verdicts.size(); ++index) {
+      RETURN_IF_ERROR(history.verdicts[index]);
+    }
+  }
+  return {};
+}
+
+FaultExposure::Guard FaultExposure::add_fault(std::set<std::string> names) {
+  Fault& fault = faults_.emplace_back(std::move(names));
+  return Guard([this, &fault] { fault.end_time = fleet_.simulation.get_elapsed_time(); });
+}
+
+bool FaultExposure::is_exposed(const std::string& name, Duration period) const {
+  const Duration start_time = fleet_.simulation.get_elapsed_time() - period;
+  return std::ranges::any_of(faults_, [&](const Fault& fault) {
+    return fault.names.contains(name) &&
+           (!fault.end_time || start_time < *fault.end_time + kFaultEffectDuration);
+  });
+}
+
+}  // namespace handoff::sim

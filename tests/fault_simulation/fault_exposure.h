@@ -1,0 +1,53 @@
+#pragma once
+
+#include <list>
+
+#include "common/scope_exit.h"
+#include "tests/support_fleet/fleet.h"
+
+namespace handoff::sim {
+
+// Records which hosts and VMs each fault affects, and rejects the reboots and kNoSpace errors that none
+// explains. A fault lasts until the result of its expose_ method is destroyed.
+class FaultExposure {
+ public:
+  using Guard = ScopeExit<std::function<void()>>;
+
+  explicit FaultExposure(Fleet& fleet) : fleet_(fleet) {}
+
+  // Precondition: the VM has booted. This object must outlive its guests' requests.
+  void watch_vm(VmOracle& vm);
+  void watch_no_space_errors(VmOracle& vm);
+
+  // Excuses the next boot of each VM that has a copy on one of `nodes` during the fault.
+  Guard expose_nodes(const std::vector<Node*>& nodes);
+  // Excuses the next boot of `vm`.
+  Guard expose_vm(const VmOracle& vm);
+  Guard expose_pool_to_no_space();
+
+  // Precondition: check_recovery has succeeded. It causes the last boot of each VM.
+  Result<> check_boots() const;
+
+ private:
+  struct Fault {
+    // Of nodes, VMs or the pool.
+    std::set<std::string> names;
+    std::optional<Duration> end_time;
+  };
+  struct BootHistory {
+    bool is_next_boot_excused = false;
+    // One for each boot after the first.
+    std::vector<Result<>> verdicts;
+  };
+
+  Guard add_fault(std::set<std::string> names);
+  // Whether a fault of `name` had effects at any time in the last `period`.
+  bool is_exposed(const std::string& name, Duration period = 0s) const;
+
+  Fleet& fleet_;
+  std::list<Fault> faults_;
+  // The key is the VM's name.
+  std::map<std::string, BootHistory> histories_;
+};
+
+}  // namespace handoff::sim
