@@ -10,7 +10,7 @@ pass in ordinary use, and nothing checked that the source could supply what the 
 **Fix.** A log remembers 4,096 epochs, so such a member catches up in place and repairs its peers. A replica that must still be emptied, also a
 forked one, first reads its source and saves its own copies of the source's lost extents in a file.
 
-The same tester's lead had the same kind of cause: the salvage from a former member skipped a forked one entirely. It now copies the versions that
+A lead of the same test had the same kind of cause: the salvage from a former member skipped a forked one entirely. It now copies the versions that
 precede the fork.
 
 **Still open.** [The saved copies do not return to the log](emptied-member-only-saves-intact-copy.md).
