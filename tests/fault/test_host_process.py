@@ -4,6 +4,7 @@ import contextlib
 import errno
 import itertools
 import os
+import re
 import shutil
 import signal
 import socket
@@ -75,6 +76,23 @@ def test_a_guest_whose_socket_directory_was_removed_is_killed_before_its_restart
     wait_until(lambda: cluster.run_json("vm", "show", "idle")["restart_count"] == 1, "the VM is restarted")
     [replacement] = list_qemu_processes(cluster)
     assert replacement != process
+
+
+def test_a_guest_without_any_record_is_not_restarted_during_its_run_lease(make_cluster):
+    cluster = start_cluster(make_cluster)
+    process = start_guest(cluster)
+    socket_directory = find_socket_directory(cluster)
+    cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+    shutil.rmtree(socket_directory)
+    (Path(cluster.get_nodes()["host-0"]["data_dir"]) / "clean-stop").unlink()
+    cluster.start()
+
+    def is_decided():
+        vm = cluster.run_json("vm", "show", "idle")
+        return vm["restart_count"] > 0 or re.search(r"run lease that ends in \d\ds", vm["reason"])
+
+    wait_until(is_decided, "the VM is restarted or waits for the lease of the restart")
+    assert list_qemu_processes(cluster) == [process]
 
 
 @pytest.mark.parametrize("is_restarting", [False, True])
