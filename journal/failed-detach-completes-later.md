@@ -7,8 +7,8 @@
 **Cause.** The host removed the exports first, which cannot be undone, and then waited for storage.
 
 **Fix.** For a standalone disk, the host first flushes while it serves, and reaches a quorum of every log. Until then the command has no
-effect, and its error says that the disk stays attached. If storage fails after that step, or with `--discard-unflushed`, which skips it, the
-error says that the host completes the detachment by itself.
+effect, and its error says that the disk stays attached. `--discard-unflushed` skips that step only after a full pool has refused it. If
+storage fails after the step, the error says that the host completes the detachment by itself.
 
 **Cost.** One more flush and round trip in each detachment.
 

@@ -195,7 +195,12 @@ Task<Result<v1::Disk>> detach_disk(Term& term, const v1::DetachDiskRequest& requ
                            "--takeover loses the unflushed writes",
                            request.name(), record.owner().host());
     }
-    CO_RETURN_IF_ERROR(co_await term.groups.detach_group(*group, request.discard_unflushed(), grace_periods));
+    // A close that may discard removes the exports at once, so it is sent only to a host that needs it.
+    Result<> detachment = co_await term.groups.detach_group(*group, /*discard_if_full=*/false, grace_periods);
+    if (!detachment && detachment.error().code == ErrorCode::kNoSpace && request.discard_unflushed()) {
+      detachment = co_await term.groups.detach_group(*group, /*discard_if_full=*/true, grace_periods);
+    }
+    CO_RETURN_IF_ERROR(detachment);
   }
   for (const stored::Export& incoming : record.incoming()) {
     if (is_selected(incoming.host())) {

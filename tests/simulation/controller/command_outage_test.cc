@@ -74,8 +74,9 @@ class CommandOutageTest : public OwnershipTest {
     return call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-0'");
   }
 
-  void expect_failed_detachment_has_no_effect(const v1::Attachment& attachment) {
-    const auto detachment = try_call("DetachDisk", "name: 'd'");
+  void expect_failed_detachment_has_no_effect(const v1::Attachment& attachment,
+                                              const std::string& options = "") {
+    const auto detachment = try_call("DetachDisk", "name: 'd' " + options);
     ASSERT_FALSE(detachment);
     EXPECT_THAT(detachment.error().message, testing::HasSubstr("stays attached"));
     topology.heal_partitions();
@@ -115,6 +116,13 @@ TEST_F(CommandOutageTest, FailedDetachmentKeepsADirtyDiskAttached) {
   ASSERT_OK(write_without_flush(attachment, std::string(kSectorSize, 'x')));
   disconnect_from_storage();
   expect_failed_detachment_has_no_effect(attachment);
+}
+
+TEST_F(CommandOutageTest, FailedDetachmentKeepsADiskWhoseWritesItMayDiscard) {
+  const v1::Attachment attachment = attach_new_disk();
+  ASSERT_OK(write_without_flush(attachment, std::string(kSectorSize, 'x')));
+  disconnect_from_storage();
+  expect_failed_detachment_has_no_effect(attachment, "discard_unflushed: true");
 }
 
 TEST_F(CommandOutageTest, FailedDetachmentKeepsADiskThatARestartedHostReacquires) {
