@@ -4,6 +4,8 @@ import contextlib
 import errno
 import itertools
 import os
+import re
+import shutil
 import signal
 import socket
 from pathlib import Path
@@ -62,6 +64,35 @@ def mounted_host(make_file_system, make_cluster):
 def migrate_guest(cluster):
     migration = cluster.run_json("vm", "migrate", "idle", "--to", "host-1", *LONG_HANDOFF_LIMITS)
     assert migration["outcome"] == "completed"
+
+
+def test_a_guest_whose_socket_directory_was_removed_is_killed_before_its_restart(make_cluster):
+    cluster = start_cluster(make_cluster)
+    process = start_guest(cluster)
+    socket_directory = find_socket_directory(cluster)
+    cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+    shutil.rmtree(socket_directory)
+    cluster.start()
+    wait_until(lambda: cluster.run_json("vm", "show", "idle")["restart_count"] == 1, "the VM is restarted")
+    [replacement] = list_qemu_processes(cluster)
+    assert replacement != process
+
+
+def test_a_guest_without_any_record_is_not_restarted_during_its_run_lease(make_cluster):
+    cluster = start_cluster(make_cluster)
+    process = start_guest(cluster)
+    socket_directory = find_socket_directory(cluster)
+    cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+    shutil.rmtree(socket_directory)
+    (Path(cluster.get_nodes()["host-0"]["data_dir"]) / "clean-stop").unlink()
+    cluster.start()
+
+    def is_decided():
+        vm = cluster.run_json("vm", "show", "idle")
+        return vm["restart_count"] > 0 or re.search(r"run lease that ends in \d\ds", vm["reason"])
+
+    wait_until(is_decided, "the VM is restarted or waits for the lease of the restart")
+    assert list_qemu_processes(cluster) == [process]
 
 
 @pytest.mark.parametrize("is_restarting", [False, True])

@@ -356,13 +356,16 @@ Task<Result<>> StorageRepair::reinstate_replicas(uint64_t log_id, bool should_co
       return shard.shard_index() == server.get_shard_index(log_id) && shard.is_damaged() &&
              !shard.is_missing();
     };
-    if (std::ranges::any_of(server.record.status().offline_shards(), is_corrupt)) {
+    // The stored status of a server that is down may predate the rebuild of that shard.
+    if (server.state != v1::NODE_STATE_DOWN &&
+        std::ranges::any_of(server.record.status().offline_shards(), is_corrupt)) {
       absent.lost_ids.insert(server.get_id());
     }
   }
   co_return co_await repair::reinstate_replicas(
       context_.clients, layout, std::move(absent),
-      std::bind_front(&StorageRepair::store_membership, this, log_id, 2), should_copy);
+      std::bind_front(&StorageRepair::store_membership, this, log_id, 2), should_copy,
+      logs_.find_final_position(log_id));
 }
 
 Task<Result<>> StorageRepair::synchronize_replicas(uint64_t log_id, bool should_copy) {
@@ -497,11 +500,15 @@ Task<Result<>> StorageRepair::remove_nonmember_replicas(uint64_t log_id) {
   CO_ASSIGN_OR_RETURN(Log * log, logs_.find_live_log(log_id));
   const stored::Log record = log->record;
   const wire::LogLayout layout = build_log_layout(inventory_, log_id);
+  const std::optional<StagedMove> move =
+      record.nonmember_ids().empty() ? std::nullopt : select_next_move(*log).value_or(std::nullopt);
   google::protobuf::RepeatedField<uint64_t> remaining_ids;
   for (const uint64_t server_id : record.nonmember_ids()) {
     const StorageServer& server = inventory_.servers.at(server_id);
     if (is_shard_online(server, log_id)) {
-      CO_RETURN_IF_ERROR(co_await repair::retire_replica(context_.clients, layout, server.get_descriptor()));
+      const bool is_successor = move && move->stage == kRebuild && move->destination_server_id == server_id;
+      CO_RETURN_IF_ERROR(co_await repair::retire_replica(context_.clients, layout, server.get_descriptor(),
+                                                         is_successor ? move->source_server_id : 0));
     } else if (!server.record.status().is_quarantined()) {
       remaining_ids.Add(server_id);
     }

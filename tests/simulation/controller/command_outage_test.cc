@@ -74,8 +74,9 @@ class CommandOutageTest : public OwnershipTest {
     return call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-0'");
   }
 
-  void expect_failed_detachment_has_no_effect(const v1::Attachment& attachment) {
-    const auto detachment = try_call("DetachDisk", "name: 'd'");
+  void expect_failed_detachment_has_no_effect(const v1::Attachment& attachment,
+                                              const std::string& options = "") {
+    const auto detachment = try_call("DetachDisk", "name: 'd' " + options);
     ASSERT_FALSE(detachment);
     EXPECT_THAT(detachment.error().message, testing::HasSubstr("stays attached"));
     topology.heal_partitions();
@@ -115,6 +116,13 @@ TEST_F(CommandOutageTest, FailedDetachmentKeepsADirtyDiskAttached) {
   ASSERT_OK(write_without_flush(attachment, std::string(kSectorSize, 'x')));
   disconnect_from_storage();
   expect_failed_detachment_has_no_effect(attachment);
+}
+
+TEST_F(CommandOutageTest, FailedDetachmentKeepsADiskWhoseWritesItMayDiscard) {
+  const v1::Attachment attachment = attach_new_disk();
+  ASSERT_OK(write_without_flush(attachment, std::string(kSectorSize, 'x')));
+  disconnect_from_storage();
+  expect_failed_detachment_has_no_effect(attachment, "discard_unflushed: true");
 }
 
 TEST_F(CommandOutageTest, FailedDetachmentKeepsADiskThatARestartedHostReacquires) {
@@ -177,6 +185,64 @@ TEST_F(DeletionOutageTest, DeletesADiskWhoseServersAreDeclaredLost) {
   call("DeclareStorageServerLost", "name: 'storage-0'");
   call("DeclareStorageServerLost", "name: 'storage-1'");
   EXPECT_OK(try_call("DeleteDisk", "name: 'd'"));
+}
+
+// host-0 restarts its daemon while etcd is restored.
+class RestoredCommandTest : public CommandOutageTest {
+ protected:
+  void restore_during_restart(const Backup& backup) {
+    stop_host(0);
+    restore_backup(backup);
+    simulation.run_for(1s);
+  }
+
+  void finish_restart() {
+    hosts[0].get_node().restart();
+    simulation.run_for(20s);
+  }
+
+  void expect_stop_fails_until_the_host_returns(const Backup& backup) {
+    call("StartVm", "name: 'vm' host: 'host-0'");
+    restore_during_restart(backup);
+    EXPECT_FALSE(try_call("StopVm", "name: 'vm'"));
+    finish_restart();
+    EXPECT_TRUE(is_running_as_recorded("vm"));
+    call("StopVm", "name: 'vm'");
+    EXPECT_TRUE(guests.running_guests.empty());
+  }
+};
+
+TEST_F(RestoredCommandTest, StopFindsAVmThatWasStartedAgain) {
+  create_vm("vm", "host-0");
+  call("StopVm", "name: 'vm'");
+  expect_stop_fails_until_the_host_returns(create_backup());
+}
+
+TEST_F(RestoredCommandTest, StopFindsAVmThatWasStartedForTheFirstTime) {
+  call("CreateDisk", "name: 'd' size: 4096");
+  call("CreateVm", "spec { name: 'vm' workload {} } disks: 'd' is_stopped: true");
+  expect_stop_fails_until_the_host_returns(create_backup());
+}
+
+TEST_F(RestoredCommandTest, StartOverridesAnUnrecordedStop) {
+  create_vm("vm", "host-0");
+  const Backup backup = create_backup();
+  call("StopVm", "name: 'vm'");
+  restore_during_restart(backup);
+  call("StartVm", "name: 'vm'");
+  finish_restart();
+  expect_running("vm", 2);
+}
+
+TEST_F(RestoredCommandTest, DetachmentEndsAnUnrecordedOwnership) {
+  attach_new_disk();
+  call("DetachDisk", "name: 'd'");
+  const Backup backup = create_backup();
+  call("AttachDisk", "name: 'd' host: 'host-0'");
+  restore_during_restart(backup);
+  call("DetachDisk", "name: 'd'");
+  finish_restart();
+  EXPECT_EQ(get_owner("d").host(), "");
 }
 
 }  // namespace
