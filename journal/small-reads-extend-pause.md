@@ -9,7 +9,7 @@ every attempt. The [fix for large reads](outstanding-reads-extend-pause.md) had 
 of 4 MiB in total became 48 MiB in the pause.
 
 **Fix.** The source serves a request that costs less than its saved state, for as long as storage answers faster than the
-state could be sent.
+state could be sent. It ends at 80% of the deadline: without that limit, an abort waited for the rest of the queue.
 
 **Cost.** The rule assumes 1 Gbit/s. On a faster link, it may serve a queue that would have been sent sooner.
 

@@ -64,7 +64,7 @@ void Attachment::remove_exports() {
 // The guest's queue may be far longer than the requests in flight show, so no estimate could bound its
 // duration. The writes in flight have entered the cache already, and the hypervisor's final flush must
 // succeed.
-Task<> Attachment::reject_slow_requests() {
+Task<> Attachment::reject_slow_requests(TimePoint max_end_time) {
   // QEMU saves 48 KiB of state for each failed request, so a smaller one is cheaper to serve. The final flush
   // sends a write to three replicas.
   constexpr uint64_t kSavedRequestSize = 48 * kKiB;
@@ -75,11 +75,11 @@ Task<> Attachment::reject_slow_requests() {
   access_.set_size_limits({.max_read_size = kSavedRequestSize, .max_write_size = kSavedRequestSize / 3});
   const TimePoint min_end_time = get_time() + kMinServiceDuration;
   const uint64_t initial_request_count = access_.get_served_request_count();
-  for (TimePoint end_time = min_end_time; get_time() < end_time;) {
+  for (TimePoint end_time = std::min(min_end_time, max_end_time); get_time() < end_time;) {
     co_await sleep_until(end_time);
     const auto served_count =
         static_cast<int64_t>(access_.get_served_request_count() - initial_request_count);
-    end_time = min_end_time + served_count * kSavedRequestDuration;
+    end_time = std::min(min_end_time + served_count * kSavedRequestDuration, max_end_time);
   }
   access_.set_size_limits({.max_read_size = 0, .max_write_size = 0});
   fail_requests(RequestKind::kRead);

@@ -200,8 +200,10 @@ Task<Result<std::string>> OutgoingMigration::pause_guest() {
   TaskScope scope;
   if (attachment_.get_vm()->can_repeat_requests()) {
     scope.spawn([this]() -> Task<> {
-      co_await guest_stopped_.wait();
-      co_await attachment_.reject_slow_requests();
+      const TimePoint stop_time = co_await guest_stopped_.wait();
+      // QEMU resumes only with an empty queue, so the queue must end before an abort at the deadline.
+      co_await attachment_.reject_slow_requests(stop_time +
+                                                Duration(request_.options().pause_deadline_ns()) * 4 / 5);
     });
   }
   co_return co_await attachment_.get_vm()->stop_for_switchover(guest_stopped_);
