@@ -1,6 +1,7 @@
 #include <numeric>
 
 #include "tests/simulation/replication/replication_cluster.h"
+#include "tests/support/known_bug.h"
 
 namespace handoff::replication {
 namespace {
@@ -114,6 +115,33 @@ TEST_F(LaggingFullServerTest, ReadsContinueWhileAnEpochStartCannotCommit) {
   ASSERT_GT(first.group->get_epoch(), epoch);
   EXPECT_TRUE(first.can_serve());
   EXPECT_EQ(first.read_block(0).value(), 1);
+}
+
+// Server 2 is larger, and stores the records that the other two refuse.
+class OneLargerServerTest : public RefusedRecordTest {
+ protected:
+  OneLargerServerTest() {
+    storage.get_options(2).capacity_bytes = 256 * kMiB;
+    storage.restart_server(2);
+  }
+};
+
+TEST_F(OneLargerServerTest, TakeoverNeedsNoSpaceForRecordsThatNeverCommitted) {
+  simulation.run_for(5s);
+  ASSERT_GT(get_replica_state(2, get_data_log()).last().sequence(),
+            get_replica_state(0, get_data_log()).last().sequence());
+  crash_host(first);
+
+  EXPECT_KNOWN_BUG("full_pool_blocks_takeover", "timed out",
+                   EXPECT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER)));
+}
+
+TEST_F(RefusedRecordTest, TakeoverSucceedsIfNoServerHasTheRefusedRecords) {
+  simulation.run_for(5s);
+  crash_host(first);
+
+  ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
+  EXPECT_EQ(second.read_block(0).value(), 1);
 }
 
 }  // namespace
