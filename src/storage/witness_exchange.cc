@@ -17,8 +17,13 @@ Task<std::optional<wire::Witnesses>> WitnessExchange::report_to_peers(wire::Stor
   request.set_name(status.server().name());
   request.set_server_id(status.server().server_id());
   request.set_incarnation(status.incarnation());
-  *request.mutable_durable_counters() = status.durable_counters();
-  *request.mutable_witnesses() = status.witnesses();
+  // A peer attributes counters without witnesses to the start `incarnation`, as version 1 sent them. A
+  // stalled shard has a counter and no witness, and would take that unknown start for the proof of a
+  // rollback.
+  if (!status.witnesses().empty()) {
+    *request.mutable_durable_counters() = status.durable_counters();
+    *request.mutable_witnesses() = status.witnesses();
+  }
 
   std::vector<Task<Result<rpc::Reply<wire::RecordCountersResponse>>>> calls;
   while (calls.size() < std::min(peers.size(), max_peer_count)) {
