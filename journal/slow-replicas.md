@@ -78,9 +78,9 @@ so the gain in the quarter storm above was not confirmed.
 
 ## What remains
 
-A handoff still raises its log's share of the granted backlog. When one host receives all grants, that is the whole 1 MiB, which explains the
-[seeds of `SlowReplicaTest`](promise-check.md#the-fifth-check) with 227 ms on a device of 4 MiB/s. Queueing raised records behind other urgent ones was not built: a flush
-behind its own writeback would then wait for the whole guest queue once for each record.
+A handoff raises its log's share of the granted backlog. When one host receives all grants, that is the whole 1 MiB, which explained the
+[seeds of `SlowReplicaTest`](promise-check.md#the-fifth-check) with 227 ms on a device of 4 MiB/s. Other urgent writes now
+[share the device with raised records](raised-backlog-stalls-bystanders.md).
 
 ## How long to wait
 

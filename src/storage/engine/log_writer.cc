@@ -20,8 +20,6 @@ constexpr int kBulkDelayFactor = 2;
 constexpr Duration kMaxBulkDelay = 2ms;
 constexpr Duration kTransferPollInterval = 250us;
 
-bool is_bulk(const QueuedWrite& write) { return write.traffic_class > wire::TRAFFIC_CLASS_GUEST; }
-
 }  // namespace
 
 Task<Result<>> LogWriter::start_writing(LogHead head) {

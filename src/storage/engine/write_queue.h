@@ -24,11 +24,16 @@ struct QueuedWrite {
   uint64_t encoded_size = 0;
   Buffer payload;
   DurableCallback on_durable;
+  // It was submitted in a bulk class, and has inherited an urgent one.
+  bool is_raised = false;
 
   uint64_t get_size() const { return encoded_size + payload.size(); }
 };
 
-// Orders writes by traffic class and then by ticket, except that one stream's writes stay in order.
+inline bool is_bulk(const QueuedWrite& write) { return write.traffic_class > wire::TRAFFIC_CLASS_GUEST; }
+
+// Orders writes by traffic class and then by ticket, except that one stream's writes stay in order. A
+// raised backlog can last long on a slow device, so it shares the bytes equally with the other urgent writes.
 class WriteQueue {
  public:
   // The write's predecessors in its stream inherit its class.
@@ -44,9 +49,19 @@ class WriteQueue {
   QueuedWrite pop(uint64_t stream_id);
 
  private:
-  std::map<uint64_t, std::list<QueuedWrite>> streams_;
   // For each class, the first writes of the streams by ticket.
-  std::array<std::map<uint64_t, const QueuedWrite*>, wire::TrafficClass_ARRAYSIZE> heads_;
+  using Heads = std::array<std::map<uint64_t, const QueuedWrite*>, wire::TrafficClass_ARRAYSIZE>;
+
+  // Returns null if `heads` has no write.
+  static const QueuedWrite* find_most_urgent(const Heads& heads);
+  void add_head(const QueuedWrite& write);
+  void remove_head(const QueuedWrite& write);
+
+  std::map<uint64_t, std::list<QueuedWrite>> streams_;
+  Heads heads_;
+  Heads raised_heads_;
+  // The bytes of other urgent writes that may precede the next raised write.
+  uint64_t overtaking_allowance_ = 0;
 };
 
 }  // namespace handoff::engine
