@@ -1,4 +1,4 @@
-// Faults of the storage servers' disks.
+// Faults of disks.
 
 #include "common/log.h"
 #include "protocol/limits.h"
@@ -8,8 +8,10 @@ namespace handoff::sim {
 namespace {
 
 constexpr size_t kMaxCorruptionAttemptCount = 8;
-// A rollback is detected if a reachable witness has seen a later counter.
-constexpr Duration kWitnessDuration = 8 * wire::kReportInterval;
+// Long enough for another server to be damaged and repaired after the snapshot.
+constexpr Duration kMaxSnapshotAge = 16s;
+// A shard goes offline after 30 s without a completed write.
+constexpr Duration kMaxLongStallDuration = 45s;
 
 Task<bool> is_replaced(Fleet& fleet, wire::StorageServer server) {
   if (fleet.storage.get_server(fleet.storage.get_server_index(server)).server_id() == server.server_id()) {
@@ -34,6 +36,33 @@ Task<bool> is_pool_healthy(Fleet& fleet) {
   co_return true;
 }
 
+// Returns the only server whose data may be damaged now, or nullopt if every damage has been repaired.
+// Precondition: the caller holds damage_mutex.
+Task<std::optional<size_t>> find_damaged_server(FaultContext& context) {
+  bool is_repaired = true;
+  bool needs_healthy_pool = false;
+  for (const Damage& damage : context.damages) {
+    needs_healthy_pool = needs_healthy_pool || damage.is_visible;
+    is_repaired = is_repaired && (damage.is_visible || co_await is_replaced(context.fleet, damage.server));
+  }
+  if (!is_repaired || (needs_healthy_pool && !co_await is_pool_healthy(context.fleet))) {
+    co_return context.fleet.storage.get_server_index(context.damages.back().server);
+  }
+  for (Damage& damage : context.damages) {
+    damage.is_repaired = true;
+  }
+  co_return std::nullopt;
+}
+
+// Returns null if another server has damage that has not been repaired.
+Task<Damage*> try_add_damage(FaultContext& context, size_t server_index) {
+  const auto lock = co_await context.damage_mutex.acquire();
+  if ((co_await find_damaged_server(context)).value_or(server_index) != server_index) {
+    co_return nullptr;
+  }
+  co_return &context.damages.emplace_back(Damage{context.fleet.storage.get_server(server_index)});
+}
+
 Task<> wipe_disk(FaultContext& context) {
   Node& node = context.get_node(*co_await add_damage(context));
   node.kill();
@@ -42,17 +71,23 @@ Task<> wipe_disk(FaultContext& context) {
   node.restart();
 }
 
+// The damage starts with the restore, which destroys the server that has the node by then.
 Task<> roll_back_disk(FaultContext& context) {
-  Damage& damage = *co_await add_damage(context);
-  Node& node = context.get_node(damage);
+  const size_t index = context.random.generate_below(context.fleet.storage.get_server_count());
+  Node& node = context.fleet.storage.get_node(index);
   const DiskSnapshot snapshot = node.get_disk().take_snapshot();
-  co_await sleep_for(kWitnessDuration);
-  node.kill();
+  co_await sleep_for(context.random.generate_bool(0.5) ? context.generate_fault_duration()
+                                                       : context.random.generate_duration(kMaxSnapshotAge));
+  Damage* const damage = co_await try_add_damage(context, index);
+  if (damage == nullptr) {
+    co_return;
+  }
+  context.random.generate_bool(0.5) ? node.kill() : node.cut_power();
   node.get_disk().restore_snapshot(snapshot);
   co_await context.hold_fault("rollback of " + node.get_name());
   node.restart();
   co_await sleep_for(wire::kReportInterval);
-  damage.is_visible = true;
+  damage->is_visible = true;
 }
 
 // Only the owners and one other replica have seen what the server forgets, and all of them may crash with it.
@@ -76,10 +111,8 @@ Task<> roll_back_unwitnessed(FaultContext& context) {
   node.get_disk().restore_snapshot(snapshot);
   std::erase(crashed_nodes, &late_peer);
   std::ranges::for_each(crashed_nodes, &Node::restart);
-  // After the down timeout, the server that knows more would count as a second loss.
   log_info("unwitnessed rollback: server={} late_peer={}", node.get_name(), late_peer.get_name());
-  co_await sleep_for(context.random.generate_duration(
-      std::min<Duration>(20s, context.storage_down_timeout - wire::kReportInterval)));
+  co_await sleep_for(context.random.generate_duration(20s));
   late_peer.restart();
   damage.is_visible = true;
 }
@@ -148,11 +181,27 @@ Task<> fill_disks(FaultContext& context) {
   }
 }
 
+template <Role kRole>
 Task<> stall_disk(FaultContext& context) {
-  Node& node = context.select_node(context.fleet.storage.get_nodes());
+  Node& node = context.select_node(kRole);
   node.get_disk().set_stalled(true);
   co_await context.hold_fault("disk stall of " + node.get_name());
   node.get_disk().set_stalled(false);
+}
+
+// The devices of any number of servers, for so long that their shards can go offline.
+Task<> stall_devices(FaultContext& context) {
+  std::vector<Node*> nodes = context.fleet.storage.get_nodes();
+  std::erase_if(nodes, [&](Node*) { return context.random.generate_bool(0.6); });
+  for (Node* node : nodes) {
+    log_info("device stalls: server={}", node->get_name());
+    node->get_disk().set_stalled(true);
+  }
+  co_await sleep_for(context.random.generate_duration(kMaxLongStallDuration));
+  co_await context.hold_fault(fmt::format("stall of {} devices", nodes.size()));
+  for (Node* node : nodes) {
+    node->get_disk().set_stalled(false);
+  }
 }
 
 Task<> slow_disk(FaultContext& context) {
@@ -168,16 +217,8 @@ Task<> slow_disk(FaultContext& context) {
 Task<Damage*> add_damage(FaultContext& context) {
   SimulatedStorage& storage = context.fleet.storage;
   const auto lock = co_await context.damage_mutex.acquire();
-  bool may_change_server = true;
-  bool needs_healthy_pool = false;
-  for (const Damage& damage : context.damages) {
-    needs_healthy_pool = needs_healthy_pool || damage.is_visible;
-    may_change_server =
-        may_change_server && (damage.is_visible || co_await is_replaced(context.fleet, damage.server));
-  }
-  may_change_server = may_change_server && (!needs_healthy_pool || co_await is_pool_healthy(context.fleet));
-  const size_t index = may_change_server ? context.random.generate_below(storage.get_server_count())
-                                         : storage.get_server_index(context.damages.back().server);
+  const size_t index = (co_await find_damaged_server(context))
+                           .value_or(context.random.generate_below(storage.get_server_count()));
   co_return &context.damages.emplace_back(Damage{storage.get_server(index)});
 }
 
@@ -191,7 +232,9 @@ std::vector<FaultKind> list_disk_faults() {
       {.name = "failed_devices", .inject = fail_devices},
       {.name = "corruption", .inject = corrupt_sectors},
       {.name = "full_disks", .inject = fill_disks},
-      {.name = "disk_stall", .inject = stall_disk},
+      {.name = "disk_stall", .inject = stall_disk<Role::kStorage>},
+      {.name = "host_disk_stall", .inject = stall_disk<Role::kHost>},
+      {.name = "long_device_stall", .inject = stall_devices},
       {.name = "slow_disk", .inject = slow_disk},
   };
 }

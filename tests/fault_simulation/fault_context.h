@@ -10,6 +10,13 @@ struct Damage {
   bool is_visible = false;
   // Corrupt sectors leave the replicas their votes.
   bool affects_whole_replicas = true;
+  // It then justifies no `storage recover`.
+  bool is_repaired = false;
+};
+
+struct CommandCounts {
+  uint64_t sent_count = 0;
+  uint64_t answered_count = 0;
 };
 
 // What the faults of one run share.
@@ -23,6 +30,7 @@ struct FaultContext {
     return preferred_host != nullptr && random.generate_bool(0.5) ? *preferred_host
                                                                   : select_node(fleet.get_host_nodes());
   }
+  Node& select_node(Role role);
   Node& get_node(const Damage& damage) {
     return fleet.storage.get_node(fleet.storage.get_server_index(damage.server));
   }
@@ -34,9 +42,10 @@ struct FaultContext {
   }
   // Logs the start and the end of a fault, and waits for a random duration in between.
   Task<> hold_fault(std::string description);
+  // Holds a fault that has ended the node's process, and restarts that unless another fault has done so.
+  Task<> restart_later(Node& node, std::string_view cause);
 
   Fleet& fleet;
-  Duration storage_down_timeout;
   Scheduler& random = fleet.simulation.get_scheduler();
   Topology& topology = fleet.simulation.get_topology();
   FaultExposure exposure{fleet};
@@ -45,6 +54,8 @@ struct FaultContext {
   // The promises cover the loss of one server's data, so no other is damaged until this has been repaired.
   std::deque<Damage> damages;
   Semaphore damage_mutex{1};
+  // By VM name: the commands that may start it.
+  std::map<std::string, CommandCounts> start_counts;
 };
 
 struct FaultKind {
@@ -61,6 +72,7 @@ struct FaultKind {
 Task<Damage*> add_damage(FaultContext& context);
 
 std::vector<FaultKind> list_process_faults();
+std::vector<FaultKind> list_control_plane_faults();
 std::vector<FaultKind> list_network_faults();
 std::vector<FaultKind> list_disk_faults();
 std::vector<FaultKind> list_identity_faults();

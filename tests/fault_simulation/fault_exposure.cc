@@ -9,17 +9,29 @@ namespace {
 constexpr Duration kFaultEffectDuration = 5s;
 constexpr char kPoolName[] = "pool";
 
+std::string format_takeover_name(const VmOracle& vm) { return "takeover of " + vm.name; }
+
 }  // namespace
 
 void FaultExposure::watch_vm(VmOracle& vm) {
   watch_no_space_errors(vm);
   BootHistory& history = histories_[vm.name];
   vm.on_guest_created = [this, &vm, &history] {
-    history.is_next_boot_excused |= is_exposed(vm.guests.back()->get_host_name());
+    if (is_exposed(vm.guests.back()->get_host_name())) {
+      history.is_next_boot_excused = history.is_write_loss_excused = true;
+    }
   };
   vm.on_boot = [this, &vm, &history](uint64_t epoch, const std::string& host_name) {
+    if (!std::exchange(history.is_write_loss_excused,
+                       is_exposed(format_takeover_name(vm)) || is_exposed(host_name))) {
+      vm.require_acknowledged_writes();
+    }
     Result<>& verdict = history.verdicts.emplace_back();
-    if (!std::exchange(history.is_next_boot_excused, is_exposed(vm.name) || is_exposed(host_name))) {
+    // A graceful stop ends the starts that are in progress.
+    const bool is_host_stopping =
+        std::ranges::find(fleet_.hosts, host_name, &SimulatedHost::get_name)->is_stopping();
+    if (!std::exchange(history.is_next_boot_excused,
+                       is_exposed(vm.name) || is_exposed(host_name) || is_host_stopping)) {
       verdict = make_error(ErrorCode::kCorruption,
                            "violation: vm={}: it booted again without a fault of its own or of its host: "
                            "epoch={} host={} time={:.6f}",
@@ -39,8 +51,12 @@ FaultExposure::Guard FaultExposure::expose_nodes(const std::vector<Node*>& nodes
   }
   for (auto& [vm_name, history] : histories_) {
     for (const Guest* guest : fleet_.vms.at(vm_name).guests) {
-      history.is_next_boot_excused |= names.contains(guest->get_host_name());
+      if (names.contains(guest->get_host_name())) {
+        history.is_next_boot_excused = history.is_write_loss_excused = true;
+      }
     }
+    // A host can still have the dirty data of a guest that has ended.
+    history.is_write_loss_excused |= names.contains(fleet_.vms.at(vm_name).last_host_name);
   }
   return add_fault(std::move(names));
 }
@@ -48,6 +64,12 @@ FaultExposure::Guard FaultExposure::expose_nodes(const std::vector<Node*>& nodes
 FaultExposure::Guard FaultExposure::expose_vm(const VmOracle& vm) {
   histories_.at(vm.name).is_next_boot_excused = true;
   return add_fault({vm.name});
+}
+
+FaultExposure::Guard FaultExposure::expose_vm_to_takeover(const VmOracle& vm) {
+  BootHistory& history = histories_.at(vm.name);
+  history.is_next_boot_excused = history.is_write_loss_excused = true;
+  return add_fault({vm.name, format_takeover_name(vm)});
 }
 
 FaultExposure::Guard FaultExposure::expose_pool_to_no_space() { return add_fault({kPoolName}); }

@@ -7,8 +7,8 @@
 
 namespace handoff::sim {
 
-// Records which hosts and VMs each fault affects, and rejects the reboots and kNoSpace errors that none
-// explains. A fault lasts until the result of its expose_ method is destroyed.
+// Records which hosts and VMs each fault affects, and rejects the reboots, lost unflushed writes and kNoSpace
+// errors that none explains. A fault lasts until the result of its expose_ method is destroyed.
 class FaultExposure {
  public:
   using Guard = ScopeExit<std::function<void()>>;
@@ -19,10 +19,13 @@ class FaultExposure {
   void watch_vm(VmOracle& vm);
   void watch_no_space_errors(VmOracle& vm);
 
-  // Excuses the next boot of each VM that has a copy on one of `nodes` during the fault.
+  // Excuses the next boot, and the loss of unflushed writes, of each VM that has a copy on one of `nodes`
+  // during the fault.
   Guard expose_nodes(const std::vector<Node*>& nodes);
-  // Excuses the next boot of `vm`.
+  // Excuses the next boot of `vm`, which must find every acknowledged write.
   Guard expose_vm(const VmOracle& vm);
+  // Also excuses the loss of unflushed writes.
+  Guard expose_vm_to_takeover(const VmOracle& vm);
   Guard expose_pool_to_no_space();
 
   // Precondition: check_recovery has succeeded. It causes the last boot of each VM.
@@ -30,12 +33,13 @@ class FaultExposure {
 
  private:
   struct Fault {
-    // Of nodes, VMs or the pool.
+    // Of nodes, VMs, takeovers or the pool.
     std::set<std::string> names;
     std::optional<Duration> end_time;
   };
   struct BootHistory {
     bool is_next_boot_excused = false;
+    bool is_write_loss_excused = false;
     // One for each boot after the first.
     std::vector<Result<>> verdicts;
   };

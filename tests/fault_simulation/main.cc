@@ -24,6 +24,7 @@ struct Options {
   size_t job_count = 1;
   unsigned timeout_seconds = 300;
   bool is_verbose = false;
+  std::set<std::string> added_fault_names;
 };
 
 struct Child {
@@ -34,7 +35,11 @@ struct Child {
 
 int run_seed(const Child& child, const Options& options) {
   alarm(options.timeout_seconds);
-  const RunReport report = run_random_faults(generate_run_config(child.seed));
+  RunConfig config = generate_run_config(child.seed);
+  std::ranges::copy_if(
+      list_fault_kinds(), std::back_inserter(config.fault_kinds),
+      [&](const FaultKind& kind) { return options.added_fault_names.contains(std::string(kind.name)); });
+  const RunReport report = run_random_faults(config);
   fmt::print(child.counts_file.get(), "{}", nlohmann::json(report.counts).dump());
   if (!report.verdict || options.seed_count == 1) {
     fmt::print("seed={} trace_hash={:016x} {}\n", child.seed, report.trace_hash,
@@ -111,6 +116,12 @@ int main(int argc, char** argv) {
   app.add_option("--jobs", options.job_count, "Concurrent processes")->check(CLI::Range(1, 1024));
   app.add_option("--timeout", options.timeout_seconds, "Wall-clock seconds after which a seed fails");
   app.add_flag("--verbose", options.is_verbose, "Print the faults and the logs of all nodes");
+  std::vector<std::string> fault_names;
+  for (const handoff::sim::FaultKind& kind : handoff::sim::list_fault_kinds()) {
+    fault_names.emplace_back(kind.name);
+  }
+  app.add_option("--add-fault", options.added_fault_names, "Faults to add to those that each seed selects")
+      ->check(CLI::IsMember(fault_names));
   CLI11_PARSE(app, argc, argv);
   return handoff::sim::run_seeds(options);
 }

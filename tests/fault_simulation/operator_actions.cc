@@ -16,24 +16,40 @@ Task<> cancel_migrations(FaultContext& context) {
   }
 }
 
-Task<> restart_vm(FaultContext& context) {
+Task<> start_vm(FaultContext& context, VmOracle& vm) {
+  CommandCounts& counts = context.start_counts[vm.name];
+  ++counts.sent_count;
+  const Result<> result = co_await context.fleet.start_vm(vm);
+  ++counts.answered_count;
+  log_info("start of {} returned: {}", vm.name, result ? "success" : result.error().message);
+}
+
+// method_name is StopVm or DeleteVm.
+Task<> interrupt_vm(FaultContext& context, std::string method_name) {
   VmOracle& vm = context.select_vm();
   const auto exposure = context.exposure.expose_vm(vm);
   vm.is_stopped_by_operator = true;
-  std::ignore = co_await context.fleet.call_with_name("StopVm", vm.name);
-  co_await context.hold_fault("stop of " + vm.name);
-  std::ignore = co_await context.fleet.call_with_name("StartVm", vm.name);
+  const CommandCounts& starts = context.start_counts[vm.name];
+  const uint64_t earlier_start_count = starts.answered_count;
+  log_info("{} of {} is sent", method_name, vm.name);
+  const auto result = co_await context.fleet.call_with_name(method_name, vm.name);
+  log_info("{} of {} returned: {}", method_name, vm.name, result ? "success" : result.error().message);
+  if (result && starts.sent_count == earlier_start_count) {
+    vm.record_stop();
+  }
+  co_await context.hold_fault(fmt::format("{} of {}", method_name, vm.name));
+  co_await start_vm(context, vm);
 }
 
-Task<> repeat_start(FaultContext& context) {
-  std::ignore = co_await context.fleet.call_with_name("StartVm", context.select_vm().name);
-}
+Task<> restart_vm(FaultContext& context) { return interrupt_vm(context, "StopVm"); }
+Task<> recreate_vm(FaultContext& context) { return interrupt_vm(context, "DeleteVm"); }
+Task<> repeat_start(FaultContext& context) { return start_vm(context, context.select_vm()); }
 
 // What a deposed controller or a delayed command can cause: a second boot while the owner is healthy.
 Task<> take_over_vm(FaultContext& context) {
   const VmOracle& vm = context.select_vm();
   const SimulatedHost& host = context.select_element(context.fleet.hosts);
-  const auto exposure = context.exposure.expose_vm(vm);
+  const auto exposure = context.exposure.expose_vm_to_takeover(vm);
   log_info("forced takeover: vm={} host={}", vm.name, host.get_name());
   std::ignore = co_await context.fleet.take_over_vm(vm, host);
 }
@@ -66,6 +82,7 @@ std::vector<FaultKind> list_operator_actions() {
   return {
       {.name = "cancel", .inject = cancel_migrations},
       {.name = "vm_restart", .inject = restart_vm, .may_restart_vms = true},
+      {.name = "vm_recreation", .inject = recreate_vm, .may_restart_vms = true},
       {.name = "repeated_start", .inject = repeat_start},
       {.name = "takeover", .inject = take_over_vm, .may_restart_vms = true},
       {.name = "membership_change", .inject = move_replicas},

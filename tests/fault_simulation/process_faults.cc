@@ -1,49 +1,34 @@
 // Faults of processes, machines and clocks.
 
+#include "common/log.h"
 #include "tests/fault_simulation/fault_context.h"
 
 namespace handoff::sim {
 namespace {
 
 // Two clocks then differ by less than the 10% that leases tolerate.
-constexpr int64_t kMaxDriftPpm = 45'000;
+constexpr int64_t kMaxDriftPpm = 47'500;
 constexpr Duration kMaxClockStep = 48h;
-
-Node& select_node(FaultContext& context, Role role) {
-  Fleet& fleet = context.fleet;
-  if (role == Role::kHost) {
-    return context.select_host();
-  }
-  return context.select_node(role == Role::kStorage ? fleet.storage.get_nodes()
-                                                    : fleet.controllers.get_nodes());
-}
-
-Task<> restart_later(FaultContext& context, Node& node, std::string_view cause) {
-  co_await context.hold_fault(fmt::format("{} of {}", cause, node.get_name()));
-  if (!node.is_running()) {
-    node.restart();
-  }
-}
 
 template <Role kRole>
 Task<> kill_process(FaultContext& context) {
-  Node& node = select_node(context, kRole);
+  Node& node = context.select_node(kRole);
   const auto exposure = context.exposure.expose_nodes({&node});
   node.kill();
-  co_await restart_later(context, node, "kill");
+  co_await context.restart_later(node, "kill");
 }
 
 template <Role kRole>
 Task<> cut_power(FaultContext& context) {
-  Node& node = select_node(context, kRole);
+  Node& node = context.select_node(kRole);
   const auto exposure = context.exposure.expose_nodes({&node});
   node.cut_power();
-  co_await restart_later(context, node, "power loss");
+  co_await context.restart_later(node, "power loss");
 }
 
 template <Role kRole>
 Task<> freeze_process(FaultContext& context) {
-  Node& node = select_node(context, kRole);
+  Node& node = context.select_node(kRole);
   const auto exposure = context.exposure.expose_nodes({&node});
   node.freeze();
   co_await context.hold_fault("freeze of " + node.get_name());
@@ -55,7 +40,7 @@ Task<> cut_power_of_nodes(FaultContext& context, std::vector<Node*> nodes) {
   TaskScope restarts;
   for (Node* node : nodes) {
     node->cut_power();
-    restarts.spawn(restart_later(context, *node, "power loss"));
+    restarts.spawn(context.restart_later(*node, "power loss"));
   }
   while (!restarts.empty()) {
     co_await sleep_for(100ms);
@@ -70,10 +55,35 @@ Task<> cut_power_of_all_nodes(FaultContext& context) {
   return cut_power_of_nodes(context, context.fleet.get_all_nodes());
 }
 
-Task<> restart_host_gracefully(FaultContext& context) {
-  SimulatedHost& host = context.select_element(context.fleet.hosts);
+Task<> restart_gracefully(FaultContext& context, SimulatedHost& host) {
+  log_info("graceful stop requested: host={}", host.get_name());
   co_await host.request_stop().wait();
-  co_await restart_later(context, host.get_node(), "graceful stop");
+  co_await context.restart_later(host.get_node(), "graceful stop");
+}
+
+Task<> restart_host_gracefully(FaultContext& context) {
+  return restart_gracefully(context, context.select_element(context.fleet.hosts));
+}
+
+// An upgrade that does not wait between the daemons: the controllers and the hosts restart together.
+Task<> restart_daemons(FaultContext& context) {
+  TaskScope restarts;
+  for (Node* node : context.fleet.controllers.get_nodes()) {
+    restarts.spawn([&context, node]() -> Task<> {
+      co_await sleep_for(context.generate_fault_duration());
+      node->kill();
+      co_await context.restart_later(*node, "kill");
+    });
+  }
+  for (SimulatedHost& host : context.fleet.hosts) {
+    restarts.spawn([&context, &host]() -> Task<> {
+      co_await sleep_for(context.generate_fault_duration());
+      co_await restart_gracefully(context, host);
+    });
+  }
+  while (!restarts.empty()) {
+    co_await sleep_for(100ms);
+  }
 }
 
 Task<> crash_guest(FaultContext& context) {
@@ -122,6 +132,7 @@ std::vector<FaultKind> list_process_faults() {
       {.name = "host_power_loss", .inject = cut_power<Role::kHost>, .may_restart_vms = true},
       {.name = "host_freeze", .inject = freeze_process<Role::kHost>, .may_restart_vms = true},
       {.name = "host_graceful_restart", .inject = restart_host_gracefully},
+      {.name = "daemon_restarts", .inject = restart_daemons},
       {.name = "storage_kill", .inject = kill_process<Role::kStorage>},
       {.name = "storage_power_loss", .inject = cut_power<Role::kStorage>},
       {.name = "storage_freeze", .inject = freeze_process<Role::kStorage>},

@@ -35,6 +35,7 @@ class RandomRun {
       report_.counts["guests.boots"] += vm.get_boot_count();
       report_.counts["guests.requests"] += vm.completed_request_count;
     }
+    report_.counts["logs.recovered"] = fleet_.recovered_log_count;
     report_.trace_hash = fleet_.simulation.get_trace_hash();
     return report_;
   }
@@ -43,7 +44,7 @@ class RandomRun {
   DataLossServers list_data_loss_servers() const {
     DataLossServers names;
     for (const Damage& damage : context_.damages) {
-      if (damage.affects_whole_replicas) {
+      if (damage.affects_whole_replicas && !damage.is_repaired) {
         names.insert(damage.server.name());
       }
     }
@@ -138,7 +139,7 @@ class RandomRun {
 
   const RunConfig& config_;
   Fleet fleet_;
-  FaultContext context_{fleet_, config_.fleet.controller.storage_down_timeout};
+  FaultContext context_{fleet_};
   Scheduler& random_ = context_.random;
   bool may_restart_vms_ = false;
   RunReport report_;

@@ -55,7 +55,7 @@ GuestOptions generate_guest_options(Scheduler& random) {
 std::vector<FaultKind> list_fault_kinds() {
   std::vector<FaultKind> kinds;
   for (const auto list : {list_process_faults, list_network_faults, list_disk_faults, list_operator_actions,
-                          list_outage_faults, list_identity_faults}) {
+                          list_outage_faults, list_identity_faults, list_control_plane_faults}) {
     std::ranges::copy(list(), std::back_inserter(kinds));
   }
   return kinds;

@@ -25,6 +25,15 @@ wire::VmSpec get_vm_spec(const VmOracle& vm) {
   return spec;
 }
 
+v1::CreateVmRequest make_vm_request(const VmOracle& vm) {
+  v1::CreateVmRequest request;
+  *request.mutable_spec() = get_vm_spec(vm);
+  for (size_t index = 0; index < vm.options.disk_count; ++index) {
+    request.add_disks(Fleet::get_disk_name(vm, index));
+  }
+  return request;
+}
+
 v1::CreateDiskRequest make_disk_request(const std::string& name, uint64_t size, bool has_base_image) {
   v1::CreateDiskRequest request;
   request.set_name(name);
@@ -96,7 +105,12 @@ Task<Result<>> Fleet::import_image() {
 }
 
 void Fleet::create_disk(const std::string& name, uint64_t size, bool has_base_image) {
-  require_success(run(call_api("CreateDisk", make_disk_request(name, size, has_base_image))));
+  require_success(run(start_disk_creation(name, size, has_base_image)));
+}
+
+Task<Result<wire::Empty>> Fleet::start_disk_creation(const std::string& name, uint64_t size,
+                                                     bool has_base_image) {
+  return call_api("CreateDisk", make_disk_request(name, size, has_base_image));
 }
 
 Task<Result<v1::Attachment>> Fleet::start_attach(const std::string& disk_name, const std::string& host_name,
@@ -121,17 +135,23 @@ VmOracle& Fleet::create_vm(size_t host_index, const GuestOptions& options) {
 Task<VmOracle*> Fleet::start_vm_creation(size_t host_index, GuestOptions options) {
   const std::string name = fmt::format("vm-{}", vms.size());
   VmOracle& vm = vms.try_emplace(name, name, options, 1 + vms.size() * wire::kMaxDisksPerGroup).first->second;
-  v1::CreateVmRequest request;
-  *request.mutable_spec() = get_vm_spec(vm);
+  v1::CreateVmRequest request = make_vm_request(vm);
   request.set_host(hosts.at(host_index).get_name());
-  for (size_t index = 0; index < options.disk_count; ++index) {
-    request.add_disks(get_disk_name(vm, index));
-    require_success(co_await call_api(
-        "CreateDisk",
-        make_disk_request(get_disk_name(vm, index), vm.get_disk_size(), options.has_base_image)));
+  for (const std::string& disk_name : request.disks()) {
+    require_success(co_await start_disk_creation(disk_name, vm.get_disk_size(), options.has_base_image));
   }
   require_success(co_await call_api("CreateVm", request));
   co_return &vm;
+}
+
+Task<Result<>> Fleet::start_vm(VmOracle& vm) {
+  vm.record_start_request();
+  auto response = co_await call_with_name("StartVm", vm.name);
+  if (!response && response.error().code == ErrorCode::kNotFound) {
+    response = co_await call_api("CreateVm", make_vm_request(vm));
+  }
+  CO_RETURN_IF_ERROR(response);
+  co_return {};
 }
 
 std::string Fleet::get_disk_name(const VmOracle& vm, size_t disk_index) {
@@ -191,6 +211,11 @@ std::vector<Node*> Fleet::get_all_nodes() {
   std::ranges::copy(storage.get_nodes(), std::back_inserter(nodes));
   std::ranges::copy(controllers.get_nodes(), std::back_inserter(nodes));
   return nodes;
+}
+
+void Fleet::restore_backup(const MemoryMetadataStore::Backup& backup) {
+  controllers.get_store().restore_backup(backup);
+  std::ranges::for_each(controllers.get_nodes(), &Node::restart);
 }
 
 void Fleet::end_faults() {

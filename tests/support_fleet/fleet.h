@@ -65,6 +65,7 @@ class Fleet {
 
   // Runs.
   void create_disk(const std::string& name, uint64_t size, bool has_base_image);
+  Task<Result<wire::Empty>> start_disk_creation(const std::string& name, uint64_t size, bool has_base_image);
   Task<Result<v1::Attachment>> start_attach(const std::string& disk_name, const std::string& host_name,
                                             v1::AttachMode mode);
   Task<Result<v1::Migration>> start_transfer(const std::string& disk_name,
@@ -74,6 +75,8 @@ class Fleet {
   // Runs. Creates and boots the VM "vm-<index>".
   VmOracle& create_vm(size_t host_index, const GuestOptions& options = {});
   Task<VmOracle*> start_vm_creation(size_t host_index, GuestOptions options);
+  // Creates the VM again on its disks if it has been deleted.
+  Task<Result<>> start_vm(VmOracle& vm);
   static std::string get_disk_name(const VmOracle& vm, size_t disk_index);
 
   // An empty destination_host lets the controller choose.
@@ -91,6 +94,8 @@ class Fleet {
 
   std::vector<Node*> get_host_nodes() const;
   std::vector<Node*> get_all_nodes();
+  // Restores etcd and restarts every controller.
+  void restore_backup(const MemoryMetadataStore::Backup& backup);
   // Heals the network and the disks, and thaws or restarts every node.
   void end_faults();
   // Returns the first violation of any VM.
@@ -103,6 +108,8 @@ class Fleet {
   std::deque<SimulatedHost> hosts;
   // By server name: the total size of the blocks that faults have corrupted. check_recovery excuses no more.
   std::map<std::string, uint64_t> injected_corrupt_bytes;
+  // The logs for which check_recovery has run `storage recover`.
+  uint64_t recovered_log_count = 0;
 
  private:
   static constexpr Duration kApiTimeout = 5min;

@@ -67,6 +67,9 @@ void Guest::resume() {
   }
   if (state_ != State::kExited) {
     state_ = State::kRunning;
+    if (vm_.is_latest_execution(execution_)) {
+      vm_.last_host_name = host_name_;
+    }
     start_burst();
     vm_.check_single_execution();
   }

@@ -48,6 +48,9 @@ class Guest {
   // Flushes every disk and reads all of its regions.
   Task<> scan_disks();
 
+  // It has outlived a process of its host.
+  bool was_adopted = false;
+
  private:
   enum class State { kIncoming, kRunning, kStopping, kSaved, kExited };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <regex>
 
+#include "common/log.h"
 #include "common/units.h"
 #include "repair/repair.h"
 #include "repair/replica_calls.h"
@@ -78,7 +79,7 @@ Task<Result<>> run_command(Fleet& fleet, std::string method_name, std::string na
 
 Task<Result<>> check_and_stop_vm(Fleet& fleet, VmOracle& vm, VmRestarts restarts) {
   if (vm.is_stopped_by_operator) {
-    CO_RETURN_IF_ERROR(co_await run_command(fleet, "StartVm", vm.name));
+    CO_RETURN_IF_ERROR(co_await retry_until_success([&] { return fleet.start_vm(vm); }));
   }
   CO_RETURN_IF_ERROR(co_await wait_until_vm_runs(fleet, vm));
   CO_RETURN_IF_ERROR(co_await retry_until_success([&] { return check_vm_migrates(fleet, vm); }));
@@ -232,6 +233,20 @@ Task<std::optional<repair::ReplicaReply>> find_cause_of_recovery(Fleet& fleet, u
   co_return voter_count >= 2 && has_rebooted_voter ? lost_member : std::nullopt;
 }
 
+// An owner confirms the rebooted replicas of its logs, unless it has lost its state in a graceful restart.
+bool has_running_owner(Fleet& fleet, const v1::LogRecovery& log) {
+  const auto vm = fleet.vms.find(log.vm());
+  return vm != fleet.vms.end() && std::ranges::any_of(vm->second.guests, [](const Guest* guest) {
+           return guest->is_running() && !guest->was_adopted;
+         });
+}
+
+// The controller knows the final position of an image, which suffices beside a quarantined member.
+bool can_be_reinstated(const v1::LogRecovery& log, const repair::ReplicaReply& lost_member) {
+  return log.subject().starts_with("image ") && lost_member.response &&
+         lost_member.response->state().trust() == wire::REPLICA_TRUST_QUARANTINED;
+}
+
 // The runbook's procedure for servers that rebooted while a log's third member was destroyed. Any other log
 // without a quorum prevents it, and so fails the check, as does any write that is lost.
 Task<Result<>> recover_unconfirmed_logs(Fleet& fleet, const DataLossServers& data_loss_servers) {
@@ -242,7 +257,8 @@ Task<Result<>> recover_unconfirmed_logs(Fleet& fleet, const DataLossServers& dat
   std::set<std::string> offline_names;
   for (const v1::LogRecovery& log : plan.logs()) {
     const auto lost_member = co_await find_cause_of_recovery(fleet, log.log_id(), data_loss_servers);
-    if (!lost_member) {
+    if (!lost_member || has_running_owner(fleet, log) || can_be_reinstated(log, *lost_member)) {
+      log_info("no injected fault justifies a recovery: {}", log.ShortDebugString());
       co_return make_unmet_condition("no injected fault justifies a recovery: {}", log.ShortDebugString());
     }
     if (log.state() == v1::RECOVERY_STATE_BLOCKED && !lost_member->response) {
@@ -259,7 +275,9 @@ Task<Result<>> recover_unconfirmed_logs(Fleet& fleet, const DataLossServers& dat
   }
   request.set_is_dry_run(plan.logs().empty());
   request.set_accepts_data_loss(true);
-  CO_RETURN_IF_ERROR(co_await fleet.call_api("RecoverStorage", request));
+  CO_ASSIGN_OR_RETURN(const auto recovery,
+                      co_await fleet.call_api<v1::StorageRecovery>("RecoverStorage", request));
+  fleet.recovered_log_count += recovery.recovered_log_count();
   co_return {};
 }
 

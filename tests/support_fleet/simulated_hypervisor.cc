@@ -181,6 +181,7 @@ class SimulatedHypervisor final : public hypervisor::Hypervisor {
     if (!orphan) {
       co_return make_error(ErrorCode::kNotFound, "the guest's process has ended: vm={}", config.spec.name());
     }
+    orphan.mapped()->was_adopted = true;
     co_return wrap_guest(config, std::move(orphan.mapped()));
   }
 

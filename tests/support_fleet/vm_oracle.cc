@@ -37,6 +37,17 @@ ExecutionId VmOracle::record_resume(ExecutionId saved) {
   return {saved.boot_epoch, ++resume_count};
 }
 
+void VmOracle::require_acknowledged_writes() {
+  for (DiskOracle& disk : disks) {
+    disk.complete_flush(disk.begin_flush());
+  }
+}
+
+void VmOracle::record_stop() {
+  must_stay_stopped_ = true;
+  check_single_execution();
+}
+
 bool VmOracle::is_latest_boot(ExecutionId id) const {
   return !resume_counts_.empty() && id.boot_epoch == resume_counts_.rbegin()->first;
 }
@@ -50,6 +61,10 @@ void VmOracle::check_single_execution() {
   for (const Guest* guest : guests) {
     if (!guest->is_executing() || guest->get_boot_epoch() < last_bypassing_epoch_) {
       continue;
+    }
+    if (must_stay_stopped_ && bypassed_host_names.empty()) {
+      report_violation(fmt::format("a copy executes after a successful stop: host={} boot_epoch={}",
+                                   guest->get_host_name(), guest->get_boot_epoch()));
     }
     if (const Guest* other = std::exchange(executing, guest)) {
       report_violation(fmt::format("two copies execute at once: hosts={},{} boot_epochs={},{}",

@@ -73,9 +73,15 @@ class VmOracle {
 
   ExecutionId record_boot(uint64_t epoch, const std::string& host_name);
   ExecutionId record_resume(ExecutionId saved);
+  // The next boot must find every write that has been acknowledged so far.
+  void require_acknowledged_writes();
+  // A stop or a deletion has succeeded, and no start is pending. No copy may execute until
+  // record_start_request.
+  void record_stop();
+  void record_start_request() { must_stay_stopped_ = false; }
   bool is_latest_boot(ExecutionId id) const;
   bool is_latest_execution(ExecutionId id) const;
-  // Reports a violation if copies of two boots are executing.
+  // Reports a violation if copies of two boots are executing, or a copy of a stopped VM is.
   void check_single_execution();
   size_t get_boot_count() const { return resume_counts_.size(); }
 
@@ -95,6 +101,8 @@ class VmOracle {
   Duration max_request_latency{};
   // The final check then starts the VM instead of expecting the controller to do so.
   bool is_stopped_by_operator = false;
+  // Where the latest execution has started.
+  std::string last_host_name;
   // A boot on these hosts may be unknown to the controller, whose lease then does not exclude it.
   std::set<std::string> bypassed_host_names;
   // Notified when a hypervisor starts a step of a handoff, on last_step_node.
@@ -110,6 +118,7 @@ class VmOracle {
   // The key is the epoch of a boot.
   std::map<uint64_t, uint64_t> resume_counts_;
   uint64_t last_bypassing_epoch_ = 0;
+  bool must_stay_stopped_ = false;
   Result<> verdict_;
 };
 

@@ -31,6 +31,24 @@ TEST_F(FaultExposureTest, FaultOfAnotherHostExcusesNoReboot) {
   EXPECT_ERROR(check_reboot(destination), ErrorCode::kCorruption);
 }
 
+TEST_F(FaultExposureTest, StopOfTheVmExcusesNoLostWrite) {
+  Guest& guest = *vm.guests.front();
+  run(guest.spawn(guest.get_disk(0).write({0, kBlockSize}, false, false)).wait());
+  const auto guard = exposure.expose_vm(vm);
+  source.get_node().restart();
+  const Result<> verdict = check_recovery(*this, VmRestarts::kAllowed);
+  ASSERT_FALSE(verdict);
+  EXPECT_THAT(verdict.error().message, testing::HasSubstr("read returned a wrong version"));
+}
+
+TEST_F(FaultExposureTest, BootAfterASuccessfulStopIsAViolation) {
+  ASSERT_OK(run(call_with_name("StopVm", vm.name)));
+  vm.record_stop();
+  ASSERT_OK(get_verdict());
+  ASSERT_OK(run(call_with_name("StartVm", vm.name)));
+  EXPECT_ERROR(get_verdict(), ErrorCode::kCorruption);
+}
+
 TEST_F(FaultExposureTest, NoSpaceIsExcusedOnlyForARequestThatOverlapsAFullPool) {
   EXPECT_FALSE(vm.accepts_no_space(1min));
   {

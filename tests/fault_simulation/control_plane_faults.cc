@@ -1,0 +1,57 @@
+// Faults that start at an etcd transaction, where a controller is between two steps of an operation.
+
+#include "common/log.h"
+#include "tests/fault_simulation/fault_context.h"
+
+namespace handoff::sim {
+namespace {
+
+constexpr uint64_t kMaxTransactionCount = 4;
+constexpr Duration kTransactionTimeout = 1s;
+
+// Returns when etcd has applied one of the next transactions, and the leader has not yet received the
+// response.
+Task<> wait_for_transaction(FaultContext& context) {
+  const MemoryMetadataStore& store = context.fleet.controllers.get_store();
+  const TimePoint deadline = get_time() + kTransactionTimeout;
+  for (uint64_t count = 1 + context.random.generate_below(kMaxTransactionCount); count > 0; --count) {
+    for (const uint64_t size = store.get_written_bytes();
+         store.get_written_bytes() == size && get_time() < deadline;) {
+      co_await sleep_for(store.delay / 2);
+    }
+  }
+}
+
+Task<> fail_leader(FaultContext& context) {
+  co_await wait_for_transaction(context);
+  SimulatedControllers& controllers = context.fleet.controllers;
+  Node& leader = controllers.get_node(controllers.find_leader().value_or(0));
+  if (context.random.generate_bool(0.7)) {
+    leader.kill();
+    co_await context.restart_later(leader, "kill at a transaction");
+  } else {
+    leader.freeze();
+    co_await context.hold_fault("freeze at a transaction of " + leader.get_name());
+    leader.thaw();
+  }
+}
+
+Task<> restore_etcd(FaultContext& context) {
+  co_await wait_for_transaction(context);
+  const MemoryMetadataStore::Backup backup = context.fleet.controllers.get_store().create_backup();
+  co_await context.hold_fault("age of an etcd backup");
+  co_await wait_for_transaction(context);
+  log_info("etcd restored: time={:.6f}", to_seconds(context.random.get_elapsed_time()));
+  context.fleet.restore_backup(backup);
+}
+
+}  // namespace
+
+std::vector<FaultKind> list_control_plane_faults() {
+  return {
+      {.name = "leader_failure", .inject = fail_leader},
+      {.name = "etcd_restore", .inject = restore_etcd},
+  };
+}
+
+}  // namespace handoff::sim
