@@ -257,10 +257,34 @@ Task<Result<>> LogAdopter::adopt_disk(const stored::LogLabel& label) {
   co_return rebuilder_.add_disk(std::move(*disk));
 }
 
+// Whether a disk of the group has a second ownership log with a quorum.
+Task<bool> LogAdopter::has_competing_log(const UnknownLog& log) const {
+  for (const std::string& disk_name : log.label.group().disks()) {
+    if (co_await rebuilder_.has_live_ownership_log(disk_name)) {
+      co_return true;
+    }
+  }
+  for (const auto& [log_id, other] : unknown_logs_) {
+    const auto& volume_ids = other.label.volume_ids();
+    if (log_id != log.layout.log_id() && other.label.has_group() &&
+        std::ranges::find_first_of(volume_ids, log.label.volume_ids()) != volume_ids.end() &&
+        co_await rebuilder_.probe_log(other.layout)) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
 Task<Result<>> LogAdopter::adopt_group(const UnknownLog& log) {
   const auto replies = co_await probe_log(log);
   if (!replies && replies.error().code == ErrorCode::kNotFound) {
     co_return {};
+  }
+  // A log that no one has acquired leaves no epoch on its disks, so a command can have given them another.
+  if (replies && !replies->empty() && repair::get_max_promised_epoch(*replies) == 0 &&
+      co_await has_competing_log(log)) {
+    log_warning("deleting an unused ownership log that etcd lacked: log_id={}", log.layout.log_id());
+    co_return rebuilder_.delete_logs({log.layout});
   }
   // Unless the log is known to be deleted, its disks must not be adopted without it.
   std::map<uint64_t, stored::LogLabel> claimed_disks;

@@ -48,6 +48,7 @@ class LogAdopter {
   Task<Result<>> adopt_log(const UnknownLog& log);
   Task<Result<>> adopt_image(const stored::Image& image);
   Task<Result<>> adopt_disk(const stored::LogLabel& label);
+  Task<bool> has_competing_log(const UnknownLog& log) const;
   Task<Result<>> adopt_group(const UnknownLog& log);
 
   const Context& context_;

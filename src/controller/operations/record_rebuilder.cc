@@ -36,6 +36,14 @@ Result<std::string> RecordRebuilder::find_image_name(uint64_t volume_id) const {
                     volume_id);
 }
 
+Task<bool> RecordRebuilder::has_live_ownership_log(std::string disk_name) const {
+  const auto group = inventory_.find_disk_group(disk_name);
+  if (!group || !has_ownership_log(inventory_, (*group)->record)) {
+    co_return false;
+  }
+  co_return (co_await logs_.probe_log((*group)->record.ownership_log_id())).has_value();
+}
+
 bool RecordRebuilder::has_disk(const std::string& name, uint64_t volume_id) const {
   const auto disk = inventory_.find_disk(name);
   return disk && (*disk)->record.volume().id() == volume_id;

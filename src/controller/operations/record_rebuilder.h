@@ -22,11 +22,13 @@ class RecordRebuilder {
   // Returns the promised epoch of the disk's first log if a controller holds it, and otherwise 0.
   Task<uint64_t> probe_released_epoch(const MissingDisk& disk) const;
   Result<std::string> find_image_name(uint64_t volume_id) const;
+  // Whether the recorded group of the disk has an ownership log with a quorum.
+  Task<bool> has_live_ownership_log(std::string disk_name) const;
   bool has_disk(const std::string& name, uint64_t volume_id) const;
 
   // Sets the record's volume from `layout`. An image whose name is empty or in use becomes recovered-ID.
   Result<> add_image(stored::Image record, const wire::VolumeLayout& layout);
-  // Records the logs of an import as deleted, all or none, so that their replicas are removed.
+  // Records the logs as deleted, all or none, so that their replicas are removed.
   Result<> delete_logs(const std::vector<wire::LogLayout>& layouts);
   // Precondition: the disk belongs to no live ownership log.
   Result<> add_disk(MissingDisk disk);
