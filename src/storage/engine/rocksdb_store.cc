@@ -30,6 +30,9 @@ constexpr Threshold kMemtableSize{16 * kMiB, 64 * kKiB};
 constexpr Threshold kMaxTombstoneCount{32768, 128};
 constexpr Threshold kMaxCacheOnlySkipCount{512, 32};
 
+// All indexes of the process share these threads.
+constexpr int kCompactionThreadCount = 3;
+
 constexpr Threshold kVerificationIntervalSeconds{3600, 2};
 constexpr uint64_t kVerifiedBytesPerSecond = 8 * kMiB;
 constexpr Duration kStatusPollInterval = 1s;
@@ -50,7 +53,9 @@ rocksdb::Options make_options() {
   options.max_bytes_for_level_base = kBaseLevelSize;
   options.target_file_size_base = kTableFileSize;
   options.compression = rocksdb::kNoCompression;
-  options.max_background_jobs = 4;
+  // One flush and one compaction. RocksDB 7.8 can stop scheduling compactions if it picks one while another
+  // is being installed, and writes then stall for good.
+  options.max_background_jobs = 2;
   options.max_open_files = static_cast<int>(kMaxOpenFileCount);
   options.table_cache_numshardbits = 0;
   // A shard can be opened again at any time, and RocksDB aborts if it cannot create a thread.
@@ -180,6 +185,7 @@ class RocksDbStore final : public KeyValueStore {
     CO_RETURN_IF_ERROR(co_await run_on_worker(runtime_, [database = database_, directory] {
       rocksdb::Options options = make_options();
       database->environment.configure_options(options);
+      options.env->IncBackgroundThreadsIfNeeded(kCompactionThreadCount, rocksdb::Env::LOW);
       rocksdb::DB* handle = nullptr;
       const rocksdb::Status status = rocksdb::DB::Open(options, directory, &handle);
       database->handle.reset(handle);
