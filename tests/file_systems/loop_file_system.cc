@@ -36,6 +36,30 @@ void run_command(const std::string& command) {
   HANDOFF_CHECK(std::system(command.c_str()) == 0, "{}", command);
 }
 
+void create_image(const std::string& path, const std::string& type, uint64_t size) {
+  std::ofstream(path).close();
+  std::filesystem::resize_file(path, size);
+  run_command(
+      fmt::format("mkfs.{} -q {} '{}'", type, type == "ext4" ? "-O has_journal -b 4096 -m 0" : "", path));
+}
+
+void mount_loop_device(const std::string& image_path, const std::string& type, const std::string& path) {
+  run_command(fmt::format("mount -o loop -t {} '{}' '{}'", type, image_path, path));
+}
+
+void shut_down_file_system(const std::string& path) {
+  const uring::Descriptor root(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  HANDOFF_CHECK(ioctl(root.get(), kShutdownRequest, &kNoLogFlush) == 0, "errno={}", errno);
+}
+
+void unmount_file_system(const std::string& path) {
+  // The kernel releases the files of a closed io_uring instance or loop device in the background.
+  while (umount(path.c_str()) != 0) {
+    HANDOFF_CHECK(errno == EBUSY, "errno={}", errno);
+    usleep(1000);
+  }
+}
+
 }  // namespace
 
 void LoopFileSystemTest::SetUpTestSuite() { enter_mount_namespace(); }
@@ -46,34 +70,41 @@ void LoopFileSystemTest::SetUp() {
     GTEST_SKIP() << "cannot mount a loop device with " << GetParam();
   }
   std::filesystem::create_directory(mount_path);
-  std::ofstream(image_path_).close();
-  std::filesystem::resize_file(image_path_, kImageSize);
-  run_command(fmt::format("mkfs.{} -q {} '{}'", GetParam(),
-                          GetParam() == "ext4" ? "-O has_journal -b 4096 -m 0" : "", image_path_));
+  std::filesystem::create_directory(outer_mount_path_);
+  if (has_volatile_cache) {
+    create_image(outer_image_path_, GetParam(), 2 * kImageSize);
+    mount_loop_device(outer_image_path_, GetParam(), outer_mount_path_);
+  }
+  create_image(image_path_, GetParam(), kImageSize);
+  if (has_volatile_cache) {
+    run_command(fmt::format("sync --file-system '{}'", image_path_));
+  }
   mount_image();
 }
 
 void LoopFileSystemTest::TearDown() {
   if (is_mounted_) {
     EXPECT_EQ(umount2(mount_path.c_str(), MNT_DETACH), 0);
+    EXPECT_TRUE(!has_volatile_cache || umount2(outer_mount_path_.c_str(), MNT_DETACH) == 0);
   }
 }
 
 void LoopFileSystemTest::mount_image() {
-  run_command(fmt::format("mount -o loop -t {} '{}' '{}'", GetParam(), image_path_, mount_path));
+  mount_loop_device(image_path_, GetParam(), mount_path);
   is_mounted_ = true;
 }
 
-void LoopFileSystemTest::cut_power() {
-  const uring::Descriptor root(open(mount_path.c_str(), O_RDONLY | O_CLOEXEC));
-  HANDOFF_CHECK(ioctl(root.get(), kShutdownRequest, &kNoLogFlush) == 0, "errno={}", errno);
-}
+void LoopFileSystemTest::cut_power() { shut_down_file_system(mount_path); }
 
 void LoopFileSystemTest::remount() {
-  // The kernel releases the files of a closed io_uring instance in the background.
-  while (umount(mount_path.c_str()) != 0) {
-    HANDOFF_CHECK(errno == EBUSY, "errno={}", errno);
-    usleep(1000);
+  // The unmount of the inner file system may flush its device.
+  if (has_volatile_cache) {
+    shut_down_file_system(outer_mount_path_);
+  }
+  unmount_file_system(mount_path);
+  if (has_volatile_cache) {
+    unmount_file_system(outer_mount_path_);
+    mount_loop_device(outer_image_path_, GetParam(), outer_mount_path_);
   }
   mount_image();
 }

@@ -16,19 +16,26 @@ class LoopFileSystemTest : public testing::TestWithParam<std::string> {
 
   // Stops the file system at once, without writing its journal or any cached data.
   void cut_power();
-  // Precondition: no file is open.
+  // Precondition: no file is open. With has_volatile_cache, the device loses the writes that were not
+  // flushed.
   void remount();
   // Takes all free space, until release_space().
   void fill_space();
   void release_space();
 
+  // Must be set before SetUp.
+  bool has_volatile_cache = false;
   TemporaryDirectory directory;
   const std::string mount_path = directory.get_child_path("mount");
 
  private:
   void mount_image();
 
-  const std::string image_path_ = directory.get_child_path("image");
+  // With has_volatile_cache, another loop file system holds the image. A write to the inner device stays in
+  // the page cache of the outer file system, and a flush of that device syncs the image.
+  const std::string outer_image_path_ = directory.get_child_path("outer-image");
+  const std::string outer_mount_path_ = directory.get_child_path("outer");
+  const std::string image_path_ = outer_mount_path_ + "/image";
   const std::string filler_path_ = mount_path + "/filler";
   bool is_mounted_ = false;
 };

@@ -9,12 +9,20 @@
 namespace handoff::engine {
 namespace {
 
-using PowerLossTest = test::LoopFileSystemTest;
+class PowerLossTest : public test::LoopFileSystemTest {
+ protected:
+  void run_power_cuts();
+};
+
+class VolatileCacheTest : public PowerLossTest {
+ protected:
+  VolatileCacheTest() { has_volatile_cache = true; }
+};
 
 constexpr int kCutCountPerEngine = 10;
 
 // --gtest_shuffle with --gtest_repeat runs other seeds.
-TEST_P(PowerLossTest, EngineRecoversEveryAcknowledgedMutation) {
+void PowerLossTest::run_power_cuts() {
   const uint64_t seed = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 1;
   std::mt19937_64 random(seed);
   // Small thresholds put more cuts inside flushes and compactions.
@@ -45,6 +53,12 @@ TEST_P(PowerLossTest, EngineRecoversEveryAcknowledgedMutation) {
   }
 }
 
+TEST_P(PowerLossTest, EngineRecoversEveryAcknowledgedMutation) { run_power_cuts(); }
+
+TEST_P(VolatileCacheTest, EngineRecoversEveryAcknowledgedMutation) { run_power_cuts(); }
+
+INSTANTIATE_TEST_SUITE_P(, VolatileCacheTest, testing::Values("ext4", "xfs"),
+                         [](const auto& info) { return info.param; });
 INSTANTIATE_TEST_SUITE_P(, PowerLossTest, testing::Values("ext4", "xfs"),
                          [](const auto& info) { return info.param; });
 
