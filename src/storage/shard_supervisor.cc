@@ -93,7 +93,9 @@ Task<Result<>> ShardSupervisor::check_data_directory() {
   if (!options_.check_data_directory) {
     co_return {};
   }
-  co_return co_await engine::run_on_worker(runtime_, options_.check_data_directory);
+  co_return co_await engine::run_on_worker(
+      runtime_,
+      [check = options_.check_data_directory, directory = location_.directory] { return check(directory); });
 }
 
 // A running engine opens, renames and deletes its files by path, so it would change another directory's.

@@ -80,6 +80,30 @@ def test_an_unmounted_server_stays_offline_until_its_directory_returns(file_syst
     wait_for_recovery(cluster)
 
 
+@pytest.mark.parametrize("pattern", ["*/shard-0", "*/shard-0/index"])
+def test_a_shard_on_its_own_mount_stays_offline_while_that_is_unmounted(make_file_system, cluster,
+                                                                        scratch_directory, pattern):
+    cluster.kill_nodes(SERVER_NAME)
+    [mount_point] = get_data_directory(cluster, SERVER_NAME).glob(pattern)
+    original_directory = mount_point.rename(scratch_directory / "original")
+    file_system = make_file_system(mount_point)
+    run_program("cp", "-a", *original_directory.iterdir(), mount_point)
+    cluster.start()
+    export = connect_to_export(cluster.attach_new_disk("data"))
+    file_system.unmount(is_lazy=True)
+
+    def is_offline():
+        write_flushed_data(export, 1 << 20)
+        assert os.listdir(mount_point) == [], "the server has created files below the mount point"
+        return count_offline_shards(cluster, "is no longer on the same device") == 1
+
+    wait_until(is_offline, "the shard is offline")
+    assert count_offline_shards(cluster) == 1
+    file_system.mount()
+    wait_for_recovery(cluster)
+    assert list(get_data_directory(cluster, SERVER_NAME).glob("*/shard-0.damaged-*")) == []
+
+
 @pytest.mark.parametrize("pattern", ["*/shard-0/index/CURRENT", "*/shard-0/data/*.segment", "identity"])
 def test_a_corrupt_inode_costs_at_most_its_shard(file_system, cluster, pattern):
     write_flushed_data(connect_to_export(cluster.attach_new_disk("data")), 1 << 20)
