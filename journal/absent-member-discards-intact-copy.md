@@ -13,8 +13,8 @@ forked one, first reads its source and saves its own copies of the source's lost
 A lead of the same test had the same kind of cause: the salvage from a former member skipped a forked one entirely. It now copies the versions that
 precede the fork.
 
-**Still open.** [The saved copies do not return to the log](emptied-member-only-saves-intact-copy.md).
+A [later fix](emptied-member-only-saves-intact-copy.md) returns those copies to the log.
 
 **Cost.** Up to about 40 KiB in a log's index entry and in each page of a comparison. A replica that is copied anew reads its source twice.
 
-**Test.** `MissedEpochsTest`, whose case of 4,200 epochs is an expected failure, and `ForkedSalvageTest`.
+**Test.** `MissedEpochsTest` and `ForkedSalvageTest`.

@@ -4,8 +4,8 @@
  * Each record of the committed history writes one sector. A source is any position of it that does not decrease
  * during a pass. The replica may apply a record, lose its pass or crash at any step.
  *
- * Once, a forced recovery may replace the records after a position that the replica has not reached.
- * No owner then has the records that the replica lacks, so only a catch-up advances it.
+ * Once, a rollback or a forced recovery may replace the records after a position that the replica has not passed.
+ * A catch-up or the appends of the new branch may then advance it.
  */
 
 #include "checks.pml"
@@ -13,8 +13,8 @@
 #define SECTOR_COUNT 2
 
 mtype = {
-  cursor_position, cursor_sequence, flush_before_cursor, flush_before_install, origin_check, start_position,
-  source_position, has_future_version, installs_after_resuming
+  branch_check, cursor_position, cursor_sequence, flush_before_cursor, flush_before_install, origin_check,
+  start_position, source_position, has_future_version, installs_after_resuming
 };
 
 /* Indexed by sequence. */
@@ -24,7 +24,7 @@ byte applied, version[SECTOR_COUNT];
 /* The last checkpoint. Replay adds the records up to `applied`, and no page. */
 byte stored_version[SECTOR_COUNT];
 byte cursor_applied, cursor_offset, cursor_as_of, cursor_source;
-/* After a fork, versions above kept_sequence are of the lost branch until the next pass begins. */
+/* After a fork, versions above kept_sequence are of the lost branch while needs_pass is set. */
 byte kept_sequence = RECORD_COUNT;
 bool has_forked, needs_pass;
 
@@ -55,6 +55,13 @@ inline discard_data() {
   write_checkpoint()
 }
 
+inline check_lost_branch_is_gone() {
+  for (sector_index : 0 .. SECTOR_COUNT - 1) {
+    assert(version[sector_index] <= kept_sequence && stored_version[sector_index] <= kept_sequence)
+  }
+  needs_pass = false; kept_sequence = RECORD_COUNT
+}
+
 #define IS_CURRENT (applied == origin || !GUARD(origin_check))
 
 active proctype replica() {
@@ -64,12 +71,17 @@ active proctype replica() {
   }
   do
   /* Applying a record does not look at the version that it overwrites. */
-  :: d_step { applied < RECORD_COUNT && !needs_pass ->
+  :: d_step { applied < RECORD_COUNT &&
+              (applied < kept_sequence || cursor_source <= applied || !GUARD(branch_check)) ->
+       if
+       :: applied == kept_sequence -> check_lost_branch_is_gone()
+       :: else -> skip
+       fi;
        applied++; version[written_sector[applied]] = applied; stored_version[written_sector[applied]] = applied }
   :: atomic { !has_forked && !is_copying && cursor_source > 0 ->
        select(kept_sequence : 1 .. RECORD_COUNT);
        if
-       :: applied < kept_sequence && kept_sequence < RECORD_COUNT ->
+       :: applied <= kept_sequence && kept_sequence < RECORD_COUNT ->
           has_forked = true; needs_pass = true;
           for (record : 1 .. RECORD_COUNT) {
             if :: record > kept_sequence -> written_sector[record] = 1 - written_sector[record] :: skip fi
@@ -78,10 +90,7 @@ active proctype replica() {
        fi }
   :: d_step { needs_pass ->
        WHEN(cursor_source > kept_sequence && GUARD(source_position), discard_data());
-       for (sector_index : 0 .. SECTOR_COUNT - 1) {
-         assert(version[sector_index] <= kept_sequence && stored_version[sector_index] <= kept_sequence)
-       }
-       needs_pass = false; kept_sequence = RECORD_COUNT }
+       check_lost_branch_is_gone() }
   :: atomic { !is_copying && applied < RECORD_COUNT && !needs_pass ->
        select(target : 1 .. RECORD_COUNT);
        if

@@ -42,6 +42,13 @@ Task<Result<>> remove_lost_versions(const ReplicaCaller& caller, Survey& survey)
                         co_await resolve_partial_copy(caller, reply.server, wire::PARTIAL_COPY_ACTION_INSPECT,
                                                       source.get_last_position().sequence));
     if (is_source_mixed || inspection.has_newer_version()) {
+      // A learner exports nothing.
+      if (reply.get_last_position().sequence > 0 &&
+          std::ranges::count(wire::list_servers(reply.response->state().membership()),
+                             reply.server.server_id(), &wire::StorageServer::server_id) > 0) {
+        CO_RETURN_IF_ERROR(
+            co_await caller.salvage_lost_extents(source.server, reply.server, /*should_read_data=*/true));
+      }
       CO_RETURN_IF_ERROR(
           co_await resolve_partial_copy(caller, reply.server, wire::PARTIAL_COPY_ACTION_DISCARD));
     }
@@ -168,11 +175,9 @@ Task<Result<>> force_recovery(rpc::ClientPool& pool, wire::LogLayout log, Forced
     *reinstatement.mutable_minimum() = source.response->state().last();
     CO_RETURN_IF_ERROR(
         check_response(reply.server, co_await caller.call(reply.server, wire::kSetMembership, request)));
-    // Until now, a repeated recovery would have reported the mixture again.
-    if (survey.mixed_server_ids.contains(reply.server.server_id())) {
-      CO_RETURN_IF_ERROR(
-          co_await resolve_partial_copy(caller, reply.server, wire::PARTIAL_COPY_ACTION_FINISH));
-    }
+    // Until now, a repeated recovery would have reported the mixture again. A replica without one may have
+    // the cursor of a copy from the lost branch too, and would refuse the next epoch.
+    CO_RETURN_IF_ERROR(co_await resolve_partial_copy(caller, reply.server, wire::PARTIAL_COPY_ACTION_FINISH));
   }
   co_return {};
 }

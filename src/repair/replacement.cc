@@ -2,7 +2,6 @@
 
 #include "common/log.h"
 #include "io/combinators.h"
-#include "protocol/repair_methods.h"
 #include "repair/repair.h"
 #include "repair/replica_calls.h"
 
@@ -13,7 +12,6 @@ using ServerList = google::protobuf::RepeatedPtrField<wire::StorageServer>;
 
 constexpr Duration kGracePeriod = 100ms;
 constexpr Duration kRestartTimeout = 15s;
-constexpr Duration kSalvageTimeout = 60s;
 
 bool contains_server(const ServerList& servers, uint64_t server_id) {
   return std::ranges::find(servers, server_id, &wire::StorageServer::server_id) != servers.end();
@@ -62,20 +60,6 @@ Task<> try_remove_replica(rpc::ClientPool& pool, wire::StorageServer server, wir
   }
 }
 
-Task<Result<>> salvage_lost_extents(const ReplicaCaller& caller, wire::StorageServer member,
-                                    wire::StorageServer source) {
-  wire::SalvageRequest request;
-  *request.mutable_source() = std::move(source);
-  while (request.offset() < kMaxDiskSize) {
-    const auto response = co_await caller.call(member, wire::kSalvage, request, kSalvageTimeout);
-    if (!response) {
-      co_return response.error().code == ErrorCode::kProtocolError ? Result<>() : Failure(response.error());
-    }
-    CO_RETURN_IF_ERROR(advance_offset(request, *response));
-  }
-  co_return {};
-}
-
 // Returns true if `server` answers from another start than start_id, within kRestartTimeout.
 Task<bool> wait_for_restart(const ReplicaCaller& caller, wire::StorageServer server, uint64_t start_id) {
   for (const TimePoint deadline = get_time() + kRestartTimeout; get_time() < deadline;
@@ -117,8 +101,17 @@ Task<Result<wire::LogResponse>> update_next_member(const ReplicaCaller& caller, 
     }
   }
   ReplicaReply reply{server, co_await caller.set_membership(server, joint, promised_epoch)};
-  if (reply.is_ok() && reply.get_last_position() < get_most_advanced_position(old_replies)) {
-    CO_RETURN_IF_ERROR(co_await caller.catch_up_replica(server, old_replies));
+  while (reply.is_ok() && reply.get_last_position() < get_most_advanced_position(old_replies)) {
+    const Result<> result = co_await caller.catch_up_replica(server, old_replies);
+    if (result) {
+      break;
+    }
+    // The server now accepts the owner's appends, and each that it applies fails a running transfer.
+    const wire::Position previous = reply.get_last_position();
+    reply.response = co_await caller.call(server, wire::kProbe);
+    if (!reply.is_ok() || reply.get_last_position() <= previous) {
+      co_return Failure(result.error());
+    }
   }
   co_return std::move(reply.response);
 }
@@ -154,7 +147,7 @@ Task<Result<>> retire_replica(rpc::ClientPool& pool, wire::LogLayout log, wire::
     const bool should_salvage = blocks_rebuild ? member.server_id() != lost_member_id
                                                : !contains_server(former.members(), member.server_id());
     if (was_member && should_salvage) {
-      CO_RETURN_IF_ERROR(co_await salvage_lost_extents(caller, member, server));
+      CO_RETURN_IF_ERROR(co_await caller.salvage_lost_extents(member, server, /*should_read_data=*/false));
     }
   }
   co_return co_await remove_replica(pool, std::move(server), log.log_id(), log.membership().number());

@@ -2,9 +2,12 @@
 
 #include "io/combinators.h"
 #include "protocol/ownership.pb.h"
+#include "protocol/repair_methods.h"
 
 namespace handoff::repair {
 namespace {
+
+constexpr Duration kSalvageTimeout = 60s;
 
 template <typename Predicate>
 bool has_reply_quorum(const wire::Membership& membership, const ReplicaReplies& replies,
@@ -218,6 +221,21 @@ Task<Result<>> ReplicaCaller::catch_up_replica(wire::StorageServer server, Repli
   }
   co_return make_error(ErrorCode::kUnavailable, "catch-up failed: log_id={} server={} position=({}, {}): {}",
                        log_id_, server.name(), target.epoch, target.sequence, cause);
+}
+
+Task<Result<>> ReplicaCaller::salvage_lost_extents(wire::StorageServer member, wire::StorageServer source,
+                                                   bool should_read_data) const {
+  wire::SalvageRequest request;
+  *request.mutable_source() = std::move(source);
+  while (request.offset() < kMaxDiskSize) {
+    request.set_length(should_read_data ? kMaxDiskSize - request.offset() : 0);
+    const auto response = co_await call(member, wire::kSalvage, request, kSalvageTimeout);
+    if (!response) {
+      co_return response.error().code == ErrorCode::kProtocolError ? Result<>() : Failure(response.error());
+    }
+    CO_RETURN_IF_ERROR(advance_offset(request, *response));
+  }
+  co_return {};
 }
 
 Task<Result<wire::LogResponse>> ReplicaCaller::copy_from_source(wire::StorageServer server,

@@ -105,6 +105,10 @@ class ReplicaCaller {
   // Makes `server` reach the most advanced position in `sources`. A learner's transfer must also end, because
   // it includes the verification.
   Task<Result<>> catch_up_replica(wire::StorageServer server, ReplicaReplies sources) const;
+  // Makes `member` copy the sectors that it has lost from `source`. Without should_read_data, it finds only
+  // the lost extents of its index. It succeeds for a release that lacks the request.
+  Task<Result<>> salvage_lost_extents(wire::StorageServer member, wire::StorageServer source,
+                                      bool should_read_data) const;
 
  private:
   Task<Result<wire::LogResponse>> copy_from_source(wire::StorageServer server, wire::StorageServer source,

@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/ranges.h"
 #include "io/combinators.h"
+#include "protocol/repair_methods.h"
 #include "storage/exported_tail.h"
 #include "storage/lost_writes.h"
 #include "storage/peer_methods.h"
@@ -203,7 +204,7 @@ Task<Result<>> CatchUpPass::write_page(wire::TrafficClass traffic_class, engine:
     replica_.set_copy_cursor(cursor);
   }
   const uint64_t cost = compute_page_cost(page);
-  CO_RETURN_IF_ERROR(co_await context_.credits.acquire_credit(source_.name(), traffic_class, cost));
+  CO_RETURN_IF_ERROR(co_await context_.credits.acquire_page_credit(source_.name(), traffic_class, cost));
   Semaphore::Permit permit;
   if (is_bulk_class(traffic_class)) {
     permit = co_await context_.page_write_mutex.acquire();
@@ -242,29 +243,30 @@ Task<Result<>> CatchUpPass::discard_forked_data(const AppliedHistory& history,
   const wire::Position applied = replica_.get_log().applied;
   // A finished copy, too, may have versions that are newer than its position.
   const wire::Position copied = std::max(applied, get_stored_source_position());
-  if (!history.may_exclude_position(applied) && !history.may_exclude_position(copied)) {
+  // The source's tail may need this replica to commit, which refuses it while it has those versions.
+  const wire::Position last = wire::decode_position(snapshot_.last());
+  const bool blocks_tail = copied != applied && last > copied && are_on_different_branches(copied, last);
+  // The copy drops a tail that it cannot place in the history, also if nothing is applied.
+  const bool has_forgotten_tail = history.has_forgotten_position(replica_.get_log().get_last_position());
+  if (!history.may_exclude_position(applied) && !history.may_exclude_position(copied) && !blocks_tail &&
+      !has_forgotten_tail) {
     co_return {};
   }
+  const bool is_forked =
+      history.excludes_position(applied) || history.excludes_position(copied) || blocks_tail;
   // After an undetected rollback of another member, this is the only copy of flushed writes.
-  if (history.excludes_position(applied)) {
+  if (is_forked) {
     CO_ASSIGN_OR_RETURN(const std::string path, co_await save_lost_writes(context_, log_id_, history));
     log_error("saved the writes that a later epoch lost: log_id={} path={}", log_id_, path);
   }
-  // The position does not prove that an equal version is the same record, so such data cannot stay in the
-  // log.
-  if (applied.sequence > 0) {
-    CO_ASSIGN_OR_RETURN(auto lost_extents, co_await list_lost_extents(traffic_class));
-    CO_ASSIGN_OR_RETURN(const auto path,
-                        co_await save_intact_copies(context_, log_id_, std::move(lost_extents)));
-    if (path) {
-      log_error("saved sectors of which the source has no intact copy: log_id={} path={}", log_id_, *path);
-    }
+  if (replica_.get_log().get_last_position().sequence > 0) {
+    CO_RETURN_IF_ERROR(co_await preserve_intact_copies(traffic_class));
   }
   if (replica_.get_log().applied != applied) {
     co_return make_error(ErrorCode::kUnavailable, "replica has changed during the transfer: log_id={}",
                          log_id_);
   }
-  if (history.excludes_position(applied) || history.excludes_position(copied)) {
+  if (is_forked) {
     log_error(
         "replica has applied records that a later epoch lost, and is copied anew: log_id={} position=({}, "
         "{}) source={}",
@@ -280,14 +282,62 @@ Task<Result<>> CatchUpPass::discard_forked_data(const AppliedHistory& history,
   co_return {};
 }
 
+Task<Result<>> CatchUpPass::preserve_intact_copies(wire::TrafficClass traffic_class) {
+  CO_ASSIGN_OR_RETURN(const auto lost_extents, co_await list_lost_extents(kWholeDisk, traffic_class));
+  std::vector<engine::VersionedExtent> remaining_extents;
+  for (const engine::VersionedExtent& lost : lost_extents) {
+    if (lost.sequence <= replica_.get_log().get_last_position().sequence) {
+      CO_RETURN_IF_ERROR(co_await request_salvage(lost.range));
+      CO_ASSIGN_OR_RETURN(const auto extents, co_await list_lost_extents(lost.range, traffic_class));
+      remaining_extents.insert(remaining_extents.end(), extents.begin(), extents.end());
+    }
+  }
+  CO_ASSIGN_OR_RETURN(const auto path,
+                      co_await save_intact_copies(context_, log_id_, std::move(remaining_extents)));
+  if (path) {
+    log_error("saved sectors of which the source has no intact copy: log_id={} path={}", log_id_, *path);
+  }
+  co_return {};
+}
+
+Task<Result<>> CatchUpPass::request_salvage(ByteRange range) {
+  const std::vector<wire::StorageServer> servers = wire::list_servers(replica_.get_attributes().membership());
+  const auto local_server = std::ranges::find(servers, context_.server_id, &wire::StorageServer::server_id);
+  // A learner exports nothing.
+  if (local_server == servers.end()) {
+    co_return {};
+  }
+  wire::SalvageRequest request;
+  request.set_log_id(log_id_);
+  *request.mutable_source() = *local_server;
+  while (range.length > 0) {
+    request.set_offset(range.offset);
+    request.set_length(range.length);
+    const auto reply =
+        co_await context_.call_peer(source_, log_id_, wire::kSalvage, request, wire::TRAFFIC_CLASS_REPAIR);
+    if (!reply) {
+      const ErrorCode code = reply.error().code;
+      const bool is_earlier_release =
+          code == ErrorCode::kProtocolError || code == ErrorCode::kPermissionDenied;
+      co_return is_earlier_release ? Result<>() : Failure(reply.error());
+    }
+    range = make_range(std::max(reply->message.next_offset(), range.offset + kSectorSize), range.end());
+  }
+  co_return {};
+}
+
 Task<Result<std::vector<engine::VersionedExtent>>> CatchUpPass::list_lost_extents(
-    wire::TrafficClass traffic_class) {
+    ByteRange range, wire::TrafficClass traffic_class) {
   std::vector<engine::VersionedExtent> lost_extents;
-  for (uint64_t offset = 0; offset < kMaxDiskSize;) {
+  for (uint64_t offset = range.offset; offset < range.end();) {
     CO_ASSIGN_OR_RETURN(const auto reply, co_await read_export_page(offset, 0, traffic_class));
-    CO_ASSIGN_OR_RETURN(const auto extents, decode_page_extents(reply.message));
-    std::ranges::copy_if(extents, std::back_inserter(lost_extents),
-                         [](const auto& extent) { return extent.kind == ExtentKind::kLost; });
+    CO_ASSIGN_OR_RETURN(auto extents, decode_page_extents(reply.message));
+    for (engine::VersionedExtent& extent : extents) {
+      extent.range = intersect_ranges(extent.range, range);
+      if (extent.kind == ExtentKind::kLost && extent.range.length > 0) {
+        lost_extents.push_back(extent);
+      }
+    }
     offset = reply.message.next_offset();
   }
   co_return std::move(lost_extents);

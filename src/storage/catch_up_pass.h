@@ -42,8 +42,12 @@ class CatchUpPass {
   void store_cursor(uint64_t offset);
   // Empties the replica unless `history` includes all that it has applied or partly copied.
   Task<Result<>> discard_forked_data(const AppliedHistory& history, wire::TrafficClass traffic_class);
-  // Reads all data of the source, and returns the extents of which it has no intact copy.
-  Task<Result<std::vector<engine::VersionedExtent>>> list_lost_extents(wire::TrafficClass traffic_class);
+  // Has the source copy the sectors that it has lost from this replica. Saves those that it cannot identify.
+  Task<Result<>> preserve_intact_copies(wire::TrafficClass traffic_class);
+  Task<Result<>> request_salvage(ByteRange range);
+  // Reads the source's data in `range`, and returns the extents of which it has no intact copy.
+  Task<Result<std::vector<engine::VersionedExtent>>> list_lost_extents(ByteRange range,
+                                                                       wire::TrafficClass traffic_class);
   // Must precede the write of `page`, which the source has read at `position` or before.
   void record_source_position(const engine::ExtentData& page, const wire::LogPosition& position);
   wire::Position get_stored_source_position() const;

@@ -88,6 +88,8 @@ Task<Result<>> CatchUpService::run_transfer(wire::CatchUpRequest request) {
                     kClassByUrgency.at(request.urgency())};
   transfer.permit = co_await transfer_limits_.at(transfer.urgency).acquire();
   uint64_t previous_cost = std::numeric_limits<uint64_t>::max();
+  // Of the pass that had previous_cost.
+  bool was_unpaced = false;
   for (int pass_count = 0; pass_count < kMaxPassCount && previous_cost >= kShortPassCost; ++pass_count) {
     CatchUpPass pass(context_, *replicas_.find_entry(transfer.log_id), transfer.log_id, transfer.source);
     CO_RETURN_IF_ERROR(co_await pass.begin_export(transfer.traffic_class));
@@ -101,6 +103,11 @@ Task<Result<>> CatchUpService::run_transfer(wire::CatchUpRequest request) {
       co_await acquire_long_permit(transfer);
       continue;
     }
+    // The log is written faster than this server can copy, so further passes would only delay other logs.
+    if (was_unpaced && *cost >= previous_cost - previous_cost / 8) {
+      break;
+    }
+    was_unpaced = transfer.traffic_class == wire::TRAFFIC_CLASS_GUEST;
     // The log is written too fast for the repair share: pacing would never converge.
     if (*cost > previous_cost / 2) {
       transfer.traffic_class = wire::TRAFFIC_CLASS_GUEST;

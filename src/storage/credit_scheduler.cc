@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "io/combinators.h"
+
 namespace handoff::storage {
 namespace {
 
@@ -18,6 +20,8 @@ constexpr double kUncongestedGain = 4;
 constexpr double kMinUncongestedRate = 512.0 * kMiB;
 constexpr Duration kCongestionPeriod = 500ms;
 constexpr Duration kBurstDuration = 1ms;
+// Well below the timeout of a bulk request to a peer, and that of an idle export.
+constexpr Duration kPageCreditTimeout = 5s;
 constexpr double kRateTimeConstantSeconds = 0.2;
 
 }  // namespace
@@ -40,6 +44,16 @@ Task<Result<>> CreditScheduler::acquire_credit(std::string client_name, wire::Tr
   co_await granted.wait();
   wait_histogram_.record(get_time() - start_time);
   co_return {};
+}
+
+Task<Result<>> CreditScheduler::acquire_page_credit(std::string client_name, wire::TrafficClass traffic_class,
+                                                    uint64_t cost) {
+  Task<Result<>> grant = acquire_credit(std::move(client_name), traffic_class, cost);
+  if (!is_bulk_class(traffic_class) || traffic_class == wire::TRAFFIC_CLASS_PREFETCH) {
+    co_return co_await grant;
+  }
+  const Result<> result = co_await run_with_timeout(std::move(grant), kPageCreditTimeout, "a credit request");
+  co_return !result && result.error().code == ErrorCode::kTimeout ? Result<>() : result;
 }
 
 void CreditScheduler::begin_operation(uint64_t cost) {

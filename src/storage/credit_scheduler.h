@@ -27,6 +27,10 @@ class CreditScheduler {
 
   // Returns when the client may start a transfer of `cost`; at once unless traffic_class is a bulk class.
   Task<Result<>> acquire_credit(std::string client_name, wire::TrafficClass traffic_class, uint64_t cost);
+  // For a page of a copy or of a repair. Transfers without credit can suspend all grants for longer than the
+  // page's peer waits, so it also returns after 5 s without one, except in the prefetch class.
+  Task<Result<>> acquire_page_credit(std::string client_name, wire::TrafficClass traffic_class,
+                                     uint64_t cost);
 
   // The backlog may hold several batches of this size, so that slow syncs get full batches.
   void set_batch_size(uint64_t batch_size) { batch_size_ = batch_size; }

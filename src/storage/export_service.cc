@@ -64,10 +64,11 @@ Task<Result<rpc::Reply<wire::ExtentPage>>> ExportService::handle_read_page(
   scrubber_.repair_lost_extents(source.log_id, page.data.extents);
   // The cost is known only now, so the credit delays the peer's next request.
   const uint64_t cost = compute_page_cost(page.data);
-  CO_RETURN_IF_ERROR(co_await context_.credits.acquire_credit({}, request.traffic_class(), cost));
+  CO_RETURN_IF_ERROR(co_await context_.credits.acquire_page_credit({}, request.traffic_class(), cost));
   rpc::Reply<wire::ExtentPage> reply = encode_page(std::move(page.data));
   reply.message.set_next_offset(page.next_offset);
-  *reply.message.mutable_committed() = wire::encode_position(log.applied);
+  *reply.message.mutable_committed() =
+      wire::encode_position(replicas_.find_entry(source.log_id)->get_copied_position());
   co_return std::move(reply);
 }
 

@@ -65,7 +65,9 @@ Task<Result<std::string>> save_extents(ShardContext& context, uint64_t log_id, s
 Task<Result<std::string>> save_lost_writes(ShardContext& context, uint64_t log_id,
                                            const AppliedHistory& history) {
   const engine::LogState& log = *context.engine.find_log(log_id);
-  const uint64_t sequence = history.find_common_sequence({log.applied, log.epoch_ends});
+  const uint64_t sequence = history.includes_position(log.applied)
+                                ? log.applied.sequence
+                                : history.find_common_sequence({log.applied, log.epoch_ends});
   return save_extents(context, log_id, "lost-writes", {{.after_sequence = sequence}});
 }
 

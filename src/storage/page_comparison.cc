@@ -84,7 +84,7 @@ void add_replacements(std::span<const Version> versions, size_t source_index, By
 
 // Precondition: `sequence` is the highest in `versions`, and every replica has applied it.
 void compare_versions(std::span<const Version> versions, uint64_t sequence, ByteRange range,
-                      std::vector<Difference>& differences) {
+                      PageDifferences& result) {
   const auto is_intact = [&](const Version& version) {
     return version.sequence == sequence && version.kind != ExtentKind::kLost;
   };
@@ -93,9 +93,10 @@ void compare_versions(std::span<const Version> versions, uint64_t sequence, Byte
   });
   if (is_intact(*best) &&
       2 * std::ranges::count(versions, *best) <= std::ranges::count_if(versions, is_intact)) {
-    add_difference(differences, {wire::FINDING_KIND_CONFLICT, range}, versions.size());
+    add_difference(result.differences, {wire::FINDING_KIND_CONFLICT, range}, versions.size());
+    result.conflict_sequence = std::max(result.conflict_sequence, sequence);
   } else {
-    add_replacements(versions, best - versions.begin(), range, differences);
+    add_replacements(versions, best - versions.begin(), range, result.differences);
   }
 }
 
@@ -151,7 +152,7 @@ void compare_legacy_versions(std::span<const ReplicaPage> pages, std::span<const
         result.deferred_lost_ranges.push_back(range);
       }
     } else {
-      compare_versions(versions, sequence, range, result.differences);
+      compare_versions(versions, sequence, range, result);
     }
     return;
   }
@@ -260,13 +261,18 @@ PageDifferences find_differences(std::span<const ReplicaPage> pages, ByteRange r
     const uint64_t sequence = std::ranges::max(versions, {}, &Version::sequence).sequence;
     bool is_legacy = legacy.sequence > 0 && sequence <= legacy.sequence;
     for (size_t index = 0; index < pages.size(); ++index) {
+      // The catch-up of a replica that has not reached `sequence` overwrites its version, which is thus no
+      // rival.
+      if (pages[index].is_lagging && pages[index].history.position.sequence < sequence) {
+        versions[index] = {};
+      }
       is_legacy &= !pages[index].is_verified || versions[index].sequence < sequence;
     }
     const ByteRange part = make_range(offset, end_offset);
     if (sequence <= common_sequence && is_legacy) {
       compare_legacy_versions(pages, versions, sequence, part, legacy, result);
     } else if (sequence <= common_sequence) {
-      compare_versions(versions, sequence, part, result.differences);
+      compare_versions(versions, sequence, part, result);
     } else if (versions.front().sequence < sequence) {
       // The record that is being replicated replaces whatever the replicas have there.
       result.is_first_page_overtaken = true;

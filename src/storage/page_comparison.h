@@ -12,6 +12,11 @@
 
 namespace handoff::storage {
 
+// Returns true if no history has both records, because epochs do not decrease along a history.
+inline bool are_on_different_branches(wire::Position left, wire::Position right) {
+  return left.epoch != right.epoch && std::min(left, right).sequence >= std::max(left, right).sequence;
+}
+
 // A position that a replica has applied, and LogState::epoch_ends at that position.
 struct AppliedHistory {
   wire::Position position;
@@ -75,6 +80,8 @@ struct PageDifferences {
   bool is_undecided = false;
   bool has_undecided_difference = false;
   bool has_legacy_conflict = false;
+  // The highest version with a conflict that is not legacy, or 0.
+  uint64_t conflict_sequence = 0;
   // Lost extents for the legacy conflicts in which the first page has no version of its own. They keep a
   // conflict from being decided by the replacement of the replicas on one side.
   std::vector<engine::VersionedExtent> conflict_markers;
@@ -82,6 +89,7 @@ struct PageDifferences {
 
 // Version 0.1 did not detect forks, so a higher version that it stored need not be a later write. A sector is
 // legacy if its highest version is at most `sequence`, and no verified replica has that version.
+// Replica::record_conflict applies the same rules to later data.
 struct LegacyScope {
   // 0 if no sector is legacy.
   uint64_t sequence = 0;

@@ -101,6 +101,7 @@ Task<Result<uint64_t>> PartialCopyService::lower_versions(Replica& replica, uint
                         co_await context_.engine.read_page(replica.get_log_id(), query));
     for (engine::VersionedExtent& extent : page.data.extents) {
       extent.sequence = sequence;
+      extent.epoch = engine::VersionedExtent::kNoRecordEpoch;
     }
     if (!page.data.extents.empty()) {
       CO_RETURN_IF_ERROR(co_await import->add_page(std::move(page.data)));

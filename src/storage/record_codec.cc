@@ -128,6 +128,7 @@ rpc::Reply<wire::ExtentPage> encode_page(engine::ExtentData data) {
   for (const engine::VersionedExtent& extent : data.extents) {
     wire::add_extent(*message.mutable_extents(), {extent.range, extent.kind});
     message.add_sequences(extent.sequence);
+    message.add_epochs(extent.epoch);
   }
   message.set_payload_crc32c(compute_crc32c(data.payload));
   return {std::move(message), std::move(data.payload)};
@@ -135,14 +136,18 @@ rpc::Reply<wire::ExtentPage> encode_page(engine::ExtentData data) {
 
 Result<std::vector<engine::VersionedExtent>> decode_page_extents(const wire::ExtentPage& page) {
   ASSIGN_OR_RETURN(const auto extents, wire::decode_extents(page.extents(), kMaxDiskSize, ExtentKind::kLost));
-  if (std::ssize(extents) != page.sequences_size()) {
-    return make_error(ErrorCode::kProtocolError, "inconsistent page: extent_count={} sequence_count={}",
-                      extents.size(), page.sequences_size());
+  const bool has_epochs = !page.epochs().empty();
+  if (std::ssize(extents) != page.sequences_size() ||
+      (has_epochs && std::ssize(extents) != page.epochs_size())) {
+    return make_error(ErrorCode::kProtocolError,
+                      "inconsistent page: extent_count={} sequence_count={} epoch_count={}", extents.size(),
+                      page.sequences_size(), page.epochs_size());
   }
   std::vector<engine::VersionedExtent> versioned;
   versioned.reserve(extents.size());
   for (int index = 0; index < std::ssize(extents); ++index) {
-    versioned.push_back({extents[index].range, extents[index].kind, page.sequences(index)});
+    versioned.push_back({extents[index].range, extents[index].kind, page.sequences(index),
+                         has_epochs ? page.epochs(index) : 0});
   }
   return versioned;
 }

@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/ranges.h"
 #include "protocol/limits.h"
+#include "storage/page_comparison.h"
 
 namespace handoff::storage {
 namespace {
@@ -160,6 +161,9 @@ void Replica::convert_to_tombstone(uint64_t excluding_membership_number) {
 
 bool Replica::contains_position(wire::Position position) const {
   const engine::LogState& log = get_log();
+  if (has_copied_other_branch(position)) {
+    return false;
+  }
   if (const engine::RecordHeader* record = log.find_record(position.sequence)) {
     return record->position == position;
   }
@@ -177,7 +181,10 @@ bool Replica::commit_position(wire::Position position) {
 
 Result<bool> Replica::merge_records(wire::Position previous, std::vector<engine::Record> records,
                                     wire::TrafficClass traffic_class) {
-  if (!contains_position(previous)) {
+  const auto is_of_other_branch = [this](const engine::Record& record) {
+    return has_copied_other_branch(record.header.position);
+  };
+  if (!contains_position(previous) || std::ranges::any_of(records, is_of_other_branch)) {
     return false;
   }
   const engine::LogState& log = get_log();
@@ -217,6 +224,16 @@ Task<> Replica::wait_for_admission(wire::TrafficClass traffic_class) {
 bool Replica::is_partly_copied() const {
   return attributes_.has_copy_cursor() &&
          attributes_.copy_cursor().applied_sequence() == get_log().applied.sequence;
+}
+
+wire::Position Replica::get_copied_position() const {
+  const wire::Position source = wire::decode_position(attributes_.copy_cursor().source_position());
+  return source.sequence > get_log().applied.sequence ? source : get_log().applied;
+}
+
+bool Replica::has_copied_other_branch(wire::Position position) const {
+  const wire::Position copied = get_copied_position();
+  return copied != get_log().applied && are_on_different_branches(copied, position);
 }
 
 void Replica::set_copy_cursor(const CopyCursor& cursor) {
@@ -273,6 +290,17 @@ void Replica::store_damage(bool has_new_conflict) {
     *attributes_.mutable_damage() = damage;
   }
   store_attributes();
+}
+
+void Replica::record_conflict(uint64_t sequence) {
+  if (is_tombstone() || sequence <= attributes_.legacy_sequence()) {
+    return;
+  }
+  const bool is_original = sequence > attributes_.copied_sequence();
+  attributes_.set_upgrade_sequence(
+      is_original ? sequence : std::max(attributes_.upgrade_sequence(), attributes_.verified_sequence()));
+  attributes_.set_legacy_sequence(sequence);
+  mark_unverified();
 }
 
 void Replica::reset_data_attributes() {

@@ -51,7 +51,8 @@ class Replica {
   void convert_to_tombstone(uint64_t excluding_membership_number);
 
   const engine::LogState& get_log() const { return *context_.engine.find_log(log_id_); }
-  // True also for every position of this or an earlier epoch below the committed one.
+  // True also for every position of this or an earlier epoch below the committed one. False for a position
+  // on another branch than get_copied_position().
   bool contains_position(wire::Position position) const;
   // Makes a committed position readable. Returns false if the replica lacks it.
   bool commit_position(wire::Position position);
@@ -70,6 +71,9 @@ class Replica {
   // Must precede the installation of a copy. The replica is unverified afterwards. legacy_sequence is that of
   // the source.
   void record_copy(uint64_t copied_sequence, uint64_t legacy_sequence);
+  // The position of the history from which the replica has copied, if it may have versions that it has not
+  // applied. Otherwise the applied position.
+  wire::Position get_copied_position() const;
   // Empties a replica whose applied records are not in the log's history.
   void discard_data();
 
@@ -93,6 +97,9 @@ class Replica {
   // Stores the span of the log's entries in ShardContext::damaged_ranges. A conflict is remembered until none
   // remains.
   void store_damage(bool has_new_conflict = false);
+  // Intact replicas differ in the version `sequence`. Until a verification finds no conflict, the versions up
+  // to it are legacy: reads compare their checksums, and copies have no vote. It has no effect for 0.
+  void record_conflict(uint64_t sequence);
   bool has_conflict() const { return attributes_.damage().has_conflict(); }
 
   // Renews the holder's lease now and with each of its heartbeats.
@@ -109,6 +116,8 @@ class Replica {
   // Adds the replica to the counts of its context. A `sign` of -1 removes it.
   void update_counts(int sign);
   void store_attributes();
+  // Whether a record at `position` proves that the replica has copied versions of another branch.
+  bool has_copied_other_branch(wire::Position position) const;
   wire::ReplicaTrust compute_trust(const ReplicaAttributes& attributes) const;
   void update_untrusted_logs();
   void update_unverified_logs();

@@ -73,7 +73,7 @@ engine::ExtentData select_repairs(const engine::ExtentData& page, std::span<cons
       }
       // An error must replace an outdated version, but not bytes that the device may return later.
       if (extent.kind != ExtentKind::kLost || difference.kind == wire::FINDING_KIND_MISSING) {
-        selected.extents.push_back({part, extent.kind, extent.sequence});
+        selected.extents.push_back({part, extent.kind, extent.sequence, extent.epoch});
       }
     }
     payload_offset += get_data_size({&extent, 1});
@@ -125,7 +125,7 @@ Task<Result<rpc::Reply<wire::ExtentPage>>> read_replica_page(ShardContext& conte
     context.statistics.scrubbed_bytes += data_size;
   }
   // The cost is known only now, so the credit delays the next page. If its queue is full, nothing does.
-  std::ignore = co_await context.credits.acquire_credit(
+  std::ignore = co_await context.credits.acquire_page_credit(
       {}, request.traffic_class(), wire::compute_transfer_cost(data_size, page.data.extents.size()));
   rpc::Reply<wire::ExtentPage> reply = encode_page(std::move(page.data));
   reply.message.MergeFrom(header);
@@ -168,7 +168,8 @@ Task<Result<uint64_t>> ReplicaComparison::repair_prefix(ByteRange& range) {
   PageDifferences result = find_differences(pages, prefix, get_legacy_scope(pages));
   const std::vector<Difference>& differences = result.differences;
   is_undecided_ |= result.is_undecided;
-  has_legacy_conflict_ |= result.has_legacy_conflict;
+  has_legacy_conflict_ |= result.has_legacy_conflict || result.conflict_sequence > 0;
+  replica_.record_conflict(result.conflict_sequence);
   record_findings(pages, differences);
   std::vector<ByteRange> damaged_ranges = std::move(result.deferred_lost_ranges);
   const Result<> repaired = co_await repair_local_replica(pages, differences, damaged_ranges);
@@ -178,7 +179,7 @@ Task<Result<uint64_t>> ReplicaComparison::repair_prefix(ByteRange& range) {
       co_await write_conflict_markers(result.conflict_markers, pages.front().history.position.sequence));
   permit.reset();
   if (options_.should_forward) {
-    co_await forward_differences(pages, differences);
+    co_await forward_differences(pages, differences, result.conflict_sequence);
   }
   range = make_range(prefix.end(), range.end());
   uint64_t cost = 0;
@@ -502,13 +503,16 @@ Task<Result<>> ReplicaComparison::write_conflict_markers(std::span<const engine:
   co_return {};
 }
 
-Task<> ReplicaComparison::forward_differences(const Pages& pages, std::span<const Difference> differences) {
+Task<> ReplicaComparison::forward_differences(const Pages& pages, std::span<const Difference> differences,
+                                              uint64_t conflict_sequence) {
   for (size_t index = 1; index < pages.size(); ++index) {
     std::optional<ByteRange> span;
     for (const Difference& difference : differences) {
-      // An unverified replica finds its missing versions by itself.
-      if (difference.page_index == index &&
-          (pages[index].is_verified || difference.kind != wire::FINDING_KIND_MISSING)) {
+      const bool is_conflict = difference.kind == wire::FINDING_KIND_CONFLICT;
+      // An unverified replica finds its missing versions by itself, and one with legacy data its conflicts.
+      if (is_conflict ? pages[index].legacy_sequence < conflict_sequence
+                      : difference.page_index == index &&
+                            (pages[index].is_verified || difference.kind != wire::FINDING_KIND_MISSING)) {
         span = make_range(span.value_or(difference.range).offset, difference.range.end());
       }
     }

@@ -73,7 +73,8 @@ class ReplicaComparison {
   Task<Result<>> repair_local_replica(const Pages& pages, std::span<const Difference> differences,
                                       std::vector<ByteRange>& damaged_ranges);
   Task<Result<>> write_conflict_markers(std::span<const engine::VersionedExtent> markers, uint64_t sequence);
-  Task<> forward_differences(const Pages& pages, std::span<const Difference> differences);
+  Task<> forward_differences(const Pages& pages, std::span<const Difference> differences,
+                             uint64_t conflict_sequence);
 
   ShardContext& context_;
   Replica& replica_;

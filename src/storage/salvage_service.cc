@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/ranges.h"
 #include "protocol/extents.h"
+#include "storage/engine/record_format.h"
 #include "storage/exported_tail.h"
 #include "storage/peer_methods.h"
 #include "storage/record_codec.h"
@@ -13,15 +14,17 @@ namespace {
 // A request starts no page or extent after this time.
 constexpr Duration kMaxRequestDuration = 1s;
 
-// Returns the parts of `page` that are intact copies of `lost`.
-engine::ExtentData select_version(const engine::ExtentData& page, const engine::VersionedExtent& lost) {
+// Returns the parts of `page` that are intact, have the sequence of `lost`, and satisfy is_selected.
+engine::ExtentData select_version(const engine::ExtentData& page, const engine::VersionedExtent& lost,
+                                  auto is_selected) {
   const Buffer payload = concatenate_buffers(page.payload);
   engine::ExtentData selected;
   uint64_t payload_offset = 0;
   for (const engine::VersionedExtent& extent : page.extents) {
     const ByteRange part = intersect_ranges(extent.range, lost.range);
-    if (extent.kind == ExtentKind::kData && extent.sequence == lost.sequence && part.length > 0) {
-      selected.extents.push_back({part, extent.kind, extent.sequence});
+    if (extent.kind == ExtentKind::kData && extent.sequence == lost.sequence && part.length > 0 &&
+        is_selected(extent)) {
+      selected.extents.push_back({part, extent.kind, extent.sequence, extent.epoch});
       selected.payload.push_back(
           payload.slice(payload_offset + part.offset - extent.range.offset, part.length));
     }
@@ -30,11 +33,14 @@ engine::ExtentData select_version(const engine::ExtentData& page, const engine::
   return selected;
 }
 
-// Reads one export of the former member, which begins at the first lost extent.
+// Reads one export of the source, which begins at the first lost extent.
 class Salvage {
  public:
-  Salvage(ShardContext& context, const Replica& replica, wire::StorageServer source)
-      : context_(context), replica_(replica), source_(std::move(source)) {}
+  Salvage(ShardContext& context, const Replica& replica, const wire::SalvageRequest& request)
+      : context_(context),
+        replica_(replica),
+        source_(request.source()),
+        should_skip_unknown_records_(request.length() > 0) {}
 
   Task<Result<>> restore_extent(engine::VersionedExtent lost) {
     if (!snapshot_) {
@@ -87,29 +93,45 @@ class Salvage {
                           co_await fetch_exported_tail(context_, replica_.get_log_id(), source_, *snapshot_));
     }
     const engine::Record& record = tail_.at(lost.sequence - snapshot_->committed().sequence() - 1);
-    const engine::RecordHeader& header = record.header;
-    engine::ExtentData data{.payload = {record.payload}};
-    for (const Extent& extent : header.extents) {
-      data.extents.push_back({extent.range, extent.kind, header.position.sequence});
-    }
-    co_return co_await store_version(std::move(data), lost, header.position);
+    engine::ExtentData data{engine::get_versioned_extents(record.header), {record.payload}};
+    co_return co_await store_version(std::move(data), lost, record.header.position);
   }
 
-  // `data` is as of source_position. After a fork, an equal sequence is another record.
-  Task<Result<>> store_version(engine::ExtentData data, engine::VersionedExtent lost,
-                               wire::Position source_position) {
-    engine::ExtentData selected = select_version(data, lost);
+  // Returns whether `copy` is of the same record as `lost`, or nullopt if that is unknown. `copy` has the
+  // same sequence, and is as of source_position.
+  std::optional<bool> compare_records(const engine::VersionedExtent& copy,
+                                      const engine::VersionedExtent& lost,
+                                      wire::Position source_position) const {
+    if (lost.epoch != 0 && copy.epoch != 0) {
+      return lost.epoch == copy.epoch;
+    }
+    if (std::max(lost.epoch, copy.epoch) == engine::VersionedExtent::kNoRecordEpoch) {
+      return false;
+    }
     const AppliedHistory history{replica_.get_log().applied, replica_.get_log().epoch_ends};
     const bool is_shared =
         lost.sequence <= history.find_common_sequence({wire::decode_position(snapshot_->committed()),
                                                        wire::decode_positions(snapshot_->epoch_ends())});
-    if (selected.extents.empty() || (!is_shared && history.excludes_position(source_position))) {
-      co_return {};
+    if (!is_shared && history.excludes_position(source_position)) {
+      return false;
     }
     // Version 0.1 did not detect forks, and a lost extent may stand for a conflict between their branches.
     const bool may_be_conflict =
         replica_.has_conflict() && lost.sequence <= replica_.get_attributes().legacy_sequence();
-    if (may_be_conflict || (!is_shared && !history.includes_position(source_position))) {
+    return !may_be_conflict && (is_shared || history.includes_position(source_position)) ? std::optional(true)
+                                                                                         : std::nullopt;
+  }
+
+  // `data` is as of source_position.
+  Task<Result<>> store_version(engine::ExtentData data, engine::VersionedExtent lost,
+                               wire::Position source_position) {
+    bool has_unknown_record = false;
+    engine::ExtentData selected = select_version(data, lost, [&](const engine::VersionedExtent& copy) {
+      const std::optional<bool> is_same = compare_records(copy, lost, source_position);
+      has_unknown_record |= !is_same;
+      return is_same.value_or(false);
+    });
+    if (has_unknown_record && !should_skip_unknown_records_) {
       co_return make_error(
           ErrorCode::kUnavailable,
           "a former member may have the only copy of a sector, but its position is not known to be in the "
@@ -117,17 +139,22 @@ class Salvage {
           replica_.get_log_id(), lost.range.offset, source_.name(), source_position.epoch,
           source_position.sequence);
     }
+    if (selected.extents.empty()) {
+      co_return {};
+    }
     CO_RETURN_IF_ERROR(
         co_await context_.engine.repair(replica_.get_log_id(), std::move(selected), lost.sequence));
     ++context_.statistics.repaired_range_count;
-    log_warning("repaired a lost range from a former member: log_id={} offset={} length={} source={}",
-                replica_.get_log_id(), lost.range.offset, lost.range.length, source_.name());
+    log_warning(
+        "repaired a lost range from a former or forked member: log_id={} offset={} length={} source={}",
+        replica_.get_log_id(), lost.range.offset, lost.range.length, source_.name());
     co_return {};
   }
 
   ShardContext& context_;
   const Replica& replica_;
   const wire::StorageServer source_;
+  const bool should_skip_unknown_records_;
   std::optional<wire::BeginExportResponse> snapshot_;
   std::vector<engine::Record> tail_;
 };
@@ -142,21 +169,26 @@ bool has_lost_tail_extent(const engine::LogState& log) {
 
 Task<Result<wire::SalvageResponse>> SalvageService::handle_salvage(const wire::SalvageRequest& request) {
   CO_RETURN_IF_ERROR(wire::validate_server(request.source()));
-  CO_RETURN_IF_ERROR(wire::validate_range({request.offset(), kSectorSize}));
+  const bool has_range = request.length() > 0;
+  CO_RETURN_IF_ERROR(wire::validate_range({request.offset(), has_range ? request.length() : kSectorSize}));
   const uint64_t log_id = request.log_id();
   const Replica* const replica = replicas_.find_entry(log_id);
-  if (replicas_.check_member(log_id) != wire::LOG_STATUS_OK || replica->is_partly_copied() ||
-      has_lost_tail_extent(replica->get_log())) {
+  // The source of a forced recovery may be quarantined, partly copied or a learner.
+  if (has_range ? replicas_.check_replica(log_id) != wire::LOG_STATUS_OK
+                : replicas_.check_member(log_id) != wire::LOG_STATUS_OK || replica->is_partly_copied() ||
+                      has_lost_tail_extent(replica->get_log())) {
     co_return make_error(ErrorCode::kUnavailable,
                          "the replica cannot tell yet which sectors it has lost: log_id={}", log_id);
   }
-  Salvage salvage(context_, *replica, request.source());
+  Salvage salvage(context_, *replica, request);
   Result<> result;
   uint64_t offset = request.offset();
+  const uint64_t end_offset = has_range ? offset + request.length() : kMaxDiskSize;
   const TimePoint deadline = get_time() + kMaxRequestDuration;
   do {
-    CO_ASSIGN_OR_RETURN(const engine::LogPage page,
-                        co_await context_.engine.read_page(log_id, {make_range(offset, kMaxDiskSize)}));
+    const engine::PageQuery query{.range = make_range(offset, end_offset),
+                                  .max_data_size = has_range ? wire::kMaxRecordPayloadSize : 0};
+    CO_ASSIGN_OR_RETURN(const engine::LogPage page, co_await context_.engine.read_page(log_id, query));
     const auto lost = std::ranges::find(page.data.extents, ExtentKind::kLost, &engine::VersionedExtent::kind);
     offset = lost == page.data.extents.end() ? page.next_offset : lost->range.end();
     if (lost != page.data.extents.end()) {
@@ -164,7 +196,7 @@ Task<Result<wire::SalvageResponse>> SalvageService::handle_salvage(const wire::S
       // The other members then copy it from this one.
       scrubber_.schedule_repair(log_id, lost->range);
     }
-  } while (result && offset < kMaxDiskSize && get_time() < deadline);
+  } while (result && offset < end_offset && get_time() < deadline);
   co_await salvage.end_export();
   CO_RETURN_IF_ERROR(result);
   wire::SalvageResponse response;

@@ -4,7 +4,7 @@
 
 namespace handoff::storage {
 
-// Replaces a member's lost extents with the copies of a former member, before that replica is removed.
+// Replaces a member's lost extents with the copies of another replica, before that is removed or emptied.
 class SalvageService {
  public:
   SalvageService(ShardContext& context, ReplicaTable& replicas, Scrubber& scrubber)

@@ -116,12 +116,14 @@ class StorageFuzzer {
         wire::decode_position(input_.consume_rare_flag() ? state_.committed() : state_.last());
     const uint64_t epoch = std::max<uint64_t>(state_.promised_epoch(), 1) + input_.consume_index(2);
     const uint64_t commit_sequence = input_.ConsumeBool() ? previous.sequence : 0;
+    // No start has this ID, so an unconfirmed replica refuses the append.
+    const std::string_view voucher = input_.consume_rare_flag() ? "vouched_start_id: 2" : "";
     send_request(wire::kAppend,
-                 "{0} membership_number: {1} epoch: {2} previous {{ epoch: {3} sequence: {4} }} "
+                 "{0} {8} membership_number: {1} epoch: {2} previous {{ epoch: {3} sequence: {4} }} "
                  "commit_sequence: {5} records {{ position {{ epoch: {2} sequence: {6} }} "
                  "extents {{ offsets: [{7}, 65536] lengths: [4096, 8192] kinds: [1, 2] }} }}",
                  kHolder, state_.membership().number(), epoch, previous.epoch, previous.sequence,
-                 commit_sequence, previous.sequence + 1, input_.consume_index(32) * kSectorSize);
+                 commit_sequence, previous.sequence + 1, input_.consume_index(32) * kSectorSize, voucher);
   }
 
   void send_host_request() {
@@ -180,7 +182,7 @@ class StorageFuzzer {
         send_request(wire::kSetLabel, "label: 'label'");
         break;
       case 8:
-        send_request(wire::kSalvage, "source {{ {} }}",
+        send_request(wire::kSalvage, "length: {} source {{ {} }}", input_.consume_index(2) * kMiB,
                      storage_.get_server(1 - server_index_).ShortDebugString());
         break;
       default:

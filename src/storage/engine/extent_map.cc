@@ -5,7 +5,7 @@ namespace handoff::engine {
 StoredExtent StoredExtent::clip_to(uint64_t begin, uint64_t end) const {
   begin = std::max(begin, range.offset);
   end = std::min(end, range.end());
-  StoredExtent part{{{begin, end - begin}, kind, sequence}};
+  StoredExtent part{{{begin, end - begin}, kind, sequence, epoch}};
   if (kind == ExtentKind::kData) {
     part.address = address + (begin - range.offset);
     const auto first = checksums.begin() + (part.address / kBlockSize - address / kBlockSize);

@@ -61,7 +61,7 @@ Result<> append_result(ExtentData& data, VersionedExtent extent, Result<Buffer> 
   }
   VersionedExtent* last = data.extents.empty() ? nullptr : &data.extents.back();
   if (last != nullptr && last->range.end() == extent.range.offset && last->kind == extent.kind &&
-      last->sequence == extent.sequence) {
+      last->sequence == extent.sequence && last->epoch == extent.epoch) {
     last->range.length += extent.range.length;
   } else {
     data.extents.push_back(extent);

@@ -109,11 +109,13 @@ LogWriter::Batch LogWriter::collect_batch() {
   const uint64_t oldest_ticket = queue_.empty() ? 0 : queue_.get_oldest().ticket;
   while (!queue_.empty() && batch.get_size() < kMaxBatchTargetSize &&
          batch.writes.size() < kMaxBatchOperationCount) {
-    const bool is_oldest_first = batch.writes.empty() && overtaking_batch_count_ >= kMaxOvertakingBatchCount;
+    // Operations without payload would otherwise take one turn each, and can arrive faster than that.
+    const bool is_oldest_first =
+        batch.payload_size == 0 && overtaking_batch_count_ >= kMaxOvertakingBatchCount;
     const QueuedWrite& next = is_oldest_first ? queue_.get_oldest() : queue_.get_most_urgent();
     // Bulk data joins only if it fits, so a commit of a few blocks does not wait for a full-sized record.
     const uint64_t bulk_size = is_bulk(next) ? next.get_size() : 0;
-    if (!batch.writes.empty() && batch.get_size() + bulk_size > target_size) {
+    if (!batch.writes.empty() && !is_oldest_first && batch.get_size() + bulk_size > target_size) {
       break;
     }
     if (align_up(batch.prefix_size + next.get_size(), kBlockSize) + batch.payload_size > max_size) {

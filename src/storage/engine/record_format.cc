@@ -28,7 +28,7 @@ std::vector<VersionedExtent> get_versioned_extents(const RecordHeader& header) {
   std::vector<VersionedExtent> extents;
   extents.reserve(header.extents.size());
   for (const Extent& extent : header.extents) {
-    extents.push_back({extent.range, extent.kind, header.position.sequence});
+    extents.push_back({extent.range, extent.kind, header.position.sequence, header.position.epoch});
   }
   return extents;
 }
@@ -64,6 +64,7 @@ void encode_extent_value(const StoredExtent& extent, format::ExtentValue& value)
   value.set_sector_count(extent.range.length / kSectorSize);
   value.set_kind(static_cast<uint32_t>(extent.kind));
   value.set_sequence(extent.sequence);
+  value.set_epoch(extent.epoch);
   value.set_address(extent.address);
   value.mutable_checksums()->Assign(extent.checksums.begin(), extent.checksums.end());
 }
@@ -71,7 +72,7 @@ void encode_extent_value(const StoredExtent& extent, format::ExtentValue& value)
 Result<StoredExtent> decode_extent_value(const format::ExtentValue& value, uint64_t end_offset) {
   const uint64_t length = value.sector_count() * kSectorSize;
   StoredExtent extent{
-      {{end_offset - length, length}, static_cast<ExtentKind>(value.kind()), value.sequence()},
+      {{end_offset - length, length}, static_cast<ExtentKind>(value.kind()), value.sequence(), value.epoch()},
       value.address(),
       {value.checksums().begin(), value.checksums().end()}};
   if (end_offset > kMaxDiskSize || value.sector_count() > end_offset / kSectorSize ||

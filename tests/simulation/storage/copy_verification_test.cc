@@ -1,5 +1,8 @@
 #include "tests/simulation/storage/copy_verification_test.h"
 
+#include "protocol/repair_methods.h"
+#include "storage/peer_methods.h"
+
 namespace handoff::storage {
 namespace {
 
@@ -105,9 +108,64 @@ TEST_F(CopyVerificationTest, ConflictWithoutMajorityIsReportedAndKept) {
     first_host.replicate_record({index}, {.seed = index + 1, .commit_sequence = 1});
   }
   simulation.run_for(Scrubber::kFirstPassDelay + 5s);
-  EXPECT_EQ(storage.get_status(log.log_id() % 3).damaged_log_ids_size(), 1);
   for (const size_t index : {0, 1, 2}) {
-    EXPECT_TRUE(first_host.check_data(index, {.seed = index + 1}));
+    EXPECT_EQ(storage.get_status(index).damaged_log_ids_size(), 1);
+    EXPECT_ERROR(first_host.try_call(index, wire::kRead, TestHost::make_read({3, 1})),
+                 ErrorCode::kCorruption);
+    wire::ReadPageRequest request;
+    request.set_length(kBlockSize);
+    request.set_content(wire::PAGE_CONTENT_DATA);
+    ASSERT_OK_AND_ASSIGN(const auto page, first_host.try_call(index, wire::kReadPage, request));
+    EXPECT_TRUE(concatenate_buffers(page.payload).as_string_view() ==
+                TestWrite{.seed = index + 1}.get_data().as_string_view());
+  }
+
+  const TestWrite overwrite{.previous = {3, 1}, .seed = 9, .commit_sequence = 2};
+  first_host.replicate_record({0, 1, 2}, overwrite);
+  simulation.run_for(2 * Scrubber::kDamageRetryInterval);
+  for (const size_t index : {0, 1, 2}) {
+    EXPECT_TRUE(first_host.check_data(index, overwrite));
+    EXPECT_EQ(storage.get_status(index).damaged_log_ids_size(), 0);
+    EXPECT_EQ(storage.get_status(index).unverified_replica_count(), 0U);
+  }
+}
+
+// Servers 0 and 1 differ in one block, and have been compared while server 2 was down.
+class TiedConflictTest : public CopyVerificationTest {
+ protected:
+  TiedConflictTest() {
+    first_host.replicate_record({0, 2}, write);
+    first_host.replicate_record({1}, {.seed = 2, .commit_sequence = 1});
+    simulation.run_for(5s);
+    storage.get_node(2).kill();
+    wire::CompareReplicasRequest request;
+    request.set_length(kMiB);
+    first_host.call(0, wire::kCompareReplicas, request);
+  }
+
+  const TestWrite write{.commit_sequence = 1};
+};
+
+TEST_F(TiedConflictTest, ReadsWaitUntilTheThirdMemberDecides) {
+  for (const size_t index : {0, 1}) {
+    EXPECT_EQ(first_host.call(index, wire::kRead, TestHost::make_read({3, 1})).status(),
+              wire::LOG_STATUS_BEHIND);
+  }
+  restart_server(2);
+  simulation.run_for(2 * Scrubber::kDamageRetryInterval);
+  for (const size_t index : {0, 1, 2}) {
+    EXPECT_TRUE(first_host.check_data(index, write));
+    EXPECT_EQ(storage.get_status(index).damaged_log_ids_size(), 0);
+    EXPECT_EQ(storage.get_status(index).unverified_replica_count(), 0U);
+  }
+}
+
+TEST_F(TiedConflictTest, CopyOfOneSideMakesNoMajority) {
+  ASSERT_OK(admin.run(replace_server(2, 3)));
+  simulation.run_for(2 * Scrubber::kFirstPassDelay);
+  for (const size_t index : {0, 1, 3}) {
+    EXPECT_ERROR(first_host.try_call(index, wire::kRead, TestHost::make_read({3, 1})),
+                 ErrorCode::kCorruption);
   }
 }
 

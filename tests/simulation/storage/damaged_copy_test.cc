@@ -1,8 +1,8 @@
 // Copies from a source that is corrupt or forked, and the record of the damage that remains.
 
 #include "io/file_util.h"
+#include "repair/forced_recovery.h"
 #include "tests/simulation/storage/copy_verification_test.h"
-#include "tests/support/known_bug.h"
 
 namespace handoff::storage {
 namespace {
@@ -143,42 +143,86 @@ TEST_F(CorruptTailTest, LearnerReadsARecordThatOnlyTheSourceHasNotApplied) {
 // The number of epochs that server 2 misses.
 class MissedEpochsTest : public DamagedCopyTest, public testing::WithParamInterface<uint64_t> {
  protected:
-  // Afterwards, server 2 has been the only one with an intact copy of get_write(1), and has caught up.
-  void return_with_only_intact_copy() {
-    write_committed_records({0, 1, 2}, 2);
-    write_epochs({0, 1}, 6, GetParam());
+  // Servers 0 and 1 continue from `last`, and then lose the first block of each of `writes`.
+  void corrupt_after_epochs(const std::vector<TestWrite>& writes) {
+    write_epochs({0, 1}, 9, GetParam());
     simulation.run_for(5s);
-    corrupt_block(0, get_write(1));
-    corrupt_block(1, get_write(1));
+    for (const TestWrite& write : writes) {
+      corrupt_block(0, write);
+      corrupt_block(1, write);
+    }
+  }
+
+  void synchronize_members() {
     ASSERT_OK(admin.run(repair::synchronize_log(pool, log)));
     simulation.run_for(2 * Scrubber::kFirstPassDelay);
+  }
+
+  void expect_data_on_members(const TestWrite& write, const std::vector<size_t>& server_indexes = {0, 1, 2}) {
+    for (const size_t index : server_indexes) {
+      EXPECT_TRUE(first_host.check_data(index, write, last)) << "server_index=" << index;
+    }
   }
 };
 
 INSTANTIATE_TEST_SUITE_P(Counts, MissedEpochsTest, testing::Values(50, 4000, 4200));
 
 TEST_P(MissedEpochsTest, ReturningMemberRepairsItsPeers) {
-  return_with_only_intact_copy();
-  const auto expect_repair = [&] {
-    EXPECT_TRUE(first_host.check_data(0, get_write(1), last)) << "the block is not repaired";
-  };
-  if (GetParam() < 4096) {
-    expect_repair();
-    return;
+  write_committed_records({0, 1, 2}, 2);
+  corrupt_after_epochs({get_write(1)});
+  synchronize_members();
+  expect_data_on_members(get_write(1));
+}
+
+TEST_P(MissedEpochsTest, RecordInTheTailRepairsThePeers) {
+  const TestWrite write{.seed = 7, .range = {kMiB + kSectorSize, 3 * kSectorSize}};
+  first_host.replicate_record({0, 1, 2}, write);
+  last = write.get_position();
+  corrupt_after_epochs({write});
+  synchronize_members();
+  expect_data_on_members(write);
+}
+
+TEST_P(MissedEpochsTest, ReturningMemberRepairsALostExtentThatItsSourceHasCopied) {
+  write_committed_records({0, 1, 2}, 2);
+  storage.get_node(2).kill();
+  corrupt_after_epochs({get_write(1)});
+  ASSERT_OK(admin.run(replace_server(0, 3)));
+  ASSERT_OK(admin.run(replace_server(1, 4)));
+  for (const size_t index : {2, 3, 4}) {
+    restart_server(index);
   }
-  EXPECT_KNOWN_BUG("emptied_member_only_saves_intact_copy", "the block is not repaired", expect_repair());
+  synchronize_members();
+  expect_data_on_members(get_write(1), {2, 3, 4});
+}
+
+TEST_P(MissedEpochsTest, ForkRepairsOnlyTheVersionsThatPrecedeIt) {
+  write_committed_records({0, 1, 2}, 2);
+  const TestWrite lost{last, 3, 50, {5 * kMiB, kBlockSize}, last.sequence + 1};
+  const TestWrite flushed{last, 6, 70, lost.range, lost.commit_sequence};
+  first_host.replicate_record({2}, lost);
+  first_host.replicate_record({0, 1}, flushed);
+  last = flushed.get_position();
+  corrupt_after_epochs({get_write(1), flushed});
+  synchronize_members();
+  expect_data_on_members(get_write(1));
+  for (const size_t index : {0, 1, 2}) {
+    EXPECT_ERROR(first_host.try_call(index, wire::kRead, TestHost::make_read(last, flushed.range)),
+                 ErrorCode::kCorruption);
+  }
+
   sim::Node& node = storage.get_node(2);
   node.cut_power();
   restart_server(2);
   const auto read_saved_file = [&](std::string_view extension) {
     return node.run(read_file(node.get_runtime().get_file_system(),
-                              fmt::format("/storage/{:016x}/shard-1/intact-copies-{}-3-2.{}",
+                              fmt::format("/storage/{:016x}/shard-1/intact-copies-{}-3-3.{}",
                                           storage.get_server(2).server_id(), log.log_id(), extension)));
   };
   ASSERT_OK_AND_ASSIGN(const Buffer index, read_saved_file("index"));
-  EXPECT_EQ(index.as_string_view(), "0 4096 data\n");
+  EXPECT_EQ(index.as_string_view(), "5242880 4096 data\n");
   ASSERT_OK_AND_ASSIGN(const Buffer data, read_saved_file("data"));
-  EXPECT_TRUE(data.as_string_view() == get_write(1).get_data().as_string_view().substr(0, kBlockSize));
+  EXPECT_TRUE(data.as_string_view() == lost.get_data().as_string_view());
 }
 
 TEST_P(MissedEpochsTest, ForkIsCopiedAnew) {
@@ -203,32 +247,85 @@ TEST_P(MissedEpochsTest, ForkIsCopiedAnew) {
   }
 }
 
-// The replica has applied no lost record, but its interrupted catch-up has written their extents.
-TEST_F(DamagedCopyTest, PartialCopyOfALostBranchIsDiscarded) {
-  write_committed_records({0, 1, 2}, 2);
-  const wire::Position fork_position = last;
-  const TestWrite lost = write_records({0}, 40, fork_position);
-  EXPECT_TRUE(first_host.check_data(0, lost));
-  wire::CatchUpRequest request;
-  *request.mutable_source() = storage.get_server(0);
-  second_host.node.spawn(
-      [&](Runtime&) -> Task<> { std::ignore = co_await second_host.start_call(2, wire::kCatchUp, request); });
-  ASSERT_TRUE(simulation.run_until(
-      [&] { return storage.get_node(2).get_disk().get_statistics().written_bytes > 24 * kMiB; }, 10s));
-  storage.get_node(0).kill();
-  simulation.run_for(30s);
-  ASSERT_EQ(wire::decode_position(get_state(2).last()), fork_position);
+// Server 2 has applied no lost record, but its interrupted catch-up has written their extents.
+class LostBranchCopyTest : public DamagedCopyTest {
+ protected:
+  void SetUp() override {
+    write_committed_records({0, 1, 2}, 2);
+    const TestWrite lost = write_records({0}, 40, last);
+    EXPECT_TRUE(first_host.check_data(0, lost));
+    wire::CatchUpRequest request;
+    *request.mutable_source() = storage.get_server(0);
+    second_host.node.spawn([this, request](Runtime&) -> Task<> {
+      std::ignore = co_await second_host.start_call(2, wire::kCatchUp, request);
+    });
+    ASSERT_TRUE(simulation.run_until(
+        [&] { return storage.get_node(2).get_disk().get_statistics().written_bytes > 24 * kMiB; }, 10s));
+    storage.get_node(0).kill();
+    simulation.run_for(30s);
+    ASSERT_EQ(wire::decode_position(get_state(2).last()), last);
+  }
 
-  const TestWrite flushed{fork_position, 6, 70, get_write(5).range, fork_position.sequence + 1};
+  void expect_only_new_branch(const TestWrite& flushed) {
+    simulation.run_for(2 * Scrubber::kFirstPassDelay);
+    for (const size_t index : {1, 2}) {
+      EXPECT_TRUE(first_host.check_data(index, flushed, last));
+      EXPECT_TRUE(first_host.check_data(index, {.seed = 0, .range = get_write(6).range}, last));
+    }
+  }
+};
+
+TEST_F(LostBranchCopyTest, PartialCopyIsDiscardedByACatchUp) {
+  const TestWrite flushed{last, 6, 70, get_write(5).range, last.sequence + 1};
   first_host.replicate_record({1}, flushed);
   last = flushed.get_position();
   write_epochs({1}, 9, 10);
   ASSERT_OK(catch_up_from(2, 1));
-  simulation.run_for(2 * Scrubber::kFirstPassDelay);
-  for (const size_t index : {1, 2}) {
-    EXPECT_TRUE(first_host.check_data(index, flushed, last));
-    EXPECT_TRUE(first_host.check_data(index, {.seed = 0, .range = get_write(6).range}, last));
+  expect_only_new_branch(flushed);
+}
+
+TEST_F(LostBranchCopyTest, ReplicaAtTheForkAcceptsTheNewBranchOnlyAfterACatchUp) {
+  TestWrite flushed{last, 6, 70, get_write(5).range, last.sequence};
+  first_host.replicate_record({1}, flushed);
+  EXPECT_EQ(first_host.append_record(2, flushed), wire::LOG_STATUS_BEHIND);
+  ASSERT_OK(catch_up_from(2, 1));
+  flushed.commit_sequence = last.sequence + 1;
+  first_host.replicate_record({1, 2}, flushed);
+  last = flushed.get_position();
+  expect_only_new_branch(flushed);
+}
+
+TEST_F(LostBranchCopyTest, ForcedRecoveryKeepsTheIntactCopyOfAReplicaThatItEmpties) {
+  corrupt_block(1, get_write(1));
+  const repair::ForcedRecovery recovery{
+      .members = {storage.get_server(1), storage.get_server(2), storage.get_server(3)}, .promised_epoch = 3};
+  ASSERT_OK(
+      admin.run(repair::force_recovery(pool, log, recovery, [&](wire::Membership next) -> Task<Result<>> {
+        *first_host.log.mutable_membership() = std::move(next);
+        co_return {};
+      })));
+  const TestWrite flushed{last, 6, 70, get_write(5).range, last.sequence + 1};
+  first_host.replicate_record({1, 2, 3}, flushed);
+  last = flushed.get_position();
+  expect_only_new_branch(flushed);
+  for (const size_t index : {1, 2, 3}) {
+    EXPECT_TRUE(first_host.check_data(index, get_write(1), last)) << "server_index=" << index;
   }
+}
+
+TEST_F(LostBranchCopyTest, CopyOfThePartialCopyRefusesTheNewBranchToo) {
+  wire::CreateLogRequest creation;
+  *creation.mutable_membership() = log.membership();
+  second_host.call(3, wire::kCreateLog, creation);
+  ASSERT_OK(catch_up_from(3, 2));
+  wire::SetMembershipRequest promotion;
+  *promotion.mutable_membership() = log.membership();
+  promotion.mutable_membership()->set_number(log.membership().number() + 2);
+  *promotion.mutable_membership()->mutable_members(0) = storage.get_server(3);
+  second_host.call(3, wire::kSetMembership, promotion);
+  *first_host.log.mutable_membership() = promotion.membership();
+  EXPECT_EQ(first_host.append_record(3, {last, 6, 70, get_write(5).range, last.sequence + 1}),
+            wire::LOG_STATUS_BEHIND);
 }
 
 }  // namespace

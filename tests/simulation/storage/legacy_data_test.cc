@@ -218,6 +218,16 @@ TEST_F(LegacyDataTest, CompleteReplicaAnswersBesideAnIncompleteAndALaggingOne) {
   expect_no_wrong_data(1);
 }
 
+TEST_F(LegacyDataTest, VersionThatALaggingMemberHasYetToOverwriteIsNoConflict) {
+  write_committed_records({0, 1, 2}, 2);
+  append_committed_record({0, 1, 2}, {.seed = 50, .range = kForkedRange});
+  append_committed_record({0, 1}, kFlushedWrite);
+  simulation.run_for(5s);
+  restart_with_damage(1, {.max_end_offset = 2 * kMiB});
+  upgrade_servers({0, 1, 2});
+  EXPECT_TRUE(first_host.check_data(0, kFlushedWrite, last));
+}
+
 TEST_F(LegacyDataTest, LaggingMemberRevealsAConflict) {
   write_fork(2, 2);
   upgrade_servers({0, 1, 2});

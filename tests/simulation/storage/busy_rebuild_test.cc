@@ -1,0 +1,111 @@
+// Replacements of a member while the log is being written.
+
+#include "repair/replica_calls.h"
+#include "tests/simulation/storage/copy_verification_test.h"
+
+namespace handoff::storage {
+namespace {
+
+using BusyRebuildTest = CopyVerificationTest;
+
+// Each record that the new member applies fails the transfer that runs beside it.
+TEST_F(BusyRebuildTest, AppendsThatOvertakeTheLastCatchUpDoNotRollTheReplacementBack) {
+  constexpr uint64_t kBacklogCount = 40;
+  write_committed_records({0, 1, 2}, 2);
+  storage.get_node(2).kill();
+  const auto make_committed_write = [](uint64_t sequence) {
+    TestWrite write = get_write(sequence);
+    write.commit_sequence = sequence;
+    return write;
+  };
+  const auto write_backlog = [&](wire::Membership joint) -> Task<> {
+    for (uint64_t sequence = 3; sequence <= kBacklogCount; ++sequence) {
+      for (const size_t index : {0, 1}) {
+        EXPECT_OK(co_await first_host.start_append(index, make_committed_write(sequence)));
+      }
+    }
+    *first_host.log.mutable_membership() = std::move(joint);
+  };
+  const auto resend_backlog = [&]() -> Task<> {
+    for (uint64_t sequence = 3; sequence <= kBacklogCount; co_await sleep_for(20ms)) {
+      const auto reply = co_await first_host.start_append(3, make_committed_write(sequence));
+      sequence += reply && reply->message.status() == wire::LOG_STATUS_OK ? 1 : 0;
+    }
+  };
+  bool is_backlog_written = false;
+  const auto store_membership = [&](wire::Membership next) -> Task<Result<>> {
+    if (!next.next_members().empty()) {
+      first_host.node.spawn([&, next](Runtime&) -> Task<> {
+        co_await write_backlog(next);
+        is_backlog_written = true;
+        co_await resend_backlog();
+      });
+      while (!is_backlog_written) {
+        co_await sleep_for(1ms);
+      }
+    } else {
+      *first_host.log.mutable_membership() = std::move(next);
+    }
+    co_return {};
+  };
+  EXPECT_OK(admin.run(repair::replace_member(pool, log, storage.get_server(2).server_id(),
+                                             storage.get_server(3), store_membership)));
+  last = {3, kBacklogCount};
+  expect_all_data(3);
+  first_host.node.kill();
+}
+
+TEST_F(BusyRebuildTest, CopyToAServerThatIsSlowerThanTheWriterStopsRepeatingItsPasses) {
+  constexpr uint64_t kWrittenSize = 8 * kMiB;
+  write_committed_records({0, 1, 2});
+  storage.get_node(2).kill();
+  storage.get_node(3).get_disk().get_options().bytes_per_second = 4 * kMiB;
+  second_host.holder = first_host.holder;
+  second_host.node.spawn([&](Runtime&) -> Task<> {
+    for (;; co_await sleep_for(100ms)) {
+      const TestWrite write{last, 3, 1, {last.sequence * kMiB % kWrittenSize, kMiB}, last.sequence + 1};
+      for (const size_t index : {0, 1}) {
+        EXPECT_OK(co_await second_host.start_append(index, write));
+      }
+      last = write.get_position();
+    }
+  });
+  EXPECT_OK(admin.run(replace_server(2, 3)));
+  second_host.node.kill();
+  // Two transfers of four passes as a learner, and the last catch-up.
+  EXPECT_LT(storage.get_node(3).get_disk().get_statistics().written_bytes, 12 * kWrittenSize);
+}
+
+// Urgent transfers take no credit, and keep the slow server from granting any for longer than an export
+// lasts.
+TEST_F(BusyRebuildTest, LearnerKeepsItsCopyBesideUrgentTransfers) {
+  write_committed_records({0, 1, 2}, 6);
+  std::vector<wire::LogLayout> urgent_logs;
+  while (urgent_logs.size() < 3) {
+    first_host.log = storage.create_log({0, 1, 3});
+    if (first_host.log.log_id() % 2 == log.log_id() % 2) {
+      EXPECT_TRUE(first_host.check_data(0, write_records({0, 1}, 50)));
+      urgent_logs.push_back(first_host.log);
+    }
+  }
+  storage.get_node(2).kill();
+  storage.get_node(3).get_disk().get_options().bytes_per_second = 2 * kMiB;
+  wire::CatchUpRequest request;
+  *request.mutable_source() = storage.get_server(0);
+  request.set_urgency(wire::CatchUpUrgency_MAX);
+  for (const wire::LogLayout& urgent_log : urgent_logs) {
+    second_host.log = urgent_log;
+    second_host.node.spawn([&](Runtime&) -> Task<> {
+      std::ignore = co_await second_host.start_call(3, wire::kCatchUp, request);
+    });
+    simulation.run_for(100ms);
+  }
+  // Only one source, because a replacement discards the copy once each of its sources has failed.
+  const repair::ReplicaCaller caller(pool, log);
+  ASSERT_OK(admin.run(caller.create_replica(storage.get_server(3), log.membership())));
+  const repair::ReplicaReplies sources{{storage.get_server(0), storage.probe_replica(0, log.log_id())}};
+  EXPECT_OK(admin.run(caller.catch_up_replica(storage.get_server(3), sources)));
+}
+
+}  // namespace
+}  // namespace handoff::storage
