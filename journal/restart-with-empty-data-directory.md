@@ -10,7 +10,7 @@ finds the old guests.
 file has 16 entries, because the controller may have missed a process. A directory of an earlier version has no such file, and is trusted as
 before. `specs/lease_guest.pml` has the guard `predecessor_check`.
 
-**Cost.** Such VMs restart up to 60 s after the stop. The old QEMU process stays stopped on its machine until an operator kills it.
+**Cost.** Such VMs restart up to 60 s after the stop. The new process [kills the old QEMU](emptied-socket-directory-runs-two-copies.md) if it has the same socket path.
 
 **Test.** In `run_lease_test.cc`: `EmptyDataDirectoryDoesNotEndTheRestartLease` and `StopAndStartDoNotBypassTheRestartLease`. The simulated
 hypervisor now fails these tests and the controller's random fault test if two guests of a VM are within their run deadlines.

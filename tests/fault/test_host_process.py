@@ -8,6 +8,7 @@ import re
 import shutil
 import signal
 import socket
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -48,6 +49,12 @@ def read_host_arguments(cluster):
 def find_socket_directory(cluster):
     options = dict(argument.partition("=")[::2] for argument in read_host_arguments(cluster))
     return Path(options["--socket-dir"])
+
+
+def run_second_host(data_directory, socket_directory):
+    return run_program("timeout", 30, get_program_path("handoff-host"), "--name", "second", "--listen",
+                       "127.0.0.1:0", "--data-dir", data_directory, "--cache-size", "16MiB",
+                       "--socket-dir", socket_directory, exit_code=None)
 
 
 @pytest.fixture
@@ -92,7 +99,39 @@ def test_a_guest_without_any_record_is_not_restarted_during_its_run_lease(make_c
         return vm["restart_count"] > 0 or re.search(r"run lease that ends in \d\ds", vm["reason"])
 
     wait_until(is_decided, "the VM is restarted or waits for the lease of the restart")
-    assert list_qemu_processes(cluster) == [process]
+    assert cluster.run_json("vm", "show", "idle")["restart_count"] == 0
+    assert list_qemu_processes(cluster) in ([], [process])
+    wait_until(lambda: not list_qemu_processes(cluster), "the guest without a record is killed", 20)
+
+
+def test_a_guest_that_cannot_be_adopted_for_lack_of_descriptors_is_killed(make_cluster):
+    cluster = start_cluster(make_cluster, shard_count=1)
+    process = start_guest(cluster)
+    arguments = read_host_arguments(cluster)
+    clean_stop = Path(cluster.get_nodes()["host-0"]["data_dir"]) / "clean-stop"
+    cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+    # The lowest limit with which the host starts leaves no descriptor for the adoption.
+    for limit in itertools.count(8):
+        with subprocess.Popen(["prlimit", f"--nofile={limit}", *arguments], stderr=subprocess.PIPE,
+                              text=True) as host:
+            try:
+                if removal := next((line for line in host.stderr if "group removed" in line), None):
+                    break
+            finally:
+                host.kill()
+        assert clean_stop.exists() and list_qemu_processes(cluster) == [process]
+    assert "Too many open files" in removal
+    wait_until(lambda: process not in list_qemu_processes(cluster), "the guest is killed", 20)
+
+
+def test_a_second_host_is_refused_after_the_removal_of_the_socket_directory(make_cluster, tmp_path):
+    cluster = start_cluster(make_cluster)
+    process = start_guest(cluster)
+    socket_directory = find_socket_directory(cluster)
+    shutil.rmtree(socket_directory)
+    result = run_second_host(tmp_path / "second", socket_directory)
+    assert_guest_survives(cluster, process)
+    assert result.returncode == 1 and "needs its own" in result.stderr, result.stderr
 
 
 @pytest.mark.parametrize("is_restarting", [False, True])
@@ -102,9 +141,7 @@ def test_a_second_host_with_the_same_socket_directory_is_refused(make_cluster, t
     socket_directory = find_socket_directory(cluster)
     if is_restarting:
         cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
-    result = run_program("timeout", 30, get_program_path("handoff-host"), "--name", "second", "--listen",
-                         "127.0.0.1:0", "--data-dir", tmp_path / "second", "--cache-size", "16MiB",
-                         "--socket-dir", socket_directory, exit_code=None)
+    result = run_second_host(tmp_path / "second", socket_directory)
     assert_guest_survives(cluster, process)
     assert result.returncode == 1 and "needs its own" in result.stderr, result.stderr
 

@@ -56,12 +56,12 @@ Result<> Drivers::check_suspended_vms(const CleanStop& clean_stop, size_t shard_
 
 bool Drivers::has_running_vms() const { return qemu::has_running_instance(qemu_directory_); }
 
-void Drivers::remove_orphaned_vms(const CleanStop& clean_stop) const {
+Result<> Drivers::remove_orphaned_vms(const CleanStop& clean_stop) {
   std::vector<std::string> detached_states;
   for (const SuspendedGroup& group : clean_stop.groups()) {
     detached_states.push_back(group.detached_vm_state());
   }
-  qemu::remove_orphaned_instances(qemu_directory_, detached_states);
+  return qemu::remove_orphaned_instances(qemu_directory_, detached_states, detached_processes_);
 }
 
 attachment::Hypervisors Drivers::create_hypervisors(Runtime& runtime, size_t shard_index) {
@@ -70,7 +70,7 @@ attachment::Hypervisors Drivers::create_hypervisors(Runtime& runtime, size_t sha
       workload::create_driver(runtime, guest_process_.get_address(shard_index),
                               [this, shard_index] { return guest_process_.ensure_running(shard_index); });
   hypervisors[wire::VmSpec::kQemu] =
-      qemu::create_driver(runtime, qemu_options_, qemu_probe_, qemu_directory_);
+      qemu::create_driver(runtime, qemu_options_, qemu_probe_, detached_processes_, qemu_directory_);
   return hypervisors;
 }
 

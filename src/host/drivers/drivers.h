@@ -3,6 +3,7 @@
 #include "daemon/option_set.h"
 #include "host/clean_stop.pb.h"
 #include "host/drivers/guest_process.h"
+#include "hypervisor/qemu/detached_processes.h"
 #include "hypervisor/qemu/support_probe.h"
 
 namespace handoff::host {
@@ -30,8 +31,8 @@ class Drivers {
   Result<> check_suspended_vms(const CleanStop& clean_stop, size_t shard_count) const;
   // Whether a QEMU process of an earlier host process runs.
   bool has_running_vms() const;
-  // Kills the VMs of earlier host processes that `clean_stop` does not list.
-  void remove_orphaned_vms(const CleanStop& clean_stop) const;
+  // Kills the VMs of earlier host processes that `clean_stop` does not list, or that cannot be adopted.
+  Result<> remove_orphaned_vms(const CleanStop& clean_stop);
   // Call it after remove_orphaned_vms.
   void start_probes() { qemu_probe_.start(); }
   // Implements HostOptions::add_driver_status.
@@ -44,6 +45,7 @@ class Drivers {
   qemu::Options qemu_options_;
   std::string qemu_directory_;
   qemu::SupportProbe qemu_probe_;
+  qemu::DetachedProcesses detached_processes_;
 };
 
 }  // namespace handoff::host

@@ -3,12 +3,40 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <filesystem>
+#include <fstream>
+
 #include "common/log.h"
 #include "common/names.h"
 #include "io/file_util.h"
+#include "io/uring/process_list.h"
 #include "io/uring/system_call.h"
 
 namespace handoff::host {
+namespace {
+
+// The lock of a running host does not cover a directory that was created again after its removal.
+Result<bool> is_removed_directory_locked(const std::string& path) {
+  std::error_code error;
+  const std::string expected_target = std::filesystem::canonical(path, error).string() + " (deleted)";
+  ASSIGN_OR_RETURN(const std::vector<pid_t> pids, uring::list_signalable_pids());
+  for (const pid_t pid : pids) {
+    std::string name;
+    std::ifstream(fmt::format("/proc/{}/comm", pid)) >> name;
+    if (name != "handoff-host") {
+      continue;
+    }
+    for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", pid), error), end; entry != end;
+         entry.increment(error)) {
+      if (std::filesystem::read_symlink(entry->path(), error) == expected_target) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+}  // namespace
 
 Task<Result<uring::SharedDescriptor>> lock_socket_directory(FileSystem& file_system,
                                                             const HostOptions& options,
@@ -19,8 +47,9 @@ Task<Result<uring::SharedDescriptor>> lock_socket_directory(FileSystem& file_sys
   auto lock =
       std::make_shared<const uring::Descriptor>(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   CO_RETURN_IF_ERROR(uring::check_system_call(lock->get(), "open", path));
+  CO_ASSIGN_OR_RETURN(const bool is_in_use, is_removed_directory_locked(path));
   const int status = flock(lock->get(), LOCK_EX | LOCK_NB);
-  if (status < 0 && errno == EWOULDBLOCK) {
+  if (is_in_use || (status < 0 && errno == EWOULDBLOCK)) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "socket directory {} is in use by another process; each host needs its own", path);
   }

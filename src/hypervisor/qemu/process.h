@@ -29,10 +29,6 @@ class Process {
   Result<> detach();
 
   const InstanceDirectory& get_directory() const { return directory_; }
-  // Without a process, its pid is 0.
-  ProcessIdentity get_identity() const {
-    return subprocess_ ? subprocess_->get_identity() : ProcessIdentity();
-  }
   // Returns the exit status and the last output as text. Without a process, it returns at once.
   Task<std::string> wait_for_exit();
 

@@ -2,7 +2,6 @@
 
 #include <csignal>
 #include <filesystem>
-#include <fstream>
 #include <set>
 
 #include "common/log.h"
@@ -15,6 +14,7 @@
 #include "hypervisor/qemu/tap_device.h"
 #include "hypervisor/qemu/vm_spec.h"
 #include "io/uring/blocking_call.h"
+#include "io/uring/process_list.h"
 
 namespace handoff::qemu {
 namespace {
@@ -24,29 +24,18 @@ using hypervisor::VmConfig;
 
 Result<std::vector<std::string>> read_arguments(const InstanceDirectory& directory) {
   ASSIGN_OR_RETURN(const uring::ProcessHandle process, directory.find_process());
-  std::ifstream file(fmt::format("/proc/{}/cmdline", process.get_identity().pid));
-  std::vector<std::string> arguments;
-  for (std::string argument; std::getline(file, argument, '\0');) {
-    arguments.push_back(argument);
-  }
-  return arguments;
-}
-
-// For a guest that cannot be adopted, possibly because its directory is gone. It would otherwise execute for
-// the rest of its run lease, which the controller takes as ended.
-void kill_detached_process(const DetachedState& state) {
-  if (state.pid() == 0 || state.boot_id() != uring::read_boot_id()) {
-    return;
-  }
-  if (const auto process = uring::ProcessHandle::open(ProcessIdentity{state.pid(), state.start_time()})) {
-    std::ignore = process->send_signal(SIGKILL);
-  }
+  return uring::read_process_arguments(process.get_identity().pid);
 }
 
 class QemuDriver final : public hypervisor::Hypervisor {
  public:
-  QemuDriver(Runtime& runtime, Options options, const SupportProbe& probe, std::string directory)
-      : runtime_(runtime), options_(std::move(options)), probe_(probe), directory_(std::move(directory)) {}
+  QemuDriver(Runtime& runtime, Options options, const SupportProbe& probe,
+             DetachedProcesses& detached_processes, std::string directory)
+      : runtime_(runtime),
+        options_(std::move(options)),
+        probe_(probe),
+        detached_processes_(detached_processes),
+        directory_(std::move(directory)) {}
 
   Task<Result<std::unique_ptr<VirtualMachine>>> boot_vm(VmConfig config) override {
     wire::QemuSpec& spec = *config.spec.mutable_qemu();
@@ -70,7 +59,15 @@ class QemuDriver final : public hypervisor::Hypervisor {
   Task<Result<std::unique_ptr<VirtualMachine>>> adopt_vm(VmConfig config,
                                                          std::string detached_state) override {
     DetachedState state;
-    if (!state.ParseFromString(detached_state) || !state.instance_directory().starts_with(directory_ + "/")) {
+    const bool is_valid = state.ParseFromString(detached_state);
+    // A guest that is not adopted would execute for the rest of its run lease.
+    const auto kill_process = [handle = detached_processes_.take_process(state.instance_directory())] {
+      if (handle) {
+        std::ignore = handle->send_signal(SIGKILL);
+      }
+    };
+    if (!is_valid || !state.instance_directory().starts_with(directory_ + "/")) {
+      kill_process();
       co_return make_error(ErrorCode::kFailedPrecondition, "vm {} has no detached QEMU process in {}",
                            config.spec.name(), directory_);
     }
@@ -80,7 +77,7 @@ class QemuDriver final : public hypervisor::Hypervisor {
       adopted = process->supervise_now(options_.supervisor_socket_path, config.run_deadline);
     }
     if (!adopted) {
-      kill_detached_process(state);
+      kill_process();
       co_return adopt_if_powered_off(std::move(config), std::move(process), state, adopted.error());
     }
     const bool is_unrecorded = !config.spec.qemu().machine().has_boot();
@@ -169,14 +166,18 @@ class QemuDriver final : public hypervisor::Hypervisor {
   Runtime& runtime_;
   Options options_;
   const SupportProbe& probe_;
+  DetachedProcesses& detached_processes_;
   std::string directory_;
 };
 
 }  // namespace
 
 std::unique_ptr<hypervisor::Hypervisor> create_driver(Runtime& runtime, Options options,
-                                                      const SupportProbe& probe, std::string directory) {
-  return std::make_unique<QemuDriver>(runtime, std::move(options), probe, std::move(directory));
+                                                      const SupportProbe& probe,
+                                                      DetachedProcesses& detached_processes,
+                                                      std::string directory) {
+  return std::make_unique<QemuDriver>(runtime, std::move(options), probe, detached_processes,
+                                      std::move(directory));
 }
 
 bool is_detached_vm_reachable(const std::string& directory, const std::string& detached_state,
@@ -197,14 +198,16 @@ bool has_running_instance(const std::string& directory) {
   });
 }
 
-void remove_orphaned_instances(const std::string& directory,
-                               const std::vector<std::string>& detached_states) {
+Result<> remove_orphaned_instances(const std::string& directory,
+                                   const std::vector<std::string>& detached_states,
+                                   DetachedProcesses& detached_processes) {
   std::set<std::string> detached_paths;
   for (const std::string& serialized_state : detached_states) {
     if (DetachedState state; state.ParseFromString(serialized_state)) {
       detached_paths.insert(state.instance_directory());
     }
   }
+  RETURN_IF_ERROR(detached_processes.open_or_kill_processes(directory, detached_paths));
   std::error_code ignored;
   for (const auto& entry : std::filesystem::directory_iterator(directory, ignored)) {
     const InstanceDirectory instance{entry.path()};
@@ -213,6 +216,7 @@ void remove_orphaned_instances(const std::string& directory,
       instance.kill_process_and_remove_files();
     }
   }
+  return {};
 }
 
 }  // namespace handoff::qemu

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "hypervisor/hypervisor.h"
+#include "hypervisor/qemu/detached_processes.h"
 #include "hypervisor/qemu/support_probe.h"
 
 namespace handoff::qemu {
@@ -8,7 +9,9 @@ namespace handoff::qemu {
 // Each QEMU process gets a subdirectory of `directory`, which the shards of one host may share.
 // `runtime` must belong to a ShardGroup.
 std::unique_ptr<hypervisor::Hypervisor> create_driver(Runtime& runtime, Options options,
-                                                      const SupportProbe& probe, std::string directory);
+                                                      const SupportProbe& probe,
+                                                      DetachedProcesses& detached_processes,
+                                                      std::string directory);
 
 // False if the VM's process runs, but is not in `directory` or does not use the NBD socket socket_name.
 bool is_detached_vm_reachable(const std::string& directory, const std::string& detached_state,
@@ -16,8 +19,10 @@ bool is_detached_vm_reachable(const std::string& directory, const std::string& d
 
 bool has_running_instance(const std::string& directory);
 
-// Kills the processes that an earlier handoff-host left in `directory`, except those of detached_states.
-// Call it before any VM is created.
-void remove_orphaned_instances(const std::string& directory, const std::vector<std::string>& detached_states);
+// Kills the processes that an earlier handoff-host left in `directory`, except those of detached_states
+// that can be adopted, which it adds to detached_processes. Call it before any VM is created.
+Result<> remove_orphaned_instances(const std::string& directory,
+                                   const std::vector<std::string>& detached_states,
+                                   DetachedProcesses& detached_processes);
 
 }  // namespace handoff::qemu

@@ -242,9 +242,6 @@ Result<std::string> QemuVm::detach() {
   tasks_.cancel_all();
   DetachedState state;
   state.set_instance_directory(process_->get_directory().path);
-  state.set_pid(process_->get_identity().pid);
-  state.set_start_time(process_->get_identity().start_time);
-  state.set_boot_id(uring::read_boot_id());
   *state.mutable_guest() = save_guest_state();
   state.set_can_retry_reads(can_retry_reads_);
   if (const std::optional<uint64_t> offset = console_.get_log_offset()) {
