@@ -51,7 +51,9 @@ Result<Output> start_cluster(Invocation& invocation) {
       .use_tls = invocation.has_argument("--no-tls") ? std::optional(false) : std::nullopt};
   ASSIGN_OR_RETURN(const auto local_cluster, LocalCluster::configure(invocation.get_string("--dir"), spec));
   catch_interrupts();
-  RETURN_IF_ERROR(local_cluster.start_nodes(make_start_options(invocation)));
+  cluster::StartOptions options = make_start_options(invocation);
+  options.may_replace_ports = true;
+  RETURN_IF_ERROR(local_cluster.start_nodes(options));
   ASSIGN_OR_RETURN(Output output, get_local_status(local_cluster));
   const std::string path = local_cluster.get_config_path();
   return output.set_field("config", path)

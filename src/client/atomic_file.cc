@@ -48,7 +48,12 @@ Result<> AtomicFile::commit() {
   RETURN_IF_ERROR(check_system_call(fsync(descriptor_.get()), "sync", path_));
   // Unlike rename, link fails if the path has appeared in the meantime.
   const auto add_entry = may_overwrite_ ? rename : link;
-  RETURN_IF_ERROR(check_system_call(add_entry(temporary_path_.c_str(), path_.c_str()), "create", path_));
+  int status = add_entry(temporary_path_.c_str(), path_.c_str());
+  // A file system without hard links fails with one of these, after the kernel has found the path absent.
+  if (status != 0 && !may_overwrite_ && (errno == EPERM || errno == EOPNOTSUPP || errno == ENOSYS)) {
+    status = rename(temporary_path_.c_str(), path_.c_str());
+  }
+  RETURN_IF_ERROR(check_system_call(status, "create", path_));
   const std::string parent = get_parent_directory(path_);
   const uring::Descriptor directory(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   RETURN_IF_ERROR(check_system_call(directory.get(), "open", parent));

@@ -71,6 +71,7 @@ Result<NodeRecord> create_node(NodeRole role, size_t index, PortRegistry& ports)
   NodeRecord node;
   node.set_name(fmt::format("{}-{}", get_role_name(role), index));
   node.set_role(static_cast<uint32_t>(role));
+  node.set_is_new(true);
   ASSIGN_OR_RETURN(const uint16_t listen_port, ports.reserve_port());
   node.set_listen_port(listen_port);
   ASSIGN_OR_RETURN(const uint16_t metrics_port, ports.reserve_port());
@@ -133,6 +134,42 @@ Result<> configure_cluster(const std::string& directory, const ClusterSpec& spec
     RETURN_IF_ERROR(issue_missing_certificates(state));
   }
   return client::save_client_config(state.make_client_config(), state.get_config_path());
+}
+
+Result<bool> replace_occupied_ports(ClusterState& state) {
+  ASSIGN_OR_RETURN(PortRegistry ports, PortRegistry::lock(state.get_state_path()));
+  // The first start of any etcd member stores the peer addresses of all.
+  const bool has_etcd_data =
+      std::ranges::any_of(state.list_nodes(NodeRole::kEtcd), [&](const NodeRecord* node) {
+        return is_existing_path(state.describe_node(*node).data_directory + "/member/wal");
+      });
+  bool has_replaced_port = false;
+  const auto select_port = [&](uint32_t port) -> Result<uint16_t> {
+    if (port == 0 || check_address_is_free(format_loopback_address(port))) {
+      return port;
+    }
+    has_replaced_port = true;
+    return ports.reserve_port();
+  };
+  for (NodeRecord& node : *state.record.mutable_nodes()) {
+    ASSIGN_OR_RETURN(const auto process, find_process(node));
+    if (!node.is_new() || process) {
+      continue;
+    }
+    if (get_role(node) != NodeRole::kEtcd || !has_etcd_data) {
+      ASSIGN_OR_RETURN(const uint16_t listen_port, select_port(node.listen_port()));
+      node.set_listen_port(listen_port);
+    }
+    ASSIGN_OR_RETURN(const uint16_t metrics_port, select_port(node.metrics_port()));
+    node.set_metrics_port(metrics_port);
+    ASSIGN_OR_RETURN(const uint16_t api_port, select_port(node.api_port()));
+    node.set_api_port(api_port);
+  }
+  if (has_replaced_port) {
+    RETURN_IF_ERROR(state.save());
+    RETURN_IF_ERROR(client::save_client_config(state.make_client_config(), state.get_config_path()));
+  }
+  return has_replaced_port;
 }
 
 }  // namespace handoff::cluster

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/cluster_state.h"
 #include "cluster/local_cluster.h"
 
 namespace handoff::cluster {
@@ -7,5 +8,8 @@ namespace handoff::cluster {
 // Implements LocalCluster::configure. Repeating it completes an interrupted call.
 // Precondition: `directory` is absolute.
 Result<> configure_cluster(const std::string& directory, const ClusterSpec& spec);
+
+// Replaces each port of a new node that another process occupies. Returns whether there was one.
+Result<bool> replace_occupied_ports(ClusterState& state);
 
 }  // namespace handoff::cluster

@@ -74,7 +74,17 @@ Result<Node> LocalCluster::get_node(const std::string& name) const {
 Result<> LocalCluster::start_nodes(const StartOptions& options) const {
   ASSIGN_OR_RETURN(const auto lock, lock_directory(directory_));
   ASSIGN_OR_RETURN(ClusterState state, ClusterState::load(directory_));
-  return start_roles(state, NodeRole::kHost, options);
+  if (!options.may_replace_ports) {
+    return start_roles(state, NodeRole::kHost, options);
+  }
+  RETURN_IF_ERROR(replace_occupied_ports(state));
+  const Result<> result = start_roles(state, NodeRole::kHost, options);
+  // A port can also be taken while the earlier roles start.
+  if (!result && result.error().code != ErrorCode::kCancelled &&
+      replace_occupied_ports(state).value_or(false)) {
+    return start_roles(state, NodeRole::kHost, options);
+  }
+  return result;
 }
 
 Result<std::vector<std::string>> LocalCluster::stop_nodes(Duration timeout) const {

@@ -33,6 +33,9 @@ struct StartOptions {
   // By node name: variables that are added to its environment, for this start only.
   std::map<std::string, std::map<std::string, std::string>> environment;
   Duration timeout = 2min;
+  // For start_nodes: a node that has never run gets another port if one is occupied. The caller must not have
+  // read any address yet.
+  bool may_replace_ports = false;
   // Polled while waiting. An error makes the start fail.
   std::function<Result<>()> check_cancellation = [] { return Result<>(); };
 };

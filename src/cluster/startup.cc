@@ -69,8 +69,9 @@ class Startup {
     RETURN_IF_ERROR(state_.save());
     for (const PendingNode& pending : pending_nodes) {
       RETURN_IF_ERROR(explain_failure(pending, wait_until(deadline_, [&] { return poll_node(pending); })));
+      pending.record->clear_is_new();
     }
-    return {};
+    return state_.save();
   }
 
   Result<> wait_for_registration() const {

@@ -37,12 +37,16 @@ bool is_on_machine(Step& step, const v1::Node& node, const auto& machine_address
   if (machine_addresses.empty()) {
     return false;
   }
-  NameSet& names = step.resolved_machines[node.address()];
-  if (names.empty()) {
-    names = resolve_machine(node.address());
-  }
-  return std::ranges::any_of(
-      names, [&](const std::string& name) { return std::ranges::count(machine_addresses, name) > 0; });
+  const auto is_machine_address = [&](const std::string& address) {
+    NameSet& names = step.resolved_machines[address];
+    if (names.empty()) {
+      names = resolve_machine(address);
+    }
+    return std::ranges::any_of(
+        names, [&](const std::string& name) { return std::ranges::count(machine_addresses, name) > 0; });
+  };
+  return is_machine_address(node.address()) ||
+         std::ranges::any_of(node.other_addresses(), is_machine_address);
 }
 
 // A node that is down may return before its machine reboots, and one that seems down may only be slow.

@@ -1,11 +1,13 @@
 import os
 import re
+import shutil
 import signal
 import socket
 import stat
 import subprocess
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 from harness.nbd_client import connect_to_export
@@ -123,6 +125,39 @@ def test_an_occupied_port_is_reported_and_the_running_nodes_stay(cluster):
     with socket.create_server(("127.0.0.1", int(address.split(":")[1]))):
         assert address in cluster.expect_error("cluster", "up", "--dir", cluster.directory)
     assert cluster.list_pids() == expected_pids
+
+
+def create_cluster_without_a_start(make_cluster):
+    """Returns the cluster, and its reserved ports in the order of their roles."""
+    cluster = make_cluster()
+    cluster.expect_error("cluster", "up", "--dir", cluster.directory, "--node-option=etcd-0:log-level=x")
+    return cluster, [int(port) for port in re.findall(r"_port: (\d+)", cluster.state_path.read_text())]
+
+
+def test_a_new_cluster_starts_although_its_ports_are_occupied(make_cluster):
+    cluster, ports = create_cluster_without_a_start(make_cluster)
+    with ExitStack() as stack:
+        for port in ports:
+            stack.enter_context(socket.create_server(("127.0.0.1", port)))
+        cluster.start()
+        cluster.run_json("disk", "create", "data", "--size", "1M")
+
+
+def test_a_new_cluster_starts_although_a_port_is_taken_during_the_start(make_cluster, tmp_path):
+    cluster, ports = create_cluster_without_a_start(make_cluster)
+    wrapper = tmp_path / "etcd"
+    wrapper.write_text(f"""#!/bin/sh
+        touch {tmp_path}/has-started
+        until [ -e {tmp_path}/may-continue ]; do sleep 0.01; done
+        exec {shutil.which("etcd")} "$@" """)
+    wrapper.chmod(0o755)
+    with ThreadPoolExecutor() as executor:
+        start = executor.submit(cluster.start, environment={"PATH": f"{tmp_path}:{os.environ['PATH']}"})
+        wait_until((tmp_path / "has-started").exists, "etcd is starting")
+        with socket.create_server(("127.0.0.1", ports[-1])):
+            (tmp_path / "may-continue").touch()
+            start.result()
+    cluster.run_json("disk", "create", "data", "--size", "1M")
 
 
 def test_daemon_options_are_stored_and_a_node_overrides_its_role(make_cluster):

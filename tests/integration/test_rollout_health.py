@@ -301,6 +301,23 @@ def test_a_slow_etcd_is_up_and_its_quorum_is_checked(start_converged_cluster, re
     assert gate.list_hosts() == []
 
 
+def test_an_etcd_member_with_several_client_urls_is_found_on_its_machine(start_converged_cluster):
+    cluster = start_converged_cluster("CONTROL")
+    # etcd sorts its URLs, so this address, which belongs to no host's machine, is the first.
+    first_url = f"https://{cluster.addresses['CONTROL'][0].rpartition('.')[0]}.0:2379"
+    cluster.stop_nodes("etcd-0")
+    path = cluster.directory / "etcd-0.conf"
+    path.write_text(path.read_text().replace("ADVERTISE_CLIENT_URLS=", f"ADVERTISE_CLIENT_URLS={first_url},"))
+    cluster.start()
+    cluster.stop_nodes("etcd-2")
+    wait_for_etcd_states(cluster, "up", "up", "down")
+    assert list_etcd_nodes(cluster)[0]["address"] == first_url
+    gate = GatedCommand(cluster)
+    with start_runner(cluster, "host-0", *gate.arguments):
+        wait_for_reason(cluster, "etcd would lose its quorum without etcd-0")
+    assert gate.list_hosts() == []
+
+
 def test_an_etcd_learner_is_not_part_of_the_quorum(start_converged_cluster):
     def run_etcdctl(*arguments):
         stem = cluster.directory / "tls/etcd/etcd-0"

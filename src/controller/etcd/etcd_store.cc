@@ -139,11 +139,16 @@ class EtcdStore : public MetadataStore {
       const auto status = std::ranges::find_if(statuses, [&](const auto& result) {
         return result && result->header().member_id() == member.id();
       });
+      std::vector<std::string> other_urls(member.peer_urls().begin(), member.peer_urls().end());
+      if (member.client_urls_size() > 1) {
+        other_urls.insert(other_urls.end(), member.client_urls().begin() + 1, member.client_urls().end());
+      }
       members.push_back({.name = member.name(),
                          .address = member.client_urls().empty() ? "" : member.client_urls(0),
                          .is_up = status != statuses.end(),
                          .is_leader = status != statuses.end() && (*status)->leader() == member.id(),
-                         .is_learner = member.is_learner()});
+                         .is_learner = member.is_learner(),
+                         .other_addresses = std::move(other_urls)});
     }
     std::ranges::sort(members, {}, &StoreMember::name);
     co_return members;

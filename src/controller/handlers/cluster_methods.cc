@@ -16,6 +16,7 @@ void add_members(v1::ClusterStatus& status, const char* role, const std::vector<
     node.set_address(member.address);
     node.set_is_leader(member.is_leader);
     node.set_is_learner(member.is_learner);
+    node.mutable_other_addresses()->Assign(member.other_addresses.begin(), member.other_addresses.end());
   }
 }
 

@@ -41,6 +41,7 @@ struct StoreMember {
   bool is_up = false;
   bool is_leader = false;
   bool is_learner = false;
+  std::vector<std::string> other_addresses;
 };
 
 // A linearizable key-value store with leases: etcd in production. Every call has a timeout. A call that
