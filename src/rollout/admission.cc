@@ -57,7 +57,8 @@ std::string find_other_rollout(const v1::Host& host) {
 Result<std::string> admit_hosts(Step& step) {
   while (count_free_slots(step.rollout) > 0) {
     v1::RolloutHost* const host = find_next_host(step.rollout);
-    if (host == nullptr) {
+    // A host that this step has deferred is still reported with the rollout's cordon.
+    if (host == nullptr || step.get_observation(*host).state != v1::ROLLOUT_HOST_STATE_PENDING) {
       break;
     }
     ASSIGN_OR_RETURN(std::string reason, find_storage_risk(step));

@@ -113,6 +113,10 @@ class Runner {
     latest.set_revision(stored.revision());
     latest.set_is_cancelled(latest.is_cancelled() || stored.is_cancelled());
     latest.clear_runner();
+    // The restored counter may be lower, so that a crash during the restore would not exceed this one.
+    for (v1::RolloutHost& host : *latest.mutable_hosts()) {
+      host.clear_crash_count_after_command();
+    }
     return save_rollout(client_, latest);
   }
 

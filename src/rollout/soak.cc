@@ -19,13 +19,24 @@ constexpr Duration kMaxUnhealthyTimeout = 1min;
 constexpr size_t kMaxOfferedVmCount = 4;
 constexpr char kCrashReason[] = "handoff-host or its machine crashed after the host had returned to service";
 
+// A restore of etcd changes the counter without a crash, and has an older record until the host reports.
+bool has_crashed(const v1::RolloutHost& host, const v1::Host& status) {
+  return status.state() != v1::NODE_STATE_DOWN && status.incarnation() != host.incarnation_after_command() &&
+         status.crash_count() > host.crash_count_after_command();
+}
+
+void record_incarnation(v1::RolloutHost& host, const v1::Host& status) {
+  host.set_crash_count_after_command(status.crash_count());
+  host.set_incarnation_after_command(status.incarnation());
+}
+
 Result<std::string> fetch_problem(const client::ApiClient& client, const v1::RolloutHost& host) {
   const Result<v1::Host> status = client.call(client::kGetHost, make_name_request(host.name()));
   if (!status) {
     return is_transient(status.error()) ? Result<std::string>(Failure(status.error()))
                                         : status.error().message;
   }
-  if (status->crash_count() > host.crash_count_after_command()) {
+  if (has_crashed(host, *status)) {
     return kCrashReason;
   }
   const std::string problem = describe_unhealthy_host(*status);
@@ -36,9 +47,12 @@ Result<std::string> fetch_problem(const client::ApiClient& client, const v1::Rol
 // With needs_answer, a report is not enough.
 Result<bool> check_patched_host(Step& step, v1::RolloutHost& host, bool needs_answer) {
   const v1::Host& reported = step.reported_hosts[host.name()];
-  if (reported.crash_count() > host.crash_count_after_command()) {
+  if (has_crashed(host, reported)) {
     fail_host(host, kCrashReason);
     return false;
+  }
+  if (reported.state() != v1::NODE_STATE_DOWN) {
+    record_incarnation(host, reported);
   }
   std::string problem = describe_unhealthy_host(reported);
   if (problem.empty() && needs_answer) {
@@ -254,7 +268,7 @@ Result<> finish_soak(Step& step, v1::RolloutHost& host) {
 
 void begin_soak(v1::RolloutHost& host, const v1::Host& status) {
   host.set_state(v1::ROLLOUT_HOST_STATE_SOAKING);
-  host.set_crash_count_after_command(status.crash_count());
+  record_incarnation(host, status);
   host.set_vm_crash_count_after_command(status.vm_crash_count());
   host.set_soak_start_time_ns(client::get_wall_time_ns());
 }

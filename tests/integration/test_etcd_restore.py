@@ -1,8 +1,10 @@
+import signal
+
 from harness.cluster import LONG_HANDOFF_LIMITS
 from harness.etcd_backup import EtcdBackup
 from harness.nbd_client import connect_to_export, write_flushed_data
 from harness.polling import wait_until
-from harness.rollouts import GatedCommand, start_runner, wait_for_states
+from harness.rollouts import GatedCommand, start_runner, wait_for_reason, wait_for_states
 
 
 def test_a_restored_snapshot_is_reconciled_without_stopping_a_guest(cluster, scratch_directory):
@@ -42,6 +44,42 @@ def test_a_running_rollout_survives_a_backup_that_lacks_it(cluster, scratch_dire
         gate.end_run("host-1")
         assert runner.wait() == 0
     assert gate.list_hosts() == ["host-0", "host-1"] and cluster.list_cordoned_hosts() == []
+
+
+def restart_host(cluster, name, signal_number):
+    incarnation = cluster.run_json("host", "show", name)["incarnation"]
+    cluster.kill_nodes(name, signal_number=signal_number)
+    cluster.start()
+    wait_until(lambda: cluster.run_json("host", "show", name)["incarnation"] != incarnation, "a new report")
+
+
+def test_a_restore_does_not_make_a_patched_host_appear_to_have_crashed(cluster, scratch_directory):
+    backup = EtcdBackup(cluster, scratch_directory)
+    gate = GatedCommand(cluster)
+    with start_runner(cluster, "host-0", "host-1", *gate.arguments) as runner:
+        gate.wait_for_run("host-0")
+        restart_host(cluster, "host-0", signal.SIGTERM)
+        gate.end_run("host-0")
+        gate.wait_for_run("host-1")
+        backup.restore_snapshot()
+        gate.end_run("host-1")
+        assert runner.wait() == 0
+
+
+def test_a_restore_does_not_hide_the_crash_of_a_patched_host(cluster, scratch_directory):
+    backup = EtcdBackup(cluster, scratch_directory)
+    gate = GatedCommand(cluster)
+    with start_runner(cluster, "host-0", "host-1", *gate.arguments) as runner:
+        gate.wait_for_run("host-0")
+        for _ in range(2):
+            restart_host(cluster, "host-0", signal.SIGKILL)
+        gate.end_run("host-0")
+        gate.wait_for_run("host-1")
+        runner.send_signal(signal.SIGSTOP)
+        backup.restore_snapshot()
+        restart_host(cluster, "host-0", signal.SIGKILL)
+        runner.send_signal(signal.SIGCONT)
+        assert wait_for_reason(cluster, "crashed")["name"] == "host-0"
 
 
 def test_a_running_rollout_replaces_its_restored_record(cluster, scratch_directory):

@@ -67,6 +67,20 @@ def test_a_canary_that_crashes_under_a_vm_is_the_only_patched_host(cluster):
     assert gate.list_hosts() == cluster.list_cordoned_hosts() == ["host-0"]
 
 
+def test_the_last_host_is_drained_again_if_it_is_deferred(cluster):
+    cluster.create_workload_vm("web", host="host-2", precopy_duration="1h")
+    gate = GatedCommand(cluster, soak="0")
+    with start_runner(cluster, "--wave-size", 2, "--to", "host-0", "--max-attempts", 1, *gate.arguments):
+        gate.end_run("host-0")
+        wait_for_states(cluster, "done", "executing", "draining")
+        wait_for_lease_renewals(cluster)
+        gate.end_run("host-1")
+        wait_for_states(cluster, "done", "done", "draining")
+        [migration] = wait_until(lambda: cluster.run_json("migration", "list")["migrations"], "web migrates")
+        cluster.run_json("migration", "cancel", migration["id"])
+        wait_until(lambda: list_rollout_hosts(cluster)[2]["attempt_count"] == 2, "host-2 is drained again")
+
+
 def create_qemu_vm(cluster, name, host, base=None):
     cluster.run_json("disk", "create", name, "--size", "1M", *(["--base", base] if base else []))
     cluster.run_json("vm", "create", name, "--host", host, "--disk", name, "--driver=qemu", "--memory=16M")
