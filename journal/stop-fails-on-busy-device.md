@@ -7,8 +7,9 @@ for `vm start`.
 fence is durable, and a failed probe ended the election.
 
 **Fix.** After the first attempt, which has shown that a quorum is up, a failed probe only uses one of the five attempts. That covers a stall of
-about 10 s. Devices that need more than 1 s for every sync still fail an election.
+about 10 s. A fence without a quorum of answers is also repeated once with the same epoch, which needs no new sync. That covers devices that need
+up to 2 s for every sync.
 
-**Cost.** An election whose servers fail between its probe and its fence reports that about 7 s later.
+**Cost.** An election whose servers fail between its probe and its fence reports that about 8 s later.
 
-**Tests.** `StopWaitsForStalledDevices` and `StartWaitsForStalledDevices` in `tests/simulation/controller/command_outage_test.cc`.
+**Tests.** `StopWaitsForStalledDevices`, `StartWaitsForStalledDevices` and `CommandsSucceedIfEverySyncTakesOverOneSecond` in `tests/simulation/controller/command_outage_test.cc`.

@@ -122,6 +122,11 @@ Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::
                                    ? max_owner_epoch
                                    : polls.front().find_most_advanced()->state.last().epoch();
       Recovery recovery = co_await recover_ownership_log(replicas, fence);
+      // A fence with another epoch would need another sync, which may take as long as the one that timed out.
+      if (!recovery.tail && !recovery.poll.is_deleted && !recovery.poll.has_quorum()) {
+        CO_RETURN_IF_ERROR(check_request ? check_request() : Result<>());
+        recovery = co_await recover_ownership_log(replicas, fence);
+      }
       if (recovery.tail) {
         co_await sleep_for(get_lease_wait(recovery.poll));
         co_return Election{fence.epoch, std::move(*recovery.tail)};
