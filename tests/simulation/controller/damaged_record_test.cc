@@ -1,0 +1,51 @@
+#include "tests/simulation/controller/ownership_test.h"
+
+namespace handoff::sim {
+namespace {
+
+class DamagedRecordTest : public OwnershipTest {
+ protected:
+  DamagedRecordTest() {
+    import_image("base");
+    create_vm("web", "host-0", "base");
+    run_drain("hosts: 'host-0'");
+    call("PutRollout", "rollout { name: 'night' }");
+    call("CreateDisk", "name: 'd' size: 4096");
+    EXPECT_OK(write_disk(call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-1'"), 0, data));
+    call("DetachDisk", "name: 'd'");
+  }
+
+  void expect_nothing_is_lost() {
+    ASSERT_TRUE(
+        wait_until([&] { return try_call("GetVm", "name: 'web'") && try_call("GetDisk", "name: 'd'"); }));
+    simulation.run_for(70s);
+    expect_running("web", 1);
+    EXPECT_THAT(export_volume("disk: 'd'").at(0), testing::StartsWith(data));
+  }
+
+  const std::string data = std::string(kSectorSize, 'x');
+};
+
+TEST_F(DamagedRecordTest, NoControllerLeadsOrWritesUntilABackupIsRestored) {
+  const Backup backup = create_backup();
+  for (const auto& [key, value] : backup) {
+    for (const std::string& damaged_value :
+         {std::string(), value + "\xff", std::string(value.size(), '\0')}) {
+      Backup damaged = backup;
+      damaged[key] = damaged_value;
+      restore_backup(damaged);
+      EXPECT_FALSE(simulation.run_until([&] { return controllers.find_leader().has_value(); }, 4s)) << key;
+      EXPECT_TRUE(create_backup() == damaged) << key;
+    }
+  }
+  restore_backup(backup);
+  expect_nothing_is_lost();
+}
+
+TEST_F(DamagedRecordTest, AnEmptyEtcdReplacesAMissingBackup) {
+  restore_backup({});
+  expect_nothing_is_lost();
+}
+
+}  // namespace
+}  // namespace handoff::sim
