@@ -164,11 +164,42 @@ Task<Result<v1::Attachment>> attach_disk(Term& term, const v1::AttachDiskRequest
                        : describe_export(*record.incoming().rbegin(), 0, 0);
 }
 
+// Whether the detachment may concern an owner that an etcd restore has lost. Precondition: refresh_group has
+// asked request.host.
+Task<Result<bool>> may_have_unrecorded_owner(Term& term, Group& group, const v1::DetachDiskRequest& request) {
+  const stored::Group& record = group.record;
+  if (request.host().empty()) {
+    co_return !is_attached(record) && !record.is_abandoned();
+  }
+  if (request.host() == get_attached_host(record) || co_await term.host_client.fetch_status(request.host())) {
+    co_return false;
+  }
+  if (!has_ownership_log(term.inventory, record)) {
+    co_return true;
+  }
+  CO_ASSIGN_OR_RETURN(const std::string owner_name, co_await term.authority.read_owner_name(group));
+  co_return owner_name == request.host();
+}
+
+// After an etcd restore, the recorded owner may have had a successor.
+Task<Result<>> check_no_other_host_acquired(Term& term, Group& group, std::string host_name) {
+  CO_ASSIGN_OR_RETURN(const std::string owner_name, co_await term.authority.read_owner_name(group));
+  if (owner_name != host_name && term.inventory.hosts.contains(owner_name)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "host {} acquired disk {} after host {}; omit --host to detach it there", owner_name,
+                         group.get_name(), host_name);
+  }
+  co_return {};
+}
+
 Task<Result<v1::Disk>> detach_disk(Term& term, const v1::DetachDiskRequest& request) {
   CO_RETURN_IF_ERROR(check_host_filter(term, request));
   CO_ASSIGN_OR_RETURN(const GroupLock group,
                       co_await term.groups.lock_migrating_group(find_standalone_disk(term, request.name())));
   CO_RETURN_IF_ERROR(co_await term.migrations.end_migration(*group, "the disk is being detached"));
+  if (!request.host().empty()) {
+    group->conflicting_hosts.insert(request.host());
+  }
   co_await term.groups.refresh_group(*group);
   const GracePeriods grace_periods = request.allow_takeover() ? GracePeriods::kSkip : GracePeriods::kApply;
   if (!is_attached(group->record) && group->record.has_unanswered_open()) {
@@ -178,10 +209,12 @@ Task<Result<v1::Disk>> detach_disk(Term& term, const v1::DetachDiskRequest& requ
     if (!is_attached(group->record)) {
       CO_RETURN_IF_ERROR(mode);
     }
-  } else if (!is_attached(group->record) && !group->record.is_abandoned() &&
-             group->record.incoming().empty() && request.host().empty()) {
-    CO_RETURN_IF_ERROR(
-        co_await detach_unrecorded_owner(term, *group, request.allow_takeover(), grace_periods));
+  } else {
+    CO_ASSIGN_OR_RETURN(const bool should_search, co_await may_have_unrecorded_owner(term, *group, request));
+    if (should_search) {
+      CO_RETURN_IF_ERROR(
+          co_await detach_unrecorded_owner(term, *group, request.allow_takeover(), grace_periods));
+    }
   }
   const stored::Group record = group->record;
   const auto is_selected = [&](const std::string& host) {
@@ -194,6 +227,9 @@ Task<Result<v1::Disk>> detach_disk(Term& term, const v1::DetachDiskRequest& requ
                            "cannot flush disk {}, because its owner, host {}, is down; a detachment with "
                            "--takeover loses the unflushed writes",
                            request.name(), record.owner().host());
+    }
+    if (!request.host().empty() && !is_attached(record) && record.is_abandoned()) {
+      CO_RETURN_IF_ERROR(co_await check_no_other_host_acquired(term, *group, request.host()));
     }
     // A close that may discard removes the exports at once, so it is sent only to a host that needs it.
     Result<> detachment = co_await term.groups.detach_group(*group, /*discard_if_full=*/false, grace_periods);

@@ -253,6 +253,32 @@ Task<Result<uint64_t>> OwnershipAuthority::read_owner_epoch(Group& group) {
   co_return leases.owner_epoch;
 }
 
+Task<Result<std::string>> OwnershipAuthority::read_owner_name(Group& group) {
+  CO_ASSIGN_OR_RETURN(const LeaseState leases, co_await probe_leases(group));
+  co_return leases.owner_name;
+}
+
+Task<bool> OwnershipAuthority::update_positions(const Group& group,
+                                                std::map<uint64_t, wire::Position>& positions) {
+  const std::vector<uint64_t> log_ids = list_data_log_ids(inventory_, group);
+  std::vector<Task<Result<repair::ReplicaReplies>>> probes;
+  probes.reserve(log_ids.size());
+  for (const uint64_t log_id : log_ids) {
+    probes.push_back(logs_.probe_log(log_id));
+  }
+  bool has_risen = false;
+  for (size_t index = 0; const auto& replies : co_await collect_results(std::move(probes))) {
+    const uint64_t log_id = log_ids[index++];
+    if (replies) {
+      const wire::Position position = repair::get_most_advanced_position(*replies);
+      wire::Position& known_position = positions.try_emplace(log_id, position).first->second;
+      has_risen |= position > known_position;
+      known_position = std::max(known_position, position);
+    }
+  }
+  co_return has_risen;
+}
+
 Task<Result<std::set<std::string>>> OwnershipAuthority::list_lease_holders(const Group& group) {
   const uint64_t log_id = group.record.ownership_log_id();
   CO_ASSIGN_OR_RETURN(const auto replies, co_await logs_.probe_log(log_id));

@@ -53,6 +53,13 @@ class OwnershipAuthority {
   // Returns the epoch of the latest ownership record.
   Task<Result<uint64_t>> read_owner_epoch(Group& group);
 
+  // Returns the host that wrote the latest ownership record.
+  Task<Result<std::string>> read_owner_name(Group& group);
+
+  // Raises the entries of `positions`, whose key is the log ID, to the ends of the group's data logs that
+  // have a quorum. Returns whether an existing entry has risen.
+  Task<bool> update_positions(const Group& group, std::map<uint64_t, wire::Position>& positions);
+
   // Clears has_unanswered_open if storage shows that the open has not fenced the recorded owner, and no
   // longer can.
   Task<> resolve_unanswered_open(Group& group);

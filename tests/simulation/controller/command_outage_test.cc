@@ -105,6 +105,16 @@ TEST_F(CommandOutageTest, StartWaitsForStalledDevices) {
   }
 }
 
+TEST_F(CommandOutageTest, CommandsSucceedIfEverySyncTakesOverOneSecond) {
+  create_vm("vm", "host-0");
+  for (Node* server : storage.get_nodes()) {
+    server->get_disk().get_options().sync_latency = 1100ms;
+  }
+  EXPECT_OK(try_call("StopVm", "name: 'vm'"));
+  EXPECT_OK(try_call("StartVm", "name: 'vm'"));
+  expect_running("vm", 2);
+}
+
 TEST_F(CommandOutageTest, FailedDetachmentKeepsACleanDiskAttached) {
   const v1::Attachment attachment = attach_new_disk();
   disconnect_from_storage();
@@ -243,6 +253,67 @@ TEST_F(RestoredCommandTest, DetachmentEndsAnUnrecordedOwnership) {
   call("DetachDisk", "name: 'd'");
   finish_restart();
   EXPECT_EQ(get_owner("d").host(), "");
+}
+
+// The disk was attached to host-0 after the backup.
+class RestoredDetachmentTest : public RestoredCommandTest {
+ protected:
+  RestoredDetachmentTest() {
+    call("CreateDisk", "name: 'd' size: 4096");
+    call("AttachDisk", "name: 'd' host: 'host-1'");
+  }
+
+  void attach_after_backup() {
+    const Backup backup = create_backup();
+    call("DetachDisk", "name: 'd'");
+    call("AttachDisk", "name: 'd' host: 'host-0'");
+    restore_during_restart(backup);
+  }
+
+  void expect_detached() {
+    finish_restart();
+    EXPECT_EQ(get_owner("d").host(), "");
+  }
+};
+
+TEST_F(RestoredDetachmentTest, FindsTheOwnerOnTheGivenHost) {
+  call("DetachDisk", "name: 'd'");
+  attach_after_backup();
+  call("DetachDisk", "name: 'd' host: 'host-0'");
+  expect_detached();
+}
+
+TEST_F(RestoredDetachmentTest, FindsTheOwnerOnTheGivenHostIfAnotherIsRecorded) {
+  attach_after_backup();
+  call("DetachDisk", "name: 'd' host: 'host-0'");
+  expect_detached();
+}
+
+TEST_F(RestoredDetachmentTest, FindsTheOwnerOfADiskWithAnIncomingExport) {
+  call("DetachDisk", "name: 'd'");
+  call("AttachDisk", "name: 'd' host: 'host-2' mode: ATTACH_MODE_INCOMING");
+  const Backup backup = create_backup();
+  call("AttachDisk", "name: 'd' host: 'host-0'");
+  restore_during_restart(backup);
+  call("DetachDisk", "name: 'd'");
+  expect_detached();
+}
+
+TEST_F(RestoredDetachmentTest, KeepsTheOwnerOnAnotherHost) {
+  call("DetachDisk", "name: 'd'");
+  attach_after_backup();
+  hosts[2].get_node().kill();
+  call("DetachDisk", "name: 'd' host: 'host-2'");
+  call("DetachDisk", "name: 'd' host: 'host-3'");
+  finish_restart();
+  EXPECT_EQ(get_owner("d").host(), "host-0");
+}
+
+TEST_F(RestoredDetachmentTest, KeepsTheOwnerIfTheGivenHostIsTheRecordedOne) {
+  attach_after_backup();
+  EXPECT_TRUE(is_refused("DetachDisk", "name: 'd' host: 'host-1'", kFailedPrecondition, "host-0 acquired"));
+  finish_restart();
+  EXPECT_EQ(get_owner("d").host(), "host-0");
 }
 
 }  // namespace
