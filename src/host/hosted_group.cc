@@ -406,7 +406,10 @@ Task<> HostedGroup::serve_as_owner() {
       co_await transition_requested_.wait();
       continue;
     }
+    TaskScope lease_watch;
+    lease_watch.spawn(cancel_handoff_without_leases());
     const wire::MigrationOutcome outcome = co_await outgoing_->run();
+    lease_watch.cancel_all();
     history_.add_outcome(std::exchange(outgoing_, nullptr)->get_status());
     const bool has_failed = outcome == wire::MIGRATION_OUTCOME_FAILED;
     if (has_failed && !vm_exit_) {
@@ -450,6 +453,15 @@ Task<> HostedGroup::watch_vm() {
   if (outgoing_) {
     outgoing_->cancel("the VM exited: " + vm_exit_->reason);
   }
+}
+
+// The controller reports a migration as failed once its hosts are down and have no storage lease.
+Task<> HostedGroup::cancel_handoff_without_leases() {
+  const attachment::RunLease& lease = attachment_.get_run_lease();
+  while (!lease.has_expired()) {
+    co_await sleep_until(lease.get_deadline()->get_time());
+  }
+  outgoing_->cancel("the source reached neither storage nor a controller");
 }
 
 Task<Result<>> HostedGroup::fail_after_stop() {

@@ -124,6 +124,7 @@ class HostedGroup {
   Task<> serve_as_owner();
   Task<> watch_ownership();
   Task<> watch_vm();
+  Task<> cancel_handoff_without_leases();
   // Returns an error 5 s after request_suspend.
   Task<Result<>> fail_after_stop();
   Future<bool> start_stop_step(Task<bool> step);

@@ -73,7 +73,7 @@ Task<Result<std::unique_ptr<Stream>>> ShardNetwork::open_connection(Endpoint end
     key.shard_index = endpoint.shard_key % server->get_options().shard_count;
     CO_RETURN_IF_ERROR(check_identity(*server, endpoint));
   }
-  if (!server->get_sockets().has_listener(key)) {
+  if (!server->get_sockets().has_listener(key) || server->get_sockets().refused_clients.contains(&node_)) {
     co_return make_error(ErrorCode::kUnavailable, "connection refused: address={}", endpoint.address);
   }
   const auto [client_socket, server_socket] = Socket::create_pair(topology_, node_, *server);

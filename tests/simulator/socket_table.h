@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "tests/simulator/socket.h"
 
 namespace handoff::sim {
@@ -30,6 +32,9 @@ class SocketTable {
   void reset_connections(const Node& peer);
   void record_connections(const Node& client) { recordings_[&client]; }
   size_t replay_connections(Topology& topology, Node& client, Node& server);
+
+  // New connections from these nodes are refused, as by a firewall. Connections to them are not affected.
+  std::set<const Node*> refused_clients;
 
  private:
   struct Backlog;

@@ -13,7 +13,12 @@ namespace handoff::controller {
 namespace {
 
 constexpr Duration kOpenTimeout = 2min;
+// Without any progress of the writeback.
 constexpr Duration kCloseTimeout = 2min;
+// Below the timeout of the API methods. A client can keep writing to other logs while one blocks the flush.
+constexpr Duration kMaxCloseDuration = 55min;
+// A request takes up to 5 s to arrive, and then waits for up to 20 s until its close can begin.
+constexpr Duration kUnansweredCloseTimeout = 30s;
 constexpr size_t kMaxStartHostCount = 3;
 
 struct Observation {
@@ -144,13 +149,41 @@ Task<Result<wire::GroupStatus>> GroupManager::send_open(Group& group, std::strin
     if (status) {
       CO_RETURN_IF_ERROR(check_message_size(*status));
     }
-    // The host continues an open whose connection was lost. A repetition waits for its result.
     if (status || !is_transient(status.error()) || mode == wire::OPEN_MODE_INCOMING ||
-        get_time() >= deadline ||
-        !co_await has_state(host_client_, host_name, group.get_id(), wire::GROUP_STATE_OPENING)) {
+        get_time() >= deadline) {
+      co_return status;
+    }
+    // The host continues an open whose connection was lost. A repetition waits for its result.
+    const auto host_status = co_await host_client_.fetch_status(host_name);
+    if (!host_status) {
+      const auto reported = co_await wait_for_reported_open(group, *host, deadline);
+      co_return reported ? *reported : status;
+    }
+    const wire::GroupStatus* current = find_group_status(**host_status, group.get_id());
+    if (current == nullptr || current->state() != wire::GROUP_STATE_OPENING) {
       co_return status;
     }
   }
+}
+
+// Returns nullopt unless the reports show that an open has succeeded. Precondition: it can no longer start.
+Task<std::optional<wire::GroupStatus>> GroupManager::wait_for_reported_open(const Group& group,
+                                                                            const Host& host,
+                                                                            TimePoint deadline) {
+  // The first report may have been collected before the command expired.
+  HostStatusPointer report = co_await host_client_.wait_for_report(host.get_name(), host.known_status);
+  while (report && get_time() < deadline &&
+         (report = co_await host_client_.wait_for_report(host.get_name(), wire::get_status_id(*report)))) {
+    const wire::GroupStatus* status = find_group_status(*report, group.get_id());
+    if (status != nullptr && status->state() == wire::GROUP_STATE_OWNED &&
+        status->epoch() > group.record.epoch() && check_message_size(*status)) {
+      co_return *status;
+    }
+    if (status == nullptr || status->state() != wire::GROUP_STATE_OPENING) {
+      break;
+    }
+  }
+  co_return std::nullopt;
 }
 
 Task<Result<wire::GroupStatus>> GroupManager::open_group(Group& group, std::string host_name,
@@ -274,13 +307,51 @@ Task<Result<>> GroupManager::send_close(const Group& group, std::string host_nam
   request.set_group_id(group.get_id());
   request.set_discard_if_full(discard_if_full);
   co_await inventory_.sync();
-  const TimePoint deadline = get_time() + timeout;
+  CO_ASSIGN_OR_RETURN(const auto host, inventory_.find_host(host_name));
+  const TimePoint start_time = get_time();
+  TimePoint deadline = start_time + timeout;
+  // When the host last answered, or reported that the close has begun.
+  TimePoint activity_time = start_time;
+  std::map<uint64_t, wire::Position> positions;
   while (true) {
-    const auto response = co_await host_client_.call(host_name, wire::kCloseGroup, request, timeout);
-    // The host answers kTimeout while it is still writing back.
-    if (response || response.error().code != ErrorCode::kTimeout || get_time() >= deadline) {
-      CO_RETURN_IF_ERROR(response);
+    const wire::HostStatusId known_status = host->known_status;
+    bool is_answered = false;
+    const auto response =
+        co_await host_client_.call(host_name, wire::kCloseGroup, request, timeout, &is_answered);
+    if (response) {
       co_return {};
+    }
+    Error error = response.error();
+    if (is_answered) {
+      // The host answers kTimeout while it is still writing back.
+      if (error.code != ErrorCode::kTimeout) {
+        co_return Failure(error);
+      }
+      activity_time = get_time();
+    } else {
+      const HostStatusPointer report = co_await host_client_.wait_for_report(host_name, known_status);
+      if (!report || report->is_restarting()) {
+        co_return Failure(error);
+      }
+      const wire::GroupStatus* status = find_group_status(*report, group.get_id());
+      if (status == nullptr) {
+        co_return {};
+      }
+      if (status->state() == wire::GROUP_STATE_CLOSING) {
+        activity_time = get_time();
+        error.message += "; the disks are still being detached, which the host completes by itself";
+      }
+    }
+    const bool is_owner = host_name == group.record.owner().host();
+    // Only the owner has data to write back.
+    if (is_owner && co_await authority_.update_positions(group, positions)) {
+      deadline = std::min(get_time() + timeout, start_time + kMaxCloseDuration);
+    }
+    const TimePoint end_time =
+        is_answered ? deadline
+                    : std::min(deadline, activity_time) + (is_owner ? kUnansweredCloseTimeout : 0s);
+    if (get_time() >= end_time) {
+      co_return Failure(error);
     }
   }
 }

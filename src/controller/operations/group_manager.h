@@ -70,6 +70,8 @@ class GroupManager {
   Task<Result<>> send_close(const Group& group, std::string host_name, Duration timeout,
                             bool discard_if_full = false);
   Task<Result<wire::GroupStatus>> send_open(Group& group, std::string host_name, wire::OpenMode mode);
+  Task<std::optional<wire::GroupStatus>> wait_for_reported_open(const Group& group, const Host& host,
+                                                                TimePoint deadline);
   Task<Result<wire::OpenMode>> select_start_mode(Group& group, StartCause cause);
   Result<std::string> select_start_host(const Group& group) const;
 

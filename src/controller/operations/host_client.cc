@@ -51,6 +51,27 @@ Task<Result<wire::HostStatus>> HostClient::probe_status(const Host& host) {
   co_return std::move(reply.message);
 }
 
+Task<HostStatusPointer> HostClient::wait_for_report(std::string host_name, wire::HostStatusId known_status) {
+  const auto host = context_.inventory.find_host(host_name).value_or(nullptr);
+  while (host && host->known_status.incarnation() == known_status.incarnation()) {
+    const std::optional<HostStatusPointer> report = co_await next_reports_[host_name].wait_until(
+        host->reports.get_last_report_time() + context_.options.node_timeout);
+    if (!report || (*report)->incarnation() != known_status.incarnation()) {
+      break;
+    }
+    if ((*report)->status_sequence() > known_status.status_sequence()) {
+      co_return *report;
+    }
+  }
+  co_return nullptr;
+}
+
+void HostClient::record_report(const wire::HostStatus& status) {
+  if (const auto entry = next_reports_.extract(status.name())) {
+    entry.mapped().set_value(std::make_shared<const wire::HostStatus>(status));
+  }
+}
+
 const wire::GroupStatus* find_group_status(const wire::HostStatus& status, uint64_t group_id) {
   for (const wire::GroupStatus& group : status.groups()) {
     if (group.group_id() == group_id) {

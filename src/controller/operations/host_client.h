@@ -16,10 +16,12 @@ class HostClient {
   explicit HostClient(const Context& context) : context_(context) {}
 
   // Also fails, with kUnavailable, as soon as the host has timed out. A command, which is a request with
-  // status_time_ns, fails without an answer only once the host can no longer start it.
+  // status_time_ns, fails without an answer only once the host can no longer start it. *has_answer, if given,
+  // tells the host's own errors from a missing answer.
   template <typename Request, typename Response>
   Task<Result<Response>> call(std::string host_name, const rpc::Method<Request, Response>& method,
-                              std::type_identity_t<Request> request, Duration timeout = kHostCallTimeout) {
+                              std::type_identity_t<Request> request, Duration timeout = kHostCallTimeout,
+                              bool* has_answer = nullptr) {
     CO_ASSIGN_OR_RETURN(const auto host, context_.inventory.find_host(host_name));
     std::optional<TimePoint> expiry_time;
     if constexpr (requires { request.status_time_ns(); }) {
@@ -49,6 +51,9 @@ class HostClient {
     while (!is_answered && expiry_time > get_time() && host->known_status.incarnation() == incarnation) {
       co_await sleep_until(std::min(*expiry_time, get_time() + kIncarnationPollInterval));
     }
+    if (has_answer != nullptr) {
+      *has_answer = is_answered;
+    }
     if (!reply) {
       co_return make_error(reply.error().code, "host {}: {}", host_name,
                            sanitize_reason(reply.error().message));
@@ -64,6 +69,12 @@ class HostClient {
   // retransmission backoff.
   Task<Result<wire::HostStatus>> probe_status(const Host& host);
 
+  // A host that cannot be reached may still report. The answers renew its leases, so its commands and
+  // handoffs continue. Returns the next report of the process `known_status` that is newer than that status.
+  // Returns nullptr if another process reports, or once the lease for the host's last report has ended.
+  Task<HostStatusPointer> wait_for_report(std::string host_name, wire::HostStatusId known_status);
+  void record_report(const wire::HostStatus& status);
+
  private:
   static constexpr Duration kProbeTimeout = 500ms;
   static constexpr Duration kIncarnationPollInterval = 50ms;
@@ -74,6 +85,7 @@ class HostClient {
   const Context& context_;
   // Has an entry while a request is in flight. The value is the result of the request after that one.
   std::map<std::string, std::optional<Future<Result<HostStatusPointer>>>> next_statuses_;
+  std::map<std::string, Future<HostStatusPointer>> next_reports_;
   TaskScope tasks_;
 };
 

@@ -87,6 +87,7 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
   run_leases_.record_grant(status.name(),
                            status.groups().empty() ? context_.options.node_timeout : get_timeout(*host));
   order.last_sequence = status.status_sequence();
+  host_client_.record_report(status);
   if (host->is_reporting()) {
     reconciler_.compare_report(*host, status);
   }

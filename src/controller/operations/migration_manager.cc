@@ -307,11 +307,9 @@ Task<MigrationManager::OwnerSearch> MigrationManager::find_owner(Group& group) {
                                   group.record.owner().host() == migration.source_host();
       co_return OwnerSearch{is_in_progress, std::move(owner_status)};
     }
-    if (destination.is_timed_out) {
-      co_return OwnerSearch{.is_in_progress = co_await has_silent_lease_holder(group)};
-    }
-    if (get_time() >= deadline) {
-      co_return OwnerSearch();
+    if (destination.is_timed_out || get_time() >= deadline) {
+      co_return OwnerSearch{.is_in_progress = co_await is_handoff_reported(group) ||
+                                              co_await has_silent_lease_holder(group)};
     }
     if (const auto host_status = co_await host_client_.fetch_status(destination.get_name())) {
       const wire::GroupStatus* status = find_group_status(**host_status, group.get_id());
@@ -330,6 +328,23 @@ Task<MigrationManager::OwnerSearch> MigrationManager::find_owner(Group& group) {
     }
     co_await sleep_for(kRetryInterval);
   }
+}
+
+// Whether a host that cannot be reached still reports the handoff, or has completed it.
+Task<bool> MigrationManager::is_handoff_reported(const Group& group) {
+  const v1::Migration& migration = *group.migration;
+  for (const std::string& name : {migration.source_host(), migration.destination_host()}) {
+    const HostStatusPointer report =
+        co_await host_client_.wait_for_report(name, inventory_.hosts.at(name)->known_status);
+    const wire::GroupStatus* status = report ? find_group_status(*report, group.get_id()) : nullptr;
+    if (status != nullptr &&
+        (status->migration_id() == migration.id() ||
+         (name == migration.destination_host() && status->state() == wire::GROUP_STATE_OWNED &&
+          status->epoch() > group.record.epoch()))) {
+      co_return true;
+    }
+  }
+  co_return false;
 }
 
 // Whether a host of the migration that is down may have a storage lease, and thus be cut off only from here.

@@ -64,6 +64,7 @@ class MigrationManager {
   Task<wire::MigrationStatus> poll_source(const Group& group, Result<wire::MigrationStatus> status);
   void set_idle(const v1::Migration& migration, bool is_idle);
   Task<OwnerSearch> find_owner(Group& group);
+  Task<bool> is_handoff_reported(const Group& group);
   Task<bool> has_silent_lease_holder(const Group& group);
   Task<> add_response_delay(const Group& group, wire::MigrationStatus& status);
   Task<> record_destination(Group& group, const wire::MigrationStatus& status);

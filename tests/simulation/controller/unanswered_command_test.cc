@@ -1,0 +1,203 @@
+// The result of a command matches its effect, also if its host is slow, or reports but cannot be reached.
+
+#include "tests/simulation/controller/ownership_test.h"
+#include "tests/simulator/socket_table.h"
+
+namespace handoff::sim {
+namespace {
+
+class UnansweredCommandTest : public OwnershipTest {
+ protected:
+  // The host's reports still reach the controllers.
+  void refuse_controllers(size_t host_index) {
+    for (Node* controller : controllers.get_nodes()) {
+      hosts[host_index].get_node().get_sockets().refused_clients.insert(controller);
+      topology.reset_connections(*controller, hosts[host_index].get_node());
+    }
+  }
+
+  void accept_controllers() {
+    for (SimulatedHost& host : hosts) {
+      host.get_node().get_sockets().refused_clients.clear();
+    }
+  }
+
+  // Runs `inject_faults` beside the command.
+  Result<wire::Empty> call_with_faults(const std::string& method_name, const std::string& request_text,
+                                       const std::function<Task<>()>& inject_faults) {
+    TaskScope faults;
+    storage.get_admin_node().call([&] { faults.spawn(inject_faults()); });
+    const auto response = try_call(method_name, request_text);
+    EXPECT_TRUE(simulation.run_until([&] { return faults.empty(); }));
+    return response;
+  }
+
+  void set_storage_link(size_t host_index, std::optional<LinkOptions> options) {
+    for (Node* server : storage.get_nodes()) {
+      topology.set_link_options(hosts[host_index].get_node(), *server, options);
+    }
+  }
+
+  v1::Attachment attach_new_disk(const std::string& host_name = "host-0") {
+    call("CreateDisk", fmt::format("name: 'd' size: {}", kDiskSize));
+    return call<v1::Attachment>("AttachDisk", "name: 'd' host: '" + host_name + "'");
+  }
+
+  // host-0 cannot flush for `duration`, and cannot be reached after the first second.
+  Result<wire::Empty> detach_during_outage(Duration duration) {
+    topology.partition_nodes({&hosts[0].get_node()}, storage.get_nodes());
+    const auto detachment = call_with_faults("DetachDisk", "name: 'd'", [&]() -> Task<> {
+      co_await sleep_for(1s);
+      refuse_controllers(0);
+      co_await sleep_for(duration - 1s);
+      topology.heal_partitions();
+    });
+    simulation.run_for(30s);
+    return detachment;
+  }
+
+  // Holds the migration of "web" from host-0 to host-1 in the Converge phase.
+  uint64_t start_slow_migration(Duration hold_duration) {
+    create_vm("web", "host-0");
+    const auto migration = call<v1::Migration>(
+        "MigrateVm", fmt::format("name: 'web' destination_host: 'host-1' options {{ converge_timeout_ns: {} "
+                                 "hold_phase: MIGRATION_PHASE_CONVERGE hold_duration_ns: {} }}",
+                                 (hold_duration + 1min).count(), hold_duration.count()));
+    simulation.run_for(1s);
+    return migration.id();
+  }
+
+  wire::MigrationOutcome get_outcome(uint64_t migration_id) {
+    return call<v1::Migration>("GetMigration", fmt::format("id: {}", migration_id)).status().outcome();
+  }
+
+  void expect_migration_completes(uint64_t migration_id) {
+    simulation.run_for(200s);
+    accept_controllers();
+    topology.heal_partitions();
+    simulation.run_for(10s);
+    EXPECT_EQ(get_vm("web").host(), "host-1");
+    EXPECT_EQ(get_outcome(migration_id), wire::MIGRATION_OUTCOME_COMPLETED);
+    expect_running("web", 1);
+  }
+
+  static constexpr uint64_t kDiskSize = 32 * kMiB;
+};
+
+TEST_F(UnansweredCommandTest, TakeoverThatOnlyReportsShowSucceeds) {
+  attach_new_disk();
+  set_storage_link(1, LinkOptions{.delay = 400ms});
+  const auto takeover =
+      call_with_faults("AttachDisk", "name: 'd' host: 'host-1' mode: ATTACH_MODE_TAKEOVER", [&]() -> Task<> {
+        co_await sleep_for(100ms);
+        refuse_controllers(1);
+      });
+  simulation.run_for(30s);
+  accept_controllers();
+  simulation.run_for(10s);
+  EXPECT_EQ(get_owner("d").host(), "host-1");
+  EXPECT_OK(takeover);
+}
+
+TEST_F(UnansweredCommandTest, TakeoverThatNeverArrivesFails) {
+  const v1::Attachment attachment = attach_new_disk();
+  refuse_controllers(1);
+  const Duration start_time = simulation.get_elapsed_time();
+  EXPECT_FALSE(try_call("AttachDisk", "name: 'd' host: 'host-1' mode: ATTACH_MODE_TAKEOVER"));
+  EXPECT_LT(simulation.get_elapsed_time() - start_time, 10s);
+  accept_controllers();
+  simulation.run_for(30s);
+  EXPECT_OK(write_disk(attachment, 0, std::string(kSectorSize, 'x')));
+}
+
+TEST_F(UnansweredCommandTest, DetachmentThatOnlyReportsShowSucceeds) {
+  const v1::Attachment attachment = attach_new_disk();
+  ASSERT_OK(write_without_flush(attachment, std::string(kSectorSize, 'x')));
+  const auto detachment = detach_during_outage(12s);
+  EXPECT_FALSE(write_disk(attachment, 0, std::string(kSectorSize, 'y')));
+  EXPECT_OK(detachment);
+}
+
+TEST_F(UnansweredCommandTest, DetachmentThatFailsHasNoLaterEffect) {
+  const v1::Attachment attachment = attach_new_disk();
+  ASSERT_OK(write_without_flush(attachment, std::string(kSectorSize, 'x')));
+  EXPECT_FALSE(detach_during_outage(40s));
+  EXPECT_OK(write_disk(attachment, 0, std::string(kSectorSize, 'y')));
+}
+
+TEST_F(UnansweredCommandTest, StopFailsIfTheHostCrashesBeforeItsFlush) {
+  create_vm("web", "host-0");
+  topology.partition_nodes({&hosts[0].get_node()}, storage.get_nodes());
+  EXPECT_FALSE(call_with_faults("StopVm", "name: 'web'", [&]() -> Task<> {
+    co_await sleep_for(1s);
+    hosts[0].get_node().restart();
+  }));
+}
+
+TEST_F(UnansweredCommandTest, DetachmentWaitsForFlushesThatMakeProgress) {
+  constexpr uint64_t kWriteSize = kMiB;
+  SimulatedHost& host = hosts.emplace_back(
+      simulation, 1,
+      host::HostOptions{.name = "slow",
+                        .controller_addresses = controllers.get_addresses(),
+                        .cache = {.capacity_bytes = 4 * kDiskSize},
+                        .create_hypervisors = [](Runtime&, size_t) { return attachment::Hypervisors(); }});
+  // One flush of the whole disk takes 80 s.
+  set_storage_link(hosts.size() - 1,
+                   LinkOptions{.bytes_per_second = kDiskSize / 80, .max_shared_queue_delay = 100ms});
+  simulation.run_for(2s);
+  const v1::Attachment attachment = attach_new_disk("slow");
+  uint64_t write_count = 0;
+  host.get_node().spawn([&](Runtime& runtime) -> Task<> {
+    const auto device = get_value(co_await nbd::connect_to_uri(runtime.get_network(), attachment.nbd_uri()));
+    const Buffer data = Buffer::copy_from(std::string(kWriteSize, 'x'));
+    while (co_await device->write(write_count * kWriteSize % kDiskSize, data, false)) {
+      ++write_count;
+      co_await sleep_for(50ms);
+    }
+  });
+  ASSERT_TRUE(simulation.run_until([&] { return write_count >= kDiskSize / kWriteSize; }));
+  const Duration start_time = simulation.get_elapsed_time();
+  EXPECT_OK(try_call("DetachDisk", "name: 'd'"));
+  EXPECT_GT(simulation.get_elapsed_time() - start_time, 2min);
+  EXPECT_TRUE(export_volume("disk: 'd'") == Chunks({{0, std::string(kDiskSize, 'x')}}));
+}
+
+TEST_F(UnansweredCommandTest, MigrationStaysPendingWhileOnlyTheReportsOfItsHostsArrive) {
+  const uint64_t migration_id = start_slow_migration(120s);
+  refuse_controllers(0);
+  refuse_controllers(1);
+  expect_migration_completes(migration_id);
+}
+
+TEST_F(UnansweredCommandTest, MigrationStaysPendingWithASilentSourceAndAnUnreachableDestination) {
+  const uint64_t migration_id = start_slow_migration(120s);
+  disconnect_from_controllers({&hosts[0].get_node()});
+  refuse_controllers(1);
+  expect_migration_completes(migration_id);
+}
+
+TEST_F(UnansweredCommandTest, MigrationStaysPendingWithAnUnreachableSourceAndASilentDestination) {
+  const uint64_t migration_id = start_slow_migration(120s);
+  refuse_controllers(0);
+  disconnect_from_controllers({&hosts[1].get_node()});
+  expect_migration_completes(migration_id);
+}
+
+TEST_F(UnansweredCommandTest, FailedMigrationDoesNotContinueWhenItsHostsRegainStorage) {
+  const uint64_t migration_id = start_slow_migration(20s);
+  const std::vector<Node*> nodes{&hosts[0].get_node(), &hosts[1].get_node()};
+  disconnect_from_controllers(nodes);
+  topology.partition_nodes(nodes, storage.get_nodes());
+  ASSERT_TRUE(wait_until([&] { return get_outcome(migration_id) == wire::MIGRATION_OUTCOME_FAILED; }));
+  topology.heal_partitions();
+  disconnect_from_controllers(nodes);
+  simulation.run_for(40s);
+  topology.heal_partitions();
+  simulation.run_for(10s);
+  EXPECT_EQ(get_vm("web").host(), "host-0");
+  expect_running("web", 1);
+}
+
+}  // namespace
+}  // namespace handoff::sim
