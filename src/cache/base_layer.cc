@@ -73,6 +73,11 @@ void BaseLayer::start_read(CacheShard& shard, TaskScope& scope, const Image& ima
         return candidate.image_address == image.address && contains_offset(candidate.range, needed.offset);
       });
       if (fill == stripe.fills.end()) {
+        for (const Fill& other : stripe.fills) {
+          if (other.image_address == image.address && other.range.offset > needed.offset) {
+            fill_range = intersect_ranges(fill_range, {0, other.range.offset});
+          }
+        }
         fill = stripe.fills.insert(fill, Fill{image.address, fill_range});
         auto completion = std::make_unique<FillCompletion>(stripe, fill);
         scope.spawn(run_fill(shard, image, target.is_counted, std::move(completion)));

@@ -9,6 +9,7 @@ namespace {
 // These bound the time for which one step occupies the event loop.
 constexpr size_t kRetiredBlocksPerStep = 2048;
 constexpr size_t kBatchesPerReclaimRequest = 32;
+constexpr size_t kPromotionStepsPerBatch = 16;
 
 }  // namespace
 
@@ -147,11 +148,14 @@ size_t CacheShard::get_largest_share() const {
 bool CacheShard::evict_batch(BlockList& output) {
   const size_t count = get_limits().batch_block_count;
   BlockTable* table = find_largest_table();
+  size_t step_count = 0;
   do {
-    if (table != nullptr && table->get_block_count() >= get_base_layer().get_share()) {
+    // At the step limit, the base layer's next victim was probably read repeatedly too.
+    if (table != nullptr &&
+        (table->get_block_count() >= get_base_layer().get_share() || step_count == kPromotionStepsPerBatch)) {
       return table->evict_blocks(count, output) > 0;
     }
-  } while (get_base_layer().promote_blocks());
+  } while (step_count++ < kPromotionStepsPerBatch && get_base_layer().promote_blocks());
   const size_t evicted_count = get_base_layer().evict_blocks(count, output);
   counters_.base_evicted_bytes += evicted_count * kBlockSize;
   return evicted_count > 0;

@@ -28,7 +28,7 @@ Task<Result<>> DiskWriter::write(uint64_t offset, Buffer data, bool force_unit_a
   Semaphore::Permit permit;
   if (admission_mutex_.get_available_count() == 0 || limiter_.get_admission_time() > now) {
     permit = co_await admission_mutex_.acquire();
-    co_await wait_until([this] { return limiter_.get_admission_time(); });
+    CO_RETURN_IF_ERROR(co_await wait_for_admission(offset));
     now = get_time();
   }
   CO_RETURN_IF_ERROR(writeback_.get_status());
@@ -71,6 +71,25 @@ Task<> DiskWriter::wait_until(std::function<TimePoint()> get_deadline) {
   }
 }
 
+// The pacing follows the measured rate, which is almost 0 after a stall, and only a commit corrects it.
+Task<Result<>> DiskWriter::wait_for_admission(uint64_t offset) {
+  while (true) {
+    const TimePoint probe_time = get_time() + kSpaceProbeInterval;
+    co_await wait_until([&] { return std::min(limiter_.get_admission_time(), probe_time); });
+    if (!writeback_.get_status() || limiter_.get_admission_time() <= get_time()) {
+      co_return {};
+    }
+    CO_RETURN_IF_ERROR(co_await probe_free_space(offset));
+  }
+}
+
+// Reports a full pool even if the dirty data that blocks a write belongs to other disks or logs.
+Task<Result<>> DiskWriter::probe_free_space(uint64_t offset) {
+  const size_t log_index = store_.get_geometry().get_log_index(offset);
+  CO_RETURN_IF_ERROR(co_await store_.acquire_credit(log_index, kSectorSize, 1, wire::TRAFFIC_CLASS_GUEST));
+  co_return co_await writeback_.check_free_space();
+}
+
 std::optional<ByteRange> DiskWriter::try_reserve_blocks(ByteRange range) {
   const uint64_t available_size = kBlockSize * std::bit_floor(limiter_.get_available_block_count());
   if (available_size == 0) {
@@ -90,11 +109,7 @@ Task<Result<ByteRange>> DiskWriter::wait_for_blocks(ByteRange range) {
     co_await writeback_.get_progress_condition().wait_until(get_time() + kCapacityPollInterval);
     CO_RETURN_IF_ERROR(writeback_.get_status());
     if (get_time() >= probe_time) {
-      // Reports a full pool even if the dirty data that blocks this write belongs to other disks or logs.
-      const size_t log_index = store_.get_geometry().get_log_index(range.offset);
-      CO_RETURN_IF_ERROR(
-          co_await store_.acquire_credit(log_index, kSectorSize, 1, wire::TRAFFIC_CLASS_GUEST));
-      CO_RETURN_IF_ERROR(co_await writeback_.check_free_space());
+      CO_RETURN_IF_ERROR(co_await probe_free_space(range.offset));
       probe_time = get_time() + kSpaceProbeInterval;
     }
   }

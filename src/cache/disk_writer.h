@@ -23,6 +23,8 @@ class DiskWriter {
  private:
   Task<> wait_until(std::function<TimePoint()> get_deadline);
   // Both return the prefix of `range` for which they have reserved blocks.
+  Task<Result<>> wait_for_admission(uint64_t offset);
+  Task<Result<>> probe_free_space(uint64_t offset);
   std::optional<ByteRange> try_reserve_blocks(ByteRange range);
   Task<Result<ByteRange>> wait_for_blocks(ByteRange range);
 

@@ -25,5 +25,23 @@ TEST_F(FullPoolTest, AcceptsThousandsOfDiscardsBehindARefusedRecord) {
   EXPECT_EQ(volume.get_version(0), 0);
 }
 
+// After the stall, the measured rate would delay the next write for hours.
+TEST_F(FullPoolTest, PacedWriteFailsAfterALongStall) {
+  TestHost small_host = create_host({.max_dirty_bytes_per_disk = 64 * kBlockSize});
+  TestDisk disk(small_host, volume);
+  disk.store.commit_control.hold_completions();
+  ASSERT_OK(disk.write_version(get_block_range(0), 1));
+  simulation.run_for(10min);
+  disk.store.commit_control.release_completions();
+  ASSERT_OK(disk.flush_disk());
+  disk.store.is_full = true;
+  ASSERT_OK(disk.write_version(get_block_range(0, 64), 2));
+
+  const ByteRange range = get_block_range(64);
+  EXPECT_ERROR(disk.run_task(run_with_timeout(disk.disk.write(range.offset, encode_sectors(range, 3), false),
+                                              1s, "the write")),
+               ErrorCode::kNoSpace);
+}
+
 }  // namespace
 }  // namespace handoff::cache

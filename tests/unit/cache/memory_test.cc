@@ -1,5 +1,6 @@
 #include <deque>
 
+#include "cache/base_layer.h"
 #include "tests/unit/cache/cache_fixture.h"
 
 namespace handoff::cache {
@@ -94,6 +95,31 @@ TEST_F(CacheMemoryTest, FullCacheAdmitsABaseImageThatTheClonesReadInTurn) {
     }
   }
   EXPECT_LE(large_base->reads.size(), kImageSize / kBlockSize / 50);
+}
+
+// A promotion lowers the base layer's share, so the share shows how many blocks one eviction has visited.
+TEST_F(CacheMemoryTest, OneEvictionPromotesALimitedNumberOfBaseBlocks) {
+  constexpr uint64_t kImageSize = 240 * kMiB;
+  TestHost large_host = create_host({.capacity_bytes = 256 * kMiB});
+  const auto large_base = std::make_shared<MemoryVolumeStore>(other_volume);
+  TestDisk first(large_host, empty_volume, large_base);
+  TestDisk second(large_host, empty_volume, large_base);
+  for (TestDisk* clone : {&first, &second}) {
+    for (uint64_t offset = kImageSize; offset > 0; offset -= kMiB) {
+      ASSERT_OK(clone->run_task(clone->disk.read({offset - kMiB, kMiB})));
+    }
+  }
+  const BaseLayer& layer = large_host.shards[0]->get_base_layer();
+  const size_t initial_share = layer.get_share();
+  TestDisk disk(large_host, volume);
+  size_t largest_decrease = 0;
+  for (uint64_t index = 0; index < 16 * kMiB / kBlockSize; ++index) {
+    const size_t share = layer.get_share();
+    ASSERT_THAT(disk.read_versions(get_block_range(index * 2)), has_version(1));
+    largest_decrease = std::max(largest_decrease, share - std::min(share, layer.get_share()));
+  }
+  EXPECT_LT(layer.get_share(), initial_share * 2 / 3);
+  EXPECT_LT(largest_decrease, initial_share / 5);
 }
 
 TEST_F(CacheMemoryTest, OneShardCanUseTheWholeCapacity) {

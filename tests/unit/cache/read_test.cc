@@ -77,6 +77,21 @@ TEST_F(CacheReadTest, BaseMissesCoalesceAcrossShardsAndSurviveTheRequestingDisk)
   EXPECT_THAT(second_base->reads, SizeIs(1));
 }
 
+TEST_F(CacheReadTest, BaseMissJoinsAFillInTheMiddleOfItsRange) {
+  TestDisk first(host, volume, base);
+  TestDisk second(host, other_volume, base, 1);
+  base->read_control.hold_completions();
+  const auto inner = first.start_task(first.read_versions_async(get_block_range(10, 2)));
+  simulation.run_for(10ms);
+  const auto outer = second.start_task(second.read_versions_async(get_block_range(8, 6)));
+  simulation.run_for(10ms);
+  EXPECT_THAT(base->reads, testing::UnorderedElementsAre(get_block_range(10, 2), get_block_range(8, 2),
+                                                         get_block_range(12, 2)));
+  base->read_control.release_completions();
+  EXPECT_THAT(first.run_task(inner.wait()), has_version(kBaseVersion));
+  EXPECT_THAT(second.run_task(outer.wait()), has_version(kBaseVersion));
+}
+
 TEST_F(CacheReadTest, ImagesDoNotShareBlocks) {
   other_volume.set_version(get_block_range(0), 7);
   TestDisk first(host, volume, base);
