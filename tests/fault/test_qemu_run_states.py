@@ -122,6 +122,22 @@ def start_guest_on_qemu_10(make_cluster, tmp_path):
     return cluster, process.connect_monitor()
 
 
+def test_a_guest_that_qemu_stops_during_the_memory_copy_is_not_committed(make_cluster):
+    """The run state guest-panicked takes the path of internal-error, which emulation cannot cause."""
+    cluster = start_qemu_cluster(make_cluster())
+    boot_sector(cluster, TICKING_BOOT_SECTOR)
+    wait_for_output(cluster, "vm")
+    monitor = list_qemu_processes(cluster)[0].connect_monitor()
+    monitor.execute_command("set-action", {"panic": "pause"})
+    migration_id = start_migration(cluster, "host-1", "--bandwidth", "64K")
+    monitor.wait_for_event("MIGRATION", "active")
+    monitor.execute_command("human-monitor-command", {"command-line": "o /b 0x505 1"})
+    monitor.execute_command("migrate-set-parameters", {"max-bandwidth": 1 << 40})
+    migration = wait_for_migration(cluster, migration_id)
+    assert migration["outcome"] == "aborted" and "run_state=guest-panicked" in migration["reason"]
+    assert cluster.run_json("vm", "show", "vm")["host"] == "host-0"
+
+
 def suspend_guest(monitor):
     """Writes PM1a_CNT. At a wakeup, the firmware boots again."""
     monitor.execute_command("human-monitor-command", {"command-line": "o /h 0x604 0x2400"})

@@ -7,6 +7,7 @@ import time
 import pytest
 
 from harness.qemu import QemuGuest, start_qemu_cluster, write_qemu_program
+from harness.qemu_upgrade import restart_as_upgrade, write_padding_qemu_program
 
 
 def get_memory_size(guest, host):
@@ -29,6 +30,36 @@ def test_qemu_7_synchronizes_its_dirty_bitmap_only_at_the_start_and_after_the_st
     source = guest.find_process("host-0").connect_monitor()
     guest.hold_migration("host-1", "commit", "5m")
     assert source.execute_command("query-migrate")["ram"]["dirty-sync-count"] == 2
+
+
+def test_a_padded_guest_migrates_intact_in_a_single_pass_of_qemu_10(make_cluster, tmp_path):
+    cluster = start_qemu_cluster(make_cluster(), program=write_padding_qemu_program(tmp_path, 10))
+    guest = QemuGuest(cluster, rewrite_memory_mib=4)
+    restart_as_upgrade(cluster, "host-0")
+    guest.assert_runs_only_on("host-0")
+    refusal = guest.wait_for_outcome(guest.start_migration("host-1", pause_deadline="150ms"), "refused")
+    assert "padded its RAM" in refusal["reason"] and refusal["pause_ms"] == 0
+
+    guest.migrate_to("host-1")
+    assert get_memory_size(guest, "host-1") == (160 << 20) + 8192
+    source = guest.find_process("host-1").connect_monitor()
+    guest.hold_migration("host-0", "commit", "5m")
+    assert source.execute_command("query-migrate")["ram"]["dirty-sync-count"] == 2
+
+
+def test_an_abort_in_the_final_pass_of_qemu_7_keeps_the_memory_intact(make_cluster):
+    guest = QemuGuest(start_qemu_cluster(make_cluster()), rewrite_memory_mib=16)
+    source = guest.find_process("host-0").connect_monitor()
+    migration_id = guest.start_migration("host-1", "--bandwidth", "2M", "--hold-phase", "release",
+                                         "--hold-duration", "3s", pause_deadline="3s")
+    source.wait_for_event("MIGRATION", "active")
+    destination_pid = guest.find_process("host-1").pid
+    source.execute_command("migrate-set-parameters", {"max-bandwidth": 1 << 40})
+    source.wait_for_event("STOP")
+    os.kill(destination_pid, signal.SIGSTOP)
+    guest.wait_for_outcome(migration_id, "aborted")
+    guest.assert_runs_only_on("host-0")
+    guest.migrate_to("host-1")
 
 
 def test_a_second_pass_of_qemu_7_aborts_the_migration(make_cluster):

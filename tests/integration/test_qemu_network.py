@@ -1,5 +1,6 @@
 """Guest networking in a cluster that runs as an unprivileged user, as under the systemd units."""
 
+import json
 import os
 import re
 import shutil
@@ -87,3 +88,24 @@ def test_a_guest_of_an_unprivileged_host_answers_pings_across_migrations(cluster
     assert "NoNewPrivs:\t1" in status and "CapEff:\t0000000000000000" in status
     tap_devices = run_program(*cluster.enter_command, "ip", "-o", "link", "show", "master", "br0").stdout
     assert tap_devices.count("\n") == 1
+
+
+def test_a_destination_announces_the_mac_address_only_after_the_commit(cluster):
+    """The guest's device is down, so only QEMU's announcements reach the bridge."""
+    def count_frames(tap_name):
+        output = run_program(*cluster.enter_command, "ip", "-json", "-stats", "link", "show", tap_name).stdout
+        return json.loads(output)[0]["stats64"]["rx"]["packets"]
+
+    cluster.run_json("image", "import", "base", cluster.home / "guest/root.img")
+    run_program(*cluster.enter_command, "/usr/sbin/setcap", "cap_net_admin+ep",
+                cluster.home / "helper/qemu-bridge-helper")
+    guest = QemuGuest(cluster, options=("--memory", "160M", "--network", "br0"),
+                      directory=cluster.home / "guest")
+    migration_id = guest.hold_migration("host-1", "commit", "5m")
+    assert count_frames("tap1") == 0
+    cluster.run_json("migration", "cancel", migration_id)
+    guest.wait_for_outcome(migration_id, "cancelled")
+    guest.assert_runs_only_on("host-0")
+
+    guest.migrate_to("host-1")
+    wait_until(lambda: count_frames("tap1") > 0, "the destination announces the guest")

@@ -1,0 +1,36 @@
+"""QEMU guests as version 0.1 of handoff-host left them."""
+
+import re
+import signal
+import subprocess
+from pathlib import Path
+
+from harness.qemu import write_qemu_program
+
+SOURCE_DIRECTORY = Path(__file__).parents[2] / "src"
+
+
+def write_padding_qemu_program(directory, version):
+    """Returns a value for qemu-program that gives a guest with 160 MiB the padding of 8 KiB."""
+    program = directory / "qemu-with-padding"
+    program.write_text(f"""#!/bin/bash
+exec {write_qemu_program(directory / "qemu", version)} "${{@/#163840K/163848K}}"
+""")
+    program.chmod(0o755)
+    return program
+
+
+def convert_clean_stop(action, contents):
+    command = ["protoc", f"-I{SOURCE_DIRECTORY}", f"--{action}=handoff.host.CleanStop",
+               "host/clean_stop.proto"]
+    return subprocess.run(command, input=contents, capture_output=True, check=True).stdout
+
+
+def restart_as_upgrade(cluster, host):
+    """Restarts `host` gracefully from a clean-stop record that lacks the boot of its guest's machine."""
+    cluster.kill_nodes(host, signal_number=signal.SIGTERM)
+    path = cluster.directory / "data" / host / "clean-stop"
+    text, count = re.subn(rb" boot \{[^}]*\}", b"", convert_clean_stop("decode", path.read_bytes()))
+    assert count == 1
+    path.write_bytes(convert_clean_stop("encode", text))
+    cluster.start()
