@@ -13,8 +13,9 @@ state could be sent. It ends at 80% of the deadline: without that limit, an abor
 
 **Cost.** The rule assumes 1 Gbit/s. On a faster link, it may serve a queue that would have been sent sooner.
 
-**Still open.** A queue that can be neither served nor sent within the deadline aborts the migration after a pause, instead of
-being refused before it. QEMU sends only 16 requests at once, so the admission cannot see the queue. It would have to read
-the guest's virtqueues through the monitor, which was not tried.
+**The remainder.** A queue that could be neither served nor sent within the deadline aborted after a pause, because QEMU sends only 16
+requests at once and the admission did not see the rest. It now samples `inuse` of every virtqueue through the monitor, and estimates
+the time from each disk's rate of service. A first version used the rate of the whole VM, so that a second, fast disk hid the queue.
+With slow storage and a link above 1 Gbit/s, it may refuse a queue of more than about 450 requests that could have been sent in time.
 
-**Tests.** `SmallReadTest.*`, of which `QueueThatCanBeNeitherServedNorSavedInTimeIsRefused` is an expected failure.
+**Tests.** `SmallReadTest.*`

@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <list>
 #include <memory>
+#include <numeric>
+#include <set>
 #include <type_traits>
 
 #include "attachment/disk_set.h"
+#include "attachment/stall_history.h"
 #include "common/scope_exit.h"
 
 namespace handoff::attachment {
@@ -17,6 +20,9 @@ enum class AccessMode {
 };
 
 enum class RequestKind { kRead, kWrite, kFlush };
+
+// QEMU saves 48 KiB of state for each failed request, which takes this long to send at 1 Gbit/s.
+inline constexpr Duration kSavedRequestDuration = 400us;
 
 struct RequestSizeLimits {
   uint64_t max_read_size = UINT64_MAX;
@@ -43,8 +49,18 @@ class AccessControl {
   void set_size_limits(RequestSizeLimits limits) { size_limits_ = limits; }
   const RequestSizeLimits& get_size_limits() const { return size_limits_; }
 
+  // Each write to these disks is executed as if it had FUA.
+  void set_write_through_disks(std::set<size_t> disk_indexes) {
+    write_through_disks_ = std::move(disk_indexes);
+  }
+  bool is_write_through(size_t disk_index) const { return write_through_disks_.contains(disk_index); }
+
   // Counts the requests that have been executed, with any result.
-  uint64_t get_served_request_count() const { return served_request_count_; }
+  uint64_t get_served_request_count() const {
+    return std::reduce(served_request_counts_.begin(), served_request_counts_.end());
+  }
+  uint64_t get_served_request_count(size_t disk_index) const { return served_request_counts_[disk_index]; }
+  const StallHistory& get_read_history() const { return read_history_; }
 
   // Returns how long the reads in flight may take, judging by their age and by the last one that completed.
   Duration estimate_read_duration() const {
@@ -81,7 +97,8 @@ class AccessControl {
         const ScopeExit end_read([&] { read_start_times_.erase(start_time); });
         auto result = co_await operation(*disks->get_caches()[disk_index]);
         last_read_duration_ = get_time() - *start_time;
-        ++served_request_count_;
+        read_history_.record_wait(last_read_duration_);
+        ++served_request_counts_[disk_index];
         // A read that overlapped an acquisition may predate the last delta, and one that overlapped a release
         // may have failed for its epoch, so both are reissued.
         if (mode_change_count_ == initial_change_count) {
@@ -99,7 +116,7 @@ class AccessControl {
       }
     });
     auto result = co_await operation(*disks_->get_caches()[disk_index]);
-    ++served_request_count_;
+    ++served_request_counts_[disk_index];
     if (!disks_->get_ownership().can_serve()) {
       CO_RETURN_IF_ERROR(co_await disks_->get_ownership().wait_until_serving());
     }
@@ -111,12 +128,14 @@ class AccessControl {
   AccessMode mode_ = AccessMode::kHeld;
   uint64_t mode_change_count_ = 0;
   RequestSizeLimits size_limits_;
-  uint64_t served_request_count_ = 0;
+  std::set<size_t> write_through_disks_;
+  std::vector<uint64_t> served_request_counts_ = std::vector<uint64_t>(disks_->get_caches().size());
   // Writes and flushes.
   size_t owner_request_count_ = 0;
   // From oldest to newest.
   std::list<TimePoint> read_start_times_;
   Duration last_read_duration_{};
+  StallHistory read_history_;
   Condition mode_changed_;
   Condition owner_requests_ended_;
 };

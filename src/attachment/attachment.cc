@@ -61,16 +61,14 @@ void Attachment::remove_exports() {
   }
 }
 
-// The guest's queue may be far longer than the requests in flight show, so no estimate could bound its
-// duration. The writes in flight have entered the cache already, and the hypervisor's final flush must
-// succeed.
+// The guest's queue may have grown since the admission, so no estimate bounds its duration. The writes in
+// flight have entered the cache already, and the hypervisor's final flush must succeed.
 Task<> Attachment::reject_slow_requests(TimePoint max_end_time) {
   // QEMU saves 48 KiB of state for each failed request, so a smaller one is cheaper to serve. The final flush
   // sends a write to three replicas.
   constexpr uint64_t kSavedRequestSize = 48 * kKiB;
-  // The time to send that state at 1 Gbit/s. Each served request extends the service by the time that it
-  // saved, so the service continues only while it is faster than the rejection.
-  constexpr Duration kSavedRequestDuration = 400us;
+  // Each served request extends the service by the time that it saved, so the service continues only while it
+  // is faster than the rejection.
   constexpr Duration kMinServiceDuration = 20ms;
   access_.set_size_limits({.max_read_size = kSavedRequestSize, .max_write_size = kSavedRequestSize / 3});
   const TimePoint min_end_time = get_time() + kMinServiceDuration;
@@ -113,7 +111,8 @@ Task<Result<>> Attachment::create_vm(wire::VmSpec spec, Factory create) {
       vm_, co_await create(*driver->second,
                            VmConfig{std::move(spec), exports_, get_ownership().get_epoch(),
                                     [this](bool can_retry_reads) { interrupt_requests(can_retry_reads); },
-                                    run_lease_.get_deadline()}));
+                                    run_lease_.get_deadline(),
+                                    std::bind_front(&AccessControl::set_write_through_disks, &access_)}));
   vm_->complete_spec(*vm_spec_);
   co_return {};
 }

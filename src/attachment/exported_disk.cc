@@ -32,9 +32,10 @@ Task<Result<>> ExportedDisk::write(uint64_t offset, Buffer data, bool force_unit
   if (data.size() > access_.get_size_limits().max_write_size) {
     return reject_request(RequestKind::kWrite);
   }
-  return access_.run_request(disk_index_, RequestKind::kWrite, [=, data = std::move(data)](CachedDisk& disk) {
-    return disk.write(offset, data, force_unit_access);
-  });
+  return access_.run_request(
+      disk_index_, RequestKind::kWrite, [=, this, data = std::move(data)](CachedDisk& disk) {
+        return disk.write(offset, data, force_unit_access || access_.is_write_through(disk_index_));
+      });
 }
 
 Task<Result<>> ExportedDisk::write_zeroes(ByteRange range, bool force_unit_access) {
@@ -42,8 +43,9 @@ Task<Result<>> ExportedDisk::write_zeroes(ByteRange range, bool force_unit_acces
   if (kSectorSize > access_.get_size_limits().max_write_size) {
     return reject_request(RequestKind::kWrite);
   }
-  return access_.run_request(disk_index_, RequestKind::kWrite,
-                             [=](CachedDisk& disk) { return disk.write_zeroes(range, force_unit_access); });
+  return access_.run_request(disk_index_, RequestKind::kWrite, [=, this](CachedDisk& disk) {
+    return disk.write_zeroes(range, force_unit_access || access_.is_write_through(disk_index_));
+  });
 }
 
 // An incoming disk has no dirty data, so its flush succeeds like a read.

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -35,6 +37,16 @@ struct VmConfig {
   std::function<void(bool can_retry_reads)> interrupt_requests;
   // Already set when the driver is called.
   std::shared_ptr<RunDeadline> run_deadline;
+  // Replaces the set of disks on which every write is durable before it is acknowledged.
+  std::function<void(std::set<size_t> disk_indexes)> set_write_through_disks;
+};
+
+// The disk requests that a guest has submitted and that have not completed.
+struct RequestQueue {
+  // By disk index. A missing disk has none.
+  std::map<size_t, uint64_t> request_counts;
+  // Whether they can become part of the guest's state at the stop. Otherwise the pause waits for all of them.
+  bool can_be_saved = true;
 };
 
 // The intervals of a memory copy in which the hypervisor kept the guest from running.
@@ -80,6 +92,8 @@ class VirtualMachine {
   // Whether a read or write that fails after stop_time becomes part of the guest's state, and is repeated by
   // the copy that resumes. The errors are those of VmConfig::interrupt_requests.
   virtual bool can_repeat_requests() const { return false; }
+  // For a hypervisor that sends only a part of the guest's queue to the host. It has no timeout.
+  virtual Task<RequestQueue> query_request_queue() { co_return RequestQueue(); }
   // Whether memory remains to be sent once the guest has stopped.
   virtual bool has_final_memory() const { return false; }
   // Called if has_final_memory(). Runs during Release and Acquire, and returns when the destination has all

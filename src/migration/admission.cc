@@ -22,6 +22,9 @@ constexpr int kBudgetGrowthDivisor = 20;
 // wait for a guest whose bursts never end.
 constexpr double kMinRecoveryFactor = 0.2;
 constexpr int kMaxRecoveryCount = 4;
+// After two stalls, storage must be free of them for this long. Each further one doubles the time.
+constexpr Duration kMinStallFreeDuration = 1s;
+constexpr int kMaxStallDoublingCount = 3;
 constexpr Duration kRecheckInterval = 25ms;
 constexpr Duration kDestinationRecheckInterval = 100ms;
 
@@ -34,6 +37,23 @@ std::string describe_writeback(const cache::WritebackStatus& status) {
 
 // For the estimate together with the hypervisor's part. The rest of the deadline is left for the final RAM.
 Duration get_total_budget(Duration pause_deadline) { return pause_deadline * 4 / 5; }
+
+// The admission is repeated until it succeeds, so on its own the latest latency would admit a guest in any
+// gap between the stalls of saturated storage. A single stall, such as a server's failure, predicts no other.
+std::string describe_stalls(const attachment::StallHistory& history, std::string_view operations,
+                            Duration pause_deadline) {
+  const attachment::StallHistory::Summary stalls = history.summarize_stalls(pause_deadline / 2);
+  if (stalls.stall_count < 2 ||
+      get_time() >= stalls.last_end_time + kMinStallFreeDuration * (1 << std::min(stalls.stall_count - 2,
+                                                                                  kMaxStallDoublingCount))) {
+    return "";
+  }
+  return fmt::format(
+      "storage has stalled {} repeatedly for more than half of the pause deadline of {}: stall_count={} "
+      "window={} longest_stall={}",
+      operations, format_duration(pause_deadline), stalls.stall_count,
+      format_duration(attachment::StallHistory::kWindow), format_duration(stalls.longest_duration));
+}
 
 // While QEMU loads the device state, it rebuilds the address space of every vCPU and PCI device 12 times, and
 // 4 more times for each such device. The constant is from QEMU 10 under emulation. QEMU does as much when it
@@ -191,7 +211,21 @@ std::string Admission::find_pause_obstacle(int step_count, Duration budget,
   if (!status.obstacle.empty()) {
     return "the final flush would fail: " + describe_writeback(status);
   }
+  const std::optional<QueueEstimator::Estimate>& queue = queue_estimator_.get_estimate();
+  if (!queue) {
+    return "the hypervisor has not reported the guest's queued requests";
+  }
+  if (queue->duration > get_total_budget(pause_deadline_)) {
+    return fmt::format(
+        "the guest's queued disk requests would need about {} of the pause deadline of {}; use a longer "
+        "--pause-deadline{}: request_count={}",
+        format_duration(queue->duration), format_duration(pause_deadline_),
+        queue->can_be_saved ? ""
+                            : ", or stop and start the VM, whose QEMU process an earlier release started",
+        queue->request_count);
+  }
   const Duration commit_latency = ownership.get_commit_latency();
+  commit_history_.record_wait(commit_latency);
   const Duration round_trip_time = cache_sender_.get_round_trip_time();
   const Duration estimate = status.estimated_flush_duration + step_count * (commit_latency + round_trip_time);
   if (estimate > budget) {
@@ -203,13 +237,24 @@ std::string Admission::find_pause_obstacle(int step_count, Duration budget,
   }
   // A guest that cannot repeat its reads stays paused until they are answered.
   const hypervisor::VirtualMachine* vm = attachment_.get_vm();
-  const Duration read_duration =
-      vm != nullptr && !vm->can_repeat_requests() ? attachment_.get_access().estimate_read_duration() : 0s;
-  if (estimate + read_duration + device_duration_ > get_total_budget(pause_deadline_)) {
+  const bool waits_for_reads = vm != nullptr && !vm->can_repeat_requests();
+  const Duration read_duration = waits_for_reads ? attachment_.get_access().estimate_read_duration() : 0s;
+  // The guest's first read after the resume may take as long again.
+  if (read_duration > pause_deadline_ / 2 ||
+      estimate + std::max(read_duration, queue->duration) + device_duration_ >
+          get_total_budget(pause_deadline_)) {
     return fmt::format(
-        "the pause would approach its deadline of {}: estimate={} reads_in_flight={} device_state={}",
+        "the pause would approach its deadline of {}: estimate={} reads_in_flight={} queued_requests={} "
+        "device_state={}",
         format_duration(pause_deadline_), format_duration(estimate), format_duration(read_duration),
-        format_duration(device_duration_));
+        format_duration(queue->duration), format_duration(device_duration_));
+  }
+  std::string stalls = describe_stalls(commit_history_, "commits", pause_deadline_);
+  if (stalls.empty() && waits_for_reads) {
+    stalls = describe_stalls(attachment_.get_access().get_read_history(), "reads", pause_deadline_);
+  }
+  if (!stalls.empty()) {
+    return stalls;
   }
   return !start_time || ownership.is_commit_latency_recent(*start_time) ? "" : "measuring the commit latency";
 }

@@ -5,6 +5,7 @@
 #include "attachment/attachment.h"
 #include "migration/cache_sender.h"
 #include "migration/memory_sender.h"
+#include "migration/queue_estimator.h"
 
 namespace handoff::migration {
 
@@ -35,6 +36,7 @@ class Admission {
   // that fails, it pauses memory_stream, so that the copy cannot reach the stop.
   Task<Result<>> maintain_admission(hypervisor::VirtualMachine& vm, PausableStream& memory_stream);
 
+  QueueEstimator& get_queue_estimator() { return queue_estimator_; }
   // The current obstacle with its figures, or an empty string.
   const std::string& get_wait_reason() const { return wait_reason_; }
 
@@ -51,6 +53,8 @@ class Admission {
   Duration pause_deadline_;
   Duration timeout_;
   Duration device_duration_{};
+  QueueEstimator queue_estimator_{attachment_};
+  attachment::StallHistory commit_history_;
   std::string wait_reason_;
 };
 

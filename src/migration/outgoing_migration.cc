@@ -60,6 +60,7 @@ Task<wire::MigrationOutcome> OutgoingMigration::run() {
   spawn_step(enforce_pause_deadline());
   Decision decision = co_await decision_.wait();
   steps_.cancel_all();
+  admission_.get_queue_estimator().stop_sampling();
 
   if (decision.outcome == wire::MIGRATION_OUTCOME_COMPLETED) {
     decision = co_await commit_handoff();
@@ -161,6 +162,7 @@ Task<Result<>> OutgoingMigration::converge_disks_and_memory() {
   hypervisor::VirtualMachine* vm = attachment_.get_vm();
   const Future<bool> memory_copied;
   if (vm != nullptr) {
+    admission_.get_queue_estimator().start_sampling();
     memory_stream_ = destination_.open_memory_stream();
     spawn_step(vm->precopy_memory({.memory_stream = memory_stream_,
                                    .max_bytes_per_second = options.max_bytes_per_second(),
@@ -240,6 +242,7 @@ Task<Result<>> OutgoingMigration::transfer_ownership(std::string vm_state, TimeP
 Task<Result<>> OutgoingMigration::enforce_pause_deadline() {
   pause_start_time_ = co_await guest_stopped_.wait();
   cache_sender_.stop_rounds();
+  admission_.get_queue_estimator().stop_sampling();
   for (const auto& disk : attachment_.get_disks().get_caches()) {
     disk->stop_convergence();
   }

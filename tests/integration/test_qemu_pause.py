@@ -1,4 +1,4 @@
-"""Guests whose requests or devices would extend the pause. The simulation checks the pause's length."""
+"""Guests whose requests or devices would extend the pause. The simulation checks every pause's length."""
 
 import os
 import signal
@@ -34,8 +34,7 @@ def test_the_requests_of_a_deep_queue_are_repeated_after_the_pause(make_cluster,
     guest.assert_file_system_is_clean()
 
 
-@pytest.mark.known_bug("throttled_writes_extend_pause", "the pause waited for the whole queue")
-def test_the_queue_of_an_earlier_releases_qemu_process_is_not_drained_in_the_pause(make_cluster, tmp_path):
+def test_a_deep_queue_in_an_earlier_releases_qemu_is_refused_without_a_pause(make_cluster, tmp_path):
     """Earlier releases started QEMU with ioeventfd."""
     program = tmp_path / "qemu-with-ioeventfd"
     program.write_text(f"""#!/bin/bash
@@ -43,7 +42,31 @@ exec {write_qemu_program(tmp_path / "qemu", 10)} "${{@//'"ioeventfd":false'/'"io
 """)
     program.chmod(0o755)
     guest = start_deep_queue_guest(make_cluster, program)
-    assert cancel_in_pause(guest), "the pause waited for the whole queue"
+    source = guest.find_process("host-0").connect_monitor()
+    migration_id = guest.start_migration("host-1", "--converge-timeout", "5s", pause_deadline="100ms")
+    migration = guest.wait_for_outcome(migration_id, "refused")
+    assert "queued disk requests" in migration["reason"] and "stop and start the VM" in migration["reason"]
+    assert "STOP" not in source.list_event_names()
+    guest.migrate_to("host-1")
+
+
+@pytest.mark.parametrize("version", [7, 10])
+def test_a_guest_migrates_within_300_ms_at_the_default_pause_deadline(make_cluster, tmp_path, version):
+    """A loaded machine may delay some attempts, which must leave the guest intact."""
+    cluster = start_qemu_cluster(make_cluster(), program=write_qemu_program(tmp_path / "qemu", version))
+    guest = QemuGuest(cluster)
+
+    def migrate_within_bound():
+        migration_id = cluster.run_json("vm", "migrate", "linux", "--no-wait")["id"]
+        wait_until(lambda: guest.get_migration(migration_id)["outcome"] != "pending", "the migration ends")
+        migration = guest.get_migration(migration_id)
+        is_completed = migration["outcome"] == "completed"
+        assert migration["outcome"] in ("completed", "refused") or "deadline" in migration["reason"]
+        guest.assert_runs_only_on(migration["destination_host" if is_completed else "source_host"])
+        return is_completed and migration["pause_ms"] < 300
+
+    wait_until(migrate_within_bound, "a migration completes with a pause below 300 ms", timeout_seconds=300)
+    guest.assert_file_system_is_clean()
 
 
 def test_a_guest_whose_devices_exceed_the_pause_deadline_is_refused_without_a_pause(make_cluster):

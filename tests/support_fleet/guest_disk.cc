@@ -16,6 +16,8 @@ constexpr Duration kRequestSaveDuration = 400us;
 
 template <typename Operation>
 std::invoke_result_t<Operation&, BlockDevice&> GuestDisk::run_request(Operation operation) {
+  ++queued_request_count_;
+  const ScopeExit end_request([this] { --queued_request_count_; });
   Semaphore::Permit slot;
   if (vm_.options.can_repeat_requests) {
     slot = co_await request_slots_.acquire();

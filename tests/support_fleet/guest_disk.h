@@ -34,6 +34,7 @@ class GuestDisk {
   void record_host_crash() { has_host_crashed_ = true; }
   // A failed request is then no violation. It counts as unacknowledged.
   void set_accepts_failures(bool accepts_failures) { accepts_failures_ = accepts_failures; }
+  size_t get_queued_request_count() const { return queued_request_count_; }
 
  private:
   // The result is an error if the request failed, or if the VM has been booted again.
@@ -48,6 +49,7 @@ class GuestDisk {
   const ExecutionId& execution_;
   bool has_host_crashed_ = false;
   bool accepts_failures_ = false;
+  size_t queued_request_count_ = 0;
   Semaphore connect_mutex_{1};
   Semaphore request_slots_{16};
   Semaphore save_mutex_{1};

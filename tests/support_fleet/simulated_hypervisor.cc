@@ -73,6 +73,13 @@ class SimulatedVm final : public VirtualMachine {
   }
 
   bool can_repeat_requests() const override { return guest_->get_vm().options.can_repeat_requests; }
+  Task<hypervisor::RequestQueue> query_request_queue() override {
+    hypervisor::RequestQueue queue;
+    for (size_t index = 0; can_repeat_requests() && index < guest_->get_vm().disks.size(); ++index) {
+      queue.request_counts[index] = guest_->get_disk(index).get_queued_request_count();
+    }
+    co_return queue;
+  }
   bool has_final_memory() const override { return guest_->get_vm().options.has_final_memory; }
   Task<Result<>> send_final_memory() override { return run_step("send_final_memory"); }
 

@@ -32,7 +32,7 @@ Result<> add_boot_file(Arguments& arguments, std::string option_name, const std:
 }
 
 void add_disk(Arguments& arguments, const hypervisor::DiskAttachment& disk, size_t disk_index) {
-  const std::string node_name = fmt::format("disk{}", disk_index);
+  const std::string node_name = get_node_name(disk_index);
   add_option(arguments, "-blockdev",
              format_json({{"driver", "nbd"},
                           {"node-name", node_name},
@@ -66,6 +66,8 @@ void add_network_device(Arguments& arguments, const wire::VmSpec& spec, int devi
 }
 
 }  // namespace
+
+std::string get_node_name(size_t disk_index) { return fmt::format("disk{}", disk_index); }
 
 Result<Arguments> make_common_arguments(const hypervisor::VmConfig& config,
                                         const InstanceDirectory& directory, bool is_incoming) {

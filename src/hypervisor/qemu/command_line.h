@@ -11,6 +11,8 @@ namespace handoff::qemu {
 inline constexpr std::string_view kConsoleDevice = "console";
 inline constexpr size_t kConsoleSize = 64 * kKiB;
 
+std::string get_node_name(size_t disk_index);
+
 // Returns the arguments that are also needed under libvirt: monitor, console, boot files and disks.
 Result<std::vector<std::string>> make_common_arguments(const hypervisor::VmConfig& config,
                                                        const InstanceDirectory& directory, bool is_incoming);

@@ -13,6 +13,7 @@
 #include "hypervisor/qemu/qemu_vm.h"
 #include "hypervisor/qemu/tap_device.h"
 #include "hypervisor/qemu/vm_spec.h"
+#include "hypervisor/qemu/write_cache.h"
 #include "io/uring/blocking_call.h"
 #include "io/uring/process_list.h"
 
@@ -99,6 +100,9 @@ class QemuDriver final : public hypervisor::Hypervisor {
     if (is_unrecorded) {
       CO_ASSIGN_OR_RETURN(const auto arguments, read_arguments(process->get_directory()));
       *config.spec.mutable_qemu()->mutable_machine() = parse_machine(support, arguments);
+      if (std::ranges::count(arguments, "-incoming") != 0) {
+        mark_disks_unverified(*state.mutable_guest(), config.disks.size());
+      }
     }
     auto vm = std::make_unique<QemuVm>(runtime_.get_network(), std::move(config), std::move(process),
                                        std::move(*socket));

@@ -168,6 +168,9 @@ Task<Result<>> QemuVm::load_state(std::string state) {
   if (!guest.ParseFromString(state)) {
     co_return make_error(ErrorCode::kProtocolError, "vm_state is malformed: size={}", state.size());
   }
+  if (is_source_unrecorded_) {
+    mark_disks_unverified(guest, config_.disks.size());
+  }
   load_guest_state(guest);
   // QEMU exits if it cannot load the stream.
   co_await memory_loaded_.wait();
@@ -279,12 +282,15 @@ GuestState QemuVm::save_guest_state() const {
   GuestState state;
   console_.save_history(state);
   condition_.save_panic_state(state);
+  state.mutable_unverified_disks()->Assign(unverified_disks_.begin(), unverified_disks_.end());
   return state;
 }
 
 void QemuVm::load_guest_state(const GuestState& state) {
   console_.load_history(state);
   condition_.load_panic_state(state);
+  unverified_disks_.insert(state.unverified_disks().begin(), state.unverified_disks().end());
+  config_.set_write_through_disks(unverified_disks_);
 }
 
 void QemuVm::load_detached_state(const DetachedState& state) {
@@ -443,7 +449,21 @@ Task<> QemuVm::watch_guest() {
       request_failed_.set_value(true);
     }
     std::ignore = co_await console_.fetch_output();
+    co_await verify_flushed_disks();
     co_await sleep_for(kWatchInterval);
+  }
+}
+
+// A guest that flushes knows that the write cache is on, and QEMU has seen any later change of the mode.
+Task<> QemuVm::verify_flushed_disks() {
+  if (unverified_disks_.empty()) {
+    co_return;
+  }
+  if (const auto node_names = co_await list_flushed_disks(monitor_)) {
+    std::erase_if(unverified_disks_, [&](size_t disk_index) {
+      return std::ranges::count(*node_names, get_node_name(disk_index)) != 0;
+    });
+    config_.set_write_through_disks(unverified_disks_);
   }
 }
 
@@ -455,6 +475,10 @@ void QemuVm::handle_event(const Json& event) {
   stop_count_ += name == "STOP" || name == "SUSPEND" ? 1 : 0;
   if (name == "STOP" && !(transfer_ && transfer_->has_started())) {
     request_failed_.set_value(true);
+  }
+  if (name == "RESET" && !unverified_disks_.empty()) {
+    unverified_disks_.clear();
+    config_.set_write_through_disks({});
   }
   if (name == "SHUTDOWN" && get_string(event, "/data/reason") == "guest-shutdown") {
     exit_.set_value(make_guest_shutdown());

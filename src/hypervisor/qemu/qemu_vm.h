@@ -4,6 +4,7 @@
 #include "hypervisor/qemu/console.h"
 #include "hypervisor/qemu/memory_transfer.h"
 #include "hypervisor/qemu/process.h"
+#include "hypervisor/qemu/queue_probe.h"
 #include "hypervisor/qemu/response_probe.h"
 
 namespace handoff::qemu {
@@ -26,6 +27,7 @@ class QemuVm final : public hypervisor::VirtualMachine {
   Task<Result<>> precopy_memory(hypervisor::PrecopyOptions options) override;
   Task<Result<std::string>> stop_for_switchover(Future<TimePoint> stop_time) override;
   bool can_repeat_requests() const override { return can_retry_reads_; }
+  Task<hypervisor::RequestQueue> query_request_queue() override { return queue_probe_.query_queue(); }
   bool has_final_memory() const override { return true; }
   Task<Result<>> send_final_memory() override { return transfer_->send_final_pass(); }
   Task<Result<>> load_state(std::string state) override;
@@ -59,6 +61,7 @@ class QemuVm final : public hypervisor::VirtualMachine {
   Task<> interrupt_blocking_requests(Duration min_delay);
   Task<> retry_failed_requests();
   Task<> watch_guest();
+  Task<> verify_flushed_disks();
   void handle_event(const Json& event);
 
   Network& network_;
@@ -69,6 +72,9 @@ class QemuVm final : public hypervisor::VirtualMachine {
   Console console_{monitor_};
   ConditionMonitor condition_{monitor_, process_->get_directory()};
   ResponseProbe response_probe_{monitor_, config_.spec.qemu().uses_libvirt()};
+  QueueProbe queue_probe_{monitor_, config_};
+  // See GuestState.unverified_disks. The host writes these disks through.
+  std::set<size_t> unverified_disks_;
   // Set on a destination until resume.
   std::shared_ptr<Stream> incoming_stream_;
   bool is_source_unrecorded_ = false;

@@ -106,4 +106,21 @@ Task<Result<>> reapply_write_cache_modes(QmpClient& monitor) {
   return write_io_regions(monitor, [](const Disk& /*disk*/) { return true; }, {kConfigOffsets[1]});
 }
 
+void mark_disks_unverified(GuestState& state, size_t disk_count) {
+  for (size_t disk_index = 0; disk_index < disk_count; ++disk_index) {
+    state.add_unverified_disks(disk_index);
+  }
+}
+
+Task<Result<std::vector<std::string>>> list_flushed_disks(QmpClient& monitor) {
+  CO_ASSIGN_OR_RETURN(const Json blocks, co_await monitor.execute_command("query-blockstats"));
+  std::vector<std::string> node_names;
+  for (const Json& block : get_array(blocks)) {
+    if (get_integer(block, "/stats/flush_operations") > 0) {
+      node_names.push_back(get_string(block, "/node-name"));
+    }
+  }
+  co_return node_names;
+}
+
 }  // namespace handoff::qemu

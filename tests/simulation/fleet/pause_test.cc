@@ -2,7 +2,6 @@
 // pause.
 
 #include "tests/simulation/fleet/test_fleet.h"
-#include "tests/support/known_bug.h"
 
 namespace handoff::sim {
 namespace {
@@ -125,8 +124,54 @@ TEST_F(SmallReadTest, DeepQueueIsSavedIfThatIsFasterThanServingIt) {
 
 TEST_F(SmallReadTest, QueueThatCanBeNeitherServedNorSavedInTimeIsRefused) {
   const wire::MigrationStatus status = migrate_reader(/*queue_depth=*/1024, /*read_latency=*/40ms);
-  EXPECT_KNOWN_BUG("small_reads_extend_pause", "the pause reached its deadline",
-                   EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_REFUSED)) << status.reason());
+  EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_REFUSED));
+  EXPECT_THAT(status.reason(), HasSubstr("the guest's queued disk requests would need"));
+  EXPECT_EQ(status.pause_ns(), 0);
+}
+
+// All devices stall for 300 ms, again and again, as saturated ones do.
+class RepeatedStallTest : public SlowReadTest {
+ protected:
+  void run_stall_cycle() {
+    for (const bool is_stalled : {true, false}) {
+      for (Node* server : storage.get_nodes()) {
+        server->get_disk().set_stalled(is_stalled);
+      }
+      simulation.run_for(is_stalled ? 300ms : 50ms + simulation.get_scheduler().generate_duration(300ms));
+    }
+  }
+
+  void expect_delay_until_stalls_end(const VmOracle& vm, const std::string& expected_reason) {
+    const uint64_t migration_id = get_value(run(start_migration(vm, destination.get_name(), {}))).id();
+    for (int cycle = 0; cycle < 20; ++cycle) {
+      run_stall_cycle();
+    }
+    simulation.run_for(500ms);
+    const wire::HostStatus status = fetch_status(source);
+    ASSERT_EQ(status.migrations_size(), 1);
+    ASSERT_THAT(status.migrations(0), has_outcome(wire::MIGRATION_OUTCOME_PENDING));
+    EXPECT_THAT(status.migrations(0).reason(), HasSubstr(expected_reason));
+
+    expect_short_pause(finish_migration(migration_id));
+    EXPECT_OK(get_verdict());
+  }
+};
+
+TEST_F(RepeatedStallTest, GuestThatWaitsForItsReadsIsNotStoppedBetweenStalls) {
+  VmOracle& vm =
+      create_vm(0, {.region_size = 2 * kMiB, .max_request_interval = 20ms, .reads_while_stopped = false});
+  simulation.run_for(1s);
+  vm.options.read_share = 1;
+  for (int cycle = 0; cycle < 10; ++cycle) {
+    run_stall_cycle();
+  }
+  expect_delay_until_stalls_end(vm, "repeatedly");
+}
+
+TEST_F(RepeatedStallTest, MemoryCopyDoesNotEndBetweenStalls) {
+  VmOracle& vm = create_vm(0, kIdleGuest);
+  vm.options.memory_size = 200 * 64 * kKiB;
+  expect_delay_until_stalls_end(vm, "storage has stalled commits repeatedly");
 }
 
 TEST(PauseTest, DeepWriteQueueAddsNothingToThePause) {

@@ -1,0 +1,22 @@
+# Guests were stopped between the stalls of saturated storage
+
+**Found by** `scenarios/aged-pool.toml`, which had no pause expectation.
+
+**How it showed.** With the one device saturated, seed 2935209872 had a pause p99 of 625 ms, and 37 of 201 attempts aborted. Every pause
+above 100 ms was of a guest that reads; its read p99 was 310 to 690 ms outside the pause too.
+
+**Cause.** The admission judged by the latest latency, and was repeated until it succeeded. It therefore stopped a guest in any short
+gap between two stalls, and stopped dozens in the same gap. A stand-in guest's pause includes its reads in flight and its first read
+after the resume, which no deadline can bound.
+
+**Fix.** The admission remembers the stalls of the last 10 s, and after repeated ones requires a time without any. A read in flight may
+take only half of the deadline.
+
+**Rejected.** Waiting after a single stall would delay migrations after every server failure, which predicts no second stall.
+
+**Cost.** On such storage a migration is delayed or refused, and a drain takes longer.
+
+**The scenario.** It now expects a p99 of 300 ms. With seed 140811141 its drains were so short that no garbage collection fell into them,
+which failed its own precondition, so some guests now have a memory transfer of 10 s.
+
+**Tests.** `RepeatedStallTest.*`

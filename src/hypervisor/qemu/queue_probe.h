@@ -1,0 +1,29 @@
+#pragma once
+
+#include "hypervisor/hypervisor.h"
+#include "hypervisor/qemu/qmp_client.h"
+
+namespace handoff::qemu {
+
+// Reads the length of a guest's virtio-blk queues, of which QEMU sends only 16 requests per disk to the host.
+// The commands are unstable, so a queue that QEMU does not report counts as empty.
+class QueueProbe {
+ public:
+  QueueProbe(QmpClient& monitor, const hypervisor::VmConfig& config) : monitor_(monitor), config_(config) {}
+
+  Task<hypervisor::RequestQueue> query_queue();
+
+ private:
+  Task<> find_devices();
+  Task<Json> get_property(std::string path, std::string name);
+  Task<Json> query_monitor(std::string command, Json arguments);
+
+  QmpClient& monitor_;
+  const hypervisor::VmConfig& config_;
+  // By disk index.
+  std::map<size_t, std::string> device_paths_;
+  // Earlier releases started QEMU with it. QEMU then waits for the queue before it reports a stop.
+  bool has_ioeventfd_ = false;
+};
+
+}  // namespace handoff::qemu
