@@ -1,10 +1,12 @@
 """P1-P4 under random commands and faults. docs/fault-model.md describes how to run this test for longer."""
 
 import collections
+import math
 import multiprocessing
 import os
 import random
 import time
+import unittest.mock
 
 import pytest
 
@@ -73,7 +75,7 @@ def test_promises_hold_under_random_commands_and_faults(make_cluster, seed):
     down_timeout = start_random_cluster(cluster, generator, max_replica_wait)
     # Each disk has a process, because its clients saturate one interpreter.
     with multiprocessing.Manager() as manager, multiprocessing.Pool(DISK_COUNT) as pool:
-        faults = FaultInjector(cluster, generator, manager.dict(), has_slow_server=bool(max_replica_wait))
+        faults = FaultInjector(cluster, generator, manager.dict())
         faults.after_round = MistakeInjector(faults, random.Random(seed), down_timeout == "10m").inject_next
         faults_ended = manager.Event()
         operators = [DiskOperator(cluster, f"disk-{index}", random.Random(generator.random()),
@@ -130,3 +132,34 @@ def make_history(*steps, is_released=False):
 ])
 def test_the_model_judges_known_histories(first, second, expected_kinds):
     assert [kind for kind, _ in find_violations([first, make_history(*second)])] == expected_kinds
+
+
+@pytest.mark.parametrize("error, start_time, has_host_fault, expected_kinds", [
+    ("EPERM", 0, False, []),
+    ("EPERM", 2, True, ["io_error"]),
+    ("disconnected", 2, False, ["disconnection"]),
+    ("disconnected", 2, True, []),
+    ("disconnected", 6, False, []),
+])
+def test_the_model_judges_a_failed_write(error, start_time, has_host_fault, expected_kinds):
+    requests = [Request("write", 0, (1,), start_time, start_time + 1, error), Request("flush", 0, (), 4, 5)]
+    history = ExportHistory("host", "uri", 1, requests=requests, has_host_fault=has_host_fault)
+    assert [kind for kind, _ in find_violations([history])] == expected_kinds
+
+
+@pytest.mark.parametrize("takeover_host, faulty_host, next_host, is_released, is_dropped", [
+    pytest.param("host-1", None, "host-1", False, False, id="takeover"),
+    pytest.param("host-1", None, None, True, True, id="failed_takeover"),
+    pytest.param("host-1", "host-1", None, False, False, id="takeover_by_a_host_that_then_failed"),
+    pytest.param(None, "host-0", None, False, False, id="fault_of_the_owner"),
+    pytest.param(None, "host-2", None, True, True, id="fault_of_another_host"),
+])
+def test_the_operator_judges_the_end_of_an_ownership(takeover_host, faulty_host, next_host, is_released,
+                                                     is_dropped):
+    cluster = unittest.mock.Mock()
+    operator = DiskOperator(cluster, "disk", random.Random(1), {faulty_host: math.inf})
+    operator.set_owner(unittest.mock.Mock(history=ExportHistory("host-0", "uri")))
+    operator.takeover_times = {takeover_host: time.monotonic()} if takeover_host else {}
+    operator.judge_end_of_ownership(next_host)
+    history = operator.owner.history
+    assert (history.is_released, history.is_dropped) == (is_released, is_dropped)

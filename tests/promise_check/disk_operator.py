@@ -30,11 +30,11 @@ class DiskOperator:
         self.clients = []
         self.owner = None
         self.stale_clients = collections.deque()
-        # Hosts on which a failed attach command can still take effect.
-        self.unresolved_hosts = set()
-        # The destination of the latest transfer.
-        self.transfer_host = None
-        self.is_takeover_requested = False
+        # By host: when a takeover was sent that has succeeded, or that may do so although its command failed.
+        self.takeover_times = {}
+        # The destinations of the current owner's transfers.
+        self.transfer_hosts = set()
+        self.is_detach_requested = False
         self.counts = collections.Counter()
         cluster.run_json("disk", "create", name, "--size", generator.choice(["33G", "16T"]), "--base", "base")
 
@@ -57,20 +57,31 @@ class DiskOperator:
         if self.owner:
             self.stale_clients.append(self.owner)
         self.owner = client
-        self.is_takeover_requested = False
+        self.transfer_hosts.clear()
+        self.is_detach_requested = False
         if client:
             client.history.ownership_time = time.monotonic()
-            self.unresolved_hosts.discard(client.history.host)
+            self.takeover_times.pop(client.history.host, None)
         while len(self.stale_clients) > MAX_STALE_CLIENT_COUNT:
             self.stale_clients.popleft().stop()
 
-    def may_have_lost_writes(self, next_host):
-        """Returns whether a takeover or a host failure can explain the end of the current ownership."""
-        if self.is_takeover_requested or self.unresolved_hosts:
-            return True
+    def had_fault(self, host, start_time):
+        return self.recovery_times.get(host, 0) > start_time - STALE_OWNER_SECONDS
+
+    def judge_end_of_ownership(self, next_host):
+        """next_host is None if no export has followed the current owner's."""
         history = self.owner.history
-        had_fault = self.recovery_times.get(history.host, 0) > history.ownership_time - STALE_OWNER_SECONDS
-        return had_fault and (next_host is None or next_host != self.transfer_host)
+        history.has_host_fault = self.had_fault(history.host, history.ownership_time)
+        # A takeover or a transfer has no export if its host has failed since.
+        if next_host is None:
+            is_taken_over = any(self.had_fault(*takeover) for takeover in self.takeover_times.items())
+            is_handed_off = any(self.had_fault(host, history.ownership_time) for host in self.transfer_hosts)
+        else:
+            is_taken_over = next_host in self.takeover_times
+            is_handed_off = next_host in self.transfer_hosts
+        is_lost = history.has_host_fault and not (next_host and is_handed_off)
+        history.is_released |= not is_taken_over and not is_lost
+        history.is_dropped = not (is_taken_over or is_handed_off or is_lost or self.is_detach_requested)
 
     def update_owner(self, incoming=None):
         """Adopts the owner that the controller names. Stops the client `incoming` unless it is that owner."""
@@ -78,8 +89,8 @@ class DiskOperator:
         uri = owner["nbd_uri"] if owner else ""
         if uri != (self.owner.history.uri if self.owner else ""):
             log_event(self.cluster, f"{self.name} has the owner {owner}")
-            if self.owner and not self.may_have_lost_writes(owner["host"] if uri else None):
-                self.owner.history.is_released = True
+            if self.owner:
+                self.judge_end_of_ownership(owner["host"] if uri else None)
             if incoming and uri == incoming.history.uri:
                 self.set_owner(incoming)
             else:
@@ -88,12 +99,16 @@ class DiskOperator:
             incoming.stop()
 
     def attach_disk(self, host, *arguments):
-        self.is_takeover_requested = "--takeover" in arguments
-        if not self.run_command("attach", "--host", host, *arguments):
-            self.unresolved_hosts.add(host)
+        if "--takeover" in arguments:
+            self.takeover_times[host] = time.monotonic()
+        self.run_command("attach", "--host", host, *arguments)
+
+    def detach_disk(self):
+        self.is_detach_requested = True
+        return self.run_command("detach")
 
     def transfer_disk(self, host, *arguments):
-        self.transfer_host = host
+        self.transfer_hosts.add(host)
         if migration := self.run_command("transfer", "--to", host, *arguments):
             self.owner.history.is_released |= migration["source_host"] == self.owner.history.host
         return migration
@@ -115,7 +130,7 @@ class DiskOperator:
         elif not self.owner:
             self.attach_disk(host)
         elif self.generator.random() < 0.08:
-            self.run_command("detach")
+            self.detach_disk()
         else:
             deadline = self.generator.choice(["30ms", "250ms", "250ms", "5s"])
             # Paced writeback leaves more dirty data for the final flush.
@@ -146,7 +161,7 @@ class DiskOperator:
         self.stop_clients()
         self.owner.read_all_regions()
         # A new attachment has an empty cache, so it reads what storage holds.
-        self.cluster.run_json("disk", "detach", self.name)
+        assert self.detach_disk(), f"{self.name} cannot be detached after the faults"
         self.owner.history.is_released = True
         self.attach_disk(self.select_other_host())
         self.update_owner()

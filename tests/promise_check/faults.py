@@ -22,12 +22,11 @@ def log_event(cluster, text):
 
 
 class FaultInjector:
-    def __init__(self, cluster, generator, recovery_times, has_slow_server=False):
+    def __init__(self, cluster, generator, recovery_times):
         """recovery_times maps a node to the end of its latest fault, or to infinity during a fault."""
         self.cluster = cluster
         self.generator = generator
         self.recovery_times = recovery_times
-        self.has_slow_server = has_slow_server
         self.counts = collections.Counter()
         self.after_round = lambda: None
 
@@ -92,14 +91,13 @@ class FaultInjector:
             server["state"] == "up" and not any(server[key] for key in QUARANTINE_KEYS))
                    for server in self.cluster.wait_for_success("storage", "list")["servers"])
 
-    def wipe_server(self, name):
-        # The fault model allows one server without its data at a time. A rebuild on a device that is slower
-        # than the writes has no time bound until the load ends.
-        if self.has_slow_server and not self.are_wiped_replicas_replaced():
-            self.counts["skipped_wipe"] += 1
-            return
+    def wait_for_repairs(self):
+        """The fault model allows one server without its data at a time."""
         wait_until(self.are_wiped_replicas_replaced,
-                   "the replicas of the previously wiped server are replaced")
+                   "the replicas of the previously damaged server are replaced")
+
+    def wipe_server(self, name):
+        self.wait_for_repairs()
         log_event(self.cluster, f"fault wipe {name}")
         self.counts["wipe"] += 1
         self.cluster.wipe_node(name)

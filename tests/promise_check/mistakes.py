@@ -20,16 +20,15 @@ class MistakeInjector:
         self.cluster = faults.cluster
         self.generator = generator
         self.copy_path = self.cluster.directory / "data" / "copy"
-        self.kinds = [self.clone_directory, self.duplicate_name, self.roll_back_server, self.empty_identities]
-        # After the down timeout, an absent server counts as a second loss.
+        self.kinds = [self.clone_directory, self.duplicate_name, self.roll_back_server, self.empty_identities,
+                      self.roll_back_unwitnessed]
+        # After the down timeout, both missing shards are replaced, which destroys two replicas of a log.
         if has_long_down_timeout:
-            self.kinds += [self.roll_back_unwitnessed, self.hide_shards]
+            self.kinds.append(self.hide_shards)
         generator.shuffle(self.kinds)
 
     def inject_next(self):
-        if not self.faults.are_wiped_replicas_replaced():
-            self.faults.counts["skipped_mistake"] += 1
-            return
+        self.faults.wait_for_repairs()
         inject = self.kinds.pop(0)
         self.kinds.append(inject)
         names = [name for name in self.faults.get_running_nodes() if name.startswith("storage")]

@@ -36,11 +36,19 @@ class ExportHistory:
     # Neither a takeover nor a host failure ended the ownership, so no acknowledged write may be lost.
     is_released: bool = False
     requests: list = dataclasses.field(default_factory=list)
+    # Its own host was killed, frozen or restarted during the ownership.
+    has_host_fault: bool = False
+    # The ownership ended without a command or a fault that can end it.
+    is_dropped: bool = False
+
+    def compute_ownership_time(self):
+        """An acknowledged write shows the ownership before the controller does."""
+        return min([self.ownership_time] + [request.end_time for request in self.requests
+                                            if request.operation == "write" and not request.error])
 
     def list_owner_requests(self):
         """Returns the writes that may have taken effect, and the other requests served as the owner."""
-        writes = [request for request in self.requests if request.operation == "write"]
-        ownership_time = min([self.ownership_time] + [write.end_time for write in writes if not write.error])
+        ownership_time = self.compute_ownership_time()
         return [request for request in self.requests if request.start_time >= ownership_time
                 or (request.operation == "write" and request.error != "EPERM")]
 
@@ -114,14 +122,31 @@ def find_concurrent_owners(histories):
 
 def find_invalid_responses(histories):
     for history in histories:
+        ownership_time = history.compute_ownership_time()
         for request in history.requests:
-            if request.error not in ("", "disconnected", "EPERM"):
+            is_incoming_write = request.operation == "write" and request.start_time < ownership_time
+            if request.error not in ("", "disconnected") + ("EPERM",) * is_incoming_write:
                 yield "io_error", f"{history.uri}: {request}: {request.error}"
             elif request.operation == "read" and CORRUPT_VERSION in request.versions:
                 yield "corrupt_read", f"{history.uri}: {request}"
 
 
+def find_disconnections(histories):
+    """An owner closes a connection only when its ownership or its process ends."""
+    for history in histories:
+        if history.is_dropped:
+            yield "disconnection", f"{history.uri}: the export ended without a cause"
+        if history.has_host_fault:
+            continue
+        ownership_time = history.compute_ownership_time()
+        last_time = max((request.start_time for request in history.requests if not request.error), default=0)
+        for request in history.requests:
+            if request.error == "disconnected" and ownership_time <= request.start_time and (
+                    request.end_time < last_time):
+                yield "disconnection", f"{history.uri}: {request}: a later request was served"
+
+
 def find_violations(histories):
     """Returns (kind, description) pairs. `histories` is in the order in which the exports could be owners."""
     return [*find_wrong_reads(histories), *find_concurrent_owners(histories),
-            *find_invalid_responses(histories)]
+            *find_invalid_responses(histories), *find_disconnections(histories)]
