@@ -19,6 +19,7 @@ class RandomRun {
 
   RunReport run() {
     fleet_.simulation.get_topology().set_default_link_options(config_.link);
+    fleet_.controllers.get_store().delay = config_.etcd_delay;
     for (const GuestOptions& options : config_.vms) {
       context_.exposure.watch_vm(fleet_.create_vm(random_.generate_below(fleet_.hosts.size()), options));
     }

@@ -82,6 +82,8 @@ RunConfig generate_run_config(uint64_t seed) {
   if (random.generate_bool(0.3)) {
     config.standalone_disk = generate_guest_options(random);
   }
+  config.etcd_delay = select_value<Duration>(random, {100us, 500us, 500us, 10ms});
+  config.fleet.uses_qemu_specs = random.generate_bool(0.5);
   config.threshold_seed = seed % 3 == 0 ? seed : 0;
   return config;
 }

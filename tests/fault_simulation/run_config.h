@@ -17,6 +17,8 @@ struct RunConfig {
   // Between two migrations of one VM.
   Duration max_migration_interval{};
   Duration duration{};
+  // It decides which changes of the controller share a transaction.
+  Duration etcd_delay{};
   // See common/threshold.h.
   uint64_t threshold_seed = 0;
 };

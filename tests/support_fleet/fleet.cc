@@ -18,22 +18,6 @@ SimulatedStorageOptions connect_to_controllers(SimulatedStorageOptions options,
   return options;
 }
 
-wire::VmSpec get_vm_spec(const VmOracle& vm) {
-  wire::VmSpec spec;
-  spec.set_name(vm.name);
-  spec.mutable_workload();
-  return spec;
-}
-
-v1::CreateVmRequest make_vm_request(const VmOracle& vm) {
-  v1::CreateVmRequest request;
-  *request.mutable_spec() = get_vm_spec(vm);
-  for (size_t index = 0; index < vm.options.disk_count; ++index) {
-    request.add_disks(Fleet::get_disk_name(vm, index));
-  }
-  return request;
-}
-
 v1::CreateDiskRequest make_disk_request(const std::string& name, uint64_t size, bool has_base_image) {
   v1::CreateDiskRequest request;
   request.set_name(name);
@@ -56,7 +40,8 @@ v1::MigrateRequest make_migrate_request(const std::string& name, const std::stri
 Fleet::Fleet(const FleetConfig& config)
     : simulation(config.seed),
       controllers(simulation, config.controller_count, /*has_identities=*/true, config.controller),
-      storage(simulation, connect_to_controllers(config.storage, controllers)) {
+      storage(simulation, connect_to_controllers(config.storage, controllers)),
+      uses_qemu_specs_(config.uses_qemu_specs) {
   while (hosts.size() < config.host_count) {
     add_host(config);
   }
@@ -73,7 +58,7 @@ void Fleet::add_host(const FleetConfig& config) {
   const size_t host_index = hosts.size();
   const auto create_hypervisors = [this, host_index](Runtime& runtime, size_t shard_index) {
     attachment::Hypervisors hypervisors;
-    hypervisors[wire::VmSpec::kWorkload] =
+    hypervisors[uses_qemu_specs_ ? wire::VmSpec::kQemu : wire::VmSpec::kWorkload] =
         create_simulated_hypervisor(simulation.get_scheduler(), hosts[host_index].get_node(), runtime, vms,
                                     survivors_[{host_index, shard_index}]);
     return hypervisors;
@@ -126,6 +111,26 @@ Task<Result<v1::Migration>> Fleet::start_transfer(const std::string& disk_name,
                                                   const std::string& destination_host,
                                                   const wire::MigrationOptions& options) {
   return call_api<v1::Migration>("TransferDisk", make_migrate_request(disk_name, destination_host, options));
+}
+
+wire::VmSpec Fleet::get_vm_spec(const VmOracle& vm) const {
+  wire::VmSpec spec;
+  spec.set_name(vm.name);
+  if (uses_qemu_specs_) {
+    spec.mutable_qemu()->add_network_devices()->set_bridge("bridge");
+  } else {
+    spec.mutable_workload();
+  }
+  return spec;
+}
+
+v1::CreateVmRequest Fleet::make_vm_request(const VmOracle& vm) const {
+  v1::CreateVmRequest request;
+  *request.mutable_spec() = get_vm_spec(vm);
+  for (size_t index = 0; index < vm.options.disk_count; ++index) {
+    request.add_disks(get_disk_name(vm, index));
+  }
+  return request;
 }
 
 VmOracle& Fleet::create_vm(size_t host_index, const GuestOptions& options) {

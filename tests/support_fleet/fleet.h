@@ -15,6 +15,8 @@ struct FleetConfig {
   size_t controller_count = 2;
   size_t host_count = 3;
   size_t host_shard_count = 2;
+  // The VMs have the spec of a QEMU guest with a network device, for which the controller has further steps.
+  bool uses_qemu_specs = false;
   // 0 is unlimited.
   uint64_t host_network_bytes_per_second = 0;
   cache::CacheOptions cache{.capacity_bytes = 8 * kMiB};
@@ -116,7 +118,10 @@ class Fleet {
 
   void add_host(const FleetConfig& config);
   Task<Result<>> import_image();
+  wire::VmSpec get_vm_spec(const VmOracle& vm) const;
+  v1::CreateVmRequest make_vm_request(const VmOracle& vm) const;
 
+  bool uses_qemu_specs_;
   // The key is the host's index and the shard's index.
   std::map<std::pair<size_t, size_t>, SurvivingGuests> survivors_;
 };

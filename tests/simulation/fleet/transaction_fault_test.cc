@@ -39,7 +39,10 @@ void PrintTo(Fault fault, std::ostream* output) {
 // Each call of send_commands must end in the same state, as an operator repeats a command that has failed.
 class Operation : public TestFleet {
  public:
-  Operation() : TestFleet({.seed = next_seed, .storage = {.server_count = 4}}) {}
+  Operation() : TestFleet({.seed = next_seed, .uses_qemu_specs = true, .storage = {.server_count = 4}}) {
+    // Changes that occur during a transaction share the next one.
+    controllers.get_store().delay = 1us;
+  }
   virtual ~Operation() = default;
 
   virtual Task<Result<>> send_commands() = 0;
