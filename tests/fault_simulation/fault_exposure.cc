@@ -13,19 +13,29 @@ std::string format_takeover_name(const VmOracle& vm) { return "takeover of " + v
 
 }  // namespace
 
-void FaultExposure::watch_vm(VmOracle& vm) {
-  watch_no_space_errors(vm);
+void FaultExposure::watch_requests(VmOracle& vm) {
+  vm.accepts_no_space = [this](Duration latency) { return is_exposed(kPoolName, latency); };
   BootHistory& history = histories_[vm.name];
+  history.vm = &vm;
   vm.on_guest_created = [this, &vm, &history] {
     if (is_exposed(vm.guests.back()->get_host_name())) {
       history.is_next_boot_excused = history.is_write_loss_excused = true;
     }
   };
-  vm.on_boot = [this, &vm, &history](uint64_t epoch, const std::string& host_name) {
+  vm.on_boot = [this, &vm, &history](uint64_t /*epoch*/, const std::string& host_name) {
     if (!std::exchange(history.is_write_loss_excused,
                        is_exposed(format_takeover_name(vm)) || is_exposed(host_name))) {
       vm.require_acknowledged_writes();
     }
+  };
+}
+
+void FaultExposure::watch_vm(VmOracle& vm) {
+  watch_requests(vm);
+  BootHistory& history = histories_.at(vm.name);
+  vm.on_boot = [this, &vm, &history, judge_writes = vm.on_boot](uint64_t epoch,
+                                                                const std::string& host_name) {
+    judge_writes(epoch, host_name);
     Result<>& verdict = history.verdicts.emplace_back();
     // A graceful stop ends the starts that are in progress.
     const bool is_host_stopping =
@@ -40,23 +50,19 @@ void FaultExposure::watch_vm(VmOracle& vm) {
   };
 }
 
-void FaultExposure::watch_no_space_errors(VmOracle& vm) {
-  vm.accepts_no_space = [this](Duration latency) { return is_exposed(kPoolName, latency); };
-}
-
 FaultExposure::Guard FaultExposure::expose_nodes(const std::vector<Node*>& nodes) {
   std::set<std::string> names;
   for (const Node* node : nodes) {
     names.insert(node->get_name());
   }
   for (auto& [vm_name, history] : histories_) {
-    for (const Guest* guest : fleet_.vms.at(vm_name).guests) {
+    for (const Guest* guest : history.vm->guests) {
       if (names.contains(guest->get_host_name())) {
         history.is_next_boot_excused = history.is_write_loss_excused = true;
       }
     }
     // A host can still have the dirty data of a guest that has ended.
-    history.is_write_loss_excused |= names.contains(fleet_.vms.at(vm_name).last_host_name);
+    history.is_write_loss_excused |= names.contains(history.vm->last_host_name);
   }
   return add_fault(std::move(names));
 }

@@ -17,7 +17,8 @@ class FaultExposure {
 
   // Precondition: the VM has booted. This object must outlive its guests' requests.
   void watch_vm(VmOracle& vm);
-  void watch_no_space_errors(VmOracle& vm);
+  // The same without the check of reboots, for the clients of a standalone disk.
+  void watch_requests(VmOracle& vm);
 
   // Excuses the next boot, and the loss of unflushed writes, of each VM that has a copy on one of `nodes`
   // during the fault.
@@ -38,6 +39,7 @@ class FaultExposure {
     std::optional<Duration> end_time;
   };
   struct BootHistory {
+    const VmOracle* vm = nullptr;
     bool is_next_boot_excused = false;
     bool is_write_loss_excused = false;
     // One for each boot after the first.

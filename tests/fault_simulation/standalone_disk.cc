@@ -22,7 +22,7 @@ Task<> save_client_state(Guest& client, Future<ExecutionId> saved) {
 
 StandaloneDisk::StandaloneDisk(FaultContext& context, GuestOptions options)
     : context_(context), oracle_("standalone", limit_to_one_disk(options), kDiskId) {
-  context.exposure.watch_no_space_errors(oracle_);
+  context.exposure.watch_requests(oracle_);
   context.fleet.create_disk(oracle_.name, oracle_.get_disk_size(), options.has_base_image);
 }
 
@@ -33,6 +33,8 @@ Task<> StandaloneDisk::run_commands(Duration max_interval) {
     const std::string& host_name = context_.select_host().get_name();
     if (!disk || disk->owner().nbd_uri().empty() || context_.random.generate_bool(0.05)) {
       const bool is_takeover = context_.random.generate_bool(0.3);
+      const auto exposure = is_takeover ? context_.exposure.expose_vm_to_takeover(oracle_)
+                                        : context_.exposure.expose_vm(oracle_);
       std::ignore = co_await context_.fleet.start_attach(
           oracle_.name, host_name, is_takeover ? v1::ATTACH_MODE_TAKEOVER : v1::ATTACH_MODE_ACQUIRE);
     } else if (context_.random.generate_bool(0.05)) {
