@@ -8,9 +8,9 @@ data was lost.
 **Cause.** A recovery adopts the longest tail. If only the server with the most space has stored it, the two full ones refuse those records,
 so the new epoch never commits.
 
-**Fix.** None yet, and none has been tried. Any fenced quorum suffices for a recovery, so it could leave that replica out when the others
-are full.
+**Fix.** Any fenced quorum suffices for a recovery. It now leaves out the longest tail if the other votes are a trusted quorum of full servers, which
+proves that those records never committed. An export leaves it out under the same condition.
 
-**Cost.** None.
+**Cost.** None. While one of the full servers is absent or unconfirmed, the records may have committed, and the takeover still needs space for them.
 
-**Test.** `OneLargerServerTest.TakeoverNeedsNoSpaceForRecordsThatNeverCommitted`, an expected failure
+**Tests.** `OneLargerServerTest.TakeoverNeedsNoSpaceForRecordsThatNeverCommitted` and `RefusedTailTest`.

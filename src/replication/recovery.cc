@@ -73,6 +73,27 @@ bool is_intact(const Result<LogTail>& tail) {
          });
 }
 
+// Any fenced quorum is sufficient. If full servers would keep the longest tail from committing, and the other
+// votes are such a quorum, that tail has never committed and its vote is dropped.
+void drop_refused_tail(Poll& poll) {
+  const wire::Position last = poll.find_most_advanced()->get_last_position();
+  const wire::Position committed = poll.get_committed_position();
+  const VotePredicate lacks_tail = [&](const Vote& vote) {
+    return vote.is_accepted && vote.get_last_position() < last;
+  };
+  const VotePredicate refuses_tail = [&](const Vote& vote) {
+    return lacks_tail(vote) && vote.replica->shard->is_full();
+  };
+  // Only an undetected rollback leaves a quorum without a committed record.
+  const VotePredicate has_commits = [&](const Vote& vote) {
+    return lacks_tail(vote) && vote.get_last_position() >= committed;
+  };
+  if (poll.is_in_every_quorum(refuses_tail) && poll.has_quorum(lacks_tail) &&
+      std::ranges::any_of(poll.votes, has_commits)) {
+    std::erase_if(poll.votes, [&](const Vote& vote) { return vote.is_accepted && !lacks_tail(vote); });
+  }
+}
+
 }  // namespace
 
 Task<Recovery> recover_log(ReplicaSet& replicas, Fence fence, VotePredicate is_preferred) {
@@ -105,6 +126,7 @@ Task<Recovery> recover_log(ReplicaSet& replicas, Fence fence, VotePredicate is_p
       Failure failure = tail_error ? Failure(*tail_error) : poll.make_quorum_error();
       co_return Recovery{std::move(poll), std::move(failure)};
     }
+    drop_refused_tail(poll);
     const Vote& source = *poll.find_most_advanced();
     Result<LogTail> tail = co_await read_tail(poll, source);
     for (const Vote& copy : poll.votes) {

@@ -133,6 +133,25 @@ Task<Result<>> send_windows(std::vector<Task<Result<Chunks>>> reads, const Chunk
   co_return {};
 }
 
+// Like a recovery, it leaves out a tail that a quorum of full servers lacks, and that has thus never
+// committed.
+wire::Position get_recoverable_position(const wire::Membership& membership,
+                                        const repair::ReplicaReplies& replies) {
+  const wire::Position last = repair::get_most_advanced_position(replies);
+  repair::ReplicaReplies refusals = replies;
+  std::erase_if(refusals, [&](const repair::ReplicaReply& reply) {
+    return reply.get_last_position() == last || !reply.response->stamp().is_full();
+  });
+  const bool is_refused = wire::has_trusted_quorum(membership, [&](const wire::StorageServer& server) {
+    const auto reply = std::ranges::find(refusals, server.server_id(),
+                                         [](const auto& other) { return other.server.server_id(); });
+    return reply == refusals.end() ? wire::Contribution::kNone : reply->get_contribution();
+  });
+  return is_refused ? std::max(repair::get_most_advanced_position(refusals),
+                               repair::infer_committed_position(membership, replies))
+                    : last;
+}
+
 // Any committed record is on a replica of the first quorum, so that quorum's highest position is the target.
 Task<Result<wire::Position>> find_committed_position(const Context& context, LogManager& logs,
                                                      const wire::LogLayout& log) {
@@ -142,7 +161,7 @@ Task<Result<wire::Position>> find_committed_position(const Context& context, Log
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto replies, co_await logs.probe_log(log.log_id()));
     const bool is_first_probe = !target;
-    target = target.value_or(repair::get_most_advanced_position(replies));
+    target = target.value_or(get_recoverable_position(log.membership(), replies));
     if (const auto committed = repair::infer_committed_position(log.membership(), replies);
         committed >= *target) {
       co_return committed;
@@ -179,7 +198,7 @@ Task<Result<>> check_volume_is_unchanged(LogManager& logs, const wire::VolumeLay
   for (int index = 0; index < overlay.logs_size(); ++index) {
     const uint64_t log_id = overlay.logs(index).log_id();
     CO_ASSIGN_OR_RETURN(const auto replies, co_await logs.probe_log(log_id));
-    if (repair::get_most_advanced_position(replies) >
+    if (get_recoverable_position(overlay.logs(index).membership(), replies) >
         wire::decode_position(overlay.sealed_positions(index))) {
       co_return make_error(ErrorCode::kFailedPrecondition,
                            "the disk was written or acquired during the export, which would mix old and new "

@@ -1,7 +1,6 @@
 #include <numeric>
 
 #include "tests/simulation/replication/replication_cluster.h"
-#include "tests/support/known_bug.h"
 
 namespace handoff::replication {
 namespace {
@@ -132,8 +131,11 @@ TEST_F(OneLargerServerTest, TakeoverNeedsNoSpaceForRecordsThatNeverCommitted) {
             get_replica_state(0, get_data_log()).last().sequence());
   crash_host(first);
 
-  EXPECT_KNOWN_BUG("full_pool_blocks_takeover", "timed out",
-                   EXPECT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER)));
+  ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
+  const uint64_t last_committed_index = commits.size() - 3;
+  EXPECT_EQ(second.read_block(get_block_index(last_committed_index)).value(), last_committed_index + 1);
+  EXPECT_EQ(second.read_block(get_block_index(last_committed_index + 1)).value(), 0);
+  expect_identical_replicas();
 }
 
 TEST_F(RefusedRecordTest, TakeoverSucceedsIfNoServerHasTheRefusedRecords) {
