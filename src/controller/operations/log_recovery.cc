@@ -4,6 +4,7 @@
 #include "common/names.h"
 #include "common/units.h"
 #include "controller/state/layouts.h"
+#include "io/combinators.h"
 
 namespace handoff::controller {
 namespace {
@@ -190,6 +191,30 @@ Result<> LogRecovery::assess_loss(const Log& log, const repair::ReplicaReply* so
   return {};
 }
 
+Task<uint64_t> LogRecovery::find_last_data_epoch(uint64_t group_id) {
+  const auto group = context_.inventory.find_group(group_id);
+  if (!group) {
+    co_return 0;
+  }
+  uint64_t epoch = 0;
+  const auto probe_data_log = [&](wire::LogLayout log) -> Task<Result<>> {
+    const repair::ReplicaCaller caller(context_.clients, log);
+    for (const repair::ReplicaReply& reply : co_await caller.probe_servers(log.membership())) {
+      if (reply.has_replica()) {
+        epoch = std::max(epoch, reply.get_last_position().epoch);
+      }
+    }
+    co_return {};
+  };
+  std::vector<Task<Result<>>> probes;
+  const wire::GroupLayout layout = build_group_layout(context_.inventory, (*group)->record);
+  for (const wire::DiskLayout& disk : layout.disks()) {
+    std::ranges::transform(disk.overlay().logs(), std::back_inserter(probes), probe_data_log);
+  }
+  std::ignore = co_await run_all(std::move(probes));
+  co_return epoch;
+}
+
 Task<Result<>> LogRecovery::force_recovery() {
   CO_ASSIGN_OR_RETURN(Log* const log, logs_.find_live_log(log_id_));
   for (const wire::StorageServer& server : recovery_.members) {
@@ -199,7 +224,11 @@ Task<Result<>> LogRecovery::force_recovery() {
       context_.inventory.save_record(log->record);
     }
   }
+  const uint64_t group_id = log->record.group_id();
   co_await context_.inventory.sync();
+  // Without the promise of a takeover that etcd lacks, the deposed owner would regain its lease.
+  const uint64_t data_epoch = co_await find_last_data_epoch(group_id);
+  recovery_.promised_epoch = std::max(recovery_.promised_epoch, data_epoch);
   CO_RETURN_IF_ERROR(co_await repair::force_recovery(context_.clients, layout_, recovery_,
                                                      std::bind_front(&LogRecovery::store_membership, this)));
   log_warning("recovered a log without a quorum: log_id={} subject={} source={} position=({}, {}) loss={}",

@@ -24,6 +24,8 @@ class LogRecovery {
   Result<> check_absent_members(const repair::Survey& survey) const;
   Result<> select_members(const Log& log, const repair::Survey& survey);
   Result<> assess_loss(const Log& log, const repair::ReplicaReply* source);
+  // Returns the highest epoch of a record on the data logs of the group whose ownership log this is, or 0.
+  Task<uint64_t> find_last_data_epoch(uint64_t group_id);
   Task<Result<>> force_recovery();
   Task<Result<>> store_membership(wire::Membership membership);
 

@@ -1,0 +1,52 @@
+// A forced recovery of an ownership log whose surviving replica, like etcd, lacks the last takeover.
+
+#include "protocol/host_methods.h"
+#include "tests/simulation/controller/repair_test.h"
+
+namespace handoff::sim {
+namespace {
+
+class ForgottenTakeoverTest : public RepairTest {
+ protected:
+  ForgottenTakeoverTest() : RepairTest(8) {}
+
+  bool has_group(size_t host_index, uint64_t group_id) {
+    SimulatedHost& host = hosts[host_index];
+    rpc::Client client(storage.get_admin_node().get_runtime(),
+                       {host.get_address(), 0, {Role::kHost, host.get_node().get_name()}});
+    const auto status = get_value(storage.get_admin_node().run(client.call(wire::kGetHostStatus, {}, 1s)));
+    return std::ranges::any_of(status.message.groups(), [&](const wire::GroupStatus& group) {
+      return group.group_id() == group_id && group.state() == wire::GROUP_STATE_OWNED;
+    });
+  }
+};
+
+TEST_F(ForgottenTakeoverTest, DeposedOwnerDoesNotRegainItsLease) {
+  // Its data logs are on other servers too.
+  call("CreateDisk", fmt::format("name: 'large' size: {}", 256 * kGiB));
+  ASSERT_OK(write_disk(attach_disk("large"), 0, block));
+  const wire::GroupLayout layout = call<v1::Disk>("GetDisk", "name: 'large'").layout();
+  const auto& members = layout.ownership_log().membership().members();
+  const size_t survivor_index = storage.get_server_index(members[2]);
+  simulation.run_for(7s);
+  ASSERT_TRUE(has_group(0, layout.group_id()));
+  const auto backup = controllers.get_store().create_backup();
+  hosts[0].get_node().freeze();
+  storage.get_node(survivor_index).kill();
+  call("AttachDisk", "name: 'large' host: 'host-1' mode: ATTACH_MODE_TAKEOVER");
+  hosts[1].get_node().cut_power();
+  replace_with_empty_server(storage.get_server_index(members[0]));
+  replace_with_empty_server(storage.get_server_index(members[1]));
+  restore_backup(backup);
+  storage.restart_server(survivor_index);
+  simulation.run_for(15s);
+  const auto recovery = call<v1::StorageRecovery>("RecoverStorage", "disk: 'large' accepts_data_loss: true");
+  ASSERT_GT(recovery.recovered_log_count(), 0);
+  hosts[0].get_node().thaw();
+  simulation.run_for(15s);
+
+  EXPECT_FALSE(has_group(0, layout.group_id()));
+}
+
+}  // namespace
+}  // namespace handoff::sim
