@@ -10,4 +10,14 @@ record committed on that replica and the destination, now cut off, runs the gues
 
 **Open.** Resuming could run two copies, so the source gives up. No flushed data is lost, and the outcome is `failed`.
 
+No safe fix was found. The source would have to prove that the rebooted replica never acknowledged the record:
+
+| Evidence | Why not |
+|---|---|
+| The witnesses of peers and the controller | They bound the counter from below, and are up to 1 s old. A snapshot, the append and the rollback fit between two of them. |
+| The time at which the server went down | A server that is cut off from the source, its peers and the controller can still answer the destination. |
+| A mark of a clean shutdown | A cold backup contains it, and the server may have run again between that backup and its restore. |
+| Waiting for the destination's run lease to end | That excludes two running copies, but the destination may have run the guest and answered its clients. The source would continue from an older memory. |
+| The restarted destination | It has no record of whether its previous process resumed. Storing one first would add a local sync to every pause, and help only if that host returns within 30 s. |
+
 **Test.** `UnconfirmedResumeTest.SourceReacquiresWhenTheThirdReplicaReturnsAfterAReboot` is the expected failure.

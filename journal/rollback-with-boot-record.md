@@ -13,18 +13,24 @@ replicas are unconfirmed and the takeover waits for the third. That covers every
 A replica that returns with committed writes that a later epoch lacks now saves them in `lost-writes` files before it is emptied, and logs their path.
 The alert `HandoffReplicaDiverged` already fired in that case.
 
-**Still open.** A snapshot of a machine's memory includes the kernel's metadata. The two voters then look exactly like healthy ones beside a dead third,
-and everybody who saw the write is dead or frozen. Writes whose commit the third replica had not yet learned, which takes up to 30 ms after a flush,
-are not saved either, because they look like any uncommitted tail. These were considered and not built:
+**Fix for a snapshot with memory.** The reverted machine's monotonic clock has lost the time since the snapshot. Every shard follows a
+[pool time](../docs/quarantine.md#lost-time) that the controller leads and that hosts pass on with every request. A shard that finds itself more than 1 s
+behind becomes unconfirmed, as after a reboot. The probe of a takeover fetches the other voter's time, so its fence arrives with the evidence.
 
 | Evidence | Why not |
 |---|---|
 | Waiting for the third member after any restart or absence of a voter | Every process restart beside a failed server would block takeovers and attaches. |
-| A jump of the server's wall clock | The clock may be corrected only after the takeover, and an ordinary step would block logs in the same way. |
+| A broken connection or an unknown nonce | In this case everybody who talked to the server after the snapshot has crashed, which also breaks connections without a rollback. |
+| Wall clocks | They would have to be synchronized, and one step on a host or a controller would make the whole pool unconfirmed. |
 | The hypervisor's VM generation ID | It is specific to the platform, and could not be tested here. |
 
-**Cost.** The files occupy the size of the lost writes until the operator deletes them, also after a forced recovery. A forked replica does not catch up
-while they cannot be written.
+**Still open.** A hypervisor may advance the guest's `CLOCK_BOOTTIME` across the revert. The server then looks like one whose process was frozen, beside a dead
+third, and everybody who saw the write is dead or frozen. The same holds if the clock loses less than the tolerance. Writes whose commit the third replica had not
+yet learned, which takes up to 30 ms after a flush, are not saved either, because they look like any uncommitted tail.
 
-**Test.** `RestoredBootRecordTest` and `LostWritesTest`.
+**Cost.** The files occupy the size of the lost writes until the operator deletes them, also after a forced recovery. A forked replica does not catch up
+while they cannot be written. A storage machine that is paused with its clock for over 1 s counts as rebooted, as can servers whose clocks drift by over 1%.
+Each request and response has 10 more bytes.
+
+**Test.** `RestoredBootRecordTest`, `LostWritesTest` and `RevertedMachineTest`. No hypervisor has reverted a real machine in a test.
 `RebootedReplicaTest.TakeoverAfterTheRollbackOfAMachineWithItsMemoryKeepsAFlushedWrite` is the expected failure.

@@ -9,11 +9,16 @@
 **Fix.** An owner pings the shards of its data logs that have been silent for 2 s, and sends an empty append to each replica whose server has
 restarted. It does so under [the rule for vouching](rollback-forgets-takeover.md).
 
-**Still open.** A log without an owner waits for the absent member or for `storage recover`, so the script still fails at its detached disk. The
-two servers look exactly like one that was rolled back beside one that missed the last owner's writes. A record of the clean stop cannot
-tell them apart: a restore of etcd revives a consumed record, and a cold backup of the directory contains it.
+A log without an owner is reinstated on two servers if one of them ends at the log's final position, and the leading controller has verified that position:
+it has recorded it at the detach, or its scan has found it on two confirmed replicas. Every later attach passes through that controller, so no restore of etcd
+can have hidden one.
+
+**Still open.** If the leader changes between the detach and the reboot, and has not scanned two confirmed replicas, the log waits for the absent member or for
+`storage recover`. A power loss of the whole site that one server does not survive is such a case. No safe fix exists: the two servers and etcd are then in
+exactly the state that follows from an attach and a write on the other two servers, a rollback of one, and a restore of etcd.
+`RebootedMemberTest.FinalPositionOfARestoredBackupConfirmsNothing` builds that state. A disk whose owner crashed before it could vouch waits as well, because nobody knows where its logs end.
 
 **Cost.** One ping every 2 to 3 s for each idle storage shard that a host uses without a lease there.
 
 **Test.** `RebootedReplicaTest.IdleOwnerConfirmsEveryLogForItsSuccessor` and `StorageRebootTest.VmOfACrashedHostRestartsOnTwoServers`.
-`RebootedReplicaTest.DetachedDiskCanBeAttachedOnTwoServersAfterAReboot` is the expected failure.
+`RebootedMemberTest` covers detached disks; its `DetachedDiskCanBeAttachedAfterARebootDuringAFailover` is the expected failure.

@@ -1,16 +1,25 @@
 /*
  * A replica is replaced, or the replacement is rolled back, while host 1 recovers the log at epoch 2.
  * Host 0 commits a record as the leader of epoch 1, or competes for epoch 2.
- * Models src/repair/replacement.cc and src/storage/membership_service.cc.
+ * With ROLLED_BACK_SERVER, that server loses any part of its state once, and no witness but host 0 notices.
+ * The controller then completes the replacement at its first attempt, and host 1 commits once it is elected.
+ * Models src/repair/replacement.cc, src/storage/membership_service.cc and
+ * src/replication/ownership_confirmation.cc.
  */
 #include "checks.pml"
 #include "quorums.pml"
 #include "records.pml"
 
 #define HOST_COUNT 2
+#ifndef ROLLED_BACK_SERVER
+#define ROLLED_BACK_SERVER SERVER_COUNT
+#endif
+#define HAS_ROLLBACK (ROLLED_BACK_SERVER < SERVER_COUNT)
 
 mtype = { membership_check, old_quorum_first, copy_promise, copy_records, promise_without_holder };
 mtype = { commit_while_joint, recovery_after_replacement, recovery_after_rollback };
+mtype = { reported_membership, probed_membership, repeated_membership, same_membership, commit_reached };
+mtype = { recovery_with_confirmed_server };
 
 #define NO_HOLDER HOST_COUNT
 
@@ -18,7 +27,8 @@ typedef Host {
   byte membership = INITIAL;
   bit is_leading;
   byte log;
-  byte accepted  /* The servers that accepted its fence or, once it leads, its log. */
+  byte accepted;  /* The servers that accepted its fence or, once it leads, its log. */
+  byte unconfirmed
 };
 
 typedef Server {
@@ -34,7 +44,15 @@ byte committed;  /* For checking only. */
 
 /* The controller's memory. `highest` has the highest promise and position in the replies of old_servers. */
 byte old_servers, updated_servers;
+byte unconfirmed_replies;  /* Of old_servers in the low bits, and of updated_servers in the high bits. */
+bit has_ended_first_round;
 Server highest;
+
+bit is_unconfirmed;
+bit has_started_takeover;
+bit has_witness;         /* Host 0 has an acknowledgement that the server has lost. */
+bit is_vouched;          /* By host 0. */
+bit has_committed_before_vouching;
 
 #define self hosts[host_index]
 #define server servers[server_index]
@@ -42,6 +60,17 @@ Server highest;
 #define ACCEPTS_MEMBERSHIP (LISTS_SERVER(self.membership, server_index) && \
   LISTS_SERVER(server.membership, server_index) && \
   (self.membership >= server.membership || !GUARD(membership_check)))
+
+#define IS_UNCONFIRMED(index) (is_unconfirmed && (index) == ROLLED_BACK_SERVER)
+#define UNCONFIRMED_MASK (is_unconfirmed << ROLLED_BACK_SERVER)
+#define GET_MASK(predicate) (predicate(0) + 2 * predicate(1) + 4 * predicate(2) + 8 * predicate(3))
+#define GET_MEMBERS(number) (7 * HAS_OLD_MEMBERS(number) | 14 * HAS_NEW_MEMBERS(number))
+#define HAS_TRUSTED_QUORUM(number, mask, unconfirmed) \
+  (HAS_QUORUM(number, (mask) & ~(unconfirmed)) || ((mask) & GET_MEMBERS(number)) == GET_MEMBERS(number))
+#define SHOWS_NO_NEWER_MEMBERSHIP(index) (LISTS_SERVER(servers[index].membership, index) && \
+  (servers[index].membership <= hosts[0].membership || !GUARD(probed_membership)))
+#define HAS_CURRENT_MEMBERSHIP (hosts[0].membership == stored_membership || !GUARD(reported_membership) || \
+  HAS_TRUSTED_QUORUM(hosts[0].membership, GET_MASK(SHOWS_NO_NEWER_MEMBERSHIP), UNCONFIRMED_MASK))
 
 inline merge_log(target, source) {
   WHEN(GET_LAST_POSITION(source) > GET_LAST_POSITION(target), target = source)
@@ -53,9 +82,19 @@ proctype deliver_requests(byte host_index; byte server_index) {
               (server.promised_epoch < EPOCH || server.holder == host_index) ->
        server.promised_epoch = EPOCH;
        server.holder = host_index;
+       has_started_takeover = HAS_ROLLBACK;
        merge_log(self.log, server.log);
+       WHEN(IS_UNCONFIRMED(server_index) && !HAS_BIT(self.accepted, server_index),
+            self.unconfirmed = BIT(server_index));
        self.accepted = self.accepted | BIT(server_index) }
-  :: d_step { self.is_leading && ACCEPTS_MEMBERSHIP && server.promised_epoch <= EPOCH ->
+  /* An append of host 0 confirms the replica. It need not include the record unless that has committed. */
+  :: d_step { host_index == 0 && IS_UNCONFIRMED(server_index) && is_vouched && ACCEPTS_MEMBERSHIP &&
+              server.promised_epoch <= EPOCH && (self.membership == server.membership || !GUARD(same_membership)) &&
+              (server.log != 0 || !has_committed_before_vouching || !GUARD(commit_reached)) ->
+       is_unconfirmed = false;
+       has_committed_before_vouching = false }
+  :: d_step { self.is_leading && ACCEPTS_MEMBERSHIP && server.promised_epoch <= EPOCH &&
+              (!HAS_ROLLBACK || host_index == 0) && (!IS_UNCONFIRMED(server_index) || is_vouched) ->
        server.promised_epoch = EPOCH;
        WHEN(EPOCH == 2, server.holder = host_index);
        merge_log(server.log, self.log);
@@ -65,12 +104,15 @@ proctype deliver_requests(byte host_index; byte server_index) {
 
 proctype run_host(byte host_index) {
   do
-  :: d_step { !self.is_leading && HAS_QUORUM(self.membership, self.accepted) ->
+  :: d_step { !self.is_leading && HAS_TRUSTED_QUORUM(self.membership, self.accepted, self.unconfirmed) ->
        assert(FIRST_HOST_EPOCH == 1 || !hosts[1 - host_index].is_leading);  /* An epoch has one leader. */
        COVER(recovery_after_replacement, self.membership == FINAL && !is_rolled_back && committed > 0);
        COVER(recovery_after_rollback, self.membership == FINAL && is_rolled_back && committed > 0);
+       COVER(recovery_with_confirmed_server, is_vouched && self.unconfirmed == 0 && !is_unconfirmed &&
+             HAS_BIT(self.accepted, ROLLED_BACK_SERVER) && committed > 0);
        self.is_leading = true;
-       self.accepted = 0;
+       self.accepted = (HAS_ROLLBACK -> BIT(SERVER_COUNT) - 1 : 0);
+       self.unconfirmed = 0;
        self.log = ADD_RECORD(self.log, EPOCH) }
   :: d_step { self.is_leading && HAS_QUORUM(self.membership, self.accepted) ->
        assert(HAS_PREFIX(self.log, committed) || HAS_PREFIX(committed, self.log));  /* No commit is lost. */
@@ -79,11 +121,20 @@ proctype run_host(byte host_index) {
   /* A poll starts again under a new membership, whereas a leader keeps its acknowledgements. */
   :: d_step { self.membership < stored_membership ->
        self.membership++;
-       WHEN(!self.is_leading, self.accepted = 0; self.log = 0) }
+       WHEN(!self.is_leading, self.accepted = 0; self.unconfirmed = 0; self.log = 0) }
+  /* rollback.pml shows how host 0 excludes a successor. */
+  :: d_step { host_index == 0 && is_unconfirmed && !is_vouched && !has_witness && !has_started_takeover &&
+              HAS_CURRENT_MEMBERSHIP ->
+       is_vouched = true;
+       has_committed_before_vouching = committed > 0 }
   od
 }
 
-#define HAS_OLD_QUORUM (HAS_OLD_MAJORITY(old_servers) || (old_servers != 0 && !GUARD(old_quorum_first)))
+#define HAS_OLD_REPLIES (HAS_TRUSTED_QUORUM(INITIAL, old_servers, unconfirmed_replies) || \
+                         (old_servers != 0 && !GUARD(old_quorum_first)))
+#define IS_DECIDING (has_ended_first_round || !HAS_ROLLBACK || !GUARD(repeated_membership))
+#define HAS_OLD_QUORUM (HAS_OLD_REPLIES && IS_DECIDING)
+#define HAS_NEW_QUORUM (HAS_NEW_MAJORITY(updated_servers & ~(unconfirmed_replies >> SERVER_COUNT)) || updated_servers == 14)
 #define CAN_UPDATE_SERVER (stored_membership == JOINT && HAS_OLD_QUORUM && server_index != 0)
 
 inline set_joint_membership() {
@@ -101,6 +152,8 @@ proctype configure_server(byte server_index) {
   do
   :: d_step { stored_membership == JOINT && server_index != NEW_SERVER && updated_servers == 0 ->
        server.membership = JOINT;
+       WHEN(IS_UNCONFIRMED(server_index) && !HAS_BIT(old_servers, server_index),
+            unconfirmed_replies = unconfirmed_replies | BIT(server_index));
        old_servers = old_servers | BIT(server_index);
        WHEN(server.promised_epoch > highest.promised_epoch,
             highest.promised_epoch = server.promised_epoch; highest.holder = server.holder);
@@ -111,9 +164,11 @@ proctype configure_server(byte server_index) {
   :: d_step { CAN_UPDATE_SERVER ->
        set_joint_membership();
        WHEN(GUARD(copy_records), merge_log(server.log, highest.log));
+       WHEN(IS_UNCONFIRMED(server_index) && !HAS_BIT(updated_servers, server_index),
+            unconfirmed_replies = unconfirmed_replies | BIT(SERVER_COUNT + server_index));
        updated_servers = updated_servers | BIT(server_index) }
   /* A request whose reply is lost or late. */
-  :: d_step { stored_membership >= JOINT && server_index != NEW_SERVER ->
+  :: d_step { !HAS_ROLLBACK && stored_membership >= JOINT && server_index != NEW_SERVER ->
        server.membership = JOINT }
   od
 }
@@ -121,6 +176,8 @@ proctype configure_server(byte server_index) {
 inline forget_replies() {
   old_servers = 0;
   updated_servers = 0;
+  unconfirmed_replies = 0;
+  has_ended_first_round = false;
   highest.promised_epoch = 1;
   highest.holder = NO_HOLDER;
   highest.log = 0
@@ -130,17 +187,42 @@ active proctype run_controller() {
   do
   :: d_step { stored_membership == INITIAL ->
        stored_membership = JOINT }
-  :: d_step { HAS_BIT(updated_servers, NEW_SERVER) && HAS_NEW_MAJORITY(updated_servers) ->
+  :: d_step { HAS_OLD_REPLIES && !IS_DECIDING ->
+       forget_replies();
+       has_ended_first_round = true }
+  :: d_step { HAS_BIT(updated_servers, NEW_SERVER) && HAS_NEW_QUORUM ->
        stored_membership = FINAL;
        forget_replies() }
-  :: d_step { HAS_OLD_QUORUM ->
+  :: d_step { !HAS_ROLLBACK && HAS_OLD_QUORUM ->
        stored_membership = FINAL;
        is_rolled_back = true;
        forget_replies() }
   /* The controller restarts. */
-  :: d_step { forget_replies() }
+  :: d_step { !HAS_ROLLBACK -> forget_replies() }
   od
 }
+
+#if HAS_ROLLBACK
+#define lost_server servers[ROLLED_BACK_SERVER]
+
+active proctype roll_back_server() {
+  atomic {
+    if
+    :: lost_server.membership = INITIAL
+    :: skip
+    fi;
+    if
+    :: lost_server.log != 0 -> has_witness = HAS_BIT(hosts[0].accepted, ROLLED_BACK_SERVER); lost_server.log = 0
+    :: skip
+    fi;
+    if
+    :: lost_server.promised_epoch = 1; lost_server.holder = NO_HOLDER
+    :: skip
+    fi;
+    is_unconfirmed = true
+  }
+}
+#endif
 
 init {
   byte index;

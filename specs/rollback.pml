@@ -18,7 +18,7 @@
 mtype = { unvouched_start, all_members, owner_witness, quarantine, skipped_number, same_start, copy_promise };
 mtype = { copy_records, waits_for_absent_member, vouched_start, no_abstention };
 mtype = { election_with_unconfirmed_vote, commit_with_reinstated_replica, confirmation_by_owner };
-mtype = { repeated_fence, confirmation_without_controller };
+mtype = { repeated_fence, confirmation_without_controller, reported_membership, probed_membership };
 
 #define CONFIRMED 0
 #define UNCONFIRMED 1
@@ -51,7 +51,7 @@ Host hosts[HOST_COUNT];
 Server servers[SERVER_COUNT];
 Server snapshot;
 bit has_snapshot, has_rolled_back, has_restarted, has_new_generation, has_reinstated;
-bit has_started_takeover;  /* Until then, the controller confirms host 0 as the owner. */
+bit has_started_takeover;  /* Until then, the controller knows host 0 as the owner. */
 byte vouched;              /* The servers for whose current start host 0 vouches. Host 1 has no successor. */
 byte committed;  /* For checking only. */
 
@@ -73,14 +73,16 @@ byte highest_epoch, targets;
                          GUARD(owner_witness))
 #define CAN_DELIVER (!PROVES_ROLLBACK && self.membership >= server.membership)
 #define CAN_APPEND (server.trust != UNCONFIRMED || host_index == 1 || HAS_BIT(vouched, server_index) || \
-                    !has_started_takeover || !GUARD(vouched_start))
-/* With a lost shard, both faults precede the reinstatement. */
-#define CAN_ROLL_BACK (has_snapshot && !has_rolled_back && !(RESTART_LOSES_SHARD && stored_membership > 0))
+                    !GUARD(vouched_start))
+#define CAN_ROLL_BACK (has_snapshot && !has_rolled_back)
 #define GET_MASK(predicate) (predicate(0) + 2 * predicate(1) + 4 * predicate(2))
 #define IS_UNCONFIRMED(index) (servers[index].trust == UNCONFIRMED)
-#define IS_CONFIRMED_WITHOUT_SUCCESSOR(index) (servers[index].promised_epoch == 1 && \
+#define SHOWS_NO_SUCCESSOR(index) (servers[index].promised_epoch == 1 && servers[index].trust != QUARANTINED && \
+  (servers[index].membership <= hosts[0].membership || !GUARD(probed_membership)))
+#define IS_CONFIRMED_WITHOUT_SUCCESSOR(index) (SHOWS_NO_SUCCESSOR(index) && \
   (servers[index].trust == CONFIRMED || HAS_BIT(vouched, index)))
-#define SHOWS_NO_SUCCESSOR(index) (servers[index].promised_epoch == 1 && servers[index].trust != QUARANTINED)
+#define CONTROLLER_CONFIRMS_OWNER \
+  (!has_started_takeover && (hosts[0].membership == stored_membership || !GUARD(reported_membership)))
 #define PROBE_FINDS_NO_SUCCESSOR \
   (IS_MAJORITY(GET_MASK(IS_CONFIRMED_WITHOUT_SUCCESSOR)) || GET_MASK(SHOWS_NO_SUCCESSOR) == ALL_SERVERS)
 
@@ -140,7 +142,7 @@ proctype deliver_requests(byte host_index; byte server_index) {
   :: d_step { PROVES_ROLLBACK ->
        quarantine_shard() }
   :: d_step { !self.is_leading && CAN_DELIVER && CAN_VOTE && server.promised_epoch <= EPOCH ->
-       WHEN(!has_started_takeover, has_started_takeover = true; vouched = GET_MASK(IS_UNCONFIRMED));
+       has_started_takeover = true;
        server.promised_epoch = EPOCH;
        if
        :: IS_DECIDING -> add_vote(self.poll)
@@ -178,10 +180,10 @@ proctype run_host(byte host_index) {
        assert(HAS_PREFIX(self.poll.log, committed) || HAS_PREFIX(committed, self.poll.log));
        COVER(commit_with_reinstated_replica, has_reinstated && has_new_generation && self.poll.accepted == 3);
        committed = MAX(committed, self.poll.log) }
-  /* Promises only rise, so a probe can be one step. */
-  :: d_step { host_index == 0 && has_started_takeover && (GET_MASK(IS_UNCONFIRMED) & ~vouched) &&
-              PROBE_FINDS_NO_SUCCESSOR ->
-       COVER(confirmation_without_controller, true);
+  /* Promises and membership numbers only rise, so a probe can be one step. */
+  :: d_step { host_index == 0 && (GET_MASK(IS_UNCONFIRMED) & ~vouched) &&
+              (CONTROLLER_CONFIRMS_OWNER || PROBE_FINDS_NO_SUCCESSOR) ->
+       COVER(confirmation_without_controller, has_started_takeover);
        vouched = GET_MASK(IS_UNCONFIRMED) }
   /* The owner writes a second record. */
   :: d_step { HAS_SECOND_RECORD && host_index == 0 && self.poll.log == ADD_RECORD(0, 1) ->
@@ -189,7 +191,7 @@ proctype run_host(byte host_index) {
        self.poll.log = ADD_RECORD(self.poll.log, EPOCH) }
   :: d_step { self.membership < stored_membership ->
        self.membership = stored_membership;
-       WHEN((self.is_leading -> GUARD(skipped_number) : IS_DECIDING), clear_votes(self.poll));
+       WHEN(!self.is_leading || GUARD(skipped_number), clear_votes(self.poll));
        WHEN(!self.is_leading, self.poll.log = 0) }
   od
 }

@@ -254,6 +254,9 @@ wire::GroupStatus HostedGroup::get_status() const {
       (incoming_ && incoming_->has_started_acquiring()) || (outgoing_ && outgoing_->has_started_releasing());
   status.set_state(is_switching ? wire::GROUP_STATE_SWITCHING : state_);
   status.set_epoch(get_epoch());
+  if (const auto sum = attachment_.get_ownership().get_membership_sum_to_confirm()) {
+    status.set_membership_number_sum(*sum);
+  }
   for (std::string& uri : attachment_.get_nbd_uris()) {
     status.add_nbd_uris(std::move(uri));
   }

@@ -22,11 +22,12 @@ bool is_untrusted(const ReplicaReply& reply) {
 class Reinstatement {
  public:
   Reinstatement(rpc::ClientPool& pool, wire::LogLayout log, AbsentServers absent,
-                std::optional<wire::Position> final_position)
+                std::optional<wire::Position> final_position, bool is_final_position_verified)
       : caller_(pool, log),
         log_(std::move(log)),
         absent_(std::move(absent)),
-        final_position_(final_position) {}
+        final_position_(final_position),
+        is_final_position_verified_(is_final_position_verified) {}
 
   Task<Result<>> run(StoreMembership store_membership, bool should_copy) {
     wire::Membership& membership = *log_.mutable_membership();
@@ -135,7 +136,8 @@ class Reinstatement {
       return get_contribution(server) >= wire::Contribution::kUnconfirmedVote;
     };
     const auto is_absent = [&](const wire::StorageServer& server) {
-      return get_contribution(server) == wire::Contribution::kNone;
+      return get_contribution(server) == wire::Contribution::kNone &&
+             !(is_final_position_verified_ && absent_.down_ids.contains(server.server_id()));
     };
     if (final_position_ == get_most_advanced_position(replies) &&
         wire::has_quorum(old_membership, is_voter) &&
@@ -181,14 +183,17 @@ class Reinstatement {
   wire::LogLayout log_;
   const AbsentServers absent_;
   const std::optional<wire::Position> final_position_;
+  const bool is_final_position_verified_;
 };
 
 }  // namespace
 
 Task<Result<>> reinstate_replicas(rpc::ClientPool& pool, wire::LogLayout log, AbsentServers absent,
                                   StoreMembership store_membership, bool should_copy,
-                                  std::optional<wire::Position> final_position) {
-  Reinstatement reinstatement(pool, std::move(log), std::move(absent), final_position);
+                                  std::optional<wire::Position> final_position,
+                                  bool is_final_position_verified) {
+  Reinstatement reinstatement(pool, std::move(log), std::move(absent), final_position,
+                              is_final_position_verified);
   co_return co_await reinstatement.run(std::move(store_membership), should_copy);
 }
 

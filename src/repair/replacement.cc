@@ -225,7 +225,10 @@ Task<Result<wire::Membership>> finish_replacement(rpc::ClientPool& pool, wire::L
         [&](const auto& server) { return caller.create_replica(server, joint); }, kGracePeriod);
     distributed = co_await distribute_membership(caller, joint.members(), joint);
   }
-  CO_ASSIGN_OR_RETURN(const auto old_replies, std::move(distributed));
+  CO_RETURN_IF_ERROR(distributed);
+  // Only a second round decides. A rollback can erase the first adoption of a round before the second is
+  // made, so that the owner finds neither, vouches for that replica, and commits under the old membership.
+  CO_ASSIGN_OR_RETURN(const auto old_replies, co_await distribute_membership(caller, joint.members(), joint));
 
   // A rollback needs no copy: every quorum of the joint membership includes a majority of the old members.
   const Result<> updated = co_await update_next_members(caller, joint, old_replies);

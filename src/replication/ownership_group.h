@@ -96,7 +96,10 @@ class OwnershipGroup {
   // After each renewal, `observer` gets the time before which no takeover can finish its lease wait. Only a
   // detach shortens that time.
   void set_lease_observer(std::function<void(TimePoint)> observer) { lease_observer_ = std::move(observer); }
-  // A controller has answered a report that was collected at report_time: it knows of no other owner.
+  // GroupStatus.membership_number_sum, for the report that a controller is to confirm.
+  std::optional<uint64_t> get_membership_sum_to_confirm() const;
+  // A controller has answered a report that was collected at report_time: it knows of no other owner, and of
+  // no newer membership.
   void record_controller_confirmation(TimePoint report_time) { confirmed_report_time_ = report_time; }
   // Waits through release, abort and lease loss. Fails with kNotOwner once ownership has ended or is lost.
   Task<Result<>> wait_until_serving();
@@ -162,7 +165,7 @@ class OwnershipGroup {
 
   // ownership_confirmation.cc.
   void schedule_vouching();
-  Task<> vouch_for_replicas();
+  Task<> vouch_for_replicas(ReplicatedLog& log);
 
   // ownership_handoff.cc.
   // Sends the first record of every log, in the order of logs_, and returns their completions.
@@ -214,6 +217,8 @@ class OwnershipGroup {
   // The other host of a handoff may have become the owner, which no controller need know.
   bool is_handoff_undecided_ = false;
   TimePoint confirmed_report_time_ = TimePoint::min();
+  // The logs that have a task in vouching_.
+  std::set<const ReplicatedLog*> vouching_logs_;
   TimePoint next_data_log_check_time_ = TimePoint::min();
   std::function<void(TimePoint)> lease_observer_;
   Error end_error_{};

@@ -25,6 +25,7 @@ struct PoolContext {
   const Duration max_replica_wait;
   wire::Holder holder;
   PoolCounters counters;
+  wire::PoolClock pool_clock;
   // Moving averages over all servers.
   std::array<Duration, kChannelCount> read_latencies{};
   uint64_t read_count = 0;

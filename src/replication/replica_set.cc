@@ -23,7 +23,8 @@ std::shared_ptr<ShardClient> get_shard(PoolContext& context, const wire::Storage
   const uint64_t shard_index = log_id % server.shard_count();
   auto& shard = context.shards[{server.server_id(), shard_index}];
   if (!shard) {
-    shard = std::make_shared<ShardClient>(context.runtime, context.counters, server, shard_index);
+    shard = std::make_shared<ShardClient>(context.runtime, context.counters, context.pool_clock, server,
+                                          shard_index);
     if (const auto earlier = context.earlier_witnesses.extract(shard->get_key())) {
       shard->set_witness(earlier.mapped());
     }

@@ -29,9 +29,13 @@ Channel get_channel(wire::TrafficClass traffic_class) {
   }
 }
 
-ShardClient::ShardClient(Runtime& runtime, PoolCounters& counters, wire::StorageServer server,
-                         uint64_t shard_index)
-    : runtime_(runtime), counters_(counters), server_(std::move(server)), shard_index_(shard_index) {
+ShardClient::ShardClient(Runtime& runtime, PoolCounters& counters, wire::PoolClock& pool_clock,
+                         wire::StorageServer server, uint64_t shard_index)
+    : runtime_(runtime),
+      counters_(counters),
+      pool_clock_(pool_clock),
+      server_(std::move(server)),
+      shard_index_(shard_index) {
   witness_.set_server_id(server_.server_id());
   create_clients();
 }
@@ -130,6 +134,7 @@ void ShardClient::raise_witness(uint64_t durable_counter, uint64_t start_id) {
 
 void ShardClient::record_reply(const wire::ServerStamp& stamp) {
   raise_witness(stamp.durable_counter(), stamp.start_id());
+  pool_clock_.raise_time(stamp.pool_time_ns());
   is_full_ = stamp.is_full();
   bulk_record_size_ = stamp.bulk_record_size();
   last_reply_time_ = get_time();

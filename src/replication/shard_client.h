@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "io/sync.h"
+#include "protocol/pool_clock.h"
 #include "protocol/storage_methods.h"
 #include "replication/pool_counters.h"
 #include "rpc/client.h"
@@ -27,7 +28,8 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
   // Server ID and shard index.
   using Key = std::pair<uint64_t, uint64_t>;
 
-  ShardClient(Runtime& runtime, PoolCounters& counters, wire::StorageServer server, uint64_t shard_index);
+  ShardClient(Runtime& runtime, PoolCounters& counters, wire::PoolClock& pool_clock,
+              wire::StorageServer server, uint64_t shard_index);
 
   // rpc::Client::call with the witness. A failure starts a health check.
   template <typename Request, typename Response>
@@ -35,6 +37,7 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
                                           Channel channel = kUrgentChannel,
                                           Duration timeout = kControlTimeout, BufferList payload = {}) {
     *request.mutable_witness() = witness_;
+    request.mutable_witness()->set_pool_time_ns(pool_clock_.get_min_time_ns());
     ++counters_.request_count;
     auto reply = co_await clients_[channel]->call(method, std::move(request), timeout, std::move(payload));
     if (reply) {
@@ -104,6 +107,7 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
 
   Runtime& runtime_;
   PoolCounters& counters_;
+  wire::PoolClock& pool_clock_;
   wire::StorageServer server_;
   uint64_t shard_index_;
   wire::ServerWitness witness_;

@@ -175,9 +175,11 @@ Result<wire::LogStatus> ConsensusService::admit_append(const wire::AppendRequest
     return wire::LOG_STATUS_BEHIND;
   }
   // The owner vouches for the replica: its witness has passed, and the verified log reaches into its epoch.
+  // The witness does not cover what the controller has given the replica: a membership, or copied records.
   const auto& verified =
       request.records().empty() ? request.previous() : request.records().rbegin()->position();
-  if (verified.epoch() == request.epoch()) {
+  if (verified.epoch() == request.epoch() && last_sequence >= request.commit_sequence() &&
+      request.membership_number() == replica.get_membership_number()) {
     replica.confirm();
   }
   context_.engine.advance_commit(request.log_id(), commit_sequence);

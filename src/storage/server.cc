@@ -226,6 +226,8 @@ Task<Result<>> Server::report_to_controller() {
 Task<> Server::apply_response(wire::StorageReportResponse response) {
   response.mutable_witnesses()->MergeFrom(wire::make_witnesses(response.witnessed_counters()));
   co_await check_witnesses(response.witnesses());
+  co_await call_shards(
+      [time_ns = response.pool_time_ns()](ShardSupervisor& shard) { shard.check_pool_time(time_ns); });
   is_admitted_ = true;
   has_foreign_controller_ = false;
   if (identity_scope_.empty()) {

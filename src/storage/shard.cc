@@ -86,8 +86,8 @@ Task<Result<std::unique_ptr<Shard>>> Shard::open(Runtime& runtime, engine::Devic
       ShardHistory history,
       co_await start_history(*engine, location, boot_record, runtime.generate_random() | 1, lost_counter));
 
-  std::unique_ptr<Shard> shard(
-      new Shard(runtime, std::move(location), std::move(file_system), std::move(engine), std::move(history)));
+  std::unique_ptr<Shard> shard(new Shard(runtime, std::move(location), std::move(file_system),
+                                         std::move(engine), std::move(history), boot_record));
   CO_RETURN_IF_ERROR(shard->replicas_.load_replicas());
   if (options.scrub_bytes_per_second > 0) {
     shard->scrubber_.start_passes({std::max<uint64_t>(options.scrub_bytes_per_second / shard_count, 1),
@@ -97,11 +97,12 @@ Task<Result<std::unique_ptr<Shard>>> Shard::open(Runtime& runtime, engine::Devic
 }
 
 Shard::Shard(Runtime& runtime, ShardLocation location, std::unique_ptr<FileSystem> file_system,
-             std::unique_ptr<engine::Engine> engine, ShardHistory history)
+             std::unique_ptr<engine::Engine> engine, ShardHistory history, BootRecord& boot_record)
     : location_(std::move(location)),
       file_system_(std::move(file_system)),
       engine_(std::move(engine)),
       history_(std::move(history)),
+      boot_record_(boot_record),
       context_{runtime, *engine_, location_.identity.server_id(), history_, location_.directory} {
   register_handlers();
   scope_.spawn([this]() -> Task<> { failure_.set_value(co_await engine_->wait_for_fault()); });
@@ -134,6 +135,7 @@ ShardReport Shard::make_report() const {
     report.fault = Error{ErrorCode::kTimeout, fmt::format("the device has completed no write for {}s",
                                                           report.engine.pending_write_duration / 1s)};
   }
+  report.pool_time_ns = get_pool_time_ns(boot_record_);
   report.is_full = engine_->is_full();
   report.scrub = scrubber_.get_progress();
   report.unverified_replica_count = context_.unverified_log_ids.size();
@@ -203,6 +205,7 @@ void Shard::add_handler(const rpc::Method<Request, Response>& method, Service& s
         stamp.set_is_full(engine_->is_full());
         stamp.set_bulk_record_size(engine_->get_batch_target_size());
         stamp.set_start_id(history_.get_start_id());
+        stamp.set_pool_time_ns(get_pool_time_ns(boot_record_));
         co_return std::move(reply);
       });
 }
@@ -256,7 +259,18 @@ Result<> Shard::check_witness(const wire::ServerWitness& witness) {
                       "request is for another server: server_id={:x} actual_server_id={:x}",
                       witness.server_id(), context_.server_id);
   }
-  return check_counter(witness);
+  RETURN_IF_ERROR(check_counter(witness));
+  check_pool_time(witness.pool_time_ns(), PoolTimeSource::kHost);
+  return check_failure();
+}
+
+void Shard::check_pool_time(uint64_t pool_time_ns, PoolTimeSource source) {
+  if (const auto lost_time = synchronize_pool_time(boot_record_, pool_time_ns, source)) {
+    has_lost_time_ = true;
+    failure_.set_value({ErrorCode::kUnavailable,
+                        fmt::format("the machine was paused, or reverted with its memory: lost_time_ms={}",
+                                    *lost_time / 1ms)});
+  }
 }
 
 Result<> Shard::check_counter(const wire::ServerWitness& witness) {

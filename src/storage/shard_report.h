@@ -19,6 +19,7 @@ struct ShardReport {
   wire::ServerWitness witness;
   // The durable counter when the shard started.
   uint64_t recovered_counter = 0;
+  uint64_t pool_time_ns = 0;
   uint64_t replica_count = 0;
   uint64_t resident_tombstone_count = 0;
   uint64_t lease_holder_count = 0;

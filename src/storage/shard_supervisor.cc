@@ -87,6 +87,12 @@ void ShardSupervisor::check_witnesses(const wire::Witnesses& witnesses) {
   }
 }
 
+void ShardSupervisor::check_pool_time(uint64_t pool_time_ns) {
+  if (shard_) {
+    shard_->check_pool_time(pool_time_ns, PoolTimeSource::kController);
+  }
+}
+
 void ShardSupervisor::request_reset() { reset_request_.set_value(true); }
 
 Task<Result<>> ShardSupervisor::check_data_directory() {
@@ -178,13 +184,19 @@ Task<> ShardSupervisor::supervise_shard() {
   }
 }
 
-// Returns no error after a rollback, because the engine is intact.
+// Returns no error after a rollback or lost time, because the engine is intact.
 Task<Result<>> ShardSupervisor::serve_until_failure() {
   accept_requests(shard_->get_server());
   const Error failure = co_await race_tasks(shard_->wait_for_failure(), watch_data_directory());
   lost_counter_ = shard_->get_lost_counter();
   wire::merge_witness(witnesses_, shard_->get_witness());
+  const bool has_lost_time = shard_->has_lost_time();
   shard_.reset();
+  if (!lost_counter_ && has_lost_time) {
+    log_warning("the replicas are unconfirmed: name={} shard_index={} cause={}", options_.name,
+                location_.shard_index, failure.message);
+    co_return {};
+  }
   if (!lost_counter_) {
     co_return Failure(failure);
   }

@@ -6,6 +6,7 @@
 #include "common/names.h"
 #include "controller/state/cordons.h"
 #include "controller/state/group_record.h"
+#include "controller/state/layouts.h"
 #include "controller/state/storage_sample.h"
 #include "controller/state/vm_crashes.h"
 #include "protocol/cluster_id.h"
@@ -33,6 +34,22 @@ stored::Host make_host_record(const wire::HostStatus& status) {
 bool is_only_owner(const stored::Group& record, const std::string& host_name) {
   return record.opening_host() == host_name ||
          (record.owner().host() == host_name && !record.has_unanswered_open());
+}
+
+// A rollback may have erased the newer membership from the replica for which the host would vouch.
+bool has_outdated_membership(const Inventory& inventory, const stored::Group& record,
+                             const wire::GroupStatus& reported) {
+  if (!reported.has_membership_number_sum()) {
+    return false;
+  }
+  const wire::GroupLayout layout = build_group_layout(inventory, record);
+  uint64_t sum = layout.ownership_log().membership().number();
+  for (const wire::DiskLayout& disk : layout.disks()) {
+    for (const wire::LogLayout& log : disk.overlay().logs()) {
+      sum += log.membership().number();
+    }
+  }
+  return reported.membership_number_sum() < sum;
 }
 
 }  // namespace
@@ -113,7 +130,9 @@ wire::HostReportResponse HostRegistry::make_response(const Host& host, const wir
          (!(*group)->record.opening_host().empty() && (*group)->record.opening_host() != host.get_name()))) {
       response.add_excluded_group_ids(reported.group_id());
     } else if (group && is_only_owner((*group)->record, host.get_name())) {
-      response.add_confirmed_group_ids(reported.group_id());
+      if (!has_outdated_membership(context_.inventory, (*group)->record, reported)) {
+        response.add_confirmed_group_ids(reported.group_id());
+      }
     } else if (group && (*group)->record.owner().host() == host.get_name() && !(*group)->is_busy()) {
       reconciler_.request_reconciliation(reported.group_id());
     }

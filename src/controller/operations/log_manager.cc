@@ -261,6 +261,7 @@ Task<> LogManager::record_final_positions(std::vector<uint64_t> log_ids, uint64_
     if (replies && log && repair::get_most_advanced_position(*replies).epoch == epoch) {
       *(*log)->record.mutable_final_position() =
           wire::encode_position(repair::get_most_advanced_position(*replies));
+      (*log)->is_final_position_verified = true;
       inventory_.save_record((*log)->record);
     }
   });

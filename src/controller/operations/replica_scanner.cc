@@ -236,8 +236,8 @@ void ReplicaScanner::check_replicas(const StorageServer& server, const Listing& 
     if (expected == nullptr || !listing.shard_indexes.contains(server.get_shard_index(log_id))) {
       continue;
     }
-    wire::Position& seen_position = context_.inventory.logs.at(log_id).seen_position;
-    seen_position = std::max(seen_position, expected->position);
+    Log& log = context_.inventory.logs.at(log_id);
+    log.seen_position = std::max(log.seen_position, expected->position);
     const auto replica =
         std::ranges::lower_bound(listing.replicas, log_id, {}, &repair::ReplicaSummary::log_id);
     const bool is_lagging = replica == listing.replicas.end() || replica->log_id != log_id ||
@@ -249,12 +249,19 @@ void ReplicaScanner::check_replicas(const StorageServer& server, const Listing& 
       repair_.request_repair(log_id);
     }
     if (!is_lagging && replica->live_bytes) {
-      context_.inventory.logs.at(log_id).live_bytes = replica->live_bytes;
+      log.live_bytes = replica->live_bytes;
+    }
+    if (!is_lagging && !log.is_final_position_verified && log.record.next_member_ids().empty() &&
+        replica->membership_number == log.record.membership_number() &&
+        replica->last == wire::decode_position(log.record.final_position())) {
+      const uint64_t other_id = std::exchange(log.final_position_server_id, server.get_id());
+      log.is_final_position_verified =
+          other_id != server.get_id() && std::ranges::count(log.record.member_ids(), other_id) > 0;
     }
     if (!is_lagging && !expected->has_lagging_member) {
       continue;
     }
-    std::vector<uint64_t>& lagging_ids = context_.inventory.logs.at(log_id).lagging_server_ids;
+    std::vector<uint64_t>& lagging_ids = log.lagging_server_ids;
     std::erase(lagging_ids, server.get_id());
     if (is_lagging) {
       lagging_ids.push_back(server.get_id());

@@ -57,6 +57,8 @@ Task<Result<wire::StorageReportResponse>> StorageRegistry::handle_report(wire::S
   if (may_have_data && !inventory_.servers.contains(status.server().server_id())) {
     scanner_.handle_unknown_server();
   }
+  response.set_pool_time_ns(exchange_pool_time(status.pool_time_ns()));
+  status.clear_pool_time_ns();
   StorageServer& server = inventory_.servers[status.server().server_id()];
   update_record(server, std::move(status));
   ids_by_name_[server.get_name()].insert(server.get_id());
@@ -96,6 +98,19 @@ void StorageRegistry::record_witnesses(const wire::Witnesses& witnesses) {
       histories_[server->first].has_unsaved_witnesses = true;
     }
   }
+}
+
+uint64_t StorageRegistry::exchange_pool_time(uint64_t reported_time_ns) {
+  if (reported_time_ns > pool_clock_.get_time_ns()) {
+    pool_clock_.raise_time(reported_time_ns);
+  }
+  // A server that adopted too low a time would become unconfirmed at its correction.
+  pool_clock_start_time_ = std::min(pool_clock_start_time_, get_time() + 3 * wire::kReportInterval);
+  if (get_time() < pool_clock_start_time_) {
+    return 0;
+  }
+  pool_clock_.raise_time(1);
+  return pool_clock_.get_time_ns();
 }
 
 void StorageRegistry::update_witnesses(StorageServer& server, wire::StorageStatus& status) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/operations/shard_recovery.h"
+#include "protocol/pool_clock.h"
 
 namespace handoff::controller {
 
@@ -25,6 +26,8 @@ class StorageRegistry {
 
   // Whether a node that has a cluster ID can no longer be expected to report.
   bool can_generate_cluster_id();
+  // Returns 0 during the first reports of a term.
+  uint64_t exchange_pool_time(uint64_t reported_time_ns);
   static void update_witnesses(StorageServer& server, wire::StorageStatus& status);
   void update_record(StorageServer& server, wire::StorageStatus status);
   void retire_predecessors(const StorageServer& server, wire::StorageReportResponse& response);
@@ -39,6 +42,8 @@ class StorageRegistry {
   ShardRecovery shard_recovery_{context_, repair_, scanner_};
   std::map<uint64_t, ReportHistory> histories_;
   std::optional<TimePoint> first_report_time_;
+  wire::PoolClock pool_clock_;
+  TimePoint pool_clock_start_time_ = kNoDeadline;
   // Also has the former names of a renamed server.
   std::map<std::string, std::set<uint64_t>> ids_by_name_;
   TaskScope tasks_;

@@ -145,7 +145,8 @@ TEST_F(RebootedReplicaTest, ReleaseCarriesTheWitnessesOfTheFinalFlush) {
   EXPECT_EQ(storage.probe_replica(0, get_data_log().log_id()).value().status(), wire::LOG_STATUS_QUARANTINED);
 }
 
-// A snapshot of a machine's memory includes its boot records with all their metadata.
+// A snapshot of a machine's memory includes its boot records with all their metadata. Here the machine's
+// monotonic clock loses no time.
 TEST_F(RebootedReplicaTest, TakeoverAfterTheRollbackOfAMachineWithItsMemoryKeepsAFlushedWrite) {
   sim::Node& server = storage.get_node(0);
   storage.get_node(2).kill();
@@ -169,15 +170,6 @@ TEST_F(RebootedReplicaTest, TakeoverAfterTheRollbackOfAMachineWithItsMemoryKeeps
     ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
   }
   EXPECT_KNOWN_BUG("rollback_with_boot_record", "read_block", EXPECT_EQ(second.read_block(0).value(), 2));
-}
-
-TEST_F(RebootedReplicaTest, DetachedDiskCanBeAttachedOnTwoServersAfterAReboot) {
-  ASSERT_OK(first.run(first.group->detach()));
-  storage.get_node(2).kill();
-  reboot_server(1);
-
-  EXPECT_KNOWN_BUG("storage_reboot_blocks_takeover", "unconfirmed since its restart",
-                   EXPECT_OK(acquire_group(second)));
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include "tests/simulation/replication/replication_cluster.h"
+#include "tests/support/known_bug.h"
 
 namespace handoff::replication {
 namespace {
@@ -138,6 +139,21 @@ TEST_F(CorruptTailTest, CostsOneBlockOnceTheOtherCopyIsReplaced) {
   EXPECT_ERROR(second.read_block(0), ErrorCode::kCorruption);
   ASSERT_OK(second.write_block(0, 6));
   EXPECT_EQ(second.read_block(0).value(), 6);
+}
+
+TEST_F(RecoveryTest, CorruptUncommittedTailBesideRebootedReplicasDoesNotBlockATakeover) {
+  partition_servers(first, {1, 2});
+  first.start_write(0, 0x0101010101010101 * 'v');
+  simulation.run_for(100ms);
+  crash_host(first);
+  ASSERT_GT(storage.get_node(0).get_disk().corrupt_pattern(std::string(256, 'v')), 0);
+  for (const size_t index : {1, 2}) {
+    storage.get_node(index).cut_power();
+    storage.restart_server(index);
+  }
+
+  EXPECT_KNOWN_BUG("corrupt_tail_blocks_takeover", "timed out",
+                   EXPECT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER)));
 }
 
 TEST_F(RecoveryTest, CatchUpDoesNotReplaceTheOwnersRecordWithACorruptCopy) {

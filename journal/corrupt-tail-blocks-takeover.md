@@ -1,0 +1,20 @@
+# A corrupt last write beside rebooted replicas blocks a takeover
+
+**Found by** a seed of `fault_simulation`. It has no script.
+
+**How it showed.** A host lost power when one server had its last write. A sector of that record became corrupt, and the other two servers rebooted.
+Every takeover timed out.
+
+**Cause.** A recovery leaves out a corrupt tail only if the other replicas are a trusted quorum. Rebooted ones are not, and their reinstatement
+needs a copy of that tail, which is refused.
+
+**Open.** No safe fix was found, because the servers look the same if the write was flushed to a second one that was then rolled back.
+
+| Attempt | Result |
+|---|---|
+| Adopt the record with its lost sectors | Built. If the write was never acknowledged, one corrupt sector turns intact, flushed data into `EIO`, which the simulation reports as a violation. |
+| Drop the record | After a rollback, a flushed write would be read as older data without a report. |
+
+An operator can stop the server with the corrupt record, declare it lost, and run `storage recover`. That loses nothing unless a server was rolled back.
+
+**Test.** `RecoveryTest.CorruptUncommittedTailBesideRebootedReplicasDoesNotBlockATakeover` is the expected failure.

@@ -1,0 +1,202 @@
+// What the controller contributes when a member has rebooted, or was reverted with its memory.
+
+#include "protocol/controller_client.h"
+#include "protocol/host_methods.h"
+#include "protocol/report_methods.h"
+#include "tests/simulation/controller/repair_test.h"
+#include "tests/support/known_bug.h"
+
+namespace handoff::sim {
+namespace {
+
+class RebootedMemberTest : public RepairTest {
+ protected:
+  RebootedMemberTest() : RepairTest(3) {}
+
+  void reboot_server(size_t index) {
+    storage.get_node(index).cut_power();
+    simulation.run_for(5s);
+    storage.restart_server(index);
+    simulation.run_for(5s);
+  }
+  Result<v1::Attachment> take_over_disk() {
+    return try_call<v1::Attachment>("AttachDisk", "name: 'data' host: 'host-1' mode: ATTACH_MODE_TAKEOVER");
+  }
+  void expect_last_block() {
+    detach_disk("data");
+    EXPECT_TRUE(export_volume("disk: 'data'") == (Chunks{{0, block}})) << "expected " << block.front();
+  }
+};
+
+TEST_F(RebootedMemberTest, ControllerConfirmsNoOwnerThatLacksAMembership) {
+  rpc::Client& host =
+      storage.get_admin_pool().get_client({hosts[0].get_address(), 0, {Role::kHost, "host-0"}});
+  const auto count_confirmations = [&](uint64_t membership_number_sum) {
+    wire::HostStatus status =
+        get_value(storage.get_admin_node().run(host.call(wire::kGetHostStatus, {}, 1s))).message;
+    status.mutable_groups(0)->set_membership_number_sum(membership_number_sum);
+    const auto report = [&](Runtime& runtime) -> Task<Result<wire::HostReportResponse>> {
+      wire::ControllerClient client(runtime, controllers.get_addresses());
+      co_return co_await client.call(wire::kReportHost, status, 1s);
+    };
+    return get_value(hosts[0].get_node().run(report)).confirmed_group_ids_size();
+  };
+  EXPECT_EQ(count_confirmations(2), 1);
+  detach_disk("data");
+  // The reinstatement raises the numbers of both logs from 1 to 3.
+  reboot_server(0);
+  ASSERT_TRUE(wait_until_healthy());
+  attach_disk("data");
+
+  EXPECT_EQ(count_confirmations(4), 0);
+  EXPECT_EQ(count_confirmations(6), 1);
+}
+
+TEST_F(RebootedMemberTest, DetachedDiskCanBeAttachedOnTwoServers) {
+  storage.get_node(2).kill();
+  detach_disk("data");
+  reboot_server(1);
+
+  ASSERT_OK(take_over_disk());
+  expect_last_block();
+}
+
+TEST_F(RebootedMemberTest, NextLeaderVerifiesTheFinalPositionByItsScan) {
+  detach_disk("data");
+  storage.get_node(2).kill();
+  restart_leader();
+  simulation.run_for(15s);
+  reboot_server(1);
+
+  ASSERT_OK(take_over_disk());
+  expect_last_block();
+}
+
+// The two servers and etcd look as they do in the next test.
+TEST_F(RebootedMemberTest, FinalPositionOfARestoredBackupConfirmsNothing) {
+  detach_disk("data");
+  simulation.run_for(7s);
+  const MemoryMetadataStore::Backup backup = controllers.get_store().create_backup();
+  const DiskSnapshot snapshot = storage.get_node(1).get_disk().take_snapshot();
+  storage.get_node(0).kill();
+  attachment = attach_disk("data");
+  write_block('b');
+  hosts[0].get_node().cut_power();
+  storage.get_node(2).kill();
+  storage.get_node(1).cut_power();
+  storage.get_node(1).get_disk().restore_snapshot(snapshot);
+  restore_backup(backup);
+  storage.get_node(0).restart();
+  storage.restart_server(1);
+  simulation.run_for(30s);
+
+  EXPECT_FALSE(take_over_disk());
+  storage.restart_server(2);
+  ASSERT_TRUE(wait_until([&] { return take_over_disk().has_value(); }, 2min));
+  expect_last_block();
+}
+
+TEST_F(RebootedMemberTest, DetachedDiskCanBeAttachedAfterARebootDuringAFailover) {
+  detach_disk("data");
+  storage.get_node(2).kill();
+  storage.get_node(1).cut_power();
+  restart_leader();
+  reboot_server(1);
+
+  EXPECT_KNOWN_BUG("storage_reboot_blocks_takeover", "unconfirmed since its restart",
+                   EXPECT_OK(take_over_disk()));
+}
+
+class RevertedMachineTest : public RebootedMemberTest {
+ protected:
+  // Only servers 0 and 1 get a write, and nobody who has witnessed that answers afterwards. Server 0 then
+  // continues from just before the write, with the clock of that moment.
+  void revert_first_server() {
+    Node& server = storage.get_node(0);
+    storage.get_node(2).kill();
+    std::ranges::for_each(controllers.get_nodes(), &Node::kill);
+    const auto record = storage.get_options(0).open_boot_record(storage.get_server(0).server_id(), 0).value();
+    const uint64_t snapshot_counter = record->durable_counter;
+    const DiskSnapshot snapshot = server.get_disk().take_snapshot();
+    write_block('b');
+    hosts[0].get_node().cut_power();
+    storage.get_node(1).freeze();
+    server.kill();
+    stop_clock(server, 3s);
+    server.get_disk().restore_snapshot(snapshot);
+    record->durable_counter = snapshot_counter;
+  }
+  void stop_clock(Node& node, Duration duration) {
+    node.get_clock().set_drift(-999'999);
+    simulation.run_for(duration);
+    node.get_clock().set_drift(0);
+  }
+  uint64_t get_start_id(size_t index) { return storage.get_status(index).witnesses(0).start_id(); }
+  void expect_takeover_waits_for_second_server() {
+    EXPECT_FALSE(wait_until([&] { return take_over_disk().has_value(); }, 20s));
+    storage.get_node(1).thaw();
+    simulation.get_topology().heal_partitions();
+    ASSERT_TRUE(wait_until([&] { return take_over_disk().has_value(); }, 2min));
+    expect_last_block();
+  }
+};
+
+TEST_F(RevertedMachineTest, ControllerRevealsTheLostTime) {
+  revert_first_server();
+  std::ranges::for_each(controllers.get_nodes(), &Node::restart);
+  storage.get_node(2).restart();
+  storage.restart_server(0);
+  simulation.run_for(10s);
+
+  EXPECT_GT(storage.get_status(0).untrusted_replica_count(), 0);
+  expect_takeover_waits_for_second_server();
+}
+
+TEST_F(RevertedMachineTest, TakeoverRevealsTheLostTime) {
+  revert_first_server();
+  simulation.get_topology().partition_nodes({&storage.get_node(0)}, controllers.get_nodes());
+  std::ranges::for_each(controllers.get_nodes(), &Node::restart);
+  storage.get_node(2).restart();
+  storage.restart_server(0);
+
+  expect_takeover_waits_for_second_server();
+}
+
+TEST_F(RevertedMachineTest, OwnerContinuesOnTwoServersAfterAPauseOfOne) {
+  const uint64_t start_id = get_start_id(0);
+  storage.get_node(2).kill();
+  storage.get_node(0).freeze();
+  stop_clock(storage.get_node(0), 5s);
+  storage.get_node(0).thaw();
+  simulation.run_for(3s);
+
+  EXPECT_NE(get_start_id(0), start_id);
+  write_block('b');
+  expect_last_block();
+}
+
+TEST_F(RevertedMachineTest, OutagesAndWallClockStepsLeaveReplicasConfirmed) {
+  detach_disk("data");
+  const uint64_t membership_number = get_data_log("data").membership().number();
+  storage.get_node(0).get_clock().set_drift(5'000);
+  storage.get_node(1).get_clock().set_drift(-4'000);
+  for (size_t index = 0; index < 3; ++index) {
+    Node& server = storage.get_node(index);
+    server.get_clock().step_wall_time(1h);
+    server.freeze();
+    simulation.run_for(5min);
+    server.thaw();
+    simulation.run_for(5s);
+    server.kill();
+    simulation.run_for(5min);
+    restart_leader();
+    storage.restart_server(index);
+    simulation.run_for(10s);
+  }
+
+  ASSERT_TRUE(wait_until_healthy());
+  EXPECT_EQ(get_data_log("data").membership().number(), membership_number);
+}
+
+}  // namespace
+}  // namespace handoff::sim
