@@ -44,6 +44,12 @@ class CacheShard {
   const CacheLimits& get_limits() const { return pool_.limits_; }
   DirtyBlocksFactory get_dirty_blocks_factory() const { return pool_.dirty_blocks_factory_; }
   size_t get_host_disk_count() const { return pool_.disk_count_; }
+  // The last part of the host's dirty limit, which disks whose writeback is blocked cannot exhaust.
+  size_t get_reserve_block_count() const;
+  // The rest of that limit.
+  size_t get_shared_block_count() const {
+    return get_limits().host_dirty_block_count - get_reserve_block_count();
+  }
   ShardCounters& get_counters() { return counters_; }
   BaseLayer& get_base_layer() { return *pool_.base_layer_; }
   Runtime& get_runtime() { return *slot_.runtime; }
@@ -85,6 +91,7 @@ class CacheShard {
   bool request_reclaim_above(size_t share);
   void handle_reclaim_request();
   void refill_reserve(size_t max_batch_count);
+  void update_dirty_pressure(int64_t host_count);
   void notify_pressure_listeners();
 
   CachePool& pool_;

@@ -8,17 +8,6 @@ constexpr TimePoint kImmediately = TimePoint::min();
 constexpr double kPacingThreshold = 0.75;
 constexpr double kRateFactorAtLimit = 0.25;
 
-// The last part of the host's limit, which disks whose writeback is blocked cannot exhaust. That takes at
-// least one block for each disk.
-size_t get_reserve_block_count(const CacheShard& shard) {
-  const size_t limit = shard.get_limits().host_dirty_block_count;
-  return std::clamp(2 * shard.get_host_disk_count(), limit / 8, limit / 2);
-}
-
-size_t get_shared_block_count(const CacheShard& shard) {
-  return shard.get_limits().host_dirty_block_count - get_reserve_block_count(shard);
-}
-
 size_t subtract_saturating(size_t minuend, size_t subtrahend) {
   return minuend - std::min(minuend, subtrahend);
 }
@@ -32,7 +21,7 @@ TimePoint DirtyLimiter::get_admission_time() const {
   const double host_block_count =
       std::min<double>(shard_.get_host_dirty_block_count(), 2 * block_count * shard_.get_host_disk_count());
   const double usage = std::max(block_count / limits.disk_dirty_block_count,
-                                host_block_count / get_shared_block_count(shard_));
+                                host_block_count / shard_.get_shared_block_count());
   return usage > kPacingThreshold ? pacer_.get_paced_time(WritePacer::compute_rate_factor(
                                         usage, kPacingThreshold, kRateFactorAtLimit))
                                   : kImmediately;
@@ -50,9 +39,9 @@ size_t DirtyLimiter::get_available_block_count() const {
   const size_t host_available_count = subtract_saturating(limits.host_dirty_block_count, host_block_count);
   // Each disk may hold an equal share of what is left of the reserve, so all together leave about a third.
   const size_t reserve_share = std::max<size_t>(
-      std::min(host_available_count, get_reserve_block_count(shard_)) / shard_.get_host_disk_count(), 1);
+      std::min(host_available_count, shard_.get_reserve_block_count()) / shard_.get_host_disk_count(), 1);
   return std::min({subtract_saturating(limits.disk_dirty_block_count, disk_block_count), host_available_count,
-                   std::max(subtract_saturating(get_shared_block_count(shard_), host_block_count),
+                   std::max(subtract_saturating(shard_.get_shared_block_count(), host_block_count),
                             subtract_saturating(reserve_share, disk_block_count))});
 }
 

@@ -75,5 +75,19 @@ TEST_F(BlockedDiskTest, LargeWritesOfBlockedDisksLeaveAPartOfTheReserve) {
   }
 }
 
+// The reserve is then half of the limit.
+TEST_F(BlockedDiskTest, WritebackStartsBeforeTheReserveOfManyIdleDisksBlocksAWrite) {
+  TestHost limited_host = create_host({.max_dirty_bytes = kMiB});
+  std::deque<TestDisk> disks;
+  for (size_t index = 0; index < 64; ++index) {
+    disks.emplace_back(limited_host, volume);
+  }
+  const Duration start_time = simulation.get_elapsed_time();
+  for (uint64_t index = 0; index < 2 * kMiB / kBlockSize; ++index) {
+    ASSERT_OK(disks.front().write_version(get_block_range(index), 1));
+  }
+  EXPECT_LT(simulation.get_elapsed_time() - start_time, 2s);
+}
+
 }  // namespace
 }  // namespace handoff::cache
