@@ -9,6 +9,7 @@ namespace {
 // These bound the time for which one step occupies the event loop.
 constexpr size_t kRetiredBlocksPerStep = 2048;
 constexpr size_t kBatchesPerReclaimRequest = 32;
+constexpr size_t kPromotionStepsPerBatch = 16;
 
 }  // namespace
 
@@ -57,6 +58,7 @@ wire::CacheStats CacheShard::get_stats() const {
 
 BlockTable& CacheShard::create_table() {
   ++pool_.disk_count_;
+  update_dirty_pressure(pool_.dirty_block_count_);
   return *tables_.emplace_back(std::make_unique<BlockTable>());
 }
 
@@ -147,11 +149,14 @@ size_t CacheShard::get_largest_share() const {
 bool CacheShard::evict_batch(BlockList& output) {
   const size_t count = get_limits().batch_block_count;
   BlockTable* table = find_largest_table();
+  size_t step_count = 0;
   do {
-    if (table != nullptr && table->get_block_count() >= get_base_layer().get_share()) {
+    // At the step limit, the base layer's next victim was probably read repeatedly too.
+    if (table != nullptr &&
+        (table->get_block_count() >= get_base_layer().get_share() || step_count == kPromotionStepsPerBatch)) {
       return table->evict_blocks(count, output) > 0;
     }
-  } while (get_base_layer().promote_blocks());
+  } while (step_count++ < kPromotionStepsPerBatch && get_base_layer().promote_blocks());
   const size_t evicted_count = get_base_layer().evict_blocks(count, output);
   counters_.base_evicted_bytes += evicted_count * kBlockSize;
   return evicted_count > 0;
@@ -203,10 +208,20 @@ void CacheShard::add_dirty_blocks(int64_t count) {
   if (std::cmp_less(std::abs(unpublished_dirty_count_), get_limits().batch_block_count)) {
     return;
   }
-  const int64_t host_count = pool_.dirty_block_count_ += std::exchange(unpublished_dirty_count_, 0);
+  update_dirty_pressure(pool_.dirty_block_count_ += std::exchange(unpublished_dirty_count_, 0));
+}
+
+// It takes at least one block for each disk.
+size_t CacheShard::get_reserve_block_count() const {
+  const size_t limit = get_limits().host_dirty_block_count;
+  return std::clamp(2 * get_host_disk_count(), limit / 8, limit / 2);
+}
+
+// With the smallest reserve, the pressure starts at half of the limit.
+void CacheShard::update_dirty_pressure(int64_t host_count) {
   // The hysteresis keeps a steady writer from notifying every disk of the host for each batch.
   const bool had_pressure = has_dirty_pressure();
-  const size_t threshold = get_limits().host_dirty_block_count * (had_pressure ? 7 : 8) / 16;
+  const size_t threshold = get_shared_block_count() * (had_pressure ? 7 : 8) / 14;
   const bool has_pressure = std::cmp_greater(host_count, threshold);
   if (has_pressure != had_pressure) {
     pool_.has_dirty_pressure_ = has_pressure;
