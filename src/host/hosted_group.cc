@@ -316,7 +316,7 @@ Task<Result<>> HostedGroup::acquire_and_boot(wire::OpenGroupRequest request,
       attachment_.get_ownership().acquire(request.mode(), max_owner_epoch, check_deadline), kAcquireTimeout,
       "acquiring the disks"));
   start_serving();
-  if (request.has_vm()) {
+  if (request.has_vm() && !is_suspend_requested_) {
     CO_RETURN_IF_ERROR(check_deadline());
     CO_RETURN_IF_ERROR(co_await attachment_.boot_vm(request.vm()));
   }

@@ -135,7 +135,16 @@ Task<Result<repair::ReplicaReplies>> LogAdopter::probe_log(const UnknownLog& log
     co_return make_error(ErrorCode::kNotFound, "log {} was deleted", log.layout.log_id());
   }
   auto replies = co_await rebuilder_.probe_log(log.layout);
-  if (!replies && replies.error().code == ErrorCode::kUnavailable && !log.can_regain_quorum) {
+  // Beside a lost or emptied member, rebooted replicas need `storage recover`, and that needs a record.
+  const auto may_return = [&](const wire::StorageServer& member) {
+    const auto server = context_.inventory.servers.find(member.server_id());
+    return server == context_.inventory.servers.end() ||
+           !(server->second.is_retired() || server->second.is_up());
+  };
+  const bool needs_recovery = !log.can_regain_quorum ||
+                              (log.holder_ids.size() >= 2 &&
+                               std::ranges::none_of(wire::list_servers(log.layout.membership()), may_return));
+  if (!replies && replies.error().code == ErrorCode::kUnavailable && needs_recovery) {
     co_return repair::ReplicaReplies();
   }
   co_return replies;

@@ -107,6 +107,16 @@ TEST_F(GracefulStopTest, AttachInAStorageOutageDoesNotDelayTheExit) {
   EXPECT_TRUE(wait_for_exit(kMaxStopDuration));
 }
 
+TEST_F(GracefulStopTest, BootsNoGuestThatItWouldEndAtOnce) {
+  // The takeover waits for the owner's lease.
+  get_operator_node().spawn(
+      [&](Runtime&) -> Task<> { std::ignore = co_await take_over_vm(vm, destination); });
+  simulation.run_for(1s);
+  ASSERT_EQ(fetch_status(destination).groups_size(), 1);
+  stop_gracefully(destination);
+  EXPECT_EQ(vm.get_boot_count(), 1);
+}
+
 TEST_F(GracefulStopTest, RefusesToDetachADiskThatItWillReopen) {
   create_disk(kDiskName, kMiB, /*has_base_image=*/false);
   const v1::Attachment attachment = attach_disk(source);
