@@ -42,7 +42,8 @@ Task<std::optional<size_t>> find_damaged_server(FaultContext& context) {
   bool is_repaired = true;
   bool needs_healthy_pool = false;
   for (const Damage& damage : context.damages) {
-    needs_healthy_pool = needs_healthy_pool || damage.is_visible;
+    // After an etcd restore, a replaced server can have replicas that the controller has no record of.
+    needs_healthy_pool = needs_healthy_pool || damage.is_visible || !damage.is_repaired;
     is_repaired = is_repaired && (damage.is_visible || co_await is_replaced(context.fleet, damage.server));
   }
   if (!is_repaired || (needs_healthy_pool && !co_await is_pool_healthy(context.fleet))) {
@@ -88,6 +89,17 @@ Task<> roll_back_disk(FaultContext& context) {
   node.restart();
   co_await sleep_for(wire::kReportInterval);
   damage->is_visible = true;
+}
+
+// The server returns with its data, although the operator has given it up.
+Task<> declare_server_lost(FaultContext& context) {
+  Damage& damage = *co_await add_damage(context);
+  Node& node = context.get_node(damage);
+  node.cut_power();
+  co_await sleep_for(controller::ControllerOptions().node_timeout + wire::kReportInterval);
+  std::ignore = co_await context.fleet.call_with_name("DeclareStorageServerLost", node.get_name());
+  co_await context.restart_later(node, "declared loss");
+  damage.is_visible = true;
 }
 
 // Only the owners and one other replica have seen what the server forgets, and all of them may crash with it.
@@ -226,6 +238,7 @@ std::vector<FaultKind> list_disk_faults() {
   return {
       {.name = "wipe", .inject = wipe_disk},
       {.name = "rollback", .inject = roll_back_disk},
+      {.name = "declared_loss", .inject = declare_server_lost},
       {.name = "failed_sync", .inject = fail_sync},
       {.name = "unwitnessed_rollback", .inject = roll_back_unwitnessed, .may_restart_vms = true},
       {.name = "damaged_shard", .inject = damage_shard},

@@ -62,6 +62,13 @@ Task<> move_replicas(FaultContext& context) {
   std::ignore = co_await context.fleet.call_api("RebalanceStorage");
 }
 
+// Without accepts_data_loss, it may continue only the logs that lose nothing.
+Task<> recover_without_loss(FaultContext& context) {
+  const auto recovery = co_await context.fleet.call_api<v1::StorageRecovery>("RecoverStorage");
+  log_info("lossless recovery returned: {}",
+           recovery ? recovery->ShortDebugString() : recovery.error().message);
+}
+
 Task<> drain_host(FaultContext& context) {
   v1::DrainRequest request;
   request.add_hosts(context.select_element(context.fleet.hosts).get_name());
@@ -87,6 +94,7 @@ std::vector<FaultKind> list_operator_actions() {
       {.name = "takeover", .inject = take_over_vm, .may_restart_vms = true},
       {.name = "membership_change", .inject = move_replicas},
       {.name = "drain", .inject = drain_host},
+      {.name = "lossless_recovery", .inject = recover_without_loss},
   };
 }
 

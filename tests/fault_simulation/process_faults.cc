@@ -26,6 +26,14 @@ Task<> cut_power(FaultContext& context) {
   co_await context.restart_later(node, "power loss");
 }
 
+Task<> reinstall_host(FaultContext& context) {
+  Node& node = context.select_host();
+  const auto exposure = context.exposure.expose_nodes({&node});
+  node.cut_power();
+  node.get_disk().wipe();
+  co_await context.restart_later(node, "reinstallation");
+}
+
 template <Role kRole>
 Task<> freeze_process(FaultContext& context) {
   Node& node = context.select_node(kRole);
@@ -130,6 +138,7 @@ std::vector<FaultKind> list_process_faults() {
   return {
       {.name = "host_kill", .inject = kill_process<Role::kHost>, .may_restart_vms = true},
       {.name = "host_power_loss", .inject = cut_power<Role::kHost>, .may_restart_vms = true},
+      {.name = "host_reinstallation", .inject = reinstall_host, .may_restart_vms = true},
       {.name = "host_freeze", .inject = freeze_process<Role::kHost>, .may_restart_vms = true},
       {.name = "host_graceful_restart", .inject = restart_host_gracefully},
       {.name = "daemon_restarts", .inject = restart_daemons},

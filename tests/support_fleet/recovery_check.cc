@@ -115,7 +115,11 @@ bool deduct_injected_corruption(Fleet& fleet, const std::string& problem) {
     }
     remaining_bytes -= byte_count;
   }
-  return std::regex_replace(problem, pattern, "").find_first_of(":;") == std::string::npos;
+  // An injected sync failure waits for the next sync, which can be that of this repair.
+  const std::regex absence_pattern(R"([:;] \S+ was not compared: [^;]*)");
+  const std::string remainder =
+      std::regex_replace(std::regex_replace(problem, pattern, ""), absence_pattern, "");
+  return remainder.find_first_of(":;") == std::string::npos;
 }
 
 Task<Result<v1::StorageVerification>> compare_all_replicas(Fleet& fleet) {
@@ -126,12 +130,25 @@ Task<Result<v1::StorageVerification>> compare_all_replicas(Fleet& fleet) {
   }
   // The verification repairs the injected corruption that no read has found, so a repetition must be clean.
   if (verification.mismatched_log_count() > 0 &&
-      std::cmp_equal(verification.problems_size(), verification.mismatched_log_count()) &&
+      std::cmp_equal(verification.problems_size(),
+                     verification.mismatched_log_count() + verification.unverified_log_count()) &&
       std::ranges::all_of(verification.problems(),
                           std::bind_front(deduct_injected_corruption, std::ref(fleet)))) {
     co_return make_unmet_condition("replicas have corrupt blocks: {}", verification.ShortDebugString());
   }
   co_return verification;
+}
+
+// After a restore, the detachment from a crashed owner that etcd does not record needs a takeover.
+Task<Result<wire::Empty>> detach_disk(Fleet& fleet, std::string name) {
+  v1::DetachDiskRequest request;
+  request.set_name(name);
+  auto response = co_await fleet.call_api("DetachDisk", request);
+  if (response || response.error().message.find("etcd does not record its owner") == std::string::npos) {
+    co_return response;
+  }
+  request.set_allow_takeover(true);
+  co_return co_await fleet.call_api("DetachDisk", request);
 }
 
 Task<Result<>> delete_everything(Fleet& fleet) {
@@ -141,10 +158,16 @@ Task<Result<>> delete_everything(Fleet& fleet) {
   CO_ASSIGN_OR_RETURN(const auto list, co_await retry_until_success(
                                            [&] { return fleet.call_api<v1::DiskList>("ListDisks"); }));
   for (const v1::Disk& disk : list.disks()) {
-    CO_RETURN_IF_ERROR(co_await run_command(fleet, "DetachDisk", disk.name()));
+    CO_RETURN_IF_ERROR(co_await retry_until_success([&] { return detach_disk(fleet, disk.name()); }));
     CO_RETURN_IF_ERROR(co_await run_command(fleet, "DeleteDisk", disk.name()));
   }
-  co_return co_await run_command(fleet, "DeleteImage", kImageName);
+  // A restore can rename an image.
+  CO_ASSIGN_OR_RETURN(const auto images, co_await retry_until_success(
+                                             [&] { return fleet.call_api<v1::ImageList>("ListImages"); }));
+  for (const v1::Image& image : images.images()) {
+    CO_RETURN_IF_ERROR(co_await run_command(fleet, "DeleteImage", image.name()));
+  }
+  co_return {};
 }
 
 Task<Result<>> check_host_is_empty(Fleet& fleet, const SimulatedHost& host) {
