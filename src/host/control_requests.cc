@@ -72,7 +72,8 @@ Task<Result<>> close_if_present(GroupTable& table, uint64_t group_id) {
 // A close cannot be revoked. It also removes the exports, through which a discard can free space.
 Task<Result<>> wait_until_closable(GroupTable& table, uint64_t group_id) {
   CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(group_id));
-  const auto result = co_await group->prepare_close().wait_until(get_time() + kCloseResponseTimeout);
+  const TimePoint deadline = get_time() + kCloseResponseTimeout;
+  const auto result = co_await group->prepare_close(deadline).wait_until(deadline);
   if (!result) {
     CO_ASSIGN_OR_RETURN(group, table.find_group(group_id));
     co_return make_error(ErrorCode::kTimeout, "{}; the disk stays attached",

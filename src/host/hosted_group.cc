@@ -11,6 +11,10 @@ using attachment::AccessMode;
 
 constexpr Duration kAcquireTimeout = 15s;
 constexpr Duration kSuspendDetachTimeout = 5s;
+// The controller repeats a close whose preparation has not finished.
+constexpr Duration kCloseRepetitionTimeout = 5s;
+// Below the time after which the host answers a close.
+constexpr Duration kCleanDetachTimeout = 15s;
 constexpr Duration kFlushRetryInterval = 500ms;
 constexpr Duration kHandoffPollInterval = 5ms;
 // A reacquisition that takes longer is reported as a stall, even if every server answers.
@@ -79,6 +83,10 @@ Result<> HostedGroup::start_handoff(wire::StartMigrationRequest request) {
   if (state_ != wire::GROUP_STATE_OWNED || outgoing_ || is_close_requested_ || vm_exit_) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the group is not running here, or is already migrating: group_id={}", group_id_);
+  }
+  if (is_held_for_close_) {
+    vm_tasks_.cancel_all();
+    end_close_hold();
   }
   attachment_.get_ownership().update_layout(request.layout());
   outgoing_ = std::make_unique<migration::OutgoingMigration>(runtime_, attachment_, std::move(request));
@@ -153,7 +161,7 @@ Future<bool> HostedGroup::hold_requests_and_flush(Duration timeout) {
 }
 
 void HostedGroup::release_requests() {
-  if (std::exchange(is_held_for_stop_, false)) {
+  if (std::exchange(is_held_for_stop_, false) && !is_held_for_close_) {
     attachment_.get_access().set_mode(AccessMode::kOwner);
   }
 }
@@ -198,18 +206,54 @@ Future<std::optional<SuspendedGroup>> HostedGroup::request_suspend() {
   return suspended_;
 }
 
-Future<Result<>> HostedGroup::prepare_close() {
+Future<Result<>> HostedGroup::prepare_close(TimePoint deadline) {
+  close_preparation_deadline_ = deadline + kCloseRepetitionTimeout;
   if (!close_preparation_ || close_preparation_->is_ready()) {
     close_preparation_.emplace();
     const bool is_standalone = reopened_ ? !reopened_->definition().has_vm()
                                          : state_ == wire::GROUP_STATE_OWNED && !attachment_.get_vm_spec();
     if (is_standalone && !is_close_requested_) {
-      close_preparation_ = spawn_call<void>([this] { return flush_and_reach_quorum(); });
+      // Only the end of the previous preparation's hold.
+      vm_tasks_.cancel_all();
+      close_preparation_ = spawn_call<void>([this] { return run_close_preparation(); });
     } else {
       close_preparation_->set_value({});
     }
   }
   return *close_preparation_;
+}
+
+Task<Result<>> HostedGroup::run_close_preparation() {
+  const auto fail_at_deadline = [this]() -> Task<Result<>> {
+    while (get_time() < close_preparation_deadline_) {
+      co_await sleep_until(close_preparation_deadline_);
+    }
+    co_return Failure(close_obstacle_);
+  };
+  const Result<> result = co_await race_tasks(flush_until_held_and_clean(), fail_at_deadline());
+  vm_tasks_.spawn([this, delay = result ? kCloseRepetitionTimeout : 0s]() -> Task<> {
+    co_await sleep_for(delay);
+    end_close_hold();
+  });
+  co_return result;
+}
+
+Task<Result<>> HostedGroup::flush_until_held_and_clean() {
+  do {
+    CO_RETURN_IF_ERROR(co_await flush_and_reach_quorum());
+    if (outgoing_) {
+      break;
+    }
+    is_held_for_close_ = true;
+    co_await attachment_.get_access().quiesce_requests();
+  } while (attachment_.get_disks().get_writeback_status().dirty_extent_count > 0);
+  co_return {};
+}
+
+void HostedGroup::end_close_hold() {
+  if (std::exchange(is_held_for_close_, false) && !is_held_for_stop_) {
+    attachment_.get_access().set_mode(AccessMode::kOwner);
+  }
 }
 
 Task<Result<>> HostedGroup::flush_and_reach_quorum() {
@@ -499,17 +543,22 @@ Task<bool> HostedGroup::stop_clients_and_flush() {
 }
 
 Task<Result<>> HostedGroup::close_attachment() {
+  // Without the detachment, the next owner recovers the logs as after a host crash.
+  const auto succeed_after = [](Duration timeout) -> Task<Result<>> {
+    co_await sleep_for(timeout);
+    co_return {};
+  };
   if (!co_await stop_clients_and_flush()) {
-    // The detachment waits for the records in flight, which a full server may never accept. Without it, the
-    // next owner recovers the logs as after a host crash.
-    const auto succeed_after_timeout = []() -> Task<Result<>> {
-      co_await sleep_for(kSuspendDetachTimeout);
-      co_return {};
-    };
-    co_return co_await race_tasks(attachment_.get_ownership().detach(), succeed_after_timeout());
+    // The detachment waits for the records in flight, which a full server may never accept.
+    co_return co_await race_tasks(attachment_.get_ownership().detach(), succeed_after(kSuspendDetachTimeout));
   }
-  // The detachment only spares another host the takeover, so unreachable storage does not prevent a stop.
-  co_return co_await race_tasks(attachment_.get_ownership().detach(), fail_after_stop());
+  // The detachment only spares another host the takeover, so unreachable storage does not prevent a stop. Nor
+  // does it fail the close of a standalone disk, whose exports are gone.
+  Task<Result<>> detachment = race_tasks(attachment_.get_ownership().detach(), fail_after_stop());
+  if (is_held_for_close_) {
+    detachment = race_tasks(std::move(detachment), succeed_after(kCleanDetachTimeout));
+  }
+  co_return co_await detachment;
 }
 
 Task<> HostedGroup::suspend_attachment() {

@@ -75,9 +75,10 @@ class HostedGroup {
   // Why a close or its preparation has not finished.
   const Error& get_close_obstacle() const { return close_obstacle_; }
   // For a standalone disk, whose exports a close removes irrevocably: flushes while requests are served, and
-  // waits for a quorum of every log. kNoSpace if a full server refuses the dirty data. Concurrent calls share
-  // the result.
-  Future<Result<>> prepare_close();
+  // waits for a quorum of every log. It then holds the requests and flushes the rest. kNoSpace if a full
+  // server refuses the dirty data. Concurrent calls share the result. The disk is served again unless
+  // request_close follows a success at once, or another call follows `deadline` soon.
+  Future<Result<>> prepare_close(TimePoint deadline);
 
   wire::GroupStatus get_status() const;
   replication::IoStall describe_io_stall() const;
@@ -114,7 +115,10 @@ class HostedGroup {
     });
     return result;
   }
+  Task<Result<>> run_close_preparation();
+  Task<Result<>> flush_until_held_and_clean();
   Task<Result<>> flush_and_reach_quorum();
+  void end_close_hold();
   Task<Result<>> acquire_and_boot(wire::OpenGroupRequest request,
                                   std::shared_ptr<const CommandDeadline> deadline);
   Task<Result<>> reacquire_and_adopt();
@@ -156,6 +160,8 @@ class HostedGroup {
   bool should_discard_if_full_ = false;
   bool has_restart_lease_ = false;
   bool is_held_for_stop_ = false;
+  bool is_held_for_close_ = false;
+  TimePoint close_preparation_deadline_;
   // Set until a suspended group has reacquired its disks. It has served no request yet.
   std::optional<SuspendedGroup> reopened_;
   TimePoint open_time_ = get_time();

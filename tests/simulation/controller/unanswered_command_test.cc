@@ -125,6 +125,49 @@ TEST_F(UnansweredCommandTest, DetachmentThatFailsHasNoLaterEffect) {
   EXPECT_OK(write_disk(attachment, 0, std::string(kSectorSize, 'y')));
 }
 
+TEST_F(UnansweredCommandTest, OutageDuringADetachmentLeavesTheDiskAttachedOrDetached) {
+  call("CreateDisk", "name: 'd' size: 4096");
+  set_storage_link(0, LinkOptions{.delay = 10ms});
+  std::set<bool> results;
+  for (Duration delay = 2ms; delay < 100ms; delay += 5ms) {
+    SCOPED_TRACE(fmt::format("delay_ms={}", delay / 1ms));
+    const auto attachment = call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-0'");
+    std::string acknowledged_data;
+    TaskScope writer;
+    Node& node = hosts[0].get_node();
+    node.call([&] {
+      writer.spawn([&]() -> Task<> {
+        const auto device =
+            get_value(co_await nbd::connect_to_uri(node.get_runtime().get_network(), attachment.nbd_uri()));
+        for (int index = 0; index < 200; ++index, co_await sleep_for(1ms)) {
+          const std::string data = fmt::format("{:4096}", index);
+          if (!co_await device->write(0, Buffer::copy_from(data), false)) {
+            co_return;
+          }
+          acknowledged_data = data;
+        }
+      });
+    });
+    simulation.run_for(5ms);
+    const auto detachment = call_with_faults("DetachDisk", "name: 'd'", [&]() -> Task<> {
+      co_await sleep_for(delay);
+      topology.partition_nodes({&node}, storage.get_nodes());
+    });
+    results.insert(detachment.has_value());
+    topology.heal_partitions();
+    simulation.run_for(30s);
+    ASSERT_TRUE(writer.empty());
+    if (!detachment) {
+      ASSERT_EQ(get_owner("d").nbd_uri(), attachment.nbd_uri()) << detachment.error().message;
+      EXPECT_EQ(acknowledged_data, fmt::format("{:4096}", 199));
+      call("DetachDisk", "name: 'd'");
+    }
+    EXPECT_EQ(get_owner("d").host(), "");
+    EXPECT_TRUE(export_volume("disk: 'd'") == Chunks({{0, acknowledged_data}}));
+  }
+  EXPECT_EQ(results.size(), 2);
+}
+
 TEST_F(UnansweredCommandTest, StopFailsIfTheHostCrashesBeforeItsFlush) {
   create_vm("web", "host-0");
   topology.partition_nodes({&hosts[0].get_node()}, storage.get_nodes());
