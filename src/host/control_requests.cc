@@ -14,6 +14,8 @@ using hypervisor::VirtualMachine;
 constexpr Duration kCloseResponseTimeout = 20s;
 constexpr Duration kMaxMigrationWait = 60s;
 constexpr Duration kVmCallTimeout = 5s;
+// A press can begin until its command expires, and then takes up to 2 s.
+constexpr Duration kPowerButtonTimeout = wire::kCommandLifetime + 3s;
 
 migration::OutgoingMigration* find_outgoing(GroupTable& table, uint64_t group_id, uint64_t migration_id) {
   const Result<HostedGroup*> group = table.find_group(group_id);
@@ -236,7 +238,7 @@ Task<Result<wire::Empty>> press_power_button(GroupTable& table, wire::PressPower
   const auto press_button = [check_deadline](VirtualMachine& vm) {
     return vm.press_power_button(check_deadline);
   };
-  CO_RETURN_IF_ERROR(co_await run_with_timeout(group->call_vm<void>(press_button).wait(), kVmCallTimeout,
+  CO_RETURN_IF_ERROR(co_await run_with_timeout(group->call_vm<void>(press_button).wait(), kPowerButtonTimeout,
                                                "pressing the power button"));
   co_return wire::Empty();
 }

@@ -8,6 +8,8 @@ namespace handoff::controller {
 namespace {
 
 constexpr Duration kPowerButtonTimeout = 20s;
+// Above the host's own timeout, so that a press is not reported as failed while the host waits for QEMU.
+constexpr Duration kPowerButtonCallTimeout = 10s;
 constexpr Duration kPowerButtonRetryInterval = 50ms;
 // Below the timeout of the API method.
 constexpr Duration kConsoleTimeout = 45s;
@@ -232,8 +234,8 @@ Task<Result<v1::Vm>> shut_down_vm(Term& term, const v1::NameRequest& request) {
     wire::PressPowerButtonRequest host_request;
     host_request.set_group_id(group->get_id());
     const bool was_migrating = group->migration != nullptr;
-    const auto pressed =
-        co_await term.host_client.call(group->record.owner().host(), wire::kPressPowerButton, host_request);
+    const auto pressed = co_await term.host_client.call(group->record.owner().host(), wire::kPressPowerButton,
+                                                        host_request, kPowerButtonCallTimeout);
     if (pressed) {
       co_return describe_vm(term, *group);
     }
