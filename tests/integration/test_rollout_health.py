@@ -67,6 +67,20 @@ def test_a_canary_that_crashes_under_a_vm_is_the_only_patched_host(cluster):
     assert gate.list_hosts() == cluster.list_cordoned_hosts() == ["host-0"]
 
 
+def test_the_last_host_is_drained_again_if_it_is_deferred(cluster):
+    cluster.create_workload_vm("web", host="host-2", precopy_duration="1h")
+    gate = GatedCommand(cluster, soak="0")
+    with start_runner(cluster, "--wave-size", 2, "--to", "host-0", "--max-attempts", 1, *gate.arguments):
+        gate.end_run("host-0")
+        wait_for_states(cluster, "done", "executing", "draining")
+        wait_for_lease_renewals(cluster)
+        gate.end_run("host-1")
+        wait_for_states(cluster, "done", "done", "draining")
+        [migration] = wait_until(lambda: cluster.run_json("migration", "list")["migrations"], "web migrates")
+        cluster.run_json("migration", "cancel", migration["id"])
+        wait_until(lambda: list_rollout_hosts(cluster)[2]["attempt_count"] == 2, "host-2 is drained again")
+
+
 def create_qemu_vm(cluster, name, host, base=None):
     cluster.run_json("disk", "create", name, "--size", "1M", *(["--base", base] if base else []))
     cluster.run_json("vm", "create", name, "--host", host, "--disk", name, "--driver=qemu", "--memory=16M")
@@ -295,6 +309,23 @@ def test_a_slow_etcd_is_up_and_its_quorum_is_checked(start_converged_cluster, re
     for proxy in proxies:
         proxy.delay_seconds = 0.55
     wait_for_etcd_states(cluster, "up", "up", "down")
+    gate = GatedCommand(cluster)
+    with start_runner(cluster, "host-0", *gate.arguments):
+        wait_for_reason(cluster, "etcd would lose its quorum without etcd-0")
+    assert gate.list_hosts() == []
+
+
+def test_an_etcd_member_with_several_client_urls_is_found_on_its_machine(start_converged_cluster):
+    cluster = start_converged_cluster("CONTROL")
+    # etcd sorts its URLs, so this address, which belongs to no host's machine, is the first.
+    first_url = f"https://{cluster.addresses['CONTROL'][0].rpartition('.')[0]}.0:2379"
+    cluster.stop_nodes("etcd-0")
+    path = cluster.directory / "etcd-0.conf"
+    path.write_text(path.read_text().replace("ADVERTISE_CLIENT_URLS=", f"ADVERTISE_CLIENT_URLS={first_url},"))
+    cluster.start()
+    cluster.stop_nodes("etcd-2")
+    wait_for_etcd_states(cluster, "up", "up", "down")
+    assert list_etcd_nodes(cluster)[0]["address"] == first_url
     gate = GatedCommand(cluster)
     with start_runner(cluster, "host-0", *gate.arguments):
         wait_for_reason(cluster, "etcd would lose its quorum without etcd-0")
