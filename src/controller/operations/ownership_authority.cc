@@ -399,11 +399,35 @@ Task<Result<wire::OpenMode>> OwnershipAuthority::wait_for_open_mode(Group& group
 Task<Result<std::unique_ptr<replication::OwnershipGroup>>> OwnershipAuthority::acquire_group(
     Group& group, wire::OpenMode mode) {
   CO_RETURN_IF_ERROR(co_await create_missing_logs(group));
-  auto ownership = std::make_unique<replication::OwnershipGroup>(
-      context_.storage_pool, build_group_layout(inventory_, group.record));
-  co_await inventory_.sync();
-  CO_RETURN_IF_ERROR(co_await run_with_timeout(ownership->acquire(mode), kStorageTimeout, "log recovery"));
-  co_return std::move(ownership);
+  const auto acquire =
+      [&](wire::GroupLayout layout) -> Task<Result<std::unique_ptr<replication::OwnershipGroup>>> {
+    auto ownership = std::make_unique<replication::OwnershipGroup>(context_.storage_pool, std::move(layout));
+    co_await inventory_.sync();
+    CO_RETURN_IF_ERROR(co_await run_with_timeout(ownership->acquire(mode), kStorageTimeout, "log recovery"));
+    co_return std::move(ownership);
+  };
+  wire::GroupLayout layout = build_group_layout(inventory_, group.record);
+  auto ownership = co_await acquire(layout);
+  if (ownership || ownership.error().code != ErrorCode::kNotFound) {
+    co_return std::move(ownership);
+  }
+  // A restore brings back the record of a deleted disk. It has nothing to recover, and no owner can use it.
+  auto& disks = *layout.mutable_disks();
+  for (auto disk = disks.begin(); disk != disks.end();) {
+    const bool is_deleted = co_await is_volume_deleted(disk->overlay());
+    disk = is_deleted ? disks.erase(disk) : std::next(disk);
+  }
+  co_return co_await acquire(std::move(layout));
+}
+
+Task<bool> OwnershipAuthority::is_volume_deleted(wire::VolumeLayout volume) {
+  for (const wire::LogLayout& log : volume.logs()) {
+    const auto replies = co_await logs_.probe_log(log.log_id());
+    if (!replies && replies.error().code == ErrorCode::kNotFound) {
+      co_return true;
+    }
+  }
+  co_return false;
 }
 
 Task<Result<>> OwnershipAuthority::adopt_unknown_stop(Group& group) {

@@ -108,6 +108,7 @@ class OwnershipAuthority {
   Task<Result<wire::OpenMode>> wait_for_open_mode(Group& group, Duration timeout);
   Task<bool> have_holders_dropped(Group& group, const LeaseState& leases);
   Task<Result<std::unique_ptr<replication::OwnershipGroup>>> acquire_group(Group& group, wire::OpenMode mode);
+  Task<bool> is_volume_deleted(wire::VolumeLayout volume);
 
   const Context& context_;
   Inventory& inventory_;
