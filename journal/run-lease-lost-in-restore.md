@@ -11,6 +11,10 @@ timeout of 5 s, and was then cut off. Its replacement booted while the lease las
 **Failed attempt.** The first version read the clock twice. With a real clock, an ended lease had a negative remainder, which the controller
 took for a day, so it restarted no VM. The simulated clock hid that; the host crashes of `test_qemu_migration_faults.py` show it.
 
-**Limit.** For a host that never reports after a restore, the controller knows only the durations in the backup and its own options.
+**Second case.** A host that never reported after the restore still had the longer lease. Each leader now tells the storage servers its longest
+duration, and they report it back. For twice that duration after it is lowered, a new leader still applies it to a silent host.
 
-**Test.** In `run_lease_test.cc`: `HostReportsALeaseWhoseDurationARestoreHasLost`.
+**Limit.** A server forgets the duration when it restarts, so the second case remains if all of them restart during the restore.
+
+**Test.** In `run_lease_test.cc`: `HostReportsALeaseWhoseDurationARestoreHasLost` and
+`ServersReportTheDurationOfASilentHostsLeaseThatARestoreHasLost`.

@@ -78,8 +78,10 @@ Controller::Controller(Runtime& runtime, MetadataStore& store, ControllerOptions
         CO_RETURN_IF_ERROR(check_reporter(call.peer, call.message.server().name()));
         CO_ASSIGN_OR_RETURN(auto response,
                             co_await run_in_term([status = std::move(call.message)](Term& term) {
+                              term.run_leases.record_storage_report(status);
                               return term.storage_registry.handle_report(status);
                             }));
+        response.set_max_run_lease_ns(std::max(options_.node_timeout, options_.host_restart_timeout).count());
         co_return StorageReply{std::move(response)};
       });
 }

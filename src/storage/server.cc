@@ -198,7 +198,12 @@ Task<Result<>> Server::consult_witnesses() {
 }
 
 Task<Result<>> Server::report_to_controller() {
-  const wire::StorageStatus status = co_await collect_status();
+  wire::StorageStatus status = co_await collect_status();
+  // Twice the duration also covers the leases that were granted shortly after the response.
+  if (static_cast<uint64_t>((get_time() - max_run_lease_time_).count()) / 2 > max_run_lease_ns_) {
+    max_run_lease_ns_ = 0;
+  }
+  status.set_max_run_lease_ns(max_run_lease_ns_);
   auto response = co_await controller_.call(wire::kReportStorage, status, WitnessExchange::kCallTimeout);
   if (!response) {
     co_return response.error().code == ErrorCode::kFailedPrecondition ? Failure(response.error())
@@ -214,6 +219,10 @@ Task<Result<>> Server::report_to_controller() {
     co_return {};
   }
   CO_RETURN_IF_ERROR(same_cluster);
+  if (response->max_run_lease_ns() >= max_run_lease_ns_) {
+    max_run_lease_ns_ = response->max_run_lease_ns();
+    max_run_lease_time_ = get_time();
+  }
   if (response->is_quarantined()) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "server_id={:016x} is quarantined, and only a newer controller can reinstate it",

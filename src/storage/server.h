@@ -66,6 +66,9 @@ class Server {
   bool is_admitted_ = false;
   bool is_serving_ = false;
   bool has_foreign_controller_ = false;
+  // StorageStatus.max_run_lease_ns, and when a controller last named it.
+  uint64_t max_run_lease_ns_ = 0;
+  TimePoint max_run_lease_time_;
   Future<Error> refusal_;
   TaskScope identity_scope_;
   TaskScope deletion_scope_;

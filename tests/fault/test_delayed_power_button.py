@@ -9,7 +9,7 @@ import threading
 
 from harness.cluster import is_process_stopped
 from harness.polling import wait_until
-from harness.qemu import OBSERVED_QEMU, TICKING_BOOT_SECTOR, boot_sector, list_qemu_processes
+from harness.qemu import OBSERVED_QEMU, TICKING_BOOT_SECTOR, boot_sector, list_qemu_processes, wait_for_output
 
 
 def forward_monitor(listener, process, seen_commands):
@@ -45,10 +45,14 @@ def test_a_power_button_that_waits_in_a_migrating_qemu_is_no_failure(make_cluste
     threading.Thread(target=forward_monitor, args=(listener, process, seen_commands), daemon=True).start()
     cluster.start()
     cluster.wait_for_success("vm", "console", "vm")
-    cluster.wait_for_success("vm", "migrate", "vm", "--to", "host-1", "--no-wait", "--bandwidth", "16KiB/s",
-                             "--pause-deadline", "30s", "--converge-timeout", "10m")
+    migration = cluster.wait_for_success("vm", "migrate", "vm", "--to", "host-1", "--no-wait", "--bandwidth",
+                                         "16KiB/s", "--pause-deadline", "30s", "--converge-timeout", "10m")
     wait_until(lambda: seen_commands, "the memory copy has started")
     result = cluster.run_json("vm", "shutdown", "vm", exit_code=None)
     os.kill(process.pid, signal.SIGCONT)
     monitor.wait_for_event("POWERDOWN")
     assert "error" not in result, result["error"]["message"]
+    wait_until(lambda: cluster.run_json("migration", "show", migration["id"])["outcome"] == "aborted",
+               "the migration is aborted")
+    assert process in list_qemu_processes(cluster)
+    wait_for_output(cluster, "vm")

@@ -1,5 +1,7 @@
 #include "controller/operations/run_leases.h"
 
+#include "protocol/cluster_id.h"
+
 namespace handoff::controller {
 namespace {
 
@@ -60,6 +62,13 @@ void RunLeases::record_report(const stored::Host& record, const wire::HostStatus
   // The inverse of wire::subtract_drift_margin.
   const Duration remainder(std::min<uint64_t>(status.run_lease_remaining_ns(), kMaxReportedDuration.count()));
   record_grant(status.name(), remainder + remainder / 9);
+}
+
+void RunLeases::record_storage_report(const wire::StorageStatus& status) {
+  if (wire::check_cluster_id("the server", status.cluster_id(), inventory_.cluster.cluster_id())) {
+    const Duration duration(std::min<uint64_t>(status.max_run_lease_ns(), kMaxReportedDuration.count()));
+    inherited_end_time_ = std::max(inherited_end_time_, term_start_time_ + duration);
+  }
 }
 
 void RunLeases::record_grant(const std::string& host_name, Duration duration) {

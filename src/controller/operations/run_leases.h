@@ -18,6 +18,8 @@ class RunLeases {
   Task<> store_durations();
   // Precondition: `record` does not reflect `status` yet.
   void record_report(const stored::Host& record, const wire::HostStatus& status);
+  // The servers remember the durations of earlier leaders, which a restore may have lost.
+  void record_storage_report(const wire::StorageStatus& status);
   void record_grant(const std::string& host_name, Duration duration);
 
   // For any guest of the host, which need not have a record.
@@ -35,6 +37,7 @@ class RunLeases {
   void save_durations(Duration duration, Duration restart_duration);
 
   Inventory& inventory_;
+  TimePoint term_start_time_ = get_time();
   // The ends of the leases that earlier leaders may have granted for a report, and for any cause.
   TimePoint inherited_report_end_time_;
   TimePoint inherited_end_time_;

@@ -222,10 +222,14 @@ Task<Result<>> QemuVm::press_power_button(std::function<Result<>()> check_comman
   // Fails unless the guest is suspended.
   std::ignore = co_await monitor_.execute_command("system_wakeup", Json::object(), kPowerButtonTimeout);
   // QEMU still executes a command that has timed out, so a timeout is no failure.
-  if (Result<> pressed = co_await run_command("system_powerdown", Json::object(),
-                                              transfer_ ? kResponseTimeout : kPowerButtonTimeout);
-      !pressed && pressed.error().code != ErrorCode::kTimeout) {
+  const Result<> pressed = co_await run_command("system_powerdown", Json::object(), kPowerButtonTimeout);
+  if (!pressed && pressed.error().code != ErrorCode::kTimeout) {
     co_return pressed;
+  }
+  if (!pressed && transfer_ && !transfer_->has_started_final_pass()) {
+    // QEMU may stop the guest before it executes the press, so the guest must stay on this host.
+    std::ignore = co_await monitor_.execute_command("migrate_cancel", Json::object(), kStatusPollInterval);
+    co_return {};
   }
   co_return check_not_switching();
 }

@@ -151,6 +151,17 @@ TEST_F(RunLeaseTest, HostReportsALeaseWhoseDurationARestoreHasLost) {
   wait_for_replacement(40s);
 }
 
+TEST_F(RunLeaseTest, ServersReportTheDurationOfASilentHostsLeaseThatARestoreHasLost) {
+  const Backup backup = create_backup();
+  controllers.get_options().host_restart_timeout = 5min;
+  restart_controllers();
+  simulation.run_for(10s);
+  stop_host(0);
+  controllers.get_options().host_restart_timeout = 60s;
+  restore_backup(backup);
+  wait_for_replacement(6min);
+}
+
 TEST_F(RunLeaseTest, LoweredRestartTimeoutDoesNotShortenAGrantedLease) {
   controllers.get_options().host_restart_timeout = 5min;
   restart_controllers();
