@@ -22,8 +22,8 @@ def forward_monitor(listener, process, seen_commands):
             data, descriptors, _, _ = socket.recv_fds(source, 1 << 16, 1)
             if not data:
                 return
-            if b'"query-migrate"' in data:
-                seen_commands.add("query-migrate")
+            if b'"fd:memory"' in data:
+                seen_commands.add("migrate")
             if b'"system_wakeup"' in data:
                 os.kill(process.pid, signal.SIGSTOP)
                 wait_until(lambda: is_process_stopped(process.pid), "QEMU has stopped")
@@ -52,7 +52,8 @@ def test_a_power_button_that_waits_in_a_migrating_qemu_is_no_failure(make_cluste
     os.kill(process.pid, signal.SIGCONT)
     monitor.wait_for_event("POWERDOWN")
     assert "error" not in result, result["error"]["message"]
-    wait_until(lambda: cluster.run_json("migration", "show", migration["id"])["outcome"] == "aborted",
-               "the migration is aborted")
+    wait_until(lambda: cluster.run_json("migration", "show", migration["id"])["outcome"] != "pending",
+               "the migration has ended")
+    assert cluster.run_json("migration", "show", migration["id"])["outcome"] == "aborted"
     assert process in list_qemu_processes(cluster)
     wait_for_output(cluster, "vm")
