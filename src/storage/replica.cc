@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/ranges.h"
+#include "io/race.h"
 #include "protocol/limits.h"
 #include "storage/page_comparison.h"
 
@@ -110,6 +111,7 @@ void Replica::promise_epoch(uint64_t epoch, const wire::Holder& holder) {
   if (epoch == get_promised_epoch() && is_held_by(holder)) {
     return;
   }
+  has_continuing_holder_ = is_held_by(holder) && !is_held_by({});
   report_change_to_holder();
   previous_leases_expiry_time_ = std::max(previous_leases_expiry_time_, lease_expiry_time_);
   lease_expiry_time_ = TimePoint::min();
@@ -179,6 +181,13 @@ bool Replica::commit_position(wire::Position position) {
   return true;
 }
 
+bool Replica::make_readable(wire::Position position) {
+  // An owner decides on its uncommitted records from the replies to its fence, which must stay true.
+  const bool may_be_withdrawn = has_continuing_holder_ && position.sequence > get_log().applied.sequence &&
+                                get_log().get_last_position().epoch < get_promised_epoch();
+  return !may_be_withdrawn && commit_position(position) && !is_partly_copied();
+}
+
 Result<bool> Replica::merge_records(wire::Position previous, std::vector<engine::Record> records,
                                     wire::TrafficClass traffic_class) {
   const auto is_of_other_branch = [this](const engine::Record& record) {
@@ -206,19 +215,33 @@ Result<bool> Replica::merge_records(wire::Position previous, std::vector<engine:
   return true;
 }
 
+// Admitting all waiting appends at once could take more than the reserve of a server that is collecting
+// garbage.
 Task<> Replica::wait_for_admission(wire::TrafficClass traffic_class) {
-  if (waiting_append_count_ == 0 && context_.engine.has_capacity(traffic_class)) {
+  if (waiting_classes_.empty() && context_.engine.has_capacity(traffic_class)) {
     co_return;
   }
-  ++waiting_append_count_;
-  const ScopeExit decrement_count([this] { --waiting_append_count_; });
-  TaskScope scope;
-  scope.spawn([this, traffic_class]() -> Task<> {
+  const auto entry = waiting_classes_.insert(traffic_class);
+  const ScopeExit erase_entry([this, entry] { waiting_classes_.erase(entry); });
+  if (entry == waiting_classes_.begin()) {
+    urgency_raised_.notify_all();
+  }
+  const Semaphore::Permit permit = co_await admission_mutex_.acquire();
+  while (!context_.engine.has_capacity(*waiting_classes_.begin())) {
+    const wire::TrafficClass urgent_class = *waiting_classes_.begin();
+    const auto wait_for_higher_urgency = [&]() -> Task<Result<>> {
+      while (*waiting_classes_.begin() >= urgent_class) {
+        co_await urgency_raised_.wait();
+      }
+      co_return {};
+    };
     // The caller receives an engine fault from its wait for durability.
-    std::ignore = co_await context_.engine.wait_for_capacity(traffic_class);
-    admitted_.notify_all();
-  });
-  co_await admitted_.wait();
+    std::ignore =
+        co_await race_tasks(context_.engine.wait_for_capacity(urgent_class), wait_for_higher_urgency());
+    if (*waiting_classes_.begin() >= urgent_class) {
+      break;
+    }
+  }
 }
 
 bool Replica::is_partly_copied() const {

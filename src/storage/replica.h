@@ -56,13 +56,14 @@ class Replica {
   bool contains_position(wire::Position position) const;
   // Makes a committed position readable. Returns false if the replica lacks it.
   bool commit_position(wire::Position position);
-  // Like commit_position, but also returns false while the replica is partly copied.
-  bool make_readable(wire::Position position) { return commit_position(position) && !is_partly_copied(); }
+  // Like commit_position, but also returns false while the replica is partly copied, and for a record that
+  // the holder may be withdrawing.
+  bool make_readable(wire::Position position);
   // Skips repetitions, truncates the tail at a conflict and appends the rest. Returns false, without effect,
   // if the replica lacks `previous`. Precondition: `records` passed decode_records.
   Result<bool> merge_records(wire::Position previous, std::vector<engine::Record> records,
                              wire::TrafficClass traffic_class);
-  // Waits until the engine has capacity. Calls return in call order: an urgent one releases earlier ones.
+  // Waits until the engine has capacity. Calls return in call order, and inherit the class of later ones.
   Task<> wait_for_admission(wire::TrafficClass traffic_class);
 
   // A catch-up has written some of its extents. The replica's position is still a true lower bound.
@@ -135,14 +136,18 @@ class Replica {
   uint64_t verification_generation_ = 0;
   Semaphore repair_mutex_{1};
 
+  // The holder of the promise also had the previous one.
+  bool has_continuing_holder_ = false;
   bool is_renewing_ = false;
   bool is_lease_dropped_ = false;
   // While is_renewing_, the lease table may have a later time.
   TimePoint lease_expiry_time_ = TimePoint::min();
   TimePoint previous_leases_expiry_time_ = TimePoint::min();
 
-  size_t waiting_append_count_ = 0;
-  Condition admitted_;
+  // Of the calls of wait_for_admission.
+  std::multiset<wire::TrafficClass> waiting_classes_;
+  Semaphore admission_mutex_{1};
+  Condition urgency_raised_;
 };
 
 }  // namespace handoff::storage

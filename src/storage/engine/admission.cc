@@ -21,6 +21,10 @@ bool Admission::has_capacity(wire::TrafficClass traffic_class, uint64_t slack_by
       !checkpointer_.is_replay_backlog_below(factor)) {
     return false;
   }
+  // The rate of reclamation is only a target. Appends that keep exceeding it must not make the pool full.
+  if (collector_.can_reclaim_space() && is_space_below(SpaceLevel::kFull, 0)) {
+    return false;
+  }
   // Bulk traffic is throttled earlier, so that guests wait only if they alone outrun reclamation.
   const uint64_t reserve_bytes = core_.segments.get_reserve_bytes();
   const uint64_t target_free_bytes =
