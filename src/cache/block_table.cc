@@ -24,8 +24,7 @@ void BlockTable::fill_range(ByteRange range, const std::byte* data, bool is_coun
       if (free_blocks.empty()) {
         continue;
       }
-      entry = index_.emplace_hint(entry, offset, &create_block(offset, free_blocks));
-      entry->second->read_count = is_counted ? 1 : 0;
+      entry = index_.emplace_hint(entry, offset, &create_block(offset, free_blocks, is_counted ? 1 : 0));
       policy_.insert_block(*entry->second);
     }
     Block& block = *(entry++)->second;
@@ -92,10 +91,11 @@ std::vector<Block*> BlockTable::find_blocks(ByteRange range) const {
   return blocks;
 }
 
-Block& BlockTable::create_block(uint64_t offset, BlockList& free_blocks) {
+Block& BlockTable::create_block(uint64_t offset, BlockList& free_blocks, uint8_t read_count) {
   Block& block = free_blocks.back();
   free_blocks.pop_back();
   block = Block{.data = block.data, .offset = offset};
+  block.read_count = read_count;
   policy_.classify_new_block(block);
   return block;
 }

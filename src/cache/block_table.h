@@ -60,7 +60,7 @@ class BlockTable {
   std::vector<Block*> find_blocks(ByteRange range) const;
 
  private:
-  Block& create_block(uint64_t offset, BlockList& free_blocks);
+  Block& create_block(uint64_t offset, BlockList& free_blocks, uint8_t read_count = 0);
   void free_block(Block& block, BlockList& free_blocks);
 
   absl::btree_map<uint64_t, Block*> index_;

@@ -71,9 +71,9 @@ Task<Result<std::vector<Extent>>> CachedDisk::get_block_status(ByteRange range) 
 
 Task<Result<>> CachedDisk::check_free_space() { return components_->writeback.check_free_space(); }
 
-void CachedDisk::start_convergence(uint64_t max_bytes_per_second) {
+void CachedDisk::start_convergence(std::shared_ptr<TokenBucket> rate_limit) {
   if (is_guard_enabled("convergence")) {
-    components_->writer.start_convergence(max_bytes_per_second);
+    components_->writer.start_convergence(std::move(rate_limit));
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "cache/cache_shard.h"
 #include "cache/handoff_types.h"
+#include "common/token_bucket.h"
 #include "io/block_device.h"
 #include "replication/volume_store.h"
 
@@ -31,9 +32,9 @@ class CachedDisk final : public BlockDevice {
 
   // Source of a handoff.
 
-  // Writes back continuously, at most max_bytes_per_second (0 is unlimited), and slows a guest that outruns
+  // Writes back continuously, within rate_limit (bytes; null is unlimited), and slows a guest that outruns
   // writeback until the remainder fits a short final flush.
-  void start_convergence(uint64_t max_bytes_per_second);
+  void start_convergence(std::shared_ptr<TokenBucket> rate_limit);
   // Also releases the writes that convergence delays. Call it as soon as the guest is paused.
   void stop_convergence();
   WritebackStatus get_writeback_status() const;

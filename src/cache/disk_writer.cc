@@ -115,8 +115,8 @@ Task<Result<ByteRange>> DiskWriter::wait_for_blocks(ByteRange range) {
   }
 }
 
-void DiskWriter::start_convergence(uint64_t max_bytes_per_second) {
-  writeback_.start_draining(max_bytes_per_second);
+void DiskWriter::start_convergence(std::shared_ptr<TokenBucket> rate_limit) {
+  writeback_.start_draining(std::move(rate_limit));
   throttle_.start_convergence();
 }
 

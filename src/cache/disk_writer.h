@@ -16,7 +16,7 @@ class DiskWriter {
 
   // See CachedDisk.
   Task<Result<>> write(uint64_t offset, Buffer data, bool force_unit_access);
-  void start_convergence(uint64_t max_bytes_per_second);
+  void start_convergence(std::shared_ptr<TokenBucket> rate_limit);
   void stop_convergence();
   WritebackStatus get_writeback_status() const;
 

@@ -17,7 +17,7 @@ class EvictionPolicy {
   void set_min_history_size(size_t size) { min_history_size_ = size; }
   // Returns by how many blocks the small queue exceeds its target size, as it does in a scan.
   size_t get_surplus_count() const;
-  // Selects the queue of a block that has just received its offset.
+  // Selects the queue of a block that has just received its offset and its read_count.
   void classify_new_block(Block& block) const;
   void insert_block(Block& block) { get_queue(block).push_back(block); }
   void remove_block(Block& block) { get_queue(block).erase(BlockList::s_iterator_to(block)); }

@@ -56,13 +56,11 @@ Backlog Writeback::write_range(ByteRange range, const std::byte* data) {
   return growth;
 }
 
-void Writeback::start_draining(uint64_t max_bytes_per_second) {
+void Writeback::start_draining(std::shared_ptr<TokenBucket> rate_limit) {
   stop_draining();
   is_draining_ = true;
   meter_.min_latency.reset();
-  if (max_bytes_per_second > 0) {
-    rate_limit_.emplace(max_bytes_per_second, max_bytes_per_second * to_seconds(kBulkRecordDuration));
-  }
+  rate_limit_ = std::move(rate_limit);
 }
 
 void Writeback::stop_draining() {

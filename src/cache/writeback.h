@@ -25,8 +25,8 @@ class Writeback {
   // Appends the zero extents before it returns, which orders them against earlier and later writes.
   Task<Result<>> write_zeroes(ByteRange range, bool force_unit_access);
 
-  // Writes back regardless of age and limits, at most max_bytes_per_second (0 is unlimited).
-  void start_draining(uint64_t max_bytes_per_second);
+  // Writes back regardless of age and limits, with a token of rate_limit for each byte unless it is null.
+  void start_draining(std::shared_ptr<TokenBucket> rate_limit);
   void stop_draining();
 
   const WritebackMeter& get_meter() const { return meter_; }
@@ -85,7 +85,7 @@ class Writeback {
   Result<> status_;
   Result<> last_data_credit_;
   bool is_draining_ = false;
-  std::optional<TokenBucket> rate_limit_;
+  std::shared_ptr<TokenBucket> rate_limit_;
   std::function<void(const Record&)> commit_listener_;
   Condition progressed_;
   // Notified when get_background_start_time may have decreased.

@@ -10,6 +10,8 @@ constexpr uint64_t kMaxWarmBytesPerLateUpdate = 32 * kKiB;
 constexpr uint64_t kMaxFinalWarmBytes = 96 * kKiB;
 constexpr Duration kIdleRoundInterval = 200ms;
 constexpr Duration kLateRoundInterval = 50ms;
+// Far below the destination's idle timeout. Writeback repays any tokens that an update owes after that.
+constexpr Duration kMaxRateLimitDelay = 1s;
 
 }  // namespace
 
@@ -52,9 +54,9 @@ Task<Result<bool>> CacheSender::send_round() {
     last_update_duration_ = get_time() - update_start_time_;
     update_ended_.notify_all();
 
-    if (max_bytes_per_second_ != 0) {
-      co_await sleep_until(update_start_time_ +
-                           Duration(Duration(1s) * payload_size / max_bytes_per_second_));
+    if (rate_limit_ && payload_size > 0) {
+      co_await sleep_until(
+          std::min(rate_limit_->reserve_tokens(payload_size, get_time()), get_time() + kMaxRateLimitDelay));
     }
   }
   co_return has_more;

@@ -9,9 +9,13 @@ namespace handoff::migration {
 // The rounds also show each side that the other is alive.
 class CacheSender {
  public:
-  // max_bytes_per_second limits the hot set; 0 is unlimited.
-  CacheSender(attachment::DiskSet& disks, DestinationClient& destination, uint64_t max_bytes_per_second)
-      : disks_(disks), destination_(destination), max_bytes_per_second_(max_bytes_per_second) {}
+  // The hot set takes a token of rate_limit for each byte, unless that is null and max_bytes_per_second is 0.
+  CacheSender(attachment::DiskSet& disks, DestinationClient& destination, uint64_t max_bytes_per_second,
+              std::shared_ptr<TokenBucket> rate_limit)
+      : disks_(disks),
+        destination_(destination),
+        max_bytes_per_second_(max_bytes_per_second),
+        rate_limit_(std::move(rate_limit)) {}
 
   // Sends rounds until stop_rounds is called or a round fails.
   Task<Result<>> send_rounds();
@@ -35,6 +39,7 @@ class CacheSender {
   attachment::DiskSet& disks_;
   DestinationClient& destination_;
   uint64_t max_bytes_per_second_;
+  std::shared_ptr<TokenBucket> rate_limit_;
   uint64_t started_round_count_ = 0;
   uint64_t last_warm_round_ = 0;
   uint64_t requested_round_ = 0;

@@ -23,6 +23,15 @@ constexpr Duration kRevocationTimeout = 10s;
 // For this long the admission shows that, and afterwards only a separate acquire request.
 constexpr Duration kMaxAdmissionAge = 15ms;
 
+std::shared_ptr<TokenBucket> create_rate_limit(uint64_t max_bytes_per_second) {
+  constexpr Duration kBurstDuration = 10ms;
+  if (max_bytes_per_second == 0) {
+    return nullptr;
+  }
+  return std::make_shared<TokenBucket>(max_bytes_per_second,
+                                       max_bytes_per_second * to_seconds(kBurstDuration));
+}
+
 }  // namespace
 
 Result<> resolve_options(wire::MigrationOptions& options) {
@@ -46,7 +55,9 @@ OutgoingMigration::OutgoingMigration(Runtime& runtime, attachment::Attachment& a
     : attachment_(attachment),
       request_(std::move(request)),
       destination_(runtime, request_),
-      cache_sender_(attachment.get_disks(), destination_, request_.options().max_bytes_per_second()),
+      rate_limit_(create_rate_limit(request_.options().max_bytes_per_second())),
+      cache_sender_(attachment.get_disks(), destination_, request_.options().max_bytes_per_second(),
+                    rate_limit_),
       admission_(attachment, destination_, cache_sender_, Duration(request_.options().pause_deadline_ns()),
                  Duration(request_.options().converge_timeout_ns())) {
   status_.set_migration_id(request_.migration_id());
@@ -156,7 +167,7 @@ Task<Result<>> OutgoingMigration::prepare_destination() {
 Task<Result<>> OutgoingMigration::converge_disks_and_memory() {
   const wire::MigrationOptions& options = request_.options();
   for (const auto& disk : attachment_.get_disks().get_caches()) {
-    disk->start_convergence(options.max_bytes_per_second() / attachment_.get_disks().get_caches().size());
+    disk->start_convergence(rate_limit_);
   }
   spawn_step(cache_sender_.send_rounds());
   hypervisor::VirtualMachine* vm = attachment_.get_vm();

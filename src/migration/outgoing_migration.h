@@ -70,6 +70,8 @@ class OutgoingMigration {
   Future<Decision> decision_;
   DestinationClient destination_;
   std::shared_ptr<PausableStream> memory_stream_;
+  // Shared by the writeback of all disks and the hot set. Null if there is no limit.
+  std::shared_ptr<TokenBucket> rate_limit_;
   CacheSender cache_sender_;
   Admission admission_;
   // Everything that runs before the decision.

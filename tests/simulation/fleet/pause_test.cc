@@ -220,6 +220,22 @@ TEST(PauseTest, BurstDuringConvergenceOnlyDelaysATransfer) {
   expect_short_pause(fleet.run(transfer.wait()).value().status());
 }
 
+TEST(PauseTest, WritebackAndTheHotSetShareTheBandwidthLimit) {
+  TestFleet fleet({.cache = {.capacity_bytes = 64 * kMiB}});
+  fleet.create_disk(kDiskName, kGiB, /*has_base_image=*/false);
+  DiskClient client = fleet.connect(fleet.attach_disk(fleet.source));
+  ASSERT_OK(client.write_blocks(0, 'a', 8 * kMiB / kBlockSize));
+  wire::MigrationOptions options;
+  options.set_max_bytes_per_second(kMiB);
+  const Duration start_time = fleet.simulation.get_elapsed_time();
+  const Result<v1::Migration> transfer =
+      fleet.run(fleet.start_transfer(kDiskName, fleet.destination.get_name(), options));
+
+  expect_short_pause(transfer.value().status());
+  // The data is sent to storage, and again to the destination's cache.
+  EXPECT_NEAR(to_seconds(fleet.simulation.get_elapsed_time() - start_time), 16, 1);
+}
+
 // The source learns from storage that the handoff has completed, long before the guest runs.
 TEST(PauseTest, ReportedPauseIncludesASlowResumeAfterTheCommit) {
   TestFleet fleet;

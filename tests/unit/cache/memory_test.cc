@@ -59,6 +59,30 @@ TEST_F(CacheMemoryTest, ScanOfABaseImageDoesNotEvictAnotherDisksRepeatedlyReadBl
   }
 }
 
+// One clone's share is no larger than the readahead window, so prefetched blocks are evicted before their
+// read.
+TEST_F(CacheMemoryTest, ScanOfABaseImageInAFullCacheDoesNotEvictTheClonesRepeatedlyReadBlocks) {
+  constexpr size_t kCloneCount = 60;
+  constexpr uint64_t kPrivateSize = 1920 * kKiB;
+  TestHost large_host = create_host({.capacity_bytes = 128 * kMiB});
+  const auto large_base = std::make_shared<MemoryVolumeStore>(other_volume);
+  MemoryVolume overlay_volume{volume.get_geometry()};
+  overlay_volume.set_version({0, 2 * kPrivateSize}, 1);
+  std::deque<TestDisk> clones;
+  for (size_t index = 0; index < kCloneCount; ++index) {
+    count_misses(clones.emplace_back(large_host, overlay_volume, large_base), kPrivateSize);
+    count_misses(clones.back(), kPrivateSize);
+  }
+  for (uint64_t offset = 512 * kMiB; offset < 768 * kMiB; offset += 128 * kKiB) {
+    ASSERT_OK(clones[0].run_task(clones[0].disk.read({offset, 128 * kKiB})));
+  }
+  size_t miss_count = 0;
+  for (TestDisk& clone : clones) {
+    miss_count += count_misses(clone, kPrivateSize);
+  }
+  EXPECT_LE(miss_count, kCloneCount * kPrivateSize / kBlockSize / 20);
+}
+
 TEST_F(CacheMemoryTest, RepeatedlyReadBaseBlocksKeepTheWeightOfTheirClones) {
   const auto large_base = std::make_shared<MemoryVolumeStore>(other_volume);
   std::deque<TestDisk> clones;

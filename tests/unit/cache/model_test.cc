@@ -189,7 +189,7 @@ class GuestModel {
     });
     background.spawn([&]() -> Task<> {
       co_await sleep_for(10 * draw_latency());
-      owner_->disk.start_convergence(0);
+      owner_->disk.start_convergence(nullptr);
       while (true) {
         if (draw_below(20) == 0) {
           owner_->disk.take_update(kMiB);

@@ -68,7 +68,7 @@ TEST_F(ThrottleTest, ConvergenceObeysItsRateLimitAndDoesNotDelayASlowWriter) {
   TestDisk disk(large_host, other_volume);
   ASSERT_OK(disk.write_version({0, 16 * kMiB}, 1));
   start_guest(disk, {.storage_bytes_per_second = 0, .think_time = 10ms});
-  disk.disk.start_convergence(8 * kMiB);
+  disk.disk.start_convergence(std::make_shared<TokenBucket>(8 * kMiB, 80 * kKiB));
   simulation.run_for(1s);
   const WritebackStatus status = disk.disk.get_writeback_status();
   EXPECT_NEAR(status.writeback_bytes_per_second, 8 * kMiB, 0.5 * kMiB);
@@ -79,7 +79,7 @@ TEST_F(ThrottleTest, ConvergenceObeysItsRateLimitAndDoesNotDelayASlowWriter) {
 
 TEST_F(ThrottleTest, EstimatedFlushDurationRisesWhileStorageDoesNotAnswer) {
   TestDisk disk(host, volume);
-  disk.disk.start_convergence(0);
+  disk.disk.start_convergence(nullptr);
   disk.store.commit_control.hold_completions();
   ASSERT_OK(disk.write_version(get_block_range(0), 1));
   simulation.run_for(1s);
@@ -91,7 +91,7 @@ TEST_F(ThrottleTest, OutstandingWritesAddNothingToTheFinalFlush) {
   start_guest(
       disk,
       {.write_size = kMiB, .queue_depth = 32, .storage_bytes_per_second = 256 * kMiB, .think_time = 1ms});
-  disk.disk.start_convergence(0);
+  disk.disk.start_convergence(nullptr);
   simulation.run_for(1s);
   ASSERT_LT(wait_for_convergence(disk), 5s);
 
@@ -107,7 +107,7 @@ TEST_F(ThrottleTest, LargeWritesAtTheDirtyLimitConverge) {
   TestDisk disk(limited_host, other_volume);
   start_guest(disk, {.write_size = 4 * kMiB});
   simulation.run_for(2s);
-  disk.disk.start_convergence(0);
+  disk.disk.start_convergence(nullptr);
   EXPECT_LT(wait_for_convergence(disk), 20s);
 }
 
@@ -119,7 +119,7 @@ TEST_P(ConvergenceTest, FastWriterConvergesStaysConvergedAndRecoversItsSpeed) {
   TestDisk disk(large_host, other_volume);
   ASSERT_OK(disk.write_version({0, 2 * storage_rate}, 1));
   start_guest(disk, workload);
-  disk.disk.start_convergence(0);
+  disk.disk.start_convergence(nullptr);
   const Duration convergence_duration = wait_for_convergence(disk);
   const double held_throughput = measure_throughput(4s);
   EXPECT_GT(held_throughput, 0.7 * storage_rate);

@@ -179,7 +179,7 @@ TEST_F(WritebackTest, SwitchoverFlushDoesNotWaitForAPendingBulkCredit) {
   TestDisk disk(host, volume);
   disk.store.bulk_credit_control.hold_completions();
   ASSERT_OK(disk.write_version(get_block_range(0), 1));
-  disk.disk.start_convergence(0);
+  disk.disk.start_convergence(nullptr);
   simulation.run_for(10ms);
   ASSERT_OK(disk.run_task(disk.disk.flush_for_switchover()));
   disk.store.bulk_credit_control.release_completions();
@@ -192,7 +192,7 @@ TEST_F(WritebackTest, FlushRaisesThePriorityOfBulkRecordsInFlightOnce) {
   TestDisk disk(host, volume);
   disk.store.commit_control.hold_completions();
   ASSERT_OK(disk.write_version(get_block_range(0), 1));
-  disk.disk.start_convergence(0);
+  disk.disk.start_convergence(nullptr);
   simulation.run_for(10ms);
   const auto switchover_flush = disk.start_task(disk.disk.flush_for_switchover());
   const auto guest_flush = disk.start_task(disk.disk.flush());
@@ -208,7 +208,7 @@ TEST_F(WritebackTest, BulkRecordsHaveTheSizeThatStorageReports) {
   TestDisk disk(host, volume);
   disk.store.bulk_record_size = 8 * kBlockSize;
   ASSERT_OK(disk.write_version({0, 64 * kBlockSize}, 1));
-  disk.disk.start_convergence(0);
+  disk.disk.start_convergence(nullptr);
   simulation.run_for(1s);
   EXPECT_THAT(disk.store.appends, SizeIs(8));
   EXPECT_EQ(host.get_stats().dirty_bytes(), 0);
