@@ -11,13 +11,11 @@ void add_crashes(Host& host, const Group& group, uint64_t crash_count) {
 
 }  // namespace
 
-void require_restart(Inventory& inventory, Group& group) {
-  if (const auto host = inventory.find_host(group.record.last_host());
-      host && !group.record.needs_restart()) {
+void count_vm_crash(Inventory& inventory, const std::string& host_name, const Group& group) {
+  if (const auto host = inventory.find_host(host_name)) {
     add_crashes(**host, group, 1);
     inventory.save_host(**host);
   }
-  group.record.set_needs_restart(true);
 }
 
 void count_guest_faults(Inventory& inventory, Host& host, const wire::HostStatus& status) {

@@ -6,8 +6,7 @@
 
 namespace handoff::controller {
 
-// Sets needs_restart. If it was not set, the crash counts for the VM's last host. The caller saves the group.
-void require_restart(Inventory& inventory, Group& group);
+void count_vm_crash(Inventory& inventory, const std::string& host_name, const Group& group);
 // Counts the faults of guests in `status` that no earlier report has shown.
 void count_guest_faults(Inventory& inventory, Host& host, const wire::HostStatus& status);
 

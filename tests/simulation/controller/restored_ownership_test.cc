@@ -84,6 +84,25 @@ TEST_F(RestoredOwnershipTest, RunningVmKeepsRunningWithAnyBackupOfAnEarlierComma
   }
 }
 
+TEST_F(RestoredOwnershipTest, VmThatLeftAHostAfterTheBackupIsNoCrashOfThatHost) {
+  for (const char* name : {"moved", "stopped", "lost"}) {
+    create_vm(name, std::string_view(name) == "lost" ? "host-2" : "host-0");
+  }
+  const Backup backup = create_backup();
+  call("StopVm", "name: 'stopped'");
+  call("MigrateVm", "name: 'moved' destination_host: 'host-1'");
+  ASSERT_TRUE(wait_until([&] { return get_vm("moved").host() == "host-1"; }));
+  // The former host reports first.
+  topology.partition_nodes({&hosts[1].get_node()}, controllers.get_nodes());
+  restore_backup(backup);
+  simulation.run_for(8s);
+  topology.heal_partitions();
+  hosts[2].get_node().cut_power();
+  ASSERT_TRUE(wait_until([&] { return get_vm("lost").restart_count() == 1; }));
+  EXPECT_EQ(get_host("host-0").vm_crash_count(), 0);
+  EXPECT_EQ(get_host("host-2").vm_crash_count(), 1);
+}
+
 TEST_F(RestoredOwnershipTest, DeletedVmStaysStoppedIfItsCleanupIsInterrupted) {
   create_vm("web", "host-0");
   const Backup backup = create_backup();
