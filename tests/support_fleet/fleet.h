@@ -15,6 +15,8 @@ struct FleetConfig {
   size_t controller_count = 2;
   size_t host_count = 3;
   size_t host_shard_count = 2;
+  // The VMs have the spec of a QEMU guest with a network device, for which the controller has further steps.
+  bool uses_qemu_specs = false;
   // 0 is unlimited.
   uint64_t host_network_bytes_per_second = 0;
   cache::CacheOptions cache{.capacity_bytes = 8 * kMiB};
@@ -65,6 +67,7 @@ class Fleet {
 
   // Runs.
   void create_disk(const std::string& name, uint64_t size, bool has_base_image);
+  Task<Result<wire::Empty>> start_disk_creation(const std::string& name, uint64_t size, bool has_base_image);
   Task<Result<v1::Attachment>> start_attach(const std::string& disk_name, const std::string& host_name,
                                             v1::AttachMode mode);
   Task<Result<v1::Migration>> start_transfer(const std::string& disk_name,
@@ -74,6 +77,8 @@ class Fleet {
   // Runs. Creates and boots the VM "vm-<index>".
   VmOracle& create_vm(size_t host_index, const GuestOptions& options = {});
   Task<VmOracle*> start_vm_creation(size_t host_index, GuestOptions options);
+  // Creates the VM again on its disks if it has been deleted.
+  Task<Result<>> start_vm(VmOracle& vm);
   static std::string get_disk_name(const VmOracle& vm, size_t disk_index);
 
   // An empty destination_host lets the controller choose.
@@ -91,6 +96,8 @@ class Fleet {
 
   std::vector<Node*> get_host_nodes() const;
   std::vector<Node*> get_all_nodes();
+  // Restores etcd and restarts every controller.
+  void restore_backup(const MemoryMetadataStore::Backup& backup);
   // Heals the network and the disks, and thaws or restarts every node.
   void end_faults();
   // Returns the first violation of any VM.
@@ -103,13 +110,18 @@ class Fleet {
   std::deque<SimulatedHost> hosts;
   // By server name: the total size of the blocks that faults have corrupted. check_recovery excuses no more.
   std::map<std::string, uint64_t> injected_corrupt_bytes;
+  // The logs for which check_recovery has run `storage recover`.
+  uint64_t recovered_log_count = 0;
 
  private:
   static constexpr Duration kApiTimeout = 5min;
 
   void add_host(const FleetConfig& config);
   Task<Result<>> import_image();
+  wire::VmSpec get_vm_spec(const VmOracle& vm) const;
+  v1::CreateVmRequest make_vm_request(const VmOracle& vm) const;
 
+  bool uses_qemu_specs_;
   // The key is the host's index and the shard's index.
   std::map<std::pair<size_t, size_t>, SurvivingGuests> survivors_;
 };
