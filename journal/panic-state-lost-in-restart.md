@@ -14,5 +14,9 @@ each stop depend on the file system.
 `test_the_start_of_a_crash_kernel_during_a_graceful_restart_is_reported` is an expected failure. A panic whose reboot also falls in
 the restart is not counted.
 
+**Considered for that remainder, not built.** A monitor receives events only after a negotiation, which QEMU forgets when its input
+ends, so a ring buffer or a file cannot record them. A monitor on two FIFOs would make each event depend on the file system. The
+supervisor could hold a second monitor's socket through the restart, which needs a change of its protocol.
+
 **Tests.** `test_a_panic_and_a_reset_during_a_graceful_restart_are_reported`,
 `ConditionMonitorTest.APanicWithoutAnEventCountsAsOneFault`

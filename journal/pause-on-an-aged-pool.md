@@ -14,7 +14,10 @@ take only half of the deadline.
 
 **Rejected.** Waiting after a single stall would delay migrations after every server failure, which predicts no second stall.
 
-**Cost.** On such storage a migration is delayed or refused, and a drain takes longer.
+**Result.** One run with seed 140811141, again beside other tests, had 3 aborts in 283 pauses and 84 refusals. Four pauses still exceeded
+300 ms, so its p99 was 358 ms: storage stalled again just after an admission.
+
+**Cost.** On such storage a migration is delayed or refused. The first drain of that run took 223 s.
 
 **The scenario.** It now expects a p99 of 300 ms. With seed 140811141 its drains were so short that no garbage collection fell into them,
 which failed its own precondition, so some guests now have a memory transfer of 10 s.

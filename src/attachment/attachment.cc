@@ -70,7 +70,13 @@ Task<> Attachment::reject_slow_requests(TimePoint max_end_time) {
   // Each served request extends the service by the time that it saved, so the service continues only while it
   // is faster than the rejection.
   constexpr Duration kMinServiceDuration = 20ms;
-  access_.set_size_limits({.max_read_size = kSavedRequestSize, .max_write_size = kSavedRequestSize / 3});
+  uint64_t max_write_size = kSavedRequestSize / 3;
+  // A write enters the cache at once, and costs its time in the final flush.
+  if (const double rate = get_disks().get_writeback_status().writeback_bytes_per_second; rate > 0) {
+    max_write_size =
+        std::clamp<double>(rate * to_seconds(kSavedRequestDuration), kSectorSize, max_write_size);
+  }
+  access_.set_size_limits({.max_read_size = kSavedRequestSize, .max_write_size = max_write_size});
   const TimePoint min_end_time = get_time() + kMinServiceDuration;
   const uint64_t initial_request_count = access_.get_served_request_count();
   for (TimePoint end_time = std::min(min_end_time, max_end_time); get_time() < end_time;) {

@@ -48,6 +48,8 @@ Task<Result<>> IncomingMigration::run() {
   failure_ = result.error().message;
   fail_pending_requests(result.error());
   attachment_.destroy_vm();
+  // The surrender fails the requests in flight, which an incoming export must repeat.
+  attachment_.get_access().set_mode(attachment::AccessMode::kHeld);
   std::ignore =
       co_await run_with_timeout(attachment_.get_ownership().surrender(), kSurrenderTimeout, "surrender");
   co_return result;

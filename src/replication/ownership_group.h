@@ -203,6 +203,7 @@ class OwnershipGroup {
   std::vector<ReplicatedLog*> logs_;
 
   State state_ = State::kUnowned;
+  TimePoint reacquisition_start_time_;
   // The epoch of the last ownership record that this group has sent.
   uint64_t epoch_ = 0;
   // The epoch of the newest ownership record that connect() found.

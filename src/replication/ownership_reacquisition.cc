@@ -283,6 +283,9 @@ Task<Result<>> OwnershipGroup::reacquire_after_restart(uint64_t last_epoch,
 
 // The task belongs to the group, so that cancelling a caller never repeats the recovery of a started epoch.
 void OwnershipGroup::start_reacquisition(Fence fence) {
+  if (state_ != State::kReacquiring) {
+    reacquisition_start_time_ = get_time();
+  }
   set_state(State::kReacquiring);
   reacquisition_.cancel_all();
   ownership_log_->stop_leading({ErrorCode::kCancelled, "the release was aborted"});

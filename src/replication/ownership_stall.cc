@@ -8,6 +8,9 @@
 namespace handoff::replication {
 namespace {
 
+// A reacquisition on healthy storage takes milliseconds.
+constexpr Duration kReacquisitionStallDuration = 5s;
+
 bool is_reachable(const Replica& replica) { return replica.shard->is_reachable(); }
 
 IoStall describe_missing_quorum(const ReplicaSet& replicas) {
@@ -38,6 +41,10 @@ IoStall OwnershipGroup::describe_io_stall() const {
     if (!log->get_replicas().has_quorum(is_reachable)) {
       return describe_missing_quorum(log->get_replicas());
     }
+  }
+  if (state_ == State::kReacquiring &&
+      get_time() >= reacquisition_start_time_ + kReacquisitionStallDuration) {
+    return {.reason = "its host has not yet reacquired the disks"};
   }
   return {.reason = state_ == State::kOwned && !can_serve() ? "its host has no storage lease" : ""};
 }

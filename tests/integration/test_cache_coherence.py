@@ -122,3 +122,27 @@ def test_transfers_invalidate_no_base_block_and_nothing_of_another_disk(cluster)
         after = cluster.get_host_stats(host)
         assert after["storage_read_bytes"] == before["storage_read_bytes"]
         assert (after["base_evicted_bytes"], after["base_storage_read_bytes"]) == (0, 3 * MIB)
+
+
+def test_a_refused_transfer_fails_no_request_of_an_incoming_export(make_cluster):
+    """Only a request that wakes in the same step as the refusal was affected, so many are in flight."""
+    cluster = make_cluster().start("--hosts", 2, "--host-option", "link-delay=40ms",
+                                   "--host-option", "shards=1", "--storage-option", "shards=1")
+    cluster.attach_new_disk("disk", size="32G")
+    export = connect_to_export(cluster.attach_incoming("disk", "host-1"))
+    error_codes = set()
+
+    def record_completion(error):
+        error_codes.add(error.value)
+        return 1
+
+    for _ in range(16):
+        with cluster.start_process("disk", "transfer", "disk", "--to", "host-1", "--pause-deadline", "1ms",
+                                   "--converge-timeout", "100ms") as transfer:
+            while transfer.poll() is None:
+                for _ in range(250 - export.aio_in_flight()):
+                    export.aio_block_status(4096, random.randrange(8 << 20) * 4096, lambda *_: 0,
+                                            record_completion)
+                export.poll(100)
+        assert transfer.returncode == 1
+    assert error_codes == {0}

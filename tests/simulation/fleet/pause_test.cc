@@ -183,6 +183,19 @@ TEST(PauseTest, DeepWriteQueueAddsNothingToThePause) {
   EXPECT_OK(fleet.get_verdict());
 }
 
+TEST(PauseTest, SmallWritesAreSavedIfThatIsFasterThanFlushingThem) {
+  TestFleet fleet({.cache = {.capacity_bytes = 8 * kMiB}, .storage = {.device_bytes_per_second = 3 * kMiB}});
+  GuestOptions options = make_deep_queue_options(0, /*can_repeat_requests=*/true);
+  options.queue_depth = 256;
+  options.max_request_size = 16 * kKiB;
+  VmOracle& vm = fleet.create_vm(0, options);
+  fleet.simulation.run_for(1s);
+
+  const wire::MigrationStatus status = fleet.migrate_to(vm, fleet.destination);
+  EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_COMPLETED)) << status.reason();
+  EXPECT_OK(fleet.get_verdict());
+}
+
 TEST(PauseTest, GuestThatWritesToManyDisksIsAdmitted) {
   TestFleet fleet({.storage = {.disk = {.sync_latency = 10ms}}});
   VmOracle& vm = fleet.create_vm(0, {.disk_count = 16,
@@ -243,6 +256,26 @@ TEST(PauseTest, ReportedPauseOfAnAbortEndsWhenTheGuestRuns) {
   const wire::MigrationStatus status = fleet.finish_migration(migration_id);
   EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_ABORTED));
   EXPECT_NEAR(to_milliseconds(Duration(status.pause_ns())), 270, 5);
+}
+
+// The servers answer, but commit nothing.
+TEST(PauseTest, VmIsStalledWhileItsHostCannotReacquireAfterAnAbort) {
+  TestFleet fleet;
+  VmOracle& vm = fleet.create_vm(0);
+  const uint64_t migration_id = fleet.hold_migration(vm, wire::MIGRATION_PHASE_ACQUIRE, 20ms);
+  const auto set_disks_stalled = [&](bool is_stalled) {
+    for (Node* server : fleet.storage.get_nodes()) {
+      server->get_disk().set_stalled(is_stalled);
+    }
+  };
+  const auto get_stall_reason = [&] { return fleet.fetch_status(fleet.source).groups(0).io_stall_reason(); };
+  set_disks_stalled(true);
+  fleet.simulation.run_for(6s);
+  EXPECT_FALSE(get_stall_reason().empty());
+
+  set_disks_stalled(false);
+  EXPECT_THAT(fleet.finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_ABORTED));
+  EXPECT_EQ(get_stall_reason(), "");
 }
 
 }  // namespace
