@@ -55,7 +55,7 @@ GuestOptions generate_guest_options(Scheduler& random) {
 std::vector<FaultKind> list_fault_kinds() {
   std::vector<FaultKind> kinds;
   for (const auto list : {list_process_faults, list_network_faults, list_disk_faults, list_operator_actions,
-                          list_outage_faults, list_identity_faults}) {
+                          list_outage_faults, list_identity_faults, list_control_plane_faults}) {
     std::ranges::copy(list(), std::back_inserter(kinds));
   }
   return kinds;
@@ -82,6 +82,8 @@ RunConfig generate_run_config(uint64_t seed) {
   if (random.generate_bool(0.3)) {
     config.standalone_disk = generate_guest_options(random);
   }
+  config.etcd_delay = select_value<Duration>(random, {100us, 500us, 500us, 10ms});
+  config.fleet.uses_qemu_specs = random.generate_bool(0.5);
   config.threshold_seed = seed % 3 == 0 ? seed : 0;
   return config;
 }

@@ -18,13 +18,6 @@ SimulatedStorageOptions connect_to_controllers(SimulatedStorageOptions options,
   return options;
 }
 
-wire::VmSpec get_vm_spec(const VmOracle& vm) {
-  wire::VmSpec spec;
-  spec.set_name(vm.name);
-  spec.mutable_workload();
-  return spec;
-}
-
 v1::CreateDiskRequest make_disk_request(const std::string& name, uint64_t size, bool has_base_image) {
   v1::CreateDiskRequest request;
   request.set_name(name);
@@ -47,7 +40,8 @@ v1::MigrateRequest make_migrate_request(const std::string& name, const std::stri
 Fleet::Fleet(const FleetConfig& config)
     : simulation(config.seed),
       controllers(simulation, config.controller_count, /*has_identities=*/true, config.controller),
-      storage(simulation, connect_to_controllers(config.storage, controllers)) {
+      storage(simulation, connect_to_controllers(config.storage, controllers)),
+      uses_qemu_specs_(config.uses_qemu_specs) {
   while (hosts.size() < config.host_count) {
     add_host(config);
   }
@@ -64,7 +58,7 @@ void Fleet::add_host(const FleetConfig& config) {
   const size_t host_index = hosts.size();
   const auto create_hypervisors = [this, host_index](Runtime& runtime, size_t shard_index) {
     attachment::Hypervisors hypervisors;
-    hypervisors[wire::VmSpec::kWorkload] =
+    hypervisors[uses_qemu_specs_ ? wire::VmSpec::kQemu : wire::VmSpec::kWorkload] =
         create_simulated_hypervisor(simulation.get_scheduler(), hosts[host_index].get_node(), runtime, vms,
                                     survivors_[{host_index, shard_index}]);
     return hypervisors;
@@ -96,7 +90,12 @@ Task<Result<>> Fleet::import_image() {
 }
 
 void Fleet::create_disk(const std::string& name, uint64_t size, bool has_base_image) {
-  require_success(run(call_api("CreateDisk", make_disk_request(name, size, has_base_image))));
+  require_success(run(start_disk_creation(name, size, has_base_image)));
+}
+
+Task<Result<wire::Empty>> Fleet::start_disk_creation(const std::string& name, uint64_t size,
+                                                     bool has_base_image) {
+  return call_api("CreateDisk", make_disk_request(name, size, has_base_image));
 }
 
 Task<Result<v1::Attachment>> Fleet::start_attach(const std::string& disk_name, const std::string& host_name,
@@ -114,6 +113,26 @@ Task<Result<v1::Migration>> Fleet::start_transfer(const std::string& disk_name,
   return call_api<v1::Migration>("TransferDisk", make_migrate_request(disk_name, destination_host, options));
 }
 
+wire::VmSpec Fleet::get_vm_spec(const VmOracle& vm) const {
+  wire::VmSpec spec;
+  spec.set_name(vm.name);
+  if (uses_qemu_specs_) {
+    spec.mutable_qemu()->add_network_devices()->set_bridge("bridge");
+  } else {
+    spec.mutable_workload();
+  }
+  return spec;
+}
+
+v1::CreateVmRequest Fleet::make_vm_request(const VmOracle& vm) const {
+  v1::CreateVmRequest request;
+  *request.mutable_spec() = get_vm_spec(vm);
+  for (size_t index = 0; index < vm.options.disk_count; ++index) {
+    request.add_disks(get_disk_name(vm, index));
+  }
+  return request;
+}
+
 VmOracle& Fleet::create_vm(size_t host_index, const GuestOptions& options) {
   return *run(start_vm_creation(host_index, options));
 }
@@ -121,17 +140,23 @@ VmOracle& Fleet::create_vm(size_t host_index, const GuestOptions& options) {
 Task<VmOracle*> Fleet::start_vm_creation(size_t host_index, GuestOptions options) {
   const std::string name = fmt::format("vm-{}", vms.size());
   VmOracle& vm = vms.try_emplace(name, name, options, 1 + vms.size() * wire::kMaxDisksPerGroup).first->second;
-  v1::CreateVmRequest request;
-  *request.mutable_spec() = get_vm_spec(vm);
+  v1::CreateVmRequest request = make_vm_request(vm);
   request.set_host(hosts.at(host_index).get_name());
-  for (size_t index = 0; index < options.disk_count; ++index) {
-    request.add_disks(get_disk_name(vm, index));
-    require_success(co_await call_api(
-        "CreateDisk",
-        make_disk_request(get_disk_name(vm, index), vm.get_disk_size(), options.has_base_image)));
+  for (const std::string& disk_name : request.disks()) {
+    require_success(co_await start_disk_creation(disk_name, vm.get_disk_size(), options.has_base_image));
   }
   require_success(co_await call_api("CreateVm", request));
   co_return &vm;
+}
+
+Task<Result<>> Fleet::start_vm(VmOracle& vm) {
+  vm.record_start_request();
+  auto response = co_await call_with_name("StartVm", vm.name);
+  if (!response && response.error().code == ErrorCode::kNotFound) {
+    response = co_await call_api("CreateVm", make_vm_request(vm));
+  }
+  CO_RETURN_IF_ERROR(response);
+  co_return {};
 }
 
 std::string Fleet::get_disk_name(const VmOracle& vm, size_t disk_index) {
@@ -191,6 +216,11 @@ std::vector<Node*> Fleet::get_all_nodes() {
   std::ranges::copy(storage.get_nodes(), std::back_inserter(nodes));
   std::ranges::copy(controllers.get_nodes(), std::back_inserter(nodes));
   return nodes;
+}
+
+void Fleet::restore_backup(const MemoryMetadataStore::Backup& backup) {
+  controllers.get_store().restore_backup(backup);
+  std::ranges::for_each(controllers.get_nodes(), &Node::restart);
 }
 
 void Fleet::end_faults() {
