@@ -1,5 +1,6 @@
 #include "controller/state/record_keys.h"
 #include "tests/simulation/controller/controller_test.h"
+#include "tests/support/known_bug.h"
 
 namespace handoff::sim {
 namespace {
@@ -110,6 +111,17 @@ TEST_F(CordonTest, ACordonThatARestoreHasForgottenKeepsItsOwnerUntilTheHostRetur
   EXPECT_THAT(list_owners(), ElementsAre("night"));
   call("PutRollout", "rollout { name: 'night' hosts { name: 'host-0' state: ROLLOUT_HOST_STATE_SOAKING } }");
   EXPECT_THAT(list_owners(), IsEmpty());
+}
+
+TEST_F(CordonTest, ARestoreKeepsTheCordonOfAHostThatIsDown) {
+  const auto backup = controllers.get_store().create_backup();
+  hosts[0].get_node().kill();
+  call("CordonHost", "name: 'host-0'");
+  restore_backup(backup);
+  hosts[0].get_node().restart();
+  simulation.run_for(5s);
+  const bool is_cordoned = get_host("host-0").is_cordoned();
+  EXPECT_KNOWN_BUG("restore_forgets_cordon_of_down_host", "is_cordoned", EXPECT_TRUE(is_cordoned));
 }
 
 TEST_F(CordonTest, ARunnerCannotStoreADeletedRolloutAgain) {
