@@ -18,6 +18,8 @@ namespace {
 constexpr Duration kStatusPollInterval = 1ms;
 constexpr Duration kWatchInterval = 1s;
 constexpr Duration kInterruptDelay = 20ms;
+// QEMU sends the next 16 requests of a disk only after an interruption, so a deep queue needs many.
+constexpr Duration kInterruptInterval = 1ms;
 constexpr Duration kRequestRetryInterval = 100ms;
 // From the end of the monitor connection to the exit of the process.
 constexpr Duration kExitTimeout = 2s;
@@ -408,7 +410,7 @@ Task<> QemuVm::interrupt_blocking_requests(Duration min_delay) {
       ++interrupt_count_;
       config_.interrupt_requests(can_retry_reads_);
     }
-    co_await sleep_for(delay < min_delay ? min_delay - delay : kInterruptDelay);
+    co_await sleep_for(delay < min_delay ? min_delay - delay : kInterruptInterval);
   }
 }
 
