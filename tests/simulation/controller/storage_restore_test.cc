@@ -2,6 +2,7 @@
 
 #include "controller/state/record_keys.h"
 #include "repair/repair.h"
+#include "repair/replica_calls.h"
 #include "tests/simulation/controller/repair_test.h"
 
 namespace handoff::sim {
@@ -77,6 +78,31 @@ TEST_F(StorageRestoreTest, RebuiltDiskCanBeAttachedAfterAllOfItsReplicasHaveMove
     decommission_server(index);
   }
   EXPECT_OK(try_call("AttachDisk", "name: 'late' host: 'host-1'"));
+}
+
+TEST_F(StorageRestoreTest, ReplicaWhoseRemovalWasPendingIsRemoved) {
+  const size_t replica_count = count_all_replicas();
+  const size_t former_index = list_members("data").front();
+  storage.get_node(former_index).kill();
+  call_for_server("DecommissionStorageServer", former_index);
+  ASSERT_TRUE(wait_until([&] { return get_server(former_index).replica_count() == 0; }, 2min));
+  restore_backup({});
+  ASSERT_TRUE(wait_until([&] { return try_call("GetDisk", "name: 'data'").has_value(); }));
+  storage.restart_server(former_index);
+  expect_verified_pool();
+  EXPECT_TRUE(wait_until([&] { return count_all_replicas() == replica_count; }, 2min));
+}
+
+TEST_F(StorageRestoreTest, LearnerThatTheBackupLacksIsRemoved) {
+  const size_t replica_count = count_all_replicas();
+  const Backup backup = create_backup();
+  const wire::LogLayout log = get_data_log("data");
+  const repair::ReplicaCaller caller(storage.get_admin_pool(), log);
+  ASSERT_OK(storage.get_admin_node().run(
+      caller.create_replica(storage.get_server(list_spares("data").front()), log.membership())));
+  restore_backup(backup);
+  expect_verified_pool();
+  EXPECT_TRUE(wait_until([&] { return count_all_replicas() == replica_count; }, 2min));
 }
 
 TEST_F(StorageRestoreTest, EmptyEtcdResetsNoShardBeforeItKnowsTheLogs) {

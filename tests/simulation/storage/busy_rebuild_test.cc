@@ -107,5 +107,15 @@ TEST_F(BusyRebuildTest, LearnerKeepsItsCopyBesideUrgentTransfers) {
   EXPECT_OK(admin.run(caller.catch_up_replica(storage.get_server(3), sources)));
 }
 
+TEST_F(BusyRebuildTest, PagesThatStopWaitingForCreditDoNotFillItsQueue) {
+  const auto count_waiting_requests = []() -> Task<uint64_t> {
+    CreditScheduler credits;
+    const auto stalled_operation = credits.track_operation(wire::TRAFFIC_CLASS_REPAIR, kGiB);
+    EXPECT_OK(co_await credits.acquire_page_credit("peer", wire::TRAFFIC_CLASS_REPAIR, kMiB));
+    co_return credits.get_waiting_count();
+  };
+  EXPECT_EQ(admin.run(count_waiting_requests()), 0U);
+}
+
 }  // namespace
 }  // namespace handoff::storage
