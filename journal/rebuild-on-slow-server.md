@@ -11,4 +11,5 @@ Operations without payload share one turn. A rebuild thus takes a bounded number
 
 **Cost.** Each transfer may add one page in 5 s to a congested device. The new member of such a log lags until the load falls, like every replica on that server.
 
-**Tests.** `BusyRebuildTest.CopyToAServerThatIsSlowerThanTheWriterStopsRepeatingItsPasses` (279 MiB written for 8 MiB before), and `.LearnerKeepsItsCopyBesideUrgentTransfers`.
+**Tests.** `BusyRebuildTest.CopyToAServerThatIsSlowerThanTheWriterStopsRepeatingItsPasses` (279 MiB written for 8 MiB before), `.LearnerKeepsItsCopyBesideUrgentTransfers`, and
+`.PagesThatStopWaitingForCreditDoNotFillItsQueue`, for the requests that such pages at first left queued.

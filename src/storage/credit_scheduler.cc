@@ -36,8 +36,18 @@ Task<Result<>> CreditScheduler::acquire_credit(std::string client_name, wire::Tr
                          waiting_count_);
   }
   const TimePoint start_time = get_time();
-  const Future<bool> granted =
-      enqueue_request(client_name, queues_.at(traffic_class - wire::TRAFFIC_CLASS_WRITEBACK), cost);
+  ClassQueue& queue = queues_.at(traffic_class - wire::TRAFFIC_CLASS_WRITEBACK);
+  const Future<bool> granted = enqueue_request(client_name, queue, cost);
+  // Cancelled requests would otherwise fill the queue while no grant is made.
+  const ScopeExit withdraw_request([&, tag = queue.next_tags.at(client_name) - cost] {
+    if (!granted.is_ready()) {
+      granted.set_value(false);
+      const auto [begin, end] = queue.requests.equal_range(tag);
+      queue.requests.erase(
+          std::find_if(begin, end, [](const auto& entry) { return entry.second.granted.is_ready(); }));
+      --waiting_count_;
+    }
+  });
   if (!std::exchange(is_granting_, true)) {
     scope_.spawn(grant_requests());
   }

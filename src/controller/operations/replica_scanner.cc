@@ -185,9 +185,8 @@ Task<bool> ReplicaScanner::handle_unexpected_replica(const StorageServer& server
   if (!log || find_expectation(replica.log_id) == nullptr) {
     co_return false;
   }
-  // A rollback has brought back a replica that was removed.
-  if (replica.trust != wire::REPLICA_TRUST_CONFIRMED &&
-      !contains_value((*log)->indexed_server_ids, server.get_id()) &&
+  // A rollback has brought back a replica that was removed, or a restore has lost the plan to remove it.
+  if (!contains_value((*log)->indexed_server_ids, server.get_id()) &&
       !contains_value((*log)->record.nonmember_ids(), server.get_id())) {
     (*log)->record.add_nonmember_ids(server.get_id());
     context_.inventory.save_record((*log)->record);
