@@ -7,8 +7,9 @@
 namespace handoff::storage {
 namespace {
 
-// A CompareReplicasRequest starts no page after this time.
-constexpr Duration kMaxComparisonDuration = 1s;
+// The bounds of the time after its first page in which a CompareReplicasRequest starts further ones.
+constexpr Duration kMinComparisonDuration = 1s;
+constexpr Duration kMaxComparisonDuration = 15s;
 
 // Returns the smallest range that contains the lost extents.
 std::optional<ByteRange> find_lost_span(std::span<const engine::VersionedExtent> extents) {
@@ -41,11 +42,17 @@ Task<Result<wire::CompareReplicasResponse>> Scrubber::handle_compare(
   ReplicaComparison comparison(
       context_, *replica,
       {.minimum = wire::decode_position(request.minimum()), .should_forward = !request.is_forwarded()});
+  const TimePoint start_time = get_time();
   co_await comparison.probe_peers();
-  const TimePoint deadline = get_time() + kMaxComparisonDuration;
-  do {
+  CO_RETURN_IF_ERROR(co_await comparison.repair_prefix(range));
+  // Every request first waits for the peers that are down or lag, which must not take most of its time. The
+  // sender of a forwarded one has a short timeout.
+  const Duration duration = request.is_forwarded() ? Duration() : 4 * (get_time() - start_time);
+  const TimePoint deadline =
+      get_time() + std::clamp(duration, kMinComparisonDuration, kMaxComparisonDuration);
+  while (range.length > 0 && get_time() < deadline) {
     CO_RETURN_IF_ERROR(co_await comparison.repair_prefix(range));
-  } while (range.length > 0 && get_time() < deadline);
+  }
   wire::CompareReplicasResponse response;
   response.set_next_offset(range.offset);
   response.mutable_findings()->Add(comparison.get_findings().begin(), comparison.get_findings().end());
