@@ -10,7 +10,7 @@
 #include "records.pml"
 
 mtype = { epoch_check, predecessor_check, own_epoch_commit, fenced_replies_only, rank_by_epoch,
-          catch_up_is_newer, catch_up_promise, final_position, server_identity, uncommitted_withdrawal };
+          catch_up_is_newer, catch_up_promise, final_position, server_identity, withdrawal_fence };
 mtype = { divergent_tail, second_recovery, uncommitted_record_recovered, catch_up_truncates, handoff_commits,
           recovery_after_wipe, withdrawn_record_recovered };
 mtype = { unused, recovering, leading, released, withdrawn };
@@ -92,6 +92,12 @@ inline deliver_record(sequence) {
     sort_replicas()
 }
 
+/* The quorum that omits replica_index. */
+#define first replicas[(replica_index + 1) % 3]
+#define second replicas[(replica_index + 2) % 3]
+#define LACKS_LAST_RECORD(entry) \
+  (IS_MEMBER(entry) && entry.promised_epoch <= epoch + 1 && !HAS_PREFIX(entry.log, self.log))
+
 proctype deliver_requests(byte epoch; byte replica_index) {
   do
   :: d_step { IS_MEMBER(replica) && replica.promised_epoch <= epoch && VOTE_COUNT < 2 &&
@@ -104,6 +110,20 @@ proctype deliver_requests(byte epoch; byte replica_index) {
   /* A fence whose reply is lost or late, or an append that is answered with BEHIND. */
   :: d_step { IS_MEMBER(replica) && replica.promised_epoch < epoch && self.state != unused ->
        replica.promised_epoch = epoch;
+       sort_replicas() }
+  /*
+   * LogLeader::withdraw_records: the same holder starts the next epoch in place of its last record, which a
+   * fenced quorum lacks.
+   */
+  :: d_step { self.state == leading && GET_LAST_EPOCH(self.log / 10) == epoch && epoch < MAX_EPOCH &&
+              leaders[epoch + 1].state == unused && LACKS_LAST_RECORD(first) && LACKS_LAST_RECORD(second) ->
+       self.state = withdrawn;
+       WHEN(GUARD(withdrawal_fence), first.promised_epoch = epoch + 1; second.promised_epoch = epoch + 1);
+       for (other : 0 .. 2) {
+         SET_MATCHED(replicas[other], 0)
+       }
+       leaders[epoch + 1].state = leading;
+       leaders[epoch + 1].log = ADD_RECORD(self.log / 10, epoch + 1);
        sort_replicas() }
   :: d_step { deliver_record(1) }
   :: d_step { deliver_record(2) }
@@ -131,17 +151,6 @@ proctype run_leader(byte epoch) {
        WHEN(GUARD(final_position), self.state = released);
        leaders[epoch + 1].state = leading;
        leaders[epoch + 1].log = ADD_RECORD(self.log, epoch + 1) }
-  /* LogLeader::withdraw_records: the same holder starts the next epoch in place of its last record. */
-  :: d_step { self.state == leading && GET_LAST_EPOCH(self.log / 10) == epoch &&
-              (!HAS_PREFIX(committed, self.log) || !GUARD(uncommitted_withdrawal)) &&
-              epoch < MAX_EPOCH && leaders[epoch + 1].state == unused ->
-       self.state = withdrawn;
-       for (other : 0 .. 2) {
-         SET_MATCHED(replicas[other], 0)
-       }
-       leaders[epoch + 1].state = leading;
-       leaders[epoch + 1].log = ADD_RECORD(self.log / 10, epoch + 1);
-       sort_replicas() }
   od
 }
 
@@ -153,6 +162,11 @@ proctype run_replica(byte replica_index; byte peer_index) {
   :: d_step { IS_MEMBER(replica) && IS_MEMBER(peer) && !HAS_PREFIX(replica.log, committed) &&
               GET_LAST_POSITION(replica.log) >= GET_LAST_POSITION(peer.log) ->
        assert(false) }
+  /* infer_committed_position: an export or a verification commits what it finds on a quorum. */
+  :: d_step { IS_MEMBER(replica) && IS_MEMBER(peer) && HAS_PREFIX(peer.log, replica.log) &&
+              replica.promised_epoch == GET_LAST_EPOCH(replica.log) && peer.promised_epoch == replica.promised_epoch ->
+       assert(HAS_PREFIX(replica.log, committed) || HAS_PREFIX(committed, replica.log));
+       committed = MAX(committed, replica.log) }
   /* CatchUpPass::install_snapshot */
   :: d_step { IS_MEMBER(replica) && IS_MEMBER(peer) &&
               (GET_LAST_POSITION(peer.log) > GET_LAST_POSITION(replica.log) || !GUARD(catch_up_is_newer)) ->

@@ -1,5 +1,7 @@
 #include "replication/log_leader.h"
 
+#include <map>
+
 #include "common/guards.h"
 
 namespace handoff::replication {
@@ -18,36 +20,61 @@ LogLeader::LogLeader(ReplicaSet& replicas, const LogObserver& observer, LogTail 
 
 void LogLeader::start_epoch(uint64_t epoch, Record record) {
   end_epoch();
-  std::vector<Record> withdrawn_records = withdraw_records();
   replicas_.set_epoch(epoch);
   epoch_start_sequence_ = window_.get_last_sequence() + 1;
   update_senders();
   append_record(std::move(record));
-  for (Record& withdrawn : withdrawn_records) {
+  for (Record& withdrawn : std::exchange(withdrawn_records_, {})) {
     append_record(std::move(withdrawn));
   }
 }
 
-// Nobody has applied or acknowledged these records, so a higher epoch may reuse their sequences. Recovered
-// records stay, because an earlier leader may have committed them. The result starts with a copy of each
-// discard; the original keeps its position among the writes, so the final contents are the same.
-std::vector<Record> LogLeader::withdraw_records() {
-  std::vector<Record> records;
-  if (epoch_start_sequence_ == 0) {
-    return records;
+bool LogLeader::has_withdrawable_records() const {
+  return window_.get_last_sequence() > std::max(window_.get_committed_sequence(), epoch_start_sequence_);
+}
+
+// An export or a verification applies the records that it finds on a quorum, before the leader need know.
+uint64_t LogLeader::find_last_kept_sequence(const Poll& poll) const {
+  std::map<uint64_t, uint64_t> last_sequences;
+  bool has_full_voter = false;
+  for (const Vote& vote : poll.votes) {
+    if (vote.is_accepted) {
+      const wire::Position last = vote.get_last_position();
+      last_sequences[vote.replica->server.server_id()] = window_.contains_position(last) ? last.sequence : 0;
+      has_full_voter |= vote.replica->shard->is_full();
+    }
   }
+  // Recovered records stay, because an earlier leader may have committed them.
+  uint64_t kept_sequence = std::max(window_.get_committed_sequence(), epoch_start_sequence_);
+  if (const wire::Position applied = poll.get_committed_position(); window_.contains_position(applied)) {
+    kept_sequence = std::max(kept_sequence, applied.sequence);
+  }
+  for (const auto& entry : last_sequences) {
+    // Discards do not wait for an absent member. If only that one has applied a record, it is copied again.
+    const auto may_have_record = [&](const Replica& replica) {
+      const auto voter = last_sequences.find(replica.server.server_id());
+      return voter == last_sequences.end() ? !has_full_voter : voter->second >= entry.second;
+    };
+    if (replicas_.has_quorum(may_have_record)) {
+      kept_sequence = std::max(kept_sequence, entry.second);
+    }
+  }
+  return kept_sequence;
+}
+
+// The records are appended again after a copy of each discard; the original keeps its position among the
+// writes, so the final contents are the same.
+void LogLeader::withdraw_records(const Poll& poll) {
   forwarder_.cancel_transfers();
-  std::vector<Record> originals =
-      window_.take_records_after(std::max(window_.get_committed_sequence(), epoch_start_sequence_));
+  std::vector<Record> originals = window_.take_records_after(find_last_kept_sequence(poll));
   for (Record& original : originals) {
     original.staged.reset();
     original.route = PayloadRoute::kFanOut;
     if (original.is_discard() && !std::exchange(original.has_overtaken_data, true)) {
-      records.emplace_back(original).completion = {};
+      withdrawn_records_.emplace_back(original).completion = {};
     }
   }
-  std::ranges::move(originals, std::back_inserter(records));
-  return records;
+  std::ranges::move(originals, std::back_inserter(withdrawn_records_));
 }
 
 bool LogLeader::has_blocked_discard() const {
@@ -62,7 +89,8 @@ bool LogLeader::has_blocked_discard() const {
       std::ranges::none_of(replicas_.get_replicas(), is_full) || replicas_.has_quorum(has_space)) {
     return false;
   }
-  for (uint64_t sequence = first_sequence; sequence <= window_.get_last_sequence(); ++sequence) {
+  for (uint64_t sequence = std::max(first_sequence, epoch_start_sequence_);
+       sequence <= window_.get_last_sequence(); ++sequence) {
     if (const Record& record = window_.get_record(sequence);
         record.is_discard() && !record.has_overtaken_data) {
       return true;
@@ -99,6 +127,9 @@ void LogLeader::append_record(Record record) {
 }
 
 void LogLeader::apply_membership() {
+  if (senders_.empty()) {
+    return;
+  }
   update_senders();
   advance_commit();
   send_requests();

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "replication/payload_forwarder.h"
+#include "replication/poll.h"
 #include "replication/replica_sender.h"
 
 namespace handoff::replication {
@@ -25,8 +26,16 @@ class LogLeader {
   ~LogLeader() { end_epoch(); }
 
   // Appends the first record of `epoch`. Precondition: no other holder has led the log since `tail` was read.
-  // The uncommitted records of the previous epoch follow it, because a full server may be refusing them.
+  // The records that withdraw_records has removed follow it.
   void start_epoch(uint64_t epoch, Record record);
+  // Sends nothing more until the next start_epoch.
+  void end_epoch();
+  // Whether records follow both the epoch start and the commit sequence.
+  bool has_withdrawable_records() const;
+  // Removes those of them that nobody can have applied, because a full server may be refusing them. `poll`
+  // has a quorum's votes for the next epoch. Precondition: it follows end_epoch, and start_epoch follows at
+  // once.
+  void withdraw_records(const Poll& poll);
   void append_record(Record record);
   void apply_membership();
   void fail_uncommitted_records(const Error& error) { window_.fail_uncommitted_records(error); }
@@ -59,8 +68,7 @@ class LogLeader {
 
   const ReplicaSender& get_sender(const Replica& replica) const;
   bool has_lease_until(TimePoint time) const;
-  void end_epoch();
-  std::vector<Record> withdraw_records();
+  uint64_t find_last_kept_sequence(const Poll& poll) const;
   void update_senders();
   void send_requests();
   void advance_commit();
@@ -82,6 +90,8 @@ class LogLeader {
   uint64_t due_sequence_ = 0;
   Duration commit_latency_ = 0s;
   TimePoint latency_sample_time_ = TimePoint::min();
+  std::vector<Record> withdrawn_records_;
+  // Empty between end_epoch and start_epoch.
   std::vector<std::unique_ptr<ReplicaSender>> senders_;
   PayloadForwarder forwarder_{replicas_, window_, [this] { send_requests(); }};
   TaskScope deadline_timer_;

@@ -37,6 +37,15 @@ const Record* find_uncommitted_record(std::span<ReplicatedLog* const> logs) {
   return nullptr;
 }
 
+// Reads need only a known end of the log, and a full server may never accept the epoch start.
+Task<Result<>> continue_data_log(ReplicatedLog& log, uint64_t epoch) {
+  CO_ASSIGN_OR_RETURN(const Future<Result<>> start, co_await log.continue_at_epoch(epoch));
+  if (log.get_replicas().get_read_floor().sequence == 0) {
+    co_return co_await start.wait();
+  }
+  co_return {};
+}
+
 }  // namespace
 
 OwnershipGroup::OwnershipGroup(StoragePool& pool, wire::GroupLayout layout)
@@ -245,15 +254,8 @@ Task<Result<>> OwnershipGroup::start_recovered_epoch(uint64_t epoch, LogTail own
   std::vector<Task<Result<>>> starts;
   starts.reserve(data_logs_.size());
   for (ReplicatedLog* log : data_logs_) {
-    if (log->find_leader() == nullptr) {
-      starts.push_back(log->recover_and_start_epoch(epoch, straggler_timeout));
-      continue;
-    }
-    // Reads need only a known end of the log, and a full server may never accept the epoch start.
-    const Future<Result<>> start = log->start_epoch(epoch, std::nullopt);
-    if (log->get_replicas().get_read_floor().sequence == 0) {
-      starts.push_back(start.wait());
-    }
+    starts.push_back(log->find_leader() == nullptr ? log->recover_and_start_epoch(epoch, straggler_timeout)
+                                                   : continue_data_log(*log, epoch));
   }
   co_return co_await run_all(std::move(starts));
 }

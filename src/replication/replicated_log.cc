@@ -7,6 +7,9 @@
 namespace handoff::replication {
 namespace {
 
+// The third vote shows which records no quorum has had.
+constexpr Duration kWithdrawalStragglerTimeout = 100ms;
+
 Record create_metadata_record(std::optional<std::string> metadata) {
   Record record;
   if (metadata) {
@@ -64,16 +67,41 @@ Task<Result<>> ReplicatedLog::recover_and_start_epoch(uint64_t epoch, Duration s
       max_record_epoch_.reset();
       co_return co_await start_epoch(epoch, std::move(*recovery.tail)).wait();
     }
-    if (recovery.poll.is_deleted) {
-      co_return recovery.poll.make_quorum_error();
-    }
-    if (recovery.poll.is_superseded(epoch)) {
-      co_return make_error(ErrorCode::kNotOwner,
-                           "another host has taken over: log_id={} epoch={} promised_epoch={}",
-                           replicas_.get_log_id(), epoch, recovery.poll.get_max_promised_epoch());
-    }
+    CO_RETURN_IF_ERROR(check_fence_can_succeed(recovery.poll, epoch));
     co_await backoff.wait_for_retry();
   }
+}
+
+Task<Result<Future<Result<>>>> ReplicatedLog::continue_at_epoch(uint64_t epoch) {
+  leader_->end_epoch();
+  // For reads, which the fence would reject.
+  replicas_.set_epoch(epoch);
+  for (Backoff backoff(1ms, 200ms); leader_->has_withdrawable_records();) {
+    const Poll poll = co_await fence_replicas(
+        replicas_,
+        {.epoch = epoch, .max_promised_epoch = epoch, .straggler_timeout = kWithdrawalStragglerTimeout});
+    CO_RETURN_IF_ERROR(replicas_.get_status());
+    if (poll.has_quorum(&Vote::is_accepted)) {
+      leader_->withdraw_records(poll);
+      break;
+    }
+    CO_RETURN_IF_ERROR(check_fence_can_succeed(poll, epoch));
+    co_await backoff.wait_for_retry();
+    CO_RETURN_IF_ERROR(replicas_.get_status());
+  }
+  co_return start_epoch(epoch, std::nullopt);
+}
+
+Result<> ReplicatedLog::check_fence_can_succeed(const Poll& poll, uint64_t epoch) const {
+  if (poll.is_deleted) {
+    return poll.make_quorum_error();
+  }
+  if (poll.is_superseded(epoch)) {
+    return make_error(ErrorCode::kNotOwner,
+                      "another host has taken over: log_id={} epoch={} promised_epoch={}",
+                      replicas_.get_log_id(), epoch, poll.get_max_promised_epoch());
+  }
+  return {};
 }
 
 wire::LogCheckpoint ReplicatedLog::get_checkpoint(uint64_t owner_epoch) const {

@@ -25,6 +25,11 @@ class ReplicatedLog {
   // appends nothing, if the log lacks the read floor or contradicts the checkpoint.
   Task<Result<>> recover_and_start_epoch(uint64_t epoch, Duration straggler_timeout = {});
 
+  // For a data log that this holder leads: starts `epoch`, which the ownership log has granted, after
+  // withdrawing the uncommitted records. It fails like recover_and_start_epoch. The result is that of
+  // start_epoch.
+  Task<Result<Future<Result<>>>> continue_at_epoch(uint64_t epoch);
+
   // For the next process of an owner whose last ownership record has owner_epoch.
   wire::LogCheckpoint get_checkpoint(uint64_t owner_epoch) const;
   // It applies until recover_and_start_epoch has verified it.
@@ -46,6 +51,9 @@ class ReplicatedLog {
   Task<Result<>> acquire_credit(uint64_t byte_count, uint64_t extent_count, wire::TrafficClass traffic_class);
 
  private:
+  // Fails if no repetition of the fence for `epoch` can succeed.
+  Result<> check_fence_can_succeed(const Poll& poll, uint64_t epoch) const;
+
   ReplicaSet replicas_;
   LogObserver observer_;
   bool is_deferring_ = true;

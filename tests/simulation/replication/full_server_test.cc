@@ -1,5 +1,6 @@
 #include <numeric>
 
+#include "repair/replica_calls.h"
 #include "tests/simulation/replication/replication_cluster.h"
 
 namespace handoff::replication {
@@ -136,6 +137,92 @@ TEST_F(OneLargerServerTest, TakeoverNeedsNoSpaceForRecordsThatNeverCommitted) {
   EXPECT_EQ(second.read_block(get_block_index(last_committed_index)).value(), last_committed_index + 1);
   EXPECT_EQ(second.read_block(get_block_index(last_committed_index + 1)).value(), 0);
   expect_identical_replicas();
+}
+
+// Server 1 is full, and the owner does not reach server 2. A repair copies the last records from server 0 to
+// server 2, so that an export finds them on a quorum.
+class ExportedTailTest : public RefusedRecordTest {
+ protected:
+  ExportedTailTest() {
+    for (const size_t index : {0, 2}) {
+      storage.get_options(index).capacity_bytes = 512 * kMiB;
+      storage.restart_server(index);
+    }
+    partition_servers(first, {2});
+  }
+
+  void SetUp() override {
+    RefusedRecordTest::SetUp();
+    simulation.run_for(1s);
+    reset_connections(storage.get_admin_node());
+    simulation.run_for(10ms);
+    ASSERT_OK(
+        storage.get_admin_node().run(repair::synchronize_log(storage.get_admin_pool(), get_data_log())));
+    exported_position = get_replica_state(2, get_data_log()).last();
+    ASSERT_GT(exported_position.sequence(), get_replica_state(1, get_data_log()).last().sequence());
+  }
+
+  Result<wire::LogStatus> read_as_export(size_t server_index) {
+    wire::ReadRequest request;
+    *request.mutable_minimum() = exported_position;
+    request.set_length(kBlockSize);
+    const repair::ReplicaCaller caller(storage.get_admin_pool(), get_data_log());
+    ASSIGN_OR_RETURN(const auto reply, storage.get_admin_node().run(caller.call(
+                                           storage.get_server(server_index), wire::kRead, request)));
+    return reply.status();
+  }
+
+  void expect_writes_after_the_partition(const Future<Result<>>& discarded) {
+    heal_and_drop_traffic(first);
+    ASSERT_OK(first.run(discarded.wait()));
+    EXPECT_OK(first.write_block(0, 1000));
+    EXPECT_EQ(first.read_block(1).value(), 0);
+    EXPECT_EQ(first.read_block(get_block_index(commits.size() - 1)).value(), commits.size());
+  }
+
+  wire::LogPosition exported_position;
+};
+
+TEST_F(ExportedTailTest, OwnerKeepsTheRecordsThatAnExportHasApplied) {
+  ASSERT_EQ(read_as_export(0).value(), wire::LOG_STATUS_OK);
+  ASSERT_EQ(read_as_export(2).value(), wire::LOG_STATUS_OK);
+  const uint64_t epoch = first.group->get_epoch();
+  const auto discarded = start_discard(list_first_records(48));
+  simulation.run_for(20s);
+  EXPECT_EQ(first.group->get_epoch(), epoch + 3);
+
+  expect_writes_after_the_partition(discarded);
+}
+
+TEST_F(ExportedTailTest, DiscardDoesNotWaitForTheOnlyReplicaThatHasAppliedThem) {
+  // Server 2 would have its copy checked by server 0, which applies the records there too.
+  simulation.get_topology().partition_nodes({&storage.get_node(2)}, {&storage.get_node(0)});
+  std::ignore = read_as_export(2);
+  reset_connections(storage.get_node(2));
+  simulation.run_for(10ms);
+  ASSERT_EQ(get_replica_state(2, get_data_log()).committed().sequence(), exported_position.sequence());
+  const auto discarded = start_discard(list_first_records(48));
+  ASSERT_OK(first.run(discarded.wait(), 20s));
+
+  expect_writes_after_the_partition(discarded);
+  simulation.run_for(30s);
+  storage.get_node(0).kill();
+  EXPECT_OK(first.write_block(0, 1001));
+}
+
+TEST_F(ExportedTailTest, ExportAppliesNothingBetweenTheOwnersFenceAndItsEpochStart) {
+  const auto discarded = start_discard(list_first_records(48));
+  const auto is_fenced = [&] {
+    return get_replica_state(0, get_data_log()).promised_epoch() > exported_position.epoch();
+  };
+  for (int count = 0; !is_fenced(); ++count) {
+    ASSERT_LT(count, 1000);
+    simulation.run_for(10ms);
+  }
+  ASSERT_EQ(get_replica_state(0, get_data_log()).last().epoch(), exported_position.epoch());
+
+  EXPECT_EQ(read_as_export(0).value(), wire::LOG_STATUS_BEHIND);
+  expect_writes_after_the_partition(discarded);
 }
 
 TEST_F(RefusedRecordTest, TakeoverSucceedsIfNoServerHasTheRefusedRecords) {
