@@ -32,5 +32,5 @@ yet learned, which takes up to 30 ms after a flush, are not saved either, becaus
 while they cannot be written. A storage machine that is paused with its clock for over 1 s counts as rebooted, as can servers whose clocks drift by over 1%.
 Each request and response has 10 more bytes.
 
-**Test.** `RestoredBootRecordTest`, `LostWritesTest` and `RevertedMachineTest`. No hypervisor has reverted a real machine in a test.
-`RebootedReplicaTest.TakeoverAfterTheRollbackOfAMachineWithItsMemoryKeepsAFlushedWrite` is the expected failure.
+**Test.** `RestoredBootRecordTest`, `LostWritesTest`, `RevertedMachineTest` and `RevertedReplicaTest`. No hypervisor has reverted a real machine in a test.
+`RevertedReplicaTest.TakeoverAfterTheRollbackOfAMachineWithItsMemoryKeepsAFlushedWrite` is the expected failure.

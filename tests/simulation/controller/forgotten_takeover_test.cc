@@ -33,7 +33,8 @@ TEST_F(ForgottenTakeoverTest, DeposedOwnerDoesNotRegainItsLease) {
   const auto backup = controllers.get_store().create_backup();
   hosts[0].get_node().freeze();
   storage.get_node(survivor_index).kill();
-  call("AttachDisk", "name: 'large' host: 'host-1' mode: ATTACH_MODE_TAKEOVER");
+  const auto successor =
+      call<v1::Attachment>("AttachDisk", "name: 'large' host: 'host-1' mode: ATTACH_MODE_TAKEOVER");
   hosts[1].get_node().cut_power();
   replace_with_empty_server(storage.get_server_index(members[0]));
   replace_with_empty_server(storage.get_server_index(members[1]));
@@ -42,6 +43,8 @@ TEST_F(ForgottenTakeoverTest, DeposedOwnerDoesNotRegainItsLease) {
   simulation.run_for(15s);
   const auto recovery = call<v1::StorageRecovery>("RecoverStorage", "disk: 'large' accepts_data_loss: true");
   ASSERT_GT(recovery.recovered_log_count(), 0);
+  const auto probe = storage.probe_replica(survivor_index, layout.ownership_log().log_id());
+  EXPECT_EQ(probe.value().state().promised_epoch(), successor.epoch());
   hosts[0].get_node().thaw();
   simulation.run_for(15s);
 

@@ -135,7 +135,6 @@ class RevertedMachineTest : public RebootedMemberTest {
   void expect_takeover_waits_for_second_server() {
     EXPECT_FALSE(wait_until([&] { return take_over_disk().has_value(); }, 20s));
     storage.get_node(1).thaw();
-    simulation.get_topology().heal_partitions();
     ASSERT_TRUE(wait_until([&] { return take_over_disk().has_value(); }, 2min));
     expect_last_block();
   }
@@ -149,16 +148,6 @@ TEST_F(RevertedMachineTest, ControllerRevealsTheLostTime) {
   simulation.run_for(10s);
 
   EXPECT_GT(storage.get_status(0).untrusted_replica_count(), 0);
-  expect_takeover_waits_for_second_server();
-}
-
-TEST_F(RevertedMachineTest, TakeoverRevealsTheLostTime) {
-  revert_first_server();
-  simulation.get_topology().partition_nodes({&storage.get_node(0)}, controllers.get_nodes());
-  std::ranges::for_each(controllers.get_nodes(), &Node::restart);
-  storage.get_node(2).restart();
-  storage.restart_server(0);
-
   expect_takeover_waits_for_second_server();
 }
 

@@ -92,6 +92,7 @@ TEST_F(ForgottenMembershipTest, FormerMembersCommitNothingAfterAReplacement) {
   simulation.get_topology().isolate_node(storage.get_node(2));
   ASSERT_OK(storage.get_admin_node().run(replace_server(log, 0, 3)));
   reset_connections(storage.get_node(2));
+  reset_connections(storage.get_admin_node());
   heal_and_drop_traffic(first);
   partition_peers();
   partition_servers(first, {1, 3});

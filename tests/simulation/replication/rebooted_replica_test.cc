@@ -1,3 +1,4 @@
+#include "repair/replica_calls.h"
 #include "tests/simulation/replication/replication_cluster.h"
 #include "tests/support/known_bug.h"
 
@@ -145,31 +146,52 @@ TEST_F(RebootedReplicaTest, ReleaseCarriesTheWitnessesOfTheFinalFlush) {
   EXPECT_EQ(storage.probe_replica(0, get_data_log().log_id()).value().status(), wire::LOG_STATUS_QUARANTINED);
 }
 
-// A snapshot of a machine's memory includes its boot records with all their metadata. Here the machine's
-// monotonic clock loses no time.
-TEST_F(RebootedReplicaTest, TakeoverAfterTheRollbackOfAMachineWithItsMemoryKeepsAFlushedWrite) {
-  sim::Node& server = storage.get_node(0);
-  storage.get_node(2).kill();
-  const auto record = storage.get_options(0)
-                          .open_boot_record(storage.get_server(0).server_id(), get_data_log().log_id() % 2)
-                          .value();
-  const uint64_t snapshot_counter = record->durable_counter;
-  const sim::DiskSnapshot snapshot = server.get_disk().take_snapshot();
-  ASSERT_OK(first.write_block(0, 2));
-  crash_host(first);
-  storage.get_node(1).freeze();
-  server.kill();
-  server.get_disk().restore_snapshot(snapshot);
-  record->durable_counter = snapshot_counter;
-  storage.get_node(2).restart();
-  storage.restart_server(0);
-  storage.wait_until_serving(2);
+class RevertedReplicaTest : public RebootedReplicaTest {
+ protected:
+  // A snapshot of a machine's memory includes its boot records with all their metadata.
+  void take_over_after_revert(Duration lost_time) {
+    sim::Node& server = storage.get_node(0);
+    storage.get_node(2).kill();
+    const auto record = storage.get_options(0)
+                            .open_boot_record(storage.get_server(0).server_id(), get_data_log().log_id() % 2)
+                            .value();
+    const uint64_t snapshot_counter = record->durable_counter;
+    const sim::DiskSnapshot snapshot = server.get_disk().take_snapshot();
+    ASSERT_OK(first.write_block(0, 2));
+    crash_host(first);
+    storage.get_node(1).freeze();
+    server.kill();
+    server.get_clock().set_drift(-999'999);
+    simulation.run_for(lost_time);
+    server.get_clock().set_drift(0);
+    server.get_disk().restore_snapshot(snapshot);
+    record->durable_counter = snapshot_counter;
+    storage.get_node(2).restart();
+    storage.restart_server(0);
+    storage.wait_until_serving(2);
 
-  if (!acquire_group(second, wire::OPEN_MODE_TAKEOVER)) {
-    storage.get_node(1).thaw();
-    ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
+    if (!acquire_group(second, wire::OPEN_MODE_TAKEOVER)) {
+      storage.get_node(1).thaw();
+      ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
+    }
   }
+};
+
+TEST_F(RevertedReplicaTest, TakeoverAfterTheRollbackOfAMachineWithItsMemoryKeepsAFlushedWrite) {
+  take_over_after_revert(0s);
   EXPECT_KNOWN_BUG("rollback_with_boot_record", "read_block", EXPECT_EQ(second.read_block(0).value(), 2));
+}
+
+TEST_F(RevertedReplicaTest, TakeoverCarriesThePoolTimeThatRevealsTheRollback) {
+  // In place of a controller. The owner's requests pass it on to the other shards.
+  wire::ProbeRequest request;
+  request.mutable_witness()->set_pool_time_ns(1);
+  const repair::ReplicaCaller caller(storage.get_admin_pool(), layout.ownership_log());
+  ASSERT_OK(storage.get_admin_node().run(caller.call(storage.get_server(0), wire::kProbe, request)));
+  simulation.run_for(5s);
+  take_over_after_revert(3s);
+
+  EXPECT_EQ(second.read_block(0).value(), 2);
 }
 
 }  // namespace
