@@ -209,7 +209,9 @@ Task<uint64_t> LogRecovery::find_last_data_epoch(uint64_t group_id) {
   std::vector<Task<Result<>>> probes;
   const wire::GroupLayout layout = build_group_layout(context_.inventory, (*group)->record);
   for (const wire::DiskLayout& disk : layout.disks()) {
-    std::ranges::transform(disk.overlay().logs(), std::back_inserter(probes), probe_data_log);
+    for (const wire::LogLayout& log : disk.overlay().logs()) {
+      probes.push_back(probe_data_log(log));
+    }
   }
   std::ignore = co_await run_all(std::move(probes));
   co_return epoch;
