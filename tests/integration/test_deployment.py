@@ -1,6 +1,7 @@
 """The procedures of docs/deployment.md and docs/runbook.md, with the installed programs and templates."""
 
 import random
+import shutil
 
 from harness.nbd_client import connect_to_export
 from harness.polling import wait_until
@@ -24,6 +25,18 @@ def test_hosts_storage_servers_and_the_control_plane_are_maintained_under_load(d
             deployment.wait_for_success("host", "uncordon", "host-0")
             deployment.start()
     deployment.wait_until_replicas_match()
+
+
+def test_an_etcd_member_that_lost_its_data_joins_again(deployment):
+    deployment.run_json("disk", "create", "data", "--size", "1M")
+    deployment.stop_nodes("etcd-2")
+    shutil.rmtree(deployment.directory / "data/etcd-2")
+    deployment.run_shell("INDEX=2 OTHER=0", *deployment.read_shell_blocks("runbook.md", "Lost etcd member"))
+    with open(deployment.directory / "etcd-2.conf", "a") as file:
+        file.write("ETCD_INITIAL_CLUSTER_STATE=existing\n")
+    deployment.start()
+    deployment.stop_nodes("etcd-0")
+    deployment.wait_for_success("disk", "delete", "data")
 
 
 def test_a_restored_backup_reconciles_with_the_nodes_and_deletes_no_data(deployment):

@@ -56,7 +56,7 @@ void add_migration_metrics(const MigrationStatistics& statistics, MetricsSnapsho
                         {{"outcome", wire::get_enum_name(static_cast<wire::MigrationOutcome>(outcome))}});
   }
   metrics.add_duration_histogram("handoff_controller_migration_pause_seconds",
-                                 "Guest pauses, as the source hosts report them.", statistics.pauses);
+                                 "Guest pauses, as the hosts report them.", statistics.pauses);
   metrics.add_duration_histogram("handoff_controller_migration_duration_seconds",
                                  "Durations of completed migrations.", statistics.completed_durations);
 }
