@@ -14,6 +14,8 @@ using hypervisor::VirtualMachine;
 constexpr Duration kCloseResponseTimeout = 20s;
 constexpr Duration kMaxMigrationWait = 60s;
 constexpr Duration kVmCallTimeout = 5s;
+// A press can begin until its command expires, and then takes up to 2 s.
+constexpr Duration kPowerButtonTimeout = wire::kCommandLifetime + 3s;
 
 migration::OutgoingMigration* find_outgoing(GroupTable& table, uint64_t group_id, uint64_t migration_id) {
   const Result<HostedGroup*> group = table.find_group(group_id);
@@ -72,7 +74,8 @@ Task<Result<>> close_if_present(GroupTable& table, uint64_t group_id) {
 // A close cannot be revoked. It also removes the exports, through which a discard can free space.
 Task<Result<>> wait_until_closable(GroupTable& table, uint64_t group_id) {
   CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(group_id));
-  const auto result = co_await group->prepare_close().wait_until(get_time() + kCloseResponseTimeout);
+  const TimePoint deadline = get_time() + kCloseResponseTimeout;
+  const auto result = co_await group->prepare_close(deadline).wait_until(deadline);
   if (!result) {
     CO_ASSIGN_OR_RETURN(group, table.find_group(group_id));
     co_return make_error(ErrorCode::kTimeout, "{}; the disk stays attached",
@@ -235,7 +238,7 @@ Task<Result<wire::Empty>> press_power_button(GroupTable& table, wire::PressPower
   const auto press_button = [check_deadline](VirtualMachine& vm) {
     return vm.press_power_button(check_deadline);
   };
-  CO_RETURN_IF_ERROR(co_await run_with_timeout(group->call_vm<void>(press_button).wait(), kVmCallTimeout,
+  CO_RETURN_IF_ERROR(co_await run_with_timeout(group->call_vm<void>(press_button).wait(), kPowerButtonTimeout,
                                                "pressing the power button"));
   co_return wire::Empty();
 }
