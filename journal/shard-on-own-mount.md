@@ -8,4 +8,6 @@
 
 **Fix.** Each shard also remembers the devices on which it found its data log and its index, and stays offline while either path is on another.
 
+**Limit.** The file of the peers' witnesses, and index files of the second before the check, can still be created below the mount point.
+
 **Test.** `test_a_shard_on_its_own_mount_stays_offline_while_that_is_unmounted` in `tests/integration/test_storage_devices.py`.

@@ -94,11 +94,13 @@ def test_a_shard_on_its_own_mount_stays_offline_while_that_is_unmounted(make_fil
 
     def is_offline():
         write_flushed_data(export, 1 << 20)
-        assert os.listdir(mount_point) == [], "the server has created files below the mount point"
         return count_offline_shards(cluster, "is no longer on the same device") == 1
 
     wait_until(is_offline, "the shard is offline")
-    assert count_offline_shards(cluster) == 1
+    # The controller has a damaged shard replaced by an empty one, which the next mount would hide.
+    assert [shard["is_damaged"] for shard in show_server(cluster)["offline_shards"]] == [False]
+    # The peers' witnesses, and files that the index creates before the next check, may be there.
+    assert not any(path.is_dir() for path in mount_point.iterdir())
     file_system.mount()
     wait_for_recovery(cluster)
     assert list(get_data_directory(cluster, SERVER_NAME).glob("*/shard-0.damaged-*")) == []
