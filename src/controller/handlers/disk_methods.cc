@@ -69,7 +69,21 @@ void erase_disk(Term& term, Group& group) {
   term.inventory.erase_group(group);
 }
 
+// A restore of etcd brings back the record of a deleted image. An image that is only unavailable passes.
+Task<Result<>> check_image_exists_on_storage(Term& term, const std::string& image_name) {
+  if (const auto image = term.inventory.find_image(image_name)) {
+    const auto replies = co_await term.logs.probe_log((*image)->record.volume().log_ids(0));
+    if (!replies && replies.error().code == ErrorCode::kNotFound) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "image {} was deleted after the etcd backup was made; delete it again",
+                           image_name);
+    }
+  }
+  co_return {};
+}
+
 Task<Result<v1::Disk>> create_disk_and_logs(Term& term, const v1::CreateDiskRequest& request) {
+  CO_RETURN_IF_ERROR(co_await check_image_exists_on_storage(term, request.base_image()));
   CO_ASSIGN_OR_RETURN(const uint64_t size, validate_new_disk(term.inventory, request));
   stored::Disk record;
   record.set_name(request.name());

@@ -154,15 +154,24 @@ void LogManager::request_deletion_check(uint64_t log_id) {
 }
 
 // Returns the highest promised epoch of the log's tombstones if no server has a replica of it. A deleted log
-// is not repaired, so its recorded membership loses its quorum when servers are replaced.
+// is not repaired, so its recorded membership loses its quorum when servers are replaced or removed.
 Task<std::optional<uint64_t>> LogManager::search_tombstones(uint64_t log_id) {
   const repair::ReplicaCaller caller(context_.clients, log_id);
+  const auto is_lost = [](const StorageServer& server) {
+    return server.record.is_declared_lost() && !server.is_up();
+  };
+  // Two lost servers keep the inventory incomplete until they are deleted, which this log prevents.
+  const bool has_lost_quorum =
+      find_live_log(log_id) &&
+      wire::has_quorum(build_log_layout(inventory_, log_id).membership(), [&](const auto& member) {
+        return is_lost(inventory_.servers.at(member.server_id()));
+      });
   std::vector<Task<Result<wire::LogResponse>>> probes;
   for (const auto& [server_id, server] : inventory_.servers) {
-    if (server.is_retired()) {
+    if (server.is_retired() || is_lost(server)) {
       continue;
     }
-    if (!server.is_up() || !inventory_.is_complete) {
+    if (!server.is_up() || (!inventory_.is_complete && !has_lost_quorum)) {
       co_return std::nullopt;
     }
     probes.push_back(caller.call(server.get_descriptor(), wire::kProbe));

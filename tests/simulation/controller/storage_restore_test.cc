@@ -274,6 +274,46 @@ TEST_P(RemovedServerRestoreTest, DeletedImageAndItsServersCanBeDeletedAgain) {
 
 INSTANTIATE_TEST_SUITE_P(, RemovedServerRestoreTest, testing::Values(2, 3));
 
+TEST_F(StorageRestoreTest, DeletedVmCanBeDeletedAgainAfterTwoOfItsServersWereRemoved) {
+  create_vm("web", "host-0");
+  call("StopVm", "name: 'web'");
+  const auto membership = call<v1::Disk>("GetDisk", "name: 'web'").layout().ownership_log().membership();
+  detach_disk("data");
+  call("DeleteDisk", "name: 'data'");
+  simulation.run_for(2s);
+  const Backup backup = create_backup();
+  call("DeleteVm", "name: 'web'");
+  simulation.run_for(2s);
+  Indexes removed_indexes;
+  for (const int position : {0, 1}) {
+    decommission_server(removed_indexes.emplace_back(storage.get_server_index(membership.members(position))));
+    storage.get_node(removed_indexes.back()).kill();
+    simulation.run_for(6s);
+    call_for_server("DeleteStorageServer", removed_indexes.back());
+  }
+  restore_backup(backup);
+  declare_servers_lost(removed_indexes);
+  // The first command may report that the VM was deleted after the backup.
+  EXPECT_TRUE(try_call("DeleteVm", "name: 'web'") || try_call("DeleteVm", "name: 'web'"));
+  ASSERT_TRUE(wait_until_healthy());
+  for (const size_t index : removed_indexes) {
+    call_for_server("DeleteStorageServer", index);
+  }
+  expect_verified_pool();
+  EXPECT_OK(try_call("AttachDisk", "name: 'web' host: 'host-1'"));
+}
+
+TEST_F(StorageRestoreTest, ImageThatWasDeletedAfterTheBackupGetsNoClone) {
+  import_image("base");
+  const Backup backup = create_backup();
+  call("DeleteImage", "name: 'base'");
+  simulation.run_for(2s);
+  import_image("base");
+  restore_backup(backup);
+  EXPECT_TRUE(is_refused("CreateDisk", "name: 'clone' base_image: 'base'", ErrorCode::kFailedPrecondition,
+                         "was deleted after"));
+}
+
 TEST_F(StorageRestoreTest, ReplicaOfADeletedDiskBlocksOnlyTheDeletionOfItsBaseImage) {
   import_image("base");
   import_image("unused");
