@@ -2,6 +2,7 @@
 
 #include "controller/state/record_keys.h"
 #include "repair/repair.h"
+#include "repair/replica_calls.h"
 #include "tests/simulation/controller/repair_test.h"
 
 namespace handoff::sim {
@@ -77,6 +78,31 @@ TEST_F(StorageRestoreTest, RebuiltDiskCanBeAttachedAfterAllOfItsReplicasHaveMove
     decommission_server(index);
   }
   EXPECT_OK(try_call("AttachDisk", "name: 'late' host: 'host-1'"));
+}
+
+TEST_F(StorageRestoreTest, ReplicaWhoseRemovalWasPendingIsRemoved) {
+  const size_t replica_count = count_all_replicas();
+  const size_t former_index = list_members("data").front();
+  storage.get_node(former_index).kill();
+  call_for_server("DecommissionStorageServer", former_index);
+  ASSERT_TRUE(wait_until([&] { return get_server(former_index).replica_count() == 0; }, 2min));
+  restore_backup({});
+  ASSERT_TRUE(wait_until([&] { return try_call("GetDisk", "name: 'data'").has_value(); }));
+  storage.restart_server(former_index);
+  expect_verified_pool();
+  EXPECT_TRUE(wait_until([&] { return count_all_replicas() == replica_count; }, 2min));
+}
+
+TEST_F(StorageRestoreTest, LearnerThatTheBackupLacksIsRemoved) {
+  const size_t replica_count = count_all_replicas();
+  const Backup backup = create_backup();
+  const wire::LogLayout log = get_data_log("data");
+  const repair::ReplicaCaller caller(storage.get_admin_pool(), log);
+  ASSERT_OK(storage.get_admin_node().run(
+      caller.create_replica(storage.get_server(list_spares("data").front()), log.membership())));
+  restore_backup(backup);
+  expect_verified_pool();
+  EXPECT_TRUE(wait_until([&] { return count_all_replicas() == replica_count; }, 2min));
 }
 
 TEST_F(StorageRestoreTest, EmptyEtcdResetsNoShardBeforeItKnowsTheLogs) {
@@ -247,6 +273,46 @@ TEST_P(RemovedServerRestoreTest, DeletedImageAndItsServersCanBeDeletedAgain) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, RemovedServerRestoreTest, testing::Values(2, 3));
+
+TEST_F(StorageRestoreTest, DeletedVmCanBeDeletedAgainAfterTwoOfItsServersWereRemoved) {
+  create_vm("web", "host-0");
+  call("StopVm", "name: 'web'");
+  const auto membership = call<v1::Disk>("GetDisk", "name: 'web'").layout().ownership_log().membership();
+  detach_disk("data");
+  call("DeleteDisk", "name: 'data'");
+  simulation.run_for(2s);
+  const Backup backup = create_backup();
+  call("DeleteVm", "name: 'web'");
+  simulation.run_for(2s);
+  Indexes removed_indexes;
+  for (const int position : {0, 1}) {
+    decommission_server(removed_indexes.emplace_back(storage.get_server_index(membership.members(position))));
+    storage.get_node(removed_indexes.back()).kill();
+    simulation.run_for(6s);
+    call_for_server("DeleteStorageServer", removed_indexes.back());
+  }
+  restore_backup(backup);
+  declare_servers_lost(removed_indexes);
+  // The first command may report that the VM was deleted after the backup.
+  EXPECT_TRUE(try_call("DeleteVm", "name: 'web'") || try_call("DeleteVm", "name: 'web'"));
+  ASSERT_TRUE(wait_until_healthy());
+  for (const size_t index : removed_indexes) {
+    call_for_server("DeleteStorageServer", index);
+  }
+  expect_verified_pool();
+  EXPECT_OK(try_call("AttachDisk", "name: 'web' host: 'host-1'"));
+}
+
+TEST_F(StorageRestoreTest, ImageThatWasDeletedAfterTheBackupGetsNoClone) {
+  import_image("base");
+  const Backup backup = create_backup();
+  call("DeleteImage", "name: 'base'");
+  simulation.run_for(2s);
+  import_image("base");
+  restore_backup(backup);
+  EXPECT_TRUE(is_refused("CreateDisk", "name: 'clone' base_image: 'base'", ErrorCode::kFailedPrecondition,
+                         "was deleted after"));
+}
 
 TEST_F(StorageRestoreTest, ReplicaOfADeletedDiskBlocksOnlyTheDeletionOfItsBaseImage) {
   import_image("base");
