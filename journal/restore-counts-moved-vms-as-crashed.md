@@ -6,8 +6,10 @@
 
 **Cause.** The [crash counter](soak-misses-early-crash.md) rose as soon as the recorded owner reported without the VM.
 
-**Fix.** A VM that its host no longer has counts once it has been restarted. A guest whose exit the host reports still counts at once.
+**Fix.** A VM that its host no longer has counts once storage shows that it may be restarted. A guest whose exit the host reports still counts at once.
 
-**Cost.** The former is counted later, and not at all if its restart is only discovered afterwards. A soak notices the loss of the host itself without this counter.
+**Failed attempt.** Counting at the restart [blamed a later soak](soak-blames-earlier-crash.md).
+
+**Cost.** The former is counted a few seconds later.
 
 **Test.** `RestoredOwnershipTest.VmThatLeftAHostAfterTheBackupIsNoCrashOfThatHost`

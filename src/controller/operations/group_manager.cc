@@ -6,6 +6,7 @@
 #include "controller/state/group_record.h"
 #include "controller/state/host_placement.h"
 #include "controller/state/layouts.h"
+#include "controller/state/vm_crashes.h"
 #include "io/combinators.h"
 #include "protocol/enum_names.h"
 
@@ -270,6 +271,10 @@ Task<Result<>> GroupManager::start_vm(Group& group, std::string host_name, Start
     // A host that cannot boot the VM detaches it. Any other failure would recur on the next host.
     if (!failures.empty() && mode != wire::OPEN_MODE_ACQUIRE) {
       co_return Failure(failures.at(group.boot_host));
+    }
+    // Only storage shows that the guest has ended. After an etcd restore, it may have moved or been stopped.
+    if (group.record.needs_restart() && (group.record.has_owner() || group.record.is_abandoned())) {
+      count_vm_crash(inventory_, group);
     }
     CO_RETURN_IF_ERROR(co_await adopt_hardware_label(context_, group));
     CO_ASSIGN_OR_RETURN(group.boot_host, host_name.empty() ? select_start_host(group) : host_name);

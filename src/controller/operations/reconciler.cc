@@ -117,7 +117,7 @@ Task<Result<>> Reconciler::reconcile_vm(Group& group) {
     if (record.should_run() && !record.needs_restart()) {
       record_crash(group, *inventory_.hosts.at(record.owner().host()),
                    sanitize_reason("the guest's process ended: " + owner_status->vm_reason()));
-      count_vm_crash(inventory_, record.last_host(), group);
+      count_vm_crash(inventory_, group);
     }
     record.set_needs_restart(record.should_run());
     inventory_.save_record(record);
@@ -142,23 +142,14 @@ Task<Result<>> Reconciler::reconcile_vm(Group& group) {
     group.reason.clear();
     co_return {};
   }
-  const bool is_lost = record.has_owner() || record.is_abandoned();
-  if (is_lost) {
+  if (record.has_owner() || record.is_abandoned()) {
     record.set_needs_restart(true);
   }
   if (get_time() < group.restart_time) {
     co_return make_error(ErrorCode::kUnavailable, "the restart waits in a backoff: the VM {}",
                          describe_crashes(group));
   }
-  const std::string former_host = record.last_host();
-  const uint64_t restart_count = record.restart_count();
-  const Result<> result = co_await groups_.start_vm(group, "", StartCause::kReconciliation);
-  // Only the restart shows that the guest had ended. After an etcd restore, it may have moved or been
-  // stopped.
-  if (is_lost && record.restart_count() > restart_count) {
-    count_vm_crash(inventory_, former_host, group);
-  }
-  co_return result;
+  co_return co_await groups_.start_vm(group, "", StartCause::kReconciliation);
 }
 
 }  // namespace handoff::controller

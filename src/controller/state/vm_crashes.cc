@@ -11,11 +11,17 @@ void add_crashes(Host& host, const Group& group, uint64_t crash_count) {
 
 }  // namespace
 
-void count_vm_crash(Inventory& inventory, const std::string& host_name, const Group& group) {
-  if (const auto host = inventory.find_host(host_name)) {
-    add_crashes(**host, group, 1);
-    inventory.save_host(**host);
+void count_vm_crash(Inventory& inventory, Group& group) {
+  stored::Group& record = group.record;
+  const auto host = inventory.find_host(record.last_host());
+  if (!host || record.counted_crash_epoch() == record.epoch()) {
+    return;
   }
+  record.set_counted_crash_epoch(record.epoch());
+  add_crashes(**host, group, 1);
+  const auto batch = inventory.begin_batch();
+  inventory.save_host(**host);
+  inventory.save_record(record);
 }
 
 void count_guest_faults(Inventory& inventory, Host& host, const wire::HostStatus& status) {

@@ -6,7 +6,8 @@
 
 namespace handoff::controller {
 
-void count_vm_crash(Inventory& inventory, const std::string& host_name, const Group& group);
+// Counts the end of the recorded guest for the VM's last host, once.
+void count_vm_crash(Inventory& inventory, Group& group);
 // Counts the faults of guests in `status` that no earlier report has shown.
 void count_guest_faults(Inventory& inventory, Host& host, const wire::HostStatus& status);
 

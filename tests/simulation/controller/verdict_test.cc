@@ -41,6 +41,20 @@ TEST_F(VerdictTest, ARepeatedDrainEmptiesAnUncordonedHostAgain) {
   EXPECT_TRUE(get_host("host-0").is_safe_to_reboot());
 }
 
+TEST_F(VerdictTest, ALostVmCountsOnceAndBeforeItsDelayedRestart) {
+  create_vm("web", "host-0");
+  for (const auto& host : hosts) {
+    call("CordonHost", fmt::format("name: '{}'", host.get_name()));
+  }
+  hosts[0].get_node().cut_power();
+  simulation.run_for(90s);
+  EXPECT_EQ(get_host("host-0").vm_crash_count(), 1);
+  restart_leader();
+  call("UncordonHost", "name: 'host-1'");
+  ASSERT_TRUE(wait_until([&] { return get_vm("web").restart_count() == 1; }, 2min));
+  EXPECT_EQ(get_host("host-0").vm_crash_count(), 1);
+}
+
 TEST_F(VerdictTest, ACrashCountsOnceAndOnlyForTheHostOnWhichItHappened) {
   create_vm("crashed", "host-0");
   create_vm("halted", "host-0");
