@@ -16,7 +16,7 @@ namespace {
 // Detects the unmount of a file system that is mounted inside the data directory.
 class DeviceTable {
  public:
-  Result<> check_device(const std::string& path) {
+  Result<> check_device(const std::string& path, bool is_new) {
     std::error_code error;
     const bool has_files = !std::filesystem::is_empty(path, error) && !error;
     // An engine would create a missing directory on the device of its nearest ancestor.
@@ -29,6 +29,10 @@ class DeviceTable {
       }
     }
     const std::scoped_lock lock(mutex_);
+    if (is_new) {
+      devices_.erase(path);
+      return {};
+    }
     const auto entry = has_files ? devices_.try_emplace(path, status.st_dev).first : devices_.find(path);
     if (entry != devices_.end() && entry->second != status.st_dev) {
       return make_error(ErrorCode::kUnavailable,
@@ -51,7 +55,7 @@ Result<DirectoryCheck> make_directory_check(const std::string& path) {
   struct stat expected{};
   RETURN_IF_ERROR(uring::check_system_call(fstat(directory->get(), &expected), "stat", path));
   const auto devices = std::make_shared<DeviceTable>();
-  return [path, directory, expected, devices](const std::string& shard_directory) -> Result<> {
+  return [path, directory, expected, devices](const std::string& shard_directory, bool is_new) -> Result<> {
     struct stat actual{};
     if (stat(path.c_str(), &actual) != 0 && errno != ENOENT) {
       return make_system_error(errno, "stat " + path);
@@ -62,8 +66,8 @@ Result<DirectoryCheck> make_directory_check(const std::string& path) {
                         "the server",
                         path);
     }
-    RETURN_IF_ERROR(devices->check_device(shard_directory + "/data"));
-    return devices->check_device(shard_directory + "/index");
+    RETURN_IF_ERROR(devices->check_device(shard_directory + "/data", is_new));
+    return devices->check_device(shard_directory + "/index", is_new);
   };
 }
 

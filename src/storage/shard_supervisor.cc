@@ -100,8 +100,8 @@ Task<Result<>> ShardSupervisor::check_data_directory() {
     co_return {};
   }
   co_return co_await engine::run_on_worker(
-      runtime_,
-      [check = options_.check_data_directory, directory = location_.directory] { return check(directory); });
+      runtime_, [check = options_.check_data_directory, directory = location_.directory,
+                 is_new = location_.is_new] { return check(directory, is_new); });
 }
 
 // A running engine opens, renames and deletes its files by path, so it would change another directory's.
