@@ -10,6 +10,7 @@ exactly that position. The replica accepted its appends, and then served sectors
 **Fix.** Until it has applied the position from which it has copied, a replica refuses every position that cannot be in one history with that. Its next catch-up saves
 and discards the copied versions, also if the source has the new epoch only in its tail. A copy of such a replica inherits the position. A forced recovery clears it on every member.
 
-**Cost.** The new epoch waits for that catch-up.
+**Cost.** The new epoch waits for that catch-up. If both remaining replicas have the partial copy, it waits for a forced recovery from one of them,
+which the runbook describes.
 
 **Tests.** `LostBranchCopyTest`, and the guard `branch_check` of `specs/copy.pml`.

@@ -326,6 +326,24 @@ TEST_F(LostBranchCopyTest, CopyOfThePartialCopyRefusesTheNewBranchToo) {
   *first_host.log.mutable_membership() = promotion.membership();
   EXPECT_EQ(first_host.append_record(3, {last, 6, 70, get_write(5).range, last.sequence + 1}),
             wire::LOG_STATUS_BEHIND);
+
+  // With only these two left, the operator gives up one of them, and recovers from the other.
+  storage.get_node(1).kill();
+  storage.get_node(3).kill();
+  const repair::ForcedRecovery recovery{
+      .members = {storage.get_server(2), storage.get_server(4), storage.get_server(1)},
+      .promised_epoch = 6,
+      .accepts_mixed_source = true};
+  ASSERT_OK(admin.run(
+      repair::force_recovery(pool, first_host.log, recovery, [&](wire::Membership next) -> Task<Result<>> {
+        *first_host.log.mutable_membership() = std::move(next);
+        co_return {};
+      })));
+  const TestWrite flushed{last, 9, 71, get_write(5).range, last.sequence + 1};
+  first_host.replicate_record({2, 4}, flushed);
+  for (const size_t index : {2, 4}) {
+    EXPECT_TRUE(first_host.check_data(index, flushed)) << "server_index=" << index;
+  }
 }
 
 }  // namespace
