@@ -25,12 +25,13 @@ behind becomes unconfirmed, as after a reboot. The probe of a takeover fetches t
 | The hypervisor's VM generation ID | It is specific to the platform, and could not be tested here. |
 
 **Still open.** A hypervisor may advance the guest's `CLOCK_BOOTTIME` across the revert. The server then looks like one whose process was frozen, beside a dead
-third, and everybody who saw the write is dead or frozen. The same holds if the clock loses less than the tolerance. Writes whose commit the third replica had not
+third, and everybody who saw the write is dead or frozen. The same holds if the clock loses less than the tolerance,
+or if nobody knows the snapshot's [clock ID](idle-host-unconfirms-pool.md) any more. Writes whose commit the third replica had not
 yet learned, which takes up to 30 ms after a flush, are not saved either, because they look like any uncommitted tail.
 
 **Cost.** The files occupy the size of the lost writes until the operator deletes them, also after a forced recovery. A forked replica does not catch up
 while they cannot be written. A storage machine that is paused with its clock for over 1 s counts as rebooted, as can servers whose clocks drift by over 1%.
-Each request and response has 10 more bytes.
+Each request and response has 20 more bytes.
 
 **Test.** `RestoredBootRecordTest`, `LostWritesTest`, `RevertedMachineTest` and `RevertedReplicaTest`. No hypervisor has reverted a real machine in a test.
 `RevertedReplicaTest.TakeoverAfterTheRollbackOfAMachineWithItsMemoryKeepsAFlushedWrite` is the expected failure.

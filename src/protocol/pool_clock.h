@@ -1,35 +1,70 @@
 #pragma once
 
+#include <algorithm>
+#include <vector>
+
 #include "io/executor.h"
 
 namespace handoff::wire {
 
-// The pool time is the leading controller's monotonic time in nanoseconds, continued across failovers; 0 if
-// it is unknown. docs/quarantine.md describes how it reveals the rollback of a machine with its memory.
-constexpr bool is_valid_pool_time(uint64_t time_ns) { return time_ns > 0 && time_ns < (uint64_t{1} << 62); }
+// A reading of a leading controller's monotonic clock, or a lower bound of it. docs/quarantine.md describes
+// how it reveals the rollback of a machine with its memory.
+struct PoolTime {
+  // Random, or 0 if the time is unknown. Times of different clocks are not comparable.
+  uint64_t clock_id = 0;
+  Duration time{};
+
+  bool is_valid() const { return clock_id != 0 && time >= 0s && time < Duration(int64_t{1} << 62); }
+};
+
+template <typename Message>
+PoolTime decode_pool_time(const Message& message) {
+  return {message.pool_clock_id(), Duration(message.pool_time_ns())};
+}
+
+template <typename Message>
+void set_pool_time(Message& message, PoolTime pool_time) {
+  message.set_pool_clock_id(pool_time.clock_id);
+  message.set_pool_time_ns(pool_time.time.count());
+}
 
 // A larger drift can make replicas unconfirmed without need.
 constexpr Duration get_max_pool_time_drift(Duration elapsed) { return elapsed / 100; }
 
-// Continues the highest pool time that it has received.
+// Continues a lower bound that was valid at the local receive_time.
+inline PoolTime extrapolate_min_time(PoolTime min_time, TimePoint receive_time) {
+  const Duration elapsed = get_time() - receive_time;
+  return {min_time.clock_id, min_time.time + elapsed - get_max_pool_time_drift(elapsed)};
+}
+
+// Lower bounds of the clocks whose times it has received most recently.
 class PoolClock {
  public:
-  uint64_t get_time_ns() const { return time_ns_ == 0 ? 0 : time_ns_ + (get_time() - receive_time_).count(); }
-  // What a node other than the leader may pass on.
-  uint64_t get_min_time_ns() const {
-    return time_ns_ == 0 ? 0 : get_time_ns() - get_max_pool_time_drift(get_time() - receive_time_).count();
+  // For clock_id 0, that of the most recent clock.
+  PoolTime get_min_time(uint64_t clock_id) const {
+    const auto entry = clock_id == 0 ? entries_.begin() : std::ranges::find(entries_, clock_id, &Entry::id);
+    return entry == entries_.end() ? PoolTime()
+                                   : extrapolate_min_time({entry->id, entry->time}, entry->receive_time);
   }
 
-  void raise_time(uint64_t time_ns) {
-    if (is_valid_pool_time(time_ns) && time_ns > get_min_time_ns()) {
-      time_ns_ = time_ns;
-      receive_time_ = get_time();
+  void raise_time(PoolTime min_time) {
+    if (min_time.is_valid() && min_time.time >= get_min_time(min_time.clock_id).time) {
+      std::erase_if(entries_, [&](const Entry& entry) { return entry.id == min_time.clock_id; });
+      entries_.insert(entries_.begin(), {min_time.clock_id, min_time.time, get_time()});
+      entries_.resize(std::min(entries_.size(), kMaxClockCount));
     }
   }
 
  private:
-  uint64_t time_ns_ = 0;
-  TimePoint receive_time_;
+  static constexpr size_t kMaxClockCount = 64;
+
+  struct Entry {
+    uint64_t id = 0;
+    Duration time{};
+    TimePoint receive_time;
+  };
+
+  std::vector<Entry> entries_;
 };
 
 }  // namespace handoff::wire

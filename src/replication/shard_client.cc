@@ -134,7 +134,8 @@ void ShardClient::raise_witness(uint64_t durable_counter, uint64_t start_id) {
 
 void ShardClient::record_reply(const wire::ServerStamp& stamp) {
   raise_witness(stamp.durable_counter(), stamp.start_id());
-  pool_clock_.raise_time(stamp.pool_time_ns());
+  pool_clock_id_ = stamp.pool_clock_id();
+  pool_clock_.raise_time(wire::decode_pool_time(stamp));
   is_full_ = stamp.is_full();
   bulk_record_size_ = stamp.bulk_record_size();
   last_reply_time_ = get_time();

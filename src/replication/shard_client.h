@@ -37,7 +37,7 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
                                           Channel channel = kUrgentChannel,
                                           Duration timeout = kControlTimeout, BufferList payload = {}) {
     *request.mutable_witness() = witness_;
-    request.mutable_witness()->set_pool_time_ns(pool_clock_.get_min_time_ns());
+    wire::set_pool_time(*request.mutable_witness(), pool_clock_.get_min_time(pool_clock_id_));
     ++counters_.request_count;
     auto reply = co_await clients_[channel]->call(method, std::move(request), timeout, std::move(payload));
     if (reply) {
@@ -108,6 +108,8 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
   Runtime& runtime_;
   PoolCounters& counters_;
   wire::PoolClock& pool_clock_;
+  // The clock that the shard follows, by its last reply.
+  uint64_t pool_clock_id_ = 0;
   wire::StorageServer server_;
   uint64_t shard_index_;
   wire::ServerWitness witness_;

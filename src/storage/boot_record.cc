@@ -51,7 +51,7 @@ Result<std::shared_ptr<BootRecord>> open_shared_boot_record(uint64_t server_id, 
     log_warning("ignoring a boot record that was restored or modified: name={}", name);
     memory->record.start_id = 0;
     memory->record.durable_counter = 0;
-    memory->record.synchronization_time_ns = 0;
+    memory->record.pool_clock_id = 0;
   }
   if (fstat(descriptor, &status) != 0) {
     return make_system_error(errno, "fstat " + name);

@@ -13,9 +13,11 @@ namespace handoff::storage {
 struct BootRecord {
   std::atomic<uint64_t> start_id = 0;
   std::atomic<uint64_t> durable_counter = 0;
-  // The pool time less the machine's monotonic time, and the latter when a controller last sent it, or 0.
-  std::atomic<int64_t> pool_time_offset_ns = 0;
-  std::atomic<int64_t> synchronization_time_ns = 0;
+  // Unless pool_clock_id is 0: a controller's last pool time, and the machine's times before and after that.
+  std::atomic<uint64_t> pool_clock_id = 0;
+  std::atomic<int64_t> pool_time_ns = 0;
+  std::atomic<int64_t> request_time_ns = 0;
+  std::atomic<int64_t> response_time_ns = 0;
 };
 
 // Returns a zeroed record if the shard has not run since the boot.

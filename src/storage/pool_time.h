@@ -1,23 +1,23 @@
 #pragma once
 
-// A shard's pool time, which advances with its machine's clock, also while the process is not running.
+// A shard's bounds of the pool time, which advance with its machine's clock, also while the process is not
+// running.
 
 #include <optional>
 
-#include "common/clock.h"
+#include "protocol/pool_clock.h"
 #include "storage/boot_record.h"
 
 namespace handoff::storage {
 
-// A host passes on only a lower bound.
-enum class PoolTimeSource { kController, kHost };
+// Returns a lower bound. It is invalid until a controller has sent the pool time.
+wire::PoolTime get_pool_time(const BootRecord& record);
 
-// Returns a lower bound, or 0 until the shard has received a pool time since the boot.
-uint64_t get_pool_time_ns(const BootRecord& record);
+// A controller has read controller_time after the local request_time.
+void synchronize_pool_time(BootRecord& record, wire::PoolTime controller_time, TimePoint request_time);
 
-// Adopts a controller's time. If drift does not explain why received_time_ns is ahead, the machine was paused
-// or reverted with its memory: the result is the lost time, and `record` no longer vouches for any start.
-std::optional<Duration> synchronize_pool_time(BootRecord& record, uint64_t received_time_ns,
-                                              PoolTimeSource source);
+// If min_time exceeds the shard's upper bound of the same clock, the machine was paused or reverted with its
+// memory: the result is the lost time, and `record` no longer vouches for any start.
+std::optional<Duration> detect_lost_time(BootRecord& record, wire::PoolTime min_time);
 
 }  // namespace handoff::storage

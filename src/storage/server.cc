@@ -198,6 +198,7 @@ Task<Result<>> Server::consult_witnesses() {
 }
 
 Task<Result<>> Server::report_to_controller() {
+  const TimePoint request_time = get_time();
   wire::StorageStatus status = co_await collect_status();
   // Twice the duration also covers the leases that were granted shortly after the response.
   if (static_cast<uint64_t>((get_time() - max_run_lease_time_).count()) / 2 > max_run_lease_ns_) {
@@ -228,6 +229,11 @@ Task<Result<>> Server::report_to_controller() {
                          "server_id={:016x} is quarantined, and only a newer controller can reinstate it",
                          identity_.server_id());
   }
+  const wire::PoolTime min_time{status.pool_clock_id(), Duration(response->min_reported_clock_time_ns())};
+  const wire::PoolTime controller_time = wire::decode_pool_time(*response);
+  co_await call_shards([min_time, controller_time, request_time](ShardSupervisor& shard) {
+    shard.check_pool_time(min_time, controller_time, request_time);
+  });
   co_await apply_response(std::move(*response));
   co_return {};
 }
@@ -235,8 +241,6 @@ Task<Result<>> Server::report_to_controller() {
 Task<> Server::apply_response(wire::StorageReportResponse response) {
   response.mutable_witnesses()->MergeFrom(wire::make_witnesses(response.witnessed_counters()));
   co_await check_witnesses(response.witnesses());
-  co_await call_shards(
-      [time_ns = response.pool_time_ns()](ShardSupervisor& shard) { shard.check_pool_time(time_ns); });
   is_admitted_ = true;
   has_foreign_controller_ = false;
   if (identity_scope_.empty()) {

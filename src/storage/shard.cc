@@ -135,7 +135,7 @@ ShardReport Shard::make_report() const {
     report.fault = Error{ErrorCode::kTimeout, fmt::format("the device has completed no write for {}s",
                                                           report.engine.pending_write_duration / 1s)};
   }
-  report.pool_time_ns = get_pool_time_ns(boot_record_);
+  report.pool_time = get_pool_time(boot_record_);
   report.is_full = engine_->is_full();
   report.scrub = scrubber_.get_progress();
   report.unverified_replica_count = context_.unverified_log_ids.size();
@@ -205,7 +205,7 @@ void Shard::add_handler(const rpc::Method<Request, Response>& method, Service& s
         stamp.set_is_full(engine_->is_full());
         stamp.set_bulk_record_size(engine_->get_batch_target_size());
         stamp.set_start_id(history_.get_start_id());
-        stamp.set_pool_time_ns(get_pool_time_ns(boot_record_));
+        wire::set_pool_time(stamp, get_pool_time(boot_record_));
         co_return std::move(reply);
       });
 }
@@ -260,12 +260,12 @@ Result<> Shard::check_witness(const wire::ServerWitness& witness) {
                       witness.server_id(), context_.server_id);
   }
   RETURN_IF_ERROR(check_counter(witness));
-  check_pool_time(witness.pool_time_ns(), PoolTimeSource::kHost);
+  check_pool_time(wire::decode_pool_time(witness));
   return check_failure();
 }
 
-void Shard::check_pool_time(uint64_t pool_time_ns, PoolTimeSource source) {
-  if (const auto lost_time = synchronize_pool_time(boot_record_, pool_time_ns, source)) {
+void Shard::check_pool_time(wire::PoolTime min_time) {
+  if (const auto lost_time = detect_lost_time(boot_record_, min_time)) {
     has_lost_time_ = true;
     failure_.set_value({ErrorCode::kUnavailable,
                         fmt::format("the machine was paused, or reverted with its memory: lost_time_ms={}",

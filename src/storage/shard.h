@@ -48,7 +48,7 @@ class Shard {
   // The highest counter of such witnesses.
   std::optional<uint64_t> get_lost_counter() const { return lost_counter_; }
   // Fails the shard if its machine has lost time. The next start then leaves the replicas unconfirmed.
-  void check_pool_time(uint64_t pool_time_ns, PoolTimeSource source);
+  void check_pool_time(wire::PoolTime min_time);
   bool has_lost_time() const { return has_lost_time_; }
   wire::ServerWitness get_witness() const;
   ShardReport make_report() const;

@@ -91,7 +91,9 @@ void add_shard_states(wire::StorageStatus& status, std::span<const ShardReport> 
     const ShardReport& report = reports[index];
     status.add_durable_counters(report.witness.durable_counter());
     status.set_untrusted_replica_count(status.untrusted_replica_count() + report.untrusted_replica_count);
-    status.set_pool_time_ns(std::max(status.pool_time_ns(), report.pool_time_ns));
+    if (status.pool_clock_id() == 0) {
+      wire::set_pool_time(status, report.pool_time);
+    }
     if (!report.fault) {
       *status.add_witnesses() = report.witness;
       continue;

@@ -87,9 +87,12 @@ void ShardSupervisor::check_witnesses(const wire::Witnesses& witnesses) {
   }
 }
 
-void ShardSupervisor::check_pool_time(uint64_t pool_time_ns) {
+void ShardSupervisor::check_pool_time(wire::PoolTime min_time, wire::PoolTime controller_time,
+                                      TimePoint request_time) {
   if (shard_) {
-    shard_->check_pool_time(pool_time_ns, PoolTimeSource::kController);
+    shard_->check_pool_time(min_time);
+    shard_->check_pool_time(controller_time);
+    synchronize_pool_time(*boot_record_, controller_time, request_time);
   }
 }
 

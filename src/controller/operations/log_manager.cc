@@ -57,6 +57,7 @@ Result<uint64_t> LogManager::allocate_log(stored::Log prototype, uint64_t coloca
   prototype.mutable_member_ids()->Assign(server_ids.begin(), server_ids.end());
   Log& log = inventory_.logs[prototype.id()];
   log.record = std::move(prototype);
+  log.is_final_position_verified = true;
   inventory_.save_log(log);
   return log.record.id();
 }

@@ -13,6 +13,8 @@ namespace {
 
 constexpr Duration kTimeoutCheckInterval = 250ms;
 constexpr Duration kClusterIdDelay = 3 * wire::kReportInterval;
+// Far below the lag at which a shard becomes unconfirmed.
+constexpr Duration kMaxLeaderClockLag = 100ms;
 
 }  // namespace
 
@@ -57,8 +59,8 @@ Task<Result<wire::StorageReportResponse>> StorageRegistry::handle_report(wire::S
   if (may_have_data && !inventory_.servers.contains(status.server().server_id())) {
     scanner_.handle_unknown_server();
   }
-  response.set_pool_time_ns(exchange_pool_time(status.pool_time_ns()));
-  status.clear_pool_time_ns();
+  exchange_pool_time(status, response);
+  wire::set_pool_time(status, {});
   StorageServer& server = inventory_.servers[status.server().server_id()];
   update_record(server, std::move(status));
   ids_by_name_[server.get_name()].insert(server.get_id());
@@ -100,17 +102,30 @@ void StorageRegistry::record_witnesses(const wire::Witnesses& witnesses) {
   }
 }
 
-uint64_t StorageRegistry::exchange_pool_time(uint64_t reported_time_ns) {
-  if (reported_time_ns > pool_clock_.get_time_ns()) {
-    pool_clock_.raise_time(reported_time_ns);
+void StorageRegistry::exchange_pool_time(const wire::StorageStatus& status,
+                                         wire::StorageReportResponse& response) {
+  const wire::PoolTime reported = wire::decode_pool_time(status);
+  pool_clock_.raise_time(reported);
+  if (reported.is_valid()) {
+    response.set_min_reported_clock_time_ns(pool_clock_.get_min_time(reported.clock_id).time.count());
   }
-  // A server that adopted too low a time would become unconfirmed at its correction.
+  // A server that changes clocks before the others have reported is never compared with them.
   pool_clock_start_time_ = std::min(pool_clock_start_time_, get_time() + 3 * wire::kReportInterval);
   if (get_time() < pool_clock_start_time_) {
-    return 0;
+    return;
   }
-  pool_clock_.raise_time(1);
-  return pool_clock_.get_time_ns();
+  // If this machine has lost time, hosts have lower bounds that its clock no longer satisfies. A server that
+  // followed the clock shows that, or has rebooted or followed another leader, and so cannot exclude it.
+  const Duration now = get_time().time_since_epoch();
+  const uint64_t previous_id =
+      std::exchange(histories_[status.server().server_id()].pool_clock_id, reported.clock_id);
+  const bool may_have_lost_time = reported.clock_id == pool_clock_id_
+                                      ? reported.time > now + kMaxLeaderClockLag
+                                      : previous_id == pool_clock_id_;
+  if (pool_clock_id_ == 0 || may_have_lost_time) {
+    pool_clock_id_ = context_.generate_id();
+  }
+  wire::set_pool_time(response, {pool_clock_id_, now});
 }
 
 void StorageRegistry::update_witnesses(StorageServer& server, wire::StorageStatus& status) {

@@ -20,14 +20,14 @@ class StorageRegistry {
  private:
   struct ReportHistory {
     bool has_reported = false;
+    uint64_t pool_clock_id = 0;
     bool has_unsaved_witnesses = false;
     TimePoint last_save_time = get_time();
   };
 
   // Whether a node that has a cluster ID can no longer be expected to report.
   bool can_generate_cluster_id();
-  // Returns 0 during the first reports of a term.
-  uint64_t exchange_pool_time(uint64_t reported_time_ns);
+  void exchange_pool_time(const wire::StorageStatus& status, wire::StorageReportResponse& response);
   static void update_witnesses(StorageServer& server, wire::StorageStatus& status);
   void update_record(StorageServer& server, wire::StorageStatus status);
   void retire_predecessors(const StorageServer& server, wire::StorageReportResponse& response);
@@ -43,6 +43,8 @@ class StorageRegistry {
   std::map<uint64_t, ReportHistory> histories_;
   std::optional<TimePoint> first_report_time_;
   wire::PoolClock pool_clock_;
+  // Identifies this leader's clock. 0 during the first reports of a term.
+  uint64_t pool_clock_id_ = 0;
   TimePoint pool_clock_start_time_ = kNoDeadline;
   // Also has the former names of a renamed server.
   std::map<std::string, std::set<uint64_t>> ids_by_name_;

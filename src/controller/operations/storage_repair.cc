@@ -363,10 +363,12 @@ Task<Result<>> StorageRepair::reinstate_replicas(uint64_t log_id, bool should_co
     }
   }
   CO_ASSIGN_OR_RETURN(const Log* const log, logs_.find_live_log(log_id));
+  // No writer can follow an image's sealed position, so no backup has an outdated one.
+  const bool is_final_position_verified = log->is_final_position_verified || log->record.has_image();
   co_return co_await repair::reinstate_replicas(
       context_.clients, layout, std::move(absent),
       std::bind_front(&StorageRepair::store_membership, this, log_id, 2), should_copy,
-      logs_.find_final_position(log_id), log->is_final_position_verified);
+      logs_.find_final_position(log_id), is_final_position_verified);
 }
 
 Task<Result<>> StorageRepair::synchronize_replicas(uint64_t log_id, bool should_copy) {

@@ -72,6 +72,29 @@ TEST_F(RebootedMemberTest, NextLeaderVerifiesTheFinalPositionByItsScan) {
   expect_last_block();
 }
 
+TEST_F(RebootedMemberTest, NewDiskCanBeAttachedOnTwoServers) {
+  create_disk("new");
+  storage.get_node(2).kill();
+  reboot_server(1);
+
+  EXPECT_OK(try_call<v1::Attachment>("AttachDisk", "name: 'new' host: 'host-1'"));
+}
+
+TEST_F(RebootedMemberTest, ImageIsReinstatedOnTwoServersByAnyLeader) {
+  import_image("base", kMiB, {{0, block}});
+  detach_disk("data");
+  call("DeleteDisk", "name: 'data'");
+  simulation.run_for(5s);
+  storage.get_node(2).kill();
+  storage.get_node(1).cut_power();
+  restart_leader();
+  reboot_server(1);
+
+  EXPECT_TRUE(wait_until([&] { return storage.get_status(1).untrusted_replica_count() == 0; }, 1min));
+  EXPECT_EQ(get_health().unavailable_log_count(), 0);
+  EXPECT_TRUE(export_volume("image: 'base'") == (Chunks{{0, block}}));
+}
+
 // The two servers and etcd look as they do in the next test.
 TEST_F(RebootedMemberTest, FinalPositionOfARestoredBackupConfirmsNothing) {
   detach_disk("data");
@@ -185,6 +208,82 @@ TEST_F(RevertedMachineTest, OutagesAndWallClockStepsLeaveReplicasConfirmed) {
 
   ASSERT_TRUE(wait_until_healthy());
   EXPECT_EQ(get_data_log("data").membership().number(), membership_number);
+}
+
+// No storage machine loses time in these tests.
+class PoolTimeTest : public RevertedMachineTest {
+ protected:
+  PoolTimeTest() {
+    detach_disk("data");
+    simulation.run_for(5s);
+  }
+
+  std::vector<uint64_t> list_start_ids() { return {get_start_id(0), get_start_id(1), get_start_id(2)}; }
+  // The idle host-0 passes on the time that it knows from before the test's fault.
+  void expect_no_restart_after_attach(const std::vector<uint64_t>& start_ids) {
+    simulation.run_for(20s);
+    attachment = attach_disk("data");
+    write_block('b');
+    simulation.run_for(5s);
+    EXPECT_EQ(list_start_ids(), start_ids);
+  }
+};
+
+TEST_F(PoolTimeTest, IdleHostOutlivesTheControllersAndServers) {
+  std::ranges::for_each(controllers.get_nodes(), [](Node* controller) { controller->cut_power(); });
+  for (size_t index = 0; index < 3; ++index) {
+    storage.get_node(index).cut_power();
+  }
+  for (Node* controller : controllers.get_nodes()) {
+    stop_clock(*controller, 10s);
+  }
+  std::ranges::for_each(controllers.get_nodes(), &Node::restart);
+  for (size_t index = 0; index < 3; ++index) {
+    storage.restart_server(index);
+  }
+  simulation.run_for(20s);
+
+  expect_no_restart_after_attach(list_start_ids());
+}
+
+TEST_F(PoolTimeTest, ServerIsFrozenWhileAnAnswerIsInTransit) {
+  const std::vector<uint64_t> start_ids = list_start_ids();
+  Node& server = storage.get_node(1);
+  for (Node* controller : controllers.get_nodes()) {
+    simulation.get_topology().set_link_options(*controller, server, LinkOptions{.delay = 200ms});
+  }
+  // The freezes begin at different phases of the report interval.
+  for (int index = 0; index < 8; ++index) {
+    simulation.run_for(5s + index * 125ms);
+    server.freeze();
+    simulation.run_for(150s);
+    server.thaw();
+  }
+
+  expect_no_restart_after_attach(start_ids);
+}
+
+TEST_F(PoolTimeTest, LeaderLosesTime) {
+  const std::vector<uint64_t> start_ids = list_start_ids();
+  for (Node* controller : controllers.get_nodes()) {
+    controller->get_clock().set_drift(-500'000);
+  }
+  simulation.run_for(10s);
+  for (Node* controller : controllers.get_nodes()) {
+    controller->get_clock().set_drift(0);
+  }
+
+  expect_no_restart_after_attach(start_ids);
+}
+
+TEST_F(PoolTimeTest, ClocksDriftDuringALongOutageOfTheControllers) {
+  const std::vector<uint64_t> start_ids = list_start_ids();
+  hosts[0].get_node().get_clock().set_drift(8'000);
+  std::ranges::for_each(controllers.get_nodes(), &Node::kill);
+  simulation.run_for(10min);
+  std::ranges::for_each(controllers.get_nodes(), &Node::restart);
+
+  expect_no_restart_after_attach(start_ids);
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include "repair/replica_calls.h"
+#include "storage/pool_time.h"
 #include "tests/simulation/replication/replication_cluster.h"
 #include "tests/support/known_bug.h"
 
@@ -183,11 +184,17 @@ TEST_F(RevertedReplicaTest, TakeoverAfterTheRollbackOfAMachineWithItsMemoryKeeps
 }
 
 TEST_F(RevertedReplicaTest, TakeoverCarriesThePoolTimeThatRevealsTheRollback) {
-  // In place of a controller. The owner's requests pass it on to the other shards.
-  wire::ProbeRequest request;
-  request.mutable_witness()->set_pool_time_ns(1);
-  const repair::ReplicaCaller caller(storage.get_admin_pool(), layout.ownership_log());
-  ASSERT_OK(storage.get_admin_node().run(caller.call(storage.get_server(0), wire::kProbe, request)));
+  // In place of a controller.
+  for (size_t index = 0; index < 3; ++index) {
+    const auto open_record = storage.get_options(index).open_boot_record;
+    const auto record =
+        open_record(storage.get_server(index).server_id(), get_data_log().log_id() % 2).value();
+    const wire::PoolTime pool_time{.clock_id = 1, .time = 1s};
+    storage.get_node(index).spawn([record, pool_time](Runtime&) -> Task<> {
+      storage::synchronize_pool_time(*record, pool_time, get_time());
+      co_return;
+    });
+  }
   simulation.run_for(5s);
   take_over_after_revert(3s);
 
