@@ -18,7 +18,7 @@ newer membership than the host reports. Adding a rollback to `specs/membership.p
 **Rejected.** Dropping a replica's acknowledgements when its connection ends. In the second case both acknowledgements are new.
 
 **Cost.** Without a controller, an owner waits for the third member of each log with a rebooted replica, not only for that of the ownership log. A replacement
-takes one more round. A rebooted replica that has missed a membership change stays unconfirmed until the controller has a quorum to repair it with.
+takes one more round. A rebooted replica that has missed a membership change stays unconfirmed until a controller [gives it that](missed-membership-never-confirmed.md).
 The protection needs upgraded controllers, servers and hosts.
 
 **Tests.** `ForgottenMembershipTest`, `RebootedMemberTest.ControllerConfirmsNoOwnerThatLacksAMembership`, and the guards `reported_membership`, `probed_membership`,

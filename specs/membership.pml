@@ -167,6 +167,10 @@ proctype configure_server(byte server_index) {
        WHEN(IS_UNCONFIRMED(server_index) && !HAS_BIT(updated_servers, server_index),
             unconfirmed_replies = unconfirmed_replies | BIT(SERVER_COUNT + server_index));
        updated_servers = updated_servers | BIT(server_index) }
+  /* An unconfirmed member gets the stored membership without a quorum, so that the owner can confirm it. */
+  :: d_step { stored_membership == FINAL && IS_UNCONFIRMED(server_index) &&
+              LISTS_SERVER(server.membership, server_index) && LISTS_SERVER(FINAL, server_index) ->
+       server.membership = FINAL }
   /* A request whose reply is lost or late. */
   :: d_step { !HAS_ROLLBACK && stored_membership >= JOINT && server_index != NEW_SERVER ->
        server.membership = JOINT }

@@ -104,6 +104,10 @@ class Reinstatement {
            (reply.response && reply.response->state().membership().number() > log_.membership().number());
   }
 
+  bool has_missed_membership(const ReplicaReply& reply) const {
+    return reply.is_ok() && reply.response->state().membership().number() < log_.membership().number();
+  }
+
   // A shard that may have lost state creates the replica as an untrusted one.
   Task<> restore_missing_members(ReplicaReplies& replies) const {
     const bool is_joint = !log_.membership().next_members().empty();
@@ -111,9 +115,10 @@ class Reinstatement {
     for (ReplicaReply& reply : replies) {
       if (has_replica && reply.is_missing()) {
         reply.response = co_await caller_.create_replica(reply.server, log_.membership());
-      } else if (reply.has_status(wire::LOG_STATUS_UNKNOWN_LOG) && !is_joint &&
-                 reply.response->state().trust() != wire::REPLICA_TRUST_CONFIRMED) {
-        // A rollback has made the member a learner again.
+      } else if ((reply.has_status(wire::LOG_STATUS_UNKNOWN_LOG) || has_missed_membership(reply)) &&
+                 !is_joint && reply.response->state().trust() != wire::REPLICA_TRUST_CONFIRMED) {
+        // A rollback has made the member a learner again, or it was down during a change. Its owner can
+        // confirm it only under this membership, and the log may have no trusted quorum until then.
         reply.response = co_await caller_.set_membership(reply.server, log_.membership());
       }
     }

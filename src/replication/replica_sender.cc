@@ -9,6 +9,7 @@ namespace {
 // The transfer continues after a timeout, and the next request joins it.
 constexpr Duration kCatchUpTimeout = 10s;
 constexpr Duration kQuorumCheckInterval = 15ms;
+constexpr Duration kConfirmationRetryInterval = 1s;
 constexpr uint64_t kMaxBatchBytes = 1 * kMiB;
 constexpr uint64_t kMaxBatchRecordCount = 64;
 // Per channel.
@@ -265,12 +266,22 @@ Task<> ReplicaSender::run_append(Batch batch, wire::AppendRequest request, Buffe
   if (!reply) {
     restart_after(wait_before_retry());
   } else if (reply->message.status() == wire::LOG_STATUS_OK) {
+    if (reply->message.state().trust() != wire::REPLICA_TRUST_CONFIRMED && confirmation_retry_.empty()) {
+      confirmation_retry_.spawn(repeat_confirmation());
+    }
     handle_acceptance(batch);
   } else {
     handle_refusal(batch, reply->message);
     // This must be the last statement, because it may destroy this object.
     replicas_.adopt_membership(reply->message.state().membership());
   }
+}
+
+// An accepted append confirms no replica that has yet to receive the membership from a controller.
+Task<> ReplicaSender::repeat_confirmation() {
+  co_await sleep_for(kConfirmationRetryInterval);
+  accepted_start_id_ = 0;
+  send_requests();
 }
 
 void ReplicaSender::handle_acceptance(const Batch& batch) {

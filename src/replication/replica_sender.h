@@ -58,6 +58,7 @@ class ReplicaSender {
   void send_batch(wire::TrafficClass traffic_class);
   BufferList add_records(wire::AppendRequest& request);
   Task<> run_append(Batch batch, wire::AppendRequest request, BufferList payload);
+  Task<> repeat_confirmation();
   void handle_acceptance(const Batch& batch);
   void handle_refusal(const Batch& batch, const wire::LogResponse& response);
   void handle_missing_predecessor(const Batch& batch, const wire::ReplicaState& state);
@@ -79,7 +80,7 @@ class ReplicaSender {
   uint64_t sent_sequence_;
   wire::TrafficClass sent_class_ = wire::TRAFFIC_CLASS_SWITCHOVER;
   uint64_t announced_sequence_ = 0;
-  // The shard's start when the replica last accepted an append.
+  // The shard's start when the replica last accepted an append, or 0 if that has not confirmed it.
   uint64_t accepted_start_id_ = 0;
   std::array<Load, kChannelCount> loads_{};
   // A retry delay or a catch-up is in progress.
@@ -91,6 +92,7 @@ class ReplicaSender {
   std::optional<wire::LogResponse> rejection_;
   Backoff backoff_{500us, 500ms};
   TaskScope tasks_;
+  TaskScope confirmation_retry_;
 };
 
 }  // namespace handoff::replication

@@ -106,13 +106,13 @@ def test_a_shard_on_its_own_mount_stays_offline_while_that_is_unmounted(make_fil
     assert list(get_data_directory(cluster, SERVER_NAME).glob("*/shard-0.damaged-*")) == []
 
 
-def test_a_corrupt_index_on_another_device_is_replaced(make_file_system, cluster, scratch_directory):
+def test_a_corrupt_index_on_another_device_is_replaced(make_file_system, cluster, tmp_path):
     write_flushed_data(connect_to_export(cluster.attach_new_disk("data")), 1 << 20)
     cluster.wait_until_replicas_match()
     cluster.kill_nodes(SERVER_NAME)
     data_directory = get_data_directory(cluster, SERVER_NAME)
     [link] = data_directory.glob("*/shard-0/index")
-    file_system = make_file_system(scratch_directory / "indexes")
+    file_system = make_file_system(tmp_path / "indexes")
     run_program("mv", link, file_system.path)
     link.symlink_to(file_system.path / "index")
     (link / "CURRENT").write_text("corrupt")

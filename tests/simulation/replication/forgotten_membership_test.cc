@@ -111,6 +111,33 @@ TEST_F(ForgottenMembershipTest, OwnerLearnsTheMembershipFromTheThirdMemberAndCon
   EXPECT_OK(first.write_block(0, 2, 5s));
 }
 
+TEST_F(ForgottenMembershipTest, IdleOwnerConfirmsAReplicaThatMissedAMembershipBesideALostMember) {
+  storage.get_node(2).cut_power();
+  ASSERT_OK(storage.get_admin_node().run(replace_server(log, 1, 3)));
+  ASSERT_OK(first.write_block(0, 2));
+  storage.get_node(0).kill();
+  storage.restart_server(2);
+  // In place of a controller's answers.
+  for (int count = 0; count < 15; ++count) {
+    simulation.run_for(1s);
+    first.node.spawn([this](Runtime&) -> Task<> {
+      first.group->record_controller_confirmation(get_time());
+      co_return;
+    });
+  }
+  reset_connections(storage.get_admin_node());
+  simulation.run_for(10ms);
+  ASSERT_EQ(get_replica_state(2, log).last().sequence(), get_replica_state(3, log).last().sequence());
+  ASSERT_EQ(get_replica_state(2, log).trust(), wire::REPLICA_TRUST_UNCONFIRMED);
+
+  EXPECT_FALSE(storage.get_admin_node().run(
+      repair::reinstate_replicas(storage.get_admin_pool(), log, {}, create_membership_store(log))));
+  simulation.run_for(3s);
+
+  EXPECT_EQ(get_replica_state(2, log).membership().number(), log.membership().number());
+  EXPECT_EQ(get_replica_state(2, log).trust(), wire::REPLICA_TRUST_CONFIRMED);
+}
+
 // A confirmed replica would vote for a host that has the same outdated membership.
 TEST_F(ForgottenMembershipTest, AppendDoesNotConfirmAReplicaWithAnOlderMembership) {
   crash_host(first);
