@@ -13,7 +13,7 @@ That left an outage that begins after this flush, while a client has written mor
 rest before it removes the exports, and serves them again if the controller stops asking. If only the record of the detachment is missing after
 15 s, the command succeeds, and the next owner recovers the logs.
 
-**Cost.** One more flush and round trip in each detachment. Requests wait during the second flush, for up to 5 s beyond a failure.
+**Cost.** One more flush and round trip in each detachment. Requests wait during the second flush, for up to 7 s beyond a failure.
 
 **Tests.** `FailedDetachmentKeeps*` in `tests/simulation/controller/command_outage_test.cc`, and
 `OutageDuringADetachmentLeavesTheDiskAttachedOrDetached` in `unanswered_command_test.cc`.

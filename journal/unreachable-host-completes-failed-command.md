@@ -8,7 +8,7 @@ then displaced the owner, or removed the export.
 **Cause.** The answers to the host's reports extend the deadline of a command that has started, but the controller no longer waited for it.
 
 **Fix.** While such a host reports, the controller takes the result from its reports. To end the extension instead was rejected: a takeover that
-has fenced the owner cannot be undone.
+has fenced the owner cannot be undone. A close [no longer uses the extension](detach-outlives-leader.md).
 
 **Cost.** A close on a host that reports but cannot be reached fails after 30 s instead of 5 s, and an open 2 s later than before.
 

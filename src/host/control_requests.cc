@@ -12,6 +12,8 @@ using hypervisor::VirtualMachine;
 
 // The close continues after this timeout.
 constexpr Duration kCloseResponseTimeout = 20s;
+// The preparation ends soon after the controller has stopped repeating its request.
+constexpr Duration kPreparationResponseTimeout = 2s;
 constexpr Duration kMaxMigrationWait = 60s;
 constexpr Duration kVmCallTimeout = 5s;
 // A press can begin until its command expires, and then takes up to 2 s.
@@ -71,23 +73,27 @@ Task<Result<>> close_if_present(GroupTable& table, uint64_t group_id) {
                        obstacle.message);
 }
 
-// A close cannot be revoked. It also removes the exports, through which a discard can free space.
-Task<Result<>> wait_until_closable(GroupTable& table, uint64_t group_id) {
-  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(group_id));
-  const TimePoint deadline = get_time() + kCloseResponseTimeout;
-  const auto result = co_await group->prepare_close(deadline).wait_until(deadline);
+// A close cannot be revoked. It also removes the exports, through which a discard can free space. The caller
+// may be gone after any wait, so only a later request begins the close. kTimeout asks for that request.
+Task<Result<wire::Empty>> advance_close_preparation(GroupTable& table, HostedGroup& group,
+                                                    uint64_t group_id) {
+  const TimePoint deadline = get_time() + kPreparationResponseTimeout;
+  const auto result = co_await group.prepare_close(deadline).wait_until(deadline);
   if (!result) {
-    CO_ASSIGN_OR_RETURN(group, table.find_group(group_id));
+    const Result<HostedGroup*> current = table.find_group(group_id);
     co_return make_error(ErrorCode::kTimeout, "{}; the disk stays attached",
-                         group->get_close_obstacle().message);
+                         (current ? (*current)->get_close_obstacle() : current.error()).message);
   }
-  if (!*result && result->error().code == ErrorCode::kNoSpace) {
+  if (*result) {
+    co_return make_error(ErrorCode::kTimeout, "the flush has only just ended; the disk stays attached");
+  }
+  if (result->error().code == ErrorCode::kNoSpace) {
     co_return make_error(ErrorCode::kNoSpace,
                          "{}; the disk stays attached. Free space, or drop its unflushed writes with "
                          "--discard-unflushed",
                          result->error().message);
   }
-  co_return *result;
+  co_return Failure(result->error());
 }
 
 }  // namespace
@@ -123,11 +129,7 @@ Task<Result<wire::GroupStatus>> open_group(GroupTable& table, wire::OpenGroupReq
 }
 
 Task<Result<wire::Empty>> close_group(GroupTable& table, wire::CloseGroupRequest request) {
-  const std::shared_ptr<const CommandDeadline> deadline = table.track_deadline(CommandDeadline(request));
-  if (table.find_group(request.group_id()) && !request.discard_if_full() && !table.is_stopping()) {
-    CO_RETURN_IF_ERROR(co_await wait_until_closable(table, request.group_id()));
-  }
-  CO_RETURN_IF_ERROR(deadline->check_not_expired());
+  CO_RETURN_IF_ERROR(CommandDeadline(request).check_not_expired());
   // The next start reopens a suspended group, although it has left the table.
   if (table.is_stopping()) {
     co_return make_error(ErrorCode::kUnavailable,
@@ -136,6 +138,8 @@ Task<Result<wire::Empty>> close_group(GroupTable& table, wire::CloseGroupRequest
   }
   if (const auto group = table.find_group(request.group_id()); group && request.discard_if_full()) {
     (*group)->allow_discard_if_full();
+  } else if (group && (*group)->needs_close_preparation()) {
+    co_return co_await advance_close_preparation(table, **group, request.group_id());
   }
   CO_RETURN_IF_ERROR(co_await close_if_present(table, request.group_id()));
   co_return wire::Empty();

@@ -11,7 +11,7 @@ using attachment::AccessMode;
 
 constexpr Duration kAcquireTimeout = 15s;
 constexpr Duration kSuspendDetachTimeout = 5s;
-// The controller repeats a close whose preparation has not finished.
+// The controller repeats a close until it has begun.
 constexpr Duration kCloseRepetitionTimeout = 5s;
 // Below the time after which the host answers a close.
 constexpr Duration kCleanDetachTimeout = 15s;
@@ -206,19 +206,18 @@ Future<std::optional<SuspendedGroup>> HostedGroup::request_suspend() {
   return suspended_;
 }
 
+bool HostedGroup::needs_close_preparation() const {
+  const bool is_standalone = reopened_ ? !reopened_->definition().has_vm()
+                                       : state_ == wire::GROUP_STATE_OWNED && !attachment_.get_vm_spec();
+  return is_standalone && !is_close_requested_ && !is_prepared_for_close_;
+}
+
 Future<Result<>> HostedGroup::prepare_close(TimePoint deadline) {
   close_preparation_deadline_ = deadline + kCloseRepetitionTimeout;
   if (!close_preparation_ || close_preparation_->is_ready()) {
-    close_preparation_.emplace();
-    const bool is_standalone = reopened_ ? !reopened_->definition().has_vm()
-                                         : state_ == wire::GROUP_STATE_OWNED && !attachment_.get_vm_spec();
-    if (is_standalone && !is_close_requested_) {
-      // Only the end of the previous preparation's hold.
-      vm_tasks_.cancel_all();
-      close_preparation_ = spawn_call<void>([this] { return run_close_preparation(); });
-    } else {
-      close_preparation_->set_value({});
-    }
+    // Only the end of the previous preparation's hold.
+    vm_tasks_.cancel_all();
+    close_preparation_ = spawn_call<void>([this] { return run_close_preparation(); });
   }
   return *close_preparation_;
 }
@@ -231,6 +230,7 @@ Task<Result<>> HostedGroup::run_close_preparation() {
     co_return Failure(close_obstacle_);
   };
   const Result<> result = co_await race_tasks(flush_until_held_and_clean(), fail_at_deadline());
+  is_prepared_for_close_ = result.has_value();
   vm_tasks_.spawn([this, delay = result ? kCloseRepetitionTimeout : 0s]() -> Task<> {
     co_await sleep_for(delay);
     end_close_hold();
@@ -251,6 +251,7 @@ Task<Result<>> HostedGroup::flush_until_held_and_clean() {
 }
 
 void HostedGroup::end_close_hold() {
+  is_prepared_for_close_ = false;
   if (std::exchange(is_held_for_close_, false) && !is_held_for_stop_) {
     attachment_.get_access().set_mode(AccessMode::kOwner);
   }

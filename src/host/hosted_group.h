@@ -74,10 +74,13 @@ class HostedGroup {
   Future<Result<>> get_open_result() const { return opened_; }
   // Why a close or its preparation has not finished.
   const Error& get_close_obstacle() const { return close_obstacle_; }
-  // For a standalone disk, whose exports a close removes irrevocably: flushes while requests are served, and
+  // True for a standalone disk, whose exports a close removes irrevocably, unless prepare_close has just
+  // succeeded.
+  bool needs_close_preparation() const;
+  // Precondition: needs_close_preparation(). Flushes while requests are served, and
   // waits for a quorum of every log. It then holds the requests and flushes the rest. kNoSpace if a full
   // server refuses the dirty data. Concurrent calls share the result. The disk is served again unless
-  // request_close follows a success at once, or another call follows `deadline` soon.
+  // request_close follows a success soon, or another call follows `deadline` soon.
   Future<Result<>> prepare_close(TimePoint deadline);
 
   wire::GroupStatus get_status() const;
@@ -161,6 +164,7 @@ class HostedGroup {
   bool has_restart_lease_ = false;
   bool is_held_for_stop_ = false;
   bool is_held_for_close_ = false;
+  bool is_prepared_for_close_ = false;
   TimePoint close_preparation_deadline_;
   // Set until a suspended group has reacquired its disks. It has served no request yet.
   std::optional<SuspendedGroup> reopened_;

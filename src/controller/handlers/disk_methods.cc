@@ -163,12 +163,18 @@ Task<Result<v1::Attachment>> attach_disk(Term& term, const v1::AttachDiskRequest
   CO_RETURN_IF_ERROR(check_limit("mode", request.mode(), v1::AttachMode_MAX));
   CO_RETURN_IF_ERROR(term.inventory.find_host(request.host()));
   CO_ASSIGN_OR_RETURN(const GroupLock group, co_await lock_standalone_disk(term, request.name()));
+  co_await term.groups.wait_for_predecessor_closes(*group);
   const stored::Group& record = group->record;
   const auto is_owner = [&] { return record.owner().host() == request.host(); };
   // A takeover does not wait for the status of an owner that is unresponsive.
   if (request.mode() != v1::ATTACH_MODE_TAKEOVER || is_owner()) {
     const auto owner_status = co_await term.groups.refresh_group(*group);
     if (owner_status && is_owner() && request.mode() != v1::ATTACH_MODE_INCOMING) {
+      if (!record.opening_host().empty()) {
+        co_return make_error(ErrorCode::kFailedPrecondition,
+                             "host {} may still be taking over disk {} for an interrupted command",
+                             record.opening_host(), request.name());
+      }
       co_return describe_export(record.owner(), 0, record.epoch());
     }
   }

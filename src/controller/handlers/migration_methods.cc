@@ -34,6 +34,9 @@ Task<Result<v1::Migration>> migrate_vm(Term& term, const v1::MigrateRequest& req
 }
 
 Task<Result<v1::Migration>> transfer_disk(Term& term, const v1::MigrateRequest& request) {
+  if (const auto group = find_standalone_disk(term, request.name())) {
+    co_await term.groups.wait_for_predecessor_closes(**group);
+  }
   CO_ASSIGN_OR_RETURN(const auto migration,
                       start_migration(term, co_await lock_standalone_disk(term, request.name()), request));
   co_await term.migrations.wait_for_outcome(migration, kNoDeadline);

@@ -174,6 +174,7 @@ Task<Result<v1::Vm>> start_vm(Term& term, const v1::StartVmRequest& request) {
   CO_RETURN_IF_ERROR(check_host_filter(term, request));
   CO_ASSIGN_OR_RETURN(const GroupLock group,
                       co_await term.groups.lock_group(term.inventory.find_vm(request.name())));
+  co_await term.groups.wait_for_predecessor_closes(*group);
   const auto owner_status = co_await term.groups.refresh_group(*group);
   if ((owner_status && has_guest_exited(*owner_status)) ||
       (!owner_status && co_await term.groups.is_closing(*group))) {

@@ -18,8 +18,9 @@ constexpr Duration kOpenTimeout = 2min;
 constexpr Duration kCloseTimeout = 2min;
 // Below the timeout of the API methods. A client can keep writing to other logs while one blocks the flush.
 constexpr Duration kMaxCloseDuration = 55min;
-// A request takes up to 5 s to arrive, and then waits for up to 20 s until its close can begin.
+// How long a close is repeated to an owner that reports, but does not answer.
 constexpr Duration kUnansweredCloseTimeout = 30s;
+constexpr Duration kCloseProgressInterval = 20s;
 constexpr size_t kMaxStartHostCount = 3;
 
 struct Observation {
@@ -41,6 +42,22 @@ GroupLock::~GroupLock() {
     for (const std::string& host_name : group_->hosts) {
       inventory_.notify_host_changed(host_name);
     }
+  }
+}
+
+GroupManager::GroupManager(const Context& context, HostClient& host_client, OwnershipAuthority& authority)
+    : context_(context), inventory_(context.inventory), host_client_(host_client), authority_(authority) {
+  for (const auto& [group_id, group] : inventory_.groups) {
+    // A VM's stop is recorded before its close is sent.
+    if (!group->hosts.empty() && !group->record.should_run()) {
+      possibly_closing_group_ids_.insert(group_id);
+    }
+  }
+}
+
+Task<> GroupManager::wait_for_predecessor_closes(const Group& group) const {
+  if (get_time() < predecessor_expiry_time_ && possibly_closing_group_ids_.contains(group.get_id())) {
+    co_await sleep_until(predecessor_expiry_time_);
   }
 }
 
@@ -317,8 +334,12 @@ Task<Result<>> GroupManager::send_close(const Group& group, std::string host_nam
   TimePoint deadline = start_time + timeout;
   // When the host last answered, or reported that the close has begun.
   TimePoint activity_time = start_time;
+  const bool is_owner = host_name == group.record.owner().host();
+  const auto is_silence_too_long = [&] {
+    return get_time() >= std::min(deadline, activity_time) + (is_owner ? kUnansweredCloseTimeout : 0s);
+  };
   std::map<uint64_t, wire::Position> positions;
-  while (true) {
+  for (TimePoint probe_time = start_time + kCloseProgressInterval;;) {
     const wire::HostStatusId known_status = host->known_status;
     bool is_answered = false;
     const auto response =
@@ -327,14 +348,19 @@ Task<Result<>> GroupManager::send_close(const Group& group, std::string host_nam
       co_return {};
     }
     Error error = response.error();
+    const bool may_give_up = is_answered || is_silence_too_long();
     if (is_answered) {
-      // The host answers kTimeout while it is still writing back.
+      // The host answers kTimeout while it is still writing back, and when it is ready to begin the close.
       if (error.code != ErrorCode::kTimeout) {
         co_return Failure(error);
       }
       activity_time = get_time();
     } else {
-      const HostStatusPointer report = co_await host_client_.wait_for_report(host_name, known_status);
+      HostStatusPointer report = co_await host_client_.wait_for_report(host_name, known_status);
+      if (report && may_give_up) {
+        // The first report may have been collected before the request expired.
+        report = co_await host_client_.wait_for_report(host_name, wire::get_status_id(*report));
+      }
       if (!report || report->is_restarting()) {
         co_return Failure(error);
       }
@@ -347,16 +373,19 @@ Task<Result<>> GroupManager::send_close(const Group& group, std::string host_nam
         error.message += "; the disks are still being detached, which the host completes by itself";
       }
     }
-    const bool is_owner = host_name == group.record.owner().host();
     // Only the owner has data to write back.
-    if (is_owner && co_await authority_.update_positions(group, positions)) {
-      deadline = std::min(get_time() + timeout, start_time + kMaxCloseDuration);
+    if (is_owner && get_time() >= probe_time) {
+      probe_time = get_time() + kCloseProgressInterval;
+      if (co_await authority_.update_positions(group, positions)) {
+        deadline = std::min(get_time() + timeout, start_time + kMaxCloseDuration);
+      }
     }
-    const TimePoint end_time =
-        is_answered ? deadline
-                    : std::min(deadline, activity_time) + (is_owner ? kUnansweredCloseTimeout : 0s);
-    if (get_time() >= end_time) {
+    if (may_give_up && (is_answered ? get_time() >= deadline : is_silence_too_long())) {
       co_return Failure(error);
+    }
+    // With late reports, the repetition would name a status that has expired.
+    if (is_answered && host->command_expiry_time - get_time() < wire::kCommandLifetime / 2) {
+      std::ignore = co_await host_client_.fetch_status(host_name);
     }
   }
 }

@@ -27,8 +27,11 @@ enum class StartCause { kCommand, kReconciliation };
 // Opens and closes groups on hosts. Every method that takes a Group& requires its lock.
 class GroupManager {
  public:
-  GroupManager(const Context& context, HostClient& host_client, OwnershipAuthority& authority)
-      : context_(context), inventory_(context.inventory), host_client_(host_client), authority_(authority) {}
+  GroupManager(const Context& context, HostClient& host_client, OwnershipAuthority& authority);
+
+  // Waits until any close of the group that an earlier leader has sent has begun or expired. It would
+  // otherwise undo a command of this term that opens the group or finds it open.
+  Task<> wait_for_predecessor_closes(const Group& group) const;
 
   // Passes on the error of `group`. Fails with kNotFound if the group is erased during the wait, and with
   // kFailedPrecondition if it is migrating.
@@ -79,6 +82,9 @@ class GroupManager {
   Inventory& inventory_;
   HostClient& host_client_;
   OwnershipAuthority& authority_;
+  const TimePoint predecessor_expiry_time_ = get_time() + wire::kCommandLifetime;
+  // As of the start of the term.
+  std::set<uint64_t> possibly_closing_group_ids_;
 };
 
 }  // namespace handoff::controller

@@ -22,6 +22,14 @@ class UnansweredCommandTest : public OwnershipTest {
     }
   }
 
+  // As after SIGTERM: the successor does not wait for the leader's lease to expire.
+  Node& stop_leader() {
+    const size_t index = controllers.find_leader().value();
+    Node& leader = controllers.get_node(index);
+    leader.spawn([this, index](Runtime&) { return controllers.get_controller(index).stop(); });
+    return leader;
+  }
+
   // Runs `inject_faults` beside the command.
   Result<wire::Empty> call_with_faults(const std::string& method_name, const std::string& request_text,
                                        const std::function<Task<>()>& inject_faults) {
@@ -111,11 +119,27 @@ TEST_F(UnansweredCommandTest, TakeoverThatNeverArrivesFails) {
 }
 
 TEST_F(UnansweredCommandTest, DetachmentThatOnlyReportsShowSucceeds) {
-  const v1::Attachment attachment = attach_new_disk();
-  ASSERT_OK(write_without_flush(attachment, std::string(kSectorSize, 'x')));
-  const auto detachment = detach_during_outage(12s);
-  EXPECT_FALSE(write_disk(attachment, 0, std::string(kSectorSize, 'y')));
-  EXPECT_OK(detachment);
+  set_storage_link(0, LinkOptions{.delay = 100ms});
+  call("CreateDisk", "name: 'd' size: 4096");
+  std::set<bool> results;
+  for (Duration delay = 50ms; delay < 1200ms; delay += 100ms) {
+    SCOPED_TRACE(fmt::format("delay_ms={}", delay / 1ms));
+    const auto attachment = call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-0'");
+    ASSERT_OK(write_without_flush(attachment, std::string(kSectorSize, 'x')));
+    const Duration start_time = simulation.get_elapsed_time();
+    const auto detachment = call_with_faults("DetachDisk", "name: 'd'", [&]() -> Task<> {
+      co_await sleep_for(delay);
+      refuse_controllers(0);
+    });
+    if (simulation.get_elapsed_time() - start_time > 3s) {
+      results.insert(detachment.has_value());
+    }
+    simulation.run_for(30s);
+    accept_controllers();
+    EXPECT_NE(write_disk(attachment, 0, std::string(kSectorSize, 'y')).has_value(), detachment.has_value());
+    simulation.run_for(5s);
+  }
+  EXPECT_EQ(results.size(), 2);
 }
 
 TEST_F(UnansweredCommandTest, DetachmentThatFailsHasNoLaterEffect) {
@@ -204,6 +228,129 @@ TEST_F(UnansweredCommandTest, DetachmentWaitsForFlushesThatMakeProgress) {
   EXPECT_OK(try_call("DetachDisk", "name: 'd'"));
   EXPECT_GT(simulation.get_elapsed_time() - start_time, 2min);
   EXPECT_TRUE(export_volume("disk: 'd'") == Chunks({{0, std::string(kDiskSize, 'x')}}));
+}
+
+// The parameter is the time from the start of a command until the fault.
+class InterruptedCloseTest : public UnansweredCommandTest, public testing::WithParamInterface<int> {
+ protected:
+  Task<> replace_leader() {
+    co_await sleep_for(GetParam() * 1ms);
+    Node& leader = stop_leader();
+    co_await sleep_for(50ms);
+    leader.restart();
+  }
+
+  void reset_controller_connections() {
+    for (Node* controller : controllers.get_nodes()) {
+      topology.reset_connections(*controller, hosts[0].get_node());
+    }
+  }
+
+  // A close on host-0 cannot finish for `duration`.
+  void block_storage(Duration duration) {
+    topology.partition_nodes({&hosts[0].get_node()}, storage.get_nodes());
+    storage.get_admin_node().spawn([this, duration](Runtime&) -> Task<> {
+      co_await sleep_for(duration);
+      topology.heal_partitions();
+    });
+  }
+
+  v1::Attachment attach_blocked_disk(Duration duration) {
+    const v1::Attachment attachment = attach_new_disk();
+    EXPECT_OK(write_without_flush(attachment, std::string(kSectorSize, 'x')));
+    block_storage(duration);
+    return attachment;
+  }
+
+  void expect_start_after_failover_persists(const std::string& method_name) {
+    create_vm("web", "host-0");
+    block_storage(9s);
+    ASSERT_FALSE(call_with_faults(method_name, "name: 'web'", [&] { return replace_leader(); }));
+    ASSERT_OK(try_call("StartVm", "name: 'web'"));
+    const int boot_count = guests.boot_counts["web"];
+    simulation.run_for(60s);
+    expect_running("web", boot_count);
+  }
+};
+
+TEST_P(InterruptedCloseTest, DetachmentEndsWithItsLeader) {
+  const v1::Attachment attachment = attach_blocked_disk(9s);
+  ASSERT_FALSE(call_with_faults("DetachDisk", "name: 'd'", [&] { return replace_leader(); }));
+  simulation.run_for(60s);
+  EXPECT_EQ(get_owner("d").nbd_uri(), attachment.nbd_uri());
+  EXPECT_OK(write_disk(attachment, 0, std::string(kSectorSize, 'y')));
+}
+
+TEST_P(InterruptedCloseTest, DetachmentSurvivesResets) {
+  attach_blocked_disk(36s);
+  EXPECT_OK(call_with_faults("DetachDisk", "name: 'd'", [&]() -> Task<> {
+    for (const Duration delay : {Duration(10s + GetParam() * 1ms), Duration(12s), Duration(8s)}) {
+      co_await sleep_for(delay);
+      reset_controller_connections();
+    }
+  }));
+  EXPECT_TRUE(export_volume("disk: 'd'") == Chunks({{0, std::string(kSectorSize, 'x')}}));
+}
+
+TEST_P(InterruptedCloseTest, StartAfterAFailedStopPersists) {
+  expect_start_after_failover_persists("StopVm");
+}
+
+TEST_P(InterruptedCloseTest, StartAfterAFailedDeletionPersists) {
+  expect_start_after_failover_persists("DeleteVm");
+}
+
+INSTANTIATE_TEST_SUITE_P(DelayMs, InterruptedCloseTest,
+                         testing::Values(0, 1, 3, 10, 500, 1900, 2100, 3000, 4100, 6000, 8500));
+
+// The parameter is the time until the leader's messages to the host are delayed.
+class DelayedCloseTest : public InterruptedCloseTest {
+ protected:
+  // The delayed request arrives 3.5 s later, when a successor leads.
+  void call_with_delayed_request(const std::string& method_name, const std::string& request_text) {
+    Node& leader = controllers.get_node(controllers.find_leader().value());
+    set_storage_link(0, LinkOptions{.delay = 10ms});
+    std::ignore = call_with_faults(method_name, request_text, [&]() -> Task<> {
+      co_await sleep_for(GetParam() * 1ms);
+      topology.set_link_options(leader, hosts[0].get_node(), LinkOptions{.delay = 3500ms});
+      co_await sleep_for(50ms);
+      topology.set_link_options(leader, hosts[0].get_node(), std::nullopt);
+      stop_leader();
+      co_await sleep_for(10ms);
+    });
+  }
+};
+
+TEST_P(DelayedCloseTest, DoesNotEndALaterAttachment) {
+  ASSERT_OK(write_without_flush(attach_new_disk(), std::string(kSectorSize, 'x')));
+  call_with_delayed_request("DetachDisk", "name: 'd'");
+  const auto attachment = call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-0'");
+  simulation.run_for(30s);
+  EXPECT_OK(write_disk(attachment, 0, std::string(kSectorSize, 'y')));
+}
+
+TEST_P(DelayedCloseTest, DoesNotEndALaterStart) {
+  create_vm("web", "host-0");
+  call_with_delayed_request("StopVm", "name: 'web'");
+  call("StartVm", "name: 'web' host: 'host-0'");
+  const int boot_count = guests.boot_counts["web"];
+  simulation.run_for(30s);
+  expect_running("web", boot_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(DelayMs, DelayedCloseTest, testing::Values(0, 1, 2, 3, 5, 10, 30, 50, 70, 90));
+
+TEST_F(UnansweredCommandTest, AttachmentDoesNotConfirmAnOwnerThatAnInterruptedTakeoverDisplaces) {
+  attach_new_disk();
+  topology.partition_nodes({&hosts[1].get_node()}, storage.get_nodes());
+  start_call("AttachDisk", "name: 'd' host: 'host-1' mode: ATTACH_MODE_TAKEOVER");
+  simulation.run_for(500ms);
+  stop_leader();
+  simulation.run_for(50ms);
+  const auto attachment = try_call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-0'");
+  topology.heal_partitions();
+  simulation.run_for(30s);
+  EXPECT_EQ(attachment.has_value(), get_owner("d").host() == "host-0");
 }
 
 TEST_F(UnansweredCommandTest, MigrationStaysPendingWhileOnlyTheReportsOfItsHostsArrive) {
