@@ -209,6 +209,10 @@ def test_a_panic_and_a_reset_during_a_graceful_restart_are_reported(make_cluster
         monitor.wait_for_event(event)
         guest.cluster.start()
         wait_for_state(guest.cluster, "linux", expected_state)
+        # A reset waits for the guest's requests, so those of this restart must end before the next one.
+        node_name = monitor.execute_command("query-block")[0]["inserted"]["node-name"]
+        drain_command = {"command-line": f"qemu-io {node_name} aio_flush"}
+        assert monitor.execute_command("human-monitor-command", drain_command) == ""
     assert guest.get_vm()["restart_count"] == 0
 
 

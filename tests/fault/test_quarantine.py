@@ -90,12 +90,27 @@ def test_a_damaged_shard_is_rebuilt_in_place(cluster):
     assert read_after_takeover(cluster) == expected
 
 
-def test_a_rebooted_server_waits_for_the_absent_one_until_a_recovery(cluster):
-    expected = write_detached_disk(cluster)
+def reboot_beside_absent_server(cluster):
+    """Returns the PID of the absent server, which is frozen."""
     [pid] = cluster.signal_nodes(signal.SIGSTOP, "storage-1")
     cluster.kill_nodes("storage-0")
     remove_boot_records(cluster, "storage-0")
     cluster.start()
+    return pid
+
+
+def test_a_detached_disk_can_be_attached_after_a_reboot_beside_an_absent_server(cluster):
+    expected = write_detached_disk(cluster)
+    reboot_beside_absent_server(cluster)
+    assert read_after_takeover(cluster) == expected
+
+
+def test_a_rebooted_server_waits_for_the_absent_one_until_a_recovery(cluster):
+    # Nobody knows where the logs of a crashed owner end.
+    expected = write_flushed_data(connect_to_export(cluster.attach_new_disk("data")), MIB)
+    cluster.wait_until_replicas_match()
+    cluster.kill_nodes("host-0")
+    pid = reboot_beside_absent_server(cluster)
     wait_until(lambda: "storage-0: unconfirmed" in cluster.expect_error(*TAKEOVER), "the takeover waits")
     assert "has reported" in cluster.expect_error("storage", "declare-lost", "storage-2")
     cluster.wait_for_success("storage", "declare-lost", "storage-1")
