@@ -7,7 +7,7 @@ import pytest
 
 from harness.polling import wait_until
 from harness.qemu import QemuGuest, start_qemu_cluster, write_qemu_program
-from harness.qemu_upgrade import restart_as_upgrade, write_padding_qemu_program
+from harness.qemu_upgrade import restart_as_second_upgrade, restart_as_upgrade, write_padding_qemu_program
 
 # Where a legacy driver with MSI-X finds the writeback byte of a virtio-blk device.
 WRITEBACK_PORT_OFFSET = 56
@@ -73,11 +73,12 @@ def start_migrated_guest(make_cluster, tmp_path, **settings):
     return guest
 
 
-def test_synced_writes_survive_a_mode_that_version_0_1_has_lost(make_cluster, tmp_path):
+@pytest.mark.parametrize("restart", [restart_as_upgrade, restart_as_second_upgrade])
+def test_synced_writes_survive_a_mode_that_version_0_1_has_lost(make_cluster, tmp_path, restart):
     """QEMU and the device's configuration both have the write cache on, but the guest sends no flushes."""
     guest = start_migrated_guest(make_cluster, tmp_path, write_through=1)
     set_write_cache(guest.find_process("host-1").connect_monitor(), 1, True)
-    restart_as_upgrade(guest.cluster, "host-1")
+    restart(guest.cluster, "host-1")
     guest.migrate_to("host-0")
     synced_version = guest.wait_for_progress()["synced_version"]
 

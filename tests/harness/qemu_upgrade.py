@@ -26,11 +26,25 @@ def convert_clean_stop(action, contents):
     return subprocess.run(command, input=contents, capture_output=True, check=True).stdout
 
 
-def restart_as_upgrade(cluster, host):
-    """Restarts `host` gracefully from a clean-stop record that lacks the boot of its guest's machine."""
+def restart_with_edited_record(cluster, host, *replacements):
+    """Restarts `host` gracefully. Each (pattern, replacement) must match its clean-stop record once."""
     cluster.kill_nodes(host, signal_number=signal.SIGTERM)
     path = cluster.directory / "data" / host / "clean-stop"
-    text, count = re.subn(rb" boot \{[^}]*\}", b"", convert_clean_stop("decode", path.read_bytes()))
-    assert count == 1
+    text = convert_clean_stop("decode", path.read_bytes())
+    for pattern, replacement in replacements:
+        text, count = re.subn(pattern, replacement, text)
+        assert count == 1, pattern
     path.write_bytes(convert_clean_stop("encode", text))
     cluster.start()
+
+
+def restart_as_upgrade(cluster, host):
+    """Restarts `host` gracefully from a clean-stop record that lacks the boot of its guest's machine."""
+    restart_with_edited_record(cluster, host, (rb" boot \{[^}]*\}", b""))
+
+
+def restart_as_second_upgrade(cluster, host):
+    """The same from the record of a release that adopted a guest of version 0.1, but tracked no disks."""
+    # The driver's state is opaque in the record. These bytes are GuestState.tracks_unverified_disks.
+    restart_with_edited_record(cluster, host, (rb"device_set_version: 1", b""),
+                               (rb"@\\001(?=\\030\\001)", rb"@\\000"))

@@ -97,9 +97,11 @@ class QemuDriver final : public hypervisor::Hypervisor {
     if (!socket) {
       co_return adopt_if_powered_off(std::move(config), std::move(process), state, socket.error());
     }
-    if (is_unrecorded) {
+    if (is_unrecorded || is_write_cache_history_unknown(config.spec, state.guest())) {
       CO_ASSIGN_OR_RETURN(const auto arguments, read_arguments(process->get_directory()));
-      *config.spec.mutable_qemu()->mutable_machine() = parse_machine(support, arguments);
+      if (is_unrecorded) {
+        *config.spec.mutable_qemu()->mutable_machine() = parse_machine(support, arguments);
+      }
       if (std::ranges::count(arguments, "-incoming") != 0) {
         mark_disks_unverified(*state.mutable_guest(), config.disks.size());
       }

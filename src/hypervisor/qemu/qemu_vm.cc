@@ -49,16 +49,6 @@ hypervisor::VmExit make_guest_shutdown() {
 
 }  // namespace
 
-QemuVm::QemuVm(Network& network, hypervisor::VmConfig config, std::unique_ptr<Process> process,
-               uring::ConnectedSocket monitor_socket)
-    : network_(network),
-      config_(std::move(config)),
-      process_(std::move(process)),
-      monitor_(std::move(monitor_socket), std::bind_front(&QemuVm::handle_event, this)) {
-  tasks_.spawn(watch_process());
-  tasks_.spawn(retry_failed_requests());
-}
-
 Task<Result<>> QemuVm::initialize_new() {
   CO_RETURN_IF_ERROR(co_await initialize_monitor());
   CO_RETURN_IF_ERROR(co_await run_command("cont"));
@@ -170,7 +160,7 @@ Task<Result<>> QemuVm::load_state(std::string state) {
   if (!guest.ParseFromString(state)) {
     co_return make_error(ErrorCode::kProtocolError, "vm_state is malformed: size={}", state.size());
   }
-  if (is_source_unrecorded_) {
+  if (is_source_unrecorded_ || is_write_cache_history_unknown(config_.spec, guest)) {
     mark_disks_unverified(guest, config_.disks.size());
   }
   load_guest_state(guest);
@@ -289,6 +279,7 @@ GuestState QemuVm::save_guest_state() const {
   console_.save_history(state);
   condition_.save_panic_state(state);
   state.mutable_unverified_disks()->Assign(unverified_disks_.begin(), unverified_disks_.end());
+  state.set_tracks_unverified_disks(true);
   return state;
 }
 
@@ -401,15 +392,17 @@ Task<Result<>> QemuVm::ensure_guest_runs() {
 }
 
 // Whenever QEMU stops the guest, it waits for the disks' requests, flushes, and answers no command until
-// then. If storage is stalled, only error replies let the guest continue.
+// then. If storage is stalled, only error replies let the guest continue. An error reply stops a guest that
+// runs, whose QEMU may be slow to answer for other reasons, such as the requests that it repeats.
 Task<> QemuVm::interrupt_blocking_requests(Duration min_delay) {
   while (true) {
     const Duration delay = monitor_.get_response_delay();
-    if (delay >= min_delay) {
-      // The freeze probe has ended with the transfer.
-      if (interruptions_ && !abort_.empty() && !interruptions_->start_time) {
-        interruptions_->start_time = get_time() - delay;
-      }
+    // The freeze probe has ended with the transfer.
+    if (delay >= min_delay && interruptions_ && !abort_.empty() && !interruptions_->start_time) {
+      interruptions_->start_time = get_time() - delay;
+    }
+    const bool is_guest_running = running_stop_count_ == stop_count_ && queue_probe_.reports_stop_first();
+    if (delay >= min_delay && !is_guest_running) {
       has_interrupted_requests_ = true;
       ++interrupt_count_;
       config_.interrupt_requests(can_retry_reads_);
@@ -448,8 +441,16 @@ Task<> QemuVm::retry_failed_requests() {
 
 // Also fetches the console, which would otherwise be lost if QEMU crashed.
 Task<> QemuVm::watch_guest() {
-  while (const Result<std::string> run_state = co_await condition_.update_run_state()) {
-    if (*run_state == "shutdown") {
+  co_await queue_probe_.find_devices();
+  while (true) {
+    const uint64_t previous_stop_count = stop_count_;
+    const Result<std::string> run_state = co_await condition_.update_run_state();
+    if (!run_state) {
+      co_return;
+    }
+    if (*run_state == "running" && stop_count_ == previous_stop_count) {
+      running_stop_count_ = stop_count_;
+    } else if (*run_state == "shutdown") {
       exit_.set_value(make_guest_shutdown());
     } else if (*run_state == "io-error") {
       request_failed_.set_value(true);
@@ -479,6 +480,9 @@ void QemuVm::handle_event(const Json& event) {
             get_string(event, "/data/status"));
   condition_.handle_event(event);
   stop_count_ += name == "STOP" || name == "SUSPEND" ? 1 : 0;
+  if (name == "RESUME") {
+    running_stop_count_ = stop_count_;
+  }
   if (name == "STOP" && !(transfer_ && transfer_->has_started())) {
     request_failed_.set_value(true);
   }

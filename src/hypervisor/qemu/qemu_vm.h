@@ -12,9 +12,16 @@ namespace handoff::qemu {
 // A VM that is controlled through the monitor of `process`. One of the initialize methods must succeed first.
 class QemuVm final : public hypervisor::VirtualMachine {
  public:
-  // config.spec has a complete machine.
+  // config.spec has a complete machine. monitor_connection is a socket or a stream; see QmpClient.
   QemuVm(Network& network, hypervisor::VmConfig config, std::unique_ptr<Process> process,
-         uring::ConnectedSocket monitor_socket);
+         auto monitor_connection)
+      : network_(network),
+        config_(std::move(config)),
+        process_(std::move(process)),
+        monitor_(std::move(monitor_connection), std::bind_front(&QemuVm::handle_event, this)) {
+    tasks_.spawn(watch_process());
+    tasks_.spawn(retry_failed_requests());
+  }
 
   Task<Result<>> initialize_new();
   // is_unrecorded: the guest comes from a handoff-host that neither recorded its machine nor preserved the
@@ -88,6 +95,8 @@ class QemuVm final : public hypervisor::VirtualMachine {
   std::optional<TimePoint> adoption_time_;
   // Of the events STOP and SUSPEND.
   uint64_t stop_count_ = 0;
+  // The value of stop_count_ when the guest was last known to run.
+  std::optional<uint64_t> running_stop_count_;
   // Set if a failed request may have stopped the guest.
   Future<bool> request_failed_;
   bool can_retry_reads_ = true;

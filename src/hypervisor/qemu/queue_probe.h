@@ -12,9 +12,11 @@ class QueueProbe {
   QueueProbe(QmpClient& monitor, const hypervisor::VmConfig& config) : monitor_(monitor), config_(config) {}
 
   Task<hypervisor::RequestQueue> query_queue();
+  Task<> find_devices();
+  // Whether QEMU is known to report a stop before it waits for the guest's requests.
+  bool reports_stop_first() const { return !device_paths_.empty() && !has_ioeventfd_; }
 
  private:
-  Task<> find_devices();
   Task<Json> get_property(std::string path, std::string name);
   Task<Json> query_monitor(std::string command, Json arguments);
 

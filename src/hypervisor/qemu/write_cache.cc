@@ -106,6 +106,10 @@ Task<Result<>> reapply_write_cache_modes(QmpClient& monitor) {
   return write_io_regions(monitor, [](const Disk& /*disk*/) { return true; }, {kConfigOffsets[1]});
 }
 
+bool is_write_cache_history_unknown(const wire::VmSpec& spec, const GuestState& state) {
+  return spec.qemu().machine().boot().device_set_version() == 0 && !state.tracks_unverified_disks();
+}
+
 void mark_disks_unverified(GuestState& state, size_t disk_count) {
   for (size_t disk_index = 0; disk_index < disk_count; ++disk_index) {
     state.add_unverified_disks(disk_index);

@@ -6,6 +6,7 @@
 
 #include "hypervisor/qemu/qmp_client.h"
 #include "hypervisor/qemu/state.pb.h"
+#include "protocol/vm.pb.h"
 
 namespace handoff::qemu {
 
@@ -18,6 +19,10 @@ Task<Result<>> disable_write_caches(QmpClient& monitor, std::vector<std::string>
 // Turns off each write cache that the guest last saw as off. QEMU migrates the device's configuration bytes,
 // so this needs nothing from the source, but its result cannot be verified.
 Task<Result<>> reapply_write_cache_modes(QmpClient& monitor);
+
+// Whether version 0.1 booted the guest, and `state` comes from a release that does not track unverified
+// disks.
+bool is_write_cache_history_unknown(const wire::VmSpec& spec, const GuestState& state);
 
 // For a guest that version 0.1 may have migrated. If it has read a disk's configuration since, nothing in
 // QEMU shows that it expects write-through, and only its next flush shows that it does not.
