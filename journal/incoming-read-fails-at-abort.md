@@ -9,5 +9,5 @@ not repeated.
 
 **Fix.** The requests are held before the surrender.
 
-**Test.** `test_a_refused_transfer_fails_no_request_of_an_incoming_export`. It depends on a race, and failed in only 1 of 3 runs without
-the fix. A simulated abort with one pending request did not meet the race.
+**Tests.** `AbortedTransferTest.PendingRequestOfAnIncomingExportDoesNotFail` runs the destination one step at a time, so it always meets the
+race. `test_a_refused_transfer_fails_no_request_of_an_incoming_export` met it in 1 of 3 runs.

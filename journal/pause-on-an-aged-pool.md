@@ -22,4 +22,9 @@ take only half of the deadline.
 **The scenario.** It now expects a p99 of 300 ms. With seed 140811141 its drains were so short that no garbage collection fell into them,
 which failed its own precondition, so some guests now have a memory transfer of 10 s.
 
-**Tests.** `RepeatedStallTest.*`
+**Still open.** A stall that starts in the pause cannot be foreseen. The guest runs again at the deadline in every phase, but a source
+that has sent its release may serve nothing, not even from its cache, until storage has confirmed that it owns the disks again. A stand-in
+guest's pause includes that wait.
+
+**Tests.** `RepeatedStallTest.*`, `StallInPauseTest.*`. `AbortedTransferTest.StallThatStartsInThePauseDelaysACachedReadOnlyUntilTheDeadline`
+is an expected failure.

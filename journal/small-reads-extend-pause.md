@@ -16,6 +16,6 @@ state could be sent. It ends at 80% of the deadline: without that limit, an abor
 **The remainder.** A queue that could be neither served nor sent within the deadline aborted after a pause, because QEMU sends only 16
 requests at once and the admission did not see the rest. It now samples `inuse` of every virtqueue through the monitor, and estimates
 the time from each disk's rate of service. A first version used the rate of the whole VM, so that a second, fast disk hid the queue.
-With slow storage and a link above 1 Gbit/s, it may refuse a queue of more than about 450 requests that could have been sent in time.
+It also [refused queues that fit](deep-queue-refused-needlessly.md).
 
 **Tests.** `SmallReadTest.*`

@@ -21,12 +21,20 @@ enum class AccessMode {
 
 enum class RequestKind { kRead, kWrite, kFlush };
 
-// QEMU saves 48 KiB of state for each failed request, which takes this long to send at 1 Gbit/s.
+// QEMU saves this much state for each failed request.
+inline constexpr uint64_t kSavedRequestSize = 48 * kKiB;
+// The time to send it at 1 Gbit/s.
 inline constexpr Duration kSavedRequestDuration = 400us;
 
 struct RequestSizeLimits {
   uint64_t max_read_size = UINT64_MAX;
   uint64_t max_write_size = UINT64_MAX;
+};
+
+// The served reads that are too small to be saved at a stop.
+struct SmallReadTotals {
+  uint64_t count = 0;
+  Duration duration{};
 };
 
 // Decides, for every guest request of a group, whether it runs, waits or fails.
@@ -60,6 +68,9 @@ class AccessControl {
     return std::reduce(served_request_counts_.begin(), served_request_counts_.end());
   }
   uint64_t get_served_request_count(size_t disk_index) const { return served_request_counts_[disk_index]; }
+  const SmallReadTotals& get_small_read_totals(size_t disk_index) const {
+    return small_read_totals_[disk_index];
+  }
   const StallHistory& get_read_history() const { return read_history_; }
 
   // Returns how long the reads in flight may take, judging by their age and by the last one that completed.
@@ -77,10 +88,12 @@ class AccessControl {
     }
   }
 
-  // Runs operation(cache::CachedDisk&) when the mode and the lease allow it.
+  // Runs operation(cache::CachedDisk&) when the mode and the lease allow it. read_size is 0 for a request
+  // that reads no data.
   template <typename Operation>
   std::invoke_result_t<Operation&, cache::CachedDisk&> run_request(size_t disk_index, RequestKind kind,
-                                                                   Operation operation) {
+                                                                   Operation operation,
+                                                                   uint64_t read_size = 0) {
     while (true) {
       if (mode_ == AccessMode::kHeld) {
         co_await mode_changed_.wait();
@@ -99,6 +112,10 @@ class AccessControl {
         last_read_duration_ = get_time() - *start_time;
         read_history_.record_wait(last_read_duration_);
         ++served_request_counts_[disk_index];
+        if (read_size > 0 && read_size <= kSavedRequestSize) {
+          ++small_read_totals_[disk_index].count;
+          small_read_totals_[disk_index].duration += last_read_duration_;
+        }
         // A read that overlapped an acquisition may predate the last delta, and one that overlapped a release
         // may have failed for its epoch, so both are reissued.
         if (mode_change_count_ == initial_change_count) {
@@ -130,6 +147,7 @@ class AccessControl {
   RequestSizeLimits size_limits_;
   std::set<size_t> write_through_disks_;
   std::vector<uint64_t> served_request_counts_ = std::vector<uint64_t>(disks_->get_caches().size());
+  std::vector<SmallReadTotals> small_read_totals_ = std::vector<SmallReadTotals>(disks_->get_caches().size());
   // Writes and flushes.
   size_t owner_request_count_ = 0;
   // From oldest to newest.

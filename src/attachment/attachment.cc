@@ -63,18 +63,17 @@ void Attachment::remove_exports() {
 
 // The guest's queue may have grown since the admission, so no estimate bounds its duration. The writes in
 // flight have entered the cache already, and the hypervisor's final flush must succeed.
-Task<> Attachment::reject_slow_requests(TimePoint max_end_time) {
-  // QEMU saves 48 KiB of state for each failed request, so a smaller one is cheaper to serve. The final flush
-  // sends a write to three replicas.
-  constexpr uint64_t kSavedRequestSize = 48 * kKiB;
+Task<> Attachment::reject_slow_requests(TimePoint max_end_time, Duration saved_request_duration) {
   // Each served request extends the service by the time that it saved, so the service continues only while it
   // is faster than the rejection.
   constexpr Duration kMinServiceDuration = 20ms;
+  // A request below the size of its saved state is cheaper to serve. The final flush sends a write to three
+  // replicas.
   uint64_t max_write_size = kSavedRequestSize / 3;
   // A write enters the cache at once, and costs its time in the final flush.
   if (const double rate = get_disks().get_writeback_status().writeback_bytes_per_second; rate > 0) {
     max_write_size =
-        std::clamp<double>(rate * to_seconds(kSavedRequestDuration), kSectorSize, max_write_size);
+        std::clamp<double>(rate * to_seconds(saved_request_duration), kSectorSize, max_write_size);
   }
   access_.set_size_limits({.max_read_size = kSavedRequestSize, .max_write_size = max_write_size});
   const TimePoint min_end_time = get_time() + kMinServiceDuration;
@@ -83,7 +82,7 @@ Task<> Attachment::reject_slow_requests(TimePoint max_end_time) {
     co_await sleep_until(end_time);
     const auto served_count =
         static_cast<int64_t>(access_.get_served_request_count() - initial_request_count);
-    end_time = std::min(min_end_time + served_count * kSavedRequestDuration, max_end_time);
+    end_time = std::min(min_end_time + served_count * saved_request_duration, max_end_time);
   }
   access_.set_size_limits({.max_read_size = 0, .max_write_size = 0});
   fail_requests(RequestKind::kRead);

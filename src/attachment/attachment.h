@@ -43,8 +43,9 @@ class Attachment {
   void destroy_vm() { vm_.reset(); }
 
   // For a guest that has stopped and can repeat requests: fails those that would extend its pause, until the
-  // access mode changes. Must be cancelled by then. From max_end_time on, it fails all.
-  Task<> reject_slow_requests(TimePoint max_end_time);
+  // access mode changes. Must be cancelled by then. From max_end_time on, it fails all. Each failed
+  // request adds saved_request_duration to the pause.
+  Task<> reject_slow_requests(TimePoint max_end_time, Duration saved_request_duration);
 
   // Of the handoff that brought the group here, until it resumed. 0 if that is unknown.
   Duration get_incoming_pause() const { return incoming_pause_; }

@@ -24,8 +24,8 @@ Task<Result<BufferList>> ExportedDisk::read(ByteRange range) {
   if (range.length > access_.get_size_limits().max_read_size) {
     return reject_request<BufferList>(RequestKind::kRead);
   }
-  return access_.run_request(disk_index_, RequestKind::kRead,
-                             [range](CachedDisk& disk) { return disk.read(range); });
+  return access_.run_request(
+      disk_index_, RequestKind::kRead, [range](CachedDisk& disk) { return disk.read(range); }, range.length);
 }
 
 Task<Result<>> ExportedDisk::write(uint64_t offset, Buffer data, bool force_unit_access) {

@@ -163,6 +163,9 @@ void register_handoff_requests(rpc::Server& server, GroupTable& table,
   server.register_handler(wire::kWriteMemoryStream, std::bind_front(write_memory_stream, std::ref(table)));
   server.register_handler(wire::kReadMemoryStream, std::bind_front(read_memory_stream, std::ref(table)));
   server.register_handler(wire::kCheckHandoff, std::bind_front(check_handoff, std::ref(table)));
+  server.register_handler(
+      wire::kMeasureLink,
+      [](Call<wire::Empty> /*call*/) -> Task<Result<Reply<wire::Empty>>> { co_return Reply<wire::Empty>{}; });
   server.register_handler(wire::kAcquireHandoff, std::bind_front(acquire_handoff, std::ref(table)));
   server.register_handler(wire::kCommitHandoff, std::bind_front(commit_handoff, std::ref(table)));
   server.register_handler(wire::kRevokeCommit, std::bind_front(revoke_commit, std::ref(table)));

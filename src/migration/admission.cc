@@ -216,6 +216,7 @@ std::string Admission::find_pause_obstacle(int step_count, Duration budget,
     return "the hypervisor has not reported the guest's queued requests";
   }
   if (queue->duration > get_total_budget(pause_deadline_)) {
+    queue_estimator_.request_link_measurement();
     return fmt::format(
         "the guest's queued disk requests would need about {} of the pause deadline of {}; use a longer "
         "--pause-deadline{}: request_count={}",
@@ -243,6 +244,9 @@ std::string Admission::find_pause_obstacle(int step_count, Duration budget,
   if (read_duration > pause_deadline_ / 2 ||
       estimate + std::max(read_duration, queue->duration) + device_duration_ >
           get_total_budget(pause_deadline_)) {
+    if (queue->duration > read_duration) {
+      queue_estimator_.request_link_measurement();
+    }
     return fmt::format(
         "the pause would approach its deadline of {}: estimate={} reads_in_flight={} queued_requests={} "
         "device_state={}",

@@ -53,7 +53,7 @@ class Admission {
   Duration pause_deadline_;
   Duration timeout_;
   Duration device_duration_{};
-  QueueEstimator queue_estimator_{attachment_};
+  QueueEstimator queue_estimator_{attachment_, destination_};
   attachment::StallHistory commit_history_;
   std::string wait_reason_;
 };

@@ -66,6 +66,14 @@ Task<Result<>> DestinationClient::check_handoff() {
   co_return {};
 }
 
+Task<Result<Duration>> DestinationClient::measure_link(size_t size) {
+  BufferList payload(1, Buffer::allocate_zeroed(size));
+  const TimePoint start_time = get_time();
+  CO_RETURN_IF_ERROR(
+      co_await call_destination(wire::kMeasureLink, wire::Empty(), kRequestTimeout, std::move(payload)));
+  co_return get_time() - start_time;
+}
+
 Task<Result<>> DestinationClient::acquire_ownership(wire::AcquireRequest request, Duration timeout) {
   *request.mutable_id() = id_;
   CO_RETURN_IF_ERROR(co_await call_destination(wire::kAcquireHandoff, std::move(request), timeout));

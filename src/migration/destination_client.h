@@ -18,6 +18,9 @@ class DestinationClient {
   Task<Result<wire::CacheUpdateResult>> update_cache(size_t disk_index, cache::OutgoingUpdate update);
   // Succeeds if the destination exchanges full-size packets with a quorum of every log.
   Task<Result<>> check_handoff();
+  // Returns the time until the destination has acknowledged a payload of `size` bytes. An earlier release
+  // fails.
+  Task<Result<Duration>> measure_link(size_t size);
   Task<Result<>> acquire_ownership(wire::AcquireRequest request, Duration timeout);
   Task<Result<wire::GroupStatus>> commit_handoff(wire::CommitRequest request);
   // Returns whether the destination has promised never to resume.

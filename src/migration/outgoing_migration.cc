@@ -215,8 +215,9 @@ Task<Result<std::string>> OutgoingMigration::pause_guest() {
     scope.spawn([this]() -> Task<> {
       const TimePoint stop_time = co_await guest_stopped_.wait();
       // QEMU resumes only with an empty queue, so the queue must end before an abort at the deadline.
-      co_await attachment_.reject_slow_requests(stop_time +
-                                                Duration(request_.options().pause_deadline_ns()) * 4 / 5);
+      co_await attachment_.reject_slow_requests(
+          stop_time + Duration(request_.options().pause_deadline_ns()) * 4 / 5,
+          admission_.get_queue_estimator().get_saved_request_duration());
     });
   }
   co_return co_await attachment_.get_vm()->stop_for_switchover(guest_stopped_);

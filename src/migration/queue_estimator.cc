@@ -13,6 +13,15 @@ constexpr int kLoadDivisor = 10;
 constexpr Duration kMaxSampleInterval = 500ms;
 // For each sample.
 constexpr double kDecayFactor = 0.75;
+// What the QEMU of a stopped guest needs to complete or to save a request, with any storage and link.
+constexpr Duration kMinRequestDuration = 120us;
+// For each disk.
+constexpr int kMaxInFlightRequestCount = 16;
+// A measurement of the link sends as much as this many saved requests.
+constexpr int kMeasuredRequestCount = 40;
+// Other traffic only lengthens a measurement, so the shortest of several counts.
+constexpr int kMaxMeasurementCount = 10;
+constexpr Duration kMeasurementInterval = 500ms;
 
 }  // namespace
 
@@ -21,18 +30,24 @@ void QueueEstimator::start_sampling() {
   sampling_.spawn(sample_queue());
 }
 
-// By Little's law, serving a disk's queue takes its mean length divided by its rate of service.
+// By Little's law, serving a disk's queue takes its mean length divided by its rate of service. Running
+// vCPUs lower that rate by competing for QEMU's global lock, so small reads count with their latency instead
+// if that is less.
 Task<> QueueEstimator::sample_queue() {
   // These sums, and `seconds`, decay with each sample.
   struct Disk {
     double request_seconds = 0;
     double served_count = 0;
+    double small_read_count = 0;
+    double small_read_seconds = 0;
     std::optional<uint64_t> total_served_count;
+    std::optional<attachment::SmallReadTotals> small_read_totals;
   };
   std::vector<Disk> disks(attachment_.get_disks().get_caches().size());
   double seconds = 0;
   // The first sample has no rate yet, and assumes one request for each interval.
   for (TimePoint sample_time = get_time() - kSampleInterval;;) {
+    co_await measure_link_if_requested();
     const TimePoint query_time = get_time();
     hypervisor::RequestQueue queue = co_await attachment_.get_vm()->query_request_queue();
     const TimePoint previous_time = std::exchange(sample_time, get_time());
@@ -48,16 +63,42 @@ Task<> QueueEstimator::sample_queue() {
       disk.served_count = disk.served_count * kDecayFactor + std::max<uint64_t>(served_count, 1);
       disk.request_seconds = disk.request_seconds * kDecayFactor + queue.request_counts[index] * interval;
       request_seconds += disk.request_seconds;
-      duration = std::max(duration, cache::compute_duration(disk.request_seconds, disk.served_count));
+      const attachment::SmallReadTotals reads = attachment_.get_access().get_small_read_totals(index);
+      const auto previous_reads = std::exchange(disk.small_read_totals, reads).value_or(reads);
+      disk.small_read_count = disk.small_read_count * kDecayFactor + (reads.count - previous_reads.count);
+      disk.small_read_seconds =
+          disk.small_read_seconds * kDecayFactor + to_seconds(reads.duration - previous_reads.duration);
+      // The time that the recent requests would have needed without running vCPUs.
+      const double stopped_seconds = seconds * (1 - disk.small_read_count / disk.served_count) +
+                                     disk.small_read_count * to_seconds(kMinRequestDuration) +
+                                     disk.small_read_seconds / kMaxInFlightRequestCount;
+      duration = std::max(
+          duration, cache::compute_duration(disk.request_seconds * std::min(stopped_seconds / seconds, 1.0),
+                                            disk.served_count));
     }
     const int64_t request_count = std::llround(request_seconds / seconds);
     if (queue.can_be_saved) {
-      duration = std::min(duration, request_count * attachment::kSavedRequestDuration);
+      duration = std::min(duration, request_count * saved_request_duration_);
     }
     estimate_ = {static_cast<uint64_t>(request_count), duration, queue.can_be_saved};
     co_await sleep_for(
         std::clamp((get_time() - query_time) * kLoadDivisor, kSampleInterval, kMaxSampleInterval));
   }
+}
+
+Task<> QueueEstimator::measure_link_if_requested() {
+  if (!std::exchange(is_measurement_requested_, false) || !estimate_ || !estimate_->can_be_saved ||
+      saved_request_duration_ == kMinRequestDuration || measurement_count_ == kMaxMeasurementCount ||
+      get_time() < next_measurement_time_) {
+    co_return;
+  }
+  ++measurement_count_;
+  if (const Result<Duration> duration =
+          co_await destination_.measure_link(kMeasuredRequestCount * attachment::kSavedRequestSize)) {
+    saved_request_duration_ =
+        std::clamp(*duration / kMeasuredRequestCount, kMinRequestDuration, saved_request_duration_);
+  }
+  next_measurement_time_ = get_time() + kMeasurementInterval;
 }
 
 }  // namespace handoff::migration

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "attachment/attachment.h"
+#include "migration/destination_client.h"
 
 namespace handoff::migration {
 
@@ -13,18 +14,30 @@ class QueueEstimator {
     bool can_be_saved;
   };
 
-  explicit QueueEstimator(attachment::Attachment& attachment) : attachment_(attachment) {}
+  QueueEstimator(attachment::Attachment& attachment, DestinationClient& destination)
+      : attachment_(attachment), destination_(destination) {}
 
   // Samples the queue until stop_sampling. Precondition: the attachment has a VM.
   void start_sampling();
   void stop_sampling() { sampling_.cancel_all(); }
   // Returns nullopt from start_sampling until the first sample.
   const std::optional<Estimate>& get_estimate() const { return estimate_; }
+  // For a queue that prevents the admission: makes a following sample measure the link to the destination,
+  // which may lower the estimate.
+  void request_link_measurement() { is_measurement_requested_ = true; }
+  // What each request that the hypervisor saves adds to the pause.
+  Duration get_saved_request_duration() const { return saved_request_duration_; }
 
  private:
   Task<> sample_queue();
+  Task<> measure_link_if_requested();
 
   attachment::Attachment& attachment_;
+  DestinationClient& destination_;
+  Duration saved_request_duration_ = attachment::kSavedRequestDuration;
+  bool is_measurement_requested_ = false;
+  int measurement_count_ = 0;
+  TimePoint next_measurement_time_ = TimePoint::min();
   std::optional<Estimate> estimate_ = Estimate{};
   TaskScope sampling_;
 };

@@ -9,8 +9,6 @@ namespace handoff::sim {
 namespace {
 
 constexpr Duration kReconnectInterval = 100ms;
-// QEMU sends 48 KiB of state in the pause for each failed request, here at 1 Gbit/s.
-constexpr Duration kRequestSaveDuration = 400us;
 
 }  // namespace
 
@@ -21,6 +19,10 @@ std::invoke_result_t<Operation&, BlockDevice&> GuestDisk::run_request(Operation 
   Semaphore::Permit slot;
   if (vm_.options.can_repeat_requests) {
     slot = co_await request_slots_.acquire();
+    if (vm_.options.submission_duration > 0s && !accepts_failures_) {
+      const Semaphore::Permit lock = co_await save_mutex_.acquire();
+      co_await sleep_for(vm_.options.submission_duration);
+    }
   }
   while (true) {
     const std::shared_ptr<BlockDevice> device = co_await connect();
@@ -35,7 +37,7 @@ std::invoke_result_t<Operation&, BlockDevice&> GuestDisk::run_request(Operation 
     }
     if (!result && accepts_failures_ && vm_.options.can_repeat_requests) {
       const Semaphore::Permit lock = co_await save_mutex_.acquire();
-      co_await sleep_for(kRequestSaveDuration);
+      co_await sleep_for(vm_.options.request_save_duration);
     }
     if (result && !may_be_served) {
       vm_.report_violation("a superseded copy was served: uri=" + uri_);

@@ -50,6 +50,10 @@ struct GuestOptions {
   // Like QEMU, the guest then sends at most 16 requests of a disk at once, and accepts their failure once it
   // has stopped for a handoff.
   bool can_repeat_requests = false;
+  // QEMU sends 48 KiB of state in the pause for each failed request, by default at 1 Gbit/s.
+  Duration request_save_duration = 400us;
+  // Until it stops, a guest that can repeat requests needs this long for each, one at a time.
+  Duration submission_duration{};
   // From the call of resume until an incoming copy runs.
   Duration incoming_resume_duration{};
   // Of each hypervisor step whose failure must only abort the handoff.

@@ -89,12 +89,21 @@ TEST_F(SlowReadTest, TransferDoesNotWaitForARead) {
 
 class SmallReadTest : public SlowReadTest {
  protected:
+  SmallReadTest() { set_link_speed(/*gigabits_per_second=*/1, /*request_save_duration=*/400us); }
+
+  void set_link_speed(uint64_t gigabits_per_second, Duration request_save_duration) {
+    topology.set_link_options(source.get_node(), destination.get_node(),
+                              LinkOptions{.bytes_per_second = gigabits_per_second * 125'000'000});
+    request_save_duration_ = request_save_duration;
+  }
+
   wire::MigrationStatus migrate_reader(size_t queue_depth, Duration read_latency,
                                        uint64_t max_request_size = kBlockSize) {
     GuestOptions options = make_deep_queue_options(/*read_share=*/1, /*can_repeat_requests=*/true);
     options.region_size = 2 * kMiB;
     options.queue_depth = queue_depth;
     options.max_request_size = max_request_size;
+    options.request_save_duration = request_save_duration_;
     // Reads of unwritten blocks would not reach storage.
     options.read_share = 0;
     VmOracle& vm = create_vm(0, options);
@@ -102,15 +111,26 @@ class SmallReadTest : public SlowReadTest {
     vm.options.read_share = 1;
     simulation.run_for(200ms);
     slow_down_reads(read_latency);
+    vm.options.submission_duration = submission_duration_;
     simulation.run_for(200ms);
     const wire::MigrationStatus status = migrate_to(vm, destination);
     EXPECT_OK(get_verdict());
     return status;
   }
+
+  Duration submission_duration_{};
+
+ private:
+  Duration request_save_duration_{};
 };
 
 TEST_F(SmallReadTest, DeepQueueIsServedIfThatIsFasterThanSavingIt) {
   expect_short_pause(migrate_reader(/*queue_depth=*/1024, /*read_latency=*/1ms));
+}
+
+TEST_F(SmallReadTest, QueueThatIsSlowOnlyWhileTheGuestRunsIsServed) {
+  submission_duration_ = 300us;
+  expect_short_pause(migrate_reader(/*queue_depth=*/1024, /*read_latency=*/200us));
 }
 
 TEST_F(SmallReadTest, EveryReadBelowTheSizeOfItsSavedStateIsServed) {
@@ -127,6 +147,17 @@ TEST_F(SmallReadTest, QueueThatCanBeNeitherServedNorSavedInTimeIsRefused) {
   EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_REFUSED));
   EXPECT_THAT(status.reason(), HasSubstr("the guest's queued disk requests would need"));
   EXPECT_EQ(status.pause_ns(), 0);
+}
+
+TEST_F(SmallReadTest, QueueThatAFastLinkCarriesInTimeIsSaved) {
+  set_link_speed(/*gigabits_per_second=*/10, /*request_save_duration=*/100us);
+  expect_short_pause(migrate_reader(/*queue_depth=*/1024, /*read_latency=*/40ms));
+}
+
+// At 1 Gbit/s, serving this queue would be faster than saving it.
+TEST_F(SmallReadTest, QueueIsNotServedIfAFastLinkCarriesItSooner) {
+  set_link_speed(/*gigabits_per_second=*/10, /*request_save_duration=*/100us);
+  expect_short_pause(migrate_reader(/*queue_depth=*/1024, /*read_latency=*/5ms));
 }
 
 // All devices stall for 300 ms, again and again, as saturated ones do.
