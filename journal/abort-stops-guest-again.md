@@ -11,7 +11,8 @@ slow while it repeats its saved requests, and a failed write stops a running gue
 **Fix.** The host fails no request while the guest runs, as the events `RESUME` and `STOP` and the run state show. The script then saw no
 second stop in 8 attempts under each of QEMU 7.2 and 10.
 
-**Limit.** A QEMU process that an earlier release started has `ioeventfd`, and waits for its requests before it sends `STOP`. Its delay
+**Still open.** A QEMU process that an earlier release started has `ioeventfd`, and waits for its requests before it sends `STOP`. Its delay
 cannot be told from such a wait, so its requests are still failed. The admission refuses it if its queue is deep and slow.
 
-**Tests.** `AbortTest.ResumedGuestIsNotStoppedAgainIfQemuAnswersSlowly`, `AbortTest.RequestsAreInterruptedBeforeTheStopEventOfAQemuWithIoeventfd`
+**Tests.** `AbortTest.ResumedGuestIsNotStoppedAgainIfQemuAnswersSlowly`, `AbortTest.RequestsAreInterruptedBeforeTheStopEventOfAQemuWithIoeventfd`.
+`AbortTest.ResumedGuestOfAQemuWithIoeventfdIsNotStoppedAgain` is an expected failure.

@@ -11,7 +11,7 @@ of 4 MiB in total became 48 MiB in the pause.
 **Fix.** The source serves a request that costs less than its saved state, for as long as storage answers faster than the
 state could be sent. It ends at 80% of the deadline: without that limit, an abort waited for the rest of the queue.
 
-**Cost.** The rule assumes 1 Gbit/s. On a faster link, it may serve a queue that would have been sent sooner.
+**Cost.** The rule assumes 1 Gbit/s unless the admission has measured the link. On a faster one, it may serve a queue that would have been sent sooner.
 
 **The remainder.** A queue that could be neither served nor sent within the deadline aborted after a pause, because QEMU sends only 16
 requests at once and the admission did not see the rest. It now samples `inuse` of every virtqueue through the monitor, and estimates

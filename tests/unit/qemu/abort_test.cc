@@ -6,6 +6,7 @@
 #include "tests/simulator/assertions.h"
 #include "tests/simulator/simulation.h"
 #include "tests/simulator/test_data.h"
+#include "tests/support/known_bug.h"
 
 namespace handoff::qemu {
 namespace {
@@ -135,6 +136,12 @@ TEST_F(AbortTest, ResumedGuestIsNotStoppedAgainIfQemuAnswersSlowly) {
 TEST_F(AbortTest, RequestsAreInterruptedBeforeTheStopEventOfAQemuWithIoeventfd) {
   qemu_.has_ioeventfd = true;
   EXPECT_LT(to_milliseconds(abort_after_stop(/*resubmission_duration=*/0s)), 100);
+}
+
+TEST_F(AbortTest, ResumedGuestOfAQemuWithIoeventfdIsNotStoppedAgain) {
+  qemu_.has_ioeventfd = true;
+  abort_after_stop(/*resubmission_duration=*/100ms);
+  EXPECT_KNOWN_BUG("abort_stops_guest_again", "stop_count", EXPECT_EQ(qemu_.stop_count, 1));
 }
 
 }  // namespace
