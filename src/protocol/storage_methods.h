@@ -11,9 +11,8 @@ inline constexpr rpc::Method<ProbeRequest, LogResponse> kProbe{
     100, "Probe", {Role::kHost, Role::kController, Role::kStorage, Role::kOperator}};
 inline constexpr rpc::Method<FenceRequest, LogResponse> kFence{
     101, "Fence", {Role::kHost, Role::kController}};
-// A server sends pongs while it receives a large request, so a slow link does not make an append time out.
 inline constexpr rpc::Method<AppendRequest, LogResponse> kAppend{
-    102, "Append", {Role::kHost, Role::kController}, rpc::TimeoutKind::kIdle};
+    102, "Append", {Role::kHost, Role::kController}};
 inline constexpr rpc::Method<ReadRequest, ReadResponse> kRead{
     103, "Read", {Role::kHost, Role::kController, Role::kStorage, Role::kOperator}, rpc::TimeoutKind::kIdle};
 inline constexpr rpc::Method<ReadTailRequest, ReadTailResponse> kReadTail{

@@ -188,24 +188,6 @@ TEST_F(LogReplicationTest, ReadsAreNotRepeatedWhileTheirRepliesWaitForACongested
   EXPECT_OK(first.run(run_all(std::move(reads)), 35s));
 }
 
-TEST_F(LogReplicationTest, RecordCommitsOverLinksThatNeedLongerThanTheAppendTimeout) {
-  for (size_t index = 0; index < 3; ++index) {
-    simulation.get_topology().set_link_options(
-        first.node, storage.get_node(index),
-        sim::LinkOptions{
-            .bytes_per_second = 24 * kKiB, .window_size = 8 * kKiB, .max_shared_queue_delay = 100ms});
-  }
-
-  // Each link carries the record in 43 s.
-  const auto write_record = [&]() -> Task<Result<>> {
-    co_return co_await append_blocks(first.group->get_disk(0), 0, 2, wire::TRAFFIC_CLASS_GUEST,
-                                     kBlocksPerRecord)
-        .wait();
-  };
-  ASSERT_OK(first.run(write_record(), 60s));
-  EXPECT_EQ(first.read_block(kBlocksPerRecord - 1).value(), 2);
-}
-
 TEST_F(LogReplicationTest, NeverReadsFromLaggingReplica) {
   partition_servers(first, {2});
   ASSERT_OK(first.write_block(0, 2));
