@@ -78,7 +78,7 @@ Result<> LocalCluster::start_nodes(const StartOptions& options) const {
     return start_roles(state, NodeRole::kHost, options);
   }
   RETURN_IF_ERROR(replace_occupied_ports(state));
-  const Result<> result = start_roles(state, NodeRole::kHost, options);
+  Result<> result = start_roles(state, NodeRole::kHost, options);
   // A port can also be taken while the earlier roles start.
   if (!result && result.error().code != ErrorCode::kCancelled &&
       replace_occupied_ports(state).value_or(false)) {
