@@ -289,6 +289,7 @@ Task<Result<>> StorageRepair::run_repair_steps(Stage stage, uint64_t log_id) {
   if (result && are_members_current && learner_id == 0) {
     result = co_await remove_nonmember_replicas(log_id);
   }
+  co_await salvage_from_nonmembers(log_id);
   // A member that cannot catch up must not prevent the replacement of another.
   CO_RETURN_IF_ERROR(co_await move_replica(stage, log_id, learner_id));
   co_return result;
@@ -499,6 +500,40 @@ Task<Result<>> StorageRepair::move_replica(Stage stage, uint64_t log_id, uint64_
 }
 
 // A replica on a server that is down is left for the scan that follows the server's return.
+// The removal of a replica also saves its copies, but only through the members that have joined since, and it
+// waits while those lag or are down.
+Task<> StorageRepair::salvage_from_nonmembers(uint64_t log_id) {
+  const auto log = logs_.find_live_log(log_id);
+  if (!log) {
+    co_return;
+  }
+  const auto list_online_servers = [&](const auto& server_ids, bool needs_damage) {
+    std::vector<wire::StorageServer> servers;
+    for (const uint64_t server_id : server_ids) {
+      const StorageServer& server = inventory_.servers.at(server_id);
+      if (is_shard_online(server, log_id) &&
+          (!needs_damage || contains_value(server.record.status().damaged_log_ids(), log_id))) {
+        servers.push_back(server.get_descriptor());
+      }
+    }
+    return servers;
+  };
+  const auto members = list_online_servers((*log)->record.member_ids(), /*needs_damage=*/true);
+  const auto sources = list_online_servers((*log)->record.nonmember_ids(), /*needs_damage=*/false);
+  const repair::ReplicaCaller caller(context_.clients, log_id);
+  for (const wire::StorageServer& member : members) {
+    for (const wire::StorageServer& source : sources) {
+      // A learner exports nothing.
+      const auto probe = co_await caller.call(source, wire::kProbe);
+      if (probe && std::ranges::count(wire::list_servers(probe->state().membership()), source.server_id(),
+                                      &wire::StorageServer::server_id) > 0) {
+        // After a failure, the replica stays for the next attempt.
+        std::ignore = co_await caller.salvage_lost_extents(member, source, /*should_read_data=*/true);
+      }
+    }
+  }
+}
+
 Task<Result<>> StorageRepair::remove_nonmember_replicas(uint64_t log_id) {
   CO_ASSIGN_OR_RETURN(Log * log, logs_.find_live_log(log_id));
   const stored::Log record = log->record;

@@ -91,6 +91,28 @@ TEST_F(LostMemberTest, FormerMemberRestoresABlockBeforeItsReplicaIsRemoved) {
   EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
 }
 
+TEST_F(LostMemberTest, FormerMemberRestoresABlockWhileItsSuccessorIsDown) {
+  const Indexes spares = list_spares("data");
+  detach_disk("data");
+  simulation.run_for(10s);
+  storage.get_node(members[0]).kill();
+  for (const size_t index : {members[1], members[2]}) {
+    ASSERT_GT(storage.get_node(index).get_disk().corrupt_pattern(block), 0);
+  }
+  simulation.run_for(10s);
+  call_for_server("DeclareStorageServerLost", members[0]);
+  ASSERT_TRUE(wait_until([&] { return !is_member("data", members[0]); }, 5min));
+  for (const size_t index : spares) {
+    storage.get_node(index).kill();
+  }
+  simulation.run_for(10s);
+  ASSERT_EQ(get_health().damaged_log_count(), 1);
+
+  storage.restart_server(members[0]);
+  ASSERT_TRUE(wait_until([&] { return get_health().damaged_log_count() == 0; }, 2min));
+  EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
+}
+
 // The parameter is whether the former member returns with a replica that is quarantined.
 class OnlySpareServerTest : public RepairTest, public testing::WithParamInterface<bool> {
  protected:
