@@ -26,6 +26,8 @@ constexpr int kMaxRecoveryCount = 4;
 constexpr Duration kMinStallFreeDuration = 1s;
 constexpr int kMaxStallDoublingCount = 3;
 constexpr Duration kRecheckInterval = 25ms;
+// The time in which a memory copy runs offsets this multiple of the time in which it was paused.
+constexpr int kCopyCreditFactor = 10;
 constexpr Duration kDestinationRecheckInterval = 100ms;
 
 std::string describe_writeback(const cache::WritebackStatus& status) {
@@ -164,16 +166,19 @@ Task<Result<>> Admission::maintain_admission(hypervisor::VirtualMachine& vm, Pau
       destination_check = co_await check_destination();
     }
   });
-  for (TimePoint admission_time = get_time();;) {
+  Duration paused_duration{};
+  for (TimePoint check_time = get_time();;) {
     co_await sleep_for(kRecheckInterval);
+    const Duration interval = get_time() - check_time;
+    check_time += interval;
     wait_reason_ = find_pause_obstacle(2, budget, std::nullopt);
     if (wait_reason_.empty() && !destination_check) {
       wait_reason_ = destination_check.error().message;
     }
     memory_stream.set_paused(!wait_reason_.empty());
     if (wait_reason_.empty()) {
-      admission_time = get_time();
-    } else if (get_time() - admission_time >= timeout_) {
+      paused_duration -= std::min(paused_duration, interval * kCopyCreditFactor);
+    } else if (paused_duration += interval; paused_duration >= timeout_) {
       co_return make_error(ErrorCode::kLimitExceeded, "the memory copy was paused for {}: {}",
                            format_duration(timeout_), wait_reason_);
     }

@@ -205,6 +205,26 @@ TEST_F(RepeatedStallTest, MemoryCopyDoesNotEndBetweenStalls) {
   expect_delay_until_stalls_end(vm, "storage has stalled commits repeatedly");
 }
 
+// The destination reaches storage for 1 s in every 21 s, so the copy would need 7 minutes.
+TEST(PauseTest, MemoryCopyThatIsAlmostAlwaysPausedIsRefused) {
+  TestFleet fleet;
+  VmOracle& vm = fleet.create_vm(0, kIdleGuest);
+  vm.options.memory_size = 2000 * 64 * kKiB;
+  const uint64_t migration_id =
+      fleet.run(fleet.start_migration(vm, fleet.destination.get_name(), {})).value().id();
+  for (int cycle = 0; cycle < 4; ++cycle) {
+    fleet.simulation.run_for(1s);
+    fleet.topology.partition_nodes({&fleet.destination.get_node()}, fleet.storage.get_nodes());
+    fleet.simulation.run_for(20s);
+    fleet.topology.heal_partitions();
+  }
+
+  const wire::MigrationStatus status = fleet.finish_migration(migration_id);
+  EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_REFUSED));
+  EXPECT_THAT(status.reason(), HasSubstr("the memory copy was paused"));
+  EXPECT_EQ(status.pause_ns(), 0);
+}
+
 TEST(PauseTest, DeepWriteQueueAddsNothingToThePause) {
   TestFleet fleet(kSlowDevices);
   VmOracle& vm = fleet.create_vm(0, make_deep_queue_options(0, /*can_repeat_requests=*/true));
