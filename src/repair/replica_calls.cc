@@ -219,6 +219,12 @@ Task<Result<>> ReplicaCaller::catch_up_replica(wire::StorageServer server, Repli
       co_return {};
     }
   }
+  // Version 0.1 reports a lost extent with this text, and with no error code of its own.
+  if (cause.find("unknown extent kind") != std::string::npos) {
+    cause +=
+        fmt::format("; the source has lost sectors, which version 0.1 cannot copy: upgrade {} and try again",
+                    server.name());
+  }
   co_return make_error(ErrorCode::kUnavailable, "catch-up failed: log_id={} server={} position=({}, {}): {}",
                        log_id_, server.name(), target.epoch, target.sequence, cause);
 }

@@ -1,7 +1,9 @@
 #include "storage/page_comparison.h"
 
 #include <algorithm>
+#include <array>
 
+#include "common/checksum.h"
 #include "common/ranges.h"
 #include "storage/record_codec.h"
 
@@ -16,6 +18,8 @@ struct Version {
   uint64_t sequence = 0;
   ExtentKind kind = ExtentKind::kUnallocated;
   uint32_t checksum = 0;
+  // Of a lost version: `checksum` is that of the sector before its corruption.
+  bool is_identified = false;
 
   friend bool operator==(const Version&, const Version&) = default;
 };
@@ -104,13 +108,56 @@ bool is_unverified_copy(const ReplicaPage& page, const Version& version) {
   return version.sequence > page.original_sequence && version.sequence <= page.copied_sequence;
 }
 
+// Returns the CRC32C of the kBlockSize bytes at `offset`, or nullopt unless the page has all of them as data.
+std::optional<uint32_t> compute_block_checksum(const ReplicaPage& page, uint64_t offset) {
+  if (page.sector_checksums.empty()) {
+    return std::nullopt;
+  }
+  static constexpr std::array<std::byte, kSectorSize> kZeros{};
+  PageCursor cursor(page);
+  uint32_t checksum = 0;
+  for (uint64_t index = 0; index < kBlockSize / kSectorSize; ++index) {
+    uint64_t end_offset = kMaxDiskSize;
+    const Version version = cursor.read_version(offset + index * kSectorSize, end_offset);
+    if (version.kind != ExtentKind::kData) {
+      return std::nullopt;
+    }
+    // A CRC is affine, so this extends `checksum` by the sector.
+    checksum = compute_crc32c(kZeros, checksum) ^ compute_crc32c(kZeros) ^ version.checksum;
+  }
+  return checksum;
+}
+
+// Identifies each lost version at `offset` whose block another page has intact, by the stored checksum.
+void identify_lost_versions(std::span<const ReplicaPage> pages, uint64_t offset,
+                            std::span<Version> versions) {
+  for (size_t index = 0; index < pages.size(); ++index) {
+    const auto& blocks = pages[index].corrupt_block_checksums;
+    const auto block = blocks.lower_bound(offset - std::min(offset, kBlockSize - 1));
+    Version& lost = versions[index];
+    if (lost.kind != ExtentKind::kLost || block == blocks.end() || block->first > offset) {
+      continue;
+    }
+    for (size_t other_index = 0; other_index < pages.size(); ++other_index) {
+      const Version& other = versions[other_index];
+      if (other.kind == ExtentKind::kData && other.sequence == lost.sequence &&
+          compute_block_checksum(pages[other_index], block->first) == block->second) {
+        lost.checksum = other.checksum;
+        lost.is_identified = true;
+      }
+    }
+  }
+}
+
 // Returns the index of the version that may replace the others, or nullopt for a conflict. A version replaces
-// another only if two replicas have it independently. Precondition: as for compare_versions.
+// another only if two replicas have it independently. A lost version that is not identified may be of another
+// branch than an intact one with its sequence. Precondition: as for compare_versions.
 std::optional<size_t> select_legacy_version(std::span<const ReplicaPage> pages,
                                             std::span<const Version> versions, uint64_t sequence) {
   const auto supports = [](const Version& version, const Version& candidate) {
     return version == candidate ||
-           (version.sequence == candidate.sequence && version.kind == ExtentKind::kLost);
+           (version.is_identified &&
+            candidate == Version{version.sequence, ExtentKind::kData, version.checksum});
   };
   const auto count_votes = [&](const Version& candidate) {
     size_t vote_count = 0;
@@ -127,7 +174,8 @@ std::optional<size_t> select_legacy_version(std::span<const ReplicaPage> pages,
     return version.sequence > 0 && !supports(version, *best);
   };
   const auto is_tied = [&](const Version& version) {
-    return is_rival(version) && version.sequence == sequence && count_votes(version) == count_votes(*best);
+    return is_rival(version) && version.sequence == sequence && version.kind != ExtentKind::kLost &&
+           count_votes(version) == count_votes(*best);
   };
   if (std::ranges::any_of(versions, is_rival) &&
       (best->kind == ExtentKind::kLost || count_votes(*best) < 2 || std::ranges::any_of(versions, is_tied))) {
@@ -144,9 +192,12 @@ void compare_legacy_versions(std::span<const ReplicaPage> pages, std::span<const
     result.is_undecided = true;
     const auto intact = std::ranges::find_if(
         versions, [](const Version& version) { return version.kind != ExtentKind::kLost; });
-    if (std::ranges::any_of(versions, [&](const Version& version) {
-          return version.sequence != sequence || (version.kind != ExtentKind::kLost && version != *intact);
-        })) {
+    if (std::ranges::any_of(versions,
+                            [&](const Version& version) {
+                              return version.sequence != sequence ||
+                                     (version.kind != ExtentKind::kLost && version != *intact);
+                            }) ||
+        !select_legacy_version(pages, versions, sequence)) {
       result.has_undecided_difference = true;
       if (versions.front().kind == ExtentKind::kLost) {
         result.deferred_lost_ranges.push_back(range);
@@ -219,6 +270,8 @@ Result<ReplicaPage> decode_replica_page(wire::StorageServer server, const wire::
       .server = std::move(server),
       .history = {wire::decode_position(message.committed()), wire::decode_positions(message.epoch_ends())},
       .sector_checksums = {message.sector_crc32cs().begin(), message.sector_crc32cs().end()},
+      .corrupt_block_checksums = {message.corrupt_block_crc32cs().begin(),
+                                  message.corrupt_block_crc32cs().end()},
       .next_offset = message.next_offset(),
       .metadata_checksum = message.metadata_crc32c(),
       .is_verified = message.is_verified(),
@@ -266,10 +319,12 @@ PageDifferences find_differences(std::span<const ReplicaPage> pages, ByteRange r
       if (pages[index].is_lagging && pages[index].history.position.sequence < sequence) {
         versions[index] = {};
       }
-      is_legacy &= !pages[index].is_verified || versions[index].sequence < sequence;
+      is_legacy &= !pages[index].is_verified || versions[index].sequence < sequence ||
+                   versions[index].kind == ExtentKind::kLost;
     }
     const ByteRange part = make_range(offset, end_offset);
     if (sequence <= common_sequence && is_legacy) {
+      identify_lost_versions(pages, offset, versions);
       compare_legacy_versions(pages, versions, sequence, part, legacy, result);
     } else if (sequence <= common_sequence) {
       compare_versions(versions, sequence, part, result);

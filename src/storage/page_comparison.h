@@ -3,6 +3,7 @@
 // Decides which replicas are wrong, from one page of each. The replicas may be at different positions.
 // docs/repair.md gives the rules.
 
+#include <map>
 #include <span>
 
 #include "common/result.h"
@@ -43,6 +44,8 @@ struct ReplicaPage {
   std::vector<engine::VersionedExtent> extents;
   // Empty, or one for each sector of the data extents.
   std::vector<uint32_t> sector_checksums;
+  // As wire::ExtentPage::corrupt_block_crc32cs.
+  std::map<uint64_t, uint32_t> corrupt_block_checksums;
   uint64_t next_offset = 0;
   uint32_t metadata_checksum = 0;
   bool is_verified = false;
@@ -88,7 +91,7 @@ struct PageDifferences {
 };
 
 // Version 0.1 did not detect forks, so a higher version that it stored need not be a later write. A sector is
-// legacy if its highest version is at most `sequence`, and no verified replica has that version.
+// legacy if its highest version is at most `sequence`, and no verified replica has that version intact.
 // Replica::record_conflict applies the same rules to later data.
 struct LegacyScope {
   // 0 if no sector is legacy.

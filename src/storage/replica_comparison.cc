@@ -122,6 +122,9 @@ Task<Result<rpc::Reply<wire::ExtentPage>>> read_replica_page(ShardContext& conte
         header.add_sector_crc32cs(compute_crc32c(buffer.as_span().subspan(offset, kSectorSize)));
       }
     }
+    for (const engine::CorruptBlock& block : page.corrupt_blocks) {
+      (*header.mutable_corrupt_block_crc32cs())[block.offset] = block.checksum;
+    }
     context.statistics.scrubbed_bytes += data_size;
   }
   // The cost is known only now, so the credit delays the next page. If its queue is full, nothing does.

@@ -1,5 +1,6 @@
 #include "storage/salvage_service.h"
 
+#include "common/checksum.h"
 #include "common/log.h"
 #include "common/ranges.h"
 #include "protocol/extents.h"
@@ -42,7 +43,9 @@ class Salvage {
         source_(request.source()),
         should_skip_unknown_records_(request.length() > 0) {}
 
-  Task<Result<>> restore_extent(engine::VersionedExtent lost) {
+  Task<Result<>> restore_extent(engine::VersionedExtent lost,
+                                std::vector<engine::CorruptBlock> corrupt_blocks) {
+    corrupt_blocks_ = std::move(corrupt_blocks);
     if (!snapshot_) {
       wire::BeginExportRequest request;
       request.set_log_id(replica_.get_log_id());
@@ -116,8 +119,10 @@ class Salvage {
       return false;
     }
     // Version 0.1 did not detect forks, and a lost extent may stand for a conflict between their branches.
+    // A source that has not been verified since then may have the lost branch's record.
     const bool may_be_conflict =
-        replica_.has_conflict() && lost.sequence <= replica_.get_attributes().legacy_sequence();
+        (replica_.has_conflict() && lost.sequence <= replica_.get_attributes().legacy_sequence()) ||
+        lost.sequence <= snapshot_->legacy_sequence();
     return !may_be_conflict && (is_shared || history.includes_position(source_position)) ? std::optional(true)
                                                                                          : std::nullopt;
   }
@@ -134,11 +139,32 @@ class Salvage {
     if (has_unknown_record && !should_skip_unknown_records_) {
       co_return make_error(
           ErrorCode::kUnavailable,
-          "a former member may have the only copy of a sector, but its position is not known to be in the "
+          "a former member may have the only copy of a sector, but its record is not known to be in the "
           "log's history: log_id={} offset={} source={} position=({}, {})",
           replica_.get_log_id(), lost.range.offset, source_.name(), source_position.epoch,
           source_position.sequence);
     }
+    if (has_unknown_record) {
+      CO_RETURN_IF_ERROR(co_await store_matching_blocks(data, lost));
+    }
+    co_return co_await store_copy(std::move(selected), lost);
+  }
+
+  // Stores the blocks of `data` that match the checksum of a corrupt block of `lost`.
+  Task<Result<>> store_matching_blocks(const engine::ExtentData& data, engine::VersionedExtent lost) {
+    for (const engine::CorruptBlock& block : corrupt_blocks_) {
+      engine::VersionedExtent part = lost;
+      part.range = intersect_ranges(lost.range, {block.offset, kBlockSize});
+      engine::ExtentData copy =
+          select_version(data, part, [](const engine::VersionedExtent&) { return true; });
+      if (get_total_size(copy.payload) == kBlockSize && compute_crc32c(copy.payload) == block.checksum) {
+        CO_RETURN_IF_ERROR(co_await store_copy(std::move(copy), part));
+      }
+    }
+    co_return {};
+  }
+
+  Task<Result<>> store_copy(engine::ExtentData selected, engine::VersionedExtent lost) {
     if (selected.extents.empty()) {
       co_return {};
     }
@@ -157,6 +183,8 @@ class Salvage {
   const bool should_skip_unknown_records_;
   std::optional<wire::BeginExportResponse> snapshot_;
   std::vector<engine::Record> tail_;
+  // Of the local page that has the current lost extent.
+  std::vector<engine::CorruptBlock> corrupt_blocks_;
 };
 
 bool has_lost_tail_extent(const engine::LogState& log) {
@@ -192,7 +220,7 @@ Task<Result<wire::SalvageResponse>> SalvageService::handle_salvage(const wire::S
     const auto lost = std::ranges::find(page.data.extents, ExtentKind::kLost, &engine::VersionedExtent::kind);
     offset = lost == page.data.extents.end() ? page.next_offset : lost->range.end();
     if (lost != page.data.extents.end()) {
-      result = co_await salvage.restore_extent(*lost);
+      result = co_await salvage.restore_extent(*lost, page.corrupt_blocks);
       // The other members then copy it from this one.
       scrubber_.schedule_repair(log_id, lost->range);
     }

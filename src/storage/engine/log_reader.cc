@@ -70,9 +70,10 @@ Result<> append_result(ExtentData& data, VersionedExtent extent, Result<Buffer> 
 }
 
 // Returns the data of `extents`, with lost extents for the damaged blocks, or without should_split, for the
-// extents that have such a block.
+// extents that have such a block. Appends to corrupt_blocks, unless that is null.
 Task<Result<ExtentData>> read_intact_data(Core& core, std::span<const StoredExtent> extents,
-                                          bool should_split = true) {
+                                          bool should_split = true,
+                                          std::vector<CorruptBlock>* corrupt_blocks = nullptr) {
   ExtentData data;
   std::vector<Result<Buffer>> results = co_await read_each_extent(core, extents);
   for (size_t index = 0; index < extents.size(); ++index) {
@@ -83,6 +84,10 @@ Task<Result<ExtentData>> read_intact_data(Core& core, std::span<const StoredExte
     // One request for each block, because a device error fails a whole request.
     for (const StoredExtent& part : split_into_blocks(extents[index])) {
       CO_RETURN_IF_ERROR(append_result(data, part, (co_await read_each_extent(core, {&part, 1})).front()));
+      if (corrupt_blocks != nullptr && part.get_data_size() == kBlockSize &&
+          data.extents.back().kind == ExtentKind::kLost) {
+        corrupt_blocks->push_back({part.range.offset, part.checksums.front()});
+      }
     }
   }
   CO_RETURN_IF_ERROR(core.status);
@@ -146,7 +151,9 @@ Task<Result<LogPage>> read_log_page(Core& core, const StoredLog& log, PageQuery 
   LogPage page{{.extents = {scan.extents.begin(), scan.extents.end()}}, scan.end_offset};
   // Lost extents split their neighbors, so a shorter prefix may be needed to stay within the limit.
   for (std::span<const StoredExtent> extents = scan.extents; has_payload;) {
-    CO_ASSIGN_OR_RETURN(page.data, co_await read_intact_data(core, extents));
+    page.corrupt_blocks.clear();
+    CO_ASSIGN_OR_RETURN(
+        page.data, co_await read_intact_data(core, extents, /*should_split=*/true, &page.corrupt_blocks));
     if (page.data.extents.size() <= wire::kMaxRecordExtentCount) {
       break;
     }

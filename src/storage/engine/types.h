@@ -110,11 +110,19 @@ struct PageQuery {
   uint64_t max_data_size = 0;
 };
 
+struct CorruptBlock {
+  uint64_t offset = 0;
+  // The CRC32C of the bytes that were written.
+  uint32_t checksum = 0;
+};
+
 struct LogPage {
   // At most kMaxRecordExtentCount allocated extents. Data that fails its checksum is a lost extent.
   ExtentData data;
   // The end of the prefix of the range that the page covers. The prefix is not empty, but the page may be.
   uint64_t next_offset = 0;
+  // The ranges of kBlockSize bytes that have failed their checksum, if no other extent shares that checksum.
+  std::vector<CorruptBlock> corrupt_blocks;
 };
 
 struct LogExport {

@@ -15,6 +15,8 @@ struct IndexDamage {
   uint64_t max_end_offset = kMaxDiskSize;
   // Removes the attributes that format version 1 did not have at first.
   bool should_remove_verification = false;
+  // Removes the epochs of the extents, which earlier releases did not store.
+  bool should_remove_epochs = false;
 };
 
 inline std::string remove_verification(std::string_view encoded_log) {
@@ -30,6 +32,13 @@ inline std::string remove_verification(std::string_view encoded_log) {
   return log.SerializeAsString();
 }
 
+inline std::string remove_epoch(std::string_view encoded_extent) {
+  engine::format::ExtentValue extent;
+  EXPECT_TRUE(extent.ParseFromString(std::string(encoded_extent)));
+  extent.clear_epoch();
+  return extent.SerializeAsString();
+}
+
 inline Task<Result<std::unique_ptr<engine::KeyValueStore>>> open_damaged_index(Runtime& runtime,
                                                                                std::string directory,
                                                                                IndexDamage damage) {
@@ -42,6 +51,8 @@ inline Task<Result<std::unique_ptr<engine::KeyValueStore>>> open_damaged_index(R
     if (key.front() == static_cast<char>(engine::KeyType::kExtent) &&
         key.substr(9) > engine::encode_extent_key(0, damage.max_end_offset).substr(9)) {
       updates.push_back({key});
+    } else if (key.front() == static_cast<char>(engine::KeyType::kExtent) && damage.should_remove_epochs) {
+      updates.push_back({key, remove_epoch(cursor->get_value())});
     } else if (key.front() == static_cast<char>(engine::KeyType::kLog) && damage.should_remove_verification) {
       updates.push_back({key, remove_verification(cursor->get_value())});
     }

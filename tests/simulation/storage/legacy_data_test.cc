@@ -1,7 +1,11 @@
 // Data that version 0.1 stored. Its replicas may have forked or may be incomplete, without any record of it.
 
+#include <gmock/gmock.h>
+
 #include "protocol/repair_methods.h"
 #include "repair/replica_calls.h"
+#include "rpc/server.h"
+#include "storage/peer_methods.h"
 #include "tests/simulation/storage/copy_verification_test.h"
 
 namespace handoff::storage {
@@ -10,6 +14,7 @@ namespace {
 constexpr ByteRange kForkedRange{20 * kMiB, kBlockSize};
 constexpr TestWrite kLostWrite{.seed = 51, .range = kForkedRange};
 constexpr TestWrite kFlushedWrite{.seed = 52, .range = kForkedRange};
+constexpr IndexDamage kLegacyFormat{.should_remove_verification = true, .should_remove_epochs = true};
 
 class LegacyDataTest : public CopyVerificationTest {
  protected:
@@ -44,7 +49,7 @@ class LegacyDataTest : public CopyVerificationTest {
     for (const size_t index : {0, 1, 2}) {
       storage.get_node(index).kill();
     }
-    next_damage = {.should_remove_verification = true};
+    next_damage = kLegacyFormat;
     for (const size_t index : server_indexes) {
       storage.get_node(index).restart();
     }
@@ -125,6 +130,103 @@ TEST_F(LegacyDataTest, LostBranchWithAnEqualVersionIsNeverReadAndIsRepaired) {
   EXPECT_FALSE(first_host.check_data(1, kLostWrite, last));
   simulation.run_for(20s);
   expect_verified_data({0, 1, 2}, kFlushedWrite);
+}
+
+TEST_F(LegacyDataTest, CorruptCopiesDoNotVoteForTheLostBranch) {
+  write_fork(1, 0);
+  corrupt_block(0, kFlushedWrite);
+  corrupt_block(2, kFlushedWrite);
+  upgrade_servers({0, 1, 2});
+  EXPECT_ERROR(read_range(1, kForkedRange), ErrorCode::kCorruption);
+  simulation.run_for(2 * Scrubber::kFirstPassDelay);
+  expect_conflict({0, 1, 2});
+}
+
+TEST_F(LegacyDataTest, CorruptCopyIsNotRepairedFromTheLostBranchWhileTheThirdIsDown) {
+  write_fork(1, 0);
+  corrupt_block(0, kFlushedWrite);
+  upgrade_servers({0, 1});
+  wire::CompareReplicasRequest request;
+  request.set_length(kMaxDiskSize);
+  ASSERT_OK(admin.run(
+      repair::ReplicaCaller(pool, log).call(storage.get_server(0), wire::kCompareReplicas, request)));
+  restart_with_damage(2, kLegacyFormat);
+  simulation.run_for(2 * Scrubber::kFirstPassDelay);
+  expect_verified_data({0, 1, 2}, kFlushedWrite);
+}
+
+TEST_F(LegacyDataTest, OnlyIntactCopyIsReadAndRepairsTheOthers) {
+  write_committed_records({0, 1, 2});
+  corrupt_block(0, get_write(3));
+  corrupt_block(2, get_write(3));
+  upgrade_servers({0, 1, 2});
+  EXPECT_TRUE(first_host.check_data(1, get_write(3), last));
+  simulation.run_for(20s);
+  expect_verified_data({0, 1, 2}, get_write(3));
+}
+
+TEST_F(LegacyDataTest, LostBranchOfAFormerMemberIsNotSalvaged) {
+  write_fork(1, 0);
+  corrupt_block(0, kFlushedWrite);
+  corrupt_block(2, kFlushedWrite);
+  upgrade_servers({0, 2});
+  ASSERT_OK(admin.run(replace_server(1, 3)));
+  simulation.run_for(2 * Scrubber::kFirstPassDelay);
+  restart_with_damage(1, kLegacyFormat);
+  EXPECT_ERROR(admin.run(repair::retire_replica(pool, log, storage.get_server(1))), ErrorCode::kUnavailable);
+  simulation.run_for(2 * Scrubber::kDamageRetryInterval);
+  for (const size_t index : {0, 2, 3}) {
+    EXPECT_ERROR(read_range(index, kForkedRange), ErrorCode::kCorruption) << "server_index=" << index;
+  }
+}
+
+// This request precedes the emptying of its source.
+TEST_F(LegacyDataTest, SalvageThatReadsDataCopiesOnlyBlocksWithTheStoredChecksum) {
+  write_fork(1, 0);
+  corrupt_block(0, kFlushedWrite);
+  corrupt_block(0, get_write(1));
+  upgrade_servers({0, 1});
+  ASSERT_OK(admin.run(repair::ReplicaCaller(pool, log).salvage_lost_extents(
+      storage.get_server(0), storage.get_server(1), /*should_read_data=*/true)));
+  storage.get_node(1).kill();
+  wire::ReadPageRequest request;
+  request.set_content(wire::PAGE_CONTENT_CHECKSUMS);
+  request.set_max_data_size(kMiB);
+  const auto count_lost_extents = [&](uint64_t offset) {
+    request.set_offset(offset);
+    request.set_length(kBlockSize);
+    return std::ranges::count(second_host.call(0, wire::kReadPage, request).extents().kinds(),
+                              static_cast<uint32_t>(ExtentKind::kLost));
+  };
+  EXPECT_EQ(count_lost_extents(get_write(1).range.offset), 0);
+  EXPECT_EQ(count_lost_extents(kForkedRange.offset), 1);
+}
+
+TEST_F(LegacyDataTest, CatchUpThatVersion01RejectsSaysToUpgradeTheServer) {
+  write_committed_records({0, 1}, 1);
+  sim::Node& node = simulation.add_node("old-server");
+  node.start_process([](Runtime& runtime) -> Task<> {
+    using Reply = rpc::Reply<wire::LogResponse>;
+    rpc::Server server(runtime);
+    server.register_handler(wire::kProbe,
+                            [](rpc::Call<wire::ProbeRequest>) -> Task<Result<Reply>> { co_return Reply{}; });
+    server.register_handler(wire::kCatchUp, [](rpc::Call<wire::CatchUpRequest>) -> Task<Result<Reply>> {
+      co_return make_error(ErrorCode::kUnavailable, "transfer failed: unknown extent kind: index=0 kind=3");
+    });
+    CO_ASSERT_OK(server.listen("old-server:7000"));
+    co_await sleep_until(kNoDeadline);
+  });
+  simulation.run_for(1s);
+  wire::StorageServer old_server = storage.get_server(2);
+  old_server.set_name("old-server");
+  old_server.set_address("old-server:7000");
+  old_server.set_shard_count(1);
+  const repair::ReplicaCaller caller(pool, log);
+  const Result<> result =
+      admin.run(caller.catch_up_replica(old_server, admin.run(caller.probe_servers(log.membership()))));
+  node.kill();
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, testing::HasSubstr("upgrade old-server and try again"));
 }
 
 TEST_F(LegacyDataTest, OlderVersionOnOneReplicaIsRepaired) {
