@@ -8,6 +8,13 @@ namespace {
 
 constexpr Duration kPartialCopyTimeout = 60s;
 
+// A learner exports nothing.
+bool can_export_records(const ReplicaReply& reply) {
+  return reply.has_replica() && reply.get_last_position().sequence > 0 &&
+         std::ranges::count(wire::list_servers(reply.response->state().membership()),
+                            reply.server.server_id(), &wire::StorageServer::server_id) > 0;
+}
+
 // Returns the last response, which is empty for a release that lacks the request.
 Task<Result<wire::ResolvePartialCopyResponse>> resolve_partial_copy(const ReplicaCaller& caller,
                                                                     wire::StorageServer server,
@@ -42,10 +49,7 @@ Task<Result<>> remove_lost_versions(const ReplicaCaller& caller, Survey& survey)
                         co_await resolve_partial_copy(caller, reply.server, wire::PARTIAL_COPY_ACTION_INSPECT,
                                                       source.get_last_position().sequence));
     if (is_source_mixed || inspection.has_newer_version()) {
-      // A learner exports nothing.
-      if (reply.get_last_position().sequence > 0 &&
-          std::ranges::count(wire::list_servers(reply.response->state().membership()),
-                             reply.server.server_id(), &wire::StorageServer::server_id) > 0) {
+      if (can_export_records(reply)) {
         CO_RETURN_IF_ERROR(
             co_await caller.salvage_lost_extents(source.server, reply.server, /*should_read_data=*/true));
       }
@@ -92,6 +96,7 @@ bool Survey::has_trusted_quorum(const wire::Membership& membership) const {
 const ReplicaReply* Survey::find_source() const {
   const auto best = std::ranges::max_element(replies, {}, [this](const ReplicaReply& reply) {
     return std::tuple(reply.has_replica(), reply.has_replica() ? reply.get_last_position() : wire::Position(),
+                      can_export_records(reply),
                       // An empty replica has less than a mixed one.
                       mixed_server_ids.contains(reply.server.server_id()) ==
                           (reply.has_replica() && reply.get_last_position().sequence == 0),

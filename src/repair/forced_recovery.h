@@ -19,7 +19,8 @@ struct Survey {
   // member.
   bool has_quorum(const wire::Membership& membership) const;
   bool has_trusted_quorum(const wire::Membership& membership) const;
-  // Returns the most advanced replica, if possible one that is not mixed, or null if no member has one.
+  // Returns the most advanced replica, or null if no member has one. Of equal ones it prefers a member to a
+  // learner, and then one that is not mixed.
   const ReplicaReply* find_source() const;
 };
 

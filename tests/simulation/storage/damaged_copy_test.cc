@@ -313,6 +313,34 @@ TEST_F(LostBranchCopyTest, ForcedRecoveryKeepsTheIntactCopyOfAReplicaThatItEmpti
   }
 }
 
+TEST_F(LostBranchCopyTest, ForcedRecoveryIsRepeatedAfterOnlyOneLearnerHasCopied) {
+  const repair::ForcedRecovery recovery{
+      .members = {storage.get_server(2), storage.get_server(3), storage.get_server(4)},
+      .promised_epoch = 3,
+      .accepts_mixed_source = true};
+  storage.get_node(1).kill();
+  storage.get_node(4).kill();
+  EXPECT_ERROR(admin.run(repair::force_recovery(pool, log, recovery,
+                                                [](wire::Membership) -> Task<Result<>> {
+                                                  co_return make_error(ErrorCode::kCancelled,
+                                                                       "the controller has stopped");
+                                                })),
+               ErrorCode::kCancelled);
+  restart_server(4);
+  ASSERT_OK(
+      admin.run(repair::force_recovery(pool, log, recovery, [&](wire::Membership next) -> Task<Result<>> {
+        *first_host.log.mutable_membership() = std::move(next);
+        co_return {};
+      })));
+  const TestWrite flushed{last, 6, 70, get_write(5).range, last.sequence + 1};
+  first_host.replicate_record({2, 3, 4}, flushed);
+  for (const size_t index : {2, 3, 4}) {
+    for (const TestWrite& write : {get_write(1), flushed}) {
+      EXPECT_TRUE(first_host.check_data(index, write, flushed.get_position())) << "server_index=" << index;
+    }
+  }
+}
+
 TEST_F(LostBranchCopyTest, CopyOfThePartialCopyRefusesTheNewBranchToo) {
   wire::CreateLogRequest creation;
   *creation.mutable_membership() = log.membership();
