@@ -19,6 +19,7 @@ mtype = { unvouched_start, all_members, owner_witness, quarantine, skipped_numbe
 mtype = { copy_records, waits_for_absent_member, vouched_start, no_abstention };
 mtype = { election_with_unconfirmed_vote, commit_with_reinstated_replica, confirmation_by_owner };
 mtype = { repeated_fence, confirmation_without_controller, reported_membership, probed_membership };
+mtype = { restarted_poll };
 
 #define CONFIRMED 0
 #define UNCONFIRMED 1
@@ -191,7 +192,7 @@ proctype run_host(byte host_index) {
        self.poll.log = ADD_RECORD(self.poll.log, EPOCH) }
   :: d_step { self.membership < stored_membership ->
        self.membership = stored_membership;
-       WHEN(!self.is_leading || GUARD(skipped_number), clear_votes(self.poll));
+       WHEN((self.is_leading -> GUARD(skipped_number) : IS_DECIDING || GUARD(restarted_poll)), clear_votes(self.poll));
        WHEN(!self.is_leading, self.poll.log = 0) }
   od
 }
