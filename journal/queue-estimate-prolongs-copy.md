@@ -10,8 +10,8 @@ check that passed restarted the timeout, so nothing limited how long the copy wa
 
 **Fix.** Paused time accumulates, and each second of copying offsets 10 s of it. A copy that is paused for over 91% of the time is refused.
 
-**Rejected.** The script's copy is paused for 70 to 80% of the time, so it is still only delayed, and the script, which allows 100 s,
-can still fail. A stricter limit would refuse a guest that moves within the bound, and a larger budget during the copy would let
+**Still open.** The script's copy is paused for 70 to 80% of the time, so it is still only delayed, and the script, which allows 100 s,
+still fails. A stricter limit would refuse a guest that moves within the bound, and a larger budget during the copy would let
 its pause reach the deadline.
 
-**Test.** `PauseTest.MemoryCopyThatIsAlmostAlwaysPausedIsRefused`
+**Tests.** `FlappingAdmissionTest.*`, of which `MemoryCopyIsProlongedByAtMostTheConvergeTimeout` is an expected failure.

@@ -2,6 +2,7 @@
 // pause.
 
 #include "tests/simulation/fleet/test_fleet.h"
+#include "tests/support/known_bug.h"
 
 namespace handoff::sim {
 namespace {
@@ -205,24 +206,37 @@ TEST_F(RepeatedStallTest, MemoryCopyDoesNotEndBetweenStalls) {
   expect_delay_until_stalls_end(vm, "storage has stalled commits repeatedly");
 }
 
-// The destination reaches storage for 1 s in every 21 s, so the copy would need 7 minutes.
-TEST(PauseTest, MemoryCopyThatIsAlmostAlwaysPausedIsRefused) {
-  TestFleet fleet;
-  VmOracle& vm = fleet.create_vm(0, kIdleGuest);
-  vm.options.memory_size = 2000 * 64 * kKiB;
-  const uint64_t migration_id =
-      fleet.run(fleet.start_migration(vm, fleet.destination.get_name(), {})).value().id();
-  for (int cycle = 0; cycle < 4; ++cycle) {
-    fleet.simulation.run_for(1s);
-    fleet.topology.partition_nodes({&fleet.destination.get_node()}, fleet.storage.get_nodes());
-    fleet.simulation.run_for(20s);
-    fleet.topology.heal_partitions();
+// A memory copy of 20 s, whose destination reaches storage only for 1 s at a time.
+class FlappingAdmissionTest : public testing::Test, protected TestFleet {
+ protected:
+  // Returns the migration's ID after 80 s of such outages.
+  uint64_t migrate_between_outages(Duration outage_duration) {
+    VmOracle& vm = create_vm(0, kIdleGuest);
+    vm.options.memory_size = 2000 * 64 * kKiB;
+    const uint64_t migration_id = get_value(run(start_migration(vm, destination.get_name(), {}))).id();
+    for (Duration elapsed{}; elapsed < 80s; elapsed += 1s + outage_duration) {
+      simulation.run_for(1s);
+      topology.partition_nodes({&destination.get_node()}, storage.get_nodes());
+      simulation.run_for(outage_duration);
+      topology.heal_partitions();
+    }
+    return migration_id;
   }
+};
 
-  const wire::MigrationStatus status = fleet.finish_migration(migration_id);
+TEST_F(FlappingAdmissionTest, MemoryCopyThatIsAlmostAlwaysPausedIsRefused) {
+  const wire::MigrationStatus status = finish_migration(migrate_between_outages(20s));
   EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_REFUSED));
   EXPECT_THAT(status.reason(), HasSubstr("the memory copy was paused"));
   EXPECT_EQ(status.pause_ns(), 0);
+}
+
+TEST_F(FlappingAdmissionTest, MemoryCopyIsProlongedByAtMostTheConvergeTimeout) {
+  const uint64_t migration_id = migrate_between_outages(7s);
+  const Duration end_of_outages = simulation.get_elapsed_time();
+  expect_short_pause(finish_migration(migration_id));
+  const double remaining_seconds = to_seconds(simulation.get_elapsed_time() - end_of_outages);
+  EXPECT_KNOWN_BUG("queue_estimate_prolongs_copy", "remaining_seconds", EXPECT_LT(remaining_seconds, 1));
 }
 
 TEST(PauseTest, DeepWriteQueueAddsNothingToThePause) {
