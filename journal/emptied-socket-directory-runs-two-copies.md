@@ -12,7 +12,7 @@ kills those that it cannot adopt. For the others it opens a pidfd, so that an ad
 If `clean-stop` is missing too, and the socket directory lacks the file `incarnation-marker`, the daemon names no predecessor, so the restart
 waits for the lease. The marker alone was rejected: `cluster down` removes that directory, so every later start would have waited for 60 s.
 
-So that the search cannot kill the guests of a running host, a daemon is refused while another one has the lock of a removed directory of that path.
+So that the search cannot kill the guests of a running host, a daemon is refused while another one [uses that path](second-host-kills-guests-after-rename.md).
 
 **Failed attempt.** The first fix stored the process ID in `clean-stop`, which earlier releases do not. With their programs before the stop, the
 script still showed two copies, in 17 of 20 s after `3101ec1` and 19 after `656959e`. That kill also needed two free descriptors.

@@ -1,7 +1,9 @@
 #include "supervisor/supervision.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
+#include <filesystem>
 #include <mutex>
 
 #include "common/log.h"
@@ -9,6 +11,7 @@
 #include "io/uring/blocking_call.h"
 #include "io/uring/event_loop.h"
 #include "io/uring/process_handle.h"
+#include "io/uring/process_list.h"
 #include "io/uring/socket_address.h"
 #include "io/uring/spawn_process.h"
 #include "io/uring/system_call.h"
@@ -37,6 +40,23 @@ Result<SharedDescriptor> replace_listener(const SocketAddress& address) {
   return listener;
 }
 
+// A second supervisor must not start beside one whose socket file was removed: that one would still enforce
+// its last deadlines. Its O_PATH descriptor of the file still leads to its listener. Returns false without
+// one.
+Result<bool> connect_to_removed_socket(const uring::Descriptor& connection, const std::string& socket_path) {
+  std::error_code ignored;
+  const std::filesystem::path path = std::filesystem::weakly_canonical(socket_path, ignored);
+  ASSIGN_OR_RETURN(const auto descriptors, uring::find_removed_file_descriptors(kProgramName, path));
+  for (const auto& [pid, link_path] : descriptors) {
+    ASSIGN_OR_RETURN(const auto addresses, uring::parse_numeric_address("unix:" + link_path));
+    if (uring::is_same_file_for_process(pid, path.parent_path()) &&
+        connect(connection.get(), addresses.front().as_sockaddr(), addresses.front().length) == 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // A new supervisor inherits a listener that already has the connection, so nothing waits for its start.
 // It is returned in `started`, which the caller must destroy on its shard.
 Result<SharedDescriptor> connect_or_start_supervisor(const SupervisorOptions& options,
@@ -55,14 +75,22 @@ Result<SharedDescriptor> connect_or_start_supervisor(const SupervisorOptions& op
     RETURN_IF_ERROR(check_system_call(result, "connect to", options.socket_path));
     return connection;
   }
+  if (errno == ENOENT) {
+    ASSIGN_OR_RETURN(const bool is_connected, connect_to_removed_socket(*connection, options.socket_path));
+    if (is_connected) {
+      return connection;
+    }
+  }
   ASSIGN_OR_RETURN(const SharedDescriptor listener, replace_listener(address));
+  const uring::Descriptor socket_file(open(options.socket_path.c_str(), O_PATH | O_CLOEXEC));
+  RETURN_IF_ERROR(check_system_call(socket_file.get(), "open", options.socket_path));
   RETURN_IF_ERROR(check_system_call(try_connect(), "connect to", options.socket_path));
   ASSIGN_OR_RETURN(const std::string program, options.program_path.empty()
                                                   ? uring::get_sibling_program_path(kProgramName)
                                                   : options.program_path);
   ASSIGN_OR_RETURN(started, Subprocess::start(
                                 {.arguments = {program, std::to_string(listener->get()), options.socket_path},
-                                 .inherited_descriptors = {listener->get()},
+                                 .inherited_descriptors = {listener->get(), socket_file.get()},
                                  .die_with_parent = false}));
   return connection;
 }

@@ -124,12 +124,20 @@ def test_a_guest_that_cannot_be_adopted_for_lack_of_descriptors_is_killed(make_c
     wait_until(lambda: process not in list_qemu_processes(cluster), "the guest is killed", 20)
 
 
-def test_a_second_host_is_refused_after_the_removal_of_the_socket_directory(make_cluster, tmp_path):
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_a_second_host_is_refused_after_the_removal_of_the_socket_directory(make_cluster, tmp_path,
+                                                                            is_renamed):
     cluster = start_cluster(make_cluster)
     process = start_guest(cluster)
     socket_directory = find_socket_directory(cluster)
-    shutil.rmtree(socket_directory)
+    if is_renamed:
+        renamed_directory = socket_directory.rename(f"{socket_directory}.old")
+    else:
+        shutil.rmtree(socket_directory)
     result = run_second_host(tmp_path / "second", socket_directory)
+    if is_renamed:
+        shutil.rmtree(socket_directory)
+        renamed_directory.rename(socket_directory)
     assert_guest_survives(cluster, process)
     assert result.returncode == 1 and "needs its own" in result.stderr, result.stderr
 

@@ -2,9 +2,10 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 
 #include <filesystem>
-#include <fstream>
+#include <optional>
 
 #include "common/log.h"
 #include "common/names.h"
@@ -15,26 +16,31 @@
 namespace handoff::host {
 namespace {
 
-// The lock of a running host does not cover a directory that was created again after its removal.
-Result<bool> is_removed_directory_locked(const std::string& path) {
-  std::error_code error;
-  const std::string expected_target = std::filesystem::canonical(path, error).string() + " (deleted)";
-  ASSIGN_OR_RETURN(const std::vector<pid_t> pids, uring::list_signalable_pids());
-  for (const pid_t pid : pids) {
-    std::string name;
-    std::ifstream(fmt::format("/proc/{}/comm", pid)) >> name;
-    if (name != "handoff-host") {
-      continue;
-    }
-    for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", pid), error), end; entry != end;
-         entry.increment(error)) {
-      if (std::filesystem::read_symlink(entry->path(), error) == expected_target) {
+// Each daemon holds a memfd of this name, which no change to the file system affects.
+std::string format_marker_name(const std::string& path) { return fmt::format("socket-dir={:.200}", path); }
+
+// The lock of a running host does not cover a directory that has replaced its own at `path`.
+Result<bool> is_replaced_directory_locked(const std::string& path) {
+  std::error_code ignored;
+  // The directory's own descriptor also shows a daemon without a marker, or with another spelling of `path`.
+  for (const std::string& target :
+       {"/memfd:" + format_marker_name(path), std::filesystem::canonical(path, ignored).string()}) {
+    ASSIGN_OR_RETURN(const auto descriptors, uring::find_removed_file_descriptors("handoff-host", target));
+    for (const uring::ForeignDescriptor& descriptor : descriptors) {
+      if (uring::is_same_file_for_process(descriptor.pid, std::filesystem::absolute(path, ignored))) {
         return true;
       }
     }
   }
   return false;
 }
+
+struct DirectoryLock {
+  explicit DirectoryLock(int directory_number) : directory(directory_number) {}
+
+  uring::Descriptor directory;
+  std::optional<uring::Descriptor> marker;
+};
 
 }  // namespace
 
@@ -44,16 +50,19 @@ Task<Result<uring::SharedDescriptor>> lock_socket_directory(FileSystem& file_sys
   const std::string& path = options.socket_directory;
   CO_RETURN_IF_ERROR(co_await file_system.create_directories(path));
   // The lock is on the directory itself, which needs no free inode.
-  auto lock =
-      std::make_shared<const uring::Descriptor>(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const auto descriptors =
+      std::make_shared<DirectoryLock>(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  uring::SharedDescriptor lock(descriptors, &descriptors->directory);
   CO_RETURN_IF_ERROR(uring::check_system_call(lock->get(), "open", path));
-  CO_ASSIGN_OR_RETURN(const bool is_in_use, is_removed_directory_locked(path));
+  CO_ASSIGN_OR_RETURN(const bool is_in_use, is_replaced_directory_locked(path));
   const int status = flock(lock->get(), LOCK_EX | LOCK_NB);
   if (is_in_use || (status < 0 && errno == EWOULDBLOCK)) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "socket directory {} is in use by another process; each host needs its own", path);
   }
   CO_RETURN_IF_ERROR(uring::check_system_call(status, "lock", path));
+  descriptors->marker.emplace(memfd_create(format_marker_name(path).c_str(), MFD_CLOEXEC));
+  CO_RETURN_IF_ERROR(uring::check_system_call(descriptors->marker->get(), "create the memfd for", path));
 
   const std::string owner_path = path + "/socket-owner";
   const Buffer contents = (co_await read_file(file_system, owner_path, kKiB)).value_or(Buffer());

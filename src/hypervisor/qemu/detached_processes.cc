@@ -25,10 +25,7 @@ Result<std::string> read_instance_path(pid_t pid) {
 // A host in another container may use the same path for its own socket directory.
 bool is_in_directory(pid_t pid, const std::string& instance_path, const std::string& directory) {
   const std::string socket_directory = std::filesystem::path(directory).parent_path();
-  std::error_code ignored;
-  return instance_path.starts_with(directory + "/") &&
-         std::filesystem::equivalent(socket_directory, fmt::format("/proc/{}/root{}", pid, socket_directory),
-                                     ignored);
+  return instance_path.starts_with(directory + "/") && uring::is_same_file_for_process(pid, socket_directory);
 }
 
 Result<> kill_process(pid_t pid, const std::string& instance_path) {

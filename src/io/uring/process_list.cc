@@ -40,4 +40,31 @@ Result<std::vector<std::string>> read_process_arguments(pid_t pid) {
   return arguments;
 }
 
+bool is_same_file_for_process(pid_t pid, const std::string& path) {
+  std::error_code ignored;
+  return std::filesystem::equivalent(path, fmt::format("/proc/{}/root{}", pid, path), ignored);
+}
+
+Result<std::vector<ForeignDescriptor>> find_removed_file_descriptors(std::string_view program_name,
+                                                                     const std::string& target) {
+  constexpr size_t kMaxCommandNameLength = 15;
+  ASSIGN_OR_RETURN(const std::vector<pid_t> pids, list_signalable_pids());
+  std::vector<ForeignDescriptor> descriptors;
+  std::error_code error;
+  for (const pid_t pid : pids) {
+    std::string name;
+    std::ifstream(fmt::format("/proc/{}/comm", pid)) >> name;
+    if (name != program_name.substr(0, kMaxCommandNameLength)) {
+      continue;
+    }
+    for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", pid), error), end; entry != end;
+         entry.increment(error)) {
+      if (std::filesystem::read_symlink(entry->path(), error).native() == target + " (deleted)") {
+        descriptors.push_back({pid, entry->path()});
+      }
+    }
+  }
+  return descriptors;
+}
+
 }  // namespace handoff::uring

@@ -86,6 +86,23 @@ TEST_F(SupervisorTest, EnforcesTheLastDeadlineWithoutADaemonUntilTheNextOneRegis
   });
 }
 
+TEST_F(SupervisorTest, NextDaemonReplacesTheDeadlineAfterTheRemovalOfTheSocket) {
+  run_task([&]() -> Task<> {
+    Guest guest;
+    supervise_guest(guest, kNoDeadline);
+    EXPECT_TRUE(co_await synchronize_with_supervisor());
+    const TimePoint old_deadline = get_time() + 500ms;
+    guest.deadline->set_time(old_deadline);
+    guest.supervision.reset();
+    EXPECT_TRUE(std::filesystem::remove(options.socket_path));
+
+    supervise_guest(guest, kNoDeadline);
+    co_await sleep_until(old_deadline + 200ms);
+    EXPECT_TRUE(co_await synchronize_with_supervisor());
+    EXPECT_TRUE(co_await wait_until([&] { return !guest.process.is_stopped(); }));
+  });
+}
+
 TEST_F(SupervisorTest, CrashKillsTheGuestsWithoutADaemonAndTheOthersGetANewSupervisor) {
   run_task([&]() -> Task<> {
     Guest attached;
