@@ -7,6 +7,9 @@ namespace handoff::controller {
 namespace {
 
 constexpr Duration kRetryInterval = 2s;
+// Each report repeats a failed adoption, so an older conflict concerns a group that is no longer reported.
+constexpr Duration kNameConflictLifetime = 10s;
+constexpr size_t kMaxNameConflictCount = 16;
 
 }  // namespace
 
@@ -14,6 +17,17 @@ void GroupAdopter::handle_unknown_group(const std::string& host_name, const wire
   if (status.migration_id() == 0 && active_group_ids_.insert(status.group_id()).second) {
     tasks_.spawn(process_unknown_group(host_name, status));
   }
+}
+
+std::vector<std::string> GroupAdopter::list_name_conflicts() const {
+  std::vector<std::string> descriptions;
+  for (const auto& [group_id, conflict] : name_conflicts_) {
+    if (get_time() < conflict.time + kNameConflictLifetime && !inventory_.groups.contains(group_id) &&
+        descriptions.size() < kMaxNameConflictCount) {
+      descriptions.push_back(conflict.description);
+    }
+  }
+  return descriptions;
 }
 
 Task<> GroupAdopter::process_unknown_group(std::string host_name, wire::GroupStatus status) {
@@ -24,6 +38,12 @@ Task<> GroupAdopter::process_unknown_group(std::string host_name, wire::GroupSta
     std::ignore = co_await host_client_.call(host_name, wire::kCloseGroup, request);
   } else if (status.state() == wire::GROUP_STATE_OWNED) {
     const Result<> adoption = co_await adopt_group(host_name, status);
+    name_conflicts_.erase(status.group_id());
+    if (!adoption && adoption.error().code == ErrorCode::kAlreadyExists) {
+      name_conflicts_[status.group_id()] = {
+          fmt::format("host {} has a VM or disk without a record: {}", host_name, adoption.error().message),
+          get_time()};
+    }
     // kNotFound means that the report was older than the group's deletion.
     if (!adoption && adoption.error().code != ErrorCode::kNotFound) {
       log_warning("cannot adopt an unknown group: group_id={} host={} error={}", status.group_id(), host_name,

@@ -56,6 +56,7 @@ class GroupManager {
   // Whether the recorded owner answers that it has ended the guest, and is flushing or detaching the disks.
   Task<bool> is_closing(const Group& group);
   Task<> resolve_unanswered_open(Group& group) { return authority_.resolve_unanswered_open(group); }
+  Task<Result<>> adopt_unknown_detachment(Group& group) { return authority_.adopt_unknown_detachment(group); }
   Task<Result<>> check_disk_was_released(std::string disk_name, repair::ReplicaReplies replies) {
     return authority_.check_disk_was_released(std::move(disk_name), std::move(replies));
   }

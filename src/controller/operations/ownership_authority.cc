@@ -464,6 +464,30 @@ Task<> OwnershipAuthority::resolve_unanswered_open(Group& group) {
   }
 }
 
+Task<Result<>> OwnershipAuthority::adopt_unknown_detachment(Group& group) {
+  stored::Group& record = group.record;
+  if (!record.is_abandoned() || is_attached(record) || record.has_unanswered_open() ||
+      !has_ownership_log(inventory_, record)) {
+    co_return {};
+  }
+  const auto replies = co_await logs_.probe_log(record.ownership_log_id());
+  if (!replies && replies.error().code == ErrorCode::kNotFound) {
+    co_return {};
+  }
+  CO_RETURN_IF_ERROR(replies);
+  const LeaseState leases = parse_leases(record.ownership_log_id(), *replies);
+  if (!leases.is_detached || leases.owner_epoch < record.epoch()) {
+    co_return {};
+  }
+  // The epoch stays, so that a command still looks for a later owner, which may be restarting.
+  record_detachment(record);
+  inventory_.save_group(group);
+  if (leases.promised_epoch == record.epoch()) {
+    co_await record_final_positions(group, record.epoch());
+  }
+  co_return {};
+}
+
 Task<Result<>> OwnershipAuthority::force_detachment(Group& group, GracePeriods grace_periods) {
   if (group.record.has_unanswered_open()) {
     // HostClient has waited for the expiry of this leader's commands, but not for that of its predecessor's.

@@ -63,6 +63,8 @@ class OwnershipAuthority {
   // Clears has_unanswered_open if storage shows that the open has not fenced the recorded owner, and no
   // longer can.
   Task<> resolve_unanswered_open(Group& group);
+  // Clears is_abandoned if storage shows a detachment that etcd lacks, after a failover or a restore.
+  Task<Result<>> adopt_unknown_detachment(Group& group);
 
   // Returns the names of the holders of live leases. It changes nothing, and needs no lock.
   Task<Result<std::set<std::string>>> list_lease_holders(const Group& group);

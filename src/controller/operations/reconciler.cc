@@ -90,7 +90,7 @@ Task<Result<>> Reconciler::reconcile_group(uint64_t group_id) {
   }
   if (!group.record.has_vm()) {
     co_await groups_.refresh_group(group);
-    co_return {};
+    co_return co_await groups_.adopt_unknown_detachment(group);
   }
   Result<> result = co_await reconcile_vm(group);
   if (!result) {

@@ -57,6 +57,47 @@ TEST_F(RestoreTest, RefusesCommandsWhileAnUnrecordedDiskExists) {
   call("DecommissionStorageServer", "name: 'storage-0'");
 }
 
+TEST_F(RestoreTest, ShowsNoOwnerOfADiskThatWasDetached) {
+  for (const std::string name : {"detached", "moved", "lost"}) {
+    call("CreateDisk", fmt::format("name: '{}' size: 4096", name));
+    call("AttachDisk", fmt::format("name: '{}' host: 'host-0'", name));
+  }
+  const auto backup = create_backup();
+  call("TransferDisk", "name: 'moved' destination_host: 'host-1'");
+  call("DetachDisk", "name: 'moved'");
+  call("DetachDisk", "name: 'detached'");
+  hosts[0].get_node().restart();
+  restore_backup(backup);
+  simulation.run_for(20s);
+  EXPECT_FALSE(call<v1::Disk>("GetDisk", "name: 'detached'").has_owner());
+  EXPECT_FALSE(call<v1::Disk>("GetDisk", "name: 'moved'").has_owner());
+  EXPECT_EQ(call<v1::Disk>("GetDisk", "name: 'lost'").owner().host(), "host-0");
+  call("AttachDisk", "name: 'detached' host: 'host-1'");
+  call("DeleteDisk", "name: 'moved'");
+}
+
+TEST_F(RestoreTest, WarnsWhileARunningVmLacksItsRecord) {
+  create_vm("vm", "host-0");
+  const auto backup = create_backup();
+  call("DeleteVm", "name: 'vm'");
+  call("CreateDisk", "name: 'new' size: 4096");
+  call("CreateVm", "spec { name: 'vm' workload {} } disks: 'new' host: 'host-1'");
+  restore_backup(backup);
+  const auto has_warning = [&] {
+    return std::ranges::any_of(call<v1::ClusterStatus>("GetClusterStatus").warnings(), [](const auto& text) {
+      return text.starts_with("host host-1") &&
+             text.ends_with("the name of vm vm was reused; delete the recorded vm");
+    });
+  };
+  simulation.run_for(5s);
+  for (int index = 0; index < 30; ++index, simulation.run_for(1s)) {
+    ASSERT_TRUE(has_warning());
+  }
+  ASSERT_TRUE(wait_until([&] { return try_call("DeleteVm", "name: 'vm'").has_value(); }));
+  ASSERT_TRUE(wait_until([&] { return try_call("GetVm", "name: 'vm'").has_value(); }));
+  EXPECT_FALSE(has_warning());
+}
+
 TEST_F(RestoreTest, KeepsAnImageWhileItsClonesCannotBeFound) {
   import_image("base");
   const auto backup = create_backup();
