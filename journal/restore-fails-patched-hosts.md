@@ -6,8 +6,8 @@
 
 **Cause.** The rollout compared only `Host.crash_count`, which the restored controller derives anew from an old record.
 
-**Fix.** A crash needs a new incarnation as well. While the incarnation is unchanged, the rollout follows the counter. Across a restore, any new
-incarnation that the controller counts is a crash.
+**Fix.** A crash needs a new incarnation as well. While the incarnation is unchanged, the rollout follows the counter. Across a restore of a backup that lacks
+the incarnation, any new one that the controller counts is a crash.
 
 **Cost.** A patched host that restarts gracefully once more during the restore fails. `host show` still counts one crash for the restarts that the backup lacks.
 

@@ -113,9 +113,13 @@ class Runner {
     latest.set_revision(stored.revision());
     latest.set_is_cancelled(latest.is_cancelled() || stored.is_cancelled());
     latest.clear_runner();
-    // The restored counter may be lower, so that a crash during the restore would not exceed this one.
+    // The restored counter may be lower, so that a crash during the restore would not exceed this one. The
+    // backup has the right one if it knows the host's incarnation.
     for (v1::RolloutHost& host : *latest.mutable_hosts()) {
-      host.clear_crash_count_after_command();
+      const auto restored = std::ranges::find(stored.hosts(), host.name(), &v1::RolloutHost::name);
+      const bool is_current = restored != stored.hosts().end() &&
+                              restored->incarnation_after_command() == host.incarnation_after_command();
+      host.set_crash_count_after_command(is_current ? restored->crash_count_after_command() : 0);
     }
     return save_rollout(client_, latest);
   }

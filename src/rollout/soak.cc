@@ -51,7 +51,7 @@ Result<bool> check_patched_host(Step& step, v1::RolloutHost& host, bool needs_an
     fail_host(host, kCrashReason);
     return false;
   }
-  if (reported.state() != v1::NODE_STATE_DOWN) {
+  if (reported.state() != v1::NODE_STATE_DOWN || reported.incarnation() == host.incarnation_after_command()) {
     record_incarnation(host, reported);
   }
   std::string problem = describe_unhealthy_host(reported);

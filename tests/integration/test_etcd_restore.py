@@ -4,7 +4,8 @@ from harness.cluster import LONG_HANDOFF_LIMITS
 from harness.etcd_backup import EtcdBackup
 from harness.nbd_client import connect_to_export, write_flushed_data
 from harness.polling import wait_until
-from harness.rollouts import GatedCommand, start_runner, wait_for_reason, wait_for_states
+from harness.rollouts import (GatedCommand, start_runner, wait_for_lease_renewals, wait_for_reason,
+                              wait_for_states)
 
 
 def test_a_restored_snapshot_is_reconciled_without_stopping_a_guest(cluster, scratch_directory):
@@ -62,6 +63,25 @@ def test_a_restore_does_not_make_a_patched_host_appear_to_have_crashed(cluster, 
         gate.end_run("host-0")
         gate.wait_for_run("host-1")
         backup.restore_snapshot()
+        gate.end_run("host-1")
+        assert runner.wait() == 0
+
+
+def test_a_graceful_restart_across_a_restore_is_no_crash_of_a_rebooted_host(cluster, scratch_directory):
+    gate = GatedCommand(cluster)
+    with start_runner(cluster, "host-0", "host-1", *gate.arguments) as runner:
+        gate.wait_for_run("host-0")
+        restart_host(cluster, "host-0", signal.SIGKILL)
+        gate.end_run("host-0")
+        gate.wait_for_run("host-1")
+        backup = EtcdBackup(cluster, scratch_directory)
+        # The runner notices a restore only if it lowers the revision.
+        wait_for_lease_renewals(cluster)
+        incarnation = cluster.run_json("host", "show", "host-0")["incarnation"]
+        cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+        backup.restore_snapshot()
+        wait_until(lambda: cluster.run_json("host", "show", "host-0")["incarnation"] != incarnation,
+                   "a new report")
         gate.end_run("host-1")
         assert runner.wait() == 0
 
