@@ -7,7 +7,7 @@
 **Cause.** The host no longer reported the disk, so the controller took it as lost in a crash, and did not read its ownership log.
 
 **Fix.** The reconciler reads the log of such a disk, and records a detachment that it shows. That also covers a leader that fails before it records
-one. The recorded epoch stays, so commands still look for a later owner.
+one. The recorded epoch stays, so commands still look for a later owner. A later owner must confirm that it lacks the disk, because a graceful restart also detaches.
 
 **Cost.** One probe for each standalone disk that leaves a host unexpectedly.
 

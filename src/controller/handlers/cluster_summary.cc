@@ -70,11 +70,6 @@ const VmCondition* find_vm_condition(const Host& host, const Group& group) {
   return is_reported ? &found->second : nullptr;
 }
 
-bool has_guest_ended(const Host& host, const Group& group) {
-  const auto found = host.ended_guest_epochs.find(group.get_id());
-  return found != host.ended_guest_epochs.end() && found->second == group.record.epoch();
-}
-
 v1::VmState get_condition_state(wire::VmCondition condition) {
   static const std::map<wire::VmCondition, v1::VmState> kStates{
       {wire::VM_CONDITION_PANICKED, v1::VM_STATE_PANICKED},

@@ -104,13 +104,19 @@ Task<bool> has_stop_begun(Term& term, const Group& group) {
     co_return true;
   }
   const auto host_status = co_await term.host_client.fetch_status(group.record.owner().host());
-  const wire::GroupStatus* status = host_status ? find_group_status(**host_status, group.get_id()) : nullptr;
-  co_return host_status && (status == nullptr || status->state() == wire::GROUP_STATE_CLOSING);
+  if (!host_status) {
+    const auto host = term.inventory.find_host(group.record.owner().host());
+    co_return host&& has_guest_ended(**host, group);
+  }
+  const wire::GroupStatus* status = find_group_status(**host_status, group.get_id());
+  co_return status == nullptr || status->state() == wire::GROUP_STATE_CLOSING;
 }
 
 // After a failure the reconciler completes a stop that has begun. Any other VM keeps running.
 Task<Result<>> stop_locked_vm(Term& term, Group& group, bool discard_if_full = false) {
   const stored::Group previous = group.record;
+  const auto owner = term.inventory.find_host(previous.owner().host());
+  const bool was_owner_up = owner && !(*owner)->is_timed_out;
   record_stop(group.record);
   group.reason.clear();
   term.inventory.save_group(group);
@@ -124,6 +130,10 @@ Task<Result<>> stop_locked_vm(Term& term, Group& group, bool discard_if_full = f
     if (!co_await has_stop_begun(term, group)) {
       group.record.set_should_run(previous.should_run());
       group.record.set_has_unrecorded_stop(previous.has_unrecorded_stop());
+      if (was_owner_up && !(*owner)->record.is_restarting() &&
+          get_time() >= (*owner)->reports.get_last_report_time() + term.context.options.node_timeout) {
+        group.record.set_unanswered_stop_epoch(previous.epoch());
+      }
       term.inventory.save_group(group);
     }
     term.reconciler.request_reconciliation(group.get_id());
@@ -192,6 +202,7 @@ Task<Result<v1::Vm>> start_vm(Term& term, const v1::StartVmRequest& request) {
     CO_RETURN_IF_ERROR(co_await start_locked_vm(term, *group, request.host(), group->record.should_run()));
   } else if (request.host().empty() || request.host() == (*current_host)->get_name()) {
     group->record.set_should_run(true);
+    group->record.clear_unanswered_stop_epoch();
     term.inventory.save_group(*group);
   } else {
     co_return make_error(ErrorCode::kFailedPrecondition, "vm {} is already on host {}; migrate it instead",

@@ -115,6 +115,7 @@ Task<std::optional<wire::GroupStatus>> GroupManager::refresh_group(Group& group)
   if (!owners.empty() && owners.back().status.epoch() >= group.record.epoch()) {
     owner_status = owners.back().status;
     record_owner(group.record, owners.back().host_name, *owner_status);
+    group.record.clear_unanswered_stop_epoch();
     owners.pop_back();
   }
   if (group.record.SerializeAsString() != previous_record) {
@@ -269,6 +270,14 @@ Task<Result<wire::OpenMode>> GroupManager::select_start_mode(Group& group, Start
   CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await authority_.select_open_mode(group, lease_timeout));
   if (cause == StartCause::kReconciliation && mode == wire::OPEN_MODE_ACQUIRE) {
     CO_RETURN_IF_ERROR(co_await authority_.adopt_unknown_stop(group));
+    if (group.record.epoch() != 0 && group.record.unanswered_stop_epoch() == group.record.epoch()) {
+      record_stop(group.record);
+      record_detachment(group.record);
+      inventory_.save_group(group);
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "host {} completed a stop of vm {} whose answer was lost",
+                           group.record.last_host(), group.get_name());
+    }
   }
   CO_RETURN_IF_ERROR(co_await authority_.check_takeover(
       group, mode, cause == StartCause::kCommand ? GracePeriods::kSkip : GracePeriods::kApply));

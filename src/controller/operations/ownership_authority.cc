@@ -479,7 +479,14 @@ Task<Result<>> OwnershipAuthority::adopt_unknown_detachment(Group& group) {
   if (!leases.is_detached || leases.owner_epoch < record.epoch()) {
     co_return {};
   }
-  // The epoch stays, so that a command still looks for a later owner, which may be restarting.
+  // A later owner also detaches for a graceful restart, and then acquires the disk again.
+  if (leases.owner_epoch > record.epoch() && inventory_.hosts.contains(leases.owner_name)) {
+    const auto status = co_await host_client_.fetch_status(leases.owner_name);
+    if (!status || find_group_status(**status, group.get_id()) != nullptr) {
+      co_return {};
+    }
+  }
+  // The epoch stays, so that a command still looks for a later owner.
   record_detachment(record);
   inventory_.save_group(group);
   if (leases.promised_epoch == record.epoch()) {

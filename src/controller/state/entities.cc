@@ -48,4 +48,9 @@ std::vector<uint64_t> list_member_ids(const stored::Log& log) {
   return server_ids;
 }
 
+bool has_guest_ended(const Host& host, const Group& group) {
+  const auto found = host.ended_guest_epochs.find(group.get_id());
+  return found != host.ended_guest_epochs.end() && found->second == group.record.epoch();
+}
+
 }  // namespace handoff::controller

@@ -206,4 +206,7 @@ bool contains_value(const Range& range, const Value& value) {
   return std::find(range.begin(), range.end(), value) != range.end();
 }
 
+// As of the last report of `host`.
+bool has_guest_ended(const Host& host, const Group& group);
+
 }  // namespace handoff::controller

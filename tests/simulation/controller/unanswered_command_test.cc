@@ -201,6 +201,53 @@ TEST_F(UnansweredCommandTest, StopFailsIfTheHostCrashesBeforeItsFlush) {
   }));
 }
 
+TEST_F(UnansweredCommandTest, StopThatOnlyReportsShowDoesNotRebootTheGuest) {
+  create_vm("web", "host-0");
+  topology.partition_nodes({&hosts[0].get_node()}, storage.get_nodes());
+  EXPECT_FALSE(call_with_faults("StopVm", "name: 'web'", [&]() -> Task<> {
+    co_await sleep_for(1s);
+    refuse_controllers(0);
+  }));
+  accept_controllers();
+  topology.heal_partitions();
+  simulation.run_for(60s);
+  expect_stopped("web", 1);
+}
+
+TEST_F(UnansweredCommandTest, PartitionDuringAStopDoesNotRebootTheGuest) {
+  set_storage_link(0, LinkOptions{.delay = 20ms});
+  std::set<v1::VmState> states_after_failure;
+  for (Duration delay = 100us; delay < 50ms; delay *= 2) {
+    const std::string name = fmt::format("vm-{}", delay / 1us);
+    create_vm(name, "host-0");
+    const auto stop = call_with_faults("StopVm", "name: '" + name + "'", [&]() -> Task<> {
+      co_await sleep_for(delay);
+      disconnect_from_controllers({&hosts[0].get_node()});
+    });
+    restart_leader();
+    simulation.run_for(30s);
+    topology.heal_partitions();
+    simulation.run_for(30s);
+    EXPECT_EQ(guests.boot_counts[name], 1) << name;
+    if (!stop) {
+      states_after_failure.insert(get_vm(name).state());
+    }
+  }
+  EXPECT_EQ(states_after_failure, std::set({v1::VM_STATE_RUNNING, v1::VM_STATE_STOPPED}));
+}
+
+TEST_F(UnansweredCommandTest, StopThatNeverArrivedDoesNotPreventALaterRestart) {
+  create_vm("web", "host-0");
+  disconnect_from_controllers({&hosts[0].get_node()});
+  EXPECT_FALSE(try_call("StopVm", "name: 'web'"));
+  topology.heal_partitions();
+  simulation.run_for(20s);
+  stop_host(0);
+  hosts[0].get_node().restart();
+  simulation.run_for(60s);
+  EXPECT_TRUE(is_running_as_recorded("web"));
+}
+
 TEST_F(UnansweredCommandTest, DetachmentWaitsForFlushesThatMakeProgress) {
   constexpr uint64_t kWriteSize = kMiB;
   SimulatedHost& host = hosts.emplace_back(
