@@ -8,6 +8,8 @@
 
 **Fix.** If the restored rollout or host record has the incarnation that the runner knows, its counter is the baseline.
 
-**Cost.** None. With a backup from before that incarnation, the controller itself counts the restart as a crash, and the host still fails.
+**Cost.** None.
+
+**Limit.** If the backup precedes the stop, [the controller itself counts a crash](restore-counts-graceful-stop-as-crash.md).
 
 **Test.** `test_a_graceful_restart_across_a_restore_is_no_crash_of_a_rebooted_host` in `tests/integration/test_etcd_restore.py`.
