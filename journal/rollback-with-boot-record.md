@@ -26,7 +26,8 @@ behind becomes unconfirmed, as after a reboot. The probe of a takeover fetches t
 
 **Still open.** A hypervisor may advance the guest's `CLOCK_BOOTTIME` across the revert. The server then looks like one whose process was frozen, beside a dead
 third, and everybody who saw the write is dead or frozen. The same holds if the clock loses less than the tolerance,
-or if nobody knows the snapshot's [clock ID](idle-host-unconfirms-pool.md) any more. An independent test also exported the older data
+or if nobody knows the snapshot's [clock ID](idle-host-unconfirms-pool.md) any more. One failover can suffice (`late_witness_misses_lost_time.py`): the shard
+keeps only one clock's reading, and replaces it 3 s into the term, so later bounds for the old clock are never compared. Keeping the previous reading has not been tried. An independent test also exported the older data
 in a new leader's first seconds, before the pool time had reached the reverted server. Writes whose commit the third replica had not
 yet learned, which takes up to 30 ms after a flush, are not saved either, because they look like any uncommitted tail.
 
