@@ -216,6 +216,19 @@ def test_a_panic_and_a_reset_during_a_graceful_restart_are_reported(make_cluster
     assert guest.get_vm()["restart_count"] == 0
 
 
+def test_a_reset_that_waits_for_requests_during_a_graceful_restart_completes(make_cluster):
+    guest = QemuGuest(start_qemu_cluster(make_cluster()), unknown_nmi_panic=1)
+    monitor = guest.find_process("host-0").connect_monitor()
+    guest.cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+    monitor.execute_command("inject-nmi")
+    monitor.wait_for_event("GUEST_PANICKED")
+    monitor.send_command("system_reset")
+    guest.cluster.start()
+    monitor.wait_for_event("RESET")
+    wait_for_state(guest.cluster, "linux", "running")
+    assert guest.get_vm()["restart_count"] == 0
+
+
 def test_the_memory_copy_after_a_graceful_restart_waits_until_qemu_has_reconnected(make_cluster):
     guest = QemuGuest(start_qemu_cluster(make_cluster()))
     monitor = guest.find_process("host-0").connect_monitor()

@@ -219,6 +219,7 @@ std::vector<Node*> Fleet::get_all_nodes() {
 }
 
 void Fleet::restore_backup(const MemoryMetadataStore::Backup& backup) {
+  has_restored_backup = true;
   controllers.get_store().restore_backup(backup);
   std::ranges::for_each(controllers.get_nodes(), &Node::restart);
 }

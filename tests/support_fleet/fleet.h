@@ -112,6 +112,7 @@ class Fleet {
   std::map<std::string, uint64_t> injected_corrupt_bytes;
   // The logs for which check_recovery has run `storage recover`.
   uint64_t recovered_log_count = 0;
+  bool has_restored_backup = false;
 
  private:
   static constexpr Duration kApiTimeout = 5min;

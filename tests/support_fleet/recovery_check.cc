@@ -144,7 +144,8 @@ Task<Result<wire::Empty>> detach_disk(Fleet& fleet, std::string name) {
   v1::DetachDiskRequest request;
   request.set_name(name);
   auto response = co_await fleet.call_api("DetachDisk", request);
-  if (response || response.error().message.find("etcd does not record its owner") == std::string::npos) {
+  if (response || !fleet.has_restored_backup ||
+      response.error().message.find("etcd does not record its owner") == std::string::npos) {
     co_return response;
   }
   request.set_allow_takeover(true);
@@ -160,6 +161,9 @@ Task<Result<>> delete_everything(Fleet& fleet) {
   for (const v1::Disk& disk : list.disks()) {
     CO_RETURN_IF_ERROR(co_await retry_until_success([&] { return detach_disk(fleet, disk.name()); }));
     CO_RETURN_IF_ERROR(co_await run_command(fleet, "DeleteDisk", disk.name()));
+  }
+  if (!fleet.has_restored_backup) {
+    co_return co_await run_command(fleet, "DeleteImage", kImageName);
   }
   // A restore can rename an image.
   CO_ASSIGN_OR_RETURN(const auto images, co_await retry_until_success(

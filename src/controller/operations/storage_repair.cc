@@ -349,7 +349,7 @@ Task<Result<>> StorageRepair::reinstate_replicas(uint64_t log_id, bool should_co
   repair::AbsentServers absent;
   for (const wire::StorageServer& member : wire::list_servers(layout.membership())) {
     const StorageServer& server = inventory_.servers.at(member.server_id());
-    if (server.state == v1::NODE_STATE_DOWN) {
+    if (server.state == v1::NODE_STATE_DOWN || server.record.is_superseded()) {
       absent.down_ids.insert(server.get_id());
     }
     // Like a quarantined replica, a corrupt shard cannot tell what it knew.

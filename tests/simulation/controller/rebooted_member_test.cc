@@ -61,6 +61,17 @@ TEST_F(RebootedMemberTest, DetachedDiskCanBeAttachedOnTwoServers) {
   expect_last_block();
 }
 
+TEST_F(RebootedMemberTest, DetachedDiskCanBeAttachedBesideAServerThatWasReplaced) {
+  detach_disk("data");
+  storage.get_node(1).cut_power();
+  replace_with_empty_server(2);
+  reboot_server(1);
+
+  ASSERT_TRUE(wait_until_healthy());
+  ASSERT_OK(take_over_disk());
+  expect_last_block();
+}
+
 TEST_F(RebootedMemberTest, NextLeaderVerifiesTheFinalPositionByItsScan) {
   detach_disk("data");
   storage.get_node(2).kill();

@@ -142,6 +142,28 @@ TEST_F(UnansweredCommandTest, DetachmentThatOnlyReportsShowSucceeds) {
   EXPECT_EQ(results.size(), 2);
 }
 
+TEST_F(UnansweredCommandTest, DetachmentOfAnUnreachableHostInAStorageOutageHasItsReportedResult) {
+  set_storage_link(0, LinkOptions{.delay = 100ms});
+  call("CreateDisk", "name: 'd' size: 4096");
+  for (Duration delay = 50ms; delay < 1200ms; delay += 100ms) {
+    SCOPED_TRACE(fmt::format("delay_ms={}", delay / 1ms));
+    const auto attachment = call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-0'");
+    ASSERT_OK(write_without_flush(attachment, std::string(kSectorSize, 'x')));
+    const auto detachment = call_with_faults("DetachDisk", "name: 'd'", [&]() -> Task<> {
+      co_await sleep_for(delay);
+      refuse_controllers(0);
+      topology.partition_nodes({&hosts[0].get_node()}, storage.get_nodes());
+      co_await sleep_for(12s);
+      topology.heal_partitions();
+    });
+    simulation.run_for(30s);
+    topology.heal_partitions();
+    accept_controllers();
+    EXPECT_NE(write_disk(attachment, 0, std::string(kSectorSize, 'y')).has_value(), detachment.has_value());
+    simulation.run_for(5s);
+  }
+}
+
 TEST_F(UnansweredCommandTest, DetachmentThatFailsHasNoLaterEffect) {
   const v1::Attachment attachment = attach_new_disk();
   ASSERT_OK(write_without_flush(attachment, std::string(kSectorSize, 'x')));

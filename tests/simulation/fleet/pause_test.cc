@@ -155,6 +155,11 @@ TEST_F(SmallReadTest, QueueThatAFastLinkCarriesInTimeIsSaved) {
   expect_short_pause(migrate_reader(/*queue_depth=*/1024, /*read_latency=*/40ms));
 }
 
+TEST_F(SmallReadTest, QueueThatIsSlowToSaveOnAFastLinkPausesNoLongerThanTheBound) {
+  set_link_speed(/*gigabits_per_second=*/10, /*request_save_duration=*/400us);
+  EXPECT_LT(Duration(migrate_reader(/*queue_depth=*/1024, /*read_latency=*/40ms).pause_ns()), 300ms);
+}
+
 // At 1 Gbit/s, serving this queue would be faster than saving it.
 TEST_F(SmallReadTest, QueueIsNotServedIfAFastLinkCarriesItSooner) {
   set_link_speed(/*gigabits_per_second=*/10, /*request_save_duration=*/100us);

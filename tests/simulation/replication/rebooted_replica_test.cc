@@ -149,6 +149,21 @@ TEST_F(RebootedReplicaTest, ReleaseCarriesTheWitnessesOfTheFinalFlush) {
 
 class RevertedReplicaTest : public RebootedReplicaTest {
  protected:
+  // In place of a controller. The argument has each server's clock ID.
+  void synchronize_clocks(const std::vector<uint64_t>& clock_ids) {
+    for (size_t index = 0; index < clock_ids.size(); ++index) {
+      const auto open_record = storage.get_options(index).open_boot_record;
+      const auto record =
+          open_record(storage.get_server(index).server_id(), get_data_log().log_id() % 2).value();
+      const wire::PoolTime pool_time{.clock_id = clock_ids[index], .time = 1s};
+      storage.get_node(index).spawn([record, pool_time](Runtime&) -> Task<> {
+        storage::synchronize_pool_time(*record, pool_time, get_time());
+        co_return;
+      });
+    }
+    simulation.run_for(5s);
+  }
+
   // A snapshot of a machine's memory includes its boot records with all their metadata.
   void take_over_after_revert(Duration lost_time) {
     sim::Node& server = storage.get_node(0);
@@ -184,21 +199,17 @@ TEST_F(RevertedReplicaTest, TakeoverAfterTheRollbackOfAMachineWithItsMemoryKeeps
 }
 
 TEST_F(RevertedReplicaTest, TakeoverCarriesThePoolTimeThatRevealsTheRollback) {
-  // In place of a controller.
-  for (size_t index = 0; index < 3; ++index) {
-    const auto open_record = storage.get_options(index).open_boot_record;
-    const auto record =
-        open_record(storage.get_server(index).server_id(), get_data_log().log_id() % 2).value();
-    const wire::PoolTime pool_time{.clock_id = 1, .time = 1s};
-    storage.get_node(index).spawn([record, pool_time](Runtime&) -> Task<> {
-      storage::synchronize_pool_time(*record, pool_time, get_time());
-      co_return;
-    });
-  }
-  simulation.run_for(5s);
+  synchronize_clocks({1, 1, 1});
   take_over_after_revert(3s);
 
   EXPECT_EQ(second.read_block(0).value(), 2);
+}
+
+TEST_F(RevertedReplicaTest, TakeoverRevealsTheRollbackOfAMachineThatFollowsAnotherLeadersClock) {
+  synchronize_clocks({1, 2, 2});
+  take_over_after_revert(3s);
+
+  EXPECT_KNOWN_BUG("rollback_with_boot_record", "read_block", EXPECT_EQ(second.read_block(0).value(), 2));
 }
 
 }  // namespace
