@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Limit.** If the backup precedes the stop, [the controller itself counts a crash](restore-counts-graceful-stop-as-crash.md).
+**Related.** If the backup preceded the stop, [the controller itself counted a crash](restore-counts-graceful-stop-as-crash.md).
 
 **Test.** `test_a_graceful_restart_across_a_restore_is_no_crash_of_a_rebooted_host` in `tests/integration/test_etcd_restore.py`.

@@ -24,6 +24,16 @@ Result<> check_reporter(const std::optional<PeerIdentity>& peer, const std::stri
   return {};
 }
 
+Task<Result<wire::StorageReportResponse>> handle_storage_report(Term& term, wire::StorageStatus status) {
+  term.run_leases.record_storage_report(status);
+  std::optional<wire::CordonList> cordons = co_await term.cordon_copies.exchange_list(status);
+  CO_ASSIGN_OR_RETURN(auto response, co_await term.storage_registry.handle_report(std::move(status)));
+  if (cordons) {
+    *response.mutable_cordons() = std::move(*cordons);
+  }
+  co_return std::move(response);
+}
+
 bool have_all_nodes_reported(const Inventory& inventory) {
   return std::ranges::none_of(inventory.hosts,
                               [](const auto& entry) { return entry.second->state == v1::NODE_STATE_DOWN; }) &&
@@ -77,9 +87,8 @@ Controller::Controller(Runtime& runtime, MetadataStore& store, ControllerOptions
       wire::kReportStorage, [this](rpc::Call<wire::StorageStatus> call) -> Task<Result<StorageReply>> {
         CO_RETURN_IF_ERROR(check_reporter(call.peer, call.message.server().name()));
         CO_ASSIGN_OR_RETURN(auto response,
-                            co_await run_in_term([status = std::move(call.message)](Term& term) {
-                              term.run_leases.record_storage_report(status);
-                              return term.storage_registry.handle_report(status);
+                            co_await run_in_term([status = std::move(call.message)](Term& term) mutable {
+                              return handle_storage_report(term, std::move(status));
                             }));
         response.set_max_run_lease_ns(std::max(options_.node_timeout, options_.host_restart_timeout).count());
         co_return StorageReply{std::move(response)};

@@ -23,6 +23,7 @@ constexpr Duration kInitialHoldTimeout = 5s;
 constexpr Duration kMaxHoldTimeout = 10min;
 constexpr Duration kWriteRetryInterval = 500ms;
 constexpr Duration kMaxRunLease = 24h;
+constexpr int kMaxStoppedIncarnationCount = 16;
 
 template <typename Request>
 uint64_t get_group_id(const Request& request) {
@@ -82,6 +83,7 @@ Host::Host(const std::vector<Runtime*>& runtimes, HostOptions options)
 Task<Result<>> Host::start(CleanStop clean_stop) {
   co_await cordons_.load_state();
   co_await directory_.load_files();
+  *identity_.mutable_stopped_incarnations() = clean_stop.stopped_incarnations();
   clean_stop.mutable_groups()->MergeFrom(clean_stop.incoming_groups());
   CO_RETURN_IF_ERROR(co_await shards_.start(
       [this, &clean_stop](size_t shard_index) { return create_shard(shard_index, clean_stop); }));
@@ -190,6 +192,10 @@ Task<Result<>> Host::suspend_groups() {
   };
   CleanStop clean_stop;
   *clean_stop.mutable_settings() = get_client_settings(options_, shards_.size());
+  const auto& stopped = identity_.stopped_incarnations();
+  clean_stop.mutable_stopped_incarnations()->Assign(
+      stopped.end() - std::min(stopped.size(), kMaxStoppedIncarnationCount - 1), stopped.end());
+  clean_stop.add_stopped_incarnations(identity_.incarnation());
   for (auto& result : co_await collect_results(shards_.call_all(*runtimes_[0], suspend_shard))) {
     CO_ASSIGN_OR_RETURN(const auto groups, std::move(result));
     for (const SuspendedGroup& group : groups) {

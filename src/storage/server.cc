@@ -1,5 +1,7 @@
 #include "storage/server.h"
 
+#include <google/protobuf/util/message_differencer.h>
+
 #include "common/log.h"
 #include "common/names.h"
 #include "io/combinators.h"
@@ -30,6 +32,7 @@ Server::Server(const std::vector<Runtime*>& runtimes, ServerOptions options)
 Task<Result<>> Server::start() {
   CO_RETURN_IF_ERROR(co_await load_identity());
   CO_RETURN_IF_ERROR(co_await open_shards());
+  co_await cordons_.load_list();
   CO_ASSIGN_OR_RETURN(retained_server_ids_, co_await directory_.list_retained_ids());
   // All shards pass the same address, also if its port is 0.
   const auto listen = [address =
@@ -56,6 +59,7 @@ Task<> Server::stop() {
   scope_.cancel_all();
   deletion_scope_.cancel_all();
   identity_scope_.cancel_all();
+  cordons_.stop_writing();
   std::ignore = co_await shards_.stop();
 }
 
@@ -158,7 +162,12 @@ Task<Result<>> Server::repeat_controller_report() {
   for (TimePoint next_time = get_time() + wire::kReportInterval;;) {
     co_await sleep_until(next_time);
     next_time = get_time() + wire::kReportInterval;
+    const wire::CordonList previous_cordons = cordons_.get_list();
     CO_RETURN_IF_ERROR(co_await report_to_controller());
+    // A command may be waiting for the confirmation.
+    if (!google::protobuf::util::MessageDifferencer::Equals(previous_cordons, cordons_.get_list())) {
+      next_time = get_time();
+    }
   }
 }
 
@@ -205,6 +214,7 @@ Task<Result<>> Server::report_to_controller() {
     max_run_lease_ns_ = 0;
   }
   status.set_max_run_lease_ns(max_run_lease_ns_);
+  *status.mutable_cordons() = cordons_.get_list();
   auto response = co_await controller_.call(wire::kReportStorage, status, WitnessExchange::kCallTimeout);
   if (!response) {
     co_return response.error().code == ErrorCode::kFailedPrecondition ? Failure(response.error())
@@ -223,6 +233,9 @@ Task<Result<>> Server::report_to_controller() {
   if (response->max_run_lease_ns() >= max_run_lease_ns_) {
     max_run_lease_ns_ = response->max_run_lease_ns();
     max_run_lease_time_ = get_time();
+  }
+  if (response->has_cordons()) {
+    cordons_.replace_list(response->cordons());
   }
   if (response->is_quarantined()) {
     co_return make_error(ErrorCode::kFailedPrecondition,

@@ -2,6 +2,7 @@
 
 #include "io/sharded.h"
 #include "protocol/controller_client.h"
+#include "storage/cordon_list_file.h"
 #include "storage/data_directory.h"
 #include "storage/shard_supervisor.h"
 #include "storage/witness_exchange.h"
@@ -52,6 +53,7 @@ class Server {
   Runtime& runtime_;
   ServerOptions options_;
   DataDirectory directory_;
+  CordonListFile cordons_{runtime_.get_file_system(), options_.data_directory};
   wire::ControllerClient controller_;
   WitnessExchange peers_{runtime_};
   engine::DeviceThrottle throttle_;

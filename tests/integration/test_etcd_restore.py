@@ -1,7 +1,5 @@
 import signal
 
-import pytest
-
 from harness.cluster import LONG_HANDOFF_LIMITS
 from harness.etcd_backup import EtcdBackup
 from harness.nbd_client import connect_to_export, write_flushed_data
@@ -99,7 +97,6 @@ def test_a_graceful_restart_across_a_restore_is_no_crash_of_a_rebooted_host(clus
     assert_restart_across_restore_is_no_crash(cluster, scratch_directory, is_stop_in_backup=True)
 
 
-@pytest.mark.known_bug("restore_counts_graceful_stop_as_crash", "the stop counts as a crash")
 def test_a_graceful_stop_that_the_backup_lacks_is_no_crash(cluster, scratch_directory):
     assert_restart_across_restore_is_no_crash(cluster, scratch_directory, is_stop_in_backup=False)
 

@@ -53,10 +53,12 @@ Task<Result<v1::Host>> get_host(Term& term, const v1::NameRequest& request) {
   co_return description;
 }
 
-Result<v1::Host> cordon_host(Term& term, const v1::NameRequest& request) {
-  ASSIGN_OR_RETURN(const auto host, term.inventory.find_host(request.name()));
+Task<Result<v1::Host>> cordon_host(Term& term, const v1::NameRequest& request) {
+  CO_ASSIGN_OR_RETURN(const auto host, term.inventory.find_host(request.name()));
   add_cordon(term.inventory, *host, kOperatorOwner);
-  return describe_host(*host);
+  const v1::Host description = describe_host(*host);
+  co_await term.cordon_copies.wait_for_copy(*host);
+  co_return description;
 }
 
 Result<v1::Host> uncordon_host(Term& term, const v1::NameRequest& request) {

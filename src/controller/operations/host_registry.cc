@@ -55,12 +55,13 @@ bool has_outdated_membership(const Inventory& inventory, const stored::Group& re
 }  // namespace
 
 HostRegistry::HostRegistry(const Context& context, HostClient& host_client, RunLeases& run_leases,
-                           TakeoverGate& takeover_gate, Reconciler& reconciler)
+                           TakeoverGate& takeover_gate, Reconciler& reconciler, CordonCopies& cordon_copies)
     : context_(context),
       host_client_(host_client),
       run_leases_(run_leases),
       takeover_gate_(takeover_gate),
-      reconciler_(reconciler) {
+      reconciler_(reconciler),
+      cordon_copies_(cordon_copies) {
   tasks_.spawn(detect_timeouts());
 }
 
@@ -76,10 +77,11 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
   ReportOrder& order = report_orders_[status.name()];
   if (!host) {
     host = std::make_shared<Host>();
+    host->record.set_name(status.name());
     order = {};
+    cordon_copies_.adopt_for_new_host(*host);
     if (context_.inventory.deleted_host_names.erase(status.name()) > 0) {
       log_warning("a deleted host has rejoined, and is cordoned: host={}", status.name());
-      host->record.set_name(status.name());
       add_cordon(context_.inventory, *host, kOperatorOwner);
     }
   }
@@ -177,7 +179,8 @@ void HostRegistry::update_host(Host& host, const wire::HostStatus& status, bool 
   record.set_cordon_version(host.record.cordon_version());
   record.set_has_orphaned_run_lease(get_time() < run_leases_.get_orphan_end_time(status.name()));
   const bool has_crashed = host.record.incarnation() != 0 && !host.record.is_restarting() &&
-                           host.record.incarnation() != status.incarnation();
+                           host.record.incarnation() != status.incarnation() &&
+                           !contains_value(status.stopped_incarnations(), host.record.incarnation());
   record.set_crash_count(host.record.crash_count() + (has_crashed ? 1 : 0));
   *record.mutable_vm_crashes() = host.record.vm_crashes();
   if (!google::protobuf::util::MessageDifferencer::Equals(record, host.record)) {

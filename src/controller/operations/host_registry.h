@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/operations/cordon_copies.h"
 #include "controller/operations/reconciler.h"
 
 namespace handoff::controller {
@@ -8,7 +9,7 @@ namespace handoff::controller {
 class HostRegistry {
  public:
   HostRegistry(const Context& context, HostClient& host_client, RunLeases& run_leases,
-               TakeoverGate& takeover_gate, Reconciler& reconciler);
+               TakeoverGate& takeover_gate, Reconciler& reconciler, CordonCopies& cordon_copies);
 
   Task<Result<wire::HostReportResponse>> handle_report(wire::HostStatus status);
   // The base-image bytes that all hosts have read from storage during this term.
@@ -32,6 +33,7 @@ class HostRegistry {
   RunLeases& run_leases_;
   TakeoverGate& takeover_gate_;
   Reconciler& reconciler_;
+  CordonCopies& cordon_copies_;
   std::map<std::string, ReportOrder> report_orders_;
   uint64_t base_read_bytes_ = 0;
   TaskScope tasks_;

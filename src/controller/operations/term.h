@@ -48,7 +48,8 @@ struct Term {
   GroupAdopter adopter{context, host_client, rebuilder};
   LogAdopter log_adopter{context, rebuilder};
   Reconciler reconciler{context, groups, adopter, layout_publisher};
-  HostRegistry host_registry{context, host_client, run_leases, takeover_gate, reconciler};
+  CordonCopies cordon_copies{inventory};
+  HostRegistry host_registry{context, host_client, run_leases, takeover_gate, reconciler, cordon_copies};
   MigrationManager migrations{
       context,    host_client,
       authority,  groups,

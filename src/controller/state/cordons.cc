@@ -25,10 +25,15 @@ RolloutHostMap list_held_hosts(const v1::Rollout& record) {
   return hosts;
 }
 
-void save_cordons(Inventory& inventory, Host& host) {
+void save_cordons(Inventory& inventory, Host& host, uint64_t version) {
   host.record.set_is_cordoned(!host.record.cordon_owners().empty());
-  host.record.set_cordon_version(host.record.cordon_version() + 1);
+  host.record.set_cordon_version(version);
   inventory.save_host(host);
+}
+
+// A change adds 2 and an adoption 1, so that the adoption of one copy does not hide a newer copy.
+void save_cordons(Inventory& inventory, Host& host) {
+  save_cordons(inventory, host, host.record.cordon_version() + 2);
 }
 
 void remove_cordon(Inventory& inventory, Host& host, const std::string& owner) {
@@ -64,12 +69,13 @@ wire::CordonState describe_cordons(const Host& host) {
 
 void adopt_cordons(Inventory& inventory, Host& host, const wire::CordonState& reported) {
   if (reported.version() > host.record.cordon_version()) {
-    host.record.set_cordon_version(reported.version());
     for (const std::string& owner : reported.owners()) {
       // A rollout whose record was lost too stays the owner, which keeps other rollouts off the host.
-      add_cordon(inventory, host, owner);
+      if (!contains_value(host.record.cordon_owners(), owner)) {
+        host.record.add_cordon_owners(owner);
+      }
     }
-    save_cordons(inventory, host);
+    save_cordons(inventory, host, reported.version() + 1);
   }
 }
 

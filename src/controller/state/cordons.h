@@ -16,7 +16,7 @@ void add_cordon(Inventory& inventory, Host& host, const std::string& owner);
 void clear_cordons(Inventory& inventory, Host& host);
 
 wire::CordonState describe_cordons(const Host& host);
-// Adds the cordons that the host stored after the etcd backup from which its record stems. It removes none.
+// Adds the cordons that a node stored after the etcd backup from which the record stems. It removes none.
 void adopt_cordons(Inventory& inventory, Host& host, const wire::CordonState& reported);
 
 // Fails, naming the rollout and how to end its hold, if a rollout's record requires the host's cordon.

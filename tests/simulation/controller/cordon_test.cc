@@ -1,6 +1,5 @@
 #include "controller/state/record_keys.h"
 #include "tests/simulation/controller/controller_test.h"
-#include "tests/support/known_bug.h"
 
 namespace handoff::sim {
 namespace {
@@ -120,8 +119,72 @@ TEST_F(CordonTest, ARestoreKeepsTheCordonOfAHostThatIsDown) {
   restore_backup(backup);
   hosts[0].get_node().restart();
   simulation.run_for(5s);
-  const bool is_cordoned = get_host("host-0").is_cordoned();
-  EXPECT_KNOWN_BUG("restore_forgets_cordon_of_down_host", "is_cordoned", EXPECT_TRUE(is_cordoned));
+  EXPECT_TRUE(get_host("host-0").is_cordoned());
+}
+
+TEST_F(CordonTest, TheCordonOfAHostThatIsDownOutlastsAPowerLossAndTwoRestores) {
+  const auto backup = controllers.get_store().create_backup();
+  hosts[0].get_node().kill();
+  put_rollout("EXECUTING");
+  for (int restore_count = 0; restore_count < 2; ++restore_count) {
+    simulation.run_for(5s);
+    for (Node* server : storage.get_nodes()) {
+      server->cut_power();
+    }
+    restore_backup(backup);
+    for (size_t index = 0; index < storage.get_server_count(); ++index) {
+      storage.restart_server(index);
+    }
+    simulation.run_for(5s);
+    EXPECT_THAT(list_owners(), ElementsAre("night"));
+  }
+}
+
+TEST_F(CordonTest, AHostThatTheBackupLacksReturnsWithItsCordon) {
+  auto backup = controllers.get_store().create_backup();
+  backup.erase("/handoff/hosts/host-0");
+  hosts[0].get_node().kill();
+  call("CordonHost", "name: 'host-0'");
+  restore_backup(backup);
+  simulation.run_for(10s);
+  restart_leader();
+  simulation.run_for(10s);
+  hosts[0].get_node().restart();
+  simulation.run_for(5s);
+  EXPECT_THAT(list_owners(), ElementsAre("operator"));
+}
+
+TEST_F(CordonTest, TheOlderCopyOfAHostDoesNotHideTheCopyOfTheServers) {
+  const auto backup = controllers.get_store().create_backup();
+  put_rollout("EXECUTING");
+  simulation.run_for(3s);
+  hosts[0].get_node().kill();
+  call("CordonHost", "name: 'host-0'");
+  simulation.get_topology().partition_nodes(storage.get_nodes(), controllers.get_nodes());
+  restore_backup(backup);
+  hosts[0].get_node().restart();
+  simulation.run_for(10s);
+  ASSERT_THAT(list_owners(), ElementsAre("night"));
+  simulation.get_topology().heal_partitions();
+  simulation.run_for(5s);
+  EXPECT_THAT(list_owners(), UnorderedElementsAre("night", "operator"));
+}
+
+TEST_F(CordonTest, TheOutdatedCopyOfAServerDoesNotUndoAnUncordon) {
+  const auto backup = controllers.get_store().create_backup();
+  hosts[0].get_node().kill();
+  call("CordonHost", "name: 'host-0'");
+  simulation.run_for(3s);
+  storage.get_node(0).kill();
+  restore_backup(backup);
+  call("UncordonHost", "name: 'host-0'");
+  restart_leader();
+  storage.restart_server(0);
+  simulation.run_for(5s);
+  EXPECT_THAT(list_owners(), IsEmpty());
+  restore_backup(backup);
+  simulation.run_for(5s);
+  EXPECT_THAT(list_owners(), IsEmpty());
 }
 
 TEST_F(CordonTest, ARunnerCannotStoreADeletedRolloutAgain) {
