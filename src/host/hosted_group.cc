@@ -222,6 +222,13 @@ Future<Result<>> HostedGroup::prepare_close(TimePoint deadline) {
   return *close_preparation_;
 }
 
+Failure HostedGroup::make_cancellation_error() const {
+  return make_error(ErrorCode::kUnavailable, "{}: group_id={}",
+                    is_suspend_requested_ ? "the host is stopping; repeat the command after its restart"
+                                          : "the group left the host during the request",
+                    group_id_);
+}
+
 Task<Result<>> HostedGroup::run_close_preparation() {
   const auto fail_at_deadline = [this]() -> Task<Result<>> {
     while (get_time() < close_preparation_deadline_) {

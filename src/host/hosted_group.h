@@ -109,15 +109,13 @@ class HostedGroup {
   template <typename T>
   Future<Result<T>> spawn_call(std::function<Task<Result<T>>()> function) {
     Future<Result<T>> result;
-    vm_tasks_.spawn([result, group_id = group_id_, function = std::move(function)]() -> Task<> {
-      const ScopeExit fail_if_cancelled([&] {
-        result.set_value(make_error(ErrorCode::kUnavailable,
-                                    "the group left the host during the request: group_id={}", group_id));
-      });
+    vm_tasks_.spawn([this, result, function = std::move(function)]() -> Task<> {
+      const ScopeExit fail_if_cancelled([&] { result.set_value(make_cancellation_error()); });
       result.set_value(co_await function());
     });
     return result;
   }
+  Failure make_cancellation_error() const;
   Task<Result<>> run_close_preparation();
   Task<Result<>> flush_until_held_and_clean();
   Task<Result<>> flush_and_reach_quorum();

@@ -131,7 +131,8 @@ Result<v1::Disk> get_disk(Term& term, const v1::NameRequest& request) {
 }
 
 Task<Result<wire::Empty>> delete_disk(Term& term, const v1::NameRequest& request) {
-  CO_ASSIGN_OR_RETURN(const GroupLock group, co_await lock_standalone_disk(term, request.name()));
+  CO_ASSIGN_OR_RETURN(const GroupLock group,
+                      co_await lock_standalone_disk(term, request.name(), kShortLockTimeout));
   CO_RETURN_IF_ERROR(co_await check_disk_is_detached(term, *group));
   erase_disk(term, *group);
   co_return wire::Empty();

@@ -28,8 +28,8 @@ Result<std::shared_ptr<Group>> find_standalone_disk(Term& term, const std::strin
   return group;
 }
 
-Task<Result<GroupLock>> lock_standalone_disk(Term& term, std::string disk_name) {
-  co_return co_await term.groups.lock_group(find_standalone_disk(term, disk_name));
+Task<Result<GroupLock>> lock_standalone_disk(Term& term, std::string disk_name, Duration timeout) {
+  co_return co_await term.groups.lock_group(find_standalone_disk(term, disk_name), timeout);
 }
 
 Task<Result<>> check_disk_is_detached(Term& term, Group& group) {

@@ -8,6 +8,11 @@
 
 namespace handoff::controller {
 
+// A close can hold a group's lock for 55 min. A command must not wait for it beyond its client's default
+// deadline, because it would take effect long after it was reported as failed. These are for 5 min and 1 min.
+inline constexpr Duration kLockTimeout = 3min;
+inline constexpr Duration kShortLockTimeout = 40s;
+
 inline constexpr size_t kMaxPageSize = kMiB;
 inline constexpr Duration kMaxWaitDuration = 60s;
 
@@ -46,7 +51,8 @@ Result<> check_host_filter(const Term& term, const auto& request) {
 
 // Both fail if the disk belongs to a VM.
 Result<std::shared_ptr<Group>> find_standalone_disk(Term& term, const std::string& disk_name);
-Task<Result<GroupLock>> lock_standalone_disk(Term& term, std::string disk_name);
+Task<Result<GroupLock>> lock_standalone_disk(Term& term, std::string disk_name,
+                                             Duration timeout = kLockTimeout);
 // Fails, naming the host, if the standalone disk has an owner or an incoming export. Also fails if only
 // storage knows of an owner.
 Task<Result<>> check_disk_is_detached(Term& term, Group& group);

@@ -129,7 +129,8 @@ Task<Result<wire::DiskLayout>> prepare_export(Term& term, const v1::ExportVolume
   layout = build_disk_layout(term.inventory, disk->record);
   Result<> result = co_await find_committed_positions(term.context, term.logs, *layout.mutable_overlay());
   if (!result && result.error().code == ErrorCode::kFailedPrecondition) {
-    const auto group = co_await term.groups.lock_group(term.inventory.find_disk_group(request.disk()));
+    const auto group =
+        co_await term.groups.lock_group(term.inventory.find_disk_group(request.disk()), kShortLockTimeout);
     if (group && !is_attached((*group)->record)) {
       CO_RETURN_IF_ERROR(co_await term.authority.force_detachment(**group));
       result = co_await find_committed_positions(term.context, term.logs, *layout.mutable_overlay());

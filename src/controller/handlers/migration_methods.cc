@@ -28,7 +28,8 @@ Result<std::shared_ptr<v1::Migration>> start_migration(Term& term, const Result<
 }
 
 Task<Result<v1::Migration>> migrate_vm(Term& term, const v1::MigrateRequest& request) {
-  const auto lock = co_await term.groups.lock_group(term.inventory.find_vm(request.name()));
+  const auto lock =
+      co_await term.groups.lock_group(term.inventory.find_vm(request.name()), kShortLockTimeout);
   CO_ASSIGN_OR_RETURN(const auto migration, start_migration(term, lock, request));
   co_return *migration;
 }

@@ -60,9 +60,11 @@ Result<stored::Group> make_vm_record(Term& term, const v1::CreateVmRequest& requ
 // Moves standalone disks into the group `record`.
 Task<Result<std::shared_ptr<Group>>> create_vm_group(Term& term, stored::Group record) {
   std::vector<GroupLock> disk_groups;
+  const TimePoint deadline = get_time() + kLockTimeout;
   // Locking in name order prevents a deadlock between two creations.
   for (const std::string& disk_name : std::set(record.disks().begin(), record.disks().end())) {
-    CO_ASSIGN_OR_RETURN(GroupLock group, co_await lock_standalone_disk(term, disk_name));
+    CO_ASSIGN_OR_RETURN(GroupLock group,
+                        co_await lock_standalone_disk(term, disk_name, deadline - get_time()));
     CO_RETURN_IF_ERROR(co_await check_disk_is_detached(term, *group));
     disk_groups.push_back(std::move(group));
   }
@@ -183,7 +185,7 @@ Result<v1::Vm> get_vm(Term& term, const v1::NameRequest& request) {
 Task<Result<v1::Vm>> start_vm(Term& term, const v1::StartVmRequest& request) {
   CO_RETURN_IF_ERROR(check_host_filter(term, request));
   CO_ASSIGN_OR_RETURN(const GroupLock group,
-                      co_await term.groups.lock_group(term.inventory.find_vm(request.name())));
+                      co_await term.groups.lock_group(term.inventory.find_vm(request.name()), kLockTimeout));
   co_await term.groups.wait_for_predecessor_closes(*group);
   const auto owner_status = co_await term.groups.refresh_group(*group);
   if ((owner_status && has_guest_exited(*owner_status)) ||

@@ -71,8 +71,21 @@ Task<Result<GroupLock>> GroupManager::lock_migrating_group(Result<std::shared_pt
   co_return std::move(lock);
 }
 
-Task<Result<GroupLock>> GroupManager::lock_group(Result<std::shared_ptr<Group>> group) {
-  CO_ASSIGN_OR_RETURN(GroupLock lock, co_await lock_migrating_group(std::move(group)));
+Task<Result<GroupLock>> GroupManager::lock_group(Result<std::shared_ptr<Group>> group,
+                                                 std::optional<Duration> timeout) {
+  CO_RETURN_IF_ERROR(group);
+  Task<Result<GroupLock>> acquisition = lock_migrating_group(group);
+  if (timeout && (*group)->is_locked()) {
+    acquisition = run_with_timeout(std::move(acquisition), *timeout, "the wait");
+  }
+  Result<GroupLock> result = co_await acquisition;
+  if (!result && result.error().code == ErrorCode::kTimeout) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "{} {} is still busy with an earlier operation, such as a flush; this "
+                         "command had no effect",
+                         (*group)->get_kind(), (*group)->get_name());
+  }
+  CO_ASSIGN_OR_RETURN(GroupLock lock, std::move(result));
   if (lock->migration) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "{} {} is migrating from host {} to host {}: migration_id={}", lock->get_kind(),

@@ -34,8 +34,9 @@ class GroupManager {
   Task<> wait_for_predecessor_closes(const Group& group) const;
 
   // Passes on the error of `group`. Fails with kNotFound if the group is erased during the wait, and with
-  // kFailedPrecondition if it is migrating.
-  Task<Result<GroupLock>> lock_group(Result<std::shared_ptr<Group>> group);
+  // kFailedPrecondition if it is migrating, or still locked after `timeout`.
+  Task<Result<GroupLock>> lock_group(Result<std::shared_ptr<Group>> group,
+                                     std::optional<Duration> timeout = std::nullopt);
   // Also locks a migrating group. The caller must end the migration before it commands a host.
   Task<Result<GroupLock>> lock_migrating_group(Result<std::shared_ptr<Group>> group);
 

@@ -299,6 +299,29 @@ TEST_F(UnansweredCommandTest, DetachmentWaitsForFlushesThatMakeProgress) {
   EXPECT_TRUE(export_volume("disk: 'd'") == Chunks({{0, std::string(kDiskSize, 'x')}}));
 }
 
+TEST_F(UnansweredCommandTest, DetachmentThatAGracefulStopInterruptsNamesTheStop) {
+  set_storage_link(0, LinkOptions{.delay = 100ms});
+  call("CreateDisk", "name: 'd' size: 4096");
+  std::set<bool> results;
+  for (Duration delay = 10ms; delay < 1000ms; delay += 50ms) {
+    SCOPED_TRACE(fmt::format("delay_ms={}", delay / 1ms));
+    const auto attachment = call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-0'");
+    ASSERT_OK(write_without_flush(attachment, std::string(kSectorSize, 'x')));
+    const auto detachment = call_with_faults("DetachDisk", "name: 'd'", [&]() -> Task<> {
+      co_await sleep_for(delay);
+      co_await hosts[0].request_stop().wait();
+    });
+    hosts[0].get_node().restart();
+    simulation.run_for(10s);
+    results.insert(detachment.has_value());
+    EXPECT_NE(write_disk(attachment, 0, std::string(kSectorSize, 'y')).has_value(), detachment.has_value());
+    if (!detachment) {
+      EXPECT_THAT(detachment.error().message, testing::ContainsRegex("stopping|restarting"));
+    }
+  }
+  EXPECT_EQ(results.size(), 2);
+}
+
 // The parameter is the time from the start of a command until the fault.
 class InterruptedCloseTest : public UnansweredCommandTest, public testing::WithParamInterface<int> {
  protected:
