@@ -6,17 +6,18 @@
 
 **Cause.** The state came only from events, which QEMU drops while no client is connected.
 
-**Fix.** An adoption reads each vCPU's property `crash-information`, whose error shows whether it has panicked since its last reset.
-A new panic counts as one fault. This also works for guests that are already running. A monitor that logs to a file would have made
-each stop depend on the file system.
+**Fix.** QEMU has a second monitor, whose character device has a log file. A stopping daemon connects to it, negotiates, and passes QEMU its own end
+of the connection, which therefore stays open. The next daemon replays the logged panics and resets, and ends the recording with `yank` and a new
+connection. QEMU keeps no other record of `GUEST_CRASHLOADED`.
 
-**Cost.** QEMU keeps no record of `GUEST_CRASHLOADED`, so the start or the end of a crash kernel during a restart is still missed;
-`test_the_start_of_a_crash_kernel_during_a_graceful_restart_is_reported` is an expected failure. A panic whose reboot also falls in
-the restart is not counted.
+An adoption also reads each vCPU's property `crash-information`, whose error shows whether it has panicked since its last reset. That covers
+processes that an earlier release started.
 
-**Considered for that remainder, not built.** A monitor receives events only after a negotiation, which QEMU forgets when its input
-ends, so a ring buffer or a file cannot record them. A monitor on two FIFOs would make each event depend on the file system. The
-supervisor could hold a second monitor's socket through the restart, which needs a change of its protocol.
+**Rejected.** A monitor that always logs, or one on FIFOs, would make each stop of a guest depend on the file system.
+
+**Cost.** One more socket and file for each VM. During a restart, an event waits for the socket directory's file system. A process that an earlier
+release started misses the start or the end of a crash kernel during a restart, until it migrates or boots again. A handoff that follows the
+adoption at once waits for the replay.
 
 **Tests.** `test_a_panic_and_a_reset_during_a_graceful_restart_are_reported`,
-`ConditionMonitorTest.APanicWithoutAnEventCountsAsOneFault`
+`test_a_crash_kernel_that_starts_or_ends_during_a_graceful_restart_is_reported`, `ConditionMonitorTest.APanicWithoutAnEventCountsAsOneFault`

@@ -91,6 +91,16 @@ def test_a_domain_survives_a_graceful_restart_but_not_a_crash_or_cluster_down(gu
     wait_for_domains(libvirt_uri, 0)
 
 
+def test_a_crash_kernel_that_starts_during_a_graceful_restart_is_reported(libvirt_cluster):
+    boot_sector(libvirt_cluster, TICKING_BOOT_SECTOR, driver="libvirt")
+    wait_for_output(libvirt_cluster, "vm")
+    directory = list_qemu_processes(libvirt_cluster)[0].directory
+    libvirt_cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+    Monitor(directory / "qmp").execute_command("human-monitor-command", {"command-line": "o /b 0x505 2"})
+    libvirt_cluster.start()
+    wait_for_state(libvirt_cluster, "vm", "panicked")
+
+
 def test_a_domain_keeps_its_write_cache_mode_and_survives_its_panic(libvirt_uri, make_cluster):
     cluster = start_qemu_cluster(make_cluster(), "--host-option", f"libvirt-uri={libvirt_uri}")
     guest = QemuGuest(cluster, driver="libvirt", write_through=1, unknown_nmi_panic=1)

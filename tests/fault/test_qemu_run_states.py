@@ -267,16 +267,26 @@ def test_the_firmware_of_a_direct_kernel_boot_does_not_move_to_another_qemu_vers
     assert wait_for_migration(cluster, start_migration(cluster, "host-1"))["outcome"] == "completed"
 
 
-@pytest.mark.known_bug("panic_state_lost_in_restart", "the state is panicked")
-def test_the_start_of_a_crash_kernel_during_a_graceful_restart_is_reported(make_cluster):
-    cluster = start_qemu_cluster(make_cluster())
+@pytest.mark.parametrize("version", [7, 10])
+def test_a_crash_kernel_that_starts_or_ends_during_a_graceful_restart_is_reported(make_cluster, tmp_path,
+                                                                                  version):
+    cluster = start_qemu_cluster(make_cluster(), program=write_qemu_program(tmp_path / "qemu", version))
     boot_sector(cluster, TICKING_BOOT_SECTOR)
     wait_for_output(cluster, "vm")
     monitor = list_qemu_processes(cluster)[0].connect_monitor()
-    cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
-    monitor.execute_command("human-monitor-command", {"command-line": "o /b 0x505 2"})
-    monitor.wait_for_event("GUEST_CRASHLOADED")
-    cluster.start()
-    wait_for_output(cluster, "vm")
-    wait_until(lambda: cluster.run_json("vm", "show", "vm")["state"] == "panicked", "the state is panicked",
-               timeout_seconds=5)
+    crash = ("human-monitor-command", {"command-line": "o /b 0x505 2"}, "GUEST_CRASHLOADED", "panicked")
+    for command, arguments, event, expected_state in [crash, ("system_reset", {}, "RESET", "running")]:
+        cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+        monitor.execute_command(command, arguments)
+        monitor.wait_for_event(event)
+        cluster.start()
+        wait_for_state(cluster, "vm", expected_state)
+        wait_for_output(cluster, "vm")
+    assert cluster.run_json("host", "show", "host-0")["vm_crash_count"] == 1
+    assert cluster.run_json("vm", "show", "vm")["restart_count"] == 0
+
+    # Between restarts, an event must not wait for a write to the file system.
+    monitor.execute_command(*crash[:2])
+    wait_for_state(cluster, "vm", "panicked")
+    log = (list_qemu_processes(cluster)[0].directory / "events").read_text()
+    assert log.startswith('{"QMP"') and log.count("GUEST_CRASHLOADED") == 1, log

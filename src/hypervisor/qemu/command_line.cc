@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "hypervisor/qemu/boot_file.h"
+#include "hypervisor/qemu/event_recording.h"
 #include "hypervisor/qemu/qmp_client.h"
 #include "hypervisor/qemu/vm_spec.h"
 
@@ -78,6 +79,11 @@ Result<Arguments> make_common_arguments(const hypervisor::VmConfig& config,
   add_option(arguments, "-chardev",
              "socket,id=control,server=on,wait=off,path=" + escape_commas(directory.get_monitor_path()));
   add_option(arguments, "-mon", "chardev=control,mode=control");
+  add_option(arguments, "-chardev",
+             fmt::format("socket,id={},server=on,wait=off,path={},logfile={}", kEventDevice,
+                         escape_commas(directory.get_event_monitor_path()),
+                         escape_commas(directory.get_event_log_path())));
+  add_option(arguments, "-mon", fmt::format("chardev={},mode=control", kEventDevice));
   const std::string log_option =
       spec.qemu().uses_libvirt() ? ",logfile=" + escape_commas(directory.get_console_log_path()) : "";
   add_option(arguments, "-chardev",

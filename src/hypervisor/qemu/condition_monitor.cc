@@ -1,6 +1,7 @@
 #include "hypervisor/qemu/condition_monitor.h"
 
 #include "common/units.h"
+#include "hypervisor/qemu/event_recording.h"
 
 namespace handoff::qemu {
 namespace {
@@ -57,7 +58,22 @@ Task<Result<std::string>> ConditionMonitor::update_run_state() {
   co_return run_state_;
 }
 
+Task<> ConditionMonitor::replay_panic_events() {
+  const auto events = co_await stop_event_recording(monitor_, directory_);
+  // Any panic or reset that the monitor has received is at least as new as the recorded ones.
+  if (!events || fault_count_ + reset_count_ > 0) {
+    co_return;
+  }
+  for (const Json& event : *events) {
+    const std::string name = get_string(event, "/event");
+    if (name == "GUEST_PANICKED" || name == "GUEST_CRASHLOADED" || name == "RESET") {
+      handle_event(event);
+    }
+  }
+}
+
 Task<Result<>> ConditionMonitor::refresh_panic_state() {
+  co_await replay_panic_events();
   const auto event_counts = std::pair(fault_count_, reset_count_);
   CO_ASSIGN_OR_RETURN(const bool has_panicked, co_await query_panic(monitor_));
   // An event meanwhile may be newer than the answer.

@@ -18,7 +18,8 @@ class ConditionMonitor {
   Task<Result<std::string>> update_run_state();
   // For a run state io-error that another query has returned.
   void record_io_error() { has_new_io_error_ = true; }
-  // Queries whether the guest has panicked, because QEMU drops events while no monitor is connected.
+  // For an adoption: replays the panics and resets of the restart. It also queries whether the guest has
+  // panicked, because an earlier release records no events.
   Task<Result<>> refresh_panic_state();
   void add_condition(wire::GroupStatus& status) const;
 
@@ -26,6 +27,7 @@ class ConditionMonitor {
   void load_panic_state(const GuestState& state);
 
  private:
+  Task<> replay_panic_events();
   std::pair<wire::VmCondition, std::string> get_condition() const;
 
   QmpClient& monitor_;

@@ -11,6 +11,9 @@ struct InstanceDirectory {
   std::string path;
 
   std::string get_monitor_path() const { return path + "/qmp"; }
+  // See event_recording.h.
+  std::string get_event_monitor_path() const { return path + "/ev"; }
+  std::string get_event_log_path() const { return path + "/events"; }
   std::string get_incoming_memory_address() const { return "unix:" + path + "/in"; }
   std::string get_pid_path() const { return path + "/pid"; }
   std::string get_log_path() const { return path + "/log"; }

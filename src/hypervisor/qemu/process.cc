@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "hypervisor/qemu/event_recording.h"
 #include "io/uring/blocking_call.h"
 #include "supervisor/oom_score.h"
 
@@ -63,6 +64,7 @@ Result<> Process::supervise_now(std::string supervisor_socket_path,
 Result<> Process::detach() {
   RETURN_IF_ERROR(kill_pipe_.disarm());
   is_detached_ = true;
+  std::ignore = start_event_recording(directory_);
   return {};
 }
 

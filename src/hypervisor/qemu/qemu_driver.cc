@@ -7,6 +7,7 @@
 #include "common/log.h"
 #include "common/scope_exit.h"
 #include "hypervisor/qemu/command_line.h"
+#include "hypervisor/qemu/event_recording.h"
 #include "hypervisor/qemu/libvirt_domain.h"
 #include "hypervisor/qemu/machine_selection.h"
 #include "hypervisor/qemu/monitor_connection.h"
@@ -145,6 +146,7 @@ class QemuDriver final : public hypervisor::Hypervisor {
     }
     CO_RETURN_IF_ERROR(co_await process->supervise(options_.supervisor_socket_path, config.run_deadline));
     CO_ASSIGN_OR_RETURN(uring::ConnectedSocket socket, co_await connect_to_process(*process));
+    std::ignore = co_await stop_initial_recording(directory, process->wait_for_exit());
     co_return std::make_unique<QemuVm>(runtime_.get_network(), std::move(config), std::move(process),
                                        std::move(socket));
   }

@@ -28,6 +28,8 @@ TEST_F(CrashCountTest, GracefulStopsThatTheBackupLacksAreNoCrashes) {
 TEST_F(CrashCountTest, AGracefulStopWithoutAControllerIsNoCrash) {
   disconnect_from_controllers({&hosts[0].get_node()});
   stop_host(0);
+  // The announcement would otherwise still be in transit.
+  restart_leader();
   topology.heal_partitions();
   start_host();
   EXPECT_EQ(get_crash_count(), 0);
