@@ -14,11 +14,6 @@ struct Damage {
   bool is_repaired = false;
 };
 
-struct CommandCounts {
-  uint64_t sent_count = 0;
-  uint64_t answered_count = 0;
-};
-
 // What the faults of one run share.
 struct FaultContext {
   template <typename Range>

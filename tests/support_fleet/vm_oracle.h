@@ -54,6 +54,8 @@ struct GuestOptions {
   Duration request_save_duration = 400us;
   // Until it stops, a guest that can repeat requests needs this long for each, one at a time.
   Duration submission_duration{};
+  // Like a QEMU with ioeventfd, the hypervisor reports the stop only once the queued requests have completed.
+  bool reports_stop_late = false;
   // From the call of resume until an incoming copy runs.
   Duration incoming_resume_duration{};
   // Of each hypervisor step whose failure must only abort the handoff.
@@ -66,6 +68,11 @@ struct GuestOptions {
 struct ExecutionId {
   uint64_t boot_epoch = 0;
   uint64_t resume_count = 0;
+};
+
+struct CommandCounts {
+  uint64_t sent_count = 0;
+  uint64_t answered_count = 0;
 };
 
 // Everything that is known about one VM. It is outside the nodes, so it survives their faults.
@@ -105,6 +112,9 @@ class VmOracle {
   Duration max_request_latency{};
   // The final check then starts the VM instead of expecting the controller to do so.
   bool is_stopped_by_operator = false;
+  CommandCounts deletions;
+  // The deletions that had been answered before a successful start was sent.
+  uint64_t superseded_deletion_count = 0;
   // Where the latest execution has started.
   std::string last_host_name;
   // A boot on these hosts may be unknown to the controller, whose lease then does not exclude it.
