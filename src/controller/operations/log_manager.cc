@@ -200,12 +200,20 @@ Task<Result<>> LogManager::fence_released_disks(uint64_t log_id, uint64_t final_
   }
   wire::Holder holder;
   holder.set_host_name(context_.options.name);
+  // A restore brings back the record of a deleted disk, which no owner can use.
+  const auto fence_log = [&](uint64_t data_log_id) -> Task<Result<>> {
+    const Result<> result = co_await repair::raise_promised_epoch(
+        context_.clients, build_log_layout(inventory_, data_log_id), final_epoch, holder);
+    if (!result && co_await is_deleted_on_storage(data_log_id)) {
+      co_return {};
+    }
+    co_return result;
+  };
   std::vector<Task<Result<>>> fences;
   for (const std::string& disk_name : (*group)->record.disks()) {
     const stored::Disk& disk = inventory_.disks.at(disk_name).record;
     if (disk.released_epoch() < final_epoch) {
-      fences.push_back(repair::raise_promised_epoch(
-          context_.clients, build_log_layout(inventory_, disk.volume().log_ids(0)), final_epoch, holder));
+      fences.push_back(fence_log(disk.volume().log_ids(0)));
     }
   }
   if (!fences.empty()) {
@@ -261,6 +269,14 @@ Task<Result<repair::ReplicaReplies>> LogManager::probe_layout(wire::LogLayout la
     std::erase_if(*replies, std::not_fn(&repair::ReplicaReply::is_ok));
   }
   co_return replies;
+}
+
+Task<bool> LogManager::is_deleted_on_storage(uint64_t log_id) {
+  const auto replies = co_await probe_log(log_id);
+  if (replies || replies.error().code == ErrorCode::kNotFound) {
+    co_return !replies;
+  }
+  co_return (co_await search_tombstones(log_id)).has_value();
 }
 
 Task<> LogManager::record_final_positions(std::vector<uint64_t> log_ids, uint64_t epoch) {

@@ -32,6 +32,8 @@ class LogManager {
   // Returns the OK replies, at least a quorum. Fails with kNotFound if a server has deleted the log.
   Task<Result<repair::ReplicaReplies>> probe_log(uint64_t log_id);
   Task<Result<repair::ReplicaReplies>> probe_layout(wire::LogLayout layout) const;
+  // Whether a tombstone shows that the log was deleted, even if its recorded members have no quorum.
+  Task<bool> is_deleted_on_storage(uint64_t log_id);
   // Stores the last record of each log whose quorum answers in time, if that record is of `epoch`.
   // Precondition: the holder of `epoch` commits no further record.
   Task<> record_final_positions(std::vector<uint64_t> log_ids, uint64_t epoch);

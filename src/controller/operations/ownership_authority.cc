@@ -422,8 +422,7 @@ Task<Result<std::unique_ptr<replication::OwnershipGroup>>> OwnershipAuthority::a
 
 Task<bool> OwnershipAuthority::is_volume_deleted(wire::VolumeLayout volume) {
   for (const wire::LogLayout& log : volume.logs()) {
-    const auto replies = co_await logs_.probe_log(log.log_id());
-    if (!replies && replies.error().code == ErrorCode::kNotFound) {
+    if (co_await logs_.is_deleted_on_storage(log.log_id())) {
       co_return true;
     }
   }

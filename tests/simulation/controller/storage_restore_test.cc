@@ -303,6 +303,74 @@ TEST_F(StorageRestoreTest, DeletedVmCanBeDeletedAgainAfterTwoOfItsServersWereRem
   EXPECT_OK(try_call("AttachDisk", "name: 'web' host: 'host-1'"));
 }
 
+// The parameters are how many servers of the second disk are removed, whether its log moves before its
+// deletion, and whether a failed start precedes the second deletion.
+class DeletedDiskWithoutQuorumTest : public StorageRestoreTest,
+                                     public testing::WithParamInterface<std::tuple<int, bool, bool>> {
+ protected:
+  // Creates the disk "second" on the servers that do not have "data", and returns their indexes.
+  Indexes create_second_disk() {
+    const Indexes spares = list_spares("data");
+    do {
+      std::ignore = try_call("DeleteDisk", "name: 'second'");
+      call("CreateDisk", "name: 'second' size: 4096");
+    } while (!std::ranges::is_permutation(list_members("second"), spares));
+    return spares;
+  }
+
+  void delete_vm_and_disks() {
+    // The first command may report that the VM was deleted after the backup.
+    std::ignore = try_call("DeleteVm", "name: 'web'");
+    if (try_call("GetVm", "name: 'web'")) {
+      ASSERT_OK(try_call("DeleteVm", "name: 'web'"));
+    }
+    ASSERT_OK(try_call("DeleteDisk", "name: 'second'"));
+    simulation.run_for(2s);
+  }
+};
+
+TEST_P(DeletedDiskWithoutQuorumTest, DoesNotPreventTheDeletionOfItsVm) {
+  const auto [removed_count, does_log_move, does_start_fail] = GetParam();
+  detach_disk("data");
+  Indexes removed_indexes = create_second_disk();
+  removed_indexes.resize(removed_count);
+  call("CreateVm", "spec { name: 'web' workload {} } disks: ['data', 'second']");
+  call("StopVm", "name: 'web'");
+  simulation.run_for(2s);
+  const Backup backup = create_backup();
+  if (!does_log_move) {
+    delete_vm_and_disks();
+  }
+  for (const size_t index : removed_indexes) {
+    decommission_server(index);
+    storage.get_node(index).kill();
+    simulation.run_for(6s);
+    call_for_server("DeleteStorageServer", index);
+  }
+  if (does_log_move) {
+    delete_vm_and_disks();
+  }
+  restore_backup(backup);
+  declare_servers_lost(removed_indexes);
+  for (int attempt = 0; does_start_fail && attempt < 3; ++attempt) {
+    EXPECT_FALSE(try_call("StartVm", "name: 'web'"));
+  }
+  if (removed_count == 3 && !does_log_move) {
+    // No tombstone is left.
+    call("RecoverStorage", "accepts_data_loss: true");
+  }
+  ASSERT_NO_FATAL_FAILURE(delete_vm_and_disks());
+  ASSERT_TRUE(wait_until_healthy());
+  for (const size_t index : removed_indexes) {
+    call_for_server("DeleteStorageServer", index);
+  }
+  expect_verified_pool();
+  EXPECT_EQ(export_volume("disk: 'data'").at(0).substr(0, block.size()), block);
+}
+
+INSTANTIATE_TEST_SUITE_P(Removals, DeletedDiskWithoutQuorumTest,
+                         testing::Combine(testing::Values(2, 3), testing::Bool(), testing::Bool()));
+
 TEST_F(StorageRestoreTest, ImageThatWasDeletedAfterTheBackupGetsNoClone) {
   import_image("base");
   const Backup backup = create_backup();
