@@ -52,6 +52,14 @@ bool has_outdated_membership(const Inventory& inventory, const stored::Group& re
   return reported.membership_number_sum() < sum;
 }
 
+// A controller whose etcd was lost learns the ID only from storage servers. A new one would lock out a host
+// that had adopted the former.
+bool is_cluster_id_stored(const Inventory& inventory) {
+  return !inventory.has_unsynced_cluster_id && std::ranges::any_of(inventory.servers, [&](const auto& entry) {
+    return entry.second.record.status().cluster_id() == inventory.cluster.cluster_id();
+  });
+}
+
 }  // namespace
 
 HostRegistry::HostRegistry(const Context& context, HostClient& host_client, RunLeases& run_leases,
@@ -123,8 +131,9 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
 
 wire::HostReportResponse HostRegistry::make_response(const Host& host, const wire::HostStatus& status) const {
   wire::HostReportResponse response;
-  response.set_cluster_id(
-      context_.inventory.has_unsynced_cluster_id ? 0 : context_.inventory.cluster.cluster_id());
+  if (status.cluster_id() != 0 || is_cluster_id_stored(context_.inventory)) {
+    response.set_cluster_id(context_.inventory.cluster.cluster_id());
+  }
   response.set_run_lease_ns(get_timeout(host).count());
   for (const wire::GroupStatus& reported : status.groups()) {
     const auto group = context_.inventory.find_group(reported.group_id());

@@ -64,9 +64,15 @@ Task<Result<>> LogAdopter::adopt_logs() {
     }
     co_await run_for_each(std::move(log_ids), kMaxConcurrentCallCount, [&](uint64_t log_id) -> Task<> {
       const Result<> adoption = co_await adopt_log(unknown_logs_.at(log_id));
-      if (!adoption && adoption.error().code != ErrorCode::kNotFound &&
-          !context_.inventory.logs.contains(log_id)) {
-        log_warning("cannot adopt an unknown log: log_id={} error={}", log_id, adoption.error().message);
+      if (adoption || adoption.error().code == ErrorCode::kNotFound ||
+          context_.inventory.logs.contains(log_id)) {
+        co_return;
+      }
+      log_warning("cannot adopt an unknown log: log_id={} error={}", log_id, adoption.error().message);
+      if (adoption.error().code == ErrorCode::kUnavailable &&
+          is_unrecoverable_image(unknown_logs_.at(log_id))) {
+        orphaned_logs_.push_back(describe_orphaned_log(unknown_logs_.at(log_id)));
+      } else {
         result = result ? adoption : result;
       }
     });
@@ -104,6 +110,15 @@ bool LogAdopter::is_orphaned(const UnknownLog& log) const {
   });
 }
 
+// No command can give such an image a record, so it must not block the commands that need a complete search.
+bool LogAdopter::is_unrecoverable_image(const UnknownLog& log) const {
+  return log.label.has_image() && find_clone_label(log.label.image()) == nullptr &&
+         std::ranges::any_of(log.label.image().volume().log_ids(), [this](uint64_t log_id) {
+           const auto entry = unknown_logs_.find(log_id);
+           return entry != unknown_logs_.end() && needs_recovery(entry->second);
+         });
+}
+
 OrphanedLog LogAdopter::describe_orphaned_log(const UnknownLog& log) const {
   const stored::LogLabel& label = log.label;
   std::string subject = label.has_image() ? "image " + label.image().name() : "disk " + label.disk().name();
@@ -129,22 +144,27 @@ OrphanedLog LogAdopter::describe_orphaned_log(const UnknownLog& log) const {
                       sanitize_reason(fmt::to_string(fmt::join(names, ", "))))};
 }
 
+// Beside a lost, damaged or emptied member, rebooted replicas need `storage recover`, and that needs a
+// record.
+bool LogAdopter::needs_recovery(const UnknownLog& log) const {
+  const auto may_return = [&](const wire::StorageServer& member) {
+    const auto server = context_.inventory.servers.find(member.server_id());
+    return server == context_.inventory.servers.end() ||
+           (server->second.state == v1::NODE_STATE_DOWN && !server->second.is_lost &&
+            !server->second.is_retired());
+  };
+  return !log.can_regain_quorum ||
+         (log.holder_ids.size() >= 2 &&
+          std::ranges::none_of(wire::list_servers(log.layout.membership()), may_return));
+}
+
 Task<Result<repair::ReplicaReplies>> LogAdopter::probe_log(const UnknownLog& log) const {
   if (log.holder_ids.size() < wire::list_servers(log.layout.membership()).size() &&
       co_await has_tombstone(context_, log.layout.log_id())) {
     co_return make_error(ErrorCode::kNotFound, "log {} was deleted", log.layout.log_id());
   }
   auto replies = co_await rebuilder_.probe_log(log.layout);
-  // Beside a lost or emptied member, rebooted replicas need `storage recover`, and that needs a record.
-  const auto may_return = [&](const wire::StorageServer& member) {
-    const auto server = context_.inventory.servers.find(member.server_id());
-    return server == context_.inventory.servers.end() ||
-           !(server->second.is_retired() || server->second.is_up());
-  };
-  const bool needs_recovery = !log.can_regain_quorum ||
-                              (log.holder_ids.size() >= 2 &&
-                               std::ranges::none_of(wire::list_servers(log.layout.membership()), may_return));
-  if (!replies && replies.error().code == ErrorCode::kUnavailable && needs_recovery) {
+  if (!replies && replies.error().code == ErrorCode::kUnavailable && needs_recovery(log)) {
     co_return repair::ReplicaReplies();
   }
   co_return replies;

@@ -38,6 +38,9 @@ class LogAdopter {
   // Returns the label of an unrecorded clone with a voter, if possible one with sealed positions, or null.
   const stored::LogLabel* find_clone_label(const stored::Image& image) const;
   bool is_orphaned(const UnknownLog& log) const;
+  // These two apply to a log whose probe has found no quorum.
+  bool needs_recovery(const UnknownLog& log) const;
+  bool is_unrecoverable_image(const UnknownLog& log) const;
   OrphanedLog describe_orphaned_log(const UnknownLog& log) const;
   // Succeeds without replies for a log that cannot regain a quorum without a record.
   Task<Result<repair::ReplicaReplies>> probe_log(const UnknownLog& log) const;

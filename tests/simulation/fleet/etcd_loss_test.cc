@@ -1,0 +1,98 @@
+// A total loss of etcd beside other faults.
+
+#include "controller/state/record_keys.h"
+#include "tests/simulation/fleet/test_fleet.h"
+
+namespace handoff::sim {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(EtcdLossTest, HostsStoreNoClusterIdThatOnlyEtcdHas) {
+  TestFleet fleet;
+  const auto has_cluster_id = [&] {
+    stored::Cluster cluster;
+    return cluster.ParseFromString(
+               fleet.controllers.get_store().create_backup()[controller::format_key(cluster)]) &&
+           cluster.cluster_id() != 0;
+  };
+  ASSERT_FALSE(has_cluster_id());
+  ASSERT_TRUE(fleet.simulation.run_until(has_cluster_id, 10s));
+  fleet.topology.partition_nodes(fleet.controllers.get_nodes(), fleet.storage.get_nodes());
+  fleet.simulation.run_for(2s);
+  fleet.restore_backup({});
+  fleet.simulation.run_for(5s);
+  fleet.topology.heal_partitions();
+  fleet.simulation.run_for(30s);
+
+  const auto host = fleet.run(fleet.call_with_name<v1::Host>("GetHost", fleet.source.get_name()));
+  ASSERT_OK(host);
+  EXPECT_EQ(host->state(), v1::NODE_STATE_UP);
+  EXPECT_NE(fleet.fetch_status(fleet.source).cluster_id(), 0);
+}
+
+// Server 0 reboots, server 2 is absent, and etcd is empty.
+class EtcdLossWithoutQuorumTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    fleet.create_disk(kDiskName, kMiB, /*has_base_image=*/false);
+    ASSERT_OK(fleet.connect(fleet.attach_disk(fleet.source)).write_blocks(0, 'a'));
+    ASSERT_OK(fleet.run(fleet.call_with_name("DetachDisk", kDiskName)));
+    fleet.simulation.run_for(5s);
+    fleet.storage.get_node(0).cut_power();
+    absent_node.cut_power();
+    fleet.restore_backup({});
+    fleet.storage.get_node(0).restart();
+    fleet.simulation.run_for(10s);
+  }
+  void declare_server_lost() {
+    ASSERT_OK(fleet.run(fleet.call_with_name("DeclareStorageServerLost", absent_node.get_name())));
+    fleet.simulation.run_for(1min);
+  }
+  void expect_recovered_disk() {
+    v1::RecoverStorageRequest request;
+    request.set_accepts_data_loss(true);
+    ASSERT_OK(fleet.run(fleet.call_api("RecoverStorage", request)));
+    EXPECT_EQ(fleet.connect(fleet.attach_disk(fleet.destination)).read_block(0).value(), 'a');
+  }
+
+  TestFleet fleet{{.storage = {.shard_count = 1}}};
+  Node& absent_node = fleet.storage.get_node(2);
+};
+
+TEST_F(EtcdLossWithoutQuorumTest, DiskIsRebuiltOnceTheAbsentServerIsDeclaredLost) {
+  declare_server_lost();
+  ASSERT_OK(fleet.run(fleet.call_with_name("GetDisk", kDiskName)));
+  expect_recovered_disk();
+}
+
+TEST_F(EtcdLossWithoutQuorumTest, DiskIsRebuiltBesideAServerWhoseShardsAreAllDamaged) {
+  ASSERT_OK(absent_node.get_disk().corrupt_byte(
+      fmt::format("/storage/{:016x}/shard-0/index/entries", fleet.storage.get_server(2).server_id()), 0));
+  absent_node.restart();
+  fleet.simulation.run_for(1min);
+  ASSERT_OK(fleet.run(fleet.call_with_name("GetDisk", kDiskName)));
+  declare_server_lost();
+  expect_recovered_disk();
+}
+
+TEST_F(EtcdLossWithoutQuorumTest, ImageWithoutACloneIsNamedAndBlocksNoCommand) {
+  absent_node.get_disk().wipe();
+  absent_node.restart();
+  fleet.simulation.run_for(1min);
+
+  EXPECT_OK(fleet.run(fleet.call_api("VerifyStorage")));
+  EXPECT_THAT(fleet.run(fleet.call_api<v1::ClusterStatus>("GetClusterStatus")).value().warnings(),
+              testing::Contains(HasSubstr("of image image has no record")));
+}
+
+TEST_F(EtcdLossWithoutQuorumTest, ImageIsRebuiltIfALostServerReturns) {
+  declare_server_lost();
+  absent_node.restart();
+  fleet.simulation.run_for(1min);
+  EXPECT_OK(fleet.run(fleet.call_with_name("GetImage", kImageName)));
+  EXPECT_OK(check_recovery(fleet));
+}
+
+}  // namespace
+}  // namespace handoff::sim
