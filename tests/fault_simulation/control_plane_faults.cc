@@ -45,12 +45,23 @@ Task<> restore_etcd(FaultContext& context) {
   context.fleet.restore_backup(backup);
 }
 
+Task<> empty_etcd(FaultContext& context) {
+  co_await wait_for_transaction(context);
+  log_info("etcd emptied: time={:.6f}", to_seconds(context.random.get_elapsed_time()));
+  // A VM that no host runs reappears stopped.
+  for (auto& [name, vm] : context.fleet.vms) {
+    vm.is_stopped_by_operator = true;
+  }
+  context.fleet.restore_backup({});
+}
+
 }  // namespace
 
 std::vector<FaultKind> list_control_plane_faults() {
   return {
       {.name = "leader_failure", .inject = fail_leader},
       {.name = "etcd_restore", .inject = restore_etcd},
+      {.name = "etcd_loss", .inject = empty_etcd},
   };
 }
 

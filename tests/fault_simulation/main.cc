@@ -25,6 +25,9 @@ struct Options {
   unsigned timeout_seconds = 300;
   bool is_verbose = false;
   std::set<std::string> added_fault_names;
+  // With 0, the seed selects these.
+  unsigned duration_seconds = 0;
+  size_t max_concurrent_fault_count = 0;
 };
 
 struct Child {
@@ -39,6 +42,12 @@ int run_seed(const Child& child, const Options& options) {
   std::ranges::copy_if(
       list_fault_kinds(), std::back_inserter(config.fault_kinds),
       [&](const FaultKind& kind) { return options.added_fault_names.contains(std::string(kind.name)); });
+  if (options.duration_seconds > 0) {
+    config.duration = std::chrono::seconds(options.duration_seconds);
+  }
+  if (options.max_concurrent_fault_count > 0) {
+    config.max_concurrent_fault_count = options.max_concurrent_fault_count;
+  }
   const RunReport report = run_random_faults(config);
   fmt::print(child.counts_file.get(), "{}", nlohmann::json(report.counts).dump());
   if (!report.verdict || options.seed_count == 1) {
@@ -115,6 +124,10 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_option("--jobs", options.job_count, "Concurrent processes")->check(CLI::Range(1, 1024));
   app.add_option("--timeout", options.timeout_seconds, "Wall-clock seconds after which a seed fails");
+  app.add_option("--duration", options.duration_seconds,
+                 "Virtual seconds of faults; with 0, the seed selects");
+  app.add_option("--concurrent-faults", options.max_concurrent_fault_count,
+                 "Maximum number of overlapping faults; with 0, the seed selects");
   app.add_flag("--verbose", options.is_verbose, "Print the faults and the logs of all nodes");
   std::vector<std::string> fault_names;
   for (const handoff::sim::FaultKind& kind : handoff::sim::list_fault_kinds()) {

@@ -28,11 +28,10 @@ Task<> start_vm(FaultContext& context, VmOracle& vm) {
 Task<> interrupt_vm(FaultContext& context, std::string method_name) {
   VmOracle& vm = context.select_vm();
   const auto exposure = context.exposure.expose_vm(vm);
-  vm.is_stopped_by_operator = true;
   const CommandCounts& starts = context.start_counts[vm.name];
   const uint64_t earlier_start_count = starts.answered_count;
   log_info("{} of {} is sent", method_name, vm.name);
-  const auto result = co_await context.fleet.call_with_name(method_name, vm.name);
+  const auto result = co_await context.fleet.stop_vm(vm, method_name);
   log_info("{} of {} returned: {}", method_name, vm.name, result ? "success" : result.error().message);
   if (result && starts.sent_count == earlier_start_count) {
     vm.record_stop();

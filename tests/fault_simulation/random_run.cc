@@ -23,6 +23,10 @@ class RandomRun {
     for (const GuestOptions& options : config_.vms) {
       context_.exposure.watch_vm(fleet_.create_vm(random_.generate_below(fleet_.hosts.size()), options));
     }
+    // After a loss of etcd, an image without a quorum is rebuilt only from the label of a clone.
+    if (std::ranges::none_of(config_.vms, &GuestOptions::has_base_image)) {
+      fleet_.create_disk("clone", kImageSize, /*has_base_image=*/true);
+    }
     report_.verdict = run_faults_and_migrations();
     log_info("faults ended: time={:.6f}", to_seconds(random_.get_elapsed_time()));
     if (report_.verdict) {

@@ -151,12 +151,30 @@ Task<VmOracle*> Fleet::start_vm_creation(size_t host_index, GuestOptions options
 
 Task<Result<>> Fleet::start_vm(VmOracle& vm) {
   vm.record_start_request();
+  const CommandCounts earlier_deletions = vm.deletions;
+  const uint64_t superseded_count = vm.superseded_deletion_count;
   auto response = co_await call_with_name("StartVm", vm.name);
   if (!response && response.error().code == ErrorCode::kNotFound) {
+    const std::string message = response.error().message;
     response = co_await call_api("CreateVm", make_vm_request(vm));
+    if (vm.deletions.sent_count == superseded_count && (response || !has_restored_backup)) {
+      vm.report_violation("its record is lost although it was not deleted: " + message);
+    }
   }
   CO_RETURN_IF_ERROR(response);
+  if (earlier_deletions.answered_count == earlier_deletions.sent_count) {
+    vm.superseded_deletion_count = std::max(vm.superseded_deletion_count, earlier_deletions.sent_count);
+  }
   co_return {};
+}
+
+Task<Result<wire::Empty>> Fleet::stop_vm(VmOracle& vm, std::string method_name) {
+  vm.is_stopped_by_operator = true;
+  const uint64_t deletion_count = method_name == "DeleteVm" ? 1 : 0;
+  vm.deletions.sent_count += deletion_count;
+  auto response = co_await call_with_name(method_name, vm.name);
+  vm.deletions.answered_count += deletion_count;
+  co_return response;
 }
 
 std::string Fleet::get_disk_name(const VmOracle& vm, size_t disk_index) {

@@ -77,8 +77,11 @@ class Fleet {
   // Runs. Creates and boots the VM "vm-<index>".
   VmOracle& create_vm(size_t host_index, const GuestOptions& options = {});
   Task<VmOracle*> start_vm_creation(size_t host_index, GuestOptions options);
-  // Creates the VM again on its disks if it has been deleted.
+  // Creates the VM again on its disks if it has no record. Unless stop_vm may have deleted it, that is a
+  // violation: after a restore if the creation succeeds, and otherwise always.
   Task<Result<>> start_vm(VmOracle& vm);
+  // method_name is StopVm or DeleteVm.
+  Task<Result<wire::Empty>> stop_vm(VmOracle& vm, std::string method_name);
   static std::string get_disk_name(const VmOracle& vm, size_t disk_index);
 
   // An empty destination_host lets the controller choose.
@@ -113,6 +116,8 @@ class Fleet {
   // The logs for which check_recovery has run `storage recover`.
   uint64_t recovered_log_count = 0;
   bool has_restored_backup = false;
+  // A drift above 1% on any node can make replicas unconfirmed, as a reboot does.
+  bool has_clock_drift = false;
 
  private:
   static constexpr Duration kApiTimeout = 5min;

@@ -115,8 +115,10 @@ bool deduct_injected_corruption(Fleet& fleet, const std::string& problem) {
     }
     remaining_bytes -= byte_count;
   }
-  // An injected sync failure waits for the next sync, which can be that of this repair.
-  const std::regex absence_pattern(R"([:;] \S+ was not compared: [^;]*)");
+  // An injected sync failure waits for the next sync, which can follow the end of the faults. No other cause
+  // excuses an uncompared server.
+  const std::regex absence_pattern(
+      R"([:;] \S+ was not compared: shard \d+ is offline: sync \S+: Input/output error)");
   const std::string remainder =
       std::regex_replace(std::regex_replace(problem, pattern, ""), absence_pattern, "");
   return remainder.find_first_of(":;") == std::string::npos;
@@ -140,6 +142,7 @@ Task<Result<v1::StorageVerification>> compare_all_replicas(Fleet& fleet) {
 }
 
 // After a restore, the detachment from a crashed owner that etcd does not record needs a takeover.
+// An owner that still runs must be adopted instead.
 Task<Result<wire::Empty>> detach_disk(Fleet& fleet, std::string name) {
   v1::DetachDiskRequest request;
   request.set_name(name);
@@ -147,6 +150,12 @@ Task<Result<wire::Empty>> detach_disk(Fleet& fleet, std::string name) {
   if (response || !fleet.has_restored_backup ||
       response.error().message.find("etcd does not record its owner") == std::string::npos) {
     co_return response;
+  }
+  for (const SimulatedHost& host : fleet.hosts) {
+    CO_ASSIGN_OR_RETURN(const wire::HostStatus status, co_await fleet.call_host(host, wire::kGetHostStatus));
+    if (std::ranges::count(status.groups(), wire::GROUP_STATE_OWNED, &wire::GroupStatus::state) > 0) {
+      co_return response;
+    }
   }
   request.set_allow_takeover(true);
   co_return co_await fleet.call_api("DetachDisk", request);
@@ -232,7 +241,7 @@ Task<Result<>> give_up_stray_server(Fleet& fleet, std::string name) {
 }
 
 // Returns the member that has lost its replica to an injected fault, if the other two vote, but not as a
-// quorum because of an injected reboot.
+// quorum because of an injected reboot or clock drift.
 Task<std::optional<repair::ReplicaReply>> find_cause_of_recovery(Fleet& fleet, uint64_t log_id,
                                                                  const DataLossServers& data_loss_servers) {
   const repair::ReplicaCaller caller(fleet.storage.get_admin_pool(), log_id);
@@ -254,18 +263,24 @@ Task<std::optional<repair::ReplicaReply>> find_cause_of_recovery(Fleet& fleet, u
     ++voter_count;
     const Node& node = fleet.storage.get_node(fleet.storage.get_server_index(reply.server));
     has_rebooted_voter =
-        has_rebooted_voter ||
-        (reply.get_contribution() != wire::Contribution::kConfirmedVote && node.get_boot_index() > 0);
+        has_rebooted_voter || (reply.get_contribution() != wire::Contribution::kConfirmedVote &&
+                               (node.get_boot_index() > 0 || fleet.has_clock_drift));
   }
   co_return voter_count >= 2 && has_rebooted_voter ? lost_member : std::nullopt;
 }
 
-// An owner confirms the rebooted replicas of its logs, unless it has lost its state in a graceful restart.
-bool has_running_owner(Fleet& fleet, const v1::LogRecovery& log) {
+// An owner confirms the rebooted replicas of its logs, unless it has lost its state in a graceful restart, or
+// a restore has removed it from the VM's record.
+Task<bool> has_running_owner(Fleet& fleet, v1::LogRecovery log) {
   const auto vm = fleet.vms.find(log.vm());
-  return vm != fleet.vms.end() && std::ranges::any_of(vm->second.guests, [](const Guest* guest) {
-           return guest->is_running() && !guest->was_adopted;
-         });
+  if (vm == fleet.vms.end()) {
+    co_return false;
+  }
+  const auto record = co_await fleet.call_with_name<v1::Vm>("GetVm", log.vm());
+  co_return std::ranges::any_of(vm->second.guests, [&](const Guest* guest) {
+    return guest->is_running() && !guest->was_adopted &&
+           (!fleet.has_restored_backup || !record || record->host() == guest->get_host_name());
+  });
 }
 
 // The controller knows the final position of an image, which suffices beside a quarantined member.
@@ -284,7 +299,7 @@ Task<Result<>> recover_unconfirmed_logs(Fleet& fleet, const DataLossServers& dat
   std::set<std::string> offline_names;
   for (const v1::LogRecovery& log : plan.logs()) {
     const auto lost_member = co_await find_cause_of_recovery(fleet, log.log_id(), data_loss_servers);
-    if (!lost_member || has_running_owner(fleet, log) || can_be_reinstated(log, *lost_member)) {
+    if (!lost_member || co_await has_running_owner(fleet, log) || can_be_reinstated(log, *lost_member)) {
       log_info("no injected fault justifies a recovery: {}", log.ShortDebugString());
       co_return make_unmet_condition("no injected fault justifies a recovery: {}", log.ShortDebugString());
     }

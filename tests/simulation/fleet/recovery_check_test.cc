@@ -2,6 +2,8 @@
 
 #include "tests/support_fleet/recovery_check.h"
 
+#include <gmock/gmock.h>
+
 #include "tests/simulator/assertions.h"
 
 namespace handoff::sim {
@@ -36,6 +38,38 @@ TEST_F(RecoveryCheckTest, ReportsCorruptionThatWasInjectedOnlyOnAnotherServer) {
   fleet.injected_corrupt_bytes[server_name == "storage-0" ? "storage-1" : "storage-0"] = corrupt_bytes;
   EXPECT_ERROR(check_recovery(fleet), ErrorCode::kCorruption);
 }
+
+TEST_F(RecoveryCheckTest, ReportsAnUncomparedServerWithoutAnInjectedSyncFailure) {
+  fleet.injected_corrupt_bytes[server_name] = corrupt_bytes;
+  Node& node = fleet.storage.get_node(server_name == "storage-0" ? 1 : 0);
+  fleet.get_operator_node().spawn([&node](Runtime&) -> Task<> {
+    co_await sleep_for(1us);
+    node.kill();
+    co_await sleep_for(2s);
+    node.restart();
+  });
+  const Result<> result = check_recovery(fleet);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, testing::HasSubstr("was not compared"));
+}
+
+// The parameter is whether etcd has been restored.
+class LostVmRecordTest : public testing::TestWithParam<bool> {};
+
+TEST_P(LostVmRecordTest, IsAViolationAfterTheLastDeletionWasSuperseded) {
+  Fleet fleet;
+  VmOracle& vm = fleet.create_vm(0, {.queue_depth = 0});
+  fleet.has_restored_backup = GetParam();
+  ASSERT_OK(fleet.run(fleet.stop_vm(vm, "DeleteVm")));
+  ASSERT_OK(fleet.run(fleet.start_vm(vm)));
+  ASSERT_OK(fleet.get_verdict());
+
+  // The oracle does not see this deletion.
+  ASSERT_OK(fleet.run(fleet.call_with_name("DeleteVm", vm.name)));
+  EXPECT_ERROR(check_recovery(fleet, VmRestarts::kAllowed), ErrorCode::kCorruption);
+}
+
+INSTANTIATE_TEST_SUITE_P(, LostVmRecordTest, testing::Bool());
 
 }  // namespace
 }  // namespace handoff::sim

@@ -73,8 +73,7 @@ class VmOperation : public Operation {
 
   Task<Result<>> send_stop(std::string method_name) {
     const auto guard = exposure.expose_vm(vm);
-    vm.is_stopped_by_operator = true;
-    CO_RETURN_IF_ERROR(accept_error(co_await call_with_name(method_name, vm.name), ErrorCode::kNotFound));
+    CO_RETURN_IF_ERROR(accept_error(co_await stop_vm(vm, method_name), ErrorCode::kNotFound));
     vm.record_stop();
     co_return {};
   }

@@ -9,7 +9,7 @@ class UnusedOwnershipLogTest : public testing::TestWithParam<bool> {};
 TEST_P(UnusedOwnershipLogTest, IsDeletedWhenItsDiskHasAnother) {
   TestFleet fleet;
   VmOracle& vm = fleet.create_vm(0, kIdleGuest);
-  ASSERT_OK(fleet.run(fleet.call_with_name("DeleteVm", vm.name)));
+  ASSERT_OK(fleet.run(fleet.stop_vm(vm, "DeleteVm")));
   fleet.simulation.run_for(2s);
   const auto backup = fleet.controllers.get_store().create_backup();
   const auto set_devices_stalled = [&](bool is_stalled) {
@@ -29,8 +29,7 @@ TEST_P(UnusedOwnershipLogTest, IsDeletedWhenItsDiskHasAnother) {
   set_devices_stalled(false);
   ASSERT_TRUE(fleet.wait_until([&] { return vm.get_boot_count() == 2; }, 20s));
   if (GetParam()) {
-    ASSERT_OK(fleet.run(fleet.call_with_name("StopVm", vm.name)));
-    vm.is_stopped_by_operator = true;
+    ASSERT_OK(fleet.run(fleet.stop_vm(vm, "StopVm")));
     fleet.restore_backup(backup);
   }
   fleet.simulation.run_for(1min);
