@@ -11,8 +11,9 @@ slow while it repeats its saved requests, and a failed write stops a running gue
 **Fix.** The host fails no request while the guest runs, as the events `RESUME` and `STOP` and the run state show. The script then saw no
 second stop in 8 attempts under each of QEMU 7.2 and 10.
 
-**Still open.** A QEMU process that an earlier release started has `ioeventfd`, and waits for its requests before it sends `STOP`. Its delay
-cannot be told from such a wait, so its requests are still failed. The admission refuses it if its queue is deep and slow.
+A QEMU process that an earlier release started has `ioeventfd`, and waits for its requests before it sends `STOP`, so its delay cannot be told
+from such a wait. Its guest is assumed to run for 1.5 s after a `RESUME`, unless a new RAM copy starts. Until then only a failed request could stop it.
 
-**Tests.** `AbortTest.ResumedGuestIsNotStoppedAgainIfQemuAnswersSlowly`, `AbortTest.RequestsAreInterruptedBeforeTheStopEventOfAQemuWithIoeventfd`.
-`AbortTest.ResumedGuestOfAQemuWithIoeventfdIsNotStoppedAgain` is an expected failure.
+**Cost.** If one does, and storage is stalled, that stop lasts until the 1.5 s have ended.
+
+**Tests.** `AbortTest.*`, with a simulated monitor. The script was not run with `ioeventfd`.

@@ -20,6 +20,8 @@ constexpr Duration kWatchInterval = 1s;
 constexpr Duration kInterruptDelay = 20ms;
 // QEMU sends the next 16 requests of a disk only after an interruption, so a deep queue needs many.
 constexpr Duration kInterruptInterval = 1ms;
+// Covers the repetition of a deep queue, and the BLOCK_IO_ERROR event that QEMU 10 sends up to 1 s late.
+constexpr Duration kResumeGracePeriod = 1500ms;
 constexpr Duration kRequestRetryInterval = 100ms;
 // From the end of the monitor connection to the exit of the process.
 constexpr Duration kExitTimeout = 2s;
@@ -128,6 +130,7 @@ Task<Result<std::string>> QemuVm::stop_for_switchover(Future<TimePoint> stop_tim
   CO_RETURN_IF_ERROR(
       co_await run_with_timeout(console_.fetch_output(), kResponseTimeout, "a command to QEMU"));
   CO_RETURN_IF_ERROR(co_await prepare_guest_for_copy());
+  resume_grace_end_time_ = TimePoint::min();
   const Future<Result<>> last_fetch;
   TaskScope scope;
   scope.spawn([&]() -> Task<> {
@@ -369,8 +372,9 @@ Task<Result<>> QemuVm::wait_for_migration_end() {
       co_return {};
     }
     // The final pass fails on the closed stream. An earlier migrate-continue may be about to start it, so
-    // migrate_cancel would not be safe.
-    if (status == "pre-switchover") {
+    // migrate_cancel would not be safe. QEMU 7.2 also waits for migrate-continue if a cancellation arrives
+    // between its stop of the guest and the state pre-switchover.
+    if (status == "pre-switchover" || status == "cancelling") {
       std::ignore = co_await monitor_.execute_command("migrate-continue", {{"state", status}});
     }
     co_await sleep_for(kStatusPollInterval);
@@ -401,7 +405,9 @@ Task<> QemuVm::interrupt_blocking_requests(Duration min_delay) {
     if (delay >= min_delay && interruptions_ && !abort_.empty() && !interruptions_->start_time) {
       interruptions_->start_time = get_time() - delay;
     }
-    const bool is_guest_running = running_stop_count_ == stop_count_ && queue_probe_.reports_stop_first();
+    // With ioeventfd, a stop shows only as a delay, but one directly after a resume is unlikely.
+    const bool is_guest_running = running_stop_count_ == stop_count_ &&
+                                  (queue_probe_.reports_stop_first() || get_time() < resume_grace_end_time_);
     if (delay >= min_delay && !is_guest_running) {
       has_interrupted_requests_ = true;
       ++interrupt_count_;
@@ -482,6 +488,7 @@ void QemuVm::handle_event(const Json& event) {
   stop_count_ += name == "STOP" || name == "SUSPEND" ? 1 : 0;
   if (name == "RESUME") {
     running_stop_count_ = stop_count_;
+    resume_grace_end_time_ = stop_count_ > 0 ? get_time() + kResumeGracePeriod : TimePoint::min();
   }
   if (name == "STOP" && !(transfer_ && transfer_->has_started())) {
     request_failed_.set_value(true);

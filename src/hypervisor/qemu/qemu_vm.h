@@ -97,6 +97,8 @@ class QemuVm final : public hypervisor::VirtualMachine {
   uint64_t stop_count_ = 0;
   // The value of stop_count_ when the guest was last known to run.
   std::optional<uint64_t> running_stop_count_;
+  // Until then, the guest of a QEMU with ioeventfd is assumed to run unless it has reported a stop.
+  TimePoint resume_grace_end_time_ = TimePoint::min();
   // Set if a failed request may have stopped the guest.
   Future<bool> request_failed_;
   bool can_retry_reads_ = true;

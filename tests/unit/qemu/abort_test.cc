@@ -6,7 +6,6 @@
 #include "tests/simulator/assertions.h"
 #include "tests/simulator/simulation.h"
 #include "tests/simulator/test_data.h"
-#include "tests/support/known_bug.h"
 
 namespace handoff::qemu {
 namespace {
@@ -55,6 +54,10 @@ class FakeQemu {
   bool has_ioeventfd = false;
   // For how long QEMU answers no command while it repeats the saved requests. It applies once.
   Duration resubmission_duration{};
+  // A repeated request fails after the first stop.
+  bool stops_after_resume = false;
+  // The migration thread waits for migrate-continue, although the migration has been cancelled.
+  bool misses_cancellation = false;
   bool is_running = false;
   int stop_count = 0;
 
@@ -71,6 +74,13 @@ class FakeQemu {
       is_running = true;
       send_message({{"event", "RESUME"}});
       co_await sleep_for(std::exchange(resubmission_duration, 0s));
+      if (stops_after_resume && stop_count == 1) {
+        stop_guest();
+      }
+    } else if (command == "query-migrate" && misses_cancellation) {
+      co_return Json{{"status", "cancelling"}};
+    } else if (command == "migrate-continue" && get_string(request, "/arguments/state") == "cancelling") {
+      misses_cancellation = false;
     } else if (command == "query-status") {
       co_return Json{{"status", is_running ? "running" : "io-error"}};
     } else if (command == "x-query-virtio") {
@@ -128,6 +138,11 @@ TEST_F(AbortTest, DeepQueueOnStalledStorageDelaysTheResumeOnlyBriefly) {
   EXPECT_LT(to_milliseconds(abort_after_stop(/*resubmission_duration=*/0s)), 100);
 }
 
+TEST_F(AbortTest, GuestResumesIfTheCancellationCoincidesWithTheStop) {
+  qemu_.misses_cancellation = true;
+  EXPECT_LT(to_milliseconds(abort_after_stop(/*resubmission_duration=*/0s)), 100);
+}
+
 TEST_F(AbortTest, ResumedGuestIsNotStoppedAgainIfQemuAnswersSlowly) {
   abort_after_stop(/*resubmission_duration=*/100ms);
   EXPECT_EQ(qemu_.stop_count, 1);
@@ -141,7 +156,14 @@ TEST_F(AbortTest, RequestsAreInterruptedBeforeTheStopEventOfAQemuWithIoeventfd) 
 TEST_F(AbortTest, ResumedGuestOfAQemuWithIoeventfdIsNotStoppedAgain) {
   qemu_.has_ioeventfd = true;
   abort_after_stop(/*resubmission_duration=*/100ms);
-  EXPECT_KNOWN_BUG("abort_stops_guest_again", "stop_count", EXPECT_EQ(qemu_.stop_count, 1));
+  EXPECT_EQ(qemu_.stop_count, 1);
+}
+
+TEST_F(AbortTest, UnreportedStopDirectlyAfterTheResumeEndsWithoutStorage) {
+  qemu_.has_ioeventfd = true;
+  qemu_.stops_after_resume = true;
+  EXPECT_LT(to_seconds(abort_after_stop(/*resubmission_duration=*/0s)), 2);
+  EXPECT_EQ(qemu_.stop_count, 2);
 }
 
 }  // namespace
