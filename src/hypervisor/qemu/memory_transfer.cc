@@ -14,6 +14,11 @@ constexpr Duration kFreezeProbeInterval = 10ms;
 // If QEMU sends nothing for longer, it is synchronizing its dirty bitmap or waiting for its bandwidth limit.
 constexpr Duration kMaxSendGap = 1ms;
 constexpr size_t kRelayBufferSize = 256 * kKiB;
+constexpr Duration kReadAheadInterval = 5ms;
+constexpr size_t kMaxReadAheadSize = 16 * kMiB;
+// QEMU's timer needs 5 s without a synchronization.
+constexpr Duration kMinTimerSynchronizationAge = 4s;
+constexpr Duration kMinBlockedFreezeDuration = 30ms;
 
 MemoryProgress parse_progress(const Json& status, Duration send_duration) {
   const uint64_t page_size = get_integer(status, "/ram/page-size");
@@ -34,24 +39,45 @@ TimePoint get_event_time(const Json& event) {
   return get_time() - std::clamp<Duration>(age, 0s, kMaxEventAge);
 }
 
-// Returns only with an error, which may be the end of `input`. Adds the time in which bytes flowed to
-// busy_duration.
-Task<Result<>> copy_stream(Stream& input, Stream& output, Duration& busy_duration) {
+}  // namespace
+
+Task<Result<>> copy_stream(Stream& input, Stream& output, Duration& busy_duration,
+                           std::function<bool()> should_read_ahead) {
   Buffer buffer;
-  while (true) {
+  BufferList unwritten;
+  const auto read_chunk = [&]() -> Task<Result<>> {
     if (buffer.size() < kRelayBufferSize / 2) {
       buffer = Buffer::allocate(kRelayBufferSize);
     }
-    const TimePoint read_time = get_time();
     CO_ASSIGN_OR_RETURN(const size_t size, co_await input.read_some(buffer));
-    const TimePoint start_time = std::max(read_time, get_time() - kMaxSendGap);
-    CO_RETURN_IF_ERROR(co_await output.write_all(BufferList(1, buffer.slice(0, size))));
-    busy_duration += get_time() - start_time;
+    unwritten.push_back(buffer.slice(0, size));
     buffer = buffer.slice(size, buffer.size() - size);
+    co_return {};
+  };
+  while (true) {
+    const TimePoint read_time = get_time();
+    if (unwritten.empty()) {
+      CO_RETURN_IF_ERROR(co_await read_chunk());
+    }
+    const TimePoint start_time = std::max(read_time, get_time() - kMaxSendGap);
+    const Future<Result<>> written;
+    TaskScope scope;
+    scope.spawn([&output, written, chunks = std::exchange(unwritten, {})]() mutable -> Task<> {
+      written.set_value(co_await output.write_all(std::move(chunks)));
+    });
+    while (!co_await written.wait_until(get_time() + kReadAheadInterval)) {
+      if (!should_read_ahead()) {
+        continue;
+      }
+      if (get_total_size(unwritten) >= kMaxReadAheadSize) {
+        co_return make_error(ErrorCode::kTimeout, "QEMU does not answer while its memory stream is blocked");
+      }
+      CO_RETURN_IF_ERROR(co_await read_chunk());
+    }
+    CO_RETURN_IF_ERROR(co_await written.wait());
+    busy_duration += get_time() - start_time;
   }
 }
-
-}  // namespace
 
 Task<Result<>> enable_capabilities(QmpClient& monitor, std::vector<std::string> names) {
   // Without return-path, the source reports success even if the destination rejects the device state.
@@ -107,8 +133,11 @@ void MemoryTransfer::handle_event(const Json& event) {
   if ((name == "STOP" || status == "pre-switchover") && !stop_time_.is_ready()) {
     record_stop(get_event_time(event));
   }
-  if (is_single_pass_ && name == "MIGRATION_PASS" && get_integer(event, "/data/pass") > 1 &&
-      !has_started_final_pass_) {
+  const bool is_later_pass = name == "MIGRATION_PASS" && get_integer(event, "/data/pass") > 1;
+  if (is_later_pass) {
+    synchronization_time_ = get_event_time(event);
+  }
+  if (is_single_pass_ && is_later_pass && !has_started_final_pass_) {
     report_failure(
         {ErrorCode::kFailedPrecondition,
          "QEMU did not stop the guest after one pass, so its copy of the RAM may lack writes; boot "
@@ -139,6 +168,13 @@ Task<> MemoryTransfer::measure_freezes() {
     }
     co_await sleep_for(kFreezeProbeInterval);
   }
+}
+
+// After the first pass, a timer of QEMU 10 synchronizes the dirty bitmap with the global lock held. It waits
+// for the migration thread, which may be blocked in a write to the stream.
+bool MemoryTransfer::may_stream_freeze_guest() const {
+  return !stop_time_.is_ready() && synchronization_time_ <= get_time() - kMinTimerSynchronizationAge &&
+         monitor_.get_response_delay() >= kMinBlockedFreezeDuration;
 }
 
 void MemoryTransfer::record_interruption(Duration duration) const {
@@ -181,7 +217,9 @@ Task<Result<>> MemoryTransfer::set_downtime_limit(Duration downtime_limit) {
 
 // QEMU decides whether the end of the stream is a failure.
 Task<> MemoryTransfer::relay_bytes(Stream& input, Stream& output, Duration& busy_duration) {
-  const Result<> result = co_await copy_stream(input, output, busy_duration);
+  const Result<> result = co_await copy_stream(input, output, busy_duration, [&] {
+    return &input == local_stream_.get() && may_stream_freeze_guest();
+  });
   relay_error_ = relay_error_.value_or(result.error());
   local_stream_->close();
 }

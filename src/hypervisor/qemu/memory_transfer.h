@@ -9,6 +9,12 @@ namespace handoff::qemu {
 // Enables the migration capabilities that both sides need, and `names`.
 Task<Result<>> enable_capabilities(QmpClient& monitor, std::vector<std::string> names);
 
+// Returns only with an error, which may be the end of `input`. Adds the time in which bytes flowed to
+// busy_duration. While a write is blocked and should_read_ahead() is true, it continues to read, up to a
+// limit.
+Task<Result<>> copy_stream(Stream& input, Stream& output, Duration& busy_duration,
+                           std::function<bool()> should_read_ahead);
+
 // One outgoing migration of QEMU, whose stream is relayed between QEMU and options.memory_stream.
 // Destruction closes QEMU's socket. Like the yank command, that unblocks a QEMU whose destination is frozen.
 class MemoryTransfer {
@@ -33,6 +39,7 @@ class MemoryTransfer {
 
  private:
   Task<> measure_freezes();
+  bool may_stream_freeze_guest() const;
   void record_interruption(Duration duration) const;
   void record_stop(TimePoint event_time);
   Task<Result<>> start_migration(const MemoryConvergence& convergence);
@@ -50,6 +57,8 @@ class MemoryTransfer {
   Duration send_duration_{};
   Duration receive_duration_{};
   Duration throttle_duration_{};
+  // Of the latest synchronization of the dirty bitmap, after the first pass.
+  TimePoint synchronization_time_ = kNoDeadline;
   bool has_started_ = false;
   bool has_started_final_pass_ = false;
   Future<bool> activated_;
