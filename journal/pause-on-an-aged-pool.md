@@ -22,9 +22,13 @@ take only half of the deadline.
 **The scenario.** It now expects a p99 of 300 ms. With seed 140811141 its drains were so short that no garbage collection fell into them,
 which failed its own precondition, so some guests now have a memory transfer of 10 s.
 
-**Still open.** A stall that starts in the pause cannot be foreseen. The guest runs again at the deadline in every phase, but a source
-that has sent its release may serve nothing, not even from its cache, until storage has confirmed that it owns the disks again. A stand-in
-guest's pause includes that wait.
+**The wait after an abort.** A source that had released served nothing, not even from its cache, until stalled storage had confirmed its
+reacquisition. It need not wait: its destination has received no commit or has given up, and every other host first waits for the source's
+lease. The source now serves cache hits and writes until that lease ends, about 2 s later. A source in doubt, and one that has sent `DETACHED`,
+do not. A source that has not released never waited.
 
-**Tests.** `RepeatedStallTest.*`, `StallInPauseTest.*`. `AbortedTransferTest.StallThatStartsInThePauseDelaysACachedReadOnlyUntilTheDeadline`
-is an expected failure.
+**Not changed.** A stall that starts in the pause cannot be foreseen. The guest runs again at the deadline in every phase, but a cache miss or a
+flush waits for storage, as it would without a migration. A stand-in guest's pause includes its first read.
+
+**Tests.** `RepeatedStallTest.*`, `StallInPauseTest.*`, `AbortedTransferTest.*`, `AbortWithoutStorageTest.*`, `RetainedLeaseTest.*`, and the
+guard `undoubted_abort` of the model `ownership`.

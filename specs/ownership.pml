@@ -13,7 +13,7 @@
 #define INITIAL_EPOCH 3
 
 mtype = { epoch_check, fence_condition, repetition_holder, election_offset, commit_quorum, lease_wait,
-          reacquisition_check, resumed_record, in_doubt_pause, revocation_before_serving };
+          reacquisition_check, resumed_record, in_doubt_pause, revocation_before_serving, undoubted_abort };
 mtype = { second_handoff, abort_in_doubt, abort_discards_resumed, destination_reacquires, owner_reacquires,
           attach_after_detach, takeover_during_handoff, abort_ignores_resumed, reacquisition_after_late_fence };
 
@@ -42,6 +42,7 @@ typedef Host {
   bit is_in_doubt;
   bit is_commit_revoked;
   bit is_guest_running;
+  byte retained_epoch;     /* During an abort: the released epoch, under whose lease it serves, or 0. */
   bit is_cache_stale       /* For checking only: another host has served since this one filled its cache. */
 };
 
@@ -70,7 +71,9 @@ hidden byte other;
 #define IS_COMMITTED (COUNT(acknowledged) >= (GUARD(commit_quorum) -> 2 : 1))
 #define IS_RECOVERING (self.state == electing || self.state == reacquiring)
 #define IS_AWAITING_COMMIT (self.state == acquiring || self.state == preparing || self.state == resuming)
-#define CAN_SERVE(host) (host.state == owned && GET_EPOCH(host.record) >= min_leased_epoch)
+#define HAS_RETAINED_LEASE(host) (host.retained_epoch > 0 && host.retained_epoch >= min_leased_epoch)
+#define CAN_SERVE(host) \
+  ((host.state == owned && GET_EPOCH(host.record) >= min_leased_epoch) || HAS_RETAINED_LEASE(host))
 
 /* OwnershipGroup::end_if_displaced */
 #define IS_DISPLACED (GET_EPOCH(self.recovered) > EPOCH && !(self.has_outgoing_handoff && \
@@ -140,6 +143,7 @@ inline start_serving() {
   set_state(owned);
   self.is_guest_running = true;
   self.is_in_doubt = false;
+  self.retained_epoch = 0;
   for (other : 0 .. HOST_COUNT - 1) {
     if
     :: CAN_SERVE(self) && other != host_index ->
@@ -190,6 +194,8 @@ proctype run_host(byte host_index) {
        deliver_release(RESUMED, resuming) }
   :: d_step { self.state == releasing || self.state == released ->
        self.is_guest_running = !self.is_in_doubt || !GUARD(in_doubt_pause);
+       WHEN(!self.is_in_doubt || !GUARD(undoubted_abort), self.retained_epoch = EPOCH);
+       assert(!HAS_RETAINED_LEASE(self) || !self.is_cache_stale);
        send_fence(EPOCH + 2, EPOCH + 1, reacquiring) }
 
   /* The destination of a handoff. */

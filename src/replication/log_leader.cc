@@ -243,8 +243,11 @@ const Record* LogLeader::find_last_uncommitted_record() const {
 bool LogLeader::is_settled() const { return std::ranges::all_of(senders_, &ReplicaSender::is_settled); }
 
 bool LogLeader::has_lease() const {
-  const LeaseTime now = LeaseTime::read_clocks(replicas_.get_context().runtime);
-  return replicas_.has_quorum([&](const Replica& replica) { return get_sender(replica).has_lease(now); });
+  return has_lease_at(LeaseTime::read_clocks(replicas_.get_context().runtime));
+}
+
+bool LogLeader::has_lease_at(LeaseTime time) const {
+  return replicas_.has_quorum([&](const Replica& replica) { return get_sender(replica).has_lease(time); });
 }
 
 bool LogLeader::has_lease_until(TimePoint time) const {

@@ -52,6 +52,8 @@ class LogLeader {
   bool has_blocked_discard() const;
 
   bool has_lease() const;
+  // Whether the lease lasts until `time` without another renewal.
+  bool has_lease_at(LeaseTime time) const;
   TimePoint get_lease_end_time() const;
   std::vector<wire::LogResponse> list_rejections() const;
   bool has_accepting_quorum() const;

@@ -137,6 +137,7 @@ void OwnershipGroup::start_serving() {
     disk->enable_appends();
   }
   is_handoff_undecided_ = false;
+  retained_lease_end_time_ = TimePoint::min();
   set_state(State::kOwned);
 }
 
@@ -351,6 +352,10 @@ Task<Result<>> OwnershipGroup::detach(bool is_vm_stopped) {
 }
 
 bool OwnershipGroup::can_serve() const {
+  if (state_ == State::kReacquiring) {
+    return get_time() < retained_lease_end_time_ &&
+           context_.runtime.get_wall_time() < retained_lease_end_wall_time_;
+  }
   return state_ == State::kOwned &&
          (ownership_log_->find_leader()->has_lease() || !is_guard_enabled("lease_check"));
 }

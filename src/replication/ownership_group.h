@@ -68,7 +68,8 @@ class OwnershipGroup {
   // Records that are appended later are not part of the release: they wait for an abort.
   Task<Result<wire::Release>> release(uint64_t migration_id, std::string destination_host);
   // Source that has not sent commit: serves again, at epoch + 2 if release() has returned. Valid even
-  // if release() was cancelled or never started. Fails only with kNotOwner.
+  // if release() was cancelled or never started. Fails only with kNotOwner. While it reacquires, can_serve()
+  // is true for the remainder of the released epoch's lease, and data records wait.
   Task<Result<>> abort_release();
   // Source that sent commit and got no answer. It fences the destination only once that has surrendered or
   // its lease has expired. It waits for a limited time for a replica that could show that a RESUMED record
@@ -91,7 +92,7 @@ class OwnershipGroup {
   Task<Result<>> surrender();
   Result<> check_can_surrender() const;
 
-  // Whether this is the owner, has not released, and has a valid lease now.
+  // Whether this is the owner, has not released or has aborted the release, and has a valid lease now.
   bool can_serve() const;
   // After each renewal, `observer` gets the time before which no takeover can finish its lease wait. Only a
   // detach shortens that time.
@@ -116,7 +117,7 @@ class OwnershipGroup {
   // Whether a quorum of every log answered its most recent requests.
   bool is_quorum_reachable() const;
   // Whether a release would wait for a record, which includes those that measure the latency.
-  // Precondition: can_serve().
+  // Precondition: can_serve(), and no abort_release() is in progress.
   bool has_uncommitted_record() const;
 
  private:
@@ -171,6 +172,7 @@ class OwnershipGroup {
   // Sends the first record of every log, in the order of logs_, and returns their completions.
   Task<Result<std::vector<Future<Result<>>>>> start_released_epoch(wire::Release release, State state);
   Task<Result<>> serve_when_committed(Future<Result<>> resumed_record);
+  void retain_released_lease();
   Task<Result<>> reacquire_released();
 
   // ownership_reacquisition.cc: everything that follows from another holder's promise or record.
@@ -204,6 +206,9 @@ class OwnershipGroup {
 
   State state_ = State::kUnowned;
   TimePoint reacquisition_start_time_;
+  // During the reacquisition of abort_release(): the end of the released epoch's lease, on both clocks.
+  TimePoint retained_lease_end_time_ = TimePoint::min();
+  std::chrono::system_clock::time_point retained_lease_end_wall_time_;
   // The epoch of the last ownership record that this group has sent.
   uint64_t epoch_ = 0;
   // The epoch of the newest ownership record that connect() found.

@@ -72,7 +72,27 @@ Task<Result<wire::Release>> OwnershipGroup::release(uint64_t migration_id, std::
 
 Task<Result<>> OwnershipGroup::abort_release() {
   is_handoff_undecided_ = false;
+  // After a DETACHED record, the next attach would not wait for the lease.
+  if (state_ == State::kReleased && outgoing_migration_id_) {
+    retain_released_lease();
+  }
   co_return co_await reacquire_released();
+}
+
+// The destination will never serve, and any other host waits for this lease first.
+void OwnershipGroup::retain_released_lease() {
+  // Tolerates a small difference between the rates of the two clocks.
+  constexpr Duration kClockMargin = 10ms;
+  const LogLeader& leader = *ownership_log_->find_leader();
+  if (!leader.has_lease()) {
+    return;
+  }
+  const LeaseTime now = LeaseTime::read_clocks(context_.runtime);
+  const Duration remaining = leader.get_lease_end_time() - now.monotonic - kClockMargin;
+  if (const LeaseTime end{now.monotonic + remaining, now.wall + remaining}; leader.has_lease_at(end)) {
+    retained_lease_end_time_ = end.monotonic;
+    retained_lease_end_wall_time_ = end.wall;
+  }
 }
 
 Task<Result<>> OwnershipGroup::reacquire_released() {

@@ -2,7 +2,6 @@
 
 #include "nbd/client.h"
 #include "tests/simulation/fleet/test_fleet.h"
-#include "tests/support/known_bug.h"
 
 namespace handoff::sim {
 namespace {
@@ -76,7 +75,41 @@ TEST_F(AbortedTransferTest, StallThatStartsInThePauseDelaysACachedReadOnlyUntilT
   ASSERT_EQ(get_value(client.read_block(0)), 'a');
   const double read_delay_ms = to_milliseconds(simulation.get_elapsed_time() - start_time);
   ASSERT_THAT(finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_ABORTED));
-  EXPECT_KNOWN_BUG("pause_on_an_aged_pool", "read_delay_ms", EXPECT_LT(read_delay_ms, 300));
+  EXPECT_LT(read_delay_ms, 300);
+}
+
+// A transfer that aborts after its release, on a source that has just lost storage.
+class AbortWithoutStorageTest : public AbortedTransferTest {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(client_.write_blocks(0, 'a'));
+    hold_transfer(wire::MIGRATION_PHASE_ACQUIRE, 50ms);
+    topology.partition_nodes({&source.get_node()}, storage.get_nodes());
+    simulation.run_for(10ms);
+    // The destination starts its epoch, but its answer is lost.
+    topology.block_link(destination.get_node(), source.get_node());
+    simulation.run_for(300ms);
+  }
+
+  DiskClient client_ = connect(attach_disk(source));
+};
+
+TEST_F(AbortWithoutStorageTest, WriteIsCachedAndBecomesDurableAfterTheReacquisition) {
+  ASSERT_OK(client_.write_blocks(0, 'b'));
+  EXPECT_EQ(get_value(client_.read_block(0)), 'b');
+  EXPECT_ERROR(client_.flush(), ErrorCode::kTimeout);
+  topology.heal_partitions();
+  simulation.run_for(3s);
+  ASSERT_OK(client_.flush());
+
+  source.get_node().freeze();
+  EXPECT_EQ(get_value(connect(attach_disk(destination, v1::ATTACH_MODE_TAKEOVER)).read_block(0)), 'b');
+}
+
+TEST_F(AbortWithoutStorageTest, CacheHitsAreServedOnlyUntilTheLeaseEnds) {
+  EXPECT_EQ(get_value(client_.read_block(0)), 'a');
+  simulation.run_for(2400ms);
+  EXPECT_ERROR(client_.read_block(0), ErrorCode::kTimeout);
 }
 
 // The parameters are the phase at whose start all devices stall, and whether the commit takes two steps.
