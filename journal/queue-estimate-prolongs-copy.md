@@ -5,13 +5,17 @@
 **How it showed.** A guest with 1 MiB of queued writes, in a QEMU process of an earlier release, was migrated with `--bandwidth 5M`. Its
 estimate varied around the budget, and the copy took 110 to 170 s instead of 33 s.
 
-**Cause.** The estimate is right: such a process waits for its queue at the throttled rate, and the pauses took 153 to 207 ms. But each
-check that passed restarted the timeout, so nothing limited how long the copy was paused.
+**Causes.** Each check that passed restarted the timeout, so nothing limited how long the copy was paused. The queue was slow only because
+of the bandwidth limit's throttle, which continued while such a process waited for its queue: it reports the stop only afterwards.
+The estimate also counted that throttle for other processes, where it ends at the stop, and so refused guests with hundreds of small writes.
 
-**Fix.** Paused time accumulates, and each second of copying offsets 10 s of it. A copy that is paused for over 91% of the time is refused.
+**Fix.** Paused time accumulates, and each second of copying offsets 10 s of it. The throttle is suspended while such a process does not
+answer. Throttled writes count with their own latency and their time in the final flush, whose rate is the highest that writeback has reached in
+this migration, lowered by any later rise in latency. The script's migration then took 37 s, with a pause of 60 ms.
 
-**Still open.** The script's copy is paused for 70 to 80% of the time, so it is still only delayed, and the script, which allows 100 s,
-still fails. A stricter limit would refuse a guest that moves within the bound, and a larger budget during the copy would let
-its pause reach the deadline.
+**Failed attempt.** The limit on paused time alone left the copy paused for 70 to 80% of the time. A stricter one would have refused the guest.
 
-**Tests.** `FlappingAdmissionTest.*`, of which `MemoryCopyIsProlongedByAtMostTheConvergeTimeout` is an expected failure.
+**Not changed.** A copy still waits while the admission fails for another reason, such as an outage of storage, because QEMU may stop the guest
+at any time. It is refused if it waits for over 91% of the time.
+
+**Tests.** `BandwidthLimitTest.ThrottledQueue*`, `FlappingAdmissionTest.*`

@@ -25,6 +25,9 @@ enum class RequestKind { kRead, kWrite, kFlush };
 inline constexpr uint64_t kSavedRequestSize = 48 * kKiB;
 // The time to send it at 1 Gbit/s.
 inline constexpr Duration kSavedRequestDuration = 400us;
+// A request below the size of its saved state is cheaper to serve. The final flush sends a write to three
+// replicas.
+inline constexpr uint64_t kMaxServedWriteSize = kSavedRequestSize / 3;
 
 struct RequestSizeLimits {
   uint64_t max_read_size = UINT64_MAX;

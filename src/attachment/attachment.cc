@@ -67,11 +67,9 @@ Task<> Attachment::reject_slow_requests(TimePoint max_end_time, Duration saved_r
   // Each served request extends the service by the time that it saved, so the service continues only while it
   // is faster than the rejection.
   constexpr Duration kMinServiceDuration = 20ms;
-  // A request below the size of its saved state is cheaper to serve. The final flush sends a write to three
-  // replicas.
-  uint64_t max_write_size = kSavedRequestSize / 3;
+  uint64_t max_write_size = kMaxServedWriteSize;
   // A write enters the cache at once, and costs its time in the final flush.
-  if (const double rate = get_disks().get_writeback_status().writeback_bytes_per_second; rate > 0) {
+  if (const double rate = get_disks().get_writeback_status().flush_bytes_per_second; rate > 0) {
     max_write_size =
         std::clamp<double>(rate * to_seconds(saved_request_duration), kSectorSize, max_write_size);
   }

@@ -22,6 +22,7 @@ cache::WritebackStatus DiskSet::get_writeback_status() const {
     total.dirty_extent_count += status.dirty_extent_count;
     total.dirty_bytes_per_second += status.dirty_bytes_per_second;
     total.writeback_bytes_per_second += status.writeback_bytes_per_second;
+    total.flush_bytes_per_second += status.flush_bytes_per_second;
     total.queueing_duration += status.queueing_duration;
     max_latency = std::max(max_latency, status.estimated_flush_duration - status.queueing_duration);
     total.is_converged = total.is_converged && status.is_converged;

@@ -79,6 +79,14 @@ void CachedDisk::start_convergence(std::shared_ptr<TokenBucket> rate_limit) {
 
 void CachedDisk::stop_convergence() { components_->writer.stop_convergence(); }
 
+void CachedDisk::set_throttle_suspended(bool is_suspended) {
+  components_->writer.set_throttle_suspended(is_suspended);
+}
+
+const LimitedWriteTotals& CachedDisk::get_limited_write_totals() const {
+  return components_->writer.get_limited_write_totals();
+}
+
 WritebackStatus CachedDisk::get_writeback_status() const {
   WritebackStatus status = components_->writer.get_writeback_status();
   status.obstacle = components_->writeback.get_obstacle();

@@ -37,7 +37,10 @@ class CachedDisk final : public BlockDevice {
   void start_convergence(std::shared_ptr<TokenBucket> rate_limit);
   // Also releases the writes that convergence delays. Call it as soon as the guest is paused.
   void stop_convergence();
+  // Convergence delays no write while this is set, for a guest that may be paused already.
+  void set_throttle_suspended(bool is_suspended);
   WritebackStatus get_writeback_status() const;
+  const LimitedWriteTotals& get_limited_write_totals() const;
   Task<Result<>> flush_for_switchover();
   // Takes the delta and up to max_warm_bytes of the unsent hot set. take_update(0) costs O(delta).
   OutgoingUpdate take_update(uint64_t max_warm_bytes);

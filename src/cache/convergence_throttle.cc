@@ -22,6 +22,7 @@ constexpr double kMinProgressFactor = 0.2;
 void ConvergenceThrottle::start_convergence() {
   if (!std::exchange(is_active_, true)) {
     const TimePoint now = get_time();
+    is_suspended_ = false;
     max_delay_ = kInitialMaxDelay;
     start_interval(now);
     pacer_.start_write(TimePoint::min(), now, max_delay_);
@@ -35,7 +36,8 @@ bool ConvergenceThrottle::is_converged() const {
 }
 
 TimePoint ConvergenceThrottle::get_reply_time(TimePoint arrival_time) const {
-  return is_active_ ? std::min(get_paced_time(), arrival_time + max_delay_) : TimePoint::min();
+  return is_active_ && !is_suspended_ ? std::min(get_paced_time(), arrival_time + max_delay_)
+                                      : TimePoint::min();
 }
 
 void ConvergenceThrottle::record_reply(int64_t block_count) {

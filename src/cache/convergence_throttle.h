@@ -16,6 +16,8 @@ class ConvergenceThrottle {
 
   void start_convergence();
   void stop_convergence() { is_active_ = false; }
+  // While it is suspended, no reply is delayed.
+  void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
   bool is_active() const { return is_active_; }
   bool is_converged() const;
 
@@ -34,6 +36,7 @@ class ConvergenceThrottle {
   const WritebackMeter& meter_;
   WritePacer pacer_;
   bool is_active_ = false;
+  bool is_suspended_ = false;
   // Limits the delay of each reply.
   Duration max_delay_{};
   // These describe the interval over which progress is being evaluated.

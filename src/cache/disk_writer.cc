@@ -56,9 +56,15 @@ Task<Result<>> DiskWriter::write(uint64_t offset, Buffer data, bool force_unit_a
     CO_RETURN_IF_ERROR(co_await writeback_.flush_range({offset, data.size()}));
   }
   if (throttle_.is_active()) {
+    const Duration duration = get_time() - arrival_time;
     permit = co_await reply_mutex_.acquire();
     co_await wait_until([&] { return throttle_.get_reply_time(arrival_time); });
     throttle_.record_reply(added_block_count);
+    if (writeback_.has_rate_limit()) {
+      ++limited_write_totals_.count;
+      limited_write_totals_.byte_count += data.size();
+      limited_write_totals_.duration += duration;
+    }
     co_return writeback_.get_status();
   }
   co_return {};
@@ -126,6 +132,11 @@ void DiskWriter::stop_convergence() {
   writeback_.get_progress_condition().notify_all();
 }
 
+void DiskWriter::set_throttle_suspended(bool is_suspended) {
+  throttle_.set_suspended(is_suspended);
+  writeback_.get_progress_condition().notify_all();
+}
+
 WritebackStatus DiskWriter::get_writeback_status() const {
   const Backlog backlog = dirty_blocks_.get_backlog();
   const WritebackMeter& meter = writeback_.get_meter();
@@ -140,6 +151,7 @@ WritebackStatus DiskWriter::get_writeback_status() const {
       .dirty_extent_count = static_cast<uint64_t>(backlog.block_count),
       .dirty_bytes_per_second = dirty_rate_.get_rate(get_time()),
       .writeback_bytes_per_second = meter.sustained.get_bytes_per_second(),
+      .flush_bytes_per_second = writeback_.estimate_flush_rate(),
       .estimated_flush_duration = latency + transfer_duration,
       .queueing_duration = std::max<Duration>(transfer_duration - latency, 0s),
       .is_converged = throttle_.is_converged(),

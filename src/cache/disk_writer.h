@@ -18,7 +18,9 @@ class DiskWriter {
   Task<Result<>> write(uint64_t offset, Buffer data, bool force_unit_access);
   void start_convergence(std::shared_ptr<TokenBucket> rate_limit);
   void stop_convergence();
+  void set_throttle_suspended(bool is_suspended);
   WritebackStatus get_writeback_status() const;
+  const LimitedWriteTotals& get_limited_write_totals() const { return limited_write_totals_; }
 
  private:
   Task<> wait_until(std::function<TimePoint()> get_deadline);
@@ -37,6 +39,7 @@ class DiskWriter {
   DirtyLimiter limiter_;
   ConvergenceThrottle throttle_;
   RateEstimator dirty_rate_{1s};
+  LimitedWriteTotals limited_write_totals_;
   Semaphore admission_mutex_{1};
   Semaphore reply_mutex_{1};
 };

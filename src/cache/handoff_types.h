@@ -17,6 +17,8 @@ struct WritebackStatus {
   double dirty_bytes_per_second = 0;
   // Measured over the time in which writeback was active; 0 before the first commit.
   double writeback_bytes_per_second = 0;
+  // The same without a migration's bandwidth limit, which does not apply to the final flush.
+  double flush_bytes_per_second = 0;
   Duration estimated_flush_duration{};
   // The part of that estimate for data beyond what is in flight during one commit latency. Disks that share a
   // link add these durations, and overlap the rest.
@@ -24,6 +26,14 @@ struct WritebackStatus {
   bool is_converged = true;
   // Why storage refuses the dirty data, or an empty string.
   std::string obstacle;
+};
+
+// The writes that were answered while writeback had a bandwidth limit.
+struct LimitedWriteTotals {
+  uint64_t count = 0;
+  uint64_t byte_count = 0;
+  // Without the delay of the convergence throttle.
+  Duration duration{};
 };
 
 struct OutgoingUpdate {

@@ -61,6 +61,8 @@ void Writeback::start_draining(std::shared_ptr<TokenBucket> rate_limit) {
   is_draining_ = true;
   meter_.min_latency.reset();
   rate_limit_ = std::move(rate_limit);
+  peak_bytes_per_second_ = 0;
+  update_peak_rate();
 }
 
 void Writeback::stop_draining() {
@@ -116,6 +118,22 @@ Task<> Writeback::wait_for_rate_limit(uint64_t byte_count) {
   while (rate_limit_ && get_time() < deadline) {
     co_await schedule_changed_.wait_until(deadline);
   }
+}
+
+void Writeback::update_peak_rate() {
+  if (rate_limit_ && meter_.burst.get_bytes_per_second() > peak_bytes_per_second_) {
+    peak_bytes_per_second_ = meter_.burst.get_bytes_per_second();
+    peak_latency_ = meter_.smoothed_latency;
+  }
+}
+
+// A rate limit keeps the records few and small, so only the peak shows what storage can take. A higher
+// latency shows that storage has become slower since.
+double Writeback::estimate_flush_rate() const {
+  const double factor = meter_.smoothed_latency > peak_latency_
+                            ? to_seconds(peak_latency_) / to_seconds(meter_.smoothed_latency)
+                            : 1;
+  return std::max(meter_.sustained.get_bytes_per_second(), peak_bytes_per_second_ * factor);
 }
 
 Backlog Writeback::plan_record(size_t log_index, wire::TrafficClass traffic_class) const {
@@ -243,6 +261,7 @@ Task<> Writeback::process_commits(size_t log_index) {
     if (!record.data.empty()) {
       log.in_flight_bytes -= record.data.size();
       meter_.commit_record({std::ssize(record.blocks), std::ssize(record.data)}, get_time() - append_time);
+      update_peak_rate();
     }
     if (commit_listener_) {
       commit_listener_(record);

@@ -30,6 +30,9 @@ class Writeback {
   void stop_draining();
 
   const WritebackMeter& get_meter() const { return meter_; }
+  bool has_rate_limit() const { return rate_limit_ != nullptr; }
+  // In bytes per second, for a flush, which takes no tokens.
+  double estimate_flush_rate() const;
   // The commit latency that a flush would see: 0 if nothing is uncommitted. It includes the age of the
   // records in flight, so it rises while storage does not answer.
   Duration estimate_latency() const;
@@ -64,6 +67,7 @@ class Writeback {
   bool is_urgent() const;
   TimePoint get_background_start_time(size_t log_index) const;
   Task<> wait_for_rate_limit(uint64_t byte_count);
+  void update_peak_rate();
   Backlog plan_record(size_t log_index, wire::TrafficClass traffic_class) const;
   bool has_window_capacity(size_t log_index, wire::TrafficClass traffic_class) const;
   Task<Result<>> prepare_append(size_t log_index, Backlog amount, wire::TrafficClass traffic_class);
@@ -86,6 +90,9 @@ class Writeback {
   Result<> last_data_credit_;
   bool is_draining_ = false;
   std::shared_ptr<TokenBucket> rate_limit_;
+  // The highest burst rate of the latest draining if that had a rate limit, and the latency at that time.
+  double peak_bytes_per_second_ = 0;
+  Duration peak_latency_{};
   std::function<void(const Record&)> commit_listener_;
   Condition progressed_;
   // Notified when get_background_start_time may have decreased.

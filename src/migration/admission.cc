@@ -209,8 +209,17 @@ Task<Result<>> Admission::flush_and_check_destination() {
 std::string Admission::find_pause_obstacle(int step_count, Duration budget,
                                            std::optional<TimePoint> start_time) {
   replication::OwnershipGroup& ownership = disks_.get_ownership();
+  const Duration commit_latency = ownership.get_commit_latency();
+  commit_history_.record_wait(commit_latency);
+  std::string stalls = describe_stalls(commit_history_, "commits", pause_deadline_);
+  // A server that stalls is as silent as one that is unreachable, until a ping to it has failed.
   if (!ownership.can_serve() || !ownership.is_quorum_reachable()) {
-    return "a quorum of storage servers is unreachable";
+    if (!stalls.empty()) {
+      return stalls;
+    }
+    return ownership.describe_io_stall().server_ids.empty()
+               ? "storage has stalled: commit_latency=" + format_duration(commit_latency)
+               : "a quorum of storage servers is unreachable";
   }
   const cache::WritebackStatus status = disks_.get_writeback_status();
   if (!status.obstacle.empty()) {
@@ -230,8 +239,6 @@ std::string Admission::find_pause_obstacle(int step_count, Duration budget,
                             : ", or stop and start the VM, whose QEMU process an earlier release started",
         queue->request_count);
   }
-  const Duration commit_latency = ownership.get_commit_latency();
-  commit_history_.record_wait(commit_latency);
   const Duration round_trip_time = cache_sender_.get_round_trip_time();
   const Duration estimate = status.estimated_flush_duration + step_count * (commit_latency + round_trip_time);
   if (estimate > budget) {
@@ -258,7 +265,6 @@ std::string Admission::find_pause_obstacle(int step_count, Duration budget,
         format_duration(pause_deadline_), format_duration(estimate), format_duration(read_duration),
         format_duration(queue->duration), format_duration(device_duration_));
   }
-  std::string stalls = describe_stalls(commit_history_, "commits", pause_deadline_);
   if (stalls.empty() && waits_for_reads) {
     stalls = describe_stalls(attachment_.get_access().get_read_history(), "reads", pause_deadline_);
   }

@@ -1,5 +1,7 @@
 #include "migration/cache_sender.h"
 
+#include "cache/writeback_meter.h"
+
 namespace handoff::migration {
 namespace {
 
@@ -12,6 +14,8 @@ constexpr Duration kIdleRoundInterval = 200ms;
 constexpr Duration kLateRoundInterval = 50ms;
 // Far below the destination's idle timeout. Writeback repays any tokens that an update owes after that.
 constexpr Duration kMaxRateLimitDelay = 1s;
+// While the migration waits for writeback, the hot set takes at most 1/this of the bandwidth limit.
+constexpr int kHotSetShareDivisor = 10;
 
 }  // namespace
 
@@ -55,11 +59,23 @@ Task<Result<bool>> CacheSender::send_round() {
     update_ended_.notify_all();
 
     if (rate_limit_ && payload_size > 0) {
-      co_await sleep_until(
-          std::min(rate_limit_->reserve_tokens(payload_size, get_time()), get_time() + kMaxRateLimitDelay));
+      co_await wait_for_rate_limit(payload_size);
     }
   }
   co_return has_more;
+}
+
+// Writeback takes its tokens in much smaller amounts, so taking turns would leave it little.
+Task<> CacheSender::wait_for_rate_limit(uint64_t byte_count) {
+  const TimePoint start_time = get_time();
+  const TimePoint max_end_time = start_time + kMaxRateLimitDelay;
+  co_await sleep_until(std::min(rate_limit_->reserve_tokens(byte_count, start_time), max_end_time));
+  const bool is_awaited = last_warm_round_ < requested_round_;
+  if (!is_awaited && disks_.get_writeback_status().dirty_bytes > 0) {
+    const Duration share_duration =
+        cache::compute_duration(byte_count * kHotSetShareDivisor, max_bytes_per_second_);
+    co_await round_requested_.wait_until(std::min(start_time + share_duration, max_end_time));
+  }
 }
 
 Task<> CacheSender::wait_until_warm(Duration timeout) {

@@ -35,6 +35,7 @@ class CacheSender {
  private:
   // Returns whether hot blocks remain.
   Task<Result<bool>> send_round();
+  Task<> wait_for_rate_limit(uint64_t byte_count);
 
   attachment::DiskSet& disks_;
   DestinationClient& destination_;

@@ -201,6 +201,24 @@ Task<Result<>> OutgoingMigration::maintain_admission_until_stop() {
                                 admission_.maintain_admission(*attachment_.get_vm(), *memory_stream_));
 }
 
+// A hypervisor that cannot save requests waits for them before it reports the stop, and answers nothing
+// meanwhile. Under a bandwidth limit, the throttle would stretch that wait.
+Task<> OutgoingMigration::suspend_throttle_during_freezes() {
+  constexpr Duration kPollInterval = 5ms;
+  constexpr Duration kMinFreezeDuration = 10ms;
+  for (bool is_suspended = false; !guest_stopped_.is_ready(); co_await sleep_for(kPollInterval)) {
+    const auto& queue = admission_.get_queue_estimator().get_estimate();
+    const bool is_frozen =
+        queue && !queue->can_be_saved &&
+        interruptions_->start_time.value_or(kNoDeadline) <= get_time() - kMinFreezeDuration;
+    if (std::exchange(is_suspended, is_frozen) != is_frozen) {
+      for (const auto& disk : attachment_.get_disks().get_caches()) {
+        disk->set_throttle_suspended(is_frozen);
+      }
+    }
+  }
+}
+
 Task<Result<std::string>> OutgoingMigration::pause_guest() {
   if (attachment_.get_vm() == nullptr) {
     guest_stopped_.set_value(get_time());
@@ -211,6 +229,9 @@ Task<Result<std::string>> OutgoingMigration::pause_guest() {
     spawn_step(maintain_admission_until_stop());
   }
   TaskScope scope;
+  if (rate_limit_) {
+    scope.spawn(suspend_throttle_during_freezes());
+  }
   if (attachment_.get_vm()->can_repeat_requests()) {
     scope.spawn([this]() -> Task<> {
       const TimePoint stop_time = co_await guest_stopped_.wait();
@@ -337,7 +358,7 @@ Task<OutgoingMigration::Decision> OutgoingMigration::consult_storage(Future<std:
   }
 }
 
-// The guest runs at once. Its requests wait in AccessControl until the group is reacquired.
+// The guest runs at once. Its requests that need storage wait until the group is reacquired.
 Task<Result<>> OutgoingMigration::resume_on_source() {
   for (const auto& disk : attachment_.get_disks().get_caches()) {
     disk->end_handoff();

@@ -37,6 +37,7 @@ class OutgoingMigration {
   Task<Result<>> prepare_destination();
   Task<Result<>> converge_disks_and_memory();
   Task<Result<>> maintain_admission_until_stop();
+  Task<> suspend_throttle_during_freezes();
   Task<Result<std::string>> pause_guest();
   Task<Result<>> transfer_ownership(std::string vm_state, TimePoint admission_time);
   Task<Result<>> enforce_pause_deadline();

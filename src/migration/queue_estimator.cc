@@ -15,6 +15,8 @@ constexpr Duration kMaxSampleInterval = 500ms;
 constexpr double kDecayFactor = 0.75;
 // What the QEMU of a stopped guest needs to complete or to save a request, with any storage and link.
 constexpr Duration kMinRequestDuration = 120us;
+// The throttle ends this long after a stop that the hypervisor has not reported yet.
+constexpr Duration kStopDetectionDuration = 25ms;
 // For each disk.
 constexpr int kMaxInFlightRequestCount = 16;
 // A measurement of the link sends as much as this many saved requests.
@@ -32,7 +34,8 @@ void QueueEstimator::start_sampling() {
 
 // By Little's law, serving a disk's queue takes its mean length divided by its rate of service. Running
 // vCPUs lower that rate by competing for QEMU's global lock, so small reads count with their latency instead
-// if that is less.
+// if that is less. The throttle of a bandwidth limit lowers it too, but ends at the stop, so writes under
+// such a limit count with their latency and their time in the final flush if that is less.
 Task<> QueueEstimator::sample_queue() {
   // These sums, and `seconds`, decay with each sample.
   struct Disk {
@@ -40,6 +43,9 @@ Task<> QueueEstimator::sample_queue() {
     double served_count = 0;
     double small_read_count = 0;
     double small_read_seconds = 0;
+    double limited_write_count = 0;
+    double limited_write_seconds = 0;
+    std::optional<cache::LimitedWriteTotals> limited_write_totals;
     std::optional<uint64_t> total_served_count;
     std::optional<attachment::SmallReadTotals> small_read_totals;
   };
@@ -55,6 +61,7 @@ Task<> QueueEstimator::sample_queue() {
     seconds = seconds * kDecayFactor + interval;
     double request_seconds = 0;
     Duration duration{};
+    bool has_limited_writes = false;
     for (size_t index = 0; index < disks.size(); ++index) {
       Disk& disk = disks[index];
       const uint64_t total_count = attachment_.get_access().get_served_request_count(index);
@@ -68,10 +75,29 @@ Task<> QueueEstimator::sample_queue() {
       disk.small_read_count = disk.small_read_count * kDecayFactor + (reads.count - previous_reads.count);
       disk.small_read_seconds =
           disk.small_read_seconds * kDecayFactor + to_seconds(reads.duration - previous_reads.duration);
-      // The time that the recent requests would have needed without running vCPUs.
-      const double stopped_seconds = seconds * (1 - disk.small_read_count / disk.served_count) +
-                                     disk.small_read_count * to_seconds(kMinRequestDuration) +
-                                     disk.small_read_seconds / kMaxInFlightRequestCount;
+      const cache::CachedDisk& cache = *attachment_.get_disks().get_caches()[index];
+      const cache::LimitedWriteTotals totals = cache.get_limited_write_totals();
+      const auto previous_writes = std::exchange(disk.limited_write_totals, totals).value_or(totals);
+      const cache::LimitedWriteTotals writes{totals.count - previous_writes.count,
+                                             totals.byte_count - previous_writes.byte_count,
+                                             totals.duration - previous_writes.duration};
+      disk.limited_write_count *= kDecayFactor;
+      disk.limited_write_seconds *= kDecayFactor;
+      // Larger writes are saved at the stop if that is possible.
+      if (const double flush_rate = cache.get_writeback_status().flush_bytes_per_second;
+          flush_rate > 0 &&
+          (!queue.can_be_saved || writes.byte_count <= writes.count * attachment::kMaxServedWriteSize)) {
+        has_limited_writes |= writes.count > 0;
+        disk.limited_write_count += writes.count;
+        disk.limited_write_seconds +=
+            writes.byte_count / flush_rate + to_seconds(writes.duration) / kMaxInFlightRequestCount;
+      }
+      // The time that the recent requests would have needed without running vCPUs and without the throttle.
+      const double faster_count = disk.small_read_count + disk.limited_write_count;
+      const double stopped_seconds = seconds * std::max(1 - faster_count / disk.served_count, 0.0) +
+                                     faster_count * to_seconds(kMinRequestDuration) +
+                                     disk.small_read_seconds / kMaxInFlightRequestCount +
+                                     disk.limited_write_seconds;
       duration = std::max(
           duration, cache::compute_duration(disk.request_seconds * std::min(stopped_seconds / seconds, 1.0),
                                             disk.served_count));
@@ -79,6 +105,8 @@ Task<> QueueEstimator::sample_queue() {
     const int64_t request_count = std::llround(request_seconds / seconds);
     if (queue.can_be_saved) {
       duration = std::min(duration, request_count * saved_request_duration_);
+    } else if (has_limited_writes) {
+      duration += kStopDetectionDuration;
     }
     estimate_ = {static_cast<uint64_t>(request_count), duration, queue.can_be_saved};
     co_await sleep_for(

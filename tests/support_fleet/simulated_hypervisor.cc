@@ -54,6 +54,7 @@ class SimulatedVm final : public VirtualMachine {
 
   Task<Result<>> precopy_memory(hypervisor::PrecopyOptions options) override {
     memory_stream_ = std::move(options.memory_stream);
+    interruptions_ = options.interruptions;
     guest_->start_burst();
     co_await sleep_for(guest_->get_vm().options.precopy_duration);
     co_return co_await run_step("precopy_memory");
@@ -66,15 +67,21 @@ class SimulatedVm final : public VirtualMachine {
           co_await stream->write_all(BufferList(1, Buffer::allocate_zeroed(kMemoryChunkSize))));
       co_await sleep_for(kMemoryChunkInterval);
     }
-    stop_time.set_value(get_time());
+    const TimePoint start_time = get_time();
+    if (guest_->get_vm().options.reports_stop_late) {
+      interruptions_->start_time = start_time;
+    } else {
+      stop_time.set_value(start_time);
+    }
     const ExecutionId saved = co_await guest_->save_state();
+    stop_time.set_value(start_time);
     CO_RETURN_IF_ERROR(co_await run_step("stop_for_switchover"));
     co_return fmt::format("{} {}", saved.boot_epoch, saved.resume_count);
   }
 
   bool can_repeat_requests() const override { return guest_->get_vm().options.can_repeat_requests; }
   Task<hypervisor::RequestQueue> query_request_queue() override {
-    hypervisor::RequestQueue queue;
+    hypervisor::RequestQueue queue{.can_be_saved = !guest_->get_vm().options.reports_stop_late};
     for (size_t index = 0; can_repeat_requests() && index < guest_->get_vm().disks.size(); ++index) {
       queue.request_counts[index] = guest_->get_disk(index).get_queued_request_count();
     }
@@ -142,6 +149,7 @@ class SimulatedVm final : public VirtualMachine {
   std::unique_ptr<Guest> guest_;
   std::shared_ptr<hypervisor::RunDeadline> run_deadline_;
   std::shared_ptr<Stream> memory_stream_;
+  std::shared_ptr<hypervisor::Interruptions> interruptions_;
   Duration resume_duration_{};
   bool is_detached_ = false;
 };

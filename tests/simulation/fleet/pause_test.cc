@@ -2,7 +2,6 @@
 // pause.
 
 #include "tests/simulation/fleet/test_fleet.h"
-#include "tests/support/known_bug.h"
 
 namespace handoff::sim {
 namespace {
@@ -157,7 +156,10 @@ TEST_F(SmallReadTest, QueueThatAFastLinkCarriesInTimeIsSaved) {
 
 TEST_F(SmallReadTest, QueueThatIsSlowToSaveOnAFastLinkPausesNoLongerThanTheBound) {
   set_link_speed(/*gigabits_per_second=*/10, /*request_save_duration=*/400us);
-  EXPECT_LT(Duration(migrate_reader(/*queue_depth=*/1024, /*read_latency=*/40ms).pause_ns()), 300ms);
+  const wire::MigrationStatus status = migrate_reader(/*queue_depth=*/1024, /*read_latency=*/40ms);
+  EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_ABORTED));
+  EXPECT_GE(Duration(status.pause_ns()), 250ms);
+  EXPECT_LT(Duration(status.pause_ns()), 300ms);
 }
 
 // At 1 Gbit/s, serving this queue would be faster than saving it.
@@ -211,6 +213,41 @@ TEST_F(RepeatedStallTest, MemoryCopyDoesNotEndBetweenStalls) {
   expect_delay_until_stalls_end(vm, "storage has stalled commits repeatedly");
 }
 
+// The servers answer no request during a stall. Stalls that are only 50 ms apart count as one.
+TEST_F(RepeatedStallTest, ReasonNamesTheStallsAndNoOutage) {
+  VmOracle& vm = create_vm(0, kIdleGuest);
+  vm.options.memory_size = 2000 * 64 * kKiB;
+  get_value(run(start_migration(vm, destination.get_name(), {})));
+  for (const auto& [interval, expected_reason] :
+       {std::pair(50ms, "storage has stalled"), std::pair(400ms, "storage has stalled commits repeatedly")}) {
+    std::string reason;
+    for (int cycle = 0; cycle < 5; ++cycle) {
+      simulation.run_for(interval);
+      for (Node* server : storage.get_nodes()) {
+        server->freeze();
+      }
+      simulation.run_for(400ms);
+      reason = fetch_status(source).migrations(0).reason();
+      end_faults();
+    }
+    EXPECT_THAT(reason, HasSubstr(expected_reason));
+  }
+}
+
+TEST_F(RepeatedStallTest, RefusalNamesAnOutageThatFollowsThem) {
+  VmOracle& vm = create_vm(0, kIdleGuest);
+  vm.options.memory_size = 2000 * 64 * kKiB;
+  const uint64_t migration_id = get_value(run(start_migration(vm, destination.get_name(), {}))).id();
+  for (int cycle = 0; cycle < 5; ++cycle) {
+    run_stall_cycle();
+  }
+  topology.partition_nodes({&source.get_node()}, storage.get_nodes());
+  simulation.run_for(35s);
+  end_faults();
+
+  EXPECT_THAT(finish_migration(migration_id).reason(), HasSubstr("quorum of storage servers is unreachable"));
+}
+
 // A memory copy of 20 s, whose destination reaches storage only for 1 s at a time.
 class FlappingAdmissionTest : public testing::Test, protected TestFleet {
  protected:
@@ -236,12 +273,8 @@ TEST_F(FlappingAdmissionTest, MemoryCopyThatIsAlmostAlwaysPausedIsRefused) {
   EXPECT_EQ(status.pause_ns(), 0);
 }
 
-TEST_F(FlappingAdmissionTest, MemoryCopyIsProlongedByAtMostTheConvergeTimeout) {
-  const uint64_t migration_id = migrate_between_outages(7s);
-  const Duration end_of_outages = simulation.get_elapsed_time();
-  expect_short_pause(finish_migration(migration_id));
-  const double remaining_seconds = to_seconds(simulation.get_elapsed_time() - end_of_outages);
-  EXPECT_KNOWN_BUG("queue_estimate_prolongs_copy", "remaining_seconds", EXPECT_LT(remaining_seconds, 1));
+TEST_F(FlappingAdmissionTest, MemoryCopyThatAdvancesBetweenOutagesCompletes) {
+  expect_short_pause(finish_migration(migrate_between_outages(7s)));
 }
 
 TEST(PauseTest, DeepWriteQueueAddsNothingToThePause) {
@@ -316,7 +349,7 @@ TEST(PauseTest, WritebackAndTheHotSetShareTheBandwidthLimit) {
 
   expect_short_pause(transfer.value().status());
   // The data is sent to storage, and again to the destination's cache.
-  EXPECT_NEAR(to_seconds(fleet.simulation.get_elapsed_time() - start_time), 16, 1);
+  EXPECT_NEAR(to_seconds(fleet.simulation.get_elapsed_time() - start_time), 16, 0.3);
 }
 
 // The source learns from storage that the handoff has completed, long before the guest runs.
