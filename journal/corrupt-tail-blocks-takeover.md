@@ -16,5 +16,7 @@ needs a copy of that tail, which is refused.
 | Drop the record | After a rollback, a flushed write would be read as older data without a report. |
 
 An operator can stop the server with the corrupt record, declare it lost, and run `storage recover`. That loses nothing unless a server was rolled back.
+On real processes, the disk then had its flushed data, and the server rejoined with an identical replica. That run also showed that no message named the
+server, so the acquiring host now logs why it cannot recover a log.
 
 **Test.** `RecoveryTest.CorruptUncommittedTailBesideRebootedReplicasDoesNotBlockATakeover` is the expected failure.

@@ -10,6 +10,6 @@ later found the `RESUMED` record and destroyed the other copy, although no host 
 **Fix.** It asks for 10 s, counted from the last time at which it did not reach storage.
 
 **Cost.** If the destination crashes during a revocation, the guest stays paused for 10 s instead of 3 s before the source consults storage.
-A destination that alone stays cut off for longer still costs a restart.
+A destination that alone stays cut off for longer still [costs a restart](partition-after-revocation-reboots-vm.md).
 
 **Test.** `RevocationTest.NetworkOutageAfterTheRevocationKeepsTheVm`.

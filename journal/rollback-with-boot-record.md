@@ -24,16 +24,21 @@ behind becomes unconfirmed, as after a reboot. The probe of a takeover fetches t
 | Wall clocks | They would have to be synchronized, and one step on a host or a controller would make the whole pool unconfirmed. |
 | The hypervisor's VM generation ID | It is specific to the platform, and could not be tested here. |
 
+**Fix for failovers.** A shard used to keep only one clock's reading, and replaced it 3 s into a leader's term, so a bound that arrived later was never compared
+(`late_witness_misses_lost_time.py`). It now keeps 16, and reports, probes and fences carry all of them. An independent test also exported the older data before the
+reverted server's next report. The controller therefore compares the responses to its own probes, and counts a replica that lags as unconfirmed.
+
+The loss needs a second voter that is confirmed. That one has kept its boot record since before the write, so its readings are evidence from outside the snapshot
+that every such quorum contains, whoever else has restarted.
+
 **Still open.** A hypervisor may advance the guest's `CLOCK_BOOTTIME` across the revert. The server then looks like one whose process was frozen, beside a dead
-third, and everybody who saw the write is dead or frozen. The same holds if the clock loses less than the tolerance,
-or if nobody knows the snapshot's [clock ID](idle-host-unconfirms-pool.md) any more. One failover can suffice (`late_witness_misses_lost_time.py`): the shard
-keeps only one clock's reading, and replaces it 3 s into the term, so later bounds for the old clock are never compared. Keeping the previous reading has not been tried. An independent test also exported the older data
-in a new leader's first seconds, before the pool time had reached the reverted server. Writes whose commit the third replica had not
+third, and everybody who saw the write is dead or frozen. No message distinguishes the two, so only waiting for the third member would help. The same holds if the clock loses less than the tolerance,
+or if the two voters share no [clock ID](idle-host-unconfirms-pool.md): one of them has had no answer from a leader since its boot, or 16 clocks have passed. Writes whose commit the third replica had not
 yet learned, which takes up to 30 ms after a flush, are not saved either, because they look like any uncommitted tail.
 
 **Cost.** The files occupy the size of the lost writes until the operator deletes them, also after a forced recovery. A forked replica does not catch up
 while they cannot be written. A storage machine that is paused with its clock for over 1 s counts as rebooted, as can servers whose clocks drift by over 1%.
-Each request and response has 20 more bytes.
+Each request and response has 20 more bytes. A fence, a report, its answer and the response to a replica's probe have up to 30 more for each of 16 clocks.
 
 **Test.** `RestoredBootRecordTest`, `LostWritesTest`, `RevertedMachineTest` and `RevertedReplicaTest`. No hypervisor has reverted a real machine in a test.
 `RevertedReplicaTest.TakeoverAfterTheRollbackOfAMachineWithItsMemoryKeepsAFlushedWrite` is the expected failure.

@@ -17,6 +17,7 @@ can have hidden one.
 `storage recover`. A power loss of the whole site that one server does not survive is such a case. No safe fix exists: the two servers and etcd are then in
 exactly the state that follows from an attach and a write on the other two servers, a rollback of one, and a restore of etcd.
 `RebootedMemberTest.FinalPositionOfARestoredBackupConfirmsNothing` builds that state. A disk whose owner crashed before it could vouch waits as well, because nobody knows where its logs end.
+On real processes, both the server's return and `storage recover` ended the wait with the flushed data.
 
 **Cost.** One ping every 2 to 3 s for each idle storage shard that a host uses without a lease there.
 

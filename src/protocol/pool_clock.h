@@ -28,6 +28,9 @@ void set_pool_time(Message& message, PoolTime pool_time) {
   message.set_pool_time_ns(pool_time.time.count());
 }
 
+// A machine has lost time if its upper bound of a clock is further behind a lower bound.
+inline constexpr Duration kMaxPoolClockLag = 1s;
+
 // A larger drift can make replicas unconfirmed without need.
 constexpr Duration get_max_pool_time_drift(Duration elapsed) { return elapsed / 100; }
 
@@ -48,10 +51,23 @@ class PoolClock {
   }
 
   void raise_time(PoolTime min_time) {
-    if (min_time.is_valid() && min_time.time >= get_min_time(min_time.clock_id).time) {
+    if (!min_time.is_valid()) {
+      return;
+    }
+    if (min_time.time >= get_min_time(min_time.clock_id).time) {
       std::erase_if(entries_, [&](const Entry& entry) { return entry.id == min_time.clock_id; });
       entries_.insert(entries_.begin(), {min_time.clock_id, min_time.time, get_time()});
       entries_.resize(std::min(entries_.size(), kMaxClockCount));
+    } else if (const auto entry = std::ranges::find(entries_, min_time.clock_id, &Entry::id);
+               entry != entries_.end()) {
+      std::rotate(entries_.begin(), entry, entry + 1);
+    }
+  }
+
+  // `message` has pool_times.
+  void raise_times(const auto& message) {
+    for (const auto& bounds : message.pool_times()) {
+      raise_time(decode_pool_time(bounds));
     }
   }
 

@@ -16,13 +16,13 @@ bool can_export_records(const ReplicaReply& reply) {
 }
 
 // Returns the last response, which is empty for a release that lacks the request.
-Task<Result<wire::ResolvePartialCopyResponse>> resolve_partial_copy(const ReplicaCaller& caller,
-                                                                    wire::StorageServer server,
-                                                                    wire::PartialCopyAction action,
-                                                                    uint64_t after_sequence = 0) {
+Task<Result<wire::ResolvePartialCopyResponse>> resolve_partial_copy(
+    const ReplicaCaller& caller, wire::StorageServer server, wire::PartialCopyAction action,
+    uint64_t after_sequence = 0, std::vector<wire::VersionedRange> lost_ranges = {}) {
   wire::ResolvePartialCopyRequest request;
   request.set_action(action);
   request.set_after_sequence(after_sequence);
+  request.mutable_lost_ranges()->Add(lost_ranges.begin(), lost_ranges.end());
   while (true) {
     auto response = co_await caller.call(server, wire::kResolvePartialCopy, request, kPartialCopyTimeout);
     if (!response && response.error().code == ErrorCode::kProtocolError) {
@@ -49,12 +49,14 @@ Task<Result<>> remove_lost_versions(const ReplicaCaller& caller, Survey& survey)
                         co_await resolve_partial_copy(caller, reply.server, wire::PARTIAL_COPY_ACTION_INSPECT,
                                                       source.get_last_position().sequence));
     if (is_source_mixed || inspection.has_newer_version()) {
+      std::vector<wire::VersionedRange> lost_ranges;
       if (can_export_records(reply)) {
-        CO_RETURN_IF_ERROR(
-            co_await caller.salvage_lost_extents(source.server, reply.server, /*should_read_data=*/true));
+        CO_ASSIGN_OR_RETURN(lost_ranges, co_await caller.salvage_lost_extents(source.server, reply.server,
+                                                                              /*should_read_data=*/true));
       }
-      CO_RETURN_IF_ERROR(
-          co_await resolve_partial_copy(caller, reply.server, wire::PARTIAL_COPY_ACTION_DISCARD));
+      CO_RETURN_IF_ERROR(co_await resolve_partial_copy(caller, reply.server,
+                                                       wire::PARTIAL_COPY_ACTION_DISCARD,
+                                                       /*after_sequence=*/0, std::move(lost_ranges)));
     }
   }
   if (is_source_mixed) {

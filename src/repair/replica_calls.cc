@@ -3,6 +3,7 @@
 #include "io/combinators.h"
 #include "protocol/ownership.pb.h"
 #include "protocol/repair_methods.h"
+#include "repair/lost_time_check.h"
 
 namespace handoff::repair {
 namespace {
@@ -55,11 +56,14 @@ Task<Result<ReplicaReplies>> call_quorum(wire::Membership membership, ReplicaCal
     replies.push_back({std::move(server), make_error(ErrorCode::kTimeout, "no response")});
   }
   size_t pending_count = replies.size();
+  LostTimeCheck lost_time_check;
   Condition replied;
   TaskScope scope;
   for (ReplicaReply& reply : replies) {
     scope.spawn([&]() -> Task<> {
       reply.response = co_await call(reply.server);
+      lost_time_check.add_response(reply.response);
+      lost_time_check.unconfirm_lagging_replicas(replies);
       --pending_count;
       replied.notify_all();
     });
@@ -78,12 +82,14 @@ Task<Result<ReplicaReplies>> call_quorum(wire::Membership membership, ReplicaCal
 }
 
 Task<ReplicaReplies> call_servers(std::vector<wire::StorageServer> servers, ReplicaCall call) {
+  LostTimeCheck lost_time_check;
   const auto call_server = [&](wire::StorageServer server) -> Task<ReplicaReply> {
     auto response = co_await call(server);
     // An idle connection to a server that has restarted fails on its first use.
     if (!response && response.error().code == ErrorCode::kUnavailable) {
       response = co_await call(server);
     }
+    lost_time_check.add_response(response);
     co_return ReplicaReply{std::move(server), std::move(response)};
   };
   std::vector<Task<ReplicaReply>> calls;
@@ -91,7 +97,9 @@ Task<ReplicaReplies> call_servers(std::vector<wire::StorageServer> servers, Repl
   for (wire::StorageServer& server : servers) {
     calls.push_back(call_server(std::move(server)));
   }
-  co_return co_await collect_results(std::move(calls));
+  ReplicaReplies replies = co_await collect_results(std::move(calls));
+  lost_time_check.unconfirm_lagging_replicas(replies);
+  co_return std::move(replies);
 }
 
 Result<> check_response(const wire::StorageServer& server, const Result<wire::LogResponse>& response) {
@@ -229,19 +237,22 @@ Task<Result<>> ReplicaCaller::catch_up_replica(wire::StorageServer server, Repli
                        log_id_, server.name(), target.epoch, target.sequence, cause);
 }
 
-Task<Result<>> ReplicaCaller::salvage_lost_extents(wire::StorageServer member, wire::StorageServer source,
-                                                   bool should_read_data) const {
+Task<Result<std::vector<wire::VersionedRange>>> ReplicaCaller::salvage_lost_extents(
+    wire::StorageServer member, wire::StorageServer source, bool should_read_data) const {
+  std::vector<wire::VersionedRange> skipped_ranges;
   wire::SalvageRequest request;
   *request.mutable_source() = std::move(source);
   while (request.offset() < kMaxDiskSize) {
     request.set_length(should_read_data ? kMaxDiskSize - request.offset() : 0);
     const auto response = co_await call(member, wire::kSalvage, request, kSalvageTimeout);
-    if (!response) {
-      co_return response.error().code == ErrorCode::kProtocolError ? Result<>() : Failure(response.error());
+    if (!response && response.error().code == ErrorCode::kProtocolError) {
+      break;
     }
+    CO_RETURN_IF_ERROR(response);
     CO_RETURN_IF_ERROR(advance_offset(request, *response));
+    std::ranges::copy(response->skipped_ranges(), std::back_inserter(skipped_ranges));
   }
-  co_return {};
+  co_return std::move(skipped_ranges);
 }
 
 Task<Result<wire::LogResponse>> ReplicaCaller::copy_from_source(wire::StorageServer server,

@@ -7,6 +7,7 @@
 
 #include "protocol/membership.h"
 #include "protocol/position.h"
+#include "protocol/repair.pb.h"
 #include "protocol/storage_methods.h"
 #include "protocol/trust.h"
 #include "rpc/client_pool.h"
@@ -106,9 +107,11 @@ class ReplicaCaller {
   // it includes the verification.
   Task<Result<>> catch_up_replica(wire::StorageServer server, ReplicaReplies sources) const;
   // Makes `member` copy the sectors that it has lost from `source`. Without should_read_data, it finds only
-  // the lost extents of its index. It succeeds for a release that lacks the request.
-  Task<Result<>> salvage_lost_extents(wire::StorageServer member, wire::StorageServer source,
-                                      bool should_read_data) const;
+  // the lost extents of its index. It succeeds for a release that lacks the request. Returns the versions
+  // that `source` has, but that may be other writes.
+  Task<Result<std::vector<wire::VersionedRange>>> salvage_lost_extents(wire::StorageServer member,
+                                                                       wire::StorageServer source,
+                                                                       bool should_read_data) const;
 
  private:
   Task<Result<wire::LogResponse>> copy_from_source(wire::StorageServer server, wire::StorageServer source,

@@ -145,10 +145,11 @@ Task<Recovery> recover_log(ReplicaSet& replicas, Fence fence, VotePredicate is_p
       tail_error = tail.error();
       continue;
     }
-    tail_error =
-        Error{ErrorCode::kUnavailable,
-              fmt::format("the last records on {} are corrupt, and another replica is absent: log_id={}",
-                          source.replica->server.name(), poll.log_id)};
+    tail_error = Error{
+        ErrorCode::kUnavailable,
+        fmt::format(
+            "the last records on {} are corrupt, and another replica is absent or unconfirmed: log_id={}",
+            source.replica->server.name(), poll.log_id)};
     damaged_server_ids.insert(source.replica->server.server_id());
     if (!damaged_recovery) {
       damaged_recovery.emplace(Recovery{std::move(poll), std::move(tail)});

@@ -1,5 +1,6 @@
 #include "replication/replicated_log.h"
 
+#include "common/log.h"
 #include "protocol/limits.h"
 #include "replication/pacing.h"
 #include "replication/recovery.h"
@@ -9,6 +10,7 @@ namespace {
 
 // The third vote shows which records no quorum has had.
 constexpr Duration kWithdrawalStragglerTimeout = 100ms;
+constexpr Duration kRecoveryWarningDelay = 5s;
 
 Record create_metadata_record(std::optional<std::string> metadata) {
   Record record;
@@ -50,6 +52,7 @@ Future<Result<>> ReplicatedLog::start_epoch(uint64_t epoch, std::optional<LogTai
 
 Task<Result<>> ReplicatedLog::recover_and_start_epoch(uint64_t epoch, Duration straggler_timeout) {
   Backoff backoff(1ms, 200ms);
+  TimePoint warning_time = get_time() + kRecoveryWarningDelay;
   while (true) {
     CO_RETURN_IF_ERROR(replicas_.get_status());
     Recovery recovery = co_await recover_log(
@@ -68,6 +71,12 @@ Task<Result<>> ReplicatedLog::recover_and_start_epoch(uint64_t epoch, Duration s
       co_return co_await start_epoch(epoch, std::move(*recovery.tail)).wait();
     }
     CO_RETURN_IF_ERROR(check_fence_can_succeed(recovery.poll, epoch));
+    // The caller's timeout names no cause.
+    if (get_time() >= warning_time) {
+      warning_time = kNoDeadline;
+      log_warning("cannot recover a log yet: log_id={} epoch={} error={}", replicas_.get_log_id(), epoch,
+                  recovery.tail.error().message);
+    }
     co_await backoff.wait_for_retry();
   }
 }

@@ -38,6 +38,9 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
                                           Duration timeout = kControlTimeout, BufferList payload = {}) {
     *request.mutable_witness() = witness_;
     wire::set_pool_time(*request.mutable_witness(), pool_clock_.get_min_time(pool_clock_id_));
+    if constexpr (std::same_as<Request, wire::FenceRequest>) {
+      add_pool_times(*request.mutable_witness());
+    }
     ++counters_.request_count;
     auto reply = co_await clients_[channel]->call(method, std::move(request), timeout, std::move(payload));
     if (reply) {
@@ -96,6 +99,7 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
   // The pool holds one reference, and each replica on this shard another.
   bool has_replicas() const { return weak_from_this().use_count() > 1; }
   void create_clients();
+  void add_pool_times(wire::ServerWitness& witness) const;
   void record_reply(const wire::ServerStamp& stamp);
   void record_failure();
   void set_health(Health health);
@@ -110,6 +114,8 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
   wire::PoolClock& pool_clock_;
   // The clock that the shard follows, by its last reply.
   uint64_t pool_clock_id_ = 0;
+  // All clocks of which it has a reading, by its last probe.
+  std::vector<uint64_t> probed_clock_ids_;
   wire::StorageServer server_;
   uint64_t shard_index_;
   wire::ServerWitness witness_;

@@ -45,13 +45,16 @@ Result<std::shared_ptr<BootRecord>> open_shared_boot_record(uint64_t server_id, 
   const std::shared_ptr<SharedMemory> memory(static_cast<SharedMemory*>(address), [](SharedMemory* mapped) {
     munmap(mapped, sizeof(SharedMemory));
   });
-  // The first store may update the ctime. A new object, or one of an earlier release, is shorter.
-  if (memory->change_time_ns.exchange(0) != get_change_time_ns(status) &&
-      std::cmp_equal(status.st_size, sizeof(SharedMemory))) {
+  // The first store may update the ctime.
+  const bool has_changed = memory->change_time_ns.exchange(0) != get_change_time_ns(status);
+  if (std::cmp_not_equal(status.st_size, sizeof(SharedMemory))) {
+    // The object is new, or has the layout of an earlier release.
+    memory->record.clear_readings();
+  } else if (has_changed) {
     log_warning("ignoring a boot record that was restored or modified: name={}", name);
     memory->record.start_id = 0;
     memory->record.durable_counter = 0;
-    memory->record.pool_clock_id = 0;
+    memory->record.clear_readings();
   }
   if (fstat(descriptor, &status) != 0) {
     return make_system_error(errno, "fstat " + name);

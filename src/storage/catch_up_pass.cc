@@ -124,7 +124,7 @@ Task<Result<>> CatchUpPass::install_snapshot() {
     if (replica_.commit_position(committed)) {
       CO_RETURN_IF_ERROR(replica_.merge_records(committed, std::move(tail), wire::TRAFFIC_CLASS_GUEST));
     } else if (import_) {
-      replica_.record_copy(committed.sequence, get_legacy_sequence());
+      replica_.record_copy(committed.sequence, get_legacy_sequence(snapshot_));
       const engine::LogState state{.applied = committed,
                                    .metadata = snapshot_.metadata(),
                                    .epoch_ends = wire::decode_positions(snapshot_.epoch_ends())};
@@ -352,14 +352,6 @@ void CatchUpPass::record_source_position(const engine::ExtentData& page, const w
   if (std::ranges::any_of(page.extents, is_newer)) {
     source_position_ = std::max(source_position_, wire::decode_position(position));
   }
-}
-
-// A source without the field has no epoch ends if version 0.1 wrote all of its records.
-uint64_t CatchUpPass::get_legacy_sequence() const {
-  if (snapshot_.has_legacy_sequence()) {
-    return snapshot_.legacy_sequence();
-  }
-  return snapshot_.epoch_ends().empty() ? snapshot_.committed().sequence() : 0;
 }
 
 }  // namespace handoff::storage

@@ -51,7 +51,6 @@ class CatchUpPass {
   // Must precede the write of `page`, which the source has read at `position` or before.
   void record_source_position(const engine::ExtentData& page, const wire::LogPosition& position);
   wire::Position get_stored_source_position() const;
-  uint64_t get_legacy_sequence() const;
 
   ShardContext& context_;
   Replica& replica_;

@@ -99,6 +99,14 @@ Task<Result<>> restore_from_export(ShardContext& context, uint64_t log_id, wire:
 
 }  // namespace
 
+// A source without the field has no epoch ends if version 0.1 wrote all of its records.
+uint64_t get_legacy_sequence(const wire::BeginExportResponse& snapshot) {
+  if (snapshot.has_legacy_sequence()) {
+    return snapshot.legacy_sequence();
+  }
+  return snapshot.epoch_ends().empty() ? snapshot.committed().sequence() : 0;
+}
+
 bool has_lost_extent(const engine::Record& record) {
   return std::ranges::count(record.header.extents, ExtentKind::kLost, &Extent::kind) > 0;
 }

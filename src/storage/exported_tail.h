@@ -9,6 +9,9 @@ namespace handoff::storage {
 
 bool has_lost_extent(const engine::Record& record);
 
+// The source's ReplicaAttributes.legacy_sequence, also for a release that does not send it.
+uint64_t get_legacy_sequence(const wire::BeginExportResponse& snapshot);
+
 Task<Result<std::vector<engine::Record>>> fetch_exported_tail(ShardContext& context, uint64_t log_id,
                                                               wire::StorageServer source,
                                                               wire::BeginExportResponse snapshot);

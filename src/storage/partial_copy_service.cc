@@ -1,8 +1,10 @@
 #include "storage/partial_copy_service.h"
 
+#include "common/log.h"
 #include "common/ranges.h"
 #include "protocol/extents.h"
 #include "protocol/limits.h"
+#include "storage/lost_writes.h"
 
 namespace handoff::storage {
 namespace {
@@ -15,6 +17,22 @@ CopyCursor make_initial_cursor(uint64_t applied_sequence) {
   CopyCursor cursor;
   cursor.set_applied_sequence(applied_sequence);
   return cursor;
+}
+
+Task<Result<>> save_lost_ranges(ShardContext& context, const wire::ResolvePartialCopyRequest& request) {
+  std::vector<engine::VersionedExtent> lost_extents;
+  for (const wire::VersionedRange& lost : request.lost_ranges()) {
+    const ByteRange range{lost.offset(), lost.length()};
+    CO_RETURN_IF_ERROR(wire::validate_range(range));
+    lost_extents.push_back({range, ExtentKind::kLost, lost.sequence()});
+  }
+  CO_ASSIGN_OR_RETURN(const auto path,
+                      co_await save_intact_copies(context, request.log_id(), std::move(lost_extents)));
+  if (path) {
+    log_error("saved sectors of which the source has no intact copy: log_id={} path={}", request.log_id(),
+              *path);
+  }
+  co_return {};
 }
 
 }  // namespace
@@ -39,6 +57,10 @@ Task<Result<wire::ResolvePartialCopyResponse>> PartialCopyService::handle_resolv
       break;
     }
     case wire::PARTIAL_COPY_ACTION_DISCARD:
+      CO_RETURN_IF_ERROR(co_await save_lost_ranges(context_, request));
+      if (replica.is_tombstone()) {
+        co_return make_error(ErrorCode::kNotFound, "the replica was removed: log_id={}", request.log_id());
+      }
       if (replica.is_member() && !replica.is_quarantined()) {
         replica.quarantine("a forced recovery copies the replica anew");
       }

@@ -58,6 +58,8 @@ class Salvage {
     co_return lost.sequence <= snapshot_->last().sequence() ? co_await copy_tail_version(lost) : Result<>();
   }
 
+  const std::vector<wire::VersionedRange>& get_skipped_ranges() const { return skipped_ranges_; }
+
   Task<> end_export() {
     if (snapshot_) {
       wire::EndExportRequest request;
@@ -122,7 +124,7 @@ class Salvage {
     // A source that has not been verified since then may have the lost branch's record.
     const bool may_be_conflict =
         (replica_.has_conflict() && lost.sequence <= replica_.get_attributes().legacy_sequence()) ||
-        lost.sequence <= snapshot_->legacy_sequence();
+        lost.sequence <= get_legacy_sequence(*snapshot_);
     return !may_be_conflict && (is_shared || history.includes_position(source_position)) ? std::optional(true)
                                                                                          : std::nullopt;
   }
@@ -145,13 +147,21 @@ class Salvage {
           source_position.sequence);
     }
     if (has_unknown_record) {
-      CO_RETURN_IF_ERROR(co_await store_matching_blocks(data, lost));
+      CO_ASSIGN_OR_RETURN(const uint64_t matching_size, co_await store_matching_blocks(data, lost));
+      if (matching_size < lost.range.length &&
+          (skipped_ranges_.empty() || skipped_ranges_.back().offset() != lost.range.offset)) {
+        wire::VersionedRange& range = skipped_ranges_.emplace_back();
+        range.set_offset(lost.range.offset);
+        range.set_length(lost.range.length);
+        range.set_sequence(lost.sequence);
+      }
     }
     co_return co_await store_copy(std::move(selected), lost);
   }
 
-  // Stores the blocks of `data` that match the checksum of a corrupt block of `lost`.
-  Task<Result<>> store_matching_blocks(const engine::ExtentData& data, engine::VersionedExtent lost) {
+  // Stores the blocks of `data` that match the checksum of a corrupt block of `lost`. Returns their size.
+  Task<Result<uint64_t>> store_matching_blocks(const engine::ExtentData& data, engine::VersionedExtent lost) {
+    uint64_t size = 0;
     for (const engine::CorruptBlock& block : corrupt_blocks_) {
       engine::VersionedExtent part = lost;
       part.range = intersect_ranges(lost.range, {block.offset, kBlockSize});
@@ -159,9 +169,10 @@ class Salvage {
           select_version(data, part, [](const engine::VersionedExtent&) { return true; });
       if (get_total_size(copy.payload) == kBlockSize && compute_crc32c(copy.payload) == block.checksum) {
         CO_RETURN_IF_ERROR(co_await store_copy(std::move(copy), part));
+        size += kBlockSize;
       }
     }
-    co_return {};
+    co_return size;
   }
 
   Task<Result<>> store_copy(engine::ExtentData selected, engine::VersionedExtent lost) {
@@ -185,6 +196,7 @@ class Salvage {
   std::vector<engine::Record> tail_;
   // Of the local page that has the current lost extent.
   std::vector<engine::CorruptBlock> corrupt_blocks_;
+  std::vector<wire::VersionedRange> skipped_ranges_;
 };
 
 bool has_lost_tail_extent(const engine::LogState& log) {
@@ -229,6 +241,8 @@ Task<Result<wire::SalvageResponse>> SalvageService::handle_salvage(const wire::S
   CO_RETURN_IF_ERROR(result);
   wire::SalvageResponse response;
   response.set_next_offset(offset);
+  response.mutable_skipped_ranges()->Add(salvage.get_skipped_ranges().begin(),
+                                         salvage.get_skipped_ranges().end());
   co_return response;
 }
 

@@ -136,6 +136,7 @@ ShardReport Shard::make_report() const {
                                                           report.engine.pending_write_duration / 1s)};
   }
   report.pool_time = get_pool_time(boot_record_);
+  report.pool_times = list_pool_times(boot_record_);
   report.is_full = engine_->is_full();
   report.scrub = scrubber_.get_progress();
   report.unverified_replica_count = context_.unverified_log_ids.size();
@@ -206,6 +207,12 @@ void Shard::add_handler(const rpc::Method<Request, Response>& method, Service& s
         stamp.set_bulk_record_size(engine_->get_batch_target_size());
         stamp.set_start_id(history_.get_start_id());
         wire::set_pool_time(stamp, get_pool_time(boot_record_));
+        if constexpr (std::same_as<Request, wire::ProbeRequest>) {
+          if (reply.message.has_state()) {
+            const std::vector<wire::PoolTimeBounds> pool_times = list_pool_times(boot_record_);
+            stamp.mutable_pool_times()->Assign(pool_times.begin(), pool_times.end());
+          }
+        }
         co_return std::move(reply);
       });
 }
@@ -261,6 +268,9 @@ Result<> Shard::check_witness(const wire::ServerWitness& witness) {
   }
   RETURN_IF_ERROR(check_counter(witness));
   check_pool_time(wire::decode_pool_time(witness));
+  for (const wire::PoolTimeBounds& bounds : witness.pool_times()) {
+    check_pool_time(wire::decode_pool_time(bounds));
+  }
   return check_failure();
 }
 

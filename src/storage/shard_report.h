@@ -21,6 +21,7 @@ struct ShardReport {
   // The durable counter when the shard started.
   uint64_t recovered_counter = 0;
   wire::PoolTime pool_time{};
+  std::vector<wire::PoolTimeBounds> pool_times{};
   uint64_t replica_count = 0;
   uint64_t resident_tombstone_count = 0;
   uint64_t lease_holder_count = 0;

@@ -21,8 +21,10 @@ void ShardRecovery::handle_report(const StorageServer& server, wire::StorageRepo
       response.add_resettable_shard_indexes(shard.shard_index());
     }
   }
+  // The files may have the only intact copy of a sector that a rebuilt replica lacks.
   if (status.damaged_directories().empty() || status.untrusted_replica_count() > 0 ||
-      !status.offline_shards().empty() || !context_.inventory.is_complete) {
+      !status.damaged_log_ids().empty() || !status.offline_shards().empty() ||
+      !context_.inventory.is_complete) {
     return;
   }
   response.mutable_releasable_directories()->Add(state.replaced_directories.begin(),

@@ -1,5 +1,7 @@
 #include "controller/operations/storage_registry.h"
 
+#include <ranges>
+
 #include "common/log.h"
 #include "common/names.h"
 #include "controller/operations/storage_admission.h"
@@ -193,10 +195,25 @@ void StorageRegistry::retire_predecessors(const StorageServer& server,
       status.set_is_quarantined(status.is_quarantined() || is_retained);
       save_server(other);
     }
-    if (is_retained && other.log_ids.empty() && inventory_.is_complete) {
+    if (is_retained && can_release_retained_data(other)) {
       response.add_releasable_server_ids(other_id);
     }
   }
+}
+
+// The data may have the only intact copy of a sector, and no record says which logs it belongs to. The delay
+// covers the reports of damage that the last rebuilds have found.
+bool StorageRegistry::can_release_retained_data(const StorageServer& server) {
+  const auto has_damaged_log = [](const StorageServer& other) {
+    return !other.is_lost &&
+           std::ranges::any_of(other.record.status().damaged_log_ids(),
+                               [&](uint64_t log_id) { return other.log_ids.contains(log_id); });
+  };
+  const bool is_needed = !server.log_ids.empty() || !inventory_.is_complete ||
+                         std::ranges::any_of(inventory_.servers | std::views::values, has_damaged_log);
+  TimePoint& release_time = histories_[server.get_id()].release_time;
+  release_time = is_needed ? kNoDeadline : std::min(release_time, get_time() + 3 * wire::kReportInterval);
+  return get_time() >= release_time;
 }
 
 void StorageRegistry::save_server(StorageServer& server) {

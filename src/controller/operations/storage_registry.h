@@ -21,6 +21,8 @@ class StorageRegistry {
   struct ReportHistory {
     bool has_reported = false;
     uint64_t pool_clock_id = 0;
+    // Of an ID whose data another server retains.
+    TimePoint release_time = kNoDeadline;
     bool has_unsaved_witnesses = false;
     TimePoint last_save_time = get_time();
   };
@@ -31,6 +33,7 @@ class StorageRegistry {
   static void update_witnesses(StorageServer& server, wire::StorageStatus& status);
   void update_record(StorageServer& server, wire::StorageStatus status);
   void retire_predecessors(const StorageServer& server, wire::StorageReportResponse& response);
+  bool can_release_retained_data(const StorageServer& server);
   void update_state(StorageServer& server);
   Task<> detect_timeouts();
 

@@ -113,6 +113,27 @@ TEST_F(LostMemberTest, FormerMemberRestoresABlockWhileItsSuccessorIsDown) {
   EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
 }
 
+TEST_F(LostMemberTest, DataThatVersion01QuarantinedIsKeptWhileALogIsDamaged) {
+  detach_disk("data");
+  simulation.run_for(10s);
+  Node& node = storage.get_node(members[0]);
+  node.kill();
+  ASSERT_OK(simulation.run(node.get_disk().rename_path(
+      "/storage/identity",
+      fmt::format("/storage/quarantined-{:016x}", storage.get_server(members[0]).server_id()))));
+  for (const size_t index : {members[1], members[2]}) {
+    ASSERT_GT(storage.get_node(index).get_disk().corrupt_pattern(block), 0);
+  }
+  storage.restart_server(members[0]);
+  simulation.run_for(2min);
+  ASSERT_EQ(get_health().damaged_log_count(), 1);
+  EXPECT_EQ(storage.get_status(members[0]).retained_server_ids_size(), 1);
+
+  attachment = attach_disk("data");
+  write_block('b');
+  EXPECT_TRUE(wait_until([&] { return storage.get_status(members[0]).retained_server_ids().empty(); }, 2min));
+}
+
 // The parameter is whether the former member returns with a replica that is quarantined.
 class OnlySpareServerTest : public RepairTest, public testing::WithParamInterface<bool> {
  protected:

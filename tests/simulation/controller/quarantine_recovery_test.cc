@@ -178,6 +178,21 @@ TEST_F(QuarantineRecoveryTest, DamagedShardIsRebuiltBeforeItsFilesAreDeleted) {
   EXPECT_TRUE(wait_until([&] { return get_server(0).status().damaged_directories().empty(); }));
 }
 
+TEST_F(QuarantineRecoveryTest, FilesOfAReplacedEngineAreKeptWhileARebuiltReplicaIsDamaged) {
+  simulation.run_for(10s);
+  damage_index(0);
+  for (const size_t index : {1, 2}) {
+    ASSERT_GT(storage.get_node(index).get_disk().corrupt_pattern(block), 0);
+  }
+  storage.get_node(0).restart();
+  simulation.run_for(2min);
+  ASSERT_EQ(get_server(0).status().damaged_log_ids_size(), 1);
+  EXPECT_EQ(get_server(0).status().damaged_directories_size(), 1);
+
+  write_block('b');
+  EXPECT_TRUE(wait_until([&] { return get_server(0).status().damaged_directories().empty(); }, 2min));
+}
+
 TEST_F(QuarantineRecoveryTest, ShardsThatLogsDependOnStayUntouchedUntilTheirCauseIsGone) {
   storage.get_node(2).kill();
   write_block('b');

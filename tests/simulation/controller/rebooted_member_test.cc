@@ -185,6 +185,21 @@ TEST_F(RevertedMachineTest, ControllerRevealsTheLostTime) {
   expect_takeover_waits_for_second_server();
 }
 
+TEST_F(RevertedMachineTest, ServerThatReturnsAfterSeveralFailoversRevealsTheLostTime) {
+  revert_first_server();
+  std::ranges::for_each(controllers.get_nodes(), &Node::restart);
+  storage.restart_server(0);
+  for (int failover_count = 0; failover_count < 3; ++failover_count) {
+    simulation.run_for(15s);
+    restart_leader();
+  }
+  storage.restart_server(2);
+  simulation.run_for(10s);
+
+  EXPECT_GT(storage.get_status(0).untrusted_replica_count(), 0);
+  expect_takeover_waits_for_second_server();
+}
+
 TEST_F(RevertedMachineTest, OwnerContinuesOnTwoServersAfterAPauseOfOne) {
   const uint64_t start_id = get_start_id(0);
   storage.get_node(2).kill();
@@ -295,6 +310,57 @@ TEST_F(PoolTimeTest, ClocksDriftDuringALongOutageOfTheControllers) {
   std::ranges::for_each(controllers.get_nodes(), &Node::restart);
 
   expect_no_restart_after_attach(start_ids);
+}
+
+// The servers cannot tell a clock that jumps ahead from their own loss of time. The disk's logs are on only
+// some of their shards.
+class ClockJumpTest : public RepairTest {
+ protected:
+  ClockJumpTest() : RepairTest(3, 5) { simulation.run_for(5s); }
+
+  void advance_clock(Node& node) {
+    node.get_clock().set_drift(999'000'000);
+    simulation.run_for(2ms);
+    node.get_clock().set_drift(0);
+  }
+  std::vector<uint64_t> list_start_ids() {
+    std::vector<uint64_t> start_ids;
+    for (size_t index = 0; index < 3; ++index) {
+      const wire::StorageStatus status = storage.get_status(index);
+      std::ranges::transform(status.witnesses(), std::back_inserter(start_ids),
+                             &wire::ServerWitness::start_id);
+    }
+    return start_ids;
+  }
+  void expect_pool_is_confirmed_again() {
+    simulation.run_for(10s);
+    const std::vector<uint64_t> start_ids = list_start_ids();
+    write_block('b');
+    simulation.run_for(10s);
+    EXPECT_EQ(list_start_ids(), start_ids);
+    for (size_t index = 0; index < 3; ++index) {
+      EXPECT_EQ(storage.get_status(index).untrusted_replica_count(), 0);
+    }
+    detach_disk("data");
+    EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
+  }
+};
+
+TEST_F(ClockJumpTest, PoolRecoversFromAJumpOnAHost) {
+  advance_clock(hosts[0].get_node());
+  expect_pool_is_confirmed_again();
+}
+
+TEST_F(ClockJumpTest, PoolRecoversFromAJumpOnAServer) {
+  advance_clock(storage.get_node(0));
+  expect_pool_is_confirmed_again();
+}
+
+TEST_F(ClockJumpTest, PoolRecoversFromAJumpOnTheControllers) {
+  for (Node* controller : controllers.get_nodes()) {
+    advance_clock(*controller);
+  }
+  expect_pool_is_confirmed_again();
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "protocol/limits.h"
 #include "tests/simulation/fleet/test_fleet.h"
+#include "tests/support/known_bug.h"
 
 namespace handoff::sim {
 namespace {
@@ -14,7 +15,7 @@ constexpr LinkOptions kSmallPacketsOnly{.max_delivered_size = 1400};
 class AdmissionTest : public testing::Test, protected TestFleet {
  protected:
   explicit AdmissionTest(const FleetConfig& config = {}) : TestFleet(config) {}
-  void TearDown() override { EXPECT_OK(check_recovery(*this, VmRestarts::kForbidden)); }
+  void TearDown() override { EXPECT_OK(check_recovery(*this, vm_restarts)); }
 
   // Half of the copy remains, which takes 1 s. The converge timeout is 2 s.
   uint64_t start_memory_copy() {
@@ -36,6 +37,7 @@ class AdmissionTest : public testing::Test, protected TestFleet {
   }
 
   VmOracle& vm = create_vm(0, {.max_request_interval = 100ms});
+  VmRestarts vm_restarts = VmRestarts::kForbidden;
 };
 
 TEST_F(AdmissionTest, MemoryCopyWaitsForTheEndOfAStorageOutage) {
@@ -178,6 +180,20 @@ TEST_P(RevocationTest, NetworkOutageAfterTheRevocationKeepsTheVm) {
 
   EXPECT_TRUE(is_served_on(vm, source));
   EXPECT_EQ(vm.get_boot_count(), 1);
+}
+
+TEST_P(RevocationTest, SourceKeepsTheVmIfOnlyTheDestinationIsPartitionedAfterTheRevocation) {
+  block_replies_to_destination();
+  ASSERT_TRUE(simulation.run_until([&] { return vm.guests.size() == 1; }));
+  topology.reset_connections(source.get_node(), destination.get_node());
+  topology.isolate_node(destination.get_node());
+  simulation.run_for(20s);
+  topology.heal_partitions();
+  simulation.run_for(10s);
+
+  EXPECT_KNOWN_BUG("partition_after_revocation_reboots_vm", "get_boot_count",
+                   EXPECT_EQ(vm.get_boot_count(), 1));
+  vm_restarts = VmRestarts::kAllowed;
 }
 
 }  // namespace

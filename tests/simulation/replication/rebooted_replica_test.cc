@@ -165,7 +165,7 @@ class RevertedReplicaTest : public RebootedReplicaTest {
   }
 
   // A snapshot of a machine's memory includes its boot records with all their metadata.
-  void take_over_after_revert(Duration lost_time) {
+  void revert_first_server(Duration lost_time) {
     sim::Node& server = storage.get_node(0);
     storage.get_node(2).kill();
     const auto record = storage.get_options(0)
@@ -185,7 +185,10 @@ class RevertedReplicaTest : public RebootedReplicaTest {
     storage.get_node(2).restart();
     storage.restart_server(0);
     storage.wait_until_serving(2);
+  }
 
+  void take_over_after_revert(Duration lost_time) {
+    revert_first_server(lost_time);
     if (!acquire_group(second, wire::OPEN_MODE_TAKEOVER)) {
       storage.get_node(1).thaw();
       ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
@@ -203,6 +206,35 @@ TEST_F(RevertedReplicaTest, TakeoverCarriesThePoolTimeThatRevealsTheRollback) {
   take_over_after_revert(3s);
 
   EXPECT_EQ(second.read_block(0).value(), 2);
+}
+
+TEST_F(RevertedReplicaTest, TakeoverComparesTheOldestClockThatTheServersRemember) {
+  synchronize_clocks({1, 1, 1});
+  for (uint64_t clock_id = 2; clock_id <= 16; ++clock_id) {
+    synchronize_clocks({clock_id, 100 + clock_id, 100 + clock_id});
+  }
+  take_over_after_revert(5s);
+
+  EXPECT_EQ(second.read_block(0).value(), 2);
+}
+
+// Exports and repairs begin with these probes, possibly before the servers have reported to the leader.
+TEST_F(RevertedReplicaTest, ControllersProbesFindNoQuorumWithTheRevertedMachine) {
+  synchronize_clocks({1, 1, 1});
+  synchronize_clocks({2, 3, 3});
+  revert_first_server(3s);
+  storage.wait_until_serving(0);
+
+  const repair::ReplicaCaller caller(storage.get_admin_pool(), get_data_log());
+  const wire::Membership membership = get_data_log().membership();
+  const auto quorum = storage.get_admin_node().run(caller.probe_members(membership, 100ms));
+  ASSERT_FALSE(quorum);
+  EXPECT_THAT(quorum.error().message, testing::HasSubstr("storage-0: unconfirmed"));
+  const repair::ReplicaReplies replies = storage.get_admin_node().run(caller.probe_servers(membership));
+  EXPECT_EQ(repair::find_reply(replies, storage.get_server(0)).get_contribution(),
+            wire::Contribution::kUnconfirmedVote);
+  EXPECT_EQ(repair::find_reply(replies, storage.get_server(2)).get_contribution(),
+            wire::Contribution::kConfirmedVote);
 }
 
 TEST_F(RevertedReplicaTest, TakeoverRevealsTheRollbackOfAMachineThatFollowsAnotherLeadersClock) {

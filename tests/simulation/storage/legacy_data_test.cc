@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "io/file_util.h"
 #include "protocol/repair_methods.h"
+#include "repair/forced_recovery.h"
 #include "repair/replica_calls.h"
 #include "rpc/server.h"
 #include "storage/peer_methods.h"
@@ -178,6 +180,80 @@ TEST_F(LegacyDataTest, LostBranchOfAFormerMemberIsNotSalvaged) {
   for (const size_t index : {0, 2, 3}) {
     EXPECT_ERROR(read_range(index, kForkedRange), ErrorCode::kCorruption) << "server_index=" << index;
   }
+}
+
+TEST_F(LegacyDataTest, LostBranchOfAFormerMemberThatRunsVersion01IsNotSalvaged) {
+  write_fork(1, 0);
+  corrupt_block(0, kFlushedWrite);
+  corrupt_block(2, kFlushedWrite);
+  upgrade_servers({0, 2});
+  ASSERT_OK(admin.run(replace_server(1, 3)));
+  simulation.run_for(2 * Scrubber::kFirstPassDelay);
+  restart_with_damage(1, kLegacyFormat);
+  // It forwards the exports of server 1 without the fields that version 0.1 lacks.
+  sim::Node& proxy = simulation.add_node("old-server");
+  proxy.start_process([this](Runtime& runtime) -> Task<> {
+    rpc::ClientPool clients(runtime);
+    rpc::Client& client = clients.get_client(wire::get_log_endpoint(storage.get_server(1), log.log_id()));
+    rpc::Server server(runtime);
+    server.register_handler(
+        wire::kBeginExport,
+        [&](rpc::Call<wire::BeginExportRequest> call) -> Task<Result<rpc::Reply<wire::BeginExportResponse>>> {
+          CO_ASSIGN_OR_RETURN(auto reply, co_await client.call(wire::kBeginExport, call.message, 5s));
+          reply.message.clear_legacy_sequence();
+          reply.message.clear_epoch_ends();
+          co_return std::move(reply);
+        });
+    server.register_handler(wire::kReadExportPage, [&](rpc::Call<wire::ReadExportPageRequest> call) {
+      return client.call(wire::kReadExportPage, std::move(call.message), 5s);
+    });
+    CO_ASSERT_OK(server.listen("old-server:7000"));
+    co_await sleep_until(kNoDeadline);
+  });
+  simulation.run_for(1s);
+  wire::StorageServer old_server = storage.get_server(1);
+  old_server.set_address("old-server:7000");
+  old_server.set_shard_count(1);
+
+  const auto result = admin.run(repair::ReplicaCaller(pool, log).salvage_lost_extents(
+      storage.get_server(3), old_server, /*should_read_data=*/false));
+  proxy.kill();
+  EXPECT_ERROR(read_range(3, kForkedRange), ErrorCode::kCorruption);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, testing::HasSubstr("not known to be in the log's history"));
+}
+
+TEST_F(LegacyDataTest, ForcedRecoverySavesTheOnlyIntactCopyThatItCannotIdentify) {
+  write_committed_records({0, 1, 2}, 2);
+  corrupt_block(0, get_write(1));
+  corrupt_block(1, get_write(1));
+  upgrade_servers({0, 1});
+  ASSERT_OK(admin.run(replace_server(1, 3)));
+  append_committed_record({0, 3}, kFlushedWrite);
+  simulation.run_for(5s);
+  // Server 3 has a lost extent. The request makes it partly copied, so the recovery empties server 2.
+  wire::ResolvePartialCopyRequest request;
+  request.set_action(wire::PARTIAL_COPY_ACTION_LOWER_VERSIONS);
+  second_host.call(3, wire::kResolvePartialCopy, request);
+  storage.get_node(0).kill();
+  restart_with_damage(2, kLegacyFormat);
+  storage.get_node(1).kill();
+
+  const repair::ForcedRecovery recovery{
+      .members = {storage.get_server(2), storage.get_server(3), storage.get_server(4)},
+      .promised_epoch = 3,
+      .accepts_mixed_source = true};
+  ASSERT_OK(admin.run(
+      repair::force_recovery(pool, log, recovery, [](wire::Membership) -> Task<Result<>> { co_return {}; })));
+  sim::Node& node = storage.get_node(2);
+  node.cut_power();
+  const wire::StorageServer server = storage.get_server(2);
+  const std::string path = fmt::format("/storage/{:016x}/shard-{}/intact-copies-{}-3-2", server.server_id(),
+                                       log.log_id() % server.shard_count(), log.log_id());
+  ASSERT_OK_AND_ASSIGN(const Buffer index, simulation.run(read_file(node.get_disk(), path + ".index")));
+  EXPECT_EQ(index.as_string_view(), "0 4096 data\n");
+  ASSERT_OK_AND_ASSIGN(const Buffer data, simulation.run(read_file(node.get_disk(), path + ".data")));
+  EXPECT_TRUE(data.as_string_view() == get_write(1).get_data().as_string_view().substr(0, kBlockSize));
 }
 
 // This request precedes the emptying of its source.
