@@ -242,11 +242,16 @@ Task<Result<>> Server::report_to_controller() {
                          "server_id={:016x} is quarantined, and only a newer controller can reinstate it",
                          identity_.server_id());
   }
-  const wire::PoolTime min_time{status.pool_clock_id(), Duration(response->min_reported_clock_time_ns())};
+  std::vector<wire::PoolTime> min_times;
+  min_times.push_back({status.pool_clock_id(), Duration(response->min_reported_clock_time_ns())});
+  for (const wire::PoolTimeBounds& bounds : response->pool_times()) {
+    min_times.push_back(wire::decode_pool_time(bounds));
+  }
   const wire::PoolTime controller_time = wire::decode_pool_time(*response);
-  co_await call_shards([min_time, controller_time, request_time](ShardSupervisor& shard) {
-    shard.check_pool_time(min_time, controller_time, request_time);
-  });
+  const auto check_pool_time = [min_times, controller_time, request_time](ShardSupervisor& shard) {
+    shard.check_pool_time(min_times, controller_time, request_time);
+  };
+  co_await call_shards(check_pool_time);
   co_await apply_response(std::move(*response));
   co_return {};
 }

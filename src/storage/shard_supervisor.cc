@@ -87,10 +87,12 @@ void ShardSupervisor::check_witnesses(const wire::Witnesses& witnesses) {
   }
 }
 
-void ShardSupervisor::check_pool_time(wire::PoolTime min_time, wire::PoolTime controller_time,
-                                      TimePoint request_time) {
+void ShardSupervisor::check_pool_time(const std::vector<wire::PoolTime>& min_times,
+                                      wire::PoolTime controller_time, TimePoint request_time) {
   if (shard_) {
-    shard_->check_pool_time(min_time);
+    for (const wire::PoolTime min_time : min_times) {
+      shard_->check_pool_time(min_time);
+    }
     shard_->check_pool_time(controller_time);
     synchronize_pool_time(*boot_record_, controller_time, request_time);
   }

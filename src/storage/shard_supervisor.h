@@ -24,7 +24,8 @@ class ShardSupervisor {
   // Quarantines the shard's replicas, now or when it is next opened, if a witness of it proves a rollback.
   void check_witnesses(const wire::Witnesses& witnesses);
   // Checks both times, and then follows the controller's, unless the shard is offline.
-  void check_pool_time(wire::PoolTime min_time, wire::PoolTime controller_time, TimePoint request_time);
+  void check_pool_time(const std::vector<wire::PoolTime>& min_times, wire::PoolTime controller_time,
+                       TimePoint request_time);
   // Replaces the engine of an offline shard with an empty one, and keeps the old files.
   void request_reset();
 

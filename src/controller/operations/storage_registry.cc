@@ -63,6 +63,7 @@ Task<Result<wire::StorageReportResponse>> StorageRegistry::handle_report(wire::S
   }
   exchange_pool_time(status, response);
   wire::set_pool_time(status, {});
+  status.clear_pool_times();
   StorageServer& server = inventory_.servers[status.server().server_id()];
   update_record(server, std::move(status));
   ids_by_name_[server.get_name()].insert(server.get_id());
@@ -107,7 +108,11 @@ void StorageRegistry::record_witnesses(const wire::Witnesses& witnesses) {
 void StorageRegistry::exchange_pool_time(const wire::StorageStatus& status,
                                          wire::StorageReportResponse& response) {
   const wire::PoolTime reported = wire::decode_pool_time(status);
+  pool_clock_.raise_times(status);
   pool_clock_.raise_time(reported);
+  for (const wire::PoolTimeBounds& bounds : status.pool_times()) {
+    wire::set_pool_time(*response.add_pool_times(), pool_clock_.get_min_time(bounds.pool_clock_id()));
+  }
   if (reported.is_valid()) {
     response.set_min_reported_clock_time_ns(pool_clock_.get_min_time(reported.clock_id).time.count());
   }
