@@ -28,7 +28,7 @@ snapshots, forward iterators with an upper bound, `kBlockCacheTier`, leveled com
 | 7.9, 8.7 | Wrong order or deleted output after a failed concurrent flush | Not reachable: one flush at a time |
 | 9.1 | `kBlockCacheTier` returns an empty value on a table cache miss | Not reachable: only `Get` |
 | 9.10 | A snapshot at sequence 0 drops keys | Not reachable: it needs an ingested file |
-| 8.7 | A write stall ends without a compaction being scheduled | Avoided. By the fix (PR 11764), the race needs a compaction to be picked while another is being installed, so each index runs one at a time |
+| 8.7 | A write stall ends without a compaction being scheduled | Avoided. By the fix (PR 11764), the race needs a compaction to be picked while another is being installed, so each index runs one at a time. `CompactionTest` checks that; the stall itself was not reproduced |
 
 Error recovery was removed instead of being repaired. The index's file system blocks on `ENOSPC`, so RocksDB never sees it. Every other error
 is permanent, and no file is deleted after one. A compaction that has filled the file system waits for 32 MiB, because it would otherwise take
