@@ -18,6 +18,15 @@ Record create_metadata_record(std::optional<std::string> metadata) {
   return record;
 }
 
+// Whether no record after `floor`, a committed position, changes a sector.
+bool ends_with_known_writes(const LogTail& tail, wire::Position floor) {
+  return floor.sequence > 0 && tail.committed <= floor &&
+         std::ranges::all_of(tail.records, [&](const Record& record) {
+           return wire::decode_position(record.header.position()) <= floor ||
+                  record.header.extents().kinds().empty();
+         });
+}
+
 }  // namespace
 
 ReplicatedLog::ReplicatedLog(PoolContext& context, const wire::LogLayout& layout, LogObserver observer)
@@ -64,8 +73,15 @@ Task<Result<>> ReplicatedLog::recover_and_start_epoch(uint64_t epoch, Duration s
                              "last_position={}.{} committed_position={}.{}",
                              replicas_.get_log_id(), last.epoch, last.sequence, floor.epoch, floor.sequence);
       }
-      max_record_epoch_.reset();
-      co_return co_await start_epoch(epoch, std::move(*recovery.tail)).wait();
+      // The previous process of this owner left no write in doubt, so no replica has one that a later
+      // recovery could add. Reads then need no commit, which a full server may never accept.
+      const bool is_end_known = std::exchange(max_record_epoch_, std::nullopt).has_value() &&
+                                ends_with_known_writes(*recovery.tail, replicas_.get_read_floor());
+      const Future<Result<>> start = start_epoch(epoch, std::move(*recovery.tail));
+      if (is_end_known) {
+        co_return {};
+      }
+      co_return co_await start.wait();
     }
     CO_RETURN_IF_ERROR(check_fence_can_succeed(recovery.poll, epoch));
     co_await backoff.wait_for_retry();

@@ -22,7 +22,8 @@ class ReplicatedLog {
                                std::optional<std::string> metadata = {});
   // For a data log: recovers it and starts `epoch`, which the ownership log has granted. It retries until
   // that succeeds, a higher epoch has superseded this one, or the log is closed or deleted. It fails, and
-  // appends nothing, if the log lacks the read floor or contradicts the checkpoint.
+  // appends nothing, if the log lacks the read floor or contradicts the checkpoint. It waits for the
+  // commit of the epoch start, unless the checkpoint has the last write.
   Task<Result<>> recover_and_start_epoch(uint64_t epoch, Duration straggler_timeout = {});
 
   // For a data log that this holder leads: starts `epoch`, which the ownership log has granted, after

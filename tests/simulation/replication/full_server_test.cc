@@ -117,6 +117,53 @@ TEST_F(LaggingFullServerTest, ReadsContinueWhileAnEpochStartCannotCommit) {
   EXPECT_EQ(first.read_block(0).value(), 1);
 }
 
+// Server 0 is full and lacks committed records. No record is in flight, and server 2 is down.
+class CleanRestartTest : public RefusedRecordTest {
+ protected:
+  CleanRestartTest() {
+    storage.get_options(0).capacity_bytes = 64 * kMiB;
+    storage.restart_server(0);
+  }
+
+  void SetUp() override {
+    ASSERT_OK(acquire_group(first));
+    while (commits.size() < 80) {
+      start_next_write();
+      ASSERT_OK(first.run(commits.back().wait()));
+    }
+    storage.get_node(2).kill();
+  }
+
+  Result<> restart_owner() {
+    const uint64_t epoch = first.group->get_epoch();
+    wire::LogCheckpoints checkpoints = first.group->list_checkpoints();
+    first.restart_process();
+    first.open_group(layout);
+    return first.run(first.group->reacquire_after_restart(epoch, std::move(checkpoints)), 10s);
+  }
+};
+
+TEST_F(CleanRestartTest, ReadsContinueWhileTheEpochStartCannotCommit) {
+  // The second restart finds the uncommitted epoch start of the first.
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    ASSERT_OK(restart_owner());
+    EXPECT_EQ(first.read_block(get_block_index(commits.size() - 1)).value(), commits.size());
+  }
+  const auto written = first.start_write(0, 1000);
+  simulation.run_for(5s);
+  EXPECT_FALSE(written.is_ready());
+
+  storage.restart_server(2);
+  ASSERT_OK(first.run(written.wait()));
+  EXPECT_EQ(first.read_block(0).value(), 1000);
+}
+
+TEST_F(CleanRestartTest, RecoveredWriteMustCommitBeforeAnyRead) {
+  start_next_write();
+  simulation.run_for(1s);
+  EXPECT_ERROR(restart_owner(), ErrorCode::kTimeout);
+}
+
 // Server 2 is larger, and stores the records that the other two refuse.
 class OneLargerServerTest : public RefusedRecordTest {
  protected:
