@@ -12,6 +12,7 @@ using ServerList = google::protobuf::RepeatedPtrField<wire::StorageServer>;
 
 constexpr Duration kGracePeriod = 100ms;
 constexpr Duration kRestartTimeout = 15s;
+constexpr Duration kRetryInterval = 1s;
 
 bool contains_server(const ServerList& servers, uint64_t server_id) {
   return std::ranges::find(servers, server_id, &wire::StorageServer::server_id) != servers.end();
@@ -72,21 +73,37 @@ Task<bool> wait_for_restart(const ReplicaCaller& caller, wire::StorageServer ser
   co_return false;
 }
 
-// A learner that restarts continues from its cursor.
-Task<Result<>> prepare_learner(const ReplicaCaller& caller, wire::LogLayout log,
-                               wire::StorageServer learner) {
+// A learner continues from its cursor if it or its source restarts. After a failure, a copy that has grown
+// is resumed for kRestartTimeout.
+Task<Result<>> prepare_learner(rpc::ClientPool& pool, wire::LogLayout log, wire::StorageServer learner) {
+  const ReplicaCaller caller(pool, log);
   const wire::Membership& membership = log.membership();
   Result<wire::LogResponse> created = co_await caller.create_replica(learner, membership);
   CO_RETURN_IF_ERROR(check_response(learner, created));
+  uint64_t copied_bytes = 0;
+  TimePoint deadline = TimePoint::min();
   while (true) {
-    CO_ASSIGN_OR_RETURN(const auto sources, co_await caller.probe_members(membership, kGracePeriod));
-    CO_RETURN_IF_ERROR(check_layout_is_current(log, sources));
-    Result<> result = co_await caller.catch_up_replica(learner, sources);
-    if (result || !co_await wait_for_restart(caller, learner, created->stamp().start_id())) {
+    const auto sources = co_await caller.probe_members(membership, kGracePeriod);
+    CO_RETURN_IF_ERROR(check_layout_is_current(log, sources.value_or(ReplicaReplies())));
+    Result<> result =
+        sources ? co_await caller.catch_up_replica(learner, *sources) : Failure(sources.error());
+    if (result) {
+      co_return {};
+    }
+    if (co_await wait_for_restart(caller, learner, created->stamp().start_id())) {
+      created = co_await caller.create_replica(learner, membership);
+      CO_RETURN_IF_ERROR(check_response(learner, created));
+      continue;
+    }
+    if (const uint64_t live_bytes = co_await fetch_live_bytes(pool, learner, log.log_id());
+        live_bytes > copied_bytes) {
+      copied_bytes = live_bytes;
+      deadline = get_time() + kRestartTimeout;
+    }
+    if (get_time() >= deadline) {
       co_return result;
     }
-    created = co_await caller.create_replica(learner, membership);
-    CO_RETURN_IF_ERROR(check_response(learner, created));
+    co_await sleep_for(kRetryInterval);
   }
 }
 
@@ -185,8 +202,7 @@ Task<Result<wire::Membership>> replace_member(rpc::ClientPool& pool, wire::LogLa
                                               uint64_t old_server_id, wire::StorageServer new_server,
                                               StoreMembership store_membership) {
   CO_ASSIGN_OR_RETURN(const wire::Membership joint, make_joint_membership(log, old_server_id, new_server));
-  const ReplicaCaller caller(pool, log);
-  if (Result<> prepared = co_await prepare_learner(caller, log, new_server); !prepared) {
+  if (Result<> prepared = co_await prepare_learner(pool, log, new_server); !prepared) {
     co_await try_remove_replica(pool, new_server, log);
     co_return Failure(std::move(prepared.error()));
   }

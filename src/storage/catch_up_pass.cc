@@ -20,8 +20,8 @@ constexpr Duration kCursorSaveInterval = 2s;
 Task<Result<>> CatchUpPass::begin_export(wire::TrafficClass traffic_class) {
   wire::BeginExportRequest request;
   request.set_log_id(log_id_);
-  CO_ASSIGN_OR_RETURN(auto reply, co_await context_.call_peer(source_, log_id_, wire::kBeginExport, request,
-                                                              wire::TRAFFIC_CLASS_GUEST));
+  CO_ASSIGN_OR_RETURN(
+      auto reply, co_await context_.call_peer(source_, log_id_, wire::kBeginExport, request, timeout_class_));
   snapshot_ = std::move(reply.message);
   const AppliedHistory history{wire::decode_position(snapshot_.committed()),
                                wire::decode_positions(snapshot_.epoch_ends())};
@@ -173,8 +173,9 @@ Task<Result<rpc::Reply<wire::ExtentPage>>> CatchUpPass::read_export_page(uint64_
   // A page is written whole, so a larger one would delay urgent commits.
   request.set_max_data_size(is_bulk_class(traffic_class) ? context_.engine.get_batch_target_size()
                                                          : wire::kMaxRecordPayloadSize);
-  CO_ASSIGN_OR_RETURN(auto reply, co_await context_.call_peer(source_, log_id_, wire::kReadExportPage,
-                                                              request, traffic_class));
+  CO_ASSIGN_OR_RETURN(auto reply,
+                      co_await context_.call_peer(source_, log_id_, wire::kReadExportPage, request,
+                                                  std::max(traffic_class, timeout_class_)));
   if (reply.message.next_offset() <= offset) {
     co_return make_error(ErrorCode::kProtocolError, "export made no progress: offset={} next_offset={}",
                          offset, reply.message.next_offset());

@@ -11,8 +11,14 @@ namespace handoff::storage {
 // A pass continues from the CopyCursor of an unfinished one, whichever peer that copied from.
 class CatchUpPass {
  public:
-  CatchUpPass(ShardContext& context, Replica& replica, uint64_t log_id, wire::StorageServer source)
-      : context_(context), replica_(replica), log_id_(log_id), source_(std::move(source)) {}
+  // The reads from the source's device have at least the timeout of timeout_class.
+  CatchUpPass(ShardContext& context, Replica& replica, uint64_t log_id, wire::StorageServer source,
+              wire::TrafficClass timeout_class)
+      : context_(context),
+        replica_(replica),
+        log_id_(log_id),
+        source_(std::move(source)),
+        timeout_class_(timeout_class) {}
 
   Task<Result<>> begin_export(wire::TrafficClass traffic_class);
   // Copies changed extents until get_cost() reaches max_cost. Returns whether none remain.
@@ -57,6 +63,7 @@ class CatchUpPass {
   Replica& replica_;
   uint64_t log_id_;
   wire::StorageServer source_;
+  wire::TrafficClass timeout_class_;
   wire::BeginExportResponse snapshot_;
   // Null if the replica needs only the tail.
   std::unique_ptr<engine::Import> import_;

@@ -91,7 +91,10 @@ Task<Result<>> CatchUpService::run_transfer(wire::CatchUpRequest request) {
   // Of the pass that had previous_cost.
   bool was_unpaced = false;
   for (int pass_count = 0; pass_count < kMaxPassCount && previous_cost >= kShortPassCost; ++pass_count) {
-    CatchUpPass pass(context_, *replicas_.find_entry(transfer.log_id), transfer.log_id, transfer.source);
+    // A saturated source would otherwise fail the passes without credit, and a rebuild would start over.
+    const bool can_wait = transfer.urgency == wire::CATCH_UP_URGENCY_NONE && pass_count > 0;
+    CatchUpPass pass(context_, *replicas_.find_entry(transfer.log_id), transfer.log_id, transfer.source,
+                     can_wait ? wire::TRAFFIC_CLASS_REPAIR : wire::TRAFFIC_CLASS_GUEST);
     CO_RETURN_IF_ERROR(co_await pass.begin_export(transfer.traffic_class));
     auto result = co_await run_pass(transfer, pass);
     scope_.spawn(pass.end_export());

@@ -6,7 +6,26 @@
 namespace handoff::storage {
 namespace {
 
-using BusyRebuildTest = CopyVerificationTest;
+constexpr uint64_t kWrittenSize = 8 * kMiB;
+
+class BusyRebuildTest : public CopyVerificationTest {
+ protected:
+  // Overwrites kWrittenSize bytes on servers 0 and 1 repeatedly, until second_host is killed.
+  void start_writer() {
+    second_host.holder = first_host.holder;
+    second_host.node.spawn([this](Runtime&) -> Task<> {
+      for (;; co_await sleep_for(100ms)) {
+        const TestWrite write{last, 3, 1, {last.sequence * kMiB % kWrittenSize, kMiB}, last.sequence + 1};
+        for (const size_t index : {0, 1}) {
+          EXPECT_OK(co_await second_host.start_append(index, write));
+        }
+        last = write.get_position();
+      }
+    });
+  }
+
+  uint64_t get_copied_bytes() { return storage.get_node(3).get_disk().get_statistics().written_bytes; }
+};
 
 // Each record that the new member applies fails the transfer that runs beside it.
 TEST_F(BusyRebuildTest, AppendsThatOvertakeTheLastCatchUpDoNotRollTheReplacementBack) {
@@ -56,24 +75,58 @@ TEST_F(BusyRebuildTest, AppendsThatOvertakeTheLastCatchUpDoNotRollTheReplacement
 }
 
 TEST_F(BusyRebuildTest, CopyToAServerThatIsSlowerThanTheWriterStopsRepeatingItsPasses) {
-  constexpr uint64_t kWrittenSize = 8 * kMiB;
   write_committed_records({0, 1, 2});
   storage.get_node(2).kill();
   storage.get_node(3).get_disk().get_options().bytes_per_second = 4 * kMiB;
-  second_host.holder = first_host.holder;
-  second_host.node.spawn([&](Runtime&) -> Task<> {
-    for (;; co_await sleep_for(100ms)) {
-      const TestWrite write{last, 3, 1, {last.sequence * kMiB % kWrittenSize, kMiB}, last.sequence + 1};
-      for (const size_t index : {0, 1}) {
-        EXPECT_OK(co_await second_host.start_append(index, write));
-      }
-      last = write.get_position();
-    }
-  });
+  start_writer();
   EXPECT_OK(admin.run(replace_server(2, 3)));
   second_host.node.kill();
   // Two transfers of four passes as a learner, and the last catch-up.
-  EXPECT_LT(storage.get_node(3).get_disk().get_statistics().written_bytes, 12 * kWrittenSize);
+  EXPECT_LT(get_copied_bytes(), 12 * kWrittenSize);
+}
+
+TEST_F(BusyRebuildTest, PassWithoutCreditWaitsForASaturatedSource) {
+  write_committed_records({0, 1, 2});
+  storage.get_node(2).kill();
+  storage.get_node(3).get_disk().get_options().bytes_per_second = 4 * kMiB;
+  start_writer();
+  bool has_delayed_reads = false;
+  first_host.node.spawn([&](Runtime&) -> Task<> {
+    // The third pass is the first without credit.
+    while (get_copied_bytes() < 5 * kWrittenSize / 2) {
+      co_await sleep_for(10ms);
+    }
+    Duration& latency = storage.get_node(0).get_disk().get_options().read_latency;
+    const Duration normal_latency = std::exchange(latency, 4s);
+    co_await sleep_for(2s);
+    latency = normal_latency;
+    has_delayed_reads = true;
+  });
+  const repair::ReplicaCaller caller(pool, log);
+  ASSERT_OK(admin.run(caller.create_replica(storage.get_server(3), log.membership())));
+  const repair::ReplicaReplies sources{{storage.get_server(0), storage.probe_replica(0, log.log_id())}};
+  EXPECT_OK(admin.run(caller.catch_up_replica(storage.get_server(3), sources)));
+  EXPECT_TRUE(has_delayed_reads);
+  first_host.node.kill();
+  second_host.node.kill();
+}
+
+// While a log is being written, often only one member is at the highest position that the probes find.
+TEST_F(BusyRebuildTest, LearnerKeepsItsCopyWhileItsOnlySourceRestarts) {
+  write_committed_records({0, 2});
+  storage.get_node(3).get_disk().get_options().bytes_per_second = kMiB;
+  storage.get_node(2).kill();
+  first_host.node.spawn([&](Runtime&) -> Task<> {
+    while (get_copied_bytes() < kWrittenSize * 3 / 4) {
+      co_await sleep_for(10ms);
+    }
+    storage.get_node(0).kill();
+    co_await sleep_for(5s);
+    storage.get_node(0).restart();
+  });
+  ASSERT_OK(admin.run(replace_server(2, 3)));
+  EXPECT_LT(get_copied_bytes(), kWrittenSize * 3 / 2);
+  expect_all_data(3);
 }
 
 // Urgent transfers take no credit, and keep the slow server from granting any for longer than an export
