@@ -65,6 +65,10 @@ struct SynchronizationReport {
   std::vector<uint64_t> current_server_ids;
   // The other members.
   std::vector<uint64_t> failed_server_ids;
+  // Those of failed_server_ids that vote, and lack only records that are not known to be committed.
+  std::vector<uint64_t> available_server_ids;
+  // Those of failed_server_ids that did not answer in time.
+  std::vector<uint64_t> unresponsive_server_ids;
   // The replicas that had to copy from a peer.
   size_t catch_up_count = 0;
 };

@@ -9,9 +9,9 @@ namespace {
 // Also the time that a replica gets to receive the records that are in flight, before it counts as lagging.
 constexpr Duration kGracePeriod = 250ms;
 
-// Returns whether the replica had to catch up.
+// Returns whether the replica had to catch up. Sets `reply` to its latest response.
 Task<Result<bool>> synchronize_replica(const ReplicaCaller& caller, const wire::Membership& membership,
-                                       const ReplicaReplies& replies, ReplicaReply reply, bool should_copy) {
+                                       const ReplicaReplies& replies, ReplicaReply& reply, bool should_copy) {
   if (reply.is_missing()) {
     reply.response = co_await caller.create_replica(reply.server, membership);
   }
@@ -55,13 +55,18 @@ Task<Result<SynchronizationReport>> synchronize_log(rpc::ClientPool& pool, wire:
                                                                &ReplicaReply::is_ok_or_missing));
   CO_RETURN_IF_ERROR(check_layout_is_current(log, replies));
   std::vector<Task<Result<bool>>> synchronizations;
-  for (const ReplicaReply& reply : replies) {
+  ReplicaReplies latest_replies = replies;
+  wire::Position committed;
+  for (ReplicaReply& reply : latest_replies) {
+    if (reply.is_ok()) {
+      committed = std::max(committed, wire::decode_position(reply.response->state().committed()));
+    }
     synchronizations.push_back(synchronize_replica(caller, log.membership(), replies, reply, should_copy));
   }
   const std::vector<Result<bool>> results = co_await collect_results(std::move(synchronizations));
   SynchronizationReport report;
   for (size_t index = 0; index < replies.size(); ++index) {
-    const ReplicaReply& reply = replies[index];
+    const ReplicaReply& reply = latest_replies[index];
     const Result<bool>& has_copied = results[index];
     if (has_copied) {
       report.current_server_ids.push_back(reply.server.server_id());
@@ -69,6 +74,12 @@ Task<Result<SynchronizationReport>> synchronize_log(rpc::ClientPool& pool, wire:
     } else {
       log_debug("replica was not synchronized: log_id={} error={}", log.log_id(), has_copied.error().message);
       report.failed_server_ids.push_back(reply.server.server_id());
+      if (!reply.response && reply.response.error().code == ErrorCode::kTimeout) {
+        report.unresponsive_server_ids.push_back(reply.server.server_id());
+      } else if (reply.get_contribution() == wire::Contribution::kConfirmedVote &&
+                 reply.get_last_position() >= committed) {
+        report.available_server_ids.push_back(reply.server.server_id());
+      }
     }
   }
   co_return std::move(report);

@@ -239,10 +239,10 @@ void ReplicaScanner::check_replicas(const StorageServer& server, const Listing& 
     log.seen_position = std::max(log.seen_position, expected->position);
     const auto replica =
         std::ranges::lower_bound(listing.replicas, log_id, {}, &repair::ReplicaSummary::log_id);
-    const bool is_lagging = replica == listing.replicas.end() || replica->log_id != log_id ||
-                            replica->membership_number < expected->membership_number ||
-                            replica->last < expected->position ||
-                            replica->trust != wire::REPLICA_TRUST_CONFIRMED;
+    const bool is_available = replica != listing.replicas.end() && replica->log_id == log_id &&
+                              replica->last >= expected->position &&
+                              replica->trust == wire::REPLICA_TRUST_CONFIRMED;
+    const bool is_lagging = !is_available || replica->membership_number < expected->membership_number;
     if (!is_lagging && replica->address_version_sum &&
         replica->address_version_sum != expected->address_version_sum) {
       repair_.request_repair(log_id);
@@ -262,8 +262,13 @@ void ReplicaScanner::check_replicas(const StorageServer& server, const Listing& 
     }
     std::vector<uint64_t>& lagging_ids = log.lagging_server_ids;
     std::erase(lagging_ids, server.get_id());
+    std::erase(log.available_server_ids, server.get_id());
     if (is_lagging) {
       lagging_ids.push_back(server.get_id());
+      // Each membership is stored before the replicas receive it.
+      if (is_available) {
+        log.available_server_ids.push_back(server.get_id());
+      }
       repair_.request_repair(log_id);
     }
   }

@@ -12,6 +12,8 @@ namespace {
 // Storage servers pace the transfers themselves, in the repair traffic class.
 constexpr size_t kMaxConcurrentRepairCount = 64;
 constexpr size_t kMaxConcurrentRebalanceCount = 16;
+// How long a move waits for a catch-up that no quorum needs.
+constexpr Duration kMaxMoveDelay = 10s;
 
 // The member that is least likely to serve again goes first, because there may be only one spare server.
 const StorageServer* find_member_to_replace(const Inventory& inventory, const stored::Log& log) {
@@ -138,6 +140,12 @@ bool StorageRepair::is_healthy_replica(const Log& log, uint64_t server_id) const
   return inventory_.servers.at(server_id).is_up() && !contains_value(log.lagging_server_ids, server_id);
 }
 
+bool StorageRepair::is_available_replica(const Log& log, uint64_t server_id) const {
+  return is_healthy_replica(log, server_id) ||
+         (contains_value(log.available_server_ids, server_id) &&
+          is_shard_online(inventory_.servers.at(server_id), log.record.id()));
+}
+
 bool StorageRepair::has_healthy_quorum(const Log& log, const std::set<uint64_t>& excluded_server_ids) const {
   const auto active = active_logs_.find(log.record.id());
   const bool is_successor_excluded =
@@ -183,7 +191,7 @@ v1::ReplicaHealth StorageRepair::compute_health() const {
     health.set_unhealthy_log_count(health.unhealthy_log_count() + 1);
     // A replica that is not listed makes the log degraded, but does not prove it unavailable.
     if (wire::has_quorum(build_log_layout(inventory_, log_id).membership(),
-                         [&](const auto& server) { return is_healthy_replica(log, server.server_id()); })) {
+                         [&](const auto& server) { return is_available_replica(log, server.server_id()); })) {
       health.set_degraded_log_count(health.degraded_log_count() + 1);
     } else {
       health.set_unavailable_log_count(health.unavailable_log_count() + 1);
@@ -207,7 +215,7 @@ Task<Result<>> StorageRepair::run_exclusively(uint64_t log_id, Task<Result<>> ta
 void StorageRepair::request_next_stage(uint64_t log_id, QueueKey key) {
   ActiveLog& active = active_logs_.at(log_id);
   if (active.stage == kSynchronization || !get_queue(key).contains(log_id)) {
-    active.next_queues.insert(key);
+    active.add_next_queue(key);
   }
 }
 
@@ -217,15 +225,15 @@ Task<Result<>> StorageRepair::repair_log(QueueKey key, uint64_t log_id) {
   }
   const auto [active, is_first] = active_logs_.try_emplace(log_id, key.stage);
   if (!is_first) {
-    active->second.next_queues.insert(key);
+    active->second.add_next_queue(key);
     get_queue(key).defer_item(log_id);
     co_return {};
   }
-  Result<> result =
-      co_await race_tasks(run_repair_steps(key.stage, log_id), active->second.cancellation.wait());
+  Result<> result = co_await race_tasks(run_repair_steps(key.stage, log_id), wait_for_preemption(log_id));
   const ActiveLog ended = std::move(active_logs_.extract(active).mapped());
   const bool is_deleted = !logs_.find_live_log(log_id);
-  if (is_deleted || (!result && key.stage != kCatchUp && !ended.next_queues.contains({kEvacuation}))) {
+  if (is_deleted ||
+      (!result && key.stage != kCatchUp && !contains_value(ended.next_queues, QueueKey{kEvacuation}))) {
     shedding_moves_.erase(log_id);
   }
   if (is_deleted) {
@@ -235,6 +243,23 @@ Task<Result<>> StorageRepair::repair_log(QueueKey key, uint64_t log_id) {
     get_queue(next_key).enqueue(log_id);
   }
   co_return is_deleted ? Result<>() : result;
+}
+
+// The server continues the transfer of a preempted catch-up, and the move requests that stage again.
+Task<Result<>> StorageRepair::wait_for_preemption(uint64_t log_id) {
+  ActiveLog& active = active_logs_.at(log_id);
+  while (active.stage == kCatchUp && !co_await active.cancellation.wait_until(get_time() + kMaxMoveDelay)) {
+    const auto log = logs_.find_live_log(log_id);
+    const std::optional<StagedMove> move =
+        log && has_healthy_quorum(**log, {}) ? select_next_move(**log).value_or(std::nullopt) : std::nullopt;
+    if (move) {
+      request_next_stage(log_id, {move->stage});
+      if (contains_value(active.next_queues, QueueKey{move->stage})) {
+        co_return {};
+      }
+    }
+  }
+  co_return co_await active.cancellation.wait();
 }
 
 uint64_t StorageRepair::find_lagging_member(Log& log) {
@@ -284,10 +309,14 @@ Task<Result<>> StorageRepair::run_repair_steps(Stage stage, uint64_t log_id) {
   }
   const bool are_members_current = std::ranges::none_of(
       log->lagging_server_ids, [&](uint64_t server_id) { return inventory_.servers.at(server_id).is_up(); });
+  const bool has_current_quorum = has_healthy_quorum(*log, {});
   CO_RETURN_IF_ERROR(check_learners_have_reported(log_id));
   const uint64_t learner_id = co_await find_reusable_learner(log_id);
   if (result && are_members_current && learner_id == 0) {
     result = co_await remove_nonmember_replicas(log_id);
+  } else if (learner_id == 0 && has_current_quorum) {
+    // The third member may never catch up. This fails while that one must still copy from the replica.
+    std::ignore = co_await remove_nonmember_replicas(log_id);
   }
   co_await salvage_from_nonmembers(log_id);
   // A member that cannot catch up must not prevent the replacement of another.
@@ -377,6 +406,10 @@ Task<Result<>> StorageRepair::synchronize_replicas(uint64_t log_id, bool should_
   CO_ASSIGN_OR_RETURN(const auto report,
                       co_await repair::synchronize_log(context_.clients, layout, should_copy));
   CO_ASSIGN_OR_RETURN(Log* const log, logs_.find_live_log(log_id));
+  std::vector<uint64_t> available_ids = report.available_server_ids;
+  std::ranges::copy_if(report.unresponsive_server_ids, std::back_inserter(available_ids),
+                       [&](uint64_t server_id) { return is_available_replica(*log, server_id); });
+  log->available_server_ids = std::move(available_ids);
   log->lagging_server_ids = report.failed_server_ids;
   co_return {};
 }

@@ -69,8 +69,14 @@ class StorageRepair {
     // The running move, or zeros.
     ReplicaMove move{};
     Future<Result<>> cancellation{};
-    // The log is enqueued there when the work ends.
-    std::set<QueueKey> next_queues{};
+    // The log is enqueued there when the work ends, in the order of the requests, so that no stage starves.
+    std::vector<QueueKey> next_queues{};
+
+    void add_next_queue(QueueKey key) {
+      if (!contains_value(next_queues, key)) {
+        next_queues.push_back(key);
+      }
+    }
   };
 
   WorkQueue& get_queue(QueueKey key);
@@ -78,9 +84,13 @@ class StorageRepair {
   bool is_listed_replica(uint64_t log_id, uint64_t server_id) const;
   // Whether nothing shows that the replica is absent or lags.
   bool is_healthy_replica(const Log& log, uint64_t server_id) const;
+  // Whether nothing shows that a quorum could not use the replica.
+  bool is_available_replica(const Log& log, uint64_t server_id) const;
   // Returns a member that needs a catch-up now, or 0.
   uint64_t find_lagging_member(Log& log);
   Task<Result<>> repair_log(QueueKey key, uint64_t log_id);
+  // Returns when the running stage must end.
+  Task<Result<>> wait_for_preemption(uint64_t log_id);
   Task<Result<>> run_repair_steps(Stage stage, uint64_t log_id);
   Task<> adopt_newer_membership(wire::LogLayout layout);
   Result<> check_learners_have_reported(uint64_t log_id);

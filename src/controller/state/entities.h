@@ -124,6 +124,8 @@ struct Log {
   stored::Log record;
   // The members whose replica is missing or behind.
   std::vector<uint64_t> lagging_server_ids;
+  // Those of lagging_server_ids that are not known to lack their vote or a committed record.
+  std::vector<uint64_t> available_server_ids;
   // The servers whose log_ids contain this log.
   std::vector<uint64_t> indexed_server_ids;
   // As a member last listed it.

@@ -33,6 +33,60 @@ TEST_F(RepairOrderTest, DecommissionDoesNotWaitForTheCatchUpOfTheOutgoingMember)
   EXPECT_TRUE(wait_until([&] { return !is_member("busy", slow_index); }, 20s));
 }
 
+TEST_F(RepairOrderTest, DecommissionDoesNotWaitForTheCatchUpsOfARemainingMember) {
+  create_disk("busy");
+  const Indexes members = list_members("busy");
+  set_device_bandwidth(members[1], kMiB);
+  start_writer(attach_disk("busy"));
+  simulation.run_for(45s);
+  call_for_server("DecommissionStorageServer", members[0]);
+  const TimePoint start_time = get_time();
+  ASSERT_TRUE(wait_until([&] { return !is_member("busy", members[0]); }, 10min));
+  EXPECT_LT(get_time() - start_time, 30s);
+}
+
+// Each of the two slow members lacks a record that only the third has, or answers its probe late.
+TEST_F(RepairOrderTest, LogThatCommitsIsNotReportedAsUnavailable) {
+  create_disk("busy");
+  const Indexes members = list_members("busy");
+  set_device_bandwidth(members[0], kMiB);
+  set_device_bandwidth(members[1], kMiB);
+  const v1::Attachment owner = attach_disk("busy");
+  hosts[0].get_node().spawn([owner](Runtime& runtime) -> Task<> {
+    const auto device = co_await nbd::connect_to_uri(runtime.get_network(), owner.nbd_uri());
+    const Buffer data = Buffer::copy_from(std::string(8 * kMiB, 'w'));
+    while (co_await device.value()->write(0, data, true)) {
+      co_await sleep_for(500ms);
+    }
+  });
+  simulation.run_for(5s);
+  call_for_server("DecommissionStorageServer", members[0]);
+  EXPECT_FALSE(wait_until([&] { return get_health().unavailable_log_count() > 0; }, 20s));
+  EXPECT_FALSE(is_member("busy", members[0]));
+}
+
+// The record has each membership before the replicas do.
+TEST_F(RepairOrderTest, ScanDuringAMoveReportsNoUnavailableLog) {
+  for (int index = 0; index < 100; ++index) {
+    create_disk(fmt::format("d{}", index));
+  }
+  call_for_server("DecommissionStorageServer", 0);
+  const TimePoint deadline = get_time() + 1min;
+  while (get_server(0).replica_count() > 0) {
+    ASSERT_LT(get_time(), deadline);
+    const auto health = simulation
+                            .run([&]() -> Task<Result<v1::ClusterStatus>> {
+                              // This request starts a scan, and would then wait for the replicas.
+                              std::ignore = co_await run_with_timeout(
+                                  call_async("CheckStorageReboot", "names: 'storage-1'"), 2ms, "the check");
+                              co_return co_await call_async<v1::ClusterStatus>("GetClusterStatus", "");
+                            }())
+                            .value()
+                            .replica_health();
+    ASSERT_EQ(health.unavailable_log_count(), 0);
+  }
+}
+
 TEST_F(RepairOrderTest, VerificationEndsBesideAMemberThatIsSlowerThanTheWriter) {
   create_disk("busy");
   set_device_bandwidth(list_members("busy").front(), kMiB);
@@ -139,6 +193,24 @@ TEST_F(SingleSpareTest, SpareReplacesTheDestroyedMemberBeforeOneThatMayReturn) {
   storage.restart_server(spare_index);
   ASSERT_TRUE(wait_until([&] { return is_member("data", spare_index); }));
   EXPECT_FALSE(is_member("data", members[1]));
+}
+
+TEST_F(SingleSpareTest, FormerReplicaIsRemovedBesideAMemberThatCannotCatchUp) {
+  create_disk("large");
+  const Indexes members = list_members("large");
+  const uint64_t log_id = get_data_log("large").log_id();
+  storage.get_node(members[1]).kill();
+  fill_disk("large", 64 * kMiB, 'a');
+  storage.get_options(members[1]).capacity_bytes = 48 * kMiB;
+  storage.get_node(members[0]).kill();
+  call_for_server("DecommissionStorageServer", members[0]);
+  storage.restart_server(members[1]);
+  ASSERT_TRUE(wait_until([&] { return !is_member("large", members[0]); }, 5min));
+
+  storage.restart_server(members[0]);
+  EXPECT_TRUE(
+      wait_until([&] { return !storage.probe_replica(members[0], log_id).value().has_state(); }, 5min));
+  EXPECT_GT(get_health().degraded_log_count(), 0);
 }
 
 TEST_F(RepairOrderTest, DecommissionedDestinationNeverBecomesAMember) {
