@@ -10,6 +10,6 @@ one of them was unconfirmed, and `storage recover` needs a record.
 
 **Fix.** It is treated like an image with too few replicas: `cluster status` names it, its replicas stay, and it blocks no command. It is rebuilt if the server returns.
 
-**Cost.** Otherwise it must be imported again, or come from a backup of etcd that has it. An unconfirmed replica may have been rolled back, and would give a truncated image.
+**Cost.** Unless [its label has the ends of its logs](restore-never-adopts-rebooted-image.md), it must otherwise be imported again, or come from a backup of etcd that has it. An unconfirmed replica may have been rolled back, and would give a truncated image.
 
 **Tests.** `EtcdLossWithoutQuorumTest.ImageWithoutACloneIsNamedAndBlocksNoCommand` and `ImageIsRebuiltIfALostServerReturns`

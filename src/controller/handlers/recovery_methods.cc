@@ -69,7 +69,8 @@ Task<Result<v1::StorageRecovery>> recover_storage(Term& term, const v1::RecoverS
   CO_ASSIGN_OR_RETURN(std::vector<uint64_t> log_ids, list_covered_logs(term.inventory, request));
   std::map<uint64_t, LogRecovery> recoveries;
   co_await run_for_each(std::move(log_ids), kMaxConcurrentSurveyCount, [&](uint64_t log_id) -> Task<> {
-    const auto entry = recoveries.try_emplace(log_id, term.context, term.logs, term.repair, log_id).first;
+    const auto entry =
+        recoveries.try_emplace(log_id, term.context, term.logs, term.repair, term.images, log_id).first;
     if (!co_await entry->second.plan_recovery()) {
       recoveries.erase(entry);
     }

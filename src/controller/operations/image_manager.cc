@@ -5,10 +5,12 @@
 #include "common/names.h"
 #include "common/ranges.h"
 #include "common/units.h"
+#include "controller/operations/unknown_logs.h"
 #include "controller/state/layouts.h"
 #include "controller/state/replica_placement.h"
 #include "io/combinators.h"
 #include "protocol/limits.h"
+#include "protocol/repair_methods.h"
 #include "repair/repair.h"
 #include "replication/ownership_group.h"
 
@@ -73,7 +75,7 @@ ImageManager::ImageManager(const Context& context, LogManager& logs)
     : context_(context), inventory_(context.inventory), logs_(logs) {
   for (auto& [name, image] : inventory_.images) {
     if (!image.is_complete()) {
-      tasks_.spawn(resolve_interrupted_import(image.record));
+      resolutions_[image.record.volume().id()].spawn(resolve_interrupted_import(image.record));
     }
   }
 }
@@ -154,6 +156,62 @@ void ImageManager::seal_image(stored::Image& image, const std::vector<wire::Posi
   }
   inventory_.save_record(image);
   logs_.delete_log(image.import_log_id());
+  if (const uint64_t log_id = image.volume().log_ids(0); logs_.find_live_log(log_id)) {
+    tasks_.spawn(store_label(build_labeled_log_layout(inventory_, log_id)));
+  }
+}
+
+// After an etcd restore, a replica without the sealed positions needs a trusted quorum to show them.
+Task<> ImageManager::store_label(wire::LogLayout layout) {
+  const repair::ReplicaCaller caller(context_.clients, layout);
+  wire::SetLabelRequest request;
+  request.set_label(layout.label());
+  std::ignore = co_await repair::call_servers(
+      wire::list_servers(layout.membership()),
+      [&](const auto& server) { return caller.call(server, wire::kSetLabel, request); });
+}
+
+bool ImageManager::is_import_interrupted(const std::string& name) const {
+  const auto entry = inventory_.images.find(name);
+  return entry != inventory_.images.end() && !entry->second.is_complete() &&
+         resolutions_.contains(entry->second.record.volume().id());
+}
+
+Task<Result<>> ImageManager::abandon_import(std::string name) {
+  const LogSearch search = co_await search_unknown_logs(context_);
+  const Failure sealed = make_error(
+      ErrorCode::kUnavailable, "the import of image {} had finished; repeat the command to recover it", name);
+  if (!is_import_interrupted(name)) {
+    co_return inventory_.find_image(name) ? sealed : Result<>();
+  }
+  stored::Image& image = inventory_.images.at(name).record;
+  bool has_clone = false;
+  for (const auto& [log_id, log] : search.logs) {
+    if (!log.label.has_disk() || !contains_value(log.label.volume_ids(), image.volume().id())) {
+      continue;
+    }
+    has_clone = true;
+    if (log.label.base_sealed_positions_size() == image.volume().log_ids_size()) {
+      resolutions_.erase(image.volume().id());
+      seal_image(image, wire::decode_positions(log.label.base_sealed_positions()));
+      co_return sealed;
+    }
+  }
+  if (has_clone) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "image {} has a clone; restore an etcd backup that has the complete image", name);
+  }
+  for (const uint64_t server_id : search.unsearched_ids) {
+    if (const StorageServer& server = inventory_.servers.at(server_id); !server.record.is_declared_lost()) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "{0} did not list its logs, and may have a clone of image {1}; start it, or run "
+                           "'handoff storage declare-lost {0}'",
+                           server.get_name(), name);
+    }
+  }
+  resolutions_.erase(image.volume().id());
+  delete_image(name);
+  co_return {};
 }
 
 void ImageManager::delete_image(const std::string& name) {

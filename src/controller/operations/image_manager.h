@@ -18,12 +18,18 @@ class ImageManager {
   Task<Result<>> import_image(v1::ImageHeader header, ChunkSource read_chunk);
   // Precondition: the image exists and has no clones.
   void delete_image(const std::string& name);
+  // Whether the image is incomplete, and its import is an earlier leader's.
+  bool is_import_interrupted(const std::string& name) const;
+  // Deletes an interrupted import whose logs will not regain a quorum. If it has a clone, which only an etcd
+  // restore can hide, the image is sealed instead and the result is an error.
+  Task<Result<>> abandon_import(std::string name);
   Semaphore& get_export_read_slots() { return export_read_slots_; }
 
  private:
   Result<stored::Image*> allocate_image(const v1::ImageHeader& header);
   Task<Result<>> write_image(stored::Image& image, ChunkSource read_chunk);
   void seal_image(stored::Image& image, const std::vector<wire::Position>& positions);
+  Task<> store_label(wire::LogLayout layout);
   Task<> resolve_interrupted_import(stored::Image& image);
   Task<Result<>> seal_from_storage(stored::Image& image);
 
@@ -32,6 +38,8 @@ class ImageManager {
   LogManager& logs_;
   Semaphore export_read_slots_{kMaxExportReadCount};
   TaskScope tasks_;
+  // Each runs resolve_interrupted_import. The key is the volume's ID.
+  std::map<uint64_t, TaskScope> resolutions_;
 };
 
 }  // namespace handoff::controller

@@ -177,7 +177,8 @@ Task<Result<bool>> LogAdopter::is_import_finished(const stored::Image& image) co
     return entry.second.label.has_disk() &&
            contains_value(entry.second.label.volume_ids(), image.volume().id());
   };
-  if (import_log == unknown_logs_.end() || std::ranges::any_of(unknown_logs_, is_clone)) {
+  if (import_log == unknown_logs_.end() || !image.volume().sealed_positions().empty() ||
+      std::ranges::any_of(unknown_logs_, is_clone)) {
     co_return true;
   }
   const auto replies = co_await rebuilder_.probe_log(import_log->second.layout);
@@ -232,10 +233,12 @@ Task<Result<>> LogAdopter::adopt_image(const stored::Image& image) {
   std::vector<uint64_t> unused_ids{image.import_log_id()};
   if (is_finished) {
     const stored::LogLabel* clone = find_clone_label(image);
-    const bool has_positions = clone != nullptr && !clone->base_sealed_positions().empty();
-    CO_ASSIGN_OR_RETURN(auto layout, co_await probe_volume(image.volume(), /*is_sealed=*/!has_positions));
-    if (has_positions) {
-      *layout.mutable_sealed_positions() = clone->base_sealed_positions();
+    const auto& positions = clone != nullptr && !clone->base_sealed_positions().empty()
+                                ? clone->base_sealed_positions()
+                                : image.volume().sealed_positions();
+    CO_ASSIGN_OR_RETURN(auto layout, co_await probe_volume(image.volume(), /*is_sealed=*/positions.empty()));
+    if (!positions.empty()) {
+      *layout.mutable_sealed_positions() = positions;
     }
     CO_RETURN_IF_ERROR(rebuilder_.add_image(image, layout));
   } else {

@@ -52,7 +52,7 @@ Task<bool> LogRecovery::plan_recovery() {
   if (!absent) {
     result = std::move(absent);
   }
-  if (result) {
+  if (result && interrupted_image_.empty()) {
     result = select_members(**log, *survey);
   }
   if (!result) {
@@ -82,7 +82,9 @@ bool LogRecovery::needs_recovery(const repair::Survey& survey) const {
 
 Task<> LogRecovery::run_recovery() {
   // A replacement that fails for lack of a quorum would remove the new replicas.
-  const Result<> result = co_await repair_.run_exclusively(log_id_, force_recovery());
+  const Result<> result =
+      co_await (interrupted_image_.empty() ? repair_.run_exclusively(log_id_, force_recovery())
+                                           : images_.abandon_import(interrupted_image_));
   repair_.request_repair(log_id_);
   report_.set_state(result ? v1::RECOVERY_STATE_RECOVERED : v1::RECOVERY_STATE_FAILED);
   if (!result) {
@@ -142,6 +144,14 @@ Result<> LogRecovery::assess_loss(const Log& log, const repair::ReplicaReply* so
   const wire::Position position = recovery_.minimum;
   if (log.record.has_image()) {
     report_.set_subject("image " + log.record.image());
+    // Its replicas cannot show where its logs end.
+    if (images_.is_import_interrupted(log.record.image())) {
+      interrupted_image_ = log.record.image();
+      report_.set_data_loss(v1::DATA_LOSS_POSSIBLE);
+      report_.set_loss_description(
+          "the image, whose import is not known to have finished; it is deleted unless it has a clone");
+      return {};
+    }
     ASSIGN_OR_RETURN(const Image* const image, inventory.find_image(log.record.image()));
     const stored::Volume& volume = image->record.volume();
     const int index = find_log_index(volume, log_id_);

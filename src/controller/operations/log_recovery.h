@@ -1,6 +1,7 @@
 #pragma once
 
 #include "api/recovery.pb.h"
+#include "controller/operations/image_manager.h"
 #include "controller/operations/storage_repair.h"
 #include "repair/forced_recovery.h"
 
@@ -9,8 +10,9 @@ namespace handoff::controller {
 // Plans and performs the recovery of one log that has lost its quorum.
 class LogRecovery {
  public:
-  LogRecovery(const Context& context, LogManager& logs, StorageRepair& repair, uint64_t log_id)
-      : context_(context), logs_(logs), repair_(repair), log_id_(log_id) {}
+  LogRecovery(const Context& context, LogManager& logs, StorageRepair& repair, ImageManager& images,
+              uint64_t log_id)
+      : context_(context), logs_(logs), repair_(repair), images_(images), log_id_(log_id) {}
 
   // Asks the members and changes nothing. Returns false if the log has a quorum or was deleted.
   Task<bool> plan_recovery();
@@ -32,7 +34,10 @@ class LogRecovery {
   const Context& context_;
   LogManager& logs_;
   StorageRepair& repair_;
+  ImageManager& images_;
   uint64_t log_id_;
+  // The image whose interrupted import the log belongs to, or empty.
+  std::string interrupted_image_;
   wire::LogLayout layout_;
   repair::ForcedRecovery recovery_;
   v1::LogRecovery report_;

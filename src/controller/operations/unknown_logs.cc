@@ -39,9 +39,9 @@ Task<bool> collect_unknown_logs(const Context& context, const StorageServer& ser
     if (response->state().membership().number() > log.layout.membership().number()) {
       *log.layout.mutable_membership() = response->state().membership();
     }
-    if (stored::LogLabel label; !response->label().empty() &&
-                                !log.label.group().vm().qemu().machine().has_boot() &&
-                                label.ParseFromString(response->label())) {
+    if (stored::LogLabel label;
+        !response->label().empty() && !log.label.group().vm().qemu().machine().has_boot() &&
+        log.label.image().volume().sealed_positions().empty() && label.ParseFromString(response->label())) {
       log.label = std::move(label);
     }
   }
@@ -77,6 +77,7 @@ Task<LogSearch> search_unknown_logs(const Context& context) {
   for (const auto& [server_id, server] : inventory.servers) {
     if (!server.is_retired() && !searched_ids.contains(server_id)) {
       unsearched_names.push_back(server.get_name());
+      search.unsearched_ids.push_back(server_id);
     }
   }
   // Every log is on two servers or more. A disk whose ownership log was missed could get a second owner.

@@ -23,6 +23,8 @@ struct LogSearch {
   UnknownLogs logs;
   // kUnavailable if the search could have missed a log.
   Result<> completeness;
+  // The servers that are not retired, and did not list their logs.
+  std::vector<uint64_t> unsearched_ids;
 };
 
 // Lists the replicas of all servers, and records the servers that only those replicas name.

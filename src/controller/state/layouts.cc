@@ -11,7 +11,6 @@ stored::LogLabel build_log_label(const Inventory& inventory, const stored::Log& 
   if (const auto image = inventory.images.find(log.image());
       image != inventory.images.end() && is_first_log(image)) {
     *label.mutable_image() = image->second.record;
-    label.mutable_image()->mutable_volume()->clear_sealed_positions();
     label.mutable_image()->clear_data_bytes();
   } else if (const auto disk = inventory.disks.find(log.disk());
              disk != inventory.disks.end() && is_first_log(disk)) {

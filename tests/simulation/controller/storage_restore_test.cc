@@ -463,6 +463,82 @@ class SmallPoolRestoreTest : public StorageRestoreTest {
   const Backup backup = create_backup();
 };
 
+TEST_F(SmallPoolRestoreTest, UnusedImageIsRebuiltBesideALostAndARebootedServer) {
+  const Chunks chunks{{8192, std::string(4096, 'i')}};
+  import_image("base", kMiB, chunks);
+  simulation.run_for(3s);
+  std::ranges::for_each(controllers.get_nodes(), &Node::kill);
+  storage.get_node(2).cut_power();
+  storage.get_node(1).cut_power();
+  storage.restart_server(1);
+  restore_backup(backup);
+  simulation.run_for(10s);
+  call_for_server("DeclareStorageServerLost", 2);
+  ASSERT_TRUE(wait_until([&] { return try_call("GetImage", "name: 'base'").has_value(); }, 2min));
+  simulation.run_for(10s);
+  EXPECT_EQ(export_volume("image: 'base'"), chunks);
+}
+
+// Two of the three members of every log are lost, and the record of the image "base" is incomplete.
+class LostImportTest : public StorageRestoreTest {
+ protected:
+  LostImportTest() : StorageRestoreTest(5) {
+    for (const size_t index : {3, 4}) {
+      decommission_server(index);
+    }
+    for (uint64_t index = 0; index < 16; ++index) {
+      chunks[index * kMiB].assign(kMiB, 'i');
+    }
+    for (const size_t index : {0, 1, 2}) {
+      set_device_bandwidth(index, 4 * kMiB);
+    }
+    simulation.get_default_node().spawn([this](Runtime&) -> Task<> {
+      std::ignore = co_await controllers.call_leader("ImportImage", encode_import("base", 16 * kMiB, chunks));
+    });
+    simulation.run_for(2s);
+    backup = create_backup();
+  }
+
+  void lose_two_servers() {
+    for (const size_t index : {1, 2}) {
+      storage.get_node(index).cut_power();
+    }
+    restore_backup(backup);
+    declare_servers_lost({1, 2});
+    for (const size_t index : {3, 4}) {
+      call_for_server("RecommissionStorageServer", index);
+    }
+  }
+
+  Chunks chunks;
+  Backup backup;
+};
+
+TEST_F(LostImportTest, RecoveryDeletesTheImport) {
+  lose_two_servers();
+  call("RecoverStorage");
+  EXPECT_TRUE(create_backup().contains("/handoff/images/base"));
+  call("RecoverStorage", "accepts_data_loss: true");
+  ASSERT_TRUE(wait_until_healthy(2min));
+  for (const size_t index : {1, 2}) {
+    call_for_server("DeleteStorageServer", index);
+  }
+  import_image("base");
+  expect_verified_pool();
+}
+
+TEST_F(LostImportTest, RecoveryKeepsAnImportThatEndedAfterTheBackupAndHasAClone) {
+  ASSERT_TRUE(wait_until([&] { return try_call("GetImage", "name: 'base'").has_value(); }));
+  call("CreateDisk", "name: 'clone' base_image: 'base'");
+  const Chunks expected = export_volume("disk: 'clone'");
+  simulation.run_for(10s);
+  lose_two_servers();
+  call("RecoverStorage", "accepts_data_loss: true");
+  call("RecoverStorage", "accepts_data_loss: true");
+  ASSERT_TRUE(wait_until_healthy(2min));
+  EXPECT_EQ(export_volume("image: 'base'"), expected);
+}
+
 TEST_F(SmallPoolRestoreTest, CloneOfAnImageWithoutAQuorumIsRecovered) {
   import_image("base", kMiB, {{8192, std::string(4096, 'i')}});
   call("CreateDisk", "name: 'clone' base_image: 'base'");

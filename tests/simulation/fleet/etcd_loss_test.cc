@@ -1,6 +1,9 @@
 // A total loss of etcd beside other faults.
 
 #include "controller/state/record_keys.h"
+#include "protocol/repair_methods.h"
+#include "repair/repair.h"
+#include "repair/replica_calls.h"
 #include "tests/simulation/fleet/test_fleet.h"
 
 namespace handoff::sim {
@@ -49,6 +52,26 @@ class EtcdLossWithoutQuorumTest : public testing::Test {
     ASSERT_OK(fleet.run(fleet.call_with_name("DeclareStorageServerLost", absent_node.get_name())));
     fleet.simulation.run_for(1min);
   }
+  // Earlier releases stored none in the label of an image.
+  void remove_sealed_positions(size_t server_index) {
+    Node& admin = fleet.storage.get_admin_node();
+    const wire::StorageServer server = fleet.storage.get_server(server_index);
+    wire::ProbeRequest probe;
+    probe.set_include_label(true);
+    ASSERT_OK_AND_ASSIGN(const auto replicas,
+                         admin.run(repair::list_logs(fleet.storage.get_admin_pool(), server)));
+    for (const repair::ReplicaSummary& replica : replicas) {
+      const repair::ReplicaCaller caller(fleet.storage.get_admin_pool(), replica.log_id);
+      stored::LogLabel label;
+      ASSERT_TRUE(label.ParseFromString(admin.run(caller.call(server, wire::kProbe, probe)).value().label()));
+      if (label.has_image()) {
+        label.mutable_image()->mutable_volume()->clear_sealed_positions();
+        wire::SetLabelRequest request;
+        request.set_label(label.SerializeAsString());
+        ASSERT_OK(admin.run(caller.call(server, wire::kSetLabel, request)));
+      }
+    }
+  }
   void expect_recovered_disk() {
     v1::RecoverStorageRequest request;
     request.set_accepts_data_loss(true);
@@ -77,6 +100,8 @@ TEST_F(EtcdLossWithoutQuorumTest, DiskIsRebuiltBesideAServerWhoseShardsAreAllDam
 }
 
 TEST_F(EtcdLossWithoutQuorumTest, ImageWithoutACloneIsNamedAndBlocksNoCommand) {
+  remove_sealed_positions(0);
+  remove_sealed_positions(1);
   absent_node.get_disk().wipe();
   absent_node.restart();
   fleet.simulation.run_for(1min);
