@@ -227,6 +227,9 @@ Result<> RecordRebuilder::add_log(const stored::Log& prototype, const wire::LogL
   log.record.set_id(layout.log_id());
   log.record.set_is_created(true);
   RETURN_IF_ERROR(logs_.set_membership(log, layout.membership()));
+  // No scan has compared these replicas, so none counts as current yet.
+  log.lagging_server_ids = log.indexed_server_ids;
+  log.available_server_ids = log.indexed_server_ids;
   repair_.request_repair(layout.log_id());
   return {};
 }
