@@ -162,10 +162,11 @@ groups:
           summary: "{{ $labels.instance }} has dirty data and writes nothing back."
           runbook: full-pool
       - alert: HandoffPauseTooLong
-        expr: histogram_quantile(0.99, rate(handoff_controller_migration_pause_seconds_bucket[15m])) > 0.3
+        # The quantile is exact only at a bound of a bucket, and 0.302 is the one next to 300 ms.
+        expr: histogram_quantile(0.99, rate(handoff_controller_migration_pause_seconds_bucket[15m])) > 0.302
         labels: {severity: warning}
         annotations:
-          summary: "The p99 guest pause is {{ $value | humanizeDuration }}."
+          summary: "More than 1% of the guest pauses exceed 300 ms."
           runbook: stuck-migration
       - alert: HandoffMigrationFailed
         expr: increase(handoff_controller_migrations_total{outcome="failed"}[15m]) > 0

@@ -133,13 +133,13 @@ Result<Output> wait_for_drain(Invocation& invocation, uint64_t drain_id) {
   ASSIGN_OR_RETURN(OperationReport report, OperationReport::start(invocation));
   ASSIGN_OR_RETURN(const v1::Drain drain, follow_drain(invocation, drain_id));
   Output output = make_drain_output(drain);
-  if (drain.state() != v1::DRAIN_STATE_COMPLETED) {
-    std::vector<std::string> unsafe_hosts;
-    for (const v1::DrainHost& host : drain.hosts()) {
-      if (!host.is_safe_to_reboot()) {
-        unsafe_hosts.push_back(host.name());
-      }
+  std::vector<std::string> unsafe_hosts;
+  for (const v1::DrainHost& host : drain.hosts()) {
+    if (!host.is_safe_to_reboot()) {
+      unsafe_hosts.push_back(host.name());
     }
+  }
+  if (drain.state() != v1::DRAIN_STATE_COMPLETED || !unsafe_hosts.empty()) {
     output.set_error({ErrorCode::kFailedPrecondition,
                       fmt::format("drain {} ended in the state {}; not safe to reboot: {}", drain_id,
                                   wire::get_enum_name(drain.state()), fmt::join(unsafe_hosts, ", "))});

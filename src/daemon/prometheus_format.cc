@@ -4,6 +4,7 @@
 #include <prometheus/text_serializer.h>
 
 #include <limits>
+#include <set>
 
 namespace handoff::daemon {
 namespace {
@@ -11,7 +12,17 @@ namespace {
 // The bucket bounds are 2^exponent - 1 ns, which coincide with bounds of Histogram: 16 us to 18 minutes.
 constexpr int kMinExponent = 14;
 constexpr int kMaxExponent = 40;
+// The first bound of Histogram above the promised pause of 300 ms, which HandoffPauseTooLong compares with.
+constexpr uint64_t kPauseBound = (uint64_t{36} << 23) - 1;
 constexpr double kNanosecondsPerSecond = 1e9;
+
+std::set<uint64_t> list_upper_bounds() {
+  std::set<uint64_t> bounds{kPauseBound};
+  for (int exponent = kMinExponent; exponent <= kMaxExponent; ++exponent) {
+    bounds.insert((uint64_t{1} << exponent) - 1);
+  }
+  return bounds;
+}
 
 prometheus::ClientMetric::Histogram convert_histogram(const Histogram& histogram) {
   prometheus::ClientMetric::Histogram converted{histogram.get_count(),
@@ -19,8 +30,7 @@ prometheus::ClientMetric::Histogram convert_histogram(const Histogram& histogram
   const std::vector<Histogram::Bucket> buckets = histogram.get_buckets();
   auto bucket = buckets.begin();
   uint64_t cumulative_count = 0;
-  for (int exponent = kMinExponent; exponent <= kMaxExponent; ++exponent) {
-    const uint64_t upper_bound = (uint64_t{1} << exponent) - 1;
+  for (const uint64_t upper_bound : list_upper_bounds()) {
     for (; bucket != buckets.end() && bucket->upper_bound <= upper_bound; ++bucket) {
       cumulative_count += bucket->count;
     }

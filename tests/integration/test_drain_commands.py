@@ -57,6 +57,13 @@ def test_a_drain_without_a_destination_fails_and_names_what_remains(cluster):
     assert get_vm_hosts(cluster) == {"web": "host-0"}
 
 
+def test_waiting_for_a_completed_drain_fails_once_its_host_is_uncordoned(cluster):
+    drain_id = cluster.run_json("host", "drain", "host-0")["id"]
+    assert cluster.run_json("drain", "wait", drain_id)["hosts"][0]["is_safe_to_reboot"]
+    cluster.run_json("host", "uncordon", "host-0")
+    assert "not safe to reboot: host-0" in cluster.expect_error("drain", "wait", drain_id)
+
+
 def test_an_interrupt_ends_the_wait_and_cancel_ends_the_drain(cluster):
     cluster.create_workload_vm("web", precopy_duration="10m")
     terminal, terminal_peer = os.openpty()

@@ -46,6 +46,11 @@ Result<> check_is_repetition(const v1::Drain& drain, const v1::DrainRequest& req
   return {};
 }
 
+void withdraw_verdict(v1::DrainHost& status) {
+  status.set_is_safe_to_reboot(false);
+  add_blocker(status, "host", status.name(), "it was uncordoned after its drain had ended");
+}
+
 }  // namespace
 
 DrainScheduler::ActiveDrain::ActiveDrain(Inventory& inventory, SharedReservations& reservations,
@@ -139,8 +144,7 @@ void DrainScheduler::record_uncordon(const std::string& host_name) {
     if (host != active.drain->hosts.end() && !host->second.was_uncordoned()) {
       stored::DrainHost& record = host->second;
       record.set_was_uncordoned(true);
-      record.mutable_status()->set_is_safe_to_reboot(false);
-      add_blocker(*record.mutable_status(), "host", host_name, "it was uncordoned after its drain had ended");
+      withdraw_verdict(*record.mutable_status());
       inventory_.save_record(record);
     }
   }
@@ -203,6 +207,10 @@ v1::Drain DrainScheduler::describe_drain(const Drain& drain) const {
   for (v1::DrainHost& status : *summary.mutable_hosts()) {
     if (!status.is_finished()) {
       active_drains_.at(summary.id()).hosts.at(status.name()).add_waiting_vms(status);
+    } else if (const auto host = inventory_.find_host(status.name());
+               host && status.is_safe_to_reboot() &&
+               (!(*host)->record.is_cordoned() || !(*host)->group_ids.empty())) {
+      withdraw_verdict(status);
     }
   }
   return summary;

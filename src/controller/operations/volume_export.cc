@@ -89,16 +89,24 @@ Task<Result<Chunks>> read_window(std::span<const Layer> layers, ByteRange window
   window.length = std::min(window.length, layers.front().get_size() - window.offset);
   CO_ASSIGN_OR_RETURN(const auto contents, co_await layers.front().read_range(window));
   std::string_view data = contents.data.as_string_view();
-  std::optional<Chunks> lower_chunks;
+  std::optional<Result<Chunks>> lower_chunks;
   for (const Extent& extent : contents.extents) {
     if (extent.kind == ExtentKind::kData) {
       append_data(chunks, extent.range.offset, data.substr(0, extent.range.length));
       data.remove_prefix(extent.range.length);
     } else if (extent.kind == ExtentKind::kUnallocated) {
       if (!lower_chunks) {
-        CO_ASSIGN_OR_RETURN(lower_chunks, co_await read_window(layers.subspan(1), window));
+        lower_chunks = co_await read_window(layers.subspan(1), window);
       }
-      append_overlap(chunks, *lower_chunks, extent.range);
+      if (*lower_chunks) {
+        append_overlap(chunks, **lower_chunks, extent.range);
+      } else if (lower_chunks->error().code == ErrorCode::kCorruption) {
+        // This layer may hide the damaged sectors.
+        CO_ASSIGN_OR_RETURN(const Chunks visible, co_await read_window(layers.subspan(1), extent.range));
+        append_overlap(chunks, visible, extent.range);
+      } else {
+        co_return std::move(*lower_chunks);
+      }
     }
   }
   co_return chunks;

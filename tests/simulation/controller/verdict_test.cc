@@ -73,5 +73,18 @@ TEST_F(VerdictTest, ACrashCountsOnceAndOnlyForTheHostOnWhichItHappened) {
   EXPECT_EQ(get_host("host-1").last_crashed_vm(), "crashed");
 }
 
+TEST_F(VerdictTest, AFinishedDrainCallsOnlyCordonedAndEmptyHostsSafe) {
+  const auto is_safe = [&] { return call<v1::Drain>("GetDrain", "id: 1").hosts(0).is_safe_to_reboot(); };
+  call("StartDrain", kDrainRequest);
+  ASSERT_EQ(wait_for_drain(1).state(), v1::DRAIN_STATE_COMPLETED);
+  EXPECT_TRUE(is_safe());
+  call("UncordonHost", "name: 'host-0'");
+  EXPECT_FALSE(is_safe());
+  create_vm("new", "host-0");
+  call("CordonHost", "name: 'host-0'");
+  EXPECT_FALSE(is_safe());
+  EXPECT_TRUE(call<v1::Drain>("GetDrain", "id: 1").hosts(1).is_safe_to_reboot());
+}
+
 }  // namespace
 }  // namespace handoff::sim

@@ -163,5 +163,19 @@ TEST_F(VolumeTest, DetachesFromDeadHostOnRequestButNotFromOneWithALiveLease) {
   EXPECT_FALSE(call<v1::Disk>("DetachDisk", takeover).has_owner());
 }
 
+TEST_F(VolumeTest, ExportNeedsNoSectorOfTheBaseImageThatTheCloneHasOverwritten) {
+  const std::string intact(4096, 'i');
+  const std::string damaged(4096, 'd');
+  import_image("base", kMiB, {{0, intact}, {64 * kKiB, damaged}, {128 * kKiB, intact}});
+  for (Node* node : storage.get_nodes()) {
+    ASSERT_GT(node->get_disk().corrupt_pattern(damaged), 0);
+  }
+  const v1::Attachment attachment = create_attached_disk("base_image: 'base'");
+  EXPECT_TRUE(is_refused("ExportVolume", "disk: 'd'", kCorruption, "checksum mismatch"));
+
+  ASSERT_OK(write_disk(attachment, 64 * kKiB, block));
+  EXPECT_EQ(export_volume("disk: 'd'"), (Chunks{{0, intact}, {64 * kKiB, block}, {128 * kKiB, intact}}));
+}
+
 }  // namespace
 }  // namespace handoff::sim

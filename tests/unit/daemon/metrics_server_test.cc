@@ -50,6 +50,15 @@ TEST(PrometheusFormatTest, SumsShardsEscapesLabelsAndScalesDurations) {
   EXPECT_THAT(text, ContainsRegex("le=\"0.134[0-9]*\"} 0\npause_seconds_bucket.le=\"0.268[0-9]*\"} 2\n"));
 }
 
+TEST(PrometheusFormatTest, HasABucketThatEndsAtThePauseBound) {
+  Histogram pauses;
+  pauses.record(300ms);
+  pauses.record(303ms);
+  MetricsSnapshot snapshot;
+  snapshot.add_duration_histogram("pause_seconds", "Pauses.", pauses);
+  EXPECT_THAT(format_prometheus_text(snapshot), ContainsRegex("le=\"0.301[0-9]*\"} 1\n"));
+}
+
 TEST(MetricsServerTest, AnswersEachRequestWithItsStatus) {
   ASSERT_OK_AND_ASSIGN(const auto server, start_server("127.0.0.1:0"));
   httplib::Client client("127.0.0.1", get_port(*server));
