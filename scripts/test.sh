@@ -23,10 +23,21 @@ build_with_asan() {
   cmake --build build-asan --target "$1"
 }
 
+# The clusters mostly wait, so the linters use the idle cores meanwhile.
+run_integration_and_lint() {
+  local status=0
+  chrt --idle 0 scripts/lint.sh >build/lint.log 2>&1 &
+  run_pytest build tests || status=$?
+  wait $! || status=$?
+  cat build/lint.log
+  return "$status"
+}
+
 run_stage() {
   case $1 in
     unit) run_ctest build ;;
     integration) run_pytest build tests ;;
+    integration+lint) run_integration_and_lint ;;
     model) specs/check.py ;;
     lint) scripts/lint.sh ;;
     asan)
@@ -49,7 +60,7 @@ run_stage() {
   esac
 }
 
-(($# > 0)) || set -- unit integration model lint asan tsan fuzz
+(($# > 0)) || set -- unit integration+lint model asan tsan fuzz
 install_packages scripts/packages.txt scripts/test-packages.txt
 configure_build build
 cmake --build build
