@@ -9,6 +9,8 @@ namespace handoff::replication {
 namespace {
 
 constexpr int kMaxAttemptCount = 5;
+// A fence waits for the sync that is in progress, and then for its own.
+constexpr int kMaxFenceRepetitionCount = 3;
 // Long enough for a competing attach to commit its record, so that the next probe names it as the owner.
 constexpr Duration kMinRetryDelay = 100ms;
 
@@ -123,7 +125,9 @@ Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::
                                    : polls.front().find_most_advanced()->state.last().epoch();
       Recovery recovery = co_await recover_ownership_log(replicas, fence);
       // A fence with another epoch would need another sync, which may take as long as the one that timed out.
-      if (!recovery.tail && !recovery.poll.is_deleted && !recovery.poll.has_quorum()) {
+      for (int count = 0; count < kMaxFenceRepetitionCount && !recovery.tail && !recovery.poll.is_deleted &&
+                          !recovery.poll.has_quorum();
+           ++count) {
         CO_RETURN_IF_ERROR(check_request ? check_request() : Result<>());
         recovery = co_await recover_ownership_log(replicas, fence);
       }

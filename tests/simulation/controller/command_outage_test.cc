@@ -115,6 +115,25 @@ TEST_F(CommandOutageTest, CommandsSucceedIfEverySyncTakesOverOneSecond) {
   expect_running("vm", 2);
 }
 
+// The parameter is the time between the commands, which shifts their fences relative to earlier syncs.
+class SlowSyncTest : public CommandOutageTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SlowSyncTest, StartSucceedsWhileAnEarlierSyncIsInProgress) {
+  create_vm("vm", "host-0");
+  simulation.run_for(GetParam() * 1ms);
+  for (Node* server : storage.get_nodes()) {
+    server->get_disk().get_options().sync_latency = 1100ms;
+  }
+  for (int boot_count = 2; boot_count < 5; ++boot_count) {
+    ASSERT_OK(try_call("StopVm", "name: 'vm'"));
+    simulation.run_for(GetParam() * 1ms);
+    ASSERT_OK(try_call("StartVm", "name: 'vm'"));
+    expect_running("vm", boot_count);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(DelayMs, SlowSyncTest, testing::Range(0, 4000, 200));
+
 TEST_F(CommandOutageTest, FailedDetachmentKeepsACleanDiskAttached) {
   const v1::Attachment attachment = attach_new_disk();
   disconnect_from_storage();
