@@ -42,6 +42,69 @@ TEST_F(LostMemberTest, RecoveryEndsWhileRepairsWaitForMachinesWithoutPower) {
   EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
 }
 
+TEST_F(LostMemberTest, RecoveryIsRepeatedAfterASurvivorHasRestartedDuringTheCopy) {
+  const std::string chunk(kMiB, 'b');
+  call("CreateDisk", "name: 'large' size: 16777216");
+  const Indexes servers = list_members("large");
+  const v1::Attachment owner = attach_disk("large");
+  for (uint64_t offset = 0; offset < 16 * kMiB; offset += kMiB) {
+    ASSERT_OK(write_disk(owner, offset, chunk));
+  }
+  simulation.run_for(10s);
+  hosts[0].get_node().cut_power();
+  for (const size_t index : {servers[0], servers[1]}) {
+    storage.get_node(index).cut_power();
+  }
+  declare_servers_lost({servers[2]});
+  for (const size_t index : {servers[0], servers[1]}) {
+    storage.restart_server(index);
+  }
+  for (const size_t index : list_spares("large")) {
+    set_device_bandwidth(index, 2 * kMiB);
+  }
+  simulation.run_for(10s);
+  const v1::StorageRecovery plan = recover_storage("disk: 'large' is_dry_run: true");
+  const size_t other_index = servers[plan.logs(0).source() == fmt::format("storage-{}", servers[0]) ? 1 : 0];
+
+  const auto count_written_bytes = [&, spares = list_spares("large")] {
+    uint64_t byte_count = 0;
+    for (const size_t index : spares) {
+      byte_count += storage.get_node(index).get_disk().get_statistics().written_bytes;
+    }
+    return byte_count;
+  };
+  const uint64_t initial_byte_count = count_written_bytes();
+  start_call("RecoverStorage", "accepts_data_loss: true disk: 'large'");
+  ASSERT_TRUE(
+      simulation.run_until([&] { return count_written_bytes() > initial_byte_count + 4 * kMiB; }, 1min));
+  storage.restart_server(other_index);
+  simulation.run_for(1min);
+
+  EXPECT_EQ(recover_storage("disk: 'large'").recovered_log_count(), 1);
+  ASSERT_OK(
+      try_call<v1::Attachment>("AttachDisk", "name: 'large' host: 'host-1' mode: ATTACH_MODE_TAKEOVER"));
+  detach_disk("large");
+  EXPECT_TRUE(export_volume("disk: 'large' ranges { offset: 15728640 length: 1048576 }") ==
+              (Chunks{{15 * kMiB, chunk}}));
+}
+
+TEST_F(LostMemberTest, LossBeforeTheRecordedFinalPositionIsCertainAfterAFailover) {
+  storage.get_node(members[0]).kill();
+  write_block('b');
+  detach_disk("data");
+  declare_servers_lost({members[1], members[2]});
+  restart_leader();
+  storage.restart_server(members[0]);
+  simulation.run_for(10s);
+  EXPECT_EQ(recover_storage().logs(0).data_loss(), v1::DATA_LOSS_CERTAIN);
+
+  // That position is no longer part of the log.
+  ASSERT_TRUE(wait_until_healthy());
+  const Indexes servers = list_members("data");
+  declare_servers_lost({servers[1], servers[2]});
+  EXPECT_EQ(recover_storage("is_dry_run: true").logs(0).data_loss(), v1::DATA_LOSS_POSSIBLE);
+}
+
 TEST_F(LostMemberTest, PauseOfTheLeaderTakesNoServerDown) {
   controllers.get_options().node_timeout = 3s;
   std::ranges::for_each(controllers.get_nodes(), &Node::restart);
