@@ -74,7 +74,14 @@ bool LogRecovery::needs_recovery(const repair::Survey& survey) const {
   const auto is_missing = [](const repair::ReplicaReply& reply) {
     return reply.get_contribution() == wire::Contribution::kNone;
   };
+  // An interrupted recovery can leave a member that is still a learner. The repair promotes a confirmed one
+  // only if the others are a trusted quorum.
+  const auto is_confirmed_learner = [&](const repair::ReplicaReply& reply) {
+    return membership.next_members().empty() && reply.has_status(wire::LOG_STATUS_UNKNOWN_LOG) &&
+           reply.has_replica() && reply.response->state().trust() == wire::REPLICA_TRUST_CONFIRMED;
+  };
   const bool can_be_repaired = survey.has_quorum(membership) &&
+                               std::ranges::none_of(survey.replies, is_confirmed_learner) &&
                                std::ranges::all_of(wire::list_servers(membership), has_answered) &&
                                std::ranges::any_of(survey.replies, is_missing);
   return !survey.has_trusted_quorum(membership) && !can_be_repaired;
@@ -177,6 +184,8 @@ Result<> LogRecovery::assess_loss(const Log& log, const repair::ReplicaReply* so
   report_.set_subject("disk " + log.record.disk());
   recovery_.promised_epoch = std::max(recovery_.promised_epoch, disk->record.released_epoch());
   const std::string offsets = describe_offsets(disk->record.volume(), log_id_);
+  const wire::Position seen_position =
+      std::max(log.seen_position, wire::decode_position(log.record.final_position()));
   if (source == nullptr) {
     report_.set_data_loss(v1::DATA_LOSS_TOTAL);
     report_.set_loss_description(fmt::format("all writes to {}, which then reads as {}", offsets,
@@ -187,11 +196,11 @@ Result<> LogRecovery::assess_loss(const Log& log, const repair::ReplicaReply* so
         fmt::format("some of the writes to {} after record {} of epoch {}; the source was partly copied, so "
                     "the disk mixes older and newer sectors in a way that no crash would leave",
                     offsets, position.sequence, position.epoch));
-  } else if (log.seen_position > position) {
+  } else if (seen_position > position) {
     report_.set_data_loss(v1::DATA_LOSS_CERTAIN);
-    report_.set_loss_description(fmt::format(
-        "writes to {} after record {} of epoch {}; a replica was seen with record {} of epoch {}", offsets,
-        position.sequence, position.epoch, log.seen_position.sequence, log.seen_position.epoch));
+    report_.set_loss_description(
+        fmt::format("writes to {} after record {} of epoch {}; a replica was seen with record {} of epoch {}",
+                    offsets, position.sequence, position.epoch, seen_position.sequence, seen_position.epoch));
   } else {
     report_.set_data_loss(v1::DATA_LOSS_POSSIBLE);
     report_.set_loss_description(
@@ -254,6 +263,9 @@ Task<Result<>> LogRecovery::store_membership(wire::Membership membership) {
   if (log->record.membership_number() != layout_.membership().number()) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "the membership changed during the recovery: log_id={}", log_id_);
+  }
+  if (wire::decode_position(log->record.final_position()) > recovery_.minimum) {
+    log->record.clear_final_position();
   }
   CO_RETURN_IF_ERROR(logs_.set_membership(*log, membership));
   log->seen_position = {};
