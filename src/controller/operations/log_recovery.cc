@@ -70,20 +70,26 @@ bool LogRecovery::needs_recovery(const repair::Survey& survey) const {
   if (const auto log = logs_.find_live_log(log_id_); !log || !(*log)->record.is_created()) {
     return log && !wire::has_quorum(membership, has_answered);
   }
-  // The repair creates a missing replica by itself, which may complete a trusted quorum.
-  const auto is_missing = [](const repair::ReplicaReply& reply) {
-    return reply.get_contribution() == wire::Contribution::kNone;
-  };
-  // An interrupted recovery can leave a member that is still a learner. The repair promotes a confirmed one
-  // only if the others are a trusted quorum.
-  const auto is_confirmed_learner = [&](const repair::ReplicaReply& reply) {
-    return membership.next_members().empty() && reply.has_status(wire::LOG_STATUS_UNKNOWN_LOG) &&
-           reply.has_replica() && reply.response->state().trust() == wire::REPLICA_TRUST_CONFIRMED;
+  // The repair creates a missing replica by itself, which may complete a trusted quorum. It promotes a
+  // learner only beside a trusted quorum of the old members, unless a rollback has made a member a learner
+  // again.
+  wire::Membership old_membership = membership;
+  old_membership.clear_next_members();
+  const bool is_joint = !membership.next_members().empty();
+  const auto can_be_restored = [&](const repair::ReplicaReply& reply) {
+    if (reply.get_contribution() != wire::Contribution::kNone) {
+      return false;
+    }
+    if (is_joint) {
+      return survey.has_trusted_quorum(old_membership) ||
+             (reply.is_missing() && std::ranges::count(membership.members(), reply.server.server_id(),
+                                                       &wire::StorageServer::server_id) > 0);
+    }
+    return reply.is_missing() || reply.response->state().trust() != wire::REPLICA_TRUST_CONFIRMED;
   };
   const bool can_be_repaired = survey.has_quorum(membership) &&
-                               std::ranges::none_of(survey.replies, is_confirmed_learner) &&
                                std::ranges::all_of(wire::list_servers(membership), has_answered) &&
-                               std::ranges::any_of(survey.replies, is_missing);
+                               std::ranges::any_of(survey.replies, can_be_restored);
   return !survey.has_trusted_quorum(membership) && !can_be_repaired;
 }
 

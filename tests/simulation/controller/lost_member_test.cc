@@ -88,6 +88,35 @@ TEST_F(LostMemberTest, RecoveryIsRepeatedAfterASurvivorHasRestartedDuringTheCopy
               (Chunks{{15 * kMiB, chunk}}));
 }
 
+TEST_F(LostMemberTest, RecoveryEndsAMoveWhoseOldMembersHaveNoTrustedQuorum) {
+  const DiskSnapshot snapshot = storage.get_node(members[2]).get_disk().take_snapshot();
+  write_block('b');
+  simulation.run_for(10s);
+  hosts[0].get_node().cut_power();
+  for (const size_t index : members) {
+    storage.get_node(index).get_disk().get_options().sync_latency = 200ms;
+  }
+  call_for_server("DecommissionStorageServer", members[2]);
+  // The learner gets the joint membership only after the old members have synced it.
+  for (int poll_count = 0; get_data_log("data").membership().next_members().empty(); ++poll_count) {
+    ASSERT_LT(poll_count, 1000);
+    simulation.run_for(20ms);
+  }
+  storage.get_node(members[1]).cut_power();
+  storage.get_node(members[2]).cut_power();
+  restore_server(members[2], snapshot);
+  storage.restart_server(members[1]);
+  simulation.run_for(1min);
+  ASSERT_FALSE(get_data_log("data").membership().next_members().empty());
+
+  EXPECT_THAT(recover_storage().logs(),
+              testing::Contains(testing::Property(&v1::LogRecovery::subject, "disk data")));
+  ASSERT_OK(try_call<v1::Attachment>("AttachDisk", "name: 'data' host: 'host-1' mode: ATTACH_MODE_TAKEOVER"));
+  detach_disk("data");
+  EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
+  EXPECT_TRUE(wait_until_healthy());
+}
+
 TEST_F(LostMemberTest, LossBeforeTheRecordedFinalPositionIsCertainAfterAFailover) {
   storage.get_node(members[0]).kill();
   write_block('b');
