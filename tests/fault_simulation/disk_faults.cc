@@ -165,7 +165,6 @@ Task<> fail_sync(FaultContext& context) {
 
 Task<> corrupt_sectors(FaultContext& context) {
   Damage& damage = *co_await add_damage(context);
-  damage.affects_whole_replicas = false;
   Node& node = context.get_node(damage);
   size_t occurrence_count = 0;
   for (size_t index = 0; index < kMaxCorruptionAttemptCount && occurrence_count == 0; ++index) {
@@ -174,6 +173,8 @@ Task<> corrupt_sectors(FaultContext& context) {
     occurrence_count +=
         node.get_disk().corrupt_pattern(context.select_element(vm.disks).get_sector_pattern(offset));
   }
+  // A start drops a corrupt last batch, which a witness then proves to be a rollback.
+  damage.affects_whole_replicas = occurrence_count > 0 && !node.is_running();
   context.fleet.injected_corrupt_bytes[node.get_name()] += occurrence_count * kBlockSize;
   co_await context.hold_fault(
       fmt::format("corruption of {} sectors of {}", occurrence_count, node.get_name()));

@@ -8,7 +8,7 @@ struct Damage {
   wire::StorageServer server;
   // The fault has ended, and the controller sees all of its effects. Otherwise only a wipe repairs it.
   bool is_visible = false;
-  // Corrupt sectors leave the replicas their votes.
+  // Corrupt sectors of a running server leave the replicas their votes.
   bool affects_whole_replicas = true;
   // It then justifies no `storage recover`.
   bool is_repaired = false;

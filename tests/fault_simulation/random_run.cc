@@ -23,12 +23,12 @@ class RandomRun {
     for (const GuestOptions& options : config_.vms) {
       context_.exposure.watch_vm(fleet_.create_vm(random_.generate_below(fleet_.hosts.size()), options));
     }
-    // After a loss of etcd, an image without a quorum is rebuilt only from the label of a clone.
-    if (std::ranges::none_of(config_.vms, &GuestOptions::has_base_image)) {
-      fleet_.create_disk("clone", kImageSize, /*has_base_image=*/true);
-    }
     report_.verdict = run_faults_and_migrations();
     log_info("faults ended: time={:.6f}", to_seconds(random_.get_elapsed_time()));
+    // While a drift exceeds 1%, shards can restart too often for a takeover.
+    for (Node* node : fleet_.get_all_nodes()) {
+      node->get_clock().set_drift(0);
+    }
     if (report_.verdict) {
       report_.verdict = check_recovery(
           fleet_, may_restart_vms_ ? VmRestarts::kAllowed : VmRestarts::kForbidden, list_data_loss_servers());

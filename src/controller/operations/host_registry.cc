@@ -60,6 +60,16 @@ bool is_cluster_id_stored(const Inventory& inventory) {
   });
 }
 
+// Servers that have data but no ID have lost their identity files, and a new ID would lock out the hosts.
+void adopt_lost_cluster_id(Inventory& inventory, uint64_t host_cluster_id) {
+  const auto has_data = [](const auto& entry) { return entry.second.record.status().log_count() > 0; };
+  if (inventory.cluster.cluster_id() == 0 && host_cluster_id != 0 &&
+      std::ranges::any_of(inventory.servers, has_data)) {
+    inventory.cluster.set_cluster_id(host_cluster_id);
+    inventory.save_record(inventory.cluster);
+  }
+}
+
 }  // namespace
 
 HostRegistry::HostRegistry(const Context& context, HostClient& host_client, RunLeases& run_leases,
@@ -78,6 +88,7 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
   CO_RETURN_IF_ERROR(check_message_size(make_host_record(status)));
   CO_RETURN_IF_ERROR(wire::check_cluster_id("the data directory of host " + status.name(),
                                             status.cluster_id(), context_.inventory.cluster.cluster_id()));
+  adopt_lost_cluster_id(context_.inventory, status.cluster_id());
   co_await run_leases_.store_durations();
   CO_RETURN_IF_ERROR(co_await check_name_is_free(status));
 

@@ -34,6 +34,28 @@ TEST(EtcdLossTest, HostsStoreNoClusterIdThatOnlyEtcdHas) {
   EXPECT_NE(fleet.fetch_status(fleet.source).cluster_id(), 0);
 }
 
+TEST(EtcdLossTest, HostsRestoreTheClusterIdThatEveryServerHasLost) {
+  TestFleet fleet;
+  fleet.simulation.run_for(10s);
+  const uint64_t cluster_id = fleet.fetch_status(fleet.source).cluster_id();
+  ASSERT_NE(cluster_id, 0);
+  for (Node* node : fleet.storage.get_nodes()) {
+    node->kill();
+    ASSERT_OK(node->get_disk().corrupt_byte("/storage/identity", 0));
+  }
+  fleet.restore_backup({});
+  fleet.end_faults();
+  fleet.simulation.run_for(30s);
+
+  EXPECT_EQ(fleet.run(fleet.call_with_name<v1::Host>("GetHost", fleet.source.get_name())).value().state(),
+            v1::NODE_STATE_UP);
+  EXPECT_EQ(fleet.run(fleet.call_with_name<v1::StorageServer>("GetStorageServer", "storage-0"))
+                .value()
+                .status()
+                .cluster_id(),
+            cluster_id);
+}
+
 // Server 0 reboots, server 2 is absent, and etcd is empty.
 class EtcdLossWithoutQuorumTest : public testing::Test {
  protected:
