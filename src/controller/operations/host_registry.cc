@@ -63,8 +63,12 @@ bool is_cluster_id_stored(const Inventory& inventory) {
 // Servers that have data but no ID have lost their identity files, and a new ID would lock out the hosts.
 void adopt_lost_cluster_id(Inventory& inventory, uint64_t host_cluster_id) {
   const auto has_data = [](const auto& entry) { return entry.second.record.status().log_count() > 0; };
+  const auto may_report_id = [](const auto& entry) {
+    return entry.second.state == v1::NODE_STATE_DOWN && !entry.second.is_lost;
+  };
   if (inventory.cluster.cluster_id() == 0 && host_cluster_id != 0 &&
-      std::ranges::any_of(inventory.servers, has_data)) {
+      std::ranges::any_of(inventory.servers, has_data) &&
+      std::ranges::none_of(inventory.servers, may_report_id)) {
     inventory.cluster.set_cluster_id(host_cluster_id);
     inventory.save_record(inventory.cluster);
   }
