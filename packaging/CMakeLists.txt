@@ -5,6 +5,7 @@ install(DIRECTORY config prometheus ${PROJECT_SOURCE_DIR}/examples ${PROJECT_SOU
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/src/api ${PROJECT_SOURCE_DIR}/src/protocol
         DESTINATION share/handoff/proto FILES_MATCHING PATTERN *.proto)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/handoff)
+install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/handoff)
 install(FILES completion.sh DESTINATION share/bash-completion/completions RENAME handoff)
 
 set(CPACK_GENERATOR DEB)

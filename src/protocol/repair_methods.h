@@ -28,6 +28,10 @@ inline void add_finding(std::vector<ComparisonFinding>& findings, const Comparis
   if (existing == findings.end()) {
     findings.push_back(finding);
   } else {
+    const bool is_adjacent = existing->scattered_byte_count() == 0 &&
+                             existing->first_offset() + existing->byte_count() == finding.first_offset();
+    existing->set_scattered_byte_count(existing->scattered_byte_count() +
+                                       (is_adjacent ? finding.scattered_byte_count() : finding.byte_count()));
     existing->set_byte_count(existing->byte_count() + finding.byte_count());
   }
 }

@@ -12,6 +12,7 @@ def test_the_unpacked_package_drains_a_host(make_cluster, scratch_directory, tmp
     assert all(name in dependencies for name in ["adduser", "libgrpc", "librocksdb", "libssl", "liburing"])
     assert "-dev" not in dependencies
     run_program("dpkg-deb", "--extract", package, tmp_path / "root")
+    assert "Upgrade steps" in (tmp_path / "root/usr/share/doc/handoff/CHANGELOG.md").read_text()
 
     cluster = make_cluster(program_directory=tmp_path / "root/usr/bin").start()
     with run_verified_load(cluster, ["host-0"] * 2):

@@ -106,10 +106,11 @@ Task<Result<>> check_replica_health(Fleet& fleet) {
 // Returns true if `problem` lists only corruption that faults have injected, and deducts that from the
 // fleet's count, so that no block is excused twice.
 bool deduct_injected_corruption(Fleet& fleet, const std::string& problem) {
-  const std::regex pattern(R"([:;] (\S+) had (\d+) bytes from offset \d+ on corrupt)");
+  const std::regex pattern(
+      R"([:;] (\S+) had (\d+) bytes from offset \d+ on(?: and (\d+) elsewhere)? corrupt)");
   for (std::sregex_iterator match(problem.begin(), problem.end(), pattern), end; match != end; ++match) {
     uint64_t& remaining_bytes = fleet.injected_corrupt_bytes[match->str(1)];
-    const uint64_t byte_count = std::stoull(match->str(2));
+    const uint64_t byte_count = std::stoull(match->str(2)) + std::stoull("0" + match->str(3));
     if (byte_count > remaining_bytes) {
       return false;
     }

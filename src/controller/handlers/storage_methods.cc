@@ -219,8 +219,12 @@ Result<std::vector<uint64_t>> list_logs_to_verify(Inventory& inventory,
 }
 
 std::string describe_finding(const wire::ComparisonFinding& finding) {
-  const std::string bytes =
-      fmt::format("{} bytes from offset {} on", finding.byte_count(), finding.first_offset());
+  std::string bytes =
+      fmt::format("{} bytes from offset {} on", finding.byte_count() - finding.scattered_byte_count(),
+                  finding.first_offset());
+  if (finding.scattered_byte_count() > 0) {
+    bytes += fmt::format(" and {} elsewhere", finding.scattered_byte_count());
+  }
   switch (finding.kind()) {
     case wire::FINDING_KIND_MISSING:
       return fmt::format("{} lacked {}", finding.server_name(), bytes);

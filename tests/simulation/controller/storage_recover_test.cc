@@ -201,5 +201,21 @@ TEST_F(StorageRecoverTest, StatusNamesADiskWithALostSectorUntilItIsOverwritten) 
   expect_intact_disk();
 }
 
+TEST_F(StorageRecoverTest, VerificationNamesOnlyLostSectorsAsARange) {
+  const std::string lost_block(4096, 'l');
+  for (const uint64_t offset : {64 * kKiB, 68 * kKiB, 128 * kKiB, 132 * kKiB, 512 * kKiB}) {
+    ASSERT_OK(write_disk(attachment, offset, lost_block));
+  }
+  simulation.run_for(1s);
+  for (Node* node : storage.get_nodes()) {
+    ASSERT_EQ(node->get_disk().corrupt_pattern(lost_block), 5);
+  }
+  EXPECT_THAT(call<v1::StorageVerification>("VerifyStorage").problems(),
+              testing::ElementsAre(HasSubstr("8192 bytes from offset 65536 on and 12288 elsewhere have no")));
+  ASSERT_OK(write_disk(attachment, 64 * kKiB, block + block));
+  EXPECT_THAT(call<v1::StorageVerification>("VerifyStorage").problems(),
+              testing::ElementsAre(HasSubstr("8192 bytes from offset 131072 on and 4096 elsewhere have no")));
+}
+
 }  // namespace
 }  // namespace handoff::sim
