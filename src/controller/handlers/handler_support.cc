@@ -18,6 +18,14 @@ Result<> validate_migration_options(const wire::MigrationOptions& options) {
   return check_limit("hold_duration_ns", options.hold_duration_ns(), kMaxDuration.count());
 }
 
+std::string describe_log(const Inventory& inventory, const stored::Log& log) {
+  if (const auto group = inventory.find_group(log.group_id())) {
+    return fmt::format("ownership log {} of {} {}", log.id(), (*group)->get_kind(), (*group)->get_name());
+  }
+  return fmt::format("log {} of {}", log.id(),
+                     log.has_image() ? "image " + log.image() : "disk " + log.disk());
+}
+
 Result<std::shared_ptr<Group>> find_standalone_disk(Term& term, const std::string& disk_name) {
   ASSIGN_OR_RETURN(auto group, term.inventory.find_disk_group(disk_name));
   if (group->record.has_vm()) {

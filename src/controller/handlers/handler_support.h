@@ -49,6 +49,8 @@ Result<> check_host_filter(const Term& term, const auto& request) {
   return {};
 }
 
+std::string describe_log(const Inventory& inventory, const stored::Log& log);
+
 // Both fail if the disk belongs to a VM.
 Result<std::shared_ptr<Group>> find_standalone_disk(Term& term, const std::string& disk_name);
 Task<Result<GroupLock>> lock_standalone_disk(Term& term, std::string disk_name,

@@ -140,6 +140,24 @@ Task<Result<wire::DiskLayout>> prepare_export(Term& term, const v1::ExportVolume
   co_return layout;
 }
 
+// Adds the first log without a quorum to the message of a read that has timed out.
+Task<Error> explain_read_timeout(Term& term, const wire::DiskLayout& layout, Error error) {
+  for (const wire::VolumeLayout* volume : {&layout.base(), &layout.overlay()}) {
+    std::vector<Task<Result<repair::ReplicaReplies>>> probes;
+    for (const wire::LogLayout& log : volume->logs()) {
+      probes.push_back(term.logs.probe_log(log.log_id()));
+    }
+    for (int index = 0; const auto& replies : co_await collect_results(std::move(probes))) {
+      if (const auto log = term.logs.find_live_log(volume->logs(index++).log_id()); log && !replies) {
+        error.message += fmt::format("; {} is unavailable: {}", describe_log(term.inventory, (*log)->record),
+                                     replies.error().message);
+        co_return error;
+      }
+    }
+  }
+  co_return error;
+}
+
 Task<Result<>> export_volume(Term& term, ApiStream& stream) {
   v1::ExportVolumeRequest request;
   CO_RETURN_IF_ERROR(co_await stream.read_message(request));
@@ -158,8 +176,12 @@ Task<Result<>> export_volume(Term& term, ApiStream& stream) {
     }
     co_return co_await stream.write_message(chunk);
   };
-  CO_RETURN_IF_ERROR(co_await export_ranges(term.storage_pool, term.images.get_export_read_slots(), layout,
-                                            std::move(ranges), write_chunk));
+  const Result<> result = co_await export_ranges(term.storage_pool, term.images.get_export_read_slots(),
+                                                 layout, std::move(ranges), write_chunk);
+  if (!result && result.error().code == ErrorCode::kTimeout) {
+    co_return Failure(co_await explain_read_timeout(term, layout, result.error()));
+  }
+  CO_RETURN_IF_ERROR(result);
   co_return co_await check_is_unchanged();
 }
 

@@ -1,5 +1,7 @@
 #include "controller/handlers/handler_support.h"
 #include "controller/operations/log_recovery.h"
+#include "controller/operations/unknown_logs.h"
+#include "io/combinators.h"
 
 namespace handoff::controller {
 namespace {
@@ -8,6 +10,8 @@ constexpr int kMaxListedLogCount = 2000;
 // The survey of a log waits for the timeout of a lost server, and takes no other resource.
 constexpr size_t kMaxConcurrentSurveyCount = 1024;
 constexpr size_t kMaxConcurrentRecoveryCount = 64;
+// An adoption can wait for the lock of a command that waits for the recovery.
+constexpr Duration kAdoptionTimeout = 1min;
 
 Result<std::vector<uint64_t>> list_covered_logs(Inventory& inventory,
                                                 const v1::RecoverStorageRequest& request) {
@@ -64,6 +68,9 @@ v1::StorageRecovery summarize_recoveries(const std::map<uint64_t, LogRecovery>& 
 
 Task<Result<v1::StorageRecovery>> recover_storage(Term& term, const v1::RecoverStorageRequest& request) {
   if (!term.inventory.is_complete) {
+    // The logs that have a record can be recovered although others cannot be adopted.
+    std::ignore =
+        co_await run_with_timeout(term.log_adopter.complete_inventory(), kAdoptionTimeout, "adoption");
     CO_RETURN_IF_ERROR(co_await term.scanner.confirm_memberships());
   }
   CO_ASSIGN_OR_RETURN(std::vector<uint64_t> log_ids, list_covered_logs(term.inventory, request));
@@ -71,7 +78,10 @@ Task<Result<v1::StorageRecovery>> recover_storage(Term& term, const v1::RecoverS
   co_await run_for_each(std::move(log_ids), kMaxConcurrentSurveyCount, [&](uint64_t log_id) -> Task<> {
     const auto entry =
         recoveries.try_emplace(log_id, term.context, term.logs, term.repair, term.images, log_id).first;
-    if (!co_await entry->second.plan_recovery()) {
+    // A restore brings back the records of deleted logs, whose tombstones may be on other servers.
+    if (!co_await entry->second.plan_recovery() ||
+        (entry->second.get_report().state() == v1::RECOVERY_STATE_PLANNED &&
+         co_await has_tombstone(term.context, log_id))) {
       recoveries.erase(entry);
     }
   });

@@ -22,14 +22,6 @@ v1::StorageServer describe_server(const StorageServer& server) {
   return description;
 }
 
-std::string describe_log(const Inventory& inventory, const stored::Log& log) {
-  if (const auto group = inventory.find_group(log.group_id())) {
-    return fmt::format("ownership log {} of {} {}", log.id(), (*group)->get_kind(), (*group)->get_name());
-  }
-  return fmt::format("log {} of {}", log.id(),
-                     log.has_image() ? "image " + log.image() : "disk " + log.disk());
-}
-
 Result<v1::StorageServerList> list_servers(Term& term, const v1::ListRequest& request) {
   v1::StorageServerList list;
   fill_page(term.inventory.list_visible_servers(), request.page_token(), list,

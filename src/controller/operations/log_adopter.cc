@@ -44,7 +44,14 @@ Task<Result<>> LogAdopter::adopt_logs() {
     unknown_logs_.clear();
     unclaimed_disks_.clear();
   });
-  CO_ASSIGN_OR_RETURN(unknown_logs_, co_await find_unknown_logs(context_));
+  LogSearch search = co_await search_unknown_logs(context_);
+  // Lost servers may return, so they keep the inventory incomplete. But the logs that they shared with the
+  // others need their records for `storage recover`.
+  if (!search.covers_remaining_servers) {
+    co_return search.completeness;
+  }
+  unknown_logs_ = std::move(search.logs);
+  completeness_ = search.completeness;
   orphaned_logs_.clear();
   for (const auto& [log_id, log] : unknown_logs_) {
     if (is_orphaned(log)) {
@@ -53,7 +60,7 @@ Task<Result<>> LogAdopter::adopt_logs() {
       unclaimed_disks_[log.label.disk().volume().id()] = log.label;
     }
   }
-  Result<> result;
+  Result<> result = completeness_;
   // A disk needs its base image, and is adopted by itself only if no group has claimed it.
   for (const auto kind : {stored::LogLabel::kImage, stored::LogLabel::kGroup, stored::LogLabel::kDisk}) {
     std::vector<uint64_t> log_ids;
@@ -85,7 +92,8 @@ const stored::LogLabel* LogAdopter::find_clone_label(const stored::Image& image)
   const stored::LogLabel* label = nullptr;
   for (const auto& [log_id, log] : unknown_logs_) {
     if (log.label.has_disk() && contains_value(log.label.volume_ids(), image.volume().id()) &&
-        !is_orphaned(log) && (label == nullptr || label->base_sealed_positions().empty())) {
+        (log.has_voter || log.can_regain_quorum) &&
+        (label == nullptr || label->base_sealed_positions().empty())) {
       label = &log.label;
     }
   }
@@ -95,6 +103,9 @@ const stored::LogLabel* LogAdopter::find_clone_label(const stored::Image& image)
 // A disk or a group with a voter is adopted, so that the operator can recover or delete it. Only a quorum or
 // the label of a clone tells where an image's logs end.
 bool LogAdopter::is_orphaned(const UnknownLog& log) const {
+  if (log.is_unrecoverable) {
+    return true;
+  }
   if (!log.label.has_image()) {
     return log.label.parent_case() != stored::LogLabel::PARENT_NOT_SET && !log.has_voter &&
            !log.can_regain_quorum;
@@ -177,8 +188,11 @@ Task<Result<bool>> LogAdopter::is_import_finished(const stored::Image& image) co
     return entry.second.label.has_disk() &&
            contains_value(entry.second.label.volume_ids(), image.volume().id());
   };
-  if (import_log == unknown_logs_.end() || !image.volume().sealed_positions().empty() ||
-      std::ranges::any_of(unknown_logs_, is_clone)) {
+  if (!image.volume().sealed_positions().empty() || std::ranges::any_of(unknown_logs_, is_clone)) {
+    co_return true;
+  }
+  if (import_log == unknown_logs_.end()) {
+    CO_RETURN_IF_ERROR(completeness_);
     co_return true;
   }
   const auto replies = co_await rebuilder_.probe_log(import_log->second.layout);
@@ -317,6 +331,11 @@ Task<Result<>> LogAdopter::adopt_group(const UnknownLog& log) {
       co_await has_competing_log(log)) {
     log_warning("deleting an unused ownership log that etcd lacked: log_id={}", log.layout.log_id());
     co_return rebuilder_.delete_logs({log.layout});
+  }
+  // A disk gets another ownership log only after the deletion of the previous one.
+  if (replies && replies->empty() && co_await has_competing_log(log)) {
+    orphaned_logs_.push_back(describe_orphaned_log(log));
+    co_return {};
   }
   // Unless the log is known to be deleted, its disks must not be adopted without it.
   std::map<uint64_t, stored::LogLabel> claimed_disks;

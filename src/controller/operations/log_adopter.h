@@ -28,7 +28,7 @@ class LogAdopter {
   // image, disk or VM without a record. A command that relies on the absence of one must call this first.
   // Orphaned logs do not make it fail, but keep Inventory::is_complete false.
   Task<Result<>> complete_inventory();
-  // As of the last complete search.
+  // As of the last search that covered the remaining servers.
   const std::vector<OrphanedLog>& get_orphaned_logs() const { return orphaned_logs_; }
 
  private:
@@ -59,6 +59,8 @@ class LogAdopter {
   Semaphore mutex_{1};
   // Empty between searches.
   UnknownLogs unknown_logs_;
+  // That of the search that has found unknown_logs_.
+  Result<> completeness_;
   // By volume ID, the labels of the disks in unknown_logs_ that no ownership log has claimed.
   std::map<uint64_t, stored::LogLabel> unclaimed_disks_;
   std::vector<OrphanedLog> orphaned_logs_;

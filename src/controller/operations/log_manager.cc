@@ -1,5 +1,6 @@
 #include "controller/operations/log_manager.h"
 
+#include "controller/operations/unknown_logs.h"
 #include "controller/state/group_record.h"
 #include "controller/state/layouts.h"
 #include "controller/state/replica_placement.h"
@@ -19,6 +20,10 @@ constexpr uint64_t kCommonShardCountMultiple = 2'882'880;
 // A log's shard is its ID modulo the shard count, and the logs of one shard share their connections.
 uint64_t move_id_to_same_shard(uint64_t random_id, uint64_t other_log_id) {
   return random_id - random_id % kCommonShardCountMultiple + other_log_id % kCommonShardCountMultiple;
+}
+
+Failure make_deletion_error(uint64_t log_id) {
+  return make_error(ErrorCode::kNotFound, "log {} was deleted from storage", log_id);
 }
 
 }  // namespace
@@ -136,7 +141,7 @@ Task<Result<>> LogManager::delete_log_at_quorum(uint64_t log_id) {
     co_await inventory_.sync();
     Result<uint64_t> promised_epoch = co_await repair::delete_log(context_.clients, layout);
     if (!promised_epoch) {
-      if (const std::optional<uint64_t> tombstone_epoch = co_await search_tombstones(log_id)) {
+      if (const std::optional<uint64_t> tombstone_epoch = co_await delete_remaining_replicas(log_id)) {
         promised_epoch = *tombstone_epoch;
       }
     }
@@ -154,37 +159,43 @@ void LogManager::request_deletion_check(uint64_t log_id) {
   }
 }
 
-// Returns the highest promised epoch of the log's tombstones if no server has a replica of it. A deleted log
-// is not repaired, so its recorded membership loses its quorum when servers are replaced or removed.
-Task<std::optional<uint64_t>> LogManager::search_tombstones(uint64_t log_id) {
+// Deletes the log on every server that is not lost, and returns the highest promised epoch of its tombstones.
+// A deleted log is not repaired, so its recorded membership loses its quorum when servers are replaced or
+// removed. Returns nullopt if a replica may remain, or if no server has a tombstone.
+Task<std::optional<uint64_t>> LogManager::delete_remaining_replicas(uint64_t log_id) {
   const repair::ReplicaCaller caller(context_.clients, log_id);
-  const auto is_lost = [](const StorageServer& server) {
-    return server.record.is_declared_lost() && !server.is_up();
-  };
-  // Two lost servers keep the inventory incomplete until they are deleted, which this log prevents.
-  const bool has_lost_quorum =
-      find_live_log(log_id) &&
-      wire::has_quorum(build_log_layout(inventory_, log_id).membership(), [&](const auto& member) {
-        return is_lost(inventory_.servers.at(member.server_id()));
-      });
-  std::vector<Task<Result<wire::LogResponse>>> probes;
+  std::vector<wire::StorageServer> servers;
   for (const auto& [server_id, server] : inventory_.servers) {
-    if (server.is_retired() || is_lost(server)) {
+    if (server.is_retired() || (server.record.is_declared_lost() && !server.is_up())) {
       continue;
     }
-    if (!server.is_up() || (!inventory_.is_complete && !has_lost_quorum)) {
+    if (!server.is_up()) {
       co_return std::nullopt;
     }
-    probes.push_back(caller.call(server.get_descriptor(), wire::kProbe));
+    servers.push_back(server.get_descriptor());
   }
-  std::optional<uint64_t> promised_epoch;
-  for (auto& response : co_await collect_results(std::move(probes))) {
-    const repair::ReplicaReply reply{{}, std::move(response)};
-    if (reply.has_status(wire::LOG_STATUS_DELETED)) {
-      promised_epoch = std::max(promised_epoch.value_or(0), reply.response->state().promised_epoch());
-    } else if (!reply.is_missing()) {
+  const repair::ReplicaReplies replies = co_await repair::call_servers(
+      std::move(servers), [&](const auto& server) { return caller.call(server, wire::kProbe); });
+  const auto log = find_live_log(log_id);
+  // A newer membership may list unknown servers. The replica scan adopts it.
+  const auto is_inconclusive = [&](const repair::ReplicaReply& reply) {
+    return !reply.response ||
+           reply.response->state().membership().number() > (*log)->record.membership_number();
+  };
+  const auto is_tombstone = [](const auto& reply) { return reply.has_status(wire::LOG_STATUS_DELETED); };
+  if (!log || std::ranges::any_of(replies, is_inconclusive) || std::ranges::none_of(replies, is_tombstone)) {
+    co_return std::nullopt;
+  }
+  uint64_t promised_epoch = 0;
+  for (const repair::ReplicaReply& reply : replies) {
+    if (reply.is_missing()) {
+      continue;
+    }
+    const auto response = co_await caller.call(reply.server, wire::kDeleteLog);
+    if (!repair::check_response(reply.server, response)) {
       co_return std::nullopt;
     }
+    promised_epoch = std::max(promised_epoch, response->state().promised_epoch());
   }
   co_return promised_epoch;
 }
@@ -250,7 +261,19 @@ Task<Result<>> LogManager::delete_replicas(uint64_t log_id) {
 
 Task<Result<repair::ReplicaReplies>> LogManager::probe_log(uint64_t log_id) {
   CO_RETURN_IF_ERROR(find_live_log(log_id));
-  co_return co_await probe_layout(build_log_layout(inventory_, log_id));
+  const wire::LogLayout layout = build_log_layout(inventory_, log_id);
+  auto replies = co_await probe_layout(layout);
+  const auto may_return = [this](const wire::StorageServer& member) {
+    const StorageServer& server = inventory_.servers.at(member.server_id());
+    return server.state == v1::NODE_STATE_DOWN && !server.is_lost;
+  };
+  // A log that has moved since an etcd backup may have its tombstones on none of the recorded members.
+  if (!replies && replies.error().code == ErrorCode::kUnavailable &&
+      std::ranges::none_of(wire::list_servers(layout.membership()), may_return) &&
+      co_await has_tombstone(context_, log_id)) {
+    co_return make_deletion_error(log_id);
+  }
+  co_return replies;
 }
 
 Task<Result<repair::ReplicaReplies>> LogManager::probe_layout(wire::LogLayout layout) const {
@@ -263,7 +286,7 @@ Task<Result<repair::ReplicaReplies>> LogManager::probe_layout(wire::LogLayout la
   };
   auto replies = co_await repair::call_quorum(layout.membership(), probe_replica, kProbeGracePeriod);
   if (is_deleted) {
-    co_return make_error(ErrorCode::kNotFound, "log {} was deleted from storage", layout.log_id());
+    co_return make_deletion_error(layout.log_id());
   }
   if (replies) {
     std::erase_if(*replies, std::not_fn(&repair::ReplicaReply::is_ok));
@@ -273,10 +296,7 @@ Task<Result<repair::ReplicaReplies>> LogManager::probe_layout(wire::LogLayout la
 
 Task<bool> LogManager::is_deleted_on_storage(uint64_t log_id) {
   const auto replies = co_await probe_log(log_id);
-  if (replies || replies.error().code == ErrorCode::kNotFound) {
-    co_return !replies;
-  }
-  co_return (co_await search_tombstones(log_id)).has_value();
+  co_return !replies && replies.error().code == ErrorCode::kNotFound;
 }
 
 Task<> LogManager::record_final_positions(std::vector<uint64_t> log_ids, uint64_t epoch) {

@@ -46,7 +46,7 @@ class LogManager {
 
  private:
   Task<Result<>> create_log(uint64_t log_id);
-  Task<std::optional<uint64_t>> search_tombstones(uint64_t log_id);
+  Task<std::optional<uint64_t>> delete_remaining_replicas(uint64_t log_id);
   Task<Result<>> fence_released_disks(uint64_t log_id, uint64_t final_epoch);
   Task<Result<>> delete_replicas(uint64_t log_id);
 

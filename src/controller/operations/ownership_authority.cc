@@ -55,8 +55,14 @@ Task<Result<OwnershipAuthority::UnknownReleases>> OwnershipAuthority::check_disk
                            "when they are up",
                            disk_name, unknown_logs.error().message);
     }
+    // The owners of a log that no command can continue have lost their leases for good.
+    uint64_t ended_epoch = 0;
     for (const auto& [log_id, log] : *unknown_logs) {
-      if (log.label.has_group() && contains_value(log.label.volume_ids(), disk.volume().id())) {
+      if (!log.label.has_group() || !contains_value(log.label.volume_ids(), disk.volume().id())) {
+        continue;
+      }
+      ended_epoch = std::max(ended_epoch, log.promised_epoch);
+      if (!log.is_unrecoverable) {
         co_return make_error(ErrorCode::kFailedPrecondition,
                              "disk {} was opened after the etcd backup was made; repeat the command when the "
                              "controller has rebuilt the record of its owner: ownership_log_id={} vm={}",
@@ -67,8 +73,10 @@ Task<Result<OwnershipAuthority::UnknownReleases>> OwnershipAuthority::check_disk
       probe_error = replies.error();
       continue;
     }
-    CO_RETURN_IF_ERROR(co_await check_disk_was_released(disk_name, *replies));
-    releases[disk_name] = repair::get_max_promised_epoch(*replies);
+    const uint64_t epoch = releases[disk_name] = repair::get_max_promised_epoch(*replies);
+    if (epoch > ended_epoch) {
+      CO_RETURN_IF_ERROR(co_await check_disk_was_released(disk_name, *replies));
+    }
   }
   if (probe_error) {
     co_return Failure(*probe_error);
@@ -408,14 +416,21 @@ Task<Result<std::unique_ptr<replication::OwnershipGroup>>> OwnershipAuthority::a
   };
   wire::GroupLayout layout = build_group_layout(inventory_, group.record);
   auto ownership = co_await acquire(layout);
-  if (ownership || ownership.error().code != ErrorCode::kNotFound) {
+  const bool has_found_tombstone = !ownership && ownership.error().code == ErrorCode::kNotFound;
+  if (ownership || (!has_found_tombstone && ownership.error().code != ErrorCode::kUnavailable)) {
     co_return std::move(ownership);
   }
   // A restore brings back the record of a deleted disk. It has nothing to recover, and no owner can use it.
   auto& disks = *layout.mutable_disks();
   for (auto disk = disks.begin(); disk != disks.end();) {
-    const bool is_deleted = co_await is_volume_deleted(disk->overlay());
+    // A log that has moved since the backup may have its tombstones on none of the recorded members.
+    const bool is_deleted =
+        co_await (has_found_tombstone ? is_volume_deleted(disk->overlay())
+                                      : has_tombstone(context_, disk->overlay().logs(0).log_id()));
     disk = is_deleted ? disks.erase(disk) : std::next(disk);
+  }
+  if (!has_found_tombstone && disks.size() == group.record.disks_size()) {
+    co_return std::move(ownership);
   }
   co_return co_await acquire(std::move(layout));
 }

@@ -35,6 +35,7 @@ Task<bool> collect_unknown_logs(const Context& context, const StorageServer& ser
     UnknownLog& log = logs[replica.log_id];
     log.layout.set_log_id(replica.log_id);
     log.holder_ids.insert(server.get_id());
+    log.promised_epoch = std::max(log.promised_epoch, response->state().promised_epoch());
     log.has_voter |= response->status() == wire::LOG_STATUS_OK;
     if (response->state().membership().number() > log.layout.membership().number()) {
       *log.layout.mutable_membership() = response->state().membership();
@@ -46,6 +47,39 @@ Task<bool> collect_unknown_logs(const Context& context, const StorageServer& ser
     }
   }
   co_return true;
+}
+
+void mark_unrecoverable_logs(const Inventory& inventory, UnknownLogs& logs) {
+  if (std::ranges::all_of(logs, [](const auto& entry) { return entry.second.can_regain_quorum; })) {
+    return;
+  }
+  // The volumes that have a record or can get one.
+  std::set<uint64_t> volume_ids;
+  for (const auto& [name, image] : inventory.images) {
+    volume_ids.insert(image.record.volume().id());
+  }
+  for (const auto& [name, disk] : inventory.disks) {
+    volume_ids.insert(disk.record.volume().id());
+  }
+  // A label names only volumes of an earlier kind.
+  for (const auto kind : {stored::LogLabel::kImage, stored::LogLabel::kDisk, stored::LogLabel::kGroup}) {
+    for (auto& [log_id, log] : logs) {
+      if (log.label.parent_case() != kind) {
+        continue;
+      }
+      const stored::Volume& volume =
+          log.label.has_image() ? log.label.image().volume() : log.label.disk().volume();
+      const bool has_dependencies =
+          std::ranges::all_of(
+              volume.log_ids(),
+              [&](uint64_t id) { return logs.contains(id) || inventory.logs.contains(id); }) &&
+          std::ranges::all_of(log.label.volume_ids(), [&](uint64_t id) { return volume_ids.contains(id); });
+      log.is_unrecoverable = !log.can_regain_quorum && !has_dependencies;
+      if (!log.is_unrecoverable && (log.has_voter || log.can_regain_quorum || log.label.has_image())) {
+        volume_ids.insert(volume.id());
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -69,10 +103,13 @@ Task<LogSearch> search_unknown_logs(const Context& context) {
     inventory.add_absent_servers(log.layout.membership());
     log.can_regain_quorum = wire::has_quorum(log.layout.membership(), [&](const wire::StorageServer& member) {
       const uint64_t server_id = member.server_id();
+      const StorageServer& server = inventory.servers.at(server_id);
+      const bool is_lost = server.state == v1::NODE_STATE_DOWN && server.record.is_declared_lost();
       return searched_ids.contains(server_id) ? log.holder_ids.contains(server_id)
-                                              : !inventory.servers.at(server_id).is_retired();
+                                              : !server.is_retired() && !is_lost;
     });
   }
+  mark_unrecoverable_logs(inventory, search.logs);
   std::vector<std::string> unsearched_names;
   for (const auto& [server_id, server] : inventory.servers) {
     if (!server.is_retired() && !searched_ids.contains(server_id)) {
@@ -91,6 +128,12 @@ Task<LogSearch> search_unknown_logs(const Context& context) {
     search.completeness = make_error(ErrorCode::kUnavailable,
                                      "only {} storage servers have listed their logs", searched_ids.size());
   }
+  const auto is_declared_lost = [&](uint64_t server_id) {
+    return inventory.servers.at(server_id).record.is_declared_lost();
+  };
+  search.covers_remaining_servers =
+      search.completeness ||
+      (searched_ids.size() >= 2 && std::ranges::all_of(search.unsearched_ids, is_declared_lost));
   co_return std::move(search);
 }
 

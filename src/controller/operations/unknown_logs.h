@@ -11,8 +11,14 @@ struct UnknownLog {
   stored::LogLabel label;
   // Some replica is not quarantined.
   bool has_voter = false;
-  // The servers that have a replica, or that are not retired and were not searched, form a quorum.
+  // The servers that have a replica, or that were not searched and are neither retired nor declared lost,
+  // form a quorum.
   bool can_regain_quorum = false;
+  // It cannot regain a quorum, and its label names a log, a base image or a disk that has no record and
+  // cannot get one. It has typically missed its deletion.
+  bool is_unrecoverable = false;
+  // The highest of any replica.
+  uint64_t promised_epoch = 0;
   std::set<uint64_t> holder_ids;
 };
 
@@ -25,6 +31,8 @@ struct LogSearch {
   Result<> completeness;
   // The servers that are not retired, and did not list their logs.
   std::vector<uint64_t> unsearched_ids;
+  // The search is complete, or lacks only servers that were declared lost.
+  bool covers_remaining_servers = false;
 };
 
 // Lists the replicas of all servers, and records the servers that only those replicas name.

@@ -1,0 +1,260 @@
+// After a restore beside lost or emptied servers, the runbook's commands must lead to a healthy pool.
+
+#include "tests/simulation/controller/repair_test.h"
+
+namespace handoff::sim {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+// Servers 0 to 2 have every log at first. Servers 3 and 4 are spares.
+class RestoreRunbookTest : public RepairTest {
+ protected:
+  using Backup = MemoryMetadataStore::Backup;
+
+  RestoreRunbookTest() : RepairTest(5) {
+    detach_disk("data");
+    call("DeleteDisk", "name: 'data'");
+    call_for_server("DecommissionStorageServer", 3);
+    call_for_server("DecommissionStorageServer", 4);
+    simulation.run_for(2s);
+  }
+
+  Backup create_backup() { return controllers.get_store().create_backup(); }
+  void recommission_spares() {
+    call_for_server("RecommissionStorageServer", 3);
+    call_for_server("RecommissionStorageServer", 4);
+  }
+  void create_stopped_vm(const std::string& disk_names) {
+    call("CreateVm", "spec { name: 'web' workload {} } disks: " + disk_names);
+    call("StopVm", "name: 'web'");
+    simulation.run_for(2s);
+  }
+  void delete_restored_vm() {
+    // The first command may report that the VM was deleted after the backup.
+    if (!try_call("DeleteVm", "name: 'web'")) {
+      ASSERT_OK(try_call("DeleteVm", "name: 'web'"));
+    }
+  }
+  void expect_verified_pool() {
+    simulation.run_for(10s);
+    ASSERT_TRUE(wait_until_healthy(2min));
+    const auto verification = try_call<v1::StorageVerification>("VerifyStorage");
+    ASSERT_OK(verification);
+    EXPECT_THAT(verification->problems(), testing::IsEmpty());
+  }
+};
+
+// The parameter is whether `storage recover` precedes the deletion.
+class MovedTombstoneTest : public RestoreRunbookTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(MovedTombstoneTest, DeletedVmCanBeDeletedAgainWithoutAnyRecordedMember) {
+  create_disk("root");
+  create_stopped_vm("'root'");
+  recommission_spares();
+  const Backup backup = create_backup();
+  call_for_server("DecommissionStorageServer", 0);
+  ASSERT_TRUE(wait_until([&] { return get_server(0).replica_count() == 0; }));
+  ASSERT_TRUE(wait_until_healthy());
+  call("DeleteVm", "name: 'web'");
+  call("DeleteDisk", "name: 'root'");
+  simulation.run_for(2s);
+  replace_with_empty_server(0);
+  replace_with_empty_server(1);
+  storage.get_node(2).kill();
+  restore_backup(backup);
+  declare_servers_lost({2});
+  if (GetParam()) {
+    EXPECT_EQ(call<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true").log_count(), 0);
+  }
+  ASSERT_NO_FATAL_FAILURE(delete_restored_vm());
+  ASSERT_OK(try_call("DeleteDisk", "name: 'root'"));
+  call_for_server("DeleteStorageServer", 2);
+  expect_verified_pool();
+}
+
+INSTANTIATE_TEST_SUITE_P(, MovedTombstoneTest, testing::Bool());
+
+TEST_F(RestoreRunbookTest, DeletedVmWhoseNameWasReusedCanBeDeletedBesideTwoEmptiedServers) {
+  create_disk("old");
+  create_stopped_vm("'old'");
+  const Backup backup = create_backup();
+  call("DeleteVm", "name: 'web'");
+  call("DeleteDisk", "name: 'old'");
+  create_disk("new");
+  create_stopped_vm("'new'");
+  for (const size_t index : {1, 2}) {
+    replace_with_empty_server(index);
+    simulation.run_for(5s);
+    ASSERT_TRUE(wait_until_healthy());
+  }
+  restore_backup(backup);
+  simulation.run_for(10s);
+  ASSERT_NO_FATAL_FAILURE(delete_restored_vm());
+  call("DeleteDisk", "name: 'old'");
+  expect_verified_pool();
+  EXPECT_OK(try_call("StartVm", "name: 'web'"));
+}
+
+TEST_F(RestoreRunbookTest, ReplicaOnAFormerMemberDoesNotPreventTheSecondDeletionOfAVm) {
+  create_disk("root");
+  create_stopped_vm("'root'");
+  recommission_spares();
+  declare_servers_lost({0});
+  ASSERT_TRUE(wait_until([&] { return get_server(0).replica_count() == 0; }));
+  ASSERT_TRUE(wait_until_healthy());
+  const Backup backup = create_backup();
+  call("DeleteVm", "name: 'web'");
+  call("DeleteDisk", "name: 'root'");
+  simulation.run_for(2s);
+  replace_with_empty_server(1);
+  replace_with_empty_server(2);
+  restore_backup(backup);
+  storage.restart_server(0);
+  simulation.run_for(10s);
+  ASSERT_NO_FATAL_FAILURE(delete_restored_vm());
+  call("DeleteDisk", "name: 'root'");
+  expect_verified_pool();
+}
+
+// The parameter is whether the VM runs.
+class LostServersRestoreTest : public RestoreRunbookTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(LostServersRestoreTest, OneRecoveryCoversTheVmsThatTheBackupLacks) {
+  import_image("unused");
+  const Backup backup = create_backup();
+  import_image("base", kMiB, {{8192, std::string(4096, 'i')}});
+  call("CreateDisk", "name: 'root' base_image: 'base'");
+  fill_disk("root", 4096, 'r');
+  const Chunks expected = export_volume("disk: 'root'");
+  create_stopped_vm("'root'");
+  if (GetParam()) {
+    call("StartVm", "name: 'web'");
+  }
+  storage.get_node(1).cut_power();
+  storage.get_node(2).cut_power();
+  restore_backup(backup);
+  simulation.run_for(1min);
+  recommission_spares();
+  declare_servers_lost({1, 2});
+  call("RecoverStorage", "accepts_data_loss: true");
+  ASSERT_OK(try_call("GetVm", "name: 'web'"));
+  // Either server may still return, with the only replicas of a clone.
+  EXPECT_TRUE(is_refused("DeleteImage", "name: 'unused'", ErrorCode::kFailedPrecondition, "did not list"));
+  ASSERT_TRUE(wait_until_healthy(2min));
+  call_for_server("DeleteStorageServer", 1);
+  call_for_server("DeleteStorageServer", 2);
+  expect_verified_pool();
+  if (!GetParam()) {
+    call("StartVm", "name: 'web'");
+  }
+  EXPECT_TRUE(wait_until([&] { return is_running_as_recorded("web"); }));
+  call("StopVm", "name: 'web'");
+  EXPECT_EQ(export_volume("disk: 'root'"), expected);
+}
+
+INSTANTIATE_TEST_SUITE_P(, LostServersRestoreTest, testing::Bool());
+
+// A deletion that server 0 has missed, and whose tombstones are gone, leaves single replicas.
+class StaleReplicaTest : public RestoreRunbookTest {
+ protected:
+  // Runs `create` while server 0 is down, so that its logs are on servers 1 to 3.
+  void create_without_server_0(const std::function<void()>& create) {
+    call_for_server("RecommissionStorageServer", 3);
+    storage.get_node(0).kill();
+    simulation.run_for(6s);
+    create();
+    storage.restart_server(0);
+    simulation.run_for(6s);
+  }
+  // Runs `create` while server 3 is down, so that its logs are on servers 0 to 2.
+  void create_without_server_3(const std::function<void()>& create) {
+    storage.get_node(3).kill();
+    simulation.run_for(6s);
+    create();
+    storage.restart_server(3);
+    simulation.run_for(6s);
+  }
+  void lose_etcd_and_tombstones() {
+    simulation.run_for(2s);
+    std::ranges::for_each(controllers.get_nodes(), &Node::kill);
+    replace_with_empty_server(1);
+    replace_with_empty_server(2);
+    storage.restart_server(0);
+    restore_backup({});
+    simulation.run_for(20s);
+  }
+  void expect_warning(const std::string& text) {
+    EXPECT_THAT(call<v1::ClusterStatus>("GetClusterStatus").warnings(), Contains(HasSubstr(text)));
+  }
+};
+
+TEST_F(StaleReplicaTest, OwnershipLogOfADeletedDiskHidesNoOtherDisk) {
+  create_without_server_0([&] { create_disk("deleted"); });
+  create_without_server_3([&] { create_disk("kept"); });
+  fill_disk("kept", 4096, 'k');
+  create_stopped_vm("['kept', 'deleted']");
+  storage.get_node(0).kill();
+  call("DeleteVm", "name: 'web'");
+  call("DeleteDisk", "name: 'deleted'");
+  lose_etcd_and_tombstones();
+  call("RecoverStorage", "accepts_data_loss: true");
+  ASSERT_NO_FATAL_FAILURE(expect_verified_pool());
+  expect_warning("the ownership of disks kept, deleted");
+  EXPECT_OK(try_call("AttachDisk", "name: 'kept' host: 'host-1'"));
+  EXPECT_EQ(export_volume("disk: 'kept'"), (Chunks{{0, std::string(4096, 'k')}}));
+}
+
+TEST_F(StaleReplicaTest, CloneOfADeletedImageBlocksNoCommand) {
+  create_without_server_0([&] { import_image("base"); });
+  create_without_server_3([&] { call("CreateDisk", "name: 'clone' base_image: 'base'"); });
+  fill_disk("clone", 4096, 'c');
+  storage.get_node(0).kill();
+  call("DeleteDisk", "name: 'clone'");
+  call("DeleteImage", "name: 'base'");
+  lose_etcd_and_tombstones();
+  ASSERT_NO_FATAL_FAILURE(expect_verified_pool());
+  expect_warning("disk clone");
+}
+
+TEST_F(StaleReplicaTest, FormerOwnershipLogOfAnAttachedDiskBlocksNoCommand) {
+  create_disk("kept");
+  create_stopped_vm("'kept'");
+  storage.get_node(0).kill();
+  call("DeleteVm", "name: 'web'");
+  recommission_spares();
+  declare_servers_lost({0});
+  ASSERT_TRUE(wait_until([&] { return try_call("DeleteStorageServer", "name: 'storage-0'").has_value(); }));
+  const v1::Attachment owner = attach_disk("kept");
+  for (const size_t index : {1, 2}) {
+    replace_with_empty_server(index);
+    simulation.run_for(5s);
+    ASSERT_TRUE(wait_until_healthy());
+  }
+  storage.restart_server(0);
+  ASSERT_NO_FATAL_FAILURE(expect_verified_pool());
+  expect_warning("the ownership of disks kept");
+  EXPECT_OK(write_disk(owner, 0, block));
+}
+
+TEST_F(RestoreRunbookTest, ExportOfACloneNamesItsLostBaseImage) {
+  import_image("base", kMiB, {{8192, std::string(4096, 'i')}});
+  recommission_spares();
+  storage.get_node(0).kill();
+  simulation.run_for(6s);
+  do {
+    std::ignore = try_call("DeleteDisk", "name: 'clone'");
+    call("CreateDisk", "name: 'clone' base_image: 'base'");
+  } while (!is_member("clone", 3) || !is_member("clone", 4));
+  storage.get_node(1).kill();
+  storage.get_node(2).kill();
+  for (const char* request_text : {"disk: 'clone'", "image: 'base'"}) {
+    EXPECT_THAT([&] { export_volume(request_text); },
+                testing::ThrowsMessage<std::runtime_error>(
+                    testing::AllOf(HasSubstr("image base"), HasSubstr("no quorum"), HasSubstr("storage-1"))));
+  }
+}
+
+}  // namespace
+}  // namespace handoff::sim
