@@ -145,6 +145,7 @@ TEST_F(UnansweredCommandTest, DetachmentThatOnlyReportsShowSucceeds) {
 TEST_F(UnansweredCommandTest, DetachmentOfAnUnreachableHostInAStorageOutageHasItsReportedResult) {
   set_storage_link(0, LinkOptions{.delay = 100ms});
   call("CreateDisk", "name: 'd' size: 4096");
+  std::set<bool> results;
   for (Duration delay = 50ms; delay < 1200ms; delay += 100ms) {
     SCOPED_TRACE(fmt::format("delay_ms={}", delay / 1ms));
     const auto attachment = call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-0'");
@@ -156,12 +157,26 @@ TEST_F(UnansweredCommandTest, DetachmentOfAnUnreachableHostInAStorageOutageHasIt
       co_await sleep_for(12s);
       topology.heal_partitions();
     });
+    results.insert(detachment.has_value());
     simulation.run_for(30s);
     topology.heal_partitions();
     accept_controllers();
     EXPECT_NE(write_disk(attachment, 0, std::string(kSectorSize, 'y')).has_value(), detachment.has_value());
     simulation.run_for(5s);
   }
+  // An outage that starts during the flush fails the command, because the close has not begun.
+  EXPECT_EQ(results.size(), 2);
+}
+
+TEST_F(UnansweredCommandTest, DetachmentIsRepeatedToAHostThatIsUnreachableForLessThanTheTimeout) {
+  const v1::Attachment attachment = attach_new_disk();
+  ASSERT_OK(write_without_flush(attachment, std::string(kSectorSize, 'x')));
+  refuse_controllers(0);
+  EXPECT_OK(call_with_faults("DetachDisk", "name: 'd'", [&]() -> Task<> {
+    co_await sleep_for(25s);
+    accept_controllers();
+  }));
+  EXPECT_EQ(get_owner("d").host(), "");
 }
 
 TEST_F(UnansweredCommandTest, DetachmentThatFailsHasNoLaterEffect) {

@@ -18,6 +18,15 @@ class RetainedLeaseTest : public AttachedGroupTest {
     first.start(first.group->abort_release());
     simulation.run_for(1ms);
   }
+
+  // After a surrender, the source reacquires while the lease of its released epoch is still valid.
+  void expect_source_in_doubt_serves_only_at_new_epoch() {
+    ASSERT_OK(second.run(second.group->surrender()));
+    const auto outcome = first.start(first.group->resolve_in_doubt());
+    ASSERT_TRUE(simulation.run_until([&] { return first.can_serve(); }, 1s));
+    simulation.run_for(1us);
+    EXPECT_TRUE(outcome.is_ready());
+  }
 };
 
 TEST_F(RetainedLeaseTest, EndsBeforeATakeoverServes) {
@@ -36,6 +45,14 @@ TEST_F(RetainedLeaseTest, EndsByTheWallClock) {
   EXPECT_FALSE(first.can_serve());
 }
 
+TEST_F(RetainedLeaseTest, EndsByTheMonotonicClock) {
+  start_abort();
+  first.node.get_clock().step_wall_time(-1min);
+  ASSERT_TRUE(first.can_serve());
+  simulation.run_for(3s);
+  EXPECT_FALSE(first.can_serve());
+}
+
 TEST_F(RetainedLeaseTest, IsNotExtendedByAnEarlierStopOfTheMonotonicClock) {
   first.node.get_clock().step_wall_time(2s);
   start_abort();
@@ -46,6 +63,18 @@ TEST_F(RetainedLeaseTest, IsNotExtendedByAnEarlierStopOfTheMonotonicClock) {
 TEST_F(RetainedLeaseTest, DoesNotApplyToASourceInDoubt) {
   first.start(first.group->resolve_in_doubt());
   EXPECT_FALSE(simulation.run_until([&] { return first.can_serve(); }, 5s));
+}
+
+TEST_F(RetainedLeaseTest, DoesNotApplyToTheReacquisitionOfASourceInDoubt) {
+  simulation.get_topology().heal_partitions();
+  expect_source_in_doubt_serves_only_at_new_epoch();
+}
+
+TEST_F(RetainedLeaseTest, DoesNotApplyToTheNextHandoff) {
+  simulation.get_topology().heal_partitions();
+  ASSERT_OK(first.run(first.group->abort_release()));
+  ASSERT_OK(prepare_handoff(first, second));
+  expect_source_in_doubt_serves_only_at_new_epoch();
 }
 
 }  // namespace
