@@ -25,10 +25,6 @@ class RandomRun {
     }
     report_.verdict = run_faults_and_migrations();
     log_info("faults ended: time={:.6f}", to_seconds(random_.get_elapsed_time()));
-    // While a drift exceeds 1%, shards can restart too often for a takeover.
-    for (Node* node : fleet_.get_all_nodes()) {
-      node->get_clock().set_drift(0);
-    }
     if (report_.verdict) {
       report_.verdict = check_recovery(
           fleet_, may_restart_vms_ ? VmRestarts::kAllowed : VmRestarts::kForbidden, list_data_loss_servers());
