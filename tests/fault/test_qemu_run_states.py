@@ -290,3 +290,19 @@ def test_a_crash_kernel_that_starts_or_ends_during_a_graceful_restart_is_reporte
     wait_for_state(cluster, "vm", "panicked")
     log = (list_qemu_processes(cluster)[0].directory / "events").read_text()
     assert log.startswith('{"QMP"') and log.count("GUEST_CRASHLOADED") == 1, log
+
+
+def test_many_events_during_a_graceful_restart_are_logged_once(make_cluster):
+    cluster = start_qemu_cluster(make_cluster())
+    boot_sector(cluster, TICKING_BOOT_SECTOR)
+    wait_for_output(cluster, "vm")
+    process = list_qemu_processes(cluster)[0]
+    monitor = process.connect_monitor()
+    cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+    event_count = 3000
+    for _ in range(event_count):
+        monitor.execute_command("human-monitor-command", {"command-line": "o /b 0x505 2"})
+    log_path = process.directory / "events"
+    assert log_path.read_bytes().count(b"GUEST_CRASHLOADED") <= event_count
+    cluster.start()
+    wait_for_state(cluster, "vm", "panicked")

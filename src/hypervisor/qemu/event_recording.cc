@@ -1,7 +1,12 @@
 #include "hypervisor/qemu/event_recording.h"
 
+#include <fcntl.h>
+#include <poll.h>
+
+#include <chrono>
 #include <fstream>
 
+#include "common/sizes.h"
 #include "hypervisor/qemu/monitor_connection.h"
 #include "io/combinators.h"
 #include "io/uring/blocking_call.h"
@@ -12,9 +17,14 @@ namespace handoff::qemu {
 namespace {
 
 constexpr Duration kGreetingTimeout = 10s;
+// A stopping daemon waits this long for a QEMU that does not answer.
+constexpr Duration kStartTimeout = 2s;
+// A guest can cause any number of events, and the latest decide its state.
+constexpr std::streamoff kMaxReadSize = 256 * kKiB;
 // QEMU then holds both ends of the connection, which therefore outlives this process.
 constexpr std::string_view kStartCommands =
-    R"({"execute": "qmp_capabilities"} {"execute": "getfd", "arguments": {"fdname": "events"}})";
+    R"({"execute": "qmp_capabilities"} {"execute": "getfd", "arguments": {"fdname": "events"}, "id": "last"})";
+constexpr std::string_view kLastCommandId = R"("last")";
 
 Result<uring::SharedDescriptor> connect_to_event_monitor(const InstanceDirectory& directory) {
   const std::string path = directory.get_event_monitor_path();
@@ -31,7 +41,8 @@ Result<uring::SharedDescriptor> connect_to_event_monitor(const InstanceDirectory
 // Returns the messages after the last greeting. There are some if and only if a recording is in progress.
 std::vector<Json> read_recording(const InstanceDirectory& directory) {
   std::vector<Json> messages;
-  std::ifstream log(directory.get_event_log_path());
+  std::ifstream log(directory.get_event_log_path(), std::ios::ate);
+  log.seekg(std::max<std::streamoff>(log.tellg() - kMaxReadSize, 0));
   for (std::string line; std::getline(log, line);) {
     if (Json message = Json::parse(line, nullptr, /*allow_exceptions=*/false); message.contains("QMP")) {
       messages.clear();
@@ -40,6 +51,33 @@ std::vector<Json> read_recording(const InstanceDirectory& directory) {
     }
   }
   return messages;
+}
+
+// QEMU keeps its offset in the log, so the size must not change.
+void free_unread_log_prefix(const InstanceDirectory& directory) {
+  const uring::Descriptor log(
+      open(directory.get_event_log_path().c_str(), O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  if (const off_t size = lseek(log.get(), 0, SEEK_END); size > kMaxReadSize) {
+    std::ignore = fallocate(log.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, size - kMaxReadSize);
+  }
+}
+
+// Once the socket is full, QEMU would keep all its output, and log all of it again at each event. It drops
+// what the socket refuses, but disconnects if that happens while it executes a command.
+Result<> refuse_further_output(const uring::Descriptor& connection,
+                               std::chrono::steady_clock::time_point deadline) {
+  std::array<char, kKiB> buffer{};
+  for (std::string output; output.find(kLastCommandId) == std::string::npos;) {
+    const int64_t timeout = (deadline - std::chrono::steady_clock::now()) / 1ms;
+    pollfd request{.fd = connection.get(), .events = POLLIN};
+    const bool is_readable = timeout > 0 && poll(&request, 1, static_cast<int>(timeout)) > 0;
+    const ssize_t size = is_readable ? read(connection.get(), buffer.data(), buffer.size()) : 0;
+    if (size <= 0) {
+      return make_error(ErrorCode::kTimeout, "QEMU has not confirmed the recording of its events");
+    }
+    output.append(buffer.data(), size);
+  }
+  return uring::check_system_call(shutdown(connection.get(), SHUT_RD), "shut down", "the event monitor");
 }
 
 Task<Result<>> wait_for_greeting(uring::SharedDescriptor connection) {
@@ -63,15 +101,25 @@ Result<> start_event_recording(const InstanceDirectory& directory) {
     return {};
   }
   ASSIGN_OR_RETURN(const uring::SharedDescriptor connection, connect_to_event_monitor(directory));
-  return uring::send_descriptor(*connection, std::as_bytes(std::span(kStartCommands)), connection->get(),
-                                "QEMU");
+  RETURN_IF_ERROR(uring::send_descriptor(*connection, std::as_bytes(std::span(kStartCommands)),
+                                         connection->get(), "QEMU"));
+  const auto refuse_output = [connection, deadline = std::chrono::steady_clock::now() + kStartTimeout] {
+    return refuse_further_output(*connection, deadline);
+  };
+  // An event loop does not stop before its blocking functions have returned.
+  uring::EventLoop::get_current().get_background_scope().spawn(
+      [refuse_output]() -> Task<> { std::ignore = co_await uring::call_on_worker(refuse_output); });
+  return {};
 }
 
 Task<Result<std::vector<Json>>> stop_event_recording(QmpClient& monitor, InstanceDirectory directory) {
   // QEMU accepts this, and logs a greeting, when the recording's connection has ended. Only that revokes the
   // negotiation.
   CO_ASSIGN_OR_RETURN(const uring::SharedDescriptor connection, connect_to_event_monitor(directory));
-  const auto read_messages = [directory] { return read_recording(directory); };
+  const auto read_messages = [directory] {
+    free_unread_log_prefix(directory);
+    return read_recording(directory);
+  };
   std::vector<Json> messages = co_await uring::call_on_worker(read_messages);
   const Json instance{{"type", "chardev"}, {"id", kEventDevice}};
   const Json arguments{{"instances", Json::array({instance})}};

@@ -12,9 +12,11 @@ inline constexpr std::string_view kEventDevice = "events";
 
 // QEMU logs every event until the monitor's first connection. See connect_to_monitor for exit_description.
 Task<Result<>> stop_initial_recording(InstanceDirectory directory, Task<std::string> exit_description);
-// Does not wait for QEMU. Fails for a process that an earlier release started.
+// Does not wait for QEMU, but the exit of this process does, for up to 2 s. Fails for a process that an
+// earlier release started.
 Result<> start_event_recording(const InstanceDirectory& directory);
-// Returns the recorded events in order. Precondition: `monitor` receives events, and is that of `directory`.
+// Returns the latest recorded events in order. Precondition: `monitor` receives events, and is that of
+// `directory`.
 Task<Result<std::vector<Json>>> stop_event_recording(QmpClient& monitor, InstanceDirectory directory);
 
 }  // namespace handoff::qemu
