@@ -14,4 +14,5 @@ and waits for the migration thread, which was blocked in a write to the paused s
 
 **Cost.** A paused copy advances by a few hundred KiB every 5 s, so one that had almost ended can reach the stop. It then aborts at the deadline.
 
-**Tests.** `MemoryRelayTest.*`. Only the script covers QEMU's timer.
+**Tests.** `MemoryRelayTest.*` for the relay, and `BlockedStreamTest.*` for its condition. Only the script covers QEMU's timer. With a stream of
+12 MiB/s and a stopped destination QEMU, it saw a freeze of 1.5 s without the fix and of 39 ms with it.

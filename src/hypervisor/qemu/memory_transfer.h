@@ -34,12 +34,12 @@ class MemoryTransfer {
   bool has_started() const { return has_started_; }
   bool has_stopped_guest() const { return stop_time_.is_ready(); }
   bool has_started_final_pass() const { return has_started_final_pass_; }
+  bool may_stream_freeze_guest() const;
 
   void handle_event(const Json& event);
 
  private:
   Task<> measure_freezes();
-  bool may_stream_freeze_guest() const;
   void record_interruption(Duration duration) const;
   void record_stop(TimePoint event_time);
   Task<Result<>> start_migration(const MemoryConvergence& convergence);
