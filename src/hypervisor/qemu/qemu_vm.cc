@@ -45,6 +45,12 @@ std::string format_version(const Json& version) {
   return fmt::format("{}.{}", get_integer(version, "/qemu/major"), get_integer(version, "/qemu/minor"));
 }
 
+// Block migration, which QEMU had until 9.0, drains all disks with the global lock held after any migration.
+bool has_draining_cleanup(const Json& version) {
+  return std::pair(get_integer(version, "/qemu/major"), get_integer(version, "/qemu/minor")) <
+         std::pair<uint64_t, uint64_t>(9, 1);
+}
+
 hypervisor::VmExit make_guest_shutdown() {
   return {.is_guest_shutdown = true, .reason = "the guest powered itself off"};
 }
@@ -191,6 +197,7 @@ Task<Result<>> QemuVm::resume() {
   // If migrate_cancel interrupts the final pass, QEMU 7.2 can resume the guest with inactive disks, and
   // aborts at its next write. Closing the stream makes that pass fail, which reactivates them.
   const bool should_cancel = !transfer_->has_started_final_pass();
+  is_cleanup_pending_ = transfer_->has_started() && has_draining_cleanup(version_);
   transfer_.reset();
   const Future<Result<>> result;
   abort_.spawn([this, should_cancel, result]() -> Task<> {
@@ -318,6 +325,7 @@ Task<> QemuVm::watch_process() {
 Task<Result<>> QemuVm::prepare_guest_for_copy() {
   for (const TimePoint deadline = get_time() + kResponseTimeout;; co_await sleep_for(kInterruptDelay)) {
     const uint64_t previous_stop_count = stop_count_;
+    const uint64_t previous_cont_count = cont_count_;
     CO_ASSIGN_OR_RETURN(
         const std::string status,
         co_await run_with_timeout(query_status("query-status"), kResponseTimeout, "a command to QEMU"));
@@ -329,9 +337,10 @@ Task<Result<>> QemuVm::prepare_guest_for_copy() {
                            format_duration(kResponseTimeout), status);
     }
     // retry_failed_requests ends an io-error.
-    if (status == "suspended" || (is_resumable(status) && status != "io-error")) {
-      std::ignore = co_await monitor_.execute_command(status == "suspended" ? "system_wakeup" : "cont",
-                                                      Json::object(), kResponseTimeout);
+    if (status == "suspended") {
+      std::ignore = co_await monitor_.execute_command("system_wakeup", Json::object(), kResponseTimeout);
+    } else if (is_resumable(status) && status != "io-error") {
+      std::ignore = co_await send_cont(previous_cont_count, kResponseTimeout);
     }
   }
 }
@@ -356,7 +365,9 @@ Task<Result<>> QemuVm::abort_migration(bool should_cancel) {
   if (should_cancel) {
     std::ignore = co_await monitor_.execute_command("migrate_cancel", Json::object(), kNoCommandTimeout);
   }
-  CO_RETURN_IF_ERROR(co_await wait_for_migration_end());
+  const Result<> ended = co_await wait_for_migration_end();
+  co_await wait_for_cleanup();
+  CO_RETURN_IF_ERROR(ended);
   CO_RETURN_IF_ERROR(co_await ensure_guest_runs());
   // The destination announces the guest's MAC addresses when it has loaded the state, before any commit.
   const Json announcement{{"initial", 50}, {"max", 550}, {"rounds", 5}, {"step", 100}};
@@ -381,18 +392,43 @@ Task<Result<>> QemuVm::wait_for_migration_end() {
   }
 }
 
+// The status failed precedes the cleanup, whose last step removes the migration's yank instance.
+Task<> QemuVm::wait_for_cleanup() {
+  while (is_cleanup_pending_) {
+    const Json instances =
+        (co_await monitor_.execute_command("query-yank", Json::object(), kNoCommandTimeout)).value_or(Json());
+    is_cleanup_pending_ = std::ranges::any_of(get_array(instances), [](const Json& instance) {
+      return get_string(instance, "/type") == "migration";
+    });
+    if (is_cleanup_pending_) {
+      co_await sleep_for(kStatusPollInterval);
+    }
+  }
+}
+
 // After a failed or cancelled migration QEMU resumes the guest by itself. After a completed one it does not.
 Task<Result<>> QemuVm::ensure_guest_runs() {
   while (true) {
+    const uint64_t previous_cont_count = cont_count_;
     CO_ASSIGN_OR_RETURN(const std::string status, co_await query_status("query-status"));
     if (is_resumable(status)) {
-      CO_RETURN_IF_ERROR(co_await run_command("cont", Json::object(), kNoCommandTimeout));
+      CO_RETURN_IF_ERROR(co_await send_cont(previous_cont_count, kNoCommandTimeout));
     } else if (status == "finish-migrate") {
       co_await sleep_for(kStatusPollInterval);
     } else {
       co_return {};
     }
   }
+}
+
+// A cont that reaches a running guest discards a pending stop, and QEMU does not repeat the failed requests
+// that caused it. previous_cont_count is cont_count_ from before the query that showed a stopped guest.
+Task<Result<>> QemuVm::send_cont(uint64_t previous_cont_count, Duration timeout) {
+  if (cont_count_ != previous_cont_count) {
+    co_return {};
+  }
+  ++cont_count_;
+  co_return co_await run_command("cont", Json::object(), timeout);
 }
 
 // Whenever QEMU stops the guest, it waits for the disks' requests, flushes, and answers no command until
@@ -408,7 +444,9 @@ Task<> QemuVm::interrupt_blocking_requests(Duration min_delay) {
     // With ioeventfd, a stop shows only as a delay, but one directly after a resume is unlikely.
     const bool is_guest_running = running_stop_count_ == stop_count_ &&
                                   (queue_probe_.reports_stop_first() || get_time() < resume_grace_end_time_);
-    if (delay >= min_delay && !is_guest_running) {
+    if (delay >= min_delay && (!is_guest_running || is_cleanup_pending_)) {
+      // The failed requests stop the guest.
+      resume_grace_end_time_ = TimePoint::min();
       has_interrupted_requests_ = true;
       ++interrupt_count_;
       config_.interrupt_requests(can_retry_reads_);
@@ -434,13 +472,14 @@ Task<> QemuVm::retry_failed_requests() {
     request_failed_ = {};
     TaskScope interrupter;
     interrupter.spawn(interrupt_blocking_requests(kInterruptDelay));
+    const uint64_t previous_cont_count = cont_count_;
     const std::string status = (co_await query_status("query-status")).value_or("");
     if (status == "io-error") {
       condition_.record_io_error();
     }
     // Another monitor client has paused the guest on purpose.
     if (is_resumable(status) && status != "paused" && may_start_guest()) {
-      std::ignore = co_await run_command("cont", Json::object(), kNoCommandTimeout);
+      std::ignore = co_await send_cont(previous_cont_count, kNoCommandTimeout);
     }
   }
 }

@@ -64,7 +64,9 @@ class QemuVm final : public hypervisor::VirtualMachine {
   Task<Result<>> check_loaded_guest(const GuestState& state);
   Task<Result<>> abort_migration(bool should_cancel);
   Task<Result<>> wait_for_migration_end();
+  Task<> wait_for_cleanup();
   Task<Result<>> ensure_guest_runs();
+  Task<Result<>> send_cont(uint64_t previous_cont_count, Duration timeout);
   Task<> interrupt_blocking_requests(Duration min_delay);
   Task<> retry_failed_requests();
   Task<> watch_guest();
@@ -95,12 +97,16 @@ class QemuVm final : public hypervisor::VirtualMachine {
   std::optional<TimePoint> adoption_time_;
   // Of the events STOP and SUSPEND.
   uint64_t stop_count_ = 0;
+  // Of the commands that send_cont has sent.
+  uint64_t cont_count_ = 0;
   // The value of stop_count_ when the guest was last known to run.
   std::optional<uint64_t> running_stop_count_;
   // Until then, the guest of a QEMU with ioeventfd is assumed to run unless it has reported a stop.
   TimePoint resume_grace_end_time_ = TimePoint::min();
   // Set if a failed request may have stopped the guest.
   Future<bool> request_failed_;
+  // Set during an abort until QEMU has completed a cleanup that waits for the requests of a running guest.
+  bool is_cleanup_pending_ = false;
   bool can_retry_reads_ = true;
   bool has_interrupted_requests_ = false;
   uint64_t interrupt_count_ = 0;

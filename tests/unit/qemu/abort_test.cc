@@ -23,7 +23,7 @@ class FakeQemu {
         if (input += character; Json::accept(input)) {
           const Json request = Json::parse(std::exchange(input, ""));
           const Json result = co_await execute_command(request);
-          send_message({{"id", request["id"]}, {"return", result}});
+          send_message({{"id", request["id"]}, {result.contains("desc") ? "error" : "return", result}});
         }
       }
     }
@@ -40,6 +40,7 @@ class FakeQemu {
 
   void interrupt_requests() {
     if (is_running) {
+      is_draining = false;
       stop_guest();
     }
     if (unsaved_request_count_ > 0) {
@@ -51,6 +52,8 @@ class FakeQemu {
     }
   }
 
+  void send_message(const Json& message) { writer_.enqueue(Buffer::copy_from(format_json(message) + "\n")); }
+
   bool has_ioeventfd = false;
   // For how long QEMU answers no command while it repeats the saved requests. It applies once.
   Duration resubmission_duration{};
@@ -58,19 +61,46 @@ class FakeQemu {
   bool stops_after_resume = false;
   // The migration thread waits for migrate-continue, although the migration has been cancelled.
   bool misses_cancellation = false;
+  // The requests that the next cont repeats fail. The stop is pending until QEMU has read another command.
+  bool fails_repeated_requests = false;
+  // QEMU repeats them only when it resumes a stopped guest.
+  bool has_failed_requests = false;
+  Duration command_duration{};
+  int major_version = 7;
+  // Makes QEMU clean up a failed migration after this many further commands. Before version 9.1 it then waits
+  // for the guest's requests.
+  std::optional<int> cleanup_delay_command_count;
+  bool is_draining = false;
   bool is_running = false;
   int stop_count = 0;
 
  private:
   static constexpr int kQueuedRequestCount = 1024;
   static constexpr int kInFlightRequestCount = 16;
+  static constexpr Duration kCleanupDuration = 30ms;
 
   Task<Json> execute_command(Json request) {
-    while (unsaved_request_count_ > 0) {
+    if (cleanup_delay_command_count && (*cleanup_delay_command_count)-- == 0) {
+      cleanup_delay_command_count.reset();
+      is_draining = is_running && major_version < 9;
+      co_await sleep_for(kCleanupDuration);
+    }
+    while (unsaved_request_count_ > 0 || is_draining) {
       co_await request_saved_.wait();
     }
     const std::string command = get_string(request, "/execute");
+    if (command_duration > 0s) {
+      co_await sleep_for(command_duration);
+    }
+    // A cont discards the pending stop.
+    if (std::exchange(is_stop_pending_, false)) {
+      is_running = command == "cont";
+      send_message({{"event", "STOP"}});
+    }
     if (command == "cont") {
+      if (!is_running) {
+        has_failed_requests = is_stop_pending_ = std::exchange(fails_repeated_requests, false);
+      }
       is_running = true;
       send_message({{"event", "RESUME"}});
       co_await sleep_for(std::exchange(resubmission_duration, 0s));
@@ -81,6 +111,12 @@ class FakeQemu {
       co_return Json{{"status", "cancelling"}};
     } else if (command == "migrate-continue" && get_string(request, "/arguments/state") == "cancelling") {
       misses_cancellation = false;
+    } else if (command == "query-version") {
+      co_return Json{{"qemu", {{"major", major_version}}}};
+    } else if (command == "migrate-set-capabilities") {
+      co_return Json{{"desc", "injected failure"}};
+    } else if (command == "query-yank" && cleanup_delay_command_count) {
+      co_return Json::array({{{"type", "migration"}}});
     } else if (command == "query-status") {
       co_return Json{{"status", is_running ? "running" : "io-error"}};
     } else if (command == "x-query-virtio") {
@@ -91,11 +127,10 @@ class FakeQemu {
     co_return Json::object();
   }
 
-  void send_message(const Json& message) { writer_.enqueue(Buffer::copy_from(format_json(message) + "\n")); }
-
   Stream& stream_;
   StreamWriter writer_{stream_};
   int unsaved_request_count_ = 0;
+  bool is_stop_pending_ = false;
   Condition request_saved_;
 };
 
@@ -103,6 +138,27 @@ class AbortTest : public testing::Test {
  protected:
   // Stops the guest in a migration, aborts it, and returns the time until resume() has returned.
   Duration abort_after_stop(Duration resubmission_duration) {
+    return abort_migration([&](QemuVm& /*vm*/) -> Task<> {
+      qemu_.resubmission_duration = resubmission_duration;
+      qemu_.stop_guest();
+      co_return;
+    });
+  }
+
+  // Like abort_after_stop, for a memory copy that fails while the guest runs.
+  Duration abort_failed_copy(int cleanup_delay_command_count) {
+    return abort_migration([&](QemuVm& vm) -> Task<> {
+      EXPECT_ERROR(co_await vm.stop_for_switchover({}), ErrorCode::kFailedPrecondition);
+      if (has_resumed_itself_) {
+        qemu_.send_message({{"event", "STOP"}});
+        qemu_.send_message({{"event", "RESUME"}});
+        co_await sleep_for(1ms);
+      }
+      qemu_.cleanup_delay_command_count = cleanup_delay_command_count;
+    });
+  }
+
+  Duration abort_migration(const std::function<Task<>(QemuVm&)>& run_migration) {
     Duration duration{};
     EXPECT_OK(simulation_.run([&](Runtime& runtime) -> Task<Result<>> {
       TaskScope scope;
@@ -116,8 +172,7 @@ class AbortTest : public testing::Test {
       CO_RETURN_IF_ERROR(co_await vm.initialize_new());
       co_await sleep_for(100ms);
       CO_RETURN_IF_ERROR(co_await vm.precopy_memory({.pause_deadline = 250ms}));
-      qemu_.resubmission_duration = resubmission_duration;
-      qemu_.stop_guest();
+      co_await run_migration(vm);
       const TimePoint start_time = get_time();
       CO_RETURN_IF_ERROR(co_await vm.resume());
       duration = get_time() - start_time;
@@ -125,6 +180,7 @@ class AbortTest : public testing::Test {
       co_return {};
     }));
     EXPECT_TRUE(qemu_.is_running);
+    EXPECT_FALSE(qemu_.is_draining);
     return duration;
   }
 
@@ -132,6 +188,7 @@ class AbortTest : public testing::Test {
   sim::StreamPair streams_ =
       sim::connect_nodes(simulation_.get_default_node(), simulation_.get_default_node());
   FakeQemu qemu_{*streams_.server};
+  bool has_resumed_itself_ = false;
 };
 
 TEST_F(AbortTest, DeepQueueOnStalledStorageDelaysTheResumeOnlyBriefly) {
@@ -165,6 +222,41 @@ TEST_F(AbortTest, UnreportedStopDirectlyAfterTheResumeEndsWithoutStorage) {
   EXPECT_LT(to_seconds(abort_after_stop(/*resubmission_duration=*/0s)), 2);
   EXPECT_EQ(qemu_.stop_count, 2);
 }
+
+TEST_F(AbortTest, CleanupOfQemu7DoesNotFreezeARunningGuestUntilStorageReturns) {
+  EXPECT_LT(to_milliseconds(abort_failed_copy(/*cleanup_delay_command_count=*/0)), 150);
+}
+
+TEST_F(AbortTest, CleanupThatFollowsTheFinalStatusDoesNotFreezeTheGuest) {
+  EXPECT_LT(to_milliseconds(abort_failed_copy(/*cleanup_delay_command_count=*/8)), 150);
+}
+
+TEST_F(AbortTest, CleanupAfterTheResumeOfAQemuWithIoeventfdDoesNotFreezeTheGuest) {
+  qemu_.has_ioeventfd = true;
+  has_resumed_itself_ = true;
+  EXPECT_LT(to_milliseconds(abort_failed_copy(/*cleanup_delay_command_count=*/0)), 150);
+}
+
+TEST_F(AbortTest, SlowCleanupOfQemu10DoesNotStopTheGuest) {
+  qemu_.major_version = 10;
+  abort_failed_copy(/*cleanup_delay_command_count=*/0);
+  EXPECT_EQ(qemu_.stop_count, 0);
+}
+
+// The host retries failed requests 100 ms after the stop. The parameter is the time of the abort in ms.
+class AbortDuringRetryTest : public AbortTest, public testing::WithParamInterface<int> {};
+
+TEST_P(AbortDuringRetryTest, RequestsThatFailAgainAreRepeated) {
+  qemu_.command_duration = 2ms;
+  abort_migration([this](QemuVm& /*vm*/) -> Task<> {
+    qemu_.fails_repeated_requests = true;
+    qemu_.stop_guest();
+    co_await sleep_for(GetParam() * 1ms);
+  });
+  EXPECT_FALSE(qemu_.has_failed_requests);
+}
+
+INSTANTIATE_TEST_SUITE_P(AbortTimes, AbortDuringRetryTest, testing::Range(0, 20, 2));
 
 }  // namespace
 }  // namespace handoff::qemu
