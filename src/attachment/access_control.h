@@ -74,6 +74,9 @@ class AccessControl {
   const SmallReadTotals& get_small_read_totals(size_t disk_index) const {
     return small_read_totals_[disk_index];
   }
+  // Counts the reads and writes that arrived with a size at which a stop rejects them.
+  void record_large_request(size_t disk_index) { ++large_request_counts_[disk_index]; }
+  uint64_t get_large_request_count(size_t disk_index) const { return large_request_counts_[disk_index]; }
   const StallHistory& get_read_history() const { return read_history_; }
 
   // Returns how long the reads in flight may take, judging by their age and by the last one that completed.
@@ -150,6 +153,7 @@ class AccessControl {
   RequestSizeLimits size_limits_;
   std::set<size_t> write_through_disks_;
   std::vector<uint64_t> served_request_counts_ = std::vector<uint64_t>(disks_->get_caches().size());
+  std::vector<uint64_t> large_request_counts_ = std::vector<uint64_t>(disks_->get_caches().size());
   std::vector<SmallReadTotals> small_read_totals_ = std::vector<SmallReadTotals>(disks_->get_caches().size());
   // Writes and flushes.
   size_t owner_request_count_ = 0;

@@ -21,6 +21,7 @@ cache::WritebackStatus DiskSet::get_writeback_status() const {
     total.dirty_bytes += status.dirty_bytes;
     total.dirty_extent_count += status.dirty_extent_count;
     total.dirty_bytes_per_second += status.dirty_bytes_per_second;
+    total.committed_bytes += status.committed_bytes;
     total.writeback_bytes_per_second += status.writeback_bytes_per_second;
     total.flush_bytes_per_second += status.flush_bytes_per_second;
     total.queueing_duration += status.queueing_duration;

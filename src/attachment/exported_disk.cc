@@ -24,6 +24,9 @@ Task<Result<BufferList>> ExportedDisk::read(ByteRange range) {
   if (range.length > access_.get_size_limits().max_read_size) {
     return reject_request<BufferList>(RequestKind::kRead);
   }
+  if (range.length > kSavedRequestSize) {
+    access_.record_large_request(disk_index_);
+  }
   return access_.run_request(
       disk_index_, RequestKind::kRead, [range](CachedDisk& disk) { return disk.read(range); }, range.length);
 }
@@ -31,6 +34,9 @@ Task<Result<BufferList>> ExportedDisk::read(ByteRange range) {
 Task<Result<>> ExportedDisk::write(uint64_t offset, Buffer data, bool force_unit_access) {
   if (data.size() > access_.get_size_limits().max_write_size) {
     return reject_request(RequestKind::kWrite);
+  }
+  if (data.size() > kMaxServedWriteSize) {
+    access_.record_large_request(disk_index_);
   }
   return access_.run_request(
       disk_index_, RequestKind::kWrite, [=, this, data = std::move(data)](CachedDisk& disk) {

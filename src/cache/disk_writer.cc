@@ -150,6 +150,7 @@ WritebackStatus DiskWriter::get_writeback_status() const {
       .dirty_bytes = static_cast<uint64_t>(backlog.byte_count),
       .dirty_extent_count = static_cast<uint64_t>(backlog.block_count),
       .dirty_bytes_per_second = dirty_rate_.get_rate(get_time()),
+      .committed_bytes = meter.committed_bytes,
       .writeback_bytes_per_second = meter.sustained.get_bytes_per_second(),
       .flush_bytes_per_second = writeback_.estimate_flush_rate(),
       .estimated_flush_duration = latency + transfer_duration,

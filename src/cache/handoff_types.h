@@ -15,6 +15,8 @@ struct WritebackStatus {
   uint64_t dirty_bytes = 0;
   uint64_t dirty_extent_count = 0;
   double dirty_bytes_per_second = 0;
+  // The data that writeback has committed since the disk was opened.
+  uint64_t committed_bytes = 0;
   // Measured over the time in which writeback was active; 0 before the first commit.
   double writeback_bytes_per_second = 0;
   // The same without a migration's bandwidth limit, which does not apply to the final flush.

@@ -50,6 +50,7 @@ void WritebackMeter::commit_record(Backlog amount, Duration latency) {
     meter->end_operation();
     meter->record_completion(amount);
   }
+  committed_bytes += amount.byte_count;
   smoothed_latency += (latency - smoothed_latency) / (smoothed_latency == 0s ? 1 : kLatencySmoothingDivisor);
   min_latency = std::min(latency, min_latency.value_or(latency));
 }

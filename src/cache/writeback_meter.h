@@ -41,6 +41,7 @@ struct WritebackMeter {
   // From append to commit.
   Duration smoothed_latency{};
   std::optional<Duration> min_latency;
+  uint64_t committed_bytes = 0;
 
   void begin_record();
   void commit_record(Backlog amount, Duration latency);

@@ -24,6 +24,8 @@ constexpr int kMeasuredRequestCount = 40;
 // Other traffic only lengthens a measurement, so the shortest of several counts.
 constexpr int kMaxMeasurementCount = 10;
 constexpr Duration kMeasurementInterval = 500ms;
+// The source sends each written byte to at most this many servers.
+constexpr int kMaxCopyCount = 3;
 
 }  // namespace
 
@@ -35,18 +37,21 @@ void QueueEstimator::start_sampling() {
 // By Little's law, serving a disk's queue takes its mean length divided by its rate of service. Running
 // vCPUs lower that rate by competing for QEMU's global lock, so small reads count with their latency instead
 // if that is less. The throttle of a bandwidth limit lowers it too, but ends at the stop, so writes under
-// such a limit count with their latency and their time in the final flush if that is less.
+// such a limit count with their latency and their time in the final flush if that is less. Large requests are
+// saved at the stop, however fast their service is.
 Task<> QueueEstimator::sample_queue() {
   // These sums, and `seconds`, decay with each sample.
   struct Disk {
     double request_seconds = 0;
     double served_count = 0;
+    double large_count = 0;
     double small_read_count = 0;
     double small_read_seconds = 0;
     double limited_write_count = 0;
     double limited_write_seconds = 0;
     std::optional<cache::LimitedWriteTotals> limited_write_totals;
     std::optional<uint64_t> total_served_count;
+    std::optional<uint64_t> total_large_count;
     std::optional<attachment::SmallReadTotals> small_read_totals;
   };
   std::vector<Disk> disks(attachment_.get_disks().get_caches().size());
@@ -60,6 +65,7 @@ Task<> QueueEstimator::sample_queue() {
     const double interval = to_seconds(sample_time - previous_time);
     seconds = seconds * kDecayFactor + interval;
     double request_seconds = 0;
+    double large_request_seconds = 0;
     Duration duration{};
     bool has_limited_writes = false;
     for (size_t index = 0; index < disks.size(); ++index) {
@@ -70,6 +76,11 @@ Task<> QueueEstimator::sample_queue() {
       disk.served_count = disk.served_count * kDecayFactor + std::max<uint64_t>(served_count, 1);
       disk.request_seconds = disk.request_seconds * kDecayFactor + queue.request_counts[index] * interval;
       request_seconds += disk.request_seconds;
+      const uint64_t large_count = attachment_.get_access().get_large_request_count(index);
+      const uint64_t previous_large_count =
+          std::exchange(disk.total_large_count, large_count).value_or(large_count);
+      disk.large_count = disk.large_count * kDecayFactor + (large_count - previous_large_count);
+      large_request_seconds += disk.request_seconds * std::min(disk.large_count / disk.served_count, 1.0);
       const attachment::SmallReadTotals reads = attachment_.get_access().get_small_read_totals(index);
       const auto previous_reads = std::exchange(disk.small_read_totals, reads).value_or(reads);
       disk.small_read_count = disk.small_read_count * kDecayFactor + (reads.count - previous_reads.count);
@@ -104,13 +115,21 @@ Task<> QueueEstimator::sample_queue() {
     }
     const int64_t request_count = std::llround(request_seconds / seconds);
     if (queue.can_be_saved) {
-      duration = std::min(duration, request_count * saved_request_duration_);
+      const int64_t large_count = std::llround(large_request_seconds / seconds);
+      const bool would_save_all = duration >= request_count * saved_request_duration_;
+      // The link may be slower than assumed. The measurement sends no more than the pause would.
+      if (measurement_count_ == 0 &&
+          (would_save_all ? request_count : large_count) >= kMeasuredRequestCount) {
+        co_await measure_link();
+      }
+      duration = std::min(std::max(duration, large_count * saved_request_duration_),
+                          request_count * saved_request_duration_);
     } else if (has_limited_writes) {
       duration += kStopDetectionDuration;
     }
     estimate_ = {static_cast<uint64_t>(request_count), duration, queue.can_be_saved};
     co_await sleep_for(
-        std::clamp((get_time() - query_time) * kLoadDivisor, kSampleInterval, kMaxSampleInterval));
+        std::clamp((sample_time - query_time) * kLoadDivisor, kSampleInterval, kMaxSampleInterval));
   }
 }
 
@@ -120,13 +139,33 @@ Task<> QueueEstimator::measure_link_if_requested() {
       get_time() < next_measurement_time_) {
     co_return;
   }
+  co_await measure_link();
+}
+
+Task<> QueueEstimator::measure_link() {
   ++measurement_count_;
-  if (const Result<Duration> duration =
-          co_await destination_.measure_link(kMeasuredRequestCount * attachment::kSavedRequestSize)) {
+  if (const Result<Duration> duration = co_await measure_saved_request_duration()) {
     saved_request_duration_ =
-        std::clamp(*duration / kMeasuredRequestCount, kMinRequestDuration, saved_request_duration_);
+        std::exchange(is_link_measured_, true) ? std::min(*duration, saved_request_duration_) : *duration;
   }
   next_measurement_time_ = get_time() + kMeasurementInterval;
+}
+
+Task<Result<Duration>> QueueEstimator::measure_saved_request_duration() {
+  constexpr uint64_t kSize = kMeasuredRequestCount * attachment::kSavedRequestSize;
+  const uint64_t initial_committed_bytes = attachment_.get_disks().get_writeback_status().committed_bytes;
+  CO_ASSIGN_OR_RETURN(const Duration duration, co_await destination_.measure_link(kSize));
+  if (duration <= kMeasuredRequestCount * attachment::kSavedRequestDuration) {
+    co_return std::max(duration / kMeasuredRequestCount, kMinRequestDuration);
+  }
+  // Neither a long round trip nor the guest's own writeback, which ends at the stop, shows a slow link.
+  const uint64_t writeback_bytes =
+      attachment_.get_disks().get_writeback_status().committed_bytes - initial_committed_bytes;
+  CO_ASSIGN_OR_RETURN(const Duration round_trip_time, co_await destination_.measure_link(0));
+  const double bytes_per_second = (kSize + kMaxCopyCount * writeback_bytes) /
+                                  to_seconds(std::max(duration - round_trip_time, kMinRequestDuration));
+  co_return std::max(cache::compute_duration(attachment::kSavedRequestSize, bytes_per_second),
+                     attachment::kSavedRequestDuration);
 }
 
 }  // namespace handoff::migration

@@ -31,11 +31,14 @@ class QueueEstimator {
  private:
   Task<> sample_queue();
   Task<> measure_link_if_requested();
+  Task<> measure_link();
+  Task<Result<Duration>> measure_saved_request_duration();
 
   attachment::Attachment& attachment_;
   DestinationClient& destination_;
   Duration saved_request_duration_ = attachment::kSavedRequestDuration;
   bool is_measurement_requested_ = false;
+  bool is_link_measured_ = false;
   int measurement_count_ = 0;
   TimePoint next_measurement_time_ = TimePoint::min();
   std::optional<Estimate> estimate_ = Estimate{};

@@ -171,8 +171,9 @@ ByteRange Guest::select_range() {
   };
   const uint64_t offset = scheduler_.generate_bool(kSequentialShare) ? sequential_offset_ % region.length
                                                                      : generate_skewed(region.length);
-  const uint64_t length =
-      std::min(generate_skewed(vm_.options.max_request_size) + alignment, region.length - offset);
+  const uint64_t length = std::min(
+      std::max(generate_skewed(vm_.options.max_request_size) + alignment, vm_.options.min_request_size),
+      region.length - offset);
   sequential_offset_ = offset + length;
   return {region.offset + offset, length};
 }

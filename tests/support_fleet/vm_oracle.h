@@ -28,6 +28,8 @@ struct GuestOptions {
 
   // With 0, the guest issues no requests by itself.
   size_t queue_depth = 2;
+  // A request that reaches the end of its region can be smaller.
+  uint64_t min_request_size = 0;
   uint64_t max_request_size = 16 * kKiB;
   // Between two requests of one queue slot. It is much shorter during a handoff.
   Duration max_request_interval = 20ms;

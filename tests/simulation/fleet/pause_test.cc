@@ -91,9 +91,10 @@ class SmallReadTest : public SlowReadTest {
  protected:
   SmallReadTest() { set_link_speed(/*gigabits_per_second=*/1, /*request_save_duration=*/400us); }
 
-  void set_link_speed(uint64_t gigabits_per_second, Duration request_save_duration) {
-    topology.set_link_options(source.get_node(), destination.get_node(),
-                              LinkOptions{.bytes_per_second = gigabits_per_second * 125'000'000});
+  void set_link_speed(double gigabits_per_second, Duration request_save_duration) {
+    topology.set_link_options(
+        source.get_node(), destination.get_node(),
+        LinkOptions{.bytes_per_second = static_cast<uint64_t>(gigabits_per_second * 125e6)});
     request_save_duration_ = request_save_duration;
   }
 
@@ -166,6 +167,59 @@ TEST_F(SmallReadTest, QueueThatIsSlowToSaveOnAFastLinkPausesNoLongerThanTheBound
 TEST_F(SmallReadTest, QueueIsNotServedIfAFastLinkCarriesItSooner) {
   set_link_speed(/*gigabits_per_second=*/10, /*request_save_duration=*/100us);
   expect_short_pause(migrate_reader(/*queue_depth=*/1024, /*read_latency=*/5ms));
+}
+
+void expect_refusal_for_queue(const wire::MigrationStatus& status) {
+  EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_REFUSED)) << status.reason();
+  EXPECT_THAT(status.reason(), HasSubstr("the guest's queued disk requests would need"));
+  EXPECT_EQ(status.pause_ns(), 0);
+}
+
+TEST_F(SmallReadTest, QueueThatASlowLinkCannotCarryInTimeIsRefused) {
+  set_link_speed(/*gigabits_per_second=*/0.2, /*request_save_duration=*/2ms);
+  expect_refusal_for_queue(migrate_reader(/*queue_depth=*/256, /*read_latency=*/40ms));
+}
+
+TEST_F(SmallReadTest, QueueThatASlowLinkCannotCarryIsServedIfThatFits) {
+  set_link_speed(/*gigabits_per_second=*/0.2, /*request_save_duration=*/2ms);
+  expect_short_pause(migrate_reader(/*queue_depth=*/256, /*read_latency=*/1ms));
+}
+
+// The cache serves the running guest's reads faster than a link of 1 Gbit/s carries their saved state.
+class LargeReadTest : public testing::Test, protected TestFleet {
+ protected:
+  wire::MigrationStatus migrate_reader(LinkOptions link, Duration request_save_duration, size_t queue_depth) {
+    topology.set_link_options(source.get_node(), destination.get_node(), link);
+    GuestOptions options = make_deep_queue_options(/*read_share=*/1, /*can_repeat_requests=*/true);
+    options.region_size = kMiB;
+    options.queue_depth = queue_depth;
+    options.min_request_size = options.max_request_size = 64 * kKiB;
+    options.submission_duration = 150us;
+    options.request_save_duration = request_save_duration;
+    // Reaches the stop after the estimate has a rate of service.
+    options.precopy_duration = 500ms;
+    VmOracle& vm = create_vm(0, options);
+    simulation.run_for(200ms);
+    wire::MigrationOptions migration_options;
+    migration_options.set_converge_timeout_ns(Duration(1s).count());
+    const wire::MigrationStatus status =
+        finish_migration(get_value(run(start_migration(vm, destination.get_name(), migration_options))).id());
+    EXPECT_OK(get_verdict());
+    return status;
+  }
+};
+
+TEST_F(LargeReadTest, FastQueueThatTheStopCannotSaveInTimeIsRefused) {
+  expect_refusal_for_queue(migrate_reader({.bytes_per_second = 125'000'000}, 400us, /*queue_depth=*/1024));
+}
+
+TEST_F(LargeReadTest, FastQueueThatAFastLinkCarriesInTimeIsSaved) {
+  expect_short_pause(migrate_reader({.bytes_per_second = 1'250'000'000}, 100us, /*queue_depth=*/1024));
+}
+
+TEST_F(LargeReadTest, LongRoundTripDoesNotCountAsASlowLink) {
+  EXPECT_THAT(migrate_reader({.delay = 6ms, .bytes_per_second = 125'000'000}, 400us, /*queue_depth=*/320),
+              has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
 }
 
 // All devices stall for 300 ms, again and again, as saturated ones do.
