@@ -222,9 +222,16 @@ def test_a_reset_that_waits_for_requests_during_a_graceful_restart_completes(mak
     guest.cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
     monitor.execute_command("inject-nmi")
     monitor.wait_for_event("GUEST_PANICKED")
+    # The guest may have panicked without a request in flight.
+    read_command = {"command-line": f'qemu-io -d {monitor.execute_command("query-block")[0]["qdev"]} '
+                                    '"aio_read -q 0 4k"'}
+    assert monitor.execute_command("human-monitor-command", read_command) == ""
     monitor.send_command("system_reset")
+    # A reset that does not wait ends within this time.
+    time.sleep(0.5)
+    start_time = time.time()
     guest.cluster.start()
-    monitor.wait_for_event("RESET")
+    assert monitor.wait_for_event("RESET") > start_time, "the reset did not wait for the host"
     wait_for_state(guest.cluster, "linux", "running")
     assert guest.get_vm()["restart_count"] == 0
 
