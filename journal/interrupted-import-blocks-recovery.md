@@ -10,6 +10,6 @@ servers could not be deleted, so all maintenance stayed refused.
 **Fix.** `storage recover --accept-data-loss` deletes such an import. It first searches every server that is not declared lost for a clone, because the record may be from an
 etcd backup. A clone's label seals the image instead, and a second run recovers it. Recovering the logs themselves could have sealed a truncated image.
 
-**Cost.** An import that finished after the backup and has no clone must be repeated. If earlier releases created all of its clones, it needs a later backup.
+**Cost.** An import that an earlier release finished after the backup must be repeated if it has no clone; a newer one [is kept](recovery-deletes-finished-import.md). If earlier releases created all of its clones, it needs a later backup.
 
 **Tests.** `LostImportTest`.

@@ -15,4 +15,4 @@ which the VM's own record can cause when its name was reused.
 
 **Cost.** One more request to each server for such a failed probe, and for each log that is recovered.
 
-**Tests.** `MovedTombstoneTest`, `RestoreRunbookTest.DeletedVmWhoseNameWasReused...` and `.ReplicaOnAFormerMember...`
+**Tests.** `MovedTombstoneTest`, `RestoreRunbookTest.DeletedVmWhoseNameWasReused...`, `.DeletedDiskWithTombstones...` and `.ReplicaOnAFormerMember...`

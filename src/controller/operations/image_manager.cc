@@ -177,7 +177,28 @@ bool ImageManager::is_import_interrupted(const std::string& name) const {
          resolutions_.contains(entry->second.record.volume().id());
 }
 
+Task<std::vector<wire::Position>> ImageManager::fetch_sealed_positions(stored::Volume volume) const {
+  const wire::LogLayout layout = build_log_layout(inventory_, volume.log_ids(0));
+  const repair::ReplicaCaller caller(context_.clients, layout);
+  wire::ProbeRequest request;
+  request.set_include_label(true);
+  const repair::ReplicaReplies replies = co_await repair::call_servers(
+      wire::list_servers(layout.membership()),
+      [&](const auto& server) { return caller.call(server, wire::kProbe, request); });
+  for (const repair::ReplicaReply& reply : replies) {
+    if (stored::LogLabel label; reply.response && label.ParseFromString(reply.response->label()) &&
+                                label.image().volume().sealed_positions_size() == volume.log_ids_size()) {
+      co_return wire::decode_positions(label.image().volume().sealed_positions());
+    }
+  }
+  co_return std::vector<wire::Position>();
+}
+
 Task<Result<>> ImageManager::abandon_import(std::string name) {
+  std::vector<wire::Position> positions;
+  if (is_import_interrupted(name)) {
+    positions = co_await fetch_sealed_positions(inventory_.images.at(name).record.volume());
+  }
   const LogSearch search = co_await search_unknown_logs(context_);
   const Failure sealed = make_error(
       ErrorCode::kUnavailable, "the import of image {} had finished; repeat the command to recover it", name);
@@ -192,10 +213,13 @@ Task<Result<>> ImageManager::abandon_import(std::string name) {
     }
     has_clone = true;
     if (log.label.base_sealed_positions_size() == image.volume().log_ids_size()) {
-      resolutions_.erase(image.volume().id());
-      seal_image(image, wire::decode_positions(log.label.base_sealed_positions()));
-      co_return sealed;
+      positions = wire::decode_positions(log.label.base_sealed_positions());
     }
+  }
+  if (!positions.empty()) {
+    resolutions_.erase(image.volume().id());
+    seal_image(image, positions);
+    co_return sealed;
   }
   if (has_clone) {
     co_return make_error(ErrorCode::kFailedPrecondition,
@@ -241,6 +265,10 @@ Task<> ImageManager::resolve_interrupted_import(stored::Image& image) {
       if (sealing.error().code == ErrorCode::kNotFound) {
         break;
       }
+    }
+    if (const auto positions = co_await fetch_sealed_positions(image.volume()); !positions.empty()) {
+      seal_image(image, positions);
+      co_return;
     }
     co_await sleep_for(1s);
   }

@@ -31,6 +31,8 @@ class ImageManager {
   void seal_image(stored::Image& image, const std::vector<wire::Position>& positions);
   Task<> store_label(wire::LogLayout layout);
   Task<> resolve_interrupted_import(stored::Image& image);
+  // Returns those of the label of the image's first log. Without a quorum, nothing else shows its end.
+  Task<std::vector<wire::Position>> fetch_sealed_positions(stored::Volume volume) const;
   Task<Result<>> seal_from_storage(stored::Image& image);
 
   const Context& context_;

@@ -23,6 +23,16 @@ std::vector<uint64_t> list_data_log_ids(const Inventory& inventory, const Group&
   return log_ids;
 }
 
+// Unlike a probe of each log, it waits for no server that is down.
+Task<bool> has_volume_tombstone(const Context& context, wire::VolumeLayout volume) {
+  std::vector<Task<bool>> searches;
+  searches.reserve(volume.logs_size());
+  for (const wire::LogLayout& log : volume.logs()) {
+    searches.push_back(has_tombstone(context, log.log_id()));
+  }
+  co_return std::ranges::any_of(co_await collect_results(std::move(searches)), std::identity());
+}
+
 Failure make_unknown_deletion_error(const Group& group) {
   return make_error(
       ErrorCode::kFailedPrecondition,
@@ -424,9 +434,8 @@ Task<Result<std::unique_ptr<replication::OwnershipGroup>>> OwnershipAuthority::a
   auto& disks = *layout.mutable_disks();
   for (auto disk = disks.begin(); disk != disks.end();) {
     // A log that has moved since the backup may have its tombstones on none of the recorded members.
-    const bool is_deleted =
-        co_await (has_found_tombstone ? is_volume_deleted(disk->overlay())
-                                      : has_tombstone(context_, disk->overlay().logs(0).log_id()));
+    const bool is_deleted = co_await (has_found_tombstone ? is_volume_deleted(disk->overlay())
+                                                          : has_volume_tombstone(context_, disk->overlay()));
     disk = is_deleted ? disks.erase(disk) : std::next(disk);
   }
   if (!has_found_tombstone && disks.size() == group.record.disks_size()) {

@@ -1,5 +1,6 @@
 // After a restore beside lost or emptied servers, the runbook's commands must lead to a healthy pool.
 
+#include "repair/repair.h"
 #include "tests/simulation/controller/repair_test.h"
 
 namespace handoff::sim {
@@ -118,6 +119,27 @@ TEST_F(RestoreRunbookTest, ReplicaOnAFormerMemberDoesNotPreventTheSecondDeletion
   expect_verified_pool();
 }
 
+TEST_F(RestoreRunbookTest, DeletedDiskWithTombstonesOfOnlyItsSecondLogDoesNotPreventTheDeletionOfItsVm) {
+  call("CreateDisk", fmt::format("name: 'root' size: {}", 33 * kGiB));
+  const auto logs = call<v1::Disk>("GetDisk", "name: 'root'").layout().disks(0).overlay().logs();
+  ASSERT_EQ(logs.size(), 2);
+  create_stopped_vm("'root'");
+  recommission_spares();
+  // As if only the second log had moved to server 3 before the deletion.
+  ASSERT_OK(storage.get_admin_node().run(
+      repair::remove_replica(storage.get_admin_pool(), storage.get_server(3), logs[1].log_id(), 0)));
+  std::ranges::for_each(controllers.get_nodes(), &Node::kill);
+  for (const size_t index : {0, 1, 2}) {
+    replace_with_empty_server(index);
+  }
+  restore_backup(create_backup());
+  simulation.run_for(10s);
+  call("RecoverStorage", "accepts_data_loss: true");
+  ASSERT_NO_FATAL_FAILURE(delete_restored_vm());
+  call("DeleteDisk", "name: 'root'");
+  expect_verified_pool();
+}
+
 // The parameter is whether the VM runs.
 class LostServersRestoreTest : public RestoreRunbookTest, public testing::WithParamInterface<bool> {};
 
@@ -155,6 +177,37 @@ TEST_P(LostServersRestoreTest, OneRecoveryCoversTheVmsThatTheBackupLacks) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, LostServersRestoreTest, testing::Bool());
+
+// The parameter is whether server 1 returns from a reboot. Otherwise it is lost like server 2.
+class FinishedImportTest : public RestoreRunbookTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(FinishedImportTest, RecoveryKeepsAnImageThatTheBackupShowsAsIncomplete) {
+  const Chunks chunks{{8192, std::string(4096, 'i')}};
+  simulation.get_default_node().spawn([&](Runtime&) -> Task<> {
+    EXPECT_OK(co_await controllers.call_leader("ImportImage", encode_import("base", kMiB, chunks)));
+  });
+  ASSERT_TRUE(simulation.run_until([&] { return create_backup().contains("/handoff/images/base"); }));
+  const Backup backup = create_backup();
+  simulation.run_for(5s);
+  std::ranges::for_each(controllers.get_nodes(), &Node::kill);
+  storage.get_node(1).cut_power();
+  storage.get_node(2).cut_power();
+  if (GetParam()) {
+    storage.restart_server(1);
+  }
+  restore_backup(backup);
+  recommission_spares();
+  declare_servers_lost(GetParam() ? Indexes{2} : Indexes{1, 2});
+  // The first run may only report that the import had finished.
+  for (int run_count = 0; run_count < 2; ++run_count) {
+    call("RecoverStorage", "accepts_data_loss: true");
+  }
+  ASSERT_OK(try_call("GetImage", "name: 'base'"));
+  EXPECT_EQ(export_volume("image: 'base'"), chunks);
+  EXPECT_TRUE(wait_until_healthy(2min));
+}
+
+INSTANTIATE_TEST_SUITE_P(, FinishedImportTest, testing::Bool());
 
 // A deletion that server 0 has missed, and whose tombstones are gone, leaves single replicas.
 class StaleReplicaTest : public RestoreRunbookTest {
