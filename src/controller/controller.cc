@@ -140,6 +140,7 @@ Task<Result<>> Controller::lead_until_deposed() {
   const TimePoint start_time = get_time();
   MetadataWriter writer(*election_);
   Inventory inventory(writer);
+  inventory.min_cordon_version = std::max(0ns, Duration(runtime_.get_wall_time().time_since_epoch())).count();
   CO_RETURN_IF_ERROR(co_await inventory.load_records(store_));
   Term term(runtime_, options_, store_, *election_, inventory);
   term_ = &term;

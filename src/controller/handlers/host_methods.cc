@@ -89,8 +89,9 @@ Result<wire::Empty> delete_host(Term& term, const v1::NameRequest& request) {
   stored::Host tombstone;
   tombstone.set_name(request.name());
   tombstone.set_is_deleted(true);
+  tombstone.set_cordon_version(host->record.cordon_version());
   term.inventory.save_record(tombstone);
-  term.inventory.deleted_host_names.insert(request.name());
+  term.inventory.deleted_host_cordon_versions[request.name()] = tombstone.cordon_version();
   term.inventory.hosts.erase(request.name());
   return wire::Empty();
 }

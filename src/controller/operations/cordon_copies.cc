@@ -60,7 +60,7 @@ void CordonCopies::adopt_list(const wire::CordonList& list) {
     if (const auto host = inventory_.find_host(name)) {
       adopt_cordons(inventory_, **host, state);
       copied_versions_[name] = std::max(copied_versions_[name], state.version());
-    } else if (validate_name("host", name) && !inventory_.deleted_host_names.contains(name)) {
+    } else if (validate_name("host", name) && !inventory_.deleted_host_cordon_versions.contains(name)) {
       if (wire::CordonState& known = (*unrecorded_.mutable_hosts())[name];
           state.version() > known.version()) {
         known = state;

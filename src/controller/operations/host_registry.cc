@@ -60,15 +60,15 @@ bool is_cluster_id_stored(const Inventory& inventory) {
   });
 }
 
-// Servers that have data but no ID have lost their identity files, and a new ID would lock out the hosts.
 void adopt_lost_cluster_id(Inventory& inventory, uint64_t host_cluster_id) {
-  const auto has_data = [](const auto& entry) { return entry.second.record.status().log_count() > 0; };
+  if (inventory.cluster.cluster_id() != 0 || host_cluster_id == 0) {
+    return;
+  }
+  inventory.host_cluster_id = host_cluster_id;
   const auto may_report_id = [](const auto& entry) {
     return entry.second.state == v1::NODE_STATE_DOWN && !entry.second.is_lost;
   };
-  if (inventory.cluster.cluster_id() == 0 && host_cluster_id != 0 &&
-      std::ranges::any_of(inventory.servers, has_data) &&
-      std::ranges::none_of(inventory.servers, may_report_id)) {
+  if (inventory.get_lost_cluster_id() != 0 && std::ranges::none_of(inventory.servers, may_report_id)) {
     inventory.cluster.set_cluster_id(host_cluster_id);
     inventory.save_record(inventory.cluster);
   }
@@ -103,7 +103,8 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
     host->record.set_name(status.name());
     order = {};
     cordon_copies_.adopt_for_new_host(*host);
-    if (context_.inventory.deleted_host_names.erase(status.name()) > 0) {
+    if (const auto deleted = context_.inventory.deleted_host_cordon_versions.extract(status.name())) {
+      host->record.set_cordon_version(std::max(host->record.cordon_version(), deleted.mapped()));
       log_warning("a deleted host has rejoined, and is cordoned: host={}", status.name());
       add_cordon(context_.inventory, *host, kOperatorOwner);
     }

@@ -33,7 +33,7 @@ void save_cordons(Inventory& inventory, Host& host, uint64_t version) {
 
 // A change adds 2 and an adoption 1, so that the adoption of one copy does not hide a newer copy.
 void save_cordons(Inventory& inventory, Host& host) {
-  save_cordons(inventory, host, host.record.cordon_version() + 2);
+  save_cordons(inventory, host, std::max(host.record.cordon_version() + 2, inventory.min_cordon_version));
 }
 
 void remove_cordon(Inventory& inventory, Host& host, const std::string& owner) {

@@ -125,6 +125,14 @@ void Inventory::add_absent_servers(const wire::Membership& membership) {
   }
 }
 
+uint64_t Inventory::get_lost_cluster_id() const {
+  // A server of version 0.1, which reports no incarnation, has never had an ID.
+  const auto has_lost_id = [](const auto& entry) {
+    return entry.second.record.status().log_count() > 0 && entry.second.record.status().incarnation() != 0;
+  };
+  return std::ranges::any_of(servers, has_lost_id) ? host_cluster_id : 0;
+}
+
 void Inventory::save_host(const Host& host) {
   save_record(host.record);
   notify_host_changed(host.get_name());

@@ -55,6 +55,9 @@ class Inventory {
   // Records the members that have never reported, as servers that are down. A restored backup lacks those
   // that were added after it. Precondition: `membership` is valid, and the caller is not inside a batch.
   void add_absent_servers(const wire::Membership& membership);
+  // Returns host_cluster_id if servers have lost their identity files, and otherwise 0. A new ID would lock
+  // out the hosts. Precondition: no server has reported an ID.
+  uint64_t get_lost_cluster_id() const;
   void save_host(const Host& host);
   void save_log(Log& log);
   // Precondition: the base image exists.
@@ -68,8 +71,12 @@ class Inventory {
   void index_group(Group& group);
 
   stored::Cluster cluster;
+  // The last cluster ID that a host has reported in this term, or 0.
+  uint64_t host_cluster_id = 0;
   HostMap hosts;
-  HostNameSet deleted_host_names;
+  // The cordon_version of each deleted host, by name. Servers and backups may still have its earlier
+  // versions.
+  std::map<std::string, uint64_t> deleted_host_cordon_versions;
   std::map<uint64_t, StorageServer> servers;
   std::map<uint64_t, Log> logs;
   std::map<std::string, Image> images;
@@ -85,6 +92,9 @@ class Inventory {
   bool is_complete = false;
   // cluster.cluster_id is not yet in etcd, so no node may adopt it.
   bool has_unsynced_cluster_id = false;
+  // The wall time of the term's start in nanoseconds, so that a change in this term outranks those of earlier
+  // terms that a restored backup lacks.
+  uint64_t min_cordon_version = 0;
 
   MacAddressIndex mac_addresses;
   // Has the default policy.

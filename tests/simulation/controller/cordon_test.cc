@@ -187,6 +187,62 @@ TEST_F(CordonTest, TheOutdatedCopyOfAServerDoesNotUndoAnUncordon) {
   EXPECT_THAT(list_owners(), IsEmpty());
 }
 
+TEST_F(CordonTest, ACordonAfterTheRestoreOfAnOlderBackupOutlastsTheRestoreOfANewerOne) {
+  const auto older_backup = controllers.get_store().create_backup();
+  call("CordonHost", "name: 'host-0'");
+  call("UncordonHost", "name: 'host-0'");
+  simulation.run_for(3s);
+  const auto newer_backup = controllers.get_store().create_backup();
+  hosts[0].get_node().kill();
+  restore_backup(older_backup);
+  call("CordonHost", "name: 'host-0'");
+  restore_backup(newer_backup);
+  simulation.run_for(5s);
+  EXPECT_THAT(list_owners(), ElementsAre("operator"));
+}
+
+// The parameter is whether the leader changes while the host is deleted.
+class ReinstalledHostCordonTest : public CordonTest, public testing::WithParamInterface<bool> {
+ protected:
+  ReinstalledHostCordonTest() {
+    call("CordonHost", "name: 'host-0'");
+    call("UncordonHost", "name: 'host-0'");
+  }
+
+  void delete_and_reinstall_host() {
+    hosts[0].get_node().kill();
+    ASSERT_TRUE(wait_until([&] { return try_call("DeleteHost", "name: 'host-0'").has_value(); }));
+    simulation.run_for(3s);
+    if (GetParam()) {
+      restart_leader();
+    }
+    hosts[0].get_node().get_disk().wipe();
+    hosts[0].get_node().restart();
+    simulation.run_for(5s);
+  }
+};
+
+TEST_P(ReinstalledHostCordonTest, ReturningServerDoesNotUndoAnUncordon) {
+  call("CordonHost", "name: 'host-0'");
+  simulation.run_for(3s);
+  storage.get_node(0).kill();
+  ASSERT_NO_FATAL_FAILURE(delete_and_reinstall_host());
+  call("UncordonHost", "name: 'host-0'");
+  storage.restart_server(0);
+  simulation.run_for(5s);
+  EXPECT_THAT(list_owners(), IsEmpty());
+}
+
+TEST_P(ReinstalledHostCordonTest, RestoreKeepsTheCordon) {
+  const auto backup = controllers.get_store().create_backup();
+  ASSERT_NO_FATAL_FAILURE(delete_and_reinstall_host());
+  restore_backup(backup);
+  simulation.run_for(5s);
+  EXPECT_THAT(list_owners(), ElementsAre("operator"));
+}
+
+INSTANTIATE_TEST_SUITE_P(, ReinstalledHostCordonTest, testing::Bool());
+
 TEST_F(CordonTest, ARunnerCannotStoreADeletedRolloutAgain) {
   call("PutRollout", "rollout { name: 'night' start_time_ns: 1 }");
   call("DeleteRollout", "name: 'night'");
