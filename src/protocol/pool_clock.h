@@ -31,13 +31,18 @@ void set_pool_time(Message& message, PoolTime pool_time) {
 // A machine has lost time if its upper bound of a clock is further behind a lower bound.
 inline constexpr Duration kMaxPoolClockLag = 1s;
 
+// The bounds of a clock with this bit in its ID allow for the drift that leases tolerate, instead of 1%.
+inline constexpr uint64_t kDriftTolerantClockBit = uint64_t{1} << 63;
+
 // A larger drift can make replicas unconfirmed without need.
-constexpr Duration get_max_pool_time_drift(Duration elapsed) { return elapsed / 100; }
+constexpr Duration get_max_pool_time_drift(uint64_t clock_id, Duration elapsed) {
+  return elapsed / ((clock_id & kDriftTolerantClockBit) != 0 ? 9 : 100);
+}
 
 // Continues a lower bound that was valid at the local receive_time.
 inline PoolTime extrapolate_min_time(PoolTime min_time, TimePoint receive_time) {
   const Duration elapsed = get_time() - receive_time;
-  return {min_time.clock_id, min_time.time + elapsed - get_max_pool_time_drift(elapsed)};
+  return {min_time.clock_id, min_time.time + elapsed - get_max_pool_time_drift(min_time.clock_id, elapsed)};
 }
 
 // Lower bounds of the clocks whose times it has received most recently.

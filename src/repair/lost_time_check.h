@@ -19,8 +19,9 @@ class LostTimeCheck {
 
   void unconfirm_lagging_replicas(ReplicaReplies& replies) const {
     const Duration elapsed = get_time() - start_time_;
-    const Duration max_lag = wire::kMaxPoolClockLag + elapsed + wire::get_max_pool_time_drift(elapsed);
     const auto is_lagging = [&](const wire::PoolTimeBounds& bounds) {
+      const Duration max_lag =
+          wire::kMaxPoolClockLag + elapsed + wire::get_max_pool_time_drift(bounds.pool_clock_id(), elapsed);
       return pool_clock_.get_min_time(bounds.pool_clock_id()).time - max_lag >
              Duration(bounds.max_pool_time_ns());
     };

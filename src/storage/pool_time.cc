@@ -14,7 +14,7 @@ Duration get_age(const PoolClockReading& reading) {
 
 Duration get_max_time(const PoolClockReading& reading) {
   const Duration age = get_age(reading);
-  return Duration(reading.pool_time_ns) + age + wire::get_max_pool_time_drift(age);
+  return Duration(reading.pool_time_ns) + age + wire::get_max_pool_time_drift(reading.clock_id, age);
 }
 
 void store_reading(PoolClockReading& reading, uint64_t clock_id, int64_t pool_time_ns,

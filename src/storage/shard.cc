@@ -207,7 +207,8 @@ void Shard::add_handler(const rpc::Method<Request, Response>& method, Service& s
         stamp.set_bulk_record_size(engine_->get_batch_target_size());
         stamp.set_start_id(history_.get_start_id());
         wire::set_pool_time(stamp, get_pool_time(boot_record_));
-        if constexpr (std::same_as<Request, wire::ProbeRequest>) {
+        if constexpr (std::same_as<Request, wire::ProbeRequest> ||
+                      std::same_as<Request, wire::SetMembershipRequest>) {
           if (reply.message.has_state()) {
             const std::vector<wire::PoolTimeBounds> pool_times = list_pool_times(boot_record_);
             stamp.mutable_pool_times()->Assign(pool_times.begin(), pool_times.end());

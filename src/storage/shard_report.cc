@@ -93,6 +93,7 @@ void add_pool_times(wire::StorageStatus& status, std::span<const ShardReport> re
       reports, [](const ShardReport& report) { return !report.fault && report.pool_time.clock_id == 0; });
   std::set<uint64_t> clock_ids;
   for (const ShardReport& report : reports) {
+    status.set_lost_time_count(std::max(status.lost_time_count(), report.lost_time_count));
     if (status.pool_clock_id() == 0 && !has_shard_without_clock) {
       wire::set_pool_time(status, report.pool_time);
     }

@@ -22,6 +22,7 @@ struct ShardReport {
   uint64_t recovered_counter = 0;
   wire::PoolTime pool_time{};
   std::vector<wire::PoolTimeBounds> pool_times{};
+  uint64_t lost_time_count = 0;
   uint64_t replica_count = 0;
   uint64_t resident_tombstone_count = 0;
   uint64_t lease_holder_count = 0;

@@ -72,7 +72,9 @@ void ShardSupervisor::start_serving() {
 }
 
 ShardReport ShardSupervisor::make_report() const {
-  return shard_ ? shard_->make_report() : ShardReport{.fault = fault_};
+  ShardReport report = shard_ ? shard_->make_report() : ShardReport{.fault = fault_};
+  report.lost_time_count = lost_time_count_;
+  return report;
 }
 
 void ShardSupervisor::check_witnesses(const wire::Witnesses& witnesses) {
@@ -198,6 +200,7 @@ Task<Result<>> ShardSupervisor::serve_until_failure() {
   lost_counter_ = shard_->get_lost_counter();
   wire::merge_witness(witnesses_, shard_->get_witness());
   const bool has_lost_time = shard_->has_lost_time();
+  lost_time_count_ += has_lost_time ? 1 : 0;
   shard_.reset();
   if (!lost_counter_ && has_lost_time) {
     log_warning("the replicas are unconfirmed: name={} shard_index={} cause={}", options_.name,

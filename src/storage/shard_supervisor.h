@@ -59,6 +59,7 @@ class ShardSupervisor {
   wire::Witnesses witnesses_;
   // The highest counter of state that is lost, until a new generation has recorded that.
   std::optional<uint64_t> lost_counter_;
+  uint64_t lost_time_count_ = 0;
   std::optional<Error> fault_;
   bool is_serving_ = false;
   Future<Result<>> first_open_;

@@ -17,6 +17,8 @@ constexpr Duration kTimeoutCheckInterval = 250ms;
 constexpr Duration kClusterIdDelay = 3 * wire::kReportInterval;
 // Far below the lag at which a shard becomes unconfirmed.
 constexpr Duration kMaxLeaderClockLag = 100ms;
+constexpr Duration kDriftDetectionWindow = 10min;
+constexpr Duration kDriftToleranceDuration = 24h;
 
 }  // namespace
 
@@ -61,9 +63,11 @@ Task<Result<wire::StorageReportResponse>> StorageRegistry::handle_report(wire::S
   if (may_have_data && !inventory_.servers.contains(status.server().server_id())) {
     scanner_.handle_unknown_server();
   }
+  detect_clock_drift(status);
   exchange_pool_time(status, response);
   wire::set_pool_time(status, {});
   status.clear_pool_times();
+  status.clear_lost_time_count();
   StorageServer& server = inventory_.servers[status.server().server_id()];
   update_record(server, std::move(status));
   ids_by_name_[server.get_name()].insert(server.get_id());
@@ -105,6 +109,21 @@ void StorageRegistry::record_witnesses(const wire::Witnesses& witnesses) {
   }
 }
 
+// One loss of time may be a pause or a revert. A drift on any node repeats it for as long as it lasts.
+void StorageRegistry::detect_clock_drift(const wire::StorageStatus& status) {
+  ReportHistory& history = histories_[status.server().server_id()];
+  const std::optional<uint64_t> previous_count =
+      std::exchange(history.lost_time_count, status.lost_time_count());
+  if (!previous_count || status.lost_time_count() <= *previous_count) {
+    return;
+  }
+  if (std::exchange(history.last_loss_time, get_time()) > get_time() - kDriftDetectionWindow) {
+    log_warning("the pool time now tolerates a drift of 10%, because a server keeps losing time: server={}",
+                status.server().name());
+    drift_tolerance_end_time_ = get_time() + kDriftToleranceDuration;
+  }
+}
+
 void StorageRegistry::exchange_pool_time(const wire::StorageStatus& status,
                                          wire::StorageReportResponse& response) {
   const wire::PoolTime reported = wire::decode_pool_time(status);
@@ -129,8 +148,10 @@ void StorageRegistry::exchange_pool_time(const wire::StorageStatus& status,
   const bool may_have_lost_time = reported.clock_id == pool_clock_id_
                                       ? reported.time > now + kMaxLeaderClockLag
                                       : previous_id == pool_clock_id_;
-  if (pool_clock_id_ == 0 || may_have_lost_time) {
-    pool_clock_id_ = context_.generate_id();
+  const uint64_t tolerance_bit = get_time() < drift_tolerance_end_time_ ? wire::kDriftTolerantClockBit : 0;
+  if (pool_clock_id_ == 0 || may_have_lost_time ||
+      (pool_clock_id_ & wire::kDriftTolerantClockBit) != tolerance_bit) {
+    pool_clock_id_ = context_.generate_id() | tolerance_bit;
   }
   wire::set_pool_time(response, {pool_clock_id_, now});
 }

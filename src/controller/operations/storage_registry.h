@@ -21,6 +21,9 @@ class StorageRegistry {
   struct ReportHistory {
     bool has_reported = false;
     uint64_t pool_clock_id = 0;
+    std::optional<uint64_t> lost_time_count;
+    // When lost_time_count last rose.
+    TimePoint last_loss_time = TimePoint::min();
     // Of an ID whose data another server retains.
     TimePoint release_time = kNoDeadline;
     bool has_unsaved_witnesses = false;
@@ -29,6 +32,7 @@ class StorageRegistry {
 
   // Whether a node that has a cluster ID can no longer be expected to report.
   bool can_generate_cluster_id();
+  void detect_clock_drift(const wire::StorageStatus& status);
   void exchange_pool_time(const wire::StorageStatus& status, wire::StorageReportResponse& response);
   static void update_witnesses(StorageServer& server, wire::StorageStatus& status);
   void update_record(StorageServer& server, wire::StorageStatus status);
@@ -49,6 +53,8 @@ class StorageRegistry {
   // Identifies this leader's clock. 0 during the first reports of a term.
   uint64_t pool_clock_id_ = 0;
   TimePoint pool_clock_start_time_ = kNoDeadline;
+  // Until then, its ID has wire::kDriftTolerantClockBit.
+  TimePoint drift_tolerance_end_time_ = TimePoint::min();
   // Also has the former names of a renamed server.
   std::map<std::string, std::set<uint64_t>> ids_by_name_;
   TaskScope tasks_;

@@ -2,6 +2,7 @@
 
 #include "protocol/controller_client.h"
 #include "protocol/host_methods.h"
+#include "protocol/pool_clock.h"
 #include "protocol/report_methods.h"
 #include "tests/simulation/controller/repair_test.h"
 #include "tests/support/known_bug.h"
@@ -310,6 +311,53 @@ TEST_F(PoolTimeTest, ClocksDriftDuringALongOutageOfTheControllers) {
   std::ranges::for_each(controllers.get_nodes(), &Node::restart);
 
   expect_no_restart_after_attach(start_ids);
+}
+
+// The parameter is the node whose clock is 9.97% faster than all others.
+class LastingDriftTest : public PoolTimeTest, public testing::WithParamInterface<std::string> {};
+
+TEST_P(LastingDriftTest, ShardsStopRestartingAndATakeoverSucceeds) {
+  std::vector<Node*> nodes = storage.get_nodes();
+  std::ranges::copy(controllers.get_nodes(), std::back_inserter(nodes));
+  nodes.insert(nodes.end(), {&hosts[0].get_node(), &hosts[1].get_node()});
+  for (Node* node : nodes) {
+    node->get_clock().set_drift(node->get_name().starts_with(GetParam()) ? 47'500 : -47'500);
+  }
+  attachment = call<v1::Attachment>("AttachDisk", "name: 'data' host: 'host-0'");
+  for (int index = 0; index < 90; ++index) {
+    write_block('b');
+    simulation.run_for(1s);
+  }
+  const std::vector<uint64_t> start_ids = list_start_ids();
+  simulation.run_for(3min);
+  hosts[0].get_node().cut_power();
+
+  ASSERT_TRUE(wait_until([&] { return take_over_disk().has_value(); }, 30s));
+  expect_last_block();
+  EXPECT_EQ(list_start_ids(), start_ids);
+}
+
+INSTANTIATE_TEST_SUITE_P(, LastingDriftTest, testing::Values("storage-0", "host-0", "controller"));
+
+TEST_F(RevertedMachineTest, OnlyRepeatedLossesOfTimeWidenTheTolerance) {
+  const auto is_tolerant_after_pause = [&] {
+    storage.get_node(0).freeze();
+    stop_clock(storage.get_node(0), 3s);
+    storage.get_node(0).thaw();
+    simulation.run_for(20s);
+    return (storage.get_status(0).pool_clock_id() & wire::kDriftTolerantClockBit) != 0;
+  };
+  EXPECT_FALSE(is_tolerant_after_pause());
+  simulation.run_for(10min);
+  EXPECT_FALSE(is_tolerant_after_pause());
+  ASSERT_TRUE(is_tolerant_after_pause());
+
+  revert_first_server();
+  storage.get_node(2).restart();
+  storage.restart_server(0);
+  std::ranges::for_each(controllers.get_nodes(), &Node::restart);
+  simulation.run_for(10s);
+  expect_takeover_waits_for_second_server();
 }
 
 // The servers cannot tell a clock that jumps ahead from their own loss of time. The disk's logs are on only

@@ -1,3 +1,4 @@
+#include "repair/repair.h"
 #include "repair/replica_calls.h"
 #include "storage/pool_time.h"
 #include "tests/simulation/replication/replication_cluster.h"
@@ -235,6 +236,31 @@ TEST_F(RevertedReplicaTest, ControllersProbesFindNoQuorumWithTheRevertedMachine)
             wire::Contribution::kUnconfirmedVote);
   EXPECT_EQ(repair::find_reply(replies, storage.get_server(2)).get_contribution(),
             wire::Contribution::kConfirmedVote);
+}
+
+TEST_F(RevertedReplicaTest, ReplacementWaitsForTheOutgoingMemberThatHasAFlushedWrite) {
+  synchronize_clocks({1, 1, 1});
+  revert_first_server(3s);
+  storage.wait_until_serving(0);
+  wire::LogLayout log = get_data_log();
+  const repair::ReplicaCaller caller(storage.get_admin_pool(), log);
+  sim::Node& admin = storage.get_admin_node();
+  ASSERT_OK(admin.run(caller.create_replica(storage.get_server(3), log.membership())));
+  log.mutable_membership()->set_number(log.membership().number() + 1);
+  for (const size_t index : {0, 2, 3}) {
+    *log.mutable_membership()->add_next_members() = storage.get_server(index);
+  }
+  const auto finish_replacement = [&] {
+    return admin.run(repair::finish_replacement(storage.get_admin_pool(), log,
+                                                [](wire::Membership) -> Task<Result<>> { co_return {}; }));
+  };
+
+  EXPECT_ERROR(finish_replacement(), ErrorCode::kUnavailable);
+  storage.get_node(1).thaw();
+  const wire::Position flushed =
+      wire::decode_position(storage.probe_replica(1, log.log_id()).value().state().last());
+  ASSERT_OK(finish_replacement());
+  EXPECT_EQ(wire::decode_position(storage.probe_replica(3, log.log_id()).value().state().last()), flushed);
 }
 
 TEST_F(RevertedReplicaTest, TakeoverRevealsTheRollbackOfAMachineThatFollowsAnotherLeadersClock) {
