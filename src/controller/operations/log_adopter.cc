@@ -101,7 +101,7 @@ const stored::LogLabel* LogAdopter::find_clone_label(const stored::Image& image)
 }
 
 // A disk or a group with a voter is adopted, so that the operator can recover or delete it. Only a quorum or
-// the label of a clone tells where an image's logs end.
+// a label tells where an image's logs end.
 bool LogAdopter::is_orphaned(const UnknownLog& log) const {
   if (log.is_unrecoverable) {
     return true;
@@ -113,6 +113,14 @@ bool LogAdopter::is_orphaned(const UnknownLog& log) const {
   const stored::Image& image = log.label.image();
   if (const auto* clone = find_clone_label(image);
       clone != nullptr && !clone->base_sealed_positions().empty()) {
+    return false;
+  }
+  const auto has_voter = [this](uint64_t log_id) {
+    const auto entry = unknown_logs_.find(log_id);
+    return entry != unknown_logs_.end() && entry->second.has_voter;
+  };
+  if (!image.volume().sealed_positions().empty() &&
+      std::ranges::all_of(image.volume().log_ids(), has_voter)) {
     return false;
   }
   return std::ranges::any_of(image.volume().log_ids(), [this](uint64_t log_id) {

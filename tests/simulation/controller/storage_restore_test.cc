@@ -547,6 +547,19 @@ TEST_F(SmallPoolRestoreTest, UnusedImageIsRebuiltBesideALostAndARebootedServer) 
   EXPECT_EQ(export_volume("image: 'base'"), chunks);
 }
 
+TEST_F(SmallPoolRestoreTest, UnusedImageIsRebuiltFromItsLastReplica) {
+  const Chunks chunks{{8192, std::string(4096, 'i')}};
+  import_image("base", kMiB, chunks);
+  simulation.run_for(3s);
+  std::ranges::for_each(controllers.get_nodes(), &Node::kill);
+  replace_with_empty_server(1);
+  replace_with_empty_server(2);
+  restore_backup(backup);
+  ASSERT_TRUE(wait_until([&] { return try_call("GetImage", "name: 'base'").has_value(); }, 2min));
+  EXPECT_EQ(call<v1::StorageRecovery>("RecoverStorage", "image: 'base'").recovered_log_count(), 1);
+  EXPECT_EQ(export_volume("image: 'base'"), chunks);
+}
+
 // Two of the three members of every log are lost, and the record of the image "base" is incomplete.
 class LostImportTest : public StorageRestoreTest {
  protected:
