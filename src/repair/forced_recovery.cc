@@ -1,5 +1,7 @@
 #include "repair/forced_recovery.h"
 
+#include <boost/icl/interval_set.hpp>
+
 #include "io/combinators.h"
 #include "protocol/repair_methods.h"
 
@@ -8,8 +10,7 @@ namespace {
 
 constexpr Duration kPartialCopyTimeout = 60s;
 
-// A learner exports nothing.
-bool can_export_records(const ReplicaReply& reply) {
+bool is_member_with_records(const ReplicaReply& reply) {
   return reply.has_replica() && reply.get_last_position().sequence > 0 &&
          std::ranges::count(wire::list_servers(reply.response->state().membership()),
                             reply.server.server_id(), &wire::StorageServer::server_id) > 0;
@@ -35,6 +36,47 @@ Task<Result<wire::ResolvePartialCopyResponse>> resolve_partial_copy(
   }
 }
 
+// Makes `source` copy the sectors that it has lost from `replica`. Returns the versions that it has skipped.
+Task<Result<std::vector<wire::VersionedRange>>> salvage_from_replica(const ReplicaCaller& caller,
+                                                                     const ReplicaReply& source,
+                                                                     const ReplicaReply& replica) {
+  CO_ASSIGN_OR_RETURN(const auto inspection, co_await resolve_partial_copy(
+                                                 caller, replica.server, wire::PARTIAL_COPY_ACTION_INSPECT));
+  if (!inspection.has_newer_version() && replica.get_last_position().sequence == 0) {
+    co_return std::vector<wire::VersionedRange>();
+  }
+  auto skipped_ranges =
+      co_await caller.salvage_lost_extents(source.server, replica.server, /*should_read_data=*/true);
+  // A learner of an earlier release exports nothing.
+  if (!skipped_ranges && skipped_ranges.error().code == ErrorCode::kNotFound &&
+      !is_member_with_records(replica)) {
+    co_return std::vector<wire::VersionedRange>();
+  }
+  co_return skipped_ranges;
+}
+
+using OffsetSet = boost::icl::interval_set<uint64_t>;
+
+// It is empty for a release that lacks the request or its field should_read_data.
+Task<Result<OffsetSet>> fetch_lost_offsets(const ReplicaCaller& caller, wire::StorageServer server) {
+  OffsetSet offsets;
+  wire::ResolvePartialCopyRequest request;
+  request.set_should_read_data(true);
+  while (request.offset() < kMaxDiskSize) {
+    const auto response =
+        co_await caller.call(server, wire::kResolvePartialCopy, request, kPartialCopyTimeout);
+    if (!response && response.error().code == ErrorCode::kProtocolError) {
+      break;
+    }
+    CO_RETURN_IF_ERROR(response);
+    CO_RETURN_IF_ERROR(advance_offset(request, *response));
+    for (const wire::VersionedRange& lost : response->lost_ranges()) {
+      offsets += OffsetSet::interval_type::right_open(lost.offset(), lost.offset() + lost.length());
+    }
+  }
+  co_return std::move(offsets);
+}
+
 // Leaves no version beyond the source's position, whose sequence a later write would use again. A mixed
 // source then differs from the log as of that position, so all others must copy it whole. Updates the
 // replies.
@@ -49,11 +91,7 @@ Task<Result<>> remove_lost_versions(const ReplicaCaller& caller, Survey& survey)
                         co_await resolve_partial_copy(caller, reply.server, wire::PARTIAL_COPY_ACTION_INSPECT,
                                                       source.get_last_position().sequence));
     if (is_source_mixed || inspection.has_newer_version()) {
-      std::vector<wire::VersionedRange> lost_ranges;
-      if (can_export_records(reply)) {
-        CO_ASSIGN_OR_RETURN(lost_ranges, co_await caller.salvage_lost_extents(source.server, reply.server,
-                                                                              /*should_read_data=*/true));
-      }
+      CO_ASSIGN_OR_RETURN(auto lost_ranges, co_await salvage_from_replica(caller, source, reply));
       CO_RETURN_IF_ERROR(co_await resolve_partial_copy(caller, reply.server,
                                                        wire::PARTIAL_COPY_ACTION_DISCARD,
                                                        /*after_sequence=*/0, std::move(lost_ranges)));
@@ -98,7 +136,7 @@ bool Survey::has_trusted_quorum(const wire::Membership& membership) const {
 const ReplicaReply* Survey::find_source() const {
   const auto best = std::ranges::max_element(replies, {}, [this](const ReplicaReply& reply) {
     return std::tuple(reply.has_replica(), reply.has_replica() ? reply.get_last_position() : wire::Position(),
-                      can_export_records(reply),
+                      is_member_with_records(reply),
                       // An empty replica has less than a mixed one.
                       mixed_server_ids.contains(reply.server.server_id()) ==
                           (reply.has_replica() && reply.get_last_position().sequence == 0),
@@ -110,6 +148,11 @@ const ReplicaReply* Survey::find_source() const {
 Task<Result<Survey>> survey_replicas(rpc::ClientPool& pool, wire::LogLayout log) {
   const ReplicaCaller caller(pool, log);
   Survey survey{co_await caller.probe_servers(log.membership())};
+  if (std::ranges::any_of(survey.replies, [](const ReplicaReply& reply) {
+        return reply.has_status(wire::LOG_STATUS_DELETED);
+      })) {
+    co_return make_error(ErrorCode::kNotFound, "log was deleted: log_id={}", log.log_id());
+  }
   CO_RETURN_IF_ERROR(check_layout_is_current(log, survey.replies));
   co_return std::move(survey);
 }
@@ -128,6 +171,36 @@ Task<Result<>> find_mixed_replicas(rpc::ClientPool& pool, uint64_t log_id, Surve
     }
   }
   co_return {};
+}
+
+Task<bool> has_copied_data(rpc::ClientPool& pool, uint64_t log_id, const ReplicaReply& learner) {
+  if (!learner.has_replica()) {
+    co_return false;
+  }
+  co_return learner.get_last_position().sequence > 0 ||
+      co_await fetch_live_bytes(pool, learner.server, log_id) > 0;
+}
+
+Task<Result<LostSectors>> find_lost_sectors(rpc::ClientPool& pool, uint64_t log_id, const Survey& survey) {
+  const ReplicaCaller caller(pool, log_id);
+  const ReplicaReply& source = *survey.find_source();
+  CO_ASSIGN_OR_RETURN(OffsetSet offsets, co_await fetch_lost_offsets(caller, source.server));
+  LostSectors lost;
+  for (const ReplicaReply& reply : survey.replies) {
+    if (offsets.empty() || &reply == &source || !reply.has_replica()) {
+      continue;
+    }
+    if (reply.get_last_position() == source.get_last_position()) {
+      CO_ASSIGN_OR_RETURN(const OffsetSet other_offsets, co_await fetch_lost_offsets(caller, reply.server));
+      offsets &= other_offsets;
+    } else if (reply.get_last_position().sequence > 0 ||
+               survey.mixed_server_ids.contains(reply.server.server_id())) {
+      lost.is_certain = false;
+    }
+  }
+  lost.byte_count = boost::icl::length(offsets);
+  lost.first_offset = offsets.empty() ? 0 : boost::icl::first(offsets);
+  co_return lost;
 }
 
 Task<Result<>> force_recovery(rpc::ClientPool& pool, wire::LogLayout log, ForcedRecovery recovery,

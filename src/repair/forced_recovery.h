@@ -9,7 +9,7 @@
 
 namespace handoff::repair {
 
-// The answers of all members, quarantined ones included.
+// The answers of all members, quarantined ones included, and possibly of learners.
 struct Survey {
   ReplicaReplies replies;
   // The servers whose replicas mix sectors as of their position with newer ones, from an unfinished catch-up.
@@ -24,11 +24,26 @@ struct Survey {
   const ReplicaReply* find_source() const;
 };
 
-// Changes nothing. Fails if a member shows that `log` was deleted or reconfigured.
+// Changes nothing. Fails if a member shows that `log` was reconfigured, or with kNotFound that it was
+// deleted.
 Task<Result<Survey>> survey_replicas(rpc::ClientPool& pool, wire::LogLayout log);
 
 // Sets survey.mixed_server_ids. Changes no replica.
 Task<Result<>> find_mixed_replicas(rpc::ClientPool& pool, uint64_t log_id, Survey& survey);
+
+// A replacement that fails for lack of a quorum removes its learner unless this is true.
+Task<bool> has_copied_data(rpc::ClientPool& pool, uint64_t log_id, const ReplicaReply& learner);
+
+struct LostSectors {
+  uint64_t byte_count = 0;
+  uint64_t first_offset = 0;
+  // False if a replica that lags may have some of them.
+  bool is_certain = true;
+};
+
+// Returns the sectors that no replica at the source's position has intact. It reads all data of the source,
+// and of the others only if that has lost some. Precondition: `survey` has a source.
+Task<Result<LostSectors>> find_lost_sectors(rpc::ClientPool& pool, uint64_t log_id, const Survey& survey);
 
 struct ForcedRecovery {
   // The new members. Those that answer must be a majority, and must include the source.

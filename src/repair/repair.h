@@ -36,7 +36,8 @@ Task<Result<>> remove_replica(rpc::ClientPool& pool, wire::StorageServer server,
                               uint64_t excluding_membership_number);
 
 // Removes the replica of a server that `log` does not list. If that was a member, its successors first copy
-// from it the sectors that they have lost. Fails, with the replica kept, if one of them cannot.
+// from it the sectors that they have lost, as do the members that answer from a learner that has finished a
+// copy. Fails, with the replica kept, if one of them cannot.
 // lost_member_id is the absent member that `server` is to replace, or 0. A quarantined replica would prevent
 // that, so the other members then copy in its place.
 Task<Result<>> retire_replica(rpc::ClientPool& pool, wire::LogLayout log, wire::StorageServer server,

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "io/combinators.h"
+#include "repair/forced_recovery.h"
 #include "repair/repair.h"
 #include "repair/replica_calls.h"
 
@@ -107,6 +108,34 @@ Task<Result<>> prepare_learner(rpc::ClientPool& pool, wire::LogLayout log, wire:
   }
 }
 
+// Whether the log has no quorum, so that a forced recovery may need what `learner` has copied.
+Task<bool> may_have_last_copy(rpc::ClientPool& pool, wire::LogLayout log, wire::StorageServer learner) {
+  const ReplicaCaller caller(pool, log);
+  const ReplicaReply reply{learner, co_await caller.call(learner, wire::kProbe)};
+  if (!co_await has_copied_data(pool, log.log_id(), reply)) {
+    co_return false;
+  }
+  co_return !co_await caller.probe_members(log.membership(), kGracePeriod);
+}
+
+// It skips the members that are absent, because a learner that waited for one could fill its server.
+Task<Result<>> salvage_from_learner(const ReplicaCaller& caller, const wire::Membership& membership,
+                                    wire::StorageServer learner) {
+  const ReplicaReplies replies = co_await caller.probe_servers(membership);
+  for (const ReplicaReply& reply : replies) {
+    if (!reply.is_ok()) {
+      continue;
+    }
+    const auto result =
+        co_await caller.salvage_lost_extents(reply.server, learner, /*should_read_data=*/false);
+    // A learner of an earlier release exports nothing.
+    if (!result && result.error().code != ErrorCode::kNotFound) {
+      co_return Failure(result.error());
+    }
+  }
+  co_return {};
+}
+
 // Gives `server` the joint membership, and the highest epoch and position of the old quorum.
 Task<Result<wire::LogResponse>> update_next_member(const ReplicaCaller& caller, const wire::Membership& joint,
                                                    const ReplicaReplies& old_replies,
@@ -167,6 +196,9 @@ Task<Result<>> retire_replica(rpc::ClientPool& pool, wire::LogLayout log, wire::
       CO_RETURN_IF_ERROR(co_await caller.salvage_lost_extents(member, server, /*should_read_data=*/false));
     }
   }
+  if (!contains_server(former.members(), server.server_id()) && probe.state().last().sequence() > 0) {
+    CO_RETURN_IF_ERROR(co_await salvage_from_learner(caller, log.membership(), server));
+  }
   co_return co_await remove_replica(pool, std::move(server), log.log_id(), log.membership().number());
 }
 
@@ -203,7 +235,9 @@ Task<Result<wire::Membership>> replace_member(rpc::ClientPool& pool, wire::LogLa
                                               StoreMembership store_membership) {
   CO_ASSIGN_OR_RETURN(const wire::Membership joint, make_joint_membership(log, old_server_id, new_server));
   if (Result<> prepared = co_await prepare_learner(pool, log, new_server); !prepared) {
-    co_await try_remove_replica(pool, new_server, log);
+    if (!co_await may_have_last_copy(pool, log, new_server)) {
+      co_await try_remove_replica(pool, new_server, log);
+    }
     co_return Failure(std::move(prepared.error()));
   }
   CO_RETURN_IF_ERROR(co_await store_membership(joint));

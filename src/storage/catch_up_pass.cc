@@ -304,7 +304,7 @@ Task<Result<>> CatchUpPass::preserve_intact_copies(wire::TrafficClass traffic_cl
 Task<Result<>> CatchUpPass::request_salvage(ByteRange range) {
   const std::vector<wire::StorageServer> servers = wire::list_servers(replica_.get_attributes().membership());
   const auto local_server = std::ranges::find(servers, context_.server_id, &wire::StorageServer::server_id);
-  // A learner exports nothing.
+  // A learner does not know its own address.
   if (local_server == servers.end()) {
     co_return {};
   }

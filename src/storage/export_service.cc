@@ -13,8 +13,8 @@ constexpr Duration kIdleTimeout = 30s;
 }  // namespace
 
 Task<Result<wire::BeginExportResponse>> ExportService::handle_begin(const wire::BeginExportRequest& request) {
-  if (const wire::LogStatus status = replicas_.check_member(request.log_id());
-      status != wire::LOG_STATUS_OK && status != wire::LOG_STATUS_QUARANTINED) {
+  if (const wire::LogStatus status = replicas_.check_replica(request.log_id());
+      status != wire::LOG_STATUS_OK) {
     co_return make_error(ErrorCode::kNotFound, "no replica to export: log_id={} status={}", request.log_id(),
                          wire::LogStatus_Name(status));
   }
@@ -55,7 +55,7 @@ Task<Result<rpc::Reply<wire::ExtentPage>>> ExportService::handle_read_page(
                          source.log_id);
   }
   engine::LogPage page{.next_offset = kMaxDiskSize};
-  if (request.after_sequence() < position.sequence) {
+  if (request.after_sequence() < position.sequence || request.includes_unapplied_versions()) {
     const engine::PageQuery query{make_range(request.offset(), kMaxDiskSize), request.after_sequence(),
                                   std::max(request.max_data_size(), kBlockSize)};
     CO_ASSIGN_OR_RETURN(page, co_await context_.engine.read_page(source.log_id, query));

@@ -4,6 +4,7 @@
 #include "common/ranges.h"
 #include "protocol/extents.h"
 #include "protocol/limits.h"
+#include "storage/engine/record_format.h"
 #include "storage/lost_writes.h"
 
 namespace handoff::storage {
@@ -11,6 +12,8 @@ namespace {
 
 // A request starts no page after this time.
 constexpr Duration kMaxRequestDuration = 1s;
+// Nor once its response has this many lost ranges.
+constexpr int kMaxLostRangeCount = 1024;
 
 // The cursor claims no copied range. It is valid while the replica is at applied_sequence.
 CopyCursor make_initial_cursor(uint64_t applied_sequence) {
@@ -50,6 +53,9 @@ Task<Result<wire::ResolvePartialCopyResponse>> PartialCopyService::handle_resolv
   response.set_next_offset(kMaxDiskSize);
   switch (request.action()) {
     case wire::PARTIAL_COPY_ACTION_INSPECT:
+      if (request.should_read_data()) {
+        co_return co_await list_lost_ranges(request.log_id(), request.offset());
+      }
       co_return co_await inspect_versions(replica, request.offset(), request.after_sequence());
     case wire::PARTIAL_COPY_ACTION_LOWER_VERSIONS: {
       CO_ASSIGN_OR_RETURN(const uint64_t next_offset, co_await lower_versions(replica, request.offset()));
@@ -91,6 +97,39 @@ Task<Result<wire::ResolvePartialCopyResponse>> PartialCopyService::inspect_versi
     response.set_has_newer_version(!page.data.extents.empty());
     offset = response.has_newer_version() ? kMaxDiskSize : page.next_offset;
   } while (offset < kMaxDiskSize && get_time() < deadline);
+  response.set_next_offset(offset);
+  co_return response;
+}
+
+Task<Result<wire::ResolvePartialCopyResponse>> PartialCopyService::list_lost_ranges(uint64_t log_id,
+                                                                                    uint64_t offset) {
+  wire::ResolvePartialCopyResponse response;
+  const auto add_lost_ranges = [&](const std::vector<engine::VersionedExtent>& extents) {
+    for (const engine::VersionedExtent& extent : extents) {
+      if (extent.kind == ExtentKind::kLost) {
+        wire::VersionedRange& lost = *response.add_lost_ranges();
+        lost.set_offset(extent.range.offset);
+        lost.set_length(extent.range.length);
+        lost.set_sequence(extent.sequence);
+      }
+    }
+  };
+  // A record that leaves the tail later is in the pages.
+  if (offset == 0) {
+    CO_ASSIGN_OR_RETURN(const engine::LogExport exported, co_await context_.engine.export_log(log_id));
+    for (const engine::Record& record : exported.tail) {
+      add_lost_ranges(engine::get_versioned_extents(record.header));
+    }
+  }
+  const TimePoint deadline = get_time() + kMaxRequestDuration;
+  do {
+    const engine::PageQuery query{.range = make_range(offset, kMaxDiskSize),
+                                  .max_data_size = wire::kMaxRecordPayloadSize};
+    CO_ASSIGN_OR_RETURN(const engine::LogPage page, co_await context_.engine.read_page(log_id, query));
+    add_lost_ranges(page.data.extents);
+    offset = page.next_offset;
+  } while (offset < kMaxDiskSize && get_time() < deadline &&
+           response.lost_ranges_size() < kMaxLostRangeCount);
   response.set_next_offset(offset);
   co_return response;
 }

@@ -52,10 +52,10 @@ class Salvage {
       CO_ASSIGN_OR_RETURN(auto reply, co_await call_source(wire::kBeginExport, request));
       snapshot_ = std::move(reply.message);
     }
-    if (lost.sequence <= snapshot_->committed().sequence()) {
-      co_return co_await copy_applied_version(lost);
+    if (lost.sequence > snapshot_->committed().sequence() && lost.sequence <= snapshot_->last().sequence()) {
+      co_return co_await copy_tail_version(lost);
     }
-    co_return lost.sequence <= snapshot_->last().sequence() ? co_await copy_tail_version(lost) : Result<>();
+    co_return co_await copy_indexed_version(lost);
   }
 
   const std::vector<wire::VersionedRange>& get_skipped_ranges() const { return skipped_ranges_; }
@@ -77,12 +77,14 @@ class Salvage {
                               wire::TRAFFIC_CLASS_REPAIR);
   }
 
-  Task<Result<>> copy_applied_version(engine::VersionedExtent lost) {
+  // An unfinished catch-up leaves versions beyond the source's position.
+  Task<Result<>> copy_indexed_version(engine::VersionedExtent lost) {
     wire::ReadExportPageRequest request;
     request.set_export_id(snapshot_->export_id());
     request.set_after_sequence(lost.sequence - 1);
     request.set_traffic_class(wire::TRAFFIC_CLASS_REPAIR);
     request.set_max_data_size(lost.range.length);
+    request.set_includes_unapplied_versions(true);
     for (request.set_offset(lost.range.offset); request.offset() < lost.range.end();) {
       CO_ASSIGN_OR_RETURN(const auto reply, co_await call_source(wire::kReadExportPage, request));
       CO_ASSIGN_OR_RETURN(const engine::ExtentData page, decode_page(reply));
@@ -103,7 +105,7 @@ class Salvage {
   }
 
   // Returns whether `copy` is of the same record as `lost`, or nullopt if that is unknown. `copy` has the
-  // same sequence, and is as of source_position.
+  // same sequence, and is as of source_position unless that precedes it.
   std::optional<bool> compare_records(const engine::VersionedExtent& copy,
                                       const engine::VersionedExtent& lost,
                                       wire::Position source_position) const {
@@ -112,6 +114,9 @@ class Salvage {
     }
     if (std::max(lost.epoch, copy.epoch) == engine::VersionedExtent::kNoRecordEpoch) {
       return false;
+    }
+    if (lost.sequence > source_position.sequence) {
+      return std::nullopt;
     }
     const AppliedHistory history{replica_.get_log().applied, replica_.get_log().epoch_ends};
     const bool is_shared =

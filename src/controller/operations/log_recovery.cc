@@ -30,9 +30,21 @@ Task<bool> LogRecovery::plan_recovery() {
   layout_ = build_labeled_log_layout(inventory, log_id_);
   co_await inventory.sync();
   Result<repair::Survey> survey = co_await repair::survey_replicas(context_.clients, layout_);
+  if (!survey && survey.error().code != ErrorCode::kNotFound) {
+    co_await repair_.adopt_newer_membership(layout_);
+    const auto log = logs_.find_live_log(log_id_);
+    if (!log || (*log)->record.membership_number() != layout_.membership().number()) {
+      co_return co_await plan_recovery();
+    }
+    report_.set_log_id(log_id_);
+    report_.set_subject(fmt::format("log {}", log_id_));
+    block_recovery(survey.error());
+    co_return true;
+  }
   if (!survey || !needs_recovery(*survey)) {
     co_return false;
   }
+  co_await add_learners(*survey);
   const Result<> inspection = co_await repair::find_mixed_replicas(context_.clients, log_id_, *survey);
   const auto log = logs_.find_live_log(log_id_);
   if (!log) {
@@ -55,11 +67,64 @@ Task<bool> LogRecovery::plan_recovery() {
   if (result && interrupted_image_.empty()) {
     result = select_members(**log, *survey);
   }
+  if (result && interrupted_image_.empty() && (*log)->record.has_image() && source != nullptr) {
+    result = co_await assess_image_damage(*survey);
+  }
   if (!result) {
-    report_.set_state(v1::RECOVERY_STATE_BLOCKED);
-    report_.set_reason(sanitize_reason(result.error().message));
+    block_recovery(result.error());
   }
   co_return true;
+}
+
+void LogRecovery::block_recovery(const Error& cause) {
+  report_.set_state(v1::RECOVERY_STATE_BLOCKED);
+  report_.set_reason(sanitize_reason(cause.message));
+}
+
+Task<> LogRecovery::add_learners(repair::Survey& survey) const {
+  const Inventory& inventory = context_.inventory;
+  const auto log = logs_.find_live_log(log_id_);
+  if (!log) {
+    co_return;
+  }
+  std::vector<wire::StorageServer> servers;
+  for (const uint64_t server_id : (*log)->record.nonmember_ids()) {
+    const StorageServer& server = inventory.servers.at(server_id);
+    const auto can_replace = [&](const repair::ReplicaReply& reply) {
+      return !reply.response && is_valid_move(inventory, **log, {reply.server.server_id(), server_id});
+    };
+    const auto is_surveyed = [&](const repair::ReplicaReply& reply) {
+      return reply.server.server_id() == server_id;
+    };
+    if (server.is_up() && std::ranges::any_of(survey.replies, can_replace) &&
+        std::ranges::none_of(survey.replies, is_surveyed)) {
+      servers.push_back(server.get_descriptor());
+    }
+  }
+  const repair::ReplicaCaller caller(context_.clients, log_id_);
+  const auto probe_server = [&](const wire::StorageServer& server) {
+    return caller.call(server, wire::kProbe);
+  };
+  repair::ReplicaReplies replies = co_await repair::call_servers(std::move(servers), probe_server);
+  for (repair::ReplicaReply& reply : replies) {
+    if (reply.has_replica() && reply.has_status(wire::LOG_STATUS_UNKNOWN_LOG) &&
+        reply.response->state().membership().number() == layout_.membership().number() &&
+        co_await repair::has_copied_data(context_.clients, log_id_, reply)) {
+      survey.replies.push_back(std::move(reply));
+    }
+  }
+}
+
+// Its position does not show that an image is complete.
+Task<Result<>> LogRecovery::assess_image_damage(const repair::Survey& survey) {
+  CO_ASSIGN_OR_RETURN(const auto lost, co_await repair::find_lost_sectors(context_.clients, log_id_, survey));
+  if (lost.byte_count > 0) {
+    report_.set_data_loss(lost.is_certain ? v1::DATA_LOSS_CERTAIN : v1::DATA_LOSS_POSSIBLE);
+    report_.set_loss_description(
+        fmt::format("{} bytes, the first at offset {}, which no complete replica has intact", lost.byte_count,
+                    lost.first_offset));
+  }
+  co_return {};
 }
 
 bool LogRecovery::needs_recovery(const repair::Survey& survey) const {
@@ -123,10 +188,14 @@ Result<> LogRecovery::select_members(const Log& log, const repair::Survey& surve
   const Inventory& inventory = context_.inventory;
   repair::ReplicaReplies replies = survey.replies;
   const repair::ReplicaReply* source = survey.find_source();
-  std::ranges::sort(replies, {}, [&](const repair::ReplicaReply& reply) {
-    return std::pair(!reply.response,
-                     source == nullptr || reply.server.server_id() != source->server.server_id());
+  std::ranges::sort(replies, std::greater(), [&](const repair::ReplicaReply& reply) {
+    return std::tuple(reply.response.has_value(),
+                      source != nullptr && reply.server.server_id() == source->server.server_id(),
+                      reply.has_replica() ? reply.get_last_position() : wire::Position(),
+                      contains_value(log.record.member_ids(), reply.server.server_id()));
   });
+  // A replica that is left out may be the only one to have promised its epoch.
+  recovery_.promised_epoch = std::max(recovery_.promised_epoch, repair::get_max_promised_epoch(replies));
   replies.resize(std::min(replies.size(), kReplicaCount), replies.front());
   Log selection = log;
   selection.record.clear_member_ids();
@@ -212,6 +281,12 @@ Result<> LogRecovery::assess_loss(const Log& log, const repair::ReplicaReply* so
     report_.set_loss_description(
         fmt::format("writes to {} after record {} of epoch {}, if there were any; none was seen", offsets,
                     position.sequence, position.epoch));
+  }
+  if (source != nullptr &&
+      contains_value(inventory.servers.at(source->server.server_id()).record.status().damaged_log_ids(),
+                     log_id_)) {
+    report_.mutable_loss_description()->append(
+        "; the source also has damaged sectors, which read as EIO unless another replica has them");
   }
   return {};
 }

@@ -14,7 +14,7 @@ class LogRecovery {
               uint64_t log_id)
       : context_(context), logs_(logs), repair_(repair), images_(images), log_id_(log_id) {}
 
-  // Asks the members and changes nothing. Returns false if the log has a quorum or was deleted.
+  // Asks the members and changes no replica. Returns false if the log has a quorum or was deleted.
   Task<bool> plan_recovery();
   // Precondition: the report's state is PLANNED.
   Task<> run_recovery();
@@ -23,9 +23,13 @@ class LogRecovery {
 
  private:
   bool needs_recovery(const repair::Survey& survey) const;
+  void block_recovery(const Error& cause);
+  // Adds the learners that have data and can replace an absent member.
+  Task<> add_learners(repair::Survey& survey) const;
   Result<> check_absent_members(const repair::Survey& survey) const;
   Result<> select_members(const Log& log, const repair::Survey& survey);
   Result<> assess_loss(const Log& log, const repair::ReplicaReply* source);
+  Task<Result<>> assess_image_damage(const repair::Survey& survey);
   // Returns the highest epoch of a record on the data logs of the group whose ownership log this is, or 0.
   Task<uint64_t> find_last_data_epoch(uint64_t group_id);
   Task<Result<>> force_recovery();

@@ -453,7 +453,8 @@ Result<std::optional<StorageRepair::StagedMove>> StorageRepair::select_next_move
   return std::nullopt;
 }
 
-// A learner whose copy has failed is removed at once, so one that remains was only interrupted.
+// A learner whose copy has failed is removed at once, so one that remains was only interrupted, or lacked a
+// quorum.
 Task<uint64_t> StorageRepair::find_reusable_learner(uint64_t log_id) {
   auto log = logs_.find_live_log(log_id);
   const auto server_ids = log ? (*log)->record.nonmember_ids() : google::protobuf::RepeatedField<uint64_t>();

@@ -19,6 +19,8 @@ class StorageRepair {
   Task<Result<>> run_exclusively(uint64_t log_id, Task<Result<>> task);
   // Records a membership that storage has and a restored etcd backup lacks.
   void adopt_membership(Log& log, const wire::Membership& membership);
+  // Asks the members of `layout` for such a membership.
+  Task<> adopt_newer_membership(wire::LogLayout layout);
   // Only the replicas on these shards can count as current. A new term has none.
   void set_listed_shards(uint64_t server_id, std::set<uint64_t> shard_indexes) {
     listed_shards_[server_id] = std::move(shard_indexes);
@@ -92,7 +94,6 @@ class StorageRepair {
   // Returns when the running stage must end.
   Task<Result<>> wait_for_preemption(uint64_t log_id);
   Task<Result<>> run_repair_steps(Stage stage, uint64_t log_id);
-  Task<> adopt_newer_membership(wire::LogLayout layout);
   Result<> check_learners_have_reported(uint64_t log_id);
   Task<Result<wire::LogLayout>> get_durable_layout(uint64_t log_id);
   Task<Result<>> store_membership(uint64_t log_id, uint64_t increment, wire::Membership membership);

@@ -18,6 +18,18 @@ class LostMemberTest : public RepairTest {
         call_async<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true " + request_text), 60s,
         "the recovery")));
   }
+  // Decommissions the third member, and returns once etcd has the joint membership.
+  void start_joint_membership() {
+    for (const size_t index : members) {
+      storage.get_node(index).get_disk().get_options().sync_latency = 200ms;
+    }
+    call_for_server("DecommissionStorageServer", members[2]);
+    // The learner gets the joint membership only after the old members have synced it.
+    for (int poll_count = 0; get_data_log("data").membership().next_members().empty(); ++poll_count) {
+      ASSERT_LT(poll_count, 1000);
+      simulation.run_for(20ms);
+    }
+  }
 
   const Indexes members = list_members("data");
 };
@@ -93,15 +105,7 @@ TEST_F(LostMemberTest, RecoveryEndsAMoveWhoseOldMembersHaveNoTrustedQuorum) {
   write_block('b');
   simulation.run_for(10s);
   hosts[0].get_node().cut_power();
-  for (const size_t index : members) {
-    storage.get_node(index).get_disk().get_options().sync_latency = 200ms;
-  }
-  call_for_server("DecommissionStorageServer", members[2]);
-  // The learner gets the joint membership only after the old members have synced it.
-  for (int poll_count = 0; get_data_log("data").membership().next_members().empty(); ++poll_count) {
-    ASSERT_LT(poll_count, 1000);
-    simulation.run_for(20ms);
-  }
+  ASSERT_NO_FATAL_FAILURE(start_joint_membership());
   storage.get_node(members[1]).cut_power();
   storage.get_node(members[2]).cut_power();
   restore_server(members[2], snapshot);
@@ -115,6 +119,24 @@ TEST_F(LostMemberTest, RecoveryEndsAMoveWhoseOldMembersHaveNoTrustedQuorum) {
   detach_disk("data");
   EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
   EXPECT_TRUE(wait_until_healthy());
+}
+
+TEST_F(LostMemberTest, RecoveryOfAMoveKeepsTheLearnerInsteadOfAMemberThatLags) {
+  const DiskSnapshot snapshot = storage.get_node(members[2]).get_disk().take_snapshot();
+  storage.get_node(members[1]).cut_power();
+  write_block('b');
+  simulation.run_for(10s);
+  hosts[0].get_node().cut_power();
+  ASSERT_NO_FATAL_FAILURE(start_joint_membership());
+  const size_t learner_index = storage.get_server_index(get_data_log("data").membership().next_members(2));
+  storage.get_node(members[2]).cut_power();
+  restore_server(members[2], snapshot);
+  storage.restart_server(members[1]);
+  simulation.run_for(1min);
+  ASSERT_FALSE(get_data_log("data").membership().next_members().empty());
+
+  EXPECT_THAT(recover_storage().logs(0).members(),
+              testing::Contains(fmt::format("storage-{}", learner_index)));
 }
 
 TEST_F(LostMemberTest, LossBeforeTheRecordedFinalPositionIsCertainAfterAFailover) {

@@ -65,6 +65,22 @@ TEST_F(DamagedCopyTest, RebuildRestoresMoreLostExtentsThanTheServerLists) {
   EXPECT_EQ(storage.get_status(3).damaged_log_ids_size(), 0);
 }
 
+TEST_F(DamagedCopyTest, LearnerRestoresABlockBeforeItsReplicaIsRemoved) {
+  write_committed_records({0, 2}, 2);
+  wire::CreateLogRequest creation;
+  *creation.mutable_membership() = log.membership();
+  second_host.call(3, wire::kCreateLog, creation);
+  ASSERT_OK(catch_up_from(3, 0));
+  storage.get_node(2).kill();
+  corrupt_block(0, get_write(1));
+  ASSERT_OK(catch_up_from(1, 0));
+  ASSERT_FALSE(first_host.check_data(1, get_write(1), last));
+
+  ASSERT_OK(admin.run(repair::retire_replica(pool, log, storage.get_server(3))));
+  EXPECT_FALSE(storage.probe_replica(3, log.log_id()).value().has_state());
+  EXPECT_TRUE(first_host.check_data(1, get_write(1), last));
+}
+
 TEST_F(DamagedCopyTest, ReplacementFailsIfTheOnlyIntactMemberStopsAnswering) {
   const std::vector<TestWrite> writes = write_corrupt_blocks(third_index, 300);
   storage.get_node(third_index).kill();

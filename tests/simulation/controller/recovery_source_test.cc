@@ -1,0 +1,164 @@
+// Which replicas `handoff storage recover` uses, and what it reports about their data.
+
+#include "repair/replica_calls.h"
+#include "tests/simulation/controller/repair_test.h"
+
+namespace handoff::sim {
+namespace {
+
+using testing::HasSubstr;
+
+class RecoverySourceTest : public RepairTest {
+ protected:
+  RecoverySourceTest() : RepairTest(6) {}
+
+  v1::StorageRecovery recover_storage(const std::string& request_text) {
+    return call<v1::StorageRecovery>("RecoverStorage", request_text);
+  }
+  void corrupt_block(size_t index, const std::string& data) {
+    ASSERT_GT(storage.get_node(index).get_disk().corrupt_pattern(data), 0);
+  }
+  // Imports the image "base", and returns the servers of its log.
+  Indexes import_base_image() {
+    import_image("base", kMiB, image_chunks);
+    call("CreateDisk", "name: 'clone' base_image: 'base'");
+    simulation.run_for(10s);
+    const auto base =
+        call<v1::Disk>("GetDisk", "name: 'clone'").layout().disks(0).base().logs(0).membership();
+    Indexes indexes;
+    for (const wire::StorageServer& server : base.members()) {
+      indexes.push_back(storage.get_server_index(server));
+    }
+    return indexes;
+  }
+
+  const Indexes members = list_members("data");
+  const Chunks image_chunks{{8192, std::string(4096, 'i')}, {65536, std::string(4096, 'j')}};
+};
+
+// The parameter is whether the learner has a write that the remaining member lacks.
+class PartlyCopiedLearnerTest : public RecoverySourceTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(PartlyCopiedLearnerTest, RecoveryKeepsItsOnlyIntactCopyOfABlock) {
+  create_disk("large");
+  const Indexes servers = list_members("large");
+  const Indexes spares = list_spares("large");
+  fill_disk("large", 24 * kMiB, 'b');
+  fill_disk("large", 4096, 'x');
+  simulation.run_for(10s);
+  storage.get_node(servers[2]).kill();
+  if (GetParam()) {
+    ASSERT_OK(write_disk(attach_disk("large"), kMiB, std::string(4096, 'n')));
+    detach_disk("large");
+  }
+  for (const size_t index : spares) {
+    set_device_bandwidth(index, kMiB);
+  }
+  declare_servers_lost({servers[2]});
+  ASSERT_TRUE(wait_until([&] {
+    return std::ranges::any_of(
+        spares, [&](size_t index) { return storage.get_status(index).appended_bytes() > 10 * kMiB; });
+  }));
+  const std::string intact_block(4096, 'x');
+  corrupt_block(servers[2], intact_block);
+  declare_servers_lost({servers[0], servers[1]});
+  storage.restart_server(servers[2]);
+  for (const size_t index : spares) {
+    set_device_bandwidth(index, 0);
+  }
+  simulation.run_for(5min);
+
+  const v1::StorageRecovery recovery = recover_storage("disk: 'large' accepts_data_loss: true");
+  ASSERT_EQ(recovery.recovered_log_count(), recovery.log_count()) << recovery.DebugString();
+  ASSERT_TRUE(wait_until([&] { return get_health().damaged_log_count() == 0; }, 2min));
+  EXPECT_THAT(call<v1::StorageVerification>("VerifyStorage", "disk: 'large'").unverified_log_count(), 0);
+  const std::string data = export_volume("disk: 'large'").at(0);
+  EXPECT_EQ(data.substr(0, 4096), intact_block);
+  EXPECT_EQ(data.find_first_not_of('b', 4096), std::string::npos);
+}
+
+INSTANTIATE_TEST_SUITE_P(, PartlyCopiedLearnerTest, testing::Bool());
+
+TEST_F(RecoverySourceTest, LearnerThatIsAheadOfTheRemainingMemberIsTheSource) {
+  storage.get_node(members[2]).kill();
+  write_block('b');
+  detach_disk("data");
+  const wire::LogLayout log = get_data_log("data");
+  const size_t learner_index = list_spares("data").front();
+  const wire::StorageServer learner = storage.get_server(learner_index);
+  std::ranges::for_each(controllers.get_nodes(), &Node::kill);
+  const repair::ReplicaCaller caller(storage.get_admin_pool(), log);
+  Node& admin = storage.get_admin_node();
+  ASSERT_OK(admin.run(caller.create_replica(learner, log.membership())));
+  ASSERT_OK(admin.run(caller.catch_up_replica(learner, admin.run(caller.probe_servers(log.membership())))));
+  for (const size_t index : {members[0], members[1]}) {
+    storage.get_node(index).kill();
+  }
+  storage.get_node(members[2]).restart();
+  std::ranges::for_each(controllers.get_nodes(), &Node::restart);
+  simulation.run_for(15s);
+  declare_servers_lost({members[0], members[1]});
+  simulation.run_for(5min);
+
+  const v1::StorageRecovery recovery = recover_storage("accepts_data_loss: true");
+  ASSERT_EQ(recovery.recovered_log_count(), recovery.log_count()) << recovery.DebugString();
+  EXPECT_EQ(recovery.logs(0).source(), learner.name());
+  EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
+  EXPECT_TRUE(wait_until_healthy());
+}
+
+TEST_F(RecoverySourceTest, LogIsListedIfItsReplicaHasAMembershipThatEtcdLacks) {
+  detach_disk("data");
+  declare_servers_lost({members[0], members[1]});
+  simulation.run_for(5min);
+  wire::LogLayout log = get_data_log("data");
+  log.mutable_membership()->set_number(log.membership().number() + 2);
+  const repair::ReplicaCaller caller(storage.get_admin_pool(), log);
+  ASSERT_OK(
+      storage.get_admin_node().run(caller.set_membership(storage.get_server(members[2]), log.membership())));
+
+  EXPECT_THAT(recover_storage("accepts_data_loss: true").logs(),
+              testing::Contains(testing::Property(&v1::LogRecovery::subject, "disk data")));
+  EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
+}
+
+TEST_F(RecoverySourceTest, CorruptBlockOnTheLastReplicaOfAnImageIsALoss) {
+  const Indexes servers = import_base_image();
+  declare_servers_lost({servers[0], servers[1]});
+  corrupt_block(servers[2], image_chunks.at(65536));
+
+  const v1::StorageRecovery plan = recover_storage("image: 'base'");
+  EXPECT_EQ(plan.recovered_log_count(), 0);
+  EXPECT_EQ(plan.logs(0).data_loss(), v1::DATA_LOSS_CERTAIN);
+  EXPECT_THAT(plan.logs(0).loss_description(), HasSubstr("4096 bytes, the first at offset 65536"));
+  EXPECT_EQ(recover_storage("image: 'base' accepts_data_loss: true").recovered_log_count(), 1);
+}
+
+TEST_F(RecoverySourceTest, CorruptBlockOfAnImageIsNoLossIfAQuarantinedReplicaHasIt) {
+  const Indexes servers = import_base_image();
+  const DiskSnapshot snapshot = storage.get_node(servers[1]).get_disk().take_snapshot();
+  storage.restart_server(servers[1]);
+  simulation.run_for(20s);
+  storage.get_node(servers[1]).kill();
+  declare_servers_lost({servers[0]});
+  restore_server(servers[1], snapshot);
+  simulation.run_for(10s);
+  corrupt_block(servers[1], image_chunks.at(8192));
+  corrupt_block(servers[2], image_chunks.at(65536));
+
+  EXPECT_EQ(recover_storage("image: 'base'").recovered_log_count(), 1);
+  simulation.run_for(2min);
+  EXPECT_EQ(export_volume("image: 'base'"), image_chunks);
+}
+
+TEST_F(RecoverySourceTest, ReportOfADiskNamesTheDamageThatItsSourceHasFound) {
+  detach_disk("data");
+  simulation.run_for(5s);
+  declare_servers_lost({members[0], members[1]});
+  corrupt_block(members[2], block);
+  ASSERT_TRUE(wait_until([&] { return get_health().damaged_log_count() == 1; }, 2min));
+  EXPECT_THAT(recover_storage("is_dry_run: true").logs(0).loss_description(), HasSubstr("damaged sectors"));
+}
+
+}  // namespace
+}  // namespace handoff::sim
