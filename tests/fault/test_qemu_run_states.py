@@ -222,9 +222,16 @@ def test_a_reset_that_waits_for_requests_during_a_graceful_restart_completes(mak
     guest.cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
     monitor.execute_command("inject-nmi")
     monitor.wait_for_event("GUEST_PANICKED")
+    # The guest may have panicked without a request in flight.
+    read_command = {"command-line": f'qemu-io -d {monitor.execute_command("query-block")[0]["qdev"]} '
+                                    '"aio_read -q 0 4k"'}
+    assert monitor.execute_command("human-monitor-command", read_command) == ""
     monitor.send_command("system_reset")
+    # A reset that does not wait ends within this time.
+    time.sleep(0.5)
+    start_time = time.time()
     guest.cluster.start()
-    monitor.wait_for_event("RESET")
+    assert monitor.wait_for_event("RESET") > start_time, "the reset did not wait for the host"
     wait_for_state(guest.cluster, "linux", "running")
     assert guest.get_vm()["restart_count"] == 0
 
@@ -290,3 +297,19 @@ def test_a_crash_kernel_that_starts_or_ends_during_a_graceful_restart_is_reporte
     wait_for_state(cluster, "vm", "panicked")
     log = (list_qemu_processes(cluster)[0].directory / "events").read_text()
     assert log.startswith('{"QMP"') and log.count("GUEST_CRASHLOADED") == 1, log
+
+
+def test_many_events_during_a_graceful_restart_are_logged_once(make_cluster):
+    cluster = start_qemu_cluster(make_cluster())
+    boot_sector(cluster, TICKING_BOOT_SECTOR)
+    wait_for_output(cluster, "vm")
+    process = list_qemu_processes(cluster)[0]
+    monitor = process.connect_monitor()
+    cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+    event_count = 3000
+    for _ in range(event_count):
+        monitor.execute_command("human-monitor-command", {"command-line": "o /b 0x505 2"})
+    log_path = process.directory / "events"
+    assert log_path.read_bytes().count(b"GUEST_CRASHLOADED") <= event_count
+    cluster.start()
+    wait_for_state(cluster, "vm", "panicked")
