@@ -42,7 +42,9 @@ Task<Result<wire::StorageReportResponse>> StorageRegistry::handle_report(wire::S
   CO_RETURN_IF_ERROR(wire::validate_witnesses(status.witnesses(), status.server().shard_count()));
   stored::Cluster& cluster = inventory_.cluster;
   if (cluster.cluster_id() == 0 && (status.cluster_id() != 0 || can_generate_cluster_id())) {
-    cluster.set_cluster_id(status.cluster_id() != 0 ? status.cluster_id() : context_.generate_id());
+    const uint64_t known_id =
+        status.cluster_id() != 0 ? status.cluster_id() : inventory_.get_lost_cluster_id();
+    cluster.set_cluster_id(known_id != 0 ? known_id : context_.generate_id());
     inventory_.save_record(cluster);
     inventory_.has_unsynced_cluster_id = true;
     tasks_.spawn([this]() -> Task<> {
