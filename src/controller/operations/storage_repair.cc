@@ -312,13 +312,16 @@ Task<Result<>> StorageRepair::run_repair_steps(Stage stage, uint64_t log_id) {
   const bool has_current_quorum = has_healthy_quorum(*log, {});
   CO_RETURN_IF_ERROR(check_learners_have_reported(log_id));
   const uint64_t learner_id = co_await find_reusable_learner(log_id);
-  if (result && are_members_current && learner_id == 0) {
-    result = co_await remove_nonmember_replicas(log_id);
-  } else if (learner_id == 0 && has_current_quorum) {
-    // The third member may never catch up. This fails while that one must still copy from the replica.
-    std::ignore = co_await remove_nonmember_replicas(log_id);
+  const bool is_synchronized = result && are_members_current;
+  // The third member may never catch up. The removal fails while that one must still copy from the replica.
+  const bool should_remove = learner_id == 0 && (is_synchronized || has_current_quorum);
+  Result<> removal = co_await salvage_from_nonmembers(log_id, /*includes_learners=*/should_remove);
+  if (removal && should_remove) {
+    removal = co_await remove_nonmember_replicas(log_id);
   }
-  co_await salvage_from_nonmembers(log_id);
+  if (is_synchronized && should_remove) {
+    result = std::move(removal);
+  }
   // A member that cannot catch up must not prevent the replacement of another.
   CO_RETURN_IF_ERROR(co_await move_replica(stage, log_id, learner_id));
   co_return result;
@@ -534,13 +537,11 @@ Task<Result<>> StorageRepair::move_replica(Stage stage, uint64_t log_id, uint64_
 }
 
 // A replica on a server that is down is left for the scan that follows the server's return.
-// The removal of a replica also saves its copies, but only through the members that have joined since, and it
-// waits while those lag or are down.
-Task<> StorageRepair::salvage_from_nonmembers(uint64_t log_id) {
+// This must precede the removal of a replica, which saves its copies only of lost extents, not of corrupt
+// blocks.
+Task<Result<>> StorageRepair::salvage_from_nonmembers(uint64_t log_id, bool includes_learners) {
   const auto log = logs_.find_live_log(log_id);
-  if (!log) {
-    co_return;
-  }
+  CO_RETURN_IF_ERROR(log);
   const auto list_online_servers = [&](const auto& server_ids, bool needs_damage) {
     std::vector<wire::StorageServer> servers;
     for (const uint64_t server_id : server_ids) {
@@ -555,17 +556,23 @@ Task<> StorageRepair::salvage_from_nonmembers(uint64_t log_id) {
   const auto members = list_online_servers((*log)->record.member_ids(), /*needs_damage=*/true);
   const auto sources = list_online_servers((*log)->record.nonmember_ids(), /*needs_damage=*/false);
   const repair::ReplicaCaller caller(context_.clients, log_id);
+  Result<> result;
   for (const wire::StorageServer& member : members) {
     for (const wire::StorageServer& source : sources) {
-      // A learner exports nothing.
       const auto probe = co_await caller.call(source, wire::kProbe);
-      if (probe && std::ranges::count(wire::list_servers(probe->state().membership()), source.server_id(),
-                                      &wire::StorageServer::server_id) > 0) {
-        // After a failure, the replica stays for the next attempt.
-        std::ignore = co_await caller.salvage_lost_extents(member, source, /*should_read_data=*/true);
+      if (!probe) {
+        result = Failure(probe.error());
+      } else if (probe->has_state() &&
+                 (includes_learners || probe->status() != wire::LOG_STATUS_UNKNOWN_LOG)) {
+        const auto salvage = co_await caller.salvage_lost_extents(member, source, /*should_read_data=*/true);
+        // A learner of an earlier release exports nothing.
+        if (!salvage && salvage.error().code != ErrorCode::kNotFound) {
+          result = Failure(salvage.error());
+        }
       }
     }
   }
+  co_return result;
 }
 
 Task<Result<>> StorageRepair::remove_nonmember_replicas(uint64_t log_id) {

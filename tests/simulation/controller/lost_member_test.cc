@@ -205,6 +205,24 @@ TEST_F(LostMemberTest, FormerMemberRestoresABlockBeforeItsReplicaIsRemoved) {
   EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
 }
 
+TEST_F(LostMemberTest, FormerMemberRestoresABlockThatBecameCorruptAfterItsReplacement) {
+  detach_disk("data");
+  simulation.run_for(10s);
+  declare_servers_lost({members[0]});
+  ASSERT_TRUE(wait_until([&] { return !is_member("data", members[0]); }, 5min));
+  simulation.run_for(10s);
+  for (const size_t index : list_members("data")) {
+    ASSERT_GT(storage.get_node(index).get_disk().corrupt_pattern(block), 0);
+  }
+  ASSERT_EQ(call<v1::StorageVerification>("VerifyStorage").mismatched_log_count(), 1);
+  ASSERT_TRUE(wait_until([&] { return get_health().damaged_log_count() == 1; }));
+
+  storage.restart_server(members[0]);
+  EXPECT_TRUE(wait_until([&] { return count_replicas(members[0]) == 0; }));
+  ASSERT_TRUE(wait_until([&] { return get_health().damaged_log_count() == 0; }, 2min));
+  EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
+}
+
 TEST_F(LostMemberTest, FormerMemberRestoresABlockWhileItsSuccessorIsDown) {
   const Indexes spares = list_spares("data");
   detach_disk("data");

@@ -323,6 +323,9 @@ TEST_P(LastingDriftTest, ShardsStopRestartingAndATakeoverSucceeds) {
   for (Node* node : nodes) {
     node->get_clock().set_drift(node->get_name().starts_with(GetParam()) ? 47'500 : -47'500);
   }
+  // The servers then compare the readings of a former leader's clock too, which are never renewed.
+  restart_leader();
+  simulation.run_for(5s);
   attachment = call<v1::Attachment>("AttachDisk", "name: 'data' host: 'host-0'");
   for (int index = 0; index < 90; ++index) {
     write_block('b');

@@ -130,6 +130,14 @@ TEST_F(CorruptTailTest, TakeoverWaitsForTheOtherCopy) {
   EXPECT_EQ(third.read_block(0).value(), kVersion);
 }
 
+TEST_F(CorruptTailTest, AcquiringHostLogsTheServerWithTheCorruptRecord) {
+  testing::internal::CaptureStderr();
+  EXPECT_FALSE(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
+  EXPECT_THAT(
+      testing::internal::GetCapturedStderr(),
+      testing::ContainsRegex("cannot recover a log yet: [^\n]*the last records on storage-0 are corrupt"));
+}
+
 TEST_F(CorruptTailTest, CostsOneBlockOnceTheOtherCopyIsReplaced) {
   for (wire::LogLayout* log : list_logs()) {
     ASSERT_OK(storage.get_admin_node().run(replace_server(*log, 1, 3)));
