@@ -70,8 +70,6 @@ Host::Host(const std::vector<Runtime*>& runtimes, HostOptions options)
       shards_(runtimes) {
   identity_.set_name(options_.name);
   identity_.set_boot_id(options_.boot_id);
-  identity_.mutable_machine_addresses()->Assign(options_.machine_addresses.begin(),
-                                                options_.machine_addresses.end());
   identity_.set_incarnation(runtimes[0]->generate_random());
   // None, until start has read them.
   identity_.mutable_predecessors();
@@ -311,6 +309,9 @@ Task<Result<wire::HostStatus>> Host::collect_status() {
   total.set_time_ns(now.time_since_epoch().count());
   total.set_run_lease_remaining_ns((std::max(run_lease_end_time_, now) - now).count());
   options_.add_driver_status(total);
+  for (const std::string& address : options_.get_machine_addresses()) {
+    total.add_machine_addresses(address);
+  }
   const auto collect = [](HostShard& shard) -> Task<Result<wire::HostStatus>> {
     wire::HostStatus status;
     shard.groups.add_status(status);

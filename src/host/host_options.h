@@ -16,7 +16,8 @@ inline std::string get_nbd_socket_name(size_t shard_index) { return fmt::format(
 struct HostOptions {
   std::string name;
   std::string boot_id;
-  std::vector<std::string> machine_addresses;
+  // Called on shard 0.
+  std::function<std::vector<std::string>()> get_machine_addresses = [] { return std::vector<std::string>(); };
   std::string listen_address;
   // If empty, the bound address.
   std::string advertise_address;

@@ -60,6 +60,17 @@ void declare_options(daemon::OptionSet& set, HostOptions& options, std::vector<s
   });
 }
 
+// An interface may be configured after the start. Listing can wait for the kernel's lock of the interfaces.
+Task<> refresh_machine_addresses(Runtime& runtime, std::vector<std::string>& addresses) {
+  constexpr Duration kRefreshInterval = 1s;
+  while (true) {
+    co_await sleep_for(kRefreshInterval);
+    const auto listed = std::make_shared<Result<std::vector<std::string>>>();
+    co_await runtime.run_blocking([listed] { *listed = uring::list_interface_addresses(); });
+    addresses = listed->value_or(addresses);
+  }
+}
+
 Task<Result<>> serve_until_shutdown(daemon::Context& context, Host& host, CleanStop clean_stop) {
   CO_RETURN_IF_ERROR(co_await host.start(std::move(clean_stop)));
   context.set_metrics_collector([&host] { return host.collect_metrics(); });
@@ -73,7 +84,10 @@ Task<Result<>> run_host(daemon::Context& context, HostOptions options, DriverOpt
   options.name = common.name;
   options.get_certificate_expiry_time_ns = [&context] { return context.get_certificate_expiry_time_ns(); };
   options.boot_id = uring::read_boot_id();
-  CO_ASSIGN_OR_RETURN(options.machine_addresses, uring::list_interface_addresses());
+  CO_ASSIGN_OR_RETURN(std::vector<std::string> machine_addresses, uring::list_interface_addresses());
+  options.get_machine_addresses = [&machine_addresses] { return machine_addresses; };
+  TaskScope tasks;
+  tasks.spawn(refresh_machine_addresses(*context.get_runtimes()[0], machine_addresses));
   options.listen_address = common.listen_address;
   options.advertise_address = common.advertise_address;
   options.controller_addresses = common.controller_addresses;

@@ -19,34 +19,57 @@ bool is_node_up(const v1::ClusterStatus& status, const std::string& name) {
   });
 }
 
-// `address` is HOST:PORT, or a URL of etcd. Returns HOST and the IP addresses that it resolves to here.
-NameSet resolve_machine(std::string address) {
+// `address` is HOST:PORT, or a URL of etcd.
+const ResolvedMachine& resolve_machine(Step& step, std::string address) {
   if (const size_t scheme_end = address.find("://"); scheme_end != std::string::npos) {
     address.erase(0, scheme_end + 3);
   }
-  NameSet names{address.substr(0, address.rfind(':'))};
-  for (const auto& resolved : uring::resolve_address(address).value_or(std::vector<uring::SocketAddress>())) {
-    if (!resolved.is_unix()) {
-      names.insert(resolved.format_ip_address());
+  const auto [entry, is_new] = step.resolved_machines.try_emplace(address);
+  ResolvedMachine& machine = entry->second;
+  if (is_new) {
+    machine.names.insert(address.substr(0, address.rfind(':')));
+    const auto addresses = uring::resolve_address(address);
+    machine.lookup_error = addresses ? "" : addresses.error().message;
+    for (const auto& resolved : addresses.value_or(std::vector<uring::SocketAddress>())) {
+      if (!resolved.is_unix()) {
+        machine.names.insert(resolved.format_ip_address());
+      }
     }
   }
-  return names;
+  return machine;
+}
+
+std::vector<std::string> list_addresses(const v1::Node& node) {
+  std::vector<std::string> addresses{node.address()};
+  addresses.insert(addresses.end(), node.other_addresses().begin(), node.other_addresses().end());
+  return addresses;
 }
 
 bool is_on_machine(Step& step, const v1::Node& node, const auto& machine_addresses) {
   if (machine_addresses.empty()) {
     return false;
   }
-  const auto is_machine_address = [&](const std::string& address) {
-    NameSet& names = step.resolved_machines[address];
-    if (names.empty()) {
-      names = resolve_machine(address);
+  return std::ranges::any_of(list_addresses(node), [&](const std::string& address) {
+    return std::ranges::any_of(resolve_machine(step, address).names, [&](const std::string& name) {
+      return std::ranges::count(machine_addresses, name) > 0;
+    });
+  });
+}
+
+// Describes a node that counts towards a quorum and whose machine is unknown, or returns an empty string.
+std::string find_unresolved_node(Step& step, const v1::ClusterStatus& status) {
+  for (const v1::Node& node : status.nodes()) {
+    if (node.state() != v1::NODE_STATE_UP || node.role() == "host" ||
+        (node.role() != "storage" && step.rollout.allows_controller_outage())) {
+      continue;
     }
-    return std::ranges::any_of(
-        names, [&](const std::string& name) { return std::ranges::count(machine_addresses, name) > 0; });
-  };
-  return is_machine_address(node.address()) ||
-         std::ranges::any_of(node.other_addresses(), is_machine_address);
+    for (const std::string& address : list_addresses(node)) {
+      if (const std::string& error = resolve_machine(step, address).lookup_error; !error.empty()) {
+        return fmt::format("{} may be on this host's machine: {}", format_node(node), error);
+      }
+    }
+  }
+  return "";
 }
 
 // A node that is down may return before its machine reboots, and one that seems down may only be slow.
@@ -155,7 +178,7 @@ Result<std::string> find_storage_risk(Step& step) {
 
 Result<> record_machine(Step& step, const v1::Host& host_status, v1::RolloutHost& host) {
   ASSIGN_OR_RETURN(const v1::ClusterStatus* const status, step.fetch_cluster_status());
-  NameSet machine = resolve_machine(host_status.address());
+  NameSet machine = resolve_machine(step, host_status.address()).names;
   machine.insert(host_status.machine_addresses().begin(), host_status.machine_addresses().end());
   clear_machine(host);
   // If the whole cluster is on one machine, the command does not reboot that machine.
@@ -178,6 +201,11 @@ void clear_machine(v1::RolloutHost& host) {
 }
 
 Result<std::string> find_quorum_risk(Step& step, const v1::RolloutHost& host) {
+  ASSIGN_OR_RETURN(const v1::ClusterStatus* const status, step.fetch_cluster_status());
+  if (std::string risk = find_unresolved_node(step, *status);
+      !risk.empty() && !host.machine_addresses().empty()) {
+    return risk;
+  }
   ASSIGN_OR_RETURN(const NameSet machine_nodes, list_machine_nodes(step, host));
   if (machine_nodes.empty()) {
     return "";
@@ -187,7 +215,6 @@ Result<std::string> find_quorum_risk(Step& step, const v1::RolloutHost& host) {
                                [&](const std::string& node) { return node.starts_with(role + "/"); });
   };
   ASSIGN_OR_RETURN(const NameSet rebooting_nodes, list_rebooting_nodes(step, machine_nodes));
-  ASSIGN_OR_RETURN(const v1::ClusterStatus* const status, step.fetch_cluster_status());
   if (!step.rollout.allows_controller_outage()) {
     if (const RoleCensus etcd = count_nodes(*status, "etcd", rebooting_nodes);
         has_role("etcd") && 2 * etcd.remaining_count <= etcd.node_count) {

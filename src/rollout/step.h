@@ -58,6 +58,12 @@ struct Observations {
   std::chrono::steady_clock::time_point next_admission_time;
 };
 
+struct ResolvedMachine {
+  // The name in a node's address, and the IP addresses that it resolves to here.
+  std::set<std::string> names;
+  std::string lookup_error;
+};
+
 // One pass over the hosts. The results of its queries are shared by all hosts.
 struct Step {
   const client::ApiClient& client;
@@ -73,8 +79,8 @@ struct Step {
   std::optional<v1::ClusterStatus> cluster_status;
   std::optional<v1::VmList> vms;
   std::optional<v1::StorageServerList> storage_servers;
-  // The names and IP addresses of each node's address.
-  std::map<std::string, std::set<std::string>> resolved_machines;
+  // By HOST:PORT.
+  std::map<std::string, ResolvedMachine> resolved_machines;
 
   HostObservation& get_observation(const v1::RolloutHost& host) { return observations.hosts[host.name()]; }
   Result<const v1::ClusterStatus*> fetch_cluster_status();

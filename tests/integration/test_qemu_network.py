@@ -109,3 +109,12 @@ def test_a_destination_announces_the_mac_address_only_after_the_commit(cluster):
 
     guest.migrate_to("host-1")
     wait_until(lambda: count_frames("tap1") > 0, "the destination announces the guest")
+
+
+def test_a_host_reports_an_address_that_its_machine_got_after_the_start(cluster):
+    def list_addresses():
+        return cluster.run_json("host", "show", "host-0")["machine_addresses"]
+
+    assert list_addresses() == ["192.168.77.1"]
+    run_program(*cluster.enter_command, "ip", "address", "add", "192.168.78.1/24", "dev", "br0")
+    wait_until(lambda: "192.168.78.1" in list_addresses(), "the host reports the new address")

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 
@@ -359,4 +360,19 @@ def test_an_etcd_learner_is_not_part_of_the_quorum(start_converged_cluster):
     gate = GatedCommand(cluster)
     with start_runner(cluster, "host-0", *gate.arguments):
         wait_for_reason(cluster, "etcd would lose its quorum without etcd-0: 1 of 2")
+    assert gate.list_hosts() == []
+
+
+def test_no_command_starts_while_the_name_of_a_running_daemon_does_not_resolve(start_converged_cluster):
+    cluster = start_converged_cluster("CONTROL")
+    # The resolver rejects a label of this length without a query.
+    name = "x" * 64
+    cluster.stop_nodes("etcd-2")
+    path = cluster.directory / "etcd-2.conf"
+    path.write_text(re.sub("(ADVERTISE_CLIENT_URLS=.*)", rf"\1,https://{name}:2379", path.read_text()))
+    cluster.start()
+    wait_until(lambda: name in str(list_etcd_nodes(cluster)), "etcd-2 advertises the name")
+    gate = GatedCommand(cluster)
+    with start_runner(cluster, "host-0", *gate.arguments):
+        wait_for_reason(cluster, "etcd/etcd-2 may be on this host's machine")
     assert gate.list_hosts() == []
