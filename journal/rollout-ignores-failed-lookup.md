@@ -7,6 +7,7 @@
 **Cause.** The error of the lookup was discarded.
 
 **Fix.** No command starts while the machine of a daemon that counts towards a quorum is unknown. The host's reason names the daemon and the error.
+The script waits for one command to start, so it now ends in its setup.
 
 **Cost.** A rollout needs those names even if no daemon shares a host's machine.
 
