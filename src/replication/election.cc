@@ -3,6 +3,7 @@
 #include "common/guards.h"
 #include "io/combinators.h"
 #include "protocol/limits.h"
+#include "protocol/trust.h"
 #include "replication/recovery.h"
 
 namespace handoff::replication {
@@ -13,6 +14,8 @@ constexpr int kMaxAttemptCount = 5;
 constexpr int kMaxFenceRepetitionCount = 3;
 // Long enough for a competing attach to commit its record, so that the next probe names it as the owner.
 constexpr Duration kMinRetryDelay = 100ms;
+// It outlasts the lease of an owner that has just died.
+constexpr Duration kDataLogTimeout = wire::kLeaseDuration + 2s;
 
 Task<Result<>> check_mode(ReplicaSet& replicas, const Poll& poll, wire::OpenMode mode) {
   const wire::OwnershipRecord record = decode_ownership_record(*poll.find_most_advanced());
@@ -48,6 +51,53 @@ Result<> check_owner_epoch(const Poll& poll, uint64_t max_owner_epoch) {
         record.host_name(), record.epoch(), max_owner_epoch);
   }
   return {};
+}
+
+// Whether an epoch start could commit on the voters of `poll` without a catch-up, and without a record that a
+// full server refuses. A recovery can drop such a record only if a quorum lacks it. The positions to reach
+// are those of first_poll, because the votes of a log that is being written are from different times.
+bool can_start_epoch(const Poll& poll, const Poll& first_poll) {
+  const wire::Position last = first_poll.find_most_advanced()->get_last_position();
+  const auto lacks_tail = [&](const Vote& vote) { return vote.get_last_position() < last; };
+  const bool can_drop_tail = poll.has_quorum(lacks_tail);
+  return wire::has_quorum(poll.membership, [&](const wire::StorageServer& server) {
+    return std::ranges::any_of(poll.votes, [&](const Vote& vote) {
+      return vote.replica->server.server_id() == server.server_id() &&
+             vote.get_last_position() >= first_poll.get_committed_position() &&
+             (can_drop_tail || !lacks_tail(vote) || !vote.replica->shard->is_full());
+    });
+  });
+}
+
+// The ownership record of a forced takeover ends the owner even if the epoch then starts on no data log, so
+// this repeats the probes until all can start it or the owner's lease has ended.
+Task<Result<std::vector<Poll>>> probe_for_election(std::span<ReplicatedLog* const> logs,
+                                                   wire::OpenMode mode) {
+  const TimePoint deadline = get_time() + kDataLogTimeout;
+  std::vector<Poll> first_polls;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(std::vector<Poll> polls, co_await probe_logs(logs, kElectionStragglerTimeout));
+    if (first_polls.empty()) {
+      first_polls = polls;
+    }
+    const auto blocked =
+        std::mismatch(polls.begin() + 1, polls.end(), first_polls.begin() + 1, can_start_epoch).first;
+    if (mode != wire::OPEN_MODE_TAKEOVER || blocked == polls.end()) {
+      co_return std::move(polls);
+    }
+    const Result<> expired =
+        co_await check_mode(logs.front()->get_replicas(), polls.front(), wire::OPEN_MODE_TAKEOVER_IF_EXPIRED);
+    if (expired) {
+      co_return std::move(polls);
+    }
+    if (get_time() >= deadline) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "{}; a takeover might not finish while one storage server is absent and another "
+                           "lags or is full: log_id={}{}",
+                           expired.error().message, blocked->log_id, blocked->failures);
+    }
+    co_await sleep_for(kMinRetryDelay);
+  }
 }
 
 // The earlier holder needs a quorum for its lease, and that quorum shares a replica with the fenced one.
@@ -102,7 +152,7 @@ Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::
   Failure failure = make_error(ErrorCode::kFailedPrecondition,
                                "another host is acquiring the disk: log_id={}", replicas.get_log_id());
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
-    const auto probes = co_await probe_logs(logs, kElectionStragglerTimeout);
+    const auto probes = co_await probe_for_election(logs, mode);
     // A replica answers no probe until the previous attempt's fence is durable, which a busy device delays.
     if (!probes && attempt_count > 0 && is_transient(probes.error())) {
       failure = Failure(probes.error());

@@ -88,6 +88,7 @@ Task<> LogRecovery::add_learners(repair::Survey& survey) const {
     co_return;
   }
   std::vector<wire::StorageServer> servers;
+  std::set<uint64_t> replacement_ids;
   for (const uint64_t server_id : (*log)->record.nonmember_ids()) {
     const StorageServer& server = inventory.servers.at(server_id);
     const auto can_replace = [&](const repair::ReplicaReply& reply) {
@@ -96,9 +97,11 @@ Task<> LogRecovery::add_learners(repair::Survey& survey) const {
     const auto is_surveyed = [&](const repair::ReplicaReply& reply) {
       return reply.server.server_id() == server_id;
     };
-    if (server.is_up() && std::ranges::any_of(survey.replies, can_replace) &&
-        std::ranges::none_of(survey.replies, is_surveyed)) {
+    if (is_shard_online(server, log_id_) && std::ranges::none_of(survey.replies, is_surveyed)) {
       servers.push_back(server.get_descriptor());
+    }
+    if (server.is_up() && std::ranges::any_of(survey.replies, can_replace)) {
+      replacement_ids.insert(server_id);
     }
   }
   const repair::ReplicaCaller caller(context_.clients, log_id_);
@@ -106,12 +109,21 @@ Task<> LogRecovery::add_learners(repair::Survey& survey) const {
     return caller.call(server, wire::kProbe);
   };
   repair::ReplicaReplies replies = co_await repair::call_servers(std::move(servers), probe_server);
-  for (repair::ReplicaReply& reply : replies) {
-    if (reply.has_replica() && reply.has_status(wire::LOG_STATUS_UNKNOWN_LOG) &&
+  for (const repair::ReplicaReply& reply : replies) {
+    if (replacement_ids.contains(reply.server.server_id()) && reply.has_replica() &&
+        reply.has_status(wire::LOG_STATUS_UNKNOWN_LOG) &&
         reply.response->state().membership().number() == layout_.membership().number() &&
         co_await repair::has_copied_data(context_.clients, log_id_, reply)) {
-      survey.replies.push_back(std::move(reply));
+      survey.replies.push_back(reply);
     }
+  }
+  const auto get_position = [](const repair::ReplicaReply& reply) {
+    return reply.has_replica() ? reply.get_last_position() : wire::Position();
+  };
+  if (const auto best = std::ranges::max_element(replies, {}, get_position);
+      best != replies.end() &&
+      get_position(*best) > get_position(*std::ranges::max_element(survey.replies, {}, get_position))) {
+    survey.replies.push_back(*best);
   }
 }
 
@@ -327,12 +339,21 @@ Task<Result<>> LogRecovery::force_recovery() {
     }
   }
   const uint64_t group_id = log->record.group_id();
+  const wire::Position final_position = wire::decode_position(log->record.final_position());
   co_await context_.inventory.sync();
   // Without the promise of a takeover that etcd lacks, the deposed owner would regain its lease.
   const uint64_t data_epoch = co_await find_last_data_epoch(group_id);
   recovery_.promised_epoch = std::max(recovery_.promised_epoch, data_epoch);
   CO_RETURN_IF_ERROR(co_await repair::force_recovery(context_.clients, layout_, recovery_,
                                                      std::bind_front(&LogRecovery::store_membership, this)));
+  // Until here, the repetition of an interrupted recovery must report the same loss.
+  CO_ASSIGN_OR_RETURN(Log* const recovered, logs_.find_live_log(log_id_));
+  recovered->seen_position = {};
+  if (final_position > recovery_.minimum &&
+      wire::decode_position(recovered->record.final_position()) == final_position) {
+    recovered->record.clear_final_position();
+    context_.inventory.save_record(recovered->record);
+  }
   log_warning("recovered a log without a quorum: log_id={} subject={} source={} position=({}, {}) loss={}",
               log_id_, quote_text(report_.subject()), report_.source(), recovery_.minimum.epoch,
               recovery_.minimum.sequence, quote_text(report_.loss_description()));
@@ -345,11 +366,7 @@ Task<Result<>> LogRecovery::store_membership(wire::Membership membership) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "the membership changed during the recovery: log_id={}", log_id_);
   }
-  if (wire::decode_position(log->record.final_position()) > recovery_.minimum) {
-    log->record.clear_final_position();
-  }
   CO_RETURN_IF_ERROR(logs_.set_membership(*log, membership));
-  log->seen_position = {};
   co_await context_.inventory.sync();
   co_return {};
 }

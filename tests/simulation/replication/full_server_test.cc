@@ -164,6 +164,20 @@ TEST_F(CleanRestartTest, RecoveredWriteMustCommitBeforeAnyRead) {
   EXPECT_ERROR(restart_owner(), ErrorCode::kTimeout);
 }
 
+TEST_F(CleanRestartTest, TakeoverThatCannotStartItsEpochKeepsTheOwner) {
+  const uint64_t epoch = first.group->get_epoch();
+  EXPECT_ERROR(acquire_group(second, wire::OPEN_MODE_TAKEOVER), ErrorCode::kFailedPrecondition);
+  simulation.run_for(10s);
+  ASSERT_TRUE(first.node.call([&] { return first.group->can_serve(); }));
+  EXPECT_EQ(first.group->get_epoch(), epoch);
+  EXPECT_EQ(first.read_block(get_block_index(commits.size() - 1)).value(), commits.size());
+
+  storage.restart_server(2);
+  simulation.run_for(5s);
+  ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
+  EXPECT_EQ(second.read_block(get_block_index(commits.size() - 1)).value(), commits.size());
+}
+
 // Server 2 is larger, and stores the records that the other two refuse.
 class OneLargerServerTest : public RefusedRecordTest {
  protected:
