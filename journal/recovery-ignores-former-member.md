@@ -11,4 +11,4 @@ unless the placement happened to select that server. Beside a member that lagged
 
 **Cost.** A server that is decommissioned, or shares a failure domain, may be a member until the repair moves its replica again.
 
-**Tests.** `RecoverySourceTest.FormerMemberIsTheSourceIfNoMemberIsLeft` and `.FormerMemberIsTheSourceIfTheRemainingMemberLags`.
+**Tests.** `NonmemberRecoveryTest.FormerMemberIsTheSourceIfNoMemberIsLeft` and `.FormerMemberIsTheSourceIfTheRemainingMemberLags`.

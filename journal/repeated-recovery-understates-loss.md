@@ -10,4 +10,4 @@
 
 **Cost.** If the repair finishes an interrupted recovery, a later one may report the same loss again, unless the disk was attached in between.
 
-**Test.** `RecoverySourceTest.RepetitionOfAnInterruptedRecoveryStillReportsACertainLoss`.
+**Test.** `NonmemberRecoveryTest.RepetitionOfAnInterruptedRecoveryStillReportsACertainLoss`.

@@ -1,90 +1,163 @@
-// Which replicas and positions `storage recover` takes into account, besides those of the members.
+// Which replicas `handoff storage recover` uses, and what it reports about their data.
 
+#include "repair/replica_calls.h"
 #include "tests/simulation/controller/repair_test.h"
 
 namespace handoff::sim {
 namespace {
 
+using testing::HasSubstr;
+
 class RecoverySourceTest : public RepairTest {
  protected:
-  RecoverySourceTest() : RepairTest(7) {}
+  RecoverySourceTest() : RepairTest(6) {}
 
-  v1::LogRecovery recover_data_log() {
-    const auto recovery = call<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true");
-    const auto log = std::ranges::find(recovery.logs(), "disk data", &v1::LogRecovery::subject);
-    return log != recovery.logs().end() ? *log : v1::LogRecovery();
+  v1::StorageRecovery recover_storage(const std::string& request_text) {
+    return call<v1::StorageRecovery>("RecoverStorage", request_text);
   }
-  // The server keeps its replica, because it is down until the log has lost its quorum.
-  void replace_first_member() {
-    declare_servers_lost({members[0]});
-    ASSERT_TRUE(wait_until([&] { return !is_member("data", members[0]); }));
-    ASSERT_TRUE(wait_until_healthy());
+  void corrupt_block(size_t index, const std::string& data) {
+    ASSERT_GT(storage.get_node(index).get_disk().corrupt_pattern(data), 0);
   }
-  void restart_first_member() {
-    storage.restart_server(members[0]);
+  // Imports the image "base", and returns the servers of its log.
+  Indexes import_base_image() {
+    import_image("base", kMiB, image_chunks);
+    call("CreateDisk", "name: 'clone' base_image: 'base'");
     simulation.run_for(10s);
+    const auto base =
+        call<v1::Disk>("GetDisk", "name: 'clone'").layout().disks(0).base().logs(0).membership();
+    Indexes indexes;
+    for (const wire::StorageServer& server : base.members()) {
+      indexes.push_back(storage.get_server_index(server));
+    }
+    return indexes;
   }
 
   const Indexes members = list_members("data");
+  const Chunks image_chunks{{8192, std::string(4096, 'i')}, {65536, std::string(4096, 'j')}};
 };
 
-TEST_F(RecoverySourceTest, FormerMemberIsTheSourceIfNoMemberIsLeft) {
-  detach_disk("data");
-  ASSERT_NO_FATAL_FAILURE(replace_first_member());
-  fill_disk("data", block.size(), 'b');
-  declare_servers_lost(list_members("data"));
-  restart_first_member();
-  // No placement then selects that server.
-  call_for_server("DecommissionStorageServer", members[0]);
+// The parameter is whether the learner has a write that the remaining member lacks.
+class PartlyCopiedLearnerTest : public RecoverySourceTest, public testing::WithParamInterface<bool> {};
 
-  const v1::LogRecovery report = recover_data_log();
-  EXPECT_EQ(report.source(), fmt::format("storage-{}", members[0]));
-  EXPECT_EQ(report.data_loss(), v1::DATA_LOSS_CERTAIN);
-  EXPECT_TRUE(export_volume("disk: 'data'") == (Chunks{{0, block}}));
-  fill_disk("data", block.size(), 'c');
-  EXPECT_TRUE(export_volume("disk: 'data'") == (Chunks{{0, std::string(block.size(), 'c')}}));
-  EXPECT_TRUE(wait_until_healthy());
+TEST_P(PartlyCopiedLearnerTest, RecoveryKeepsItsOnlyIntactCopyOfABlock) {
+  create_disk("large");
+  const Indexes servers = list_members("large");
+  const Indexes spares = list_spares("large");
+  fill_disk("large", 24 * kMiB, 'b');
+  fill_disk("large", 4096, 'x');
+  simulation.run_for(10s);
+  storage.get_node(servers[2]).kill();
+  if (GetParam()) {
+    ASSERT_OK(write_disk(attach_disk("large"), kMiB, std::string(4096, 'n')));
+    detach_disk("large");
+  }
+  for (const size_t index : spares) {
+    set_device_bandwidth(index, kMiB);
+  }
+  declare_servers_lost({servers[2]});
+  ASSERT_TRUE(wait_until([&] {
+    return std::ranges::any_of(
+        spares, [&](size_t index) { return storage.get_status(index).appended_bytes() > 10 * kMiB; });
+  }));
+  const std::string intact_block(4096, 'x');
+  corrupt_block(servers[2], intact_block);
+  declare_servers_lost({servers[0], servers[1]});
+  storage.restart_server(servers[2]);
+  for (const size_t index : spares) {
+    set_device_bandwidth(index, 0);
+  }
+  simulation.run_for(5min);
+
+  const v1::StorageRecovery recovery = recover_storage("disk: 'large' accepts_data_loss: true");
+  ASSERT_EQ(recovery.recovered_log_count(), recovery.log_count()) << recovery.DebugString();
+  ASSERT_TRUE(wait_until([&] { return get_health().damaged_log_count() == 0; }, 2min));
+  EXPECT_THAT(call<v1::StorageVerification>("VerifyStorage", "disk: 'large'").unverified_log_count(), 0);
+  const std::string data = export_volume("disk: 'large'").at(0);
+  EXPECT_EQ(data.substr(0, 4096), intact_block);
+  EXPECT_EQ(data.find_first_not_of('b', 4096), std::string::npos);
 }
 
-TEST_F(RecoverySourceTest, FormerMemberIsTheSourceIfTheRemainingMemberLags) {
-  const DiskSnapshot snapshot = storage.get_node(members[1]).get_disk().take_snapshot();
-  detach_disk("data");
-  fill_disk("data", block.size(), 'b');
-  simulation.run_for(5s);
-  ASSERT_NO_FATAL_FAILURE(replace_first_member());
-  Indexes lost_members = list_members("data");
-  std::erase(lost_members, members[1]);
-  declare_servers_lost(lost_members);
-  storage.get_node(members[1]).cut_power();
-  restore_server(members[1], snapshot);
-  restart_first_member();
+INSTANTIATE_TEST_SUITE_P(, PartlyCopiedLearnerTest, testing::Bool());
 
-  EXPECT_EQ(recover_data_log().source(), fmt::format("storage-{}", members[0]));
-  EXPECT_TRUE(export_volume("disk: 'data'") == (Chunks{{0, std::string(block.size(), 'b')}}));
-  EXPECT_TRUE(wait_until_healthy());
-}
-
-TEST_F(RecoverySourceTest, RepetitionOfAnInterruptedRecoveryStillReportsACertainLoss) {
-  storage.get_node(members[0]).kill();
+TEST_F(RecoverySourceTest, LearnerThatIsAheadOfTheRemainingMemberIsTheSource) {
+  storage.get_node(members[2]).kill();
   write_block('b');
   detach_disk("data");
-  declare_servers_lost({members[1], members[2]});
-  restart_first_member();
-  for (size_t index = 0; index < storage.get_server_count(); ++index) {
-    storage.get_node(index).get_disk().get_options().sync_latency = 200ms;
+  const wire::LogLayout log = get_data_log("data");
+  const size_t learner_index = list_spares("data").front();
+  const wire::StorageServer learner = storage.get_server(learner_index);
+  std::ranges::for_each(controllers.get_nodes(), &Node::kill);
+  const repair::ReplicaCaller caller(storage.get_admin_pool(), log);
+  Node& admin = storage.get_admin_node();
+  ASSERT_OK(admin.run(caller.create_replica(learner, log.membership())));
+  ASSERT_OK(admin.run(caller.catch_up_replica(learner, admin.run(caller.probe_servers(log.membership())))));
+  for (const size_t index : {members[0], members[1]}) {
+    storage.get_node(index).kill();
   }
-  const uint64_t number = get_data_log("data").membership().number();
-  start_call("RecoverStorage", "accepts_data_loss: true");
-  for (int poll_count = 0; get_data_log("data").membership().number() == number; ++poll_count) {
-    ASSERT_LT(poll_count, 1000);
-    simulation.run_for(20ms);
-  }
-  restart_leader();
-  Indexes new_members = list_members("data");
-  std::erase(new_members, members[0]);
-  declare_servers_lost(new_members);
+  storage.get_node(members[2]).restart();
+  std::ranges::for_each(controllers.get_nodes(), &Node::restart);
+  simulation.run_for(15s);
+  declare_servers_lost({members[0], members[1]});
+  simulation.run_for(5min);
 
-  EXPECT_EQ(recover_data_log().data_loss(), v1::DATA_LOSS_CERTAIN);
+  const v1::StorageRecovery recovery = recover_storage("accepts_data_loss: true");
+  ASSERT_EQ(recovery.recovered_log_count(), recovery.log_count()) << recovery.DebugString();
+  EXPECT_EQ(recovery.logs(0).source(), learner.name());
+  EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
+  EXPECT_TRUE(wait_until_healthy());
+}
+
+TEST_F(RecoverySourceTest, LogIsListedIfItsReplicaHasAMembershipThatEtcdLacks) {
+  detach_disk("data");
+  declare_servers_lost({members[0], members[1]});
+  simulation.run_for(5min);
+  wire::LogLayout log = get_data_log("data");
+  log.mutable_membership()->set_number(log.membership().number() + 2);
+  const repair::ReplicaCaller caller(storage.get_admin_pool(), log);
+  ASSERT_OK(
+      storage.get_admin_node().run(caller.set_membership(storage.get_server(members[2]), log.membership())));
+
+  EXPECT_THAT(recover_storage("accepts_data_loss: true").logs(),
+              testing::Contains(testing::Property(&v1::LogRecovery::subject, "disk data")));
+  EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
+}
+
+TEST_F(RecoverySourceTest, CorruptBlockOnTheLastReplicaOfAnImageIsALoss) {
+  const Indexes servers = import_base_image();
+  declare_servers_lost({servers[0], servers[1]});
+  corrupt_block(servers[2], image_chunks.at(65536));
+
+  const v1::StorageRecovery plan = recover_storage("image: 'base'");
+  EXPECT_EQ(plan.recovered_log_count(), 0);
+  EXPECT_EQ(plan.logs(0).data_loss(), v1::DATA_LOSS_CERTAIN);
+  EXPECT_THAT(plan.logs(0).loss_description(), HasSubstr("4096 bytes, the first at offset 65536"));
+  EXPECT_EQ(recover_storage("image: 'base' accepts_data_loss: true").recovered_log_count(), 1);
+}
+
+TEST_F(RecoverySourceTest, CorruptBlockOfAnImageIsNoLossIfAQuarantinedReplicaHasIt) {
+  const Indexes servers = import_base_image();
+  const DiskSnapshot snapshot = storage.get_node(servers[1]).get_disk().take_snapshot();
+  storage.restart_server(servers[1]);
+  simulation.run_for(20s);
+  storage.get_node(servers[1]).kill();
+  declare_servers_lost({servers[0]});
+  restore_server(servers[1], snapshot);
+  simulation.run_for(10s);
+  corrupt_block(servers[1], image_chunks.at(8192));
+  corrupt_block(servers[2], image_chunks.at(65536));
+
+  EXPECT_EQ(recover_storage("image: 'base'").recovered_log_count(), 1);
+  simulation.run_for(2min);
+  EXPECT_EQ(export_volume("image: 'base'"), image_chunks);
+}
+
+TEST_F(RecoverySourceTest, ReportOfADiskNamesTheDamageThatItsSourceHasFound) {
+  detach_disk("data");
+  simulation.run_for(5s);
+  declare_servers_lost({members[0], members[1]});
+  corrupt_block(members[2], block);
+  ASSERT_TRUE(wait_until([&] { return get_health().damaged_log_count() == 1; }, 2min));
+  EXPECT_THAT(recover_storage("is_dry_run: true").logs(0).loss_description(), HasSubstr("damaged sectors"));
 }
 
 }  // namespace
