@@ -47,6 +47,22 @@ TEST_F(FailedTakeoverTest, OwnerSurvivesTakeoverWhoseRecordReachesOneReplica) {
   expect_first_serves();
 }
 
+TEST_F(FailedTakeoverTest, OwnerSurvivesTakeoverThatCrashesBeforeItsDataLogsStart) {
+  const uint64_t epoch = first.group->get_epoch();
+  start_takeover();
+  ASSERT_TRUE(simulation.run_until([&] { return second.group->get_epoch() > epoch; }, 5s));
+  second.node.freeze();
+  simulation.run_for(100ms);
+  second.node.kill();
+  for (size_t index = 0; index < 3; ++index) {
+    ASSERT_GT(get_replica_state(index, layout.ownership_log()).last().epoch(), epoch);
+    ASSERT_EQ(get_replica_state(index, get_data_log()).last().epoch(), epoch);
+  }
+
+  const bool does_owner_serve = first.run(first.group->wait_until_serving(), 12s).has_value();
+  EXPECT_KNOWN_BUG("unfinished_takeover_ends_owner", "does_owner_serve", EXPECT_TRUE(does_owner_serve));
+}
+
 TEST_F(FailedTakeoverTest, FrozenTakeoverFailsAfterTheOwnerHasReacquired) {
   start_takeover();
   second.node.freeze();
