@@ -1,4 +1,6 @@
 #include "controller/handlers/handler_support.h"
+#include "controller/operations/log_recovery.h"
+#include "controller/operations/unknown_logs.h"
 #include "controller/operations/volume_export.h"
 #include "controller/state/group_record.h"
 #include "controller/state/layouts.h"
@@ -77,10 +79,43 @@ Task<bool> is_image_data_gone(Term& term, std::string name) {
   });
 }
 
+// Whether `storage recover` would report that no remaining replica has the whole log of an image.
+Task<bool> is_image_log_truncated(Term& term, uint64_t log_id) {
+  LogRecovery recovery(term.context, term.logs, term.repair, term.images, log_id);
+  const bool needs_recovery = co_await recovery.plan_recovery();
+  const v1::LogRecovery& report = recovery.get_report();
+  co_return needs_recovery&& report.state() == v1::RECOVERY_STATE_BLOCKED &&
+      (report.data_loss() == v1::DATA_LOSS_CERTAIN || report.data_loss() == v1::DATA_LOSS_TOTAL);
+}
+
+// Whether only lost servers have a part of the image, and no other server has an unrecorded clone. Those
+// servers keep the search incomplete, and cannot be deleted before the image.
+Task<bool> is_image_unrecoverable_and_unused(Term& term, std::string name) {
+  const auto image = term.inventory.find_image(name);
+  if (!image) {
+    co_return false;
+  }
+  const stored::Volume volume = (*image)->record.volume();
+  const LogSearch search = co_await search_unknown_logs(term.context);
+  const auto is_clone = [&](const auto& entry) {
+    return contains_value(entry.second.label.volume_ids(), volume.id());
+  };
+  if (!search.covers_remaining_servers || std::ranges::any_of(search.logs, is_clone) ||
+      !co_await term.scanner.confirm_memberships()) {
+    co_return false;
+  }
+  std::vector<Task<bool>> surveys;
+  for (const uint64_t log_id : volume.log_ids()) {
+    surveys.push_back(is_image_log_truncated(term, log_id));
+  }
+  co_return std::ranges::any_of(co_await collect_results(std::move(surveys)), std::identity());
+}
+
 Task<Result<wire::Empty>> delete_image(Term& term, const v1::NameRequest& request) {
   CO_RETURN_IF_ERROR(term.inventory.find_image(request.name()));
   const Result<> search = co_await term.log_adopter.complete_inventory();
-  if (!search && !co_await is_image_data_gone(term, request.name())) {
+  if (!search && !co_await is_image_data_gone(term, request.name()) &&
+      !co_await is_image_unrecoverable_and_unused(term, request.name())) {
     co_return Failure(search.error());
   }
   CO_ASSIGN_OR_RETURN(const Image* const image, term.inventory.find_image(request.name()));

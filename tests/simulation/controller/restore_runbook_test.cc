@@ -2,6 +2,7 @@
 
 #include "repair/repair.h"
 #include "tests/simulation/controller/repair_test.h"
+#include "tests/support/known_bug.h"
 
 namespace handoff::sim {
 namespace {
@@ -31,6 +32,16 @@ class RestoreRunbookTest : public RepairTest {
     call("CreateVm", "spec { name: 'web' workload {} } disks: " + disk_names);
     call("StopVm", "name: 'web'");
     simulation.run_for(2s);
+  }
+  // Kills server 0, and creates the disk "clone" of the image "base" with replicas on both spares.
+  void create_clone_on_spares() {
+    recommission_spares();
+    storage.get_node(0).kill();
+    simulation.run_for(6s);
+    do {
+      std::ignore = try_call("DeleteDisk", "name: 'clone'");
+      call("CreateDisk", "name: 'clone' base_image: 'base'");
+    } while (!is_member("clone", 3) || !is_member("clone", 4));
   }
   void delete_restored_vm() {
     // The first command may report that the VM was deleted after the backup.
@@ -291,15 +302,120 @@ TEST_F(StaleReplicaTest, FormerOwnershipLogOfAnAttachedDiskBlocksNoCommand) {
   EXPECT_OK(write_disk(owner, 0, block));
 }
 
+TEST_F(StaleReplicaTest, RecoveredDiskWithoutItsOwnershipLogCanBeDeleted) {
+  create_without_server_0([&] { create_disk("first"); });
+  create_without_server_3([&] { create_disk("stale"); });
+  // The ownership log is on the servers of the first disk.
+  call("CreateVm", "spec { name: 'web' workload {} } disks: ['first', 'stale']");
+  simulation.run_for(2s);
+  storage.get_node(0).kill();
+  call("StopVm", "name: 'web'");
+  call("DeleteVm", "name: 'web'");
+  call("DeleteDisk", "name: 'first'");
+  call("DeleteDisk", "name: 'stale'");
+  lose_etcd_and_tombstones();
+  ASSERT_EQ(call<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true").recovered_log_count(), 1);
+  ASSERT_NO_FATAL_FAILURE(expect_verified_pool());
+  EXPECT_KNOWN_BUG("recovered_disk_cannot_be_deleted", "no known server has its ownership log",
+                   EXPECT_OK(try_call("DeleteDisk", "name: 'stale'")));
+}
+
+TEST_F(RestoreRunbookTest, UnrecordedCloneOfALostImageDoesNotBlockMaintenance) {
+  import_image("base");
+  create_clone_on_spares();
+  fill_disk("clone", 4096, 'c');
+  std::ranges::for_each(controllers.get_nodes(), &Node::kill);
+  for (const size_t index : {0, 1, 2}) {
+    replace_with_empty_server(index);
+  }
+  restore_backup({});
+  simulation.run_for(1min);
+  call("RecoverStorage", "accepts_data_loss: true");
+  EXPECT_KNOWN_BUG("unadoptable_log_blocks_maintenance", "the controller has no record of",
+                   EXPECT_OK(try_call("VerifyStorage")));
+}
+
+TEST_F(RestoreRunbookTest, CordonChangeBeforeTheFirstReportsKeepsACordonThatTheBackupLacks) {
+  const auto put_rollout = [&](const char* state, uint64_t revision) {
+    return call<v1::Rollout>("PutRollout", fmt::format("rollout {{ name: 'night' revision: {} hosts {{ "
+                                                       "name: 'host-0' state: ROLLOUT_HOST_STATE_{} }} }}",
+                                                       revision, state))
+        .revision();
+  };
+  const uint64_t revision = put_rollout("EXECUTING", 0);
+  const Backup backup = create_backup();
+  call("CordonHost", "name: 'host-0'");
+  simulation.run_for(3s);
+  // The partition orders the command before the first reports.
+  std::vector<Node*> reporters = storage.get_nodes();
+  reporters.push_back(&hosts[0].get_node());
+  simulation.get_topology().partition_nodes(reporters, controllers.get_nodes());
+  restore_backup(backup);
+  put_rollout("SOAKING", revision);
+  simulation.get_topology().heal_partitions();
+  simulation.run_for(10s);
+  EXPECT_KNOWN_BUG("early_change_hides_restored_cordon", "is_cordoned",
+                   EXPECT_TRUE(get_host("host-0").is_cordoned()));
+}
+
+// Server 0 has a part of the image "base". Servers 1 and 2 have all of it.
+class PartialImageTest : public RestoreRunbookTest {
+ protected:
+  PartialImageTest() {
+    Chunks chunks;
+    for (uint64_t index = 0; index < 8; ++index) {
+      chunks[index * kMiB].assign(kMiB, 'i');
+    }
+    for (const size_t index : {0, 1, 2}) {
+      set_device_bandwidth(index, 4 * kMiB);
+    }
+    simulation.get_default_node().spawn([&](Runtime&) -> Task<> {
+      EXPECT_OK(co_await controllers.call_leader("ImportImage", encode_import("base", 8 * kMiB, chunks)));
+    });
+    simulation.run_for(1s);
+    storage.get_node(0).kill();
+    EXPECT_TRUE(wait_until([&] { return try_call("GetImage", "name: 'base'").has_value(); }));
+    simulation.run_for(2s);
+  }
+
+  void kill_complete_replicas() {
+    storage.get_node(1).kill();
+    storage.get_node(2).kill();
+    storage.restart_server(0);
+  }
+};
+
+TEST_F(PartialImageTest, ImageCanBeDeletedOnceItsCompleteReplicasAreDeclaredLost) {
+  kill_complete_replicas();
+  recommission_spares();
+  restart_leader();
+  declare_servers_lost({1});
+  EXPECT_TRUE(is_refused("DeleteImage", "name: 'base'", ErrorCode::kFailedPrecondition, "did not list"));
+  declare_servers_lost({2});
+  const auto recovery = call<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true image: 'base'");
+  ASSERT_THAT(recovery.logs(),
+              Contains(testing::Property(&v1::LogRecovery::reason, HasSubstr("whole image"))));
+  ASSERT_OK(try_call("DeleteImage", "name: 'base'"));
+  ASSERT_TRUE(wait_until([&] { return try_call("DeleteStorageServer", "name: 'storage-1'").has_value(); }));
+  call_for_server("DeleteStorageServer", 2);
+  expect_verified_pool();
+}
+
+TEST_F(PartialImageTest, ImageWithAnUnrecordedCloneIsKept) {
+  // The reused name prevents the adoption of the clone.
+  recommission_spares();
+  create_disk("clone");
+  const Backup backup = create_backup();
+  create_clone_on_spares();
+  kill_complete_replicas();
+  restore_backup(backup);
+  declare_servers_lost({1, 2});
+  EXPECT_TRUE(is_refused("DeleteImage", "name: 'base'", ErrorCode::kFailedPrecondition, "has no record of"));
+}
+
 TEST_F(RestoreRunbookTest, ExportOfACloneNamesItsLostBaseImage) {
   import_image("base", kMiB, {{8192, std::string(4096, 'i')}});
-  recommission_spares();
-  storage.get_node(0).kill();
-  simulation.run_for(6s);
-  do {
-    std::ignore = try_call("DeleteDisk", "name: 'clone'");
-    call("CreateDisk", "name: 'clone' base_image: 'base'");
-  } while (!is_member("clone", 3) || !is_member("clone", 4));
+  create_clone_on_spares();
   storage.get_node(1).kill();
   storage.get_node(2).kill();
   for (const char* request_text : {"disk: 'clone'", "image: 'base'"}) {
