@@ -169,7 +169,11 @@ groups:
           summary: "More than 1% of the guest pauses exceed 300 ms."
           runbook: stuck-migration
       - alert: HandoffMigrationFailed
-        expr: increase(handoff_controller_migrations_total{outcome="failed"}[15m]) > 0
+        # The counter starts with the term, so its first sample can already include a failure.
+        expr: >-
+          increase(handoff_controller_migrations_total{outcome="failed"}[15m]) > 0
+          or (handoff_controller_migrations_total{outcome="failed"} > 0
+          and on (instance) handoff_controller_term_duration_seconds < 15 * 60)
         labels: {severity: warning}
         annotations:
           summary: "A migration failed, so its VM may have restarted."

@@ -126,6 +126,7 @@ Task<> Controller::campaign_forever(std::string advertised_address) {
     Result<> result = co_await election_->acquire_leadership(term_count_ == 0);
     if (result) {
       ++term_count_;
+      term_start_time_ = get_time();
       result = co_await lead_until_deposed();
     }
     if (std::exchange(previous_message, result.error().message) != result.error().message) {
@@ -172,6 +173,9 @@ MetricsSnapshot Controller::collect_metrics() const {
   metrics.add_counter("handoff_controller_terms_total", "Times that this process became the leader.",
                       term_count_);
   if (is_serving_) {
+    metrics.add_gauge("handoff_controller_term_duration_seconds",
+                      "Time since this process became the leader.",
+                      to_seconds(get_time() - term_start_time_));
     metrics.add_counter("handoff_controller_etcd_transactions_total", "Transactions committed in this term.",
                         writer_->get_transaction_count());
     add_term_metrics(*term_, metrics);

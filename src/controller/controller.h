@@ -44,6 +44,7 @@ class Controller {
   const MetadataWriter* writer_ = nullptr;
   bool is_serving_ = false;
   uint64_t term_count_ = 0;
+  TimePoint term_start_time_;
   TaskScope campaign_;
   rpc::Server server_;
 };

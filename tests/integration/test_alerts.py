@@ -13,13 +13,14 @@ from harness.rollouts import GatedCommand, start_runner
 RULES_PATH = Path(__file__).parents[2] / "packaging/prometheus/handoff-alerts.yml"
 
 
-def list_alerts(cluster):
+def list_alerts(cluster, overridden_samples=None):
     """Returns the firing alerts as sorted strings, each with the host, rollout and VM that it names."""
     address = cluster.get_nodes()["controller-0"]["metrics_address"]
     connection = http.client.HTTPConnection(address, timeout=60)
     connection.request("GET", "/metrics")
     samples = re.findall(r"^(\w+(?:\{.*\})?) (\S+)$", connection.getresponse().read().decode(), re.MULTILINE)
     connection.close()
+    samples = [(series, (overridden_samples or {}).get(series, value)) for series, value in samples]
     test_path = cluster.directory / "rules-test.json"
     test_path.write_text(json.dumps({"rule_files": [str(RULES_PATH)], "tests": [{
         "interval": "1m",
@@ -56,6 +57,12 @@ def test_a_drain_suppresses_the_alert_for_its_own_host_only_and_a_vm_without_a_h
     assert cluster.run_json("vm", "show", "web")["state"] == "starting"
     cluster.run_json("host", "uncordon", "host-1")
     wait_for_alerts(cluster)
+
+
+def test_a_failed_migration_in_the_first_sample_of_a_term_raises_an_alert(cluster):
+    failure = {'handoff_controller_migrations_total{outcome="failed"}': 1}
+    assert list_alerts(cluster, failure) == ["HandoffMigrationFailed"]
+    assert list_alerts(cluster, {**failure, "handoff_controller_term_duration_seconds": 3600}) == []
 
 
 def test_an_interrupted_or_failed_rollout_is_named_until_an_operator_acts(cluster):
