@@ -44,6 +44,7 @@ std::string find_stop_reason(const v1::Rollout& rollout) {
 
 bool has_remaining_work(const v1::Rollout& rollout) {
   return std::ranges::any_of(rollout.hosts(), is_in_progress) ||
+         std::ranges::any_of(rollout.hosts(), &v1::RolloutHost::is_retry_requested) ||
          (find_stop_reason(rollout).empty() && count_free_slots(rollout) > 0 &&
           count_hosts(rollout, v1::ROLLOUT_HOST_STATE_PENDING) > 0);
 }

@@ -53,8 +53,66 @@ std::string find_other_rollout(const v1::Host& host) {
   return owner == host.cordon_owners().end() ? "" : *owner;
 }
 
+bool has_failed_after_soak(const v1::RolloutHost& host) {
+  return host.state() == v1::ROLLOUT_HOST_STATE_FAILED && host.has_soaked();
+}
+
+// A host that is out of service comes first, because its return frees a slot.
+v1::RolloutHost* find_next_retry(v1::Rollout& rollout) {
+  v1::RolloutHost* next_host = nullptr;
+  for (v1::RolloutHost& host : *rollout.mutable_hosts()) {
+    if (host.is_retry_requested() &&
+        (next_host == nullptr || (next_host->has_soaked() && !host.has_soaked()))) {
+      next_host = &host;
+    }
+  }
+  return next_host;
+}
+
+void reject_retries(v1::Rollout& rollout, const std::string& reason) {
+  while (v1::RolloutHost* const host = find_next_retry(rollout)) {
+    host->clear_is_retry_requested();
+    if (host->state() == v1::ROLLOUT_HOST_STATE_FAILED) {
+      fail_retry(*host, reason);
+    }
+  }
+}
+
+// Any number of hosts can fail after their soak. They stay in service, so each needs a slot for its retry.
+// Returns why the next retry cannot start, or an empty string.
+Result<std::string> admit_retries(Step& step) {
+  v1::Rollout& rollout = step.rollout;
+  while (v1::RolloutHost* const host = find_next_retry(rollout)) {
+    // A client of an older version has skipped or retried the host.
+    if (host->state() != v1::ROLLOUT_HOST_STATE_FAILED) {
+      host->clear_is_retry_requested();
+      continue;
+    }
+    const size_t active_count = std::ranges::count_if(rollout.hosts(), is_in_progress);
+    const size_t cordoned_count = count_hosts(rollout, v1::ROLLOUT_HOST_STATE_FAILED) -
+                                  std::ranges::count_if(rollout.hosts(), has_failed_after_soak);
+    if (active_count + (host->has_soaked() ? cordoned_count : 0) >= get_slot_count(rollout)) {
+      if (active_count > 0) {
+        return fmt::format("the retry of {} waits for a slot", host->name());
+      }
+      reject_retries(rollout, "other hosts have failed, and are out of service");
+      break;
+    }
+    ASSIGN_OR_RETURN(std::string shortage, find_capacity_shortage(step, *host));
+    if (!shortage.empty()) {
+      return shortage;
+    }
+    begin_attempt(*host);
+  }
+  return "";
+}
+
 // Returns why the next host cannot start, or an empty string.
 Result<std::string> admit_hosts(Step& step) {
+  ASSIGN_OR_RETURN(std::string retry_reason, admit_retries(step));
+  if (!retry_reason.empty()) {
+    return retry_reason;
+  }
   while (count_free_slots(step.rollout) > 0) {
     v1::RolloutHost* const host = find_next_host(step.rollout);
     // A host that this step has deferred is still reported with the rollout's cordon.
@@ -87,6 +145,9 @@ Result<> admit_pending_hosts(Step& step) {
   const auto now = std::chrono::steady_clock::now();
   if (const std::string reason = find_stop_reason(rollout); !reason.empty() || rollout.is_paused()) {
     rollout.set_reason(count_hosts(rollout, v1::ROLLOUT_HOST_STATE_PENDING) > 0 ? reason : "");
+    if (!reason.empty()) {
+      reject_retries(rollout, reason);
+    }
   } else if (now >= step.observations.next_admission_time) {
     ASSIGN_OR_RETURN(*rollout.mutable_reason(), admit_hosts(step));
     step.observations.next_admission_time = now + (rollout.reason().empty() ? 0s : kPollInterval);

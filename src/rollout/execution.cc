@@ -49,11 +49,12 @@ std::string describe_wait(std::string_view cause, const std::vector<pid_t>& pids
                      fmt::join(pids.begin(), pids.begin() + std::min(pids.size(), kMaxListedPidCount), ", "));
 }
 
-// Counts the other hosts that have received the patch and have not shown that it is good.
+// Counts the other hosts that have received the patch and have not shown that it is good. For a retry,
+// the admission has accounted for the failed ones.
 size_t count_exposed_hosts(const v1::Rollout& rollout, const v1::RolloutHost& host) {
   return std::ranges::count_if(rollout.hosts(), [&](const v1::RolloutHost& other) {
     return &other != &host && other.state() != v1::ROLLOUT_HOST_STATE_DRAINING &&
-           (is_in_progress(other) || other.state() == v1::ROLLOUT_HOST_STATE_FAILED);
+           (is_in_progress(other) || (other.state() == v1::ROLLOUT_HOST_STATE_FAILED && !host.is_retry()));
   });
 }
 
@@ -64,9 +65,9 @@ bool check_record(const v1::Rollout& rollout, v1::RolloutHost& host) {
     abandon_attempt(host, v1::ROLLOUT_HOST_STATE_PENDING, reason);
   } else if (rollout.is_paused()) {
     host.set_reason("the host is empty, and the rollout is paused");
-  } else if (host.is_retry() || count_exposed_hosts(rollout, host) < slot_count) {
+  } else if (count_exposed_hosts(rollout, host) < slot_count) {
     return true;
-  } else if (count_hosts(rollout, v1::ROLLOUT_HOST_STATE_FAILED) >= slot_count) {
+  } else if (!host.is_retry() && count_hosts(rollout, v1::ROLLOUT_HOST_STATE_FAILED) >= slot_count) {
     abandon_attempt(host, v1::ROLLOUT_HOST_STATE_PENDING, "other hosts have failed");
   } else {
     host.set_reason("the host is empty, and waits for patched hosts to be healthy");
@@ -143,8 +144,8 @@ Result<> start_command(Step& step, v1::RolloutHost& host, HostCommand& command) 
   return {};
 }
 
-std::string describe_failure(const Step& step, std::optional<int> exit_code, bool is_overdue) {
-  if (exit_code == HostCommand::kTimeoutExitCode || is_overdue) {
+std::string describe_failure(const Step& step, std::optional<int> exit_code, bool has_timed_out) {
+  if (has_timed_out) {
     return "the command timed out after " + format_duration(Duration(step.rollout.command_timeout_ns()));
   }
   if (exit_code == HostCommand::kKilledExitCode) {
@@ -184,11 +185,12 @@ Result<> poll_command(Step& step, v1::RolloutHost& host, HostCommand& command) {
     host.set_reason(exit_code ? describe_wait("the command has exited", pids) : "");
     return {};
   }
-  const bool was_killed = is_overdue || !exit_code || exit_code == HostCommand::kTimeoutExitCode ||
-                          exit_code == HostCommand::kKilledExitCode;
+  const bool has_timed_out =
+      is_overdue || (exit_code == HostCommand::kTimeoutExitCode && !command.has_ended_before_timeout());
+  const bool was_killed = has_timed_out || !exit_code || exit_code == HostCommand::kKilledExitCode;
   ASSIGN_OR_RETURN(pids,
                    command.terminate_processes(step.processes, was_killed ? kSessionAndDaemons : kSession));
-  const std::string failure = describe_failure(step, exit_code, is_overdue);
+  const std::string failure = describe_failure(step, exit_code, has_timed_out);
   if (!pids.empty()) {
     host.set_reason(describe_wait(failure, pids));
     return {};

@@ -17,9 +17,16 @@ namespace {
 
 // $1: the timeout and $2: the kill delay, in seconds. $3: the command. $4: the exit code's path.
 // The shell itself exits at once. `timeout` leads a process group, and kills it only while its child lives.
+// That child outlives the command, and leaves a mark after the exit code's 4 bytes unless it was signaled.
 constexpr const char* kSupervisorScript = R"sh(export {}=$$
 {{
-  timeout --kill-after="$2" "$1" /bin/sh -c "$3" &
+  timeout --kill-after="$2" "$1" /bin/sh -c '
+    mark=exited
+    trap mark= TERM
+    /bin/sh -c "$1"
+    code=$?
+    echo "    $mark" 1<>"$2"
+    exit $code' sh "$3" "$4" &
   group=$!
   wait $group
   code=$?
@@ -30,8 +37,8 @@ constexpr const char* kSupervisorScript = R"sh(export {}=$$
   kill -KILL -$group
 }} &)sh";
 
-// The exit code overwrites this, so it needs no free space.
-constexpr std::string_view kExitCodePlaceholder = "    ";
+// The exit code and the mark overwrite this, so they need no free space.
+constexpr std::string_view kExitCodePlaceholder = "           ";
 
 }  // namespace
 
@@ -121,6 +128,12 @@ Result<std::vector<pid_t>> HostCommand::terminate_processes(ProcessTable& table,
 std::optional<int> HostCommand::read_exit_code() const {
   int exit_code = 0;
   return std::ifstream(get_exit_code_path()) >> exit_code ? std::optional(exit_code) : std::nullopt;
+}
+
+bool HostCommand::has_ended_before_timeout() const {
+  int exit_code = 0;
+  std::string mark;
+  return std::ifstream(get_exit_code_path()) >> exit_code >> mark && mark == "exited";
 }
 
 }  // namespace handoff::rollout

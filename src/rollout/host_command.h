@@ -45,6 +45,8 @@ class HostCommand {
   Result<std::vector<pid_t>> terminate_processes(ProcessTable& table, Scope scope);
   // Absent until the command's shell has ended, and for good if its supervisor was killed first.
   std::optional<int> read_exit_code() const;
+  // Distinguishes a command that has itself exited with kTimeoutExitCode. False if unknown.
+  bool has_ended_before_timeout() const;
 
  private:
   std::string get_pending_path() const { return output_path_ + ".pending"; }

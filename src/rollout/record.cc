@@ -82,11 +82,12 @@ Result<> prepare_resumption(v1::Rollout& rollout, const Resumption& resumption) 
                                {v1::ROLLOUT_HOST_STATE_PENDING, v1::ROLLOUT_HOST_STATE_BLOCKED,
                                 v1::ROLLOUT_HOST_STATE_FAILED, v1::ROLLOUT_HOST_STATE_SKIPPED}));
     host->set_state(v1::ROLLOUT_HOST_STATE_SKIPPED);
+    host->clear_is_retry_requested();
   }
   for (const std::string& name : resumption.retried_hosts) {
     ASSIGN_OR_RETURN(v1::RolloutHost* const host,
                      find_host(rollout, name, "retry", {v1::ROLLOUT_HOST_STATE_FAILED}));
-    begin_attempt(*host);
+    host->set_is_retry_requested(true);
   }
   for (v1::RolloutHost& host : *rollout.mutable_hosts()) {
     if (host.state() == v1::ROLLOUT_HOST_STATE_BLOCKED) {

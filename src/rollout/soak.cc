@@ -75,6 +75,12 @@ bool is_running(const v1::Vm& vm) {
   return vm.state() == v1::VM_STATE_RUNNING || vm.state() == v1::VM_STATE_MIGRATING;
 }
 
+// Whether the VM's guest can have stopped before the VM came to its host.
+bool is_guest_halted(const v1::Vm& vm) {
+  return vm.state() == v1::VM_STATE_PANICKED || vm.state() == v1::VM_STATE_SUSPENDED ||
+         vm.state() == v1::VM_STATE_PAUSED;
+}
+
 // Returns whether a VM has crashed on the host since it returned to service, which fails the host.
 bool fail_after_vm_crash(v1::RolloutHost& host, const v1::Host& status) {
   // A runner of an older version began the soak, or a restore of etcd has lowered the counter.
@@ -123,12 +129,16 @@ Result<const v1::Vm*> select_vm(Step& step, const v1::RolloutHost& host) {
         std::ranges::count(offered_vms, vm.host(), &v1::Vm::host), !vm.spec().has_qemu(),
         source == states.end() || source->second != v1::ROLLOUT_HOST_STATE_PENDING, vm.spec().memory_bytes());
   };
-  const uint64_t capacity_bytes = step.reported_hosts[host.name()].vm_memory_capacity_bytes();
+  const v1::Host& reported = step.reported_hosts[host.name()];
+  if (reported.max_vm_count() != 0 && reported.vm_count() >= reported.max_vm_count()) {
+    return nullptr;
+  }
+  const uint64_t capacity_bytes = reported.vm_memory_capacity_bytes();
   ASSIGN_OR_RETURN(const v1::VmList* const list, step.fetch_vms());
   const v1::Vm* best_vm = nullptr;
   for (const v1::Vm& vm : list->vms()) {
     if (vm.state() == v1::VM_STATE_RUNNING && !busy_hosts.contains(vm.host()) &&
-        (capacity_bytes == 0 || vm.spec().memory_bytes() <= capacity_bytes) &&
+        (capacity_bytes == 0 || reported.vm_memory_bytes() + vm.spec().memory_bytes() <= capacity_bytes) &&
         (best_vm == nullptr || get_rank(vm) < get_rank(*best_vm))) {
       best_vm = &vm;
     }
@@ -159,6 +169,7 @@ Result<bool> poll_migration(Step& step, v1::RolloutHost& host) {
   observation.migration_id = 0;
   if (!migration || migration->status().outcome() == wire::MIGRATION_OUTCOME_COMPLETED) {
     observation.offered_vms.pop_back();
+    observation.has_received_vm |= migration.has_value();
   } else {
     record_rejection(host, observation, migration->status().reason());
   }
@@ -212,6 +223,7 @@ Result<bool> check_vms(Step& step, v1::RolloutHost& host) {
     return false;
   }
   HostObservation& observation = step.get_observation(host);
+  observation.is_running_vm = false;
   if (observation.migration_id != 0) {
     ASSIGN_OR_RETURN(const bool is_migrating, poll_migration(step, host));
     if (is_migrating || host.state() == v1::ROLLOUT_HOST_STATE_FAILED) {
@@ -226,13 +238,21 @@ Result<bool> check_vms(Step& step, v1::RolloutHost& host) {
   if (hung_vm == list.vms().end() && std::ranges::any_of(list.vms(), [&](const v1::Vm& vm) {
         return is_running(vm) && vm.host() == host.name();
       })) {
-    if (!std::exchange(observation.has_run_vm, true)) {
-      observation.soak_duration = 0s;
-    }
+    observation.has_run_vm = true;
+    observation.is_running_vm = true;
+    observation.soak_duration = observation.tested_duration;
     host.clear_reason();
     return true;
   }
   if (step.reported_hosts[host.name()].vm_count() > 0) {
+    // Only one running VM is put at risk, because the patch may be what halts the guests.
+    if (!observation.has_run_vm && !observation.has_received_vm && !list.vms().empty() &&
+        std::ranges::all_of(list.vms(), is_guest_halted)) {
+      ASSIGN_OR_RETURN(const bool is_waiting, offer_vm(step, host));
+      if (is_waiting) {
+        return false;
+      }
+    }
     const v1::Vm& vm = list.vms().empty()            ? v1::Vm::default_instance()
                        : hung_vm != list.vms().end() ? *hung_vm
                                                      : list.vms(0);
@@ -240,7 +260,7 @@ Result<bool> check_vms(Step& step, v1::RolloutHost& host) {
                                        : fmt::format("vm {} is {}: {}", vm.name(),
                                                      wire::get_enum_name(vm.state()), vm.reason()));
     const Duration timeout(step.rollout.health_timeout_ns());
-    if (!list.vms().empty() && observation.state_duration - observation.soak_duration > timeout) {
+    if (!list.vms().empty() && observation.stall_duration > timeout) {
       fail_host(host, fmt::format("no VM runs after {}: {}", format_duration(timeout), host.reason()));
     }
     return false;
@@ -253,14 +273,16 @@ Result<bool> check_vms(Step& step, v1::RolloutHost& host) {
 }
 
 Result<> finish_soak(Step& step, v1::RolloutHost& host) {
-  if (!step.get_observation(host).has_run_vm && step.rollout.soak_duration_ns() > 0 &&
+  const HostObservation& observation = step.get_observation(host);
+  if (observation.tested_duration < Duration(step.rollout.soak_duration_ns()) &&
       may_receive_vms(step, host)) {
     ASSIGN_OR_RETURN(const v1::VmList* const list, step.fetch_vms());
     host.set_is_untested(std::ranges::any_of(list->vms(), is_running));
   }
   host.set_has_soaked(true);
-  end_attempt(host, v1::ROLLOUT_HOST_STATE_DONE,
-              host.is_untested() ? "it has run no VM since its command" : "");
+  const char* const reason = observation.has_run_vm ? "it has run VMs for only a part of its soak"
+                                                    : "it has run no VM since its command";
+  end_attempt(host, v1::ROLLOUT_HOST_STATE_DONE, host.is_untested() ? reason : "");
   return {};
 }
 
@@ -278,6 +300,9 @@ Result<> poll_soak(Step& step, v1::RolloutHost& host) {
   const Duration soak_duration(step.rollout.is_cancelled() ? 0 : step.rollout.soak_duration_ns());
   if (observation.is_soak_advancing) {
     observation.soak_duration += step.elapsed_duration;
+    observation.tested_duration += observation.is_running_vm ? step.elapsed_duration : 0s;
+  } else {
+    observation.stall_duration += step.elapsed_duration;
   }
   const bool is_last_poll = observation.soak_duration >= soak_duration;
   ASSIGN_OR_RETURN(const bool is_healthy, check_patched_host(step, host, is_last_poll));

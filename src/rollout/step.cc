@@ -45,9 +45,13 @@ void fail_host(v1::RolloutHost& host, const std::string& reason) {
   end_attempt(host, v1::ROLLOUT_HOST_STATE_FAILED, reason);
 }
 
+void fail_retry(v1::RolloutHost& host, const std::string& reason) {
+  fail_host(host, "the retry did not run the command: " + reason);
+}
+
 void abandon_attempt(v1::RolloutHost& host, v1::RolloutHostState state, const std::string& reason) {
   if (host.is_retry()) {
-    return fail_host(host, "the retry did not run the command: " + reason);
+    return fail_retry(host, reason);
   }
   end_attempt(host, state, reason);
 }

@@ -37,6 +37,13 @@ struct HostObservation {
   Duration soak_duration = 0s;
   bool is_soak_advancing = false;
   bool has_run_vm = false;
+  // As of the last poll.
+  bool is_running_vm = false;
+  bool has_received_vm = false;
+  // The part of soak_duration in which the host ran a VM.
+  Duration tested_duration = 0s;
+  // How long soak_duration has not advanced.
+  Duration stall_duration = 0s;
   uint64_t migration_id = 0;
   // One for each attempt to move a VM to the host that is active or has failed.
   std::vector<v1::Vm> offered_vms;
@@ -92,6 +99,7 @@ struct Step {
 
 void end_attempt(v1::RolloutHost& host, v1::RolloutHostState state, const std::string& reason);
 void fail_host(v1::RolloutHost& host, const std::string& reason);
+void fail_retry(v1::RolloutHost& host, const std::string& reason);
 // Ends an attempt whose command has not run. A host that had failed before does not return to service.
 void abandon_attempt(v1::RolloutHost& host, v1::RolloutHostState state, const std::string& reason);
 

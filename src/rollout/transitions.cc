@@ -10,8 +10,8 @@
 namespace handoff::rollout {
 namespace {
 
-// Returns whether a drain may start. Otherwise it records the cause in `host`. A retry has had no admission,
-// and any other admission can be old.
+// Returns whether a drain may start. Otherwise it records the cause in `host`. The admission can be old, and
+// that of a retry does not check storage.
 Result<bool> check_drain_start(Step& step, v1::RolloutHost& host) {
   if (const std::string reason = find_stop_reason(step.rollout); !reason.empty()) {
     abandon_attempt(host, v1::ROLLOUT_HOST_STATE_PENDING, reason);
@@ -37,8 +37,9 @@ Result<> start_drain(Step& step, v1::RolloutHost& host) {
     }
   }
   const Result<v1::Drain> drain = step.client.call(client::kStartDrain, request);
-  if (!drain && drain.error().code == ErrorCode::kFailedPrecondition) {
-    // Another drain has the host, and the operator's cordon keeps it out of service.
+  if (!drain &&
+      (drain.error().code == ErrorCode::kFailedPrecondition || drain.error().code == ErrorCode::kNotFound)) {
+    // Another drain has the host, and the operator's cordon keeps it out of service. Or it was deleted.
     abandon_attempt(host, v1::ROLLOUT_HOST_STATE_BLOCKED, drain.error().message);
     return {};
   }
@@ -61,7 +62,9 @@ Result<> poll_drain(Step& step, v1::RolloutHost& host) {
   observation.has_shared_capacity |= std::ranges::count_if(step.rollout.hosts(), is_out_of_service) > 1;
   const std::string stop_reason = find_stop_reason(step.rollout);
   const std::string blocker = client::format_first_blocker(drain->hosts(0));
-  if (drain->end_time_ns() == 0) {
+  // A drain that the operator has started or joined outlives the rollout.
+  const bool is_own_drain = drain->request().rollout() == step.rollout.name();
+  if (drain->end_time_ns() == 0 && (is_own_drain || stop_reason.empty())) {
     host.set_reason(fmt::format("{} of {} VMs remain{}{}", drain->remaining_vm_count(),
                                 drain->vm_count_at_start(), blocker.empty() ? "" : "; ", blocker));
     if (!stop_reason.empty()) {

@@ -87,6 +87,11 @@ Result<std::shared_ptr<Drain>> DrainScheduler::start_drain(const v1::DrainReques
       RETURN_IF_ERROR(check_is_repetition(record, request));
       RETURN_IF_ERROR(restart_uncordoned_hosts(active.drain));
       cordon_drained_hosts(inventory_, request);
+      // The operator now depends on the drain, so the rollout must not cancel it.
+      if (request.rollout().empty() && !record.request().rollout().empty()) {
+        active.drain->record.mutable_request()->clear_rollout();
+        inventory_.save_record(record);
+      }
       return active.drain;
     }
   }

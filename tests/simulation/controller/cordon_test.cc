@@ -63,6 +63,17 @@ TEST_F(CordonTest, RolloutRemovesOnlyItsOwnCordon) {
       is_refused("StartDrain", "hosts: 'host-0' rollout: 'night'", kFailedPrecondition, "not cordoned"));
 }
 
+TEST_F(CordonTest, DrainThatTheOperatorJoinsIsNoLongerTheRollouts) {
+  create_vms("host-0", 4);
+  put_rollout("DRAINING");
+  const std::string request = "hosts: 'host-0' max_per_source: 1 rollout: 'night'";
+  call("StartDrain", request);
+  EXPECT_EQ(call<v1::Drain>("StartDrain", request).request().rollout(), "night");
+  EXPECT_EQ(call<v1::Drain>("StartDrain", "hosts: 'host-0'").id(), 1);
+  restart_leader();
+  EXPECT_EQ(call<v1::Drain>("GetDrain", "id: 1").request().rollout(), "");
+}
+
 TEST_F(CordonTest, CordonOfAFailedHostPassesToTheOperator) {
   const std::function<void()> releases[] = {[&] { put_rollout("SKIPPED"); },
                                             [&] { put_rollout("FAILED", "is_cancelled: true"); }};

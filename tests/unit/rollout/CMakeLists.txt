@@ -1,0 +1,1 @@
+handoff_add_test(rollout_test handoff_rollout)
