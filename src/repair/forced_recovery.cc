@@ -208,7 +208,7 @@ Task<Result<>> force_recovery(rpc::ClientPool& pool, wire::LogLayout log, Forced
   const ReplicaCaller caller(pool, log);
   wire::Membership membership;
   // A host that sees a number skipped forgets the acknowledgements that it has collected.
-  membership.set_number(log.membership().number() + 2);
+  membership.set_number(std::max(log.membership().number() + 2, recovery.min_membership_number));
   membership.mutable_members()->Add(recovery.members.begin(), recovery.members.end());
   CO_RETURN_IF_ERROR(wire::validate_membership(membership));
 

@@ -55,10 +55,12 @@ struct ForcedRecovery {
   uint64_t promised_epoch = 0;
   // Otherwise the recovery fails, with no record changed, if the source is mixed.
   bool accepts_mixed_source = false;
+  // Above every number that an absent server may have. After an etcd restore, the recorded one is no bound.
+  uint64_t min_membership_number = 0;
 };
 
 // Copies the most advanced replica to the new members, and makes them the membership without a quorum of the
-// old ones. store_membership receives a number that is higher by 2. It may be cancelled and repeated.
+// old ones. store_membership receives a number that is higher by 2 or more. It may be cancelled and repeated.
 Task<Result<>> force_recovery(rpc::ClientPool& pool, wire::LogLayout log, ForcedRecovery recovery,
                               StoreMembership store_membership);
 

@@ -88,20 +88,13 @@ Task<> LogRecovery::add_learners(repair::Survey& survey) const {
     co_return;
   }
   std::vector<wire::StorageServer> servers;
-  std::set<uint64_t> replacement_ids;
   for (const uint64_t server_id : (*log)->record.nonmember_ids()) {
     const StorageServer& server = inventory.servers.at(server_id);
-    const auto can_replace = [&](const repair::ReplicaReply& reply) {
-      return !reply.response && is_valid_move(inventory, **log, {reply.server.server_id(), server_id});
-    };
     const auto is_surveyed = [&](const repair::ReplicaReply& reply) {
       return reply.server.server_id() == server_id;
     };
     if (is_shard_online(server, log_id_) && std::ranges::none_of(survey.replies, is_surveyed)) {
       servers.push_back(server.get_descriptor());
-    }
-    if (server.is_up() && std::ranges::any_of(survey.replies, can_replace)) {
-      replacement_ids.insert(server_id);
     }
   }
   const repair::ReplicaCaller caller(context_.clients, log_id_);
@@ -109,11 +102,23 @@ Task<> LogRecovery::add_learners(repair::Survey& survey) const {
     return caller.call(server, wire::kProbe);
   };
   repair::ReplicaReplies replies = co_await repair::call_servers(std::move(servers), probe_server);
+  const bool has_source = survey.find_source() != nullptr;
   for (const repair::ReplicaReply& reply : replies) {
-    if (replacement_ids.contains(reply.server.server_id()) && reply.has_replica() &&
-        reply.has_status(wire::LOG_STATUS_UNKNOWN_LOG) &&
-        reply.response->state().membership().number() == layout_.membership().number() &&
-        co_await repair::has_copied_data(context_.clients, log_id_, reply)) {
+    if (!reply.has_replica() || !reply.has_status(wire::LOG_STATUS_UNKNOWN_LOG) ||
+        reply.response->state().membership().number() != layout_.membership().number() ||
+        !co_await repair::has_copied_data(context_.clients, log_id_, reply)) {
+      continue;
+    }
+    const uint64_t server_id = reply.server.server_id();
+    MoveHistory history;
+    history.copied_bytes[server_id] =
+        co_await repair::fetch_live_bytes(context_.clients, reply.server, log_id_);
+    const auto current = logs_.find_live_log(log_id_);
+    const auto can_replace = [&](const repair::ReplicaReply& member) {
+      return !member.response &&
+             is_valid_move(inventory, **current, {member.server.server_id(), server_id}, history);
+    };
+    if (!has_source || (current && std::ranges::any_of(survey.replies, can_replace))) {
       survey.replies.push_back(reply);
     }
   }
@@ -344,6 +349,8 @@ Task<Result<>> LogRecovery::force_recovery() {
   // Without the promise of a takeover that etcd lacks, the deposed owner would regain its lease.
   const uint64_t data_epoch = co_await find_last_data_epoch(group_id);
   recovery_.promised_epoch = std::max(recovery_.promised_epoch, data_epoch);
+  // No log has changed its membership once per millisecond, since 1970 or since its last recovery.
+  recovery_.min_membership_number = std::max(0ns, Duration(context_.get_wall_time_ns())) / 1ms;
   CO_RETURN_IF_ERROR(co_await repair::force_recovery(context_.clients, layout_, recovery_,
                                                      std::bind_front(&LogRecovery::store_membership, this)));
   // Until here, the repetition of an interrupted recovery must report the same loss.

@@ -24,8 +24,8 @@ class LogRecovery {
  private:
   bool needs_recovery(const repair::Survey& survey) const;
   void block_recovery(const Error& cause);
-  // Adds the learners that have data and can replace an absent member, and any other nonmember, such as a
-  // former member, that is ahead of all of those and of the members.
+  // Adds the learners that have data and can replace an absent member, or all of them if no member has a
+  // replica, and any other nonmember, such as a former member, that is ahead of those and of the members.
   Task<> add_learners(repair::Survey& survey) const;
   Result<> check_absent_members(const repair::Survey& survey) const;
   Result<> select_members(const Log& log, const repair::Survey& survey);

@@ -107,6 +107,90 @@ TEST_F(RecoverySourceTest, LearnerThatIsAheadOfTheRemainingMemberIsTheSource) {
   EXPECT_TRUE(wait_until_healthy());
 }
 
+// The parameter is whether a member remains. Otherwise the learner is also being decommissioned.
+class HalfFullLearnerTest : public RecoverySourceTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(HalfFullLearnerTest, RecoveryKeepsItsPartialCopy) {
+  create_disk("large");
+  const Indexes servers = list_members("large");
+  const Indexes spares = list_spares("large");
+  fill_disk("large", 104 * kMiB, 'b');
+  const size_t learner_index = spares[0];
+  storage.get_options(learner_index).capacity_bytes = 160 * kMiB;
+  storage.restart_server(learner_index);
+  set_device_bandwidth(learner_index, 8 * kMiB);
+  for (const size_t index : {spares[1], spares[2]}) {
+    call_for_server("DecommissionStorageServer", index);
+  }
+  simulation.run_for(10s);
+  declare_servers_lost({servers[2]});
+  ASSERT_TRUE(wait_until([&] { return storage.get_status(learner_index).appended_bytes() > 70 * kMiB; }));
+  declare_servers_lost({servers[0], servers[1]});
+  for (const size_t index : {spares[1], spares[2]}) {
+    call_for_server("RecommissionStorageServer", index);
+  }
+  if (GetParam()) {
+    storage.restart_server(servers[2]);
+  } else {
+    call_for_server("DecommissionStorageServer", learner_index);
+  }
+  simulation.run_for(5min);
+
+  const v1::StorageRecovery recovery = recover_storage("disk: 'large' accepts_data_loss: true");
+  const auto log = std::ranges::find(recovery.logs(), "disk large", &v1::LogRecovery::subject);
+  ASSERT_NE(log, recovery.logs().end());
+  EXPECT_EQ(log->state(), v1::RECOVERY_STATE_RECOVERED) << log->reason();
+  EXPECT_THAT(log->members(), testing::Contains(storage.get_server(learner_index).name()));
+  EXPECT_TRUE(export_volume("disk: 'large' ranges { length: 4096 }") ==
+              (Chunks{{0, std::string(4096, 'b')}}));
+}
+
+INSTANTIATE_TEST_SUITE_P(, HalfFullLearnerTest, testing::Bool());
+
+// The parameter is the number of moves after the backup.
+class ReturningMembersTest : public RepairTest, public testing::WithParamInterface<size_t> {
+ protected:
+  ReturningMembersTest() : RepairTest(7) {}
+};
+
+TEST_P(ReturningMembersTest, MembershipThatTheBackupLacksDoesNotUndoARecovery) {
+  detach_disk("data");
+  const auto backup = controllers.get_store().create_backup();
+  const size_t stale_index = list_members("data")[2];
+  const Indexes spares = list_spares("data");
+  for (const size_t index : std::span(spares).subspan(1)) {
+    call_for_server("DecommissionStorageServer", index);
+  }
+  declare_servers_lost({stale_index});
+  ASSERT_TRUE(wait_until([&] { return get_server(stale_index).replica_count() == 0; }));
+  if (GetParam() == 2) {
+    call_for_server("RecommissionStorageServer", spares[1]);
+    call_for_server("DecommissionStorageServer", spares[0]);
+    ASSERT_TRUE(wait_until([&] { return get_server(spares[0]).replica_count() == 0; }));
+  }
+  ASSERT_TRUE(wait_until_healthy());
+  const Indexes members = list_members("data");
+  for (const size_t index : members) {
+    storage.get_node(index).kill();
+  }
+  restore_backup(backup);
+  storage.restart_server(stale_index);
+  declare_servers_lost(members);
+  ASSERT_EQ(call<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true").recovered_log_count(), 2);
+  fill_disk("data", 4096, 'c');
+
+  for (const size_t index : members) {
+    storage.restart_server(index);
+  }
+  simulation.run_for(2min);
+  EXPECT_TRUE(export_volume("disk: 'data'") == (Chunks{{0, std::string(4096, 'c')}}));
+  EXPECT_TRUE(wait_until_healthy());
+  EXPECT_THAT(call<v1::StorageVerification>("VerifyStorage").problems(), testing::IsEmpty());
+  fill_disk("data", 4096, 'd');
+}
+
+INSTANTIATE_TEST_SUITE_P(, ReturningMembersTest, testing::Values(1, 2));
+
 TEST_F(RecoverySourceTest, LogIsListedIfItsReplicaHasAMembershipThatEtcdLacks) {
   detach_disk("data");
   declare_servers_lost({members[0], members[1]});
