@@ -115,6 +115,10 @@ TEST_P(HalfFullLearnerTest, RecoveryKeepsItsPartialCopy) {
   const Indexes servers = list_members("large");
   const Indexes spares = list_spares("large");
   fill_disk("large", 104 * kMiB, 'b');
+  // The scan of a new leader reads the size of the log.
+  simulation.run_for(10s);
+  restart_leader();
+  simulation.run_for(10s);
   const size_t learner_index = spares[0];
   storage.get_options(learner_index).capacity_bytes = 160 * kMiB;
   storage.restart_server(learner_index);
