@@ -2,6 +2,8 @@
 
 #include <absl/time/time.h>
 
+#include <ctime>
+
 #include "client/wall_time.h"
 #include "common/names.h"
 #include "common/units.h"
@@ -11,6 +13,13 @@ namespace {
 
 constexpr absl::Duration kMaxDistance = absl::Hours(365 * 24);
 
+// Unlike absl::LocalTimeZone, which then silently uses UTC, mktime understands a TZ of the POSIX form.
+absl::Time convert_local_time(absl::CivilSecond local_time) {
+  std::tm fields = absl::ToTM(absl::FromCivil(local_time, absl::UTCTimeZone()), absl::UTCTimeZone());
+  fields.tm_isdst = -1;
+  return absl::FromTimeT(std::mktime(&fields));
+}
+
 // A time of day alone is not accepted: a command line that is repeated after it would mean the next day.
 Result<int64_t> parse_end_time(const std::string& text) {
   const absl::Time now = absl::FromUnixNanos(client::get_wall_time_ns());
@@ -18,10 +27,13 @@ Result<int64_t> parse_end_time(const std::string& text) {
   if (const Result<Duration> duration = parse_duration(text)) {
     end_time = now + absl::FromChrono(*duration);
   }
-  for (const char* format : {"%Y-%m-%d %H:%M", "%Y-%m-%d%ET%H:%M", "%Y-%m-%d%ET%H:%M:%E*S%Ez"}) {
-    if (absl::Time time; absl::ParseTime(format, text, absl::LocalTimeZone(), &time, nullptr)) {
-      end_time = time;
+  for (const char* format : {"%Y-%m-%d %H:%M", "%Y-%m-%d%ET%H:%M"}) {
+    if (absl::Time time; absl::ParseTime(format, text, &time, nullptr)) {
+      end_time = convert_local_time(absl::ToCivilSecond(time, absl::UTCTimeZone()));
     }
+  }
+  if (absl::Time time; absl::ParseTime(absl::RFC3339_full, text, &time, nullptr)) {
+    end_time = time;
   }
   if (!end_time || absl::AbsDuration(*end_time - now) > kMaxDistance) {
     return make_error(
