@@ -89,6 +89,8 @@ Result<std::shared_ptr<grpc::Channel>> create_channel(const std::string& address
   grpc::ChannelArguments arguments;
   arguments.SetMaxReceiveMessageSize(kMaxMessageSize);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  // It connects to all addresses of a name at once. The default policy waits 20 s for one that drops packets.
+  arguments.SetLoadBalancingPolicyName("round_robin");
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 500);
   // With keepalive enabled, gRPC also uses its timeout as TCP_USER_TIMEOUT. A connection whose packets are

@@ -5,6 +5,9 @@
 namespace handoff::uring {
 namespace {
 
+// The minimum that RFC 8305 recommends. It is below the shortest timeout of a call on a new connection.
+constexpr Duration kConnectionAttemptDelay = 100ms;
+
 Result<> check_address_allowed(const SocketAddress& address, bool has_tls) {
   if (has_tls || address.is_local()) {
     return {};
@@ -19,6 +22,39 @@ Result<SocketAddress> resolve_listen_address(const std::string& address, bool ha
   ASSIGN_OR_RETURN(const auto candidates, resolve_address(address));
   RETURN_IF_ERROR(check_address_allowed(candidates.front(), has_tls));
   return candidates.front();
+}
+
+Task<Result<ConnectedSocket>> connect_allowed_socket(Ring& ring, SocketAddress address, bool has_tls) {
+  CO_RETURN_IF_ERROR(check_address_allowed(address, has_tls));
+  co_return co_await connect_socket(ring, address);
+}
+
+// Returns the first connection that is established, or the last error. The next candidate's attempt starts
+// when an earlier one fails or is slow, so an address that drops packets does not hide the others.
+Task<Result<ConnectedSocket>> connect_to_any(Ring& ring, std::vector<SocketAddress> candidates,
+                                             bool has_tls) {
+  std::optional<Result<ConnectedSocket>> result;
+  size_t started_count = 0;
+  size_t ended_count = 0;
+  Condition attempt_ended;
+  const auto is_connected = [&] { return result && result->has_value(); };
+  const auto run_attempt = [&](SocketAddress candidate) -> Task<> {
+    Result<ConnectedSocket> socket = co_await connect_allowed_socket(ring, candidate, has_tls);
+    if (!Executor::get_current().is_running_task_cancelled() && !is_connected()) {
+      result.emplace(std::move(socket));
+      ++ended_count;
+      attempt_ended.notify_all();
+    }
+  };
+  TaskScope attempts;
+  while (!is_connected() && ended_count < candidates.size()) {
+    if (started_count < candidates.size()) {
+      attempts.spawn(run_attempt(candidates[started_count++]));
+    }
+    co_await attempt_ended.wait_until(started_count < candidates.size() ? get_time() + kConnectionAttemptDelay
+                                                                        : kNoDeadline);
+  }
+  co_return std::move(*result);
 }
 
 class PlainListener final : public Listener {
@@ -64,16 +100,8 @@ Result<std::unique_ptr<Listener>> UringNetwork::listen(const std::string& addres
 
 Task<Result<std::unique_ptr<Stream>>> UringNetwork::open_stream(std::string address, bool has_tls) {
   CO_ASSIGN_OR_RETURN(const auto candidates, co_await resolver_.resolve(std::move(address)));
-  Error last_error{};
-  for (const SocketAddress& candidate : candidates) {
-    CO_RETURN_IF_ERROR(check_address_allowed(candidate, has_tls));
-    Result<ConnectedSocket> socket = co_await connect_socket(loop_.get_ring(), candidate);
-    if (socket) {
-      co_return make_socket_stream(loop_.get_ring(), std::move(*socket));
-    }
-    last_error = std::move(socket.error());
-  }
-  co_return Failure(std::move(last_error));
+  CO_ASSIGN_OR_RETURN(ConnectedSocket socket, co_await connect_to_any(loop_.get_ring(), candidates, has_tls));
+  co_return make_socket_stream(loop_.get_ring(), std::move(socket));
 }
 
 }  // namespace handoff::uring

@@ -1,15 +1,19 @@
 #include <dlfcn.h>
 #include <netdb.h>
+#include <netinet/in.h>
 
 #include <condition_variable>
 #include <mutex>
 
+#include "io/uring/descriptor.h"
 #include "tests/unit/uring/shard_fixture.h"
 
 namespace handoff::test {
 namespace {
 
 constexpr std::string_view kHostName = "server.handoff.test";
+// Resolves to 127.0.0.2 and then 127.0.0.1.
+constexpr std::string_view kTwoAddressName = "two-addresses.handoff.test";
 
 // Answers the lookups of kHostName, each once the test has released it.
 class MockNameServer {
@@ -100,6 +104,28 @@ TEST_F(NameResolutionTest, FailedFirstLookupNamesTheAddress) {
   });
 }
 
+TEST_F(NameResolutionTest, AddressThatDropsPacketsDoesNotHideTheNextOne) {
+  run_task([&]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const auto listener, get_network().listen(kEphemeralAddress));
+    const std::string port_suffix = get_port_suffix(*listener);
+    // The kernel drops the SYNs for a socket whose accept queue is full.
+    sockaddr_in address{.sin_family = AF_INET,
+                        .sin_port = htons(std::stoi(port_suffix.substr(1))),
+                        .sin_addr = {htonl(INADDR_LOOPBACK + 1)}};
+    const uring::Descriptor full_socket(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    CO_ASSERT_TRUE(bind(full_socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)) == 0);
+    CO_ASSERT_TRUE(listen(full_socket.get(), 0) == 0);
+    CO_ASSERT_OK_AND_ASSIGN(const auto queued, co_await get_network().connect("127.0.0.2" + port_suffix));
+    EXPECT_ERROR(
+        co_await run_with_timeout(get_network().connect("127.0.0.2" + port_suffix), 200ms, "connect"),
+        ErrorCode::kTimeout);
+
+    EXPECT_OK(co_await run_with_timeout(get_network().connect(std::string(kTwoAddressName) + port_suffix),
+                                        20s, "connect"));
+    EXPECT_OK(co_await run_with_timeout(listener->accept(), 20s, "accept"));
+  });
+}
+
 }  // namespace
 }  // namespace handoff::test
 
@@ -112,6 +138,10 @@ extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo
     if (name == nullptr) {
       return EAI_AGAIN;
     }
+  }
+  if (name != nullptr && name == handoff::test::kTwoAddressName && (hints->ai_flags & AI_NUMERICHOST) == 0) {
+    const int error = original("127.0.0.2", service, hints, entries);
+    return error != 0 ? error : original("127.0.0.1", service, hints, &(*entries)->ai_next);
   }
   return original(name, service, hints, entries);
 }
