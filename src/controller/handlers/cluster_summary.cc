@@ -1,5 +1,6 @@
 #include "controller/handlers/cluster_summary.h"
 
+#include "common/units.h"
 #include "controller/handlers/damage_status.h"
 #include "controller/handlers/pool_status.h"
 #include "controller/operations/term.h"
@@ -18,6 +19,19 @@ void add_node(v1::ClusterStatus& status, const char* role, const auto& descripto
   node.set_address(descriptor.address());
 }
 
+const char* get_cause_label(HostHealth::Cause cause) {
+  switch (cause) {
+    case HostHealth::Cause::kNone:
+      return "none";
+    case HostHealth::Cause::kAddress:
+      return "address";
+    case HostHealth::Cause::kStorage:
+      return "storage";
+    case HostHealth::Cause::kVmFailures:
+      return "vm_failures";
+  }
+}
+
 void add_state_metrics(const Term& term, const v1::ClusterStatus& status, MetricsSnapshot& metrics) {
   for (const char* role : {"storage", "host"}) {
     for (int state = v1::NodeState_MIN; state <= v1::NodeState_MAX; ++state) {
@@ -31,9 +45,8 @@ void add_state_metrics(const Term& term, const v1::ClusterStatus& status, Metric
   }
   for (const auto& [name, host] : term.inventory.hosts) {
     if (host->state == v1::NODE_STATE_UNHEALTHY) {
-      const bool is_storage = host->diagnosis.cause == HostHealth::Cause::kStorage;
       metrics.add_gauge("handoff_controller_host_unhealthy", "1 for each host in the state unhealthy.", 1,
-                        {{"host", name}, {"cause", is_storage ? "storage" : "vm_failures"}});
+                        {{"host", name}, {"cause", get_cause_label(host->diagnosis.cause)}});
     }
   }
   std::array<uint64_t, v1::VmState_ARRAYSIZE> vm_counts{};
@@ -94,6 +107,12 @@ const Host& get_guest_host(const Term& term, const Group& group) {
   return *term.inventory.hosts.at(group.record.owner().host());
 }
 
+// The end of a daemon's process looks the same whether it restarts or its machine powers off.
+bool is_silent_after_stop(const Term& term, const Host& host) {
+  return host.state == v1::NODE_STATE_RESTARTING &&
+         get_time() > host.reports.get_last_report_time() + term.context.options.node_timeout;
+}
+
 }  // namespace
 
 v1::VmState get_vm_state(const Term& term, const Group& group) {
@@ -108,7 +127,7 @@ v1::VmState get_guest_state(const Term& term, const Group& group) {
     return v1::VM_STATE_STARTING;
   }
   const Host& host = get_guest_host(term, group);
-  if (host.state == v1::NODE_STATE_DOWN) {
+  if (host.state == v1::NODE_STATE_DOWN || is_silent_after_stop(term, host)) {
     return v1::VM_STATE_UNKNOWN;
   }
   // A migration's source ends its copy before the destination is recorded as the owner.
@@ -133,6 +152,12 @@ std::string get_vm_reason(const Term& term, const Group& group) {
   if (host && host->is_reporting() && group.reason.empty() && has_guest_ended(*host, group)) {
     return fmt::format("the guest has ended, and host {} still has its disks", host->get_name());
   }
+  if (host && is_silent_after_stop(term, *host) && group.reason.empty() && group.record.should_run()) {
+    return fmt::format(
+        "the daemon of host {} has stopped, and the guest may have ended with its machine; "
+        "the VM restarts elsewhere unless the daemon returns within {} of its last report",
+        host->get_name(), format_duration(term.context.options.host_restart_timeout));
+  }
   return group.reason.empty() && group.record.should_run() ? describe_crashes(group) : group.reason;
 }
 
@@ -144,6 +169,9 @@ v1::ClusterStatus summarize_cluster(const Term& term) {
       add_node(status, "storage", server->get_descriptor(), server->state);
       status.mutable_nodes()->rbegin()->set_certificate_expiry_time_ns(
           server->record.status().certificate_expiry_time_ns());
+      if (!server->is_up() && !server->address_check.is_reachable()) {
+        status.mutable_nodes()->rbegin()->set_reason(server->address_check.get_failure_cause());
+      }
     }
     if (server->is_up()) {
       status.set_storage_capacity_bytes(status.storage_capacity_bytes() +

@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "common/names.h"
+#include "controller/operations/address_probe.h"
 #include "controller/state/cordons.h"
 #include "controller/state/group_record.h"
 #include "controller/state/layouts.h"
@@ -16,6 +17,8 @@ namespace handoff::controller {
 namespace {
 
 constexpr Duration kTimeoutCheckInterval = 250ms;
+// Less than the timeout of the report that waits for it.
+constexpr Duration kFirstProbeTimeout = 250ms;
 
 stored::Host make_host_record(const wire::HostStatus& status) {
   stored::Host record;
@@ -94,6 +97,7 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
                                             status.cluster_id(), context_.inventory.cluster.cluster_id()));
   adopt_lost_cluster_id(context_.inventory, status.cluster_id());
   co_await run_leases_.store_durations();
+  const Result<> first_probe = co_await probe_new_process(status);
   CO_RETURN_IF_ERROR(co_await check_name_is_free(status));
 
   std::shared_ptr<Host>& host = context_.inventory.hosts[status.name()];
@@ -119,6 +123,9 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
     order.previous_incarnation = host->record.incarnation();
     host->cache.Clear();
     host->health = {};
+    if (!first_probe) {
+      host->health.get_address_check().require_probe(first_probe.error().message);
+    }
     host->unconfirmed_group_ids = host->group_ids;
     host->min_status_time_ns = 0;
   } else if (get_time() >= host->reports.get_last_report_time() + context_.options.node_timeout) {
@@ -135,6 +142,9 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
   order.last_sequence = status.status_sequence();
   host_client_.record_report(status);
   if (host->is_reporting()) {
+    if (host->health.get_address_check().begin_probe()) {
+      tasks_.spawn(probe_address(host));
+    }
     reconciler_.compare_report(*host, status);
   }
   wire::HostReportResponse response = make_response(*host, status);
@@ -203,6 +213,24 @@ Task<Result<>> HostRegistry::check_name_is_free(const wire::HostStatus& status) 
         status.name(), host->record.address());
   }
   co_return {};
+}
+
+// Succeeds at once for the recorded process.
+Task<Result<>> HostRegistry::probe_new_process(const wire::HostStatus& status) {
+  const auto host = context_.inventory.find_host(status.name());
+  if (host && (*host)->record.incarnation() == status.incarnation()) {
+    co_return {};
+  }
+  co_return co_await probe_host_address(context_, status.name(), status.address(), kFirstProbeTimeout);
+}
+
+Task<> HostRegistry::probe_address(std::shared_ptr<Host> host) {
+  const uint64_t incarnation = host->record.incarnation();
+  const Result<> result = co_await probe_host_address(context_, host->get_name(), host->record.address(),
+                                                      AddressCheck::kProbeTimeout);
+  if (host->record.incarnation() == incarnation) {
+    host->health.get_address_check().end_probe(result);
+  }
 }
 
 void HostRegistry::update_host(Host& host, const wire::HostStatus& status, bool is_first_report) {

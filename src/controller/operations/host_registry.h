@@ -22,6 +22,8 @@ class HostRegistry {
   };
 
   Task<Result<>> check_name_is_free(const wire::HostStatus& status);
+  Task<Result<>> probe_new_process(const wire::HostStatus& status);
+  Task<> probe_address(std::shared_ptr<Host> host);
   void update_host(Host& host, const wire::HostStatus& status, bool is_first_report);
   void update_state(Host& host, const wire::HostStatus& status);
   Duration get_timeout(const Host& host) const;

@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "common/names.h"
+#include "controller/operations/address_probe.h"
 #include "controller/operations/storage_admission.h"
 #include "protocol/cluster_id.h"
 #include "protocol/enum_names.h"
@@ -182,8 +183,9 @@ void StorageRegistry::update_record(StorageServer& server, wire::StorageStatus s
   const bool has_returned = server.record.is_superseded() && !status.is_quarantined();
   const bool has_restarted = status.incarnation() != previous.incarnation();
   const bool is_newly_quarantined = status.is_quarantined() && !previous.is_quarantined();
-  if (status.offline_shards().empty()) {
-    server.record.set_is_declared_lost(false);
+  if (status.server().address() != previous.server().address()) {
+    server.address_check = {};
+    server.address_check.require_probe("it has not answered at its address yet");
   }
   *server.record.mutable_status() = std::move(status);
   if (has_returned) {
@@ -198,8 +200,12 @@ void StorageRegistry::update_record(StorageServer& server, wire::StorageStatus s
   }
 
   ReportHistory& history = histories_[server.get_id()];
-  history.has_reported = true;
-  server.reports.record_report();
+  if (server.address_check.is_reachable()) {
+    record_report(server);
+  }
+  if (server.address_check.begin_probe()) {
+    tasks_.spawn(probe_address(server));
+  }
   if (has_moved || has_returned || has_restarted || is_newly_quarantined ||
       get_time() >= history.last_save_time + wire::kWitnessSaveInterval) {
     history.last_save_time = get_time();
@@ -207,6 +213,30 @@ void StorageRegistry::update_record(StorageServer& server, wire::StorageStatus s
     inventory_.save_record(server.record);
   }
   update_state(server);
+}
+
+void StorageRegistry::record_report(StorageServer& server) {
+  histories_[server.get_id()].has_reported = true;
+  server.reports.record_report();
+  if (server.record.status().offline_shards().empty()) {
+    server.record.set_is_declared_lost(false);
+  }
+}
+
+// A server accepts connections only after the answer to its first report, which therefore cannot wait for
+// this.
+Task<> StorageRegistry::probe_address(StorageServer& server) {
+  const wire::StorageServer descriptor = server.get_descriptor();
+  const Result<> result = co_await probe_server_address(context_, descriptor, AddressCheck::kProbeTimeout);
+  if (descriptor.address() != server.get_descriptor().address()) {
+    co_return;
+  }
+  const bool was_reachable = server.address_check.is_reachable();
+  server.address_check.end_probe(result);
+  if (result && !was_reachable) {
+    record_report(server);
+    save_server(server);
+  }
 }
 
 void StorageRegistry::retire_predecessors(const StorageServer& server,

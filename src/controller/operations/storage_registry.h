@@ -36,6 +36,8 @@ class StorageRegistry {
   void exchange_pool_time(const wire::StorageStatus& status, wire::StorageReportResponse& response);
   static void update_witnesses(StorageServer& server, wire::StorageStatus& status);
   void update_record(StorageServer& server, wire::StorageStatus status);
+  void record_report(StorageServer& server);
+  Task<> probe_address(StorageServer& server);
   void retire_predecessors(const StorageServer& server, wire::StorageReportResponse& response);
   bool can_release_retained_data(const StorageServer& server);
   void update_state(StorageServer& server);

@@ -100,7 +100,9 @@ using HostNameSet = std::set<std::string>;
 struct StorageServer {
   stored::StorageServer record;
   v1::NodeState state = v1::NODE_STATE_DOWN;
+  // Only those that arrive while its address is reachable, so an unreachable server is down.
   ReportHistory reports;
+  AddressCheck address_check;
   // Its replicas must move to other servers.
   bool needs_replacement = false;
   // No unconfirmed replica waits for it.

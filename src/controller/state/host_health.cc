@@ -33,6 +33,9 @@ void HostHealth::record_vm_failure(const std::string& vm_name, const std::string
 HostHealth::Diagnosis HostHealth::diagnose_host() {
   std::erase_if(vm_failure_times_,
                 [](const auto& entry) { return entry.second + kVmFailureWindow <= get_time(); });
+  if (!address_check_.is_reachable()) {
+    return {Cause::kAddress, address_check_.get_failure_cause()};
+  }
   if (storage_failure_time_ && *storage_failure_time_ + kStorageFailureDelay <= get_time()) {
     return {Cause::kStorage, fmt::format("it cannot reach storage servers that are up: {}",
                                          fmt::join(unreachable_server_names_, ", "))};

@@ -5,14 +5,14 @@
 #include <string>
 #include <vector>
 
-#include "io/executor.h"
+#include "controller/state/address_check.h"
 
 namespace handoff::controller {
 
 // The evidence that a reporting host is unfit for VMs.
 class HostHealth {
  public:
-  enum class Cause { kNone, kStorage, kVmFailures };
+  enum class Cause { kNone, kAddress, kStorage, kVmFailures };
 
   struct Diagnosis {
     Cause cause = Cause::kNone;
@@ -24,10 +24,12 @@ class HostHealth {
   // Precondition: the VM ran on another host before the failure, or started on one after it.
   void record_vm_failure(const std::string& vm_name, const std::string& cause);
   void clear_vm_failures() { vm_failure_times_.clear(); }
+  AddressCheck& get_address_check() { return address_check_; }
   // Forgets expired failures.
   Diagnosis diagnose_host();
 
  private:
+  AddressCheck address_check_;
   std::vector<std::string> unreachable_server_names_;
   std::optional<TimePoint> storage_failure_time_;
   // The key is the VM's name.

@@ -61,7 +61,8 @@ Demand get_boot_demand(const Group& group) {
 }
 
 Result<> check_destination(const Host& host, const Demand& demand) {
-  if (!host.is_reporting() || host.diagnosis.cause == HostHealth::Cause::kStorage) {
+  if (!host.is_reporting() || host.diagnosis.cause == HostHealth::Cause::kAddress ||
+      host.diagnosis.cause == HostHealth::Cause::kStorage) {
     return make_error(ErrorCode::kFailedPrecondition, "host {} is {}: {}", host.get_name(),
                       wire::get_enum_name(host.state), host.describe_state());
   }
