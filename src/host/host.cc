@@ -84,6 +84,7 @@ Host::Host(const std::vector<Runtime*>& runtimes, HostOptions options)
 Task<Result<>> Host::start(CleanStop clean_stop) {
   co_await cordons_.load_state();
   co_await directory_.load_files();
+  co_await catalog_witness_.load_witness();
   *identity_.mutable_stopped_incarnations() = clean_stop.stopped_incarnations();
   clean_stop.mutable_groups()->MergeFrom(clean_stop.incoming_groups());
   CO_RETURN_IF_ERROR(co_await shards_.start(
@@ -223,6 +224,7 @@ Task<Result<>> Host::suspend_groups() {
 
 Task<Result<>> Host::stop_shards() {
   reporter_.cancel_all();
+  catalog_witness_.stop_writing();
   return shards_.stop();
 }
 
@@ -360,6 +362,7 @@ Task<Result<>> Host::send_report(Duration timeout) {
     const std::vector<wire::ServerWitness> witnesses = directory_.list_witnesses();
     status.mutable_witnesses()->Assign(witnesses.begin(), witnesses.end());
   }
+  *status.mutable_catalog() = catalog_witness_.get_witness();
   CO_ASSIGN_OR_RETURN(const wire::HostReportResponse response,
                       co_await controller_.call(wire::kReportHost, status, timeout));
   if (should_add_witnesses) {
@@ -368,6 +371,7 @@ Task<Result<>> Host::send_report(Duration timeout) {
   }
   cordons_.start_update(response.cordons());
   directory_.adopt_cluster_id(response.cluster_id());
+  catalog_witness_.merge_witness(response.catalog());
   storage_check_.ping_servers(response.check_servers());
   const ControllerLease lease = make_controller_lease(status, response);
   run_lease_end_time_ = std::max(run_lease_end_time_, lease.end_time);

@@ -7,7 +7,9 @@
 #include "host/incarnation_history.h"
 #include "host/storage_check.h"
 #include "io/sharded.h"
+#include "protocol/catalog_witness.h"
 #include "protocol/controller_client.h"
+#include "protocol/witnesses.h"
 
 namespace handoff::host {
 
@@ -53,6 +55,8 @@ class Host {
   CordonFile cordons_;
   IncarnationHistory incarnations_{runtimes_[0]->get_file_system(), options_};
   HostDirectory directory_{runtimes_[0]->get_file_system(), options_};
+  wire::CatalogWitnessFile catalog_witness_{runtimes_[0]->get_file_system(), options_.data_directory,
+                                            wire::kWitnessSaveInterval};
   // Both follow from the last answered report that had witnesses.
   uint64_t reported_removed_group_count_ = 0;
   TimePoint next_witness_report_time_ = TimePoint::min();

@@ -33,6 +33,7 @@ Task<Result<>> Server::start() {
   CO_RETURN_IF_ERROR(co_await load_identity());
   CO_RETURN_IF_ERROR(co_await open_shards());
   co_await cordons_.load_list();
+  co_await catalog_witness_.load_witness();
   CO_ASSIGN_OR_RETURN(retained_server_ids_, co_await directory_.list_retained_ids());
   // All shards pass the same address, also if its port is 0.
   const auto listen = [address =
@@ -60,6 +61,7 @@ Task<> Server::stop() {
   deletion_scope_.cancel_all();
   identity_scope_.cancel_all();
   cordons_.stop_writing();
+  catalog_witness_.stop_writing();
   std::ignore = co_await shards_.stop();
 }
 
@@ -215,6 +217,7 @@ Task<Result<>> Server::report_to_controller() {
   }
   status.set_max_run_lease_ns(max_run_lease_ns_);
   *status.mutable_cordons() = cordons_.get_list();
+  *status.mutable_catalog() = catalog_witness_.get_witness();
   auto response = co_await controller_.call(wire::kReportStorage, status, WitnessExchange::kCallTimeout);
   if (!response) {
     co_return response.error().code == ErrorCode::kFailedPrecondition ? Failure(response.error())
@@ -230,6 +233,7 @@ Task<Result<>> Server::report_to_controller() {
     co_return {};
   }
   CO_RETURN_IF_ERROR(same_cluster);
+  catalog_witness_.merge_witness(response->catalog());
   if (response->max_run_lease_ns() >= max_run_lease_ns_) {
     max_run_lease_ns_ = response->max_run_lease_ns();
     max_run_lease_time_ = get_time();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "io/sharded.h"
+#include "protocol/catalog_witness.h"
 #include "protocol/controller_client.h"
 #include "storage/cordon_list_file.h"
 #include "storage/data_directory.h"
@@ -54,6 +55,7 @@ class Server {
   ServerOptions options_;
   DataDirectory directory_;
   CordonListFile cordons_{runtime_.get_file_system(), options_.data_directory};
+  wire::CatalogWitnessFile catalog_witness_{runtime_.get_file_system(), options_.data_directory, 0s};
   wire::ControllerClient controller_;
   WitnessExchange peers_{runtime_};
   engine::DeviceThrottle throttle_;

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "io/file_system.h"
+#include "io/sync.h"
+#include "protocol/catalog_witness.pb.h"
+
+namespace handoff::wire {
+
+// Whether `witness` has a valid layout with exactly one data log. The other functions ignore any other.
+bool has_catalog_layout(const CatalogWitness& witness);
+
+// Whether one of the logs has a higher membership number in `other`, or `known` has no layout.
+bool has_newer_membership(const CatalogWitness& other, const CatalogWitness& known);
+
+// Keeps the newer membership and addresses of each log, and the higher position. It ignores the catalog of
+// another cluster. Returns whether `known` changed.
+bool merge_catalog_witness(CatalogWitness& known, const CatalogWitness& other);
+
+// A node's copy of what controllers have told it. Other nodes have copies, so a failure is only logged.
+class CatalogWitnessFile {
+ public:
+  // The writes of the file are at least min_write_interval apart.
+  CatalogWitnessFile(FileSystem& file_system, const std::string& data_directory, Duration min_write_interval)
+      : file_system_(file_system),
+        path_(data_directory + "/catalog-witness"),
+        min_write_interval_(min_write_interval) {}
+
+  Task<> load_witness();
+  // Updates the witness at once, and the file in the background.
+  void merge_witness(const CatalogWitness& witness);
+  void stop_writing() { writer_.cancel_all(); }
+  const CatalogWitness& get_witness() const { return witness_; }
+
+ private:
+  Task<> write_latest_witness();
+
+  FileSystem& file_system_;
+  const std::string path_;
+  const Duration min_write_interval_;
+  CatalogWitness witness_;
+  bool has_unwritten_witness_ = false;
+  TaskScope writer_;
+};
+
+}  // namespace handoff::wire
