@@ -1,5 +1,6 @@
 #include "replication/pacing.h"
 
+#include "protocol/catalog_ids.h"
 #include "protocol/limits.h"
 
 namespace handoff::replication {
@@ -54,6 +55,10 @@ void check_pending_grants(const std::vector<Grant>& grants, TimePoint minority_d
 }  // namespace
 
 Task<Result<>> check_free_space(ReplicaSet& replicas) {
+  // Servers keep a reserve for the catalog.
+  if (wire::is_catalog_log_id(replicas.get_log_id())) {
+    co_return {};
+  }
   for (size_t index = 0; index < replicas.get_replicas().size(); ++index) {
     if (!replicas.get_replicas()[index]->shard->is_full()) {
       continue;

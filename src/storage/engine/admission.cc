@@ -1,5 +1,7 @@
 #include "storage/engine/admission.h"
 
+#include "protocol/catalog_ids.h"
+
 namespace handoff::engine {
 namespace {
 
@@ -57,12 +59,18 @@ Task<Result<>> Admission::wait_for_capacity(wire::TrafficClass traffic_class) {
 // While garbage is being collected, appends wait instead of failing.
 bool Admission::is_full() const {
   return collector_.can_reclaim_space()
-             ? is_space_below(SpaceLevel::kExhausted, core_.segments.get_reserve_bytes() / 4)
+             ? is_space_below(SpaceLevel::kExhausted,
+                              static_cast<int64_t>(core_.segments.get_reserve_bytes() / 4))
              : is_space_below(SpaceLevel::kFull, 0);
 }
 
-Result<> Admission::admit_data(uint64_t data_size, SpaceLevel level) {
-  if (data_size > 0 && is_space_below(level, data_size)) {
+Result<> Admission::admit_data(uint64_t log_id, uint64_t data_size, SpaceLevel level) {
+  auto added_bytes = static_cast<int64_t>(data_size);
+  if (wire::is_catalog_log_id(log_id)) {
+    level = SpaceLevel::kExhausted;
+    added_bytes -= static_cast<int64_t>(core_.segments.get_reserve_bytes() / 2);
+  }
+  if (data_size > 0 && is_space_below(level, added_bytes)) {
     return make_error(ErrorCode::kNoSpace, "storage is full: directory={} used_bytes={} capacity_bytes={}",
                       core_.options.directory, core_.get_device_space().used_bytes.load(),
                       core_.segments.get_capacity_bytes());
@@ -73,11 +81,11 @@ Result<> Admission::admit_data(uint64_t data_size, SpaceLevel level) {
 }
 
 // The temporary copies of garbage collection do not count, as long as the reserve has room for them.
-bool Admission::is_space_below(SpaceLevel level, uint64_t added_bytes) const {
+bool Admission::is_space_below(SpaceLevel level, int64_t added_bytes) const {
   const auto temporary_bytes =
       std::clamp<int64_t>(collector_.get_duplicated_bytes(), 0, core_.segments.get_reserve_bytes());
   return core_.segments.is_space_below(
-      level, static_cast<int64_t>(core_.writer.get_pending_bytes() + added_bytes) - temporary_bytes);
+      level, static_cast<int64_t>(core_.writer.get_pending_bytes()) + added_bytes - temporary_bytes);
 }
 
 }  // namespace handoff::engine

@@ -15,11 +15,11 @@ class Admission {
   Task<Result<>> wait_for_capacity(wire::TrafficClass traffic_class);
   bool is_full() const;
   // Returns kNoSpace if data_size bytes would leave less free space than `level`. Otherwise counts them as
-  // appended.
-  Result<> admit_data(uint64_t data_size, SpaceLevel level);
+  // appended. The catalog may use half of the last reserve, because the deletion of a disk needs a record.
+  Result<> admit_data(uint64_t log_id, uint64_t data_size, SpaceLevel level);
 
  private:
-  bool is_space_below(SpaceLevel level, uint64_t added_bytes) const;
+  bool is_space_below(SpaceLevel level, int64_t added_bytes) const;
 
   Core& core_;
   const Checkpointer& checkpointer_;

@@ -65,7 +65,7 @@ class LogStructuredEngine final : public Engine {
     OpenLog& log = get_log(log_id);
     RETURN_IF_ERROR(core_.status);
     RETURN_IF_ERROR(validate_record(record, log.get_state().get_last_position().sequence + 1));
-    RETURN_IF_ERROR(admission_.admit_data(record.payload.size(), SpaceLevel::kExhausted));
+    RETURN_IF_ERROR(admission_.admit_data(log_id, record.payload.size(), SpaceLevel::kExhausted));
     log.append_record(std::move(record), traffic_class);
     return {};
   }

@@ -21,7 +21,7 @@ Task<Result<>> write_extents(const ImportTarget& target, const ExtentData& data,
                              wire::TrafficClass traffic_class, SpaceLevel level,
                              AssignExtents assign_extents) {
   const uint64_t data_size = get_total_size(data.payload);
-  CO_RETURN_IF_ERROR(target.admission.admit_data(data_size, level));
+  CO_RETURN_IF_ERROR(target.admission.admit_data(target.log.get_log_id(), data_size, level));
   std::vector<VersionedExtent> data_extents = data.extents;
   std::erase_if(data_extents, [](const VersionedExtent& extent) { return extent.kind != ExtentKind::kData; });
   format::Operation operation = make_operation({.log_id = target.log.get_log_id()});
@@ -100,7 +100,8 @@ class LogImport final : public Import {
       RETURN_IF_ERROR(validate_record(record, ++sequence));
       data_size += record.payload.size();
     }
-    RETURN_IF_ERROR(target_.admission.admit_data(data_size, SpaceLevel::kExhausted));
+    RETURN_IF_ERROR(
+        target_.admission.admit_data(target_.log.get_log_id(), data_size, SpaceLevel::kExhausted));
     target_.log.install_import(target_.core.runtime.generate_random() | 1, std::move(source));
     return {};
   }
