@@ -52,6 +52,16 @@ inline constexpr Method<v1::VerifyStorageRequest, v1::StorageVerification> kVeri
     {"VerifyStorage", Retry::kOnFailover, 24h}};
 inline constexpr Method<v1::RecoverStorageRequest, v1::StorageRecovery> kRecoverStorage{
     {"RecoverStorage", Retry::kNever, 24h}};
+inline constexpr Method<wire::Empty, v1::StoredVolumeList> kListUnrecordedVolumes{
+    {"ListUnrecordedVolumes", Retry::kOnFailover, 5min}};
+inline constexpr Method<v1::VolumeRequest, v1::StoredVolume> kGetVolume{
+    {"GetVolume", Retry::kOnFailover, 5min}};
+inline constexpr Method<v1::VolumeRequest, wire::Empty> kDeleteUnrecordedVolume{
+    {"DeleteUnrecordedVolume", Retry::kNever, 5min}};
+
+inline constexpr Method<wire::Empty, v1::Catalog> kGetCatalog{{"GetCatalog", Retry::kOnFailover}};
+inline constexpr Method<v1::ConfirmRecordsRequest, v1::RecordConfirmation> kConfirmRecords{
+    {"ConfirmRecords", Retry::kIdempotentChange, 1h}};
 
 inline constexpr Method<v1::ListRequest, v1::ImageList> kListImages{{"ListImages", Retry::kOnFailover}};
 inline constexpr Method<v1::NameRequest, v1::Image> kGetImage{{"GetImage", Retry::kOnFailover}};
