@@ -190,9 +190,6 @@ v1::ClusterStatus summarize_cluster(const Term& term) {
   *status.mutable_replica_health() = term.repair.compute_health();
   add_pool_status(term, status);
   add_damage_status(inventory, status);
-  for (std::string& conflict : term.adopter.list_name_conflicts()) {
-    status.add_warnings(std::move(conflict));
-  }
   status.set_vm_count(inventory.vms.size());
   status.set_disk_count(inventory.disks.size());
   status.set_image_count(

@@ -69,21 +69,7 @@ void erase_disk(Term& term, Group& group) {
   term.inventory.erase_group(group);
 }
 
-// A restore of etcd brings back the record of a deleted image. An image that is only unavailable passes.
-Task<Result<>> check_image_exists_on_storage(Term& term, const std::string& image_name) {
-  if (const auto image = term.inventory.find_image(image_name)) {
-    const auto replies = co_await term.logs.probe_log((*image)->record.volume().log_ids(0));
-    if (!replies && replies.error().code == ErrorCode::kNotFound) {
-      co_return make_error(ErrorCode::kFailedPrecondition,
-                           "image {} was deleted after the etcd backup was made; delete it again",
-                           image_name);
-    }
-  }
-  co_return {};
-}
-
 Task<Result<v1::Disk>> create_disk_and_logs(Term& term, const v1::CreateDiskRequest& request) {
-  CO_RETURN_IF_ERROR(co_await check_image_exists_on_storage(term, request.base_image()));
   CO_ASSIGN_OR_RETURN(const uint64_t size, validate_new_disk(term.inventory, request));
   stored::Disk record;
   record.set_name(request.name());
@@ -133,7 +119,7 @@ Result<v1::Disk> get_disk(Term& term, const v1::NameRequest& request) {
 Task<Result<wire::Empty>> delete_disk(Term& term, const v1::NameRequest& request) {
   CO_ASSIGN_OR_RETURN(const GroupLock group,
                       co_await lock_standalone_disk(term, request.name(), kShortLockTimeout));
-  CO_RETURN_IF_ERROR(co_await check_disk_is_detached(term, *group, /*is_deletion=*/true));
+  CO_RETURN_IF_ERROR(co_await check_disk_is_detached(term, *group));
   erase_disk(term, *group);
   co_return wire::Empty();
 }
@@ -185,34 +171,6 @@ Task<Result<v1::Attachment>> attach_disk(Term& term, const v1::AttachDiskRequest
                        : describe_export(*record.incoming().rbegin(), 0, 0);
 }
 
-// Whether the detachment may concern an owner that an etcd restore has lost. Precondition: refresh_group has
-// asked request.host.
-Task<Result<bool>> may_have_unrecorded_owner(Term& term, Group& group, const v1::DetachDiskRequest& request) {
-  const stored::Group& record = group.record;
-  if (request.host().empty()) {
-    co_return !is_attached(record) && !record.is_abandoned();
-  }
-  if (request.host() == get_attached_host(record) || co_await term.host_client.fetch_status(request.host())) {
-    co_return false;
-  }
-  if (!has_ownership_log(term.inventory, record)) {
-    co_return true;
-  }
-  CO_ASSIGN_OR_RETURN(const std::string owner_name, co_await term.authority.read_owner_name(group));
-  co_return owner_name == request.host();
-}
-
-// After an etcd restore, the recorded owner may have had a successor.
-Task<Result<>> check_no_other_host_acquired(Term& term, Group& group, std::string host_name) {
-  CO_ASSIGN_OR_RETURN(const std::string owner_name, co_await term.authority.read_owner_name(group));
-  if (owner_name != host_name && term.inventory.hosts.contains(owner_name)) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "host {} acquired disk {} after host {}; omit --host to detach it there", owner_name,
-                         group.get_name(), host_name);
-  }
-  co_return {};
-}
-
 Task<Result<v1::Disk>> detach_disk(Term& term, const v1::DetachDiskRequest& request) {
   CO_RETURN_IF_ERROR(check_host_filter(term, request));
   CO_ASSIGN_OR_RETURN(const GroupLock group,
@@ -231,11 +189,6 @@ Task<Result<v1::Disk>> detach_disk(Term& term, const v1::DetachDiskRequest& requ
       CO_RETURN_IF_ERROR(mode);
     }
   }
-  CO_ASSIGN_OR_RETURN(const bool should_search, co_await may_have_unrecorded_owner(term, *group, request));
-  if (should_search) {
-    CO_RETURN_IF_ERROR(
-        co_await detach_unrecorded_owner(term, *group, request.allow_takeover(), grace_periods));
-  }
   const stored::Group record = group->record;
   const auto is_selected = [&](const std::string& host) {
     return request.host().empty() || request.host() == host;
@@ -247,9 +200,6 @@ Task<Result<v1::Disk>> detach_disk(Term& term, const v1::DetachDiskRequest& requ
                            "cannot flush disk {}, because its owner, host {}, is down; a detachment with "
                            "--takeover loses the unflushed writes",
                            request.name(), record.owner().host());
-    }
-    if (!request.host().empty() && !is_attached(record) && record.is_abandoned()) {
-      CO_RETURN_IF_ERROR(co_await check_no_other_host_acquired(term, *group, request.host()));
     }
     // A close that may discard removes the exports at once, so it is sent only to a host that needs it.
     Result<> detachment = co_await term.groups.detach_group(*group, /*discard_if_full=*/false, grace_periods);

@@ -1,7 +1,5 @@
 #include "controller/handlers/handler_support.h"
 
-#include "controller/state/layouts.h"
-
 namespace handoff::controller {
 
 Result<> check_limit(std::string_view field, uint64_t value, uint64_t max_value, ErrorCode code) {
@@ -40,35 +38,14 @@ Task<Result<GroupLock>> lock_standalone_disk(Term& term, std::string disk_name, 
   co_return co_await term.groups.lock_group(find_standalone_disk(term, disk_name), timeout);
 }
 
-Task<Result<>> check_disk_is_detached(Term& term, Group& group, bool is_deletion) {
+Task<Result<>> check_disk_is_detached(Term& term, Group& group) {
   co_await term.groups.refresh_group(group);
   if (!group.hosts.empty()) {
     co_return make_error(ErrorCode::kFailedPrecondition, "disk {} is attached to host {}; detach it first",
                          group.get_name(),
                          group.record.has_owner() ? group.record.owner().host() : *group.hosts.begin());
   }
-  co_return co_await term.authority.check_disks_are_unused(group, is_deletion);
-}
-
-Task<Result<>> detach_unrecorded_owner(Term& term, Group& group, bool allows_takeover,
-                                       GracePeriods grace_periods) {
-  if (!has_ownership_log(term.inventory, group.record)) {
-    co_return co_await term.authority.check_disks_are_unused(group);
-  }
-  CO_ASSIGN_OR_RETURN(const uint64_t owner_epoch, co_await term.authority.read_owner_epoch(group));
-  if (owner_epoch <= group.record.epoch()) {
-    co_return {};
-  }
-  CO_ASSIGN_OR_RETURN(const wire::OpenMode mode,
-                      co_await term.authority.select_open_mode(group, kLeaseExpiryTimeout));
-  if (mode == wire::OPEN_MODE_TAKEOVER_IF_EXPIRED && !allows_takeover) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "cannot flush disk {}, because etcd does not record its owner at epoch {}; a "
-                         "detachment with --takeover loses the unflushed writes",
-                         group.get_name(), owner_epoch);
-  }
-  // Also after a DETACHED record, from which a restarting host would reacquire the group.
-  co_return co_await term.authority.force_detachment(group, grace_periods);
+  co_return co_await term.authority.check_disks_are_unused(group);
 }
 
 }  // namespace handoff::controller

@@ -57,9 +57,6 @@ Task<Result<GroupLock>> lock_standalone_disk(Term& term, std::string disk_name,
                                              Duration timeout = kLockTimeout);
 // Fails, naming the host, if the standalone disk has an owner or an incoming export. Also fails if only
 // storage knows of an owner.
-Task<Result<>> check_disk_is_detached(Term& term, Group& group, bool is_deletion = false);
-// For a group that is recorded as detached: ends an ownership that began after an etcd backup, or fails.
-Task<Result<>> detach_unrecorded_owner(Term& term, Group& group, bool allows_takeover,
-                                       GracePeriods grace_periods);
+Task<Result<>> check_disk_is_detached(Term& term, Group& group);
 
 }  // namespace handoff::controller

@@ -1,6 +1,4 @@
 #include "controller/handlers/handler_support.h"
-#include "controller/operations/log_recovery.h"
-#include "controller/operations/unknown_logs.h"
 #include "controller/operations/volume_export.h"
 #include "controller/state/group_record.h"
 #include "controller/state/layouts.h"
@@ -57,85 +55,14 @@ Result<v1::Image> get_image(Term& term, const v1::NameRequest& request) {
   return describe_image(*image);
 }
 
-// A restored backup can have an image that was deleted, on servers that were removed. No clone can need that.
-Task<bool> is_image_data_gone(Term& term, std::string name) {
-  const bool are_memberships_current = (co_await term.scanner.confirm_memberships()).has_value();
-  const auto image = term.inventory.find_image(name);
-  if (!image) {
-    co_return false;
-  }
-  bool are_members_lost = are_memberships_current;
-  std::vector<Task<Result<repair::ReplicaReplies>>> probes;
-  for (const uint64_t log_id : (*image)->record.volume().log_ids()) {
-    probes.push_back(term.logs.probe_log(log_id));
-    for (const uint64_t server_id : term.inventory.logs.at(log_id).indexed_server_ids) {
-      const StorageServer& server = term.inventory.servers.at(server_id);
-      are_members_lost &= server.is_retired() || (!server.is_up() && server.record.is_declared_lost());
-    }
-  }
-  const auto replies = co_await collect_results(std::move(probes));
-  co_return are_members_lost || std::ranges::any_of(replies, [](const auto& reply) {
-    return !reply && reply.error().code == ErrorCode::kNotFound;
-  });
-}
-
-// Whether `storage recover` would report that no remaining replica has the whole log of an image.
-Task<bool> is_image_log_truncated(Term& term, uint64_t log_id) {
-  LogRecovery recovery(term.context, term.logs, term.repair, term.images, log_id);
-  const bool needs_recovery = co_await recovery.plan_recovery();
-  const v1::LogRecovery& report = recovery.get_report();
-  co_return needs_recovery&& report.state() == v1::RECOVERY_STATE_BLOCKED &&
-      (report.data_loss() == v1::DATA_LOSS_CERTAIN || report.data_loss() == v1::DATA_LOSS_TOTAL);
-}
-
-// Whether only lost servers have a part of the image, and no other server has an unrecorded clone. Those
-// servers keep the search incomplete, and cannot be deleted before the image.
-Task<bool> is_image_unrecoverable_and_unused(Term& term, std::string name) {
-  const auto image = term.inventory.find_image(name);
-  if (!image) {
-    co_return false;
-  }
-  const stored::Volume volume = (*image)->record.volume();
-  const LogSearch search = co_await search_unknown_logs(term.context);
-  const auto is_clone = [&](const auto& entry) {
-    return contains_value(entry.second.label.volume_ids(), volume.id());
-  };
-  if (!search.covers_remaining_servers || std::ranges::any_of(search.logs, is_clone) ||
-      !co_await term.scanner.confirm_memberships()) {
-    co_return false;
-  }
-  std::vector<Task<bool>> surveys;
-  for (const uint64_t log_id : volume.log_ids()) {
-    surveys.push_back(is_image_log_truncated(term, log_id));
-  }
-  co_return std::ranges::any_of(co_await collect_results(std::move(surveys)), std::identity());
-}
-
-Task<Result<wire::Empty>> delete_image(Term& term, const v1::NameRequest& request) {
-  CO_ASSIGN_OR_RETURN(const Image* image, term.inventory.find_image(request.name()));
-  // The missing disk of a group may be a clone of any image.
-  const auto may_need_image = [volume_id = image->record.volume().id()](const UnknownLog& log) {
-    return log.label.has_group() ? log.lacks_dependency : contains_value(log.label.volume_ids(), volume_id);
-  };
-  const Result<> search = co_await term.log_adopter.complete_inventory(may_need_image);
-  if (!search && !co_await is_image_data_gone(term, request.name()) &&
-      !co_await is_image_unrecoverable_and_unused(term, request.name())) {
-    co_return Failure(search.error());
-  }
-  CO_ASSIGN_OR_RETURN(image, term.inventory.find_image(request.name()));
-  for (const OrphanedLog& orphan : term.log_adopter.get_orphaned_logs()) {
-    if (orphan.base_volume_id == image->record.volume().id()) {
-      co_return make_error(ErrorCode::kFailedPrecondition,
-                           "image {} is the base of a disk without a record: {}", request.name(),
-                           orphan.description);
-    }
-  }
+Result<wire::Empty> delete_image(Term& term, const v1::NameRequest& request) {
+  ASSIGN_OR_RETURN(const Image* const image, term.inventory.find_image(request.name()));
   if (!image->clone_names.empty()) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "image {} is the base of disk {}: clone_count={}",
-                         request.name(), *image->clone_names.begin(), image->clone_names.size());
+    return make_error(ErrorCode::kFailedPrecondition, "image {} is the base of disk {}: clone_count={}",
+                      request.name(), *image->clone_names.begin(), image->clone_names.size());
   }
   term.images.delete_image(request.name());
-  co_return wire::Empty();
+  return wire::Empty();
 }
 
 Result<std::vector<ByteRange>> decode_ranges(const v1::ExportVolumeRequest& request, uint64_t size) {

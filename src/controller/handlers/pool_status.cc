@@ -7,7 +7,7 @@ namespace handoff::controller {
 namespace {
 
 constexpr int kMaxListedNameCount = 100;
-constexpr int kMaxOrphanWarningCount = 20;
+constexpr int kMaxUnrecordedWarningCount = 20;
 
 v1::FullStorageServer describe_full_server(const Inventory& inventory, const StorageServer& server) {
   std::set<std::string> disk_names;
@@ -34,6 +34,24 @@ v1::FullStorageServer describe_full_server(const Inventory& inventory, const Sto
   return description;
 }
 
+void add_unrecorded_warnings(const Term& term, v1::ClusterStatus& status) {
+  const std::vector<UnrecordedGroups::Entry> groups = term.unrecorded_groups.list_groups();
+  for (const auto& [host_name, group_id] : groups | std::views::take(kMaxUnrecordedWarningCount)) {
+    status.add_warnings(
+        fmt::format("group {} (a VM or disk) has no record, and is open on host {}", group_id, host_name));
+  }
+  const UnrecordedLogs& logs = term.scanner.get_unrecorded_logs();
+  for (const auto& [log_id, log] : logs | std::views::take(kMaxUnrecordedWarningCount)) {
+    status.add_warnings(describe_unrecorded_log(term.inventory, log));
+  }
+  if (!groups.empty() || !logs.empty()) {
+    status.add_warnings(
+        fmt::format("{} groups and {} logs have no record; 'handoff storage export --volume-id' saves their "
+                    "data, and 'handoff cluster delete-unrecorded' deletes them",
+                    groups.size(), logs.size()));
+  }
+}
+
 }  // namespace
 
 void add_pool_status(const Term& term, v1::ClusterStatus& status) {
@@ -53,10 +71,7 @@ void add_pool_status(const Term& term, v1::ClusterStatus& status) {
                     "with free space",
                     log_count, kReplicaCount));
   }
-  for (const OrphanedLog& orphan :
-       term.log_adopter.get_orphaned_logs() | std::views::take(kMaxOrphanWarningCount)) {
-    status.add_warnings(orphan.description);
-  }
+  add_unrecorded_warnings(term, status);
   for (const auto& [name, server] : inventory.list_visible_servers()) {
     if (!server->is_up()) {
       continue;

@@ -1,6 +1,5 @@
 #include "controller/handlers/handler_support.h"
 #include "controller/operations/log_recovery.h"
-#include "controller/operations/unknown_logs.h"
 #include "io/combinators.h"
 
 namespace handoff::controller {
@@ -10,8 +9,6 @@ constexpr int kMaxListedLogCount = 2000;
 // The survey of a log waits for the timeout of a lost server, and takes no other resource.
 constexpr size_t kMaxConcurrentSurveyCount = 1024;
 constexpr size_t kMaxConcurrentRecoveryCount = 64;
-// An adoption can wait for the lock of a command that waits for the recovery.
-constexpr Duration kAdoptionTimeout = 1min;
 
 // The key is the log's ID.
 using Recoveries = std::map<uint64_t, LogRecovery>;
@@ -69,44 +66,13 @@ v1::StorageRecovery summarize_recoveries(const Recoveries& recoveries) {
   return summary;
 }
 
-// Moves the ownership logs that were deleted after an etcd backup, and have no tombstone left, out of
-// `recoveries`. Their recovery would give a disk a second ownership log.
-Task<Recoveries> extract_superseded_logs(Term& term, Recoveries& recoveries) {
-  std::vector<uint64_t> log_ids;
-  for (const auto& [log_id, recovery] : recoveries) {
-    const auto log = term.logs.find_live_log(log_id);
-    if (log && (*log)->record.has_group_id() && recovery.get_report().state() == v1::RECOVERY_STATE_PLANNED) {
-      log_ids.push_back(log_id);
-    }
-  }
-  Recoveries superseded_logs;
-  if (!log_ids.empty()) {
-    const LogSearch search = co_await search_unknown_logs(term.context);
-    co_await run_for_each(std::move(log_ids), kMaxConcurrentSurveyCount, [&](uint64_t log_id) -> Task<> {
-      if (co_await recoveries.at(log_id).is_superseded(search.logs)) {
-        superseded_logs.insert(recoveries.extract(log_id));
-      }
-    });
-  }
-  co_return std::move(superseded_logs);
-}
-
 Task<Result<Recoveries>> plan_recoveries(Term& term, const v1::RecoverStorageRequest& request) {
-  if (!term.inventory.is_complete) {
-    // The logs that have a record can be recovered although others cannot be adopted.
-    std::ignore =
-        co_await run_with_timeout(term.log_adopter.complete_inventory(), kAdoptionTimeout, "adoption");
-    CO_RETURN_IF_ERROR(co_await term.scanner.confirm_memberships());
-  }
   CO_ASSIGN_OR_RETURN(std::vector<uint64_t> log_ids, list_covered_logs(term.inventory, request));
   Recoveries recoveries;
   co_await run_for_each(std::move(log_ids), kMaxConcurrentSurveyCount, [&](uint64_t log_id) -> Task<> {
     const auto entry =
         recoveries.try_emplace(log_id, term.context, term.logs, term.repair, term.images, log_id).first;
-    // A restore brings back the records of deleted logs, whose tombstones may be on other servers.
-    if (!co_await entry->second.plan_recovery() ||
-        (entry->second.get_report().state() == v1::RECOVERY_STATE_PLANNED &&
-         co_await has_tombstone(term.context, log_id))) {
+    if (!co_await entry->second.plan_recovery()) {
       recoveries.erase(entry);
     }
   });
@@ -115,16 +81,6 @@ Task<Result<Recoveries>> plan_recoveries(Term& term, const v1::RecoverStorageReq
 
 Task<Result<v1::StorageRecovery>> recover_storage(Term& term, const v1::RecoverStorageRequest& request) {
   CO_ASSIGN_OR_RETURN(Recoveries recoveries, co_await plan_recoveries(term, request));
-  const Recoveries superseded_logs = co_await extract_superseded_logs(term, recoveries);
-  if (!superseded_logs.empty() && !request.is_dry_run()) {
-    for (const auto& [log_id, recovery] : superseded_logs) {
-      CO_RETURN_IF_ERROR(co_await recovery.write_tombstones());
-    }
-    // Their successors can be adopted now, and may need a recovery.
-    term.log_adopter.handle_unknown_log();
-    CO_ASSIGN_OR_RETURN(recoveries, co_await plan_recoveries(term, request));
-    co_await extract_superseded_logs(term, recoveries);
-  }
   const v1::StorageRecovery plan = summarize_recoveries(recoveries);
   if (request.is_dry_run() || (plan.lossy_log_count() > 0 && !request.accepts_data_loss())) {
     co_return plan;

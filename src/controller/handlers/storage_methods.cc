@@ -62,45 +62,16 @@ Result<v1::StorageServer> declare_server_lost(Term& term, const v1::NameRequest&
   return describe_server(*server);
 }
 
-// holder_ids lacks the members that did not answer the search.
-bool may_have_replica(const UnknownLog& log, uint64_t server_id) {
-  return log.holder_ids.contains(server_id) ||
-         std::ranges::count(wire::list_servers(log.layout.membership()), server_id,
-                            &wire::StorageServer::server_id) > 0;
-}
-
-Task<Result<v1::StorageServer>> decommission_server(Term& term, const v1::NameRequest& request) {
-  CO_ASSIGN_OR_RETURN(const StorageServer* const server, term.inventory.find_server(request.name()));
-  // No repair moves a log without a record.
-  const auto is_on_server = [server_id = server->get_id()](const UnknownLog& log) {
-    return may_have_replica(log, server_id);
-  };
-  CO_RETURN_IF_ERROR(co_await term.log_adopter.complete_inventory(is_on_server));
-  co_return set_decommissioning<true>(term, request);
-}
-
-// It does not need a complete search, which servers that were deleted after an etcd backup would prevent.
-Task<Result<wire::Empty>> delete_server(Term& term, const v1::NameRequest& request) {
-  const LogSearch search = co_await search_unknown_logs(term.context);
-  CO_ASSIGN_OR_RETURN(StorageServer* const server, term.inventory.find_server(request.name()));
+Result<wire::Empty> delete_server(Term& term, const v1::NameRequest& request) {
+  ASSIGN_OR_RETURN(StorageServer* const server, term.inventory.find_server(request.name()));
   if (server->is_up() || !server->log_ids.empty()) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "decommission and stop storage server {} first: is_up={} replica_count={}",
-                         request.name(), server->is_up(), server->log_ids.size());
-  }
-  for (const auto& [log_id, log] : search.logs) {
-    if (std::ranges::count(wire::list_servers(log.layout.membership()), server->get_id(),
-                           &wire::StorageServer::server_id) > 0 &&
-        log.label.parent_case() != stored::LogLabel::PARENT_NOT_SET && !server->record.is_declared_lost()) {
-      co_return make_error(ErrorCode::kFailedPrecondition,
-                           "storage server {} is a member of a log without a record; start it, or run "
-                           "'handoff storage declare-lost' first: log_id={}",
-                           request.name(), log_id);
-    }
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "decommission and stop storage server {} first: is_up={} replica_count={}",
+                      request.name(), server->is_up(), server->log_ids.size());
   }
   server->record.set_is_superseded(true);
   term.storage_registry.save_server(*server);
-  co_return wire::Empty();
+  return wire::Empty();
 }
 
 // A server answers a listing from memory, so only a write shows that its device still works.
@@ -134,14 +105,6 @@ Task<Result<v1::StorageRebootCheck>> check_reboot(Term& term, const v1::CheckSto
   if (rebooting_ids.empty()) {
     co_return make_error(ErrorCode::kInvalidArgument, "the check needs at least one storage server");
   }
-  const auto loses_quorum = [&](const UnknownLog& log) {
-    const auto stays_up = [&](const wire::StorageServer& member) {
-      return log.voter_ids.contains(member.server_id()) && !rebooting_ids.contains(member.server_id());
-    };
-    return std::ranges::any_of(rebooting_ids, std::bind_front(may_have_replica, std::cref(log))) &&
-           !wire::has_quorum(log.layout.membership(), stays_up);
-  };
-  CO_RETURN_IF_ERROR(co_await term.log_adopter.complete_inventory(loses_quorum));
   std::set<uint64_t> excluded_ids = co_await term.scanner.request_scan().wait();
   excluded_ids.insert(rebooting_ids.begin(), rebooting_ids.end());
   std::set<uint64_t> log_ids;
@@ -290,9 +253,6 @@ Task<> verify_log(Term& term, v1::StorageVerification& verification, uint64_t lo
 }
 
 Task<Result<v1::StorageVerification>> verify_storage(Term& term, const v1::VerifyStorageRequest& request) {
-  if (request.disk().empty() && request.image().empty()) {
-    CO_RETURN_IF_ERROR(co_await term.log_adopter.complete_inventory());
-  }
   CO_ASSIGN_OR_RETURN(std::vector<uint64_t> log_ids, list_logs_to_verify(term.inventory, request));
   v1::StorageVerification verification;
   co_await run_for_each(std::move(log_ids), kConcurrentComparisonsPerServer * term.inventory.servers.size(),
@@ -305,7 +265,7 @@ Task<Result<v1::StorageVerification>> verify_storage(Term& term, const v1::Verif
 void add_storage_methods(ApiRouter& router) {
   router.add_method("ListStorageServers", list_servers);
   router.add_method("GetStorageServer", get_server);
-  router.add_method("DecommissionStorageServer", decommission_server);
+  router.add_method("DecommissionStorageServer", set_decommissioning<true>);
   router.add_method("RecommissionStorageServer", set_decommissioning<false>);
   router.add_method("DeclareStorageServerLost", declare_server_lost);
   router.add_method("DeleteStorageServer", delete_server);

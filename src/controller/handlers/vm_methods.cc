@@ -89,9 +89,8 @@ Task<Result<>> start_locked_vm(Term& term, Group& group, std::string host_name, 
     result = co_await term.groups.start_vm(group, host_name, StartCause::kCommand);
   }
   if (!result) {
-    // The start may also have found that the VM was deleted after an etcd backup, and cleared should_run.
     if (!was_started) {
-      record_stop(group.record);
+      group.record.set_should_run(false);
     }
     group.reason = sanitize_reason(result.error().message);
     term.inventory.save_group(group);
@@ -119,7 +118,7 @@ Task<Result<>> stop_locked_vm(Term& term, Group& group, bool discard_if_full = f
   const stored::Group previous = group.record;
   const auto owner = term.inventory.find_host(previous.owner().host());
   const bool was_owner_up = owner && !(*owner)->is_timed_out;
-  record_stop(group.record);
+  group.record.set_should_run(false);
   group.reason.clear();
   term.inventory.save_group(group);
   Result<> result = co_await term.migrations.end_migration(group, "the VM is being stopped");
@@ -131,7 +130,6 @@ Task<Result<>> stop_locked_vm(Term& term, Group& group, bool discard_if_full = f
   if (!result) {
     if (!co_await has_stop_begun(term, group)) {
       group.record.set_should_run(previous.should_run());
-      group.record.set_has_unrecorded_stop(previous.has_unrecorded_stop());
       if (was_owner_up && !(*owner)->record.is_restarting() &&
           get_time() >= (*owner)->reports.get_last_report_time() + term.context.options.node_timeout) {
         group.record.set_unanswered_stop_epoch(previous.epoch());
@@ -141,35 +139,6 @@ Task<Result<>> stop_locked_vm(Term& term, Group& group, bool discard_if_full = f
     term.reconciler.request_reconciliation(group.get_id());
   }
   co_return result;
-}
-
-// Without a live ownership log, the record may be a backup's, of a VM that was deleted and created again.
-// RecordRebuilder replaces it if both VMs share a disk. Otherwise the operator must be able to delete it.
-Task<Result<>> check_vm_was_not_recreated(Term& term, const Group& group) {
-  const auto ownership_log = term.logs.find_live_log(group.record.ownership_log_id());
-  if (term.inventory.is_complete || (ownership_log && !(*ownership_log)->record.is_deletion_started())) {
-    co_return {};
-  }
-  const LogSearch search = co_await search_unknown_logs(term.context);
-  if (!search.covers_remaining_servers) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "vm {} may have been created again after an etcd backup, and {}; repeat the command "
-                         "when they are up or declared lost",
-                         group.get_name(), search.completeness.error().message);
-  }
-  for (const auto& [log_id, log] : search.logs) {
-    const auto is_shared = [&](const std::string& disk_name) {
-      return contains_value(log.label.volume_ids(), term.inventory.disks.at(disk_name).record.volume().id());
-    };
-    if (log.label.group().vm().name() == group.get_name() && log.can_regain_quorum && !log.is_incomplete &&
-        !log.is_name_superseded && std::ranges::any_of(group.record.disks(), is_shared)) {
-      co_return make_error(ErrorCode::kFailedPrecondition,
-                           "vm {} was started after the etcd backup was made; repeat the command when the "
-                           "controller has rebuilt its record: ownership_log_id={}",
-                           group.get_name(), log_id);
-    }
-  }
-  co_return {};
 }
 
 Task<Result<>> delete_stopped_vm(Term& term, Group& group) {
@@ -221,13 +190,6 @@ Task<Result<v1::Vm>> start_vm(Term& term, const v1::StartVmRequest& request) {
       (!owner_status && co_await term.groups.is_closing(*group))) {
     CO_RETURN_IF_ERROR(co_await term.groups.detach_group(*group));
   }
-  if (!owner_status && is_attached(group->record)) {
-    // After a restore, the reconciler would otherwise apply an earlier stop in place of this start.
-    const Result<> adoption = co_await term.authority.adopt_unknown_stop(*group);
-    if (group->record.should_run() || !has_ownership_log(term.inventory, group->record)) {
-      CO_RETURN_IF_ERROR(adoption);
-    }
-  }
   const auto current_host = term.inventory.find_host(get_attached_host(group->record));
   if (!current_host || (*current_host)->is_timed_out) {
     CO_RETURN_IF_ERROR(co_await start_locked_vm(term, *group, request.host(), group->record.should_run()));
@@ -251,12 +213,7 @@ Task<Result<v1::Vm>> start_vm(Term& term, const v1::StartVmRequest& request) {
 Task<Result<v1::Vm>> stop_vm(Term& term, const v1::NameRequest& request) {
   CO_ASSIGN_OR_RETURN(const GroupLock group,
                       co_await term.groups.lock_migrating_group(term.inventory.find_vm(request.name())));
-  const bool was_stopped = !group->record.should_run() && !is_attached(group->record);
   CO_RETURN_IF_ERROR(co_await stop_locked_vm(term, *group));
-  if (was_stopped) {
-    CO_RETURN_IF_ERROR(
-        co_await detach_unrecorded_owner(term, *group, /*allows_takeover=*/true, GracePeriods::kApply));
-  }
   co_return describe_vm(term, *group);
 }
 
@@ -264,7 +221,6 @@ Task<Result<wire::Empty>> delete_vm(Term& term, const v1::DeleteVmRequest& reque
   CO_ASSIGN_OR_RETURN(const GroupLock group,
                       co_await term.groups.lock_migrating_group(term.inventory.find_vm(request.name())));
   CO_RETURN_IF_ERROR(co_await stop_locked_vm(term, *group, request.discard_unflushed()));
-  CO_RETURN_IF_ERROR(co_await check_vm_was_not_recreated(term, *group));
   CO_RETURN_IF_ERROR(co_await delete_stopped_vm(term, *group));
   co_return wire::Empty();
 }

@@ -4,8 +4,8 @@
 
 namespace handoff::controller {
 
-// Drops the record of an ownership log that storage has deleted, after an etcd restore or an interrupted
-// deletion. For an idle disk or a stopped VM, no command may ever probe that log.
+// Drops the record of an ownership log whose deletion was interrupted after storage had deleted it. For an
+// idle disk or a stopped VM, no command may ever probe that log.
 class DeletedLogCleaner {
  public:
   DeletedLogCleaner(const Context& context, LogManager& logs, OwnershipAuthority& authority,

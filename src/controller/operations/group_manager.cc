@@ -2,7 +2,6 @@
 
 #include "common/log.h"
 #include "common/names.h"
-#include "controller/operations/hardware_label.h"
 #include "controller/state/group_record.h"
 #include "controller/state/host_placement.h"
 #include "controller/state/layouts.h"
@@ -281,16 +280,14 @@ Result<std::string> GroupManager::select_start_host(const Group& group) const {
 Task<Result<wire::OpenMode>> GroupManager::select_start_mode(Group& group, StartCause cause) {
   const Duration lease_timeout = cause == StartCause::kCommand ? kLeaseExpiryTimeout : 0s;
   CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await authority_.select_open_mode(group, lease_timeout));
-  if (cause == StartCause::kReconciliation && mode == wire::OPEN_MODE_ACQUIRE) {
-    CO_RETURN_IF_ERROR(co_await authority_.adopt_unknown_stop(group));
-    if (group.record.epoch() != 0 && group.record.unanswered_stop_epoch() == group.record.epoch()) {
-      record_stop(group.record);
-      record_detachment(group.record);
-      inventory_.save_group(group);
-      co_return make_error(ErrorCode::kFailedPrecondition,
-                           "host {} completed a stop of vm {} whose answer was lost",
-                           group.record.last_host(), group.get_name());
-    }
+  if (cause == StartCause::kReconciliation && mode == wire::OPEN_MODE_ACQUIRE && group.record.epoch() != 0 &&
+      group.record.unanswered_stop_epoch() == group.record.epoch()) {
+    group.record.set_should_run(false);
+    record_detachment(group.record);
+    inventory_.save_group(group);
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "host {} completed a stop of vm {} whose answer was lost", group.record.last_host(),
+                         group.get_name());
   }
   CO_RETURN_IF_ERROR(co_await authority_.check_takeover(
       group, mode, cause == StartCause::kCommand ? GracePeriods::kSkip : GracePeriods::kApply));
@@ -311,11 +308,10 @@ Task<Result<>> GroupManager::start_vm(Group& group, std::string host_name, Start
     if (!failures.empty() && mode != wire::OPEN_MODE_ACQUIRE) {
       co_return Failure(failures.at(group.boot_host));
     }
-    // Only storage shows that the guest has ended. After an etcd restore, it may have moved or been stopped.
+    // Only storage shows that the guest has ended.
     if (group.record.needs_restart() && (group.record.has_owner() || group.record.is_abandoned())) {
       count_vm_crash(inventory_, group);
     }
-    CO_RETURN_IF_ERROR(co_await adopt_hardware_label(context_, group));
     CO_ASSIGN_OR_RETURN(group.boot_host, host_name.empty() ? select_start_host(group) : host_name);
     if (failures.contains(group.boot_host)) {
       co_return Failure(failures.at(group.boot_host));
@@ -341,7 +337,6 @@ Task<Result<>> GroupManager::start_vm(Group& group, std::string host_name, Start
   }
   group.boot_time = get_time();
   group.reason.clear();
-  co_await store_hardware_label(context_, group);
   co_return {};
 }
 
@@ -423,7 +418,6 @@ Task<Result<>> GroupManager::close_on_host(Group& group, std::string host_name, 
   if (was_owner) {
     co_await authority_.record_final_positions(group, group.record.epoch());
   }
-  co_await store_hardware_label(context_, group);
   co_return {};
 }
 
@@ -434,8 +428,7 @@ Task<Result<>> GroupManager::detach_group(Group& group, bool discard_if_full, Gr
       CO_RETURN_IF_ERROR(co_await close_on_host(group, host_name, discard_if_full));
     }
   }
-  const bool is_stop_unconfirmed =
-      group.record.has_unrecorded_stop() || (group.record.has_vm() && group.record.has_unanswered_open());
+  const bool is_stop_unconfirmed = group.record.has_vm() && group.record.has_unanswered_open();
   if (group.record.has_owner() || group.record.is_abandoned() ||
       (is_stop_unconfirmed && has_ownership_log(inventory_, group.record))) {
     co_return co_await authority_.force_detachment(group, grace_periods);

@@ -58,9 +58,6 @@ class GroupManager {
   Task<bool> is_closing(const Group& group);
   Task<> resolve_unanswered_open(Group& group) { return authority_.resolve_unanswered_open(group); }
   Task<Result<>> adopt_unknown_detachment(Group& group) { return authority_.adopt_unknown_detachment(group); }
-  Task<Result<>> check_disk_was_released(stored::Disk disk, repair::ReplicaReplies replies) {
-    return authority_.check_disk_was_released(std::move(disk), std::move(replies));
-  }
 
   void add_standalone_group(const std::string& disk_name);
   // Checks the disk list, and the name and size of the VM.

@@ -5,7 +5,6 @@
 #include "common/names.h"
 #include "common/ranges.h"
 #include "common/units.h"
-#include "controller/operations/unknown_logs.h"
 #include "controller/state/layouts.h"
 #include "controller/state/replica_placement.h"
 #include "io/combinators.h"
@@ -180,7 +179,7 @@ void ImageManager::seal_image(stored::Image& image, const std::vector<wire::Posi
   }
 }
 
-// After an etcd restore, a replica without the sealed positions needs a trusted quorum to show them.
+// An export by volume ID has no record, and needs the sealed positions.
 Task<> ImageManager::store_label(wire::LogLayout layout) {
   const repair::ReplicaCaller caller(context_.clients, layout);
   wire::SetLabelRequest request;
@@ -196,65 +195,15 @@ bool ImageManager::is_import_interrupted(const std::string& name) const {
          resolutions_.contains(entry->second.record.volume().id());
 }
 
-Task<std::vector<wire::Position>> ImageManager::fetch_sealed_positions(stored::Volume volume) const {
-  const wire::LogLayout layout = build_log_layout(inventory_, volume.log_ids(0));
-  const repair::ReplicaCaller caller(context_.clients, layout);
-  wire::ProbeRequest request;
-  request.set_include_label(true);
-  const repair::ReplicaReplies replies = co_await repair::call_servers(
-      wire::list_servers(layout.membership()),
-      [&](const auto& server) { return caller.call(server, wire::kProbe, request); });
-  for (const repair::ReplicaReply& reply : replies) {
-    if (stored::LogLabel label; reply.response && label.ParseFromString(reply.response->label()) &&
-                                label.image().volume().sealed_positions_size() == volume.log_ids_size()) {
-      co_return wire::decode_positions(label.image().volume().sealed_positions());
-    }
-  }
-  co_return std::vector<wire::Position>();
-}
-
-Task<Result<>> ImageManager::abandon_import(std::string name) {
-  std::vector<wire::Position> positions;
+Result<> ImageManager::abandon_import(const std::string& name) {
   if (is_import_interrupted(name)) {
-    positions = co_await fetch_sealed_positions(inventory_.images.at(name).record.volume());
+    resolutions_.erase(inventory_.images.at(name).record.volume().id());
+    delete_image(name);
+  } else if (inventory_.find_image(name)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the import of image {} had finished; repeat the command to recover it", name);
   }
-  const LogSearch search = co_await search_unknown_logs(context_);
-  const Failure sealed = make_error(
-      ErrorCode::kUnavailable, "the import of image {} had finished; repeat the command to recover it", name);
-  if (!is_import_interrupted(name)) {
-    co_return inventory_.find_image(name) ? sealed : Result<>();
-  }
-  stored::Image& image = inventory_.images.at(name).record;
-  bool has_clone = false;
-  for (const auto& [log_id, log] : search.logs) {
-    if (!log.label.has_disk() || !contains_value(log.label.volume_ids(), image.volume().id())) {
-      continue;
-    }
-    has_clone = true;
-    if (log.label.base_sealed_positions_size() == image.volume().log_ids_size()) {
-      positions = wire::decode_positions(log.label.base_sealed_positions());
-    }
-  }
-  if (!positions.empty()) {
-    resolutions_.erase(image.volume().id());
-    seal_image(image, positions);
-    co_return sealed;
-  }
-  if (has_clone) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "image {} has a clone; restore an etcd backup that has the complete image", name);
-  }
-  for (const uint64_t server_id : search.unsearched_ids) {
-    if (const StorageServer& server = inventory_.servers.at(server_id); !server.record.is_declared_lost()) {
-      co_return make_error(ErrorCode::kFailedPrecondition,
-                           "{0} did not list its logs, and may have a clone of image {1}; start it, or run "
-                           "'handoff storage declare-lost {0}'",
-                           server.get_name(), name);
-    }
-  }
-  resolutions_.erase(image.volume().id());
-  delete_image(name);
-  co_return {};
+  return {};
 }
 
 void ImageManager::delete_image(const std::string& name) {
@@ -266,8 +215,8 @@ void ImageManager::delete_image(const std::string& name) {
   inventory_.erase_record(image);
 }
 
-// If the import's ownership log is detached or deleted, the import may have ended after an etcd backup. The
-// image may then have clones, so it is deleted only if its data is.
+// If the import's ownership log is detached or deleted, all data was written, so the image is sealed unless
+// that data is deleted.
 Task<> ImageManager::resolve_interrupted_import(stored::Image& image) {
   while (true) {
     // The probe of a log that is not created would be inconclusive.
@@ -284,10 +233,6 @@ Task<> ImageManager::resolve_interrupted_import(stored::Image& image) {
       if (sealing.error().code == ErrorCode::kNotFound) {
         break;
       }
-    }
-    if (const auto positions = co_await fetch_sealed_positions(image.volume()); !positions.empty()) {
-      seal_image(image, positions);
-      co_return;
     }
     co_await sleep_for(1s);
   }

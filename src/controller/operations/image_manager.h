@@ -20,9 +20,8 @@ class ImageManager {
   void delete_image(const std::string& name);
   // Whether the image is incomplete, and its import is an earlier leader's.
   bool is_import_interrupted(const std::string& name) const;
-  // Deletes an interrupted import whose logs will not regain a quorum. If it has a clone, which only an etcd
-  // restore can hide, the image is sealed instead and the result is an error.
-  Task<Result<>> abandon_import(std::string name);
+  // Deletes an interrupted import whose logs will not regain a quorum. Fails if it was sealed meanwhile.
+  Result<> abandon_import(const std::string& name);
   Semaphore& get_export_read_slots() { return export_read_slots_; }
 
  private:
@@ -31,8 +30,6 @@ class ImageManager {
   void seal_image(stored::Image& image, const std::vector<wire::Position>& positions);
   Task<> store_label(wire::LogLayout layout);
   Task<> resolve_interrupted_import(stored::Image& image);
-  // Returns those of the label of the image's first log. Without a quorum, nothing else shows its end.
-  Task<std::vector<wire::Position>> fetch_sealed_positions(stored::Volume volume) const;
   Task<Result<>> seal_from_storage(stored::Image& image);
 
   const Context& context_;

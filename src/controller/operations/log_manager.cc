@@ -1,6 +1,5 @@
 #include "controller/operations/log_manager.h"
 
-#include "controller/operations/unknown_logs.h"
 #include "controller/state/group_record.h"
 #include "controller/state/layouts.h"
 #include "controller/state/replica_placement.h"
@@ -154,7 +153,8 @@ Task<Result<>> LogManager::delete_log_at_quorum(uint64_t log_id) {
 }
 
 void LogManager::request_deletion_check(uint64_t log_id) {
-  if (const auto log = find_live_log(log_id); log && (*log)->record.has_group_id() && deletion_check_) {
+  if (const auto log = find_live_log(log_id);
+      log && (*log)->record.is_deletion_started() && deletion_check_) {
     deletion_check_((*log)->record.group_id());
   }
 }
@@ -211,20 +211,12 @@ Task<Result<>> LogManager::fence_released_disks(uint64_t log_id, uint64_t final_
   }
   wire::Holder holder;
   holder.set_host_name(context_.options.name);
-  // A restore brings back the record of a deleted disk, which no owner can use.
-  const auto fence_log = [&](uint64_t data_log_id) -> Task<Result<>> {
-    const Result<> result = co_await repair::raise_promised_epoch(
-        context_.clients, build_log_layout(inventory_, data_log_id), final_epoch, holder);
-    if (!result && co_await is_deleted_on_storage(data_log_id)) {
-      co_return {};
-    }
-    co_return result;
-  };
   std::vector<Task<Result<>>> fences;
   for (const std::string& disk_name : (*group)->record.disks()) {
     const stored::Disk& disk = inventory_.disks.at(disk_name).record;
     if (disk.released_epoch() < final_epoch) {
-      fences.push_back(fence_log(disk.volume().log_ids(0)));
+      fences.push_back(repair::raise_promised_epoch(
+          context_.clients, build_log_layout(inventory_, disk.volume().log_ids(0)), final_epoch, holder));
     }
   }
   if (!fences.empty()) {
@@ -263,8 +255,8 @@ Task<Result<repair::ReplicaReplies>> LogManager::probe_log(uint64_t log_id) {
   CO_RETURN_IF_ERROR(find_live_log(log_id));
   const wire::LogLayout layout = build_log_layout(inventory_, log_id);
   auto replies = co_await probe_layout(layout);
-  // After an etcd restore, former members can form a quorum that lacks later records. One of them has a newer
-  // membership.
+  // After a lossy recovery of the catalog, former members can form a quorum that lacks later records. One of
+  // them has a newer membership.
   for (size_t index = 0; replies && index < replies->size(); ++index) {
     const wire::Membership& membership = (*replies)[index].response->state().membership();
     if (membership.number() <= layout.membership().number()) {
@@ -279,16 +271,6 @@ Task<Result<repair::ReplicaReplies>> LogManager::probe_log(uint64_t log_id) {
                            membership.number());
     }
     co_return co_await probe_log(log_id);
-  }
-  const auto may_return = [this](const wire::StorageServer& member) {
-    const StorageServer& server = inventory_.servers.at(member.server_id());
-    return server.state == v1::NODE_STATE_DOWN && !server.is_lost;
-  };
-  // A log that has moved since an etcd backup may have its tombstones on none of the recorded members.
-  if (!replies && replies.error().code == ErrorCode::kUnavailable &&
-      std::ranges::none_of(wire::list_servers(layout.membership()), may_return) &&
-      co_await has_tombstone(context_, log_id)) {
-    co_return make_deletion_error(log_id);
   }
   co_return replies;
 }
@@ -309,11 +291,6 @@ Task<Result<repair::ReplicaReplies>> LogManager::probe_layout(wire::LogLayout la
     std::erase_if(*replies, std::not_fn(&repair::ReplicaReply::is_ok));
   }
   co_return replies;
-}
-
-Task<bool> LogManager::is_deleted_on_storage(uint64_t log_id) {
-  const auto replies = co_await probe_log(log_id);
-  co_return !replies && replies.error().code == ErrorCode::kNotFound;
 }
 
 Task<> LogManager::record_final_positions(std::vector<uint64_t> log_ids, uint64_t epoch) {

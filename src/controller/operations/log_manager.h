@@ -25,7 +25,8 @@ class LogManager {
   // Deletes an ownership log. On success no holder of one of its epochs can serve the group's disks, and
   // their next owner gets a higher epoch. Only for OwnershipAuthority, under the group's lock.
   Task<Result<>> delete_log_at_quorum(uint64_t log_id);
-  // If the log is an ownership log, passes the ID of its group to the function of set_deletion_check.
+  // If delete_log_at_quorum has begun, passes the ID of the log's group to the function of
+  // set_deletion_check.
   void request_deletion_check(uint64_t log_id);
   void set_deletion_check(std::function<void(uint64_t)> check) { deletion_check_ = std::move(check); }
   // probe_log passes `adopter` a membership that is newer than the record.
@@ -36,8 +37,6 @@ class LogManager {
   // deleted the log.
   Task<Result<repair::ReplicaReplies>> probe_log(uint64_t log_id);
   Task<Result<repair::ReplicaReplies>> probe_layout(wire::LogLayout layout) const;
-  // Whether a tombstone shows that the log was deleted, even if its recorded members have no quorum.
-  Task<bool> is_deleted_on_storage(uint64_t log_id);
   // Stores the last record of each log whose quorum answers in time, if that record is of `epoch`.
   // Precondition: the holder of `epoch` commits no further record.
   Task<> record_final_positions(std::vector<uint64_t> log_ids, uint64_t epoch);
@@ -57,7 +56,7 @@ class LogManager {
   const Context& context_;
   Inventory& inventory_;
   LayoutPublisher& layout_publisher_;
-  // The logs that were not created at the start of the term. Their records may be those of an old backup.
+  // The logs that were not created at the start of the term. The catalog may have lost their creation.
   std::set<uint64_t> inherited_log_ids_;
   std::function<void(uint64_t)> deletion_check_;
   MembershipAdopter membership_adopter_;

@@ -184,66 +184,14 @@ bool LogRecovery::needs_recovery(const repair::Survey& survey) const {
 
 Task<> LogRecovery::run_recovery() {
   // A replacement that fails for lack of a quorum would remove the new replicas.
-  const Result<> result =
-      co_await (interrupted_image_.empty() ? repair_.run_exclusively(log_id_, force_recovery())
-                                           : images_.abandon_import(interrupted_image_));
+  const Result<> result = interrupted_image_.empty()
+                              ? co_await repair_.run_exclusively(log_id_, force_recovery())
+                              : images_.abandon_import(interrupted_image_);
   repair_.request_repair(log_id_);
   report_.set_state(result ? v1::RECOVERY_STATE_RECOVERED : v1::RECOVERY_STATE_FAILED);
   if (!result) {
     report_.set_reason(sanitize_reason(result.error().message));
   }
-}
-
-Task<bool> LogRecovery::is_superseded(const UnknownLogs& unknown_logs) {
-  const Inventory& inventory = context_.inventory;
-  const auto log = logs_.find_live_log(log_id_);
-  const auto group = inventory.find_group(log ? (*log)->record.group_id() : 0);
-  if (!group) {
-    co_return false;
-  }
-  // Only an epoch of this group's own owner exceeds those of all earlier ownership logs. A rebuilt record has
-  // none, and released_epoch and the remaining data replicas can be older than a predecessor.
-  const bool has_owner_epoch = (*group)->record.epoch() > 0;
-  const uint64_t own_epoch = std::max(recovery_.promised_epoch, (*group)->record.epoch());
-  uint64_t successor_epoch = 0;
-  for (const std::string& disk_name : (*group)->record.disks()) {
-    const stored::Disk& disk = inventory.disks.at(disk_name).record;
-    for (const auto& [log_id, other] : unknown_logs) {
-      if (other.label.has_group() && contains_value(other.label.volume_ids(), disk.volume().id()) &&
-          !other.is_unrecoverable && other.promised_epoch > std::max(own_epoch, disk.released_epoch())) {
-        if (other.can_regain_quorum) {
-          if (!has_owner_epoch) {
-            block_recovery(
-                {ErrorCode::kFailedPrecondition,
-                 fmt::format(
-                     "disk {} has another ownership log, which may be later; start its servers that are "
-                     "down, or declare them lost: ownership_log_id={}",
-                     disk_name, log_id)});
-          }
-          co_return has_owner_epoch;
-        }
-        successor_epoch = std::max(successor_epoch, other.promised_epoch);
-      }
-    }
-  }
-  if (!has_owner_epoch || successor_epoch == 0) {
-    co_return false;
-  }
-  // A log without a quorum that is behind the data logs has been deleted too.
-  const uint64_t data_epoch = co_await find_last_data_epoch((*group)->get_id());
-  co_return data_epoch > 0 && successor_epoch >= data_epoch;
-}
-
-Task<Result<>> LogRecovery::write_tombstones() const {
-  log_warning("deleting an ownership log that a later one has superseded: log_id={} subject={}", log_id_,
-              quote_text(report_.subject()));
-  std::vector<Task<Result<>>> removals;
-  for (const wire::StorageServer& server : recovery_.members) {
-    if (is_shard_online(context_.inventory.servers.at(server.server_id()), log_id_)) {
-      removals.push_back(repair::remove_replica(context_.clients, server, log_id_, 0));
-    }
-  }
-  return run_all(std::move(removals));
 }
 
 // A timeout is not enough: the recovery deletes the replica of a server that returns.
@@ -306,8 +254,7 @@ Result<> LogRecovery::assess_loss(const Log& log, const repair::ReplicaReply* so
     if (images_.is_import_interrupted(log.record.image())) {
       interrupted_image_ = log.record.image();
       report_.set_data_loss(v1::DATA_LOSS_POSSIBLE);
-      report_.set_loss_description(
-          "the image, whose import is not known to have finished; it is deleted unless it has a clone");
+      report_.set_loss_description("the image, whose import is not known to have finished; it is deleted");
       return {};
     }
     const Image* const image = inventory.find_image(log.record.image()).value_or(nullptr);
@@ -411,11 +358,11 @@ Task<Result<>> LogRecovery::force_recovery() {
   const uint64_t group_id = log->record.group_id();
   const wire::Position final_position = wire::decode_position(log->record.final_position());
   co_await context_.inventory.sync();
-  // Without the promise of a takeover that etcd lacks, the deposed owner would regain its lease.
+  // Without the promise of a takeover that the catalog lacks, the deposed owner would regain its lease.
   const uint64_t data_epoch = co_await find_last_data_epoch(group_id);
   recovery_.promised_epoch = std::max(recovery_.promised_epoch, data_epoch);
   // Neither membership numbers nor epochs rise by one per microsecond. If the clock is behind the known ones,
-  // the stride alone skips those that a restore has forgotten.
+  // the stride alone skips those that a lossy recovery of the catalog has forgotten.
   const uint64_t wall_time_us = std::max(0ns, Duration(context_.get_wall_time_ns())) / 1us;
   const uint64_t max_used_number = std::max(
       {wall_time_us, layout_.membership().number() + 1, recovery_.promised_epoch, recovery_.minimum.epoch});

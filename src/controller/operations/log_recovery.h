@@ -3,7 +3,6 @@
 #include "api/recovery.pb.h"
 #include "controller/operations/image_manager.h"
 #include "controller/operations/storage_repair.h"
-#include "controller/operations/unknown_logs.h"
 #include "repair/forced_recovery.h"
 
 namespace handoff::controller {
@@ -19,12 +18,6 @@ class LogRecovery {
   Task<bool> plan_recovery();
   // Precondition: the report's state is PLANNED.
   Task<> run_recovery();
-  // Whether this is an ownership log, and one of unknown_logs is a later ownership log of one of its disks.
-  // That proves its deletion. Blocks the recovery if the order is unknown and the other log can regain a
-  // quorum. Precondition: the report's state is PLANNED.
-  Task<bool> is_superseded(const UnknownLogs& unknown_logs);
-  // Replaces the lost tombstones of a superseded log. Precondition: the report's state is PLANNED.
-  Task<Result<>> write_tombstones() const;
 
   const v1::LogRecovery& get_report() const { return report_; }
 

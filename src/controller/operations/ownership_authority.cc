@@ -2,11 +2,9 @@
 
 #include "common/log.h"
 #include "common/names.h"
-#include "controller/operations/unknown_logs.h"
 #include "controller/state/group_record.h"
 #include "controller/state/layouts.h"
 #include "io/combinators.h"
-#include "protocol/min_epoch.h"
 #include "replication/ownership_group.h"
 
 namespace handoff::controller {
@@ -24,135 +22,50 @@ std::vector<uint64_t> list_data_log_ids(const Inventory& inventory, const Group&
   return log_ids;
 }
 
-// Unlike a probe of each log, it waits for no server that is down.
-Task<bool> has_volume_tombstone(const Context& context, wire::VolumeLayout volume) {
-  std::vector<Task<bool>> searches;
-  searches.reserve(volume.logs_size());
-  for (const wire::LogLayout& log : volume.logs()) {
-    searches.push_back(has_tombstone(context, log.log_id()));
-  }
-  co_return std::ranges::any_of(co_await collect_results(std::move(searches)), std::identity());
-}
-
-Failure make_unknown_deletion_error(const Group& group) {
-  return make_error(
-      ErrorCode::kFailedPrecondition,
-      "the ownership log of {} {} was deleted after the etcd backup was made; repeat the command if "
-      "no other VM uses the disks",
-      group.get_kind(), group.get_name());
-}
-
 }  // namespace
 
-// A group's first owner starts its epoch on every data log before it serves, so a disk that is still at
-// released_epoch has had no owner since. For any other disk, only a search shows whether that owner's
-// ownership log still exists. Fails with kUnavailable only if a disk's epoch is unavailable.
-Task<Result<OwnershipAuthority::UnknownReleases>> OwnershipAuthority::check_disks_are_unclaimed(
-    const Group& group, bool is_deletion) {
-  UnknownReleases releases;
-  std::optional<Error> probe_error;
+// A group's owner starts its epoch on every data log before it serves, so the disks show any owner that the
+// record lacks. A disk gets another ownership log only after the deletion of the previous one.
+Task<Result<>> OwnershipAuthority::check_record_is_current(Group& group, const LogSearch& search) {
+  const bool has_log = has_ownership_log(inventory_, group.record) && !is_deletion_started(group);
+  std::vector<uint64_t> log_ids;
   for (const std::string& disk_name : group.record.disks()) {
-    const stored::Disk& disk = inventory_.disks.at(disk_name).record;
-    const auto replies = co_await logs_.probe_log(disk.volume().log_ids(0));
-    if (replies ? repair::get_max_promised_epoch(*replies) <= disk.released_epoch()
-                : replies.error().code == ErrorCode::kNotFound) {
-      continue;
-    }
-    const auto unknown_logs = co_await find_unknown_logs(context_);
-    if (!unknown_logs) {
-      CO_RETURN_IF_ERROR(replies);
-      co_return make_error(ErrorCode::kFailedPrecondition,
-                           "disk {} may have an owner that etcd does not record, and {}; repeat the command "
-                           "when they are up",
-                           disk_name, unknown_logs.error().message);
-    }
-    // The owners of a log that no command can continue have lost their leases for good.
-    uint64_t ended_epoch = 0;
-    for (const auto& [log_id, log] : *unknown_logs) {
-      if (!log.label.has_group() || !contains_value(log.label.volume_ids(), disk.volume().id())) {
-        continue;
-      }
-      ended_epoch = std::max(ended_epoch, log.promised_epoch);
-      if (!log.is_unrecoverable) {
-        co_return make_error(ErrorCode::kFailedPrecondition,
-                             "disk {} was opened after the etcd backup was made; repeat the command when the "
-                             "controller has rebuilt the record of its owner: ownership_log_id={} vm={}",
-                             disk_name, log_id, quote_text(log.label.group().vm().name()));
+    const stored::Volume& volume = inventory_.disks.at(disk_name).record.volume();
+    log_ids.push_back(volume.log_ids(0));
+    for (const auto& [log_id, log] : search.logs) {
+      if (log.label.has_group() && contains_value(log.label.volume_ids(), volume.id())) {
+        co_return make_error(
+            ErrorCode::kFailedPrecondition,
+            "disk {} may have another owner: {}; 'handoff cluster delete-unrecorded --id {}' "
+            "ends that ownership",
+            disk_name, describe_unrecorded_log(inventory_, log), log_id);
       }
     }
-    if (!replies) {
-      probe_error = replies.error();
-      continue;
-    }
-    // No owner has followed a forced recovery, so the deletion is as safe as while the log was lost. That is
-    // no release: the ownership log may still exist on servers that etcd lacks.
-    if (is_deletion &&
-        repair::get_max_promised_epoch(*replies) <
-            wire::get_min_epoch(build_log_layout(inventory_, disk.volume().log_ids(0)).membership())) {
-      continue;
-    }
-    const uint64_t epoch = releases[disk_name] = repair::get_max_promised_epoch(*replies);
-    if (epoch > ended_epoch) {
-      CO_RETURN_IF_ERROR(co_await check_disk_was_released(disk, *replies));
-    }
   }
-  if (probe_error) {
-    co_return Failure(*probe_error);
+  if (has_log) {
+    log_ids.push_back(group.record.ownership_log_id());
   }
-  co_return releases;
-}
-
-// The search misses an ownership log whose servers were all added after the backup. A controller acquires a
-// disk before it deletes its ownership log, so with any other holder that log may still exist.
-Task<Result<>> OwnershipAuthority::check_disk_was_released(stored::Disk disk,
-                                                           repair::ReplicaReplies replies) {
-  const uint64_t epoch = repair::get_max_promised_epoch(replies);
-  std::set<std::string> holder_names;
-  for (const repair::ReplicaReply& reply : replies) {
-    if (reply.response->state().promised_epoch() == epoch) {
-      holder_names.insert(reply.response->state().holder().host_name());
+  bool has_later_owner = false;
+  for (const uint64_t log_id : log_ids) {
+    if (co_await has_tombstone(context_, log_id)) {
+      co_return make_error(ErrorCode::kFailedPrecondition, "storage has deleted log {} of {} {}", log_id,
+                           group.get_kind(), group.get_name());
     }
+    const auto replies = co_await logs_.probe_log(log_id);
+    const Disk* disk = inventory_.find_disk(inventory_.logs.at(log_id).record.disk()).value_or(nullptr);
+    const uint64_t recorded_epoch =
+        std::max(group.record.epoch(), disk != nullptr ? disk->record.released_epoch() : 0);
+    has_later_owner |= !replies || repair::get_max_promised_epoch(*replies) > recorded_epoch;
   }
-  for (const std::string& name : holder_names) {
-    if (co_await is_held_by_controller(name)) {
-      co_return {};
-    }
+  if (!has_later_owner) {
+    co_return {};
   }
-  // A replica that was copied since the release has no holder, but its label has the released epoch.
-  const repair::ReplicaCaller caller(context_.clients, disk.volume().log_ids(0));
-  wire::ProbeRequest request;
-  request.set_include_label(true);
-  for (const repair::ReplicaReply& reply : replies) {
-    if (!reply.is_ok() || !reply.response->state().holder().host_name().empty()) {
-      continue;
-    }
-    const auto response = co_await caller.call(reply.server, wire::kProbe, request);
-    if (stored::LogLabel label;
-        response && label.ParseFromString(response->label()) && label.disk().released_epoch() == epoch) {
-      co_return {};
-    }
+  if (!search.completeness) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "{} {} may have an owner that the catalog does not record, and {}", group.get_kind(),
+                         group.get_name(), search.completeness.error().message);
   }
-  co_return make_error(
-      ErrorCode::kFailedPrecondition,
-      "disk {} has an owner that etcd does not record, and no known server has its ownership "
-      "log; repeat the command when that host and all servers and controllers are up: "
-      "holder={} epoch={}",
-      disk.name(), quote_text(*holder_names.rbegin()), epoch);
-}
-
-// A host may have the name of a controller. It then must confirm that it has no unrecorded group.
-Task<bool> OwnershipAuthority::is_held_by_controller(std::string holder_name) {
-  if (!co_await controller_names_.contains_name(holder_name)) {
-    co_return false;
-  }
-  if (!inventory_.hosts.contains(holder_name)) {
-    co_return true;
-  }
-  const auto status = co_await host_client_.fetch_status(holder_name);
-  const auto is_known = [this](const wire::GroupStatus& reported) {
-    return inventory_.groups.contains(reported.group_id());
-  };
-  co_return status.has_value() && std::ranges::all_of((*status)->groups(), is_known);
+  co_return takeover_gate_.check_inherited_run_leases(group);
 }
 
 // No owner can use a disk whose first log cannot regain a quorum.
@@ -170,7 +83,7 @@ Task<Result<>> OwnershipAuthority::check_disks_are_lost(const Group& group, Erro
     };
     if (wire::has_quorum(layout.membership(), may_vote)) {
       co_return make_error(ErrorCode::kFailedPrecondition,
-                           "disk {} may have an owner that etcd does not record; repeat the command when its "
+                           "disk {} may still have an owner; repeat the command when its "
                            "servers are up or declared lost: {}",
                            disk_name, probe_error.message);
     }
@@ -178,28 +91,15 @@ Task<Result<>> OwnershipAuthority::check_disks_are_lost(const Group& group, Erro
   co_return {};
 }
 
-Task<Result<>> OwnershipAuthority::check_disks_are_unused(Group& group, bool is_deletion) {
-  // A backup can be older than the creation of a log that it records.
-  if (has_ownership_log(inventory_, group.record) &&
-      co_await logs_.create_logs({group.record.ownership_log_id()})) {
-    const Result<wire::OpenMode> mode = co_await select_open_mode(group, kLeaseExpiryTimeout);
-    // A disk leaves a group only after the deletion of the ownership log, which the probe would have found.
-    if (has_ownership_log(inventory_, group.record) && (mode || !is_transient(mode.error()))) {
-      CO_RETURN_IF_ERROR(mode);
-      co_return {};
-    }
+Task<Result<>> OwnershipAuthority::check_disks_are_unused(Group& group) {
+  if (!may_have_owner(group.record) || !has_ownership_log(inventory_, group.record)) {
+    co_return {};
   }
-  const Result<UnknownReleases> releases = co_await check_disks_are_unclaimed(group, is_deletion);
-  if (!releases && is_transient(releases.error())) {
-    co_return co_await check_disks_are_lost(group, releases.error());
+  const Result<wire::OpenMode> mode = co_await select_open_mode(group, kLeaseExpiryTimeout);
+  if (!mode && is_transient(mode.error())) {
+    co_return co_await check_disks_are_lost(group, mode.error());
   }
-  CO_RETURN_IF_ERROR(releases);
-  // Otherwise a VM that gets the disk would appear to have been deleted after a backup.
-  for (const auto& [disk_name, epoch] : *releases) {
-    stored::Disk& disk = inventory_.disks.at(disk_name).record;
-    disk.set_released_epoch(epoch);
-    inventory_.save_record(disk);
-  }
+  CO_RETURN_IF_ERROR(mode);
   co_return {};
 }
 
@@ -207,7 +107,6 @@ Task<Result<>> OwnershipAuthority::create_missing_logs(Group& group) {
   std::vector<uint64_t> log_ids = list_data_log_ids(inventory_, group);
   if (!has_ownership_log(inventory_, group.record)) {
     CO_RETURN_IF_ERROR(co_await logs_.create_logs(log_ids));
-    CO_RETURN_IF_ERROR(co_await check_disks_are_unclaimed(group));
     const auto batch = inventory_.begin_batch();
     stored::Log prototype;
     prototype.set_group_id(group.get_id());
@@ -223,30 +122,14 @@ Task<Result<>> OwnershipAuthority::create_missing_logs(Group& group) {
 Task<Result<OwnershipAuthority::LeaseState>> OwnershipAuthority::probe_leases(Group& group) {
   const uint64_t log_id = group.record.ownership_log_id();
   if (!has_ownership_log(inventory_, group.record)) {
-    if (group.record.has_unreported_deletion()) {
-      group.record.clear_has_unreported_deletion();
-      inventory_.save_record(group.record);
-      co_return make_unknown_deletion_error(group);
-    }
     co_return LeaseState{.is_detached = true};
   }
-  // A backup can be older than the creation of a log that has been used or deleted since.
+  // A failover can interrupt the creation.
   const Result<> creation = co_await logs_.create_logs({log_id});
   const auto replies = co_await logs_.probe_log(log_id);
   if (!replies && replies.error().code == ErrorCode::kNotFound) {
-    const bool is_expected = is_deletion_started(group) || !has_ownership_log(inventory_, group.record);
-    // Stored before is_deletion_started, which makes the deletion expected for every later probe.
-    if (!is_expected) {
-      record_detachment(group.record);
-      group.record.set_should_run(false);
-      group.reason = "the VM was deleted after the etcd backup was made";
-      inventory_.save_group(group);
-    }
     CO_RETURN_IF_ERROR(co_await logs_.delete_log_at_quorum(log_id));
-    if (is_expected) {
-      co_return LeaseState{.is_detached = true};
-    }
-    co_return make_unknown_deletion_error(group);
+    co_return LeaseState{.is_detached = true};
   }
   CO_RETURN_IF_ERROR(creation);
   CO_RETURN_IF_ERROR(replies);
@@ -264,9 +147,7 @@ OwnershipAuthority::LeaseState OwnershipAuthority::parse_leases(uint64_t log_id,
       wire::OwnershipRecord ownership;
       leases.is_detached =
           ownership.ParseFromString(state.metadata()) && ownership.state() == wire::OWNERSHIP_STATE_DETACHED;
-      leases.is_vm_stopped = ownership.is_vm_stopped();
       leases.owner_name = ownership.host_name();
-      leases.migration_id = ownership.migration_id();
     }
     if (state.previous_leases_remaining_ns() > 0) {
       leases.holders.try_emplace("");
@@ -292,11 +173,6 @@ bool OwnershipAuthority::is_deletion_started(const Group& group) const {
 Task<Result<uint64_t>> OwnershipAuthority::read_owner_epoch(Group& group) {
   CO_ASSIGN_OR_RETURN(const LeaseState leases, co_await probe_leases(group));
   co_return leases.owner_epoch;
-}
-
-Task<Result<std::string>> OwnershipAuthority::read_owner_name(Group& group) {
-  CO_ASSIGN_OR_RETURN(const LeaseState leases, co_await probe_leases(group));
-  co_return leases.owner_name;
 }
 
 Task<bool> OwnershipAuthority::update_positions(const Group& group,
@@ -332,19 +208,8 @@ Task<Result<std::set<std::string>>> OwnershipAuthority::list_lease_holders(const
 }
 
 Task<Result<>> OwnershipAuthority::drop_deleted_log(Group& group) {
-  if (!has_ownership_log(inventory_, group.record)) {
-    co_return {};
-  }
-  const bool is_unreported =
-      group.record.has_vm() && !group.record.should_run() && !is_deletion_started(group);
-  const Result<LeaseState> leases = co_await probe_leases(group);
-  const bool is_dropped = !has_ownership_log(inventory_, group.record);
-  if (is_unreported && (is_dropped || is_deletion_started(group))) {
-    // The disks may have other contents by now, so the operator must learn of the deletion before a start.
-    group.record.set_has_unreported_deletion(true);
-    inventory_.save_record(group.record);
-  }
-  co_return leases || is_dropped ? Result<>() : Failure(leases.error());
+  CO_RETURN_IF_ERROR(co_await probe_leases(group));
+  co_return {};
 }
 
 Task<Result<>> OwnershipAuthority::check_takeover(Group& group, wire::OpenMode mode,
@@ -360,16 +225,10 @@ Task<Result<>> OwnershipAuthority::check_takeover(Group& group, wire::OpenMode m
       group.record.last_host() != leases.owner_name) {
     names.push_back(group.record.last_host());
   }
-  if (!leases.is_detached && (inventory_.hosts.contains(leases.owner_name) ||
-                              !co_await controller_names_.contains_name(leases.owner_name))) {
+  // Any other name is that of a controller or of a deleted host.
+  if (!leases.is_detached && inventory_.hosts.contains(leases.owner_name)) {
     names.push_back(leases.owner_name);
   }
-  // After an etcd restore, last_host need not be that source. It has either reported in this term, or has
-  // only a run lease from an earlier leader.
-  const bool is_source_unknown = leases.migration_id != 0 && leases.owner_epoch > group.record.epoch() &&
-                                 !inventory_.migrations.contains(leases.migration_id);
-  const Result<> inherited_leases =
-      is_source_unknown ? takeover_gate_.check_inherited_run_leases(group) : Result<>();
   for (const auto& [name, host] : inventory_.hosts) {
     if (host->released_group_ids.contains(group.get_id()) && !contains_value(names, name)) {
       names.push_back(name);
@@ -380,9 +239,6 @@ Task<Result<>> OwnershipAuthority::check_takeover(Group& group, wire::OpenMode m
     if (const Result<> result = co_await takeover_gate_.check_takeover(group, name, grace_periods); !result) {
       co_return make_error(ErrorCode::kFailedPrecondition, "{}", result.error().message);
     }
-  }
-  if (!inherited_leases) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "{}", inherited_leases.error().message);
   }
   co_return {};
 }
@@ -454,60 +310,11 @@ Task<Result<wire::OpenMode>> OwnershipAuthority::wait_for_open_mode(Group& group
 Task<Result<std::unique_ptr<replication::OwnershipGroup>>> OwnershipAuthority::acquire_group(
     Group& group, wire::OpenMode mode) {
   CO_RETURN_IF_ERROR(co_await create_missing_logs(group));
-  const auto acquire =
-      [&](wire::GroupLayout layout) -> Task<Result<std::unique_ptr<replication::OwnershipGroup>>> {
-    auto ownership = std::make_unique<replication::OwnershipGroup>(context_.storage_pool, std::move(layout));
-    co_await inventory_.sync();
-    CO_RETURN_IF_ERROR(co_await run_with_timeout(ownership->acquire(mode), kStorageTimeout, "log recovery"));
-    co_return std::move(ownership);
-  };
-  wire::GroupLayout layout = build_group_layout(inventory_, group.record);
-  auto ownership = co_await acquire(layout);
-  const bool has_found_tombstone = !ownership && ownership.error().code == ErrorCode::kNotFound;
-  if (ownership || (!has_found_tombstone && ownership.error().code != ErrorCode::kUnavailable)) {
-    co_return std::move(ownership);
-  }
-  // A restore brings back the record of a deleted disk. It has nothing to recover, and no owner can use it.
-  auto& disks = *layout.mutable_disks();
-  for (auto disk = disks.begin(); disk != disks.end();) {
-    // A log that has moved since the backup may have its tombstones on none of the recorded members.
-    const bool is_deleted = co_await (has_found_tombstone ? is_volume_deleted(disk->overlay())
-                                                          : has_volume_tombstone(context_, disk->overlay()));
-    disk = is_deleted ? disks.erase(disk) : std::next(disk);
-  }
-  if (!has_found_tombstone && disks.size() == group.record.disks_size()) {
-    co_return std::move(ownership);
-  }
-  co_return co_await acquire(std::move(layout));
-}
-
-Task<bool> OwnershipAuthority::is_volume_deleted(wire::VolumeLayout volume) {
-  for (const wire::LogLayout& log : volume.logs()) {
-    if (co_await logs_.is_deleted_on_storage(log.log_id())) {
-      co_return true;
-    }
-  }
-  co_return false;
-}
-
-Task<Result<>> OwnershipAuthority::adopt_unknown_stop(Group& group) {
-  CO_ASSIGN_OR_RETURN(const LeaseState leases, co_await probe_leases(group));
-  bool is_deleted = false;
-  if (!has_ownership_log(inventory_, group.record)) {
-    // The backup precedes the VM's ownership log, so only the disks show that it has come and gone.
-    CO_RETURN_IF_ERROR(co_await logs_.create_logs(list_data_log_ids(inventory_, group)));
-    CO_ASSIGN_OR_RETURN(const UnknownReleases releases, co_await check_disks_are_unclaimed(group));
-    is_deleted = !releases.empty();
-  }
-  if (!is_deleted && (!leases.is_vm_stopped || leases.owner_epoch <= group.record.epoch())) {
-    co_return {};
-  }
-  group.record.set_should_run(false);
-  group.record.set_epoch(std::max(group.record.epoch(), leases.owner_epoch));
-  record_detachment(group.record);
-  inventory_.save_group(group);
-  co_return make_error(ErrorCode::kFailedPrecondition, "vm {} was {} after the etcd backup was made",
-                       group.get_name(), is_deleted ? "deleted" : "stopped");
+  auto ownership = std::make_unique<replication::OwnershipGroup>(
+      context_.storage_pool, build_group_layout(inventory_, group.record));
+  co_await inventory_.sync();
+  CO_RETURN_IF_ERROR(co_await run_with_timeout(ownership->acquire(mode), kStorageTimeout, "log recovery"));
+  co_return std::move(ownership);
 }
 
 Task<> OwnershipAuthority::resolve_unanswered_open(Group& group) {
@@ -546,7 +353,6 @@ Task<Result<>> OwnershipAuthority::adopt_unknown_detachment(Group& group) {
       co_return {};
     }
   }
-  // The epoch stays, so that a command still looks for a later owner.
   record_detachment(record);
   inventory_.save_group(group);
   if (leases.promised_epoch == record.epoch()) {
@@ -567,9 +373,7 @@ Task<Result<>> OwnershipAuthority::force_detachment(Group& group, GracePeriods g
   }
   CO_ASSIGN_OR_RETURN(const auto ownership, co_await acquire_group(group, mode));
   const uint64_t epoch = ownership->get_epoch();
-  const bool is_vm_stopped = group.record.has_vm() && !group.record.should_run();
-  CO_RETURN_IF_ERROR(
-      co_await run_with_timeout(ownership->detach(is_vm_stopped), kStorageTimeout, "detachment"));
+  CO_RETURN_IF_ERROR(co_await run_with_timeout(ownership->detach(), kStorageTimeout, "detachment"));
   co_await record_final_positions(group, epoch);
   if (mode != wire::OPEN_MODE_ACQUIRE && group.record.has_owner()) {
     group.reason =
@@ -578,7 +382,6 @@ Task<Result<>> OwnershipAuthority::force_detachment(Group& group, GracePeriods g
                 group.record.owner().host());
   }
   group.record.clear_has_unanswered_open();
-  group.record.clear_has_unrecorded_stop();
   group.record.set_epoch(epoch);
   record_detachment(group.record);
   inventory_.save_group(group);

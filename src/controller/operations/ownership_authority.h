@@ -1,8 +1,8 @@
 #pragma once
 
-#include "controller/operations/controller_names.h"
 #include "controller/operations/log_manager.h"
 #include "controller/operations/takeover_gate.h"
+#include "controller/operations/unrecorded_logs.h"
 #include "protocol/limits.h"
 
 namespace handoff::replication {
@@ -19,23 +19,24 @@ inline constexpr Duration kLeaseExpiryTimeout = wire::kLeaseDuration + 1s;
 class OwnershipAuthority {
  public:
   OwnershipAuthority(const Context& context, HostClient& host_client, LogManager& logs,
-                     TakeoverGate& takeover_gate, ControllerNames& controller_names)
+                     TakeoverGate& takeover_gate)
       : context_(context),
         inventory_(context.inventory),
         host_client_(host_client),
         logs_(logs),
-        takeover_gate_(takeover_gate),
-        controller_names_(controller_names) {}
+        takeover_gate_(takeover_gate) {}
 
-  // Allocates and creates the logs that the group lacks. Fails if an ownership log without a record has one
-  // of its disks, which is possible after an etcd restore.
+  // Allocates and creates the logs that the group lacks.
   Task<Result<>> create_missing_logs(Group& group);
 
-  // Fails if storage shows a live owner, or an ownership log without a record that has one of the disks.
-  // If too few servers answer to show either, it succeeds only for a disk whose first log is lost.
-  // With is_deletion, a disk whose ownership log no server has also passes if it has had no owner since a
-  // `storage recover`.
-  Task<Result<>> check_disks_are_unused(Group& group, bool is_deletion = false);
+  // Fails if the record allows an owner and storage shows a live one. If too few servers answer to show
+  // that, it succeeds only for a disk whose first log is lost.
+  Task<Result<>> check_disks_are_unused(Group& group);
+
+  // For a record that may be outdated after a lossy recovery of the catalog. Every other method trusts the
+  // record. Fails if a log of the group is deleted, or if an owner that the record lacks may have one of its
+  // disks through another ownership log, or may still run its guest under an earlier leader's run lease.
+  Task<Result<>> check_record_is_current(Group& group, const LogSearch& search);
 
   // Returns the mode that acquires the group without displacing a live owner. Fails with
   // kFailedPrecondition, naming the owner, if there still is one after `timeout`. It first repeats an
@@ -55,9 +56,6 @@ class OwnershipAuthority {
   // Returns the epoch of the latest ownership record.
   Task<Result<uint64_t>> read_owner_epoch(Group& group);
 
-  // Returns the host that wrote the latest ownership record.
-  Task<Result<std::string>> read_owner_name(Group& group);
-
   // Raises the entries of `positions`, whose key is the log ID, to the ends of the group's data logs that
   // have a quorum. Returns whether an existing entry has risen.
   Task<bool> update_positions(const Group& group, std::map<uint64_t, wire::Position>& positions);
@@ -65,26 +63,17 @@ class OwnershipAuthority {
   // Clears has_unanswered_open if storage shows that the open has not fenced the recorded owner, and no
   // longer can.
   Task<> resolve_unanswered_open(Group& group);
-  // Clears is_abandoned if storage shows a detachment that etcd lacks, after a failover or a restore.
+  // Clears is_abandoned if storage shows a detachment whose answer was lost, as in a failover.
   Task<Result<>> adopt_unknown_detachment(Group& group);
 
   // Returns the names of the holders of live leases. It changes nothing, and needs no lock.
   Task<Result<std::set<std::string>>> list_lease_holders(const Group& group);
 
-  // Fails, and records the VM as stopped, if it was stopped or deleted after the etcd backup from which its
-  // record stems.
-  Task<Result<>> adopt_unknown_stop(Group& group);
-
-  // Detaches the group in place of an owner that has crashed, which also recovers its logs. The ownership
-  // record says whether the VM is meant to run.
+  // Detaches the group in place of an owner that has crashed, which also recovers its logs.
   Task<Result<>> force_detachment(Group& group, GracePeriods grace_periods = GracePeriods::kApply);
 
   // Stores where the group's logs end. Precondition: the holder of `epoch` has ended its ownership.
   Task<> record_final_positions(const Group& group, uint64_t epoch);
-
-  // Fails unless the replies of the disk's first log, or their labels, show that a controller was its last
-  // holder.
-  Task<Result<>> check_disk_was_released(stored::Disk disk, repair::ReplicaReplies replies);
 
   // Deletes the ownership log, so that no delayed command can acquire the group once its disks belong to
   // another one. Fails if the group has a live owner.
@@ -93,36 +82,27 @@ class OwnershipAuthority {
  private:
   struct LeaseState {
     bool is_detached = false;
-    bool is_vm_stopped = false;
     bool is_expired_at_quorum = false;
     uint64_t promised_epoch = 0;
     uint64_t owner_epoch = 0;
     std::string owner_name;
-    // The handoff that gave the group to owner_name, or 0.
-    uint64_t migration_id = 0;
     // The holder incarnations of the live leases, by host name. An empty name stands for an unknown holder.
     std::map<std::string, std::set<uint64_t>> holders;
   };
-  // The promised epochs of the disks whose release etcd does not record, by disk name.
-  using UnknownReleases = std::map<std::string, uint64_t>;
 
-  Task<Result<UnknownReleases>> check_disks_are_unclaimed(const Group& group, bool is_deletion = false);
   Task<Result<>> check_disks_are_lost(const Group& group, Error probe_error);
-  Task<bool> is_held_by_controller(std::string holder_name);
   bool is_deletion_started(const Group& group) const;
   Task<Result<LeaseState>> probe_leases(Group& group);
   LeaseState parse_leases(uint64_t log_id, const repair::ReplicaReplies& replies) const;
   Task<Result<wire::OpenMode>> wait_for_open_mode(Group& group, Duration timeout);
   Task<bool> have_holders_dropped(Group& group, const LeaseState& leases);
   Task<Result<std::unique_ptr<replication::OwnershipGroup>>> acquire_group(Group& group, wire::OpenMode mode);
-  Task<bool> is_volume_deleted(wire::VolumeLayout volume);
 
   const Context& context_;
   Inventory& inventory_;
   HostClient& host_client_;
   LogManager& logs_;
   TakeoverGate& takeover_gate_;
-  ControllerNames& controller_names_;
   TimePoint term_start_time_ = get_time();
 };
 

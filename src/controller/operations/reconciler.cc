@@ -5,7 +5,6 @@
 #include "controller/state/crash_backoff.h"
 #include "controller/state/group_record.h"
 #include "controller/state/vm_crashes.h"
-#include "replication/election.h"
 
 namespace handoff::controller {
 namespace {
@@ -21,22 +20,18 @@ size_t compute_report_hash(const wire::HostStatus& status) {
   return hash;
 }
 
-bool has_same_exports(const stored::Export& left, const stored::Export& right) {
-  return left.host() == right.host() && std::ranges::equal(left.nbd_uris(), right.nbd_uris());
-}
-
 }  // namespace
 
-Reconciler::Reconciler(const Context& context, GroupManager& groups, GroupAdopter& adopter,
+Reconciler::Reconciler(const Context& context, GroupManager& groups, UnrecordedGroups& unrecorded_groups,
                        LayoutPublisher& layout_publisher)
     : inventory_(context.inventory),
       groups_(groups),
-      adopter_(adopter),
+      unrecorded_groups_(unrecorded_groups),
       layout_publisher_(layout_publisher),
       reconciliations_("reconciliation", kMaxConcurrentReconciliationCount, 2s,
                        std::bind_front(&Reconciler::reconcile_group, this)) {
   for (const auto& [name, group] : inventory_.vms) {
-    if (group->record.should_run() != group->record.has_owner() || group->record.has_unrecorded_stop() ||
+    if (group->record.should_run() != group->record.has_owner() ||
         (!group->record.should_run() && group->record.has_unanswered_open())) {
       request_reconciliation(group->get_id());
     }
@@ -49,15 +44,14 @@ void Reconciler::compare_report(Host& host, const wire::HostStatus& status) {
   if (report_hash == host.matching_report_hash) {
     return;
   }
+  unrecorded_groups_.record_report(status);
   std::set<uint64_t> unreported_group_ids = host.group_ids;
   bool is_matching = true;
   for (const wire::GroupStatus& reported : status.groups()) {
     is_matching &= unreported_group_ids.erase(reported.group_id()) == 1;
     const auto group = inventory_.find_group(reported.group_id()).value_or(nullptr);
-    if (!group) {
-      adopter_.handle_unknown_group(host.get_name(), reported);
-    } else if (!is_recorded(group->record, host.get_name(), reported) ||
-               (group->record.has_vm() && has_guest_exited(reported))) {
+    if (group && (!is_recorded(group->record, host.get_name(), reported) ||
+                  (group->record.has_vm() && has_guest_exited(reported)))) {
       is_matching = false;
       handle_conflict(*group, host);
     }
@@ -106,26 +100,10 @@ Task<Result<>> Reconciler::reconcile_group(uint64_t group_id) {
 
 Task<Result<>> Reconciler::reconcile_vm(Group& group) {
   stored::Group& record = group.record;
-  // This release stops a VM with has_unrecorded_stop, and clears both flags together. Earlier ones never
-  // cleared has_unanswered_open, so alone it explains only the epoch of the next acquisition.
-  uint64_t max_explained_epoch = record.has_owner() || record.is_abandoned() ? record.epoch() : 0;
-  if (!record.opening_host().empty() || (record.has_unanswered_open() && record.has_unrecorded_stop())) {
-    max_explained_epoch = std::numeric_limits<uint64_t>::max();
-  } else if (record.has_unanswered_open()) {
-    max_explained_epoch = record.epoch() + replication::kElectionEpochOffset;
-  }
-  const stored::Export previous_owner = record.owner();
   const std::optional<wire::GroupStatus> owner_status = co_await groups_.refresh_group(group);
-  // A reacquisition, as after a graceful restart, raises the epoch. Only a start changes the export names.
-  if (owner_status && owner_status->epoch() > max_explained_epoch && !record.should_run() &&
-      !has_same_exports(previous_owner, record.owner())) {
-    // No command in the record explains the owner: the VM was started after an etcd backup was made.
-    record.set_should_run(true);
-    inventory_.save_record(record);
-  }
   if (owner_status && has_guest_exited(*owner_status)) {
     if (owner_status->is_vm_powered_off()) {
-      record_stop(record);
+      record.set_should_run(false);
     }
     // needs_restart is already set if the detachment is being repeated.
     if (record.should_run() && !record.needs_restart()) {

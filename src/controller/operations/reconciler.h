@@ -1,6 +1,7 @@
 #pragma once
 
-#include "controller/operations/group_adopter.h"
+#include "controller/operations/group_manager.h"
+#include "controller/operations/unrecorded_groups.h"
 
 namespace handoff::controller {
 
@@ -10,7 +11,7 @@ namespace handoff::controller {
 // reconciliation, which takes the group's lock and asks the hosts again.
 class Reconciler {
  public:
-  Reconciler(const Context& context, GroupManager& groups, GroupAdopter& adopter,
+  Reconciler(const Context& context, GroupManager& groups, UnrecordedGroups& unrecorded_groups,
              LayoutPublisher& layout_publisher);
 
   // Takes time proportional to the number of groups on `host`.
@@ -24,7 +25,7 @@ class Reconciler {
 
   Inventory& inventory_;
   GroupManager& groups_;
-  GroupAdopter& adopter_;
+  UnrecordedGroups& unrecorded_groups_;
   LayoutPublisher& layout_publisher_;
   WorkQueue reconciliations_;
 };

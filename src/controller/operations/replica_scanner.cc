@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include "common/log.h"
-#include "controller/operations/unknown_logs.h"
 #include "io/combinators.h"
 
 namespace handoff::controller {
@@ -14,9 +13,8 @@ constexpr Duration kFailedScanInterval = 5s;
 
 }  // namespace
 
-ReplicaScanner::ReplicaScanner(const Context& context, LogManager& logs, StorageRepair& repair,
-                               std::function<void()> on_unknown_log)
-    : context_(context), logs_(logs), repair_(repair), on_unknown_log_(std::move(on_unknown_log)) {
+ReplicaScanner::ReplicaScanner(const Context& context, LogManager& logs, StorageRepair& repair)
+    : context_(context), logs_(logs), repair_(repair) {
   tasks_.spawn(scan_periodically());
 }
 
@@ -83,6 +81,7 @@ Task<ReplicaScanner::ServerIds> ReplicaScanner::scan_servers() {
   co_await run_for_each(up_ids, kMaxConcurrentListingCount, [&](uint64_t server_id) -> Task<> {
     listed_shards[server_id] = co_await collect_expectations(server_id);
   });
+  unrecorded_logs_ = std::exchange(next_unrecorded_logs_, {});
   co_await run_for_each(up_ids, kMaxConcurrentListingCount, [&](uint64_t server_id) -> Task<> {
     const StorageServer& server = context_.inventory.servers.at(server_id);
     const Listing listing = co_await list_replicas(server);
@@ -173,9 +172,10 @@ Task<std::set<uint64_t>> ReplicaScanner::collect_expectations(uint64_t server_id
 
 Task<bool> ReplicaScanner::handle_unexpected_replica(const StorageServer& server,
                                                      repair::ReplicaSummary replica) {
-  if (!context_.inventory.logs.contains(replica.log_id)) {
-    on_unknown_log_();
+  if (!is_recorded_log(context_.inventory, replica.log_id)) {
     co_await remove_if_deleted(server, replica.log_id);
+    // The next scan repeats a failed probe.
+    std::ignore = co_await add_unrecorded_replica(context_, server, replica.log_id, next_unrecorded_logs_);
   }
   const auto log = logs_.find_live_log(replica.log_id);
   if (log && replica.membership_number > (*log)->record.membership_number()) {
@@ -185,7 +185,7 @@ Task<bool> ReplicaScanner::handle_unexpected_replica(const StorageServer& server
   if (!log || find_expectation(replica.log_id) == nullptr) {
     co_return false;
   }
-  // A rollback has brought back a replica that was removed, or a restore has lost the plan to remove it.
+  // A rollback has brought back a replica that was removed, or the catalog has lost the plan to remove it.
   if (!contains_value((*log)->indexed_server_ids, server.get_id()) &&
       !contains_value((*log)->record.nonmember_ids(), server.get_id())) {
     (*log)->record.add_nonmember_ids(server.get_id());
@@ -197,7 +197,7 @@ Task<bool> ReplicaScanner::handle_unexpected_replica(const StorageServer& server
   co_return contains_value((*log)->indexed_server_ids, server.get_id());
 }
 
-// A replica without a record may be newer than a restored etcd backup, so only another server's tombstone
+// A replica without a record may have data that the catalog has lost, so only another server's tombstone
 // proves that its log was deleted.
 Task<> ReplicaScanner::remove_if_deleted(const StorageServer& server, uint64_t log_id) {
   const repair::ReplicaCaller caller(context_.clients, log_id);
@@ -219,7 +219,7 @@ Task<> ReplicaScanner::remove_if_deleted(const StorageServer& server, uint64_t l
   }
 }
 
-// Every membership is stored in etcd before a server sees it, so a newer one is from after a backup.
+// Every membership is in the catalog before a server sees it, so only a lossy recovery forgets one.
 Task<> ReplicaScanner::adopt_membership(const StorageServer& server, uint64_t log_id) {
   const repair::ReplicaCaller caller(context_.clients, log_id);
   const auto response = co_await caller.call(server.get_descriptor(), wire::kProbe);

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "controller/operations/storage_repair.h"
+#include "controller/operations/unrecorded_logs.h"
 #include "controller/state/replica_placement.h"
 #include "repair/repair.h"
 
@@ -16,20 +17,20 @@ class ReplicaScanner {
  public:
   using ServerIds = std::set<uint64_t>;
 
-  ReplicaScanner(const Context& context, LogManager& logs, StorageRepair& repair,
-                 std::function<void()> on_unknown_log);
+  ReplicaScanner(const Context& context, LogManager& logs, StorageRepair& repair);
 
   // The future has the servers that a scan, started after this call, could not list.
   Future<ServerIds> request_scan();
   // For a server that may have missed writes. Its replicas count as current again only after the next scan.
   void invalidate_listing(uint64_t server_id);
-  // For a server without a record that has, or may have, replicas.
-  void handle_unknown_server() { on_unknown_log_(); }
+  void handle_unknown_server() { request_scan(); }
   // Waits until that scan has ended, or until `deadline`.
   Task<> wait_for_invalidated_listings(TimePoint deadline);
-  // Scans, and so adopts the memberships that a restored etcd backup lacks. Fails, naming them, if servers
+  // Scans, and so adopts the memberships that the catalog has lost. Fails, naming them, if servers
   // that are neither retired nor declared lost were not listed.
   Task<Result<>> confirm_memberships();
+  // As of the last scan.
+  const UnrecordedLogs& get_unrecorded_logs() const { return unrecorded_logs_; }
 
  private:
   // The first four members describe the log at the start of the scan. They spare a healthy replica the
@@ -65,7 +66,6 @@ class ReplicaScanner {
   const Context& context_;
   LogManager& logs_;
   StorageRepair& repair_;
-  std::function<void()> on_unknown_log_;
   std::optional<Future<ServerIds>> requested_scan_;
   Condition scan_requested_;
   // Since the start of the running or the last scan.
@@ -77,6 +77,9 @@ class ReplicaScanner {
   // Both have one element for each log, in ascending ID order.
   std::vector<uint64_t> log_ids_;
   std::vector<Expectation> expectations_;
+  UnrecordedLogs unrecorded_logs_;
+  // Those that the running scan has found.
+  UnrecordedLogs next_unrecorded_logs_;
   TaskScope tasks_;
 };
 

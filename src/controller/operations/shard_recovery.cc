@@ -23,8 +23,7 @@ void ShardRecovery::handle_report(const StorageServer& server, wire::StorageRepo
   }
   // The files may have the only intact copy of a sector that a rebuilt replica lacks.
   if (status.damaged_directories().empty() || status.untrusted_replica_count() > 0 ||
-      !status.damaged_log_ids().empty() || !status.offline_shards().empty() ||
-      !context_.inventory.is_complete) {
+      !status.damaged_log_ids().empty() || !status.offline_shards().empty()) {
     return;
   }
   response.mutable_releasable_directories()->Add(state.replaced_directories.begin(),
@@ -78,8 +77,7 @@ bool ShardRecovery::handle_offline_shard(const StorageServer& server, const wire
   }
   // Missing files may return, and the other members may have stopped too recently to be known as down.
   bool is_redundant =
-      context_.inventory.is_complete &&
-      (!shard.is_missing() || get_time() > *state.offline_time + 2 * context_.options.node_timeout);
+      !shard.is_missing() || get_time() > *state.offline_time + 2 * context_.options.node_timeout;
   for (const uint64_t log_id : list_shard_logs(server, shard.shard_index())) {
     Log& log = context_.inventory.logs.at(log_id);
     if (!contains_value(log.lagging_server_ids, server.get_id())) {

@@ -1,9 +1,7 @@
 #include "controller/operations/storage_repair.h"
 
 #include "common/log.h"
-#include "controller/operations/ownership_authority.h"
 #include "controller/state/failure_domains.h"
-#include "controller/state/group_record.h"
 #include "controller/state/layouts.h"
 #include "io/race.h"
 #include "repair/reinstatement.h"
@@ -35,8 +33,8 @@ const StorageServer* find_member_to_replace(const Inventory& inventory, const st
 
 }  // namespace
 
-StorageRepair::StorageRepair(const Context& context, LogManager& logs, OwnershipAuthority& authority)
-    : context_(context), inventory_(context.inventory), logs_(logs), authority_(authority) {
+StorageRepair::StorageRepair(const Context& context, LogManager& logs)
+    : context_(context), inventory_(context.inventory), logs_(logs) {
   logs_.set_membership_adopter(std::bind_front(&StorageRepair::adopt_membership, this));
   for (const auto& [log_id, log] : inventory_.logs) {
     if (!log.record.next_member_ids().empty() || !log.record.nonmember_ids().empty() ||
@@ -84,7 +82,7 @@ void StorageRepair::adopt_membership(Log& log, const wire::Membership& membershi
   inventory_.add_absent_servers(membership);
   log.record.set_is_created(true);
   if (logs_.set_membership(log, membership)) {
-    log_warning("adopted a membership that etcd did not record: log_id={} number={}", log.record.id(),
+    log_warning("adopted a membership that the catalog did not record: log_id={} number={}", log.record.id(),
                 membership.number());
     request_repair(log.record.id());
   }
@@ -405,7 +403,7 @@ Task<Result<>> StorageRepair::reinstate_replicas(uint64_t log_id, bool should_co
     }
   }
   CO_ASSIGN_OR_RETURN(const Log* const log, logs_.find_live_log(log_id));
-  // No writer can follow an image's sealed position, so no backup has an outdated one.
+  // No writer can follow an image's sealed position, so no record has an outdated one.
   const bool is_final_position_verified = log->is_final_position_verified || log->record.has_image();
   co_return co_await repair::reinstate_replicas(
       context_.clients, layout, std::move(absent),
@@ -502,31 +500,7 @@ Task<uint64_t> StorageRepair::find_reusable_learner(uint64_t log_id) {
   co_return 0;
 }
 
-Task<uint64_t> StorageRepair::probe_unrecorded_release(uint64_t log_id) {
-  const auto log = logs_.find_live_log(log_id);
-  const Disk* disk = log ? inventory_.find_disk((*log)->record.disk()).value_or(nullptr) : nullptr;
-  const auto group = inventory_.find_group(disk != nullptr ? disk->group_id : 0);
-  if (disk == nullptr || !group || disk->record.volume().log_ids(0) != log_id ||
-      may_have_owner((*group)->record) || (*log)->is_final_position_verified) {
-    co_return 0;
-  }
-  const stored::Disk record = disk->record;
-  const auto replies = co_await logs_.probe_log(log_id);
-  const uint64_t epoch = replies ? repair::get_max_promised_epoch(*replies) : 0;
-  // A controller also acquires the disk to detach its recorded group, which is no release.
-  if (epoch <= std::max(record.released_epoch(), (*group)->record.epoch()) ||
-      !co_await authority_.check_disk_was_released(record, *replies)) {
-    co_return 0;
-  }
-  co_return epoch;
-}
-
 Task<Result<>> StorageRepair::move_replica(Stage stage, uint64_t log_id, uint64_t learner_id) {
-  // It precedes the reservation of space on the destination, because a probe can last until its timeout.
-  uint64_t released_epoch = 0;
-  if (stage >= kRebuild) {
-    released_epoch = co_await probe_unrecorded_release(log_id);
-  }
   CO_ASSIGN_OR_RETURN(Log* const log, logs_.find_live_log(log_id));
   CO_ASSIGN_OR_RETURN(std::optional<StagedMove> move, select_next_move(*log));
   if (!move) {
@@ -558,14 +532,7 @@ Task<Result<>> StorageRepair::move_replica(Stage stage, uint64_t log_id, uint64_
   if (!failed_ids.insert(destination.get_id()).second) {
     failed_ids = {destination.get_id()};
   }
-  CO_ASSIGN_OR_RETURN(wire::LogLayout layout, co_await get_durable_layout(log_id));
-  // The new replica does not copy the holder, so its label must keep the evidence of the release. The record
-  // stays unchanged, so that a command still searches for an ownership log that has the disk.
-  if (stored::LogLabel label; released_epoch != 0 && label.ParseFromString(layout.label()) &&
-                              label.has_disk() && label.disk().released_epoch() < released_epoch) {
-    label.mutable_disk()->set_released_epoch(released_epoch);
-    layout.set_label(label.SerializeAsString());
-  }
+  CO_ASSIGN_OR_RETURN(const wire::LogLayout layout, co_await get_durable_layout(log_id));
   CO_RETURN_IF_ERROR(co_await repair::replace_member(
       context_.clients, layout, move->source_server_id, destination.get_descriptor(),
       std::bind_front(&StorageRepair::store_membership, this, log_id, 1),

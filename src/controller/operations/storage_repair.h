@@ -5,12 +5,10 @@
 
 namespace handoff::controller {
 
-class OwnershipAuthority;
-
 // Brings each log to three current replicas on servers that are in service, in distinct failure domains.
 class StorageRepair {
  public:
-  StorageRepair(const Context& context, LogManager& logs, OwnershipAuthority& authority);
+  StorageRepair(const Context& context, LogManager& logs);
 
   void request_repair(uint64_t log_id) { get_queue({kSynchronization}).enqueue(log_id); }
   // For a member that has come to need a replacement. It cancels the less urgent work on the log.
@@ -19,7 +17,7 @@ class StorageRepair {
   // Cancels the stage that runs on the log, and runs `task` before any other. The caller must request a
   // repair afterwards.
   Task<Result<>> run_exclusively(uint64_t log_id, Task<Result<>> task);
-  // Records a membership that storage has and a restored etcd backup lacks.
+  // Records a membership that storage has and a lossy recovery of the catalog has forgotten.
   void adopt_membership(Log& log, const wire::Membership& membership);
   // Asks the members of `layout` for such a membership.
   Task<> adopt_newer_membership(wire::LogLayout layout);
@@ -104,8 +102,6 @@ class StorageRepair {
   Result<std::optional<StagedMove>> select_next_move(Log& log);
   // Returns the server of a learner that can serve the log's next move, or 0.
   Task<uint64_t> find_reusable_learner(uint64_t log_id);
-  // Returns 0 unless the log is the first of a disk, and shows a release that the disk's record lacks.
-  Task<uint64_t> probe_unrecorded_release(uint64_t log_id);
   Task<Result<>> move_replica(Stage stage, uint64_t log_id, uint64_t learner_id);
   Task<Result<>> salvage_from_failed_learner(uint64_t log_id, uint64_t learner_id);
   std::vector<uint64_t> list_online_nonmembers(uint64_t log_id);
@@ -115,7 +111,6 @@ class StorageRepair {
   const Context& context_;
   Inventory& inventory_;
   LogManager& logs_;
-  OwnershipAuthority& authority_;
   MovePlan shedding_moves_;
   std::map<uint64_t, MoveHistory> move_histories_;
   // The key is the server's ID.

@@ -3,7 +3,6 @@
 #include "controller/operations/deleted_log_cleaner.h"
 #include "controller/operations/drain_scheduler.h"
 #include "controller/operations/image_manager.h"
-#include "controller/operations/log_adopter.h"
 #include "controller/operations/name_locks.h"
 #include "controller/operations/placement_monitor.h"
 #include "controller/operations/storage_registry.h"
@@ -35,19 +34,16 @@ struct Term {
   LogManager logs{context, layout_publisher};
   ImageManager images{context, logs};
   RunLeases run_leases{context};
-  ControllerNames controller_names{context, election};
   TakeoverGate takeover_gate{context, host_client, run_leases};
-  OwnershipAuthority authority{context, host_client, logs, takeover_gate, controller_names};
-  StorageRepair repair{context, logs, authority};
-  ReplicaScanner scanner{context, logs, repair, [this] { log_adopter.handle_unknown_log(); }};
+  OwnershipAuthority authority{context, host_client, logs, takeover_gate};
+  StorageRepair repair{context, logs};
+  ReplicaScanner scanner{context, logs, repair};
   StorageRegistry storage_registry{context, layout_publisher, repair, scanner};
   PlacementMonitor placement_monitor{context, repair};
   GroupManager groups{context, host_client, authority};
   DeletedLogCleaner deleted_log_cleaner{context, logs, authority, groups};
-  RecordRebuilder rebuilder{context, logs, repair, groups};
-  GroupAdopter adopter{context, host_client, rebuilder};
-  LogAdopter log_adopter{context, rebuilder};
-  Reconciler reconciler{context, groups, adopter, layout_publisher};
+  UnrecordedGroups unrecorded_groups{context, host_client};
+  Reconciler reconciler{context, groups, unrecorded_groups, layout_publisher};
   CordonCopies cordon_copies{inventory};
   HostRegistry host_registry{context, host_client, run_leases, takeover_gate, reconciler, cordon_copies};
   MigrationManager migrations{

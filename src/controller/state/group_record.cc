@@ -26,7 +26,6 @@ void record_owner(stored::Group& group, const std::string& host, const wire::Gro
   *group.mutable_owner() = make_export(host, status);
   if (status.epoch() > group.epoch()) {
     group.clear_has_unanswered_open();
-    group.clear_has_unreported_deletion();
   }
   group.set_epoch(status.epoch());
   group.set_last_host(host);
@@ -62,12 +61,6 @@ void record_absence(stored::Group& group, const std::string& host) {
 void record_detachment(stored::Group& group) {
   group.clear_owner();
   group.set_is_abandoned(false);
-}
-
-void record_stop(stored::Group& group) {
-  group.set_has_unrecorded_stop(group.has_unrecorded_stop() ||
-                                (group.should_run() && group.ownership_log_id() != 0));
-  group.set_should_run(false);
 }
 
 bool is_recorded(const stored::Group& group, const std::string& host, const wire::GroupStatus& status) {

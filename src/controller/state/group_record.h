@@ -13,8 +13,6 @@ void record_incoming(stored::Group& group, const std::string& host, const wire::
 void record_absence(stored::Group& group, const std::string& host);
 // Storage records the group as detached.
 void record_detachment(stored::Group& group);
-// Clears should_run, at the request of an operator or of the guest.
-void record_stop(stored::Group& group);
 
 // Whether the record already contains what `host` reports in `status`.
 bool is_recorded(const stored::Group& group, const std::string& host, const wire::GroupStatus& status);

@@ -20,8 +20,7 @@ class VmStateTest : public OwnershipTest {
   Backup record_stop_during_restart() {
     stop_host(0);
     start_call("StopVm", "name: 'web'");
-    return wait_for_record<stored::Group>(
-        [](const stored::Group& group) { return group.has_unrecorded_stop(); });
+    return wait_for_record<stored::Group>([](const stored::Group& group) { return !group.should_run(); });
   }
 
   void crash_source_during_migration() {
@@ -127,7 +126,7 @@ TEST_F(VmStateTest, RestoreDoesNotBootAVmThatTheFirstReleaseStopped) {
   start_call("StopVm", "name: 'web'");
   // A stop of version 0.1 ends here: the host has detached, and the controller has not marked the log.
   wait_for_record<stored::Group>(
-      [](const stored::Group& group) { return group.has_unrecorded_stop() && !group.has_owner(); });
+      [](const stored::Group& group) { return !group.should_run() && !group.has_owner(); });
   restore_backup(backup);
   simulation.run_for(60s);
   EXPECT_KNOWN_BUG("restore_boots_vm_stopped_by_first_release", "boot_counts",
