@@ -37,6 +37,8 @@ class Stream {
   // Returns nullopt until either side has closed the connection. The indexes of one shard's streams rise in
   // the order of the closes, even if the process did not run between them.
   virtual std::optional<uint64_t> get_close_index() const { return std::nullopt; }
+  // Returns the ID of the process that connected a Unix socket, or 0 if it is unknown.
+  virtual int get_peer_process_id() const { return 0; }
   // Returns nullopt on a connection without TLS, which is possible only inside one machine.
   virtual std::optional<PeerIdentity> get_peer_identity() const { return std::nullopt; }
 };

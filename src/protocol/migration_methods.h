@@ -24,6 +24,8 @@ inline constexpr rpc::Method<HandoffId, RevokeCommitResponse> kRevokeCommit{
     308, "RevokeCommit", {Role::kHost}};
 // The destination discards the request's payload.
 inline constexpr rpc::Method<Empty, Empty> kMeasureLink{309, "MeasureLink", {Role::kHost}};
+inline constexpr rpc::Method<HandoffId, CheckNetworkResponse> kCheckNetwork{
+    570, "CheckNetwork", {Role::kHost}};
 
 // Selects the shard that serves a group on every host. The multiplication spreads IDs of any stride.
 constexpr uint64_t get_group_shard_key(uint64_t group_id) { return group_id * 0x9e3779b97f4a7c15 >> 32; }

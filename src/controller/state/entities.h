@@ -25,6 +25,9 @@ struct Demand {
   std::vector<uint64_t> image_ids;
   // Of a QEMU VM.
   std::optional<wire::QemuMachine> machine;
+  std::vector<wire::BridgeRequirement> bridges;
+  // The VM does not run yet, so an attempt on a host whose last report lacks its bridges interrupts nothing.
+  bool is_boot = false;
 };
 
 struct VmCondition {

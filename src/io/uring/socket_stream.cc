@@ -112,6 +112,13 @@ class SocketStream final : public Stream {
     return close_tracker_ ? close_tracker_->find_close_index(*connection_->socket.descriptor) : std::nullopt;
   }
 
+  int get_peer_process_id() const override {
+    ucred credentials{};
+    socklen_t size = sizeof(credentials);
+    getsockopt(connection_->socket.descriptor->get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size);
+    return credentials.pid;
+  }
+
  private:
   std::shared_ptr<Connection> connection_;
   std::shared_ptr<CloseTracker> close_tracker_;
