@@ -56,8 +56,6 @@ inline constexpr Method<wire::Empty, v1::StoredVolumeList> kListUnrecordedVolume
     {"ListUnrecordedVolumes", Retry::kOnFailover, 5min}};
 inline constexpr Method<v1::VolumeRequest, v1::StoredVolume> kGetVolume{
     {"GetVolume", Retry::kOnFailover, 5min}};
-inline constexpr Method<v1::VolumeRequest, wire::Empty> kDeleteUnrecordedVolume{
-    {"DeleteUnrecordedVolume", Retry::kNever, 5min}};
 
 inline constexpr Method<wire::Empty, v1::Catalog> kGetCatalog{{"GetCatalog", Retry::kOnFailover}};
 inline constexpr Method<v1::ConfirmRecordsRequest, v1::RecordConfirmation> kConfirmRecords{

@@ -6,65 +6,38 @@
 #include "protocol/witnesses.h"
 
 namespace handoff::wire {
-namespace {
-
-const LogLayout& get_data_log(const CatalogWitness& witness) {
-  return witness.layout().disks(0).overlay().logs(0);
-}
-
-bool is_same_catalog(const CatalogWitness& first, const CatalogWitness& second) {
-  return first.layout().ownership_log().log_id() == second.layout().ownership_log().log_id();
-}
-
-// Address versions only rise, and one controller at a time assigns them.
-bool merge_membership(LogLayout& known, const LogLayout& other) {
-  const auto get_order = [](const LogLayout& log) {
-    return std::pair(log.membership().number(), sum_address_versions(log.membership()));
-  };
-  if (get_order(other) <= get_order(known)) {
-    return false;
-  }
-  *known.mutable_membership() = other.membership();
-  return true;
-}
-
-}  // namespace
 
 bool has_catalog_layout(const CatalogWitness& witness) {
-  const GroupLayout& layout = witness.layout();
-  return layout.disks_size() == 1 && layout.disks(0).overlay().logs_size() == 1 && validate_layout(layout);
+  return witness.layout().log_id() != 0 && validate_membership(witness.layout().membership());
 }
 
 bool has_newer_membership(const CatalogWitness& other, const CatalogWitness& known) {
-  if (!has_catalog_layout(other) || !has_catalog_layout(known)) {
-    return has_catalog_layout(other);
-  }
-  return is_same_catalog(other, known) &&
-         (other.layout().ownership_log().membership().number() >
-              known.layout().ownership_log().membership().number() ||
-          get_data_log(other).membership().number() > get_data_log(known).membership().number());
+  return has_catalog_layout(other) &&
+         (!has_catalog_layout(known) ||
+          (other.layout().log_id() == known.layout().log_id() &&
+           other.layout().membership().number() > known.layout().membership().number()));
 }
 
 bool merge_catalog_witness(CatalogWitness& known, const CatalogWitness& other) {
-  if (!has_catalog_layout(other)) {
+  if (!has_catalog_layout(other) ||
+      (has_catalog_layout(known) && other.layout().log_id() != known.layout().log_id())) {
     return false;
   }
-  if (!has_catalog_layout(known)) {
-    known = other;
-    return true;
+  // Address versions only rise, and one controller at a time assigns them.
+  const auto get_order = [](const CatalogWitness& witness) {
+    const Membership& membership = witness.layout().membership();
+    return std::tuple(has_catalog_layout(witness), membership.number(), sum_address_versions(membership));
+  };
+  const bool has_newer_layout = get_order(other) > get_order(known);
+  if (has_newer_layout) {
+    known.mutable_layout()->set_log_id(other.layout().log_id());
+    *known.mutable_layout()->mutable_membership() = other.layout().membership();
   }
-  if (!is_same_catalog(known, other)) {
-    return false;
-  }
-  GroupLayout& layout = *known.mutable_layout();
-  bool has_changed = merge_membership(*layout.mutable_ownership_log(), other.layout().ownership_log());
-  has_changed |=
-      merge_membership(*layout.mutable_disks(0)->mutable_overlay()->mutable_logs(0), get_data_log(other));
-  if (decode_position(other.position()) > decode_position(known.position())) {
+  const bool has_newer_position = decode_position(other.position()) > decode_position(known.position());
+  if (has_newer_position) {
     *known.mutable_position() = other.position();
-    has_changed = true;
   }
-  return has_changed;
+  return has_newer_layout || has_newer_position;
 }
 
 Task<> CatalogWitnessFile::load_witness() { return read_witness_file(file_system_, path_, witness_); }

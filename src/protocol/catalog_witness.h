@@ -6,13 +6,13 @@
 
 namespace handoff::wire {
 
-// Whether `witness` has a valid layout with exactly one data log. The other functions ignore any other.
+// Whether `witness` has a valid layout. The other functions ignore any other.
 bool has_catalog_layout(const CatalogWitness& witness);
 
-// Whether one of the logs has a higher membership number in `other`, or `known` has no layout.
+// Whether `other` has a higher membership number, or `known` has no layout.
 bool has_newer_membership(const CatalogWitness& other, const CatalogWitness& known);
 
-// Keeps the newer membership and addresses of each log, and the higher position. It ignores the catalog of
+// Keeps the newer membership and addresses, and the higher position. It ignores the catalog of
 // another cluster. Returns whether `known` changed.
 bool merge_catalog_witness(CatalogWitness& known, const CatalogWitness& other);
 

@@ -8,7 +8,7 @@ TEST(CatalogReserveTest, CatalogAppendsCommitOnServersThatRefuseAllOtherData) {
   ReplicationCluster cluster(1, {.shard_count = 1, .capacity_bytes = 128 * kMiB});
   wire::GroupLayout catalog = cluster.create_group();
   wire::LogLayout& data_log = *catalog.mutable_disks(0)->mutable_overlay()->mutable_logs(0);
-  data_log.set_log_id(wire::get_catalog_log_id(1, wire::kCatalogDataLog));
+  data_log.set_log_id(wire::get_catalog_log_id(1));
   ASSERT_OK(
       cluster.storage.get_admin_node().run(repair::create_log(cluster.storage.get_admin_pool(), data_log)));
   Host& leader = cluster.second;
