@@ -26,12 +26,9 @@ Result<> check_reporter(const std::optional<PeerIdentity>& peer, const std::stri
 
 Task<Result<wire::StorageReportResponse>> handle_storage_report(Term& term, wire::StorageStatus status) {
   term.run_leases.record_storage_report(status);
-  std::optional<wire::CordonList> cordons = co_await term.cordon_copies.exchange_list(status);
-  CO_ASSIGN_OR_RETURN(auto response, co_await term.storage_registry.handle_report(std::move(status)));
-  if (cordons) {
-    *response.mutable_cordons() = std::move(*cordons);
-  }
-  co_return std::move(response);
+  // A server of version 0.2 adds the cordons of all hosts, which can exceed the size limit of a record.
+  status.DiscardUnknownFields();
+  return term.storage_registry.handle_report(std::move(status));
 }
 
 bool have_all_nodes_reported(const Inventory& inventory) {
@@ -141,7 +138,6 @@ Task<Result<>> Controller::lead_until_deposed() {
   const TimePoint start_time = get_time();
   MetadataWriter writer(*election_);
   Inventory inventory(writer);
-  inventory.min_cordon_version = std::max(0ns, Duration(runtime_.get_wall_time().time_since_epoch())).count();
   CO_RETURN_IF_ERROR(co_await inventory.load_records(store_));
   Term term(runtime_, options_, store_, *election_, inventory);
   term_ = &term;

@@ -69,7 +69,6 @@ Host::Host(const std::vector<Runtime*>& runtimes, HostOptions options)
       cache_pool_(options_.cache, runtimes),
       controller_(*runtimes[0], options_.controller_addresses),
       storage_check_(*runtimes[0]),
-      cordons_(runtimes[0]->get_file_system(), options_.data_directory),
       shards_(runtimes) {
   identity_.set_name(options_.name);
   identity_.set_boot_id(options_.boot_id);
@@ -82,7 +81,6 @@ Host::Host(const std::vector<Runtime*>& runtimes, HostOptions options)
 }
 
 Task<Result<>> Host::start(CleanStop clean_stop) {
-  co_await cordons_.load_state();
   co_await directory_.load_files();
   co_await catalog_witness_.load_witness();
   *identity_.mutable_stopped_incarnations() = clean_stop.stopped_incarnations();
@@ -289,10 +287,9 @@ void Host::register_control_requests(rpc::Server& server, Runtime& runtime) {
   route_by_group(wire::kReadConsole, read_console);
   route_by_group(wire::kPressPowerButton, press_power_button);
   route_by_group(wire::kGetResponseDelay, get_response_delay);
-  server.register_handler(wire::kFenceCommands, [this, &runtime](const rpc::Call<wire::CordonState>& call) {
-    return wrap_in_reply(shards_.call(runtime, 0, [this, cordons = call.message](HostShard& /*shard*/) {
-      return fence_commands(cordons);
-    }));
+  server.register_handler(wire::kFenceCommands, [this,
+                                                 &runtime](const rpc::Call<wire::CordonState>& /*call*/) {
+    return wrap_in_reply(shards_.call(runtime, 0, [this](HostShard& /*shard*/) { return fence_commands(); }));
   });
   server.register_handler(wire::kPingServers, [&runtime](const rpc::Call<wire::PingServersRequest>& call) {
     return wrap_in_reply(ping_servers_once(runtime, call.message));
@@ -333,15 +330,13 @@ Task<Result<wire::HostStatus>> Host::collect_status() {
     total.mutable_unreachable_server_ids()->MergeFrom(status.unreachable_server_ids());
   }
   storage_check_.add_status(total);
-  *total.mutable_cordons() = cordons_.get_stored_state();
   total.set_certificate_expiry_time_ns(options_.get_certificate_expiry_time_ns());
   // Read last: a status that lacks a suspended group must have this flag.
   total.set_is_restarting(identity_.is_restarting());
   co_return total;
 }
 
-Task<Result<wire::HostStatus>> Host::fence_commands(wire::CordonState cordons) {
-  co_await cordons_.update_state(std::move(cordons));
+Task<Result<wire::HostStatus>> Host::fence_commands() {
   identity_.set_status_sequence(identity_.status_sequence() + 1);
   const auto set_fence = [fence = wire::get_status_id(identity_)](HostShard& shard) -> Task<Result<>> {
     shard.groups.set_fence(fence);
@@ -369,7 +364,6 @@ Task<Result<>> Host::send_report(Duration timeout) {
     reported_removed_group_count_ = removed_group_count;
     next_witness_report_time_ = get_time() + wire::kWitnessSaveInterval;
   }
-  cordons_.start_update(response.cordons());
   directory_.adopt_cluster_id(response.cluster_id());
   catalog_witness_.merge_witness(response.catalog());
   storage_check_.ping_servers(response.check_servers());

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "host/clean_stop_file.h"
-#include "host/cordon_file.h"
 #include "host/host_directory.h"
 #include "host/host_shard.h"
 #include "host/incarnation_history.h"
@@ -33,7 +32,7 @@ class Host {
   void register_control_requests(rpc::Server& server, Runtime& runtime);
   size_t get_shard_index(uint64_t group_id) const;
   Task<Result<wire::HostStatus>> collect_status();
-  Task<Result<wire::HostStatus>> fence_commands(wire::CordonState cordons);
+  Task<Result<wire::HostStatus>> fence_commands();
   Task<uint64_t> sum_over_shards(uint64_t (GroupTable::*get_value)() const);
   Task<> prepare_suspension(CleanStopWriter& writer);
   Task<> reserve_clean_stop(CleanStopWriter& writer);
@@ -52,7 +51,6 @@ class Host {
   cache::CachePool cache_pool_;
   wire::ControllerClient controller_;
   StorageCheck storage_check_;
-  CordonFile cordons_;
   IncarnationHistory incarnations_{runtimes_[0]->get_file_system(), options_};
   HostDirectory directory_{runtimes_[0]->get_file_system(), options_};
   wire::CatalogWitnessFile catalog_witness_{runtimes_[0]->get_file_system(), options_.data_directory,

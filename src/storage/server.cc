@@ -1,7 +1,5 @@
 #include "storage/server.h"
 
-#include <google/protobuf/util/message_differencer.h>
-
 #include "common/log.h"
 #include "common/names.h"
 #include "io/combinators.h"
@@ -32,7 +30,6 @@ Server::Server(const std::vector<Runtime*>& runtimes, ServerOptions options)
 Task<Result<>> Server::start() {
   CO_RETURN_IF_ERROR(co_await load_identity());
   CO_RETURN_IF_ERROR(co_await open_shards());
-  co_await cordons_.load_list();
   co_await catalog_witness_.load_witness();
   CO_ASSIGN_OR_RETURN(retained_server_ids_, co_await directory_.list_retained_ids());
   // All shards pass the same address, also if its port is 0.
@@ -60,7 +57,6 @@ Task<> Server::stop() {
   scope_.cancel_all();
   deletion_scope_.cancel_all();
   identity_scope_.cancel_all();
-  cordons_.stop_writing();
   catalog_witness_.stop_writing();
   std::ignore = co_await shards_.stop();
 }
@@ -164,12 +160,7 @@ Task<Result<>> Server::repeat_controller_report() {
   for (TimePoint next_time = get_time() + wire::kReportInterval;;) {
     co_await sleep_until(next_time);
     next_time = get_time() + wire::kReportInterval;
-    const wire::CordonList previous_cordons = cordons_.get_list();
     CO_RETURN_IF_ERROR(co_await report_to_controller());
-    // A command may be waiting for the confirmation.
-    if (!google::protobuf::util::MessageDifferencer::Equals(previous_cordons, cordons_.get_list())) {
-      next_time = get_time();
-    }
   }
 }
 
@@ -216,7 +207,6 @@ Task<Result<>> Server::report_to_controller() {
     max_run_lease_ns_ = 0;
   }
   status.set_max_run_lease_ns(max_run_lease_ns_);
-  *status.mutable_cordons() = cordons_.get_list();
   *status.mutable_catalog() = catalog_witness_.get_witness();
   auto response = co_await controller_.call(wire::kReportStorage, status, WitnessExchange::kCallTimeout);
   if (!response) {
@@ -237,9 +227,6 @@ Task<Result<>> Server::report_to_controller() {
   if (response->max_run_lease_ns() >= max_run_lease_ns_) {
     max_run_lease_ns_ = response->max_run_lease_ns();
     max_run_lease_time_ = get_time();
-  }
-  if (response->has_cordons()) {
-    cordons_.replace_list(response->cordons());
   }
   if (response->is_quarantined()) {
     co_return make_error(ErrorCode::kFailedPrecondition,

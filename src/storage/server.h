@@ -3,7 +3,6 @@
 #include "io/sharded.h"
 #include "protocol/catalog_witness.h"
 #include "protocol/controller_client.h"
-#include "storage/cordon_list_file.h"
 #include "storage/data_directory.h"
 #include "storage/shard_supervisor.h"
 #include "storage/witness_exchange.h"
@@ -54,7 +53,6 @@ class Server {
   Runtime& runtime_;
   ServerOptions options_;
   DataDirectory directory_;
-  CordonListFile cordons_{runtime_.get_file_system(), options_.data_directory};
   wire::CatalogWitnessFile catalog_witness_{runtime_.get_file_system(), options_.data_directory, 0s};
   wire::ControllerClient controller_;
   WitnessExchange peers_{runtime_};

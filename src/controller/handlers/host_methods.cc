@@ -53,12 +53,10 @@ Task<Result<v1::Host>> get_host(Term& term, const v1::NameRequest& request) {
   co_return description;
 }
 
-Task<Result<v1::Host>> cordon_host(Term& term, const v1::NameRequest& request) {
-  CO_ASSIGN_OR_RETURN(const auto host, term.inventory.find_host(request.name()));
+Result<v1::Host> cordon_host(Term& term, const v1::NameRequest& request) {
+  ASSIGN_OR_RETURN(const auto host, term.inventory.find_host(request.name()));
   add_cordon(term.inventory, *host, kOperatorOwner);
-  const v1::Host description = describe_host(*host);
-  co_await term.cordon_copies.wait_for_copy(*host);
-  co_return description;
+  return describe_host(*host);
 }
 
 Result<v1::Host> uncordon_host(Term& term, const v1::NameRequest& request) {
@@ -89,9 +87,8 @@ Result<wire::Empty> delete_host(Term& term, const v1::NameRequest& request) {
   stored::Host tombstone;
   tombstone.set_name(request.name());
   tombstone.set_is_deleted(true);
-  tombstone.set_cordon_version(host->record.cordon_version());
   term.inventory.save_record(tombstone);
-  term.inventory.deleted_host_cordon_versions[request.name()] = tombstone.cordon_version();
+  term.inventory.deleted_host_names.insert(request.name());
   term.inventory.hosts.erase(request.name());
   return wire::Empty();
 }

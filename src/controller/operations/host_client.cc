@@ -1,7 +1,5 @@
 #include "controller/operations/host_client.h"
 
-#include "controller/state/cordons.h"
-
 namespace handoff::controller {
 
 Task<Result<HostStatusPointer>> HostClient::fetch_status(std::string host_name) {
@@ -25,9 +23,8 @@ Task<> HostClient::serve_status_waiters(std::string host_name) {
 Task<Result<HostStatusPointer>> HostClient::request_status(std::string host_name) {
   CO_ASSIGN_OR_RETURN(const auto host, context_.inventory.find_host(host_name));
   const auto fence_commands = [&]() -> Task<Result<wire::HostStatus>> {
-    const wire::CordonState cordons = describe_cordons(*host);
     co_await context_.inventory.sync();
-    co_return co_await call(host_name, wire::kFenceCommands, cordons);
+    co_return co_await call(host_name, wire::kFenceCommands, {});
   };
   auto request = host->record.is_cordoned() ? fence_commands() : call(host_name, wire::kGetHostStatus, {});
   CO_ASSIGN_OR_RETURN(wire::HostStatus status, co_await request);

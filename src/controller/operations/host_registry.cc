@@ -80,13 +80,12 @@ void adopt_lost_cluster_id(Inventory& inventory, uint64_t host_cluster_id) {
 }  // namespace
 
 HostRegistry::HostRegistry(const Context& context, HostClient& host_client, RunLeases& run_leases,
-                           TakeoverGate& takeover_gate, Reconciler& reconciler, CordonCopies& cordon_copies)
+                           TakeoverGate& takeover_gate, Reconciler& reconciler)
     : context_(context),
       host_client_(host_client),
       run_leases_(run_leases),
       takeover_gate_(takeover_gate),
-      reconciler_(reconciler),
-      cordon_copies_(cordon_copies) {
+      reconciler_(reconciler) {
   tasks_.spawn(detect_timeouts());
 }
 
@@ -106,9 +105,7 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
     host = std::make_shared<Host>();
     host->record.set_name(status.name());
     order = {};
-    cordon_copies_.adopt_for_new_host(*host);
-    if (const auto deleted = context_.inventory.deleted_host_cordon_versions.extract(status.name())) {
-      host->record.set_cordon_version(std::max(host->record.cordon_version(), deleted.mapped()));
+    if (context_.inventory.deleted_host_names.erase(status.name()) == 1) {
       log_warning("a deleted host has rejoined, and is cordoned: host={}", status.name());
       add_cordon(context_.inventory, *host, kOperatorOwner);
     }
@@ -148,11 +145,8 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
     reconciler_.compare_report(*host, status);
   }
   wire::HostReportResponse response = make_response(*host, status);
-  if (status.cordons().version() < host->record.cordon_version()) {
-    *response.mutable_cordons() = describe_cordons(*host);
-  }
-  if (status.is_restarting() || response.has_cordons()) {
-    // The next leader must also apply the longer timeout, and must know every version that the host stores.
+  if (status.is_restarting()) {
+    // The next leader must also apply the longer timeout.
     co_await context_.inventory.sync();
   }
   co_return std::move(response);
@@ -237,10 +231,6 @@ void HostRegistry::update_host(Host& host, const wire::HostStatus& status, bool 
   stored::Host record = make_host_record(status);
   record.set_is_cordoned(host.record.is_cordoned());
   *record.mutable_cordon_owners() = host.record.cordon_owners();
-  record.set_cordon_version(host.record.cordon_version());
-  if (host.record.has_cordon_removals()) {
-    *record.mutable_cordon_removals() = host.record.cordon_removals();
-  }
   record.set_has_orphaned_run_lease(get_time() < run_leases_.get_orphan_end_time(status.name()));
   const bool has_crashed = host.record.incarnation() != 0 && !host.record.is_restarting() &&
                            host.record.incarnation() != status.incarnation() &&
@@ -256,7 +246,6 @@ void HostRegistry::update_host(Host& host, const wire::HostStatus& status, bool 
     base_read_bytes_ += read_bytes - host.cache.base_storage_read_bytes();
   }
   count_guest_faults(context_.inventory, host, status);
-  adopt_cordons(context_.inventory, host, status.cordons());
   host.certificate_expiry_time_ns = status.certificate_expiry_time_ns();
   host.cache = status.cache();
   host.update_known_status(status);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "controller/operations/cordon_copies.h"
 #include "controller/operations/reconciler.h"
 
 namespace handoff::controller {
@@ -9,7 +8,7 @@ namespace handoff::controller {
 class HostRegistry {
  public:
   HostRegistry(const Context& context, HostClient& host_client, RunLeases& run_leases,
-               TakeoverGate& takeover_gate, Reconciler& reconciler, CordonCopies& cordon_copies);
+               TakeoverGate& takeover_gate, Reconciler& reconciler);
 
   Task<Result<wire::HostReportResponse>> handle_report(wire::HostStatus status);
   // The base-image bytes that all hosts have read from storage during this term.
@@ -35,7 +34,6 @@ class HostRegistry {
   RunLeases& run_leases_;
   TakeoverGate& takeover_gate_;
   Reconciler& reconciler_;
-  CordonCopies& cordon_copies_;
   std::map<std::string, ReportOrder> report_orders_;
   uint64_t base_read_bytes_ = 0;
   TaskScope tasks_;

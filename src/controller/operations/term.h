@@ -44,8 +44,7 @@ struct Term {
   DeletedLogCleaner deleted_log_cleaner{context, logs, authority, groups};
   UnrecordedGroups unrecorded_groups{context, host_client};
   Reconciler reconciler{context, groups, unrecorded_groups, layout_publisher};
-  CordonCopies cordon_copies{inventory};
-  HostRegistry host_registry{context, host_client, run_leases, takeover_gate, reconciler, cordon_copies};
+  HostRegistry host_registry{context, host_client, run_leases, takeover_gate, reconciler};
   MigrationManager migrations{
       context,    host_client,
       authority,  groups,

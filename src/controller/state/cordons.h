@@ -15,10 +15,6 @@ void add_cordon(Inventory& inventory, Host& host, const std::string& owner);
 // Also removes the cordon of a rollout whose record was lost.
 void clear_cordons(Inventory& inventory, Host& host);
 
-wire::CordonState describe_cordons(const Host& host);
-// Adds the cordons that a node stored after the etcd backup from which the record stems. It removes none.
-void adopt_cordons(Inventory& inventory, Host& host, const wire::CordonState& reported);
-
 // Fails, naming the rollout and how to end its hold, if a rollout's record requires the host's cordon.
 Result<> check_no_rollout_holds(const Inventory& inventory, const std::string& host_name);
 

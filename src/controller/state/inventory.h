@@ -52,8 +52,8 @@ class Inventory {
   // Must follow each change of a host that placement or a drain depends on. The save methods call it.
   void notify_host_changed(const std::string& name);
 
-  // Records the members that have never reported, as servers that are down. A restored backup lacks those
-  // that were added after it. Precondition: `membership` is valid, and the caller is not inside a batch.
+  // Records the members that have never reported, as servers that are down. The catalog lacks them only
+  // after a lossy recovery. Precondition: `membership` is valid, and the caller is not inside a batch.
   void add_absent_servers(const wire::Membership& membership);
   // Returns host_cluster_id if servers have lost their identity files, and otherwise 0. A new ID would lock
   // out the hosts. Precondition: no server has reported an ID.
@@ -74,9 +74,8 @@ class Inventory {
   // The last cluster ID that a host has reported in this term, or 0.
   uint64_t host_cluster_id = 0;
   HostMap hosts;
-  // The cordon_version of each deleted host, by name. Servers and backups may still have its earlier
-  // versions.
-  std::map<std::string, uint64_t> deleted_host_cordon_versions;
+  // Such a host rejoins cordoned.
+  HostNameSet deleted_host_names;
   std::map<uint64_t, StorageServer> servers;
   std::map<uint64_t, Log> logs;
   std::map<std::string, Image> images;
@@ -87,14 +86,9 @@ class Inventory {
   std::map<uint64_t, std::shared_ptr<Drain>> drains;
   std::map<std::string, Rollout> rollouts;
 
-  // A search of the servers in this term has found no log whose record is missing, and no scan has seen one
-  // since. Until then, the records may be those of an old backup.
-  bool is_complete = false;
+  bool is_complete = true;
   // cluster.cluster_id is not yet in etcd, so no node may adopt it.
   bool has_unsynced_cluster_id = false;
-  // The wall time of the term's start in nanoseconds, so that a change in this term outranks those of earlier
-  // terms that a restored backup lacks.
-  uint64_t min_cordon_version = 0;
 
   MacAddressIndex mac_addresses;
   // Has the default policy.

@@ -56,7 +56,7 @@ Result<> Inventory::insert_record(stored::Cluster record) {
 
 Result<> Inventory::insert_record(stored::Host record) {
   if (record.is_deleted()) {
-    deleted_host_cordon_versions[record.name()] = record.cordon_version();
+    deleted_host_names.insert(record.name());
     return {};
   }
   auto& host = hosts[record.name()] = std::make_shared<Host>();
