@@ -205,6 +205,18 @@ def test_no_host_starts_after_the_end_time(cluster):
     cluster.run_json("rollout", *resume, "--end-time", "1h")
 
 
+@pytest.mark.parametrize(("time_zone", "utc_offset_hours"),
+                         [("JST-9", 9), ("<-03>3", -3), ("Asia/Tokyo", 9)])
+def test_the_end_time_is_in_the_local_time_zone(cluster, time_zone, utc_offset_hours):
+    end_time = datetime.datetime.now(datetime.timezone.utc) - datetime.timedelta(hours=1)
+    local_time = end_time + datetime.timedelta(hours=utc_offset_hours)
+    rollout = cluster.run_json("rollout", "--exec", "false", "--log-dir", cluster.directory / "rollout-logs",
+                               "--end-time", f"{local_time:%Y-%m-%d %H:%M}",
+                               environment={"TZ": time_zone}, exit_code=1)
+    assert rollout["start_deadline_time"] == f"{end_time:%Y-%m-%dT%H:%M}:00Z"
+    assert get_host_states(cluster) == ["pending"] * 3
+
+
 def test_a_nearly_full_fleet_is_patched_with_fewer_hosts_at_a_time(make_cluster):
     cluster = make_cluster().start("--hosts", 4, "--host-option", "max-vms=2")
     gate = GatedCommand(cluster)

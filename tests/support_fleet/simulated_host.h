@@ -18,6 +18,8 @@ class SimulatedHost {
   SimulatedHost& operator=(const SimulatedHost&) = delete;
 
   Node& get_node() const { return node_; }
+  // A change takes effect at the next start.
+  host::HostOptions& get_options() { return options_; }
   const std::string& get_name() const { return options_.name; }
   const std::string& get_address() const { return options_.listen_address; }
 
