@@ -26,6 +26,10 @@ struct Method : MethodProperties {};
 inline constexpr Method<wire::Empty, v1::ClusterStatus> kGetClusterStatus{
     {"GetClusterStatus", Retry::kOnFailover}};
 
+inline constexpr Method<v1::OperationRequest, v1::Command> kGetCommand{{"GetCommand", Retry::kOnFailover}};
+inline constexpr Method<v1::ListCommandsRequest, v1::CommandList> kListCommands{
+    {"ListCommands", Retry::kOnFailover}};
+
 inline constexpr Method<v1::ListRequest, v1::HostList> kListHosts{{"ListHosts", Retry::kOnFailover}};
 inline constexpr Method<v1::NameRequest, v1::Host> kGetHost{{"GetHost", Retry::kOnFailover}};
 inline constexpr Method<v1::NameRequest, v1::Host> kCordonHost{{"CordonHost", Retry::kIdempotentChange}};

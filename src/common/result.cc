@@ -73,6 +73,8 @@ std::string_view get_error_name(ErrorCode code) {
       return "not_owner";
     case ErrorCode::kInternal:
       return "internal";
+    case ErrorCode::kPending:
+      return "pending";
   }
   return "unknown";
 }

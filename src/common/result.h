@@ -28,6 +28,7 @@ enum class ErrorCode : uint16_t {
   kStaleEpoch,
   kNotOwner,
   kInternal,
+  kPending,  // A command has no outcome yet, or its client does not know the outcome.
 };
 
 std::string_view get_error_name(ErrorCode code);

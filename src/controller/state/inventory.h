@@ -85,6 +85,7 @@ class Inventory {
   std::map<uint64_t, std::shared_ptr<v1::Migration>> migrations;
   std::map<uint64_t, std::shared_ptr<Drain>> drains;
   std::map<std::string, Rollout> rollouts;
+  std::map<uint64_t, stored::Command> commands;
 
   bool is_complete = true;
   // cluster.cluster_id is not yet in etcd, so no node may adopt it.
@@ -110,6 +111,7 @@ class Inventory {
   Result<> insert_record(v1::Drain record);
   Result<> insert_record(stored::DrainHost record);
   Result<> insert_record(v1::Rollout record);
+  Result<> insert_record(stored::Command record);
   Result<> check_logs_exist(const stored::Volume& volume) const;
 
   void index_log(Log& log);

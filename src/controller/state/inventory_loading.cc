@@ -28,7 +28,7 @@ Task<Result<>> Inventory::load_records(MetadataStore& store) {
                           &Inventory::load_kind<stored::Image>, &Inventory::load_kind<stored::Disk>,
                           &Inventory::load_kind<stored::Group>, &Inventory::load_kind<v1::Migration>,
                           &Inventory::load_kind<v1::Drain>, &Inventory::load_kind<stored::DrainHost>,
-                          &Inventory::load_kind<v1::Rollout>}) {
+                          &Inventory::load_kind<v1::Rollout>, &Inventory::load_kind<stored::Command>}) {
     CO_RETURN_IF_ERROR(co_await (this->*load)(store));
   }
   for (const auto& [name, disk] : disks) {
@@ -169,6 +169,11 @@ Result<> Inventory::insert_record(v1::Rollout record) {
   Rollout& rollout = rollouts[record.name()];
   rollout.lease_expiry_time = get_time() + Duration(record.lease_remaining_ns());
   rollout.record = std::move(record);
+  return {};
+}
+
+Result<> Inventory::insert_record(stored::Command record) {
+  commands[record.status().id()].Swap(&record);
   return {};
 }
 

@@ -33,6 +33,8 @@ template <>
 inline constexpr std::string_view kRecordKind<stored::DrainHost> = "drain-hosts";
 template <>
 inline constexpr std::string_view kRecordKind<v1::Rollout> = "rollouts";
+template <>
+inline constexpr std::string_view kRecordKind<stored::Command> = "commands";
 
 inline std::string format_record_id(const stored::Cluster& /*record*/) { return "state"; }
 inline std::string format_record_id(const stored::StorageServer& record) {
@@ -40,6 +42,9 @@ inline std::string format_record_id(const stored::StorageServer& record) {
 }
 inline std::string format_record_id(const stored::DrainHost& record) {
   return fmt::format("{}/{}", record.drain_id(), record.status().name());
+}
+inline std::string format_record_id(const stored::Command& record) {
+  return std::to_string(record.status().id());
 }
 template <typename Record>
 std::string format_record_id(const Record& record) {

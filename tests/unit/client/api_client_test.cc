@@ -35,7 +35,7 @@ class MockController : public v1::Controller::Service {
 
   std::string get_address() const { return fmt::format("127.0.0.1:{}", port_); }
 
-  Status CheckLeader(ServerContext* context, const wire::Empty*, wire::Empty*) override {
+  Status CheckLeader(ServerContext* context, const wire::Empty*, v1::Leader*) override {
     if (should_freeze_on_probe) {
       is_frozen_ = true;
       ++frozen_probe_count;

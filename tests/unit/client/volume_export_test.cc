@@ -18,7 +18,7 @@ using grpc::Status;
 // Its volume has 1 MiB, and is replaced by one of 2 MiB when the first export starts.
 class RecreatingController : public v1::Controller::Service {
  public:
-  Status CheckLeader(ServerContext*, const wire::Empty*, wire::Empty*) override { return Status::OK; }
+  Status CheckLeader(ServerContext*, const wire::Empty*, v1::Leader*) override { return Status::OK; }
 
   Status GetDisk(ServerContext*, const v1::NameRequest*, v1::Disk* disk) override {
     return describe_volume(*disk);

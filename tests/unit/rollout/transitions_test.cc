@@ -24,7 +24,7 @@ using testing::HasSubstr;
 // The test changes the members only between its blocking calls.
 class FakeController : public v1::Controller::Service {
  public:
-  Status CheckLeader(ServerContext*, const wire::Empty*, wire::Empty*) override { return Status::OK; }
+  Status CheckLeader(ServerContext*, const wire::Empty*, v1::Leader*) override { return Status::OK; }
 
   Status GetClusterStatus(ServerContext*, const wire::Empty*, v1::ClusterStatus*) override {
     return Status::OK;
