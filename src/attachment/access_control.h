@@ -120,7 +120,16 @@ class AccessControl {
         const uint64_t initial_change_count = mode_change_count_;
         const auto start_time = read_start_times_.insert(read_start_times_.end(), get_time());
         const ScopeExit end_read([&] { read_start_times_.erase(start_time); });
+        const auto confirmation =
+            mode_ == AccessMode::kOwner ? disks->get_ownership().start_lease_confirmation() : std::nullopt;
         auto result = co_await operation(*disks->get_caches()[disk_index]);
+        if (confirmation && mode_change_count_ == initial_change_count) {
+          const Result<> confirmed =
+              co_await disks->get_ownership().wait_for_lease_confirmation(*confirmation);
+          if (mode_change_count_ == initial_change_count) {
+            CO_RETURN_IF_ERROR(confirmed);
+          }
+        }
         last_read_duration_ = get_time() - *start_time;
         read_history_.record_wait(last_read_duration_);
         ++served_request_counts_[disk_index];
@@ -144,8 +153,12 @@ class AccessControl {
         owner_requests_ended_.notify_all();
       }
     });
+    const auto confirmation = disks_->get_ownership().start_lease_confirmation();
     auto result = co_await operation(*disks_->get_caches()[disk_index]);
     ++served_request_counts_[disk_index];
+    if (confirmation) {
+      CO_RETURN_IF_ERROR(co_await disks_->get_ownership().wait_for_lease_confirmation(*confirmation));
+    }
     if (!disks_->get_ownership().can_serve()) {
       CO_RETURN_IF_ERROR(co_await disks_->get_ownership().wait_until_serving());
     }

@@ -29,6 +29,12 @@ cluster::StartOptions make_start_options(const Invocation& invocation) {
     options.daemon_options.emplace(get_role_name(role),
                                    invocation.get_assignments(get_role_option_name(role)));
   }
+  if (invocation.has_argument("--platform")) {
+    for (const cluster::NodeRole role : {cluster::NodeRole::kStorage, cluster::NodeRole::kHost}) {
+      options.daemon_options[std::string(get_role_name(role))].emplace("platform",
+                                                                       invocation.get_string("--platform"));
+    }
+  }
   for (const auto& [node_and_key, value] : invocation.get_assignments("--node-option")) {
     const size_t separator = node_and_key.find(':');
     options.daemon_options[node_and_key.substr(0, separator)][node_and_key.substr(separator + 1)] = value;
@@ -110,6 +116,8 @@ Parameters make_start_parameters() {
       {"--controllers", make_count_type(1), "Number of controllers (default: 1)"},
       {"--etcd", make_choice_type({"1", "3"}), "Number of etcd members (default: 1)"},
       {"--no-tls", kFlagType, "For measurements: any local user can then control the cluster"},
+      {"--platform", make_choice_type({"physical", "virtual"}),
+       "The platform that hosts and storage servers declare (default: physical)"},
       {"--timeout", kDurationType, "Fail unless the cluster is ready in this time (default: 2m)"}};
   for (const cluster::NodeRole role : cluster::kNodeRoles) {
     parameters.push_back({get_role_option_name(role), kAssignmentType,

@@ -66,11 +66,13 @@ DaemonOptions make_assigned_options(const ClusterState& state, const Node& node)
 }
 
 DaemonOptions make_default_options(const ClusterState& state, NodeRole role) {
+  // The nodes share one machine, which is paused or reverted only as a whole.
+  const DaemonOptions::value_type platform{"platform", "physical"};
   if (role == NodeRole::kController) {
-    return {{"etcd-endpoints", join_nodes(state, NodeRole::kEtcd, &Node::api_address)}};
+    return {platform, {"etcd-endpoints", join_nodes(state, NodeRole::kEtcd, &Node::api_address)}};
   }
   if (role != NodeRole::kEtcd) {
-    return {{"controller", join_nodes(state, NodeRole::kController, &Node::listen_address)}};
+    return {platform, {"controller", join_nodes(state, NodeRole::kController, &Node::listen_address)}};
   }
   DaemonOptions options{{"logger", "zap"}, {"log-level", "warn"}, {"enable-grpc-gateway", "false"}};
   // A single member waits for one election timeout at each start, and cannot lose an election.

@@ -5,6 +5,7 @@
 
 #include "common/names.h"
 #include "io/uring/socket_address.h"
+#include "protocol/enum_names.h"
 
 namespace handoff::daemon {
 namespace {
@@ -23,6 +24,16 @@ Result<LogLevel> parse_log_level(const std::string& name) {
   }
   return make_error(ErrorCode::kInvalidArgument,
                     "unknown log level {}: expected debug, info, warning, error or off", quote_text(name));
+}
+
+Result<wire::Platform> parse_platform(const std::string& name) {
+  for (const wire::Platform platform : {wire::PLATFORM_PHYSICAL, wire::PLATFORM_VIRTUAL}) {
+    if (boost::iequals(name, wire::get_enum_name(platform))) {
+      return platform;
+    }
+  }
+  return make_error(ErrorCode::kInvalidArgument, "unknown platform {}: expected physical or virtual",
+                    quote_text(name));
 }
 
 Result<> finish_tls_options(std::optional<security::TlsFiles>& tls) {
@@ -49,6 +60,13 @@ void declare_common_options(OptionSet& option_set, CommonOptions& options) {
   option_set.add_strings("controller", options.controller_addresses, "Addresses of the controllers",
                          validate_address);
   option_set.add_integer("shards", options.shard_count, "Number of event-loop threads", {1, kMaxShardCount});
+  option_set.add_custom("platform", wire::get_enum_name(options.platform),
+                        "physical, or virtual if this machine can be paused or reverted with its memory; "
+                        "the default is from CPUID",
+                        [&options](const std::string& name) -> Result<> {
+                          ASSIGN_OR_RETURN(options.platform, parse_platform(name));
+                          return {};
+                        });
   option_set.add_duration("busy-poll", options.max_poll_duration,
                           "Time for which a busy event loop polls before it sleeps; 0s never polls",
                           {.max = kMaxPollDuration});

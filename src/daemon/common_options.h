@@ -7,6 +7,7 @@
 #include "common/clock.h"
 #include "common/log.h"
 #include "daemon/option_set.h"
+#include "daemon/platform_detection.h"
 #include "security/tls_files.h"
 
 namespace handoff::daemon {
@@ -19,6 +20,7 @@ struct CommonOptions {
   std::vector<std::string> controller_addresses;  // --controller
   std::string data_directory;                     // --data-dir, required; absolute
   uint64_t shard_count = 1;                       // --shards
+  wire::Platform platform = detect_platform();    // --platform
   Duration max_poll_duration = 200us;             // --busy-poll
   std::optional<security::TlsFiles> tls;          // --tls-ca, --tls-cert, --tls-key
   std::string metrics_address;                    // --metrics-listen

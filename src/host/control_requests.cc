@@ -158,6 +158,11 @@ Task<Result<wire::Empty>> update_layout(GroupTable& table, wire::UpdateLayoutReq
   co_return wire::Empty();
 }
 
+Task<Result<wire::LogEnd>> read_log_end(GroupTable& table, wire::ReadLogEndRequest request) {
+  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(request.group_id()));
+  co_return group->get_attachment().get_ownership().read_log_end(request.log());
+}
+
 Task<Result<wire::MigrationStatus>> start_migration(GroupTable& table, wire::StartMigrationRequest request) {
   const uint64_t group_id = request.layout().group_id();
   if (auto known = find_migration(table, group_id, request.migration_id())) {

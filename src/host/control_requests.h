@@ -10,6 +10,7 @@ Task<Result<wire::GroupStatus>> open_group(GroupTable& table, wire::OpenGroupReq
 Task<Result<wire::Empty>> close_group(GroupTable& table, wire::CloseGroupRequest request);
 Task<Result<wire::OpenGroupRequest>> describe_group(GroupTable& table, wire::DescribeGroupRequest request);
 Task<Result<wire::Empty>> update_layout(GroupTable& table, wire::UpdateLayoutRequest request);
+Task<Result<wire::LogEnd>> read_log_end(GroupTable& table, wire::ReadLogEndRequest request);
 Task<Result<wire::MigrationStatus>> start_migration(GroupTable& table, wire::StartMigrationRequest request);
 Task<Result<wire::MigrationStatus>> get_migration(GroupTable& table, wire::GetMigrationRequest request);
 Task<Result<wire::Empty>> cancel_migration(GroupTable& table, wire::CancelMigrationRequest request);

@@ -281,6 +281,7 @@ void Host::register_control_requests(rpc::Server& server, Runtime& runtime) {
   route_by_group(wire::kCloseGroup, close_group);
   route_by_group(wire::kDescribeGroup, describe_group);
   route_by_group(wire::kUpdateLayout, update_layout);
+  route_by_group(wire::kReadLogEnd, read_log_end);
   route_by_group(wire::kStartMigration, start_migration);
   route_by_group(wire::kGetMigration, get_migration);
   route_by_group(wire::kCancelMigration, cancel_migration);
@@ -330,6 +331,7 @@ Task<Result<wire::HostStatus>> Host::collect_status() {
     total.mutable_unreachable_server_ids()->MergeFrom(status.unreachable_server_ids());
   }
   storage_check_.add_status(total);
+  total.set_platform(options_.platform);
   total.set_certificate_expiry_time_ns(options_.get_certificate_expiry_time_ns());
   // Read last: a status that lacks a suspended group must have this flag.
   total.set_is_restarting(identity_.is_restarting());

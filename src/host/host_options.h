@@ -16,6 +16,7 @@ inline std::string get_nbd_socket_name(size_t shard_index) { return fmt::format(
 struct HostOptions {
   std::string name;
   std::string boot_id;
+  wire::Platform platform = wire::PLATFORM_PHYSICAL;
   // Called on shard 0.
   std::function<std::vector<std::string>()> get_machine_addresses = [] { return std::vector<std::string>(); };
   std::string listen_address;

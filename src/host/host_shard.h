@@ -10,7 +10,7 @@ namespace handoff::host {
 struct HostShard {
   HostShard(Runtime& runtime, size_t shard_index, const HostOptions& options, cache::CachePool& cache_pool,
             const std::string& socket_path, std::unique_ptr<Listener> nbd_listener)
-      : storage_pool(runtime, options.name, options.max_replica_wait),
+      : storage_pool(runtime, options.name, options.max_replica_wait, options.platform),
         cache_shard(cache_pool, shard_index),
         nbd_server(std::move(nbd_listener)),
         hypervisors(options.create_hypervisors(runtime, shard_index)),

@@ -82,6 +82,7 @@ Task<Result<>> run_host(daemon::Context& context, HostOptions options, DriverOpt
                         std::vector<std::string> labels) {
   const daemon::CommonOptions& common = context.get_options();
   options.name = common.name;
+  options.platform = common.platform;
   options.get_certificate_expiry_time_ns = [&context] { return context.get_certificate_expiry_time_ns(); };
   options.boot_id = uring::read_boot_id();
   CO_ASSIGN_OR_RETURN(std::vector<std::string> machine_addresses, uring::list_interface_addresses());

@@ -3,6 +3,7 @@
 // The methods of handoff-host that the controller calls. Method IDs are part of the wire format.
 
 #include "protocol/host.pb.h"
+#include "protocol/log_end.pb.h"
 #include "protocol/storage_check.pb.h"
 #include "rpc/method.h"
 
@@ -34,6 +35,7 @@ inline constexpr rpc::Method<CordonState, HostStatus> kFenceCommands{
     210, "FenceCommands", {Role::kController}};
 inline constexpr rpc::Method<PingServersRequest, PingServersResponse> kPingServers{
     230, "PingServers", {Role::kController}};
+inline constexpr rpc::Method<ReadLogEndRequest, LogEnd> kReadLogEnd{540, "ReadLogEnd", {Role::kController}};
 
 inline HostStatusId get_status_id(const HostStatus& status) {
   HostStatusId id;

@@ -1,41 +1,99 @@
 #pragma once
 
+// When the answers of a log's members suffice for a decision. docs/quarantine.md explains the rule.
+
+#include <optional>
+
 #include "protocol/membership.h"
+#include "protocol/position.h"
 #include "protocol/storage.pb.h"
 
 namespace handoff::wire {
 
-// What one member contributes to a decision that depends on the state of a log.
+// What one member contributes to a decision that depends on the state of a log, in ascending weight.
 enum class Contribution {
   // It has not answered, or its answer does not count. It may know more than those that do.
   kNone,
   // It is quarantined, or its shard is corrupt.
   kAbstention,
+  // It does not vote, and an operator has declared it lost.
+  kDeclaredLost,
   // Unconfirmed, and it has dropped a write that it may have acknowledged.
   kSuspectVote,
   kUnconfirmedVote,
+  // Confirmed, by a machine that may have been reverted with its memory.
+  kVirtualVote,
+  // Confirmed, by a physical machine.
   kConfirmedVote,
 };
 
-inline Contribution get_vote_contribution(const ReplicaState& state) {
+// Who knows an end of the log that the most advanced voter has reached.
+enum class KnownEnd { kNone, kFromOwner, kFromCatalog };
+
+// What is known about a log apart from the answers of its members.
+struct QuorumEvidence {
+  KnownEnd get_reached_end(Position most_advanced) const {
+    return most_advanced >= end ? end_source : KnownEnd::kNone;
+  }
+  // Returns the contribution of a member whose answer, if any, gives it `answered`.
+  Contribution get_contribution(const StorageServer& server, Contribution answered) const {
+    const bool is_declared_lost = std::ranges::count(declared_lost_ids, server.server_id()) > 0;
+    return is_declared_lost ? std::max(answered, Contribution::kDeclaredLost) : answered;
+  }
+
+  KnownEnd end_source = KnownEnd::kNone;
+  Position end{};
+  std::vector<uint64_t> declared_lost_ids{};
+};
+
+inline QuorumEvidence get_quorum_evidence(const LogLayout& log) {
+  return {log.has_known_end() ? KnownEnd::kFromCatalog : KnownEnd::kNone,
+          decode_position(log.known_end()),
+          {log.declared_lost_server_ids().begin(), log.declared_lost_server_ids().end()}};
+}
+
+inline Contribution get_vote_contribution(const ReplicaState& state, Platform platform) {
   if (state.trust() == REPLICA_TRUST_CONFIRMED) {
-    return Contribution::kConfirmedVote;
+    return platform == PLATFORM_PHYSICAL ? Contribution::kConfirmedVote : Contribution::kVirtualVote;
   }
   return state.has_dropped_write() ? Contribution::kSuspectVote : Contribution::kUnconfirmedVote;
 }
 
-// An unconfirmed replica may have forgotten what it shared with one other member, so it completes a quorum
-// only if every member votes. get_contribution is (const StorageServer&) -> Contribution.
+inline Contribution get_vote_contribution(const LogResponse& response) {
+  return get_vote_contribution(response.state(), response.stamp().platform());
+}
+
+// Returns why the vote of a replica may not complete a quorum, for error messages.
+inline std::optional<std::string_view> describe_distrust(Contribution vote) {
+  if (vote == Contribution::kVirtualVote) {
+    return "virtual, and waits for the other replicas or for 'handoff storage declare-lost'";
+  }
+  if (vote != Contribution::kConfirmedVote) {
+    return "unconfirmed since its restart, and waits for the other replicas or for 'handoff storage recover'";
+  }
+  return std::nullopt;
+}
+
+// An unconfirmed or virtual replica may have forgotten what it shared with one other member. Without other
+// evidence, it therefore completes a quorum only if every member votes. get_contribution is
+// (const StorageServer&) -> Contribution.
 template <typename Function>
-bool has_trusted_quorum(const Membership& membership, Function get_contribution) {
-  const auto is_confirmed = [&](const StorageServer& server) {
-    return get_contribution(server) == Contribution::kConfirmedVote;
+bool has_trusted_quorum(const Membership& membership, Function get_contribution,
+                        KnownEnd reached_end = KnownEnd::kNone) {
+  const auto at_least = [&](Contribution minimum) {
+    return [&, minimum](const StorageServer& server) { return get_contribution(server) >= minimum; };
   };
-  const auto is_voter = [&](const StorageServer& server) {
-    return get_contribution(server) > Contribution::kAbstention;
+  const auto do_all_contribute = [&](Contribution minimum) {
+    return std::ranges::all_of(membership.members(), at_least(minimum)) &&
+           std::ranges::all_of(membership.next_members(), at_least(minimum));
   };
-  return has_quorum(membership, is_confirmed) || (std::ranges::all_of(membership.members(), is_voter) &&
-                                                  std::ranges::all_of(membership.next_members(), is_voter));
+  Contribution minimum = Contribution::kConfirmedVote;
+  if (reached_end == KnownEnd::kFromCatalog) {
+    minimum = Contribution::kUnconfirmedVote;
+  } else if (reached_end == KnownEnd::kFromOwner || do_all_contribute(Contribution::kDeclaredLost)) {
+    minimum = Contribution::kVirtualVote;
+  }
+  return has_quorum(membership, at_least(minimum)) || do_all_contribute(Contribution::kSuspectVote);
 }
 
 }  // namespace handoff::wire

@@ -5,7 +5,6 @@
 #include "common/guards.h"
 #include "common/log.h"
 #include "io/combinators.h"
-#include "repair/lost_time_check.h"
 #include "repair/replica_calls.h"
 
 namespace handoff::repair {
@@ -86,12 +85,10 @@ class Reinstatement {
 
  private:
   Task<ReplicaReplies> call_members(ReplicaCall call) const {
-    LostTimeCheck lost_time_check;
     const auto call_member = [&](wire::StorageServer server) -> Task<ReplicaReply> {
       ReplicaReply reply{server, make_error(ErrorCode::kUnavailable, "the server is down")};
       if (!absent_.down_ids.contains(server.server_id())) {
         reply.response = co_await run_with_timeout(call(server), kReplyTimeout, "the request");
-        lost_time_check.add_response(reply.response);
       }
       co_return std::move(reply);
     };
@@ -99,9 +96,7 @@ class Reinstatement {
     for (wire::StorageServer& server : wire::list_servers(log_.membership())) {
       calls.push_back(call_member(std::move(server)));
     }
-    ReplicaReplies replies = co_await collect_results(std::move(calls));
-    lost_time_check.unconfirm_lagging_replicas(replies);
-    co_return std::move(replies);
+    co_return co_await collect_results(std::move(calls));
   }
 
   bool shows_outdated_layout(const ReplicaReply& reply) const {

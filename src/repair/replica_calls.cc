@@ -3,33 +3,46 @@
 #include "io/combinators.h"
 #include "protocol/ownership.pb.h"
 #include "protocol/repair_methods.h"
-#include "repair/lost_time_check.h"
 
 namespace handoff::repair {
 namespace {
 
 constexpr Duration kSalvageTimeout = 60s;
 
+// With this, two confirmed votes suffice on any platform.
+wire::QuorumEvidence assume_no_revert() { return {.end_source = wire::KnownEnd::kFromOwner}; }
+
 template <typename Predicate>
-bool has_reply_quorum(const wire::Membership& membership, const ReplicaReplies& replies,
-                      Predicate predicate) {
-  return wire::has_trusted_quorum(membership, [&](const wire::StorageServer& server) {
+bool has_reply_quorum(const wire::Membership& membership, const ReplicaReplies& replies, Predicate predicate,
+                      const wire::QuorumEvidence& evidence = assume_no_revert()) {
+  const auto get_contribution = [&](const wire::StorageServer& server) {
     const auto reply = std::ranges::find(replies, server.server_id(),
                                          [](const ReplicaReply& other) { return other.server.server_id(); });
-    return reply != replies.end() && std::invoke(predicate, *reply)
-               ? wire::get_vote_contribution(reply->response->state())
-               : wire::Contribution::kNone;
-  });
+    const bool is_vote = reply != replies.end() && std::invoke(predicate, *reply);
+    return evidence.get_contribution(
+        server, is_vote ? wire::get_vote_contribution(*reply->response) : wire::Contribution::kNone);
+  };
+  return wire::has_trusted_quorum(membership, get_contribution,
+                                  evidence.get_reached_end(get_most_advanced_position(replies)));
 }
 
 }  // namespace
 
 wire::Contribution ReplicaReply::get_contribution() const {
   if (is_ok()) {
-    return wire::get_vote_contribution(response->state());
+    return wire::get_vote_contribution(*response);
   }
   return has_status(wire::LOG_STATUS_QUARANTINED) ? wire::Contribution::kAbstention
                                                   : wire::Contribution::kNone;
+}
+
+bool has_trusted_quorum(const wire::Membership& membership, const ReplicaReplies& replies,
+                        const wire::QuorumEvidence& evidence) {
+  return has_reply_quorum(membership, replies, &ReplicaReply::is_ok, evidence);
+}
+
+bool has_trusted_quorum(const wire::LogLayout& log, const ReplicaReplies& replies) {
+  return has_trusted_quorum(log.membership(), replies, wire::get_quorum_evidence(log));
 }
 
 Failure make_quorum_error(const wire::Membership& membership, const ReplicaReplies& replies) {
@@ -37,11 +50,8 @@ Failure make_quorum_error(const wire::Membership& membership, const ReplicaRepli
   for (const ReplicaReply& reply : replies) {
     if (const Result<> result = check_response(reply.server, reply.response); !result) {
       causes += "; " + result.error().message;
-    } else if (reply.get_contribution() != wire::Contribution::kConfirmedVote) {
-      causes += fmt::format(
-          "; {}: unconfirmed since its restart, and waits for the other replicas or for 'handoff storage "
-          "recover'",
-          reply.server.name());
+    } else if (const auto distrust = wire::describe_distrust(reply.get_contribution())) {
+      causes += fmt::format("; {}: {}", reply.server.name(), *distrust);
     }
   }
   return make_error(ErrorCode::kUnavailable, "no quorum of replicas: membership_number={}{}",
@@ -56,14 +66,11 @@ Task<Result<ReplicaReplies>> call_quorum(wire::Membership membership, ReplicaCal
     replies.push_back({std::move(server), make_error(ErrorCode::kTimeout, "no response")});
   }
   size_t pending_count = replies.size();
-  LostTimeCheck lost_time_check;
   Condition replied;
   TaskScope scope;
   for (ReplicaReply& reply : replies) {
     scope.spawn([&]() -> Task<> {
       reply.response = co_await call(reply.server);
-      lost_time_check.add_response(reply.response);
-      lost_time_check.unconfirm_lagging_replicas(replies);
       --pending_count;
       replied.notify_all();
     });
@@ -82,14 +89,12 @@ Task<Result<ReplicaReplies>> call_quorum(wire::Membership membership, ReplicaCal
 }
 
 Task<ReplicaReplies> call_servers(std::vector<wire::StorageServer> servers, ReplicaCall call) {
-  LostTimeCheck lost_time_check;
   const auto call_server = [&](wire::StorageServer server) -> Task<ReplicaReply> {
     auto response = co_await call(server);
     // An idle connection to a server that has restarted fails on its first use.
     if (!response && response.error().code == ErrorCode::kUnavailable) {
       response = co_await call(server);
     }
-    lost_time_check.add_response(response);
     co_return ReplicaReply{std::move(server), std::move(response)};
   };
   std::vector<Task<ReplicaReply>> calls;
@@ -97,9 +102,7 @@ Task<ReplicaReplies> call_servers(std::vector<wire::StorageServer> servers, Repl
   for (wire::StorageServer& server : servers) {
     calls.push_back(call_server(std::move(server)));
   }
-  ReplicaReplies replies = co_await collect_results(std::move(calls));
-  lost_time_check.unconfirm_lagging_replicas(replies);
-  co_return std::move(replies);
+  co_return co_await collect_results(std::move(calls));
 }
 
 Result<> check_response(const wire::StorageServer& server, const Result<wire::LogResponse>& response) {

@@ -35,12 +35,19 @@ using ReplicaReplies = std::vector<ReplicaReply>;
 using ReplicaCall = std::function<Task<Result<wire::LogResponse>>(const wire::StorageServer&)>;
 
 // Calls every server of `membership`, and returns once all have answered, or grace_period after the replies
-// of a quorum satisfy is_counted. Fails, naming each server's error, without such a quorum.
+// of a quorum satisfy is_counted. Fails, naming each server's error, without such a quorum. Two virtual
+// votes are a quorum here, so a caller that decides where the log ends must also check has_trusted_quorum.
 Task<Result<ReplicaReplies>> call_quorum(wire::Membership membership, ReplicaCall call, Duration grace_period,
                                          bool (ReplicaReply::*is_counted)() const = &ReplicaReply::is_ok);
 
 // Unlike call_quorum, it waits for every server.
 Task<ReplicaReplies> call_servers(std::vector<wire::StorageServer> servers, ReplicaCall call);
+
+// Whether the OK replies include every acknowledged record, by the rule of protocol/trust.h.
+bool has_trusted_quorum(const wire::Membership& membership, const ReplicaReplies& replies,
+                        const wire::QuorumEvidence& evidence);
+// With the evidence in `log`.
+bool has_trusted_quorum(const wire::LogLayout& log, const ReplicaReplies& replies);
 
 Failure make_quorum_error(const wire::Membership& membership, const ReplicaReplies& replies);
 

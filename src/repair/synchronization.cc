@@ -33,7 +33,7 @@ Task<Result<bool>> synchronize_replica(const ReplicaCaller& caller, const wire::
   if (is_behind) {
     CO_RETURN_IF_ERROR(co_await caller.catch_up_replica(reply.server, replies));
   }
-  if (reply.get_contribution() != wire::Contribution::kConfirmedVote) {
+  if (reply.get_contribution() < wire::Contribution::kVirtualVote) {
     co_return make_error(ErrorCode::kUnavailable, "the replica on {} is unconfirmed", reply.server.name());
   }
   co_return is_behind;
@@ -76,7 +76,7 @@ Task<Result<SynchronizationReport>> synchronize_log(rpc::ClientPool& pool, wire:
       report.failed_server_ids.push_back(reply.server.server_id());
       if (!reply.response && reply.response.error().code == ErrorCode::kTimeout) {
         report.unresponsive_server_ids.push_back(reply.server.server_id());
-      } else if (reply.get_contribution() == wire::Contribution::kConfirmedVote &&
+      } else if (reply.get_contribution() >= wire::Contribution::kVirtualVote &&
                  reply.get_last_position() >= committed) {
         report.available_server_ids.push_back(reply.server.server_id());
       }

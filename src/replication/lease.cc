@@ -29,14 +29,27 @@ Task<> HeartbeatSender::send_heartbeats() {
     co_await sleep_for(wire::kHeartbeatInterval);
     for (auto& [key, entry] : shards_) {
       has_leases |= !entry.leases.empty();
-      if (!entry.leases.empty() && entry.heartbeat.empty()) {
-        entry.heartbeat.spawn(send_heartbeat(entry));
+      if (!entry.leases.empty()) {
+        entry.is_renewal_due = true;
+        start_heartbeats(entry);
       }
     }
   }
 }
 
-Task<> HeartbeatSender::send_heartbeat(ShardLeases& entry) {
+void HeartbeatSender::start_heartbeats(ShardLeases& entry) {
+  if (entry.heartbeat.empty()) {
+    entry.heartbeat.spawn(send_due_heartbeats(entry));
+  }
+}
+
+// After a failure, the next request or interval starts it again.
+Task<> HeartbeatSender::send_due_heartbeats(ShardLeases& entry) {
+  while (co_await send_heartbeat(entry) && entry.answered_sequence < entry.requested_sequence) {
+  }
+}
+
+Task<bool> HeartbeatSender::send_heartbeat(ShardLeases& entry) {
   wire::HeartbeatRequest request;
   *request.mutable_holder() = holder_;
   *request.mutable_generation() = entry.generation;
@@ -45,10 +58,11 @@ Task<> HeartbeatSender::send_heartbeat(ShardLeases& entry) {
     dropped.set_log_id(log_id);
     dropped.set_epoch(epoch);
   }
-  const LeaseTime send_time = LeaseTime::read_clocks(runtime_);
+  const TimePoint send_time = get_time();
+  const uint64_t sequence = next_sequence_++;
   const auto reply = co_await entry.shard->call(wire::kHeartbeat, request);
   if (!reply) {
-    co_return;
+    co_return false;
   }
   const wire::HeartbeatResponse& response = reply->message;
   const std::set<uint64_t> changed_log_ids(response.changed_log_ids().begin(),
@@ -59,14 +73,24 @@ Task<> HeartbeatSender::send_heartbeat(ShardLeases& entry) {
     }
   }
   entry.generation = response.generation();
+  entry.answered_sequence = sequence;
+  // A renewal costs a system call for each guest, so the requested heartbeats between two intervals omit it.
+  const bool is_renewal = std::exchange(entry.is_renewal_due, false);
   for (const auto& [log_id, lease] : entry.leases) {
-    lease->record_heartbeat(send_time, response.all_logs_changed() || changed_log_ids.contains(log_id));
+    const bool is_changed = response.all_logs_changed() || changed_log_ids.contains(log_id);
+    if (is_renewal || is_changed) {
+      lease->record_heartbeat(send_time, is_changed);
+    }
+    if (Condition* const answered = std::exchange(lease->answered_, nullptr)) {
+      answered->notify_all();
+    }
   }
+  co_return true;
 }
 
 ReplicaLease::ReplicaLease(HeartbeatSender& sender, ShardClient& shard, uint64_t log_id, uint64_t epoch,
                            std::function<void()> on_heartbeat)
-    : runtime_(sender.runtime_),
+    : sender_(sender),
       shard_leases_(sender.activate_shard(shard)),
       registration_(shard_leases_.leases.emplace(log_id, this)),
       epoch_(epoch),
@@ -81,31 +105,29 @@ void ReplicaLease::report_dropped() {
   }
 }
 
-TimePoint ReplicaLease::get_end_time() const { return renewal_time_.monotonic + kUsableLeaseDuration; }
+TimePoint ReplicaLease::get_end_time() const { return renewal_time_ + kUsableLeaseDuration; }
 
-bool ReplicaLease::is_valid(LeaseTime now) const {
-  return now.monotonic < get_end_time() && now.wall < renewal_time_.wall + kUsableLeaseDuration;
-}
-
-void ReplicaLease::renew_from(LeaseTime send_time) {
-  if (send_time.monotonic >= renewal_time_.monotonic) {
-    renewal_time_ = send_time;
+void ReplicaLease::request_confirmation(uint64_t sequence, Condition& answered) {
+  if (shard_leases_.answered_sequence < sequence && shard_leases_.shard->is_reachable()) {
+    answered_ = &answered;
+    shard_leases_.requested_sequence = std::max(shard_leases_.requested_sequence, sequence);
+    sender_.start_heartbeats(shard_leases_);
   }
 }
 
 void ReplicaLease::record_accepted_append(AppendStamp stamp) {
-  renew_from(stamp.send_time);
+  renewal_time_ = std::max(renewal_time_, stamp.send_time);
   // A change that was reported while the append was in flight may have followed its acceptance.
   is_renewable_ |= stamp.change_count == change_count_;
 }
 
-void ReplicaLease::record_heartbeat(LeaseTime send_time, bool is_changed) {
+void ReplicaLease::record_heartbeat(TimePoint send_time, bool is_changed) {
   if (is_changed && is_guard_enabled("lease_change_check")) {
     ++change_count_;
     is_renewable_ = false;
   }
   if (is_renewable_) {
-    renew_from(send_time);
+    renewal_time_ = std::max(renewal_time_, send_time);
   }
   on_heartbeat_();
 }

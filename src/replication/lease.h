@@ -9,19 +9,14 @@ namespace handoff::replication {
 
 class ReplicaLease;
 
-// A reading of both clocks. The monotonic clock of a host that is itself a virtual machine can stop during a
-// pause, after which its hypervisor may correct the wall clock.
-struct LeaseTime {
-  static LeaseTime read_clocks(Runtime& runtime) { return {get_time(), runtime.get_wall_time()}; }
-
-  TimePoint monotonic = TimePoint::min();
-  std::chrono::system_clock::time_point wall;
-};
-
-// Sends one heartbeat per interval to each storage shard on which a ReplicaLease exists.
+// Sends one heartbeat per interval to each storage shard on which a ReplicaLease exists, and further ones on
+// request. Each shard has at most one in flight.
 class HeartbeatSender {
  public:
-  HeartbeatSender(Runtime& runtime, const wire::Holder& holder) : runtime_(runtime), holder_(holder) {}
+  explicit HeartbeatSender(const wire::Holder& holder) : holder_(holder) {}
+
+  // Every heartbeat that is sent from now on has at least this sequence, and no earlier one does.
+  uint64_t get_next_sequence() const { return next_sequence_; }
 
  private:
   friend class ReplicaLease;
@@ -32,16 +27,22 @@ class HeartbeatSender {
     std::multimap<uint64_t, ReplicaLease*> leases;
     std::map<uint64_t, uint64_t> dropped_epochs;
     wire::LeaseGeneration generation;
+    // Of the last heartbeat that was answered, and the lowest one that satisfies every request.
+    uint64_t answered_sequence = 0;
+    uint64_t requested_sequence = 0;
+    bool is_renewal_due = false;
     TaskScope heartbeat;
   };
 
   ShardLeases& activate_shard(ShardClient& shard);
   Task<> send_heartbeats();
-  Task<> send_heartbeat(ShardLeases& entry);
+  void start_heartbeats(ShardLeases& entry);
+  Task<> send_due_heartbeats(ShardLeases& entry);
+  Task<bool> send_heartbeat(ShardLeases& entry);
 
-  Runtime& runtime_;
   const wire::Holder& holder_;
   std::map<ShardClient::Key, ShardLeases> shards_;
+  uint64_t next_sequence_ = 1;
   TaskScope timer_;
 };
 
@@ -50,11 +51,12 @@ class ReplicaLease {
  public:
   // The conditions under which an append was sent.
   struct AppendStamp {
-    LeaseTime send_time;
+    TimePoint send_time = TimePoint::min();
     uint64_t change_count = 0;
   };
 
-  // on_heartbeat is called after each heartbeat response. It must not create or destroy a lease.
+  // on_heartbeat is called after each periodic heartbeat and each change. It must not create or destroy a
+  // lease.
   ReplicaLease(HeartbeatSender& sender, ShardClient& shard, uint64_t log_id, uint64_t epoch,
                std::function<void()> on_heartbeat);
   ~ReplicaLease();
@@ -63,12 +65,16 @@ class ReplicaLease {
 
   // The replica counts toward the lease before this time.
   TimePoint get_end_time() const;
-  // Whether the replica counts toward the lease by both clocks.
-  bool is_valid(LeaseTime now) const;
   // False until the replica has accepted an append, and again after a heartbeat listed the log as changed.
   bool is_renewable() const { return is_renewable_; }
+  // Whether the replica has answered a heartbeat with at least `sequence`, and had not displaced the holder.
+  bool is_confirmed(uint64_t sequence) const {
+    return is_renewable_ && shard_leases_.answered_sequence >= sequence;
+  }
+  // Sends such a heartbeat as soon as possible. `answered` is notified at the next response.
+  void request_confirmation(uint64_t sequence, Condition& answered);
 
-  AppendStamp create_append_stamp() const { return {LeaseTime::read_clocks(runtime_), change_count_}; }
+  AppendStamp create_append_stamp() const { return {get_time(), change_count_}; }
   void record_accepted_append(AppendStamp stamp);
   // Makes the next heartbeat end the renewal. Precondition: the holder never serves in this epoch again.
   void report_dropped();
@@ -76,15 +82,15 @@ class ReplicaLease {
  private:
   friend class HeartbeatSender;
 
-  void record_heartbeat(LeaseTime send_time, bool is_changed);
-  void renew_from(LeaseTime send_time);
+  void record_heartbeat(TimePoint send_time, bool is_changed);
 
-  Runtime& runtime_;
+  HeartbeatSender& sender_;
   HeartbeatSender::ShardLeases& shard_leases_;
   std::multimap<uint64_t, ReplicaLease*>::iterator registration_;
   uint64_t epoch_;
   std::function<void()> on_heartbeat_;
-  LeaseTime renewal_time_;
+  Condition* answered_ = nullptr;
+  TimePoint renewal_time_ = TimePoint::min();
   uint64_t change_count_ = 0;
   bool is_renewable_ = false;
 };

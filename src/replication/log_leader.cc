@@ -255,12 +255,17 @@ const Record* LogLeader::find_last_uncommitted_record() const {
 
 bool LogLeader::is_settled() const { return std::ranges::all_of(senders_, &ReplicaSender::is_settled); }
 
-bool LogLeader::has_lease() const {
-  return has_lease_at(LeaseTime::read_clocks(replicas_.get_context().runtime));
+bool LogLeader::has_lease() const { return has_lease_until(get_time() + 1ns); }
+
+bool LogLeader::is_lease_confirmed(uint64_t sequence) const {
+  return replicas_.has_quorum(
+      [&](const Replica& replica) { return get_sender(replica).is_lease_confirmed(sequence); });
 }
 
-bool LogLeader::has_lease_at(LeaseTime time) const {
-  return replicas_.has_quorum([&](const Replica& replica) { return get_sender(replica).has_lease(time); });
+void LogLeader::request_lease_confirmation(uint64_t sequence, Condition& answered) {
+  for (const auto& sender : senders_) {
+    sender->request_lease_confirmation(sequence, answered);
+  }
 }
 
 bool LogLeader::has_lease_until(TimePoint time) const {

@@ -55,8 +55,10 @@ class LogLeader {
   bool has_blocked_discard() const;
 
   bool has_lease() const;
-  // Whether the lease lasts until `time` without another renewal.
-  bool has_lease_at(LeaseTime time) const;
+  // Whether a quorum has answered a heartbeat with at least `sequence` without displacing this holder.
+  bool is_lease_confirmed(uint64_t sequence) const;
+  // `answered` is notified when that may have changed, and must outlive the leader.
+  void request_lease_confirmation(uint64_t sequence, Condition& answered);
   TimePoint get_lease_end_time() const;
   std::vector<wire::LogResponse> list_rejections() const;
   bool has_accepting_quorum() const;

@@ -1,4 +1,5 @@
-// When an OwnershipGroup vouches for replicas whose servers have rebooted. docs/quarantine.md has the rules.
+// What an OwnershipGroup confirms against rollbacks and stopped clocks: rebooted replicas, the ends of its
+// logs and its own lease. docs/quarantine.md and docs/protocol.md have the rules.
 
 #include "common/scope_exit.h"
 #include "io/backoff.h"
@@ -17,6 +18,52 @@ std::optional<uint64_t> OwnershipGroup::get_membership_sum_to_confirm() const {
     sum += log->get_replicas().get_membership().number();
   }
   return sum;
+}
+
+Result<wire::LogEnd> OwnershipGroup::read_log_end(const wire::LogLayout& log) {
+  RETURN_IF_ERROR(check_state("read the end of", {State::kOwned}));
+  for (ReplicatedLog* candidate : logs_) {
+    if (ReplicaSet& replicas = candidate->get_replicas(); replicas.get_log_id() == log.log_id()) {
+      replicas.update_layout(log);
+      wire::LogEnd end;
+      *end.mutable_committed() = wire::encode_position(replicas.get_read_floor());
+      end.set_epoch(epoch_);
+      return end;
+    }
+  }
+  return make_error(ErrorCode::kNotFound, "the group has no such log: group_id={} log_id={}",
+                    layout_.group_id(), log.log_id());
+}
+
+std::optional<uint64_t> OwnershipGroup::start_lease_confirmation() {
+  if (context_.platform == wire::PLATFORM_PHYSICAL) {
+    return std::nullopt;
+  }
+  const uint64_t sequence = context_.heartbeats.get_next_sequence();
+  request_lease_confirmation(sequence);
+  return sequence;
+}
+
+bool OwnershipGroup::is_lease_confirmed(uint64_t sequence) const {
+  const LogLeader* leader = ownership_log_->find_leader();
+  return can_serve() && leader != nullptr && leader->is_lease_confirmed(sequence);
+}
+
+void OwnershipGroup::request_lease_confirmation(uint64_t sequence) {
+  if (LogLeader* leader = ownership_log_->find_leader()) {
+    leader->request_lease_confirmation(sequence, changed_);
+  }
+}
+
+Task<Result<>> OwnershipGroup::wait_for_lease_confirmation(uint64_t sequence) {
+  while (!is_lease_confirmed(sequence)) {
+    if (has_ended()) {
+      co_return Failure(end_error_);
+    }
+    request_lease_confirmation(sequence);
+    co_await changed_.wait();
+  }
+  co_return {};
 }
 
 void OwnershipGroup::schedule_vouching() {

@@ -28,6 +28,11 @@ void open_connections(ReplicatedLog& log) {
   }
 }
 
+void erase_quorum_evidence(wire::LogLayout& log) {
+  log.clear_known_end();
+  log.clear_declared_lost_server_ids();
+}
+
 const Record* find_uncommitted_record(std::span<ReplicatedLog* const> logs) {
   for (ReplicatedLog* log : logs) {
     if (const Record* record = log->find_leader()->find_last_uncommitted_record()) {
@@ -80,6 +85,11 @@ OwnershipGroup::OwnershipGroup(StoragePool& pool, wire::GroupLayout layout)
   }
   for (ReplicatedLog* log : logs_) {
     log->get_replicas().set_unconfirmed_observer([this] { schedule_vouching(); });
+  }
+  // get_layout passes the layout on to later acquisitions, for which its evidence does not hold.
+  erase_quorum_evidence(*layout_.mutable_ownership_log());
+  for (wire::DiskLayout& disk : *layout_.mutable_disks()) {
+    std::ranges::for_each(*disk.mutable_overlay()->mutable_logs(), erase_quorum_evidence);
   }
 }
 
@@ -141,7 +151,14 @@ Result<> OwnershipGroup::check_state(std::string_view operation,
   return {};
 }
 
+void OwnershipGroup::set_read_floors_as_ends(bool are_ends) {
+  for (ReplicatedLog* log : logs_) {
+    log->get_replicas().set_read_floor_as_end(are_ends);
+  }
+}
+
 void OwnershipGroup::start_serving() {
+  set_read_floors_as_ends(true);
   for (const auto& disk : disks_) {
     disk->enable_appends();
   }
@@ -203,6 +220,10 @@ Task<Result<>> OwnershipGroup::connect() {
   for (ReplicatedLog* log : list_used_logs()) {
     open_connections(*log);
   }
+  // Reads without ownership may be stale, and a release names the ends.
+  if (state_ == State::kUnowned) {
+    set_read_floors_as_ends(true);
+  }
   CO_ASSIGN_OR_RETURN(const auto polls, co_await probe_logs(logs_));
   if (state_ == State::kUnowned) {
     for (size_t index = 0; index < logs_.size(); ++index) {
@@ -225,6 +246,10 @@ Task<Result<>> OwnershipGroup::acquire(wire::OpenMode mode, uint64_t max_owner_e
   if (context_.claimed_group_ids.contains(layout_.group_id())) {
     co_return make_error(ErrorCode::kFailedPrecondition, "the disk is already open on host {}: group_id={}",
                          context_.holder.host_name(), layout_.group_id());
+  }
+  if (logs_.front()->get_replicas().get_quorum_evidence().end_source == wire::KnownEnd::kFromOwner) {
+    // connect() has set floors that are not the ends.
+    set_read_floors_as_ends(false);
   }
   set_state(State::kAcquiring);
   const ScopeExit end_unless_acquired([this] {
@@ -371,8 +396,7 @@ Task<Result<>> OwnershipGroup::detach(bool is_vm_stopped) {
 
 bool OwnershipGroup::can_serve() const {
   if (state_ == State::kReacquiring) {
-    return get_time() < retained_lease_end_time_ &&
-           context_.runtime.get_wall_time() < retained_lease_end_wall_time_;
+    return get_time() < retained_lease_end_time_;
   }
   return state_ == State::kOwned &&
          (ownership_log_->find_leader()->has_lease() || !is_guard_enabled("lease_check"));

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "protocol/host.pb.h"
+#include "protocol/log_end.pb.h"
 #include "protocol/ownership.pb.h"
 #include "replication/election.h"
 #include "replication/storage_pool.h"
@@ -106,6 +107,14 @@ class OwnershipGroup {
   void record_controller_confirmation(TimePoint report_time) { confirmed_report_time_ = report_time; }
   // Waits through release, abort and lease loss. Fails with kNotOwner once ownership has ended or is lost.
   Task<Result<>> wait_until_serving();
+  // A virtual machine can be paused with its clocks, so its lease proves nothing about the present. There,
+  // this sends heartbeats for a request that has just arrived, and returns the argument of
+  // wait_for_lease_confirmation, which must succeed before the request is answered. Elsewhere it is nullopt.
+  std::optional<uint64_t> start_lease_confirmation();
+  // Like wait_until_serving, and also waits for a quorum's answers to those heartbeats or to later ones.
+  Task<Result<>> wait_for_lease_confirmation(uint64_t sequence);
+  // Adopts the membership of `log`, and returns where that log ends. Fails unless this is the owner.
+  Result<wire::LogEnd> read_log_end(const wire::LogLayout& log);
   // Returns the cause once another holder has displaced this one. A release or detach is not a loss.
   Task<Error> wait_until_lost();
   // Says why an owner's requests wait. It sends no request.
@@ -152,6 +161,8 @@ class OwnershipGroup {
   Result<> check_state(std::string_view operation, std::initializer_list<State> expected_states) const;
   // logs_ and the logs of the base images.
   std::vector<ReplicatedLog*> list_used_logs() const;
+  // ReplicaSet::set_read_floor_as_end for every log.
+  void set_read_floors_as_ends(bool are_ends);
   void start_serving();
   void end_ownership(State final_state, std::string_view cause);
   std::string encode_record(wire::OwnershipState state, bool is_vm_stopped = false) const;
@@ -167,6 +178,8 @@ class OwnershipGroup {
   void check_data_logs();
 
   // ownership_confirmation.cc.
+  bool is_lease_confirmed(uint64_t sequence) const;
+  void request_lease_confirmation(uint64_t sequence);
   void schedule_vouching();
   Task<> vouch_for_replicas(ReplicatedLog& log);
 
@@ -193,6 +206,7 @@ class OwnershipGroup {
   // Returns whether a quorum of every data log has answered, and none has a record of a later owner.
   Task<bool> probe_data_logs();
   Result<> check_data_record(ReplicatedLog& log, wire::Position position) const;
+  void forget_end_above(uint64_t promised_epoch);
   void start_reacquisition(Fence fence);
   Task<> run_reacquisition(Fence fence);
 
@@ -208,9 +222,8 @@ class OwnershipGroup {
 
   State state_ = State::kUnowned;
   TimePoint reacquisition_start_time_;
-  // During the reacquisition of abort_release(): the end of the released epoch's lease, on both clocks.
+  // During the reacquisition of abort_release(): the end of the released epoch's lease.
   TimePoint retained_lease_end_time_ = TimePoint::min();
-  std::chrono::system_clock::time_point retained_lease_end_wall_time_;
   // The epoch of the last ownership record that this group has sent.
   uint64_t epoch_ = 0;
   // The epoch of the newest ownership record that connect() found.

@@ -79,6 +79,9 @@ Task<Result<wire::Release>> OwnershipGroup::release(uint64_t migration_id, std::
 
 Task<Result<>> OwnershipGroup::abort_release() {
   is_handoff_undecided_ = false;
+  if (state_ == State::kReleased) {
+    set_read_floors_as_ends(true);
+  }
   // After a DETACHED record, the next attach would not wait for the lease.
   if (state_ == State::kReleased && outgoing_migration_id_) {
     retain_released_lease();
@@ -88,18 +91,7 @@ Task<Result<>> OwnershipGroup::abort_release() {
 
 // The destination will never serve, and any other host waits for this lease first.
 void OwnershipGroup::retain_released_lease() {
-  // Tolerates a small difference between the rates of the two clocks.
-  constexpr Duration kClockMargin = 10ms;
-  const LogLeader& leader = *ownership_log_->find_leader();
-  if (!leader.has_lease()) {
-    return;
-  }
-  const LeaseTime now = LeaseTime::read_clocks(context_.runtime);
-  const Duration remaining = leader.get_lease_end_time() - now.monotonic - kClockMargin;
-  if (const LeaseTime end{now.monotonic + remaining, now.wall + remaining}; leader.has_lease_at(end)) {
-    retained_lease_end_time_ = end.monotonic;
-    retained_lease_end_wall_time_ = end.wall;
-  }
+  retained_lease_end_time_ = ownership_log_->find_leader()->get_lease_end_time();
 }
 
 Task<Result<>> OwnershipGroup::reacquire_released() {
@@ -132,6 +124,8 @@ Task<InDoubtOutcome> OwnershipGroup::resolve_in_doubt() {
     return !is_unconfirmed(vote) && (is_destination_gone(vote) ||
                                      decode_ownership_record(vote).state() != wire::OWNERSHIP_STATE_PREPARED);
   };
+  // The destination's record may have committed on a replica that has since been reverted.
+  ownership_log_->get_replicas().set_read_floor_as_end(false);
   Backoff backoff(2ms, 50ms);
   while (state_ == State::kReleased) {
     Poll poll = co_await probe_replicas(ownership_log_->get_replicas(), is_decisive);

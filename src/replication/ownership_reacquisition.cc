@@ -117,6 +117,7 @@ Task<> OwnershipGroup::supersede_failed_takeover() {
   while (get_rejecting_epoch() != 0 || is_epoch_outdated()) {
     const uint64_t rejecting_epoch = get_rejecting_epoch();
     const uint64_t probed_epoch = can_reacquire() ? epoch_ : 0;
+    forget_end_above(std::max(rejecting_epoch, promised_epoch));
     const std::optional<Poll> poll = co_await probe_for_displacement();
     if (!poll) {
       co_return;
@@ -175,7 +176,7 @@ bool OwnershipGroup::is_unconfirmed_record(const Vote& vote) const {
 
 void OwnershipGroup::record_fenced_replicas(const Poll& poll) {
   for (const Vote& vote : poll.votes) {
-    if (vote.is_accepted && vote.state.trust() == wire::REPLICA_TRUST_CONFIRMED &&
+    if (vote.is_accepted && vote.get_contribution() >= wire::Contribution::kVirtualVote &&
         get_displacement(vote) == Displacement::kNone) {
       fenced_replicas_.emplace(vote.state.membership().number(), vote.replica->server.server_id());
     }
@@ -278,6 +279,7 @@ Task<Result<>> OwnershipGroup::reacquire_after_restart(uint64_t last_epoch,
     for (ReplicatedLog* log : logs_) {
       log->get_replicas().set_epoch(last_epoch);
     }
+    set_read_floors_as_ends(true);
   }
   set_state(State::kAcquiring);
   for (Backoff backoff(1ms, 200ms); state_ == State::kAcquiring;) {
@@ -291,6 +293,15 @@ Task<Result<>> OwnershipGroup::reacquire_after_restart(uint64_t last_epoch,
   }
   co_await wait_for_reacquisition();
   co_return check_state("reacquire", {State::kOwned});
+}
+
+// The owner knows where its logs end only as long as no other holder can have committed a record. Every
+// quorum that the owner trusts has a replica with such a holder's promise, except for a handoff's
+// destination.
+void OwnershipGroup::forget_end_above(uint64_t promised_epoch) {
+  if (promised_epoch > epoch_ + (outgoing_migration_id_ ? kHandoffEpochOffset : 0)) {
+    ownership_log_->get_replicas().set_read_floor_as_end(false);
+  }
 }
 
 // The task belongs to the group, so that cancelling a caller never repeats the recovery of a started epoch.
@@ -313,6 +324,7 @@ Task<> OwnershipGroup::run_reacquisition(Fence fence) {
   // A record that a fenced quorum lacks has not committed, so its writer has not served.
   const VotePredicate is_unconfirmed = std::bind_front(&OwnershipGroup::is_unconfirmed_record, this);
   while (true) {
+    forget_end_above(fence.max_promised_epoch);
     auto [poll, tail] =
         co_await recover_ownership_log(ownership_log_->get_replicas(), fence, std::not_fn(is_unconfirmed));
     if (end_if_displaced(poll)) {

@@ -25,7 +25,10 @@ void add_reply(Poll& poll, ReplicaSet& replicas, const std::shared_ptr<Replica>&
   replicas.adopt_membership(reply->message.state().membership());
   poll.is_deleted |= status == wire::LOG_STATUS_DELETED;
   if (status == wire::LOG_STATUS_OK || status == wire::LOG_STATUS_STALE_EPOCH) {
-    Vote& vote = poll.votes.emplace_back(replica, status == wire::LOG_STATUS_OK, reply->message.state());
+    Vote& vote = poll.votes.emplace_back(replica, status == wire::LOG_STATUS_OK, reply->message.state(),
+                                         reply->message.stamp().platform());
+    replicas.record_vote(replica->server.server_id());
+    std::erase(poll.evidence.declared_lost_ids, replica->server.server_id());
     if (vote.state.trust() == wire::REPLICA_TRUST_UNCONFIRMED) {
       if (replica->vouched_start_id == reply->message.stamp().start_id()) {
         vote.state.set_trust(wire::REPLICA_TRUST_CONFIRMED);
@@ -34,14 +37,10 @@ void add_reply(Poll& poll, ReplicaSet& replicas, const std::shared_ptr<Replica>&
       }
     }
   }
-  if (status == wire::LOG_STATUS_OK && poll.votes.back().state.trust() != wire::REPLICA_TRUST_CONFIRMED) {
-    poll.failures += fmt::format(
-        "; {}: unconfirmed since its restart, and waits for the other replicas or for 'handoff storage "
-        "recover'",
-        replica->server.name());
-  }
   if (status != wire::LOG_STATUS_OK) {
     poll.failures += fmt::format("; {}: {}", replica->server.name(), wire::LogStatus_Name(status));
+  } else if (const auto distrust = wire::describe_distrust(poll.votes.back().get_contribution())) {
+    poll.failures += fmt::format("; {}: {}", replica->server.name(), *distrust);
   }
 }
 
@@ -64,6 +63,7 @@ Task<Poll> poll_replicas(ReplicaSet& replicas, const rpc::Method<Request, wire::
     Poll poll;
     poll.log_id = replicas.get_log_id();
     poll.membership = replicas.get_membership();
+    poll.evidence = replicas.get_quorum_evidence();
     if constexpr (std::same_as<Request, wire::FenceRequest>) {
       request.set_membership_number(poll.membership.number());
     }
@@ -101,15 +101,22 @@ bool Poll::has_quorum() const {
 }
 
 bool Poll::has_quorum(const VotePredicate& predicate) const {
-  return wire::has_trusted_quorum(membership, [&](const wire::StorageServer& server) {
+  wire::Position most_advanced;
+  for (const Vote& vote : votes) {
+    if (predicate(vote)) {
+      most_advanced = std::max(most_advanced, vote.get_last_position());
+    }
+  }
+  const auto get_contribution = [&](const wire::StorageServer& server) {
     for (const Vote& vote : votes) {
       if (vote.replica->server.server_id() == server.server_id() && predicate(vote)) {
-        return is_guard_enabled("unconfirmed_vote") ? wire::get_vote_contribution(vote.state)
+        return is_guard_enabled("unconfirmed_vote") ? vote.get_contribution()
                                                     : wire::Contribution::kConfirmedVote;
       }
     }
-    return wire::Contribution::kNone;
-  });
+    return evidence.get_contribution(server, wire::Contribution::kNone);
+  };
+  return wire::has_trusted_quorum(membership, get_contribution, evidence.get_reached_end(most_advanced));
 }
 
 bool Poll::is_in_every_quorum(const VotePredicate& predicate) const {

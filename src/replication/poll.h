@@ -13,7 +13,9 @@ struct Vote {
   // False if the replica rejected a fence.
   bool is_accepted = false;
   wire::ReplicaState state;
+  wire::Platform platform = wire::PLATFORM_UNDECLARED;
 
+  wire::Contribution get_contribution() const { return wire::get_vote_contribution(state, platform); }
   wire::Position get_last_position() const { return wire::decode_position(state.last()); }
 };
 
@@ -23,6 +25,7 @@ using VotePredicate = std::function<bool(const Vote&)>;
 struct Poll {
   uint64_t log_id = 0;
   wire::Membership membership;
+  wire::QuorumEvidence evidence;
   std::vector<Vote> votes;
   bool is_deleted = false;
   // Why replicas did not vote, for error messages.

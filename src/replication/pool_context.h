@@ -11,8 +11,9 @@ namespace handoff::replication {
 
 // What the logs of one StoragePool share.
 struct PoolContext {
-  PoolContext(Runtime& shard_runtime, std::string host_name, Duration replica_wait)
-      : runtime(shard_runtime), max_replica_wait(replica_wait) {
+  PoolContext(Runtime& shard_runtime, std::string host_name, Duration replica_wait,
+              wire::Platform host_platform)
+      : runtime(shard_runtime), max_replica_wait(replica_wait), platform(host_platform) {
     holder.set_host_name(std::move(host_name));
     holder.set_incarnation(runtime.generate_random() | 1);
   }
@@ -23,9 +24,9 @@ struct PoolContext {
 
   Runtime& runtime;
   const Duration max_replica_wait;
+  const wire::Platform platform;
   wire::Holder holder;
   PoolCounters counters;
-  wire::PoolClock pool_clock;
   // Moving averages over all servers.
   std::array<Duration, kChannelCount> read_latencies{};
   uint64_t read_count = 0;
@@ -39,7 +40,7 @@ struct PoolContext {
   std::map<ShardClient::Key, wire::ServerWitness> earlier_witnesses;
   TimePoint next_connection_sweep_time = TimePoint::min();
   std::map<ShardClient::Key, CreditAccount> credit_accounts;
-  HeartbeatSender heartbeats{runtime, holder};
+  HeartbeatSender heartbeats{holder};
 };
 
 }  // namespace handoff::replication

@@ -17,7 +17,13 @@ class ReplicaSender {
 
   const Replica& get_replica() const { return *replica_; }
   TimePoint get_lease_end_time() const { return lease_ ? lease_->get_end_time() : TimePoint::min(); }
-  bool has_lease(LeaseTime now) const { return lease_ && lease_->is_valid(now); }
+  // See ReplicaLease.
+  bool is_lease_confirmed(uint64_t sequence) const { return lease_ && lease_->is_confirmed(sequence); }
+  void request_lease_confirmation(uint64_t sequence, Condition& answered) {
+    if (lease_) {
+      lease_->request_confirmation(sequence, answered);
+    }
+  }
   // The response with which the replica permanently refused this epoch, if it did.
   const std::optional<wire::LogResponse>& get_rejection() const { return rejection_; }
   // The window need not keep the records up to this sequence for this replica.

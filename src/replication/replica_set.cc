@@ -23,8 +23,7 @@ std::shared_ptr<ShardClient> get_shard(PoolContext& context, const wire::Storage
   const uint64_t shard_index = log_id % server.shard_count();
   auto& shard = context.shards[{server.server_id(), shard_index}];
   if (!shard) {
-    shard = std::make_shared<ShardClient>(context.runtime, context.counters, context.pool_clock, server,
-                                          shard_index);
+    shard = std::make_shared<ShardClient>(context.runtime, context.counters, server, shard_index);
     if (const auto earlier = context.earlier_witnesses.extract(shard->get_key())) {
       shard->set_witness(earlier.mapped());
     }
@@ -40,6 +39,10 @@ ReplicaSet::ReplicaSet(PoolContext& context, const wire::LogLayout& layout,
                        std::function<void()> on_membership_change)
     : context_(context), log_id_(layout.log_id()), on_membership_change_(std::move(on_membership_change)) {
   set_membership(layout.membership());
+  set_declared_lost_servers(layout);
+  if (layout.has_known_end()) {
+    catalog_end_ = wire::decode_position(layout.known_end());
+  }
 }
 
 bool ReplicaSet::adopt_membership(const wire::Membership& membership) {
@@ -66,12 +69,26 @@ void ReplicaSet::update_layout(const wire::LogLayout& layout) {
     return;
   }
   adopt_membership(layout.membership());
+  set_declared_lost_servers(layout);
   for (const wire::StorageServer& server : wire::list_servers(layout.membership())) {
     const auto replica = find_replica(server.server_id());
     if (replica != replicas_.end() && wire::validate_server(server)) {
       (*replica)->shard->update_address(server);
     }
   }
+}
+
+void ReplicaSet::set_declared_lost_servers(const wire::LogLayout& layout) {
+  declared_lost_ids_.assign(layout.declared_lost_server_ids().begin(),
+                            layout.declared_lost_server_ids().end());
+}
+
+wire::QuorumEvidence ReplicaSet::get_quorum_evidence() const {
+  if (is_read_floor_end_) {
+    return {wire::KnownEnd::kFromOwner, read_floor_, declared_lost_ids_};
+  }
+  return {catalog_end_ ? wire::KnownEnd::kFromCatalog : wire::KnownEnd::kNone,
+          catalog_end_.value_or(wire::Position()), declared_lost_ids_};
 }
 
 ReplicaList::const_iterator ReplicaSet::find_replica(uint64_t server_id) const {

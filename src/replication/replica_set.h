@@ -5,6 +5,7 @@
 
 #include "protocol/membership.h"
 #include "protocol/position.h"
+#include "protocol/trust.h"
 #include "replication/pool_context.h"
 
 namespace handoff::replication {
@@ -40,7 +41,8 @@ class ReplicaSet {
 
   // Adopts `membership` and returns true if it is valid and has a higher number.
   bool adopt_membership(const wire::Membership& membership);
-  // Also adopts changed server addresses. Has no effect if `layout` describes another log.
+  // Also adopts changed server addresses and the declared losses, but no known end. Has no effect if `layout`
+  // describes another log.
   void update_layout(const wire::LogLayout& layout);
 
   // Returns whether the replicas that satisfy predicate(const Replica&) form a quorum.
@@ -57,6 +59,18 @@ class ReplicaSet {
   wire::Position get_read_floor() const { return read_floor_; }
   void raise_read_floor(wire::Position committed) { read_floor_ = std::max(read_floor_, committed); }
 
+  // Replaces the known_end of the constructor's layout.
+  void set_catalog_end(std::optional<wire::Position> end) { catalog_end_ = end; }
+  // Whether this holder knows that no other has committed a record beyond the read floor. Either value ends
+  // the use of the catalog's end.
+  void set_read_floor_as_end(bool is_end) {
+    is_read_floor_end_ = is_end;
+    catalog_end_.reset();
+  }
+  wire::QuorumEvidence get_quorum_evidence() const;
+  // A declaration of its loss no longer holds.
+  void record_vote(uint64_t server_id) { std::erase(declared_lost_ids_, server_id); }
+
   // `observer` is called when an unconfirmed replica answers, if this holder has an epoch.
   void set_unconfirmed_observer(std::function<void()> observer) { on_unconfirmed_ = std::move(observer); }
   void report_unconfirmed_replica() const {
@@ -72,6 +86,7 @@ class ReplicaSet {
  private:
   ReplicaList::const_iterator find_replica(uint64_t server_id) const;
   void set_membership(const wire::Membership& membership);
+  void set_declared_lost_servers(const wire::LogLayout& layout);
 
   PoolContext& context_;
   uint64_t log_id_;
@@ -81,6 +96,9 @@ class ReplicaSet {
   ReplicaList replicas_;
   uint64_t epoch_ = 0;
   wire::Position read_floor_;
+  bool is_read_floor_end_ = false;
+  std::optional<wire::Position> catalog_end_;
+  std::vector<uint64_t> declared_lost_ids_;
   Result<> status_;
 };
 

@@ -29,13 +29,9 @@ Channel get_channel(wire::TrafficClass traffic_class) {
   }
 }
 
-ShardClient::ShardClient(Runtime& runtime, PoolCounters& counters, wire::PoolClock& pool_clock,
-                         wire::StorageServer server, uint64_t shard_index)
-    : runtime_(runtime),
-      counters_(counters),
-      pool_clock_(pool_clock),
-      server_(std::move(server)),
-      shard_index_(shard_index) {
+ShardClient::ShardClient(Runtime& runtime, PoolCounters& counters, wire::StorageServer server,
+                         uint64_t shard_index)
+    : runtime_(runtime), counters_(counters), server_(std::move(server)), shard_index_(shard_index) {
   witness_.set_server_id(server_.server_id());
   create_clients();
 }
@@ -132,22 +128,8 @@ void ShardClient::raise_witness(uint64_t durable_counter, uint64_t start_id) {
   }
 }
 
-void ShardClient::add_pool_times(wire::ServerWitness& witness) const {
-  for (const uint64_t clock_id : probed_clock_ids_) {
-    wire::set_pool_time(*witness.add_pool_times(), pool_clock_.get_min_time(clock_id));
-  }
-}
-
 void ShardClient::record_reply(const wire::ServerStamp& stamp) {
   raise_witness(stamp.durable_counter(), stamp.start_id());
-  pool_clock_id_ = stamp.pool_clock_id();
-  if (!stamp.pool_times().empty()) {
-    probed_clock_ids_.clear();
-    std::ranges::transform(stamp.pool_times(), std::back_inserter(probed_clock_ids_),
-                           &wire::PoolTimeBounds::pool_clock_id);
-    pool_clock_.raise_times(stamp);
-  }
-  pool_clock_.raise_time(wire::decode_pool_time(stamp));
   is_full_ = stamp.is_full();
   bulk_record_size_ = stamp.bulk_record_size();
   last_reply_time_ = get_time();

@@ -5,7 +5,6 @@
 #include <optional>
 
 #include "io/sync.h"
-#include "protocol/pool_clock.h"
 #include "protocol/storage_methods.h"
 #include "replication/pool_counters.h"
 #include "rpc/client.h"
@@ -28,8 +27,7 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
   // Server ID and shard index.
   using Key = std::pair<uint64_t, uint64_t>;
 
-  ShardClient(Runtime& runtime, PoolCounters& counters, wire::PoolClock& pool_clock,
-              wire::StorageServer server, uint64_t shard_index);
+  ShardClient(Runtime& runtime, PoolCounters& counters, wire::StorageServer server, uint64_t shard_index);
 
   // rpc::Client::call with the witness. A failure starts a health check.
   template <typename Request, typename Response>
@@ -37,10 +35,6 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
                                           Channel channel = kUrgentChannel,
                                           Duration timeout = kControlTimeout, BufferList payload = {}) {
     *request.mutable_witness() = witness_;
-    wire::set_pool_time(*request.mutable_witness(), pool_clock_.get_min_time(pool_clock_id_));
-    if constexpr (std::same_as<Request, wire::FenceRequest>) {
-      add_pool_times(*request.mutable_witness());
-    }
     ++counters_.request_count;
     auto reply = co_await clients_[channel]->call(method, std::move(request), timeout, std::move(payload));
     if (reply) {
@@ -99,7 +93,6 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
   // The pool holds one reference, and each replica on this shard another.
   bool has_replicas() const { return weak_from_this().use_count() > 1; }
   void create_clients();
-  void add_pool_times(wire::ServerWitness& witness) const;
   void record_reply(const wire::ServerStamp& stamp);
   void record_failure();
   void set_health(Health health);
@@ -111,11 +104,6 @@ class ShardClient : public std::enable_shared_from_this<ShardClient> {
 
   Runtime& runtime_;
   PoolCounters& counters_;
-  wire::PoolClock& pool_clock_;
-  // The clock that the shard follows, by its last reply.
-  uint64_t pool_clock_id_ = 0;
-  // All clocks of which it has a reading, by its last probe.
-  std::vector<uint64_t> probed_clock_ids_;
   wire::StorageServer server_;
   uint64_t shard_index_;
   wire::ServerWitness witness_;

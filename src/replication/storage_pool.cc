@@ -4,8 +4,9 @@
 
 namespace handoff::replication {
 
-StoragePool::StoragePool(Runtime& runtime, std::string host_name, Duration max_replica_wait)
-    : context_(std::make_unique<PoolContext>(runtime, std::move(host_name), max_replica_wait)) {}
+StoragePool::StoragePool(Runtime& runtime, std::string host_name, Duration max_replica_wait,
+                         wire::Platform platform)
+    : context_(std::make_unique<PoolContext>(runtime, std::move(host_name), max_replica_wait, platform)) {}
 
 StoragePool::~StoragePool() = default;
 

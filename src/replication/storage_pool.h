@@ -23,7 +23,8 @@ inline constexpr Duration kDefaultMaxReplicaWait = 2s;
 // outlive its groups and images.
 class StoragePool {
  public:
-  StoragePool(Runtime& runtime, std::string host_name, Duration max_replica_wait = kDefaultMaxReplicaWait);
+  StoragePool(Runtime& runtime, std::string host_name, Duration max_replica_wait = kDefaultMaxReplicaWait,
+              wire::Platform platform = wire::PLATFORM_PHYSICAL);
   ~StoragePool();
 
   // Returns a read-only volume whose reads include layout.sealed_positions.

@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <array>
+
 #include "common/log.h"
 #include "common/scope_exit.h"
 
@@ -13,6 +15,8 @@ namespace {
 
 struct SharedMemory {
   BootRecord record;
+  // Keeps the next field at its offset in version 0.2.0.
+  std::array<uint64_t, 64> unused;
   // The object's ctime. Stores to a mapped page leave it unchanged, and no copy of the object can have it.
   std::atomic<int64_t> change_time_ns = 0;
 };
@@ -47,14 +51,11 @@ Result<std::shared_ptr<BootRecord>> open_shared_boot_record(uint64_t server_id, 
   });
   // The first store may update the ctime.
   const bool has_changed = memory->change_time_ns.exchange(0) != get_change_time_ns(status);
-  if (std::cmp_not_equal(status.st_size, sizeof(SharedMemory))) {
-    // The object is new, or has the layout of an earlier release.
-    memory->record.clear_readings();
-  } else if (has_changed) {
+  // An object of another size is new, or has the layout of version 0.1, without a ctime.
+  if (has_changed && std::cmp_equal(status.st_size, sizeof(SharedMemory))) {
     log_warning("ignoring a boot record that was restored or modified: name={}", name);
     memory->record.start_id = 0;
     memory->record.durable_counter = 0;
-    memory->record.clear_readings();
   }
   if (fstat(descriptor, &status) != 0) {
     return make_system_error(errno, "fstat " + name);

@@ -23,6 +23,7 @@ Task<Result<>> run_server(daemon::Context& context, ServerOptions options) {
                          kMinShardCapacity / kMiB, options.capacity_bytes, common.shard_count);
   }
   options.name = common.name;
+  options.platform = common.platform;
   options.get_certificate_expiry_time_ns = [&context] { return context.get_certificate_expiry_time_ns(); };
   options.machine = read_machine_name();
   options.data_directory = common.data_directory;

@@ -136,6 +136,7 @@ wire::StorageStatus Server::build_status(std::span<const ShardReport> reports) c
   status.set_incarnation(incarnation_);
   status.set_failure_domain(options_.failure_domain.empty() ? options_.machine : options_.failure_domain);
   status.set_machine(options_.machine);
+  status.set_platform(options_.platform);
   status.set_certificate_expiry_time_ns(options_.get_certificate_expiry_time_ns());
   status.set_max_bytes_per_second(options_.device_limits.bytes_per_second);
   status.mutable_retained_server_ids()->Add(retained_server_ids_.begin(), retained_server_ids_.end());
@@ -200,7 +201,6 @@ Task<Result<>> Server::consult_witnesses() {
 }
 
 Task<Result<>> Server::report_to_controller() {
-  const TimePoint request_time = get_time();
   wire::StorageStatus status = co_await collect_status();
   // Twice the duration also covers the leases that were granted shortly after the response.
   if (static_cast<uint64_t>((get_time() - max_run_lease_time_).count()) / 2 > max_run_lease_ns_) {
@@ -233,16 +233,6 @@ Task<Result<>> Server::report_to_controller() {
                          "server_id={:016x} is quarantined, and only a newer controller can reinstate it",
                          identity_.server_id());
   }
-  std::vector<wire::PoolTime> min_times;
-  min_times.push_back({status.pool_clock_id(), Duration(response->min_reported_clock_time_ns())});
-  for (const wire::PoolTimeBounds& bounds : response->pool_times()) {
-    min_times.push_back(wire::decode_pool_time(bounds));
-  }
-  const wire::PoolTime controller_time = wire::decode_pool_time(*response);
-  const auto check_pool_time = [min_times, controller_time, request_time](ShardSupervisor& shard) {
-    shard.check_pool_time(min_times, controller_time, request_time);
-  };
-  co_await call_shards(check_pool_time);
   co_await apply_response(std::move(*response));
   co_return {};
 }

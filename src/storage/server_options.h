@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/sizes.h"
+#include "protocol/platform.pb.h"
 #include "storage/boot_record.h"
 #include "storage/directory_check.h"
 #include "storage/engine/key_value_store.h"
@@ -22,6 +23,7 @@ struct ServerOptions {
   std::string failure_domain;
   // Empty if it is unknown. The server is then alone in its default failure domain.
   std::string machine;
+  wire::Platform platform = wire::PLATFORM_VIRTUAL;
   std::vector<std::string> controller_addresses;
   // For all shards together. With 0, only the file system limits the size.
   uint64_t capacity_bytes = 0;

@@ -87,7 +87,7 @@ Task<Result<std::unique_ptr<Shard>>> Shard::open(Runtime& runtime, engine::Devic
       co_await start_history(*engine, location, boot_record, runtime.generate_random() | 1, lost_counter));
 
   std::unique_ptr<Shard> shard(new Shard(runtime, std::move(location), std::move(file_system),
-                                         std::move(engine), std::move(history), boot_record));
+                                         std::move(engine), std::move(history), options.platform));
   CO_RETURN_IF_ERROR(shard->replicas_.load_replicas());
   if (options.scrub_bytes_per_second > 0) {
     shard->scrubber_.start_passes({std::max<uint64_t>(options.scrub_bytes_per_second / shard_count, 1),
@@ -97,12 +97,12 @@ Task<Result<std::unique_ptr<Shard>>> Shard::open(Runtime& runtime, engine::Devic
 }
 
 Shard::Shard(Runtime& runtime, ShardLocation location, std::unique_ptr<FileSystem> file_system,
-             std::unique_ptr<engine::Engine> engine, ShardHistory history, BootRecord& boot_record)
+             std::unique_ptr<engine::Engine> engine, ShardHistory history, wire::Platform platform)
     : location_(std::move(location)),
       file_system_(std::move(file_system)),
       engine_(std::move(engine)),
       history_(std::move(history)),
-      boot_record_(boot_record),
+      platform_(platform),
       context_{runtime, *engine_, location_.identity.server_id(), history_, location_.directory} {
   register_handlers();
   scope_.spawn([this]() -> Task<> { failure_.set_value(co_await engine_->wait_for_fault()); });
@@ -135,8 +135,6 @@ ShardReport Shard::make_report() const {
     report.fault = Error{ErrorCode::kTimeout, fmt::format("the device has completed no write for {}s",
                                                           report.engine.pending_write_duration / 1s)};
   }
-  report.pool_time = get_pool_time(boot_record_);
-  report.pool_times = list_pool_times(boot_record_);
   report.is_full = engine_->is_full();
   report.scrub = scrubber_.get_progress();
   report.unverified_replica_count = context_.unverified_log_ids.size();
@@ -206,14 +204,7 @@ void Shard::add_handler(const rpc::Method<Request, Response>& method, Service& s
         stamp.set_is_full(engine_->is_full());
         stamp.set_bulk_record_size(engine_->get_batch_target_size());
         stamp.set_start_id(history_.get_start_id());
-        wire::set_pool_time(stamp, get_pool_time(boot_record_));
-        if constexpr (std::same_as<Request, wire::ProbeRequest> ||
-                      std::same_as<Request, wire::SetMembershipRequest>) {
-          if (reply.message.has_state()) {
-            const std::vector<wire::PoolTimeBounds> pool_times = list_pool_times(boot_record_);
-            stamp.mutable_pool_times()->Assign(pool_times.begin(), pool_times.end());
-          }
-        }
+        stamp.set_platform(platform_);
         co_return std::move(reply);
       });
 }
@@ -267,21 +258,7 @@ Result<> Shard::check_witness(const wire::ServerWitness& witness) {
                       "request is for another server: server_id={:x} actual_server_id={:x}",
                       witness.server_id(), context_.server_id);
   }
-  RETURN_IF_ERROR(check_counter(witness));
-  check_pool_time(wire::decode_pool_time(witness));
-  for (const wire::PoolTimeBounds& bounds : witness.pool_times()) {
-    check_pool_time(wire::decode_pool_time(bounds));
-  }
-  return check_failure();
-}
-
-void Shard::check_pool_time(wire::PoolTime min_time) {
-  if (const auto lost_time = detect_lost_time(boot_record_, min_time)) {
-    has_lost_time_ = true;
-    failure_.set_value({ErrorCode::kUnavailable,
-                        fmt::format("the machine was paused, or reverted with its memory: lost_time_ms={}",
-                                    *lost_time / 1ms)});
-  }
+  return check_counter(witness);
 }
 
 Result<> Shard::check_counter(const wire::ServerWitness& witness) {

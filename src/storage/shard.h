@@ -7,7 +7,6 @@
 #include "storage/forwarding_service.h"
 #include "storage/membership_service.h"
 #include "storage/partial_copy_service.h"
-#include "storage/pool_time.h"
 #include "storage/read_service.h"
 #include "storage/salvage_service.h"
 #include "storage/server_options.h"
@@ -47,15 +46,12 @@ class Shard {
   Result<> check_counter(const wire::ServerWitness& witness);
   // The highest counter of such witnesses.
   std::optional<uint64_t> get_lost_counter() const { return lost_counter_; }
-  // Fails the shard if its machine has lost time. The next start then leaves the replicas unconfirmed.
-  void check_pool_time(wire::PoolTime min_time);
-  bool has_lost_time() const { return has_lost_time_; }
   wire::ServerWitness get_witness() const;
   ShardReport make_report() const;
 
  private:
   Shard(Runtime& runtime, ShardLocation location, std::unique_ptr<FileSystem> file_system,
-        std::unique_ptr<engine::Engine> engine, ShardHistory history, BootRecord& boot_record);
+        std::unique_ptr<engine::Engine> engine, ShardHistory history, wire::Platform platform);
 
   void register_handlers();
   template <typename Request, typename Response, typename Service, typename Handler>
@@ -71,9 +67,8 @@ class Shard {
   std::unique_ptr<FileSystem> file_system_;
   std::unique_ptr<engine::Engine> engine_;
   ShardHistory history_;
-  BootRecord& boot_record_;
+  wire::Platform platform_;
   std::optional<uint64_t> lost_counter_;
-  bool has_lost_time_ = false;
   Future<bool> serving_;
   Future<Error> failure_;
 

@@ -86,27 +86,7 @@ void add_shard_totals(wire::StorageStatus& status, std::span<const ShardReport> 
   }
 }
 
-void add_pool_times(wire::StorageStatus& status, std::span<const ShardReport> reports) {
-  // The leader then takes a new clock ID. Otherwise a node whose clock has jumped ahead would make that shard
-  // unconfirmed again after every report.
-  const bool has_shard_without_clock = std::ranges::any_of(
-      reports, [](const ShardReport& report) { return !report.fault && report.pool_time.clock_id == 0; });
-  std::set<uint64_t> clock_ids;
-  for (const ShardReport& report : reports) {
-    status.set_lost_time_count(std::max(status.lost_time_count(), report.lost_time_count));
-    if (status.pool_clock_id() == 0 && !has_shard_without_clock) {
-      wire::set_pool_time(status, report.pool_time);
-    }
-    for (const wire::PoolTimeBounds& bounds : report.pool_times) {
-      if (clock_ids.insert(bounds.pool_clock_id()).second) {
-        wire::set_pool_time(*status.add_pool_times(), wire::decode_pool_time(bounds));
-      }
-    }
-  }
-}
-
 void add_shard_states(wire::StorageStatus& status, std::span<const ShardReport> reports) {
-  add_pool_times(status, reports);
   for (size_t index = 0; index < reports.size(); ++index) {
     const ShardReport& report = reports[index];
     status.add_durable_counters(report.witness.durable_counter());

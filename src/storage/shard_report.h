@@ -4,7 +4,6 @@
 #include <span>
 
 #include "common/metrics.h"
-#include "protocol/pool_clock.h"
 #include "protocol/report.pb.h"
 #include "storage/scrub_schedule.h"
 #include "storage/shard_context.h"
@@ -20,9 +19,6 @@ struct ShardReport {
   wire::ServerWitness witness;
   // The durable counter when the shard started.
   uint64_t recovered_counter = 0;
-  wire::PoolTime pool_time{};
-  std::vector<wire::PoolTimeBounds> pool_times{};
-  uint64_t lost_time_count = 0;
   uint64_t replica_count = 0;
   uint64_t resident_tombstone_count = 0;
   uint64_t lease_holder_count = 0;

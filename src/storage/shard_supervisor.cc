@@ -72,9 +72,7 @@ void ShardSupervisor::start_serving() {
 }
 
 ShardReport ShardSupervisor::make_report() const {
-  ShardReport report = shard_ ? shard_->make_report() : ShardReport{.fault = fault_};
-  report.lost_time_count = lost_time_count_;
-  return report;
+  return shard_ ? shard_->make_report() : ShardReport{.fault = fault_};
 }
 
 void ShardSupervisor::check_witnesses(const wire::Witnesses& witnesses) {
@@ -86,17 +84,6 @@ void ShardSupervisor::check_witnesses(const wire::Witnesses& witnesses) {
     if (shard_) {
       std::ignore = shard_->check_counter(witness);
     }
-  }
-}
-
-void ShardSupervisor::check_pool_time(const std::vector<wire::PoolTime>& min_times,
-                                      wire::PoolTime controller_time, TimePoint request_time) {
-  if (shard_) {
-    for (const wire::PoolTime min_time : min_times) {
-      shard_->check_pool_time(min_time);
-    }
-    shard_->check_pool_time(controller_time);
-    synchronize_pool_time(*boot_record_, controller_time, request_time);
   }
 }
 
@@ -193,20 +180,13 @@ Task<> ShardSupervisor::supervise_shard() {
   }
 }
 
-// Returns no error after a rollback or lost time, because the engine is intact.
+// Returns no error after a rollback, because the engine is intact.
 Task<Result<>> ShardSupervisor::serve_until_failure() {
   accept_requests(shard_->get_server());
   const Error failure = co_await race_tasks(shard_->wait_for_failure(), watch_data_directory());
   lost_counter_ = shard_->get_lost_counter();
   wire::merge_witness(witnesses_, shard_->get_witness());
-  const bool has_lost_time = shard_->has_lost_time();
-  lost_time_count_ += has_lost_time ? 1 : 0;
   shard_.reset();
-  if (!lost_counter_ && has_lost_time) {
-    log_warning("the replicas are unconfirmed: name={} shard_index={} cause={}", options_.name,
-                location_.shard_index, failure.message);
-    co_return {};
-  }
   if (!lost_counter_) {
     co_return Failure(failure);
   }

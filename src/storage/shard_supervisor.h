@@ -23,9 +23,6 @@ class ShardSupervisor {
 
   // Quarantines the shard's replicas, now or when it is next opened, if a witness of it proves a rollback.
   void check_witnesses(const wire::Witnesses& witnesses);
-  // Checks both times, and then follows the controller's, unless the shard is offline.
-  void check_pool_time(const std::vector<wire::PoolTime>& min_times, wire::PoolTime controller_time,
-                       TimePoint request_time);
   // Replaces the engine of an offline shard with an empty one, and keeps the old files.
   void request_reset();
 
@@ -59,7 +56,6 @@ class ShardSupervisor {
   wire::Witnesses witnesses_;
   // The highest counter of state that is lost, until a new generation has recorded that.
   std::optional<uint64_t> lost_counter_;
-  uint64_t lost_time_count_ = 0;
   std::optional<Error> fault_;
   bool is_serving_ = false;
   Future<Result<>> first_open_;

@@ -73,6 +73,7 @@ SimulatedStorage::SimulatedStorage(Simulation& simulation, SimulatedStorageOptio
                {.name = name,
                 .data_directory = "/storage",
                 .listen_address = name + ":7000",
+                .platform = options.platform,
                 .controller_addresses = options.controller_addresses,
                 .capacity_bytes = options.capacity_bytes,
                 .scrub_bytes_per_second = options.scrub_bytes_per_second,

@@ -17,6 +17,7 @@ namespace handoff::sim {
 struct SimulatedStorageOptions {
   size_t server_count = 3;
   size_t shard_count = 2;
+  wire::Platform platform = wire::PLATFORM_PHYSICAL;
   // Per server. A rate of 0 is unlimited.
   uint64_t capacity_bytes = 64 * kGiB;
   uint64_t device_bytes_per_second = 0;

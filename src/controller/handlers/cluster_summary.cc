@@ -169,6 +169,7 @@ v1::ClusterStatus summarize_cluster(const Term& term) {
       add_node(status, "storage", server->get_descriptor(), server->state);
       status.mutable_nodes()->rbegin()->set_certificate_expiry_time_ns(
           server->record.status().certificate_expiry_time_ns());
+      status.mutable_nodes()->rbegin()->set_platform(wire::get_enum_name(server->record.status().platform()));
       if (!server->is_up() && !server->address_check.is_reachable()) {
         status.mutable_nodes()->rbegin()->set_reason(server->address_check.get_failure_cause());
       }
@@ -183,6 +184,8 @@ v1::ClusterStatus summarize_cluster(const Term& term) {
     add_node(status, "host", host->record, host->state);
     status.mutable_nodes()->rbegin()->set_reason(host->describe_state());
     status.mutable_nodes()->rbegin()->set_certificate_expiry_time_ns(host->certificate_expiry_time_ns);
+    status.mutable_nodes()->rbegin()->set_platform(host->platform ? wire::get_enum_name(*host->platform)
+                                                                  : "");
   }
   for (const auto& [name, disk] : inventory.disks) {
     status.set_provisioned_bytes(status.provisioned_bytes() + disk.record.volume().size());

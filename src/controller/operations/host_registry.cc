@@ -246,6 +246,7 @@ void HostRegistry::update_host(Host& host, const wire::HostStatus& status, bool 
     base_read_bytes_ += read_bytes - host.cache.base_storage_read_bytes();
   }
   count_guest_faults(context_.inventory, host, status);
+  host.platform = status.platform();
   host.certificate_expiry_time_ns = status.certificate_expiry_time_ns();
   host.cache = status.cache();
   host.update_known_status(status);

@@ -16,10 +16,6 @@ namespace {
 
 constexpr Duration kTimeoutCheckInterval = 250ms;
 constexpr Duration kClusterIdDelay = 3 * wire::kReportInterval;
-// Far below the lag at which a shard becomes unconfirmed.
-constexpr Duration kMaxLeaderClockLag = 100ms;
-constexpr Duration kDriftDetectionWindow = 10min;
-constexpr Duration kDriftToleranceDuration = 24h;
 
 }  // namespace
 
@@ -61,16 +57,6 @@ Task<Result<wire::StorageReportResponse>> StorageRegistry::handle_report(wire::S
   CO_RETURN_IF_ERROR(co_await check_storage_admission(context_, status));
 
   const bool adopts_cluster_id = status.cluster_id() == 0 && status.incarnation() != 0;
-  const bool may_have_data = status.log_count() > 0 || !status.offline_shards().empty() ||
-                             !status.retained_server_ids().empty() || !status.damaged_directories().empty();
-  if (may_have_data && !inventory_.servers.contains(status.server().server_id())) {
-    scanner_.handle_unknown_server();
-  }
-  detect_clock_drift(status);
-  exchange_pool_time(status, response);
-  wire::set_pool_time(status, {});
-  status.clear_pool_times();
-  status.clear_lost_time_count();
   StorageServer& server = inventory_.servers[status.server().server_id()];
   update_record(server, std::move(status));
   ids_by_name_[server.get_name()].insert(server.get_id());
@@ -110,53 +96,6 @@ void StorageRegistry::record_witnesses(const wire::Witnesses& witnesses) {
       histories_[server->first].has_unsaved_witnesses = true;
     }
   }
-}
-
-// One loss of time may be a pause or a revert. A drift on any node repeats it for as long as it lasts.
-void StorageRegistry::detect_clock_drift(const wire::StorageStatus& status) {
-  ReportHistory& history = histories_[status.server().server_id()];
-  const std::optional<uint64_t> previous_count =
-      std::exchange(history.lost_time_count, status.lost_time_count());
-  if (!previous_count || status.lost_time_count() <= *previous_count) {
-    return;
-  }
-  if (std::exchange(history.last_loss_time, get_time()) > get_time() - kDriftDetectionWindow) {
-    log_warning("the pool time now tolerates a drift of 10%, because a server keeps losing time: server={}",
-                status.server().name());
-    drift_tolerance_end_time_ = get_time() + kDriftToleranceDuration;
-  }
-}
-
-void StorageRegistry::exchange_pool_time(const wire::StorageStatus& status,
-                                         wire::StorageReportResponse& response) {
-  const wire::PoolTime reported = wire::decode_pool_time(status);
-  pool_clock_.raise_times(status);
-  pool_clock_.raise_time(reported);
-  for (const wire::PoolTimeBounds& bounds : status.pool_times()) {
-    wire::set_pool_time(*response.add_pool_times(), pool_clock_.get_min_time(bounds.pool_clock_id()));
-  }
-  if (reported.is_valid()) {
-    response.set_min_reported_clock_time_ns(pool_clock_.get_min_time(reported.clock_id).time.count());
-  }
-  // A server that changes clocks before the others have reported is never compared with them.
-  pool_clock_start_time_ = std::min(pool_clock_start_time_, get_time() + 3 * wire::kReportInterval);
-  if (get_time() < pool_clock_start_time_) {
-    return;
-  }
-  // If this machine has lost time, hosts have lower bounds that its clock no longer satisfies. A server that
-  // followed the clock shows that, or has rebooted or followed another leader, and so cannot exclude it.
-  const Duration now = get_time().time_since_epoch();
-  const uint64_t previous_id =
-      std::exchange(histories_[status.server().server_id()].pool_clock_id, reported.clock_id);
-  const bool may_have_lost_time = reported.clock_id == pool_clock_id_
-                                      ? reported.time > now + kMaxLeaderClockLag
-                                      : previous_id == pool_clock_id_;
-  const uint64_t tolerance_bit = get_time() < drift_tolerance_end_time_ ? wire::kDriftTolerantClockBit : 0;
-  if (pool_clock_id_ == 0 || may_have_lost_time ||
-      (pool_clock_id_ & wire::kDriftTolerantClockBit) != tolerance_bit) {
-    pool_clock_id_ = context_.generate_id() | tolerance_bit;
-  }
-  wire::set_pool_time(response, {pool_clock_id_, now});
 }
 
 void StorageRegistry::update_witnesses(StorageServer& server, wire::StorageStatus& status) {
@@ -267,7 +206,7 @@ bool StorageRegistry::can_release_retained_data(const StorageServer& server) {
            std::ranges::any_of(other.record.status().damaged_log_ids(),
                                [&](uint64_t log_id) { return other.log_ids.contains(log_id); });
   };
-  const bool is_needed = !server.log_ids.empty() || !inventory_.is_complete ||
+  const bool is_needed = !server.log_ids.empty() ||
                          std::ranges::any_of(inventory_.servers | std::views::values, has_damaged_log);
   TimePoint& release_time = histories_[server.get_id()].release_time;
   release_time = is_needed ? kNoDeadline : std::min(release_time, get_time() + 3 * wire::kReportInterval);

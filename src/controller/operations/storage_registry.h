@@ -1,7 +1,6 @@
 #pragma once
 
 #include "controller/operations/shard_recovery.h"
-#include "protocol/pool_clock.h"
 
 namespace handoff::controller {
 
@@ -20,10 +19,6 @@ class StorageRegistry {
  private:
   struct ReportHistory {
     bool has_reported = false;
-    uint64_t pool_clock_id = 0;
-    std::optional<uint64_t> lost_time_count;
-    // When lost_time_count last rose.
-    TimePoint last_loss_time = TimePoint::min();
     // Of an ID whose data another server retains.
     TimePoint release_time = kNoDeadline;
     bool has_unsaved_witnesses = false;
@@ -32,8 +27,6 @@ class StorageRegistry {
 
   // Whether a node that has a cluster ID can no longer be expected to report.
   bool can_generate_cluster_id();
-  void detect_clock_drift(const wire::StorageStatus& status);
-  void exchange_pool_time(const wire::StorageStatus& status, wire::StorageReportResponse& response);
   static void update_witnesses(StorageServer& server, wire::StorageStatus& status);
   void update_record(StorageServer& server, wire::StorageStatus status);
   void record_report(StorageServer& server);
@@ -51,12 +44,6 @@ class StorageRegistry {
   ShardRecovery shard_recovery_{context_, repair_, scanner_};
   std::map<uint64_t, ReportHistory> histories_;
   std::optional<TimePoint> first_report_time_;
-  wire::PoolClock pool_clock_;
-  // Identifies this leader's clock. 0 during the first reports of a term.
-  uint64_t pool_clock_id_ = 0;
-  TimePoint pool_clock_start_time_ = kNoDeadline;
-  // Until then, its ID has wire::kDriftTolerantClockBit.
-  TimePoint drift_tolerance_end_time_ = TimePoint::min();
   // Also has the former names of a renamed server.
   std::map<std::string, std::set<uint64_t>> ids_by_name_;
   TaskScope tasks_;

@@ -76,6 +76,8 @@ struct Host {
   int64_t min_status_time_ns = 0;
   wire::CacheStats cache;
   int64_t certificate_expiry_time_ns = 0;
+  // Absent until the host has reported to this leader.
+  std::optional<wire::Platform> platform;
   // The groups that the host has or is about to receive, and the sum of their demands.
   std::set<uint64_t> group_ids;
   HostLoad load;

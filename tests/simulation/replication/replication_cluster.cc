@@ -38,7 +38,8 @@ void Host::restart_process() {
   node.restart();
   node.call([&] {
     group.reset();
-    pool = std::make_unique<StoragePool>(node.get_runtime(), node.get_name());
+    pool =
+        std::make_unique<StoragePool>(node.get_runtime(), node.get_name(), kDefaultMaxReplicaWait, platform);
   });
 }
 

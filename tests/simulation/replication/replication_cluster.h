@@ -55,6 +55,8 @@ struct Host {
   }
 
   sim::Node& node;
+  // A change takes effect at the next restart_process.
+  wire::Platform platform = wire::PLATFORM_PHYSICAL;
   std::unique_ptr<StoragePool> pool;
   std::unique_ptr<OwnershipGroup> group;
 };
@@ -106,6 +108,8 @@ struct ReplicationCluster {
 // The group starts attached to `first`, and block 0 has version 1 on every replica.
 class AttachedGroupTest : public testing::Test, protected ReplicationCluster {
  protected:
+  using ReplicationCluster::ReplicationCluster;
+
   void SetUp() override;
 };
 

@@ -39,24 +39,11 @@ TEST_F(RetainedLeaseTest, EndsBeforeATakeoverServes) {
   EXPECT_FALSE(first.can_serve());
 }
 
-TEST_F(RetainedLeaseTest, EndsByTheWallClock) {
-  start_abort();
-  first.node.get_clock().step_wall_time(3s);
-  EXPECT_FALSE(first.can_serve());
-}
-
 TEST_F(RetainedLeaseTest, EndsByTheMonotonicClock) {
   start_abort();
   first.node.get_clock().step_wall_time(-1min);
   ASSERT_TRUE(first.can_serve());
   simulation.run_for(3s);
-  EXPECT_FALSE(first.can_serve());
-}
-
-TEST_F(RetainedLeaseTest, IsNotExtendedByAnEarlierStopOfTheMonotonicClock) {
-  first.node.get_clock().step_wall_time(2s);
-  start_abort();
-  simulation.run_for(1s);
   EXPECT_FALSE(first.can_serve());
 }
 

@@ -34,6 +34,8 @@ class OptionReader {
   // Returns the link bandwidth.
   uint64_t read_common_options() {
     read_integer("shards", {1, 256});
+    set_option("platform", table_.get_enum<std::string>(
+                               "platform", {{"physical", "physical"}, {"virtual", "virtual"}}, "physical"));
     read_duration("link_delay", {0s, 250ms});
     return read_bandwidth("link_bandwidth");
   }
