@@ -36,6 +36,7 @@ inline constexpr rpc::Method<CordonState, HostStatus> kFenceCommands{
 inline constexpr rpc::Method<PingServersRequest, PingServersResponse> kPingServers{
     230, "PingServers", {Role::kController}};
 inline constexpr rpc::Method<ReadLogEndRequest, LogEnd> kReadLogEnd{540, "ReadLogEnd", {Role::kController}};
+inline constexpr rpc::Method<FenceGroupRequest, Empty> kFenceGroup{550, "FenceGroup", {Role::kController}};
 
 inline HostStatusId get_status_id(const HostStatus& status) {
   HostStatusId id;
