@@ -121,6 +121,8 @@ class VmOracle {
   std::string last_host_name;
   // A boot on these hosts may be unknown to the controller, whose lease then does not exclude it.
   std::set<std::string> bypassed_host_names;
+  // The results of VirtualMachine::check_network, by host name.
+  std::map<std::string, Error> network_faults;
   // Notified when a hypervisor starts a step of a handoff, on last_step_node.
   Condition step_started;
   Node* last_step_node = nullptr;
