@@ -1,5 +1,7 @@
 #include "controller/metadata/leader_election.h"
 
+#include <algorithm>
+
 #include "common/log.h"
 #include "io/combinators.h"
 
@@ -10,6 +12,9 @@ constexpr char kLeaderKey[] = "/handoff/leader";
 // Never written.
 constexpr char kAbsentKey[] = "/handoff/absent";
 constexpr std::string_view kControllerPrefix = "/handoff/controllers/";
+// Version 0.2 lacks this second registration.
+constexpr std::string_view kCatalogReaderPrefix = "/handoff/catalog-readers/";
+constexpr std::string_view kCatalogMarkerKey = "/handoff/catalog";
 constexpr Duration kRenewalInterval = 500ms;
 constexpr Duration kRetryInterval = 200ms;
 
@@ -27,9 +32,12 @@ Task<Result<>> LeaderElection::acquire_leadership(bool replaces_own_name) {
   tasks_.spawn(renew_lease_periodically());
 
   // Unconditional, because the registration of an earlier lease can expire at any time.
-  const Transaction registration{
-      kAbsentKey, std::nullopt, {{std::string(kControllerPrefix) + name_, address_, lease_id_}}};
+  const Transaction registration{kAbsentKey,
+                                 std::nullopt,
+                                 {{std::string(kControllerPrefix) + name_, address_, lease_id_},
+                                  {std::string(kCatalogReaderPrefix) + name_, "", lease_id_}}};
   CO_RETURN_IF_ERROR(co_await store_.commit(registration));
+  CO_RETURN_IF_ERROR(co_await wait_for_controller_upgrades());
 
   Transaction campaign{kLeaderKey, std::nullopt, {{kLeaderKey, format_leader_value(0), lease_id_}}};
   while (!loss_.is_ready()) {
@@ -40,6 +48,32 @@ Task<Result<>> LeaderElection::acquire_leadership(bool replaces_own_name) {
     const bool is_earlier_process = replaces_own_name && leader && leader->starts_with(name_ + ' ');
     campaign.expected_value = is_earlier_process ? leader : std::nullopt;
     co_await sleep_for(is_earlier_process ? 0s : kRetryInterval);
+  }
+  co_return Failure(co_await loss_.wait());
+}
+
+// Its first term would create the catalog, and so leave the earlier version's controllers unable to lead.
+Task<Result<>> LeaderElection::wait_for_controller_upgrades() {
+  std::string logged_name;
+  while (!loss_.is_ready()) {
+    const std::string marker_key(kCatalogMarkerKey);
+    CO_ASSIGN_OR_RETURN(const auto markers, co_await store_.read_page(marker_key, marker_key + '\0'));
+    if (!markers.empty()) {
+      co_return {};
+    }
+    CO_ASSIGN_OR_RETURN(const auto controllers, co_await list_controllers());
+    CO_ASSIGN_OR_RETURN(const auto readers, co_await read_prefix(store_, std::string(kCatalogReaderPrefix)));
+    const auto old_controller = std::ranges::find_if(controllers, [&](const StoreMember& controller) {
+      return std::ranges::count(readers, std::string(kCatalogReaderPrefix) + controller.name, &Entry::key) ==
+             0;
+    });
+    if (old_controller == controllers.end()) {
+      co_return {};
+    }
+    if (std::exchange(logged_name, old_controller->name) != old_controller->name) {
+      log_info("not campaigning until every controller is upgraded: old_controller={}", logged_name);
+    }
+    co_await sleep_for(kRetryInterval);
   }
   co_return Failure(co_await loss_.wait());
 }

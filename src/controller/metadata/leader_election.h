@@ -15,7 +15,8 @@ class LeaderElection {
       : store_(store), name_(std::move(name)), address_(std::move(address)) {}
 
   // Registers the controller and waits until it is the leader. If replaces_own_name is set, it deposes a
-  // leader of the same name at once, because that is an earlier process of this controller.
+  // leader of the same name at once, because that is an earlier process of this controller. Until there
+  // is a catalog, it does not campaign while a controller of version 0.2 is registered.
   Task<Result<>> acquire_leadership(bool replaces_own_name);
   Task<Error> wait_until_lost() const { return loss_.wait(); }
   // Whether etcd cannot have expired the lease yet. A process that was frozen learns of a loss only later.
@@ -27,10 +28,11 @@ class LeaderElection {
   // is the leader. It retries until the leadership is lost. At most one call may be pending.
   Task<Result<>> commit_as_leader(std::vector<Mutation> mutations);
 
-  // Returns the controllers that have a live lease. Precondition: this one is the leader.
+  // Returns the controllers that have a live lease. It names this one as the leader.
   Task<Result<std::vector<StoreMember>>> list_controllers();
 
  private:
+  Task<Result<>> wait_for_controller_upgrades();
   Task<> renew_lease_periodically();
   std::string format_leader_value(uint64_t commit_count) const;
 
