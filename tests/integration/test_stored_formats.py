@@ -120,7 +120,7 @@ def read_disk(cluster, name):
     return path.read_bytes()
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "3101ec1"])
+@pytest.mark.parametrize("release", ["0.1.0", "3101ec1", "0.2.0"])
 def test_the_records_and_data_of_a_release_open_whole(make_cluster, release):
     cluster = make_cluster()
     extract_archive(cluster, release)
