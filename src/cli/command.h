@@ -31,6 +31,7 @@ std::vector<CommandGroup> make_command_groups();
 
 // One file defines each.
 CommandGroup make_bench_commands();
+CommandGroup make_catalog_commands();
 CommandGroup make_cert_commands();
 CommandGroup make_cluster_commands();
 CommandGroup make_completion_commands();

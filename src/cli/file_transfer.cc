@@ -1,5 +1,7 @@
 #include "cli/file_transfer.h"
 
+#include <charconv>
+
 #include "cli/interrupt.h"
 #include "cli/progress_display.h"
 #include "client/image_format.h"
@@ -32,13 +34,31 @@ Result<Output> import_image(Invocation& invocation) {
   return Output(image);
 }
 
+Result<uint64_t> parse_volume_id(const std::string& text) {
+  constexpr size_t kDigitCount = 16;
+  uint64_t volume_id = 0;
+  const char* const end = text.data() + text.size();
+  if (text.size() != kDigitCount || std::from_chars(text.data(), end, volume_id, 16).ptr != end) {
+    return make_error(ErrorCode::kInvalidArgument, "a volume ID has {} hexadecimal digits", kDigitCount);
+  }
+  return volume_id;
+}
+
+Parameters make_export_parameters(Parameter source) {
+  return {std::move(source),
+          {"FILE", kPathType, "Output file; it appears only when complete", Arity::kRequired},
+          {"--force", kFlagType, "Replace FILE if it exists"}};
+}
+
 Result<Output> export_volume(client::VolumeKind kind, Invocation& invocation) {
   ASSIGN_OR_RETURN(const client::ApiClient* const client, invocation.get_client());
-  const std::string name = invocation.get_string("NAME");
+  const bool has_volume_id = kind == client::VolumeKind::kVolumeId;
+  const std::string name = invocation.get_string(has_volume_id ? "--volume-id" : "NAME");
   ProgressDisplay display;
   const client::ExportOptions options{
       .kind = kind,
       .name = name,
+      .volume_id = has_volume_id ? *parse_volume_id(name) : 0,
       .path = invocation.get_string("FILE"),
       .may_overwrite = invocation.has_argument("--force"),
       .report_progress = make_progress_callback(display, "exporting " + name)};
@@ -48,7 +68,7 @@ Result<Output> export_volume(client::VolumeKind kind, Invocation& invocation) {
   }
   RETURN_IF_ERROR(result);
   return Output()
-      .set_field("name", name)
+      .set_field(has_volume_id ? "volume_id" : "name", name)
       .set_field("file", options.path)
       .set_field("size", result->size)
       .set_field("data_bytes", result->data_bytes);
@@ -73,15 +93,24 @@ Command make_import_command() {
 Command make_export_command(const ObjectKind& object_kind, client::VolumeKind volume_kind) {
   return {.verb = "export",
           .help = "Write the contents to a sparse raw file",
-          .parameters = {make_name_parameter(object_kind.noun),
-                         {"FILE", kPathType, "Output file; it appears only when complete", Arity::kRequired},
-                         {"--force", kFlagType, "Replace FILE if it exists"}},
+          .parameters = make_export_parameters(make_name_parameter(object_kind.noun)),
           .examples = {fmt::format("{0} {0}.raw", object_kind.example_key)},
           .run = std::bind_front(export_volume, volume_kind),
           .notes =
               volume_kind == client::VolumeKind::kDisk
                   ? "It has every flushed write of an attached disk, and fails if the disk changes meanwhile."
                   : ""};
+}
+
+Command make_volume_export_command() {
+  return {.verb = "export",
+          .help = "Write a disk or an image to a sparse raw file, also if the catalog lacks its record",
+          .parameters =
+              make_export_parameters({"--volume-id", make_value_type("ID", parse_volume_id),
+                                      "From 'storage list-unrecorded' or 'catalog show'", Arity::kRequired}),
+          .examples = {"--volume-id 3f9c2a51d07be864 saved.raw"},
+          .run = std::bind_front(export_volume, client::VolumeKind::kVolumeId),
+          .notes = "It needs a quorum of each log, and fails if the volume changes meanwhile."};
 }
 
 }  // namespace handoff::cli

@@ -7,5 +7,6 @@ namespace handoff::cli {
 
 Command make_import_command();
 Command make_export_command(const ObjectKind& object_kind, client::VolumeKind volume_kind);
+Command make_volume_export_command();
 
 }  // namespace handoff::cli

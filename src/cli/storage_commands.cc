@@ -1,4 +1,4 @@
-#include "cli/standard_commands.h"
+#include "cli/file_transfer.h"
 
 namespace handoff::cli {
 namespace {
@@ -47,6 +47,7 @@ Result<Output> recover_storage(Invocation& invocation) {
   request.set_image(invocation.get_string("--image"));
   request.set_is_dry_run(invocation.has_argument("--dry-run"));
   request.set_accepts_data_loss(invocation.has_argument("--accept-data-loss"));
+  request.set_takes_catalog_from_etcd(invocation.has_argument("--catalog-from-etcd"));
   ASSIGN_OR_RETURN(const v1::StorageRecovery recovery, invocation.call(client::kRecoverStorage, request));
   Output output(recovery);
   output.set_columns("logs", {{"SUBJECT", "subject"},
@@ -66,6 +67,17 @@ Result<Output> recover_storage(Invocation& invocation) {
                       fmt::format("{} logs are blocked and {} have failed", recovery.blocked_log_count(),
                                   recovery.failed_log_count())});
   }
+  return output;
+}
+
+Result<Output> list_unrecorded_volumes(Invocation& invocation) {
+  ASSIGN_OR_RETURN(const v1::StoredVolumeList list, invocation.call(client::kListUnrecordedVolumes));
+  Output output(list);
+  output.set_columns("volumes", {{"VOLUME", "volume_id"},
+                                 {"KIND", "kind"},
+                                 {"ORIGINAL NAME", "original_name"},
+                                 {"SIZE", "size"},
+                                 {"CREATED", "create_time"}});
   return output;
 }
 
@@ -116,12 +128,19 @@ CommandGroup make_storage_commands() {
            .help = "Rebuild logs that have lost their quorum from their most advanced replica",
            .parameters = {{"--dry-run", kFlagType, "Only show what would be recovered, and what may be lost"},
                           {"--accept-data-loss", kFlagType, "Proceed although flushed writes may be lost"},
+                          {"--catalog-from-etcd", kFlagType,
+                           "Replace the catalog's records with those in etcd"},
                           {"--disk", kNameType, "Only this disk"},
                           {"--image", kNameType, "Only this image"}},
            .examples = {"--dry-run", "--disk web-root --accept-data-loss"},
            .run = recover_storage,
            .notes =
                "Use it only if the missing replicas will not return. One that returns later is deleted."},
+          {.verb = "list-unrecorded",
+           .help = "List the disks and images that servers have and the catalog lacks",
+           .examples = {""},
+           .run = list_unrecorded_volumes},
+          make_volume_export_command(),
           server.make_delete_command("Remove a server that is down and empty from the inventory",
                                      client::kDeleteStorageServer),
       }};

@@ -175,6 +175,12 @@ struct VolumeIdentity {
 };
 
 Result<VolumeIdentity> get_volume_identity(const ApiClient& client, const ExportOptions& options) {
+  if (options.kind == VolumeKind::kVolumeId) {
+    v1::VolumeRequest request;
+    request.set_volume_id(options.volume_id);
+    ASSIGN_OR_RETURN(const v1::StoredVolume volume, client.call(kGetVolume, request));
+    return VolumeIdentity{volume.size(), volume.create_time_ns()};
+  }
   if (options.kind == VolumeKind::kImage) {
     ASSIGN_OR_RETURN(const v1::Image image, client.call(kGetImage, make_name_request(options.name)));
     return VolumeIdentity{image.size(), image.create_time_ns()};
@@ -228,7 +234,11 @@ Result<TransferProgress> export_volume(const ApiClient& client, const ExportOpti
   progress.size = identity.size;
   RETURN_IF_ERROR(file->set_size(progress.size));
   v1::ExportVolumeRequest request;
-  *(options.kind == VolumeKind::kImage ? request.mutable_image() : request.mutable_disk()) = options.name;
+  if (options.kind == VolumeKind::kVolumeId) {
+    request.set_volume_id(options.volume_id);
+  } else {
+    *(options.kind == VolumeKind::kImage ? request.mutable_image() : request.mutable_disk()) = options.name;
+  }
   RETURN_IF_ERROR(read_volume(client, request, [&](const v1::DataChunk& chunk) -> Result<> {
     RETURN_IF_ERROR(copy_nonzero_data(chunk.offset(), chunk.data(), progress,
                                       std::bind_front(&AtomicFile::write_at, file.get())));

@@ -28,11 +28,13 @@ struct ImportOptions {
 // Sends neither holes nor zero blocks. Refuses an image that refers to other files.
 Result<v1::Image> import_image(const ApiClient& client, const ImportOptions& options);
 
-enum class VolumeKind { kDisk, kImage };
+enum class VolumeKind { kDisk, kImage, kVolumeId };
 
 struct ExportOptions {
   VolumeKind kind = VolumeKind::kDisk;
   std::string name;
+  // Instead of `name`, for VolumeKind::kVolumeId.
+  uint64_t volume_id = 0;
   std::string path;
   bool may_overwrite = false;
   TransferCallback report_progress = [](const TransferProgress&) { return Result<>(); };
