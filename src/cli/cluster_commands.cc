@@ -105,6 +105,15 @@ Result<Output> show_status(Invocation& invocation) {
   return get_cluster_status(config);
 }
 
+Result<Output> delete_unrecorded(Invocation& invocation) {
+  v1::DeleteUnrecordedRequest request;
+  request.set_id(invocation.get_integer("--id").value_or(0));
+  request.set_all(invocation.has_argument("--all"));
+  ASSIGN_OR_RETURN(const v1::UnrecordedDeletion deletion,
+                   invocation.call(client::kDeleteUnrecorded, request));
+  return Output(deletion);
+}
+
 Parameters make_start_parameters() {
   const auto make_count_type = [](size_t min) {
     return make_integer_type(min, cluster::kMaxNodeCountPerRole);
@@ -154,6 +163,15 @@ CommandGroup make_cluster_commands() {
                .examples = {"", "--dir /tmp/demo"},
                .run = show_status,
                .aliases = {"list", "show"}},
+              {.verb = "delete-unrecorded",
+               .help = "Close the groups and delete the logs that have no record in the catalog",
+               .parameters = {{"--id", make_integer_type(1, UINT64_MAX),
+                               "Only this group, log or volume, as 'cluster status' names it"},
+                              {"--all", kFlagType, "All of them"}},
+               .examples = {"--id 4211096582", "--all"},
+               .run = delete_unrecorded,
+               .notes =
+                   "Their guests end and their data is lost. 'handoff storage export' saves a volume first."},
               {.verb = "down",
                .help = "Flush and stop a local cluster, and keep its data",
                .parameters = {directory,

@@ -60,6 +60,8 @@ inline constexpr Method<wire::Empty, v1::StoredVolumeList> kListUnrecordedVolume
     {"ListUnrecordedVolumes", Retry::kOnFailover, 5min}};
 inline constexpr Method<v1::VolumeRequest, v1::StoredVolume> kGetVolume{
     {"GetVolume", Retry::kOnFailover, 5min}};
+inline constexpr Method<v1::DeleteUnrecordedRequest, v1::UnrecordedDeletion> kDeleteUnrecorded{
+    {"DeleteUnrecorded", Retry::kNever, 1h}};
 
 inline constexpr Method<wire::Empty, v1::Catalog> kGetCatalog{{"GetCatalog", Retry::kOnFailover}};
 inline constexpr Method<v1::ConfirmRecordsRequest, v1::RecordConfirmation> kConfirmRecords{

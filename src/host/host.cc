@@ -288,8 +288,7 @@ void Host::register_control_requests(rpc::Server& server, Runtime& runtime) {
   route_by_group(wire::kReadConsole, read_console);
   route_by_group(wire::kPressPowerButton, press_power_button);
   route_by_group(wire::kGetResponseDelay, get_response_delay);
-  server.register_handler(wire::kFenceCommands, [this,
-                                                 &runtime](const rpc::Call<wire::CordonState>& /*call*/) {
+  server.register_handler(wire::kFenceCommands, [this, &runtime](const rpc::Call<wire::Empty>& /*call*/) {
     return wrap_in_reply(shards_.call(runtime, 0, [this](HostShard& /*shard*/) { return fence_commands(); }));
   });
   server.register_handler(wire::kPingServers, [&runtime](const rpc::Call<wire::PingServersRequest>& call) {

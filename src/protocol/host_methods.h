@@ -30,9 +30,8 @@ inline constexpr rpc::Method<PressPowerButtonRequest, Empty> kPressPowerButton{
 inline constexpr rpc::Method<GetResponseDelayRequest, GetResponseDelayResponse> kGetResponseDelay{
     220, "GetResponseDelay", {Role::kController}};
 // Like kGetHostStatus. From then on, the host refuses a new group whose request knew only an earlier status,
-// so a delayed command cannot reach a host that was reported safe to reboot. It first stores the cordons.
-inline constexpr rpc::Method<CordonState, HostStatus> kFenceCommands{
-    210, "FenceCommands", {Role::kController}};
+// so a delayed command cannot reach a host that was reported safe to reboot.
+inline constexpr rpc::Method<Empty, HostStatus> kFenceCommands{210, "FenceCommands", {Role::kController}};
 inline constexpr rpc::Method<PingServersRequest, PingServersResponse> kPingServers{
     230, "PingServers", {Role::kController}};
 inline constexpr rpc::Method<ReadLogEndRequest, LogEnd> kReadLogEnd{540, "ReadLogEnd", {Role::kController}};

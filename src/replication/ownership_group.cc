@@ -188,12 +188,11 @@ void OwnershipGroup::end_ownership(State final_state, std::string_view cause) {
   }
 }
 
-std::string OwnershipGroup::encode_record(wire::OwnershipState state, bool is_vm_stopped) const {
+std::string OwnershipGroup::encode_record(wire::OwnershipState state) const {
   wire::OwnershipRecord record;
   record.set_state(state);
   record.set_host_name(context_.holder.host_name());
   record.set_epoch(epoch_);
-  record.set_is_vm_stopped(is_vm_stopped);
   record.set_migration_id(incoming_migration_id_);
   return record.SerializeAsString();
 }
@@ -370,19 +369,17 @@ void OwnershipGroup::check_data_logs() {
   }
 }
 
-Task<Result<>> OwnershipGroup::commit_detachment(bool is_vm_stopped) {
+Task<Result<>> OwnershipGroup::commit_detachment() {
   CO_RETURN_IF_ERROR(co_await drain_logs("detach"));
-  co_return co_await ownership_log_
-      ->append_metadata(encode_record(wire::OWNERSHIP_STATE_DETACHED, is_vm_stopped))
-      .wait();
+  co_return co_await ownership_log_->append_metadata(encode_record(wire::OWNERSHIP_STATE_DETACHED)).wait();
 }
 
-Task<Result<>> OwnershipGroup::detach(bool is_vm_stopped) {
+Task<Result<>> OwnershipGroup::detach() {
   if (state_ != State::kUnowned) {
     Result<> detached;
     // The reacquisition after a failed takeover interrupts an attempt.
     do {
-      detached = co_await commit_detachment(is_vm_stopped);
+      detached = co_await commit_detachment();
     } while (!detached && (state_ == State::kReacquiring || state_ == State::kOwned));
     CO_RETURN_IF_ERROR(detached);
   }

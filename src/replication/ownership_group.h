@@ -58,7 +58,7 @@ class OwnershipGroup {
   Task<Result<>> acquire(wire::OpenMode mode, uint64_t max_owner_epoch = UINT64_MAX,
                          std::function<Result<>()> check_request = {}, ConfirmRequest confirm_request = {});
   // Stops serving, waits for the appended records and ends ownership. The next attach waits for no lease.
-  Task<Result<>> detach(bool is_vm_stopped = false);
+  Task<Result<>> detach();
 
   // The following operations retry through storage failures: the caller sets the deadline.
 
@@ -165,14 +165,14 @@ class OwnershipGroup {
   void set_read_floors_as_ends(bool are_ends);
   void start_serving();
   void end_ownership(State final_state, std::string_view cause);
-  std::string encode_record(wire::OwnershipState state, bool is_vm_stopped = false) const;
+  std::string encode_record(wire::OwnershipState state) const;
   Task<Result<>> run_acquisition(wire::OpenMode mode, uint64_t max_owner_epoch,
                                  std::function<Result<>()> check_request, ConfirmRequest confirm_request);
   Task<Result<>> start_recovered_epoch(uint64_t epoch, LogTail ownership_tail,
                                        Duration straggler_timeout = {});
   Task<> wait_for_reacquisition();
   Task<Result<>> drain_logs(std::string_view operation);
-  Task<Result<>> commit_detachment(bool is_vm_stopped);
+  Task<Result<>> commit_detachment();
   Task<> settle_logs();
   void schedule_data_log_check();
   void check_data_logs();

@@ -23,7 +23,6 @@ class ReplicaScanner {
   Future<ServerIds> request_scan();
   // For a server that may have missed writes. Its replicas count as current again only after the next scan.
   void invalidate_listing(uint64_t server_id);
-  void handle_unknown_server() { request_scan(); }
   // Waits until that scan has ended, or until `deadline`.
   Task<> wait_for_invalidated_listings(TimePoint deadline);
   // Scans, and so adopts the memberships that the catalog has lost. Fails, naming them, if servers

@@ -34,7 +34,8 @@ std::vector<UnrecordedGroups::Entry> UnrecordedGroups::list_groups() const {
   for (const auto& [host_name, report_times] : first_report_times_) {
     const auto host = inventory_.find_host(host_name);
     for (const auto& [group_id, report_time] : report_times) {
-      if (host && (*host)->reports.get_last_report_time() >= report_time + kMinListedAge) {
+      if (host && !(*host)->is_timed_out &&
+          (*host)->reports.get_last_report_time() >= report_time + kMinListedAge) {
         entries.push_back({host_name, group_id});
       }
     }

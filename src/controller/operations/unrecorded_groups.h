@@ -18,7 +18,7 @@ class UnrecordedGroups {
 
   // Replaces the host's entries. It closes leftover incoming exports, which have no data, in the background.
   void record_report(const wire::HostStatus& status);
-  // Omits the groups that only a report from before their deletion may have shown.
+  // Omits hosts that are down, and the groups that only a report from before their deletion may have shown.
   std::vector<Entry> list_groups() const;
   // Ends the guest, if any, and flushes and detaches the disks.
   Task<Result<>> close_group(Entry entry);

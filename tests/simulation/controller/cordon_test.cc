@@ -300,7 +300,6 @@ TEST_F(CordonTest, TheOutdatedCopyOfAServerDoesNotUndoAnUncordonByAnOlderControl
   ASSERT_TRUE(host.ParseFromString(backup.at("/handoff/hosts/host-0")));
   host.set_is_cordoned(false);
   host.clear_cordon_owners();
-  host.set_cordon_version(host.cordon_version() + 1);
   backup.at("/handoff/hosts/host-0") = host.SerializeAsString();
   restore_backup(backup);
   storage.restart_server(0);
