@@ -62,6 +62,8 @@ const char* find_outage_cause(const Term& term, const Group& group) {
     case v1::VM_STATE_UNKNOWN:
     case v1::VM_STATE_STALLED:
       return "host";
+    case v1::VM_STATE_DISCONNECTED:
+      return "network";
     default:
       return "guest";
   }

@@ -74,11 +74,13 @@ void add_migration_metrics(const MigrationStatistics& statistics, MetricsSnapsho
                                  "Durations of completed migrations.", statistics.completed_durations);
 }
 
-// Returns null if the guest runs normally. QEMU cannot answer while it waits for stalled storage.
+// Returns null if the guest runs normally. Stalled storage precedes a network fault, and QEMU cannot answer
+// while it waits for it.
 const VmCondition* find_vm_condition(const Host& host, const Group& group) {
   const auto found = host.vm_conditions.find(group.get_id());
   const bool is_reported =
-      found != host.vm_conditions.end() && !(found->second.condition == wire::VM_CONDITION_UNRESPONSIVE &&
+      found != host.vm_conditions.end() && !((found->second.condition == wire::VM_CONDITION_UNRESPONSIVE ||
+                                              found->second.condition == wire::VM_CONDITION_DISCONNECTED) &&
                                              host.stall_reasons.contains(group.get_id()));
   return is_reported ? &found->second : nullptr;
 }
@@ -90,7 +92,8 @@ v1::VmState get_condition_state(wire::VmCondition condition) {
       {wire::VM_CONDITION_INTERNAL_ERROR, v1::VM_STATE_INTERNAL_ERROR},
       {wire::VM_CONDITION_SUSPENDED, v1::VM_STATE_SUSPENDED},
       {wire::VM_CONDITION_PAUSED, v1::VM_STATE_PAUSED},
-      {wire::VM_CONDITION_UNRESPONSIVE, v1::VM_STATE_UNRESPONSIVE}};
+      {wire::VM_CONDITION_UNRESPONSIVE, v1::VM_STATE_UNRESPONSIVE},
+      {wire::VM_CONDITION_DISCONNECTED, v1::VM_STATE_DISCONNECTED}};
   return kStates.contains(condition) ? kStates.at(condition) : v1::VM_STATE_UNKNOWN;
 }
 

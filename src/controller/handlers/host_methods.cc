@@ -23,6 +23,9 @@ v1::Host describe_host(const Host& host) {
   description.set_vm_memory_capacity_bytes(host.record.vm_memory_capacity_bytes());
   description.set_disk_count(host.load.disk_count);
   *description.mutable_cache() = host.cache;
+  if (host.record.qemu().has_bridge_list()) {
+    *description.mutable_qemu()->mutable_bridge_list() = host.record.qemu().bridge_list();
+  }
   return description;
 }
 

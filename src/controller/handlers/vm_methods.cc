@@ -3,6 +3,7 @@
 #include "controller/state/crash_backoff.h"
 #include "controller/state/group_record.h"
 #include "controller/state/layouts.h"
+#include "protocol/qemu_machine.h"
 
 namespace handoff::controller {
 namespace {
@@ -25,6 +26,10 @@ v1::Vm describe_vm(const Term& term, const Group& group) {
   description.set_host(get_attached_host(record));
   *description.mutable_disks() = record.disks();
   *description.mutable_spec() = record.vm();
+  for (int index = 0; index < record.vm().qemu().network_devices_size(); ++index) {
+    description.mutable_spec()->mutable_qemu()->mutable_network_devices(index)->set_mac_address(
+        wire::get_mac_address(record.vm(), index));
+  }
   description.set_epoch(record.epoch());
   description.set_migration_id(group.migration ? group.migration->id() : 0);
   description.set_restart_count(record.restart_count());

@@ -87,8 +87,8 @@ HostDrain::StartResult HostDrain::start_next_migration(TimePoint& wake_time) {
       attempts.capacity_deadline.reset();
     }
   }
-  // A placement that fails may examine every host, so its failure is reused for the VMs of the same size and
-  // machine.
+  // A placement that fails may examine every host, so its failure is reused for the VMs of the same size,
+  // machine and bridges.
   std::map<std::pair<int64_t, std::string>, Error> errors_by_demand;
   for (const uint64_t group_id : host_->group_ids) {
     Group& group = *context_.inventory.groups.at(group_id);
@@ -97,7 +97,10 @@ HostDrain::StartResult HostDrain::start_next_migration(TimePoint& wake_time) {
     }
     VmAttempts& attempts = attempts_[group.get_name()];
     if (attempts.retry_time <= now) {
-      const std::pair key(group.demand.memory_bytes, group.record.vm().qemu().machine().SerializeAsString());
+      std::pair key(group.demand.memory_bytes, group.record.vm().qemu().machine().SerializeAsString());
+      for (const wire::BridgeRequirement& bridge : group.demand.bridges) {
+        bridge.AppendToString(&key.second);
+      }
       if (!errors_by_demand.contains(key) || destinations_.has_reservation(group)) {
         const Result<> start = start_migration(group, attempts, wake_time);
         if (start || start.error().code == ErrorCode::kLimitExceeded) {

@@ -51,7 +51,8 @@ bool CapacityReservations::pack_claims(const HostMap& hosts, std::vector<Claims>
       const auto best_fit = std::find_if(open_hosts.lower_bound(get_memory_bytes(claim)), open_hosts.end(),
                                          [&](const auto& entry) {
                                            return claim.policy->accepts_host(*entry.second) &&
-                                                  check_destination(*entry.second, claim.group->demand);
+                                                  check_destination(*entry.second, claim.group->demand) &&
+                                                  check_compatibility(*entry.second, claim.group->demand);
                                          });
       if (best_fit == open_hosts.end()) {
         is_complete = false;

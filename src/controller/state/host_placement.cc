@@ -1,6 +1,7 @@
 #include "controller/state/host_placement.h"
 
 #include "common/units.h"
+#include "protocol/bridges.h"
 #include "protocol/enum_names.h"
 #include "protocol/qemu_machine.h"
 
@@ -11,16 +12,18 @@ namespace {
 constexpr double kImageAffinityBonus = 2.5;
 constexpr double kFullMemoryScore = 64;
 
-Result<> check_machine(const Host& host, const Demand& demand) {
-  if (!demand.machine) {
-    return {};
-  }
-  Result<> result = wire::check_machine_support(host.record.qemu(), *demand.machine);
+Result<> add_host_name(const Host& host, Result<> result) {
   if (!result) {
-    result.error().message =
-        fmt::format("host {} cannot run the VM: {}", host.get_name(), result.error().message);
+    return make_error(ErrorCode::kFailedPrecondition, "host {} cannot run the VM: {}", host.get_name(),
+                      result.error().message);
   }
-  return result;
+  return {};
+}
+
+Result<> check_machine(const Host& host, const Demand& demand) {
+  return demand.machine
+             ? add_host_name(host, wire::check_machine_support(host.record.qemu(), *demand.machine))
+             : Result<>();
 }
 
 double compute_load_score(const Host& host) {
@@ -57,6 +60,7 @@ Demand get_boot_demand(const Group& group) {
   if (demand.machine) {
     demand.machine->clear_boot();
   }
+  demand.is_boot = true;
   return demand;
 }
 
@@ -80,6 +84,11 @@ Result<> check_destination(const Host& host, const Demand& demand) {
   return check_machine(host, demand);
 }
 
+Result<> check_compatibility(const Host& host, const Demand& demand) {
+  RETURN_IF_ERROR(check_machine(host, demand));
+  return add_host_name(host, wire::check_bridges(host.record.qemu(), demand.bridges));
+}
+
 HostSelector::HostSelector(const HostMap& hosts, std::shared_ptr<HostNameSet> changed_names,
                            PlacementPolicy policy)
     : hosts_(hosts), changed_names_(std::move(changed_names)), policy_(std::move(policy)) {
@@ -89,10 +98,30 @@ HostSelector::HostSelector(const HostMap& hosts, std::shared_ptr<HostNameSet> ch
 }
 
 Result<std::shared_ptr<Host>> HostSelector::select_host(const Demand& demand, const PlacementHints& hints) {
+  Result<std::shared_ptr<Host>> host = select_compatible_host(demand, hints);
+  if (host || !demand.is_boot || demand.bridges.empty()) {
+    return host;
+  }
+  // The operator may have changed the network of every host since the previous boot.
+  Demand relaxed = demand;
+  for (wire::BridgeRequirement& requirement : relaxed.bridges) {
+    requirement.clear_mtu();
+    requirement.clear_needs_uplink();
+  }
+  if (host = select_compatible_host(relaxed, hints); host) {
+    return host;
+  }
+  // A report can predate a repair, and the host checks its bridges again before the guest runs.
+  relaxed.bridges.clear();
+  return select_compatible_host(relaxed, hints);
+}
+
+Result<std::shared_ptr<Host>> HostSelector::select_compatible_host(const Demand& demand,
+                                                                   const PlacementHints& hints) {
   apply_changes();
   const Entry* best_entry = nullptr;
   Rank best_rank;
-  Result<> last_machine_check;
+  Result<> last_compatibility;
   const auto consider_host = [&](const Entry& entry) {
     const std::string& name = entry.host->get_name();
     const auto failures = hints.failure_counts.find(name);
@@ -103,8 +132,8 @@ Result<std::shared_ptr<Host>> HostSelector::select_host(const Demand& demand, co
     rank.score -= compute_affinity_bonus(*entry.host, demand);
     if (name != hints.excluded_host && has_capacity(*entry.host, demand) &&
         (best_entry == nullptr || rank < best_rank) && (!hints.is_allowed || hints.is_allowed(*entry.host))) {
-      last_machine_check = check_machine(*entry.host, demand);
-      if (last_machine_check) {
+      last_compatibility = check_compatibility(*entry.host, demand);
+      if (last_compatibility) {
         best_entry = &entry;
         best_rank = rank;
       }
@@ -132,9 +161,9 @@ Result<std::shared_ptr<Host>> HostSelector::select_host(const Demand& demand, co
   }
   search_ranking(kAnyImage, 0);
 
-  if (best_entry == nullptr && !last_machine_check) {
+  if (best_entry == nullptr && !last_compatibility) {
     return make_error(ErrorCode::kFailedPrecondition, "no destination host with capacity is compatible; {}",
-                      last_machine_check.error().message);
+                      last_compatibility.error().message);
   }
   if (best_entry == nullptr) {
     return make_error(ErrorCode::kFailedPrecondition,

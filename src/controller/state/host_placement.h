@@ -39,8 +39,12 @@ bool has_capacity(const Host& host, const Demand& demand);
 Demand get_boot_demand(const Group& group);
 
 // Fails, naming the cause, unless the host reports, reaches storage, is not cordoned and has capacity for
-// `demand`. Unlike a selector, it accepts a host that is unhealthy because VMs have failed on it.
+// `demand`. Unlike a selector, it accepts a host that is unhealthy because VMs have failed on it, and
+// leaves the check of the bridges to the host, whose answer is current.
 Result<> check_destination(const Host& host, const Demand& demand);
+
+// Fails, naming the cause, unless the host's last report has the hardware and the bridges of `demand`.
+Result<> check_compatibility(const Host& host, const Demand& demand);
 
 // Keeps the hosts that a policy accepts sorted by their rank as a destination.
 class HostSelector {
@@ -55,6 +59,7 @@ class HostSelector {
   // Fails with kLimitExceeded if the best hosts are all at incoming_limit, and with kFailedPrecondition if no
   // host has capacity. It takes logarithmic time for each changed host, and constant time for each better
   // host that lacks the memory, has failed, or has only some of several base images.
+  // It selects only a compatible host, except that a boot falls back to hosts without the bridges.
   // Precondition: demand.vm_count is 1.
   Result<std::shared_ptr<Host>> select_host(const Demand& demand, const PlacementHints& hints = {});
 
@@ -82,6 +87,7 @@ class HostSelector {
   // No volume has this ID.
   static constexpr uint64_t kAnyImage = 0;
 
+  Result<std::shared_ptr<Host>> select_compatible_host(const Demand& demand, const PlacementHints& hints);
   void apply_changes();
   void erase_entry(const std::string& name);
   void add_entry(const std::string& name, const std::shared_ptr<Host>& host);

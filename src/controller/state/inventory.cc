@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/names.h"
+#include "protocol/bridges.h"
 #include "protocol/membership.h"
 
 namespace handoff::controller {
@@ -201,6 +202,7 @@ void Inventory::erase_group(Group& group) {
 void Inventory::index_group(Group& group) {
   if (group.record.vm().has_qemu()) {
     group.demand.machine = group.record.vm().qemu().machine();
+    group.demand.bridges = wire::list_bridge_requirements(group.record.vm().qemu());
   }
   std::set<std::string> host_names{group.record.owner().host(), group.record.opening_host()};
   for (const stored::Export& incoming : group.record.incoming()) {
