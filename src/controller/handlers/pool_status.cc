@@ -1,5 +1,7 @@
 #include "controller/handlers/pool_status.h"
 
+#include <fmt/ranges.h>
+
 #include "controller/state/failure_domains.h"
 #include "controller/state/replica_placement.h"
 
@@ -52,6 +54,23 @@ void add_unrecorded_warnings(const Term& term, v1::ClusterStatus& status) {
   }
 }
 
+// Only hosts up to version 0.2.0 run these guests.
+void add_outdated_guest_warnings(const Inventory& inventory, v1::ClusterStatus& status) {
+  std::vector<std::string_view> names;
+  for (const auto& [name, group] : inventory.vms) {
+    const wire::QemuMachine& machine = group->record.vm().qemu().machine();
+    if (group->record.has_owner() && machine.has_boot() && machine.boot().device_set_version() == 0) {
+      names.push_back(name);
+    }
+  }
+  if (!names.empty()) {
+    status.add_warnings(
+        fmt::format("the first build of version 0.1 booted {} running VMs; stop and start them before you "
+                    "upgrade their hosts: {}",
+                    names.size(), fmt::join(names | std::views::take(kMaxListedNameCount), ", ")));
+  }
+}
+
 }  // namespace
 
 void add_pool_status(const Term& term, v1::ClusterStatus& status) {
@@ -72,6 +91,7 @@ void add_pool_status(const Term& term, v1::ClusterStatus& status) {
                     log_count, kReplicaCount));
   }
   add_unrecorded_warnings(term, status);
+  add_outdated_guest_warnings(inventory, status);
   for (const auto& [name, server] : inventory.list_visible_servers()) {
     if (!server->is_up()) {
       continue;
