@@ -6,6 +6,9 @@
 #include "controller/handlers/cluster_summary.h"
 #include "controller/operations/term.h"
 #include "io/cross_shard.h"
+#include "io/race.h"
+#include "protocol/catalog_ids.h"
+#include "protocol/cluster_id.h"
 #include "protocol/report_methods.h"
 
 namespace handoff::controller {
@@ -15,6 +18,9 @@ constexpr Duration kCampaignRetryInterval = 250ms;
 // A new leader refuses API calls until every known node has reported, but no longer than this.
 constexpr Duration kFirstReportTimeout = 2 * wire::kReportInterval + 500ms;
 constexpr Duration kFirstReportCheckInterval = 20ms;
+// An API call waits this long for the catalog, which covers its creation in a new cluster.
+constexpr Duration kAccessTimeout = 5s;
+constexpr Duration kAccessCheckInterval = 50ms;
 
 Result<> check_reporter(const std::optional<PeerIdentity>& peer, const std::string& reported_name) {
   if (peer && peer->name != reported_name) {
@@ -24,11 +30,71 @@ Result<> check_reporter(const std::optional<PeerIdentity>& peer, const std::stri
   return {};
 }
 
+// Removes the witness from `status`, because it is no part of the node's record. Only a storage server can
+// tell an empty etcd which cluster it belongs to.
+template <typename Status>
+void take_catalog_witness(Term& term, Status& status) {
+  const uint64_t cluster_id = term.inventory.cluster.cluster_id();
+  if (cluster_id == 0 ? std::same_as<Status, wire::StorageStatus>
+                      : status.catalog().layout().log_id() == wire::get_catalog_log_id(cluster_id)) {
+    term.catalog.record_witness(status.catalog());
+  }
+  status.clear_catalog();
+}
+
+// A layout whose log has no records yet may never become the catalog.
+void add_catalog_witness(const Term& term, auto& response) {
+  if (term.catalog.is_known_to_exist()) {
+    *response.mutable_catalog() = term.catalog.get_witness();
+  }
+}
+
+Task<Result<wire::HostReportResponse>> handle_host_report(Term& term, wire::HostStatus status) {
+  take_catalog_witness(term, status);
+  term.storage_registry.record_witnesses(status.witnesses());
+  term.migrations.cancel_ended_migrations(status);
+  CO_ASSIGN_OR_RETURN(auto response, co_await term.host_registry.handle_report(std::move(status)));
+  if (term.catalog.is_outdated()) {
+    response.clear_confirmed_group_ids();
+  }
+  add_catalog_witness(term, response);
+  co_return std::move(response);
+}
+
 Task<Result<wire::StorageReportResponse>> handle_storage_report(Term& term, wire::StorageStatus status) {
   term.run_leases.record_storage_report(status);
   // A server of version 0.2 adds the cordons of all hosts, which can exceed the size limit of a record.
   status.DiscardUnknownFields();
-  return term.storage_registry.handle_report(std::move(status));
+  take_catalog_witness(term, status);
+  const uint64_t cluster_id = status.cluster_id();
+  const bool adopts_cluster_id = cluster_id == 0;
+  const uint64_t server_id = status.server().server_id();
+  CO_ASSIGN_OR_RETURN(auto response, co_await term.storage_registry.handle_report(std::move(status)));
+  if (!wire::check_cluster_id("the server", cluster_id, response.cluster_id())) {
+    co_return std::move(response);
+  }
+  Inventory& inventory = term.inventory;
+  term.catalog.update_server(inventory.servers.at(server_id).get_descriptor());
+  const bool needs_sync = adopts_cluster_id || response.is_quarantined() ||
+                          !response.releasable_server_ids().empty() ||
+                          !response.releasable_directories().empty();
+  // The server acts irreversibly on these fields, and gets them again with its next report.
+  if (!co_await inventory.try_sync(needs_sync ? inventory.get_batch_count() : 0)) {
+    response.clear_releasable_server_ids();
+    response.clear_releasable_directories();
+    response.clear_resettable_shard_indexes();
+    if (adopts_cluster_id && inventory.has_unsynced_cluster_id) {
+      response.clear_cluster_id();
+    }
+  }
+  add_catalog_witness(term, response);
+  co_return std::move(response);
+}
+
+Task<Result<>> check_records(const RecordMap& records) {
+  MetadataWriter unused_writer;
+  Inventory inventory(unused_writer);
+  co_return co_await inventory.load_records(records);
 }
 
 bool have_all_nodes_reported(const Inventory& inventory) {
@@ -63,9 +129,7 @@ Controller::Controller(Runtime& runtime, MetadataStore& store, ControllerOptions
         CO_RETURN_IF_ERROR(check_reporter(call.peer, call.message.name()));
         CO_ASSIGN_OR_RETURN(auto response,
                             co_await run_in_term([status = std::move(call.message)](Term& term) mutable {
-                              term.storage_registry.record_witnesses(status.witnesses());
-                              term.migrations.cancel_ended_migrations(status);
-                              return term.host_registry.handle_report(std::move(status));
+                              return handle_host_report(term, std::move(status));
                             }));
         if (!election_->is_lease_valid()) {
           response.clear_run_lease_ns();
@@ -112,8 +176,37 @@ Task<Result<>> Controller::handle_api_call(std::string method_name, std::shared_
   if (!is_serving_) {
     co_return make_standby_error();
   }
-  co_return co_await run_in_term(
-      [this, method_name, stream](Term& term) { return router_.dispatch_call(term, method_name, *stream); });
+  const TimePoint deadline = get_time() + kAccessTimeout;
+  const auto is_dispatched = std::make_shared<bool>(false);
+  while (true) {
+    Result<> result =
+        co_await run_in_term([this, method_name, stream, is_dispatched](Term& term) -> Task<Result<>> {
+          CO_RETURN_IF_ERROR(co_await check_access(term, get_method_access(method_name)));
+          *is_dispatched = true;
+          co_return co_await router_.dispatch_call(term, method_name, *stream);
+        });
+    if (*is_dispatched || !is_leader_ || get_time() >= deadline) {
+      co_return result;
+    }
+    co_await sleep_for(kAccessCheckInterval);
+  }
+}
+
+Task<Result<>> Controller::check_access(Term& term, Access access) const {
+  if (!is_serving_) {
+    co_return make_standby_error();
+  }
+  if (access == Access::kCommand) {
+    co_return co_await term.catalog.confirm_writable();
+  }
+  // If etcd has gone back, the first reports show that.
+  const bool may_be_current =
+      term.catalog.is_verified() || (!term.catalog.is_outdated() && get_time() >= first_report_deadline_);
+  if (access == Access::kQuery && !may_be_current) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "etcd lacks the latest records, and {}",
+                         term.inventory.check_writable().error().message);
+  }
+  co_return {};
 }
 
 Task<> Controller::campaign_forever(std::string advertised_address) {
@@ -135,28 +228,48 @@ Task<> Controller::campaign_forever(std::string advertised_address) {
 }
 
 Task<Result<>> Controller::lead_until_deposed() {
-  const TimePoint start_time = get_time();
-  MetadataWriter writer(*election_);
+  is_leader_ = true;
+  const ScopeExit end_leadership([this] { is_leader_ = false; });
+  Catalog catalog(runtime_, options_.name, *election_, {Inventory::list_key_prefixes(), check_records});
+  CO_RETURN_IF_ERROR(co_await catalog.load_cache(store_));
+  for (TimePoint load_start_time = term_start_time_;; load_start_time = get_time()) {
+    CO_RETURN_IF_ERROR(co_await run_term(catalog, load_start_time));
+  }
+}
+
+// Succeeds if the catalog has replaced the records on which the term was based.
+Task<Result<>> Controller::run_term(Catalog& catalog, TimePoint load_start_time) {
+  MetadataWriter writer;
   Inventory inventory(writer);
-  CO_RETURN_IF_ERROR(co_await inventory.load_records(store_));
-  Term term(runtime_, options_, store_, *election_, inventory);
+  CO_RETURN_IF_ERROR(co_await inventory.load_records(catalog.get_records()));
+  Term term(runtime_, options_, store_, *election_, catalog, writer, inventory);
   term_ = &term;
   writer_ = &writer;
+  first_report_deadline_ = get_time() + kFirstReportTimeout;
   const ScopeExit end_term([this] {
     term_ = nullptr;
     writer_ = nullptr;
     is_serving_ = false;
   });
-  log_info("became the leader: controller={} host_count={} vm_count={} load_ms={:.0f}", options_.name,
-           inventory.hosts.size(), inventory.vms.size(), to_milliseconds(get_time() - start_time));
+  log_info("{}: controller={} host_count={} vm_count={} load_ms={:.0f}",
+           load_start_time == term_start_time_ ? "became the leader" : "loaded the replayed records",
+           options_.name, inventory.hosts.size(), inventory.vms.size(),
+           to_milliseconds(get_time() - load_start_time));
   TaskScope scope;
   scope.spawn(serve_after_first_reports());
-  co_return Failure(co_await election_->wait_until_lost());
+  const auto wait_until_deposed = [this]() -> Task<Result<>> {
+    co_return Failure(co_await election_->wait_until_lost());
+  };
+  co_return co_await race_tasks(catalog.run(writer), wait_until_deposed());
 }
 
+// A new cluster has no catalog to wait for.
 Task<> Controller::serve_after_first_reports() {
-  const TimePoint deadline = get_time() + kFirstReportTimeout;
-  while (get_time() < deadline && !have_all_nodes_reported(term_->inventory)) {
+  const auto is_ready = [this] {
+    return have_all_nodes_reported(term_->inventory) &&
+           (term_->catalog.is_verified() || term_->inventory.cluster.cluster_id() == 0);
+  };
+  while (get_time() < first_report_deadline_ && !is_ready()) {
     co_await sleep_for(kFirstReportCheckInterval);
   }
   is_serving_ = true;

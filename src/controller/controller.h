@@ -1,8 +1,8 @@
 #pragma once
 
 #include "common/metrics.h"
+#include "controller/catalog/catalog.h"
 #include "controller/handlers/api_router.h"
-#include "controller/metadata/metadata_writer.h"
 #include "controller/operations/options.h"
 #include "rpc/server.h"
 
@@ -24,6 +24,7 @@ class Controller {
   Task<Result<>> handle_api_call(std::string method_name, std::shared_ptr<ApiStream> stream);
 
   bool is_serving() const { return is_serving_; }
+  bool is_catalog_writable() const { return writer_ != nullptr && writer_->check_writable(); }
   MetricsSnapshot collect_metrics() const;
 
  private:
@@ -32,6 +33,8 @@ class Controller {
   Failure make_standby_error() const;
   Task<> campaign_forever(std::string advertised_address);
   Task<Result<>> lead_until_deposed();
+  Task<Result<>> run_term(Catalog& catalog, TimePoint load_start_time);
+  Task<Result<>> check_access(Term& term, Access access) const;
   Task<> serve_after_first_reports();
 
   Runtime& runtime_;
@@ -39,12 +42,14 @@ class Controller {
   const ControllerOptions options_;
   const ApiRouter router_;
   std::optional<LeaderElection> election_;
-  // Not null while this controller is the leader.
+  bool is_leader_ = false;
+  // Not null while this controller is the leader and has loaded its records.
   Term* term_ = nullptr;
   const MetadataWriter* writer_ = nullptr;
   bool is_serving_ = false;
   uint64_t term_count_ = 0;
   TimePoint term_start_time_;
+  TimePoint first_report_deadline_;
   TaskScope campaign_;
   rpc::Server server_;
 };

@@ -253,8 +253,8 @@ class Client::Connection {
   TaskScope tasks_;
 };
 
-Client::Client(Runtime& runtime, Endpoint endpoint)
-    : connection_(std::make_shared<Connection>(runtime, std::move(endpoint))) {}
+Client::Client(Runtime& runtime, Endpoint endpoint, const CallGate* gate)
+    : connection_(std::make_shared<Connection>(runtime, std::move(endpoint))), gate_(gate) {}
 
 Client::~Client() { connection_->close(); }
 
@@ -263,6 +263,11 @@ const Endpoint& Client::get_endpoint() const { return connection_->get_endpoint(
 Task<Result<BufferList>> Client::exchange_messages(Connection& connection, CallParameters& parameters,
                                                    const ProtobufMessage& request,
                                                    ProtobufMessage& response) {
+  if (parameters.gate != nullptr) {
+    const TimePoint deadline = get_time() + parameters.timeout;
+    CO_RETURN_IF_ERROR(co_await (*parameters.gate)(parameters.method_id, deadline));
+    parameters.timeout = deadline - get_time();
+  }
   PendingCall call;
   CO_RETURN_IF_ERROR(connection.start_call(call, parameters, request));
   const ScopeExit abandon_if_incomplete([&] {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <type_traits>
 
@@ -9,11 +10,15 @@
 
 namespace handoff::rpc {
 
+// Precedes each request, which is sent once the gate has succeeded. The gate must return by `deadline`.
+using CallGate = std::function<Task<Result<>>(uint16_t method_id, TimePoint deadline)>;
+
 // One multiplexed connection to a shard of another daemon. It connects on the first call and after
 // a failure, and has no timer while idle. It must be used and destroyed on the shard of `runtime`.
 class Client {
  public:
-  Client(Runtime& runtime, Endpoint endpoint);
+  // `gate`, if given, must outlive the calls.
+  Client(Runtime& runtime, Endpoint endpoint, const CallGate* gate = nullptr);
   // Calls that are still pending fail with kUnavailable.
   ~Client();
   Client(const Client&) = delete;
@@ -32,7 +37,8 @@ class Client {
                                      std::type_identity_t<Request> request, Duration timeout,
                                      BufferList payload = {}, bool* is_answered = nullptr) {
     return run_call<Request, Response>(
-        connection_, {method.id, method.name, timeout, method.timeout_kind, std::move(payload), is_answered},
+        connection_,
+        {method.id, method.name, timeout, method.timeout_kind, std::move(payload), is_answered, gate_},
         std::move(request));
   }
 
@@ -48,6 +54,7 @@ class Client {
     TimeoutKind timeout_kind;
     BufferList payload;
     bool* is_answered;
+    const CallGate* gate;
   };
 
   template <typename Request, typename Response>
@@ -65,6 +72,7 @@ class Client {
                                                     ProtobufMessage& response);
 
   std::shared_ptr<Connection> connection_;
+  const CallGate* gate_;
 };
 
 }  // namespace handoff::rpc

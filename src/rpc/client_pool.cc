@@ -8,7 +8,7 @@ Client& ClientPool::get_client(const Endpoint& endpoint, uint32_t channel) {
                             endpoint.expected_peer.name);
   auto entry = clients_.find(key);
   if (entry == clients_.end()) {
-    entry = clients_.try_emplace(key, runtime_, endpoint).first;
+    entry = clients_.try_emplace(key, runtime_, endpoint, gate_ ? &gate_ : nullptr).first;
   }
   return entry->second;
 }

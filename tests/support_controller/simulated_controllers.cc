@@ -1,5 +1,7 @@
 #include "tests/support_controller/simulated_controllers.h"
 
+#include "controller/state/inventory.h"
+#include "io/race.h"
 #include "tests/support/require_success.h"
 
 namespace handoff::sim {
@@ -26,11 +28,35 @@ struct MemoryStream : controller::ApiStream {
 
 std::string format_address(const Node& node) { return node.get_name() + ":7401"; }
 
+Task<Result<>> commit_as_leader(Runtime& runtime, controller::MetadataStore& store,
+                                std::vector<controller::Mutation> mutations) {
+  controller::LeaderElection election(store, "editor", "editor:1");
+  CO_RETURN_IF_ERROR(co_await election.acquire_leadership(false));
+  const auto accept_records = [](const controller::RecordMap&) -> Task<Result<>> { co_return {}; };
+  controller::Catalog catalog(runtime, "editor", election,
+                              {controller::Inventory::list_key_prefixes(), accept_records});
+  CO_RETURN_IF_ERROR(co_await catalog.load_cache(store));
+  for (bool is_committed = false; !is_committed;) {
+    controller::MetadataWriter writer;
+    for (const controller::Mutation& mutation : mutations) {
+      writer.write(mutation);
+    }
+    const auto sync_writer = [&]() -> Task<Result<>> {
+      co_await writer.sync();
+      is_committed = true;
+      co_return {};
+    };
+    CO_RETURN_IF_ERROR(co_await race_tasks(catalog.run(writer), sync_writer()));
+  }
+  co_await election.release_lease();
+  co_return {};
+}
+
 }  // namespace
 
 SimulatedControllers::SimulatedControllers(Simulation& simulation, size_t controller_count,
                                            bool has_identities, const controller::ControllerOptions& options)
-    : store_(simulation), options_(options) {
+    : simulation_(simulation), store_(simulation), options_(options) {
   for (size_t index = 0; index < controller_count; ++index) {
     const PeerIdentity identity{Role::kController, fmt::format("controller-{}", index)};
     Instance& instance = instances_.emplace_back();
@@ -77,6 +103,31 @@ std::optional<size_t> SimulatedControllers::find_leader() const {
     }
   }
   return std::nullopt;
+}
+
+bool SimulatedControllers::is_catalog_writable() const {
+  const std::optional<size_t> index = find_leader();
+  return index && instances_[*index].controller->is_catalog_writable();
+}
+
+void SimulatedControllers::wait_for_catalog() {
+  if (!simulation_.run_until([this] { return is_catalog_writable(); }, 60s)) {
+    throw std::runtime_error("the catalog did not become writable");
+  }
+}
+
+void SimulatedControllers::commit_records(const std::vector<controller::Mutation>& mutations) {
+  for (Node* node : get_nodes()) {
+    node->kill();
+  }
+  store_.restore_backup(store_.create_backup());
+  Node& editor = simulation_.add_node(fmt::format("editor-{}", ++editor_count_),
+                                      {.identity = get_node(0).get_options().identity});
+  test::require_success(
+      editor.run([&](Runtime& runtime) { return commit_as_leader(runtime, store_, mutations); }));
+  for (Node* node : get_nodes()) {
+    node->restart();
+  }
 }
 
 Task<Result<SimulatedControllers::Messages>> SimulatedControllers::call_controller(size_t controller_index,

@@ -29,6 +29,13 @@ class SimulatedControllers {
   controller::ControllerOptions& get_options() { return options_; }
   // Returns the first controller that serves API calls. A frozen one may have been deposed.
   std::optional<size_t> find_leader() const;
+  // Whether that controller admits commands.
+  bool is_catalog_writable() const;
+  // Runs the simulation until it does. Throws, which fails the test, after a minute.
+  void wait_for_catalog();
+  // Stops the controllers, commits `mutations` to the catalog as another leader, and restarts them. A change
+  // of etcd alone would be overwritten. Preconditions: etcd and a quorum of the catalog's log are current.
+  void commit_records(const std::vector<controller::Mutation>& mutations);
   // Precondition: the node's process is running.
   controller::Controller& get_controller(size_t index) { return *instances_.at(index).controller; }
 
@@ -54,9 +61,11 @@ class SimulatedControllers {
 
   Task<> run_controller(Instance& instance, controller::ControllerOptions options);
 
+  Simulation& simulation_;
   MemoryMetadataStore store_;
   controller::ControllerOptions options_;
   std::deque<Instance> instances_;
+  size_t editor_count_ = 0;
 };
 
 }  // namespace handoff::sim

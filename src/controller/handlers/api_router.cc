@@ -6,6 +6,17 @@
 
 namespace handoff::controller {
 
+Access get_method_access(std::string_view method_name) {
+  static constexpr std::string_view kAlwaysAvailableNames[] = {"CheckLeader", "GetClusterStatus",
+                                                               "GetStorageServer", "ListStorageServers"};
+  if (contains_value(std::span(kAlwaysAvailableNames), method_name)) {
+    return Access::kAlways;
+  }
+  const bool is_query = method_name.starts_with("Get") || method_name.starts_with("List") ||
+                        method_name == "PlanDrain" || method_name == "ReadConsole";
+  return is_query ? Access::kQuery : Access::kCommand;
+}
+
 ApiRouter::ApiRouter() {
   for (const auto add_methods :
        {add_cluster_methods, add_host_methods, add_storage_methods, add_recovery_methods, add_image_methods,
@@ -32,6 +43,13 @@ void ApiRouter::add_streaming_method(std::string name, StreamHandler handler) {
   handlers_.emplace(std::move(name), std::move(handler));
 }
 
-Task<> ApiRouter::sync_inventory(Term& term) { return term.inventory.sync(); }
+Task<> ApiRouter::sync_inventory(Term& term, Access access) {
+  if (access == Access::kCommand) {
+    co_return co_await term.inventory.sync();
+  }
+  const uint64_t batch_count = term.inventory.get_batch_count();
+  while (term.inventory.check_writable() && !co_await term.inventory.try_sync(batch_count)) {
+  }
+}
 
 }  // namespace handoff::controller

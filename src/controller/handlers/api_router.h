@@ -10,6 +10,17 @@ namespace handoff::controller {
 
 struct Term;
 
+// What a method needs from the catalog.
+enum class Access {
+  // A writable catalog.
+  kCommand,
+  // Records that are not known to be outdated.
+  kQuery,
+  kAlways,
+};
+
+Access get_method_access(std::string_view method_name);
+
 // The methods of the service handoff.v1.Controller, independent of the transport.
 class ApiRouter {
  public:
@@ -23,14 +34,15 @@ class ApiRouter {
   void add_streaming_method(std::string name, StreamHandler handler);
 
   // `handler` returns Result<Response> or Task<Result<Response>>. Its result is sent once everything that
-  // it may have read or written is durable.
+  // it may have read or written is durable. Only a command waits for that while the catalog is read-only.
   template <typename Request, typename Return>
   void add_method(std::string name, Return (*handler)(Term&, const Request&)) {
-    add_streaming_method(std::move(name), [handler](Term& term, ApiStream& stream) -> Task<Result<>> {
+    const Access access = get_method_access(name);
+    add_streaming_method(std::move(name), [handler, access](Term& term, ApiStream& stream) -> Task<Result<>> {
       Request request;
       CO_RETURN_IF_ERROR(co_await stream.read_message(request));
       auto response = co_await make_task(handler(term, request));
-      co_await sync_inventory(term);
+      co_await sync_inventory(term, access);
       CO_ASSIGN_OR_RETURN(const auto message, std::move(response));
       co_return co_await stream.write_message(message);
     });
@@ -45,7 +57,7 @@ class ApiRouter {
   static Task<Result<T>> make_task(Result<T> result) {
     co_return std::move(result);
   }
-  static Task<> sync_inventory(Term& term);
+  static Task<> sync_inventory(Term& term, Access access);
 
   std::map<std::string, StreamHandler> handlers_;
 };

@@ -3,19 +3,42 @@
 #include <algorithm>
 
 namespace handoff::controller {
+namespace {
 
+// A smaller page has ended its range, or has so large values that they determine the cost.
+constexpr size_t kMinFullPageEntryCount = 100;
+
+// Returns the first key after all that start with `prefix`.
+std::string get_prefix_end(std::string prefix) {
+  ++prefix.back();
+  return prefix;
+}
+
+}  // namespace
+
+// etcd visits every key of a range, whatever the page's limit, so requests for the whole remainder would take
+// quadratic time. The requests after a page first exhaust the prefix that its keys share.
 Task<Result<std::vector<Entry>>> read_prefix(MetadataStore& store, std::string prefix) {
-  std::string end_key = prefix;
-  ++end_key.back();
+  std::vector<std::string> end_keys{get_prefix_end(prefix)};
+  std::string first_key = std::move(prefix);
   std::vector<Entry> entries;
-  while (true) {
-    const std::string first_key = entries.empty() ? prefix : entries.back().key + '\0';
-    CO_ASSIGN_OR_RETURN(std::vector<Entry> page, co_await store.read_page(first_key, end_key));
+  while (!end_keys.empty()) {
+    CO_ASSIGN_OR_RETURN(std::vector<Entry> page, co_await store.read_page(first_key, end_keys.back()));
     if (page.empty()) {
-      co_return entries;
+      first_key = std::move(end_keys.back());
+      end_keys.pop_back();
+      continue;
+    }
+    const std::string& last_key = page.back().key;
+    first_key = last_key + '\0';
+    std::string end_key =
+        get_prefix_end({last_key.begin(), std::ranges::mismatch(last_key, page.front().key).in1});
+    if (page.size() >= kMinFullPageEntryCount && first_key < end_key && end_key < end_keys.back()) {
+      end_keys.push_back(std::move(end_key));
     }
     std::ranges::move(page, std::back_inserter(entries));
   }
+  co_return entries;
 }
 
 }  // namespace handoff::controller

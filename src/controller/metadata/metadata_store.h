@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -7,13 +8,33 @@
 #include "common/clock.h"
 #include "common/result.h"
 #include "common/sizes.h"
-#include "io/task.h"
+#include "io/executor.h"
 
 namespace handoff::controller {
 
 // With its default settings, etcd accepts 128 operations and 1.5 MiB in one transaction.
 inline constexpr size_t kMaxTransactionMutationCount = 128;
 inline constexpr size_t kMaxTransactionSize = 1280 * kKiB;
+// Every transaction also writes the leader key and the catalog's marker.
+inline constexpr size_t kMaxRecordMutationCount = kMaxTransactionMutationCount - 2;
+
+// Serialized records by key.
+using RecordMap = std::map<std::string, std::string>;
+
+// Lets the event loop run during a loop over all records.
+class RecordPacer {
+ public:
+  Task<> count_record() {
+    if (++record_count_ % kRecordCountPerTurn == 0) {
+      co_await sleep_for(0s);
+    }
+  }
+
+ private:
+  static constexpr uint64_t kRecordCountPerTurn = 1000;
+
+  uint64_t record_count_ = 0;
+};
 
 struct Entry {
   std::string key;
@@ -26,6 +47,8 @@ struct Mutation {
   std::optional<std::string> value;
   // If not 0, the key is deleted when this lease ends.
   int64_t lease_id = 0;
+
+  size_t get_size() const { return key.size() + (value ? value->size() : 0); }
 };
 
 // Applies `mutations`, whose keys are distinct, only if guard_key has expected_value (nullopt: is absent).

@@ -95,7 +95,6 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
   CO_RETURN_IF_ERROR(wire::check_cluster_id("the data directory of host " + status.name(),
                                             status.cluster_id(), context_.inventory.cluster.cluster_id()));
   adopt_lost_cluster_id(context_.inventory, status.cluster_id());
-  co_await run_leases_.store_durations();
   const Result<> first_probe = co_await probe_new_process(status);
   CO_RETURN_IF_ERROR(co_await check_name_is_free(status));
 
@@ -137,6 +136,12 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
   run_leases_.record_grant(status.name(),
                            status.groups().empty() ? context_.options.node_timeout : get_timeout(*host));
   order.last_sequence = status.status_sequence();
+  if (!status.is_restarting() || !is_same_incarnation) {
+    order.restart_batch_count.reset();
+  }
+  if (status.is_restarting() && !order.restart_batch_count) {
+    order.restart_batch_count = context_.inventory.get_batch_count();
+  }
   host_client_.record_report(status);
   if (host->is_reporting()) {
     if (host->health.get_address_check().begin_probe()) {
@@ -145,9 +150,10 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
     reconciler_.compare_report(*host, status);
   }
   wire::HostReportResponse response = make_response(*host, status);
-  if (status.is_restarting()) {
-    // The next leader must also apply the longer timeout.
-    co_await context_.inventory.sync();
+  // The next leader must know the duration of the lease, and whether it is that of a restart.
+  if (!co_await context_.inventory.try_sync(
+          std::max(run_leases_.get_duration_batch_count(), order.restart_batch_count.value_or(0)))) {
+    response.set_run_lease_ns(std::min<uint64_t>(response.run_lease_ns(), kMaxUnrecordedRunLease.count()));
   }
   co_return std::move(response);
 }

@@ -18,6 +18,8 @@ class HostRegistry {
   struct ReportOrder {
     std::optional<uint64_t> last_sequence;
     uint64_t previous_incarnation = 0;
+    // While the host restarts: the writer's batch count after its announcement.
+    std::optional<uint64_t> restart_batch_count;
   };
 
   Task<Result<>> check_name_is_free(const wire::HostStatus& status);

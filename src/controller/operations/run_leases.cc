@@ -21,9 +21,10 @@ RunLeases::RunLeases(const Context& context) : inventory_(context.inventory) {
   const Duration duration = std::max(options.node_timeout, Duration(inventory_.cluster.run_lease_ns()));
   const Duration restart_duration =
       std::max(options.host_restart_timeout, Duration(inventory_.cluster.restart_run_lease_ns()));
-  inherited_report_end_time_ = get_time() + duration;
-  inherited_end_time_ = get_time() + std::max(duration, restart_duration);
+  inherited_report_end_time_ = get_time() + std::max(duration, kMaxUnrecordedRunLease);
+  inherited_end_time_ = std::max(inherited_report_end_time_, get_time() + restart_duration);
   save_durations(duration, restart_duration);
+  duration_batch_count_ = inventory_.get_batch_count();
   tasks_.spawn([this, &options]() -> Task<> {
     co_await sleep_until(inherited_end_time_);
     save_durations(options.node_timeout, options.host_restart_timeout);
@@ -37,13 +38,6 @@ void RunLeases::save_durations(Duration duration, Duration restart_duration) {
     cluster.set_run_lease_ns(duration.count());
     cluster.set_restart_run_lease_ns(restart_duration.count());
     inventory_.save_record(cluster);
-  }
-}
-
-Task<> RunLeases::store_durations() {
-  if (!are_durations_stored_) {
-    co_await inventory_.sync();
-    are_durations_stored_ = true;
   }
 }
 

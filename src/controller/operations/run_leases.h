@@ -4,6 +4,9 @@
 
 namespace handoff::controller {
 
+// The longest run lease that a leader grants without a record of it. Every leader assumes such leases.
+inline constexpr Duration kMaxUnrecordedRunLease = 5s;
+
 // Whether the process that sent `status` is the recorded one, or has adopted or killed that one's guests.
 bool is_successor(const stored::Host& record, const wire::HostStatus& status);
 
@@ -14,8 +17,8 @@ class RunLeases {
  public:
   explicit RunLeases(const Context& context);
 
-  // Must precede a grant, so that the next leader knows its duration.
-  Task<> store_durations();
+  // Once this many batches are durable, the next leader knows the durations of this one's grants.
+  uint64_t get_duration_batch_count() const { return duration_batch_count_; }
   // Precondition: `record` does not reflect `status` yet.
   void record_report(const stored::Host& record, const wire::HostStatus& status);
   // The servers remember the durations of earlier leaders, which a restore may have lost.
@@ -43,7 +46,7 @@ class RunLeases {
   // The ends of the leases that earlier leaders may have granted for a report, and for any cause.
   TimePoint inherited_report_end_time_;
   TimePoint inherited_end_time_;
-  bool are_durations_stored_ = false;
+  uint64_t duration_batch_count_ = 0;
   // Of the hosts that have reported in this term.
   std::map<std::string, Lease> leases_;
   TaskScope tasks_;

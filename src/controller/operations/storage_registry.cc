@@ -56,7 +56,6 @@ Task<Result<wire::StorageReportResponse>> StorageRegistry::handle_report(wire::S
   }
   CO_RETURN_IF_ERROR(co_await check_storage_admission(context_, status));
 
-  const bool adopts_cluster_id = status.cluster_id() == 0 && status.incarnation() != 0;
   StorageServer& server = inventory_.servers[status.server().server_id()];
   update_record(server, std::move(status));
   ids_by_name_[server.get_name()].insert(server.get_id());
@@ -67,10 +66,6 @@ Task<Result<wire::StorageReportResponse>> StorageRegistry::handle_report(wire::S
     retire_predecessors(server, response);
   }
   shard_recovery_.handle_report(server, response);
-  if (adopts_cluster_id || response.is_quarantined() || !response.releasable_server_ids().empty() ||
-      !response.releasable_directories().empty()) {
-    co_await inventory_.sync();
-  }
   co_return response;
 }
 
@@ -114,6 +109,11 @@ void StorageRegistry::update_witnesses(StorageServer& server, wire::StorageStatu
   }
 }
 
+// While the catalog is read-only, the periodic writes would only accumulate.
+bool StorageRegistry::is_save_due(const ReportHistory& history) const {
+  return get_time() >= history.last_save_time + wire::kWitnessSaveInterval && inventory_.check_writable();
+}
+
 void StorageRegistry::update_record(StorageServer& server, wire::StorageStatus status) {
   const wire::StorageStatus& previous = server.record.status();
   update_witnesses(server, status);
@@ -145,8 +145,7 @@ void StorageRegistry::update_record(StorageServer& server, wire::StorageStatus s
   if (server.address_check.begin_probe()) {
     tasks_.spawn(probe_address(server));
   }
-  if (has_moved || has_returned || has_restarted || is_newly_quarantined ||
-      get_time() >= history.last_save_time + wire::kWitnessSaveInterval) {
+  if (has_moved || has_returned || has_restarted || is_newly_quarantined || is_save_due(history)) {
     history.last_save_time = get_time();
     history.has_unsaved_witnesses = false;
     inventory_.save_record(server.record);
@@ -271,8 +270,7 @@ Task<> StorageRegistry::detect_timeouts() {
       ids_by_name_[server.get_name()].insert(server_id);
       update_state(server);
       if (ReportHistory& history = histories_[server_id];
-          history.has_unsaved_witnesses &&
-          get_time() >= history.last_save_time + wire::kWitnessSaveInterval) {
+          history.has_unsaved_witnesses && is_save_due(history)) {
         history.last_save_time = get_time();
         history.has_unsaved_witnesses = false;
         inventory_.save_record(server.record);

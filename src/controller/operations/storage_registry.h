@@ -28,6 +28,7 @@ class StorageRegistry {
   // Whether a node that has a cluster ID can no longer be expected to report.
   bool can_generate_cluster_id();
   static void update_witnesses(StorageServer& server, wire::StorageStatus& status);
+  bool is_save_due(const ReportHistory& history) const;
   void update_record(StorageServer& server, wire::StorageStatus status);
   void record_report(StorageServer& server);
   Task<> probe_address(StorageServer& server);

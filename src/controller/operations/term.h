@@ -1,5 +1,7 @@
 #pragma once
 
+#include "controller/catalog/effect_gate.h"
+#include "controller/operations/catalog_creator.h"
 #include "controller/operations/deleted_log_cleaner.h"
 #include "controller/operations/drain_scheduler.h"
 #include "controller/operations/image_manager.h"
@@ -10,25 +12,30 @@
 namespace handoff::controller {
 
 // The components that run while this controller is the leader. Destroying the term cancels all of their
-// work, and the next leader continues from etcd.
+// work, and the next term continues from the catalog. A leader starts another term if it finds that etcd's
+// records were outdated.
 struct Term {
   // Precondition: loaded_inventory has been loaded.
   Term(Runtime& runtime, const ControllerOptions& options, MetadataStore& metadata_store,
-       LeaderElection& won_election, Inventory& loaded_inventory)
+       LeaderElection& won_election, Catalog& leader_catalog, MetadataWriter& writer,
+       Inventory& loaded_inventory)
       : store(metadata_store),
         election(won_election),
+        catalog(leader_catalog),
         inventory(loaded_inventory),
-        clients(runtime),
+        clients(runtime, create_effect_gate(writer)),
         storage_pool(runtime, options.name),
         context{runtime, options, inventory, clients, storage_pool} {}
 
   MetadataStore& store;
   LeaderElection& election;
+  Catalog& catalog;
   Inventory& inventory;
   rpc::ClientPool clients;
   replication::StoragePool storage_pool;
   const Context context;
 
+  CatalogCreator catalog_creator{context, catalog};
   HostClient host_client{context};
   LayoutPublisher layout_publisher{context, host_client};
   LogManager logs{context, layout_publisher};

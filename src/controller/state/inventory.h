@@ -7,9 +7,11 @@
 
 namespace handoff::controller {
 
-inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr uint32_t kFormatVersion = 2;
+// The records of version 1 are the same, but only etcd has them.
+inline constexpr uint32_t kMinFormatVersion = 1;
 
-// The leader's copy of everything in etcd, with indexes. Code changes a record in place and then calls its
+// The leader's copy of the catalog's records, with indexes. Code changes a record in place and then calls its
 // save method, which updates the indexes and queues the write. It awaits sync() before it tells another
 // process about the change. An object may be erased during any suspension, unless a group's lock protects it.
 class Inventory {
@@ -19,8 +21,16 @@ class Inventory {
  public:
   explicit Inventory(MetadataWriter& writer) : host_selector(hosts, watch_hosts()), writer_(writer) {}
 
-  Task<Result<>> load_records(MetadataStore& store);
+  // One for each kind of record.
+  static std::vector<std::string> list_key_prefixes();
+  // `records` must not change until it returns.
+  Task<Result<>> load_records(const RecordMap& records);
+
+  // MetadataWriter describes these.
   Task<> sync() { return writer_.sync(); }
+  Task<bool> try_sync(uint64_t batch_count) { return writer_.try_sync(batch_count); }
+  uint64_t get_batch_count() const { return writer_.get_batch_count(); }
+  const Result<>& check_writable() const { return writer_.check_writable(); }
   // Commits a transaction, which proves that no other controller had taken over before this call.
   Task<> confirm_leadership() {
     save_record(cluster);
@@ -88,7 +98,7 @@ class Inventory {
   std::map<uint64_t, stored::Command> commands;
 
   bool is_complete = true;
-  // cluster.cluster_id is not yet in etcd, so no node may adopt it.
+  // cluster.cluster_id is not yet durable, so no node may adopt it.
   bool has_unsynced_cluster_id = false;
 
   MacAddressIndex mac_addresses;
@@ -99,7 +109,10 @@ class Inventory {
 
  private:
   template <typename Record>
-  Task<Result<>> load_kind(MetadataStore& store);
+  Task<Result<>> load_kind(const RecordMap& records);
+  // Each kind refers only to the kinds before it.
+  struct Kind;
+  static std::vector<Kind> list_kinds();
   Result<> insert_record(stored::Cluster record);
   Result<> insert_record(stored::Host record);
   Result<> insert_record(stored::StorageServer record);

@@ -6,38 +6,70 @@
 namespace handoff::controller {
 
 template <typename Record>
-Task<Result<>> Inventory::load_kind(MetadataStore& store) {
-  CO_ASSIGN_OR_RETURN(const auto entries, co_await read_prefix(store, format_key_prefix<Record>()));
-  for (const Entry& entry : entries) {
+Task<Result<>> Inventory::load_kind(const RecordMap& records) {
+  const std::string prefix = format_key_prefix<Record>();
+  RecordPacer pacer;
+  for (auto entry = records.lower_bound(prefix); entry != records.end() && entry->first.starts_with(prefix);
+       ++entry) {
+    const auto& [key, value] = *entry;
     Record record;
-    if (!record.ParseFromString(entry.value) || format_key(record) != entry.key) {
-      co_return make_error(ErrorCode::kCorruption, "malformed record in etcd: key={}", entry.key);
+    if (!record.ParseFromString(value) || format_key(record) != key) {
+      co_return make_error(ErrorCode::kCorruption, "malformed record: key={}", key);
     }
     if (const Result<> insertion = insert_record(std::move(record)); !insertion) {
-      co_return make_error(ErrorCode::kCorruption, "unusable record in etcd: key={}: {}", entry.key,
+      co_return make_error(ErrorCode::kCorruption, "unusable record: key={}: {}", key,
                            insertion.error().message);
     }
+    co_await pacer.count_record();
   }
   co_return {};
 }
 
-// Each kind refers only to the kinds before it.
-Task<Result<>> Inventory::load_records(MetadataStore& store) {
-  for (const auto load : {&Inventory::load_kind<stored::Cluster>, &Inventory::load_kind<stored::Host>,
-                          &Inventory::load_kind<stored::StorageServer>, &Inventory::load_kind<stored::Log>,
-                          &Inventory::load_kind<stored::Image>, &Inventory::load_kind<stored::Disk>,
-                          &Inventory::load_kind<stored::Group>, &Inventory::load_kind<v1::Migration>,
-                          &Inventory::load_kind<v1::Drain>, &Inventory::load_kind<stored::DrainHost>,
-                          &Inventory::load_kind<v1::Rollout>, &Inventory::load_kind<stored::Command>}) {
-    CO_RETURN_IF_ERROR(co_await (this->*load)(store));
+struct Inventory::Kind {
+  template <typename Record>
+  static Kind create() {
+    return {format_key_prefix<Record>(), &Inventory::load_kind<Record>};
+  }
+
+  std::string key_prefix;
+  Task<Result<>> (Inventory::*load)(const RecordMap&);
+};
+
+std::vector<Inventory::Kind> Inventory::list_kinds() {
+  return {
+      Kind::create<stored::Cluster>(),   Kind::create<stored::Host>(),  Kind::create<stored::StorageServer>(),
+      Kind::create<stored::Log>(),       Kind::create<stored::Image>(), Kind::create<stored::Disk>(),
+      Kind::create<stored::Group>(),     Kind::create<v1::Migration>(), Kind::create<v1::Drain>(),
+      Kind::create<stored::DrainHost>(), Kind::create<v1::Rollout>(),   Kind::create<stored::Command>()};
+}
+
+std::vector<std::string> Inventory::list_key_prefixes() {
+  std::vector<std::string> prefixes;
+  std::ranges::transform(list_kinds(), std::back_inserter(prefixes), &Kind::key_prefix);
+  return prefixes;
+}
+
+Task<Result<>> Inventory::load_records(const RecordMap& records) {
+  for (const Kind& kind : list_kinds()) {
+    CO_RETURN_IF_ERROR(co_await (this->*kind.load)(records));
   }
   for (const auto& [name, disk] : disks) {
     if (disk.group_id == 0) {
-      co_return make_error(ErrorCode::kCorruption, "etcd has no group for disk {}", name);
+      co_return make_error(ErrorCode::kCorruption, "no record has the group of disk {}", name);
     }
   }
   restore_cordon_owners(*this);
-  if (cluster.format_version() == 0) {
+  // No report or lease renewal is accepted during the load, so their timeouts start at its end.
+  for (const auto& [name, host] : hosts) {
+    host->reports = {};
+  }
+  for (auto& [server_id, server] : servers) {
+    server.reports = {};
+  }
+  for (auto& [name, rollout] : rollouts) {
+    rollout.lease_expiry_time = get_time() + Duration(rollout.record.lease_remaining_ns());
+  }
+  if (cluster.format_version() != kFormatVersion) {
     cluster.set_format_version(kFormatVersion);
     save_record(cluster);
   }
@@ -45,10 +77,10 @@ Task<Result<>> Inventory::load_records(MetadataStore& store) {
 }
 
 Result<> Inventory::insert_record(stored::Cluster record) {
-  if (record.format_version() != kFormatVersion) {
+  if (record.format_version() < kMinFormatVersion || record.format_version() > kFormatVersion) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "format_version={}, but this controller supports only {}", record.format_version(),
-                      kFormatVersion);
+                      "format_version={}, but this controller supports only {} to {}",
+                      record.format_version(), kMinFormatVersion, kFormatVersion);
   }
   cluster = std::move(record);
   return {};
@@ -164,11 +196,8 @@ Result<> Inventory::insert_record(stored::DrainHost record) {
   return {};
 }
 
-// A new leader assumes that the lease was renewed just before the failover.
 Result<> Inventory::insert_record(v1::Rollout record) {
-  Rollout& rollout = rollouts[record.name()];
-  rollout.lease_expiry_time = get_time() + Duration(record.lease_remaining_ns());
-  rollout.record = std::move(record);
+  rollouts[record.name()].record.Swap(&record);
   return {};
 }
 

@@ -3,7 +3,9 @@
 #include <google/protobuf/text_format.h>
 
 #include "common/log.h"
+#include "controller/state/replica_placement.h"
 #include "nbd/client.h"
+#include "protocol/catalog_ids.h"
 #include "repair/repair.h"
 
 namespace handoff::sim {
@@ -34,6 +36,9 @@ ControllerTest::ControllerTest(FleetOptions options)
                                          .create_hypervisors = create_hypervisors});
   }
   simulation.run_for(1500ms);
+  if (options.server_count >= controller::kReplicaCount) {
+    controllers.wait_for_catalog();
+  }
 }
 
 ControllerTest::~ControllerTest() { simulation.get_default_node().kill(); }
@@ -166,9 +171,10 @@ Result<> ControllerTest::write_disk(const v1::Attachment& attachment, uint64_t o
 }
 
 size_t ControllerTest::count_replicas(size_t server_index) {
-  return get_value(storage.get_admin_node().run(
-                       repair::list_logs(storage.get_admin_pool(), storage.get_server(server_index))))
-      .size();
+  const auto replicas = get_value(storage.get_admin_node().run(
+      repair::list_logs(storage.get_admin_pool(), storage.get_server(server_index))));
+  return replicas.size() -
+         std::ranges::count_if(replicas, wire::is_catalog_log_id, &repair::ReplicaSummary::log_id);
 }
 
 }  // namespace handoff::sim

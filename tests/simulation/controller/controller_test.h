@@ -84,6 +84,7 @@ class ControllerTest : public testing::Test {
   Chunks export_volume(const std::string& request_text);
   // Writes through NBD with FUA.
   Result<> write_disk(const v1::Attachment& attachment, uint64_t offset, const std::string& data);
+  // Without that of the catalog.
   size_t count_replicas(size_t server_index);
 
   Simulation simulation;

@@ -1,12 +1,13 @@
 #pragma once
 
+#include "controller/metadata/leader_election.h"
 #include "controller/state/inventory.h"
 #include "tests/simulator/assertions.h"
 #include "tests/support_controller/memory_metadata_store.h"
 
 namespace handoff::controller {
 
-// An elected leader named "a" with an empty inventory.
+// An elected leader named "a" with an empty inventory. Nothing commits the writer's mutations.
 class LeaderFixture : public testing::Test {
  protected:
   LeaderFixture() { EXPECT_OK(simulation.run(election.acquire_leadership(false))); }
@@ -14,7 +15,7 @@ class LeaderFixture : public testing::Test {
   sim::Simulation simulation;
   sim::MemoryMetadataStore store{simulation};
   LeaderElection election{store, "a", "a:1"};
-  MetadataWriter writer{election};
+  MetadataWriter writer;
   Inventory inventory{writer};
 };
 

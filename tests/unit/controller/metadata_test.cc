@@ -46,21 +46,19 @@ TEST_F(MetadataTest, GroupsBatchesIntoFewTransactionsWithoutSplittingOne) {
       writer.write({fmt::format("{}/{}", batch_index, index), "value"});
     }
   }
-  ASSERT_TRUE(simulation.run_until([&] {
-    const size_t key_count = store.create_backup().size();
-    EXPECT_EQ(key_count % 10, 0);
-    return key_count == 1200;
-  }));
-  simulation.run(writer.sync());
-  EXPECT_EQ(writer.get_transaction_count(), 10);
+  for (int transaction_index = 0; transaction_index < 10; ++transaction_index) {
+    EXPECT_EQ(writer.take_transaction().size(), 120);
+  }
+  EXPECT_FALSE(writer.has_mutations());
 }
 
 TEST_F(MetadataTest, KeepsTransactionsWithinTheSizeLimit) {
   for (const char* key : {"a", "a", "b", "c"}) {
     writer.write({key, std::string(600 * kKiB, 'x')});
   }
-  simulation.run(writer.sync());
-  EXPECT_EQ(writer.get_transaction_count(), 2);
+  EXPECT_EQ(writer.take_transaction().size(), 1);
+  EXPECT_EQ(writer.take_transaction().size(), 2);
+  EXPECT_FALSE(writer.has_mutations());
 }
 
 TEST_F(MetadataTest, RefusesToLoadAnotherFormatVersionOrADamagedRecord) {
@@ -70,11 +68,11 @@ TEST_F(MetadataTest, RefusesToLoadAnotherFormatVersionOrADamagedRecord) {
   disk.set_name("d");
   disk.mutable_volume()->add_log_ids(7);
   for (const auto& [key, value, expected_text] :
-       {std::tuple(format_key(cluster), cluster.SerializeAsString(), "format_version=2"),
+       {std::tuple(format_key(cluster), cluster.SerializeAsString(), "format_version=3"),
         std::tuple(format_key(disk), disk.SerializeAsString(), "log_id=7"),
         std::tuple(format_key(disk), std::string("\xff"), "malformed")}) {
-    store.restore_backup({{key, value}});
-    const Result<> result = simulation.run(inventory.load_records(store));
+    const RecordMap records{{key, value}};
+    const Result<> result = simulation.run(inventory.load_records(records));
     ASSERT_FALSE(result);
     EXPECT_THAT(result.error().message, testing::HasSubstr(expected_text));
   }

@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "cluster/port_registry.h"
+#include "controller/metadata/leader_election.h"
 #include "controller/metadata/metadata_writer.h"
 #include "io/combinators.h"
 #include "io/uring/shard_group.h"
@@ -115,13 +116,15 @@ class EtcdStoreTest : public testing::Test {
 TEST_F(EtcdStoreTest, LoadsSeveralPagesOfGroupCommittedWrites) {
   run_test([&]() -> Task<> {
     const auto election = co_await elect_leader("a");
-    MetadataWriter writer(*election);
+    MetadataWriter writer;
     for (int index = 0; index < 9000; ++index) {
       writer.write({fmt::format("/data/{:04}", index), std::string(index < 3 ? kMiB : 1, '\0')});
     }
     writer.write({"/data/0000", std::nullopt});
     writer.write({"/data0", "outside the prefix"});
-    co_await writer.sync();
+    while (writer.has_mutations()) {
+      CO_ASSERT_OK(co_await election->commit_as_leader(writer.take_transaction()));
+    }
     CO_ASSERT_OK_AND_ASSIGN(const auto entries, co_await read_prefix(*store, "/data/"));
     CO_ASSERT_TRUE(entries.size() == 8999);
     EXPECT_EQ(entries.front().value.size(), kMiB);

@@ -1,0 +1,2 @@
+handoff_add_library(handoff_controller_catalog handoff_controller_metadata handoff_repair handoff_replication)
+handoff_add_protobuf_sources(handoff_controller_catalog)

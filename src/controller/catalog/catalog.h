@@ -1,0 +1,102 @@
+#pragma once
+
+#include "controller/catalog/catalog_cache.h"
+#include "controller/catalog/catalog_log.h"
+#include "controller/metadata/metadata_writer.h"
+#include "rpc/client_pool.h"
+
+namespace handoff::controller {
+
+// The records of the cluster, for one leader. A log on storage is their authority, and etcd has a copy.
+// docs/controller.md has the rules.
+class Catalog {
+ public:
+  // What the catalog knows about its records.
+  struct Schema {
+    std::vector<std::string> key_prefixes;
+    // Fails if a leader could not load `records`.
+    std::function<Task<Result<>>(const RecordMap& records)> check_records;
+  };
+
+  Catalog(Runtime& runtime, std::string controller_name, LeaderElection& election, Schema schema);
+
+  // Must precede the other methods.
+  Task<Result<>> load_cache(MetadataStore& store);
+  // etcd's records, or none if they are inconsistent. They change only during `run`.
+  const RecordMap& get_records() const;
+
+  // Acquires the log and commits the mutations of `writer`, which is read-only whenever that is impossible.
+  // It succeeds once it has replaced the records with the log's. The caller must then discard everything that
+  // it has derived from the earlier ones, and call it again with a new writer. It fails if the leadership is
+  // lost, and must not be cancelled before that.
+  Task<Result<>> run(MetadataWriter& writer);
+
+  // Like MetadataWriter::check_writable, but it also probes the log. Precondition: `run` is running.
+  Task<Result<>> confirm_writable();
+  // This leader has found that get_records() are those of the log.
+  bool is_verified() const { return is_verified_; }
+  // get_records() are known to lack transactions.
+  bool is_outdated() const;
+  uint64_t get_transaction_number() const { return cache_.get_marker().head().transaction_number(); }
+
+  // The log's layout, whose log_id is 0 while it is unknown, and its known end.
+  const wire::CatalogWitness& get_witness() const { return witness_; }
+  // Precondition: `witness` is from a node of this cluster.
+  void record_witness(const wire::CatalogWitness& witness);
+  // Adopts the address of a member.
+  void update_server(const wire::StorageServer& server);
+  // Unlike the clients of a term, these also send requests while the catalog is read-only.
+  rpc::ClientPool& get_clients() { return clients_; }
+
+  // Whether any node or etcd knows a transaction of the log.
+  bool is_known_to_exist() const { return witness_.position().sequence() != 0; }
+  // Creates the replicas of `layout` unless they exist. If the log then has no records, it receives etcd's
+  // and those of the writer. Precondition: the cluster has no catalog with another membership.
+  void request_creation(const wire::LogLayout& layout, bool was_found_with_records);
+  // Says why request_creation has not been called.
+  void set_creation_obstacle(std::string reason);
+
+ private:
+  enum class OpenOutcome { kRecordsAreCurrent, kRecordsWereReplaced };
+
+  Task<Result<OpenOutcome>> open_log();
+  Task<Result<>> create_log();
+  Task<Result<OpenOutcome>> reconcile_cache();
+  Task<Result<>> seed_log();
+  Task<Result<>> replay_log();
+  Task<Error> commit_transactions();
+  Task<Result<>> commit_transaction();
+  Task<Result<>> commit_to_cache(std::vector<Mutation> mutations);
+  Task<Result<>> reserve_epoch(uint64_t epoch);
+  void set_status(Result<> status);
+
+  Runtime& runtime_;
+  const std::string controller_name_;
+  LeaderElection& election_;
+  const Schema schema_;
+  rpc::ClientPool clients_{runtime_};
+  CatalogCache cache_{election_};
+  wire::CatalogWitness witness_;
+  // Both exist once the log's layout is known.
+  std::optional<LogHolder> holder_;
+  std::optional<CatalogLog> log_;
+  std::optional<wire::LogLayout> requested_layout_;
+  bool was_found_with_records_ = false;
+  std::string creation_obstacle_ = "no storage server has reported";
+  // Not null during `run`.
+  MetadataWriter* writer_ = nullptr;
+  // The transaction that was taken from the writer and is not yet in etcd.
+  std::optional<std::vector<Mutation>> pending_transaction_;
+  // The last call of `run` has left the log open.
+  bool is_log_open_ = false;
+  // When the nodes have had the time to report since the log was last open, or since the first call of `run`.
+  TimePoint witness_deadline_ = kNoDeadline;
+  bool is_verified_ = false;
+  // Until is_verified_: the position of the records that the caller of `run` has, or nullopt if the log is
+  // known to have other records.
+  std::optional<wire::Position> loaded_position_;
+  // Notified when an attempt to open the log may newly succeed.
+  Condition location_changed_;
+};
+
+}  // namespace handoff::controller

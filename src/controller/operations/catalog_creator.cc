@@ -1,0 +1,126 @@
+#include "controller/operations/catalog_creator.h"
+
+#include "controller/state/layouts.h"
+#include "controller/state/replica_placement.h"
+#include "protocol/catalog_ids.h"
+#include "repair/replica_calls.h"
+
+namespace handoff::controller {
+namespace {
+
+constexpr Duration kRetryInterval = 100ms;
+
+}  // namespace
+
+CatalogCreator::CatalogCreator(const Context& context, Catalog& catalog)
+    : context_(context), inventory_(context.inventory), catalog_(catalog) {
+  tasks_.spawn(request_creation_when_possible());
+}
+
+Task<> CatalogCreator::request_creation_when_possible() {
+  while (!catalog_.is_known_to_exist()) {
+    const Result<> request = co_await request_creation();
+    if (request) {
+      co_return;
+    }
+    catalog_.set_creation_obstacle(request.error().message);
+    co_await sleep_for(inventory_.cluster.cluster_id() == 0 ? kRetryInterval : wire::kHeartbeatInterval);
+  }
+}
+
+Task<Result<>> CatalogCreator::request_creation() {
+  if (inventory_.cluster.cluster_id() == 0) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "a new cluster needs {} storage servers that are up: registered_server_count={}",
+                         kReplicaCount, inventory_.servers.size());
+  }
+  const uint64_t log_id = wire::get_catalog_log_id(inventory_.cluster.cluster_id());
+  Search search;
+  // An earlier leader has begun the creation if the log has a record.
+  if (!inventory_.logs.contains(log_id)) {
+    // Servers that etcd does not know must have had the time to report.
+    co_await sleep_until(start_time_ + ReportHistory::kMaxReportGap);
+    search = co_await search_servers(log_id);
+    if (!search.has_records) {
+      CO_RETURN_IF_ERROR(search.completeness);
+      CO_RETURN_IF_ERROR(co_await check_creation_is_safe());
+    }
+    if (catalog_.is_known_to_exist()) {
+      co_return {};
+    }
+    if (search.membership.number() == 0) {
+      CO_ASSIGN_OR_RETURN(const auto server_ids, select_replica_set(inventory_, context_.runtime));
+      search.membership.set_number(1);
+      for (const uint64_t server_id : server_ids) {
+        *search.membership.add_members() = inventory_.servers.at(server_id).get_descriptor();
+      }
+    }
+    add_log(log_id, search.membership);
+  }
+  catalog_.request_creation(build_log_layout(inventory_, log_id), search.has_records);
+  co_return {};
+}
+
+Task<CatalogCreator::Search> CatalogCreator::search_servers(uint64_t log_id) const {
+  Search search;
+  const auto record_absence = [&](const std::string& name) {
+    search.completeness = make_error(
+        ErrorCode::kUnavailable,
+        "storage server {0} may have it; start that server, or run 'handoff storage declare-lost {0}'", name);
+  };
+  std::vector<wire::StorageServer> servers;
+  for (const auto& [server_id, server] : inventory_.servers) {
+    if (is_shard_online(server, log_id)) {
+      servers.push_back(server.get_descriptor());
+    } else if (!server.is_lost) {
+      record_absence(server.get_name());
+    }
+  }
+  const repair::ReplicaCaller caller(context_.clients, log_id);
+  for (const repair::ReplicaReply& reply : co_await repair::call_servers(
+           std::move(servers), [&](const auto& server) { return caller.call(server, wire::kProbe); })) {
+    if (!reply.response) {
+      record_absence(reply.server.name());
+    } else if (const wire::ReplicaState& state = reply.response->state();
+               wire::validate_membership(state.membership())) {
+      search.has_records |= !state.metadata().empty();
+      if (state.membership().number() > search.membership.number()) {
+        search.membership = state.membership();
+      }
+    }
+  }
+  co_return search;
+}
+
+Task<Result<>> CatalogCreator::check_creation_is_safe() const {
+  for (const auto& [server_id, server] : inventory_.servers) {
+    const wire::StorageStatus& status = server.record.status();
+    const bool has_foreign_replica = status.log_count() > 0 && !has_stored_logs_;
+    if (!has_stored_cluster_id_ && (status.cluster_id() != 0 || has_foreign_replica)) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "etcd has no records of the cluster to which storage server {} belongs; start the "
+                           "catalog's servers, or restore a backup of etcd",
+                           server.get_name());
+    }
+  }
+  co_return {};
+}
+
+void CatalogCreator::add_log(uint64_t log_id, const wire::Membership& membership) {
+  inventory_.add_absent_servers(membership);
+  Log& log = inventory_.logs[log_id];
+  log.record.set_id(log_id);
+  log.record.set_is_catalog(true);
+  // The catalog creates its replicas itself, before any other component may act on this record.
+  log.record.set_is_created(true);
+  log.record.set_membership_number(membership.number());
+  for (const wire::StorageServer& server : membership.members()) {
+    log.record.add_member_ids(server.server_id());
+  }
+  for (const wire::StorageServer& server : membership.next_members()) {
+    log.record.add_next_member_ids(server.server_id());
+  }
+  inventory_.save_log(log);
+}
+
+}  // namespace handoff::controller
