@@ -36,23 +36,32 @@ Task<> fail_leader(FaultContext& context) {
   }
 }
 
+// The controllers may keep running meanwhile.
+void replace_etcd(FaultContext& context, const MemoryMetadataStore::Backup& backup) {
+  const bool restarts_controllers = context.random.generate_bool(0.5);
+  log_info("etcd replaced: time={:.6f} key_count={} restarts_controllers={}",
+           to_seconds(context.random.get_elapsed_time()), backup.size(), restarts_controllers);
+  if (restarts_controllers) {
+    context.fleet.restore_backup(backup);
+  } else {
+    context.fleet.controllers.get_store().restore_backup(backup);
+  }
+}
+
+// Restores a new backup, or any earlier one.
 Task<> restore_etcd(FaultContext& context) {
   co_await wait_for_transaction(context);
-  const MemoryMetadataStore::Backup backup = context.fleet.controllers.get_store().create_backup();
+  const size_t new_index = context.backups.size();
+  context.backups.push_back(context.fleet.controllers.get_store().create_backup());
   co_await context.hold_fault("age of an etcd backup");
   co_await wait_for_transaction(context);
-  log_info("etcd restored: time={:.6f}", to_seconds(context.random.get_elapsed_time()));
-  context.fleet.restore_backup(backup);
+  replace_etcd(context, context.random.generate_bool(0.5) ? context.backups[new_index]
+                                                          : context.select_element(context.backups));
 }
 
 Task<> empty_etcd(FaultContext& context) {
   co_await wait_for_transaction(context);
-  log_info("etcd emptied: time={:.6f}", to_seconds(context.random.get_elapsed_time()));
-  // A VM that no host runs reappears stopped.
-  for (auto& [name, vm] : context.fleet.vms) {
-    vm.is_stopped_by_operator = true;
-  }
-  context.fleet.restore_backup({});
+  replace_etcd(context, {});
 }
 
 }  // namespace

@@ -11,6 +11,11 @@ Node& FaultContext::select_node(Role role) {
   return select_node(role == Role::kStorage ? fleet.storage.get_nodes() : fleet.controllers.get_nodes());
 }
 
+VmOracle& FaultContext::select_vm() {
+  VmOracle& vm = select_element(fleet.vms).second;
+  return vm.name == fleet.reserved_vm_name ? select_vm() : vm;
+}
+
 Task<> FaultContext::restart_later(Node& node, std::string_view cause) {
   co_await hold_fault(fmt::format("{} of {}", cause, node.get_name()));
   if (!node.is_running()) {

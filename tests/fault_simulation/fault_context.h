@@ -29,7 +29,7 @@ struct FaultContext {
   Node& get_node(const Damage& damage) {
     return fleet.storage.get_node(fleet.storage.get_server_index(damage.server));
   }
-  VmOracle& select_vm() { return select_element(fleet.vms).second; }
+  VmOracle& select_vm();
   // From a fraction of a round trip to beyond the lease and the timeouts of a handoff.
   Duration generate_fault_duration() {
     static constexpr Duration kLimits[] = {1ms, 20ms, 400ms, 400ms, 4s, 4s, 10s};
@@ -51,6 +51,8 @@ struct FaultContext {
   Semaphore damage_mutex{1};
   // By VM name: the commands that may start it.
   std::map<std::string, CommandCounts> start_counts;
+  // Of etcd, from the start of the run on.
+  std::vector<MemoryMetadataStore::Backup> backups{fleet.controllers.get_store().create_backup()};
 };
 
 struct FaultKind {

@@ -25,6 +25,8 @@ struct Options {
   unsigned timeout_seconds = 300;
   bool is_verbose = false;
   std::set<std::string> added_fault_names;
+  bool has_only_added_faults = false;
+  bool has_command_operator = false;
   // With 0, the seed selects these.
   unsigned duration_seconds = 0;
   size_t max_concurrent_fault_count = 0;
@@ -39,9 +41,15 @@ struct Child {
 int run_seed(const Child& child, const Options& options) {
   alarm(options.timeout_seconds);
   RunConfig config = generate_run_config(child.seed);
+  if (options.has_only_added_faults) {
+    config.fault_kinds.clear();
+  }
   std::ranges::copy_if(
       list_fault_kinds(), std::back_inserter(config.fault_kinds),
       [&](const FaultKind& kind) { return options.added_fault_names.contains(std::string(kind.name)); });
+  if (options.has_command_operator && !config.command_operator) {
+    config.command_operator = config.vms.front();
+  }
   if (options.duration_seconds > 0) {
     config.duration = std::chrono::seconds(options.duration_seconds);
   }
@@ -133,8 +141,13 @@ int main(int argc, char** argv) {
   for (const handoff::sim::FaultKind& kind : handoff::sim::list_fault_kinds()) {
     fault_names.emplace_back(kind.name);
   }
-  app.add_option("--add-fault", options.added_fault_names, "Faults to add to those that each seed selects")
-      ->check(CLI::IsMember(fault_names));
+  CLI::Option* const add_fault = app.add_option("--add-fault", options.added_fault_names,
+                                                "Faults to add to those that each seed selects")
+                                     ->check(CLI::IsMember(fault_names));
+  app.add_flag("--only-added-faults", options.has_only_added_faults, "The seeds select no faults")
+      ->needs(add_fault);
+  app.add_flag("--commands", options.has_command_operator,
+               "Every seed has an operator whose commands are checked");
   CLI11_PARSE(app, argc, argv);
   return handoff::sim::run_seeds(options);
 }

@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/threshold.h"
 #include "protocol/enum_names.h"
+#include "tests/fault_simulation/command_operator.h"
 #include "tests/fault_simulation/standalone_disk.h"
 #include "tests/support_fleet/recovery_check.h"
 
@@ -27,7 +28,8 @@ class RandomRun {
     log_info("faults ended: time={:.6f}", to_seconds(random_.get_elapsed_time()));
     if (report_.verdict) {
       report_.verdict = check_recovery(
-          fleet_, may_restart_vms_ ? VmRestarts::kAllowed : VmRestarts::kForbidden, list_data_loss_servers());
+          fleet_, may_restart_vms_ ? VmRestarts::kAllowed : VmRestarts::kForbidden, list_data_loss_servers(),
+          commands_ ? RecordCheck([this] { return commands_->check_names(); }) : RecordCheck());
     }
     if (report_.verdict) {
       report_.verdict = context_.exposure.check_boots();
@@ -35,6 +37,11 @@ class RandomRun {
     for (const auto& [name, vm] : fleet_.vms) {
       report_.counts["guests.boots"] += vm.get_boot_count();
       report_.counts["guests.requests"] += vm.completed_request_count;
+    }
+    if (commands_) {
+      for (const auto& [outcome, count] : commands_->get_counts()) {
+        report_.counts["commands." + outcome] = count;
+      }
     }
     report_.counts["logs.recovered"] = fleet_.recovered_log_count;
     report_.trace_hash = fleet_.simulation.get_trace_hash();
@@ -57,9 +64,15 @@ class RandomRun {
     if (config_.standalone_disk) {
       disk.emplace(context_, *config_.standalone_disk);
     }
+    if (config_.command_operator) {
+      commands_.emplace(context_, *config_.command_operator, /*has_cordons=*/!config_.has_fault("drain"));
+    }
     TaskScope tasks;
     fleet_.get_operator_node().call([&] {
       tasks.spawn(inject_faults());
+      if (commands_) {
+        commands_->start_commands(config_.max_migration_interval);
+      }
       if (disk) {
         tasks.spawn(disk->run_commands(config_.max_migration_interval));
       }
@@ -68,10 +81,15 @@ class RandomRun {
       }
     });
     const Duration end_time = random_.get_elapsed_time() + config_.duration;
-    while (fleet_.get_verdict() && random_.get_elapsed_time() < end_time) {
+    while (fleet_.get_verdict() && (!commands_ || commands_->get_verdict()) &&
+           random_.get_elapsed_time() < end_time) {
       fleet_.simulation.run_for(100ms);
     }
     report_.counts["disks.transfers"] = disk ? disk->get_transfer_count() : 0;
+    if (commands_) {
+      commands_->stop_commands();
+      RETURN_IF_ERROR(commands_->get_verdict());
+    }
     return disk ? disk->get_verdict() : Result<>();
   }
 
@@ -142,6 +160,7 @@ class RandomRun {
   Fleet fleet_;
   FaultContext context_{fleet_};
   Scheduler& random_ = context_.random;
+  std::optional<CommandOperator> commands_;
   bool may_restart_vms_ = false;
   RunReport report_;
 };

@@ -52,6 +52,10 @@ GuestOptions generate_guest_options(Scheduler& random) {
 
 }  // namespace
 
+bool RunConfig::has_fault(std::string_view name) const {
+  return std::ranges::count(fault_kinds, name, &FaultKind::name) > 0;
+}
+
 std::vector<FaultKind> list_fault_kinds() {
   std::vector<FaultKind> kinds;
   for (const auto list : {list_process_faults, list_network_faults, list_disk_faults, list_operator_actions,
@@ -85,6 +89,9 @@ RunConfig generate_run_config(uint64_t seed) {
   config.etcd_delay = select_value<Duration>(random, {100us, 500us, 500us, 10ms});
   config.fleet.uses_qemu_specs = random.generate_bool(0.5);
   config.threshold_seed = seed % 3 == 0 ? seed : 0;
+  if (random.generate_bool(0.3) || config.has_fault("etcd_restore") || config.has_fault("etcd_loss")) {
+    config.command_operator = generate_guest_options(random);
+  }
   return config;
 }
 

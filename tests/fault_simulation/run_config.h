@@ -7,10 +7,14 @@ namespace handoff::sim {
 // Each seed has its own fleet, workloads and subset of the faults, because a fault that is always present can
 // hide the bugs that need its absence.
 struct RunConfig {
+  bool has_fault(std::string_view name) const;
+
   FleetConfig fleet;
   LinkOptions link;
   std::vector<GuestOptions> vms;
   std::optional<GuestOptions> standalone_disk;
+  // The workload of the VM of a CommandOperator.
+  std::optional<GuestOptions> command_operator;
   std::vector<FaultKind> fault_kinds;
   size_t max_concurrent_fault_count = 1;
   Duration max_fault_interval{};

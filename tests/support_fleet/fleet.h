@@ -82,6 +82,7 @@ class Fleet {
   Task<Result<>> start_vm(VmOracle& vm);
   // method_name is StopVm or DeleteVm.
   Task<Result<wire::Empty>> stop_vm(VmOracle& vm, std::string method_name);
+  v1::CreateVmRequest make_vm_request(const VmOracle& vm) const;
   static std::string get_disk_name(const VmOracle& vm, size_t disk_index);
 
   // An empty destination_host lets the controller choose.
@@ -116,6 +117,9 @@ class Fleet {
   // The logs for which check_recovery has run `storage recover`.
   uint64_t recovered_log_count = 0;
   bool has_restored_backup = false;
+  // One operator starts and stops this VM at will. No fault selects it, and check_recovery allows its
+  // reboots.
+  std::string reserved_vm_name;
   // A drift above 1% on any node can make replicas unconfirmed, as a reboot does.
   bool has_clock_drift = false;
 
@@ -125,7 +129,6 @@ class Fleet {
   void add_host(const FleetConfig& config);
   Task<Result<>> import_image();
   wire::VmSpec get_vm_spec(const VmOracle& vm) const;
-  v1::CreateVmRequest make_vm_request(const VmOracle& vm) const;
 
   bool uses_qemu_specs_;
   // The key is the host's index and the shard's index.

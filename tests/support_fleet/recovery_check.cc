@@ -324,7 +324,8 @@ Task<Result<>> recover_unconfirmed_logs(Fleet& fleet, const DataLossServers& dat
   co_return {};
 }
 
-Task<Result<>> check_progress(Fleet& fleet, VmRestarts restarts, const DataLossServers& data_loss_servers) {
+Task<Result<>> check_progress(Fleet& fleet, VmRestarts restarts, const DataLossServers& data_loss_servers,
+                              const RecordCheck& check_records) {
   TaskScope recovery;
   recovery.spawn([&]() -> Task<> {
     while (!data_loss_servers.empty()) {
@@ -334,17 +335,21 @@ Task<Result<>> check_progress(Fleet& fleet, VmRestarts restarts, const DataLossS
   });
   // A drain request that waited in a frozen controller cordons its host only now.
   CO_RETURN_IF_ERROR(co_await retry_until_success([&] { return check_drains_have_ended(fleet); }));
-  for (const SimulatedHost& host : fleet.hosts) {
-    CO_RETURN_IF_ERROR(co_await run_command(fleet, "UncordonHost", host.get_name()));
-  }
   for (const Node* server : fleet.storage.get_nodes()) {
     CO_RETURN_IF_ERROR(co_await run_command(fleet, "RecommissionStorageServer", server->get_name()));
     CO_RETURN_IF_ERROR(
         co_await retry_until_success([&] { return give_up_stray_server(fleet, server->get_name()); }));
   }
+  if (check_records) {
+    CO_RETURN_IF_ERROR(co_await check_records());
+  }
+  for (const SimulatedHost& host : fleet.hosts) {
+    CO_RETURN_IF_ERROR(co_await run_command(fleet, "UncordonHost", host.get_name()));
+  }
   std::vector<Task<Result<>>> vm_checks;
   for (auto& [name, vm] : fleet.vms) {
-    vm_checks.push_back(check_and_stop_vm(fleet, vm, restarts));
+    vm_checks.push_back(
+        check_and_stop_vm(fleet, vm, name == fleet.reserved_vm_name ? VmRestarts::kAllowed : restarts));
   }
   CO_RETURN_IF_ERROR(co_await run_all(std::move(vm_checks)));
   CO_ASSIGN_OR_RETURN(const auto verification,
@@ -363,10 +368,11 @@ Task<Result<std::string>> wait_until_vm_runs(Fleet& fleet, VmOracle& vm) {
   return retry_until_success([&fleet, &vm] { return check_vm_runs(fleet, vm); });
 }
 
-Result<> check_recovery(Fleet& fleet, VmRestarts restarts, const DataLossServers& data_loss_servers) {
+Result<> check_recovery(Fleet& fleet, VmRestarts restarts, const DataLossServers& data_loss_servers,
+                        const RecordCheck& check_records) {
   RETURN_IF_ERROR(fleet.get_verdict());
   fleet.end_faults();
-  Result<> progress = fleet.run(check_progress(fleet, restarts, data_loss_servers));
+  Result<> progress = fleet.run(check_progress(fleet, restarts, data_loss_servers, check_records));
   RETURN_IF_ERROR(fleet.get_verdict());
   return progress;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "tests/support_fleet/fleet.h"
@@ -16,6 +17,9 @@ Task<Result<std::string>> wait_until_vm_runs(Fleet& fleet, VmOracle& vm);
 // The names of the storage servers whose replicas an injected fault has destroyed, rolled back or displaced.
 using DataLossServers = std::set<std::string>;
 
+// Runs when the storage servers are back in service, before any other command.
+using RecordCheck = std::function<Task<Result<>>()>;
+
 // Ends the faults and runs the progress checks, which leave the fleet empty:
 // 1. Every VM runs exactly once, completes a migration, and has its flushed data after a stop and a start.
 // 2. Every log has three healthy replicas with identical bytes.
@@ -23,6 +27,6 @@ using DataLossServers = std::set<std::string>;
 // replica. Returns the oracle's violation if there is one, and otherwise the first check that failed.
 // It runs `storage recover` only for logs with one member in data_loss_servers and another that has rebooted.
 Result<> check_recovery(Fleet& fleet, VmRestarts restarts = VmRestarts::kForbidden,
-                        const DataLossServers& data_loss_servers = {});
+                        const DataLossServers& data_loss_servers = {}, const RecordCheck& check_records = {});
 
 }  // namespace handoff::sim

@@ -44,6 +44,32 @@ TEST(FleetReplayTest, SeedDeterminesTheTraceWithEveryFaultKind) {
   EXPECT_NE(other.trace_hash, first.trace_hash);
 }
 
+RunConfig generate_config_with_faults(uint64_t seed, const std::set<std::string_view>& fault_names) {
+  RunConfig config = generate_short_config(seed);
+  config.fault_kinds = list_fault_kinds();
+  std::erase_if(config.fault_kinds, [&](const FaultKind& kind) { return !fault_names.contains(kind.name); });
+  return config;
+}
+
+class EtcdRestoreFaultTest : public testing::TestWithParam<uint64_t> {};
+
+// Even seeds add faults that take the catalog's quorum away.
+TEST_P(EtcdRestoreFaultTest, RestoreOrLossOfEtcdEqualsAFailover) {
+  std::set<std::string_view> fault_names{"etcd_restore", "etcd_loss"};
+  if (GetParam() % 2 == 0) {
+    fault_names.insert({"storage_kill", "all_storage_power_loss"});
+  }
+  RunConfig config = generate_config_with_faults(GetParam(), fault_names);
+  config.command_operator = config.vms.front();
+  RunReport report = run_random_faults(config);
+  EXPECT_OK(report.verdict);
+  EXPECT_GT(report.counts["faults.all"], 0);
+  EXPECT_GT(report.counts["commands.queries"], 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(QuickSet, EtcdRestoreFaultTest, testing::Range<uint64_t>(1, 17),
+                         testing::PrintToStringParamName());
+
 // A guard, and the faults that make it necessary.
 struct Mutation {
   std::string guard_name;
@@ -58,10 +84,9 @@ TEST_P(FleetMutationTest, OracleDetectsTheRemovedGuard) {
   constexpr uint64_t kMaxSeedCount = 400;
   const ScopedGuardRemoval removal(GetParam().guard_name);
   for (uint64_t seed = 1; seed <= kMaxSeedCount; ++seed) {
-    RunConfig config = generate_short_config(seed);
-    config.fault_kinds = list_fault_kinds();
-    std::erase_if(config.fault_kinds,
-                  [](const FaultKind& kind) { return !GetParam().fault_names.contains(kind.name); });
+    RunConfig config = generate_config_with_faults(seed, GetParam().fault_names);
+    // Its violations do not concern these guards.
+    config.command_operator.reset();
     config.max_concurrent_fault_count = 3;
     const Result<> verdict = run_random_faults(config).verdict;
     if (!verdict && verdict.error().code == ErrorCode::kCorruption) {
