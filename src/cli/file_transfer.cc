@@ -59,6 +59,7 @@ Result<Output> export_volume(client::VolumeKind kind, Invocation& invocation) {
       .kind = kind,
       .name = name,
       .volume_id = has_volume_id ? *parse_volume_id(name) : 0,
+      .accepts_data_loss = has_volume_id && invocation.has_argument("--accept-data-loss"),
       .path = invocation.get_string("FILE"),
       .may_overwrite = invocation.has_argument("--force"),
       .report_progress = make_progress_callback(display, "exporting " + name)};
@@ -105,12 +106,13 @@ Command make_export_command(const ObjectKind& object_kind, client::VolumeKind vo
 Command make_volume_export_command() {
   return {.verb = "export",
           .help = "Write a disk or an image to a sparse raw file, also if the catalog lacks its record",
-          .parameters =
+          .parameters = concatenate_parameters(
               make_export_parameters({"--volume-id", make_value_type("ID", parse_volume_id),
                                       "From 'storage list-unrecorded' or 'catalog show'", Arity::kRequired}),
+              {{"--accept-data-loss", kFlagType, "Export what remains of logs without a quorum"}}),
           .examples = {"--volume-id 3f9c2a51d07be864 saved.raw"},
           .run = std::bind_front(export_volume, client::VolumeKind::kVolumeId),
-          .notes = "It needs a quorum of each log, and fails if the volume changes meanwhile."};
+          .notes = "It fails if the volume changes meanwhile."};
 }
 
 }  // namespace handoff::cli

@@ -236,6 +236,7 @@ Result<TransferProgress> export_volume(const ApiClient& client, const ExportOpti
   v1::ExportVolumeRequest request;
   if (options.kind == VolumeKind::kVolumeId) {
     request.set_volume_id(options.volume_id);
+    request.set_accepts_data_loss(options.accepts_data_loss);
   } else {
     *(options.kind == VolumeKind::kImage ? request.mutable_image() : request.mutable_disk()) = options.name;
   }

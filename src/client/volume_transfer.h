@@ -35,6 +35,7 @@ struct ExportOptions {
   std::string name;
   // Instead of `name`, for VolumeKind::kVolumeId.
   uint64_t volume_id = 0;
+  bool accepts_data_loss = false;
   std::string path;
   bool may_overwrite = false;
   TransferCallback report_progress = [](const TransferProgress&) { return Result<>(); };

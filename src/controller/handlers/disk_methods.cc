@@ -25,6 +25,7 @@ v1::Disk describe_disk(const Inventory& inventory, const Disk& disk) {
   description.set_base_image(disk.record.base_image());
   description.set_vm(group.vm().name());
   description.set_create_time_ns(disk.record.create_time_ns());
+  description.set_needs_confirmation(group.needs_confirmation());
   const int disk_index =
       std::find(group.disks().begin(), group.disks().end(), disk.record.name()) - group.disks().begin();
   if (group.has_owner() || group.is_abandoned()) {
@@ -44,7 +45,7 @@ Result<uint64_t> validate_new_disk(Inventory& inventory, const v1::CreateDiskReq
   }
   uint64_t base_size = 0;
   if (!request.base_image().empty()) {
-    ASSIGN_OR_RETURN(const Image* const image, inventory.find_image(request.base_image()));
+    ASSIGN_OR_RETURN(const Image* const image, resolve_image(inventory, request.base_image()));
     base_size = image->record.volume().size();
   }
   const uint64_t size = request.size() == 0 ? base_size : request.size();
@@ -59,14 +60,6 @@ Result<uint64_t> validate_new_disk(Inventory& inventory, const v1::CreateDiskReq
                       request.base_image(), size, base_size);
   }
   return size;
-}
-
-void erase_disk(Term& term, Group& group) {
-  const auto batch = term.inventory.begin_batch();
-  term.logs.delete_log(group.record.ownership_log_id());
-  term.logs.delete_volume(term.inventory.disks.at(group.get_name()).record.volume());
-  term.inventory.erase_disk(group.get_name());
-  term.inventory.erase_group(group);
 }
 
 Task<Result<v1::Disk>> create_disk_and_logs(Term& term, const v1::CreateDiskRequest& request) {
@@ -109,7 +102,7 @@ Result<v1::DiskList> list_disks(Term& term, const v1::ListRequest& request) {
 }
 
 Result<v1::Disk> get_disk(Term& term, const v1::NameRequest& request) {
-  ASSIGN_OR_RETURN(const Disk* const disk, term.inventory.find_disk(request.name()));
+  ASSIGN_OR_RETURN(const Disk* const disk, resolve_disk(term.inventory, request.name()));
   v1::Disk description = describe_disk(term.inventory, *disk);
   *description.mutable_layout() =
       build_group_layout(term.inventory, term.inventory.groups.at(disk->group_id)->record);

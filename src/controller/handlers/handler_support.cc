@@ -1,5 +1,6 @@
 #include "controller/handlers/handler_support.h"
 
+#include "controller/state/confirmation.h"
 namespace handoff::controller {
 
 Result<> check_limit(std::string_view field, uint64_t value, uint64_t max_value, ErrorCode code) {
@@ -22,6 +23,25 @@ std::string describe_log(const Inventory& inventory, const stored::Log& log) {
   }
   return fmt::format("log {} of {}", log.id(),
                      log.has_image() ? "image " + log.image() : "disk " + log.disk());
+}
+
+void erase_disk(Term& term, Group& group) {
+  const auto batch = term.inventory.begin_batch();
+  term.logs.delete_log(group.record.ownership_log_id());
+  term.logs.delete_volume(term.inventory.disks.at(group.get_name()).record.volume());
+  term.inventory.erase_disk(group.get_name());
+  term.inventory.erase_group(group);
+}
+
+Result<Disk*> resolve_disk(Inventory& inventory, const std::string& name) {
+  RETURN_IF_ERROR(inventory.find_disk_group(name));
+  return inventory.find_disk(name);
+}
+
+Result<Image*> resolve_image(Inventory& inventory, const std::string& name) {
+  ASSIGN_OR_RETURN(Image* const image, inventory.find_image(name));
+  RETURN_IF_ERROR(check_is_confirmed(*image));
+  return image;
 }
 
 Result<std::shared_ptr<Group>> find_standalone_disk(Term& term, const std::string& disk_name) {

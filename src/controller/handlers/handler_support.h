@@ -51,6 +51,13 @@ Result<> check_host_filter(const Term& term, const auto& request) {
 
 std::string describe_log(const Inventory& inventory, const stored::Log& log);
 
+// Erases the records of a standalone disk, and starts to delete its logs.
+void erase_disk(Term& term, Group& group);
+
+// Like the inventory's methods, but they fail for a record that needs a confirmation.
+Result<Disk*> resolve_disk(Inventory& inventory, const std::string& name);
+Result<Image*> resolve_image(Inventory& inventory, const std::string& name);
+
 // Both fail if the disk belongs to a VM.
 Result<std::shared_ptr<Group>> find_standalone_disk(Term& term, const std::string& disk_name);
 Task<Result<GroupLock>> lock_standalone_disk(Term& term, std::string disk_name,

@@ -1,4 +1,5 @@
 #include "controller/handlers/handler_support.h"
+#include "controller/operations/stored_volumes.h"
 #include "controller/operations/volume_export.h"
 #include "controller/state/group_record.h"
 #include "controller/state/layouts.h"
@@ -16,6 +17,7 @@ v1::Image describe_image(const Image& image) {
   description.set_data_bytes(image.record.data_bytes());
   description.set_clone_count(image.clone_names.size());
   description.set_create_time_ns(image.record.create_time_ns());
+  description.set_needs_confirmation(image.record.needs_confirmation());
   return description;
 }
 
@@ -51,12 +53,12 @@ Result<v1::ImageList> list_images(Term& term, const v1::ListRequest& request) {
 }
 
 Result<v1::Image> get_image(Term& term, const v1::NameRequest& request) {
-  ASSIGN_OR_RETURN(const Image* const image, term.inventory.find_image(request.name()));
+  ASSIGN_OR_RETURN(const Image* const image, resolve_image(term.inventory, request.name()));
   return describe_image(*image);
 }
 
 Result<wire::Empty> delete_image(Term& term, const v1::NameRequest& request) {
-  ASSIGN_OR_RETURN(const Image* const image, term.inventory.find_image(request.name()));
+  ASSIGN_OR_RETURN(const Image* const image, resolve_image(term.inventory, request.name()));
   if (!image->clone_names.empty()) {
     return make_error(ErrorCode::kFailedPrecondition, "image {} is the base of disk {}: clone_count={}",
                       request.name(), *image->clone_names.begin(), image->clone_names.size());
@@ -86,12 +88,21 @@ Result<std::vector<ByteRange>> decode_ranges(const v1::ExportVolumeRequest& requ
 // Returns a layout whose volumes all have sealed_positions.
 Task<Result<wire::DiskLayout>> prepare_export(Term& term, const v1::ExportVolumeRequest& request) {
   wire::DiskLayout layout;
+  if (request.has_volume_id()) {
+    CO_ASSIGN_OR_RETURN(StoredVolume volume, co_await find_stored_volume(term.context, request.volume_id()));
+    wire::VolumeLayout& overlay = *volume.layout.mutable_overlay();
+    if (overlay.sealed_positions().empty()) {
+      CO_ASSIGN_OR_RETURN(*overlay.mutable_sealed_positions(),
+                          co_await probe_volume_ends(term.context, overlay, request.accepts_data_loss()));
+    }
+    co_return std::move(volume.layout);
+  }
   if (request.has_image()) {
-    CO_ASSIGN_OR_RETURN(const Image* const image, term.inventory.find_image(request.image()));
+    CO_ASSIGN_OR_RETURN(const Image* const image, resolve_image(term.inventory, request.image()));
     *layout.mutable_overlay() = build_volume_layout(term.inventory, image->record.volume());
     co_return layout;
   }
-  CO_ASSIGN_OR_RETURN(const Disk* const disk, term.inventory.find_disk(request.disk()));
+  CO_ASSIGN_OR_RETURN(const Disk* const disk, resolve_disk(term.inventory, request.disk()));
   layout = build_disk_layout(term.inventory, disk->record);
   Result<> result = co_await find_committed_positions(term.context, term.logs, *layout.mutable_overlay());
   if (!result && result.error().code == ErrorCode::kFailedPrecondition) {
@@ -150,6 +161,10 @@ Task<Result<>> export_volume(Term& term, ApiStream& stream) {
     layout_updates.spawn(update_export_layout(term, layout.base()));
   }
   const auto check_is_unchanged = [&]() -> Task<Result<>> {
+    if (request.has_volume_id()) {
+      co_return co_await check_ends_are_unchanged(term.context, layout.overlay(),
+                                                  request.accepts_data_loss());
+    }
     co_return request.has_image() ? Result<>()
                                   : co_await check_volume_is_unchanged(term.logs, layout.overlay());
   };

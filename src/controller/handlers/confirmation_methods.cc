@@ -1,0 +1,244 @@
+// Ends the state of controller/state/confirmation.h.
+
+#include "common/log.h"
+#include "common/names.h"
+#include "controller/handlers/handler_support.h"
+#include "controller/operations/stored_volumes.h"
+#include "controller/state/group_record.h"
+#include "controller/state/layouts.h"
+#include "io/combinators.h"
+
+namespace handoff::controller {
+namespace {
+
+constexpr size_t kMaxConcurrentCheckCount = 64;
+
+// What servers and hosts show, collected once for a command.
+struct Evidence {
+  LogSearch search;
+  // The latest creation time in the labels of unrecorded logs, by kind and name.
+  std::map<std::pair<std::string, std::string>, int64_t> create_times_ns;
+  // The host that owns each group, by group ID.
+  std::map<uint64_t, std::string> owner_names;
+};
+
+Task<Evidence> collect_evidence(Term& term) {
+  Evidence evidence{co_await search_unrecorded_logs(term.context)};
+  const auto add_name = [&](const char* kind, const std::string& name, int64_t create_time_ns) {
+    int64_t& time_ns = evidence.create_times_ns[{kind, name}];
+    time_ns = std::max(time_ns, create_time_ns);
+  };
+  for (const auto& [log_id, log] : evidence.search.logs) {
+    add_name("image", log.label.image().name(), log.label.image().create_time_ns());
+    add_name("disk", log.label.disk().name(), log.label.disk().create_time_ns());
+    add_name("vm", log.label.group().vm().name(), log.label.group().create_time_ns());
+  }
+  std::vector<Task<Result<HostStatusPointer>>> fetches;
+  for (const auto& [name, host] : term.inventory.hosts) {
+    fetches.push_back(term.host_client.fetch_status(name));
+  }
+  // The takeover of a host that does not answer waits for its leases, as it always does.
+  for (const auto& status : co_await collect_results(std::move(fetches))) {
+    if (!status) {
+      continue;
+    }
+    for (const wire::GroupStatus& group : (*status)->groups()) {
+      if (group.state() != wire::GROUP_STATE_INCOMING) {
+        evidence.owner_names[group.group_id()] = (*status)->name();
+      }
+    }
+  }
+  co_return std::move(evidence);
+}
+
+// The deletion of the recorded object may have left its tombstones only on servers that are lost.
+Result<> check_name_is_current(const Evidence& evidence, const std::string& kind, const std::string& name,
+                               int64_t create_time_ns) {
+  const auto entry = evidence.create_times_ns.find({kind, name});
+  if (entry != evidence.create_times_ns.end() && entry->second > create_time_ns) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "storage has a later {} with the name {}; see 'handoff storage list-unrecorded'", kind,
+                      name);
+  }
+  return {};
+}
+
+// Fails if a confirmation would stop a VM that was started later, or start one that was stopped.
+Task<Result<>> check_vm_state_is_current(Term& term, const Group& group, const Evidence& evidence) {
+  const auto owner = evidence.owner_names.find(group.get_id());
+  const bool is_running = owner != evidence.owner_names.end();
+  if (is_running && !group.record.should_run()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "vm {} is recorded as stopped, but host {} runs it; --force stops it",
+                         group.get_name(), owner->second);
+  }
+  if (is_running || !group.record.should_run() || !has_ownership_log(term.inventory, group.record)) {
+    co_return {};
+  }
+  CO_ASSIGN_OR_RETURN(const auto replies, co_await term.logs.probe_log(group.record.ownership_log_id()));
+  if (repair::ends_with_detachment(replies)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "vm {} is recorded as running, but its host has stopped it; --force starts it",
+                         group.get_name());
+  }
+  co_return {};
+}
+
+Task<Result<>> check_group_is_current(Term& term, const Group& group, const Evidence& evidence) {
+  for (const std::string& name : group.record.disks()) {
+    CO_RETURN_IF_ERROR(
+        check_name_is_current(evidence, "disk", name, term.inventory.disks.at(name).record.create_time_ns()));
+  }
+  if (!group.record.has_vm()) {
+    co_return {};
+  }
+  CO_RETURN_IF_ERROR(check_name_is_current(evidence, "vm", group.get_name(), group.record.create_time_ns()));
+  co_return co_await check_vm_state_is_current(term, group, evidence);
+}
+
+// Repeats the deletions that storage shows. Returns whether the group is erased. The disks of a VM still
+// need a confirmation then.
+Task<bool> apply_tombstones(Term& term, Group& group) {
+  Inventory& inventory = term.inventory;
+  bool has_deleted_disk = false;
+  for (const std::string& name : group.record.disks()) {
+    has_deleted_disk |=
+        co_await has_tombstone(term.context, inventory.disks.at(name).record.volume().log_ids(0));
+  }
+  const uint64_t ownership_log_id = group.record.ownership_log_id();
+  if (!has_deleted_disk &&
+      (ownership_log_id == 0 || !co_await has_tombstone(term.context, ownership_log_id))) {
+    co_return false;
+  }
+  const auto batch = inventory.begin_batch();
+  term.logs.delete_log(ownership_log_id);
+  if (group.record.has_vm()) {
+    const auto disk_names = group.record.disks();
+    term.groups.split_group(group);
+    for (const std::string& name : disk_names) {
+      Group& standalone = *inventory.groups.at(inventory.disks.at(name).group_id);
+      standalone.record.set_needs_confirmation(true);
+      inventory.save_group(standalone);
+    }
+  } else if (has_deleted_disk) {
+    erase_disk(term, group);
+  } else {
+    record_detachment(group.record);
+    group.record.clear_incoming();
+    inventory.save_group(group);
+  }
+  co_return group.is_erased;
+}
+
+// Both return false if they have removed the record instead.
+Task<Result<bool>> confirm_group(Term& term, std::shared_ptr<Group> group, const Evidence& evidence,
+                                 bool is_forced) {
+  const Semaphore::Permit permit = co_await group->mutex.acquire();
+  if (group->is_erased || !group->record.needs_confirmation()) {
+    co_return !group->is_erased;
+  }
+  if (is_forced && co_await apply_tombstones(term, *group)) {
+    co_return false;
+  }
+  CO_RETURN_IF_ERROR(co_await term.authority.check_record_is_current(*group, evidence.search));
+  if (!is_forced) {
+    CO_RETURN_IF_ERROR(co_await check_group_is_current(term, *group, evidence));
+  }
+  group->record.clear_needs_confirmation();
+  if (const auto owner = evidence.owner_names.find(group->get_id()); owner != evidence.owner_names.end()) {
+    group->conflicting_hosts.insert(owner->second);
+  }
+  term.inventory.save_group(*group);
+  term.reconciler.request_reconciliation(group->get_id());
+  co_return true;
+}
+
+Task<Result<bool>> confirm_image(Term& term, stored::Image record, const Evidence& evidence, bool is_forced) {
+  const bool is_deleted = co_await has_tombstone(term.context, record.volume().log_ids(0));
+  const auto entry = term.inventory.images.find(record.name());
+  if (entry == term.inventory.images.end() || entry->second.record.volume().id() != record.volume().id()) {
+    co_return false;
+  }
+  Image& image = entry->second;
+  if (is_deleted && is_forced && image.clone_names.empty()) {
+    term.images.delete_image(record.name());
+    co_return false;
+  }
+  if (is_deleted) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "storage has deleted image {}; --force removes its record after those of its clones",
+                         record.name());
+  }
+  if (!is_forced) {
+    CO_RETURN_IF_ERROR(check_name_is_current(evidence, "image", record.name(), record.create_time_ns()));
+  }
+  image.record.clear_needs_confirmation();
+  term.inventory.save_record(image.record);
+  co_return true;
+}
+
+void add_outcome(v1::RecordConfirmation& confirmation, const std::string& kind, const std::string& name,
+                 const Result<bool>& is_confirmed) {
+  if (!is_confirmed) {
+    confirmation.set_refused_count(confirmation.refused_count() + 1);
+    if (confirmation.refused_size() < kMaxListedRecordCount) {
+      v1::UnconfirmedRecord& refusal = *confirmation.add_refused();
+      refusal.set_kind(kind);
+      refusal.set_name(name);
+      refusal.set_reason(sanitize_reason(is_confirmed.error().message));
+    }
+  } else if (*is_confirmed) {
+    confirmation.set_confirmed_count(confirmation.confirmed_count() + 1);
+  } else {
+    log_warning("removed the record of an object that storage has deleted: {}={}", kind, name);
+    confirmation.set_removed_count(confirmation.removed_count() + 1);
+  }
+}
+
+Task<Result<v1::RecordConfirmation>> confirm_records(Term& term, const v1::ConfirmRecordsRequest& request) {
+  const Inventory& inventory = term.inventory;
+  const std::string& name = request.name();
+  if (request.all() ? request.force() : name.empty()) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "a confirmation needs `name`, or `all` without `force`");
+  }
+  if (!request.all() && !inventory.vms.contains(name) && !inventory.disks.contains(name) &&
+      !inventory.images.contains(name)) {
+    co_return make_error(ErrorCode::kNotFound, "no vm, disk or image has the name {}", quote_text(name));
+  }
+  std::vector<uint64_t> group_ids;
+  for (const auto& [group_id, group] : inventory.groups) {
+    if (group->record.needs_confirmation() &&
+        (request.all() || group->get_name() == name || contains_value(group->record.disks(), name))) {
+      group_ids.push_back(group_id);
+    }
+  }
+  std::vector<stored::Image> images;
+  for (const auto& [image_name, image] : inventory.images) {
+    if (image.record.needs_confirmation() && image.is_complete() && (request.all() || image_name == name)) {
+      images.push_back(image.record);
+    }
+  }
+  v1::RecordConfirmation confirmation;
+  if (group_ids.empty() && images.empty()) {
+    co_return confirmation;
+  }
+  const Evidence evidence = co_await collect_evidence(term);
+  co_await run_for_each(std::move(group_ids), kMaxConcurrentCheckCount, [&](uint64_t group_id) -> Task<> {
+    if (const auto group = inventory.find_group(group_id)) {
+      const Result<bool> outcome = co_await confirm_group(term, *group, evidence, request.force());
+      add_outcome(confirmation, (*group)->get_kind(), (*group)->get_name(), outcome);
+    }
+  });
+  for (const stored::Image& image : images) {
+    add_outcome(confirmation, "image", image.name(),
+                co_await confirm_image(term, image, evidence, request.force()));
+  }
+  co_return confirmation;
+}
+
+}  // namespace
+
+void add_confirmation_methods(ApiRouter& router) { router.add_method("ConfirmRecords", confirm_records); }
+
+}  // namespace handoff::controller
