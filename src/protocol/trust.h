@@ -32,8 +32,8 @@ enum class KnownEnd { kNone, kFromOwner, kFromCatalog };
 
 // What is known about a log apart from the answers of its members.
 struct QuorumEvidence {
-  KnownEnd get_reached_end(Position most_advanced) const {
-    return most_advanced >= end ? end_source : KnownEnd::kNone;
+  KnownEnd get_reached_end(Position most_advanced, uint64_t promised_epoch = 0) const {
+    return most_advanced >= end && promised_epoch <= max_promised_epoch ? end_source : KnownEnd::kNone;
   }
   // Returns the contribution of a member whose answer, if any, gives it `answered`.
   Contribution get_contribution(const StorageServer& server, Contribution answered) const {
@@ -44,7 +44,12 @@ struct QuorumEvidence {
   KnownEnd end_source = KnownEnd::kNone;
   Position end{};
   std::vector<uint64_t> declared_lost_ids{};
+  // A higher promise may be that of a holder who has written beyond `end`.
+  uint64_t max_promised_epoch = UINT64_MAX;
 };
+
+// With this, two confirmed votes suffice on any platform.
+inline QuorumEvidence assume_no_revert() { return {.end_source = KnownEnd::kFromOwner}; }
 
 inline QuorumEvidence get_quorum_evidence(const LogLayout& log) {
   return {log.has_known_end() ? KnownEnd::kFromCatalog : KnownEnd::kNone,
@@ -75,9 +80,8 @@ inline std::optional<std::string_view> describe_distrust(Contribution vote) {
 }
 
 // An unconfirmed or virtual replica may have forgotten what it shared with one other member. Without other
-// evidence, it therefore completes a quorum only if every member votes. get_contribution is
-// (const StorageServer&) -> Contribution.
-template <typename Function>
+// evidence, it therefore completes a quorum only if every member votes.
+template <std::invocable<const StorageServer&> Function>
 bool has_trusted_quorum(const Membership& membership, Function get_contribution,
                         KnownEnd reached_end = KnownEnd::kNone) {
   const auto at_least = [&](Contribution minimum) {

@@ -10,6 +10,7 @@
 #include "protocol/position.h"
 #include "protocol/repair.pb.h"
 #include "protocol/storage.pb.h"
+#include "protocol/trust.h"
 #include "rpc/client_pool.h"
 
 namespace handoff::repair {
@@ -49,6 +50,10 @@ Task<std::optional<wire::Membership>> find_newer_membership(rpc::ClientPool& poo
 // Stores `next` only if the stored membership's number is next.number() - 1.
 using StoreMembership = std::function<Task<Result<>>(wire::Membership next)>;
 
+// Returns what is known about the end of the log now. No later record commits under a membership that is
+// older than the argument's.
+using ReadEvidence = std::function<Task<wire::QuorumEvidence>(wire::LogLayout log)>;
+
 // Replaces the member old_server_id, which may be down, and returns the final membership.
 // If new_server fails, the old members are restored under a higher number and the result is an error.
 // After any error the stored membership may be joint: call finish_replacement until it is not.
@@ -56,12 +61,14 @@ using StoreMembership = std::function<Task<Result<>>(wire::Membership next)>;
 Task<Result<wire::Membership>> replace_member(rpc::ClientPool& pool, wire::LogLayout log,
                                               uint64_t old_server_id, wire::StorageServer new_server,
                                               StoreMembership store_membership,
-                                              std::function<Task<Result<>>()> salvage_sectors = nullptr);
+                                              std::function<Task<Result<>>()> salvage_sectors = nullptr,
+                                              ReadEvidence read_evidence = nullptr);
 
 // Ends the joint membership of `log`. Returns the stored successor: its members are next_members, or the old
 // members if the new server cannot catch up.
 Task<Result<wire::Membership>> finish_replacement(rpc::ClientPool& pool, wire::LogLayout log,
-                                                  StoreMembership store_membership);
+                                                  StoreMembership store_membership,
+                                                  ReadEvidence read_evidence = nullptr);
 
 struct SynchronizationReport {
   // The members that have the membership and everything that was committed before the call.

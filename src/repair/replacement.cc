@@ -162,9 +162,11 @@ Task<Result<wire::LogResponse>> update_next_member(const ReplicaCaller& caller, 
   co_return std::move(reply.response);
 }
 
-// Updates every added server, and then a majority of next_members.
-Task<Result<>> update_next_members(const ReplicaCaller& caller, wire::Membership joint,
-                                   ReplicaReplies old_replies) {
+// Updates every added server, and then a quorum of next_members. One that is reverted later loses its copy of
+// a promise, which the others must then have.
+Task<Result<>> update_next_members(const ReplicaCaller& caller, wire::LogLayout log,
+                                   ReplicaReplies old_replies, ReadEvidence read_evidence) {
+  const wire::Membership& joint = log.membership();
   const auto update_member = [&](const wire::StorageServer& server) {
     return update_next_member(caller, joint, old_replies, server);
   };
@@ -173,8 +175,8 @@ Task<Result<>> update_next_members(const ReplicaCaller& caller, wire::Membership
       CO_RETURN_IF_ERROR(check_response(server, co_await update_member(server)));
     }
   }
-  CO_RETURN_IF_ERROR(co_await call_quorum(make_membership(joint.number(), joint.next_members()),
-                                          update_member, kGracePeriod));
+  CO_RETURN_IF_ERROR(co_await call_trusted_quorum(log, make_membership(joint.number(), joint.next_members()),
+                                                  update_member, kGracePeriod, read_evidence));
   co_return {};
 }
 
@@ -233,7 +235,8 @@ Task<std::optional<wire::Membership>> find_newer_membership(rpc::ClientPool& poo
 Task<Result<wire::Membership>> replace_member(rpc::ClientPool& pool, wire::LogLayout log,
                                               uint64_t old_server_id, wire::StorageServer new_server,
                                               StoreMembership store_membership,
-                                              std::function<Task<Result<>>()> salvage_sectors) {
+                                              std::function<Task<Result<>>()> salvage_sectors,
+                                              ReadEvidence read_evidence) {
   CO_ASSIGN_OR_RETURN(const wire::Membership joint, make_joint_membership(log, old_server_id, new_server));
   if (Result<> prepared = co_await prepare_learner(pool, log, new_server); !prepared) {
     if (!co_await may_have_last_copy(pool, log, new_server) &&
@@ -242,9 +245,15 @@ Task<Result<wire::Membership>> replace_member(rpc::ClientPool& pool, wire::LogLa
     }
     co_return Failure(std::move(prepared.error()));
   }
+  // A joint membership that cannot end would make every election wait for the learner too.
+  const ReplicaCaller caller(pool, log);
+  const auto probe_member = [&](const auto& server) { return caller.call(server, wire::kProbe); };
+  CO_RETURN_IF_ERROR(
+      co_await call_trusted_quorum(log, log.membership(), probe_member, kGracePeriod, read_evidence));
   CO_RETURN_IF_ERROR(co_await store_membership(joint));
   *log.mutable_membership() = joint;
-  CO_ASSIGN_OR_RETURN(wire::Membership successor, co_await finish_replacement(pool, log, store_membership));
+  CO_ASSIGN_OR_RETURN(wire::Membership successor,
+                      co_await finish_replacement(pool, log, store_membership, read_evidence));
   if (!contains_server(successor.members(), new_server.server_id())) {
     co_return make_error(ErrorCode::kUnavailable,
                          "replacement was rolled back: log_id={} new_server={} membership_number={}",
@@ -254,7 +263,8 @@ Task<Result<wire::Membership>> replace_member(rpc::ClientPool& pool, wire::LogLa
 }
 
 Task<Result<wire::Membership>> finish_replacement(rpc::ClientPool& pool, wire::LogLayout log,
-                                                  StoreMembership store_membership) {
+                                                  StoreMembership store_membership,
+                                                  ReadEvidence read_evidence) {
   const wire::Membership& joint = log.membership();
   if (joint.next_members().empty()) {
     co_return make_error(ErrorCode::kFailedPrecondition,
@@ -273,10 +283,13 @@ Task<Result<wire::Membership>> finish_replacement(rpc::ClientPool& pool, wire::L
   CO_RETURN_IF_ERROR(distributed);
   // Only a second round decides. A rollback can erase the first adoption of a round before the second is
   // made, so that the owner finds neither, vouches for that replica, and commits under the old membership.
-  CO_ASSIGN_OR_RETURN(const auto old_replies, co_await distribute_membership(caller, joint.members(), joint));
+  const auto set_joint = [&](const auto& server) { return caller.set_membership(server, joint); };
+  CO_ASSIGN_OR_RETURN(const auto old_replies,
+                      co_await call_trusted_quorum(log, make_membership(joint.number(), joint.members()),
+                                                   set_joint, kGracePeriod, read_evidence));
 
   // A rollback needs no copy: every quorum of the joint membership includes a majority of the old members.
-  const Result<> updated = co_await update_next_members(caller, joint, old_replies);
+  const Result<> updated = co_await update_next_members(caller, log, old_replies, read_evidence);
   if (!updated) {
     log_warning("rolling back a replacement: log_id={} error={}", log.log_id(), updated.error().message);
   }

@@ -9,12 +9,9 @@ namespace {
 
 constexpr Duration kSalvageTimeout = 60s;
 
-// With this, two confirmed votes suffice on any platform.
-wire::QuorumEvidence assume_no_revert() { return {.end_source = wire::KnownEnd::kFromOwner}; }
-
 template <typename Predicate>
 bool has_reply_quorum(const wire::Membership& membership, const ReplicaReplies& replies, Predicate predicate,
-                      const wire::QuorumEvidence& evidence = assume_no_revert()) {
+                      const wire::QuorumEvidence& evidence = wire::assume_no_revert()) {
   const auto get_contribution = [&](const wire::StorageServer& server) {
     const auto reply = std::ranges::find(replies, server.server_id(),
                                          [](const ReplicaReply& other) { return other.server.server_id(); });
@@ -22,8 +19,9 @@ bool has_reply_quorum(const wire::Membership& membership, const ReplicaReplies& 
     return evidence.get_contribution(
         server, is_vote ? wire::get_vote_contribution(*reply->response) : wire::Contribution::kNone);
   };
-  return wire::has_trusted_quorum(membership, get_contribution,
-                                  evidence.get_reached_end(get_most_advanced_position(replies)));
+  return wire::has_trusted_quorum(
+      membership, get_contribution,
+      evidence.get_reached_end(get_most_advanced_position(replies), get_max_promised_epoch(replies)));
 }
 
 }  // namespace
@@ -59,7 +57,8 @@ Failure make_quorum_error(const wire::Membership& membership, const ReplicaRepli
 }
 
 Task<Result<ReplicaReplies>> call_quorum(wire::Membership membership, ReplicaCall call, Duration grace_period,
-                                         bool (ReplicaReply::*is_counted)() const) {
+                                         bool (ReplicaReply::*is_counted)() const,
+                                         wire::QuorumEvidence evidence) {
   CO_RETURN_IF_ERROR(wire::validate_membership(membership));
   ReplicaReplies replies;
   for (wire::StorageServer& server : wire::list_servers(membership)) {
@@ -77,15 +76,31 @@ Task<Result<ReplicaReplies>> call_quorum(wire::Membership membership, ReplicaCal
   }
   TimePoint deadline = kNoDeadline;
   while (pending_count > 0 && co_await replied.wait_until(deadline)) {
-    if (has_reply_quorum(membership, replies, is_counted)) {
+    if (has_reply_quorum(membership, replies, is_counted, evidence)) {
       deadline = std::min(deadline, get_time() + grace_period);
     }
   }
   scope.cancel_all();
-  if (!has_reply_quorum(membership, replies, is_counted)) {
+  if (!has_reply_quorum(membership, replies, is_counted, evidence)) {
     co_return make_quorum_error(membership, replies);
   }
   co_return std::move(replies);
+}
+
+Task<Result<ReplicaReplies>> call_trusted_quorum(wire::LogLayout log, wire::Membership voters,
+                                                 ReplicaCall call, Duration grace_period,
+                                                 ReadEvidence read_evidence) {
+  CO_ASSIGN_OR_RETURN(ReplicaReplies replies, co_await call_quorum(voters, call, grace_period));
+  if (has_trusted_quorum(voters, replies, {})) {
+    co_return std::move(replies);
+  }
+  // The replies must be newer than the evidence, because a running owner moves the end.
+  wire::QuorumEvidence evidence = wire::get_quorum_evidence(log);
+  if (read_evidence) {
+    evidence = co_await read_evidence(std::move(log));
+  }
+  co_return co_await call_quorum(std::move(voters), std::move(call), grace_period, &ReplicaReply::is_ok,
+                                 std::move(evidence));
 }
 
 Task<ReplicaReplies> call_servers(std::vector<wire::StorageServer> servers, ReplicaCall call) {

@@ -10,6 +10,7 @@
 #include "protocol/repair.pb.h"
 #include "protocol/storage_methods.h"
 #include "protocol/trust.h"
+#include "repair/repair.h"
 #include "rpc/client_pool.h"
 
 namespace handoff::repair {
@@ -35,10 +36,18 @@ using ReplicaReplies = std::vector<ReplicaReply>;
 using ReplicaCall = std::function<Task<Result<wire::LogResponse>>(const wire::StorageServer&)>;
 
 // Calls every server of `membership`, and returns once all have answered, or grace_period after the replies
-// of a quorum satisfy is_counted. Fails, naming each server's error, without such a quorum. Two virtual
-// votes are a quorum here, so a caller that decides where the log ends must also check has_trusted_quorum.
+// of a quorum satisfy is_counted. Fails, naming each server's error, without such a quorum. By default,
+// two virtual votes are a quorum.
 Task<Result<ReplicaReplies>> call_quorum(wire::Membership membership, ReplicaCall call, Duration grace_period,
-                                         bool (ReplicaReply::*is_counted)() const = &ReplicaReply::is_ok);
+                                         bool (ReplicaReply::*is_counted)() const = &ReplicaReply::is_ok,
+                                         wire::QuorumEvidence evidence = wire::assume_no_revert());
+
+// call_quorum of `voters`, a part of the membership of `log`, for a decision about where the log ends. If two
+// virtual votes are all that it gets at first, it calls read_evidence, or else uses the evidence in `log`,
+// and repeats the calls.
+Task<Result<ReplicaReplies>> call_trusted_quorum(wire::LogLayout log, wire::Membership voters,
+                                                 ReplicaCall call, Duration grace_period,
+                                                 ReadEvidence read_evidence);
 
 // Unlike call_quorum, it waits for every server.
 Task<ReplicaReplies> call_servers(std::vector<wire::StorageServer> servers, ReplicaCall call);

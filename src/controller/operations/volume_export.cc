@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "common/ranges.h"
+#include "controller/operations/quorum_evidence.h"
 #include "controller/state/layouts.h"
 #include "io/combinators.h"
 
@@ -151,11 +152,7 @@ wire::Position get_recoverable_position(const wire::Membership& membership,
   std::erase_if(refusals, [&](const repair::ReplicaReply& reply) {
     return reply.get_last_position() == last || !reply.response->stamp().is_full();
   });
-  const bool is_refused = wire::has_trusted_quorum(membership, [&](const wire::StorageServer& server) {
-    const auto reply = std::ranges::find(refusals, server.server_id(),
-                                         [](const auto& other) { return other.server.server_id(); });
-    return reply == refusals.end() ? wire::Contribution::kNone : reply->get_contribution();
-  });
+  const bool is_refused = repair::has_trusted_quorum(membership, refusals, {});
   return is_refused ? std::max(repair::get_most_advanced_position(refusals),
                                repair::infer_committed_position(membership, replies))
                     : last;
@@ -165,14 +162,25 @@ wire::Position get_recoverable_position(const wire::Membership& membership,
 Task<Result<wire::Position>> find_committed_position(const Context& context, LogManager& logs,
                                                      const wire::LogLayout& log) {
   const repair::ReplicaCaller caller(context.clients, log.log_id());
-  const TimePoint deadline = get_time() + kCommitTimeout;
+  TimePoint deadline = get_time() + kCommitTimeout;
   std::optional<wire::Position> target;
   while (true) {
-    CO_ASSIGN_OR_RETURN(const auto replies, co_await logs.probe_log(log.log_id()));
+    CO_ASSIGN_OR_RETURN(auto replies, co_await logs.probe_log(log.log_id()));
     const bool is_first_probe = !target;
     // The probe may have adopted a newer membership than that of `log`.
     CO_RETURN_IF_ERROR(logs.find_live_log(log.log_id()));
-    const wire::Membership membership = build_log_layout(context.inventory, log.log_id()).membership();
+    const wire::LogLayout layout = build_log_layout(context.inventory, log.log_id());
+    const wire::Membership& membership = layout.membership();
+    if (is_first_probe && !repair::has_trusted_quorum(membership, replies, {})) {
+      // The owner must not learn a membership that the catalog could still lose.
+      co_await context.inventory.sync();
+      const auto probe_member = [&](const auto& server) { return caller.call(server, wire::kProbe); };
+      CO_ASSIGN_OR_RETURN(replies, co_await repair::call_trusted_quorum(
+                                       layout, membership, probe_member, kCommitProbeInterval,
+                                       std::bind_front(read_quorum_evidence, std::cref(context))));
+      std::erase_if(replies, [](const repair::ReplicaReply& reply) { return !reply.is_ok(); });
+      deadline = get_time() + kCommitTimeout;
+    }
     target = target.value_or(get_recoverable_position(membership, replies));
     if (const auto committed = repair::infer_committed_position(membership, replies); committed >= *target) {
       co_return committed;
