@@ -16,3 +16,5 @@ resets. The set of disks is part of the state that migrates and that survives a 
 `GuestState.unverified_disks` is new; a host that does not know it ends the protection.
 
 **Tests.** `test_synced_writes_survive_a_mode_that_version_0_1_has_lost`, `test_a_flush_ends_the_write_through_of_a_guest_of_version_0_1`
+
+This fix and its tests were deleted after version 0.2.0, because [later hosts refuse such guests](cleanup-freezes-reading-old-guest.md).

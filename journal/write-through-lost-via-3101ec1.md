@@ -13,3 +13,5 @@ that does not track the protected disks, at an adoption and at an arrival. The s
 **Cost.** These guests, too, write at the speed of storage until their next flush. The optional field `GuestState.tracks_unverified_disks` is new.
 
 **Test.** `test_synced_writes_survive_a_mode_that_version_0_1_has_lost[restart_as_second_upgrade]`
+
+This fix and its tests were deleted after version 0.2.0, because [later hosts refuse such guests](cleanup-freezes-reading-old-guest.md).

@@ -50,6 +50,13 @@ groups:
         annotations:
           summary: "The guest of VM {{ $labels.vm }} has panicked, is paused or suspended, or its QEMU does not answer."
           runbook: vm-down
+      - alert: HandoffVmDisconnected
+        expr: max by (vm) (handoff_controller_vm_down{cause="network"})
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "VM {{ $labels.vm }} runs, but its host does not pass its packets."
+          runbook: vm-down
       - alert: HandoffRolloutStopped
         expr: max by (rollout, cause) (handoff_controller_rollout_stopped)
         for: 2m

@@ -4,7 +4,6 @@
 #include <list>
 #include <memory>
 #include <numeric>
-#include <set>
 #include <type_traits>
 
 #include "attachment/disk_set.h"
@@ -56,15 +55,10 @@ class AccessControl {
     mode_changed_.notify_all();
   }
 
-  // Until the next change of the mode, larger reads and writes must be rejected.
+  // Until the next change of the mode, larger reads and writes must not run.
   void set_size_limits(RequestSizeLimits limits) { size_limits_ = limits; }
   const RequestSizeLimits& get_size_limits() const { return size_limits_; }
-
-  // Each write to these disks is executed as if it had FUA.
-  void set_write_through_disks(std::set<size_t> disk_indexes) {
-    write_through_disks_ = std::move(disk_indexes);
-  }
-  bool is_write_through(size_t disk_index) const { return write_through_disks_.contains(disk_index); }
+  Task<> wait_for_mode_change() { co_await mode_changed_.wait(); }
 
   // Counts the requests that have been executed, with any result.
   uint64_t get_served_request_count() const {
@@ -83,12 +77,6 @@ class AccessControl {
   Duration estimate_read_duration() const {
     return read_start_times_.empty() ? Duration()
                                      : std::max(get_time() - read_start_times_.front(), last_read_duration_);
-  }
-
-  // See VmConfig::are_reads_stalled.
-  bool are_reads_stalled(Duration min_duration) const {
-    return !disks_->get_ownership().can_serve() ||
-           (!read_start_times_.empty() && get_time() - read_start_times_.front() > min_duration);
   }
 
   // Holds new requests, and waits for the writes and flushes that were started as the owner. A read changes
@@ -170,7 +158,6 @@ class AccessControl {
   AccessMode mode_ = AccessMode::kHeld;
   uint64_t mode_change_count_ = 0;
   RequestSizeLimits size_limits_;
-  std::set<size_t> write_through_disks_;
   std::vector<uint64_t> served_request_counts_ = std::vector<uint64_t>(disks_->get_caches().size());
   std::vector<uint64_t> large_request_counts_ = std::vector<uint64_t>(disks_->get_caches().size());
   std::vector<SmallReadTotals> small_read_totals_ = std::vector<SmallReadTotals>(disks_->get_caches().size());

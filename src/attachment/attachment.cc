@@ -26,7 +26,7 @@ Attachment::Attachment(const Environment& environment, const wire::GroupLayout& 
                         .export_name = fmt::format("{}.{}.{:016x}", disk.name().substr(0, kMaxNameLength),
                                                    disk_index, attachment_id)});
     const Result<> added = environment.nbd_server.add_export(
-        exports_.back().export_name, std::make_shared<ExportedDisk>(access_, disk_index));
+        exports_.back().export_name, std::make_shared<ExportedDisk>(access_, disk_index, ClientKind::kOther));
     HANDOFF_CHECK(added, "{}", added.error().message);
   }
 }
@@ -86,16 +86,14 @@ Task<> Attachment::reject_slow_requests(TimePoint max_end_time, Duration saved_r
   fail_requests(RequestKind::kRead);
 }
 
-void Attachment::interrupt_requests(bool should_include_reads) {
+void Attachment::interrupt_requests() {
   fail_requests(RequestKind::kWrite);
-  if (should_include_reads) {
-    fail_requests(RequestKind::kRead);
-  }
+  fail_requests(RequestKind::kRead);
 }
 
 void Attachment::fail_requests(RequestKind kind) {
   for (const hypervisor::DiskAttachment& disk : exports_) {
-    environment_.nbd_server.fail_requests(
+    environment_.nbd_server.fail_hypervisor_requests(
         disk.export_name, kind == RequestKind::kRead ? nbd::RequestKind::kRead : nbd::RequestKind::kWrite,
         make_interruption_error(kind));
   }
@@ -110,14 +108,16 @@ Task<Result<>> Attachment::create_vm(wire::VmSpec spec, Factory create) {
                          spec.name());
   }
   vm_spec_ = spec;
-  CO_ASSIGN_OR_RETURN(
-      vm_, co_await create(*driver->second,
-                           VmConfig{std::move(spec), exports_, get_ownership().get_epoch(),
-                                    [this](bool can_retry_reads) { interrupt_requests(can_retry_reads); },
-                                    run_lease_.get_deadline(),
-                                    std::bind_front(&AccessControl::set_write_through_disks, &access_),
-                                    std::bind_front(&AccessControl::are_reads_stalled, &access_)}));
+  CO_ASSIGN_OR_RETURN(vm_,
+                      co_await create(*driver->second,
+                                      VmConfig{std::move(spec), exports_, get_ownership().get_epoch(),
+                                               [this] { interrupt_requests(); }, run_lease_.get_deadline()}));
   vm_->complete_spec(*vm_spec_);
+  for (size_t disk_index = 0; disk_index < exports_.size(); ++disk_index) {
+    environment_.nbd_server.set_hypervisor(
+        exports_[disk_index].export_name, vm_->get_process_id(),
+        std::make_shared<ExportedDisk>(access_, disk_index, ClientKind::kHypervisor));
+  }
   co_return {};
 }
 

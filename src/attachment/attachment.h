@@ -42,9 +42,9 @@ class Attachment {
   // Precondition: no call on the VM is in progress.
   void destroy_vm() { vm_.reset(); }
 
-  // For a guest that has stopped and can repeat requests: fails those that would extend its pause, until the
-  // access mode changes. Must be cancelled by then. From max_end_time on, it fails all. Each failed
-  // request adds saved_request_duration to the pause.
+  // For a guest that has stopped and can repeat requests: fails those of its hypervisor that would extend its
+  // pause, until the access mode changes. Those of other clients wait. Must be cancelled by then. From
+  // max_end_time on, it fails all. Each failed request adds saved_request_duration to the pause.
   Task<> reject_slow_requests(TimePoint max_end_time, Duration saved_request_duration);
 
   // Of the handoff that brought the group here, until it resumed. 0 if that is unknown.
@@ -53,7 +53,7 @@ class Attachment {
 
  private:
   void observe_storage_lease();
-  void interrupt_requests(bool should_include_reads);
+  void interrupt_requests();
   void fail_requests(RequestKind kind);
   template <typename Factory>
   Task<Result<>> create_vm(wire::VmSpec spec, Factory create);

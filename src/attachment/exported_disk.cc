@@ -6,9 +6,15 @@ using cache::CachedDisk;
 
 namespace {
 
-template <typename T = void>
-Task<Result<T>> reject_request(RequestKind kind) {
+template <typename RequestTask>
+RequestTask reject_request(RequestKind kind) {
   co_return Failure(make_interruption_error(kind));
+}
+
+template <typename RequestTask>
+RequestTask defer_request(AccessControl& access, RequestTask request) {
+  co_await access.wait_for_mode_change();
+  co_return co_await std::move(request);
 }
 
 }  // namespace
@@ -20,38 +26,41 @@ Error make_interruption_error(RequestKind kind) {
 
 uint64_t ExportedDisk::get_size() const { return access_.get_disks().get_caches()[disk_index_]->get_size(); }
 
+template <typename Operation>
+std::invoke_result_t<Operation&, CachedDisk&> ExportedDisk::run_limited_request(RequestKind kind,
+                                                                                uint64_t size,
+                                                                                Operation operation) {
+  const bool is_read = kind == RequestKind::kRead;
+  const RequestSizeLimits& limits = access_.get_size_limits();
+  const bool is_within_limit = size <= (is_read ? limits.max_read_size : limits.max_write_size);
+  if (client_kind_ == ClientKind::kHypervisor) {
+    if (!is_within_limit) {
+      return reject_request<std::invoke_result_t<Operation&, CachedDisk&>>(kind);
+    }
+    if (size > (is_read ? kSavedRequestSize : kMaxServedWriteSize)) {
+      access_.record_large_request(disk_index_);
+    }
+  }
+  auto request = access_.run_request(disk_index_, kind, std::move(operation), is_read ? size : 0);
+  return is_within_limit ? std::move(request) : defer_request(access_, std::move(request));
+}
+
 Task<Result<BufferList>> ExportedDisk::read(ByteRange range) {
-  if (range.length > access_.get_size_limits().max_read_size) {
-    return reject_request<BufferList>(RequestKind::kRead);
-  }
-  if (range.length > kSavedRequestSize) {
-    access_.record_large_request(disk_index_);
-  }
-  return access_.run_request(
-      disk_index_, RequestKind::kRead, [range](CachedDisk& disk) { return disk.read(range); }, range.length);
+  return run_limited_request(RequestKind::kRead, range.length,
+                             [range](CachedDisk& disk) { return disk.read(range); });
 }
 
 Task<Result<>> ExportedDisk::write(uint64_t offset, Buffer data, bool force_unit_access) {
-  if (data.size() > access_.get_size_limits().max_write_size) {
-    return reject_request(RequestKind::kWrite);
-  }
-  if (data.size() > kMaxServedWriteSize) {
-    access_.record_large_request(disk_index_);
-  }
-  return access_.run_request(
-      disk_index_, RequestKind::kWrite, [=, this, data = std::move(data)](CachedDisk& disk) {
-        return disk.write(offset, data, force_unit_access || access_.is_write_through(disk_index_));
-      });
+  const uint64_t size = data.size();
+  return run_limited_request(RequestKind::kWrite, size, [=, data = std::move(data)](CachedDisk& disk) {
+    return disk.write(offset, data, force_unit_access);
+  });
 }
 
 Task<Result<>> ExportedDisk::write_zeroes(ByteRange range, bool force_unit_access) {
   // Any range costs one small record.
-  if (kSectorSize > access_.get_size_limits().max_write_size) {
-    return reject_request(RequestKind::kWrite);
-  }
-  return access_.run_request(disk_index_, RequestKind::kWrite, [=, this](CachedDisk& disk) {
-    return disk.write_zeroes(range, force_unit_access || access_.is_write_through(disk_index_));
-  });
+  return run_limited_request(RequestKind::kWrite, kSectorSize,
+                             [=](CachedDisk& disk) { return disk.write_zeroes(range, force_unit_access); });
 }
 
 // An incoming disk has no dirty data, so its flush succeeds like a read.

@@ -9,10 +9,14 @@ namespace handoff::attachment {
 // a read, so that a hypervisor can repeat it and still report EIO to the guest.
 Error make_interruption_error(RequestKind kind);
 
+// Only the hypervisor repeats a request that an interruption has failed.
+enum class ClientKind { kHypervisor, kOther };
+
 // The device behind an NBD export: one cached disk, subject to its group's AccessControl.
 class ExportedDisk final : public BlockDevice {
  public:
-  ExportedDisk(AccessControl& access, size_t disk_index) : access_(access), disk_index_(disk_index) {}
+  ExportedDisk(AccessControl& access, size_t disk_index, ClientKind client_kind)
+      : access_(access), disk_index_(disk_index), client_kind_(client_kind) {}
 
   uint64_t get_size() const override;
   Task<Result<BufferList>> read(ByteRange range) override;
@@ -22,8 +26,15 @@ class ExportedDisk final : public BlockDevice {
   Task<Result<std::vector<Extent>>> get_block_status(ByteRange range) override;
 
  private:
+  // Runs a request, unless `size` exceeds the limit of its kind. The hypervisor's request then fails, and
+  // another client's waits until the limit has ended.
+  template <typename Operation>
+  std::invoke_result_t<Operation&, cache::CachedDisk&> run_limited_request(RequestKind kind, uint64_t size,
+                                                                           Operation operation);
+
   AccessControl& access_;
   size_t disk_index_;
+  ClientKind client_kind_;
 };
 
 }  // namespace handoff::attachment

@@ -98,6 +98,12 @@ Task<Result<Reply<wire::Empty>>> check_handoff(GroupTable& table, Call<wire::Han
   co_return Reply<wire::Empty>{};
 }
 
+Task<Result<Reply<wire::CheckNetworkResponse>>> check_network(GroupTable& table, Call<wire::HandoffId> call) {
+  CO_ASSIGN_OR_RETURN(IncomingMigration * incoming, find_incoming(table, call.message));
+  CO_ASSIGN_OR_RETURN(auto response, incoming->poll_network());
+  co_return Reply<wire::CheckNetworkResponse>{std::move(response)};
+}
+
 Task<Result<Reply<wire::Empty>>> acquire_handoff(GroupTable& table, Call<wire::AcquireRequest> call) {
   CO_ASSIGN_OR_RETURN(IncomingMigration * incoming, find_incoming(table, call.message.id()));
   CO_RETURN_IF_ERROR(co_await incoming->request_acquire(std::move(call.message)).wait());
@@ -163,6 +169,7 @@ void register_handoff_requests(rpc::Server& server, GroupTable& table,
   server.register_handler(wire::kWriteMemoryStream, std::bind_front(write_memory_stream, std::ref(table)));
   server.register_handler(wire::kReadMemoryStream, std::bind_front(read_memory_stream, std::ref(table)));
   server.register_handler(wire::kCheckHandoff, std::bind_front(check_handoff, std::ref(table)));
+  server.register_handler(wire::kCheckNetwork, std::bind_front(check_network, std::ref(table)));
   server.register_handler(
       wire::kMeasureLink,
       [](Call<wire::Empty> /*call*/) -> Task<Result<Reply<wire::Empty>>> { co_return Reply<wire::Empty>{}; });

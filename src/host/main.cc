@@ -117,7 +117,7 @@ Task<Result<>> run_host(daemon::Context& context, HostOptions options, DriverOpt
                          ? check_client_settings(clean_stop, get_client_settings(options, shard_count))
                          : drivers.check_suspended_vms(clean_stop, shard_count));
   CO_RETURN_IF_ERROR(drivers.remove_orphaned_vms(clean_stop));
-  drivers.start_probes();
+  CO_RETURN_IF_ERROR(co_await drivers.start_probes());
   Host host(context.get_runtimes(), std::move(options));
   const Result<> served = co_await serve_until_shutdown(context, host, std::move(clean_stop));
   CO_RETURN_IF_ERROR(co_await host.stop_shards());

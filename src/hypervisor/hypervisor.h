@@ -4,7 +4,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -32,15 +31,11 @@ struct VmConfig {
   std::vector<DiskAttachment> disks;
   // For boot_vm: the ownership epoch, which is higher at every later boot on any of the disks.
   uint64_t epoch = 0;
-  // Answers pending disk requests with an error, after which the hypervisor repeats them. No data is
-  // discarded. A read may fail only if can_retry_reads is true, and only with kNoSpace.
-  std::function<void(bool can_retry_reads)> interrupt_requests;
+  // Answers the hypervisor's pending disk requests with an error, after which it repeats them. No data is
+  // discarded. A read fails with kNoSpace. The requests of other NBD clients continue.
+  std::function<void()> interrupt_requests;
   // Already set when the driver is called.
   std::shared_ptr<RunDeadline> run_deadline;
-  // Replaces the set of disks on which every write is durable before it is acknowledged.
-  std::function<void(std::set<size_t> disk_indexes)> set_write_through_disks;
-  // Whether reads wait for the storage lease, or one has been unanswered for over min_duration.
-  std::function<bool(Duration min_duration)> are_reads_stalled;
 };
 
 // The disk requests that a guest has submitted and that have not completed.
@@ -109,6 +104,12 @@ class VirtualMachine {
   // Returns when the pause has ended. On a guest that is running, it only ends the memory transfer.
   // On a source, kTimeout means that the hypervisor does not answer. The VM then resumes once it does.
   virtual Task<Result<>> resume() = 0;
+
+  // Fails unless this host passes the packets of each of the guest's network devices. kUnavailable means that
+  // the cause is expected to end by itself. It does not wait.
+  virtual Result<> check_network() const { return {}; }
+  // Of the process that sends the guest's disk requests. See Stream::get_peer_process_id.
+  virtual int get_process_id() const { return 0; }
 
   // Of an incoming VM: the stream that receives guest memory, or null if the driver sends none.
   virtual std::shared_ptr<Stream> get_memory_stream() const { return nullptr; }

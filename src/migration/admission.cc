@@ -26,8 +26,6 @@ constexpr int kMaxRecoveryCount = 4;
 constexpr Duration kMinStallFreeDuration = 1s;
 constexpr int kMaxStallDoublingCount = 3;
 constexpr Duration kRecheckInterval = 25ms;
-// The time in which a memory copy runs offsets this multiple of the time in which it was paused.
-constexpr int kCopyCreditFactor = 10;
 constexpr Duration kDestinationRecheckInterval = 100ms;
 
 std::string describe_writeback(const cache::WritebackStatus& status) {
@@ -176,10 +174,9 @@ Task<Result<>> Admission::maintain_admission(hypervisor::VirtualMachine& vm, Pau
       wait_reason_ = destination_check.error().message;
     }
     memory_stream.set_paused(!wait_reason_.empty());
-    if (wait_reason_.empty()) {
-      paused_duration -= std::min(paused_duration, interval * kCopyCreditFactor);
-    } else if (paused_duration += interval; paused_duration >= timeout_) {
-      co_return make_error(ErrorCode::kLimitExceeded, "the memory copy was paused for {}: {}",
+    paused_duration += wait_reason_.empty() ? 0s : interval;
+    if (paused_duration >= timeout_) {
+      co_return make_error(ErrorCode::kLimitExceeded, "the memory copy was paused for {} in total: {}",
                            format_duration(timeout_), wait_reason_);
     }
     // QEMU can wait for the requests of a stopped guest before it reports the stop.

@@ -1,6 +1,7 @@
 #include "migration/destination_client.h"
 
 #include "common/checksum.h"
+#include "common/units.h"
 
 namespace handoff::migration {
 namespace {
@@ -9,6 +10,9 @@ namespace {
 constexpr Duration kPrepareTimeout = 15s;
 constexpr Duration kRequestTimeout = 3s;
 constexpr Duration kAbortTimeout = 500ms;
+// A bridge delays a new port for twice its forward delay, which is at most 30 s, and its timers can be late.
+constexpr Duration kNetworkTimeout = 75s;
+constexpr Duration kNetworkPollInterval = 100ms;
 
 }  // namespace
 
@@ -39,11 +43,28 @@ Task<Result<>> DestinationClient::prepare_handoff(wire::PrepareRequest request) 
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await call_destination(wire::kPrepareHandoff, std::move(request), kPrepareTimeout));
   id_ = response.id();
+  is_network_pending_ = response.is_network_pending();
   if (has_machine && !response.has_machine()) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "destination {}: its handoff-host is too old to keep the VM's hardware",
                          client_.get_endpoint().expected_peer.name);
   }
+  co_return {};
+}
+
+Task<Result<>> DestinationClient::wait_for_network(std::string& wait_reason) {
+  for (const TimePoint deadline = get_time() + kNetworkTimeout; is_network_pending_;) {
+    co_await sleep_for(kNetworkPollInterval);
+    CO_ASSIGN_OR_RETURN(const auto response,
+                        co_await call_destination(wire::kCheckNetwork, id_, kRequestTimeout));
+    is_network_pending_ = !response.wait_reason().empty();
+    wait_reason =
+        fmt::format("destination {}: {}", client_.get_endpoint().expected_peer.name, response.wait_reason());
+    if (is_network_pending_ && get_time() >= deadline) {
+      co_return make_error(ErrorCode::kTimeout, "{} after {}", wait_reason, format_duration(kNetworkTimeout));
+    }
+  }
+  wait_reason.clear();
   co_return {};
 }
 

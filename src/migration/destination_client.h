@@ -14,9 +14,12 @@ class DestinationClient {
 
   // It must succeed before any other call.
   Task<Result<>> prepare_handoff(wire::PrepareRequest request);
+  // Waits until the destination passes the guest's packets, and meanwhile keeps the cause in wait_reason.
+  Task<Result<>> wait_for_network(std::string& wait_reason);
   std::shared_ptr<PausableStream> open_memory_stream() const;
   Task<Result<wire::CacheUpdateResult>> update_cache(size_t disk_index, cache::OutgoingUpdate update);
-  // Succeeds if the destination exchanges full-size packets with a quorum of every log.
+  // Succeeds if the destination exchanges full-size packets with a quorum of every log, and passes those of
+  // the guest.
   Task<Result<>> check_handoff();
   // Returns the time until the destination has acknowledged a payload of `size` bytes. An earlier release
   // fails.
@@ -37,6 +40,7 @@ class DestinationClient {
   Runtime& runtime_;
   rpc::Client client_;
   wire::HandoffId id_;
+  bool is_network_pending_ = false;
 };
 
 }  // namespace handoff::migration

@@ -85,12 +85,30 @@ Result<std::shared_ptr<MemoryReceiver>> IncomingMigration::get_memory_receiver()
   return memory_receiver_;
 }
 
+Result<wire::CheckNetworkResponse> IncomingMigration::poll_network() {
+  last_request_time_ = get_time();
+  wire::CheckNetworkResponse response;
+  if (const Result<> connected = check_network(); !connected) {
+    if (connected.error().code != ErrorCode::kUnavailable) {
+      return Failure(connected.error());
+    }
+    response.set_wait_reason(connected.error().message);
+  }
+  return response;
+}
+
+Result<> IncomingMigration::check_network() const {
+  return attachment_.get_vm() == nullptr ? Result<>() : attachment_.get_vm()->check_network();
+}
+
 Future<Result<>> IncomingMigration::request_check() {
   last_request_time_ = get_time();
   check_.cancel_all();
   std::exchange(checked_, {}).set_value(make_error(ErrorCode::kCancelled, "a later check has started"));
-  check_.spawn(
-      [this]() -> Task<> { checked_.set_value(co_await attachment_.get_ownership().check_fitness()); });
+  check_.spawn([this]() -> Task<> {
+    const Result<> fitness = co_await attachment_.get_ownership().check_fitness();
+    checked_.set_value(fitness ? check_network() : fitness);
+  });
   return checked_;
 }
 
@@ -143,13 +161,15 @@ Task<Result<>> IncomingMigration::run_until_commit() {
   steps_.spawn(enforce_idle_timeout());
 
   CO_RETURN_IF_ERROR(co_await acquire_ownership(co_await acquire_requested_.wait()));
+  // An abort is quicker before the source has sent the commit.
+  CO_RETURN_IF_ERROR(check_network());
   acquired_.set_value({});
 
   co_await commit_requested_.wait();
   if (attachment_.get_vm() != nullptr) {
     CO_RETURN_IF_ERROR(co_await attachment_.get_vm()->check_responsive());
   }
-  co_return {};
+  co_return check_network();
 }
 
 Task<Result<wire::PrepareResponse>> IncomingMigration::prepare_attachment() {
@@ -161,6 +181,7 @@ Task<Result<wire::PrepareResponse>> IncomingMigration::prepare_attachment() {
     if (request_.vm().has_qemu()) {
       *response.mutable_machine() = attachment_.get_vm_spec()->qemu().machine();
     }
+    response.set_is_network_pending(!check_network());
     if (auto stream = attachment_.get_vm()->get_memory_stream()) {
       memory_receiver_ = std::make_shared<MemoryReceiver>(std::move(stream));
     }

@@ -31,6 +31,7 @@ class IncomingMigration {
                                                const Buffer& payload);
   // The receiver is closed when this object is destroyed.
   Result<std::shared_ptr<MemoryReceiver>> get_memory_receiver() const;
+  Result<wire::CheckNetworkResponse> poll_network();
   // Each call probes the logs again, and fails the previous call if that is pending.
   Future<Result<>> request_check();
   Future<Result<>> request_acquire(wire::AcquireRequest request);
@@ -45,6 +46,7 @@ class IncomingMigration {
  private:
   Task<Result<>> run_until_commit();
   Task<Result<wire::PrepareResponse>> prepare_attachment();
+  Result<> check_network() const;
   Task<Result<>> acquire_ownership(wire::AcquireRequest request);
   Task<Result<>> record_resumed();
   Task<Result<>> resume_as_owner();

@@ -136,6 +136,7 @@ Task<Result<>> OutgoingMigration::run_until_commit() {
   co_await enter_phase(wire::MIGRATION_PHASE_PREPARE);
   CO_RETURN_IF_ERROR(co_await prepare_destination());
   CO_RETURN_IF_ERROR(admission_.check_device_duration(get_time() - phase_start_time_));
+  CO_RETURN_IF_ERROR(co_await destination_.wait_for_network(*status_.mutable_reason()));
 
   co_await enter_phase(wire::MIGRATION_PHASE_CONVERGE);
   CO_RETURN_IF_ERROR(co_await converge_disks_and_memory());

@@ -54,10 +54,19 @@ void Server::remove_export(const std::string& name) {
   const auto removed = exports_.extract(name);
 }
 
-void Server::fail_requests(const std::string& name, RequestKind kind, const Error& error) {
+void Server::set_hypervisor(const std::string& name, int process_id, std::shared_ptr<BlockDevice> device) {
+  if (const auto entry = exports_.find(name); entry != exports_.end()) {
+    entry->second.sessions.hypervisor_process_id = process_id;
+    entry->second.sessions.hypervisor_device = std::move(device);
+  }
+}
+
+void Server::fail_hypervisor_requests(const std::string& name, RequestKind kind, const Error& error) {
   if (const auto entry = exports_.find(name); entry != exports_.end()) {
     for (ServerSession* session : entry->second.sessions.sessions) {
-      session->fail_requests(kind, error);
+      if (session->is_hypervisor()) {
+        session->fail_requests(kind, error);
+      }
     }
   }
 }

@@ -36,6 +36,9 @@ struct SessionGroup {
   std::list<ServerSession*> sessions;
   std::list<ServerSession*> capacity_waiters;
   uint64_t in_flight_bytes = 0;
+  // See Server::set_hypervisor.
+  std::optional<int> hypervisor_process_id;
+  std::shared_ptr<BlockDevice> hypervisor_device;
   Condition changed;
 };
 
@@ -52,9 +55,13 @@ class Server {
   // Closes the export's connections and cancels their requests. Has no effect if `name` is unknown.
   // Must not be called from inside an operation of the export's device.
   void remove_export(const std::string& name);
-  // Cancels the export's unanswered requests of `kind`, and answers them with `error`. A cancelled write may
-  // have taken effect. The conditions of remove_export apply.
-  void fail_requests(const std::string& name, RequestKind kind, const Error& error);
+  // From now on, the export serves the requests of the process `process_id` with `device`, which must have
+  // the same contents as the export's. Each of its connections has its own max_in_flight_bytes.
+  // Has no effect if `name` is unknown.
+  void set_hypervisor(const std::string& name, int process_id, std::shared_ptr<BlockDevice> device);
+  // Cancels the hypervisor's unanswered requests of `kind`, and answers them with `error`. A cancelled write
+  // may have taken effect. The conditions of remove_export apply.
+  void fail_hypervisor_requests(const std::string& name, RequestKind kind, const Error& error);
 
   size_t get_connection_count() const { return connection_count_; }
 

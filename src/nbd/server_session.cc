@@ -201,6 +201,10 @@ bool ServerSession::has_connection_capacity() const {
 }
 
 bool ServerSession::has_export_capacity(uint64_t request_bytes) const {
+  // Another client whose requests wait must not keep the hypervisor's from being read and interrupted.
+  if (is_hypervisor()) {
+    return in_flight_bytes_ == 0 || in_flight_bytes_ + request_bytes <= options_.max_in_flight_bytes;
+  }
   const bool is_next = group_.capacity_waiters.empty() || group_.capacity_waiters.front() == this;
   return request_bytes == 0 ||
          (is_next && (group_.in_flight_bytes == 0 ||
@@ -301,18 +305,20 @@ Task<> ServerSession::execute_request(RequestSet& set, std::list<Request>::itera
   const RequestHeader& request = position->header;
   const ByteRange range{request.offset, request.length};
   const bool force_unit_access = (request.flags & kFlagFua) != 0;
+  const std::shared_ptr<BlockDevice> hypervisor_device = is_hypervisor() ? group_.hypervisor_device : nullptr;
+  BlockDevice& device = hypervisor_device ? *hypervisor_device : device_;
   if (const ErrorNumber error_number = validate_request(request); error_number != kNoError) {
     send_error(request, error_number, describe_invalid_request(request));
   } else if (request.command == kCommandRead) {
-    send_reply(request, co_await device_.read(range));
+    send_reply(request, co_await device.read(range));
   } else if (request.command == kCommandWrite) {
-    send_reply(request, co_await device_.write(range.offset, std::move(payload), force_unit_access));
+    send_reply(request, co_await device.write(range.offset, std::move(payload), force_unit_access));
   } else if (request.command == kCommandFlush) {
-    send_reply(request, co_await device_.flush());
+    send_reply(request, co_await device.flush());
   } else if (request.command == kCommandBlockStatus) {
-    send_reply(request, co_await device_.get_block_status(range));
+    send_reply(request, co_await device.get_block_status(range));
   } else {
-    send_reply(request, co_await device_.write_zeroes(range, force_unit_access));
+    send_reply(request, co_await device.write_zeroes(range, force_unit_access));
   }
   position->is_answered = true;
   if (channel_.writer.get_queued_bytes() > kMaxUncountedReplyBytes) {

@@ -21,6 +21,7 @@ class ServerSession {
 
   // Returns success after NBD_CMD_DISC, once every earlier request is answered.
   Task<Result<>> serve_requests();
+  bool is_hypervisor() const { return group_.hypervisor_process_id == peer_process_id_; }
   // Cancels the unanswered requests of `kind`, and answers them with `error`.
   void fail_requests(RequestKind kind, const Error& error);
 
@@ -58,6 +59,7 @@ class ServerSession {
   void send_error(const RequestHeader& request, ErrorNumber error_number, std::string_view message);
 
   Channel& channel_;
+  const int peer_process_id_ = channel_.stream->get_peer_process_id();
   BlockDevice& device_;
   SessionGroup& group_;
   NegotiatedOptions negotiated_;

@@ -68,6 +68,11 @@ Result<> check_machine_support(const QemuSupport& support, const QemuMachine& ma
                       "its handoff-host is older than the one that booted the VM: device_set_version={}",
                       required.boot().device_set_version());
   }
+  if (required.has_boot() && required.boot().device_set_version() < support.min_device_set_version()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the first build of version 0.1 booted the guest, and no host after version 0.2.0 runs "
+                      "such guests; stop and start the VM");
+  }
   if (required.has_boot() && !required.boot().has_memory_padding() && required.accelerator() == "tcg" &&
       support.needs_memory_padding()) {
     if (!required.boot().allows_older_qemu()) {

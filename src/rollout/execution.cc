@@ -9,6 +9,7 @@
 
 #include "client/wall_time.h"
 #include "common/units.h"
+#include "rollout/bridge_gate.h"
 #include "rollout/quorum_check.h"
 #include "rollout/soak.h"
 
@@ -219,6 +220,11 @@ Result<std::string> find_unmet_condition(Step& step, const v1::RolloutHost& host
       status.boot_id() == host.boot_id_before_command()) {
     return "the machine has not rebooted (see --wait-for)";
   }
+  // The soak finds a lasting fault.
+  if (const Result<> bridges = check_required_bridges(host, status);
+      !bridges && bridges.error().code == ErrorCode::kUnavailable) {
+    return bridges.error().message;
+  }
   ASSIGN_OR_RETURN(const std::string node, find_missing_node(step, host));
   return node.empty() ? "" : node + " is not up";
 }
@@ -257,6 +263,11 @@ Result<> prepare_command(Step& step, v1::RolloutHost& host) {
     clear_machine(host);
     return {};
   }
+  std::set<std::string> former_vm_names;
+  if (!status->qemu().has_bridge_list()) {
+    ASSIGN_OR_RETURN(former_vm_names, list_former_vms(step, host));
+  }
+  RETURN_IF_ERROR(record_required_bridges(step, host, *status, former_vm_names));
   host.set_state(v1::ROLLOUT_HOST_STATE_EXECUTING);
   host.clear_reason();
   host.set_command_start_time_ns(client::get_wall_time_ns());

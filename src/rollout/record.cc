@@ -42,6 +42,8 @@ void begin_attempt(v1::RolloutHost& host) {
   attempt.set_name(host.name());
   attempt.set_was_cordoned(host.was_cordoned());
   attempt.set_is_deferred(host.is_deferred());
+  // A failed attempt may have removed a bridge.
+  *attempt.mutable_required_bridges() = host.required_bridges();
   attempt.set_is_retry(host.state() == v1::ROLLOUT_HOST_STATE_FAILED);
   attempt.set_attempt_count(host.attempt_count() + 1);
   attempt.set_state(v1::ROLLOUT_HOST_STATE_DRAINING);

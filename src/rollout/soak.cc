@@ -5,6 +5,7 @@
 #include "client/wall_time.h"
 #include "common/units.h"
 #include "protocol/enum_names.h"
+#include "rollout/bridge_gate.h"
 
 namespace handoff::rollout {
 namespace {
@@ -17,6 +18,8 @@ constexpr Duration kMinUnhealthyTimeout = 10s;
 constexpr Duration kMaxUnhealthyTimeout = 1min;
 // A migration can also fail because of its VM or its source.
 constexpr size_t kMaxOfferedVmCount = 4;
+// Bounds the record of a large rollout, which the controller limits to 1 MiB.
+constexpr int kMaxMonitoredBridgeCount = 4;
 constexpr char kCrashReason[] = "handoff-host or its machine crashed after the host had returned to service";
 
 // A restore of etcd changes the counter without a crash, and has an older record until the host reports.
@@ -30,6 +33,11 @@ void record_incarnation(v1::RolloutHost& host, const v1::Host& status) {
   host.set_incarnation_after_command(status.incarnation());
 }
 
+std::string describe_lost_bridge(const v1::RolloutHost& host, const v1::Host& status) {
+  const Result<> result = check_required_bridges(host, status);
+  return result ? "" : result.error().message;
+}
+
 Result<std::string> fetch_problem(const client::ApiClient& client, const v1::RolloutHost& host) {
   const Result<v1::Host> status = client.call(client::kGetHost, make_name_request(host.name()));
   if (!status) {
@@ -39,8 +47,10 @@ Result<std::string> fetch_problem(const client::ApiClient& client, const v1::Rol
   if (has_crashed(host, *status)) {
     return kCrashReason;
   }
-  const std::string problem = describe_unhealthy_host(*status);
-  return problem.empty() && !status->is_fresh() ? "handoff-host does not answer" : problem;
+  if (std::string problem = describe_unhealthy_host(*status); !problem.empty()) {
+    return problem;
+  }
+  return status->is_fresh() ? describe_lost_bridge(host, *status) : "handoff-host does not answer";
 }
 
 // Returns whether the host is healthy. Otherwise it records the cause in `host`, which may fail.
@@ -55,6 +65,10 @@ Result<bool> check_patched_host(Step& step, v1::RolloutHost& host, bool needs_an
     record_incarnation(host, reported);
   }
   std::string problem = describe_unhealthy_host(reported);
+  // During the soak, the guest that moves to the host tests its bridges.
+  if (problem.empty() && host.has_soaked()) {
+    problem = describe_lost_bridge(host, reported);
+  }
   if (problem.empty() && needs_answer) {
     ASSIGN_OR_RETURN(problem, fetch_problem(step.client, host));
   }
@@ -95,18 +109,6 @@ bool fail_after_vm_crash(v1::RolloutHost& host, const v1::Host& status) {
   return true;
 }
 
-// Returns the VMs that the host's drain moved away. They ran there before the patch.
-Result<std::set<std::string>> list_former_vms(const Step& step, const v1::RolloutHost& host) {
-  v1::ListMigrationsRequest request;
-  request.set_drain_id(host.drain_id());
-  ASSIGN_OR_RETURN(const v1::MigrationList list, step.client.list_all(client::kListMigrations, request));
-  std::set<std::string> names;
-  for (const v1::Migration& migration : list.migrations()) {
-    names.insert(migration.vm());
-  }
-  return names;
-}
-
 // Returns nullptr if no VM can move to the host. A pending host's VM has to move anyway, so it comes first.
 Result<const v1::Vm*> select_vm(Step& step, const v1::RolloutHost& host) {
   const std::vector<v1::Vm>& offered_vms = step.get_observation(host).offered_vms;
@@ -124,10 +126,11 @@ Result<const v1::Vm*> select_vm(Step& step, const v1::RolloutHost& host) {
   }
   const auto get_rank = [&](const v1::Vm& vm) {
     const auto source = states.find(vm.host());
-    return std::tuple(
-        std::ranges::count(offered_vms, vm.name(), &v1::Vm::name), !former_vms.contains(vm.name()),
-        std::ranges::count(offered_vms, vm.host(), &v1::Vm::host), !vm.spec().has_qemu(),
-        source == states.end() || source->second != v1::ROLLOUT_HOST_STATE_PENDING, vm.spec().memory_bytes());
+    return std::tuple(std::ranges::count(offered_vms, vm.name(), &v1::Vm::name),
+                      vm.spec().qemu().network_devices().empty(), !former_vms.contains(vm.name()),
+                      std::ranges::count(offered_vms, vm.host(), &v1::Vm::host), !vm.spec().has_qemu(),
+                      source == states.end() || source->second != v1::ROLLOUT_HOST_STATE_PENDING,
+                      vm.spec().memory_bytes());
   };
   const v1::Host& reported = step.reported_hosts[host.name()];
   if (reported.max_vm_count() != 0 && reported.vm_count() >= reported.max_vm_count()) {
@@ -138,6 +141,7 @@ Result<const v1::Vm*> select_vm(Step& step, const v1::RolloutHost& host) {
   const v1::Vm* best_vm = nullptr;
   for (const v1::Vm& vm : list->vms()) {
     if (vm.state() == v1::VM_STATE_RUNNING && !busy_hosts.contains(vm.host()) &&
+        has_required_bridges(host, vm) &&
         (capacity_bytes == 0 || reported.vm_memory_bytes() + vm.spec().memory_bytes() <= capacity_bytes) &&
         (best_vm == nullptr || get_rank(vm) < get_rank(*best_vm))) {
       best_vm = &vm;
@@ -233,9 +237,11 @@ Result<bool> check_vms(Step& step, v1::RolloutHost& host) {
   v1::ListRequest request;
   request.set_host(host.name());
   ASSIGN_OR_RETURN(const v1::VmList list, step.client.list_all(client::kListVms, request));
-  // A hypervisor that hangs may be an effect of the patch, whatever the other guests do.
-  const auto hung_vm = std::ranges::find(list.vms(), v1::VM_STATE_UNRESPONSIVE, &v1::Vm::state);
-  if (hung_vm == list.vms().end() && std::ranges::any_of(list.vms(), [&](const v1::Vm& vm) {
+  // A hypervisor that hangs or a lost network may be an effect of the patch, whatever the other guests do.
+  const auto faulty_vm = std::ranges::find_if(list.vms(), [](const v1::Vm& vm) {
+    return vm.state() == v1::VM_STATE_UNRESPONSIVE || vm.state() == v1::VM_STATE_DISCONNECTED;
+  });
+  if (faulty_vm == list.vms().end() && std::ranges::any_of(list.vms(), [&](const v1::Vm& vm) {
         return is_running(vm) && vm.host() == host.name();
       })) {
     observation.has_run_vm = true;
@@ -253,9 +259,9 @@ Result<bool> check_vms(Step& step, v1::RolloutHost& host) {
         return false;
       }
     }
-    const v1::Vm& vm = list.vms().empty()            ? v1::Vm::default_instance()
-                       : hung_vm != list.vms().end() ? *hung_vm
-                                                     : list.vms(0);
+    const v1::Vm& vm = list.vms().empty()              ? v1::Vm::default_instance()
+                       : faulty_vm != list.vms().end() ? *faulty_vm
+                                                       : list.vms(0);
     host.set_reason(list.vms().empty() ? "a VM is arriving"
                                        : fmt::format("vm {} is {}: {}", vm.name(),
                                                      wire::get_enum_name(vm.state()), vm.reason()));
@@ -280,6 +286,9 @@ Result<> finish_soak(Step& step, v1::RolloutHost& host) {
     host.set_is_untested(std::ranges::any_of(list->vms(), is_running));
   }
   host.set_has_soaked(true);
+  while (host.required_bridges_size() > kMaxMonitoredBridgeCount) {
+    host.mutable_required_bridges()->RemoveLast();
+  }
   const char* const reason = observation.has_run_vm ? "it has run VMs for only a part of its soak"
                                                     : "it has run no VM since its command";
   end_attempt(host, v1::ROLLOUT_HOST_STATE_DONE, host.is_untested() ? reason : "");
@@ -287,6 +296,17 @@ Result<> finish_soak(Step& step, v1::RolloutHost& host) {
 }
 
 }  // namespace
+
+Result<std::set<std::string>> list_former_vms(const Step& step, const v1::RolloutHost& host) {
+  v1::ListMigrationsRequest request;
+  request.set_drain_id(host.drain_id());
+  ASSIGN_OR_RETURN(const v1::MigrationList list, step.client.list_all(client::kListMigrations, request));
+  std::set<std::string> names;
+  for (const v1::Migration& migration : list.migrations()) {
+    names.insert(migration.vm());
+  }
+  return names;
+}
 
 void begin_soak(v1::RolloutHost& host, const v1::Host& status) {
   host.set_state(v1::ROLLOUT_HOST_STATE_SOAKING);

@@ -6,6 +6,9 @@
 
 namespace handoff::rollout {
 
+// Returns the VMs that the host's drain moved away. They ran there before the patch.
+Result<std::set<std::string>> list_former_vms(const Step& step, const v1::RolloutHost& host);
+
 // Returns the host to service. `status` is its current one.
 void begin_soak(v1::RolloutHost& host, const v1::Host& status);
 Result<> poll_soak(Step& step, v1::RolloutHost& host);

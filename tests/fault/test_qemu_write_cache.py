@@ -5,9 +5,7 @@ import signal
 
 import pytest
 
-from harness.polling import wait_until
 from harness.qemu import QemuGuest, start_qemu_cluster, write_qemu_program
-from harness.qemu_upgrade import restart_as_second_upgrade, restart_as_upgrade, write_padding_qemu_program
 
 # Where a legacy driver with MSI-X finds the writeback byte of a virtio-blk device.
 WRITEBACK_PORT_OFFSET = 56
@@ -62,41 +60,3 @@ def test_a_migration_aborts_if_the_destination_cannot_restore_the_mode(make_clus
     migration = guest.wait_for_outcome(guest.start_migration("host-1"), "aborted")
     assert "write cache of disk1" in migration["reason"]
     guest.assert_runs_only_on("host-0")
-
-
-def start_migrated_guest(make_cluster, tmp_path, **settings):
-    """Returns a padded guest that has migrated to host-1."""
-    cluster = start_qemu_cluster(make_cluster(), "--host-option", "max-dirty-age=10m",
-                                 program=write_padding_qemu_program(tmp_path, 7))
-    guest = QemuGuest(cluster, **settings)
-    guest.migrate_to("host-1")
-    return guest
-
-
-@pytest.mark.parametrize("restart", [restart_as_upgrade, restart_as_second_upgrade])
-def test_synced_writes_survive_a_mode_that_version_0_1_has_lost(make_cluster, tmp_path, restart):
-    """QEMU and the device's configuration both have the write cache on, but the guest sends no flushes."""
-    guest = start_migrated_guest(make_cluster, tmp_path, write_through=1)
-    set_write_cache(guest.find_process("host-1").connect_monitor(), 1, True)
-    restart(guest.cluster, "host-1")
-    guest.migrate_to("host-0")
-    synced_version = guest.wait_for_progress()["synced_version"]
-
-    os.kill(guest.cluster.get_nodes()["host-0"]["pid"], signal.SIGKILL)
-    assert guest.wait_for_boot()["recovered_version"] >= synced_version
-
-
-def test_a_flush_ends_the_write_through_of_a_guest_of_version_0_1(make_cluster, tmp_path):
-    guest = start_migrated_guest(make_cluster, tmp_path)
-    restart_as_upgrade(guest.cluster, "host-1")
-    guest.wait_for_progress()
-    monitor = guest.find_process("host-1").connect_monitor()
-    monitor.execute_command("stop")
-    device_path = monitor.execute_command("query-block")[1]["qdev"]
-
-    def is_write_cached():
-        monitor.execute_command("human-monitor-command",
-                                {"command-line": f'qemu-io -d {device_path} "write 0 1M"'})
-        return guest.cluster.get_host_stats("host-1")["dirty_bytes"] >= 1 << 20
-
-    wait_until(is_write_cached, "a write stays in the cache")

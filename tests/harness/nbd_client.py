@@ -1,6 +1,8 @@
 import errno
+import json
 import random
 import select
+from pathlib import Path
 
 import nbd
 import pytest
@@ -16,6 +18,13 @@ def connect_to_export(attachment):
     handle.add_meta_context(nbd.CONTEXT_BASE_ALLOCATION)
     handle.connect_uri(attachment["nbd_uri"])
     return handle
+
+
+def connect_beside_qemu(process):
+    """Returns a libnbd handle for the first disk of a QemuProcess."""
+    arguments = Path(f"/proc/{process.pid}/cmdline").read_text().split("\0")
+    disk = json.loads(arguments[arguments.index("-blockdev") + 1])
+    return connect_to_export({"nbd_uri": f"nbd+unix:///{disk['export']}?socket={disk['server']['path']}"})
 
 
 def write_flushed_data(export, byte_count, offset=0):

@@ -7,7 +7,7 @@ import time
 import pytest
 
 from harness.qemu import QemuGuest, start_qemu_cluster, write_qemu_program
-from harness.qemu_upgrade import restart_as_upgrade, write_padding_qemu_program
+from harness.qemu_upgrade import restart_with_padded_guest, write_padding_qemu_program
 
 
 def get_memory_size(guest, host):
@@ -35,7 +35,7 @@ def test_qemu_7_synchronizes_its_dirty_bitmap_only_at_the_start_and_after_the_st
 def test_a_padded_guest_migrates_intact_in_a_single_pass_of_qemu_10(make_cluster, tmp_path):
     cluster = start_qemu_cluster(make_cluster(), program=write_padding_qemu_program(tmp_path, 10))
     guest = QemuGuest(cluster, rewrite_memory_mib=4)
-    restart_as_upgrade(cluster, "host-0")
+    restart_with_padded_guest(cluster, "host-0")
     guest.assert_runs_only_on("host-0")
     refusal = guest.wait_for_outcome(guest.start_migration("host-1", pause_deadline="150ms"), "refused")
     assert "padded its RAM" in refusal["reason"] and refusal["pause_ms"] == 0

@@ -100,6 +100,12 @@ class SimulatedVm final : public VirtualMachine {
 
   Task<Result<>> check_responsive() override { return run_step("check_responsive"); }
 
+  Result<> check_network() const override {
+    const auto& faults = guest_->get_vm().network_faults;
+    const auto fault = faults.find(node_.get_name());
+    return fault == faults.end() ? Result<>() : Failure(fault->second);
+  }
+
   std::shared_ptr<Stream> get_memory_stream() const override { return std::make_shared<DiscardingStream>(); }
 
   Task<Result<>> resume() override {

@@ -59,9 +59,22 @@ bool Drivers::has_running_vms() const { return qemu::has_running_instance(qemu_d
 Result<> Drivers::remove_orphaned_vms(const CleanStop& clean_stop) {
   std::vector<std::string> detached_states;
   for (const SuspendedGroup& group : clean_stop.groups()) {
+    if (group.definition().has_vm()) {
+      RETURN_IF_ERROR(qemu::check_detached_vm_version(group.definition().vm(), group.detached_vm_state()));
+    }
     detached_states.push_back(group.detached_vm_state());
   }
   return qemu::remove_orphaned_instances(qemu_directory_, detached_states, detached_processes_);
+}
+
+Task<Result<>> Drivers::start_probes() {
+  qemu_probe_.start();
+  return bridge_probe_.start();
+}
+
+void Drivers::add_status(wire::HostStatus& status) const {
+  *status.mutable_qemu() = qemu_probe_.get_support();
+  bridge_probe_.add_bridges(*status.mutable_qemu());
 }
 
 attachment::Hypervisors Drivers::create_hypervisors(Runtime& runtime, size_t shard_index) {
@@ -69,8 +82,8 @@ attachment::Hypervisors Drivers::create_hypervisors(Runtime& runtime, size_t sha
   hypervisors[wire::VmSpec::kWorkload] =
       workload::create_driver(runtime, guest_process_.get_address(shard_index),
                               [this, shard_index] { return guest_process_.ensure_running(shard_index); });
-  hypervisors[wire::VmSpec::kQemu] =
-      qemu::create_driver(runtime, qemu_options_, qemu_probe_, detached_processes_, qemu_directory_);
+  hypervisors[wire::VmSpec::kQemu] = qemu::create_driver(runtime, qemu_options_, qemu_probe_, bridge_probe_,
+                                                         detached_processes_, qemu_directory_);
   return hypervisors;
 }
 

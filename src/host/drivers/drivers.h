@@ -3,6 +3,7 @@
 #include "daemon/option_set.h"
 #include "host/clean_stop.pb.h"
 #include "host/drivers/guest_process.h"
+#include "hypervisor/qemu/bridge_probe.h"
 #include "hypervisor/qemu/detached_processes.h"
 #include "hypervisor/qemu/support_probe.h"
 
@@ -22,7 +23,8 @@ class Drivers {
       : guest_process_(runtimes, host, options.guest_process),
         qemu_options_(options.qemu),
         qemu_directory_(host.socket_directory + "/qemu"),
-        qemu_probe_(*runtimes[0], qemu_options_, qemu_directory_) {
+        qemu_probe_(*runtimes[0], qemu_options_, qemu_directory_),
+        bridge_probe_(*runtimes[0], qemu_options_, qemu_directory_) {
     qemu_options_.supervisor_socket_path = host.socket_directory + "/supervisor.sock";
   }
 
@@ -32,11 +34,12 @@ class Drivers {
   // Whether a QEMU process of an earlier host process runs.
   bool has_running_vms() const;
   // Kills the VMs of earlier host processes that `clean_stop` does not list, or that cannot be adopted.
+  // Fails without any effect if a listed one needs an earlier release.
   Result<> remove_orphaned_vms(const CleanStop& clean_stop);
   // Call it after remove_orphaned_vms.
-  void start_probes() { qemu_probe_.start(); }
+  Task<Result<>> start_probes();
   // Implements HostOptions::add_driver_status.
-  void add_status(wire::HostStatus& status) const { *status.mutable_qemu() = qemu_probe_.get_support(); }
+  void add_status(wire::HostStatus& status) const;
   // Implements HostOptions::create_hypervisors.
   attachment::Hypervisors create_hypervisors(Runtime& runtime, size_t shard_index);
 
@@ -45,6 +48,7 @@ class Drivers {
   qemu::Options qemu_options_;
   std::string qemu_directory_;
   qemu::SupportProbe qemu_probe_;
+  qemu::BridgeProbe bridge_probe_;
   qemu::DetachedProcesses detached_processes_;
 };
 

@@ -22,25 +22,11 @@ uint64_t get_host_cpu_digest(const wire::QemuSupport& support, const wire::QemuM
   return model == "host" || model == "max" || !is_complete ? accelerator->host_cpu_digest() : 0;
 }
 
-// Adds what every boot by a handoff-host without QemuMachine had.
-wire::QemuMachine add_unrecorded_boot(const wire::QemuSupport& support, wire::QemuMachine machine) {
-  machine.mutable_boot()->set_has_memory_padding(machine.accelerator() == "tcg");
-  machine.mutable_boot()->set_host_cpu_digest(get_host_cpu_digest(support, machine));
-  return machine;
-}
-
 Result<> check_support(const wire::QemuSupport& support, const wire::QemuMachine& machine) {
   if (const Result<> result = wire::check_machine_support(support, machine); !result) {
     return make_error(result.error().code, "the host cannot run the VM: {}", result.error().message);
   }
   return {};
-}
-
-// Returns the value of the last option `name`, without its suboptions.
-std::string find_option(const std::vector<std::string>& arguments, std::string_view name) {
-  const auto option = std::find(arguments.rbegin(), arguments.rend(), name);
-  const std::string value = option == arguments.rend() || option == arguments.rbegin() ? "" : *(option - 1);
-  return value.substr(0, value.find(','));
 }
 
 }  // namespace
@@ -60,23 +46,11 @@ Result<wire::QemuMachine> select_boot_machine(const wire::QemuSupport& support, 
   return machine;
 }
 
-Result<wire::QemuMachine> select_incoming_machine(const wire::QemuSupport& support,
-                                                  const wire::QemuSpec& spec) {
-  wire::QemuMachine machine =
-      spec.machine().has_boot() ? spec.machine() : add_unrecorded_boot(support, support.default_machine());
-  RETURN_IF_ERROR(check_support(support, machine));
-  return machine;
-}
-
-wire::QemuMachine parse_machine(const wire::QemuSupport& support, const std::vector<std::string>& arguments) {
-  // Under libvirt, a second -machine option only selects the memory backend.
-  const auto first_machine = std::ranges::find(arguments, "-machine");
-  wire::QemuMachine machine;
-  machine.set_type(
-      find_option({first_machine, std::ranges::next(first_machine, 2, arguments.end())}, "-machine"));
-  machine.set_cpu_model(find_option(arguments, "-cpu"));
-  machine.set_accelerator(find_option(arguments, "-accel"));
-  return add_unrecorded_boot(support, wire::apply_machine_defaults(support, machine));
+Result<> check_incoming_machine(const wire::QemuSupport& support, const wire::QemuSpec& spec) {
+  wire::QemuMachine machine = spec.machine();
+  // A source that records no boot has the first device set.
+  machine.mutable_boot();
+  return check_support(support, machine);
 }
 
 bool needs_single_pass(const wire::QemuMachine& machine, bool is_before_qemu_9) {

@@ -12,13 +12,8 @@ namespace handoff::qemu {
 Result<wire::QemuMachine> select_boot_machine(const wire::QemuSupport& support, const wire::QemuSpec& spec,
                                               uint32_t vcpu_count);
 
-// Returns the machine of a guest that migrates here. An older source does not describe it, and requires
-// that the defaults of both hosts are equal.
-Result<wire::QemuMachine> select_incoming_machine(const wire::QemuSupport& support,
-                                                  const wire::QemuSpec& spec);
-
-// Returns the machine of a QEMU that an older handoff-host started with `arguments`.
-wire::QemuMachine parse_machine(const wire::QemuSupport& support, const std::vector<std::string>& arguments);
+// Fails unless the running guest of `spec` can migrate here.
+Result<> check_incoming_machine(const wire::QemuSupport& support, const wire::QemuSpec& spec);
 
 // Returns whether QEMU loses writes of the running guest after each synchronization of its dirty bitmap but
 // the first. The guest must then stop at the end of the first pass.

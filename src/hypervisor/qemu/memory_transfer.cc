@@ -177,14 +177,6 @@ bool MemoryTransfer::may_stream_freeze_guest() const {
          monitor_.get_response_delay() >= kMinBlockedFreezeDuration;
 }
 
-std::unique_ptr<Stream> MemoryTransfer::release_stream() {
-  if (relay_error_ || completed_.is_ready() || has_stopped_guest()) {
-    return nullptr;
-  }
-  relays_.cancel_all();
-  return std::move(local_stream_);
-}
-
 void MemoryTransfer::record_interruption(Duration duration) const {
   options_.interruptions->longest_duration = std::max(options_.interruptions->longest_duration, duration);
 }

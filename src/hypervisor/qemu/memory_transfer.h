@@ -35,9 +35,6 @@ class MemoryTransfer {
   bool has_stopped_guest() const { return stop_time_.is_ready(); }
   bool has_started_final_pass() const { return has_started_final_pass_; }
   bool may_stream_freeze_guest() const;
-  // Ends the relay. QEMU's migration blocks, and fails when the returned socket is closed. Returns null
-  // unless QEMU is copying the memory of a running guest.
-  std::unique_ptr<Stream> release_stream();
 
   void handle_event(const Json& event);
 

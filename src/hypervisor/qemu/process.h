@@ -28,6 +28,8 @@ class Process {
                          std::shared_ptr<hypervisor::RunDeadline> deadline);
   Result<> detach();
 
+  // Returns 0 without a process.
+  pid_t get_pid() const { return subprocess_ ? subprocess_->get_identity().pid : 0; }
   const InstanceDirectory& get_directory() const { return directory_; }
   // Returns the exit status and the last output as text. Without a process, it returns at once.
   Task<std::string> wait_for_exit();

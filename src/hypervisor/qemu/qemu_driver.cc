@@ -14,7 +14,6 @@
 #include "hypervisor/qemu/qemu_vm.h"
 #include "hypervisor/qemu/tap_device.h"
 #include "hypervisor/qemu/vm_spec.h"
-#include "hypervisor/qemu/write_cache.h"
 #include "io/uring/blocking_call.h"
 #include "io/uring/process_list.h"
 
@@ -31,11 +30,12 @@ Result<std::vector<std::string>> read_arguments(const InstanceDirectory& directo
 
 class QemuDriver final : public hypervisor::Hypervisor {
  public:
-  QemuDriver(Runtime& runtime, Options options, const SupportProbe& probe,
+  QemuDriver(Runtime& runtime, Options options, const SupportProbe& probe, BridgeProbe& bridge_probe,
              DetachedProcesses& detached_processes, std::string directory)
       : runtime_(runtime),
         options_(std::move(options)),
         probe_(probe),
+        bridge_probe_(bridge_probe),
         detached_processes_(detached_processes),
         directory_(std::move(directory)) {}
 
@@ -50,12 +50,10 @@ class QemuDriver final : public hypervisor::Hypervisor {
   }
 
   Task<Result<std::unique_ptr<VirtualMachine>>> create_incoming_vm(VmConfig config) override {
-    wire::QemuSpec& spec = *config.spec.mutable_qemu();
-    const bool is_unrecorded = !spec.machine().has_boot();
     const wire::QemuSupport support = co_await probe_.wait_for_support();
-    CO_ASSIGN_OR_RETURN(*spec.mutable_machine(), select_incoming_machine(support, spec));
+    CO_RETURN_IF_ERROR(check_incoming_machine(support, config.spec.qemu()));
     CO_ASSIGN_OR_RETURN(auto vm, co_await start_vm(std::move(config), /*is_incoming=*/true));
-    CO_RETURN_IF_ERROR(co_await vm->initialize_incoming(is_unrecorded));
+    CO_RETURN_IF_ERROR(co_await vm->initialize_incoming());
     co_return std::move(vm);
   }
 
@@ -83,34 +81,25 @@ class QemuDriver final : public hypervisor::Hypervisor {
       kill_process();
       co_return adopt_if_powered_off(std::move(config), std::move(process), state, adopted.error());
     }
-    const bool is_unrecorded = !config.spec.qemu().machine().has_boot();
     bool is_waiting = true;
     const ScopeExit detach_if_cancelled([&] {
       if (is_waiting) {
         std::ignore = process->detach();
       }
     });
-    wire::QemuSupport support;
-    if (is_unrecorded) {
-      support = co_await probe_.wait_for_support();
+    Result<GuestNetwork> network = co_await find_guest_network(*process, config);
+    if (!network) {
+      log_warning("cannot check the guest's network: vm={} error={}", config.spec.name(),
+                  network.error().message);
     }
     Result<uring::ConnectedSocket> socket = co_await connect_to_process(*process);
     is_waiting = false;
     if (!socket) {
       co_return adopt_if_powered_off(std::move(config), std::move(process), state, socket.error());
     }
-    if (is_unrecorded || is_write_cache_history_unknown(config.spec, state.guest())) {
-      CO_ASSIGN_OR_RETURN(const auto arguments, read_arguments(process->get_directory()));
-      if (is_unrecorded) {
-        *config.spec.mutable_qemu()->mutable_machine() = parse_machine(support, arguments);
-      }
-      if (std::ranges::count(arguments, "-incoming") != 0) {
-        mark_disks_unverified(*state.mutable_guest(), config.disks.size());
-      }
-    }
     auto vm = std::make_unique<QemuVm>(runtime_.get_network(), std::move(config), std::move(process),
-                                       std::move(*socket));
-    vm->initialize_adopted(state, is_unrecorded);
+                                       std::move(*socket), network.value_or(GuestNetwork()));
+    vm->initialize_adopted(state);
     co_return std::move(vm);
   }
 
@@ -148,8 +137,19 @@ class QemuDriver final : public hypervisor::Hypervisor {
     CO_RETURN_IF_ERROR(co_await process->supervise(options_.supervisor_socket_path, config.run_deadline));
     CO_ASSIGN_OR_RETURN(uring::ConnectedSocket socket, co_await connect_to_process(*process));
     std::ignore = co_await stop_initial_recording(directory, process->wait_for_exit());
+    CO_ASSIGN_OR_RETURN(GuestNetwork network, co_await find_guest_network(*process, config));
+    // A boot need not wait for a port, and a migration does so after its preparation.
+    if (const Result<> connected = network.check_ports();
+        !connected && connected.error().code != ErrorCode::kUnavailable) {
+      co_return Failure(connected.error());
+    }
     co_return std::make_unique<QemuVm>(runtime_.get_network(), std::move(config), std::move(process),
-                                       std::move(socket));
+                                       std::move(socket), std::move(network));
+  }
+
+  Task<Result<GuestNetwork>> find_guest_network(const Process& process, VmConfig& config) const {
+    return GuestNetwork::find_devices(bridge_probe_.get_link_monitor(), process.get_pid(),
+                                      *config.spec.mutable_qemu());
   }
 
   Task<Result<>> start_process(Process& process, const VmConfig& config, bool is_incoming) const {
@@ -157,9 +157,10 @@ class QemuDriver final : public hypervisor::Hypervisor {
     std::vector<uring::SharedDescriptor> taps;
     std::vector<int> tap_descriptors;
     for (const wire::NetworkDevice& device : config.spec.qemu().network_devices()) {
-      CO_ASSIGN_OR_RETURN(auto tap, co_await open_tap_device(options_.bridge_helper, device.bridge(),
-                                                             process.get_directory()));
-      tap_descriptors.push_back(taps.emplace_back(std::move(tap))->get());
+      auto tap = co_await open_tap_device(options_.bridge_helper, device.bridge(), process.get_directory());
+      bridge_probe_.record_join(device.bridge(), tap.has_value());
+      CO_RETURN_IF_ERROR(tap);
+      tap_descriptors.push_back(taps.emplace_back(std::move(*tap))->get());
     }
     const auto make_arguments = [=, options = options_, directory = process.get_directory()] {
       return make_command_line(options, config, directory, is_incoming, tap_descriptors);
@@ -175,6 +176,7 @@ class QemuDriver final : public hypervisor::Hypervisor {
   Runtime& runtime_;
   Options options_;
   const SupportProbe& probe_;
+  BridgeProbe& bridge_probe_;
   DetachedProcesses& detached_processes_;
   std::string directory_;
 };
@@ -182,10 +184,10 @@ class QemuDriver final : public hypervisor::Hypervisor {
 }  // namespace
 
 std::unique_ptr<hypervisor::Hypervisor> create_driver(Runtime& runtime, Options options,
-                                                      const SupportProbe& probe,
+                                                      const SupportProbe& probe, BridgeProbe& bridge_probe,
                                                       DetachedProcesses& detached_processes,
                                                       std::string directory) {
-  return std::make_unique<QemuDriver>(runtime, std::move(options), probe, detached_processes,
+  return std::make_unique<QemuDriver>(runtime, std::move(options), probe, bridge_probe, detached_processes,
                                       std::move(directory));
 }
 
@@ -198,6 +200,20 @@ bool is_detached_vm_reachable(const std::string& directory, const std::string& d
                         std::ranges::any_of(*arguments, [&](const std::string& argument) {
                           return argument.find("/" + socket_name) != std::string::npos;
                         }));
+}
+
+Result<> check_detached_vm_version(const wire::VmSpec& spec, const std::string& detached_state) {
+  DetachedState state;
+  if (spec.qemu().machine().boot().device_set_version() >= kMinDeviceSetVersion ||
+      !state.ParseFromString(detached_state) ||
+      !InstanceDirectory{state.instance_directory()}.find_process()) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "vm {} still runs, and the first build of version 0.1 booted it; start handoff-host 0.2.0 "
+      "again, stop and start each VM that 'handoff cluster status' lists, and then upgrade",
+      spec.name());
 }
 
 bool has_running_instance(const std::string& directory) {

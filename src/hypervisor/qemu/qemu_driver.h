@@ -1,6 +1,7 @@
 #pragma once
 
 #include "hypervisor/hypervisor.h"
+#include "hypervisor/qemu/bridge_probe.h"
 #include "hypervisor/qemu/detached_processes.h"
 #include "hypervisor/qemu/support_probe.h"
 
@@ -9,13 +10,16 @@ namespace handoff::qemu {
 // Each QEMU process gets a subdirectory of `directory`, which the shards of one host may share.
 // `runtime` must belong to a ShardGroup.
 std::unique_ptr<hypervisor::Hypervisor> create_driver(Runtime& runtime, Options options,
-                                                      const SupportProbe& probe,
+                                                      const SupportProbe& probe, BridgeProbe& bridge_probe,
                                                       DetachedProcesses& detached_processes,
                                                       std::string directory);
 
 // False if the VM's process runs, but is not in `directory` or does not use the NBD socket socket_name.
 bool is_detached_vm_reachable(const std::string& directory, const std::string& detached_state,
                               const std::string& socket_name);
+
+// Fails if the process of a detached VM runs, and this release cannot adopt it.
+Result<> check_detached_vm_version(const wire::VmSpec& spec, const std::string& detached_state);
 
 bool has_running_instance(const std::string& directory);
 

@@ -22,7 +22,6 @@ constexpr Duration kInterruptDelay = 20ms;
 constexpr Duration kInterruptInterval = 1ms;
 // Covers the repetition of a deep queue, and the BLOCK_IO_ERROR event that QEMU 10 sends up to 1 s late.
 constexpr Duration kResumeGracePeriod = 1500ms;
-constexpr Duration kMinStallDuration = 1s;
 constexpr Duration kRequestRetryInterval = 100ms;
 // From the end of the monitor connection to the exit of the process.
 constexpr Duration kExitTimeout = 2s;
@@ -67,12 +66,11 @@ Task<Result<>> QemuVm::initialize_new() {
   co_return {};
 }
 
-Task<Result<>> QemuVm::initialize_incoming(bool is_unrecorded) {
-  is_source_unrecorded_ = is_unrecorded;
+Task<Result<>> QemuVm::initialize_incoming() {
   CO_RETURN_IF_ERROR(co_await initialize_monitor());
   CO_ASSIGN_OR_RETURN(version_, co_await monitor_.execute_command("query-version"));
   CO_RETURN_IF_ERROR(co_await enable_capabilities(monitor_, {}));
-  co_await response_probe_.find_network_device();
+  co_await response_probe_.find_network_devices();
   const std::string address = process_->get_directory().get_incoming_memory_address();
   CO_RETURN_IF_ERROR(co_await run_command("migrate-incoming", {{"uri", address}}));
   CO_ASSIGN_OR_RETURN(incoming_stream_, co_await network_.connect(address));
@@ -80,16 +78,12 @@ Task<Result<>> QemuVm::initialize_incoming(bool is_unrecorded) {
 }
 
 // Does not wait for QEMU, which may be blocked in a flush until the caller serves the disks.
-void QemuVm::initialize_adopted(const DetachedState& state, bool is_unrecorded) {
+void QemuVm::initialize_adopted(const DetachedState& state) {
   load_detached_state(state);
   adoption_time_ = get_time();
-  abort_.spawn([this, is_unrecorded]() -> Task<> {
+  abort_.spawn([this]() -> Task<> {
     std::ignore = co_await run_command("qmp_capabilities", Json::object(), kNoCommandTimeout);
     std::ignore = co_await condition_.refresh_panic_state();
-    if (is_unrecorded) {
-      // An earlier migration may have turned the write caches on.
-      std::ignore = co_await reapply_write_cache_modes(monitor_);
-    }
     // The previous handoff-host may have stopped before QEMU answered its abort.
     std::ignore = co_await wait_for_migration_end();
     if (is_resumable((co_await query_status("query-status")).value_or(""))) {
@@ -172,17 +166,11 @@ Task<Result<>> QemuVm::load_state(std::string state) {
   if (!guest.ParseFromString(state)) {
     co_return make_error(ErrorCode::kProtocolError, "vm_state is malformed: size={}", state.size());
   }
-  if (is_source_unrecorded_ || is_write_cache_history_unknown(config_.spec, guest)) {
-    mark_disks_unverified(guest, config_.disks.size());
-  }
   load_guest_state(guest);
   // QEMU exits if it cannot load the stream.
   co_await memory_loaded_.wait();
   CO_RETURN_IF_ERROR(co_await check_loaded_guest(guest));
-  co_await response_probe_.read_initial_count();
-  if (is_source_unrecorded_) {
-    co_return co_await reapply_write_cache_modes(monitor_);
-  }
+  co_await response_probe_.read_initial_counts();
   std::vector<std::string> node_names(guest.write_through_disks().begin(), guest.write_through_disks().end());
   co_return co_await disable_write_caches(monitor_, std::move(node_names));
 }
@@ -201,22 +189,23 @@ Task<Result<>> QemuVm::resume() {
   // aborts at its next write. Closing the stream makes that pass fail, which reactivates them.
   const bool should_cancel = !transfer_->has_started_final_pass();
   is_cleanup_pending_ = transfer_->has_started() && has_draining_cleanup(version_);
-  // The cleanup would freeze the guest until a read that cannot be failed is answered.
-  std::unique_ptr<Stream> blocked_stream =
-      is_cleanup_pending_ && !can_retry_reads_ ? transfer_->release_stream() : nullptr;
   transfer_.reset();
   const Future<Result<>> result;
-  abort_.spawn([this, should_cancel, result, stream = std::move(blocked_stream)]() mutable -> Task<> {
-    while (stream && co_await should_defer_abort()) {
-      result.set_value({});
-      co_await sleep_for(kInterruptDelay);
-    }
-    stream.reset();
+  abort_.spawn([this, should_cancel, result]() -> Task<> {
     result.set_value(co_await abort_migration(should_cancel));
   });
   co_return (co_await result.wait_until(get_time() + kResponseTimeout))
       .value_or(make_error(ErrorCode::kTimeout, "QEMU has not resumed the guest within {}",
                            format_duration(kResponseTimeout)));
+}
+
+void QemuVm::add_condition(wire::GroupStatus& status) const {
+  condition_.add_condition(status);
+  if (const Result<> connected = check_network();
+      !connected && status.vm_condition() == wire::VM_CONDITION_NORMAL) {
+    status.set_vm_condition(wire::VM_CONDITION_DISCONNECTED);
+    status.set_vm_reason(connected.error().message);
+  }
 }
 
 // The button's state migrates only if it is set before the stop, whose event precedes a later response.
@@ -263,7 +252,6 @@ Result<std::string> QemuVm::detach() {
   DetachedState state;
   state.set_instance_directory(process_->get_directory().path);
   *state.mutable_guest() = save_guest_state();
-  state.set_can_retry_reads(can_retry_reads_);
   if (const std::optional<uint64_t> offset = console_.get_log_offset()) {
     state.set_console_log_offset(*offset);
   }
@@ -299,21 +287,16 @@ GuestState QemuVm::save_guest_state() const {
   GuestState state;
   console_.save_history(state);
   condition_.save_panic_state(state);
-  state.mutable_unverified_disks()->Assign(unverified_disks_.begin(), unverified_disks_.end());
-  state.set_tracks_unverified_disks(true);
   return state;
 }
 
 void QemuVm::load_guest_state(const GuestState& state) {
   console_.load_history(state);
   condition_.load_panic_state(state);
-  unverified_disks_.insert(state.unverified_disks().begin(), state.unverified_disks().end());
-  config_.set_write_through_disks(unverified_disks_);
 }
 
 void QemuVm::load_detached_state(const DetachedState& state) {
   load_guest_state(state.guest());
-  can_retry_reads_ = state.can_retry_reads();
   if (state.has_console_log_offset()) {
     console_.use_log(process_->get_directory().get_console_log_path(), state.console_log_offset());
   }
@@ -367,16 +350,6 @@ Task<Result<>> QemuVm::check_loaded_guest(const GuestState& state) {
     co_return co_await check_firmware_has_ended(monitor_, config_.spec.memory_bytes());
   }
   co_return {};
-}
-
-// A copy that had almost ended can still reach the stop, which only the abort ends.
-Task<bool> QemuVm::should_defer_abort() {
-  if (!config_.are_reads_stalled(kMinStallDuration)) {
-    co_return false;
-  }
-  const Result<std::string> status =
-      co_await run_with_timeout(query_status("query-status"), kMinStallDuration, "a command to QEMU");
-  co_return status.value_or("") == "running";
 }
 
 // Has no deadline, because a failure would destroy a VM that only waits for storage or for a CPU.
@@ -470,7 +443,7 @@ Task<> QemuVm::interrupt_blocking_requests(Duration min_delay) {
       resume_grace_end_time_ = TimePoint::min();
       has_interrupted_requests_ = true;
       ++interrupt_count_;
-      config_.interrupt_requests(can_retry_reads_);
+      config_.interrupt_requests();
     }
     co_await sleep_for(delay < min_delay ? min_delay - delay : kInterruptInterval);
   }
@@ -522,21 +495,7 @@ Task<> QemuVm::watch_guest() {
       request_failed_.set_value(true);
     }
     std::ignore = co_await console_.fetch_output();
-    co_await verify_flushed_disks();
     co_await sleep_for(kWatchInterval);
-  }
-}
-
-// A guest that flushes knows that the write cache is on, and QEMU has seen any later change of the mode.
-Task<> QemuVm::verify_flushed_disks() {
-  if (unverified_disks_.empty()) {
-    co_return;
-  }
-  if (const auto node_names = co_await list_flushed_disks(monitor_)) {
-    std::erase_if(unverified_disks_, [&](size_t disk_index) {
-      return std::ranges::count(*node_names, get_node_name(disk_index)) != 0;
-    });
-    config_.set_write_through_disks(unverified_disks_);
   }
 }
 
@@ -552,10 +511,6 @@ void QemuVm::handle_event(const Json& event) {
   }
   if (name == "STOP" && !(transfer_ && transfer_->has_started())) {
     request_failed_.set_value(true);
-  }
-  if (name == "RESET" && !unverified_disks_.empty()) {
-    unverified_disks_.clear();
-    config_.set_write_through_disks({});
   }
   if (name == "SHUTDOWN" && get_string(event, "/data/reason") == "guest-shutdown") {
     exit_.set_value(make_guest_shutdown());

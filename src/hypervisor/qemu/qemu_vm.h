@@ -14,8 +14,9 @@ class QemuVm final : public hypervisor::VirtualMachine {
  public:
   // config.spec has a complete machine. monitor_connection is a socket or a stream; see QmpClient.
   QemuVm(Network& network, hypervisor::VmConfig config, std::unique_ptr<Process> process,
-         auto monitor_connection)
+         auto monitor_connection, GuestNetwork guest_network = {})
       : network_(network),
+        guest_network_(std::move(guest_network)),
         config_(std::move(config)),
         process_(std::move(process)),
         monitor_(std::move(monitor_connection), std::bind_front(&QemuVm::handle_event, this)) {
@@ -24,26 +25,26 @@ class QemuVm final : public hypervisor::VirtualMachine {
   }
 
   Task<Result<>> initialize_new();
-  // is_unrecorded: the guest comes from a handoff-host that neither recorded its machine nor preserved the
-  // modes of its write caches.
-  Task<Result<>> initialize_incoming(bool is_unrecorded);
-  void initialize_adopted(const DetachedState& state, bool is_unrecorded);
+  Task<Result<>> initialize_incoming();
+  void initialize_adopted(const DetachedState& state);
   // For a detached guest that has powered itself off, and whose process has ended.
   void initialize_powered_off(const DetachedState& state);
 
   Task<Result<>> precopy_memory(hypervisor::PrecopyOptions options) override;
   Task<Result<std::string>> stop_for_switchover(Future<TimePoint> stop_time) override;
-  bool can_repeat_requests() const override { return can_retry_reads_; }
+  bool can_repeat_requests() const override { return true; }
   Task<hypervisor::RequestQueue> query_request_queue() override { return queue_probe_.query_queue(); }
   bool has_final_memory() const override { return true; }
   Task<Result<>> send_final_memory() override { return transfer_->send_final_pass(); }
   Task<Result<>> load_state(std::string state) override;
   Task<Result<>> check_responsive() override { return run_command("query-status"); }
   Task<Result<>> resume() override;
+  Result<> check_network() const override { return guest_network_.check_ports(); }
+  int get_process_id() const override { return process_->get_pid(); }
   std::shared_ptr<Stream> get_memory_stream() const override { return incoming_stream_; }
   Task<Duration> wait_for_response_delay() override { return response_probe_.wait_for_delay(); }
   void complete_spec(wire::VmSpec& spec) const override { spec = config_.spec; }
-  void add_condition(wire::GroupStatus& status) const override { condition_.add_condition(status); }
+  void add_condition(wire::GroupStatus& status) const override;
   std::string read_error_output() const override { return process_->get_directory().read_log_tail(); }
   Task<Result<>> press_power_button(std::function<Result<>()> check_command) override;
   Task<hypervisor::VmExit> wait_for_exit() override { return exit_.wait(); }
@@ -63,7 +64,6 @@ class QemuVm final : public hypervisor::VirtualMachine {
   Task<> watch_process();
   Task<Result<>> prepare_guest_for_copy();
   Task<Result<>> check_loaded_guest(const GuestState& state);
-  Task<bool> should_defer_abort();
   Task<Result<>> abort_migration(bool should_cancel);
   Task<Result<>> wait_for_migration_end();
   Task<> wait_for_cleanup();
@@ -72,23 +72,20 @@ class QemuVm final : public hypervisor::VirtualMachine {
   Task<> interrupt_blocking_requests(Duration min_delay);
   Task<> retry_failed_requests();
   Task<> watch_guest();
-  Task<> verify_flushed_disks();
   void handle_event(const Json& event);
 
   Network& network_;
+  GuestNetwork guest_network_;
   hypervisor::VmConfig config_;
   std::unique_ptr<Process> process_;
   Future<hypervisor::VmExit> exit_;
   QmpClient monitor_;
   Console console_{monitor_};
   ConditionMonitor condition_{monitor_, process_->get_directory()};
-  ResponseProbe response_probe_{monitor_, config_.spec.qemu().uses_libvirt()};
+  ResponseProbe response_probe_{monitor_, guest_network_, config_.spec.qemu().uses_libvirt()};
   QueueProbe queue_probe_{monitor_, config_};
-  // See GuestState.unverified_disks. The host writes these disks through.
-  std::set<size_t> unverified_disks_;
   // Set on a destination until resume.
   std::shared_ptr<Stream> incoming_stream_;
-  bool is_source_unrecorded_ = false;
   Future<bool> memory_loaded_;
   // Set on a source from precopy_memory until resume.
   std::unique_ptr<MemoryTransfer> transfer_;
@@ -109,7 +106,6 @@ class QemuVm final : public hypervisor::VirtualMachine {
   Future<bool> request_failed_;
   // Set during an abort until QEMU has completed a cleanup that waits for the requests of a running guest.
   bool is_cleanup_pending_ = false;
-  bool can_retry_reads_ = true;
   bool has_interrupted_requests_ = false;
   uint64_t interrupt_count_ = 0;
   bool is_detached_ = false;

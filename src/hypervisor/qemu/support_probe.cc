@@ -39,6 +39,7 @@ Task<Result<>> query_support(QmpClient& monitor, wire::QemuSupport& support,
   support.set_needs_memory_padding(needs_memory_padding(version));
   support.set_can_copy_in_single_pass(true);
   support.set_max_device_set_version(kDeviceSetVersion);
+  support.set_min_device_set_version(kMinDeviceSetVersion);
 
   CO_ASSIGN_OR_RETURN(const Json machines, co_await monitor.execute_command("query-machines"));
   support.clear_machine_types();

@@ -4,9 +4,12 @@
 
 #include <array>
 #include <cstring>
+#include <fstream>
+#include <regex>
 
 #include "io/combinators.h"
 #include "io/uring/blocking_call.h"
+#include "io/uring/process_list.h"
 #include "io/uring/system_call.h"
 
 namespace handoff::qemu {
@@ -52,6 +55,32 @@ Task<Result<uring::SharedDescriptor>> open_tap_device(std::string helper_program
                        "cannot join bridge {}, which needs CAP_NET_ADMIN for {} and \"allow {}\" in "
                        "/etc/qemu/bridge.conf: {}",
                        bridge, helper_program, bridge, directory.read_log_tail());
+}
+
+Result<std::string> read_tap_name(pid_t pid, int descriptor_number) {
+  constexpr std::string_view kPrefix = "iff:\t";
+  const std::string path = fmt::format("/proc/{}/fdinfo/{}", pid, descriptor_number);
+  std::ifstream file(path);
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with(kPrefix)) {
+      return line.substr(kPrefix.size());
+    }
+  }
+  return make_error(ErrorCode::kFailedPrecondition, "{} is unreadable, or describes no tap device", path);
+}
+
+Result<std::vector<std::string>> list_tap_names(pid_t pid) {
+  // libvirt writes the option as JSON or as a list of keys, depending on its version.
+  static const std::regex kDescriptorKey(R"regex((?:"fd":"|,fd=)([0-9]{1,9}))regex");
+  ASSIGN_OR_RETURN(const std::vector<std::string> arguments, uring::read_process_arguments(pid));
+  std::vector<std::string> names;
+  for (size_t index = 1; index < arguments.size(); ++index) {
+    std::smatch match;
+    if (arguments[index - 1] == "-netdev" && std::regex_search(arguments[index], match, kDescriptorKey)) {
+      ASSIGN_OR_RETURN(names.emplace_back(), read_tap_name(pid, std::stoi(match[1])));
+    }
+  }
+  return names;
 }
 
 }  // namespace handoff::qemu

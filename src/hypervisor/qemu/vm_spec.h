@@ -5,7 +5,8 @@
 
 namespace handoff::qemu {
 
-// The highest QemuBoot.device_set_version.
+// The lowest and the highest QemuBoot.device_set_version of a running guest.
+inline constexpr uint32_t kMinDeviceSetVersion = 1;
 inline constexpr uint32_t kDeviceSetVersion = 2;
 // More need an IOMMU in the guest.
 inline constexpr uint32_t kMaxVcpuCount = 255;

@@ -45,21 +45,20 @@ uint64_t find_io_region(const Json& buses, uint64_t device_function) {
   return 0;
 }
 
-// Writes a zero byte at each of `offsets` into the I/O region of each disk whose write cache is on and that
-// is_selected accepts.
-Task<Result<>> write_io_regions(QmpClient& monitor, std::function<bool(const Disk&)> is_selected,
-                                std::vector<uint64_t> offsets) {
+// Clears the writeback byte of each disk of node_names whose write cache is on, in both layouts.
+Task<Result<>> write_io_regions(QmpClient& monitor, std::vector<std::string> node_names) {
   CO_ASSIGN_OR_RETURN(const std::vector<Disk> disks, co_await list_disks(monitor));
   CO_ASSIGN_OR_RETURN(const Json buses, co_await monitor.execute_command("query-pci"));
   for (const Disk& disk : disks) {
-    if (disk.is_write_through || !is_selected(disk)) {
+    if (disk.is_write_through || std::ranges::count(node_names, disk.node_name) == 0) {
       continue;
     }
     const Json property{{"path", disk.device_path}, {"property", "addr"}};
     CO_ASSIGN_OR_RETURN(const Json address, co_await monitor.execute_command("qom-get", property));
     const uint64_t port = find_io_region(buses, get_integer(address, ""));
-    for (size_t index = 0; port != 0 && index < offsets.size(); ++index) {
-      const Json command{{"command-line", fmt::format("o /b {:#x} 0", port + offsets[index])}};
+    for (size_t index = 0; port != 0 && index < kConfigOffsets.size(); ++index) {
+      const uint64_t byte_port = port + kConfigOffsets[index] + kWritebackOffset;
+      const Json command{{"command-line", fmt::format("o /b {:#x} 0", byte_port)}};
       CO_RETURN_IF_ERROR(co_await monitor.execute_command("human-monitor-command", command));
     }
   }
@@ -83,11 +82,7 @@ Task<Result<>> disable_write_caches(QmpClient& monitor, std::vector<std::string>
   if (node_names.empty()) {
     co_return {};
   }
-  const auto is_listed = [&](const Disk& disk) {
-    return std::ranges::count(node_names, disk.node_name) != 0;
-  };
-  std::vector offsets{kConfigOffsets[0] + kWritebackOffset, kConfigOffsets[1] + kWritebackOffset};
-  CO_RETURN_IF_ERROR(co_await write_io_regions(monitor, is_listed, std::move(offsets)));
+  CO_RETURN_IF_ERROR(co_await write_io_regions(monitor, node_names));
   CO_ASSIGN_OR_RETURN(const auto disabled_names, co_await list_write_through_disks(monitor));
   for (const std::string& node_name : node_names) {
     if (std::ranges::count(disabled_names, node_name) == 0) {
@@ -99,32 +94,6 @@ Task<Result<>> disable_write_caches(QmpClient& monitor, std::vector<std::string>
     }
   }
   co_return {};
-}
-
-Task<Result<>> reapply_write_cache_modes(QmpClient& monitor) {
-  // In both layouts this is a byte of the capacity.
-  return write_io_regions(monitor, [](const Disk& /*disk*/) { return true; }, {kConfigOffsets[1]});
-}
-
-bool is_write_cache_history_unknown(const wire::VmSpec& spec, const GuestState& state) {
-  return spec.qemu().machine().boot().device_set_version() == 0 && !state.tracks_unverified_disks();
-}
-
-void mark_disks_unverified(GuestState& state, size_t disk_count) {
-  for (size_t disk_index = 0; disk_index < disk_count; ++disk_index) {
-    state.add_unverified_disks(disk_index);
-  }
-}
-
-Task<Result<std::vector<std::string>>> list_flushed_disks(QmpClient& monitor) {
-  CO_ASSIGN_OR_RETURN(const Json blocks, co_await monitor.execute_command("query-blockstats"));
-  std::vector<std::string> node_names;
-  for (const Json& block : get_array(blocks)) {
-    if (get_integer(block, "/stats/flush_operations") > 0) {
-      node_names.push_back(get_string(block, "/node-name"));
-    }
-  }
-  co_return node_names;
 }
 
 }  // namespace handoff::qemu

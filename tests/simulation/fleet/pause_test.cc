@@ -2,7 +2,6 @@
 // pause.
 
 #include "tests/simulation/fleet/test_fleet.h"
-#include "tests/support/known_bug.h"
 
 namespace handoff::sim {
 namespace {
@@ -330,10 +329,16 @@ TEST_F(FlappingAdmissionTest, MemoryCopyThatIsAlmostAlwaysPausedIsRefused) {
 
 TEST_F(FlappingAdmissionTest, MemoryCopyIsProlongedByAtMostTheConvergeTimeout) {
   const uint64_t migration_id = migrate_between_outages(7s);
-  const Duration end_of_outages = simulation.get_elapsed_time();
-  expect_short_pause(finish_migration(migration_id));
-  const double remaining_seconds = to_seconds(simulation.get_elapsed_time() - end_of_outages);
-  EXPECT_KNOWN_BUG("repeated_outages_prolong_copy", "remaining_seconds", EXPECT_LT(remaining_seconds, 1));
+  EXPECT_EQ(fetch_status(source).migrations_size(), 0);
+  const wire::MigrationStatus status = finish_migration(migration_id);
+  EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_REFUSED));
+  EXPECT_THAT(status.reason(), HasSubstr("the memory copy was paused for 30s in total"));
+  EXPECT_EQ(status.pause_ns(), 0);
+  EXPECT_LT(to_seconds(Duration(status.phase_durations_ns(wire::MIGRATION_PHASE_ADMIT))), 20 + 30);
+}
+
+TEST_F(FlappingAdmissionTest, MemoryCopyOutlastsOutagesWhoseSumIsBelowTheConvergeTimeout) {
+  expect_short_pause(finish_migration(migrate_between_outages(1s)));
 }
 
 TEST(PauseTest, DeepWriteQueueAddsNothingToThePause) {

@@ -285,13 +285,14 @@ TEST_F(NbdServerTest, BlockStatusRequestWaitsForTheExportsByteLimit) {
 }
 
 TEST_F(NbdServerTest, FailRequestsAnswersAndCancelsOnlyTheSelectedKind) {
+  server.set_hypervisor("disk", /*process_id=*/0, device);
   device->write_delay = 1s;
   start_transmission();
   send_request({.command = kCommandWrite, .cookie = 7, .length = kBlockSize}, block);
   simulation.run_for(10ms);
-  server.fail_requests("disk", RequestKind::kRead, {ErrorCode::kNoSpace, "interrupted"});
+  server.fail_hypervisor_requests("disk", RequestKind::kRead, {ErrorCode::kNoSpace, "interrupted"});
   EXPECT_EQ(device->in_flight_write_count, 1);
-  server.fail_requests("disk", RequestKind::kWrite, {ErrorCode::kIoError, "interrupted"});
+  server.fail_hypervisor_requests("disk", RequestKind::kWrite, {ErrorCode::kIoError, "interrupted"});
   EXPECT_EQ(device->in_flight_write_count, 0);
   const auto reply = receive_field<SimpleReply>();
   EXPECT_EQ(reply.cookie, 7);

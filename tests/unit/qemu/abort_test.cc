@@ -6,7 +6,6 @@
 #include "tests/simulator/assertions.h"
 #include "tests/simulator/simulation.h"
 #include "tests/simulator/test_data.h"
-#include "tests/support/known_bug.h"
 
 namespace handoff::qemu {
 namespace {
@@ -167,19 +166,11 @@ class AbortTest : public testing::Test {
       auto process = std::make_unique<Process>(InstanceDirectory{"/nonexistent"});
       CO_RETURN_IF_ERROR(process->detach());
       QemuVm vm(runtime.get_network(),
-                {.disks = {{}},
-                 .interrupt_requests =
-                     [this](bool can_retry_reads) {
-                       if (can_retry_reads || get_time() >= read_end_time_) {
-                         qemu_.interrupt_requests();
-                       }
-                     },
-                 .set_write_through_disks = [](const auto& /*disk_indexes*/) {}},
+                {.disks = {{}}, .interrupt_requests = [this] { qemu_.interrupt_requests(); }},
                 std::move(process), std::move(streams_.client));
-      if (is_reading_under_version_0_1_) {
+      if (is_adopted_) {
         qemu_.is_running = true;
-        read_end_time_ = get_time() + 5s;
-        vm.initialize_adopted({}, /*is_unrecorded=*/false);
+        vm.initialize_adopted({});
       } else {
         CO_RETURN_IF_ERROR(co_await vm.initialize_new());
       }
@@ -202,9 +193,7 @@ class AbortTest : public testing::Test {
       sim::connect_nodes(simulation_.get_default_node(), simulation_.get_default_node());
   FakeQemu qemu_{*streams_.server};
   bool has_resumed_itself_ = false;
-  // Version 0.1 started the process, and storage answers its read at read_end_time_.
-  bool is_reading_under_version_0_1_ = false;
-  TimePoint read_end_time_ = TimePoint::min();
+  bool is_adopted_ = false;
 };
 
 TEST_F(AbortTest, DeepQueueOnStalledStorageDelaysTheResumeOnlyBriefly) {
@@ -243,10 +232,9 @@ TEST_F(AbortTest, CleanupOfQemu7DoesNotFreezeARunningGuestUntilStorageReturns) {
   EXPECT_LT(to_milliseconds(abort_failed_copy(/*cleanup_delay_command_count=*/0)), 150);
 }
 
-TEST_F(AbortTest, CleanupDoesNotFreezeAReadingGuestOfVersion01) {
-  is_reading_under_version_0_1_ = true;
-  const double freeze_ms = to_milliseconds(abort_failed_copy(/*cleanup_delay_command_count=*/0));
-  EXPECT_KNOWN_BUG("cleanup_freezes_reading_old_guest", "freeze_ms", EXPECT_LT(freeze_ms, 150));
+TEST_F(AbortTest, CleanupDoesNotFreezeAnAdoptedGuest) {
+  is_adopted_ = true;
+  EXPECT_LT(to_milliseconds(abort_failed_copy(/*cleanup_delay_command_count=*/0)), 150);
 }
 
 TEST_F(AbortTest, CleanupThatFollowsTheFinalStatusDoesNotFreezeTheGuest) {

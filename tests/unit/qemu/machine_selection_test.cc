@@ -36,6 +36,12 @@ Result<wire::QemuMachine> boot_machine(const wire::QemuSupport& support, const s
                              vcpu_count);
 }
 
+wire::QemuMachine make_padded_machine() {
+  wire::QemuMachine machine = boot_machine(make_support(), "").value();
+  machine.mutable_boot()->set_has_memory_padding(true);
+  return machine;
+}
+
 TEST(MachineSelectionTest, ABootFillsOnlyWhatTheVmLeavesOpen) {
   ASSERT_OK_AND_ASSIGN(const auto machine, boot_machine(make_support(), "cpu_model: 'Nehalem'"));
   EXPECT_EQ(machine.cpu_model(), "Nehalem");
@@ -65,9 +71,8 @@ TEST(MachineSelectionTest, AHostThatReportsNoHardwareGetsNoVmWithRecordedHardwar
 TEST(MachineSelectionTest, AGuestOfANewerQemuReachesAnOlderQemuOnlyByABoot) {
   const auto old_host = make_support(/*needs_memory_padding=*/true);
   const auto new_host = make_support();
-  ASSERT_OK_AND_ASSIGN(const auto padded, select_incoming_machine(old_host, {}));
+  const wire::QemuMachine padded = make_padded_machine();
   ASSERT_OK_AND_ASSIGN(const auto unpadded, boot_machine(new_host, padded.ShortDebugString()));
-  EXPECT_TRUE(padded.boot().has_memory_padding());
   EXPECT_FALSE(unpadded.boot().has_memory_padding());
 
   EXPECT_OK(wire::check_machine_support(new_host, padded));
@@ -105,7 +110,7 @@ TEST(MachineSelectionTest, OnlyAnEmulatedGuestWithOneVcpuNeedsAHostWithDeviceSet
 }
 
 TEST(MachineSelectionTest, AnEmulatedGuestNeedsASinglePassWithPaddingOrBeforeQemu9) {
-  ASSERT_OK_AND_ASSIGN(const auto padded, select_incoming_machine(make_support(), {}));
+  const wire::QemuMachine padded = make_padded_machine();
   ASSERT_OK_AND_ASSIGN(auto unpadded, boot_machine(make_support(), ""));
   EXPECT_TRUE(needs_single_pass(padded, /*is_before_qemu_9=*/true));
   EXPECT_TRUE(needs_single_pass(padded, /*is_before_qemu_9=*/false));
@@ -138,23 +143,20 @@ TEST(MachineSelectionTest, AHostThatReportsNoSupportGetsOnlyVmsWithoutAMachine) 
                ErrorCode::kFailedPrecondition);
 }
 
-TEST(MachineSelectionTest, AGuestOfAnOlderSourceHasPaddingAndTheFirstDeviceSet) {
-  ASSERT_OK_AND_ASSIGN(const auto machine, select_incoming_machine(make_support(), {}));
-  EXPECT_TRUE(machine.boot().has_memory_padding());
-  EXPECT_EQ(machine.boot().device_set_version(), 0);
-}
+TEST(MachineSelectionTest, AGuestWithTheFirstDeviceSetArrivesOnlyByABoot) {
+  auto support = make_support();
+  support.set_min_device_set_version(1);
+  wire::QemuSpec spec;
+  EXPECT_ERROR(check_incoming_machine(support, spec), ErrorCode::kFailedPrecondition);
+  *spec.mutable_machine() = make_padded_machine();
+  EXPECT_OK(check_incoming_machine(support, spec));
 
-TEST(MachineSelectionTest, AnAdoptedGuestKeepsTheMachineOfItsCommandLine) {
-  const wire::QemuMachine machine =
-      parse_machine(make_support(), {"qemu", "-machine", "pc-q35-7.1,usb=off", "-accel", "tcg", "-cpu",
-                                     "Haswell", "-machine", "memory-backend=ram"});
-  EXPECT_EQ(machine.type(), "pc-q35-7.1");
-  EXPECT_EQ(machine.cpu_model(), "Haswell");
-  EXPECT_TRUE(machine.boot().has_memory_padding());
-  // QEMU had dropped the features that the host lacks, and does so again on an equal host.
-  EXPECT_OK(wire::check_machine_support(make_support(), machine));
-  EXPECT_ERROR(wire::check_machine_support(make_support(false, /*host_cpu_digest=*/9), machine),
-               ErrorCode::kFailedPrecondition);
+  spec.mutable_machine()->mutable_boot()->clear_device_set_version();
+  const Result<> refusal = check_incoming_machine(support, spec);
+  ASSERT_TRUE(sim::check_error(refusal, ErrorCode::kFailedPrecondition));
+  EXPECT_THAT(refusal.error().message, HasSubstr("stop and start the VM"));
+  EXPECT_OK(wire::check_machine_support(make_support(), spec.machine()));
+  EXPECT_OK(select_boot_machine(support, spec, /*vcpu_count=*/2));
 }
 
 }  // namespace

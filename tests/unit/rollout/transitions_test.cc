@@ -69,6 +69,11 @@ class FakeController : public v1::Controller::Service {
     return Status::OK;
   }
 
+  Status ListMigrations(ServerContext*, const v1::ListMigrationsRequest*, v1::MigrationList* list) override {
+    *list = drain_migrations;
+    return Status::OK;
+  }
+
   Status PlanDrain(ServerContext*, const v1::DrainRequest*, v1::DrainPlan* plan) override {
     if (lacks_capacity) {
       plan->add_hosts()->add_blockers()->set_kind("vm");
@@ -105,6 +110,7 @@ class FakeController : public v1::Controller::Service {
   std::map<std::string, v1::Host> hosts;
   std::vector<v1::Vm> vms;
   std::vector<v1::Drain> drains;
+  v1::MigrationList drain_migrations;
   v1::VmState state_after_migration = v1::VM_STATE_RUNNING;
   bool lacks_capacity = false;
   bool completes_drains = false;
@@ -308,6 +314,101 @@ TEST_F(TransitionsTest, HostThatHaltsItsGuestsReceivesOnlyOneAndFails) {
   run_steps(70);
   EXPECT_THAT(list_states(), ElementsAre("failed", "pending", "pending"));
   EXPECT_EQ(std::ranges::count(controller.vms, "host-2", &v1::Vm::host), 1);
+}
+
+class BridgeGateTest : public TransitionsTest {
+ protected:
+  // host-0 is about to run its command, and host-1 has a small VM without a network and one on br0.
+  BridgeGateTest() {
+    add_hosts(2, v1::ROLLOUT_HOST_STATE_PENDING);
+    controller.hosts["host-0"].add_cordon_owners(rollout.name());
+    controller.completes_drains = true;
+    rollout.set_command("true");
+    rollout.set_soak_duration_ns(Duration(5s).count());
+    add_vm("host-1");
+    add_vm("host-1");
+    controller.vms[0].mutable_spec()->mutable_qemu();
+    controller.vms[1].mutable_spec()->set_memory_bytes(1 << 30);
+    controller.vms[1].mutable_spec()->mutable_qemu()->add_network_devices()->set_bridge("br0");
+  }
+
+  wire::BridgeList& get_bridges() {
+    return *controller.hosts["host-0"].mutable_qemu()->mutable_bridge_list();
+  }
+
+  void run_until_state(v1::RolloutHostState state) {
+    while (rollout.hosts(0).state() != state) {
+      run_steps(1, 1ms);
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+
+  void run_command() { run_until_state(v1::ROLLOUT_HOST_STATE_WAITING_FOR_HEALTH); }
+};
+
+TEST_F(BridgeGateTest, SoakTestsAGuestWithANetworkAndIgnoresAnUnusedBridge) {
+  get_bridges().add_bridges()->set_name("br0");
+  get_bridges().add_bridges()->set_name("unused");
+  run_command();
+  get_bridges().mutable_bridges()->RemoveLast();
+  run_steps(12);
+  EXPECT_EQ(list_states()[0], "done");
+  EXPECT_EQ(controller.vms[1].host(), "host-0");
+
+  get_bridges().clear_bridges();
+  run_steps(1);
+  EXPECT_EQ(list_states()[0], "unhealthy");
+}
+
+TEST_F(BridgeGateTest, HostThatLosesABridgeFailsInEachAttemptAlthoughItRunsAVm) {
+  get_bridges().add_bridges()->set_name("br0");
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    run_command();
+    get_bridges().mutable_bridges(0)->set_helper_error("access denied");
+    controller.vms[0].set_host("host-0");
+    run_steps(30);
+    EXPECT_THAT(list_states(), ElementsAre("failed", "pending"));
+    EXPECT_THAT(rollout.hosts(0).reason(), HasSubstr("access denied"));
+    retry_hosts({"host-0"});
+  }
+}
+
+TEST_F(BridgeGateTest, HostThatNeverHadTheBridgeIsOfferedNoGuestThatNeedsIt) {
+  get_bridges();
+  run_command();
+  run_steps(12);
+  EXPECT_EQ(list_states()[0], "done");
+  EXPECT_EQ(controller.vms[1].host(), "host-1");
+}
+
+TEST_F(BridgeGateTest, HostThatReportedNoBridgesMustServeItsFormerGuests) {
+  controller.drain_migrations.add_migrations()->set_vm(controller.vms[1].name());
+  run_command();
+  get_bridges();
+  run_steps(30);
+  EXPECT_THAT(list_states(), ElementsAre("failed", "pending"));
+  EXPECT_THAT(rollout.hosts(0).reason(), HasSubstr("there is no bridge"));
+}
+
+TEST_F(BridgeGateTest, SoakStartsOnlyWhenTheUplinkForwards) {
+  wire::Bridge& bridge = *get_bridges().add_bridges();
+  bridge.set_name("br0");
+  run_command();
+  bridge.set_error("its uplink waits");
+  bridge.set_is_pending(true);
+  run_steps(40);
+  EXPECT_EQ(list_states()[0], "waiting_for_health");
+  bridge.clear_error();
+  run_steps(12);
+  EXPECT_EQ(list_states()[0], "done");
+}
+
+TEST_F(TransitionsTest, DisconnectedGuestFailsASoakingHostBesideARunningOne) {
+  add_soaking_canary();
+  add_vm("host-0");
+  add_vm("host-0", v1::VM_STATE_DISCONNECTED);
+  run_steps(70);
+  EXPECT_THAT(list_states(), ElementsAre("failed", "pending", "pending"));
 }
 
 }  // namespace
