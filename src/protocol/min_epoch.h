@@ -11,9 +11,11 @@ namespace handoff::wire {
 
 inline constexpr uint64_t kMinEpochStride = 1'000'000;
 
-// A holder with a lower epoch sends no record under `membership`. It is 0 for a log that was never recovered.
-inline uint64_t get_min_epoch(const Membership& membership) {
-  return align_down(membership.number(), kMinEpochStride);
+// A holder with a lower epoch sends no record under that membership. It is 0 for a log that was never
+// recovered.
+inline uint64_t get_min_epoch(uint64_t membership_number) {
+  return align_down(membership_number, kMinEpochStride);
 }
+inline uint64_t get_min_epoch(const Membership& membership) { return get_min_epoch(membership.number()); }
 
 }  // namespace handoff::wire

@@ -21,13 +21,8 @@ bool is_untrusted(const ReplicaReply& reply) {
 
 class Reinstatement {
  public:
-  Reinstatement(rpc::ClientPool& pool, wire::LogLayout log, AbsentServers absent,
-                std::optional<wire::Position> final_position, bool is_final_position_verified)
-      : caller_(pool, log),
-        log_(std::move(log)),
-        absent_(std::move(absent)),
-        final_position_(final_position),
-        is_final_position_verified_(is_final_position_verified) {}
+  Reinstatement(rpc::ClientPool& pool, wire::LogLayout log, std::set<uint64_t> down_ids)
+      : caller_(pool, log), log_(std::move(log)), down_ids_(std::move(down_ids)) {}
 
   Task<Result<>> run(StoreMembership store_membership, bool should_copy) {
     wire::Membership& membership = *log_.mutable_membership();
@@ -87,7 +82,7 @@ class Reinstatement {
   Task<ReplicaReplies> call_members(ReplicaCall call) const {
     const auto call_member = [&](wire::StorageServer server) -> Task<ReplicaReply> {
       ReplicaReply reply{server, make_error(ErrorCode::kUnavailable, "the server is down")};
-      if (!absent_.down_ids.contains(server.server_id())) {
+      if (!down_ids_.contains(server.server_id())) {
         reply.response = co_await run_with_timeout(call(server), kReplyTimeout, "the request");
       }
       co_return std::move(reply);
@@ -125,28 +120,10 @@ class Reinstatement {
   }
 
   Result<> check_quorum(const ReplicaReplies& replies) const {
-    const auto get_contribution = [&](const wire::StorageServer& server) {
-      const bool is_lost = absent_.lost_ids.contains(server.server_id());
-      return std::max(find_reply(replies, server).get_contribution(),
-                      is_lost ? wire::Contribution::kAbstention : wire::Contribution::kNone);
-    };
     // Every quorum of a joint membership includes a majority of the old members.
     wire::Membership old_membership = log_.membership();
     old_membership.clear_next_members();
-    if (wire::has_trusted_quorum(old_membership, get_contribution)) {
-      return {};
-    }
-    // A member that abstains may have had the only other copy of a write that an unconfirmed one has lost.
-    const auto is_voter = [&](const wire::StorageServer& server) {
-      return get_contribution(server) >= wire::Contribution::kUnconfirmedVote;
-    };
-    const auto is_absent = [&](const wire::StorageServer& server) {
-      return get_contribution(server) == wire::Contribution::kNone &&
-             !(is_final_position_verified_ && absent_.down_ids.contains(server.server_id()));
-    };
-    if (final_position_ == get_most_advanced_position(replies) &&
-        wire::has_quorum(old_membership, is_voter) &&
-        std::ranges::none_of(old_membership.members(), is_absent)) {
+    if (has_trusted_quorum(old_membership, replies, wire::get_quorum_evidence(log_))) {
       return {};
     }
     return make_quorum_error(log_.membership(), replies);
@@ -186,19 +163,14 @@ class Reinstatement {
 
   const ReplicaCaller caller_;
   wire::LogLayout log_;
-  const AbsentServers absent_;
-  const std::optional<wire::Position> final_position_;
-  const bool is_final_position_verified_;
+  const std::set<uint64_t> down_ids_;
 };
 
 }  // namespace
 
-Task<Result<>> reinstate_replicas(rpc::ClientPool& pool, wire::LogLayout log, AbsentServers absent,
-                                  StoreMembership store_membership, bool should_copy,
-                                  std::optional<wire::Position> final_position,
-                                  bool is_final_position_verified) {
-  Reinstatement reinstatement(pool, std::move(log), std::move(absent), final_position,
-                              is_final_position_verified);
+Task<Result<>> reinstate_replicas(rpc::ClientPool& pool, wire::LogLayout log, std::set<uint64_t> down_ids,
+                                  StoreMembership store_membership, bool should_copy) {
+  Reinstatement reinstatement(pool, std::move(log), std::move(down_ids));
   co_return co_await reinstatement.run(std::move(store_membership), should_copy);
 }
 

@@ -257,8 +257,7 @@ Task<Result<>> CatchUpPass::discard_forked_data(const AppliedHistory& history,
       history.excludes_position(applied) || history.excludes_position(copied) || blocks_tail;
   // After an undetected rollback of another member, this is the only copy of flushed writes.
   if (is_forked) {
-    CO_ASSIGN_OR_RETURN(const std::string path, co_await save_lost_writes(context_, log_id_, history));
-    log_error("saved the writes that a later epoch lost: log_id={} path={}", log_id_, path);
+    CO_RETURN_IF_ERROR(co_await save_lost_writes(context_, log_id_, history));
   }
   if (replica_.get_log().get_last_position().sequence > 0) {
     CO_RETURN_IF_ERROR(co_await preserve_intact_copies(traffic_class));

@@ -1,6 +1,7 @@
 #include "storage/consensus_service.h"
 
 #include "common/guards.h"
+#include "protocol/min_epoch.h"
 #include "storage/record_codec.h"
 
 namespace handoff::storage {
@@ -119,11 +120,16 @@ Task<Result<wire::CreditResponse>> ConsensusService::handle_credit_request(
 
 wire::LogStatus ConsensusService::check_membership(uint64_t log_id, uint64_t membership_number) {
   const wire::LogStatus status = replicas_.check_member(log_id);
-  if (status == wire::LOG_STATUS_OK &&
-      membership_number < replicas_.find_entry(log_id)->get_membership_number()) {
+  if (status != wire::LOG_STATUS_OK) {
+    return status;
+  }
+  const uint64_t own_number = replicas_.find_entry(log_id)->get_membership_number();
+  if (membership_number < own_number) {
     return wire::LOG_STATUS_STALE_MEMBERSHIP;
   }
-  return status;
+  // The replica has missed a forced recovery. An append would drop the records that only it has, until the
+  // controller has sent SetMembershipRequest.recovered_position.
+  return own_number < wire::get_min_epoch(membership_number) ? wire::LOG_STATUS_UNKNOWN_LOG : status;
 }
 
 wire::LogStatus ConsensusService::admit_fence(const wire::FenceRequest& request) {

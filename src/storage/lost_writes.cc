@@ -1,10 +1,15 @@
 #include "storage/lost_writes.h"
 
+#include <charconv>
+
+#include "common/log.h"
 #include "common/ranges.h"
 #include "protocol/limits.h"
 
 namespace handoff::storage {
 namespace {
+
+constexpr std::string_view kLostWritesName = "lost-writes";
 
 std::string format_index(const engine::ExtentData& page) {
   std::string lines;
@@ -62,13 +67,35 @@ Task<Result<std::string>> save_extents(ShardContext& context, uint64_t log_id, s
 
 }  // namespace
 
-Task<Result<std::string>> save_lost_writes(ShardContext& context, uint64_t log_id,
-                                           const AppliedHistory& history) {
+Task<Result<>> save_lost_writes(ShardContext& context, uint64_t log_id, const AppliedHistory& history) {
   const engine::LogState& log = *context.engine.find_log(log_id);
   const uint64_t sequence = history.includes_position(log.applied)
                                 ? log.applied.sequence
                                 : history.find_common_sequence({log.applied, log.epoch_ends});
-  return save_extents(context, log_id, "lost-writes", {{.after_sequence = sequence}});
+  for (engine::PageQuery query{.after_sequence = sequence}; query.range.length > 0;) {
+    CO_ASSIGN_OR_RETURN(const engine::LogPage page, co_await context.engine.read_page(log_id, query));
+    if (!page.data.extents.empty()) {
+      CO_ASSIGN_OR_RETURN(const std::string path,
+                          co_await save_extents(context, log_id, std::string(kLostWritesName), {query}));
+      log_error("saved the writes that a later epoch lost: log_id={} path={}", log_id, path);
+      break;
+    }
+    query.range = make_range(page.next_offset, query.range.end());
+  }
+  co_return {};
+}
+
+Task<Result<std::set<uint64_t>>> list_logs_with_lost_writes(FileSystem& file_system, std::string directory) {
+  CO_ASSIGN_OR_RETURN(const auto names, co_await file_system.list_directory(std::move(directory)));
+  std::set<uint64_t> log_ids;
+  for (const std::string& name : names) {
+    uint64_t log_id = 0;
+    if (name.starts_with(kLostWritesName) && name.ends_with(".data")) {
+      std::from_chars(name.data() + kLostWritesName.size() + 1, name.data() + name.size(), log_id);
+      log_ids.insert(log_id);
+    }
+  }
+  co_return std::move(log_ids);
 }
 
 Task<Result<std::optional<std::string>>> save_intact_copies(

@@ -1,6 +1,8 @@
 #include "storage/membership_service.h"
 
 #include "protocol/limits.h"
+#include "protocol/min_epoch.h"
+#include "storage/lost_writes.h"
 
 namespace handoff::storage {
 namespace {
@@ -27,6 +29,17 @@ bool has_same_servers(const wire::Membership& left, const wire::Membership& righ
   constexpr auto kGetId = &wire::StorageServer::server_id;
   return std::ranges::equal(left.members(), right.members(), {}, kGetId, kGetId) &&
          std::ranges::equal(left.next_members(), right.next_members(), {}, kGetId, kGetId);
+}
+
+// A record of the tail may have been acknowledged, and only applied ones are saved when they are discarded.
+// Returns whether `replica` has records that the forced recovery of `request` has given up.
+bool apply_abandoned_records(Replica& replica, const auto& request, uint64_t membership_number) {
+  if (!request.has_recovered_position() || replica.is_tombstone()) {
+    return false;
+  }
+  const wire::Position last = replica.get_log().get_last_position();
+  return last > wire::decode_position(request.recovered_position()) &&
+         last.epoch < wire::get_min_epoch(membership_number) && replica.commit_position(last);
 }
 
 }  // namespace
@@ -90,6 +103,7 @@ Task<Result<wire::LogResponse>> MembershipService::handle_delete_log(const wire:
     replica.convert_to_tombstone(0);
     final_epoch = replica.get_promised_epoch();
   } else {
+    CO_RETURN_IF_ERROR(co_await save_abandoned_writes(request));
     status = remove_replica(request.log_id(), request.excluding_membership_number());
   }
   CO_RETURN_IF_ERROR(
@@ -99,6 +113,19 @@ Task<Result<wire::LogResponse>> MembershipService::handle_delete_log(const wire:
     response.mutable_state()->set_promised_epoch(*final_epoch);
   }
   co_return std::move(response);
+}
+
+Task<Result<>> MembershipService::save_abandoned_writes(const wire::DeleteLogRequest& request) {
+  Replica* const replica = replicas_.find_entry(request.log_id());
+  if (replica == nullptr ||
+      !apply_abandoned_records(*replica, request, request.excluding_membership_number())) {
+    co_return {};
+  }
+  CO_RETURN_IF_ERROR(
+      co_await context_.engine.wait_until_durable(request.log_id(), wire::TRAFFIC_CLASS_GUEST));
+  const wire::Position recovered = wire::decode_position(request.recovered_position());
+  const AppliedHistory history{recovered, {recovered}};
+  co_return co_await save_lost_writes(context_, request.log_id(), history);
 }
 
 Task<Result<wire::ListLogsResponse>> MembershipService::handle_list_logs(
@@ -142,7 +169,9 @@ wire::LogStatus MembershipService::create_replica(const wire::CreateLogRequest& 
   const bool may_have_voted =
       !request.is_new_log() && std::ranges::count(wire::list_servers(membership), context_.server_id,
                                                   &wire::StorageServer::server_id) > 0;
-  replica.set_trust_mark(may_have_voted ? TrustMark() : context_.history.get_mark());
+  TrustMark initial_mark;
+  initial_mark.set_generation(request.generation());
+  replica.set_trust_mark(may_have_voted ? initial_mark : context_.history.get_mark());
   replica.set_label(request.label());
   replica.set_membership(membership);
   if (membership.number() > 1 || replica.get_trust() != wire::REPLICA_TRUST_CONFIRMED) {
@@ -169,6 +198,7 @@ Result<wire::LogStatus> MembershipService::adopt_membership(const wire::SetMembe
                       next.number());
   }
   const bool was_member = replica.is_member();
+  apply_abandoned_records(replica, request, next.number());
   // In this order, a crash never leaves a member without the promise.
   replica.raise_epoch(request.promised_epoch());
   if (next.SerializeAsString() != current.SerializeAsString()) {

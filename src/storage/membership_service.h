@@ -22,6 +22,7 @@ class MembershipService {
   Result<> reinstate_replica(uint64_t log_id, const wire::Reinstatement& reinstatement);
   wire::LogStatus create_replica(const wire::CreateLogRequest& request);
   Result<wire::LogStatus> adopt_membership(const wire::SetMembershipRequest& request);
+  Task<Result<>> save_abandoned_writes(const wire::DeleteLogRequest& request);
   wire::LogStatus remove_replica(uint64_t log_id, uint64_t excluding_membership_number);
 
   ShardContext& context_;

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "common/checksum.h"
+#include "common/log.h"
 #include "common/ranges.h"
 #include "storage/record_codec.h"
 
@@ -292,6 +293,8 @@ Result<ReplicaPage> decode_replica_page(wire::StorageServer server, const wire::
 }
 
 PageDifferences find_differences(std::span<const ReplicaPage> pages, ByteRange range, LegacyScope legacy) {
+  HANDOFF_CHECK(!pages.front().is_lagging, "the first page is lagging: server={}",
+                pages.front().server.name());
   uint64_t common_sequence = UINT64_MAX;
   std::vector<PageCursor> cursors;
   for (const ReplicaPage& page : pages) {

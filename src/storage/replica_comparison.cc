@@ -169,6 +169,10 @@ Task<Result<uint64_t>> ReplicaComparison::repair_prefix(ByteRange& range) {
   ByteRange prefix = range;
   CO_ASSIGN_OR_RETURN(const Pages pages, co_await collect_pages(prefix, /*should_wait_for_all=*/true));
   PageDifferences result = find_differences(pages, prefix, get_legacy_scope(pages));
+  // The catch-up of a lagging peer, which is compared without its newer versions, copies what it lacks.
+  std::erase_if(result.differences, [&](const Difference& difference) {
+    return difference.kind == wire::FINDING_KIND_MISSING && pages[difference.page_index].is_lagging;
+  });
   const std::vector<Difference>& differences = result.differences;
   is_undecided_ |= result.is_undecided;
   has_legacy_conflict_ |= result.has_legacy_conflict || result.conflict_sequence > 0;
@@ -303,6 +307,8 @@ Task<Result<ReplicaComparison::Pages>> ReplicaComparison::collect_pages(ByteRang
   CO_ASSIGN_OR_RETURN(const auto reply, co_await local_reply.wait());
   Pages pages(1);
   CO_ASSIGN_OR_RETURN(pages.front(), decode_replica_page(local_server_, request, reply.message));
+  // The local replica has the minimum. A quarantine only keeps it from confirming the versions of a peer.
+  pages.front().is_lagging = false;
   for (size_t index = 0; index < peers.size(); ++index) {
     if (results[index]) {
       pages.push_back(std::move(*results[index]));

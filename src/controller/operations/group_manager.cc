@@ -41,6 +41,8 @@ GroupLock::~GroupLock() {
     for (const std::string& host_name : group_->hosts) {
       inventory_.notify_host_changed(host_name);
     }
+    permit_.reset();
+    known_ends_.request_probe(*group_);
   }
 }
 
@@ -62,7 +64,7 @@ Task<> GroupManager::wait_for_predecessor_closes(const Group& group) const {
 
 Task<Result<GroupLock>> GroupManager::lock_migrating_group(Result<std::shared_ptr<Group>> group) {
   CO_RETURN_IF_ERROR(group);
-  GroupLock lock(inventory_, *group, co_await (*group)->mutex.acquire());
+  GroupLock lock(inventory_, authority_.get_known_ends(), *group, co_await (*group)->mutex.acquire());
   if (lock->is_erased) {
     co_return make_error(ErrorCode::kNotFound, "a concurrent command deleted or reassigned {} {}",
                          lock->get_kind(), lock->get_name());
@@ -158,7 +160,6 @@ Task<Result<wire::GroupStatus>> GroupManager::send_open(Group& group, std::strin
                          group.get_kind(), group.get_name(), creation.error().message);
   }
   wire::OpenGroupRequest request;
-  *request.mutable_layout() = build_group_layout(inventory_, group.record);
   request.set_mode(mode);
   if (mode == wire::OPEN_MODE_TAKEOVER) {
     const Result<uint64_t> owner_epoch = co_await authority_.read_owner_epoch(group);
@@ -167,6 +168,14 @@ Task<Result<wire::GroupStatus>> GroupManager::send_open(Group& group, std::strin
                            group.get_kind(), group.get_name(), owner_epoch.error().message);
     }
     request.set_max_owner_epoch(*owner_epoch);
+  }
+  if (mode == wire::OPEN_MODE_INCOMING) {
+    *request.mutable_layout() = build_group_layout(inventory_, group.record);
+  } else if (auto layout = co_await authority_.get_known_ends().begin_ownership(group)) {
+    *request.mutable_layout() = std::move(*layout);
+  } else {
+    co_return make_error(ErrorCode::kFailedPrecondition, "cannot reach the logs of {} {}: {}",
+                         group.get_kind(), group.get_name(), layout.error().message);
   }
   CO_ASSIGN_OR_RETURN(const auto host, inventory_.find_host(host_name));
   *request.mutable_known_status() = host->known_status;
@@ -415,9 +424,6 @@ Task<Result<>> GroupManager::close_on_host(Group& group, std::string host_name, 
   }
   record_absence(group.record, host_name);
   inventory_.save_group(group);
-  if (was_owner) {
-    co_await authority_.record_final_positions(group, group.record.epoch());
-  }
   co_return {};
 }
 

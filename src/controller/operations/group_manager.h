@@ -7,8 +7,12 @@ namespace handoff::controller {
 // Exclusive access to a group that exists. No migration starts while it is held.
 class GroupLock {
  public:
-  GroupLock(Inventory& inventory, std::shared_ptr<Group> group, Semaphore::Permit permit)
-      : inventory_(inventory), group_(std::move(group)), permit_(std::move(permit)) {}
+  GroupLock(Inventory& inventory, KnownEnds& known_ends, std::shared_ptr<Group> group,
+            Semaphore::Permit permit)
+      : inventory_(inventory),
+        known_ends_(known_ends),
+        group_(std::move(group)),
+        permit_(std::move(permit)) {}
   GroupLock(GroupLock&&) = default;
   ~GroupLock();
 
@@ -17,6 +21,7 @@ class GroupLock {
 
  private:
   Inventory& inventory_;
+  KnownEnds& known_ends_;
   std::shared_ptr<Group> group_;
   Semaphore::Permit permit_;
 };

@@ -1,10 +1,10 @@
 #include "controller/operations/log_manager.h"
 
-#include "controller/state/group_record.h"
 #include "controller/state/layouts.h"
 #include "controller/state/replica_placement.h"
 #include "io/combinators.h"
 #include "protocol/limits.h"
+#include "protocol/witnesses.h"
 #include "repair/repair.h"
 
 namespace handoff::controller {
@@ -12,13 +12,19 @@ namespace {
 
 constexpr size_t kMaxConcurrentDeletionCount = 64;
 constexpr Duration kProbeGracePeriod = 50ms;
-constexpr Duration kFinalPositionTimeout = 500ms;
 // A multiple of every shard count up to 16, and of 32 and 64.
 constexpr uint64_t kCommonShardCountMultiple = 2'882'880;
 
 // A log's shard is its ID modulo the shard count, and the logs of one shard share their connections.
 uint64_t move_id_to_same_shard(uint64_t random_id, uint64_t other_log_id) {
   return random_id - random_id % kCommonShardCountMultiple + other_log_id % kCommonShardCountMultiple;
+}
+
+uint64_t get_shard_generation(const StorageServer& server, uint64_t log_id) {
+  const auto& witnesses = server.record.status().witnesses();
+  const auto witness =
+      std::ranges::find(witnesses, server.get_shard_index(log_id), &wire::ServerWitness::shard_index);
+  return witness == witnesses.end() ? 0 : wire::get_generation(witness->durable_counter());
 }
 
 Failure make_deletion_error(uint64_t log_id) {
@@ -36,7 +42,7 @@ LogManager::LogManager(const Context& context, LayoutPublisher& layout_publisher
   for (const auto& [log_id, log] : inventory_.logs) {
     if (log.record.is_deleted()) {
       deletions_.enqueue(log_id);
-    } else if (!log.record.is_created()) {
+    } else if (!log.record.is_created() && !log.record.has_known_end()) {
       inherited_log_ids_.insert(log_id);
     }
   }
@@ -59,9 +65,16 @@ Result<uint64_t> LogManager::allocate_log(stored::Log prototype, uint64_t coloca
                                          : select_data_log_id(inventory_, server_ids, random_id));
   prototype.set_membership_number(1);
   prototype.mutable_member_ids()->Assign(server_ids.begin(), server_ids.end());
+  for (const uint64_t server_id : server_ids) {
+    if (const uint64_t generation = get_shard_generation(inventory_.servers.at(server_id), prototype.id())) {
+      (*prototype.mutable_member_generations())[server_id] = generation;
+    }
+  }
+  if (prototype.has_disk() || prototype.has_group_id()) {
+    *prototype.mutable_known_end() = wire::encode_position({});
+  }
   Log& log = inventory_.logs[prototype.id()];
   log.record = std::move(prototype);
-  log.is_final_position_verified = true;
   inventory_.save_log(log);
   return log.record.id();
 }
@@ -293,45 +306,6 @@ Task<Result<repair::ReplicaReplies>> LogManager::probe_layout(wire::LogLayout la
   co_return replies;
 }
 
-Task<> LogManager::record_final_positions(std::vector<uint64_t> log_ids, uint64_t epoch) {
-  const size_t log_count = log_ids.size();
-  co_await run_for_each(std::move(log_ids), log_count, [&](uint64_t log_id) -> Task<> {
-    const auto replies = co_await run_with_timeout(probe_log(log_id), kFinalPositionTimeout, "the probe");
-    const auto log = find_live_log(log_id);
-    if (replies && log && repair::get_most_advanced_position(*replies).epoch == epoch) {
-      *(*log)->record.mutable_final_position() =
-          wire::encode_position(repair::get_most_advanced_position(*replies));
-      (*log)->is_final_position_verified = true;
-      inventory_.save_record((*log)->record);
-    }
-  });
-}
-
-std::optional<wire::Position> LogManager::find_final_position(uint64_t log_id) {
-  const auto log = find_live_log(log_id);
-  if (!log) {
-    return std::nullopt;
-  }
-  const stored::Log& record = (*log)->record;
-  if (const Image* image = inventory_.find_image(record.image()).value_or(nullptr)) {
-    const stored::Volume& volume = image->record.volume();
-    const int index = find_log_index(volume, log_id);
-    return index < volume.sealed_positions_size()
-               ? std::optional(wire::decode_position(volume.sealed_positions(index)))
-               : std::nullopt;
-  }
-  const Disk* disk = inventory_.find_disk(record.disk()).value_or(nullptr);
-  const auto group = inventory_.find_group(disk != nullptr ? disk->group_id : record.group_id());
-  if (!group || may_have_owner((*group)->record)) {
-    return std::nullopt;
-  }
-  // A log that has never had an owner ends at the default position.
-  const wire::Position position = wire::decode_position(record.final_position());
-  const uint64_t last_epoch =
-      std::max((*group)->record.epoch(), disk != nullptr ? disk->record.released_epoch() : 0);
-  return position.epoch >= last_epoch ? std::optional(position) : std::nullopt;
-}
-
 Result<> LogManager::set_membership(Log& log, const wire::Membership& membership) {
   std::set<uint64_t> nonmember_ids(log.record.nonmember_ids().begin(), log.record.nonmember_ids().end());
   nonmember_ids.insert(log.indexed_server_ids.begin(), log.indexed_server_ids.end());
@@ -343,6 +317,7 @@ Result<> LogManager::set_membership(Log& log, const wire::Membership& membership
     nonmember_ids.erase(server.server_id());
   }
   log.record.set_membership_number(membership.number());
+  log.record.clear_lost_member_id();
   log.record.mutable_nonmember_ids()->Assign(nonmember_ids.begin(), nonmember_ids.end());
   log.record.clear_member_ids();
   for (const wire::StorageServer& server : membership.members()) {

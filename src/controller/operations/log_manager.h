@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/operations/known_ends.h"
 #include "controller/operations/layout_publisher.h"
 #include "repair/replica_calls.h"
 
@@ -37,11 +38,7 @@ class LogManager {
   // deleted the log.
   Task<Result<repair::ReplicaReplies>> probe_log(uint64_t log_id);
   Task<Result<repair::ReplicaReplies>> probe_layout(wire::LogLayout layout) const;
-  // Stores the last record of each log whose quorum answers in time, if that record is of `epoch`.
-  // Precondition: the holder of `epoch` commits no further record.
-  Task<> record_final_positions(std::vector<uint64_t> log_ids, uint64_t epoch);
-  // Returns the log's last record if the inventory shows that no writer can have appended a later one.
-  std::optional<wire::Position> find_final_position(uint64_t log_id);
+  KnownEnds& get_known_ends() { return known_ends_; }
   // Fails with kNotFound unless the log exists and is not marked as deleted.
   Result<Log*> find_live_log(uint64_t log_id);
   // Records `membership` and sends it to the hosts. Fails if it lists a server that has never reported.
@@ -56,11 +53,13 @@ class LogManager {
   const Context& context_;
   Inventory& inventory_;
   LayoutPublisher& layout_publisher_;
-  // The logs that were not created at the start of the term. The catalog may have lost their creation.
+  // The logs that had neither replicas nor a known end at the start of the term. The catalog may have lost
+  // their creation.
   std::set<uint64_t> inherited_log_ids_;
   std::function<void(uint64_t)> deletion_check_;
   MembershipAdopter membership_adopter_;
   WorkQueue deletions_;
+  KnownEnds known_ends_{context_, *this};
 };
 
 }  // namespace handoff::controller

@@ -289,7 +289,8 @@ Result<> LogRecovery::assess_loss(const Log& log, const repair::ReplicaReply* so
   recovery_.promised_epoch = std::max(recovery_.promised_epoch, disk->record.released_epoch());
   const std::string offsets = describe_offsets(disk->record.volume(), log_id_);
   const wire::Position seen_position =
-      std::max(log.seen_position, wire::decode_position(log.record.final_position()));
+      std::max({log.seen_position, wire::decode_position(log.record.final_position()),
+                wire::decode_position(log.record.known_end())});
   if (source == nullptr) {
     report_.set_data_loss(v1::DATA_LOSS_TOTAL);
     report_.set_loss_description(fmt::format("all writes to {}, which then reads as {}", offsets,
@@ -356,7 +357,6 @@ Task<Result<>> LogRecovery::force_recovery() {
     }
   }
   const uint64_t group_id = log->record.group_id();
-  const wire::Position final_position = wire::decode_position(log->record.final_position());
   co_await context_.inventory.sync();
   // Without the promise of a takeover that the catalog lacks, the deposed owner would regain its lease.
   const uint64_t data_epoch = co_await find_last_data_epoch(group_id);
@@ -372,11 +372,18 @@ Task<Result<>> LogRecovery::force_recovery() {
   // Until here, the repetition of an interrupted recovery must report the same loss.
   CO_ASSIGN_OR_RETURN(Log* const recovered, logs_.find_live_log(log_id_));
   recovered->seen_position = {};
-  if (final_position > recovery_.minimum &&
-      wire::decode_position(recovered->record.final_position()) == final_position) {
-    recovered->record.clear_final_position();
-    context_.inventory.save_record(recovered->record);
+  stored::Log& record = recovered->record;
+  const auto is_lost = [this](const wire::LogPosition& position) {
+    return wire::decode_position(position) > recovery_.minimum &&
+           position.epoch() < recovery_.min_membership_number;
+  };
+  if (is_lost(record.final_position())) {
+    record.clear_final_position();
   }
+  if (is_lost(record.known_end())) {
+    *record.mutable_known_end() = wire::encode_position(recovery_.minimum);
+  }
+  context_.inventory.save_record(record);
   log_warning("recovered a log without a quorum: log_id={} subject={} source={} position=({}, {}) loss={}",
               log_id_, quote_text(report_.subject()), report_.source(), recovery_.minimum.epoch,
               recovery_.minimum.sequence, quote_text(report_.loss_description()));

@@ -13,15 +13,6 @@ namespace {
 constexpr Duration kLeaseProbeInterval = 100ms;
 constexpr Duration kStorageTimeout = 30s;
 
-std::vector<uint64_t> list_data_log_ids(const Inventory& inventory, const Group& group) {
-  std::vector<uint64_t> log_ids;
-  for (const std::string& disk_name : group.record.disks()) {
-    const auto& disk_log_ids = inventory.disks.at(disk_name).record.volume().log_ids();
-    log_ids.insert(log_ids.end(), disk_log_ids.begin(), disk_log_ids.end());
-  }
-  return log_ids;
-}
-
 }  // namespace
 
 // A group's owner starts its epoch on every data log before it serves, so the disks show any owner that the
@@ -104,7 +95,7 @@ Task<Result<>> OwnershipAuthority::check_disks_are_unused(Group& group) {
 }
 
 Task<Result<>> OwnershipAuthority::create_missing_logs(Group& group) {
-  std::vector<uint64_t> log_ids = list_data_log_ids(inventory_, group);
+  std::vector<uint64_t> log_ids = list_data_log_ids(inventory_, group.record);
   if (!has_ownership_log(inventory_, group.record)) {
     CO_RETURN_IF_ERROR(co_await logs_.create_logs(log_ids));
     const auto batch = inventory_.begin_batch();
@@ -177,7 +168,7 @@ Task<Result<uint64_t>> OwnershipAuthority::read_owner_epoch(Group& group) {
 
 Task<bool> OwnershipAuthority::update_positions(const Group& group,
                                                 std::map<uint64_t, wire::Position>& positions) {
-  const std::vector<uint64_t> log_ids = list_data_log_ids(inventory_, group);
+  const std::vector<uint64_t> log_ids = list_data_log_ids(inventory_, group.record);
   std::vector<Task<Result<repair::ReplicaReplies>>> probes;
   probes.reserve(log_ids.size());
   for (const uint64_t log_id : log_ids) {
@@ -310,8 +301,8 @@ Task<Result<wire::OpenMode>> OwnershipAuthority::wait_for_open_mode(Group& group
 Task<Result<std::unique_ptr<replication::OwnershipGroup>>> OwnershipAuthority::acquire_group(
     Group& group, wire::OpenMode mode) {
   CO_RETURN_IF_ERROR(co_await create_missing_logs(group));
-  auto ownership = std::make_unique<replication::OwnershipGroup>(
-      context_.storage_pool, build_group_layout(inventory_, group.record));
+  CO_ASSIGN_OR_RETURN(wire::GroupLayout layout, co_await get_known_ends().begin_ownership(group));
+  auto ownership = std::make_unique<replication::OwnershipGroup>(context_.storage_pool, std::move(layout));
   co_await inventory_.sync();
   CO_RETURN_IF_ERROR(co_await run_with_timeout(ownership->acquire(mode), kStorageTimeout, "log recovery"));
   co_return std::move(ownership);
@@ -355,9 +346,6 @@ Task<Result<>> OwnershipAuthority::adopt_unknown_detachment(Group& group) {
   }
   record_detachment(record);
   inventory_.save_group(group);
-  if (leases.promised_epoch == record.epoch()) {
-    co_await record_final_positions(group, record.epoch());
-  }
   co_return {};
 }
 
@@ -374,7 +362,6 @@ Task<Result<>> OwnershipAuthority::force_detachment(Group& group, GracePeriods g
   CO_ASSIGN_OR_RETURN(const auto ownership, co_await acquire_group(group, mode));
   const uint64_t epoch = ownership->get_epoch();
   CO_RETURN_IF_ERROR(co_await run_with_timeout(ownership->detach(), kStorageTimeout, "detachment"));
-  co_await record_final_positions(group, epoch);
   if (mode != wire::OPEN_MODE_ACQUIRE && group.record.has_owner()) {
     group.reason =
         fmt::format("host {} was down, so the unflushed writes may be lost", group.record.owner().host());
@@ -388,12 +375,6 @@ Task<Result<>> OwnershipAuthority::force_detachment(Group& group, GracePeriods g
   co_return {};
 }
 
-Task<> OwnershipAuthority::record_final_positions(const Group& group, uint64_t epoch) {
-  std::vector<uint64_t> log_ids = list_data_log_ids(inventory_, group);
-  log_ids.push_back(group.record.ownership_log_id());
-  return logs_.record_final_positions(std::move(log_ids), epoch);
-}
-
 Task<Result<>> OwnershipAuthority::delete_ownership_log(Group& group) {
   CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await wait_for_open_mode(group, kLeaseExpiryTimeout));
   if (!has_ownership_log(inventory_, group.record)) {
@@ -402,7 +383,6 @@ Task<Result<>> OwnershipAuthority::delete_ownership_log(Group& group) {
   CO_RETURN_IF_ERROR(co_await check_takeover(group, mode, GracePeriods::kSkip));
   // The acquisition recovers the data logs, and its lease refuses delayed commands during the deletion.
   CO_ASSIGN_OR_RETURN(const auto ownership, co_await acquire_group(group, mode));
-  co_await logs_.record_final_positions(list_data_log_ids(inventory_, group), ownership->get_epoch());
   for (const std::string& disk_name : group.record.disks()) {
     stored::Disk& disk = inventory_.disks.at(disk_name).record;
     disk.set_released_epoch(ownership->get_epoch());

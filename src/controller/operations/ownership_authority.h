@@ -72,8 +72,7 @@ class OwnershipAuthority {
   // Detaches the group in place of an owner that has crashed, which also recovers its logs.
   Task<Result<>> force_detachment(Group& group, GracePeriods grace_periods = GracePeriods::kApply);
 
-  // Stores where the group's logs end. Precondition: the holder of `epoch` has ended its ownership.
-  Task<> record_final_positions(const Group& group, uint64_t epoch);
+  KnownEnds& get_known_ends() { return logs_.get_known_ends(); }
 
   // Deletes the ownership log, so that no delayed command can acquire the group once its disks belong to
   // another one. Fails if the group has a live owner.

@@ -250,13 +250,6 @@ void ReplicaScanner::check_replicas(const StorageServer& server, const Listing& 
     if (!is_lagging && replica->live_bytes) {
       log.live_bytes = replica->live_bytes;
     }
-    if (!is_lagging && !log.is_final_position_verified && log.record.next_member_ids().empty() &&
-        replica->membership_number == log.record.membership_number() &&
-        replica->last == wire::decode_position(log.record.final_position())) {
-      const uint64_t other_id = std::exchange(log.final_position_server_id, server.get_id());
-      log.is_final_position_verified =
-          other_id != server.get_id() && std::ranges::count(log.record.member_ids(), other_id) > 0;
-    }
     if (!is_lagging && !expected->has_lagging_member) {
       continue;
     }

@@ -36,6 +36,11 @@ const StorageServer* find_member_to_replace(const Inventory& inventory, const st
 StorageRepair::StorageRepair(const Context& context, LogManager& logs)
     : context_(context), inventory_(context.inventory), logs_(logs) {
   logs_.set_membership_adopter(std::bind_front(&StorageRepair::adopt_membership, this));
+  logs_.get_known_ends().set_observer([this](const Log& log) {
+    if (!log.lagging_server_ids.empty()) {
+      request_repair(log.record.id());
+    }
+  });
   for (const auto& [log_id, log] : inventory_.logs) {
     if (!log.record.next_member_ids().empty() || !log.record.nonmember_ids().empty() ||
         log.record.has_planned_move() || !log.record.is_created()) {
@@ -286,7 +291,11 @@ uint64_t StorageRepair::find_lagging_member(Log& log) {
 
 Task<Result<>> StorageRepair::run_repair_steps(Stage stage, uint64_t log_id) {
   logs_.request_deletion_check(log_id);
-  CO_RETURN_IF_ERROR(co_await logs_.create_logs({log_id}));
+  if (!co_await logs_.create_logs({log_id})) {
+    // A member may have rebooted since an interrupted creation gave it a replica.
+    CO_RETURN_IF_ERROR(co_await reinstate_replicas(log_id, /*should_copy=*/false));
+    CO_RETURN_IF_ERROR(co_await logs_.create_logs({log_id}));
+  }
   CO_ASSIGN_OR_RETURN(Log * log, logs_.find_live_log(log_id));
   const bool should_copy = stage == kCatchUp && find_lagging_member(*log) != 0;
   // A failure leaves an untrusted replica, which the synchronization reports.
@@ -385,30 +394,25 @@ Task<Result<>> StorageRepair::store_membership(uint64_t log_id, uint64_t increme
 
 Task<Result<>> StorageRepair::reinstate_replicas(uint64_t log_id, bool should_copy) {
   CO_ASSIGN_OR_RETURN(const wire::LogLayout layout, co_await get_durable_layout(log_id));
-  repair::AbsentServers absent;
+  std::set<uint64_t> down_ids;
   for (const wire::StorageServer& member : wire::list_servers(layout.membership())) {
     const StorageServer& server = inventory_.servers.at(member.server_id());
     if (server.state == v1::NODE_STATE_DOWN || server.record.is_superseded()) {
-      absent.down_ids.insert(server.get_id());
-    }
-    // Like a quarantined replica, a corrupt shard cannot tell what it knew.
-    const auto is_corrupt = [&](const wire::OfflineShard& shard) {
-      return shard.shard_index() == server.get_shard_index(log_id) && shard.is_damaged() &&
-             !shard.is_missing();
-    };
-    // The stored status of a server that is down may predate the rebuild of that shard.
-    if (server.state != v1::NODE_STATE_DOWN &&
-        std::ranges::any_of(server.record.status().offline_shards(), is_corrupt)) {
-      absent.lost_ids.insert(server.get_id());
+      down_ids.insert(server.get_id());
     }
   }
-  CO_ASSIGN_OR_RETURN(const Log* const log, logs_.find_live_log(log_id));
-  // No writer can follow an image's sealed position, so no record has an outdated one.
-  const bool is_final_position_verified = log->is_final_position_verified || log->record.has_image();
-  co_return co_await repair::reinstate_replicas(
-      context_.clients, layout, std::move(absent),
-      std::bind_front(&StorageRepair::store_membership, this, log_id, 2), should_copy,
-      logs_.find_final_position(log_id), is_final_position_verified);
+  // An owner may have written between the layout and the probes.
+  const auto store_if_end_is_current = [&](wire::Membership membership) -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(const Log* const log, logs_.find_live_log(log_id));
+    if (layout.has_known_end() &&
+        find_known_end(inventory_, log->record) != wire::decode_position(layout.known_end())) {
+      request_repair(log_id);
+      co_return make_error(ErrorCode::kUnavailable, "the log was opened meanwhile: log_id={}", log_id);
+    }
+    co_return co_await store_membership(log_id, 2, std::move(membership));
+  };
+  co_return co_await repair::reinstate_replicas(context_.clients, layout, std::move(down_ids),
+                                                store_if_end_is_current, should_copy);
 }
 
 Task<Result<>> StorageRepair::synchronize_replicas(uint64_t log_id, bool should_copy) {

@@ -1,5 +1,7 @@
 #include "controller/state/layouts.h"
 
+#include "protocol/membership.h"
+
 namespace handoff::controller {
 namespace {
 
@@ -49,12 +51,23 @@ wire::LogLayout build_log_layout(const Inventory& inventory, uint64_t log_id) {
   for (const uint64_t server_id : log.next_member_ids()) {
     *membership.add_next_members() = inventory.servers.at(server_id).get_descriptor();
   }
+  if (const std::optional<wire::Position> end = find_known_end(inventory, log)) {
+    *layout.mutable_known_end() = wire::encode_position(*end);
+  }
+  for (const wire::StorageServer& member : wire::list_servers(membership)) {
+    if (is_declared_lost(inventory.servers.at(member.server_id()), log)) {
+      layout.add_declared_lost_server_ids(member.server_id());
+    }
+  }
   return layout;
 }
 
 wire::LogLayout build_labeled_log_layout(const Inventory& inventory, uint64_t log_id) {
   wire::LogLayout layout = build_log_layout(inventory, log_id);
-  layout.set_label(build_log_label(inventory, inventory.logs.at(log_id).record).SerializeAsString());
+  const stored::Log& record = inventory.logs.at(log_id).record;
+  layout.set_label(build_log_label(inventory, record).SerializeAsString());
+  *layout.mutable_member_generations() = record.member_generations();
+  *layout.mutable_recovered_positions() = record.recovered_positions();
   return layout;
 }
 
@@ -79,6 +92,37 @@ wire::DiskLayout build_disk_layout(const Inventory& inventory, const stored::Dis
         build_volume_layout(inventory, inventory.images.at(disk.base_image()).record.volume());
   }
   return layout;
+}
+
+std::vector<uint64_t> list_data_log_ids(const Inventory& inventory, const stored::Group& group) {
+  std::vector<uint64_t> log_ids;
+  for (const std::string& disk_name : group.disks()) {
+    const auto& disk_log_ids = inventory.disks.at(disk_name).record.volume().log_ids();
+    log_ids.insert(log_ids.end(), disk_log_ids.begin(), disk_log_ids.end());
+  }
+  return log_ids;
+}
+
+std::optional<wire::Position> find_known_end(const Inventory& inventory, const stored::Log& log) {
+  if (const auto image = inventory.images.find(log.image()); image != inventory.images.end()) {
+    const stored::Volume& volume = image->second.record.volume();
+    const int index = find_log_index(volume, log.id());
+    return index < volume.sealed_positions_size()
+               ? std::optional(wire::decode_position(volume.sealed_positions(index)))
+               : std::nullopt;
+  }
+  return log.has_known_end() ? std::optional(wire::decode_position(log.known_end())) : std::nullopt;
+}
+
+bool is_declared_lost(const StorageServer& member, const stored::Log& log) {
+  return member.record.is_declared_lost() || log.lost_member_id() == member.get_id();
+}
+
+void forget_known_end(stored::Log& log) {
+  if (log.has_known_end()) {
+    *log.mutable_final_position() = log.known_end();
+    log.clear_known_end();
+  }
 }
 
 int find_log_index(const stored::Volume& volume, uint64_t log_id) {

@@ -24,7 +24,8 @@ bool Admission::has_capacity(wire::TrafficClass traffic_class, uint64_t slack_by
     return false;
   }
   // The rate of reclamation is only a target. Appends that keep exceeding it must not make the pool full.
-  if (collector_.can_reclaim_space() && is_space_below(SpaceLevel::kFull, 0)) {
+  if ((collector_.can_reclaim_space() || core_.segments.is_free_space_unknown()) &&
+      is_space_below(SpaceLevel::kFull, 0)) {
     return false;
   }
   // Bulk traffic is throttled earlier, so that guests wait only if they alone outrun reclamation.
@@ -56,8 +57,11 @@ Task<Result<>> Admission::wait_for_capacity(wire::TrafficClass traffic_class) {
   co_return core_.status;
 }
 
-// While garbage is being collected, appends wait instead of failing.
+// While garbage is being collected or the free space is unknown, appends wait instead of failing.
 bool Admission::is_full() const {
+  if (core_.segments.is_free_space_unknown()) {
+    return false;
+  }
   return collector_.can_reclaim_space()
              ? is_space_below(SpaceLevel::kExhausted,
                               static_cast<int64_t>(core_.segments.get_reserve_bytes() / 4))

@@ -18,6 +18,7 @@ constexpr Duration kFreeFileTimeout = 3s;
 constexpr size_t kMaxConcurrentOpenCount = 64;
 // Other engines and programs change the free space without a notification.
 constexpr Duration kPollInterval = 250ms;
+constexpr Duration kMaxSpaceSampleDelay = 2s;
 // Bounds the time for which a checkpoint occupies the event loop.
 constexpr size_t kSegmentsPerStep = 256;
 
@@ -201,6 +202,12 @@ uint64_t SegmentPool::get_new_segment_size() const {
   const uint64_t payload_size = std::max(align_down(size, kMiB), kInitialSegmentSize);
   // Without room for the batch headers, records of 1 MiB would leave almost 1 MiB of each segment unused.
   return std::min(payload_size + payload_size / 128, context_.options.max_segment_size);
+}
+
+bool SegmentPool::is_free_space_unknown() const {
+  const uint64_t configured_bytes = context_.options.capacity_bytes;
+  return get_maintenance_duration() > kMaxSpaceSampleDelay &&
+         (configured_bytes == 0 || get_capacity_bytes() < configured_bytes);
 }
 
 bool SegmentPool::is_space_below(SpaceLevel level, int64_t pending_bytes) const {

@@ -75,6 +75,9 @@ class SegmentPool {
   uint64_t get_capacity_bytes() const;
   uint64_t get_reserve_bytes() const;
   uint64_t get_new_segment_size() const;
+  // True while a stalled device delays the next sample of the file system's free space, unless the configured
+  // capacity is the limit. Other programs may have freed space since the last one.
+  bool is_free_space_unknown() const;
   // True if the free space, less pending_bytes, is below `level`.
   bool is_space_below(SpaceLevel level, int64_t pending_bytes = 0) const;
 

@@ -1,7 +1,6 @@
 // Devices that stall while their file systems are full.
 
 #include "tests/simulation/controller/repair_test.h"
-#include "tests/support/known_bug.h"
 
 namespace handoff::sim {
 namespace {
@@ -49,8 +48,7 @@ TEST_F(StalledFullServerTest, WriteSucceedsWithoutAStall) {
 }
 
 TEST_F(StalledFullServerTest, WriteWaitsForTheEndOfTheStall) {
-  const Result<> result = write_after_space_is_freed(/*should_stall=*/true);
-  EXPECT_KNOWN_BUG("stalled_server_stays_full", "no_space", EXPECT_OK(result));
+  EXPECT_OK(write_after_space_is_freed(/*should_stall=*/true));
 }
 
 }  // namespace

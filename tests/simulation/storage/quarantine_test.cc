@@ -105,13 +105,13 @@ class QuarantineTest : public StorageTest {
     EXPECT_FALSE(second_host.check_data(0, kFirstWrite));
   }
 
-  Result<> reinstate_replicas(repair::AbsentServers absent = {}) {
-    return admin.run(repair::reinstate_replicas(pool, log, std::move(absent),
-                                                [this](wire::Membership membership) -> Task<Result<>> {
-                                                  *log.mutable_membership() = membership;
-                                                  first_host.log = second_host.log = log;
-                                                  co_return {};
-                                                }));
+  Result<> reinstate_replicas() {
+    return admin.run(
+        repair::reinstate_replicas(pool, log, {}, [this](wire::Membership membership) -> Task<Result<>> {
+          *log.mutable_membership() = membership;
+          first_host.log = second_host.log = log;
+          co_return {};
+        }));
   }
 
   std::string get_shard_path() const { return fmt::format("/storage/{:016x}/shard-1", original.server_id()); }
@@ -260,8 +260,8 @@ TEST_F(QuarantineTest, QuarantinedReplicaIsReinstatedOnlyByBothPeers) {
   roll_back_server();
   expect_quarantine();
   storage.get_node(1).kill();
-  EXPECT_ERROR(reinstate_replicas({.lost_ids = {storage.get_server(1).server_id()}}),
-               ErrorCode::kUnavailable);
+  log.add_declared_lost_server_ids(storage.get_server(1).server_id());
+  EXPECT_ERROR(reinstate_replicas(), ErrorCode::kUnavailable);
   restart_server(1);
   EXPECT_OK(reinstate_replicas());
   expect_recovered_replica();
