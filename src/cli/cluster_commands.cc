@@ -166,7 +166,7 @@ CommandGroup make_cluster_commands() {
               {.verb = "delete-unrecorded",
                .help = "Close the groups and delete the logs that have no record in the catalog",
                .parameters = {{"--id", make_integer_type(1, UINT64_MAX),
-                               "Only this group, log or volume, as 'cluster status' names it"},
+                               "Only this group, or this log with its volume, as 'cluster status' names it"},
                               {"--all", kFlagType, "All of them"}},
                .examples = {"--id 4211096582", "--all"},
                .run = delete_unrecorded,

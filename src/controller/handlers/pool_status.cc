@@ -90,7 +90,10 @@ void add_pool_status(const Term& term, v1::ClusterStatus& status) {
                     "with free space",
                     log_count, kReplicaCount));
   }
-  add_unrecorded_warnings(term, status);
+  // Otherwise the inventory may lack records that the catalog has.
+  if (inventory.check_writable()) {
+    add_unrecorded_warnings(term, status);
+  }
   add_outdated_guest_warnings(inventory, status);
   for (const auto& [name, server] : inventory.list_visible_servers()) {
     if (!server->is_up()) {

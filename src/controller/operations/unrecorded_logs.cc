@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "controller/operations/work_queue.h"
+#include "protocol/catalog_ids.h"
 #include "repair/repair.h"
 #include "repair/replica_calls.h"
 
@@ -25,9 +26,9 @@ Task<Result<>> search_server(const Context& context, const StorageServer& server
 std::string describe_label(const stored::LogLabel& label) {
   switch (label.parent_case()) {
     case stored::LogLabel::kImage:
-      return fmt::format("image {}, volume_id={}", label.image().name(), label.image().volume().id());
+      return fmt::format("image {}, volume_id={:016x}", label.image().name(), label.image().volume().id());
     case stored::LogLabel::kDisk:
-      return fmt::format("disk {}, volume_id={}", label.disk().name(), label.disk().volume().id());
+      return fmt::format("disk {}, volume_id={:016x}", label.disk().name(), label.disk().volume().id());
     case stored::LogLabel::kGroup:
       return fmt::format("the ownership of disks {}", fmt::join(label.group().disks(), ", "));
     default:
@@ -37,7 +38,9 @@ std::string describe_label(const stored::LogLabel& label) {
 
 }  // namespace
 
-bool is_recorded_log(const Inventory& inventory, uint64_t log_id) { return inventory.logs.contains(log_id); }
+bool is_recorded_log(const Inventory& inventory, uint64_t log_id) {
+  return inventory.logs.contains(log_id) || wire::is_catalog_log_id(log_id);
+}
 
 Task<Result<>> add_unrecorded_replica(const Context& context, const StorageServer& server, uint64_t log_id,
                                       UnrecordedLogs& logs) {

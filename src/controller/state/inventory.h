@@ -97,7 +97,6 @@ class Inventory {
   std::map<std::string, Rollout> rollouts;
   std::map<uint64_t, stored::Command> commands;
 
-  bool is_complete = true;
   // cluster.cluster_id is not yet durable, so no node may adopt it.
   bool has_unsynced_cluster_id = false;
 
