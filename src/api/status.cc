@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "api/commands.h"
+
 namespace handoff::api {
 namespace {
 
@@ -22,6 +24,7 @@ constexpr auto kCodeMappings = std::to_array<CodeMapping>({
     {ErrorCode::kPermissionDenied, grpc::UNAUTHENTICATED},
     {ErrorCode::kUnavailable, grpc::UNAVAILABLE},
     {ErrorCode::kTimeout, grpc::DEADLINE_EXCEEDED},
+    {ErrorCode::kPending, grpc::DEADLINE_EXCEEDED},
     {ErrorCode::kCancelled, grpc::CANCELLED},
     {ErrorCode::kLimitExceeded, grpc::RESOURCE_EXHAUSTED},
     {ErrorCode::kNoSpace, grpc::RESOURCE_EXHAUSTED},
@@ -39,6 +42,9 @@ grpc::Status encode_status(const Error& error) {
 Result<> decode_status(const grpc::Status& status) {
   if (status.ok()) {
     return {};
+  }
+  if (status.error_code() == grpc::DEADLINE_EXCEEDED && is_pending_answer(status.error_message())) {
+    return Failure(Error{ErrorCode::kPending, status.error_message()});
   }
   const auto* mapping = std::ranges::find(kCodeMappings, status.error_code(), &CodeMapping::status_code);
   return Failure(Error{mapping == kCodeMappings.end() ? ErrorCode::kInternal : mapping->error_code,

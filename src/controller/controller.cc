@@ -272,6 +272,7 @@ Task<> Controller::serve_after_first_reports() {
   while (get_time() < first_report_deadline_ && !is_ready()) {
     co_await sleep_for(kFirstReportCheckInterval);
   }
+  router_.resume_commands(*term_);
   is_serving_ = true;
 }
 

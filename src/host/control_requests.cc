@@ -16,8 +16,11 @@ constexpr Duration kCloseResponseTimeout = 20s;
 constexpr Duration kPreparationResponseTimeout = 2s;
 constexpr Duration kMaxMigrationWait = 60s;
 constexpr Duration kVmCallTimeout = 5s;
-// A press can begin until its command expires, and then takes up to 2 s.
-constexpr Duration kPowerButtonTimeout = wire::kCommandLifetime + 3s;
+
+// A controller of version 0.2 sends no generation.
+Result<> admit_request(GroupTable& table, uint64_t group_id, const auto& request) {
+  return request.has_generation() ? table.admit_request(group_id, request.generation().number()) : Result<>();
+}
 
 migration::OutgoingMigration* find_outgoing(GroupTable& table, uint64_t group_id, uint64_t migration_id) {
   const Result<HostedGroup*> group = table.find_group(group_id);
@@ -104,14 +107,13 @@ Task<Result<wire::GroupStatus>> open_group(GroupTable& table, wire::OpenGroupReq
   if (!wire::OpenMode_IsValid(mode)) {
     co_return make_error(ErrorCode::kInvalidArgument, "unknown open mode: mode={}", static_cast<int>(mode));
   }
-  const std::shared_ptr<const CommandDeadline> deadline =
-      table.track_deadline(CommandDeadline(request, table.get_pause_evidence()));
-  CO_RETURN_IF_ERROR(deadline->check_not_expired());
+  CO_RETURN_IF_ERROR(admit_request(table, group_id, request));
   Result<HostedGroup*> group = table.find_group(group_id);
   // No source revalidates an incoming cache in this case, so it is discarded with its exports.
   if (group && mode != wire::OPEN_MODE_INCOMING &&
       (*group)->get_status().state() == wire::GROUP_STATE_INCOMING) {
     CO_RETURN_IF_ERROR(co_await close_if_present(table, group_id));
+    CO_RETURN_IF_ERROR(admit_request(table, group_id, request));
     group = table.find_group(group_id);
   }
   if (group) {
@@ -121,7 +123,7 @@ Task<Result<wire::GroupStatus>> open_group(GroupTable& table, wire::OpenGroupReq
     if (mode == wire::OPEN_MODE_INCOMING) {
       (*group)->open_as_incoming();
     } else {
-      (*group)->open_as_owner(std::move(request), deadline);
+      (*group)->open_as_owner(std::move(request));
     }
   }
   CO_RETURN_IF_ERROR(co_await (*group)->get_open_result().wait());
@@ -130,7 +132,7 @@ Task<Result<wire::GroupStatus>> open_group(GroupTable& table, wire::OpenGroupReq
 }
 
 Task<Result<wire::Empty>> close_group(GroupTable& table, wire::CloseGroupRequest request) {
-  CO_RETURN_IF_ERROR(CommandDeadline(request, table.get_pause_evidence()).check_not_expired());
+  CO_RETURN_IF_ERROR(admit_request(table, request.group_id(), request));
   // The next start reopens a suspended group, although it has left the table.
   if (table.is_stopping()) {
     co_return make_error(ErrorCode::kUnavailable,
@@ -151,6 +153,14 @@ Task<Result<wire::OpenGroupRequest>> describe_group(GroupTable& table, wire::Des
   co_return group->get_definition();
 }
 
+Task<Result<wire::Empty>> fence_group(GroupTable& table, wire::FenceGroupRequest request) {
+  CO_RETURN_IF_ERROR(admit_request(table, request.group_id(), request));
+  if (const auto group = table.find_group(request.group_id())) {
+    (*group)->get_attachment().get_ownership().raise_epoch(request.min_epoch());
+  }
+  co_return wire::Empty();
+}
+
 Task<Result<wire::Empty>> update_layout(GroupTable& table, wire::UpdateLayoutRequest request) {
   CO_RETURN_IF_ERROR(wire::validate_layout(request.layout()));
   CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(request.layout().group_id()));
@@ -168,7 +178,7 @@ Task<Result<wire::MigrationStatus>> start_migration(GroupTable& table, wire::Sta
   if (auto known = find_migration(table, group_id, request.migration_id())) {
     co_return known;
   }
-  CO_RETURN_IF_ERROR(CommandDeadline(request, table.get_pause_evidence()).check_not_expired());
+  CO_RETURN_IF_ERROR(admit_request(table, group_id, request));
   CO_RETURN_IF_ERROR(wire::validate_layout(request.layout()));
   if (table.is_stopping()) {
     co_return make_error(ErrorCode::kFailedPrecondition, "the host is stopping");
@@ -242,16 +252,12 @@ Task<Result<wire::GetResponseDelayResponse>> get_response_delay(GroupTable& tabl
 }
 
 Task<Result<wire::Empty>> press_power_button(GroupTable& table, wire::PressPowerButtonRequest request) {
-  const auto check_deadline = [deadline = CommandDeadline(request, table.get_pause_evidence())] {
-    return deadline.check_not_expired();
-  };
-  CO_RETURN_IF_ERROR(check_deadline());
+  const auto admit_press = [&table, request] { return admit_request(table, request.group_id(), request); };
+  CO_RETURN_IF_ERROR(admit_press());
   CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(request.group_id()));
-  const auto press_button = [check_deadline](VirtualMachine& vm) {
-    return vm.press_power_button(check_deadline);
-  };
-  CO_RETURN_IF_ERROR(co_await run_with_timeout(group->call_vm<void>(press_button).wait(), kPowerButtonTimeout,
-                                               "pressing the power button"));
+  const auto press_button = [admit_press](VirtualMachine& vm) { return vm.press_power_button(admit_press); };
+  // The driver has the timeouts. One here would answer with an error while the press can still happen.
+  CO_RETURN_IF_ERROR(co_await group->call_vm<void>(press_button).wait());
   co_return wire::Empty();
 }
 

@@ -1,5 +1,6 @@
 #include "host/group_table.h"
 
+#include "common/guards.h"
 #include "protocol/membership.h"
 
 namespace handoff::host {
@@ -36,30 +37,24 @@ Result<HostedGroup*> GroupTable::add_group(const wire::GroupLayout& layout,
   return groups_.emplace(group_id, std::move(group)).first->second.get();
 }
 
-std::shared_ptr<const CommandDeadline> GroupTable::track_deadline(CommandDeadline deadline) {
-  std::erase_if(deadlines_, [](const auto& entry) { return entry.expired(); });
-  auto tracked = std::make_shared<CommandDeadline>(deadline);
-  deadlines_.push_back(tracked);
-  return tracked;
+Result<> GroupTable::admit_request(uint64_t group_id, uint64_t generation) {
+  uint64_t& max_generation = generations_[group_id];
+  if (generation < max_generation && is_guard_enabled("generation_check")) {
+    return make_error(ErrorCode::kStaleEpoch,
+                      "a later request has overtaken this one: group_id={} generation={} max_generation={}",
+                      group_id, generation, max_generation);
+  }
+  max_generation = generation;
+  return {};
 }
 
 void GroupTable::record_controller_lease(const ControllerLease& lease) {
-  // An answer to an outdated report promises nothing.
-  if (lease.end_time > lease.report_time) {
-    pause_evidence_.record_answer(lease.report_time, lease.min_status_time, lease.unrequested_group_ids);
-  }
-  for (const auto& entry : deadlines_) {
-    if (const auto deadline = entry.lock()) {
-      deadline->record_controller_lease(lease.end_time);
-    }
-  }
   for (const auto& [group_id, group] : groups_) {
     group->record_controller_lease(lease);
   }
 }
 
 void GroupTable::add_status(wire::HostStatus& status) {
-  pause_evidence_.record_status();
   for (const auto& [group_id, group] : groups_) {
     wire::GroupStatus& group_status = *status.add_groups() = group->get_status();
     const replication::IoStall stall = group->describe_io_stall();

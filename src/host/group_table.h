@@ -19,9 +19,8 @@ class GroupTable {
                                  std::optional<uint64_t> attachment_id = std::nullopt);
   void set_fence(const wire::HostStatusId& first_accepted) { fence_ = first_accepted; }
   void record_controller_lease(const ControllerLease& lease);
-  // Controller leases extend the returned deadline while it exists.
-  std::shared_ptr<const CommandDeadline> track_deadline(CommandDeadline deadline);
-  const PauseEvidence& get_pause_evidence() const { return pause_evidence_; }
+  // Fails with kStaleEpoch if a request of a higher generation has arrived for the group.
+  Result<> admit_request(uint64_t group_id, uint64_t generation);
   bool is_stopping() const { return is_stopping_; }
   uint64_t get_removed_group_count() const { return removed_group_count_; }
   MigrationHistory& get_history() { return history_; }
@@ -46,11 +45,11 @@ class GroupTable {
   Task<bool> run_stop_step(std::function<Future<bool>(HostedGroup&)> start_step);
 
   attachment::Environment environment_;
-  PauseEvidence pause_evidence_{environment_.runtime};
   MigrationHistory history_;
   ConsoleArchive consoles_;
   std::optional<wire::HostStatusId> fence_;
-  std::vector<std::weak_ptr<CommandDeadline>> deadlines_;
+  // By group ID. An entry outlives its group, because a request can be delayed for any time.
+  std::map<uint64_t, uint64_t> generations_;
   bool is_stopping_ = false;
   uint64_t removed_group_count_ = 0;
   std::map<uint64_t, std::unique_ptr<HostedGroup>> groups_;

@@ -34,6 +34,17 @@ uint64_t get_group_id(const Request& request) {
   }
 }
 
+// A process knows only the generations that it has seen itself.
+template <typename Request>
+Result<> check_incarnation(const Request& request, uint64_t incarnation) {
+  if constexpr (requires { request.generation(); }) {
+    if (request.has_generation() && request.generation().incarnation() != incarnation) {
+      return make_error(ErrorCode::kStaleEpoch, "the request is for another process of this host");
+    }
+  }
+  return {};
+}
+
 template <typename Response>
 Task<Result<rpc::Reply<Response>>> wrap_in_reply(Task<Result<Response>> task) {
   CO_ASSIGN_OR_RETURN(Response response, co_await task);
@@ -47,10 +58,7 @@ ControllerLease make_controller_lease(const wire::HostStatus& status,
   ControllerLease lease{
       .end_time = report_time + wire::subtract_drift_margin(duration),
       .report_time = report_time,
-      .confirmed_group_ids = {response.confirmed_group_ids().begin(), response.confirmed_group_ids().end()},
-      .min_status_time = TimePoint(Duration(response.min_status_time_ns())),
-      .unrequested_group_ids = {response.unrequested_group_ids().begin(),
-                                response.unrequested_group_ids().end()}};
+      .confirmed_group_ids = {response.confirmed_group_ids().begin(), response.confirmed_group_ids().end()}};
   for (const wire::GroupStatus& group : status.groups()) {
     lease.group_epochs[group.group_id()] = group.epoch();
   }
@@ -73,6 +81,7 @@ Host::Host(const std::vector<Runtime*>& runtimes, HostOptions options)
   identity_.set_name(options_.name);
   identity_.set_boot_id(options_.boot_id);
   identity_.set_incarnation(runtimes[0]->generate_random());
+  identity_.set_checks_generations(true);
   // None, until start has read them.
   identity_.mutable_predecessors();
   identity_.mutable_labels()->insert(options_.labels.begin(), options_.labels.end());
@@ -269,17 +278,23 @@ void Host::register_control_requests(rpc::Server& server, Runtime& runtime) {
   const auto route_by_group = [&]<typename Request, typename Response>(
                                   const rpc::Method<Request, Response>& method,
                                   Task<Result<Response>> (*execute)(GroupTable&, Request)) {
-    server.register_handler(method, [this, &runtime, execute](rpc::Call<Request> call) {
-      const size_t shard_index = get_shard_index(get_group_id(call.message));
-      return wrap_in_reply(
-          shards_.call(runtime, shard_index, [execute, request = std::move(call.message)](HostShard& shard) {
-            return execute(shard.groups, request);
-          }));
-    });
+    server.register_handler(method,
+                            [this, &runtime, execute, incarnation = identity_.incarnation()](
+                                rpc::Call<Request> call) -> Task<Result<rpc::Reply<Response>>> {
+                              CO_RETURN_IF_ERROR(check_incarnation(call.message, incarnation));
+                              const size_t shard_index = get_shard_index(get_group_id(call.message));
+                              auto execution = shards_.call(
+                                  runtime, shard_index,
+                                  [execute, request = std::move(call.message)](HostShard& shard) {
+                                    return execute(shard.groups, request);
+                                  });
+                              co_return co_await wrap_in_reply(std::move(execution));
+                            });
   };
   route_by_group(wire::kOpenGroup, open_group);
   route_by_group(wire::kCloseGroup, close_group);
   route_by_group(wire::kDescribeGroup, describe_group);
+  route_by_group(wire::kFenceGroup, fence_group);
   route_by_group(wire::kUpdateLayout, update_layout);
   route_by_group(wire::kReadLogEnd, read_log_end);
   route_by_group(wire::kStartMigration, start_migration);

@@ -43,10 +43,8 @@ HostedGroup::~HostedGroup() {
   closed_.set_value({});
 }
 
-void HostedGroup::open_as_owner(wire::OpenGroupRequest request,
-                                std::shared_ptr<const CommandDeadline> deadline) {
-  life_cycle_.spawn(
-      run_open(race_tasks(acquire_and_boot(std::move(request), std::move(deadline)), fail_after_stop())));
+void HostedGroup::open_as_owner(wire::OpenGroupRequest request) {
+  life_cycle_.spawn(run_open(race_tasks(acquire_and_boot(std::move(request)), fail_after_stop())));
 }
 
 void HostedGroup::open_suspended(SuspendedGroup suspended) {
@@ -360,20 +358,32 @@ wire::OpenGroupRequest HostedGroup::get_definition() const {
   return definition;
 }
 
-Task<Result<>> HostedGroup::acquire_and_boot(wire::OpenGroupRequest request,
-                                             std::shared_ptr<const CommandDeadline> deadline) {
+Task<Result<>> HostedGroup::acquire_disks(const wire::OpenGroupRequest& request) {
   const uint64_t max_owner_epoch = request.has_max_owner_epoch() ? request.max_owner_epoch() : UINT64_MAX;
-  const auto check_deadline = [deadline] { return deadline->check_not_expired(); };
-  const auto confirm_command = [this, deadline] { return deadline->wait_for_confirmation(group_id_); };
-  CO_RETURN_IF_ERROR(co_await run_with_timeout(
-      attachment_.get_ownership().acquire(request.mode(), max_owner_epoch, check_deadline, confirm_command),
-      kAcquireTimeout, "acquiring the disks"));
+  const auto check_not_closed = [this]() -> Result<> {
+    if (is_close_requested_ && !is_suspend_requested_) {
+      return make_error(ErrorCode::kFailedPrecondition, "a later request has closed the group");
+    }
+    return {};
+  };
+  replication::OwnershipGroup& ownership = attachment_.get_ownership();
+  Result<> result =
+      co_await run_with_timeout(ownership.acquire(request.mode(), max_owner_epoch, check_not_closed),
+                                kAcquireTimeout, "acquiring the disks");
+  // The ownership record of a forced takeover can end a live owner, even after this failure.
+  if (!result && request.mode() == wire::OPEN_MODE_TAKEOVER) {
+    result.error().code =
+        ownership.get_epoch() > 0 ? ErrorCode::kUnavailable : ErrorCode::kFailedPrecondition;
+  }
+  co_return result;
+}
+
+Task<Result<>> HostedGroup::acquire_and_boot(wire::OpenGroupRequest request) {
+  CO_RETURN_IF_ERROR(co_await acquire_disks(request));
   start_serving();
   if (request.has_vm() && !is_suspend_requested_) {
-    CO_RETURN_IF_ERROR(co_await deadline->check_committed_open(group_id_));
     CO_RETURN_IF_ERROR(co_await attachment_.boot_vm(request.vm()));
   }
-  CO_RETURN_IF_ERROR(co_await deadline->check_committed_open(group_id_));
   if (request.has_vm() && is_suspend_requested_) {
     // The guest has no lease for the restart.
     co_return make_error(ErrorCode::kUnavailable, "{}", kStopReason);

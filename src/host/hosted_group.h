@@ -8,7 +8,6 @@
 
 #include "common/scope_exit.h"
 #include "host/clean_stop.pb.h"
-#include "host/command_deadline.h"
 #include "host/console_archive.h"
 #include "host/migration_history.h"
 #include "migration/incoming_migration.h"
@@ -26,9 +25,6 @@ struct ControllerLease {
   std::set<uint64_t> confirmed_group_ids;
   // It has the length of host_restart_timeout.
   bool is_for_restart = false;
-  // See HostReportResponse.
-  TimePoint min_status_time;
-  std::set<uint64_t> unrequested_group_ids;
 };
 
 // The life cycle of one group on this host: from an open or an incoming handoff, through ownership, to a
@@ -44,7 +40,7 @@ class HostedGroup {
   HostedGroup& operator=(const HostedGroup&) = delete;
 
   // A new group needs exactly one of these three calls, or receive_handoff.
-  void open_as_owner(wire::OpenGroupRequest request, std::shared_ptr<const CommandDeadline> deadline);
+  void open_as_owner(wire::OpenGroupRequest request);
   void open_as_incoming();
   void open_suspended(SuspendedGroup suspended);
   // Adopts the VM and reacquires the disks of open_suspended, which are untouched until then.
@@ -123,8 +119,8 @@ class HostedGroup {
   Task<Result<>> flush_until_held_and_clean();
   Task<Result<>> flush_and_reach_quorum();
   void end_close_hold();
-  Task<Result<>> acquire_and_boot(wire::OpenGroupRequest request,
-                                  std::shared_ptr<const CommandDeadline> deadline);
+  Task<Result<>> acquire_disks(const wire::OpenGroupRequest& request);
+  Task<Result<>> acquire_and_boot(wire::OpenGroupRequest request);
   Task<Result<>> reacquire_and_adopt();
   void start_serving();
   Task<> run_open(Task<Result<>> open);

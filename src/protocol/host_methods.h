@@ -36,6 +36,9 @@ inline constexpr rpc::Method<PingServersRequest, PingServersResponse> kPingServe
     230, "PingServers", {Role::kController}};
 inline constexpr rpc::Method<ReadLogEndRequest, LogEnd> kReadLogEnd{540, "ReadLogEnd", {Role::kController}};
 inline constexpr rpc::Method<FenceGroupRequest, Empty> kFenceGroup{550, "FenceGroup", {Role::kController}};
+// Tells a source in doubt that storage has committed the RESUMED record of its destination.
+inline constexpr rpc::Method<GetMigrationRequest, Empty> kReportResumption{
+    551, "ReportResumption", {Role::kController}};
 
 inline HostStatusId get_status_id(const HostStatus& status) {
   HostStatusId id;

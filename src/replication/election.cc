@@ -48,10 +48,9 @@ Task<Result<>> check_mode(ReplicaSet& replicas, const Poll& poll, wire::OpenMode
 Result<> check_owner_epoch(const Poll& poll, uint64_t max_owner_epoch) {
   if (poll.has_quorum([&](const Vote& vote) { return vote.state.last().epoch() > max_owner_epoch; })) {
     const wire::OwnershipRecord record = decode_ownership_record(*poll.find_most_advanced());
-    return make_error(
-        ErrorCode::kFailedPrecondition,
-        "host {} acquired the disk after the takeover was requested: epoch={} max_owner_epoch={}",
-        record.host_name(), record.epoch(), max_owner_epoch);
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "host {} acquired the disk after this request was made: epoch={} max_owner_epoch={}",
+                      record.host_name(), record.epoch(), max_owner_epoch);
   }
   return {};
 }
@@ -168,8 +167,7 @@ Task<Result<std::vector<Poll>>> probe_logs(std::span<ReplicatedLog* const> logs,
 }
 
 Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::OpenMode mode,
-                                    uint64_t max_owner_epoch, std::function<Result<>()> check_request,
-                                    ConfirmRequest confirm_request) {
+                                    uint64_t max_owner_epoch, std::function<Result<>()> check_request) {
   ReplicaSet& replicas = logs.front()->get_replicas();
   uint64_t observed_epoch = 0;
   Failure failure = make_error(ErrorCode::kFailedPrecondition,
@@ -193,9 +191,10 @@ Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::
       CO_RETURN_IF_ERROR(check_request ? check_request() : Result<>());
       Fence fence = make_election_fence(observed_epoch, get_min_epoch(logs));
       // Only a forced takeover may displace a competitor that has become the owner since the probe.
-      fence.max_record_epoch = mode == wire::OPEN_MODE_TAKEOVER
-                                   ? max_owner_epoch
-                                   : polls.front().find_most_advanced()->state.last().epoch();
+      fence.max_record_epoch =
+          mode == wire::OPEN_MODE_TAKEOVER
+              ? max_owner_epoch
+              : std::min(max_owner_epoch, polls.front().find_most_advanced()->state.last().epoch());
       Recovery recovery = co_await recover_ownership_log(replicas, fence);
       // A fence with another epoch would need another sync, which may take as long as the one that timed out.
       for (int count = 0; count < kMaxFenceRepetitionCount && !recovery.tail && !recovery.poll.is_deleted &&
@@ -207,11 +206,6 @@ Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::
       if (recovery.tail) {
         const Duration lease_wait = get_lease_wait(recovery.poll);
         const TimePoint lease_end_time = get_time() + lease_wait;
-        // The request may have expired while this host was paused with its clocks. After the fence, a pause
-        // that long lets a live owner reacquire.
-        if (mode == wire::OPEN_MODE_TAKEOVER && confirm_request) {
-          CO_RETURN_IF_ERROR(co_await confirm_request());
-        }
         // The owner survives a failure until the caller's record, and the earlier checks predate the wait.
         if (mode == wire::OPEN_MODE_TAKEOVER && lease_wait > 0s && probes->can_start_data_logs) {
           // The probes' wait for a silent server overlaps the end of the lease.

@@ -40,15 +40,11 @@ struct Election {
   LogTail ownership_tail;
 };
 
-// Succeeds if the caller's request was still valid at some time after the call.
-using ConfirmRequest = std::function<Task<Result<>>()>;
-
 // Returns once a quorum of the ownership log, logs[0], has promised a new epoch and all earlier leases have
 // expired. It appends nothing and does not fence the data logs. check_request, unless it is null, is called
-// before each fence and after the lease wait, and its error ends the election. So does that of
-// confirm_request, which a forced takeover calls after its fence.
+// before each fence and after the lease wait, and its error ends the election. It fails if a
+// quorum has a record of an epoch above max_owner_epoch.
 Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::OpenMode mode,
-                                    uint64_t max_owner_epoch, std::function<Result<>()> check_request,
-                                    ConfirmRequest confirm_request);
+                                    uint64_t max_owner_epoch, std::function<Result<>()> check_request);
 
 }  // namespace handoff::replication

@@ -234,8 +234,7 @@ Task<Result<>> OwnershipGroup::connect() {
 }
 
 Task<Result<>> OwnershipGroup::acquire(wire::OpenMode mode, uint64_t max_owner_epoch,
-                                       std::function<Result<>()> check_request,
-                                       ConfirmRequest confirm_request) {
+                                       std::function<Result<>()> check_request) {
   CO_RETURN_IF_ERROR(check_state("acquire", {State::kUnowned}));
   if (mode != wire::OPEN_MODE_ACQUIRE && mode != wire::OPEN_MODE_TAKEOVER &&
       mode != wire::OPEN_MODE_TAKEOVER_IF_EXPIRED) {
@@ -256,23 +255,21 @@ Task<Result<>> OwnershipGroup::acquire(wire::OpenMode mode, uint64_t max_owner_e
       end_ownership(State::kEnded, "the acquisition did not complete");
     }
   });
-  CO_RETURN_IF_ERROR(co_await run_with_timeout(
-      run_acquisition(mode, max_owner_epoch, std::move(check_request), std::move(confirm_request)),
-      kAcquisitionTimeout, "starting a new epoch on a quorum of storage servers"));
+  CO_RETURN_IF_ERROR(
+      co_await run_with_timeout(run_acquisition(mode, max_owner_epoch, std::move(check_request)),
+                                kAcquisitionTimeout, "starting a new epoch on a quorum of storage servers"));
   CO_RETURN_IF_ERROR(check_state("acquire", {State::kAcquiring}));
   start_serving();
   co_return {};
 }
 
 Task<Result<>> OwnershipGroup::run_acquisition(wire::OpenMode mode, uint64_t max_owner_epoch,
-                                               std::function<Result<>()> check_request,
-                                               ConfirmRequest confirm_request) {
+                                               std::function<Result<>()> check_request) {
   for (ReplicatedLog* log : logs_) {
     open_connections(*log);
   }
   CO_ASSIGN_OR_RETURN(Election election,
-                      co_await win_election(logs_, mode, max_owner_epoch, std::move(check_request),
-                                            std::move(confirm_request)));
+                      co_await win_election(logs_, mode, max_owner_epoch, std::move(check_request)));
   co_return co_await start_recovered_epoch(election.epoch, std::move(election.ownership_tail),
                                            kElectionStragglerTimeout);
 }
@@ -366,6 +363,14 @@ void OwnershipGroup::check_data_logs() {
     log_info("starting a new epoch for a discard that waits behind refused writes: group_id={} epoch={}",
              layout_.group_id(), epoch_);
     start_reacquisition(make_election_fence(epoch_));
+  }
+}
+
+void OwnershipGroup::raise_epoch(uint64_t min_epoch) {
+  if (state_ == State::kOwned && epoch_ < min_epoch && get_rejecting_epoch() == 0 && is_quorum_reachable()) {
+    log_info("starting a new epoch to withdraw an unanswered open: group_id={} epoch={}", layout_.group_id(),
+             epoch_);
+    start_reacquisition(make_election_fence(epoch_, min_epoch - 1));
   }
 }
 

@@ -52,13 +52,14 @@ class OwnershipGroup {
   // packets.
   Task<Result<>> check_fitness();
   // Attaches or takes over. A refusal is kFailedPrecondition and names the owner. Fails if no quorum
-  // answers. After a failure or cancellation, use a new group. OPEN_MODE_TAKEOVER displaces no owner whose
-  // epoch exceeds max_owner_epoch. check_request, if set, must succeed immediately before the fence. See
-  // win_election for confirm_request.
+  // answers. After a failure or cancellation, use a new group. It displaces no owner whose epoch
+  // exceeds max_owner_epoch. check_request, if set, must succeed before the fence and before the record.
   Task<Result<>> acquire(wire::OpenMode mode, uint64_t max_owner_epoch = UINT64_MAX,
-                         std::function<Result<>()> check_request = {}, ConfirmRequest confirm_request = {});
+                         std::function<Result<>()> check_request = {});
   // Stops serving, waits for the appended records and ends ownership. The next attach waits for no lease.
   Task<Result<>> detach();
+  // A serving owner below min_epoch starts to reacquire, unless storage is unreachable or has fenced it.
+  void raise_epoch(uint64_t min_epoch);
 
   // The following operations retry through storage failures: the caller sets the deadline.
 
@@ -167,7 +168,7 @@ class OwnershipGroup {
   void end_ownership(State final_state, std::string_view cause);
   std::string encode_record(wire::OwnershipState state) const;
   Task<Result<>> run_acquisition(wire::OpenMode mode, uint64_t max_owner_epoch,
-                                 std::function<Result<>()> check_request, ConfirmRequest confirm_request);
+                                 std::function<Result<>()> check_request);
   Task<Result<>> start_recovered_epoch(uint64_t epoch, LogTail ownership_tail,
                                        Duration straggler_timeout = {});
   Task<> wait_for_reacquisition();

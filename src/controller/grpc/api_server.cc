@@ -7,7 +7,10 @@
 #include <grpcpp/server.h>
 #include <grpcpp/server_builder.h>
 
+#include <charconv>
+
 #include "api/channel.h"
+#include "api/commands.h"
 #include "api/status.h"
 #include "common/log.h"
 #include "common/scope_exit.h"
@@ -71,6 +74,19 @@ class GrpcCall : public ApiStream, public std::enable_shared_from_this<GrpcCall>
   std::string get_certificate() const {
     const auto values = context_.auth_context()->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
     return values.empty() ? "" : std::string(values[0].data(), values[0].size());
+  }
+
+  Result<uint64_t> get_command_id() const override {
+    const auto entry = context_.client_metadata().find(api::kCommandIdKey);
+    if (entry == context_.client_metadata().end()) {
+      return 0;
+    }
+    uint64_t id = 0;
+    const auto [end, error] = std::from_chars(entry->second.begin(), entry->second.end(), id);
+    if (error != std::errc() || end != entry->second.end()) {
+      return make_error(ErrorCode::kInvalidArgument, "{} is not a decimal ID", api::kCommandIdKey);
+    }
+    return id;
   }
 
   Task<Result<>> read_message(Message& message) override {

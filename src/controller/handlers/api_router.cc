@@ -1,14 +1,40 @@
 #include "controller/handlers/api_router.h"
 
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+
 #include "common/log.h"
 #include "common/names.h"
 #include "controller/operations/term.h"
 
 namespace handoff::controller {
+namespace {
+
+// Returns the field `name` of the request, or of the VM that it creates.
+std::string find_object_name(const google::protobuf::Message& request) {
+  if (const auto* spec = request.GetDescriptor()->FindFieldByName("spec")) {
+    return find_object_name(request.GetReflection()->GetMessage(request, spec));
+  }
+  const auto* field = request.GetDescriptor()->FindFieldByName("name");
+  return field == nullptr ? "" : request.GetReflection()->GetString(request, field);
+}
+
+// The order of a map's entries is otherwise random, and a repetition must equal the first request.
+std::string serialize_deterministically(const google::protobuf::Message& request) {
+  std::string bytes;
+  google::protobuf::io::StringOutputStream stream(&bytes);
+  google::protobuf::io::CodedOutputStream output(&stream);
+  output.SetSerializationDeterministic(true);
+  request.SerializeToCodedStream(&output);
+  output.Trim();
+  return bytes;
+}
+
+}  // namespace
 
 Access get_method_access(std::string_view method_name) {
-  static constexpr std::string_view kAlwaysAvailableNames[] = {"CheckLeader", "GetClusterStatus",
-                                                               "GetStorageServer", "ListStorageServers"};
+  static constexpr std::string_view kAlwaysAvailableNames[] = {
+      "CheckLeader", "GetClusterStatus", "GetCommand", "GetStorageServer", "ListStorageServers"};
   if (contains_value(std::span(kAlwaysAvailableNames), method_name)) {
     return Access::kAlways;
   }
@@ -19,8 +45,9 @@ Access get_method_access(std::string_view method_name) {
 
 ApiRouter::ApiRouter() {
   for (const auto add_methods :
-       {add_cluster_methods, add_host_methods, add_storage_methods, add_recovery_methods, add_image_methods,
-        add_disk_methods, add_vm_methods, add_migration_methods, add_drain_methods, add_rollout_methods}) {
+       {add_cluster_methods, add_command_methods, add_confirmation_methods, add_unrecorded_methods,
+        add_host_methods, add_storage_methods, add_recovery_methods, add_image_methods, add_disk_methods,
+        add_vm_methods, add_migration_methods, add_drain_methods, add_rollout_methods}) {
     add_methods(*this);
   }
 }
@@ -36,6 +63,36 @@ Task<Result<>> ApiRouter::dispatch_call(Term& term, std::string method_name, Api
     result.error().code = ErrorCode::kFailedPrecondition;
   }
   co_return result;
+}
+
+Task<Result<>> ApiRouter::serve_command(Term& term, ApiStream& stream, std::string method_name,
+                                        const google::protobuf::Message& request, CommandHandler handler) {
+  CO_RETURN_IF_ERROR(check_message_size(request, kMiB));
+  stored::Command record;
+  CO_ASSIGN_OR_RETURN(const uint64_t id, stream.get_command_id());
+  record.mutable_status()->set_id(id);
+  record.mutable_status()->set_method(method_name);
+  record.mutable_status()->set_name(sanitize_reason(find_object_name(request).substr(0, kMaxNameLength)));
+  record.set_request(serialize_deterministically(request));
+  CO_ASSIGN_OR_RETURN(
+      const std::string response,
+      co_await term.commands.run_command(std::move(record), std::bind_front(handler, std::ref(term))));
+  // Its unknown fields are serialized as they are.
+  wire::Empty message;
+  message.ParseFromString(response);
+  co_return co_await stream.write_message(message);
+}
+
+void ApiRouter::resume_commands(Term& term) const {
+  term.commands.resume_commands([this, &term](const std::string& method_name) -> CommandRunner::Handler {
+    return [this, &term, method_name](CommandAttempt& attempt) -> Task<Result<std::string>> {
+      const auto handler = command_handlers_.find(method_name);
+      if (handler == command_handlers_.end()) {
+        co_return make_error(ErrorCode::kPending, "this controller does not know the method");
+      }
+      co_return co_await handler->second(term, attempt);
+    };
+  });
 }
 
 void ApiRouter::add_streaming_method(std::string name, StreamHandler handler) {

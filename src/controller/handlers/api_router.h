@@ -4,7 +4,9 @@
 #include <map>
 #include <string>
 
+#include "api/commands.h"
 #include "controller/handlers/api_stream.h"
+#include "controller/operations/command_runner.h"
 
 namespace handoff::controller {
 
@@ -37,6 +39,12 @@ class ApiRouter {
   // it may have read or written is durable. Only a command waits for that while the catalog is read-only.
   template <typename Request, typename Return>
   void add_method(std::string name, Return (*handler)(Term&, const Request&)) {
+    if (api::is_recorded_command(name)) {
+      return add_command<Request>(std::move(name),
+                                  [handler](Term& term, const Request& request, CommandAttempt& /*attempt*/) {
+                                    return handler(term, request);
+                                  });
+    }
     const Access access = get_method_access(name);
     add_streaming_method(std::move(name), [handler, access](Term& term, ApiStream& stream) -> Task<Result<>> {
       Request request;
@@ -48,7 +56,38 @@ class ApiRouter {
     });
   }
 
+  // For a command that needs to know of its earlier attempts. Any other one is repeated as it is after a
+  // failover.
+  template <typename Request, typename Return>
+  void add_method(std::string name, Return (*handler)(Term&, const Request&, CommandAttempt&)) {
+    add_command<Request>(std::move(name), handler);
+  }
+
+  // Must precede the term's first call.
+  void resume_commands(Term& term) const;
+
  private:
+  using CommandHandler = std::function<Task<Result<std::string>>(Term&, CommandAttempt&)>;
+
+  template <typename Request>
+  void add_command(std::string name, auto handler) {
+    const CommandHandler run_attempt = [handler](Term& term,
+                                                 CommandAttempt& attempt) -> Task<Result<std::string>> {
+      Request request;
+      request.ParseFromString(attempt.get_record().request());
+      CO_ASSIGN_OR_RETURN(const auto response, co_await make_task(handler(term, request, attempt)));
+      co_return response.SerializeAsString();
+    };
+    command_handlers_.emplace(name, run_attempt);
+    add_streaming_method(name, [name, run_attempt](Term& term, ApiStream& stream) -> Task<Result<>> {
+      Request request;
+      CO_RETURN_IF_ERROR(co_await stream.read_message(request));
+      co_return co_await serve_command(term, stream, name, request, run_attempt);
+    });
+  }
+  static Task<Result<>> serve_command(Term& term, ApiStream& stream, std::string method_name,
+                                      const google::protobuf::Message& request, CommandHandler handler);
+
   template <typename T>
   static Task<T> make_task(Task<T> task) {
     return task;
@@ -60,9 +99,13 @@ class ApiRouter {
   static Task<> sync_inventory(Term& term, Access access);
 
   std::map<std::string, StreamHandler> handlers_;
+  std::map<std::string, CommandHandler> command_handlers_;
 };
 
 void add_cluster_methods(ApiRouter& router);
+void add_command_methods(ApiRouter& router);
+void add_confirmation_methods(ApiRouter& router);
+void add_unrecorded_methods(ApiRouter& router);
 void add_host_methods(ApiRouter& router);
 void add_storage_methods(ApiRouter& router);
 void add_recovery_methods(ApiRouter& router);

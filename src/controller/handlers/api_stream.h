@@ -12,6 +12,8 @@ class ApiStream {
  public:
   virtual ~ApiStream() = default;
 
+  // Returns 0 if the client has sent none.
+  virtual Result<uint64_t> get_command_id() const { return 0; }
   // The end of the client's messages is an error.
   virtual Task<Result<>> read_message(google::protobuf::Message& message) = 0;
   virtual Task<Result<>> write_message(const google::protobuf::Message& message) = 0;

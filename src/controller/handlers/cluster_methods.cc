@@ -36,7 +36,11 @@ Task<Result<v1::ClusterStatus>> get_cluster_status(Term& term, const wire::Empty
   co_return status;
 }
 
-Result<wire::Empty> check_leader(Term& /*term*/, const wire::Empty& /*request*/) { return wire::Empty(); }
+Result<v1::Leader> check_leader(Term& term, const wire::Empty& /*request*/) {
+  v1::Leader leader;
+  leader.set_command_id(term.commands.issue_id());
+  return leader;
+}
 
 }  // namespace
 

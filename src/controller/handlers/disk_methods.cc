@@ -62,23 +62,32 @@ Result<uint64_t> validate_new_disk(Inventory& inventory, const v1::CreateDiskReq
   return size;
 }
 
-Task<Result<v1::Disk>> create_disk_and_logs(Term& term, const v1::CreateDiskRequest& request) {
-  CO_ASSIGN_OR_RETURN(const uint64_t size, validate_new_disk(term.inventory, request));
+Result<> add_disk_records(Term& term, const v1::CreateDiskRequest& request, CommandAttempt& attempt) {
+  ASSIGN_OR_RETURN(const uint64_t size, validate_new_disk(term.inventory, request));
   stored::Disk record;
   record.set_name(request.name());
   record.set_base_image(request.base_image());
   record.set_create_time_ns(term.context.get_wall_time_ns());
-  {
-    const auto batch = term.inventory.begin_batch();
-    stored::Log prototype;
-    prototype.set_disk(request.name());
-    CO_ASSIGN_OR_RETURN(*record.mutable_volume(),
-                        term.logs.allocate_volume(prototype, size, kDiskSegmentSize, wire::kMaxLogsPerDisk));
-    term.inventory.add_disk(record);
-    term.groups.add_standalone_group(request.name());
+  const auto batch = term.inventory.begin_batch();
+  stored::Log prototype;
+  prototype.set_disk(request.name());
+  ASSIGN_OR_RETURN(*record.mutable_volume(),
+                   term.logs.allocate_volume(prototype, size, kDiskSegmentSize, wire::kMaxLogsPerDisk));
+  term.inventory.add_disk(record);
+  term.groups.add_standalone_group(request.name());
+  attempt.claim_group(**term.inventory.find_disk_group(request.name()), kExistenceScope);
+  return {};
+}
+
+Task<Result<v1::Disk>> create_disk_and_logs(Term& term, const v1::CreateDiskRequest& request,
+                                            CommandAttempt& attempt) {
+  if (!attempt.is_continuation()) {
+    CO_RETURN_IF_ERROR(add_disk_records(term, request, attempt));
   }
-  CO_ASSIGN_OR_RETURN(const GroupLock group, co_await lock_standalone_disk(term, request.name()));
-  const auto& log_ids = record.volume().log_ids();
+  CO_ASSIGN_OR_RETURN(
+      const GroupLock group,
+      co_await lock_for_command(term, attempt, term.inventory.find_disk_group(request.name())));
+  const auto log_ids = term.inventory.disks.at(request.name()).record.volume().log_ids();
   if (const Result<> creation = co_await term.logs.create_logs({log_ids.begin(), log_ids.end()}); !creation) {
     erase_disk(term, *group);
     co_return Failure(creation.error());
@@ -86,8 +95,9 @@ Task<Result<v1::Disk>> create_disk_and_logs(Term& term, const v1::CreateDiskRequ
   co_return describe_disk(term.inventory, term.inventory.disks.at(request.name()));
 }
 
-Task<Result<v1::Disk>> create_disk(Term& term, const v1::CreateDiskRequest& request) {
-  return term.disk_creations.run_exclusively(request.name(), create_disk_and_logs(term, request));
+Task<Result<v1::Disk>> create_disk(Term& term, const v1::CreateDiskRequest& request,
+                                   CommandAttempt& attempt) {
+  return term.disk_creations.run_exclusively(request.name(), create_disk_and_logs(term, request, attempt));
 }
 
 Result<v1::DiskList> list_disks(Term& term, const v1::ListRequest& request) {
@@ -109,10 +119,10 @@ Result<v1::Disk> get_disk(Term& term, const v1::NameRequest& request) {
   return description;
 }
 
-Task<Result<wire::Empty>> delete_disk(Term& term, const v1::NameRequest& request) {
+Task<Result<wire::Empty>> delete_disk(Term& term, const v1::NameRequest& request, CommandAttempt& attempt) {
   CO_ASSIGN_OR_RETURN(const GroupLock group,
                       co_await lock_standalone_disk(term, request.name(), kShortLockTimeout));
-  CO_RETURN_IF_ERROR(co_await check_disk_is_detached(term, *group));
+  CO_RETURN_IF_ERROR(co_await check_disk_is_detached(term, attempt, *group));
   erase_disk(term, *group);
   co_return wire::Empty();
 }
@@ -139,71 +149,150 @@ Task<Result<wire::OpenMode>> select_attach_mode(Term& term, Group& group,
   co_return co_await term.authority.select_open_mode(group, kLeaseExpiryTimeout);
 }
 
-Task<Result<v1::Attachment>> attach_disk(Term& term, const v1::AttachDiskRequest& request) {
-  CO_RETURN_IF_ERROR(check_limit("mode", request.mode(), v1::AttachMode_MAX));
-  CO_RETURN_IF_ERROR(term.inventory.find_host(request.host()));
-  CO_ASSIGN_OR_RETURN(const GroupLock group, co_await lock_standalone_disk(term, request.name()));
-  co_await term.groups.wait_for_predecessor_closes(*group);
-  const stored::Group& record = group->record;
+// Returns the export on request.host, which this attempt opens unless it exists.
+Task<Result<v1::Attachment>> find_or_open_export(Term& term, Group& group,
+                                                 const v1::AttachDiskRequest& request,
+                                                 CommandAttempt& attempt, bool is_owner_responsive) {
+  const stored::Group& record = group.record;
+  const bool is_incoming = request.mode() == v1::ATTACH_MODE_INCOMING;
   const auto is_owner = [&] { return record.owner().host() == request.host(); };
-  // A takeover does not wait for the status of an owner that is unresponsive.
-  if (request.mode() != v1::ATTACH_MODE_TAKEOVER || is_owner()) {
-    const auto owner_status = co_await term.groups.refresh_group(*group);
-    if (owner_status && is_owner() && request.mode() != v1::ATTACH_MODE_INCOMING) {
-      if (!record.opening_host().empty()) {
-        co_return make_error(ErrorCode::kFailedPrecondition,
-                             "host {} may still be taking over disk {} for an interrupted command",
-                             record.opening_host(), request.name());
-      }
-      co_return describe_export(record.owner(), 0, record.epoch());
-    }
+  const auto claim_group = [&] {
+    attempt.claim_group(group, is_incoming ? request.host() : kOwnershipScope, [&](const std::string& scope) {
+      return scope == request.host() || (scope == kOwnershipScope && !is_incoming);
+    });
+  };
+  if (is_owner_responsive && is_owner() && !is_incoming) {
+    claim_group();
+    CO_RETURN_IF_ERROR(co_await term.groups.confirm_owner(group));
+    co_return describe_export(record.owner(), 0, record.epoch());
   }
-  CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await select_attach_mode(term, *group, request));
-  CO_RETURN_IF_ERROR(co_await term.groups.open_group(*group, request.host(), mode));
+  if (is_incoming) {
+    CO_RETURN_IF_ERROR(attempt.check_unclaimed(group, kOwnershipScope));
+  }
+  CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await select_attach_mode(term, group, request));
+  claim_group();
+  CO_RETURN_IF_ERROR(co_await term.groups.open_group(group, request.host(), mode));
   co_return is_owner() ? describe_export(record.owner(), 0, record.epoch())
                        : describe_export(*record.incoming().rbegin(), 0, 0);
 }
 
-Task<Result<v1::Disk>> detach_disk(Term& term, const v1::DetachDiskRequest& request) {
-  CO_RETURN_IF_ERROR(check_host_filter(term, request));
+Task<Result<v1::Attachment>> attach_disk(Term& term, const v1::AttachDiskRequest& request,
+                                         CommandAttempt& attempt) {
+  CO_RETURN_IF_ERROR(check_limit("mode", request.mode(), v1::AttachMode_MAX));
+  CO_RETURN_IF_ERROR(attempt.reject_unless_continuation(term.inventory.find_host(request.host())));
+  CO_ASSIGN_OR_RETURN(
+      const GroupLock group,
+      co_await lock_for_command(term, attempt, find_standalone_disk(term, request.name()), kLockTimeout));
+  const stored::Group& record = group->record;
+  std::optional<wire::GroupStatus> owner_status;
+  // A takeover does not wait for the status of an owner that is unresponsive.
+  if (request.mode() != v1::ATTACH_MODE_TAKEOVER || record.owner().host() == request.host() ||
+      attempt.is_continuation()) {
+    if (attempt.is_continuation()) {
+      group->conflicting_hosts.insert(request.host());
+    }
+    owner_status = co_await term.groups.refresh_group(*group);
+  }
+  if (attempt.is_continuation() && request.mode() != v1::ATTACH_MODE_INCOMING && record.has_owner() &&
+      record.owner().host() != request.host() && record.opening_host().empty() &&
+      !record.has_unanswered_open()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "host {} did not acquire disk {}, and no longer can: host {} owns it at epoch {}",
+                         request.host(), request.name(), record.owner().host(), record.epoch());
+  }
+  co_return attempt.reject_unless_continuation(
+      co_await find_or_open_export(term, *group, request, attempt, owner_status.has_value()));
+}
+
+Task<Result<>> check_can_flush(Term& term, Group& group, const CommandAttempt& attempt) {
+  const stored::Group& record = group.record;
+  if (const auto owner = term.inventory.find_host(record.owner().host()); owner && (*owner)->is_timed_out) {
+    co_return attempt.reject_unless_continuation<void>(
+        make_error(ErrorCode::kFailedPrecondition,
+                   "cannot flush disk {}, because its owner, host {}, is down; a detachment with "
+                   "--takeover loses the unflushed writes",
+                   group.get_name(), record.owner().host()));
+  }
+  if (attempt.is_continuation() && record.is_abandoned()) {
+    CO_ASSIGN_OR_RETURN(const wire::OpenMode mode,
+                        attempt.reject_unless_continuation(
+                            co_await term.authority.select_open_mode(group, kLeaseExpiryTimeout)));
+    if (mode != wire::OPEN_MODE_ACQUIRE) {
+      co_return make_error(
+          ErrorCode::kFailedPrecondition,
+          "host {} lost disk {} during the detachment, possibly with unflushed writes; repeat the "
+          "command to release the disk",
+          record.last_host(), group.get_name());
+    }
+  }
+  co_return {};
+}
+
+Task<Result<>> end_ownership(Term& term, Group& group, const v1::DetachDiskRequest& request,
+                             const CommandAttempt& attempt) {
+  const GracePeriods grace_periods = request.allow_takeover() ? GracePeriods::kSkip : GracePeriods::kApply;
+  if (!request.allow_takeover()) {
+    CO_RETURN_IF_ERROR(co_await check_can_flush(term, group, attempt));
+  }
+  const auto host = term.inventory.find_host(get_attached_host(group.record)).value_or(nullptr);
+  const bool sends_close = host && !host->is_timed_out;
+  if (!sends_close && may_have_owner(group.record)) {
+    CO_RETURN_IF_ERROR(attempt.reject_unless_continuation(
+        co_await term.authority.select_detachment_mode(group, grace_periods)));
+  }
+  // A close that may discard removes the exports at once, so it is sent only to a host that needs it.
+  Result<> result = co_await term.groups.detach_group(group, /*discard_if_full=*/false, grace_periods);
+  if (!result && result.error().code == ErrorCode::kNoSpace && request.discard_unflushed()) {
+    result = co_await term.groups.detach_group(group, /*discard_if_full=*/true, grace_periods);
+  }
+  // An owner that still serves the disk after a fence has begun no close, and never will.
+  if (result || (!attempt.is_continuation() && sends_close && group.record.has_owner() &&
+                 !group.record.has_unanswered_open() && group.record.opening_host().empty() &&
+                 co_await term.groups.confirm_owner(group))) {
+    co_return result;
+  }
+  co_return make_pending_error(result.error());
+}
+
+Task<Result<v1::Disk>> detach_disk(Term& term, const v1::DetachDiskRequest& request,
+                                   CommandAttempt& attempt) {
+  CO_RETURN_IF_ERROR(attempt.reject_unless_continuation(check_host_filter(term, request)));
   CO_ASSIGN_OR_RETURN(const GroupLock group,
-                      co_await term.groups.lock_migrating_group(find_standalone_disk(term, request.name())));
-  CO_RETURN_IF_ERROR(co_await term.migrations.end_migration(*group, "the disk is being detached"));
+                      co_await lock_for_command(term, attempt, find_standalone_disk(term, request.name())));
+  if (const Result<> ended = co_await term.migrations.end_migration(*group, "the disk is being detached");
+      !ended) {
+    co_return make_pending_error(ended.error());
+  }
   if (!request.host().empty()) {
     group->conflicting_hosts.insert(request.host());
   }
   co_await term.groups.refresh_group(*group);
-  const GracePeriods grace_periods = request.allow_takeover() ? GracePeriods::kSkip : GracePeriods::kApply;
   if (!is_attached(group->record) && group->record.has_unanswered_open()) {
-    // That command may have taken effect. The probe finds a live owner that has not reported the disk yet.
-    const auto mode = co_await term.authority.select_open_mode(*group, kLeaseExpiryTimeout);
+    // That open may have taken effect. The probe finds a live owner that has not reported the disk yet.
+    std::ignore = co_await term.authority.select_open_mode(*group, kLeaseExpiryTimeout);
     co_await term.groups.refresh_group(*group);
-    if (!is_attached(group->record)) {
-      CO_RETURN_IF_ERROR(mode);
-    }
   }
   const stored::Group record = group->record;
   const auto is_selected = [&](const std::string& host) {
     return request.host().empty() || request.host() == host;
   };
-  if (is_selected(is_attached(record) ? get_attached_host(record) : record.last_host())) {
-    if (const auto owner = term.inventory.find_host(record.owner().host());
-        owner && (*owner)->is_timed_out && !request.allow_takeover()) {
-      co_return make_error(ErrorCode::kFailedPrecondition,
-                           "cannot flush disk {}, because its owner, host {}, is down; a detachment with "
-                           "--takeover loses the unflushed writes",
-                           request.name(), record.owner().host());
-    }
-    // A close that may discard removes the exports at once, so it is sent only to a host that needs it.
-    Result<> detachment = co_await term.groups.detach_group(*group, /*discard_if_full=*/false, grace_periods);
-    if (!detachment && detachment.error().code == ErrorCode::kNoSpace && request.discard_unflushed()) {
-      detachment = co_await term.groups.detach_group(*group, /*discard_if_full=*/true, grace_periods);
-    }
-    CO_RETURN_IF_ERROR(detachment);
+  const bool ends_ownership =
+      is_selected(is_attached(record) ? get_attached_host(record) : record.last_host());
+  attempt.claim_group(
+      *group, ends_ownership ? kOwnershipScope : request.host(), [&](const std::string& scope) {
+        return scope == kOwnershipScope ? ends_ownership : scope != kExistenceScope && is_selected(scope);
+      });
+  if (ends_ownership) {
+    CO_RETURN_IF_ERROR(co_await end_ownership(term, *group, request, attempt));
+  } else if (!attempt.is_continuation() && record.has_unanswered_open()) {
+    // The host may be the one that is about to acquire the disk.
+    CO_RETURN_IF_ERROR(attempt.check_unclaimed(*group, kOwnershipScope));
   }
   for (const stored::Export& incoming : record.incoming()) {
     if (is_selected(incoming.host())) {
-      CO_RETURN_IF_ERROR(co_await term.groups.close_on_host(*group, incoming.host()));
+      if (const Result<> closed = co_await term.groups.close_on_host(*group, incoming.host()); !closed) {
+        co_return make_pending_error(closed.error());
+      }
     }
   }
   co_return describe_disk(term.inventory, term.inventory.disks.at(request.name()));

@@ -1,7 +1,19 @@
 #include "controller/handlers/handler_support.h"
 
+#include <charconv>
+
+#include "common/names.h"
 #include "controller/state/confirmation.h"
 namespace handoff::controller {
+
+Result<uint64_t> parse_page_token(const std::string& token) {
+  uint64_t last_id = 0;
+  if (std::from_chars(token.data(), token.data() + token.size(), last_id).ptr !=
+      token.data() + token.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "invalid page_token {}", quote_text(token));
+  }
+  return last_id;
+}
 
 Result<> check_limit(std::string_view field, uint64_t value, uint64_t max_value, ErrorCode code) {
   if (value > max_value) {
@@ -44,6 +56,19 @@ Result<Image*> resolve_image(Inventory& inventory, const std::string& name) {
   return image;
 }
 
+Task<Result<GroupLock>> lock_for_command(Term& term, const CommandAttempt& attempt,
+                                         Result<std::shared_ptr<Group>> named,
+                                         std::optional<Duration> timeout) {
+  const auto group =
+      attempt.is_continuation() ? term.inventory.find_group(attempt.get_claim().group_id()) : named;
+  CO_RETURN_IF_ERROR(group);
+  auto acquisition =
+      timeout ? term.groups.lock_group(group, timeout) : term.groups.lock_migrating_group(group);
+  Result<GroupLock> lock = co_await acquisition;
+  CO_RETURN_IF_ERROR(attempt.check_not_overridden());
+  co_return attempt.reject_unless_continuation(std::move(lock));
+}
+
 Result<std::shared_ptr<Group>> find_standalone_disk(Term& term, const std::string& disk_name) {
   ASSIGN_OR_RETURN(auto group, term.inventory.find_disk_group(disk_name));
   if (group->record.has_vm()) {
@@ -58,7 +83,8 @@ Task<Result<GroupLock>> lock_standalone_disk(Term& term, std::string disk_name, 
   co_return co_await term.groups.lock_group(find_standalone_disk(term, disk_name), timeout);
 }
 
-Task<Result<>> check_disk_is_detached(Term& term, Group& group) {
+Task<Result<>> check_disk_is_detached(Term& term, const CommandAttempt& attempt, Group& group) {
+  CO_RETURN_IF_ERROR(attempt.check_unclaimed(group));
   co_await term.groups.refresh_group(group);
   if (!group.hosts.empty()) {
     co_return make_error(ErrorCode::kFailedPrecondition, "disk {} is attached to host {}; detach it first",

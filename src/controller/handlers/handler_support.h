@@ -8,8 +8,8 @@
 
 namespace handoff::controller {
 
-// A close can hold a group's lock for 55 min. A command must not wait for it beyond its client's default
-// deadline, because it would take effect long after it was reported as failed. These are for 5 min and 1 min.
+// A close can hold a group's lock for 55 min. A command that waits for it is rejected before its client's
+// default deadline. These are for 5 min and 1 min.
 inline constexpr Duration kLockTimeout = 3min;
 inline constexpr Duration kShortLockTimeout = 40s;
 
@@ -30,6 +30,9 @@ void fill_page(const Map& entries, const typename Map::key_type& last_key, List&
     }
   }
 }
+
+// For a list in the order of IDs.
+Result<uint64_t> parse_page_token(const std::string& token);
 
 inline TimePoint get_wait_deadline(const v1::OperationRequest& request) {
   return get_time() + Duration(std::min<uint64_t>(request.wait_ns(), kMaxWaitDuration.count()));
@@ -58,12 +61,18 @@ void erase_disk(Term& term, Group& group);
 Result<Disk*> resolve_disk(Inventory& inventory, const std::string& name);
 Result<Image*> resolve_image(Inventory& inventory, const std::string& name);
 
+// Locks the group that the command has claimed, or else `named`. Without a timeout, it also locks a migrating
+// group.
+Task<Result<GroupLock>> lock_for_command(Term& term, const CommandAttempt& attempt,
+                                         Result<std::shared_ptr<Group>> named,
+                                         std::optional<Duration> timeout = std::nullopt);
+
 // Both fail if the disk belongs to a VM.
 Result<std::shared_ptr<Group>> find_standalone_disk(Term& term, const std::string& disk_name);
 Task<Result<GroupLock>> lock_standalone_disk(Term& term, std::string disk_name,
                                              Duration timeout = kLockTimeout);
 // Fails, naming the host, if the standalone disk has an owner or an incoming export. Also fails if only
-// storage knows of an owner.
-Task<Result<>> check_disk_is_detached(Term& term, Group& group);
+// storage knows of an owner, or if another command is pending.
+Task<Result<>> check_disk_is_detached(Term& term, const CommandAttempt& attempt, Group& group);
 
 }  // namespace handoff::controller

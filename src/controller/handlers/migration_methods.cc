@@ -1,18 +1,23 @@
-#include <charconv>
-
-#include "common/names.h"
 #include "controller/handlers/handler_support.h"
 
 namespace handoff::controller {
 namespace {
 
-Result<std::shared_ptr<v1::Migration>> start_migration(Term& term, const Result<GroupLock>& lock,
-                                                       const v1::MigrateRequest& request) {
-  if (!lock) {
-    return Failure(lock.error());
+// Returns the migration that this attempt or an earlier one has started.
+Task<Result<std::shared_ptr<v1::Migration>>> start_migration(Term& term, const v1::MigrateRequest& request,
+                                                             CommandAttempt& attempt,
+                                                             Result<std::shared_ptr<Group>> named,
+                                                             Duration timeout) {
+  if (attempt.is_continuation()) {
+    co_return term.inventory.find_migration(attempt.get_claim().migration_id());
   }
-  RETURN_IF_ERROR(validate_migration_options(request.options()));
-  Group& group = **lock;
+  CO_ASSIGN_OR_RETURN(const GroupLock lock, co_await term.groups.lock_group(std::move(named), timeout));
+  CO_RETURN_IF_ERROR(validate_migration_options(request.options()));
+  Group& group = *lock;
+  // A VM's record says whether it may move, and a pending press of its power button follows it.
+  if (!group.record.has_vm()) {
+    CO_RETURN_IF_ERROR(attempt.check_unclaimed(group));
+  }
   v1::Migration prototype;
   prototype.set_attempt(1);
   if (request.options().ByteSizeLong() > 0) {
@@ -21,36 +26,36 @@ Result<std::shared_ptr<v1::Migration>> start_migration(Term& term, const Result<
   prototype.set_destination_host(request.destination_host());
   if (request.destination_host().empty() && group.record.has_vm()) {
     const PlacementHints hints{.excluded_host = group.record.owner().host()};
-    ASSIGN_OR_RETURN(const auto destination, term.inventory.host_selector.select_host(group.demand, hints));
+    CO_ASSIGN_OR_RETURN(const auto destination,
+                        term.inventory.host_selector.select_host(group.demand, hints));
     prototype.set_destination_host(destination->get_name());
   }
-  return term.migrations.start_migration(group, std::move(prototype), request.options());
+  const auto batch = term.inventory.begin_batch();
+  CO_ASSIGN_OR_RETURN(auto migration,
+                      term.migrations.start_migration(group, std::move(prototype), request.options()));
+  attempt.claim_migration(group, migration->id());
+  co_return migration;
 }
 
-Task<Result<v1::Migration>> migrate_vm(Term& term, const v1::MigrateRequest& request) {
-  const auto lock =
-      co_await term.groups.lock_group(term.inventory.find_vm(request.name()), kShortLockTimeout);
-  CO_ASSIGN_OR_RETURN(const auto migration, start_migration(term, lock, request));
+Task<Result<v1::Migration>> migrate_vm(Term& term, const v1::MigrateRequest& request,
+                                       CommandAttempt& attempt) {
+  CO_ASSIGN_OR_RETURN(const auto migration,
+                      co_await start_migration(term, request, attempt, term.inventory.find_vm(request.name()),
+                                               kShortLockTimeout));
   co_return *migration;
 }
 
-Task<Result<v1::Migration>> transfer_disk(Term& term, const v1::MigrateRequest& request) {
-  if (const auto group = find_standalone_disk(term, request.name())) {
-    co_await term.groups.wait_for_predecessor_closes(**group);
-  }
+Task<Result<v1::Migration>> transfer_disk(Term& term, const v1::MigrateRequest& request,
+                                          CommandAttempt& attempt) {
   CO_ASSIGN_OR_RETURN(const auto migration,
-                      start_migration(term, co_await lock_standalone_disk(term, request.name()), request));
+                      co_await start_migration(term, request, attempt,
+                                               find_standalone_disk(term, request.name()), kLockTimeout));
   co_await term.migrations.wait_for_outcome(migration, kNoDeadline);
   co_return *migration;
 }
 
 Result<v1::MigrationList> list_migrations(Term& term, const v1::ListMigrationsRequest& request) {
-  const std::string& token = request.page_token();
-  uint64_t last_id = 0;
-  if (std::from_chars(token.data(), token.data() + token.size(), last_id).ptr !=
-      token.data() + token.size()) {
-    return make_error(ErrorCode::kInvalidArgument, "invalid page_token {}", quote_text(token));
-  }
+  ASSIGN_OR_RETURN(const uint64_t last_id, parse_page_token(request.page_token()));
   v1::MigrationList list;
   fill_page(term.inventory.migrations, last_id, list, [&](const auto& migration) {
     const bool is_match = (request.drain_id() == 0 || request.drain_id() == migration->drain_id()) &&

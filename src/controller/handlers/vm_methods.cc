@@ -2,6 +2,7 @@
 #include "controller/handlers/handler_support.h"
 #include "controller/state/crash_backoff.h"
 #include "controller/state/group_record.h"
+#include "controller/state/host_placement.h"
 #include "controller/state/layouts.h"
 #include "protocol/qemu_machine.h"
 
@@ -9,7 +10,7 @@ namespace handoff::controller {
 namespace {
 
 constexpr Duration kPowerButtonTimeout = 20s;
-// Above the host's own timeout, so that a press is not reported as failed while the host waits for QEMU.
+// Above the timeouts with which the host waits for QEMU.
 constexpr Duration kPowerButtonCallTimeout = 10s;
 constexpr Duration kPowerButtonRetryInterval = 50ms;
 // Below the timeout of the API method.
@@ -34,6 +35,7 @@ v1::Vm describe_vm(const Term& term, const Group& group) {
   description.set_migration_id(group.migration ? group.migration->id() : 0);
   description.set_restart_count(record.restart_count());
   description.set_reason(get_vm_reason(term, group));
+  description.set_needs_confirmation(record.needs_confirmation());
   description.set_last_crash(record.last_crash());
   description.set_create_time_ns(record.create_time_ns());
   return description;
@@ -63,87 +65,85 @@ Result<stored::Group> make_vm_record(Term& term, const v1::CreateVmRequest& requ
 }
 
 // Moves standalone disks into the group `record`.
-Task<Result<std::shared_ptr<Group>>> create_vm_group(Term& term, stored::Group record) {
+Task<Result<std::shared_ptr<Group>>> create_vm_group(Term& term, stored::Group record,
+                                                     CommandAttempt& attempt) {
   std::vector<GroupLock> disk_groups;
   const TimePoint deadline = get_time() + kLockTimeout;
   // Locking in name order prevents a deadlock between two creations.
   for (const std::string& disk_name : std::set(record.disks().begin(), record.disks().end())) {
     CO_ASSIGN_OR_RETURN(GroupLock group,
                         co_await lock_standalone_disk(term, disk_name, deadline - get_time()));
-    CO_RETURN_IF_ERROR(co_await check_disk_is_detached(term, *group));
+    CO_RETURN_IF_ERROR(co_await check_disk_is_detached(term, attempt, *group));
     disk_groups.push_back(std::move(group));
   }
   for (const GroupLock& group : disk_groups) {
     CO_RETURN_IF_ERROR(co_await term.authority.delete_ownership_log(*group));
   }
-  co_return term.groups.merge_groups(std::move(record));
+  const auto batch = term.inventory.begin_batch();
+  CO_ASSIGN_OR_RETURN(auto group, term.groups.merge_groups(std::move(record)));
+  attempt.claim_group(*group, kOwnershipScope);
+  co_return group;
 }
 
-// After a failure a stopped VM stays stopped. The reconciler continues with any other VM.
-Task<Result<>> start_locked_vm(Term& term, Group& group, std::string host_name, bool was_started) {
+// The reconciler continues after a failure, unless the caller clears should_run.
+Task<Result<>> start_locked_vm(Term& term, Group& group, std::string host_name) {
   group.record.set_should_run(true);
   group.record.set_needs_restart(false);
   reset_crash_backoff(group);
   if (!host_name.empty()) {
     group.record.set_preferred_host(host_name);
   }
-  // A VM that was started passed this check then, or predates it.
-  Result<> result =
-      was_started ? Result<>() : term.inventory.mac_addresses.check_addresses_are_free(group.record);
-  if (result) {
-    result = co_await term.groups.start_vm(group, host_name, StartCause::kCommand);
-  }
+  term.inventory.save_group(group);
+  Result<> result = co_await term.groups.start_vm(group, host_name, StartCause::kCommand);
   if (!result) {
-    if (!was_started) {
-      group.record.set_should_run(false);
-    }
     group.reason = sanitize_reason(result.error().message);
-    term.inventory.save_group(group);
     term.reconciler.request_reconciliation(group.get_id());
   }
   co_return result;
 }
 
-// Whether the owner's host is known to have ended the guest.
-Task<bool> has_stop_begun(Term& term, const Group& group) {
-  if (!group.record.has_owner()) {
-    co_return true;
+// The attempts after the first leave the start to the reconciler.
+Result<v1::Vm> check_start_has_ended(Term& term, const CommandAttempt& attempt) {
+  const auto group = term.inventory.find_group(attempt.get_claim().group_id()).value_or(nullptr);
+  if (!group) {
+    return make_error(ErrorCode::kFailedPrecondition, "the VM could not start, and was not created");
   }
-  const auto host_status = co_await term.host_client.fetch_status(group.record.owner().host());
-  if (!host_status) {
-    const auto host = term.inventory.find_host(group.record.owner().host());
-    co_return host&& has_guest_ended(**host, group);
+  // Without should_run, the guest has already powered itself off.
+  v1::Vm vm = describe_vm(term, *group);
+  if (vm.state() == v1::VM_STATE_STARTING || vm.state() == v1::VM_STATE_UNKNOWN) {
+    return make_error(ErrorCode::kPending, "vm {} does not run yet{}{}", vm.name(),
+                      vm.reason().empty() ? "" : ": ", vm.reason());
   }
-  const wire::GroupStatus* status = find_group_status(**host_status, group.get_id());
-  co_return status == nullptr || status->state() == wire::GROUP_STATE_CLOSING;
+  return vm;
 }
 
-// After a failure the reconciler completes a stop that has begun. Any other VM keeps running.
-Task<Result<>> stop_locked_vm(Term& term, Group& group, bool discard_if_full = false) {
-  const stored::Group previous = group.record;
-  const auto owner = term.inventory.find_host(previous.owner().host());
-  const bool was_owner_up = owner && !(*owner)->is_timed_out;
-  group.record.set_should_run(false);
-  group.reason.clear();
-  term.inventory.save_group(group);
+// `scope` is kExistenceScope for a deletion. Only an error before the claim is a rejection.
+Task<Result<>> stop_locked_vm(Term& term, Group& group, CommandAttempt& attempt, const std::string& scope,
+                              bool discard_if_full = false) {
+  const GracePeriods grace_periods = discard_if_full ? GracePeriods::kSkip : GracePeriods::kApply;
+  if (!attempt.is_continuation()) {
+    // Such a host may be about to return with unflushed writes.
+    if (const auto owner = term.inventory.find_host(group.record.owner().host());
+        owner && (*owner)->is_timed_out && group.record.should_run() && !group.migration) {
+      CO_RETURN_IF_ERROR(co_await term.authority.select_detachment_mode(group, grace_periods));
+    }
+    const auto batch = term.inventory.begin_batch();
+    attempt.claim_group(group, scope,
+                        [&](const std::string& other) { return other != kExistenceScope || other == scope; });
+    group.record.set_should_run(false);
+    group.reason.clear();
+    term.inventory.save_group(group);
+  }
   Result<> result = co_await term.migrations.end_migration(group, "the VM is being stopped");
   if (result) {
     co_await term.groups.refresh_group(group);
-    result = co_await term.groups.detach_group(group, discard_if_full,
-                                               discard_if_full ? GracePeriods::kSkip : GracePeriods::kApply);
+    result = co_await term.groups.detach_group(group, discard_if_full, grace_periods);
   }
   if (!result) {
-    if (!co_await has_stop_begun(term, group)) {
-      group.record.set_should_run(previous.should_run());
-      if (was_owner_up && !(*owner)->record.is_restarting() &&
-          get_time() >= (*owner)->reports.get_last_report_time() + term.context.options.node_timeout) {
-        group.record.set_unanswered_stop_epoch(previous.epoch());
-      }
-      term.inventory.save_group(group);
-    }
-    term.reconciler.request_reconciliation(group.get_id());
+    group.reason = sanitize_reason(result.error().message);
+    co_return make_pending_error(result.error());
   }
-  co_return result;
+  co_return {};
 }
 
 Task<Result<>> delete_stopped_vm(Term& term, Group& group) {
@@ -152,22 +152,32 @@ Task<Result<>> delete_stopped_vm(Term& term, Group& group) {
   co_return {};
 }
 
-Task<Result<v1::Vm>> create_and_start_vm(Term& term, const v1::CreateVmRequest& request) {
+Task<Result<v1::Vm>> create_and_start_vm(Term& term, const v1::CreateVmRequest& request,
+                                         CommandAttempt& attempt) {
   CO_ASSIGN_OR_RETURN(stored::Group record, make_vm_record(term, request));
-  CO_ASSIGN_OR_RETURN(const GroupLock group,
-                      co_await term.groups.lock_group(co_await create_vm_group(term, std::move(record))));
-  if (!request.is_stopped()) {
-    Result<> start = co_await start_locked_vm(term, *group, request.host(), /*was_started=*/false);
-    if (!start && (is_attached(group->record) || !co_await delete_stopped_vm(term, *group))) {
-      start.error().message += fmt::format("; vm {} was created nevertheless", group->get_name());
-    }
-    CO_RETURN_IF_ERROR(start);
+  CO_ASSIGN_OR_RETURN(const GroupLock group, co_await term.groups.lock_group(
+                                                 co_await create_vm_group(term, std::move(record), attempt)));
+  if (request.is_stopped()) {
+    co_return describe_vm(term, *group);
   }
+  Result<> start = term.inventory.mac_addresses.check_addresses_are_free(group->record);
+  if (start) {
+    start = co_await start_locked_vm(term, *group, request.host());
+  }
+  if (!start && (start.error().code == ErrorCode::kPending || is_attached(group->record) ||
+                 !co_await delete_stopped_vm(term, *group))) {
+    co_return make_pending_error(start.error());
+  }
+  CO_RETURN_IF_ERROR(start);
   co_return describe_vm(term, *group);
 }
 
-Task<Result<v1::Vm>> create_vm(Term& term, const v1::CreateVmRequest& request) {
-  return term.vm_creations.run_exclusively(request.spec().name(), create_and_start_vm(term, request));
+Task<Result<v1::Vm>> create_vm(Term& term, const v1::CreateVmRequest& request, CommandAttempt& attempt) {
+  if (attempt.is_continuation()) {
+    co_return check_start_has_ended(term, attempt);
+  }
+  co_return co_await term.vm_creations.run_exclusively(request.spec().name(),
+                                                       create_and_start_vm(term, request, attempt));
 }
 
 Result<v1::VmList> list_vms(Term& term, const v1::ListRequest& request) {
@@ -185,48 +195,98 @@ Result<v1::Vm> get_vm(Term& term, const v1::NameRequest& request) {
   return describe_vm(term, *group);
 }
 
-Task<Result<v1::Vm>> start_vm(Term& term, const v1::StartVmRequest& request) {
+// Starts a VM that no reporting host has.
+Task<Result<>> boot_vm(Term& term, Group& group, const v1::StartVmRequest& request, CommandAttempt& attempt) {
+  const stored::Group previous = group.record;
+  if (!request.host().empty()) {
+    CO_ASSIGN_OR_RETURN(const auto host, term.inventory.find_host(request.host()));
+    CO_RETURN_IF_ERROR(check_destination(*host, get_boot_demand(group)));
+  }
+  // A VM that was started passed this check then, or predates it.
+  if (!previous.should_run()) {
+    CO_RETURN_IF_ERROR(term.inventory.mac_addresses.check_addresses_are_free(group.record));
+  }
+  {
+    const auto batch = term.inventory.begin_batch();
+    attempt.claim_group(group, kOwnershipScope, [](const std::string& /*scope*/) { return true; });
+    group.record.set_should_run(true);
+    term.inventory.save_group(group);
+  }
+  const Result<> result = co_await start_locked_vm(term, group, request.host());
+  if (result || result.error().code == ErrorCode::kPending) {
+    co_return result;
+  }
+  if (previous.should_run()) {
+    co_return make_pending_error(result.error());
+  }
+  const auto batch = term.inventory.begin_batch();
+  group.record.set_should_run(false);
+  group.record.set_preferred_host(previous.preferred_host());
+  term.inventory.save_group(group);
+  attempt.record_rollback();
+  co_return result;
+}
+
+Task<Result<v1::Vm>> start_vm(Term& term, const v1::StartVmRequest& request, CommandAttempt& attempt) {
+  if (attempt.is_continuation()) {
+    co_return check_start_has_ended(term, attempt);
+  }
   CO_RETURN_IF_ERROR(check_host_filter(term, request));
   CO_ASSIGN_OR_RETURN(const GroupLock group,
                       co_await term.groups.lock_group(term.inventory.find_vm(request.name()), kLockTimeout));
-  co_await term.groups.wait_for_predecessor_closes(*group);
-  const auto owner_status = co_await term.groups.refresh_group(*group);
+  CO_RETURN_IF_ERROR(attempt.check_unclaimed(*group, kExistenceScope));
+  stored::Group& record = group->record;
+  auto owner_status = co_await term.groups.refresh_group(*group);
+  if (owner_status) {
+    // The close of a pending stop may be in transit.
+    const auto confirmed = co_await term.groups.confirm_owner(*group);
+    owner_status = confirmed ? std::optional(*confirmed) : std::nullopt;
+  }
   if ((owner_status && has_guest_exited(*owner_status)) ||
       (!owner_status && co_await term.groups.is_closing(*group))) {
     CO_RETURN_IF_ERROR(co_await term.groups.detach_group(*group));
   }
-  const auto current_host = term.inventory.find_host(get_attached_host(group->record));
+  const auto current_host = term.inventory.find_host(get_attached_host(record));
   if (!current_host || (*current_host)->is_timed_out) {
-    CO_RETURN_IF_ERROR(co_await start_locked_vm(term, *group, request.host(), group->record.should_run()));
-  } else if (request.host().empty() || request.host() == (*current_host)->get_name()) {
-    // The guest may have powered itself off, which the reconciler would later apply in place of this start.
-    if (!owner_status && group->record.has_owner()) {
-      co_return make_error(ErrorCode::kFailedPrecondition,
-                           "host {} has not confirmed whether vm {} runs; repeat the command when it has",
-                           group->record.owner().host(), request.name());
-    }
-    group->record.set_should_run(true);
-    group->record.clear_unanswered_stop_epoch();
-    term.inventory.save_group(*group);
-  } else {
+    CO_RETURN_IF_ERROR(co_await boot_vm(term, *group, request, attempt));
+    co_return describe_vm(term, *group);
+  }
+  if (!request.host().empty() && request.host() != (*current_host)->get_name()) {
     co_return make_error(ErrorCode::kFailedPrecondition, "vm {} is already on host {}; migrate it instead",
                          request.name(), (*current_host)->get_name());
   }
+  // The guest may have powered itself off, which the reconciler would later apply in place of this start.
+  if (!owner_status && (record.has_owner() || !record.should_run())) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "host {} has not confirmed whether vm {} runs; repeat the command when it has",
+                         (*current_host)->get_name(), request.name());
+  }
+  const auto batch = term.inventory.begin_batch();
+  attempt.claim_group(*group, kOwnershipScope,
+                      [](const std::string& scope) { return scope == kOwnershipScope; });
+  record.set_should_run(true);
+  group->reason.clear();
+  term.inventory.save_group(*group);
+  co_return owner_status ? describe_vm(term, *group) : check_start_has_ended(term, attempt);
+}
+
+Task<Result<v1::Vm>> stop_vm(Term& term, const v1::NameRequest& request, CommandAttempt& attempt) {
+  CO_ASSIGN_OR_RETURN(const GroupLock group,
+                      co_await lock_for_command(term, attempt, term.inventory.find_vm(request.name())));
+  CO_RETURN_IF_ERROR(co_await stop_locked_vm(term, *group, attempt, kOwnershipScope));
   co_return describe_vm(term, *group);
 }
 
-Task<Result<v1::Vm>> stop_vm(Term& term, const v1::NameRequest& request) {
+Task<Result<wire::Empty>> delete_vm(Term& term, const v1::DeleteVmRequest& request, CommandAttempt& attempt) {
   CO_ASSIGN_OR_RETURN(const GroupLock group,
-                      co_await term.groups.lock_migrating_group(term.inventory.find_vm(request.name())));
-  CO_RETURN_IF_ERROR(co_await stop_locked_vm(term, *group));
-  co_return describe_vm(term, *group);
-}
-
-Task<Result<wire::Empty>> delete_vm(Term& term, const v1::DeleteVmRequest& request) {
-  CO_ASSIGN_OR_RETURN(const GroupLock group,
-                      co_await term.groups.lock_migrating_group(term.inventory.find_vm(request.name())));
-  CO_RETURN_IF_ERROR(co_await stop_locked_vm(term, *group, request.discard_unflushed()));
-  CO_RETURN_IF_ERROR(co_await delete_stopped_vm(term, *group));
+                      co_await lock_for_command(term, attempt, term.inventory.find_vm(request.name())));
+  const bool was_stopped =
+      !attempt.is_continuation() && !group->record.should_run() && !may_have_owner(group->record);
+  CO_RETURN_IF_ERROR(
+      co_await stop_locked_vm(term, *group, attempt, kExistenceScope, request.discard_unflushed()));
+  if (const Result<> deletion = co_await delete_stopped_vm(term, *group); !deletion) {
+    co_return was_stopped ? Failure(deletion.error()) : make_pending_error(deletion.error());
+  }
   co_return wire::Empty();
 }
 
@@ -239,16 +299,33 @@ Result<std::shared_ptr<Group>> find_running_vm(Term& term, const std::string& na
 }
 
 // A guest that a handoff has paused gets the button on whichever host resumes it.
-Task<Result<v1::Vm>> shut_down_vm(Term& term, const v1::NameRequest& request) {
+Task<Result<v1::Vm>> shut_down_vm(Term& term, const v1::NameRequest& request, CommandAttempt& attempt) {
+  CO_ASSIGN_OR_RETURN(const auto group, attempt.is_continuation()
+                                            ? term.inventory.find_group(attempt.get_claim().group_id())
+                                            : find_running_vm(term, request.name()));
+  if (attempt.is_continuation() && !group->record.should_run()) {
+    co_return describe_vm(term, *group);
+  }
+  attempt.claim_group(*group, kPowerButtonScope,
+                      [](const std::string& scope) { return scope == kPowerButtonScope; });
   for (const TimePoint deadline = get_time() + kPowerButtonTimeout;;) {
-    CO_ASSIGN_OR_RETURN(const auto group, find_running_vm(term, request.name()));
+    CO_RETURN_IF_ERROR(attempt.check_not_overridden());
+    CO_RETURN_IF_ERROR(attempt.reject_unless_continuation(find_running_vm(term, request.name())));
     wire::PressPowerButtonRequest host_request;
     host_request.set_group_id(group->get_id());
     const bool was_migrating = group->migration != nullptr;
-    const auto pressed = co_await term.host_client.call(group->record.owner().host(), wire::kPressPowerButton,
-                                                        host_request, kPowerButtonCallTimeout);
+    bool has_answer = false;
+    const auto pressed =
+        co_await term.host_client.call_group(*group, group->record.owner().host(), wire::kPressPowerButton,
+                                             host_request, kPowerButtonCallTimeout, &has_answer);
     if (pressed) {
       co_return describe_vm(term, *group);
+    }
+    // An earlier attempt may have pressed the button, unless the VM's driver has none.
+    const bool lacks_button =
+        pressed.error().code == ErrorCode::kFailedPrecondition && !group->record.vm().has_qemu();
+    if (!has_answer || (attempt.is_continuation() && !lacks_button)) {
+      co_return make_pending_error(pressed.error());
     }
     if (!(was_migrating || group->migration) || get_time() > deadline) {
       co_return Failure(pressed.error());

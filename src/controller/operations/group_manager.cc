@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/names.h"
+#include "controller/state/confirmation.h"
 #include "controller/state/group_record.h"
 #include "controller/state/host_placement.h"
 #include "controller/state/layouts.h"
@@ -20,6 +21,8 @@ constexpr Duration kMaxCloseDuration = 55min;
 // How long a close is repeated to an owner that reports, but does not answer.
 constexpr Duration kUnansweredCloseTimeout = 30s;
 constexpr Duration kCloseProgressInterval = 20s;
+constexpr Duration kReacquisitionTimeout = 10s;
+constexpr Duration kReacquisitionPollInterval = 50ms;
 constexpr size_t kMaxStartHostCount = 3;
 
 struct Observation {
@@ -47,20 +50,7 @@ GroupLock::~GroupLock() {
 }
 
 GroupManager::GroupManager(const Context& context, HostClient& host_client, OwnershipAuthority& authority)
-    : context_(context), inventory_(context.inventory), host_client_(host_client), authority_(authority) {
-  for (const auto& [group_id, group] : inventory_.groups) {
-    // A VM's stop is recorded before its close is sent.
-    if (!group->hosts.empty() && !group->record.should_run()) {
-      possibly_closing_group_ids_.insert(group_id);
-    }
-  }
-}
-
-Task<> GroupManager::wait_for_predecessor_closes(const Group& group) const {
-  if (get_time() < predecessor_expiry_time_ && possibly_closing_group_ids_.contains(group.get_id())) {
-    co_await sleep_until(predecessor_expiry_time_);
-  }
-}
+    : context_(context), inventory_(context.inventory), host_client_(host_client), authority_(authority) {}
 
 Task<Result<GroupLock>> GroupManager::lock_migrating_group(Result<std::shared_ptr<Group>> group) {
   CO_RETURN_IF_ERROR(group);
@@ -69,6 +59,7 @@ Task<Result<GroupLock>> GroupManager::lock_migrating_group(Result<std::shared_pt
     co_return make_error(ErrorCode::kNotFound, "a concurrent command deleted or reassigned {} {}",
                          lock->get_kind(), lock->get_name());
   }
+  CO_RETURN_IF_ERROR(check_is_confirmed(*lock));
   co_return std::move(lock);
 }
 
@@ -106,6 +97,12 @@ Task<std::optional<wire::GroupStatus>> GroupManager::refresh_group(Group& group)
   }
   const auto host_statuses = co_await collect_results(std::move(fetches));
 
+  // An owner that reacquires reports its new epoch before that record, which withdraws an open, has
+  // committed.
+  const bool is_epoch_unconfirmed =
+      group.record.has_owner() &&
+      (has_outstanding_open(group.record) || !group.record.opening_host().empty()) &&
+      !co_await authority_.has_later_record(group, group.record.max_open_epoch());
   const std::string previous_record = group.record.SerializeAsString();
   std::vector<Observation> owners;
   for (size_t index = 0; const std::string& host_name : host_names) {
@@ -128,6 +125,9 @@ Task<std::optional<wire::GroupStatus>> GroupManager::refresh_group(Group& group)
   std::optional<wire::GroupStatus> owner_status;
   if (!owners.empty() && owners.back().status.epoch() >= group.record.epoch()) {
     owner_status = owners.back().status;
+    if (is_epoch_unconfirmed && owners.back().host_name == group.record.owner().host()) {
+      owner_status->set_epoch(group.record.epoch());
+    }
     record_owner(group.record, owners.back().host_name, *owner_status);
     group.record.clear_unanswered_stop_epoch();
     owners.pop_back();
@@ -148,6 +148,44 @@ Task<std::optional<wire::GroupStatus>> GroupManager::refresh_group(Group& group)
   co_return owner_status;
 }
 
+Task<Result<wire::GroupStatus>> GroupManager::confirm_owner(Group& group) {
+  stored::Group& record = group.record;
+  const std::string host_name = record.owner().host();
+  if (!record.opening_host().empty()) {
+    record_absence(record, std::string(record.opening_host()));
+    inventory_.save_group(group);
+  }
+  for (const TimePoint deadline = get_time() + kReacquisitionTimeout;;) {
+    const uint64_t min_epoch = has_outstanding_open(record) ? record.max_open_epoch() + 1 : 0;
+    CO_RETURN_IF_ERROR(co_await host_client_.fence_group(group, host_name, min_epoch));
+    const std::optional<wire::GroupStatus> status = co_await refresh_group(group);
+    if (!status || record.owner().host() != host_name) {
+      co_return make_error(ErrorCode::kUnavailable, "host {} has not confirmed that it still has {} {}",
+                           host_name, group.get_kind(), group.get_name());
+    }
+    if (!has_outstanding_open(record)) {
+      co_return *status;
+    }
+    if (get_time() >= deadline) {
+      co_return make_error(ErrorCode::kTimeout,
+                           "another host may still take {} {} over, and host {} has not started a new epoch",
+                           group.get_kind(), group.get_name(), host_name);
+    }
+    co_await sleep_for(kReacquisitionPollInterval);
+  }
+}
+
+Task<> GroupManager::resolve_unanswered_open(Group& group) {
+  const stored::Group& record = group.record;
+  if (!has_outstanding_open(record)) {
+    co_await authority_.resolve_expired_open(group);
+  } else if (record.has_vm() && record.has_owner() && record.opening_host().empty()) {
+    // The owner's next report repeats this, or shows the new epoch.
+    std::ignore =
+        co_await host_client_.fence_group(group, record.owner().host(), record.max_open_epoch() + 1);
+  }
+}
+
 Task<Result<wire::GroupStatus>> GroupManager::send_open(Group& group, std::string host_name,
                                                         wire::OpenMode mode) {
   if (const Result<> deletion = co_await authority_.resume_deletion(group); !deletion) {
@@ -155,13 +193,8 @@ Task<Result<wire::GroupStatus>> GroupManager::send_open(Group& group, std::strin
                          "cannot finish deleting the ownership log of {} {}: {}", group.get_kind(),
                          group.get_name(), deletion.error().message);
   }
-  if (const Result<> creation = co_await authority_.create_missing_logs(group); !creation) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "cannot create the logs of {} {}: {}",
-                         group.get_kind(), group.get_name(), creation.error().message);
-  }
   wire::OpenGroupRequest request;
-  request.set_mode(mode);
-  if (mode == wire::OPEN_MODE_TAKEOVER) {
+  if (mode != wire::OPEN_MODE_INCOMING) {
     const Result<uint64_t> owner_epoch = co_await authority_.read_owner_epoch(group);
     if (!owner_epoch) {
       co_return make_error(ErrorCode::kFailedPrecondition, "cannot read the owner of {} {}: {}",
@@ -169,6 +202,11 @@ Task<Result<wire::GroupStatus>> GroupManager::send_open(Group& group, std::strin
     }
     request.set_max_owner_epoch(*owner_epoch);
   }
+  if (const Result<> creation = co_await authority_.create_missing_logs(group); !creation) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "cannot create the logs of {} {}: {}",
+                         group.get_kind(), group.get_name(), creation.error().message);
+  }
+  request.set_mode(mode);
   if (mode == wire::OPEN_MODE_INCOMING) {
     *request.mutable_layout() = build_group_layout(inventory_, group.record);
   } else if (auto layout = co_await authority_.get_known_ends().begin_ownership(group)) {
@@ -182,19 +220,36 @@ Task<Result<wire::GroupStatus>> GroupManager::send_open(Group& group, std::strin
   if (group.record.has_vm()) {
     *request.mutable_vm() = group.record.vm();
   }
-  co_await inventory_.sync();
+  if (request.has_max_owner_epoch()) {
+    // It is stored with the request's generation. A new ownership log starts above the group's epoch.
+    group.record.set_max_open_epoch(
+        std::max({group.record.max_open_epoch(), group.record.epoch(), request.max_owner_epoch()}));
+  }
+  co_return co_await wait_for_open(group, host, std::move(request));
+}
+
+Task<Result<wire::GroupStatus>> GroupManager::wait_for_open(Group& group, std::shared_ptr<Host> host,
+                                                            wire::OpenGroupRequest request) {
   const TimePoint deadline = get_time() + kOpenTimeout;
-  while (true) {
-    auto status = co_await host_client_.call(host_name, wire::kOpenGroup, request, kOpenTimeout);
+  for (bool may_take_effect = false;;) {
+    bool has_answer = false;
+    auto status = co_await host_client_.call_group(group, host->get_name(), wire::kOpenGroup, request,
+                                                   kOpenTimeout, &has_answer);
     if (status) {
       CO_RETURN_IF_ERROR(check_message_size(*status));
+      co_return status;
     }
-    if (status || !is_transient(status.error()) || mode == wire::OPEN_MODE_INCOMING ||
-        get_time() >= deadline) {
+    // After such an answer, the ownership record of a forced takeover may have ended the owner.
+    may_take_effect |=
+        !has_answer || (request.mode() == wire::OPEN_MODE_TAKEOVER && is_transient(status.error()));
+    if (may_take_effect) {
+      status.error().code = ErrorCode::kPending;
+    }
+    if (has_answer || request.mode() == wire::OPEN_MODE_INCOMING || get_time() >= deadline) {
       co_return status;
     }
     // The host continues an open whose connection was lost. A repetition waits for its result.
-    const auto host_status = co_await host_client_.fetch_status(host_name);
+    const auto host_status = co_await host_client_.fetch_status(host->get_name());
     if (!host_status) {
       const auto reported = co_await wait_for_reported_open(group, *host, deadline);
       co_return reported ? *reported : status;
@@ -206,11 +261,11 @@ Task<Result<wire::GroupStatus>> GroupManager::send_open(Group& group, std::strin
   }
 }
 
-// Returns nullopt unless the reports show that an open has succeeded. Precondition: it can no longer start.
+// Returns nullopt unless the reports show that an open has succeeded.
 Task<std::optional<wire::GroupStatus>> GroupManager::wait_for_reported_open(const Group& group,
                                                                             const Host& host,
                                                                             TimePoint deadline) {
-  // The first report may have been collected before the command expired.
+  // The first report may have been collected before the request arrived.
   HostStatusPointer report = co_await host_client_.wait_for_report(host.get_name(), host.known_status);
   while (report && get_time() < deadline &&
          (report = co_await host_client_.wait_for_report(host.get_name(), wire::get_status_id(*report)))) {
@@ -240,6 +295,9 @@ Task<Result<wire::GroupStatus>> GroupManager::open_group(Group& group, std::stri
   if (is_incoming) {
     record_incoming(group.record, host_name, {});
   } else {
+    if (!group.record.opening_host().empty()) {
+      record_absence(group.record, std::string(group.record.opening_host()));
+    }
     group.record.set_opening_host(host_name);
   }
   inventory_.save_group(group);
@@ -249,10 +307,12 @@ Task<Result<wire::GroupStatus>> GroupManager::open_group(Group& group, std::stri
     log_info("group opened: {}={} host={} mode={} epoch={}", group.get_kind(), group.get_name(), host_name,
              wire::get_enum_name(mode), status->epoch());
     (is_incoming ? record_incoming : record_owner)(group.record, host_name, *status);
-  } else if (is_transient(status.error())) {
+  } else if (status.error().code == ErrorCode::kPending) {
     const auto owner_status = co_await refresh_group(group);
     if (owner_status && group.record.owner().host() == host_name) {
       status = *owner_status;
+    } else if (group.record.opening_host() == host_name) {
+      record_absence(group.record, host_name);
     }
   } else if (is_incoming) {
     record_absence(group.record, host_name);
@@ -331,8 +391,8 @@ Task<Result<>> GroupManager::start_vm(Group& group, std::string host_name, Start
     }
     ++group.failure_counts[group.boot_host];
     failures.emplace(group.boot_host, status.error());
-    if (!host_name.empty() || is_transient(status.error()) || is_attached(group.record) ||
-        failures.size() == kMaxStartHostCount) {
+    if (!host_name.empty() || is_transient(status.error()) || status.error().code == ErrorCode::kPending ||
+        is_attached(group.record) || failures.size() == kMaxStartHostCount) {
       co_return Failure(status.error());
     }
   }
@@ -349,12 +409,11 @@ Task<Result<>> GroupManager::start_vm(Group& group, std::string host_name, Start
   co_return {};
 }
 
-Task<Result<>> GroupManager::send_close(const Group& group, std::string host_name, Duration timeout,
+Task<Result<>> GroupManager::send_close(Group& group, std::string host_name, Duration timeout,
                                         bool discard_if_full) {
   wire::CloseGroupRequest request;
   request.set_group_id(group.get_id());
   request.set_discard_if_full(discard_if_full);
-  co_await inventory_.sync();
   CO_ASSIGN_OR_RETURN(const auto host, inventory_.find_host(host_name));
   const TimePoint start_time = get_time();
   TimePoint deadline = start_time + timeout;
@@ -369,7 +428,7 @@ Task<Result<>> GroupManager::send_close(const Group& group, std::string host_nam
     const wire::HostStatusId known_status = host->known_status;
     bool is_answered = false;
     const auto response =
-        co_await host_client_.call(host_name, wire::kCloseGroup, request, timeout, &is_answered);
+        co_await host_client_.call_group(group, host_name, wire::kCloseGroup, request, timeout, &is_answered);
     if (response) {
       co_return {};
     }
@@ -384,7 +443,7 @@ Task<Result<>> GroupManager::send_close(const Group& group, std::string host_nam
     } else {
       HostStatusPointer report = co_await host_client_.wait_for_report(host_name, known_status);
       if (report && may_give_up) {
-        // The first report may have been collected before the request expired.
+        // The first report may have been collected before the request arrived.
         report = co_await host_client_.wait_for_report(host_name, wire::get_status_id(*report));
       }
       if (!report || report->is_restarting()) {
@@ -409,8 +468,9 @@ Task<Result<>> GroupManager::send_close(const Group& group, std::string host_nam
     if (may_give_up && (is_answered ? get_time() >= deadline : is_silence_too_long())) {
       co_return Failure(error);
     }
-    // With late reports, the repetition would name a status that has expired.
-    if (is_answered && host->command_expiry_time - get_time() < wire::kCommandLifetime / 2) {
+    // With late reports, the repetition to a host of version 0.2 would name a status that has expired.
+    if (is_answered && host->known_status_time_ns &&
+        host->command_expiry_time - get_time() < wire::kCommandLifetime / 2) {
       std::ignore = co_await host_client_.fetch_status(host_name);
     }
   }
@@ -434,9 +494,8 @@ Task<Result<>> GroupManager::detach_group(Group& group, bool discard_if_full, Gr
       CO_RETURN_IF_ERROR(co_await close_on_host(group, host_name, discard_if_full));
     }
   }
-  const bool is_stop_unconfirmed = group.record.has_vm() && group.record.has_unanswered_open();
   if (group.record.has_owner() || group.record.is_abandoned() ||
-      (is_stop_unconfirmed && has_ownership_log(inventory_, group.record))) {
+      (group.record.has_unanswered_open() && has_ownership_log(inventory_, group.record))) {
     co_return co_await authority_.force_detachment(group, grace_periods);
   }
   co_return {};

@@ -34,10 +34,6 @@ class GroupManager {
  public:
   GroupManager(const Context& context, HostClient& host_client, OwnershipAuthority& authority);
 
-  // Waits until any close of the group that an earlier leader has sent has begun or expired. It would
-  // otherwise undo a command of this term that opens the group or finds it open.
-  Task<> wait_for_predecessor_closes(const Group& group) const;
-
   // Passes on the error of `group`. Fails with kNotFound if the group is erased during the wait, and with
   // kFailedPrecondition if it is migrating, or still locked after `timeout`.
   Task<Result<GroupLock>> lock_group(Result<std::shared_ptr<Group>> group,
@@ -49,19 +45,25 @@ class GroupManager {
   // Returns the owner's status, if it answered. The group's migration may call this without the lock.
   Task<std::optional<wire::GroupStatus>> refresh_group(Group& group);
 
-  // Checks the host and reserves its capacity before the first suspension.
+  // Makes the recorded owner refuse every earlier close, and withdraws any open that could displace it.
+  // Returns its status, or fails unless it still has the group.
+  Task<Result<wire::GroupStatus>> confirm_owner(Group& group);
+
+  // Checks the host and reserves its capacity before the first suspension. kPending means that the request
+  // may still take effect, until the ownership log has a later record. It has none after any other error.
   Task<Result<wire::GroupStatus>> open_group(Group& group, std::string host_name, wire::OpenMode mode);
   // Starts the VM unless a live owner has it. If host_name is empty, it prefers the VM's last host, and tries
-  // others if that fails.
+  // others if that fails. kPending is that of open_group.
   Task<Result<>> start_vm(Group& group, std::string host_name, StartCause cause);
 
   Task<Result<>> close_on_host(Group& group, std::string host_name, bool discard_if_full = false);
-  // Ends the ownership, also that of a crashed host. Incoming exports remain.
+  // Ends the ownership, also that of a crashed host, and withdraws unanswered opens. Incoming exports remain.
   Task<Result<>> detach_group(Group& group, bool discard_if_full = false,
                               GracePeriods grace_periods = GracePeriods::kApply);
   // Whether the recorded owner answers that it has ended the guest, and is flushing or detaching the disks.
   Task<bool> is_closing(const Group& group);
-  Task<> resolve_unanswered_open(Group& group) { return authority_.resolve_unanswered_open(group); }
+  // Withdraws an open of a restart that the returning owner has made unnecessary.
+  Task<> resolve_unanswered_open(Group& group);
   Task<Result<>> adopt_unknown_detachment(Group& group) { return authority_.adopt_unknown_detachment(group); }
 
   void add_standalone_group(const std::string& disk_name);
@@ -74,9 +76,11 @@ class GroupManager {
   void split_group(Group& group);
 
  private:
-  Task<Result<>> send_close(const Group& group, std::string host_name, Duration timeout,
+  Task<Result<>> send_close(Group& group, std::string host_name, Duration timeout,
                             bool discard_if_full = false);
   Task<Result<wire::GroupStatus>> send_open(Group& group, std::string host_name, wire::OpenMode mode);
+  Task<Result<wire::GroupStatus>> wait_for_open(Group& group, std::shared_ptr<Host> host,
+                                                wire::OpenGroupRequest request);
   Task<std::optional<wire::GroupStatus>> wait_for_reported_open(const Group& group, const Host& host,
                                                                 TimePoint deadline);
   Task<Result<wire::OpenMode>> select_start_mode(Group& group, StartCause cause);
@@ -86,9 +90,6 @@ class GroupManager {
   Inventory& inventory_;
   HostClient& host_client_;
   OwnershipAuthority& authority_;
-  const TimePoint predecessor_expiry_time_ = get_time() + wire::kCommandLifetime;
-  // As of the start of the term.
-  std::set<uint64_t> possibly_closing_group_ids_;
 };
 
 }  // namespace handoff::controller

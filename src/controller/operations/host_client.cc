@@ -2,6 +2,42 @@
 
 namespace handoff::controller {
 
+Task<Result<wire::Generation>> HostClient::issue_generation(Group& group, std::string host_name) {
+  CO_ASSIGN_OR_RETURN(const auto host, context_.inventory.find_host(host_name));
+  if (host->known_status.incarnation() == 0) {
+    CO_RETURN_IF_ERROR(co_await fetch_status(host_name));
+  }
+  if (host->known_status_time_ns && get_time() < predecessor_expiry_time_) {
+    co_await sleep_until(predecessor_expiry_time_);
+  }
+  if (group.is_erased) {
+    co_return make_error(ErrorCode::kNotFound, "{} {} was deleted", group.get_kind(), group.get_name());
+  }
+  wire::Generation generation;
+  // Read before the commit, so that a deposed leader cannot address a process that missed later generations.
+  generation.set_incarnation(host->known_status.incarnation());
+  // The wall clock only skips the numbers that a lossy recovery of the catalog has forgotten.
+  const uint64_t wall_time_us = std::max<int64_t>(context_.get_wall_time_ns(), 0) / 1000;
+  generation.set_number(std::max(group.record.generation() + 1, wall_time_us));
+  group.record.set_generation(generation.number());
+  context_.inventory.save_record(group.record);
+  co_await context_.inventory.sync();
+  co_return generation;
+}
+
+Task<Result<>> HostClient::fence_group(Group& group, std::string host_name, uint64_t min_epoch) {
+  CO_ASSIGN_OR_RETURN(const auto host, context_.inventory.find_host(host_name));
+  if (host->known_status_time_ns) {
+    co_await sleep_until(predecessor_expiry_time_);
+    co_return {};
+  }
+  wire::FenceGroupRequest request;
+  request.set_group_id(group.get_id());
+  request.set_min_epoch(min_epoch);
+  CO_RETURN_IF_ERROR(co_await call_group(group, host_name, wire::kFenceGroup, request));
+  co_return {};
+}
+
 Task<Result<HostStatusPointer>> HostClient::fetch_status(std::string host_name) {
   const auto [entry, is_new] = next_statuses_.try_emplace(host_name);
   if (!entry->second) {

@@ -3,6 +3,7 @@
 #include "controller/operations/context.h"
 #include "io/race.h"
 #include "protocol/host_methods.h"
+#include "protocol/limits.h"
 
 namespace handoff::controller {
 
@@ -15,9 +16,8 @@ class HostClient {
  public:
   explicit HostClient(const Context& context) : context_(context) {}
 
-  // Also fails, with kUnavailable, as soon as the host has timed out. A command, which is a request with
-  // status_time_ns, fails without an answer only once the host can no longer start it. *has_answer, if given,
-  // tells the host's own errors from a missing answer.
+  // Also fails, with kUnavailable, as soon as the host has timed out. *has_answer, if given, is false if the
+  // request may still be executed. On a host of version 0.2, it has expired by then.
   template <typename Request, typename Response>
   Task<Result<Response>> call(std::string host_name, const rpc::Method<Request, Response>& method,
                               std::type_identity_t<Request> request, Duration timeout = kHostCallTimeout,
@@ -25,9 +25,6 @@ class HostClient {
     CO_ASSIGN_OR_RETURN(const auto host, context_.inventory.find_host(host_name));
     std::optional<TimePoint> expiry_time;
     if constexpr (requires { request.status_time_ns(); }) {
-      if (host->known_status.incarnation() == 0) {
-        CO_RETURN_IF_ERROR(co_await fetch_status(host_name));
-      }
       if (host->known_status_time_ns) {
         request.set_status_time_ns(*host->known_status_time_ns);
         expiry_time = host->command_expiry_time;
@@ -61,6 +58,29 @@ class HostClient {
     co_return std::move(reply->message);
   }
 
+  // Sends a request that changes `group`, with a new generation. Once the host has it, it refuses every
+  // earlier request for the group.
+  template <typename Request, typename Response>
+  Task<Result<Response>> call_group(Group& group, std::string host_name,
+                                    const rpc::Method<Request, Response>& method,
+                                    std::type_identity_t<Request> request,
+                                    Duration timeout = kHostCallTimeout, bool* has_answer = nullptr) {
+    for (int attempt = 1;; ++attempt) {
+      if (has_answer != nullptr) {
+        *has_answer = true;
+      }
+      CO_ASSIGN_OR_RETURN(*request.mutable_generation(), co_await issue_generation(group, host_name));
+      Result<Response> response = co_await call(host_name, method, request, timeout, has_answer);
+      if (response || response.error().code != ErrorCode::kStaleEpoch || attempt == kMaxGenerationCount) {
+        co_return response;
+      }
+      // The host may have a new process that has not reported yet.
+      CO_RETURN_IF_ERROR(co_await fetch_status(host_name));
+    }
+  }
+  // Succeeds once the host will begin no earlier request for `group`. See FenceGroupRequest.
+  Task<Result<>> fence_group(Group& group, std::string host_name, uint64_t min_epoch);
+
   // Returns a status that the host started after this call, so it reflects every command answered earlier.
   // If the host is cordoned, no earlier command can add a group to it afterwards.
   // Concurrent calls share a request. Fails if the host is restarting.
@@ -78,11 +98,15 @@ class HostClient {
  private:
   static constexpr Duration kProbeTimeout = 500ms;
   static constexpr Duration kIncarnationPollInterval = 50ms;
+  static constexpr int kMaxGenerationCount = 3;
 
+  Task<Result<wire::Generation>> issue_generation(Group& group, std::string host_name);
   Task<Result<HostStatusPointer>> request_status(std::string host_name);
   Task<> serve_status_waiters(std::string host_name);
 
   const Context& context_;
+  // When the requests of earlier leaders to hosts of version 0.2 have expired.
+  const TimePoint predecessor_expiry_time_ = get_time() + wire::kCommandLifetime;
   // Has an entry while a request is in flight. The value is the result of the request after that one.
   std::map<std::string, std::optional<Future<Result<HostStatusPointer>>>> next_statuses_;
   std::map<std::string, Future<HostStatusPointer>> next_reports_;

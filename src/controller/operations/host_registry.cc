@@ -171,15 +171,19 @@ wire::HostReportResponse HostRegistry::make_response(const Host& host, const wir
         (*group)->record.opening_host() != host.get_name()) {
       response.add_unrequested_group_ids(reported.group_id());
     }
-    if (group &&
-        ((*group)->record.epoch() > reported.epoch() ||
-         (!(*group)->record.opening_host().empty() && (*group)->record.opening_host() != host.get_name()))) {
+    if (!group || (*group)->record.needs_confirmation()) {
+      continue;
+    }
+    const stored::Group& record = (*group)->record;
+    const bool has_rival = record.opening_host().empty() ? has_outstanding_open(record)
+                                                         : record.opening_host() != host.get_name();
+    if (record.epoch() > reported.epoch() || has_rival) {
       response.add_excluded_group_ids(reported.group_id());
-    } else if (group && is_only_owner((*group)->record, host.get_name())) {
-      if (!has_outdated_membership(context_.inventory, (*group)->record, reported)) {
-        response.add_confirmed_group_ids(reported.group_id());
-      }
-    } else if (group && (*group)->record.owner().host() == host.get_name() && !(*group)->is_busy()) {
+    } else if (is_only_owner(record, host.get_name()) &&
+               !has_outdated_membership(context_.inventory, record, reported)) {
+      response.add_confirmed_group_ids(reported.group_id());
+    }
+    if (record.owner().host() == host.get_name() && record.has_unanswered_open() && !(*group)->is_busy()) {
       reconciler_.request_reconciliation(reported.group_id());
     }
   }

@@ -22,6 +22,8 @@ constexpr Duration kSourceTimeout = 30s;
 constexpr Duration kCancellationTimeout = 2 * kSourceTimeout;
 // For a destination that reports but does not resume its guest.
 constexpr Duration kResumeTimeout = 30s;
+// A source that reaches the destination or storage leaves the phase Commit much sooner.
+constexpr Duration kInDoubtTimeout = 10s;
 
 wire::MigrationStatus make_final_status(const v1::Migration& migration, wire::MigrationOutcome outcome,
                                         const std::string& reason) {
@@ -29,6 +31,11 @@ wire::MigrationStatus make_final_status(const v1::Migration& migration, wire::Mi
   status.set_outcome(outcome);
   status.set_reason(reason);
   return status;
+}
+
+bool is_start_unanswered(const v1::Migration& migration) {
+  return migration.status().outcome() == wire::MIGRATION_OUTCOME_FAILED &&
+         migration.status().phase() == wire::MIGRATION_PHASE_QUEUED;
 }
 
 void record_progress(v1::Migration& migration, wire::MigrationStatus status) {
@@ -58,6 +65,9 @@ MigrationManager::MigrationManager(const Context& context, HostClient& host_clie
   for (const auto& [migration_id, migration] : inventory_.migrations) {
     if (!is_pending(*migration)) {
       finished_ids_.insert(migration_id);
+    }
+    if (is_start_unanswered(*migration)) {
+      unanswered_ids_[migration->source_host()].insert(migration_id);
     }
   }
   for (const auto& [group_id, group] : inventory_.groups) {
@@ -161,13 +171,21 @@ Task<> MigrationManager::wait_for_outcome(std::shared_ptr<v1::Migration> migrati
 
 // Two hosts that were cut off together have kept their handoff, but not their leases.
 void MigrationManager::cancel_ended_migrations(const wire::HostStatus& status) {
+  std::set<uint64_t> migration_ids;
+  if (auto unanswered = unanswered_ids_.extract(status.name())) {
+    migration_ids = std::move(unanswered.mapped());
+  }
   for (const wire::MigrationStatus& reported : status.migrations()) {
-    const auto migration = inventory_.find_migration(reported.migration_id()).value_or(nullptr);
+    migration_ids.insert(reported.migration_id());
+  }
+  for (const uint64_t migration_id : migration_ids) {
+    const auto migration = inventory_.find_migration(migration_id).value_or(nullptr);
     if (migration && migration->status().outcome() == wire::MIGRATION_OUTCOME_FAILED &&
         migration->source_host() == status.name()) {
       tasks_.spawn([this, migration]() -> Task<> {
-        // The next report repeats a failed cancellation.
-        std::ignore = co_await send_cancellation(*migration, migration->source_host());
+        if (!co_await send_cancellation(*migration, migration->source_host())) {
+          unanswered_ids_[migration->source_host()].insert(migration->id());
+        }
       });
     }
   }
@@ -207,7 +225,7 @@ Task<> MigrationManager::run_migration(ActiveMigration active,
   active.ended.set_value(true);
 }
 
-Task<Result<wire::MigrationStatus>> MigrationManager::send_start(const Group& group,
+Task<Result<wire::MigrationStatus>> MigrationManager::send_start(Group& group,
                                                                  wire::MigrationOptions options) {
   const v1::Migration& migration = *group.migration;
   wire::StartMigrationRequest request;
@@ -218,9 +236,8 @@ Task<Result<wire::MigrationStatus>> MigrationManager::send_start(const Group& gr
   request.set_destination_address(destination.record.address());
   *request.mutable_known_destination_status() = destination.known_status;
   *request.mutable_options() = std::move(options);
-  co_await inventory_.sync();
-  auto status =
-      co_await host_client_.call(migration.source_host(), wire::kStartMigration, std::move(request));
+  auto status = co_await host_client_.call_group(group, migration.source_host(), wire::kStartMigration,
+                                                 std::move(request));
   if (status) {
     CO_RETURN_IF_ERROR(check_message_size(*status));
   } else if (!is_transient(status.error())) {
@@ -263,6 +280,7 @@ Task<wire::MigrationStatus> MigrationManager::poll_source(const Group& group,
   const TimePoint start_time = get_time();
   TimePoint deadline = start_time + kSourceTimeout;
   bool is_start_prevented = false;
+  TimePoint relay_time = kNoDeadline;
   while (!status || status->outcome() == wire::MIGRATION_OUTCOME_PENDING) {
     Duration wait_duration = kProgressInterval;
     if (status) {
@@ -275,18 +293,37 @@ Task<wire::MigrationStatus> MigrationManager::poll_source(const Group& group,
           wait_duration = std::clamp((get_time() - start_time) / 2, kMinProgressInterval, kProgressInterval);
         }
       }
+      const bool is_committing = status->phase() == wire::MIGRATION_PHASE_COMMIT;
+      relay_time = is_committing ? std::min(relay_time, get_time() + kInDoubtTimeout) : kNoDeadline;
       record_progress(migration, std::move(*status));
+      if (get_time() >= relay_time) {
+        co_await relay_resumption(group);
+      }
     } else if (const bool is_unknown = status.error().code == ErrorCode::kNotFound;
                (is_unknown && is_start_prevented) || source.is_timed_out || get_time() >= deadline) {
       co_return make_final_status(migration, wire::MIGRATION_OUTCOME_FAILED, status.error().message);
     } else if (is_unknown && co_await send_cancellation(migration, migration.source_host())) {
       is_start_prevented = true;
     } else {
+      relay_time = kNoDeadline;
       co_await sleep_for(kRetryInterval);
     }
     status = co_await fetch_progress(group, wait_duration, kHostCallTimeout);
   }
   co_return std::move(*status);
+}
+
+// Reads the ownership log for a source in doubt that cannot. The source decides, because only it knows
+// whether it has revoked its commit and runs the guest.
+Task<> MigrationManager::relay_resumption(const Group& group) {
+  if (co_await authority_.has_committed_resumption(group, group.migration->id())) {
+    wire::GetMigrationRequest request;
+    request.set_migration_id(group.migration->id());
+    request.set_group_id(group.get_id());
+    // The next poll repeats a failed request.
+    std::ignore =
+        co_await host_client_.call(group.migration->source_host(), wire::kReportResumption, request);
+  }
 }
 
 void MigrationManager::set_idle(const v1::Migration& migration, bool is_idle) {
@@ -477,6 +514,9 @@ void MigrationManager::finish_migration(Group& group, wire::MigrationStatus stat
     erase_migration(*finished_ids_.begin());
   }
   finished_ids_.insert(migration->id());
+  if (is_start_unanswered(*migration)) {
+    unanswered_ids_[migration->source_host()].insert(migration->id());
+  }
   inventory_.save_record(*migration);
   on_end_(*migration);
 }

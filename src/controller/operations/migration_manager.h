@@ -34,7 +34,7 @@ class MigrationManager {
   Task<Result<>> end_migration(Group& group, std::string reason);
   // Returns when the migration has an outcome, or at `deadline` with the source's current progress.
   Task<> wait_for_outcome(std::shared_ptr<v1::Migration> migration, TimePoint deadline);
-  // Cancels the migrations in a source's report for which an outcome is already recorded.
+  // Cancels the failed migrations that the host reports, or whose start may still reach it.
   void cancel_ended_migrations(const wire::HostStatus& status);
   // Precondition: the migration has an outcome.
   void erase_migration(uint64_t migration_id);
@@ -57,11 +57,12 @@ class MigrationManager {
 
   void activate_migration(std::shared_ptr<Group> group, std::optional<wire::MigrationOptions> start_options);
   Task<> run_migration(ActiveMigration active, std::optional<wire::MigrationOptions> start_options);
-  Task<Result<wire::MigrationStatus>> send_start(const Group& group, wire::MigrationOptions options);
+  Task<Result<wire::MigrationStatus>> send_start(Group& group, wire::MigrationOptions options);
   Task<Result<wire::MigrationStatus>> fetch_progress(const Group& group, Duration wait_duration,
                                                      Duration timeout);
   Task<Result<wire::Empty>> send_cancellation(const v1::Migration& migration, std::string host_name);
   Task<wire::MigrationStatus> poll_source(const Group& group, Result<wire::MigrationStatus> status);
+  Task<> relay_resumption(const Group& group);
   void set_idle(const v1::Migration& migration, bool is_idle);
   Task<OwnerSearch> find_owner(Group& group);
   Task<bool> is_handoff_reported(const Group& group);
@@ -83,6 +84,8 @@ class MigrationManager {
   bool has_issued_id_ = false;
   std::map<uint64_t, ActiveMigration> active_migrations_;
   std::set<uint64_t> finished_ids_;
+  // The failed migrations whose source has never answered, by its name.
+  std::map<std::string, std::set<uint64_t>> unanswered_ids_;
   TaskScope tasks_;
 };
 

@@ -198,6 +198,30 @@ Task<Result<std::set<std::string>>> OwnershipAuthority::list_lease_holders(const
   co_return names;
 }
 
+Task<bool> OwnershipAuthority::has_later_record(const Group& group, uint64_t epoch) {
+  const uint64_t log_id = group.record.ownership_log_id();
+  const auto replies = co_await logs_.probe_log(log_id);
+  const auto is_later = [&](const wire::StorageServer& server) {
+    return std::ranges::any_of(*replies, [&](const repair::ReplicaReply& reply) {
+      return reply.server.server_id() == server.server_id() && reply.get_last_position().epoch > epoch;
+    });
+  };
+  co_return replies&& logs_.find_live_log(log_id) &&
+      wire::has_quorum(build_log_layout(inventory_, log_id).membership(), is_later);
+}
+
+Task<bool> OwnershipAuthority::has_committed_resumption(const Group& group, uint64_t migration_id) {
+  const auto replies = co_await logs_.probe_log(group.record.ownership_log_id());
+  co_return replies&& std::ranges::any_of(*replies, [&](const repair::ReplicaReply& reply) {
+    const wire::ReplicaState& state = reply.response->state();
+    wire::OwnershipRecord record;
+    return state.committed().sequence() >= state.last().sequence() &&
+           record.ParseFromString(state.metadata()) && record.migration_id() == migration_id &&
+           record.state() != wire::OWNERSHIP_STATE_PREPARED &&
+           record.state() != wire::OWNERSHIP_STATE_SURRENDERED;
+  });
+}
+
 Task<Result<>> OwnershipAuthority::drop_deleted_log(Group& group) {
   CO_RETURN_IF_ERROR(co_await probe_leases(group));
   co_return {};
@@ -308,7 +332,7 @@ Task<Result<std::unique_ptr<replication::OwnershipGroup>>> OwnershipAuthority::a
   co_return std::move(ownership);
 }
 
-Task<> OwnershipAuthority::resolve_unanswered_open(Group& group) {
+Task<> OwnershipAuthority::resolve_expired_open(Group& group) {
   stored::Group& record = group.record;
   // A command of the previous leader may be valid until then.
   if (!record.has_unanswered_open() || !record.has_owner() || !record.opening_host().empty() ||
@@ -349,24 +373,30 @@ Task<Result<>> OwnershipAuthority::adopt_unknown_detachment(Group& group) {
   co_return {};
 }
 
-Task<Result<>> OwnershipAuthority::force_detachment(Group& group, GracePeriods grace_periods) {
-  if (group.record.has_unanswered_open()) {
-    // HostClient has waited for the expiry of this leader's commands, but not for that of its predecessor's.
-    co_await sleep_until(term_start_time_ + wire::kCommandLifetime);
-  }
+Task<Result<wire::OpenMode>> OwnershipAuthority::select_detachment_mode(Group& group,
+                                                                        GracePeriods grace_periods) {
   CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await select_open_mode(group, kLeaseExpiryTimeout));
   if (const Result<> result = co_await check_takeover(group, mode, grace_periods); !result) {
     co_return make_error(result.error().code, "cannot flush {} {}, nor take it over yet: {}",
                          group.get_kind(), group.get_name(), result.error().message);
   }
+  co_return mode;
+}
+
+Task<Result<>> OwnershipAuthority::force_detachment(Group& group, GracePeriods grace_periods) {
+  if (group.record.has_unanswered_open() && !has_outstanding_open(group.record)) {
+    // The open of a controller of version 0.2 may lack max_owner_epoch, and be valid until then.
+    co_await sleep_until(term_start_time_ + wire::kCommandLifetime);
+  }
+  CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await select_detachment_mode(group, grace_periods));
   CO_ASSIGN_OR_RETURN(const auto ownership, co_await acquire_group(group, mode));
   const uint64_t epoch = ownership->get_epoch();
   CO_RETURN_IF_ERROR(co_await run_with_timeout(ownership->detach(), kStorageTimeout, "detachment"));
-  if (mode != wire::OPEN_MODE_ACQUIRE && group.record.has_owner()) {
+  if (mode != wire::OPEN_MODE_ACQUIRE && (group.record.has_owner() || group.record.is_abandoned())) {
     group.reason =
-        fmt::format("host {} was down, so the unflushed writes may be lost", group.record.owner().host());
+        fmt::format("host {} was down, so the unflushed writes may be lost", group.record.last_host());
     log_warning("detached without a flush: {}={} host={}", group.get_kind(), group.get_name(),
-                group.record.owner().host());
+                group.record.last_host());
   }
   group.record.clear_has_unanswered_open();
   group.record.set_epoch(epoch);

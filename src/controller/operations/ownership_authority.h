@@ -60,15 +60,22 @@ class OwnershipAuthority {
   // have a quorum. Returns whether an existing entry has risen.
   Task<bool> update_positions(const Group& group, std::map<uint64_t, wire::Position>& positions);
 
-  // Clears has_unanswered_open if storage shows that the open has not fenced the recorded owner, and no
-  // longer can.
-  Task<> resolve_unanswered_open(Group& group);
+  // For an open that a controller of version 0.2 has sent: clears has_unanswered_open once it has expired
+  // without fencing the recorded owner.
+  Task<> resolve_expired_open(Group& group);
   // Clears is_abandoned if storage shows a detachment whose answer was lost, as in a failover.
   Task<Result<>> adopt_unknown_detachment(Group& group);
 
   // Returns the names of the holders of live leases. It changes nothing, and needs no lock.
   Task<Result<std::set<std::string>>> list_lease_holders(const Group& group);
 
+  // Whether a quorum of the ownership log has a record above `epoch`. It needs no lock.
+  Task<bool> has_later_record(const Group& group, uint64_t epoch);
+  // Whether storage shows that the destination of that migration has become the owner. It needs no lock.
+  Task<bool> has_committed_resumption(const Group& group, uint64_t migration_id);
+
+  // Returns the mode with which force_detachment would acquire the group, or why it may not do so yet.
+  Task<Result<wire::OpenMode>> select_detachment_mode(Group& group, GracePeriods grace_periods);
   // Detaches the group in place of an owner that has crashed, which also recovers its logs.
   Task<Result<>> force_detachment(Group& group, GracePeriods grace_periods = GracePeriods::kApply);
 

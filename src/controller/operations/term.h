@@ -2,6 +2,7 @@
 
 #include "controller/catalog/effect_gate.h"
 #include "controller/operations/catalog_creator.h"
+#include "controller/operations/command_runner.h"
 #include "controller/operations/deleted_log_cleaner.h"
 #include "controller/operations/drain_scheduler.h"
 #include "controller/operations/image_manager.h"
@@ -59,6 +60,7 @@ struct Term {
   DrainScheduler drains{context, host_client, host_registry, migrations};
   NameLocks disk_creations;
   NameLocks vm_creations;
+  CommandRunner commands{context};
   // Owns the handlers of API calls and reports.
   std::shared_ptr<TaskScope> calls = std::make_shared<TaskScope>();
 };

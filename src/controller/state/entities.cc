@@ -9,7 +9,7 @@ void Host::update_known_status(const wire::HostStatus& status) {
   if (status.incarnation() != known_status.incarnation() ||
       status.status_sequence() > known_status.status_sequence()) {
     known_status = wire::get_status_id(status);
-    known_status_time_ns = status.has_time_ns() ? std::optional(status.time_ns()) : std::nullopt;
+    known_status_time_ns = status.checks_generations() ? std::nullopt : std::optional(status.time_ns());
     command_expiry_time = get_time() + wire::kCommandLifetime;
   }
 }

@@ -24,7 +24,7 @@ void erase_incoming(stored::Group& group, const std::string& host) {
 void record_owner(stored::Group& group, const std::string& host, const wire::GroupStatus& status) {
   erase_incoming(group, host);
   *group.mutable_owner() = make_export(host, status);
-  if (status.epoch() > group.epoch()) {
+  if (status.epoch() > std::max(group.epoch(), group.max_open_epoch())) {
     group.clear_has_unanswered_open();
   }
   group.set_epoch(status.epoch());
@@ -50,7 +50,8 @@ void record_absence(stored::Group& group, const std::string& host) {
   erase_incoming(group, host);
   if (group.opening_host() == host) {
     group.clear_opening_host();
-    group.set_has_unanswered_open(true);
+    const bool is_withdrawn = group.has_max_open_epoch() && group.epoch() > group.max_open_epoch();
+    group.set_has_unanswered_open(group.has_unanswered_open() || !is_withdrawn);
   }
   if (group.owner().host() == host) {
     group.clear_owner();

@@ -25,6 +25,10 @@ inline bool is_attached(const stored::Group& group) {
 inline bool may_have_owner(const stored::Group& group) {
   return is_attached(group) || group.is_abandoned() || group.has_unanswered_open();
 }
+// Whether an open that no host has answered can still acquire the group, at any later time.
+inline bool has_outstanding_open(const stored::Group& group) {
+  return group.has_unanswered_open() && group.has_max_open_epoch();
+}
 inline const std::string& get_attached_host(const stored::Group& group) {
   return group.has_owner() ? group.owner().host() : group.opening_host();
 }

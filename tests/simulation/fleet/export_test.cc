@@ -224,8 +224,6 @@ TEST_F(ExportTest, GracefulRestartDuringAStorageOutageKeepsTheExport) {
 }
 
 TEST(UnansweredAttachTest, DetachFindsTheOwnerBeforeItsHostHasReportedIt) {
-  // Lets the attach take effect unknown to the controller, as it does when only its response is lost.
-  const ScopedGuardRemoval removal("command_deadline");
   TestFleet fleet;
   fleet.create_disk(kDiskName, kGiB, /*has_base_image=*/false);
   Node& host = fleet.source.get_node();
