@@ -215,6 +215,13 @@ Task<Result<wire::Empty>> cancel_migration(GroupTable& table, wire::CancelMigrat
   co_return wire::Empty();
 }
 
+Task<Result<wire::Empty>> report_resumption(GroupTable& table, wire::GetMigrationRequest request) {
+  if (auto* outgoing = find_outgoing(table, request.group_id(), request.migration_id())) {
+    outgoing->record_resumption();
+  }
+  co_return wire::Empty();
+}
+
 Task<Result<wire::ReadConsoleResponse>> read_console(GroupTable& table, wire::ReadConsoleRequest request) {
   const Result<HostedGroup*> found = table.find_group(request.group_id());
   if (!found || (*found)->get_attachment().get_vm() == nullptr) {

@@ -15,6 +15,7 @@ Task<Result<wire::LogEnd>> read_log_end(GroupTable& table, wire::ReadLogEndReque
 Task<Result<wire::MigrationStatus>> start_migration(GroupTable& table, wire::StartMigrationRequest request);
 Task<Result<wire::MigrationStatus>> get_migration(GroupTable& table, wire::GetMigrationRequest request);
 Task<Result<wire::Empty>> cancel_migration(GroupTable& table, wire::CancelMigrationRequest request);
+Task<Result<wire::Empty>> report_resumption(GroupTable& table, wire::GetMigrationRequest request);
 Task<Result<wire::ReadConsoleResponse>> read_console(GroupTable& table, wire::ReadConsoleRequest request);
 Task<Result<wire::GetResponseDelayResponse>> get_response_delay(GroupTable& table,
                                                                 wire::GetResponseDelayRequest request);

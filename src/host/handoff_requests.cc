@@ -52,6 +52,10 @@ Task<Result<Reply<wire::PrepareResponse>>> prepare_handoff(GroupTable& table, wi
     co_return make_error(ErrorCode::kFailedPrecondition, "the controller has ended migration_id={}",
                          request.migration_id());
   }
+  // A source of version 0.2 sends no generation.
+  if (request.generation() != 0) {
+    CO_RETURN_IF_ERROR(table.admit_request(group_id, request.generation()));
+  }
   Result<HostedGroup*> group = table.find_group(group_id);
   if (!group) {
     CO_ASSIGN_OR_RETURN(group, table.add_group(request.layout(), request.known_status()));

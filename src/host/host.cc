@@ -295,6 +295,7 @@ void Host::register_control_requests(rpc::Server& server, Runtime& runtime) {
   route_by_group(wire::kCloseGroup, close_group);
   route_by_group(wire::kDescribeGroup, describe_group);
   route_by_group(wire::kFenceGroup, fence_group);
+  route_by_group(wire::kReportResumption, report_resumption);
   route_by_group(wire::kUpdateLayout, update_layout);
   route_by_group(wire::kReadLogEnd, read_log_end);
   route_by_group(wire::kStartMigration, start_migration);

@@ -156,6 +156,7 @@ Task<Result<>> OutgoingMigration::run_until_commit() {
 Task<Result<>> OutgoingMigration::prepare_destination() {
   wire::PrepareRequest request;
   *request.mutable_known_status() = request_.known_destination_status();
+  request.set_generation(request_.generation().number());
   *request.mutable_layout() = attachment_.get_ownership().get_layout();
   if (attachment_.get_vm_spec()) {
     *request.mutable_vm() = *attachment_.get_vm_spec();
@@ -287,6 +288,14 @@ Task<Result<>> OutgoingMigration::enforce_pause_deadline() {
 
 // From here on the destination may run the guest, so only its answer or storage can decide the outcome.
 Task<OutgoingMigration::Decision> OutgoingMigration::commit_handoff() {
+  const auto wait_for_report = [](Future<bool> reported) -> Task<Decision> {
+    co_await reported.wait();
+    co_return Decision{wire::MIGRATION_OUTCOME_COMPLETED, ""};
+  };
+  return race_tasks(commit_or_revoke(), wait_for_report(resumption_reported_));
+}
+
+Task<OutgoingMigration::Decision> OutgoingMigration::commit_or_revoke() {
   const Decision decision = co_await wait_for_commit_outcome();
   if (decision.outcome != wire::MIGRATION_OUTCOME_PENDING) {
     co_return decision;

@@ -21,6 +21,8 @@ class OutgoingMigration {
   Task<wire::MigrationOutcome> run();
   // Has no effect once commit has been sent.
   void cancel(std::string reason);
+  // The destination's RESUMED record has committed. This has no effect once the commit is revoked.
+  void record_resumption() { resumption_reported_.set_value(true); }
 
   uint64_t get_id() const { return request_.migration_id(); }
   bool has_started_releasing() const { return status_.phase() >= wire::MIGRATION_PHASE_RELEASE; }
@@ -42,6 +44,7 @@ class OutgoingMigration {
   Task<Result<>> transfer_ownership(std::string vm_state, TimePoint admission_time);
   Task<Result<>> enforce_pause_deadline();
   Task<Decision> commit_handoff();
+  Task<Decision> commit_or_revoke();
   Task<Decision> wait_for_commit_outcome();
   Task<bool> revoke_commit();
   Task<Decision> repeat_commit(Future<std::string> first_failure);
@@ -66,6 +69,7 @@ class OutgoingMigration {
   std::string resume_delay_note_;
   Future<TimePoint> guest_stopped_;
   wire::CommitRequest commit_request_;
+  Future<bool> resumption_reported_;
   bool is_commit_revocable_ = true;
   // Set once: COMPLETED means commit, and every other outcome means abort.
   Future<Decision> decision_;
