@@ -3,16 +3,22 @@
  * Models src/replication/lease.cc and src/storage/{lease_table,replica}.cc.
  *
  * The property: the owner stops counting the replica no later than the replica believes it does.
+ * With IS_VIRTUAL, the owner's clock can stop. The property is then that the replica confirms a guest's request
+ * only if it was not yet fenced when that request arrived.
  * Each time value is the number of ticks left. A frozen process is one that takes no step while ticks pass.
  */
 #include "checks.pml"
 
 /* The owner's clock loses up to 1 tick against the server's in LEASE_DURATION ticks. */
 #define DRIFT_MARGIN 1
+#ifndef IS_VIRTUAL
+#define IS_VIRTUAL 0
+#endif
 
 mtype = { drift_margin, renewal_from_send_time, change_check, change_count, change_retention,
           unknown_generation, restart_lease };
 mtype = { heartbeat_renews, lease_outlives_fence, renewal_after_restart };
+mtype = { later_heartbeat, renewable_lease, confirmed_request };
 mtype = { idle, request, response };
 
 typedef Call {
@@ -26,6 +32,9 @@ Call append, heartbeat;
 byte owner_lease;
 byte drift_interval;
 bit is_renewable;
+/* A guest's request waits, a heartbeat was sent after it arrived, and that heartbeat was answered. */
+bit has_guest_request, has_later_heartbeat, has_later_answer;
+bit was_fenced_at_arrival;  /* For checking only. */
 
 /* The replica. */
 byte replica_lease;
@@ -58,7 +67,18 @@ inline stop_renewals(is_reported) {
 
 active proctype run_owner() {
   do
-  :: d_step { owner_lease > replica_lease -> assert(false) }
+  :: d_step { !IS_VIRTUAL && owner_lease > replica_lease -> assert(false) }
+
+  :: d_step { IS_VIRTUAL && !has_guest_request ->
+       has_guest_request = true;
+       has_later_heartbeat = !GUARD(later_heartbeat);
+       was_fenced_at_arrival = is_fenced }
+  :: d_step { has_later_answer && owner_lease > 0 && (is_renewable || !GUARD(renewable_lease)) ->
+       assert(!was_fenced_at_arrival);
+       COVER(confirmed_request, true);
+       has_guest_request = false;
+       has_later_heartbeat = false;
+       has_later_answer = false }
 
   :: d_step { append.phase == idle -> send_request(append) }
   :: d_step { append.phase == response ->
@@ -66,7 +86,7 @@ active proctype run_owner() {
        is_renewable = is_renewable || !append.is_changed || !GUARD(change_count);
        end_call(append) }
 
-  :: d_step { heartbeat.phase == idle -> send_request(heartbeat) }
+  :: d_step { heartbeat.phase == idle -> send_request(heartbeat); has_later_heartbeat = has_guest_request }
   :: d_step { heartbeat.phase == response ->
        WHEN(is_response_current, has_change = false);
        WHEN(heartbeat.is_changed && GUARD(change_check),
@@ -74,6 +94,7 @@ active proctype run_owner() {
        COVER(heartbeat_renews, is_renewable && heartbeat.validity > owner_lease);
        COVER(renewal_after_restart, is_renewable && is_renewing && has_restarted);
        WHEN(is_renewable, renew_lease(heartbeat));
+       has_later_answer = has_later_answer || has_later_heartbeat;
        end_call(heartbeat) }
 
   /* A request or a response is lost. */
@@ -115,7 +136,7 @@ active proctype advance_clocks() {
        DECREMENT(owner_lease);
        DECREMENT(append.validity);
        DECREMENT(heartbeat.validity) }
-  :: d_step { drift_interval == 0 ->
+  :: d_step { drift_interval == 0 || IS_VIRTUAL ->
        DECREMENT(replica_lease);
        drift_interval = LEASE_DURATION - 1 }
   od

@@ -2,6 +2,7 @@
  * A replica is replaced, or the replacement is rolled back, while host 1 recovers the log at epoch 2.
  * Host 0 commits a record as the leader of epoch 1, or competes for epoch 2.
  * With ROLLED_BACK_SERVER, that server loses any part of its state once, and no witness but host 0 notices.
+ * With IS_VIRTUAL, it is reverted with its memory: it stays confirmed, and nobody notices.
  * The controller then completes the replacement at its first attempt, and host 1 commits once it is elected.
  * Models src/repair/replacement.cc, src/storage/membership_service.cc and
  * src/replication/ownership_confirmation.cc.
@@ -14,12 +15,16 @@
 #ifndef ROLLED_BACK_SERVER
 #define ROLLED_BACK_SERVER SERVER_COUNT
 #endif
+#ifndef IS_VIRTUAL
+#define IS_VIRTUAL 0
+#endif
 #define HAS_ROLLBACK (ROLLED_BACK_SERVER < SERVER_COUNT)
 
 mtype = { membership_check, old_quorum_first, copy_promise, copy_records, promise_without_holder };
 mtype = { commit_while_joint, recovery_after_replacement, recovery_after_rollback };
 mtype = { reported_membership, probed_membership, repeated_membership, same_membership, commit_reached };
-mtype = { recovery_with_confirmed_server };
+mtype = { recovery_with_confirmed_server, virtual_vote, owner_end, owner_membership };
+mtype = { promotion_promise, replacement_at_owner_end };
 
 #define NO_HOLDER HOST_COUNT
 
@@ -47,6 +52,10 @@ byte old_servers, updated_servers;
 byte unconfirmed_replies;  /* Of old_servers in the low bits, and of updated_servers in the high bits. */
 bit has_ended_first_round;
 Server highest;
+/* What host 0 had committed when the controller asked it. The replies are newer. */
+bit has_owner_end;
+byte owner_committed, known_end;
+byte copied_epoch = 1;  /* A virtual server got it together with the joint membership. */
 
 bit is_unconfirmed;
 bit has_started_takeover;
@@ -62,6 +71,7 @@ bit has_committed_before_vouching;
   (self.membership >= server.membership || !GUARD(membership_check)))
 
 #define IS_UNCONFIRMED(index) (is_unconfirmed && (index) == ROLLED_BACK_SERVER)
+#define IS_DISTRUSTED(index) ((is_unconfirmed || (IS_VIRTUAL && GUARD(virtual_vote))) && (index) == ROLLED_BACK_SERVER)
 #define UNCONFIRMED_MASK (is_unconfirmed << ROLLED_BACK_SERVER)
 #define GET_MASK(predicate) (predicate(0) + 2 * predicate(1) + 4 * predicate(2) + 8 * predicate(3))
 #define GET_MEMBERS(number) (7 * HAS_OLD_MEMBERS(number) | 14 * HAS_NEW_MEMBERS(number))
@@ -84,7 +94,7 @@ proctype deliver_requests(byte host_index; byte server_index) {
        server.holder = host_index;
        has_started_takeover = HAS_ROLLBACK;
        merge_log(self.log, server.log);
-       WHEN(IS_UNCONFIRMED(server_index) && !HAS_BIT(self.accepted, server_index),
+       WHEN(IS_DISTRUSTED(server_index) && !HAS_BIT(self.accepted, server_index),
             self.unconfirmed = BIT(server_index));
        self.accepted = self.accepted | BIT(server_index) }
   /* An append of host 0 confirms the replica. It need not include the record unless that has committed. */
@@ -117,6 +127,7 @@ proctype run_host(byte host_index) {
   :: d_step { self.is_leading && HAS_QUORUM(self.membership, self.accepted) ->
        assert(HAS_PREFIX(self.log, committed) || HAS_PREFIX(committed, self.log));  /* No commit is lost. */
        COVER(commit_while_joint, self.membership == JOINT && committed == 0);
+       WHEN(IS_VIRTUAL && host_index == 0, owner_committed = self.log);
        committed = MAX(committed, self.log) }
   /* A poll starts again under a new membership, whereas a leader keeps its acknowledgements. */
   :: d_step { self.membership < stored_membership ->
@@ -130,7 +141,9 @@ proctype run_host(byte host_index) {
   od
 }
 
-#define HAS_OLD_REPLIES (HAS_TRUSTED_QUORUM(INITIAL, old_servers, unconfirmed_replies) || \
+#define HAS_QUORUM_AT_OWNER_END (has_owner_end && HAS_QUORUM(INITIAL, old_servers) && \
+  (HAS_PREFIX(highest.log, known_end) || !GUARD(owner_end)) && highest.promised_epoch == 1)
+#define HAS_OLD_REPLIES (HAS_TRUSTED_QUORUM(INITIAL, old_servers, unconfirmed_replies) || HAS_QUORUM_AT_OWNER_END || \
                          (old_servers != 0 && !GUARD(old_quorum_first)))
 #define IS_DECIDING (has_ended_first_round || !HAS_ROLLBACK || !GUARD(repeated_membership))
 #define HAS_OLD_QUORUM (HAS_OLD_REPLIES && IS_DECIDING)
@@ -138,6 +151,8 @@ proctype run_host(byte host_index) {
 #define CAN_UPDATE_SERVER (stored_membership == JOINT && HAS_OLD_QUORUM && server_index != 0)
 
 inline set_joint_membership() {
+  WHEN(IS_VIRTUAL && server_index == NEW_SERVER && server.membership == INITIAL && GUARD(copy_promise),
+       copied_epoch = highest.promised_epoch);
   server.membership = JOINT;
   if
   :: highest.promised_epoch > server.promised_epoch && GUARD(copy_promise) ->
@@ -152,7 +167,7 @@ proctype configure_server(byte server_index) {
   do
   :: d_step { stored_membership == JOINT && server_index != NEW_SERVER && updated_servers == 0 ->
        server.membership = JOINT;
-       WHEN(IS_UNCONFIRMED(server_index) && !HAS_BIT(old_servers, server_index),
+       WHEN(IS_DISTRUSTED(server_index) && !HAS_BIT(old_servers, server_index),
             unconfirmed_replies = unconfirmed_replies | BIT(server_index));
        old_servers = old_servers | BIT(server_index);
        WHEN(server.promised_epoch > highest.promised_epoch,
@@ -171,6 +186,10 @@ proctype configure_server(byte server_index) {
   :: d_step { stored_membership == FINAL && IS_UNCONFIRMED(server_index) &&
               LISTS_SERVER(server.membership, server_index) && LISTS_SERVER(FINAL, server_index) ->
        server.membership = FINAL }
+  /* A revert has made the new member a learner again. It is promoted with the promise of the other two. */
+  :: d_step { IS_VIRTUAL && stored_membership == FINAL && server_index == NEW_SERVER && server.membership == INITIAL ->
+       server.membership = JOINT;
+       WHEN(GUARD(promotion_promise), server.promised_epoch = MAX(servers[1].promised_epoch, servers[2].promised_epoch)) }
   /* A request whose reply is lost or late. */
   :: d_step { !HAS_ROLLBACK && stored_membership >= JOINT && server_index != NEW_SERVER ->
        server.membership = JOINT }
@@ -194,7 +213,12 @@ active proctype run_controller() {
   :: d_step { HAS_OLD_REPLIES && !IS_DECIDING ->
        forget_replies();
        has_ended_first_round = true }
+  :: d_step { IS_VIRTUAL && stored_membership == JOINT && old_servers == 0 && !has_owner_end &&
+              (hosts[0].membership == JOINT || !GUARD(owner_membership)) ->
+       has_owner_end = true;
+       known_end = owner_committed }
   :: d_step { HAS_BIT(updated_servers, NEW_SERVER) && HAS_NEW_QUORUM ->
+       COVER(replacement_at_owner_end, !HAS_TRUSTED_QUORUM(INITIAL, old_servers, unconfirmed_replies) && has_owner_end);
        stored_membership = FINAL;
        forget_replies() }
   :: d_step { !HAS_ROLLBACK && HAS_OLD_QUORUM ->
@@ -220,10 +244,11 @@ active proctype roll_back_server() {
     :: skip
     fi;
     if
-    :: lost_server.promised_epoch = 1; lost_server.holder = NO_HOLDER
+    :: lost_server.holder = NO_HOLDER;
+       lost_server.promised_epoch = (ROLLED_BACK_SERVER == NEW_SERVER && lost_server.membership == JOINT -> copied_epoch : 1)
     :: skip
     fi;
-    is_unconfirmed = true
+    is_unconfirmed = !IS_VIRTUAL
   }
 }
 #endif

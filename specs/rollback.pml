@@ -1,7 +1,7 @@
 /*
  * Server 0 returns to an earlier state, or loses its shard, while two hosts lead one log in turn and the
  * controller reinstates replicas. One server may restart, or with RESTART_LOSES_SHARD lose its shard as well.
- * No witness is assumed to answer.
+ * No witness is assumed to answer. With IS_VIRTUAL, server 0 is reverted with its memory, and nobody notices.
  * Models src/storage/shard_history.cc, src/protocol/trust.h, src/repair/reinstatement.cc and
  * src/replication/ownership_confirmation.cc.
  */
@@ -14,12 +14,15 @@
 #ifndef RESTART_LOSES_SHARD
 #define RESTART_LOSES_SHARD 0
 #endif
+#ifndef IS_VIRTUAL
+#define IS_VIRTUAL 0
+#endif
 
 mtype = { unvouched_start, all_members, owner_witness, quarantine, skipped_number, same_start, copy_promise };
 mtype = { copy_records, waits_for_absent_member, vouched_start, no_abstention };
 mtype = { election_with_unconfirmed_vote, commit_with_reinstated_replica, confirmation_by_owner };
 mtype = { repeated_fence, confirmation_without_controller, reported_membership, probed_membership };
-mtype = { restarted_poll };
+mtype = { restarted_poll, virtual_vote, owner_end, reinstatement_at_owner_end };
 
 #define CONFIRMED 0
 #define UNCONFIRMED 1
@@ -28,7 +31,7 @@ mtype = { restarted_poll };
 /* The answers to one fence, or to one round of SetMembership. */
 typedef Poll {
   byte accepted;
-  byte confirmed;
+  byte confirmed;  /* And physical. */
   byte abstained;
   byte log
 };
@@ -60,6 +63,9 @@ byte committed;  /* For checking only. */
 byte stored_membership;
 Poll replies;
 byte highest_epoch, targets;
+/* Host 0 has adopted the stored membership, and told what it had committed. `replies` are newer. */
+bit has_owner_end, has_confirmed_virtual_vote;
+byte owner_committed, known_end;
 
 #define self hosts[host_index]
 #define server servers[server_index]
@@ -68,6 +74,9 @@ byte highest_epoch, targets;
 #define HAS_ALL_MEMBERS(poll) ((poll.accepted | (GUARD(no_abstention) -> 0 : poll.abstained)) == ALL_SERVERS)
 #define HAS_TRUSTED_QUORUM(poll, needs_all_members) (IS_MAJORITY(poll.confirmed) || \
   (IS_MAJORITY(poll.accepted) && (HAS_ALL_MEMBERS(poll) || !needs_all_members)))
+#define IS_VIRTUAL_VOTE (IS_VIRTUAL && server_index == 0 && GUARD(virtual_vote))
+#define HAS_QUORUM_AT_OWNER_END (has_owner_end && IS_MAJORITY(replies.confirmed | has_confirmed_virtual_vote) && \
+  (HAS_PREFIX(replies.log, known_end) || !GUARD(owner_end)) && highest_epoch == 1)
 #define IS_DECIDING (self.has_fenced_quorum || !GUARD(repeated_fence))
 #define CAN_VOTE (server.trust != QUARANTINED || !GUARD(quarantine))
 #define PROVES_ROLLBACK (server_index == 0 && has_rolled_back && !has_new_generation && self.has_later_counter && \
@@ -93,7 +102,7 @@ inline merge_log(target, source) {
 
 inline add_vote(votes) {
   votes.accepted = votes.accepted | BIT(server_index);
-  WHEN(server.trust != UNCONFIRMED, votes.confirmed = votes.confirmed | BIT(server_index));
+  WHEN(server.trust != UNCONFIRMED && !IS_VIRTUAL_VOTE, votes.confirmed = votes.confirmed | BIT(server_index));
   merge_log(votes.log, server.log)
 }
 
@@ -104,7 +113,7 @@ inline clear_votes(votes) {
 }
 
 inline receive_stamp() {
-  WHEN(server_index == 0 && has_snapshot && !has_rolled_back &&
+  WHEN(!IS_VIRTUAL && server_index == 0 && has_snapshot && !has_rolled_back &&
        (server.log != snapshot.log || server.promised_epoch != snapshot.promised_epoch),
        self.has_later_counter = true)
 }
@@ -180,6 +189,7 @@ proctype run_host(byte host_index) {
        /* No commit is lost. */
        assert(HAS_PREFIX(self.poll.log, committed) || HAS_PREFIX(committed, self.poll.log));
        COVER(commit_with_reinstated_replica, has_reinstated && has_new_generation && self.poll.accepted == 3);
+       WHEN(IS_VIRTUAL && host_index == 0, owner_committed = self.poll.log);
        committed = MAX(committed, self.poll.log) }
   /* Promises and membership numbers only rise, so a probe can be one step. */
   :: d_step { host_index == 0 && (GET_MASK(IS_UNCONFIRMED) & ~vouched) &&
@@ -205,12 +215,14 @@ active proctype inject_faults() {
        snapshot.promised_epoch = servers[0].promised_epoch;
        snapshot.log = servers[0].log }
   /* No witness notices. */
-  :: d_step { CAN_ROLL_BACK ->
+  :: d_step { CAN_ROLL_BACK && IS_VIRTUAL ->
+       restore_snapshot() }
+  :: d_step { CAN_ROLL_BACK && !IS_VIRTUAL ->
        restore_snapshot();
        servers[0].trust = (GUARD(unvouched_start) -> UNCONFIRMED : CONFIRMED);
        start_again(0) }
   /* A witness notices before the server answers, or its engine is replaced. */
-  :: d_step { CAN_ROLL_BACK ->
+  :: d_step { CAN_ROLL_BACK && !IS_VIRTUAL ->
        restore_snapshot();
        quarantine_shard() }
   :: d_step { !HAS_SECOND_RECORD && !has_restarted && servers[RESTARTING_SERVER].trust == CONFIRMED ->
@@ -229,11 +241,16 @@ proctype reinstate_replica(byte server_index) {
        server.membership = stored_membership;
        if
        :: server.trust == QUARANTINED -> replies.abstained = replies.abstained | BIT(server_index)
-       :: else -> add_vote(replies); highest_epoch = MAX(highest_epoch, server.promised_epoch)
+       :: else ->
+          add_vote(replies);
+          WHEN(IS_VIRTUAL_VOTE && server.trust == CONFIRMED, has_confirmed_virtual_vote = true);
+          highest_epoch = MAX(highest_epoch, server.promised_epoch)
        fi }
-  :: d_step { server.trust != CONFIRMED && HAS_TRUSTED_QUORUM(replies, GUARD(waits_for_absent_member)) &&
+  :: d_step { server.trust != CONFIRMED &&
+              (HAS_TRUSTED_QUORUM(replies, GUARD(waits_for_absent_member)) || HAS_QUORUM_AT_OWNER_END) &&
               HAS_BIT((replies.accepted & ~replies.confirmed) | replies.abstained, server_index) &&
               HAS_BIT(targets, server_index) ->
+       COVER(reinstatement_at_owner_end, has_owner_end && !HAS_TRUSTED_QUORUM(replies, true));
        WHEN(GUARD(copy_records), merge_log(server.log, replies.log));
        WHEN(GUARD(copy_promise), server.promised_epoch = MAX(server.promised_epoch, highest_epoch));
        confirm_replica();
@@ -247,6 +264,10 @@ active proctype run_controller() {
   :: d_step { stored_membership == 0 && (servers[0].trust | servers[1].trust) != CONFIRMED ->
        stored_membership++;
        targets = (servers[0].trust != CONFIRMED) + 2 * (servers[1].trust != CONFIRMED) }
+  :: d_step { IS_VIRTUAL && stored_membership > 0 && hosts[0].membership == stored_membership &&
+              (replies.accepted | replies.abstained) == 0 && !has_owner_end ->
+       has_owner_end = true;
+       known_end = owner_committed }
   od
 }
 

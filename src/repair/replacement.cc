@@ -46,10 +46,13 @@ Result<wire::Membership> make_joint_membership(const wire::LogLayout& log, uint6
 
 // Sets `membership` on a majority of `servers`.
 Task<Result<ReplicaReplies>> distribute_membership(const ReplicaCaller& caller, const ServerList& servers,
-                                                   const wire::Membership& membership) {
+                                                   const wire::Membership& membership,
+                                                   uint64_t promised_epoch = 0) {
   return call_quorum(
       make_membership(membership.number(), servers),
-      [&caller, membership](const auto& server) { return caller.set_membership(server, membership); },
+      [&caller, membership, promised_epoch](const auto& server) {
+        return caller.set_membership(server, membership, promised_epoch);
+      },
       kGracePeriod);
 }
 
@@ -162,11 +165,9 @@ Task<Result<wire::LogResponse>> update_next_member(const ReplicaCaller& caller, 
   co_return std::move(reply.response);
 }
 
-// Updates every added server, and then a quorum of next_members. One that is reverted later loses its copy of
-// a promise, which the others must then have.
-Task<Result<>> update_next_members(const ReplicaCaller& caller, wire::LogLayout log,
-                                   ReplicaReplies old_replies, ReadEvidence read_evidence) {
-  const wire::Membership& joint = log.membership();
+// Updates every added server, and then a majority of next_members.
+Task<Result<>> update_next_members(const ReplicaCaller& caller, wire::Membership joint,
+                                   ReplicaReplies old_replies) {
   const auto update_member = [&](const wire::StorageServer& server) {
     return update_next_member(caller, joint, old_replies, server);
   };
@@ -175,8 +176,8 @@ Task<Result<>> update_next_members(const ReplicaCaller& caller, wire::LogLayout 
       CO_RETURN_IF_ERROR(check_response(server, co_await update_member(server)));
     }
   }
-  CO_RETURN_IF_ERROR(co_await call_trusted_quorum(log, make_membership(joint.number(), joint.next_members()),
-                                                  update_member, kGracePeriod, read_evidence));
+  CO_RETURN_IF_ERROR(co_await call_quorum(make_membership(joint.number(), joint.next_members()),
+                                          update_member, kGracePeriod));
   co_return {};
 }
 
@@ -289,7 +290,7 @@ Task<Result<wire::Membership>> finish_replacement(rpc::ClientPool& pool, wire::L
                                                    set_joint, kGracePeriod, read_evidence));
 
   // A rollback needs no copy: every quorum of the joint membership includes a majority of the old members.
-  const Result<> updated = co_await update_next_members(caller, log, old_replies, read_evidence);
+  const Result<> updated = co_await update_next_members(caller, joint, old_replies);
   if (!updated) {
     log_warning("rolling back a replacement: log_id={} error={}", log.log_id(), updated.error().message);
   }
@@ -297,8 +298,10 @@ Task<Result<wire::Membership>> finish_replacement(rpc::ClientPool& pool, wire::L
       make_membership(joint.number() + 1, updated ? joint.next_members() : joint.members());
   CO_RETURN_IF_ERROR(co_await store_membership(successor));
 
-  // If this fails, synchronize_log sets the membership later.
-  if (co_await distribute_membership(caller, successor.members(), successor)) {
+  // If this fails, synchronize_log sets the membership later. A revert may have made the new member a
+  // learner again, so the promise is repeated.
+  if (co_await distribute_membership(caller, successor.members(), successor,
+                                     updated ? get_max_promised_epoch(old_replies) : 0)) {
     wire::LogLayout successor_log = log;
     *successor_log.mutable_membership() = successor;
     for (const wire::StorageServer& server : wire::list_servers(joint)) {

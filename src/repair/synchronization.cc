@@ -12,13 +12,18 @@ constexpr Duration kGracePeriod = 250ms;
 // Returns whether the replica had to catch up. Sets `reply` to its latest response.
 Task<Result<bool>> synchronize_replica(const ReplicaCaller& caller, const wire::Membership& membership,
                                        const ReplicaReplies& replies, ReplicaReply& reply, bool should_copy) {
+  // A virtual server that was reverted to before it became a member has lost its copy of the promise.
+  const bool needs_promise = reply.has_status(wire::LOG_STATUS_UNKNOWN_LOG) &&
+                             reply.response->stamp().platform() != wire::PLATFORM_PHYSICAL;
   if (reply.is_missing()) {
     reply.response = co_await caller.create_replica(reply.server, membership);
   }
   // A forced recovery that was interrupted can leave a member that is still a learner.
   if ((reply.is_ok() || reply.has_status(wire::LOG_STATUS_UNKNOWN_LOG)) &&
-      reply.response->state().membership().SerializeAsString() != membership.SerializeAsString()) {
-    reply.response = co_await caller.set_membership(reply.server, membership);
+      (needs_promise ||
+       reply.response->state().membership().SerializeAsString() != membership.SerializeAsString())) {
+    reply.response = co_await caller.set_membership(reply.server, membership,
+                                                    needs_promise ? get_max_promised_epoch(replies) : 0);
   }
   const wire::Position target = get_most_advanced_position(replies);
   if (reply.is_ok() && reply.get_last_position() < target) {
