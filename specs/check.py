@@ -27,11 +27,15 @@ MODEL_BOUNDS = {
     "log": ["MAX_EPOCH=3 MAX_LOG_LENGTH=3"],
     "copy": ["RECORD_COUNT=4"],
     "membership": ["FIRST_HOST_EPOCH=1", "FIRST_HOST_EPOCH=2",
-                   *(f"FIRST_HOST_EPOCH=1 ROLLED_BACK_SERVER={index}" for index in (0, 1, 3))],
+                   *(f"FIRST_HOST_EPOCH=1 ROLLED_BACK_SERVER={index} IS_VIRTUAL={is_virtual}"
+                     for is_virtual in (0, 1) for index in (0, 1, 3))],
     "rollback": ["HAS_SECOND_RECORD=1 RESTARTING_SERVER=0", "HAS_SECOND_RECORD=0 RESTARTING_SERVER=0",
                  "HAS_SECOND_RECORD=0 RESTARTING_SERVER=1",
-                 "HAS_SECOND_RECORD=0 RESTARTING_SERVER=1 RESTART_LOSES_SHARD=1"],
-    "lease": ["LEASE_DURATION=6"],
+                 "HAS_SECOND_RECORD=0 RESTARTING_SERVER=1 RESTART_LOSES_SHARD=1",
+                 "HAS_SECOND_RECORD=0 RESTARTING_SERVER=1 RESTART_LOSES_SHARD=1 IS_VIRTUAL=1",
+                 "HAS_SECOND_RECORD=0 RESTARTING_SERVER=1 IS_VIRTUAL=1"],
+    "reacquisition": ["IS_HANDOFF=0", "IS_HANDOFF=1"],
+    "lease": ["LEASE_DURATION=6", "LEASE_DURATION=2 IS_VIRTUAL=1"],
     "lease_quorum": ["LEASE_DURATION=2"],
     "lease_guest": [""],
     "catalog": ["IS_VIRTUAL=0 LEADER_COUNT=2 TRANSACTION_COUNT=2 HAS_RESTORE=1 HAS_ROLLBACK=0",
@@ -40,6 +44,9 @@ MODEL_BOUNDS = {
                     "LEADER_COUNT=3 TRANSACTION_COUNT=1 HAS_RESTORE=0",
                     "LEADER_COUNT=3 TRANSACTION_COUNT=0 HAS_RESTORE=1 IS_CLOCK_CORRECT=1"))],
 }
+# The guards and cover targets that only IS_VIRTUAL=1 reaches.
+VIRTUAL_ONLY_NAMES = {"virtual_vote", "owner_end", "owner_membership", "promotion_promise",
+                      "reinstatement_at_owner_end", "replacement_at_owner_end"}
 
 
 class CheckError(Exception):
@@ -88,7 +95,9 @@ def check_safety(model: str, bounds: str) -> str:
 
 
 def find_counterexample(model: str, definition: str) -> str:
-    for bounds in MODEL_BOUNDS[model]:
+    # A search with bounds that never reach the definition is exhaustive, which takes longest.
+    is_virtual = definition.split("=")[1] in VIRTUAL_ONLY_NAMES
+    for bounds in sorted(MODEL_BOUNDS[model], key=lambda bounds: is_virtual and "IS_VIRTUAL=1" not in bounds):
         result = run_search(model, f"{bounds} {definition}")
         if result.violation:
             return f"found after {result.state_count:,} states"
