@@ -42,9 +42,7 @@ Task<std::optional<size_t>> find_damaged_server(FaultContext& context) {
   bool is_repaired = true;
   bool needs_healthy_pool = false;
   for (const Damage& damage : context.damages) {
-    // After an etcd restore, a replaced server can have replicas that the controller has no record of.
-    needs_healthy_pool =
-        needs_healthy_pool || damage.is_visible || (context.fleet.has_restored_backup && !damage.is_repaired);
+    needs_healthy_pool = needs_healthy_pool || damage.is_visible;
     is_repaired = is_repaired && (damage.is_visible || co_await is_replaced(context.fleet, damage.server));
   }
   if (!is_repaired || (needs_healthy_pool && !co_await is_pool_healthy(context.fleet))) {

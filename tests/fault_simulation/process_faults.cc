@@ -117,9 +117,7 @@ Task<> fail_hypervisor_steps(FaultContext& context) {
 Task<> change_clock(FaultContext& context) {
   NodeClock& clock = context.select_node(context.fleet.get_all_nodes()).get_clock();
   const int64_t drifts_ppm[] = {-kMaxDriftPpm, 0, kMaxDriftPpm};
-  const int64_t drift_ppm = context.select_element(drifts_ppm);
-  clock.set_drift(drift_ppm);
-  context.fleet.has_clock_drift = context.fleet.has_clock_drift || drift_ppm != 0;
+  clock.set_drift(context.select_element(drifts_ppm));
   clock.step_wall_time(context.random.generate_duration(2 * kMaxClockStep) - kMaxClockStep);
   co_return;
 }

@@ -157,7 +157,7 @@ Task<Result<>> Fleet::start_vm(VmOracle& vm) {
   if (!response && response.error().code == ErrorCode::kNotFound) {
     const std::string message = response.error().message;
     response = co_await call_api("CreateVm", make_vm_request(vm));
-    if (vm.deletions.sent_count == superseded_count && (response || !has_restored_backup)) {
+    if (vm.deletions.sent_count == superseded_count) {
       vm.report_violation("its record is lost although it was not deleted: " + message);
     }
   }
@@ -237,7 +237,6 @@ std::vector<Node*> Fleet::get_all_nodes() {
 }
 
 void Fleet::restore_backup(const MemoryMetadataStore::Backup& backup) {
-  has_restored_backup = true;
   controllers.get_store().restore_backup(backup);
   std::ranges::for_each(controllers.get_nodes(), &Node::restart);
 }

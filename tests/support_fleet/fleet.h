@@ -78,7 +78,7 @@ class Fleet {
   VmOracle& create_vm(size_t host_index, const GuestOptions& options = {});
   Task<VmOracle*> start_vm_creation(size_t host_index, GuestOptions options);
   // Creates the VM again on its disks if it has no record. Unless stop_vm may have deleted it, that is a
-  // violation: after a restore if the creation succeeds, and otherwise always.
+  // violation.
   Task<Result<>> start_vm(VmOracle& vm);
   // method_name is StopVm or DeleteVm.
   Task<Result<wire::Empty>> stop_vm(VmOracle& vm, std::string method_name);
@@ -116,12 +116,9 @@ class Fleet {
   std::map<std::string, uint64_t> injected_corrupt_bytes;
   // The logs for which check_recovery has run `storage recover`.
   uint64_t recovered_log_count = 0;
-  bool has_restored_backup = false;
   // One operator starts and stops this VM at will. No fault selects it, and check_recovery allows its
   // reboots.
   std::string reserved_vm_name;
-  // A drift above 1% on any node can make replicas unconfirmed, as a reboot does.
-  bool has_clock_drift = false;
 
  private:
   static constexpr Duration kApiTimeout = 5min;

@@ -142,26 +142,6 @@ Task<Result<v1::StorageVerification>> compare_all_replicas(Fleet& fleet) {
   co_return verification;
 }
 
-// After a restore, the detachment from a crashed owner that etcd does not record needs a takeover.
-// An owner that still runs must be adopted instead.
-Task<Result<wire::Empty>> detach_disk(Fleet& fleet, std::string name) {
-  v1::DetachDiskRequest request;
-  request.set_name(name);
-  auto response = co_await fleet.call_api("DetachDisk", request);
-  if (response || !fleet.has_restored_backup ||
-      response.error().message.find("etcd does not record its owner") == std::string::npos) {
-    co_return response;
-  }
-  for (const SimulatedHost& host : fleet.hosts) {
-    CO_ASSIGN_OR_RETURN(const wire::HostStatus status, co_await fleet.call_host(host, wire::kGetHostStatus));
-    if (std::ranges::count(status.groups(), wire::GROUP_STATE_OWNED, &wire::GroupStatus::state) > 0) {
-      co_return response;
-    }
-  }
-  request.set_allow_takeover(true);
-  co_return co_await fleet.call_api("DetachDisk", request);
-}
-
 Task<Result<>> delete_everything(Fleet& fleet) {
   for (const auto& [name, vm] : fleet.vms) {
     CO_RETURN_IF_ERROR(co_await run_command(fleet, "DeleteVm", name));
@@ -169,19 +149,10 @@ Task<Result<>> delete_everything(Fleet& fleet) {
   CO_ASSIGN_OR_RETURN(const auto list, co_await retry_until_success(
                                            [&] { return fleet.call_api<v1::DiskList>("ListDisks"); }));
   for (const v1::Disk& disk : list.disks()) {
-    CO_RETURN_IF_ERROR(co_await retry_until_success([&] { return detach_disk(fleet, disk.name()); }));
+    CO_RETURN_IF_ERROR(co_await run_command(fleet, "DetachDisk", disk.name()));
     CO_RETURN_IF_ERROR(co_await run_command(fleet, "DeleteDisk", disk.name()));
   }
-  if (!fleet.has_restored_backup) {
-    co_return co_await run_command(fleet, "DeleteImage", kImageName);
-  }
-  // A restore can rename an image.
-  CO_ASSIGN_OR_RETURN(const auto images, co_await retry_until_success(
-                                             [&] { return fleet.call_api<v1::ImageList>("ListImages"); }));
-  for (const v1::Image& image : images.images()) {
-    CO_RETURN_IF_ERROR(co_await run_command(fleet, "DeleteImage", image.name()));
-  }
-  co_return {};
+  co_return co_await run_command(fleet, "DeleteImage", kImageName);
 }
 
 Task<Result<>> check_host_is_empty(Fleet& fleet, const SimulatedHost& host) {
@@ -242,7 +213,7 @@ Task<Result<>> give_up_stray_server(Fleet& fleet, std::string name) {
 }
 
 // Returns the member that has lost its replica to an injected fault, if the other two vote, but not as a
-// quorum because of an injected reboot or clock drift.
+// quorum because of an injected reboot.
 Task<std::optional<repair::ReplicaReply>> find_cause_of_recovery(Fleet& fleet, uint64_t log_id,
                                                                  const DataLossServers& data_loss_servers) {
   const repair::ReplicaCaller caller(fleet.storage.get_admin_pool(), log_id);
@@ -264,24 +235,18 @@ Task<std::optional<repair::ReplicaReply>> find_cause_of_recovery(Fleet& fleet, u
     ++voter_count;
     const Node& node = fleet.storage.get_node(fleet.storage.get_server_index(reply.server));
     has_rebooted_voter =
-        has_rebooted_voter || (reply.get_contribution() != wire::Contribution::kConfirmedVote &&
-                               (node.get_boot_index() > 0 || fleet.has_clock_drift));
+        has_rebooted_voter ||
+        (reply.get_contribution() != wire::Contribution::kConfirmedVote && node.get_boot_index() > 0);
   }
   co_return voter_count >= 2 && has_rebooted_voter ? lost_member : std::nullopt;
 }
 
-// An owner confirms the rebooted replicas of its logs, unless it has lost its state in a graceful restart, or
-// a restore has removed it from the VM's record.
-Task<bool> has_running_owner(Fleet& fleet, v1::LogRecovery log) {
+// An owner confirms the rebooted replicas of its logs, unless it has lost its state in a graceful restart.
+bool has_running_owner(const Fleet& fleet, const v1::LogRecovery& log) {
   const auto vm = fleet.vms.find(log.vm());
-  if (vm == fleet.vms.end()) {
-    co_return false;
-  }
-  const auto record = co_await fleet.call_with_name<v1::Vm>("GetVm", log.vm());
-  co_return std::ranges::any_of(vm->second.guests, [&](const Guest* guest) {
-    return guest->is_running() && !guest->was_adopted &&
-           (!fleet.has_restored_backup || !record || record->host() == guest->get_host_name());
-  });
+  return vm != fleet.vms.end() && std::ranges::any_of(vm->second.guests, [](const Guest* guest) {
+           return guest->is_running() && !guest->was_adopted;
+         });
 }
 
 // The controller knows the final position of an image, which suffices beside a quarantined member.
@@ -300,7 +265,7 @@ Task<Result<>> recover_unconfirmed_logs(Fleet& fleet, const DataLossServers& dat
   std::set<std::string> offline_names;
   for (const v1::LogRecovery& log : plan.logs()) {
     const auto lost_member = co_await find_cause_of_recovery(fleet, log.log_id(), data_loss_servers);
-    if (!lost_member || co_await has_running_owner(fleet, log) || can_be_reinstated(log, *lost_member)) {
+    if (!lost_member || has_running_owner(fleet, log) || can_be_reinstated(log, *lost_member)) {
       log_info("no injected fault justifies a recovery: {}", log.ShortDebugString());
       co_return make_unmet_condition("no injected fault justifies a recovery: {}", log.ShortDebugString());
     }

@@ -53,13 +53,9 @@ TEST_F(RecoveryCheckTest, ReportsAnUncomparedServerWithoutAnInjectedSyncFailure)
   EXPECT_THAT(result.error().message, testing::HasSubstr("was not compared"));
 }
 
-// The parameter is whether etcd has been restored.
-class LostVmRecordTest : public testing::TestWithParam<bool> {};
-
-TEST_P(LostVmRecordTest, IsAViolationAfterTheLastDeletionWasSuperseded) {
+TEST(LostVmRecordTest, IsAViolationAfterTheLastDeletionWasSuperseded) {
   Fleet fleet;
   VmOracle& vm = fleet.create_vm(0, {.queue_depth = 0});
-  fleet.has_restored_backup = GetParam();
   ASSERT_OK(fleet.run(fleet.stop_vm(vm, "DeleteVm")));
   ASSERT_OK(fleet.run(fleet.start_vm(vm)));
   ASSERT_OK(fleet.get_verdict());
@@ -68,8 +64,6 @@ TEST_P(LostVmRecordTest, IsAViolationAfterTheLastDeletionWasSuperseded) {
   ASSERT_OK(fleet.run(fleet.call_with_name("DeleteVm", vm.name)));
   EXPECT_ERROR(check_recovery(fleet, VmRestarts::kAllowed), ErrorCode::kCorruption);
 }
-
-INSTANTIATE_TEST_SUITE_P(, LostVmRecordTest, testing::Bool());
 
 }  // namespace
 }  // namespace handoff::sim
