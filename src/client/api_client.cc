@@ -55,7 +55,7 @@ Result<> invoke_method(const std::shared_ptr<grpc::Channel>& channel, std::strin
 Result<> probe_leader(const std::shared_ptr<grpc::Channel>& channel, Duration timeout) {
   // A call on a failed channel returns at once, and gRPC advances a reconnection only while a thread waits.
   channel->WaitForConnected(gpr_time_from_nanos(kProbeInterval.count(), GPR_TIMESPAN));
-  wire::Empty response;
+  v1::Leader response;
   return invoke_method(channel, "CheckLeader", timeout, wire::Empty(), response, [] { return Result<>(); });
 }
 
