@@ -22,6 +22,19 @@ groups:
         annotations:
           summary: "No controller leads. Guests run, but nothing is restarted or repaired."
           runbook: no-leader
+      - alert: HandoffCatalogReadOnly
+        expr: max(handoff_controller_catalog_is_read_only) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The catalog is read-only. Guests run, but commands fail, and nothing is restarted or repaired."
+          runbook: read-only-catalog
+      - alert: HandoffRecordsUnconfirmed
+        expr: max(handoff_controller_unconfirmed_records) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} VMs, disks and images are not managed until an operator confirms them."
+          runbook: recovered-catalog
       - alert: HandoffHostDown
         expr: max by (host) (handoff_controller_host_down{is_expected="false"})
         for: 15m

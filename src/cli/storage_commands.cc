@@ -1,7 +1,11 @@
+#include <thread>
+
 #include "cli/file_transfer.h"
 
 namespace handoff::cli {
 namespace {
+
+constexpr Duration kCatalogReplayTimeout = 5min;
 
 Result<Output> check_reboot(Invocation& invocation) {
   v1::CheckStorageRebootRequest request;
@@ -41,6 +45,20 @@ Result<Output> verify_storage(Invocation& invocation) {
   return output;
 }
 
+Result<> wait_for_recovered_catalog(Invocation& invocation) {
+  for (const auto deadline = std::chrono::steady_clock::now() + kCatalogReplayTimeout;;) {
+    ASSIGN_OR_RETURN(const v1::Catalog catalog, invocation.call(client::kGetCatalog));
+    if (!catalog.status().is_read_only()) {
+      return {};
+    }
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return make_error(ErrorCode::kFailedPrecondition, "the catalog's log was recovered, but {}",
+                        catalog.status().reason());
+    }
+    std::this_thread::sleep_for(200ms);
+  }
+}
+
 Result<Output> recover_storage(Invocation& invocation) {
   v1::RecoverStorageRequest request;
   request.set_disk(invocation.get_string("--disk"));
@@ -48,7 +66,14 @@ Result<Output> recover_storage(Invocation& invocation) {
   request.set_is_dry_run(invocation.has_argument("--dry-run"));
   request.set_accepts_data_loss(invocation.has_argument("--accept-data-loss"));
   request.set_takes_catalog_from_etcd(invocation.has_argument("--catalog-from-etcd"));
-  ASSIGN_OR_RETURN(const v1::StorageRecovery recovery, invocation.call(client::kRecoverStorage, request));
+  ASSIGN_OR_RETURN(v1::StorageRecovery recovery, invocation.call(client::kRecoverStorage, request));
+  if (recovery.is_incomplete() && recovery.catalog().state() == v1::RECOVERY_STATE_RECOVERED) {
+    const v1::LogRecovery catalog = recovery.catalog();
+    RETURN_IF_ERROR(wait_for_recovered_catalog(invocation));
+    request.clear_takes_catalog_from_etcd();
+    ASSIGN_OR_RETURN(recovery, invocation.call(client::kRecoverStorage, request));
+    *recovery.mutable_catalog() = catalog;
+  }
   Output output(recovery);
   output.set_columns("logs", {{"SUBJECT", "subject"},
                               {"VM", "vm"},
@@ -57,7 +82,17 @@ Result<Output> recover_storage(Invocation& invocation) {
                               {"LOSS", "data_loss"},
                               {"LOST WRITES", "loss_description"},
                               {"REASON", "reason"}});
-  if (!request.is_dry_run() && recovery.lossy_log_count() > 0 && !request.accepts_data_loss()) {
+  if (!recovery.has_catalog()) {
+    output.hide_in_text({"catalog", "is_incomplete"});
+  }
+  if (const v1::LogRecovery& catalog = recovery.catalog(); !catalog.reason().empty()) {
+    output.set_error({ErrorCode::kFailedPrecondition, "cannot recover the catalog: " + catalog.reason()});
+  } else if (!request.is_dry_run() && !request.accepts_data_loss() &&
+             catalog.data_loss() != v1::DATA_LOSS_NONE) {
+    output.set_error({ErrorCode::kFailedPrecondition,
+                      "nothing was recovered, because the catalog may lose commands; pass --accept-data-loss "
+                      "to recover it"});
+  } else if (!request.is_dry_run() && recovery.lossy_log_count() > 0 && !request.accepts_data_loss()) {
     output.set_error(
         {ErrorCode::kFailedPrecondition, fmt::format("no log was recovered, because {} logs may lose flushed "
                                                      "writes; pass --accept-data-loss to recover them",

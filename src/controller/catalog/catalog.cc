@@ -4,6 +4,7 @@
 #include "common/log.h"
 #include "io/backoff.h"
 #include "protocol/catalog_witness.h"
+#include "protocol/min_epoch.h"
 #include "repair/repair.h"
 
 namespace handoff::controller {
@@ -74,6 +75,15 @@ void Catalog::update_server(const wire::StorageServer& server) {
   }
 }
 
+void Catalog::add_evidence(const wire::LogLayout& log, wire::QuorumEvidence& evidence) {
+  if (!is_known_to_exist() || (!is_verified_ && get_time() < witness_deadline_)) {
+    return;
+  }
+  holder_->update_layout(log);
+  evidence.end_source = wire::KnownEnd::kFromCatalog;
+  evidence.end = std::max(wire::decode_position(witness_.position()), holder_->get_position());
+}
+
 void Catalog::request_creation(const wire::LogLayout& layout, bool was_found_with_records) {
   was_found_with_records_ = was_found_with_records;
   requested_layout_ = layout;
@@ -111,6 +121,7 @@ Task<Result<>> Catalog::run(MetadataWriter& writer) {
   while (election_.is_lease_valid()) {
     const Result<OpenOutcome> outcome =
         std::exchange(is_log_open_, false) ? OpenOutcome::kRecordsAreCurrent : co_await open_log();
+    is_damaged_ = !outcome && outcome.error().code == ErrorCode::kCorruption;
     if (outcome == OpenOutcome::kRecordsWereReplaced) {
       pending_transaction_.reset();
       requested_layout_.reset();
@@ -136,6 +147,9 @@ Task<Result<>> Catalog::run(MetadataWriter& writer) {
 }
 
 Task<Result<Catalog::OpenOutcome>> Catalog::open_log() {
+  if (recovery_count_ > 0) {
+    co_return make_error(ErrorCode::kUnavailable, "its log is being recovered");
+  }
   if (requested_layout_ && !is_known_to_exist()) {
     CO_RETURN_IF_ERROR(co_await create_log());
   } else if (!is_known_to_exist()) {
@@ -165,6 +179,9 @@ Task<Result<>> Catalog::create_log() {
 
 Task<Result<Catalog::OpenOutcome>> Catalog::reconcile_cache() {
   const RecordSet& records = cache_.get_records();
+  if (log_->get_head().epoch() < wire::get_min_epoch(holder_->get_layout().membership())) {
+    co_return co_await continue_recovered_log();
+  }
   if (!log_->has_head()) {
     CO_RETURN_IF_ERROR(co_await seed_log());
     co_return OpenOutcome::kRecordsAreCurrent;

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <set>
+
 #include "controller/catalog/catalog_cache.h"
 #include "controller/catalog/catalog_log.h"
 #include "controller/metadata/metadata_writer.h"
+#include "protocol/trust.h"
 #include "rpc/client_pool.h"
 
 namespace handoff::controller {
@@ -16,6 +19,8 @@ class Catalog {
     std::vector<std::string> key_prefixes;
     // Fails if a leader could not load `records`.
     std::function<Task<Result<>>(const RecordMap& records)> check_records;
+    // Returns the changes that records need if later transactions may be lost. `records` pass check_records.
+    std::function<Task<std::vector<Mutation>>(const RecordMap& records)> mark_records;
   };
 
   Catalog(Runtime& runtime, std::string controller_name, LeaderElection& election, Schema schema);
@@ -45,6 +50,9 @@ class Catalog {
   void record_witness(const wire::CatalogWitness& witness);
   // Adopts the address of a member.
   void update_server(const wire::StorageServer& server);
+  // Adds where the log ends. No later transaction commits under a membership that is older than that of
+  // `log`.
+  void add_evidence(const wire::LogLayout& log, wire::QuorumEvidence& evidence);
   // Unlike the clients of a term, these also send requests while the catalog is read-only.
   rpc::ClientPool& get_clients() { return clients_; }
 
@@ -56,12 +64,36 @@ class Catalog {
   // Says why request_creation has not been called.
   void set_creation_obstacle(std::string reason);
 
+  // The rest serves a forced recovery of the log, which gives it a minimum epoch above that of its head.
+  // Whichever leader then opens the log continues it from the more advanced of the log and etcd.
+
+  // The log has a quorum, but lacks the known end or usable records.
+  bool is_damaged() const { return is_damaged_; }
+  // This leader has held the log until now, so get_records() include every transaction that had an effect.
+  bool has_all_transactions() const;
+  // The position of get_records(), or nullopt if etcd has none that can replace the log's.
+  std::optional<wire::Position> get_cache_position() const;
+  // The log is not acquired during the lifetime of the result. With prefers_cache, etcd's records replace the
+  // log's even if those are later.
+  auto begin_recovery(bool prefers_cache) {
+    prefers_cache_ = prefers_cache;
+    ++recovery_count_;
+    return ScopeExit([this] {
+      --recovery_count_;
+      location_changed_.notify_all();
+    });
+  }
+  // The servers that an operator has declared lost while no record could store that. It outlasts a term.
+  std::set<uint64_t>& get_declared_server_ids() { return declared_server_ids_; }
+
  private:
   enum class OpenOutcome { kRecordsAreCurrent, kRecordsWereReplaced };
 
   Task<Result<OpenOutcome>> open_log();
   Task<Result<>> create_log();
   Task<Result<OpenOutcome>> reconcile_cache();
+  Task<Result<OpenOutcome>> continue_recovered_log();
+  Task<Result<RecordSet>> select_recovered_records();
   Task<Result<>> seed_log();
   Task<Result<>> replay_log();
   Task<Error> commit_transactions();
@@ -95,6 +127,10 @@ class Catalog {
   // Until is_verified_: the position of the records that the caller of `run` has, or nullopt if the log is
   // known to have other records.
   std::optional<wire::Position> loaded_position_;
+  bool is_damaged_ = false;
+  bool prefers_cache_ = false;
+  int recovery_count_ = 0;
+  std::set<uint64_t> declared_server_ids_;
   // Notified when an attempt to open the log may newly succeed.
   Condition location_changed_;
 };

@@ -65,6 +65,10 @@ Task<Result<std::string>> LogHolder::acquire(Evidence evidence) {
     replica->vouched_start_id = 0;
   }
   replicas_.set_read_floor_as_end(false);
+  // A forced recovery has given up the records that its replicas lack.
+  if (evidence.known_end.epoch < wire::get_min_epoch(replicas_.get_membership())) {
+    evidence.known_end = {};
+  }
   replicas_.set_catalog_end(evidence.is_end_confirmed ? std::optional(evidence.known_end) : std::nullopt);
   const Poll poll = co_await replication::probe_replicas(replicas_);
   const Starts starts = list_starts();
@@ -89,7 +93,7 @@ Task<Result<std::string>> LogHolder::acquire(Evidence evidence) {
   // This precedes the epoch start, which makes any log look newer.
   if (const wire::Position last = tail.get_last_position();
       last < evidence.known_end && is_guard_enabled("catalog_known_end")) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
+    co_return make_error(ErrorCode::kCorruption,
                          "its replicas have lost transactions; start the absent servers, or run 'handoff "
                          "storage recover': log_id={} last_position={}.{} known_end={}.{}",
                          poll.log_id, last.epoch, last.sequence, evidence.known_end.epoch,

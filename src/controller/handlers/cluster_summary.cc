@@ -1,6 +1,7 @@
 #include "controller/handlers/cluster_summary.h"
 
 #include "common/units.h"
+#include "controller/handlers/catalog_methods.h"
 #include "controller/handlers/damage_status.h"
 #include "controller/handlers/pool_status.h"
 #include "controller/operations/term.h"
@@ -194,6 +195,14 @@ v1::ClusterStatus summarize_cluster(const Term& term) {
     status.set_provisioned_bytes(status.provisioned_bytes() + disk.record.volume().size());
   }
   *status.mutable_replica_health() = term.repair.compute_health();
+  *status.mutable_catalog() = describe_catalog(term);
+  if (status.catalog().is_read_only()) {
+    status.add_warnings(status.catalog().reason());
+  }
+  if (status.catalog().unconfirmed_count() > 0) {
+    status.add_warnings(fmt::format("{} records have no effect until 'handoff catalog confirm'",
+                                    status.catalog().unconfirmed_count()));
+  }
   add_pool_status(term, status);
   add_damage_status(inventory, status);
   status.set_vm_count(inventory.vms.size());
@@ -210,6 +219,10 @@ void add_term_metrics(const Term& term, MetricsSnapshot& metrics) {
   const auto add_gauge = [&](const std::string& name, std::string_view help, uint64_t value) {
     metrics.add_gauge("handoff_controller_" + name, help, value);
   };
+  add_gauge("catalog_is_read_only", "1 while the leader refuses commands, and restarts and repairs nothing.",
+            status.catalog().is_read_only() ? 1 : 0);
+  add_gauge("unconfirmed_records", "VMs, disks and images that await a confirmation after a recovery.",
+            status.catalog().unconfirmed_count());
   add_gauge("disks", "Disks.", status.disk_count());
   add_gauge("provisioned_bytes", "The sum of the sizes of all disks.", status.provisioned_bytes());
   add_gauge("storage_capacity_bytes", "Capacity of the storage servers that are up.",

@@ -3,6 +3,7 @@
 #include "controller/state/layouts.h"
 #include "controller/state/replica_placement.h"
 #include "protocol/catalog_ids.h"
+#include "protocol/min_epoch.h"
 #include "repair/replica_calls.h"
 
 namespace handoff::controller {
@@ -43,19 +44,27 @@ Task<Result<>> CatalogCreator::request_creation() {
     search = co_await search_servers(log_id);
     if (!search.has_records) {
       CO_RETURN_IF_ERROR(search.completeness);
-      CO_RETURN_IF_ERROR(co_await check_creation_is_safe());
+      refusal_ = check_cluster_is_recorded();
+      if (refusal_ && (has_stored_cluster_id_ || has_stored_logs_)) {
+        LogSearch unrecorded = co_await search_unrecorded_logs(context_);
+        CO_RETURN_IF_ERROR(unrecorded.completeness);
+        refusal_ = co_await check_logs_are_recorded(std::move(unrecorded.logs));
+      }
+      if (!accepts_missing_records_) {
+        CO_RETURN_IF_ERROR(refusal_);
+      }
     }
     if (catalog_.is_known_to_exist()) {
       co_return {};
     }
     if (search.membership.number() == 0) {
       CO_ASSIGN_OR_RETURN(const auto server_ids, select_replica_set(inventory_, context_.runtime));
-      search.membership.set_number(1);
+      search.membership.set_number(refusal_ ? 1 : wire::kMinEpochStride);
       for (const uint64_t server_id : server_ids) {
         *search.membership.add_members() = inventory_.servers.at(server_id).get_descriptor();
       }
     }
-    add_log(log_id, search.membership);
+    add_catalog_log(inventory_, log_id, search.membership);
   }
   catalog_.request_creation(build_log_layout(inventory_, log_id), search.has_records);
   co_return {};
@@ -92,23 +101,40 @@ Task<CatalogCreator::Search> CatalogCreator::search_servers(uint64_t log_id) con
   co_return search;
 }
 
-Task<Result<>> CatalogCreator::check_creation_is_safe() const {
+Result<> CatalogCreator::check_cluster_is_recorded() const {
   for (const auto& [server_id, server] : inventory_.servers) {
     const wire::StorageStatus& status = server.record.status();
     const bool has_foreign_replica = status.log_count() > 0 && !has_stored_logs_;
     if (!has_stored_cluster_id_ && (status.cluster_id() != 0 || has_foreign_replica)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "etcd has no records of the cluster to which storage server {} belongs; start the "
+                        "catalog's servers, or restore a backup of etcd",
+                        server.get_name());
+    }
+  }
+  return {};
+}
+
+// Version 0.2 rebuilds such records after a restore of etcd, and this version never does.
+Task<Result<>> CatalogCreator::check_logs_are_recorded(UnrecordedLogs logs) const {
+  for (const auto& [log_id, log] : logs) {
+    const auto has_replica = [&](const wire::StorageServer& server) {
+      return log.holder_ids.contains(server.server_id());
+    };
+    if (log.label.parent_case() != stored::LogLabel::PARENT_NOT_SET &&
+        wire::has_quorum(log.layout.membership(), has_replica) && !co_await has_tombstone(context_, log_id)) {
       co_return make_error(ErrorCode::kFailedPrecondition,
-                           "etcd has no records of the cluster to which storage server {} belongs; start the "
-                           "catalog's servers, or restore a backup of etcd",
-                           server.get_name());
+                           "{}; run the controllers of version 0.2.0 until they have rebuilt the record, or "
+                           "give it up with 'handoff storage recover'",
+                           describe_unrecorded_log(inventory_, log));
     }
   }
   co_return {};
 }
 
-void CatalogCreator::add_log(uint64_t log_id, const wire::Membership& membership) {
-  inventory_.add_absent_servers(membership);
-  Log& log = inventory_.logs[log_id];
+void add_catalog_log(Inventory& inventory, uint64_t log_id, const wire::Membership& membership) {
+  inventory.add_absent_servers(membership);
+  Log& log = inventory.logs[log_id];
   log.record.set_id(log_id);
   log.record.set_is_catalog(true);
   // The catalog creates its replicas itself, before any other component may act on this record.
@@ -120,7 +146,7 @@ void CatalogCreator::add_log(uint64_t log_id, const wire::Membership& membership
   for (const wire::StorageServer& server : membership.next_members()) {
     log.record.add_next_member_ids(server.server_id());
   }
-  inventory_.save_log(log);
+  inventory.save_log(log);
 }
 
 }  // namespace handoff::controller

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "controller/catalog/catalog.h"
-#include "controller/operations/context.h"
+#include "controller/operations/unrecorded_logs.h"
 
 namespace handoff::controller {
 
@@ -10,6 +10,11 @@ namespace handoff::controller {
 class CatalogCreator {
  public:
   CatalogCreator(const Context& context, Catalog& catalog);
+
+  // Fails while the creation is refused because etcd may lack records of what storage has.
+  const Result<>& get_refusal() const { return refusal_; }
+  // Ends that refusal. The records then need a confirmation, as after a forced recovery.
+  void accept_missing_records() { accepts_missing_records_ = true; }
 
  private:
   struct Search {
@@ -23,9 +28,9 @@ class CatalogCreator {
   Task<> request_creation_when_possible();
   Task<Result<>> request_creation();
   Task<Search> search_servers(uint64_t log_id) const;
-  // Fails unless the inventory can be the first contents of a catalog.
-  Task<Result<>> check_creation_is_safe() const;
-  void add_log(uint64_t log_id, const wire::Membership& membership);
+  // Both fail unless the inventory can be the first contents of a catalog.
+  Result<> check_cluster_is_recorded() const;
+  Task<Result<>> check_logs_are_recorded(UnrecordedLogs logs) const;
 
   const Context& context_;
   Inventory& inventory_;
@@ -33,7 +38,12 @@ class CatalogCreator {
   const bool has_stored_cluster_id_ = inventory_.cluster.cluster_id() != 0;
   const bool has_stored_logs_ = !inventory_.logs.empty();
   const TimePoint start_time_ = get_time();
+  Result<> refusal_;
+  bool accepts_missing_records_ = false;
   TaskScope tasks_;
 };
+
+// Precondition: `membership` is valid, and the inventory lacks the log.
+void add_catalog_log(Inventory& inventory, uint64_t log_id, const wire::Membership& membership);
 
 }  // namespace handoff::controller

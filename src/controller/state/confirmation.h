@@ -2,9 +2,14 @@
 
 // After a forced recovery of the catalog, a record may be outdated. It has no effect until it is confirmed.
 
+#include "controller/metadata/metadata_store.h"
 #include "controller/state/entities.h"
 
 namespace handoff::controller {
+
+// Returns the changes that make `records` safe to load although later transactions may be lost.
+// Precondition: an inventory can load them.
+Task<std::vector<Mutation>> mark_records_as_unconfirmed(const RecordMap& records, Duration wall_time);
 
 inline Result<> check_is_confirmed(bool needs_confirmation, std::string_view kind, const std::string& name) {
   if (needs_confirmation) {

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/names.h"
+#include "controller/state/confirmation.h"
 #include "protocol/bridges.h"
 #include "protocol/membership.h"
 
@@ -67,11 +68,14 @@ Result<std::shared_ptr<Group>> Inventory::find_group(uint64_t id) const {
 
 Result<std::shared_ptr<Group>> Inventory::find_disk_group(const std::string& disk_name) {
   ASSIGN_OR_RETURN(const Disk* const disk, find_disk(disk_name));
+  RETURN_IF_ERROR(check_is_confirmed(*groups.at(disk->group_id)));
   return groups.at(disk->group_id);
 }
 
 Result<std::shared_ptr<Group>> Inventory::find_vm(const std::string& name) const {
-  return find_shared(vms, "vm", name);
+  ASSIGN_OR_RETURN(auto group, find_shared(vms, "vm", name));
+  RETURN_IF_ERROR(check_is_confirmed(*group));
+  return group;
 }
 
 Result<std::shared_ptr<v1::Migration>> Inventory::find_migration(uint64_t id) const {
