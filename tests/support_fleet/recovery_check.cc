@@ -5,6 +5,7 @@
 
 #include "common/log.h"
 #include "common/units.h"
+#include "protocol/catalog_ids.h"
 #include "repair/repair.h"
 #include "repair/replica_calls.h"
 
@@ -16,6 +17,7 @@ constexpr Duration kProgressTimeout = 150s;
 constexpr Duration kScanTimeout = 1s;
 constexpr Duration kRecoveryInterval = 60s;
 constexpr Duration kShardResetDuration = 10s;
+constexpr size_t kCatalogReplicaCount = 3;
 
 template <typename... Args>
 Failure make_unmet_condition(fmt::format_string<Args...> format, Args&&... args) {
@@ -180,13 +182,20 @@ Task<Result<>> check_fleet_is_empty(Fleet& fleet) {
                                      vm.guests.front()->get_host_name());
     }
   }
+  size_t catalog_replica_count = 0;
   for (size_t index = 0; index < fleet.storage.get_server_count(); ++index) {
     CO_ASSIGN_OR_RETURN(const auto logs, co_await repair::list_logs(fleet.storage.get_admin_pool(),
                                                                     fleet.storage.get_server(index)));
-    if (!logs.empty()) {
-      co_return make_unmet_condition("a server has a replica of a deleted log: server_index={} log_id={}",
-                                     index, logs.front().log_id);
+    for (const auto& log : logs) {
+      if (!wire::is_catalog_log_id(log.log_id)) {
+        co_return make_unmet_condition("a server has a replica of a deleted log: server_index={} log_id={}",
+                                       index, log.log_id);
+      }
+      ++catalog_replica_count;
     }
+  }
+  if (catalog_replica_count != kCatalogReplicaCount) {
+    co_return make_unmet_condition("the catalog has {} replicas", catalog_replica_count);
   }
   co_return {};
 }
