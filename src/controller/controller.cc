@@ -5,6 +5,7 @@
 #include "controller/handlers/alert_metrics.h"
 #include "controller/handlers/cluster_summary.h"
 #include "controller/operations/term.h"
+#include "controller/state/confirmation.h"
 #include "io/cross_shard.h"
 #include "io/race.h"
 #include "protocol/catalog_ids.h"
@@ -82,7 +83,10 @@ Task<Result<wire::StorageReportResponse>> handle_storage_report(Term& term, wire
   if (!co_await inventory.try_sync(needs_sync ? inventory.get_batch_count() : 0)) {
     response.clear_releasable_server_ids();
     response.clear_releasable_directories();
-    response.clear_resettable_shard_indexes();
+    // A recovery of the catalog may need that shard as a new member.
+    if (!term.catalog.get_declared_server_ids().contains(server_id)) {
+      response.clear_resettable_shard_indexes();
+    }
     if (adopts_cluster_id && inventory.has_unsynced_cluster_id) {
       response.clear_cluster_id();
     }
@@ -230,7 +234,11 @@ Task<> Controller::campaign_forever(std::string advertised_address) {
 Task<Result<>> Controller::lead_until_deposed() {
   is_leader_ = true;
   const ScopeExit end_leadership([this] { is_leader_ = false; });
-  Catalog catalog(runtime_, options_.name, *election_, {Inventory::list_key_prefixes(), check_records});
+  const auto mark_records = [this](const RecordMap& records) {
+    return mark_records_as_unconfirmed(records, runtime_.get_wall_time().time_since_epoch());
+  };
+  Catalog catalog(runtime_, options_.name, *election_,
+                  {Inventory::list_key_prefixes(), check_records, mark_records});
   CO_RETURN_IF_ERROR(co_await catalog.load_cache(store_));
   for (TimePoint load_start_time = term_start_time_;; load_start_time = get_time()) {
     CO_RETURN_IF_ERROR(co_await run_term(catalog, load_start_time));

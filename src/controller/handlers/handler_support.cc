@@ -30,6 +30,9 @@ Result<> validate_migration_options(const wire::MigrationOptions& options) {
 }
 
 std::string describe_log(const Inventory& inventory, const stored::Log& log) {
+  if (log.is_catalog()) {
+    return fmt::format("log {} of the catalog", log.id());
+  }
   if (const auto group = inventory.find_group(log.group_id())) {
     return fmt::format("ownership log {} of {} {}", log.id(), (*group)->get_kind(), (*group)->get_name());
   }
