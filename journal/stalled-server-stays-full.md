@@ -1,11 +1,12 @@
-# A server whose device stalls keeps reporting a full file system (open)
+# A server whose device stalled kept reporting a full file system
 
 **Found by** the fault simulation, model-run.
 
-**How it shows.** Another program fills the file systems, the devices stall, and the space is freed. A write with FUA 10 s later fails with `ENOSPC` instead of waiting for the end of the stall. No flushed write is lost.
+**Symptom.** Another program fills the file systems, the devices stall, and the space is freed. A write with FUA 10 s later failed with `ENOSPC` instead of waiting for the end of the stall.
 
-**Cause.** `SegmentPool::run_maintenance` samples the free space after its file operations, which the stall blocks. The last sample stays in effect.
+**Cause.** `SegmentPool::run_maintenance` samples the free space after its file operations, which the stall blocks. The last sample stayed in effect.
 
-**Why it is open.** No fix was tried. A sample beside a pending allocation or removal needs to account for that file's bytes, and the admission of every write depends on the result. The fault simulation still rejects such an error, so a seed that combines the two faults can fail.
+**Fix.** A sample that is overdue by 2 s expires: the server no longer reports that it is full, and data waits for the next sample. A configured capacity does not expire.
+Sampling beside the stalled operation was not tried, because it would have to account for that file's bytes.
 
-**Test.** `StalledFullServerTest.WriteWaitsForTheEndOfTheStall` is the expected failure. `WriteSucceedsWithoutAStall` is its control.
+**Test.** `StalledFullServerTest.WriteWaitsForTheEndOfTheStall`.

@@ -54,7 +54,7 @@ Result<> check_repeated_open(HostedGroup& group, wire::OpenMode mode) {
                     status.group_id(), wire::get_enum_name(status.state()));
 }
 
-Task<Result<>> close_if_present(GroupTable& table, uint64_t group_id) {
+Task<Result<wire::CloseGroupResponse>> close_if_present(GroupTable& table, uint64_t group_id) {
   Result<HostedGroup*> group = table.find_group(group_id);
   if (!group) {
     co_return {};
@@ -78,8 +78,8 @@ Task<Result<>> close_if_present(GroupTable& table, uint64_t group_id) {
 
 // A close cannot be revoked. It also removes the exports, through which a discard can free space. The caller
 // may be gone after any wait, so only a later request begins the close. kTimeout asks for that request.
-Task<Result<wire::Empty>> advance_close_preparation(GroupTable& table, HostedGroup& group,
-                                                    uint64_t group_id) {
+Task<Result<wire::CloseGroupResponse>> advance_close_preparation(GroupTable& table, HostedGroup& group,
+                                                                 uint64_t group_id) {
   const TimePoint deadline = get_time() + kPreparationResponseTimeout;
   const auto result = co_await group.prepare_close(deadline).wait_until(deadline);
   if (!result) {
@@ -131,7 +131,7 @@ Task<Result<wire::GroupStatus>> open_group(GroupTable& table, wire::OpenGroupReq
   co_return opened->get_status();
 }
 
-Task<Result<wire::Empty>> close_group(GroupTable& table, wire::CloseGroupRequest request) {
+Task<Result<wire::CloseGroupResponse>> close_group(GroupTable& table, wire::CloseGroupRequest request) {
   CO_RETURN_IF_ERROR(admit_request(table, request.group_id(), request));
   // The next start reopens a suspended group, although it has left the table.
   if (table.is_stopping()) {
@@ -144,8 +144,7 @@ Task<Result<wire::Empty>> close_group(GroupTable& table, wire::CloseGroupRequest
   } else if (group && (*group)->needs_close_preparation()) {
     co_return co_await advance_close_preparation(table, **group, request.group_id());
   }
-  CO_RETURN_IF_ERROR(co_await close_if_present(table, request.group_id()));
-  co_return wire::Empty();
+  co_return co_await close_if_present(table, request.group_id());
 }
 
 Task<Result<wire::OpenGroupRequest>> describe_group(GroupTable& table, wire::DescribeGroupRequest request) {

@@ -7,7 +7,7 @@
 namespace handoff::host {
 
 Task<Result<wire::GroupStatus>> open_group(GroupTable& table, wire::OpenGroupRequest request);
-Task<Result<wire::Empty>> close_group(GroupTable& table, wire::CloseGroupRequest request);
+Task<Result<wire::CloseGroupResponse>> close_group(GroupTable& table, wire::CloseGroupRequest request);
 Task<Result<wire::OpenGroupRequest>> describe_group(GroupTable& table, wire::DescribeGroupRequest request);
 Task<Result<wire::Empty>> fence_group(GroupTable& table, wire::FenceGroupRequest request);
 Task<Result<wire::Empty>> update_layout(GroupTable& table, wire::UpdateLayoutRequest request);

@@ -92,7 +92,7 @@ Result<> HostedGroup::start_handoff(wire::StartMigrationRequest request) {
   return {};
 }
 
-Future<Result<>> HostedGroup::request_close() {
+Future<Result<wire::CloseGroupResponse>> HostedGroup::request_close() {
   is_close_requested_ = true;
   transition_requested_.notify_all();
   const Error cause{ErrorCode::kCancelled, is_suspend_requested_ ? kStopReason : "the disks were detached"};
@@ -492,7 +492,9 @@ Task<> HostedGroup::serve_as_owner() {
     co_return co_await suspend_attachment();
   }
   const Result<> closed = co_await close_attachment();
-  closed_.set_value(closed);
+  wire::CloseGroupResponse response;
+  *response.mutable_final_positions() = attachment_.get_ownership().get_final_positions();
+  closed_.set_value(closed ? Result<wire::CloseGroupResponse>(response) : Failure(closed.error()));
   end_life_cycle(closed ? Error{ErrorCode::kNotOwner, "the disks were detached"} : closed.error());
 }
 

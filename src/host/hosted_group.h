@@ -51,7 +51,7 @@ class HostedGroup {
   Result<> start_handoff(wire::StartMigrationRequest request);
   // Ends any handoff, stops the VM, flushes and detaches.
   // The result is an error if ownership was lost first.
-  Future<Result<>> request_close();
+  Future<Result<wire::CloseGroupResponse>> request_close();
   // Lets a close drop the unflushed writes that a full pool refuses. Otherwise dirty data is never dropped.
   void allow_discard_if_full() { should_discard_if_full_ = true; }
   // Two steps before request_suspend, which make sure that it waits for no flush. Neither closes an export.
@@ -176,7 +176,7 @@ class HostedGroup {
   Future<Result<>> opened_;
   Future<std::optional<SuspendedGroup>> suspended_;
   std::optional<Future<Result<>>> close_preparation_;
-  Future<Result<>> closed_;
+  Future<Result<wire::CloseGroupResponse>> closed_;
   attachment::Attachment attachment_;
   std::unique_ptr<migration::IncomingMigration> incoming_;
   std::unique_ptr<migration::OutgoingMigration> outgoing_;

@@ -10,7 +10,8 @@
 namespace handoff::wire {
 
 inline constexpr rpc::Method<OpenGroupRequest, GroupStatus> kOpenGroup{200, "OpenGroup", {Role::kController}};
-inline constexpr rpc::Method<CloseGroupRequest, Empty> kCloseGroup{201, "CloseGroup", {Role::kController}};
+inline constexpr rpc::Method<CloseGroupRequest, CloseGroupResponse> kCloseGroup{
+    201, "CloseGroup", {Role::kController}};
 inline constexpr rpc::Method<UpdateLayoutRequest, Empty> kUpdateLayout{
     202, "UpdateLayout", {Role::kController}};
 inline constexpr rpc::Method<StartMigrationRequest, MigrationStatus> kStartMigration{

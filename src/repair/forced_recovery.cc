@@ -145,8 +145,10 @@ const ReplicaReply* Survey::find_source() const {
   return best != replies.end() && best->has_replica() ? &*best : nullptr;
 }
 
-Task<Result<Survey>> survey_replicas(rpc::ClientPool& pool, wire::LogLayout log) {
-  const ReplicaCaller caller(pool, log);
+Task<Result<Survey>> survey_replicas(rpc::ClientPool& pool, wire::LogLayout log,
+                                     std::set<uint64_t> down_ids) {
+  ReplicaCaller caller(pool, log);
+  caller.skip_servers(std::move(down_ids));
   Survey survey{co_await caller.probe_servers(log.membership())};
   if (std::ranges::any_of(survey.replies, [](const ReplicaReply& reply) {
         return reply.has_status(wire::LOG_STATUS_DELETED);
@@ -205,7 +207,8 @@ Task<Result<LostSectors>> find_lost_sectors(rpc::ClientPool& pool, uint64_t log_
 
 Task<Result<>> force_recovery(rpc::ClientPool& pool, wire::LogLayout log, ForcedRecovery recovery,
                               StoreMembership store_membership) {
-  const ReplicaCaller caller(pool, log);
+  ReplicaCaller caller(pool, log);
+  caller.skip_servers(recovery.down_ids);
   wire::Membership membership;
   // A host that sees a number skipped forgets the acknowledgements that it has collected.
   membership.set_number(std::max(log.membership().number() + 2, recovery.min_membership_number));

@@ -25,8 +25,9 @@ struct Survey {
 };
 
 // Changes nothing. Fails if a member shows that `log` was reconfigured, or with kNotFound that it was
-// deleted.
-Task<Result<Survey>> survey_replicas(rpc::ClientPool& pool, wire::LogLayout log);
+// deleted. The servers in down_ids are not called.
+Task<Result<Survey>> survey_replicas(rpc::ClientPool& pool, wire::LogLayout log,
+                                     std::set<uint64_t> down_ids = {});
 
 // Sets survey.mixed_server_ids. Changes no replica.
 Task<Result<>> find_mixed_replicas(rpc::ClientPool& pool, uint64_t log_id, Survey& survey);
@@ -58,6 +59,8 @@ struct ForcedRecovery {
   // Above every membership number and epoch that an absent server may have, because it also determines
   // wire::get_min_epoch. After an etcd restore, the recorded ones are no bound.
   uint64_t min_membership_number = 0;
+  // These members are not called.
+  std::set<uint64_t> down_ids{};
 };
 
 // Copies the most advanced replica to the new members, and makes them the membership without a quorum of the

@@ -89,10 +89,14 @@ Task<Result<>> raise_promised_epoch(rpc::ClientPool& pool, wire::LogLayout log, 
 }
 
 Task<Result<>> remove_replica(rpc::ClientPool& pool, wire::StorageServer server, uint64_t log_id,
-                              uint64_t excluding_membership_number) {
+                              uint64_t excluding_membership_number,
+                              std::optional<wire::Position> recovered_position) {
   const ReplicaCaller caller(pool, log_id);
   wire::DeleteLogRequest request;
   request.set_excluding_membership_number(excluding_membership_number);
+  if (recovered_position) {
+    *request.mutable_recovered_position() = wire::encode_position(*recovered_position);
+  }
   co_return check_response(server, co_await caller.call(server, wire::kDeleteLog, request));
 }
 

@@ -22,7 +22,9 @@ bool is_untrusted(const ReplicaReply& reply) {
 class Reinstatement {
  public:
   Reinstatement(rpc::ClientPool& pool, wire::LogLayout log, std::set<uint64_t> down_ids)
-      : caller_(pool, log), log_(std::move(log)), down_ids_(std::move(down_ids)) {}
+      : caller_(pool, log), log_(std::move(log)) {
+    caller_.skip_servers(std::move(down_ids));
+  }
 
   Task<Result<>> run(StoreMembership store_membership, bool should_copy) {
     wire::Membership& membership = *log_.mutable_membership();
@@ -41,7 +43,9 @@ class Reinstatement {
     ReplicaReplies probes;
     Result<> copied;
     for (const ReplicaReply& reply : replies) {
+      // A catch-up would drop the tail of a replica that has yet to learn of a forced recovery.
       if (!is_untrusted(reply) ||
+          (has_missed_membership(reply) && caller_.find_recovered_position(reply.server)) ||
           (!should_copy && reply.get_last_position() < get_most_advanced_position(replies))) {
         continue;
       }
@@ -81,11 +85,8 @@ class Reinstatement {
  private:
   Task<ReplicaReplies> call_members(ReplicaCall call) const {
     const auto call_member = [&](wire::StorageServer server) -> Task<ReplicaReply> {
-      ReplicaReply reply{server, make_error(ErrorCode::kUnavailable, "the server is down")};
-      if (!down_ids_.contains(server.server_id())) {
-        reply.response = co_await run_with_timeout(call(server), kReplyTimeout, "the request");
-      }
-      co_return std::move(reply);
+      auto response = co_await run_with_timeout(call(server), kReplyTimeout, "the request");
+      co_return ReplicaReply{std::move(server), std::move(response)};
     };
     std::vector<Task<ReplicaReply>> calls;
     for (wire::StorageServer& server : wire::list_servers(log_.membership())) {
@@ -161,9 +162,8 @@ class Reinstatement {
     co_return {};
   }
 
-  const ReplicaCaller caller_;
+  ReplicaCaller caller_;
   wire::LogLayout log_;
-  const std::set<uint64_t> down_ids_;
 };
 
 }  // namespace

@@ -32,9 +32,11 @@ Task<Result<>> raise_promised_epoch(rpc::ClientPool& pool, wire::LogLayout log, 
                                     wire::Holder holder);
 
 // Removes one orphaned replica. excluding_membership_number is 0 if the log was deleted, and otherwise the
-// number of a stored membership that does not list `server`.
+// number of a stored membership that does not list `server`. The replica first saves its writes after
+// recovered_position, if it has missed a forced recovery.
 Task<Result<>> remove_replica(rpc::ClientPool& pool, wire::StorageServer server, uint64_t log_id,
-                              uint64_t excluding_membership_number);
+                              uint64_t excluding_membership_number,
+                              std::optional<wire::Position> recovered_position = std::nullopt);
 
 // Removes the replica of a server that `log` does not list. If that was a member, its successors first copy
 // from it the sectors that they have lost, as do the members that answer from a learner that has finished a

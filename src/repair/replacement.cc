@@ -202,7 +202,8 @@ Task<Result<>> retire_replica(rpc::ClientPool& pool, wire::LogLayout log, wire::
   if (!contains_server(former.members(), server.server_id()) && probe.state().last().sequence() > 0) {
     CO_RETURN_IF_ERROR(co_await salvage_from_learner(caller, log.membership(), server));
   }
-  co_return co_await remove_replica(pool, std::move(server), log.log_id(), log.membership().number());
+  co_return co_await remove_replica(pool, server, log.log_id(), log.membership().number(),
+                                    caller.find_recovered_position(server));
 }
 
 Task<std::optional<wire::Membership>> find_newer_membership(rpc::ClientPool& pool, wire::LogLayout log) {

@@ -199,6 +199,13 @@ wire::Position infer_committed_position(const wire::Membership& membership, cons
   return committed;
 }
 
+std::optional<wire::Position> ReplicaCaller::find_recovered_position(
+    const wire::StorageServer& server) const {
+  const auto entry = recovered_positions_.find(server.server_id());
+  return entry == recovered_positions_.end() ? std::nullopt
+                                             : std::optional(wire::decode_position(entry->second));
+}
+
 Task<ReplicaReplies> ReplicaCaller::probe_servers(const wire::Membership& membership) const {
   return call_servers(wire::list_servers(membership),
                       [this](const auto& server) { return call(server, wire::kProbe); });
@@ -217,6 +224,9 @@ Task<Result<wire::LogResponse>> ReplicaCaller::create_replica(const wire::Storag
   request.set_is_new_log(is_new_log);
   *request.mutable_membership() = membership;
   request.set_label(label_);
+  if (const auto generation = generations_.find(server.server_id()); generation != generations_.end()) {
+    request.set_generation(generation->second);
+  }
   return call(server, wire::kCreateLog, std::move(request));
 }
 
@@ -226,6 +236,9 @@ Task<Result<wire::LogResponse>> ReplicaCaller::set_membership(const wire::Storag
   wire::SetMembershipRequest request;
   *request.mutable_membership() = membership;
   request.set_promised_epoch(promised_epoch);
+  if (const std::optional<wire::Position> position = find_recovered_position(server)) {
+    *request.mutable_recovered_position() = wire::encode_position(*position);
+  }
   return call(server, wire::kSetMembership, std::move(request));
 }
 

@@ -3,6 +3,7 @@
 // The requests that the procedures of repair.h share.
 
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "protocol/membership.h"
@@ -95,14 +96,26 @@ Result<> advance_offset(auto& request, const auto& response) {
 class ReplicaCaller {
  public:
   ReplicaCaller(rpc::ClientPool& pool, uint64_t log_id) : pool_(pool), log_id_(log_id) {}
-  // The replicas that it creates get the label of `log`.
+  // The replicas that it creates get the label and the generations of `log`.
   ReplicaCaller(rpc::ClientPool& pool, const wire::LogLayout& log)
-      : pool_(pool), log_id_(log.log_id()), label_(log.label()) {}
+      : pool_(pool),
+        log_id_(log.log_id()),
+        label_(log.label()),
+        generations_(log.member_generations()),
+        recovered_positions_(log.recovered_positions()) {}
+
+  // Calls to these servers fail at once, instead of after a timeout.
+  void skip_servers(std::set<uint64_t> server_ids) { skipped_ids_ = std::move(server_ids); }
+  // See LogLayout.recovered_positions.
+  std::optional<wire::Position> find_recovered_position(const wire::StorageServer& server) const;
 
   template <typename Request, typename Response>
   Task<Result<Response>> call(wire::StorageServer server, const rpc::Method<Request, Response>& method,
                               Request request = {}, Duration timeout = kCallTimeout) const {
     CO_RETURN_IF_ERROR(wire::validate_server(server));
+    if (skipped_ids_.contains(server.server_id())) {
+      co_return make_error(ErrorCode::kUnavailable, "the server is down");
+    }
     request.mutable_witness()->set_server_id(server.server_id());
     request.set_log_id(log_id_);
     rpc::Client& client = pool_.get_client(wire::get_log_endpoint(server, log_id_));
@@ -136,6 +149,9 @@ class ReplicaCaller {
   rpc::ClientPool& pool_;
   uint64_t log_id_;
   std::string label_;
+  google::protobuf::Map<uint64_t, uint64_t> generations_;
+  google::protobuf::Map<uint64_t, wire::LogPosition> recovered_positions_;
+  std::set<uint64_t> skipped_ids_;
 };
 
 }  // namespace handoff::repair

@@ -103,6 +103,16 @@ std::vector<wire::Position> OwnershipGroup::get_committed_positions(size_t disk_
   return disks_[disk_index]->get_committed_positions();
 }
 
+FinalPositions OwnershipGroup::list_committed_positions() const {
+  FinalPositions positions;
+  for (ReplicatedLog* log : logs_) {
+    wire::FinalPosition& entry = *positions.Add();
+    entry.set_log_id(log->get_replicas().get_log_id());
+    *entry.mutable_position() = wire::encode_position(log->get_replicas().get_read_floor());
+  }
+  return positions;
+}
+
 wire::GroupLayout OwnershipGroup::get_layout() const {
   wire::GroupLayout layout = layout_;
   *layout.mutable_ownership_log()->mutable_membership() =
@@ -194,6 +204,10 @@ std::string OwnershipGroup::encode_record(wire::OwnershipState state) const {
   record.set_host_name(context_.holder.host_name());
   record.set_epoch(epoch_);
   record.set_migration_id(incoming_migration_id_);
+  if (state == wire::OWNERSHIP_STATE_DETACHED) {
+    *record.mutable_final_positions() = list_committed_positions();
+    record.mutable_final_positions()->DeleteSubrange(0, 1);
+  }
   return record.SerializeAsString();
 }
 
@@ -387,6 +401,7 @@ Task<Result<>> OwnershipGroup::detach() {
       detached = co_await commit_detachment();
     } while (!detached && (state_ == State::kReacquiring || state_ == State::kOwned));
     CO_RETURN_IF_ERROR(detached);
+    final_positions_ = list_committed_positions();
   }
   const ScopeExit end_detached([this] { end_ownership(State::kEnded, "the group was detached"); });
   if (state_ == State::kReleasing) {

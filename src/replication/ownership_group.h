@@ -18,6 +18,8 @@ struct Vote;
 
 enum class InDoubtOutcome { kDestinationResumed, kReacquired, kLost };
 
+using FinalPositions = google::protobuf::RepeatedPtrField<wire::FinalPosition>;
+
 struct IoStall {
   // Empty if requests are served.
   std::string reason;
@@ -43,6 +45,10 @@ class OwnershipGroup {
   uint64_t get_epoch() const;
   // One position per log. After the last append has committed, these are an image's sealed_positions.
   std::vector<wire::Position> get_committed_positions(size_t disk_index) const;
+  // Of the ownership log, and then of the data logs.
+  FinalPositions list_committed_positions() const;
+  // The same once detach() has committed its record. Empty until then.
+  const FinalPositions& get_final_positions() const { return final_positions_; }
   // For reacquire_after_restart.
   wire::LogCheckpoints list_checkpoints() const;
 
@@ -244,6 +250,7 @@ class OwnershipGroup {
   TimePoint next_data_log_check_time_ = TimePoint::min();
   std::function<void(TimePoint)> lease_observer_;
   Error end_error_{};
+  FinalPositions final_positions_;
   // Notified when the state changes or the lease is renewed.
   Condition changed_;
   Future<Error> loss_;

@@ -67,11 +67,7 @@ Task<Result<wire::Release>> OwnershipGroup::release(uint64_t migration_id, std::
   release.set_migration_id(migration_id);
   release.set_epoch(epoch_);
   release.set_destination_host(std::move(destination_host));
-  for (ReplicatedLog* log : logs_) {
-    wire::FinalPosition& entry = *release.add_final_positions();
-    entry.set_log_id(log->get_replicas().get_log_id());
-    *entry.mutable_position() = wire::encode_position(log->get_replicas().get_read_floor());
-  }
+  *release.mutable_final_positions() = list_committed_positions();
   add_witnesses(release, logs_);
   set_state(State::kReleased);
   co_return std::move(release);

@@ -1,11 +1,14 @@
 #include "storage/server.h"
 
+#include <ranges>
+
 #include "common/log.h"
 #include "common/names.h"
 #include "io/combinators.h"
 #include "protocol/cluster_id.h"
 #include "protocol/limits.h"
 #include "protocol/report_methods.h"
+#include "storage/lost_writes.h"
 
 namespace handoff::storage {
 namespace {
@@ -14,6 +17,7 @@ namespace {
 constexpr Duration kStartupReportTimeout = 1500ms;
 constexpr Duration kWitnessRetryInterval = 100ms;
 constexpr size_t kPeerCountPerReport = 4;
+constexpr size_t kMaxLostWriteLogCount = 128;
 constexpr Duration kRetryInterval = 5s;
 
 }  // namespace
@@ -141,6 +145,8 @@ wire::StorageStatus Server::build_status(std::span<const ShardReport> reports) c
   status.set_max_bytes_per_second(options_.device_limits.bytes_per_second);
   status.mutable_retained_server_ids()->Add(retained_server_ids_.begin(), retained_server_ids_.end());
   status.mutable_damaged_directories()->Add(damaged_directories_.begin(), damaged_directories_.end());
+  std::ranges::copy(lost_write_log_ids_ | std::views::take(kMaxLostWriteLogCount),
+                    google::protobuf::RepeatedFieldBackInserter(status.mutable_lost_write_log_ids()));
   add_shard_totals(status, reports);
   add_shard_states(status, reports);
   return status;
@@ -256,6 +262,7 @@ Task<> Server::apply_response(wire::StorageReportResponse response) {
   }
   if (deletion_scope_.empty()) {
     deletion_scope_.spawn([this, response = std::move(response)]() -> Task<> {
+      co_await list_lost_writes();
       if (const Result<> deleted = co_await delete_released_files(response); !deleted) {
         log_warning("cannot list or delete quarantined files: error={}", deleted.error().message);
         co_await sleep_for(kRetryInterval);
@@ -292,6 +299,19 @@ Task<> Server::store_admission(uint64_t cluster_id) {
     co_return;
   }
   identity_ = std::move(identity);
+}
+
+// An operator deletes those files to end the controller's warning.
+Task<> Server::list_lost_writes() {
+  std::set<uint64_t> log_ids;
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    // The report has the error of a shard whose directory cannot be read.
+    if (auto listed = co_await list_logs_with_lost_writes(
+            runtime_.get_file_system(), directory_.get_shard_path(identity_.server_id(), index))) {
+      log_ids.merge(*listed);
+    }
+  }
+  lost_write_log_ids_ = std::move(log_ids);
 }
 
 // Also updates the lists of the next report, which must not wait for the device.

@@ -48,6 +48,7 @@ class Server {
   // Records the name, address and cluster under which the directory is in use.
   Task<> store_admission(uint64_t cluster_id);
   Task<Result<>> delete_released_files(wire::StorageReportResponse response);
+  Task<> list_lost_writes();
 
   std::vector<Runtime*> runtimes_;
   Runtime& runtime_;
@@ -65,6 +66,7 @@ class Server {
   wire::StorageServer descriptor_;
   std::vector<uint64_t> retained_server_ids_;
   std::vector<std::string> damaged_directories_;
+  std::set<uint64_t> lost_write_log_ids_;
   bool is_admitted_ = false;
   bool is_serving_ = false;
   bool has_foreign_controller_ = false;

@@ -34,6 +34,18 @@ void add_damage_status(const Inventory& inventory, v1::ClusterStatus& status) {
           log.has_image() ? "image" : "disk", log.has_image() ? log.image() : log.disk()));
     }
   }
+  for (const auto& [server_id, server] : inventory.servers) {
+    for (const uint64_t log_id : server.record.status().lost_write_log_ids()) {
+      if (const auto log = inventory.logs.find(log_id);
+          log != inventory.logs.end() && log->second.record.has_disk() && !log->second.record.is_deleted() &&
+          !server.is_retired() && warnings.size() < 2 * kMaxWarningCount) {
+        warnings.insert(fmt::format(
+            "disk {} lacks writes that {} has saved in the files lost-writes-{}-*; check the disk, then move "
+            "or delete them",
+            log->second.record.disk(), server.get_name(), log_id));
+      }
+    }
+  }
   status.mutable_warnings()->Add(warnings.begin(), warnings.end());
 }
 

@@ -95,6 +95,9 @@ void add_pool_status(const Term& term, v1::ClusterStatus& status) {
     add_unrecorded_warnings(term, status);
   }
   add_outdated_guest_warnings(inventory, status);
+  for (std::string& warning : term.automatic_recovery.list_warnings()) {
+    status.add_warnings(std::move(warning));
+  }
   for (const auto& [name, server] : inventory.list_visible_servers()) {
     if (!server->is_up()) {
       continue;

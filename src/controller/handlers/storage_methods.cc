@@ -52,13 +52,17 @@ Result<v1::StorageServer> set_decommissioning(Term& term, const v1::NameRequest&
 
 Result<v1::StorageServer> declare_server_lost(Term& term, const v1::NameRequest& request) {
   ASSIGN_OR_RETURN(StorageServer* const server, term.inventory.find_server(request.name()));
-  if (server->is_up() && server->record.status().offline_shards().empty()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "storage server {} has reported within the node timeout, and has no offline shard",
-                      request.name());
+  const bool has_lost_replicas = term.automatic_recovery.declare_replicas_lost(*server);
+  if (!server->is_up() || !server->record.status().offline_shards().empty()) {
+    server->record.set_is_declared_lost(true);
+    term.storage_registry.save_server(*server);
+  } else if (!has_lost_replicas) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "storage server {} has reported within the node timeout, has no offline shard, and no log "
+        "waits for it",
+        request.name());
   }
-  server->record.set_is_declared_lost(true);
-  term.storage_registry.save_server(*server);
   return describe_server(*server);
 }
 

@@ -409,8 +409,8 @@ Task<Result<>> GroupManager::start_vm(Group& group, std::string host_name, Start
   co_return {};
 }
 
-Task<Result<>> GroupManager::send_close(Group& group, std::string host_name, Duration timeout,
-                                        bool discard_if_full) {
+Task<Result<wire::CloseGroupResponse>> GroupManager::send_close(Group& group, std::string host_name,
+                                                                Duration timeout, bool discard_if_full) {
   wire::CloseGroupRequest request;
   request.set_group_id(group.get_id());
   request.set_discard_if_full(discard_if_full);
@@ -430,7 +430,7 @@ Task<Result<>> GroupManager::send_close(Group& group, std::string host_name, Dur
     const auto response =
         co_await host_client_.call_group(group, host_name, wire::kCloseGroup, request, timeout, &is_answered);
     if (response) {
-      co_return {};
+      co_return response;
     }
     Error error = response.error();
     const bool may_give_up = is_answered || is_silence_too_long();
@@ -477,13 +477,15 @@ Task<Result<>> GroupManager::send_close(Group& group, std::string host_name, Dur
 }
 
 Task<Result<>> GroupManager::close_on_host(Group& group, std::string host_name, bool discard_if_full) {
-  CO_RETURN_IF_ERROR(co_await send_close(group, host_name, kCloseTimeout, discard_if_full));
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await send_close(group, host_name, kCloseTimeout, discard_if_full));
   const bool was_owner = group.record.owner().host() == host_name;
   if (was_owner) {
     record_detachment(group.record);
   }
   record_absence(group.record, host_name);
   inventory_.save_group(group);
+  authority_.get_known_ends().end_ownership(group, response.final_positions());
   co_return {};
 }
 

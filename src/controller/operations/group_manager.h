@@ -76,8 +76,8 @@ class GroupManager {
   void split_group(Group& group);
 
  private:
-  Task<Result<>> send_close(Group& group, std::string host_name, Duration timeout,
-                            bool discard_if_full = false);
+  Task<Result<wire::CloseGroupResponse>> send_close(Group& group, std::string host_name, Duration timeout,
+                                                    bool discard_if_full = false);
   Task<Result<wire::GroupStatus>> send_open(Group& group, std::string host_name, wire::OpenMode mode);
   Task<Result<wire::GroupStatus>> wait_for_open(Group& group, std::shared_ptr<Host> host,
                                                 wire::OpenGroupRequest request);

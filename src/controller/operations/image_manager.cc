@@ -142,6 +142,11 @@ Task<Result<>> ImageManager::write_image(stored::Image& image, ChunkSource read_
   log_ids.push_back(image.import_log_id());
   CO_RETURN_IF_ERROR(co_await logs_.create_logs(std::move(log_ids)));
   wire::GroupLayout layout = build_import_layout(inventory_, image);
+  // This is the only acquisition of these logs, so they are empty.
+  *layout.mutable_ownership_log()->mutable_known_end() = wire::encode_position({});
+  for (wire::LogLayout& log : *layout.mutable_disks(0)->mutable_overlay()->mutable_logs()) {
+    *log.mutable_known_end() = wire::encode_position({});
+  }
   co_await inventory_.sync();
   replication::OwnershipGroup ownership(context_.storage_pool, std::move(layout));
   TaskScope layout_updates;

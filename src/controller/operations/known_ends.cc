@@ -51,7 +51,7 @@ Task<Result<wire::GroupLayout>> KnownEnds::begin_ownership(const Group& group) {
   co_return std::move(layout);
 }
 
-void KnownEnds::end_ownership(const Group& group, const FinalPositions& positions) {
+void KnownEnds::end_ownership(const Group& group, const replication::FinalPositions& positions) {
   if (may_have_owner(group.record) && has_ownership_log(inventory_, group.record)) {
     return;
   }

@@ -2,14 +2,12 @@
 
 #include "controller/operations/context.h"
 #include "controller/operations/work_queue.h"
-#include "protocol/ownership.pb.h"
 #include "repair/replica_calls.h"
+#include "replication/ownership_group.h"
 
 namespace handoff::controller {
 
 class LogManager;
-
-using FinalPositions = google::protobuf::RepeatedPtrField<wire::FinalPosition>;
 
 // Maintains stored::Log::known_end for the logs of disks and VMs: it is present only while no owner may
 // append. specs/known_end.pml models it.
@@ -23,7 +21,7 @@ class KnownEnds {
   // the next method: the caller holds the group's lock.
   Task<Result<wire::GroupLayout>> begin_ownership(const Group& group);
   // Records the positions of an owner that has detached, unless the group may have another owner.
-  void end_ownership(const Group& group, const FinalPositions& positions);
+  void end_ownership(const Group& group, const replication::FinalPositions& positions);
   // If the group has no owner, reads the ends that it lacks from storage, in the background.
   void request_probe(const Group& group);
   // `observer` gets each log whose end has become known.

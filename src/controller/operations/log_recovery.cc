@@ -23,6 +23,12 @@ std::string describe_offsets(const stored::Volume& volume, uint64_t log_id) {
       format_size(offset), offset + period < volume.size() ? ", repeated every " + format_size(period) : "");
 }
 
+// Returns the highest position that the log is known to have reached.
+wire::Position get_seen_position(const Log& log) {
+  return std::max({log.seen_position, wire::decode_position(log.record.final_position()),
+                   wire::decode_position(log.record.known_end())});
+}
+
 }  // namespace
 
 Task<bool> LogRecovery::plan_recovery() {
@@ -32,7 +38,11 @@ Task<bool> LogRecovery::plan_recovery() {
   }
   layout_ = build_labeled_log_layout(inventory, log_id_);
   co_await inventory.sync();
-  Result<repair::Survey> survey = co_await repair::survey_replicas(context_.clients, layout_);
+  if (trigger_ == RecoveryTrigger::kDeclaredLoss) {
+    recovery_.down_ids = list_offline_ids(inventory, layout_);
+  }
+  Result<repair::Survey> survey =
+      co_await repair::survey_replicas(context_.clients, layout_, recovery_.down_ids);
   if (!survey && survey.error().code != ErrorCode::kNotFound) {
     co_await repair_.adopt_newer_membership(layout_);
     const auto log = logs_.find_live_log(log_id_);
@@ -66,6 +76,15 @@ Task<bool> LogRecovery::plan_recovery() {
   // An absent member that may return comes first, because it may avoid the loss.
   if (!absent) {
     result = std::move(absent);
+  }
+  if (result && trigger_ == RecoveryTrigger::kDeclaredLoss) {
+    result = check_no_loss_is_detected(**log, *survey);
+    for (const repair::ReplicaReply& reply : survey->replies) {
+      if (!reply.response && (*log)->record.has_disk()) {
+        absent_ids_.push_back(reply.server.server_id());
+      }
+    }
+    report_.set_loss_description("no loss was detected");
   }
   if (result && interrupted_image_.empty()) {
     result = select_members(**log, *survey);
@@ -198,12 +217,42 @@ Task<> LogRecovery::run_recovery() {
 Result<> LogRecovery::check_absent_members(const repair::Survey& survey) const {
   for (const repair::ReplicaReply& reply : survey.replies) {
     const StorageServer& server = context_.inventory.servers.at(reply.server.server_id());
-    if (!reply.response && !server.is_retired() && !server.record.is_declared_lost()) {
+    if (!reply.response && !server.is_retired() &&
+        !contains_value(layout_.declared_lost_server_ids(), server.get_id())) {
       return make_error(
           ErrorCode::kFailedPrecondition,
           "{0} does not answer and may have more; start it, or run 'handoff storage declare-lost {0}'",
           server.get_name());
     }
+  }
+  return {};
+}
+
+// A witness that shows more has quarantined a member, which then does not vote.
+Result<> LogRecovery::check_no_loss_is_detected(const Log& log, const repair::Survey& survey) const {
+  wire::Membership old_membership = layout_.membership();
+  old_membership.clear_next_members();
+  if (log.record.has_image() || !survey.has_quorum(old_membership)) {
+    return make_error(ErrorCode::kFailedPrecondition, "too few members vote");
+  }
+  for (const wire::StorageServer& member : old_membership.members()) {
+    const repair::ReplicaReply& reply = repair::find_reply(survey.replies, member);
+    std::string_view cause;
+    if (!reply.is_ok()) {
+      cause = contains_value(layout_.declared_lost_server_ids(), member.server_id()) ? "" : "does not vote";
+    } else if (reply.get_contribution() == wire::Contribution::kSuspectVote) {
+      cause = "has dropped a write that it may have acknowledged";
+    } else if (survey.mixed_server_ids.contains(member.server_id())) {
+      cause = "is partly copied";
+    }
+    if (!cause.empty()) {
+      return make_error(ErrorCode::kFailedPrecondition, "the replica on {} {}", member.name(), cause);
+    }
+  }
+  if (const wire::Position seen = get_seen_position(log);
+      seen > recovery_.minimum || recovery_.accepts_mixed_source) {
+    return make_error(ErrorCode::kFailedPrecondition, "no complete replica has record {} of epoch {}",
+                      seen.sequence, seen.epoch);
   }
   return {};
 }
@@ -229,7 +278,7 @@ Result<> LogRecovery::select_members(const Log& log, const repair::Survey& surve
     uint64_t server_id = reply.server.server_id();
     selection.record.add_member_ids(server_id);
     // Without a replacement, a lost member stays until the repair finds one.
-    if (!reply.response) {
+    if (!reply.response && trigger_ == RecoveryTrigger::kCommand) {
       server_id = select_replacement(inventory, context_.runtime, selection, server_id).value_or(server_id);
       *selection.record.mutable_member_ids()->rbegin() = server_id;
     }
@@ -288,9 +337,7 @@ Result<> LogRecovery::assess_loss(const Log& log, const repair::ReplicaReply* so
   report_.set_subject("disk " + log.record.disk());
   recovery_.promised_epoch = std::max(recovery_.promised_epoch, disk->record.released_epoch());
   const std::string offsets = describe_offsets(disk->record.volume(), log_id_);
-  const wire::Position seen_position =
-      std::max({log.seen_position, wire::decode_position(log.record.final_position()),
-                wire::decode_position(log.record.known_end())});
+  const wire::Position seen_position = get_seen_position(log);
   if (source == nullptr) {
     report_.set_data_loss(v1::DATA_LOSS_TOTAL);
     report_.set_loss_description(fmt::format("all writes to {}, which then reads as {}", offsets,
@@ -328,7 +375,8 @@ Task<uint64_t> LogRecovery::find_last_data_epoch(uint64_t group_id) {
   }
   uint64_t epoch = 0;
   const auto probe_data_log = [&](wire::LogLayout log) -> Task<Result<>> {
-    const repair::ReplicaCaller caller(context_.clients, log);
+    repair::ReplicaCaller caller(context_.clients, log);
+    caller.skip_servers(recovery_.down_ids);
     for (const repair::ReplicaReply& reply : co_await caller.probe_servers(log.membership())) {
       if (reply.has_replica()) {
         epoch = std::max(epoch, reply.get_last_position().epoch);
@@ -395,6 +443,10 @@ Task<Result<>> LogRecovery::store_membership(wire::Membership membership) {
   if (log->record.membership_number() != layout_.membership().number()) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "the membership changed during the recovery: log_id={}", log_id_);
+  }
+  // A server that has missed an earlier recovery keeps that position.
+  for (const uint64_t server_id : absent_ids_) {
+    log->record.mutable_recovered_positions()->insert({server_id, wire::encode_position(recovery_.minimum)});
   }
   CO_RETURN_IF_ERROR(logs_.set_membership(*log, membership));
   co_await context_.inventory.sync();

@@ -7,12 +7,24 @@
 
 namespace handoff::controller {
 
+enum class RecoveryTrigger {
+  kCommand,
+  // The recovery is blocked unless only a member that was declared lost is absent, and no loss is detected.
+  // That member stays until the repair replaces it, so that the log does not wait for a copy.
+  kDeclaredLoss,
+};
+
 // Plans and performs the recovery of one log that has lost its quorum.
 class LogRecovery {
  public:
   LogRecovery(const Context& context, LogManager& logs, StorageRepair& repair, ImageManager& images,
-              uint64_t log_id)
-      : context_(context), logs_(logs), repair_(repair), images_(images), log_id_(log_id) {}
+              uint64_t log_id, RecoveryTrigger trigger = RecoveryTrigger::kCommand)
+      : context_(context),
+        logs_(logs),
+        repair_(repair),
+        images_(images),
+        log_id_(log_id),
+        trigger_(trigger) {}
 
   // Asks the members and changes no replica. Returns false if the log has a quorum or was deleted.
   Task<bool> plan_recovery();
@@ -28,6 +40,7 @@ class LogRecovery {
   // replica, and any other nonmember, such as a former member, that is ahead of those and of the members.
   Task<> add_learners(repair::Survey& survey) const;
   Result<> check_absent_members(const repair::Survey& survey) const;
+  Result<> check_no_loss_is_detected(const Log& log, const repair::Survey& survey) const;
   Result<> select_members(const Log& log, const repair::Survey& survey);
   Result<> assess_loss(const Log& log, const repair::ReplicaReply* source);
   Task<Result<>> assess_image_damage(const repair::Survey& survey);
@@ -41,10 +54,13 @@ class LogRecovery {
   StorageRepair& repair_;
   ImageManager& images_;
   uint64_t log_id_;
+  RecoveryTrigger trigger_;
   // The image whose interrupted import the log belongs to, or empty.
   std::string interrupted_image_;
   wire::LogLayout layout_;
   repair::ForcedRecovery recovery_;
+  // For kDeclaredLoss: the members that may return with more.
+  std::vector<uint64_t> absent_ids_;
   v1::LogRecovery report_;
 };
 

@@ -402,6 +402,7 @@ Task<Result<>> OwnershipAuthority::force_detachment(Group& group, GracePeriods g
   group.record.set_epoch(epoch);
   record_detachment(group.record);
   inventory_.save_group(group);
+  get_known_ends().end_ownership(group, ownership->get_final_positions());
   co_return {};
 }
 
@@ -418,7 +419,12 @@ Task<Result<>> OwnershipAuthority::delete_ownership_log(Group& group) {
     disk.set_released_epoch(ownership->get_epoch());
     inventory_.save_record(disk);
   }
-  co_return co_await logs_.delete_log_at_quorum(group.record.ownership_log_id());
+  CO_RETURN_IF_ERROR(co_await logs_.delete_log_at_quorum(group.record.ownership_log_id()));
+  // The deletion raises released_epoch if a delayed command has acquired the group meanwhile.
+  if (inventory_.disks.at(group.record.disks(0)).record.released_epoch() == ownership->get_epoch()) {
+    get_known_ends().end_ownership(group, ownership->list_committed_positions());
+  }
+  co_return {};
 }
 
 }  // namespace handoff::controller

@@ -301,6 +301,9 @@ Task<Result<>> StorageRepair::run_repair_steps(Stage stage, uint64_t log_id) {
   // A failure leaves an untrusted replica, which the synchronization reports.
   if (const Result<> reinstated = co_await reinstate_replicas(log_id, should_copy); !reinstated) {
     log_debug("replicas were not reinstated: log_id={} error={}", log_id, reinstated.error().message);
+    if (wait_check_ && co_await wait_check_(log_id)) {
+      co_return reinstated;
+    }
   }
   CO_ASSIGN_OR_RETURN(const wire::LogLayout layout, co_await get_durable_layout(log_id));
   Result<wire::Membership> membership = layout.membership();
@@ -425,6 +428,15 @@ Task<Result<>> StorageRepair::synchronize_replicas(uint64_t log_id, bool should_
                        [&](uint64_t server_id) { return is_available_replica(*log, server_id); });
   log->available_server_ids = std::move(available_ids);
   log->lagging_server_ids = report.failed_server_ids;
+  for (const uint64_t server_id : report.current_server_ids) {
+    const bool was_lost = log->record.lost_member_id() == server_id;
+    if (was_lost) {
+      log->record.clear_lost_member_id();
+    }
+    if (log->record.mutable_recovered_positions()->erase(server_id) > 0 || was_lost) {
+      inventory_.save_record(log->record);
+    }
+  }
   co_return {};
 }
 
@@ -615,7 +627,7 @@ Task<Result<>> StorageRepair::salvage_from_nonmembers(uint64_t log_id, bool incl
 Task<Result<>> StorageRepair::remove_nonmember_replicas(uint64_t log_id, std::vector<uint64_t> source_ids) {
   CO_ASSIGN_OR_RETURN(Log * log, logs_.find_live_log(log_id));
   const stored::Log record = log->record;
-  const wire::LogLayout layout = build_log_layout(inventory_, log_id);
+  const wire::LogLayout layout = build_labeled_log_layout(inventory_, log_id);
   const std::optional<StagedMove> move =
       record.nonmember_ids().empty() ? std::nullopt : select_next_move(*log).value_or(std::nullopt);
   google::protobuf::RepeatedField<uint64_t> remaining_ids;
@@ -638,6 +650,9 @@ Task<Result<>> StorageRepair::remove_nonmember_replicas(uint64_t log_id, std::ve
     for (const uint64_t server_id : record.nonmember_ids()) {
       if (!contains_value(log->record.removed_ids(), server_id)) {
         log->record.add_removed_ids(server_id);
+      }
+      if (!contains_value(remaining_ids, server_id)) {
+        log->record.mutable_recovered_positions()->erase(server_id);
       }
     }
     *log->record.mutable_nonmember_ids() = std::move(remaining_ids);

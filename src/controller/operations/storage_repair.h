@@ -14,6 +14,9 @@ class StorageRepair {
   // For a member that has come to need a replacement. It cancels the less urgent work on the log.
   void request_replacement(uint64_t log_id, const StorageServer& member);
   void retry_repairs();
+  // After a failed reinstatement, `check` returns whether the log waits for an absent member. The repair then
+  // ends without the steps that would wait for that member's timeout.
+  void set_wait_check(std::function<Task<bool>(uint64_t)> check) { wait_check_ = std::move(check); }
   // Cancels the stage that runs on the log, and runs `task` before any other. The caller must request a
   // repair afterwards.
   Task<Result<>> run_exclusively(uint64_t log_id, Task<Result<>> task);
@@ -111,6 +114,7 @@ class StorageRepair {
   const Context& context_;
   Inventory& inventory_;
   LogManager& logs_;
+  std::function<Task<bool>(uint64_t)> wait_check_;
   MovePlan shedding_moves_;
   std::map<uint64_t, MoveHistory> move_histories_;
   // The key is the server's ID.

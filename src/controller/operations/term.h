@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/catalog/effect_gate.h"
+#include "controller/operations/automatic_recovery.h"
 #include "controller/operations/catalog_creator.h"
 #include "controller/operations/command_runner.h"
 #include "controller/operations/deleted_log_cleaner.h"
@@ -45,6 +46,7 @@ struct Term {
   TakeoverGate takeover_gate{context, host_client, run_leases};
   OwnershipAuthority authority{context, host_client, logs, takeover_gate};
   StorageRepair repair{context, logs};
+  AutomaticRecovery automatic_recovery{context, logs, repair, images};
   ReplicaScanner scanner{context, logs, repair};
   StorageRegistry storage_registry{context, layout_publisher, repair, scanner};
   PlacementMonitor placement_monitor{context, repair};

@@ -1,5 +1,6 @@
 #include "controller/state/layouts.h"
 
+#include "controller/state/replica_placement.h"
 #include "protocol/membership.h"
 
 namespace handoff::controller {
@@ -116,6 +117,16 @@ std::optional<wire::Position> find_known_end(const Inventory& inventory, const s
 
 bool is_declared_lost(const StorageServer& member, const stored::Log& log) {
   return member.record.is_declared_lost() || log.lost_member_id() == member.get_id();
+}
+
+std::set<uint64_t> list_offline_ids(const Inventory& inventory, const wire::LogLayout& log) {
+  std::set<uint64_t> server_ids;
+  for (const wire::StorageServer& member : wire::list_servers(log.membership())) {
+    if (!is_shard_online(inventory.servers.at(member.server_id()), log.log_id())) {
+      server_ids.insert(member.server_id());
+    }
+  }
+  return server_ids;
 }
 
 void forget_known_end(stored::Log& log) {

@@ -21,6 +21,8 @@ std::vector<uint64_t> list_data_log_ids(const Inventory& inventory, const stored
 std::optional<wire::Position> find_known_end(const Inventory& inventory, const stored::Log& log);
 // Whether an operator has declared the server lost, or its replica of `log`.
 bool is_declared_lost(const StorageServer& member, const stored::Log& log);
+// Returns the servers of `log` that do not report its shard as online.
+std::set<uint64_t> list_offline_ids(const Inventory& inventory, const wire::LogLayout& log);
 // Keeps known_end only as a lower bound. The caller saves the record.
 void forget_known_end(stored::Log& log);
 // Returns the index of the log in its volume.

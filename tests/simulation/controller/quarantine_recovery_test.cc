@@ -213,21 +213,57 @@ TEST_F(QuarantineRecoveryTest, ShardsThatLogsDependOnStayUntouchedUntilTheirCaus
   expect_intact_disk();
 }
 
-TEST_F(QuarantineRecoveryTest, RebootedServersWaitForAMissingShardButNotForACorruptOne) {
-  call("DetachDisk", "name: 'data'");
+TEST_F(QuarantineRecoveryTest, RebootedServersWaitForAMissingShardUnlessTheEndIsKnown) {
   Disk& disk = storage.get_node(0).get_disk();
+  hosts[0].get_node().cut_power();
   for (Node* node : storage.get_nodes()) {
     node->cut_power();
   }
-  ASSERT_OK(disk.corrupt_byte(get_shard_path(0) + "/index/entries", 0));
   ASSERT_OK(simulation.run(disk.rename_path(get_shard_path(0), "/moved")));
   std::ranges::for_each(storage.get_nodes(), &Node::restart);
   simulation.run_for(1min);
-  EXPECT_FALSE(take_over_disk());
+  EXPECT_EQ(get_health().unavailable_log_count(), 2);
   ASSERT_OK(simulation.run(disk.rename_path("/moved", get_shard_path(0))));
   simulation.run_for(40s);
   EXPECT_OK(take_over_disk());
   expect_intact_disk();
+}
+
+TEST_F(QuarantineRecoveryTest, ServerWithAnEarlierQuarantineCreatesAMissedReplicaAsUnconfirmed) {
+  const DiskSnapshot snapshot = storage.get_node(0).get_disk().take_snapshot();
+  write_block('b');
+  simulation.run_for(2s);
+  restore_server(0, snapshot);
+  simulation.run_for(5s);
+  ASSERT_TRUE(wait_until_healthy());
+  ASSERT_EQ(wire::get_generation(get_server(0).status().durable_counters(0)), 1);
+  storage.get_node(0).kill();
+  call("CreateDisk", "name: 'missed' size: 1048576");
+  const auto owner = call<v1::Attachment>("AttachDisk", "name: 'missed' host: 'host-0'");
+  ASSERT_OK(write_disk(owner, 0, block));
+  storage.get_node(1).kill();
+  storage.restart_server(0);
+  const Duration start_time = simulation.get_elapsed_time();
+
+  EXPECT_OK(write_disk(owner, kBlockSize, block));
+  EXPECT_LT(simulation.get_elapsed_time() - start_time, 20s);
+}
+
+TEST_F(QuarantineRecoveryTest, WritesDuringAReinstatementAreNoDivergence) {
+  const DiskSnapshot snapshot = storage.get_node(0).get_disk().take_snapshot();
+  write_block('b');
+  simulation.run_for(2s);
+  // The verification of the copy then starts while the replica is still quarantined.
+  storage.get_node(0).get_disk().get_options().sync_latency = 100ms;
+  restore_server(0, snapshot);
+  for (uint64_t index = 0; index < 600; ++index) {
+    ASSERT_OK(write_disk(attachment, index % 200 * kBlockSize, block));
+    simulation.run_for(10ms);
+  }
+  ASSERT_TRUE(wait_until_healthy());
+
+  EXPECT_EQ(wire::get_generation(get_server(0).status().durable_counters(0)), 1);
+  EXPECT_EQ(get_server(0).status().divergent_range_count(), 0);
 }
 
 TEST_F(QuarantineRecoveryTest, RebootedServersDoNotWaitForAShardWhoseReplacementWasInterrupted) {

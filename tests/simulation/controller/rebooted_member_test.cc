@@ -4,7 +4,6 @@
 #include "protocol/host_methods.h"
 #include "protocol/report_methods.h"
 #include "tests/simulation/controller/repair_test.h"
-#include "tests/support/known_bug.h"
 
 namespace handoff::sim {
 namespace {
@@ -72,7 +71,7 @@ TEST_F(RebootedMemberTest, DetachedDiskCanBeAttachedBesideAServerThatWasReplaced
   expect_last_block();
 }
 
-TEST_F(RebootedMemberTest, NextLeaderVerifiesTheFinalPositionByItsScan) {
+TEST_F(RebootedMemberTest, NextLeaderKnowsTheEnd) {
   detach_disk("data");
   storage.get_node(2).kill();
   restart_leader();
@@ -137,8 +136,8 @@ TEST_F(RebootedMemberTest, DetachedDiskCanBeAttachedAfterARebootDuringAFailover)
   restart_leader();
   reboot_server(1);
 
-  EXPECT_KNOWN_BUG("storage_reboot_blocks_takeover", "unconfirmed since its restart",
-                   EXPECT_OK(take_over_disk()));
+  ASSERT_OK(take_over_disk());
+  expect_last_block();
 }
 
 }  // namespace
