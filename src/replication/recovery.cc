@@ -120,11 +120,7 @@ Task<Recovery> recover_log(ReplicaSet& replicas, Fence fence, VotePredicate is_p
       const auto may_be_intact = [&](const wire::StorageServer& server) {
         return !damaged_server_ids.contains(server.server_id());
       };
-      // Virtual servers cannot show that it never committed, and have nothing more to tell.
-      Poll confirmed = poll;
-      confirmed.evidence = wire::assume_no_revert();
-      if (damaged_recovery &&
-          (!wire::has_quorum(poll.membership, may_be_intact) || confirmed.has_quorum(&Vote::is_accepted))) {
+      if (damaged_recovery && !wire::has_quorum(poll.membership, may_be_intact)) {
         co_return std::move(*damaged_recovery);
       }
       Failure failure = tail_error ? Failure(*tail_error) : poll.make_quorum_error();

@@ -15,6 +15,7 @@ ControllerTest::ControllerTest(FleetOptions options)
       controllers(simulation, 2, true),
       storage(simulation, {.server_count = options.server_count,
                            .shard_count = options.shard_count,
+                           .platform = options.platform,
                            .has_identities = true,
                            .controller_addresses = controllers.get_addresses()}) {
   options.vm_memory_capacities.resize(options.host_count);
@@ -28,6 +29,7 @@ ControllerTest::ControllerTest(FleetOptions options)
     };
     hosts.emplace_back(simulation, 1,
                        host::HostOptions{.name = name,
+                                         .platform = options.platform,
                                          .controller_addresses = controllers.get_addresses(),
                                          .cache = {.capacity_bytes = 4 * kMiB},
                                          .labels = {{"rack", std::to_string(index / 2)}},

@@ -19,6 +19,8 @@ struct FleetOptions {
   std::vector<uint64_t> vm_memory_capacities;
   // Of each storage server.
   size_t shard_count = 1;
+  // Of the storage servers and the hosts.
+  wire::Platform platform = wire::PLATFORM_PHYSICAL;
 };
 
 // Production controllers, hosts and storage servers. Host i is "host-i" and has the label rack=<i / 2>.

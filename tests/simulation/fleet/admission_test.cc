@@ -2,7 +2,6 @@
 
 #include "protocol/limits.h"
 #include "tests/simulation/fleet/test_fleet.h"
-#include "tests/support/known_bug.h"
 
 namespace handoff::sim {
 namespace {
@@ -207,7 +206,7 @@ TEST_P(RevocationTest, SourceDoesNotResumeIfThePartitionedDestinationResumedBefo
   vm_restarts = VmRestarts::kAllowed;
 }
 
-TEST_P(RevocationTest, SourceKeepsTheVmIfOnlyTheDestinationIsPartitionedAfterTheRevocation) {
+TEST_P(RevocationTest, VmRestartsWithItsFlushedDataIfTheDestinationIsPartitionedAfterTheRevocation) {
   block_replies_to_destination();
   ASSERT_TRUE(simulation.run_until([&] { return vm.guests.size() == 1; }));
   topology.reset_connections(source.get_node(), destination.get_node());
@@ -216,8 +215,10 @@ TEST_P(RevocationTest, SourceKeepsTheVmIfOnlyTheDestinationIsPartitionedAfterThe
   topology.heal_partitions();
   simulation.run_for(10s);
 
-  EXPECT_KNOWN_BUG("partition_after_revocation_reboots_vm", "get_boot_count",
-                   EXPECT_EQ(vm.get_boot_count(), 1));
+  EXPECT_OK(get_verdict());
+  EXPECT_EQ(vm.get_boot_count(), 2);
+  ASSERT_THAT(vm.guests, testing::SizeIs(1));
+  EXPECT_TRUE(vm.guests.front()->is_running());
   vm_restarts = VmRestarts::kAllowed;
 }
 

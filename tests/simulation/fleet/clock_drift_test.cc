@@ -1,7 +1,6 @@
 // Clocks that differ in rate by less than the 10% that leases tolerate.
 
 #include "tests/simulation/fleet/test_fleet.h"
-#include "tests/support/known_bug.h"
 
 namespace handoff::sim {
 namespace {
@@ -29,8 +28,7 @@ TEST(ClockDriftTest, DriftOfOnePercentDoesNotPreventATakeoverBesideAServerThatIs
 }
 
 TEST(ClockDriftTest, DriftThatLeasesTolerateDoesNotPreventATakeoverBesideAServerThatIsDown) {
-  EXPECT_KNOWN_BUG("clock_drift_blocks_takeover", "storage-0: unconfirmed",
-                   EXPECT_TRUE(check_vm_restarts_after_outage(/*drift_ppm=*/90'000)));
+  EXPECT_TRUE(check_vm_restarts_after_outage(/*drift_ppm=*/90'000));
 }
 
 // The controllers stay up. The fast host runs a VM that has nothing to do with the disk.
@@ -52,8 +50,7 @@ TEST(ClockDriftTest, HostThatIsOnePercentFastDoesNotPreventTheTakeoverOfAnotherH
 }
 
 TEST(ClockDriftTest, HostThatIsFivePercentFastDoesNotPreventTheTakeoverOfAnotherHostsDisk) {
-  EXPECT_KNOWN_BUG("clock_drift_blocks_takeover", "unconfirmed",
-                   EXPECT_OK(take_over_disk_beside_fast_host(/*drift_ppm=*/50'000)));
+  EXPECT_OK(take_over_disk_beside_fast_host(/*drift_ppm=*/50'000));
 }
 
 }  // namespace

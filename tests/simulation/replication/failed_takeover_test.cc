@@ -217,14 +217,16 @@ TEST_F(UnconfirmedResumeTest, SourceReacquiresAfterARepairCopiedTheRecordToAFenc
   EXPECT_OK(first.write_block(0, 2));
 }
 
-TEST_F(UnconfirmedResumeTest, SourceReacquiresWhenTheThirdReplicaReturnsAfterAReboot) {
+// The source sees the same as in SourceInDoubtTest.DoesNotResumeIfARollbackHasErasedTheSecondCopyOfTheRecord.
+TEST_F(UnconfirmedResumeTest, SourceGivesUpWithoutLosingFlushedDataIfTheThirdReplicaReturnsAfterAReboot) {
   storage.get_node(2).cut_power();
   EXPECT_FALSE(wait_for_outcome(10s));
   storage.restart_server(2);
 
   ASSERT_TRUE(wait_for_outcome(23s));
-  EXPECT_KNOWN_BUG("in_doubt_rebooted_replica_kills_vm", "kReacquired",
-                   EXPECT_EQ(first.node.run(outcome.wait()), InDoubtOutcome::kReacquired));
+  EXPECT_EQ(first.node.run(outcome.wait()), InDoubtOutcome::kLost);
+  ASSERT_OK(acquire_group(third, wire::OPEN_MODE_TAKEOVER));
+  EXPECT_EQ(third.read_block(0).value(), 1);
 }
 
 TEST_F(UnconfirmedResumeTest, SourceReportsNoCompletionAtItsTimeLimit) {
@@ -235,6 +237,26 @@ TEST_F(UnconfirmedResumeTest, SourceReportsNoCompletionAtItsTimeLimit) {
 }
 
 using SourceInDoubtTest = AttachedGroupTest;
+
+TEST_F(SourceInDoubtTest, DoesNotResumeIfARollbackHasErasedTheSecondCopyOfTheRecord) {
+  ASSERT_OK(prepare_handoff(first, second));
+  sim::Node& server = storage.get_node(2);
+  const sim::DiskSnapshot snapshot = server.get_disk().take_snapshot();
+  partition_servers(first, {2});
+  partition_servers(second, {1});
+  second.start(second.group->record_resumed());
+  ASSERT_TRUE(simulation.run_until([&] { return second.can_serve(); }, 1s));
+  partition_servers(second, {0});
+  server.cut_power();
+  crash_host(second);
+  server.get_disk().restore_snapshot(snapshot);
+  const Future<InDoubtOutcome> outcome = first.start(first.group->resolve_in_doubt());
+  simulation.run_for(10s);
+  storage.restart_server(2);
+
+  EXPECT_FALSE(simulation.run_until([&] { return first.can_serve(); }, 1min));
+  EXPECT_EQ(first.node.run(outcome.wait()), InDoubtOutcome::kLost);
+}
 
 TEST_F(SourceInDoubtTest, ReportsNoCompletionIfTheDestinationNeverLearnedOfItsCommit) {
   ASSERT_OK(prepare_handoff(first, second));

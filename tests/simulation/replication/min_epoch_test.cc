@@ -4,7 +4,6 @@
 
 #include "repair/forced_recovery.h"
 #include "tests/simulation/replication/replication_cluster.h"
-#include "tests/support/known_bug.h"
 
 namespace handoff::replication {
 namespace {
@@ -232,9 +231,28 @@ TEST_P(MinEpochTest, TakeoverCompletesAfterARecoveryThatFollowsItsFence) {
   kill_two_members();
   recover_without_layout_update(get_log());
 
-  const Result<> result = third.run(takeover.wait(), 1min);
-  EXPECT_KNOWN_BUG("recovery_during_attach_times_out", "starting a new epoch", EXPECT_OK(result));
-  expect_block_after_takeover(1);
+  ASSERT_OK(third.run(takeover.wait(), 10s));
+  EXPECT_GT(third.group->get_epoch(), kMinEpoch);
+  EXPECT_EQ(third.read_block(0).value(), 1);
+  ASSERT_OK(third.write_block(0, 2));
+  ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
+  EXPECT_EQ(second.read_block(0).value(), 2);
+}
+
+// The attach has probed the log, and its later requests to the one remaining member are delayed.
+TEST_P(MinEpochTest, AttachCompletesAfterARecoveryThatFollowsItsElection) {
+  ASSERT_OK(first.run(first.group->detach()));
+  third.open_group(layout);
+  const Future<Result<>> attach = third.start(third.group->acquire(wire::OPEN_MODE_ACQUIRE));
+  ASSERT_TRUE(simulation.run_until([&] { return third.group->get_epoch() != 0; }, 1s));
+  partition_servers(third, {5});
+  kill_two_members();
+  recover_without_layout_update(get_log());
+  heal_and_drop_traffic(third);
+
+  ASSERT_OK(third.run(attach.wait(), 10s));
+  EXPECT_GT(third.group->get_epoch(), kMinEpoch);
+  EXPECT_EQ(third.read_block(0).value(), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(, MinEpochTest, testing::Values(0, 1));

@@ -1,5 +1,5 @@
+#include "repair/forced_recovery.h"
 #include "tests/simulation/replication/replication_cluster.h"
-#include "tests/support/known_bug.h"
 
 namespace handoff::replication {
 namespace {
@@ -149,20 +149,45 @@ TEST_F(CorruptTailTest, CostsOneBlockOnceTheOtherCopyIsReplaced) {
   EXPECT_EQ(second.read_block(0).value(), 6);
 }
 
-TEST_F(RecoveryTest, CorruptUncommittedTailBesideRebootedReplicasDoesNotBlockATakeover) {
-  partition_servers(first, {1, 2});
-  first.start_write(0, 0x0101010101010101 * 'v');
-  simulation.run_for(100ms);
-  crash_host(first);
-  ASSERT_GT(storage.get_node(0).get_disk().corrupt_pattern(std::string(256, 'v')), 0);
-  for (const size_t index : {1, 2}) {
-    storage.get_node(index).cut_power();
-    storage.restart_server(index);
+// The last write is corrupt on server 0, and the others have rebooted without it. The parameter says whether
+// server 1 had acknowledged that write, and was rolled back. No node can tell the two cases apart.
+class CorruptTailBesideRebootedReplicasTest : public RecoveryTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    RecoveryTest::SetUp();
+    const bool was_acknowledged = GetParam();
+    const sim::DiskSnapshot snapshot = storage.get_node(1).get_disk().take_snapshot();
+    partition_servers(first, was_acknowledged ? std::vector<size_t>{2} : std::vector<size_t>{1, 2});
+    const Future<Result<>> write = first.start_write(0, 0x0101010101010101 * 'v');
+    ASSERT_EQ(simulation.run_until([&] { return write.is_ready(); }, 100ms), was_acknowledged);
+    crash_host(first);
+    ASSERT_GT(storage.get_node(0).get_disk().corrupt_pattern(std::string(256, 'v')), 0);
+    for (const size_t index : {1, 2}) {
+      storage.get_node(index).cut_power();
+    }
+    storage.get_node(1).get_disk().restore_snapshot(snapshot);
+    for (const size_t index : {1, 2}) {
+      storage.restart_server(index);
+    }
   }
+};
 
-  EXPECT_KNOWN_BUG("corrupt_tail_blocks_takeover", "timed out",
-                   EXPECT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER)));
+TEST_P(CorruptTailBesideRebootedReplicasTest, TakeoverWaitsForAForcedRecovery) {
+  EXPECT_ERROR(acquire_group(second, wire::OPEN_MODE_TAKEOVER), ErrorCode::kTimeout);
+
+  storage.get_node(0).kill();
+  reset_connections(storage.get_admin_node());
+  for (wire::LogLayout* log : list_logs()) {
+    const repair::ForcedRecovery recovery{
+        .members = {storage.get_server(1), storage.get_server(2), storage.get_server(3)}};
+    ASSERT_OK(storage.get_admin_node().run(
+        repair::force_recovery(storage.get_admin_pool(), *log, recovery, create_membership_store(*log))));
+  }
+  ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
+  EXPECT_EQ(second.read_block(0).value(), 1);
 }
+
+INSTANTIATE_TEST_SUITE_P(, CorruptTailBesideRebootedReplicasTest, testing::Bool());
 
 TEST_F(RecoveryTest, CatchUpDoesNotReplaceTheOwnersRecordWithACorruptCopy) {
   constexpr uint64_t kVersion = 0x0101010101010101 * 'v';
