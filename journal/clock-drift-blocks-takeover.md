@@ -9,7 +9,7 @@ Its VM did not restart, although no storage machine had rebooted. With a drift o
 An independent test, model-run, showed a second case on real processes (`fast_host_blocks_takeover.py`). It needs no outage: one host whose clock is 5% fast makes
 the servers unconfirmed after 27 s, because it never lowers its bound of the pool time. That blocks the takeover of any disk whose owner has crashed by then.
 
-**Cause.** The [detection of lost time](../docs/quarantine.md#lost-time) takes a drift above 1% for a revert with memory, so the replicas become unconfirmed. They then wait
+**Cause.** The [detection of lost time](declared-platform.md) takes a drift above 1% for a revert with memory, so the replicas become unconfirmed. They then wait
 [as after a reboot](storage-reboot-blocks-takeover.md).
 
 **Still open.** Let server A have no contact with any node for 60 s, and let B be down afterwards. A's clock is then 5.4 s behind in both of these executions, and A, C, the

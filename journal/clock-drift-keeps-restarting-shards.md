@@ -4,7 +4,7 @@
 
 **Symptom.** With one clock 10% faster than the others, shards became unconfirmed every few seconds, and no takeover succeeded.
 
-**Cause.** The bounds of the [pool time](../docs/quarantine.md#lost-time) allowed for 1%. Each false detection made the leader take a new clock ID, on which the same happened.
+**Cause.** The bounds of the [pool time](declared-platform.md) allowed for 1%. Each false detection made the leader take a new clock ID, on which the same happened.
 
 **Fix.** If a server loses time twice within 10 minutes, the leader takes IDs whose bounds allow for 10%. Allowing that always was rejected: an old reading would
 then hide a ten times longer revert in every pool, also one with good clocks.

@@ -1,6 +1,6 @@
 # A forward jump of a host's clock restarted storage shards again and again
 
-**Found by** a review of the [pool time](../docs/quarantine.md#lost-time), model-run, and reproduced in the simulation. It has no script.
+**Found by** a review of the [pool time](declared-platform.md), model-run, and reproduced in the simulation. It has no script.
 
 **Symptom.** After a host's `CLOCK_BOOTTIME` had jumped ahead, shards that it used became unconfirmed after every report.
 

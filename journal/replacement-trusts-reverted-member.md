@@ -4,7 +4,7 @@
 
 **Symptom.** A new leader finished a joint membership with a reverted member and one that lagged, while the outgoing member was frozen. A flushed write was lost.
 
-**Cause.** The controller compares the [pool times](../docs/quarantine.md#lost-time) in the replies of a quorum, but only the reply to a probe had them. A move reads its position from the replies to `SetMembership`.
+**Cause.** The controller compares the [pool times](declared-platform.md) in the replies of a quorum, but only the reply to a probe had them. A move reads its position from the replies to `SetMembership`.
 
 **Fix.** Those replies have the pool times too. No other quorum of the controller reads a position from a request that is not a probe.
 

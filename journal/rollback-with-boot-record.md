@@ -14,7 +14,7 @@ A replica that returns with committed writes that a later epoch lacks now saves 
 The alert `HandoffReplicaDiverged` already fired in that case.
 
 **Fix for a snapshot with memory.** The reverted machine's monotonic clock has lost the time since the snapshot. Every shard follows a
-[pool time](../docs/quarantine.md#lost-time) that the controller leads and that hosts pass on with every request. A shard that finds itself more than 1 s
+[pool time](declared-platform.md) that the controller leads and that hosts pass on with every request. A shard that finds itself more than 1 s
 behind becomes unconfirmed, as after a reboot. The probe of a takeover fetches the other voter's time, so its fence arrives with the evidence.
 
 | Evidence | Why not |

@@ -1,0 +1,1 @@
+# A declared platform replaces the clock heuristics
