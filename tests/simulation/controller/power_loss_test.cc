@@ -246,9 +246,9 @@ TEST_F(LostWriteTest, SuspectMemberPreventsTheAutomaticRecovery) {
 }
 
 // The parameter is the number of servers. With a spare one, the lost member is replaced before it returns.
-class ReturningServerTest : public LostWriteTest, public testing::WithParamInterface<size_t> {
+class ReturningLostServerTest : public LostWriteTest, public testing::WithParamInterface<size_t> {
  protected:
-  ReturningServerTest() : LostWriteTest(GetParam()) {}
+  ReturningLostServerTest() : LostWriteTest(GetParam()) {}
 
   // Returns the contents of the lost-writes files of the third member, by path.
   std::map<std::string, std::string> read_saved_writes() {
@@ -275,7 +275,7 @@ class ReturningServerTest : public LostWriteTest, public testing::WithParamInter
   }
 };
 
-TEST_P(ReturningServerTest, AcknowledgedWriteIsSavedAndTheStatusNamesItsDisk) {
+TEST_P(ReturningLostServerTest, AcknowledgedWriteIsSavedAndTheStatusNamesItsDisk) {
   write_block_without_second_member();
   cut_site_power();
   roll_back_first_member();
@@ -294,7 +294,7 @@ TEST_P(ReturningServerTest, AcknowledgedWriteIsSavedAndTheStatusNamesItsDisk) {
   EXPECT_THAT(list_warnings(), Not(Contains(HasSubstr("lost-writes"))));
 }
 
-TEST_P(ReturningServerTest, ServerWithoutMoreSavesNothing) {
+TEST_P(ReturningLostServerTest, ServerWithoutMoreSavesNothing) {
   write_block('b');
   simulation.run_for(1s);
   cut_site_power();
@@ -306,7 +306,7 @@ TEST_P(ReturningServerTest, ServerWithoutMoreSavesNothing) {
   EXPECT_THAT(list_warnings(), Not(Contains(HasSubstr("lost-writes"))));
 }
 
-INSTANTIATE_TEST_SUITE_P(, ReturningServerTest, testing::Values(3, 4));
+INSTANTIATE_TEST_SUITE_P(, ReturningLostServerTest, testing::Values(3, 4));
 
 // The VM "web" has a data log on a server that is down and on one that reboots. Its ownership log and the
 // catalog keep their quorums.
