@@ -7,9 +7,11 @@ namespace handoff::cli {
 namespace {
 
 constexpr int kUsageExitCode = 2;
+constexpr int kPendingExitCode = 3;
 constexpr size_t kHelpColumnWidth = 36;
 
-constexpr const char* kRootFooter = R"(Exit codes: 0 done, 1 failed or refused, 2 usage error.
+constexpr const char* kRootFooter =
+    R"(Exit codes: 0 done, 1 failed or refused, 2 usage error, 3 pending: the message says how to wait for the outcome.
 
 Example:
   handoff cluster up --dir /tmp/demo --hosts 3 --storage 3
@@ -193,7 +195,7 @@ class CommandLine {
     }
     if (output.get_error()) {
       std::fputs(fmt::format("handoff: {}\n", output.get_error()->message).c_str(), stderr);
-      return EXIT_FAILURE;
+      return output.get_error()->code == ErrorCode::kPending ? kPendingExitCode : EXIT_FAILURE;
     }
     return EXIT_SUCCESS;
   }

@@ -122,7 +122,7 @@ Result<v1::Drain> follow_drain(Invocation& invocation, uint64_t drain_id) {
   Result<v1::Drain> drain = client::watch_drain(*client, drain_id, {report_progress});
   if (!drain && drain.error().code != ErrorCode::kNotFound) {
     return make_error(
-        drain.error().code,
+        ErrorCode::kPending,
         "{0}; this does not end the drain: see 'handoff drain wait {1}' and 'handoff drain cancel {1}'",
         drain.error().message, drain_id);
   }

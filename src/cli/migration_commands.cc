@@ -18,8 +18,7 @@ ListFilter<v1::ListMigrationsRequest> make_migration_filter() {
 Result<Output> cancel_migration(Invocation& invocation) {
   const uint64_t id = *invocation.get_integer("ID");
   RETURN_IF_ERROR(invocation.call(client::kCancelMigration, client::make_operation_request(id)));
-  ASSIGN_OR_RETURN(const v1::Migration migration, follow_migration(invocation, id));
-  return make_migration_output(migration, wire::MIGRATION_OUTCOME_CANCELLED);
+  return wait_for_migration(invocation, id, wire::MIGRATION_OUTCOME_CANCELLED);
 }
 
 }  // namespace
@@ -44,6 +43,15 @@ CommandGroup make_migration_commands() {
               make_list_command("List migrations", client::kListMigrations, columns, make_migration_filter()),
               migration.make_command("show", "Show a migration's phase, rates and outcome",
                                      client::kGetMigration),
+              {.verb = "wait",
+               .help = "Show live progress until a migration ends, and exit as 'vm migrate' does",
+               .parameters = {make_id_parameter("migration")},
+               .examples = {"42"},
+               .run =
+                   [](Invocation& invocation) {
+                     return wait_for_migration(invocation, *invocation.get_integer("ID"),
+                                               wire::MIGRATION_OUTCOME_COMPLETED);
+                   }},
               {.verb = "cancel",
                .help = "Cancel a migration and wait for its outcome",
                .parameters = {make_id_parameter("migration")},

@@ -39,7 +39,8 @@ v1::MigrateRequest make_migrate_request(const Invocation& invocation) {
   return request;
 }
 
-Result<v1::Migration> follow_migration(Invocation& invocation, uint64_t migration_id) {
+Result<Output> wait_for_migration(Invocation& invocation, uint64_t migration_id,
+                                  wire::MigrationOutcome expected_outcome) {
   ASSIGN_OR_RETURN(const client::ApiClient* const client, invocation.get_client());
   catch_interrupts();
   ProgressDisplay display;
@@ -54,13 +55,14 @@ Result<v1::Migration> follow_migration(Invocation& invocation, uint64_t migratio
     return check_interrupt();
   };
   Result<v1::Migration> migration = client::watch_migration(*client, migration_id, {report_progress});
-  if (!migration) {
-    return make_error(migration.error().code,
-                      "{0}; this does not end the migration: see 'handoff migration show {1}' and 'handoff "
+  if (!migration && migration.error().code != ErrorCode::kNotFound) {
+    return make_error(ErrorCode::kPending,
+                      "{0}; this does not end the migration: see 'handoff migration wait {1}' and 'handoff "
                       "migration cancel {1}'",
                       migration.error().message, migration_id);
   }
-  return migration;
+  RETURN_IF_ERROR(migration);
+  return make_migration_output(*migration, expected_outcome);
 }
 
 Output make_migration_output(const v1::Migration& migration, wire::MigrationOutcome expected_outcome) {

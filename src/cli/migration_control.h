@@ -13,7 +13,8 @@ wire::MigrationOptions make_migration_options(const Invocation& invocation);
 v1::MigrateRequest make_migrate_request(const Invocation& invocation);
 
 // Shows progress until the migration ends. An interrupt ends the wait, not the migration.
-Result<v1::Migration> follow_migration(Invocation& invocation, uint64_t migration_id);
+Result<Output> wait_for_migration(Invocation& invocation, uint64_t migration_id,
+                                  wire::MigrationOutcome expected_outcome);
 
 // The output has an error unless the migration has the expected outcome.
 Output make_migration_output(const v1::Migration& migration, wire::MigrationOutcome expected_outcome);

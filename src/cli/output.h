@@ -30,7 +30,7 @@ class Output {
   Output& hide_in_text(std::initializer_list<std::string> keys);
   // Replaces the derived text form.
   Output& set_text(std::string text);
-  // For a command that has a result although it failed. The exit code is then 1.
+  // For a command that has a result although it failed. The exit code is then 1, or 3 for kPending.
   Output& set_error(Error error);
 
   const std::optional<Error>& get_error() const { return error_; }

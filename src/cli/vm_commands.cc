@@ -78,8 +78,7 @@ Result<Output> migrate_vm(Invocation& invocation) {
   if (invocation.has_argument("--no-wait")) {
     return Output(started);
   }
-  ASSIGN_OR_RETURN(const v1::Migration ended, follow_migration(invocation, started.id()));
-  return make_migration_output(ended, wire::MIGRATION_OUTCOME_COMPLETED);
+  return wait_for_migration(invocation, started.id(), wire::MIGRATION_OUTCOME_COMPLETED);
 }
 
 // Returns the next part of the output, and advances the request's offset past it. `console_id` is that of the

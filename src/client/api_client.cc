@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "api/channel.h"
+#include "api/commands.h"
 #include "api/status.h"
 #include "common/log.h"
 #include "common/units.h"
@@ -34,9 +35,10 @@ std::string get_method_path(std::string_view name, const Message& request, const
 
 Result<> invoke_method(const std::shared_ptr<grpc::Channel>& channel, std::string_view name, Duration timeout,
                        const Message& request, Message& response,
-                       const std::function<Result<>()>& check_progress) {
+                       const std::function<Result<>()>& check_progress, uint64_t command_id = 0) {
   grpc::CompletionQueue queue;
   grpc::ClientContext context;
+  add_command_id(context, command_id);
   context.set_deadline(gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN));
   grpc::TemplatedGenericStub<Message, Message> stub(channel);
   const auto call =
@@ -52,14 +54,31 @@ Result<> invoke_method(const std::shared_ptr<grpc::Channel>& channel, std::strin
   return api::decode_status(status);
 }
 
-Result<> probe_leader(const std::shared_ptr<grpc::Channel>& channel, Duration timeout) {
+Result<v1::Leader> probe_leader(const std::shared_ptr<grpc::Channel>& channel, Duration timeout) {
   // A call on a failed channel returns at once, and gRPC advances a reconnection only while a thread waits.
   channel->WaitForConnected(gpr_time_from_nanos(kProbeInterval.count(), GPR_TIMESPAN));
-  v1::Leader response;
-  return invoke_method(channel, "CheckLeader", timeout, wire::Empty(), response, [] { return Result<>(); });
+  v1::Leader leader;
+  RETURN_IF_ERROR(
+      invoke_method(channel, "CheckLeader", timeout, wire::Empty(), leader, [] { return Result<>(); }));
+  return leader;
 }
 
 }  // namespace
+
+void add_command_id(grpc::ClientContext& context, uint64_t command_id) {
+  if (command_id != 0) {
+    context.AddMetadata(api::kCommandIdKey, std::to_string(command_id));
+  }
+}
+
+Failure make_unknown_outcome_error(std::string_view method_name, uint64_t command_id, const Error& cause) {
+  if (command_id != 0) {
+    return api::make_pending_answer(command_id, cause.message);
+  }
+  return make_error(ErrorCode::kPending,
+                    "{} did not finish, and may have taken effect: {}; repeat the command for its outcome",
+                    method_name, cause.message);
+}
 
 Result<bool> wait_for_completion(grpc::ClientContext& context, grpc::CompletionQueue& queue,
                                  const std::function<Result<>()>& check_progress) {
@@ -95,7 +114,7 @@ Result<std::unique_ptr<ApiClient>> ApiClient::create(const ClientConfig& config)
   return client;
 }
 
-Result<std::shared_ptr<grpc::Channel>> ApiClient::find_leader() const {
+Result<std::shared_ptr<grpc::Channel>> ApiClient::find_leader(uint64_t* command_id) const {
   const TimePoint deadline = TimePoint::clock::now() + config_.failover_timeout;
   const size_t first_index = leader_index_;
   std::vector<std::string> failures(channels_.size());
@@ -107,10 +126,14 @@ Result<std::shared_ptr<grpc::Channel>> ApiClient::find_leader() const {
     if (attempt >= channels_.size()) {
       std::this_thread::sleep_for(kProbeInterval);
     }
-    const Result<> probe = probe_leader(channels_[index], std::clamp(deadline - TimePoint::clock::now(),
-                                                                     kInitialProbeTimeout, probe_timeout));
+    const Result<v1::Leader> probe =
+        probe_leader(channels_[index],
+                     std::clamp(deadline - TimePoint::clock::now(), kInitialProbeTimeout, probe_timeout));
     if (probe) {
       leader_index_ = index;
+      if (command_id != nullptr) {
+        *command_id = probe->command_id();
+      }
       return channels_[index];
     }
     failures[index] = fmt::format("{}: {}", config_.controller_addresses[index], probe.error().message);
@@ -143,33 +166,54 @@ Result<> ApiClient::check_is_not_replaced(const std::shared_ptr<grpc::Channel>& 
 
 Result<> ApiClient::call_leader(const MethodProperties& method, const Message& request,
                                 Message& response) const {
-  constexpr int kMaxAttemptCount = 3;
-  const auto make_unknown_outcome_error = [&](const Error& error) -> Result<> {
-    if (method.retry == Retry::kOnFailover) {
-      return Failure(error);
-    }
-    return make_error(error.code, "{} did not finish, and may have taken effect: {}", method.name,
-                      error.message);
-  };
-  for (int attempt = 1;; ++attempt) {
-    const auto leader = find_leader();
-    const Result<> result = leader ? invoke_method(*leader, method.name, method.timeout, request, response,
-                                                   [&] { return check_is_not_replaced(*leader); })
-                                   : Failure(leader.error());
-    if (result) {
-      return {};
-    }
-    const Error& error = result.error();
-    if (!leader || !is_transient(error)) {
-      // The failure of a repetition does not undo an earlier attempt.
-      return attempt == 1 ? result : make_unknown_outcome_error(error);
-    }
-    // The controller reports its own refusals with other codes, so the outcome is unknown.
-    if (method.retry == Retry::kNever || attempt == kMaxAttemptCount ||
-        (error.code == ErrorCode::kTimeout && probe_leader(*leader, kInitialProbeTimeout))) {
-      return make_unknown_outcome_error(error);
+  const TimePoint deadline = TimePoint::clock::now() + config_.pending_timeout;
+  for (uint64_t command_id = 0;; std::this_thread::sleep_for(kProbeInterval)) {
+    Result<> result = attempt_call(method, request, response, command_id);
+    if (result || result.error().code != ErrorCode::kPending || command_id == 0 ||
+        TimePoint::clock::now() >= deadline) {
+      return result;
     }
   }
+}
+
+Result<> ApiClient::attempt_call(const MethodProperties& method, const Message& request, Message& response,
+                                 uint64_t& command_id) const {
+  constexpr int kMaxAttemptCount = 3;
+  const bool was_sent = command_id != 0;
+  for (int attempt = 1;; ++attempt) {
+    const bool is_first = attempt == 1 && !was_sent;
+    const auto leader =
+        find_leader(is_first && api::is_recorded_command(method.name) ? &command_id : nullptr);
+    const Result<> result = leader ? invoke_method(
+                                         *leader, method.name, method.timeout, request, response,
+                                         [&] { return check_is_not_replaced(*leader); }, command_id)
+                                   : Failure(leader.error());
+    if (result || result.error().code == ErrorCode::kPending) {
+      return result;
+    }
+    const Error& error = result.error();
+    const bool is_refused = !leader || !is_transient(error);
+    // The controller reports its own refusals with other codes, so the outcome is unknown.
+    if (!is_refused && (method.retry != Retry::kNever || command_id != 0) && attempt < kMaxAttemptCount &&
+        !(error.code == ErrorCode::kTimeout && probe_leader(*leader, kInitialProbeTimeout))) {
+      continue;
+    }
+    // The refusal of a repetition, as by a read-only leader, does not undo an earlier attempt.
+    if (method.retry == Retry::kOnFailover ||
+        (is_refused && (is_first || (leader && has_ended_without_success(command_id))))) {
+      return result;
+    }
+    return make_unknown_outcome_error(method.name, command_id, error);
+  }
+}
+
+bool ApiClient::has_ended_without_success(uint64_t command_id) const {
+  if (command_id == 0) {
+    return false;
+  }
+  const v1::CommandState state =
+      call(kGetCommand, make_operation_request(command_id)).value_or(v1::Command()).state();
+  return state == v1::COMMAND_STATE_REJECTED || state == v1::COMMAND_STATE_SUPERSEDED;
 }
 
 v1::NameRequest make_name_request(const std::string& name) {

@@ -20,7 +20,8 @@ namespace handoff::client {
 //
 // Each call first finds the leader with a request that has no effect, so a standby or an unreachable
 // controller never makes its outcome uncertain. If the leader or the connection then fails during a
-// change, and no repetition succeeds, the error says that the call may have taken effect.
+// change, it repeats the call with the same command ID. A change whose outcome stays unknown fails with
+// kPending.
 class ApiClient {
  public:
   // Reads the TLS files, and does not connect yet.
@@ -50,7 +51,8 @@ class ApiClient {
   }
 
   // Returns the leader's channel, for streaming calls. kUnavailable after the failover timeout.
-  Result<std::shared_ptr<grpc::Channel>> find_leader() const;
+  // *command_id, if given, becomes an unused ID, or 0 if the controller has version 0.2.
+  Result<std::shared_ptr<grpc::Channel>> find_leader(uint64_t* command_id = nullptr) const;
   // Fails if `leader` does not answer as the leader, and another controller does.
   Result<> check_is_not_replaced(const std::shared_ptr<grpc::Channel>& leader) const;
 
@@ -59,11 +61,25 @@ class ApiClient {
 
   Result<> call_leader(const MethodProperties& method, const google::protobuf::Message& request,
                        google::protobuf::Message& response) const;
+  // Sets command_id if it is 0 and the controller records the method's calls.
+  Result<> attempt_call(const MethodProperties& method, const google::protobuf::Message& request,
+                        google::protobuf::Message& response, uint64_t& command_id) const;
+  bool has_ended_without_success(uint64_t command_id) const;
 
   const ClientConfig config_;
   std::vector<std::shared_ptr<grpc::Channel>> channels_;
   mutable std::atomic<size_t> leader_index_ = 0;
 };
+
+// Whether the failed call may have taken effect, or may succeed when it is repeated.
+inline bool is_undecided(const Error& error) {
+  return is_transient(error) || error.code == ErrorCode::kPending;
+}
+
+// Does nothing for the ID 0.
+void add_command_id(grpc::ClientContext& context, uint64_t command_id);
+// For a change whose answer was lost. Without a command ID, only its repetition shows the outcome.
+Failure make_unknown_outcome_error(std::string_view method_name, uint64_t command_id, const Error& cause);
 
 // Waits for the only operation on `queue`, and returns whether gRPC completed it successfully. Calls
 // check_progress once a second meanwhile. If that fails, it cancels the call and returns the error.

@@ -17,6 +17,8 @@ struct ClientConfig {
   std::optional<security::TlsFiles> tls;
   // How long a call searches for the leader.
   Duration failover_timeout = 10s;
+  // How long a call keeps waiting for a command that is pending. The file has no key for it.
+  Duration pending_timeout = 0s;
   // Empty unless `cluster up` wrote the file.
   std::string local_cluster_directory;
 };

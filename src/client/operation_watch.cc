@@ -14,6 +14,8 @@ bool has_ended(const v1::Migration& migration) {
   return migration.status().outcome() != wire::MIGRATION_OUTCOME_PENDING;
 }
 
+bool has_ended(const v1::Command& command) { return command.state() != v1::COMMAND_STATE_PENDING; }
+
 template <typename Operation>
 Result<Operation> watch_operation(const ApiClient& client,
                                   const Method<v1::OperationRequest, Operation>& method, uint64_t id,
@@ -51,6 +53,11 @@ Result<v1::Drain> watch_drain(const ApiClient& client, uint64_t drain_id,
 Result<v1::Migration> watch_migration(const ApiClient& client, uint64_t migration_id,
                                       const WatchOptions<v1::Migration>& options) {
   return watch_operation(client, kGetMigration, migration_id, options);
+}
+
+Result<v1::Command> watch_command(const ApiClient& client, uint64_t command_id,
+                                  const WatchOptions<v1::Command>& options) {
+  return watch_operation(client, kGetCommand, command_id, options);
 }
 
 }  // namespace handoff::client

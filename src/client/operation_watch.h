@@ -15,10 +15,12 @@ struct WatchOptions {
   Duration outage_timeout = 2min;
 };
 
-// Both block until the operation has ended, across controller failovers, and return its final state.
+// These block until the operation has ended, across controller failovers, and return its final state.
 Result<v1::Drain> watch_drain(const ApiClient& client, uint64_t drain_id,
                               const WatchOptions<v1::Drain>& options = {});
 Result<v1::Migration> watch_migration(const ApiClient& client, uint64_t migration_id,
                                       const WatchOptions<v1::Migration>& options = {});
+Result<v1::Command> watch_command(const ApiClient& client, uint64_t command_id,
+                                  const WatchOptions<v1::Command>& options);
 
 }  // namespace handoff::client

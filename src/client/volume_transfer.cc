@@ -23,8 +23,10 @@ constexpr Duration kMaxIdleDuration = 1s;
 // A streaming call has no overall deadline. Instead, each of its operations has a timeout.
 class StreamingCall {
  public:
-  StreamingCall(const ApiClient& client, std::shared_ptr<grpc::Channel> leader)
-      : client_(client), leader_(std::move(leader)) {}
+  StreamingCall(const ApiClient& client, std::shared_ptr<grpc::Channel> leader, uint64_t command_id = 0)
+      : client_(client), leader_(std::move(leader)) {
+    add_command_id(context_, command_id);
+  }
 
   grpc::ClientContext* get_context() { return &context_; }
   grpc::CompletionQueue* get_queue() { return &queue_; }
@@ -102,9 +104,10 @@ Result<> copy_nonzero_data(uint64_t offset, std::string_view data, TransferProgr
 
 class ImageUpload {
  public:
-  ImageUpload(const ApiClient& client, const std::shared_ptr<grpc::Channel>& channel)
+  ImageUpload(const ApiClient& client, const std::shared_ptr<grpc::Channel>& channel, uint64_t command_id)
       : stub_(channel),
-        call_(client, channel),
+        command_id_(command_id),
+        call_(client, channel, command_id),
         writer_(stub_.AsyncImportImage(call_.get_context(), &image_, call_.get_queue(), &call_)),
         is_open_(call_.wait_for_operation()) {}
 
@@ -113,7 +116,12 @@ class ImageUpload {
     if (const Result<> sent = send_requests(source, options); !sent && is_open_) {
       call_.cancel_call(sent.error());
     }
-    RETURN_IF_ERROR(call_.finish_stream(*writer_));
+    const Result<> result = call_.finish_stream(*writer_);
+    if (!result && has_sent_finish_ &&
+        (is_transient(result.error()) || result.error().code == ErrorCode::kCancelled)) {
+      return make_unknown_outcome_error("ImportImage", command_id_, result.error());
+    }
+    RETURN_IF_ERROR(result);
     return image_;
   }
 
@@ -155,14 +163,17 @@ class ImageUpload {
     }
     RETURN_IF_ERROR(source.check_is_unchanged());
     request.set_finish(true);
+    has_sent_finish_ = is_open_;
     return send_request(request);
   }
 
   v1::Controller::Stub stub_;
+  const uint64_t command_id_;
   StreamingCall call_;
   v1::Image image_;
   const std::unique_ptr<grpc::ClientAsyncWriter<v1::ImportImageRequest>> writer_;
   bool is_open_;
+  bool has_sent_finish_ = false;
   TimePoint last_send_time_;
 };
 
@@ -200,8 +211,9 @@ Result<v1::Image> import_image(const ApiClient& client, const ImportOptions& opt
     return make_error(ErrorCode::kInvalidArgument, "{}: an image must have 1 byte to {}: size={}",
                       options.path, format_size(kMaxDiskSize), size);
   }
-  ASSIGN_OR_RETURN(const auto leader, client.find_leader());
-  return ImageUpload(client, leader).upload_image(**source, options);
+  uint64_t command_id = 0;
+  ASSIGN_OR_RETURN(const auto leader, client.find_leader(&command_id));
+  return ImageUpload(client, leader, command_id).upload_image(**source, options);
 }
 
 Result<> read_volume(const ApiClient& client, const v1::ExportVolumeRequest& request,

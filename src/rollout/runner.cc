@@ -44,11 +44,11 @@ class Runner {
     RETURN_IF_ERROR(cluster::create_private_directory(output_directory_));
     while (true) {
       const Result<bool> should_continue = run_step();
-      if (!should_continue && !is_transient(should_continue.error()) &&
+      if (!should_continue && !client::is_undecided(should_continue.error()) &&
           should_continue.error().code != ErrorCode::kStaleEpoch) {
         return Failure(should_continue.error());
       }
-      const bool is_delayed = !should_continue && is_transient(should_continue.error());
+      const bool is_delayed = !should_continue && client::is_undecided(should_continue.error());
       const Result<> reported =
           options_.report_progress(rollout_, is_delayed ? should_continue.error().message : "");
       if (!should_continue.value_or(true)) {

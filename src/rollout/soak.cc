@@ -205,7 +205,7 @@ Result<bool> offer_vm(Step& step, v1::RolloutHost& host) {
   *request.mutable_options() = step.rollout.drain_options().options();
   request.mutable_options()->set_max_bytes_per_second(step.rollout.drain_options().max_bytes_per_second());
   const Result<v1::Migration> migration = step.client.call(client::kMigrateVm, request);
-  if (!migration && is_transient(migration.error())) {
+  if (!migration && client::is_undecided(migration.error())) {
     return Failure(migration.error());
   }
   HostObservation& observation = step.get_observation(host);

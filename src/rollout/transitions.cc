@@ -113,7 +113,7 @@ Result<> advance_unpatched_host(Step& step, v1::RolloutHost& host) {
 Result<> apply_to_hosts(Step& step, Result<> (*apply)(Step&, v1::RolloutHost&)) {
   for (v1::RolloutHost& host : *step.rollout.mutable_hosts()) {
     if (Result<> result = apply(step, host); !result) {
-      if (is_transient(result.error())) {
+      if (client::is_undecided(result.error())) {
         return result;
       }
       fail_host(host, result.error().message);

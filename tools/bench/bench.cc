@@ -121,7 +121,7 @@ Result<> uncordon_drained_hosts(const RunContext& context) {
 
 Result<Json> run_on_shared_cluster(const Scenario& scenario, const Plan& plan, const std::string& directory,
                                    const Options& options) {
-  ASSIGN_OR_RETURN(const auto testbed, Testbed::connect(options.config_path));
+  ASSIGN_OR_RETURN(const auto testbed, Testbed::connect(scenario, options.config_path));
   RETURN_IF_ERROR(testbed->check_capabilities(scenario));
   ASSIGN_OR_RETURN(auto host_names, testbed->select_hosts(scenario.fleet));
   RunContext context{scenario,
@@ -190,7 +190,7 @@ Result<Json> check_run(const Options& options) {
   ASSIGN_OR_RETURN(const Scenario scenario,
                    parse_scenario(record.scenario_text(), record.scenario_path(), has_figure));
   const Plan plan = make_plan(scenario, record.seed(), record.name_prefix());
-  ASSIGN_OR_RETURN(const auto testbed, Testbed::connect(options.config_path));
+  ASSIGN_OR_RETURN(const auto testbed, Testbed::connect(scenario, options.config_path));
   RunContext context{scenario, plan, *testbed, options.print_line, Cancellation(options.check_interrupt)};
   RETURN_IF_ERROR(
       add_error_context(context.call_api(client::kGetVm, client::make_name_request(plan.vms.front().name)),
@@ -210,7 +210,7 @@ Result<> clean_run(const Options& options) {
   ASSIGN_OR_RETURN(const RunRecord record, load_record(options.output_directory));
   ASSIGN_OR_RETURN(const Scenario scenario,
                    parse_scenario(record.scenario_text(), record.scenario_path(), has_figure));
-  ASSIGN_OR_RETURN(const auto testbed, Testbed::connect(options.config_path));
+  ASSIGN_OR_RETURN(const auto testbed, Testbed::connect(scenario, options.config_path));
   return delete_resources(testbed->get_client(), make_plan(scenario, record.seed(), record.name_prefix()));
 }
 

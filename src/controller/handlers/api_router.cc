@@ -34,20 +34,35 @@ std::string serialize_deterministically(const google::protobuf::Message& request
 
 Access get_method_access(std::string_view method_name) {
   static constexpr std::string_view kAlwaysAvailableNames[] = {
-      "CheckLeader", "GetClusterStatus", "GetCommand", "GetStorageServer", "ListStorageServers"};
+      "CheckLeader", "GetClusterStatus", "GetCommand",       "DeclareStorageServerLost",
+      "GetCatalog",  "RecoverStorage",   "GetStorageServer", "ListStorageServers"};
   if (contains_value(std::span(kAlwaysAvailableNames), method_name)) {
     return Access::kAlways;
   }
   const bool is_query = method_name.starts_with("Get") || method_name.starts_with("List") ||
-                        method_name == "PlanDrain" || method_name == "ReadConsole";
+                        method_name == "ExportVolume" || method_name == "PlanDrain" ||
+                        method_name == "ReadConsole";
   return is_query ? Access::kQuery : Access::kCommand;
+}
+
+Result<stored::Command> make_command_record(const ApiStream& stream, const std::string& method_name,
+                                            const google::protobuf::Message& request) {
+  RETURN_IF_ERROR(check_message_size(request, kMiB));
+  stored::Command record;
+  ASSIGN_OR_RETURN(const uint64_t id, stream.get_command_id());
+  record.mutable_status()->set_id(id);
+  record.mutable_status()->set_method(method_name);
+  record.mutable_status()->set_name(sanitize_reason(find_object_name(request).substr(0, kMaxNameLength)));
+  record.set_request(serialize_deterministically(request));
+  return record;
 }
 
 ApiRouter::ApiRouter() {
   for (const auto add_methods :
-       {add_cluster_methods, add_command_methods, add_confirmation_methods, add_unrecorded_methods,
-        add_host_methods, add_storage_methods, add_recovery_methods, add_image_methods, add_disk_methods,
-        add_vm_methods, add_migration_methods, add_drain_methods, add_rollout_methods}) {
+       {add_cluster_methods, add_command_methods, add_catalog_methods, add_confirmation_methods,
+        add_unrecorded_methods, add_host_methods, add_storage_methods, add_recovery_methods,
+        add_image_methods, add_disk_methods, add_vm_methods, add_migration_methods, add_drain_methods,
+        add_rollout_methods}) {
     add_methods(*this);
   }
 }
@@ -67,13 +82,7 @@ Task<Result<>> ApiRouter::dispatch_call(Term& term, std::string method_name, Api
 
 Task<Result<>> ApiRouter::serve_command(Term& term, ApiStream& stream, std::string method_name,
                                         const google::protobuf::Message& request, CommandHandler handler) {
-  CO_RETURN_IF_ERROR(check_message_size(request, kMiB));
-  stored::Command record;
-  CO_ASSIGN_OR_RETURN(const uint64_t id, stream.get_command_id());
-  record.mutable_status()->set_id(id);
-  record.mutable_status()->set_method(method_name);
-  record.mutable_status()->set_name(sanitize_reason(find_object_name(request).substr(0, kMaxNameLength)));
-  record.set_request(serialize_deterministically(request));
+  CO_ASSIGN_OR_RETURN(stored::Command record, make_command_record(stream, method_name, request));
   CO_ASSIGN_OR_RETURN(
       const std::string response,
       co_await term.commands.run_command(std::move(record), std::bind_front(handler, std::ref(term))));

@@ -23,10 +23,14 @@ enum class Access {
 
 Access get_method_access(std::string_view method_name);
 
+Result<stored::Command> make_command_record(const ApiStream& stream, const std::string& method_name,
+                                            const google::protobuf::Message& request);
+
 // The methods of the service handoff.v1.Controller, independent of the transport.
 class ApiRouter {
  public:
   using StreamHandler = std::function<Task<Result<>>(Term&, ApiStream&)>;
+  using CommandHandler = std::function<Task<Result<std::string>>(Term&, CommandAttempt&)>;
 
   ApiRouter();
 
@@ -63,12 +67,14 @@ class ApiRouter {
     add_command<Request>(std::move(name), handler);
   }
 
+  // `handler` continues a command of that method after a failover.
+  void add_resumption(std::string name, CommandHandler handler) {
+    command_handlers_.emplace(std::move(name), std::move(handler));
+  }
   // Must precede the term's first call.
   void resume_commands(Term& term) const;
 
  private:
-  using CommandHandler = std::function<Task<Result<std::string>>(Term&, CommandAttempt&)>;
-
   template <typename Request>
   void add_command(std::string name, auto handler) {
     const CommandHandler run_attempt = [handler](Term& term,
@@ -78,7 +84,7 @@ class ApiRouter {
       CO_ASSIGN_OR_RETURN(const auto response, co_await make_task(handler(term, request, attempt)));
       co_return response.SerializeAsString();
     };
-    command_handlers_.emplace(name, run_attempt);
+    add_resumption(name, run_attempt);
     add_streaming_method(name, [name, run_attempt](Term& term, ApiStream& stream) -> Task<Result<>> {
       Request request;
       CO_RETURN_IF_ERROR(co_await stream.read_message(request));
@@ -104,6 +110,7 @@ class ApiRouter {
 
 void add_cluster_methods(ApiRouter& router);
 void add_command_methods(ApiRouter& router);
+void add_catalog_methods(ApiRouter& router);
 void add_confirmation_methods(ApiRouter& router);
 void add_unrecorded_methods(ApiRouter& router);
 void add_host_methods(ApiRouter& router);

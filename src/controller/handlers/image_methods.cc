@@ -34,14 +34,37 @@ Task<Result<std::optional<v1::DataChunk>>> read_chunk(ApiStream& stream) {
   co_return std::move(*request.mutable_chunk());
 }
 
+Task<Result<std::string>> receive_image(Term& term, ApiStream& stream, v1::ImageHeader header) {
+  CO_RETURN_IF_ERROR(
+      co_await term.images.import_image(header, std::bind_front(read_chunk, std::ref(stream))));
+  co_return describe_image(term.inventory.images.at(header.name())).SerializeAsString();
+}
+
 Task<Result<>> import_image(Term& term, ApiStream& stream) {
   v1::ImportImageRequest request;
   CO_RETURN_IF_ERROR(co_await stream.read_message(request));
-  CO_RETURN_IF_ERROR(
-      co_await term.images.import_image(request.header(), std::bind_front(read_chunk, std::ref(stream))));
-  const v1::Image description = describe_image(term.inventory.images.at(request.header().name()));
-  co_await term.inventory.sync();
+  CO_ASSIGN_OR_RETURN(stored::Command command, make_command_record(stream, "ImportImage", request.header()));
+  CO_ASSIGN_OR_RETURN(
+      const std::string response,
+      co_await term.commands.run_stream(std::move(command), receive_image(term, stream, request.header())));
+  v1::Image description;
+  description.ParseFromString(response);
   co_return co_await stream.write_message(description);
+}
+
+// The ImageManager completes or deletes an import that a failover has interrupted.
+Task<Result<std::string>> find_imported_image(Term& term, CommandAttempt& attempt) {
+  const v1::Command& command = attempt.get_record().status();
+  const auto image = term.inventory.images.find(command.name());
+  if (image == term.inventory.images.end() ||
+      image->second.record.create_time_ns() < command.start_time_ns()) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "a failover interrupted the import of image {}",
+                         command.name());
+  }
+  if (!image->second.is_complete()) {
+    co_return make_error(ErrorCode::kPending, "the controller checks whether the import has finished");
+  }
+  co_return describe_image(image->second).SerializeAsString();
 }
 
 Result<v1::ImageList> list_images(Term& term, const v1::ListRequest& request) {
@@ -190,6 +213,7 @@ Task<Result<>> export_volume(Term& term, ApiStream& stream) {
 
 void add_image_methods(ApiRouter& router) {
   router.add_streaming_method("ImportImage", import_image);
+  router.add_resumption("ImportImage", find_imported_image);
   router.add_method("ListImages", list_images);
   router.add_method("GetImage", get_image);
   router.add_method("DeleteImage", delete_image);

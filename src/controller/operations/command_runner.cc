@@ -1,7 +1,6 @@
 #include "controller/operations/command_runner.h"
 
 #include "api/commands.h"
-#include "api/controller.pb.h"
 #include "common/checksum.h"
 #include "common/log.h"
 #include "io/backoff.h"
@@ -34,18 +33,15 @@ Result<std::string> get_stored_outcome(const stored::Command& record) {
   if (record.status().state() == v1::COMMAND_STATE_SUCCEEDED) {
     return record.status().response();
   }
-  return Failure(Error{static_cast<ErrorCode>(record.error_code()), record.status().reason()});
+  return Failure(api::get_command_error(record.status()));
 }
 
 std::string remove_long_lists(const std::string& method_name, const std::string& response) {
   if (response.size() <= kMaxStoredMessageSize) {
     return response;
   }
-  const auto* service = v1::NameRequest::descriptor()->file()->service(0);
-  const auto* type = service->FindMethodByName(method_name)->output_type();
-  const std::unique_ptr<google::protobuf::Message> message(
-      google::protobuf::MessageFactory::generated_factory()->GetPrototype(type)->New());
-  message->ParseFromString(response);
+  const auto message = api::parse_response(method_name, response);
+  const auto* type = message->GetDescriptor();
   for (int index = 0; index < type->field_count(); ++index) {
     if (type->field(index)->is_repeated()) {
       message->GetReflection()->ClearField(message.get(), type->field(index));
@@ -192,7 +188,6 @@ void CommandRunner::finish_command(stored::Command& record, v1::CommandState sta
     }
     status.set_reason(sanitize_reason(outcome.error().message));
     status.set_error_code(std::string(get_error_name(outcome.error().code)));
-    record.set_error_code(static_cast<uint32_t>(outcome.error().code));
   }
   claims_.erase({record.claim().group_id(), id});
   // First, so that no stored command waits for one that has ended.
@@ -271,19 +266,48 @@ Task<Result<>> CommandRunner::wait_until_durable() {
   co_return result || inventory_.check_writable() ? result : inventory_.check_writable();
 }
 
-Task<Result<std::string>> CommandRunner::run_command(stored::Command request, Handler handler) {
-  const uint64_t id = request.status().id() != 0 ? request.status().id() : issue_id();
-  CO_RETURN_IF_ERROR(check_not_forgotten(id));
-  request.set_request_checksum(compute_crc32c(std::as_bytes(std::span(request.request()))));
-  const auto [entry, is_new] = inventory_.commands.try_emplace(id, request);
-  stored::Command& record = entry->second;
-  if (is_new) {
-    record.mutable_status()->set_id(id);
-    record.mutable_status()->set_start_time_ns(context_.get_wall_time_ns());
-    start_task(record, std::move(handler), /*is_first=*/true);
-  } else if (!record.status().method().empty() && !is_same_request(record, request)) {
-    co_return make_error(ErrorCode::kInvalidArgument, "the command ID {} belongs to another request", id);
+// Returns whether the command is new. Sets its ID if `request` has none.
+Result<bool> CommandRunner::add_command(stored::Command& request) {
+  v1::Command& status = *request.mutable_status();
+  if (status.id() == 0) {
+    status.set_id(issue_id());
   }
+  RETURN_IF_ERROR(check_not_forgotten(status.id()));
+  status.set_start_time_ns(context_.get_wall_time_ns());
+  request.set_request_checksum(compute_crc32c(std::as_bytes(std::span(request.request()))));
+  const auto [entry, is_new] = inventory_.commands.try_emplace(status.id(), request);
+  if (is_new) {
+    active_commands_.try_emplace(status.id());
+  } else if (!entry->second.status().method().empty() && !is_same_request(entry->second, request)) {
+    return make_error(ErrorCode::kInvalidArgument, "the command ID {} belongs to another request",
+                      status.id());
+  }
+  return is_new;
+}
+
+Task<Result<std::string>> CommandRunner::run_command(stored::Command request, Handler handler) {
+  CO_ASSIGN_OR_RETURN(const bool is_new, add_command(request));
+  if (is_new) {
+    start_task(inventory_.commands.at(request.status().id()), std::move(handler), /*is_first=*/true);
+  }
+  co_return co_await wait_for_answer(request.status().id());
+}
+
+Task<Result<std::string>> CommandRunner::run_stream(stored::Command request,
+                                                    Task<Result<std::string>> attempt) {
+  CO_ASSIGN_OR_RETURN(const bool is_new, add_command(request));
+  if (is_new) {
+    stored::Command& record = inventory_.commands.at(request.status().id());
+    inventory_.save_record(record);
+    Result<std::string> outcome = co_await attempt;
+    const v1::CommandState state = outcome ? v1::COMMAND_STATE_SUCCEEDED : v1::COMMAND_STATE_REJECTED;
+    finish_command(record, state, std::move(outcome));
+  }
+  co_return co_await wait_for_answer(request.status().id());
+}
+
+Task<Result<std::string>> CommandRunner::wait_for_answer(uint64_t id) {
+  const stored::Command& record = inventory_.commands.at(id);
   Future<Result<std::string>> future;
   if (is_pending(record)) {
     future = active_commands_.at(id).outcome;
@@ -317,12 +341,15 @@ Task<Result<v1::Command>> CommandRunner::wait_for_command(uint64_t id, TimePoint
         make_error(ErrorCode::kCancelled, "no leader has recorded command {}, so it has no effect", id));
   }
   v1::Command status = inventory_.commands.at(id).status();
-  if (const Result<> durable = co_await wait_until_durable(); !durable) {
+  if (!co_await inventory_.try_sync(inventory_.get_batch_count())) {
+    const Result<>& access = inventory_.check_writable();
     status.set_state(v1::COMMAND_STATE_PENDING);
-    status.set_reason(durable.error().message);
+    status.set_reason(access ? "the catalog has not stored its state yet"
+                             : sanitize_reason(access.error().message));
     status.clear_error_code();
     status.clear_response();
     status.clear_end_time_ns();
+    co_await sleep_until(deadline);
   }
   co_return status;
 }

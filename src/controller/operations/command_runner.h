@@ -72,6 +72,8 @@ class CommandRunner {
   // Starts the command unless its ID is known. `request` provides the method, the name, the request and an
   // ID, or 0. Returns the durable outcome, or kPending once the command is waiting for the end of a fault.
   Task<Result<std::string>> run_command(stored::Command request, Handler handler);
+  // Likewise, for a command whose only attempt needs its client, and thus runs in the caller's task.
+  Task<Result<std::string>> run_stream(stored::Command request, Task<Result<std::string>> attempt);
   // Returns the durable state at `deadline`, or earlier with an outcome. It rejects an ID that has no
   // command.
   Task<Result<v1::Command>> wait_for_command(uint64_t id, TimePoint deadline);
@@ -85,6 +87,8 @@ class CommandRunner {
     TaskScope task;
   };
 
+  Result<bool> add_command(stored::Command& request);
+  Task<Result<std::string>> wait_for_answer(uint64_t id);
   void start_task(stored::Command& record, Handler handler, bool is_first);
   Task<> run_attempts(stored::Command& record, Handler handler, bool is_first);
   void finish_command(stored::Command& record, v1::CommandState state, Result<std::string> outcome);

@@ -38,7 +38,7 @@ Result<std::unique_ptr<Testbed>> Testbed::start(const Scenario& scenario, const 
       fleet.node_counts.at(NodeRole::kEtcd), fleet.node_counts.at(NodeRole::kController),
       fleet.node_counts.at(NodeRole::kStorage), fleet.get_host_count(), fleet.use_tls};
   ASSIGN_OR_RETURN(const auto local_cluster, cluster::LocalCluster::configure(directory, spec));
-  RETURN_IF_ERROR(testbed->create_client(local_cluster.get_config_path()));
+  RETURN_IF_ERROR(testbed->create_client(local_cluster.get_config_path(), scenario.step_timeout));
   std::vector temporary_directories{testbed->runtime_directory_->get_path()};
   if (is_temporary) {
     temporary_directories.push_back(local_cluster.get_directory());
@@ -68,9 +68,9 @@ Result<std::unique_ptr<Testbed>> Testbed::start(const Scenario& scenario, const 
   return testbed;
 }
 
-Result<std::unique_ptr<Testbed>> Testbed::connect(const std::string& config_path) {
+Result<std::unique_ptr<Testbed>> Testbed::connect(const Scenario& scenario, const std::string& config_path) {
   std::unique_ptr<Testbed> testbed(new Testbed());
-  RETURN_IF_ERROR(testbed->create_client(config_path));
+  RETURN_IF_ERROR(testbed->create_client(config_path, scenario.step_timeout));
   return testbed;
 }
 
@@ -84,8 +84,9 @@ Testbed::~Testbed() {
   }
 }
 
-Result<> Testbed::create_client(const std::string& config_path) {
-  ASSIGN_OR_RETURN(const client::ClientConfig config, client::load_client_config(config_path));
+Result<> Testbed::create_client(const std::string& config_path, Duration pending_timeout) {
+  ASSIGN_OR_RETURN(client::ClientConfig config, client::load_client_config(config_path));
+  config.pending_timeout = pending_timeout;
   ASSIGN_OR_RETURN(client_, client::ApiClient::create(config));
   if (!config.local_cluster_directory.empty()) {
     ASSIGN_OR_RETURN(local_cluster_, cluster::LocalCluster::open(config.local_cluster_directory));

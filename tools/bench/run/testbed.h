@@ -18,7 +18,7 @@ class Testbed {
   static Result<std::unique_ptr<Testbed>> start(const Scenario& scenario, const std::string& directory,
                                                 bool is_temporary, const Step& check_interrupt);
   // Uses a running cluster.
-  static Result<std::unique_ptr<Testbed>> connect(const std::string& config_path);
+  static Result<std::unique_ptr<Testbed>> connect(const Scenario& scenario, const std::string& config_path);
   ~Testbed();
 
   // True if no other user has resources on the cluster.
@@ -44,7 +44,7 @@ class Testbed {
  private:
   Testbed() = default;
 
-  Result<> create_client(const std::string& config_path);
+  Result<> create_client(const std::string& config_path, Duration pending_timeout);
   Result<> start_proxies(const Fleet& fleet, cluster::StartOptions& options);
   Result<> prepare_wall_clocks(const Fault& fault, const Fleet& fleet);
 
