@@ -1,5 +1,7 @@
 # Commands that take effect after their failure
 
+[Pending commands and generations](command-outcomes.md) have replaced this design.
+
 **Problem.** A takeover waited in the socket of a frozen host. The controller reported a failure, and the takeover later displaced the
 healthy owner, which lost acknowledged writes. A delayed close, migration or power button is the same fault.
 

@@ -1,4 +1,6 @@
-# `disk detach` needed `--takeover` although the owner had restarted without the disk (open)
+# `disk detach` needed `--takeover` although the owner had restarted without the disk
+
+This ended with [pending commands](command-outcomes.md): the next leader completes the attach, so the owner is known.
 
 **Found by** an independent test of the [fix for hidden owners](unanswered-attachment-hides-frozen-owner.md), model-run (`detach_refused_after_unanswered_attach.py`).
 

@@ -1,5 +1,7 @@
 # A source in doubt prevents the restart of a VM whose destination has crashed
 
+Fixed since: the controller [reads the ownership log for the source](command-outcomes.md#a-source-in-doubt).
+
 **Found by** a model, as a variant of the script `running_destination_reported_down.py`, and reproduced in the simulation. The crash was not run on real processes.
 
 **How it showed.** At the commit, the source lost storage and the destination's replies, but still reached the controller. The destination resumed the guest, and crashed 15 s later.

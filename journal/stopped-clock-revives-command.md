@@ -1,4 +1,6 @@
-# A host that was paused with its clock executed a failed command (open in part)
+# A host that was paused with its clock executed a failed command
+
+[Pending commands](command-outcomes.md) have replaced the fix below, and ended the open part. The tests are `StoppedClockCommandTest`.
 
 **Found by** an independent test of the core, model-run. Script: `stopped_clock_revives_takeover.py`.
 
