@@ -21,15 +21,18 @@ bool is_untrusted(const ReplicaReply& reply) {
 
 class Reinstatement {
  public:
-  Reinstatement(rpc::ClientPool& pool, wire::LogLayout log, std::set<uint64_t> down_ids)
-      : caller_(pool, log), log_(std::move(log)) {
+  Reinstatement(rpc::ClientPool& pool, wire::LogLayout log, std::set<uint64_t> down_ids,
+                ReadEvidence read_evidence)
+      : caller_(pool, log), log_(std::move(log)), read_evidence_(std::move(read_evidence)) {
     caller_.skip_servers(std::move(down_ids));
   }
 
   Task<Result<>> run(StoreMembership store_membership, bool should_copy) {
     wire::Membership& membership = *log_.mutable_membership();
-    ReplicaReplies replies =
-        co_await call_members([this](const auto& server) { return caller_.call(server, wire::kProbe); });
+    const ReplicaCall probe_member = [this](const auto& server) {
+      return caller_.call(server, wire::kProbe);
+    };
+    ReplicaReplies replies = co_await call_members(probe_member);
     // The other steps of a repair report a log that was deleted or reconfigured.
     if (std::ranges::any_of(replies, std::bind_front(&Reinstatement::shows_outdated_layout, this))) {
       co_return {};
@@ -38,7 +41,7 @@ class Reinstatement {
     if (std::ranges::none_of(replies, is_untrusted)) {
       co_return {};
     }
-    CO_RETURN_IF_ERROR(check_quorum(replies));
+    CO_RETURN_IF_ERROR(co_await check_quorum(replies, probe_member));
     // The bulk of a copy comes first, so that one that keeps failing does not keep changing the membership.
     ReplicaReplies probes;
     Result<> copied;
@@ -64,16 +67,16 @@ class Reinstatement {
       membership.set_number(membership.number() + 2);
       CO_RETURN_IF_ERROR(co_await store_membership(membership));
     }
-    const ReplicaReplies sources =
-        co_await call_members([&](wire::StorageServer server) -> Task<Result<wire::LogResponse>> {
-          // Only a replacement may make a learner vote, because it first copies the promised epoch.
-          const ReplicaReply& probe = find_reply(replies, server);
-          if (probe.get_contribution() == wire::Contribution::kNone) {
-            co_return probe.response;
-          }
-          co_return co_await caller_.set_membership(server, membership);
-        });
-    CO_RETURN_IF_ERROR(check_quorum(sources));
+    const ReplicaCall set_membership = [&](wire::StorageServer server) -> Task<Result<wire::LogResponse>> {
+      // Only a replacement may make a learner vote, because it first copies the promised epoch.
+      const ReplicaReply& probe = find_reply(replies, server);
+      if (probe.get_contribution() == wire::Contribution::kNone) {
+        co_return probe.response;
+      }
+      co_return co_await caller_.set_membership(server, membership);
+    };
+    ReplicaReplies sources = co_await call_members(set_membership);
+    CO_RETURN_IF_ERROR(co_await check_quorum(sources, set_membership));
     // Each request names the state from before the new number. `sources` may predate a later loss.
     std::vector<Task<Result<>>> reinstatements;
     for (const ReplicaReply& probe : probes) {
@@ -120,14 +123,21 @@ class Reinstatement {
     }
   }
 
-  Result<> check_quorum(const ReplicaReplies& replies) const {
+  // If virtual votes need the owner's evidence, it repeats `call`, because `replies` must be newer than that.
+  Task<Result<>> check_quorum(ReplicaReplies& replies, ReplicaCall call) const {
     // Every quorum of a joint membership includes a majority of the old members.
     wire::Membership old_membership = log_.membership();
     old_membership.clear_next_members();
-    if (has_trusted_quorum(old_membership, replies, wire::get_quorum_evidence(log_))) {
-      return {};
+    wire::QuorumEvidence evidence = wire::get_quorum_evidence(log_);
+    if (read_evidence_ && !has_trusted_quorum(old_membership, replies, evidence) &&
+        has_trusted_quorum(old_membership, replies, wire::assume_no_revert())) {
+      evidence = co_await read_evidence_(log_);
+      replies = co_await call_members(std::move(call));
     }
-    return make_quorum_error(log_.membership(), replies);
+    if (has_trusted_quorum(old_membership, replies, evidence)) {
+      co_return {};
+    }
+    co_return make_quorum_error(log_.membership(), replies);
   }
 
   Task<Result<>> catch_up_replica(const ReplicaReply& reply, const ReplicaReplies& replies) const {
@@ -164,13 +174,15 @@ class Reinstatement {
 
   ReplicaCaller caller_;
   wire::LogLayout log_;
+  const ReadEvidence read_evidence_;
 };
 
 }  // namespace
 
 Task<Result<>> reinstate_replicas(rpc::ClientPool& pool, wire::LogLayout log, std::set<uint64_t> down_ids,
-                                  StoreMembership store_membership, bool should_copy) {
-  Reinstatement reinstatement(pool, std::move(log), std::move(down_ids));
+                                  StoreMembership store_membership, bool should_copy,
+                                  ReadEvidence read_evidence) {
+  Reinstatement reinstatement(pool, std::move(log), std::move(down_ids), std::move(read_evidence));
   co_return co_await reinstatement.run(std::move(store_membership), should_copy);
 }
 

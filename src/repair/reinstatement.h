@@ -12,6 +12,7 @@ namespace handoff::repair {
 // store_membership receives the same servers under a number that is higher by 2, and must fail if
 // log.known_end has been cleared. Without should_copy, it leaves out the replicas that are behind.
 Task<Result<>> reinstate_replicas(rpc::ClientPool& pool, wire::LogLayout log, std::set<uint64_t> down_ids,
-                                  StoreMembership store_membership, bool should_copy = true);
+                                  StoreMembership store_membership, bool should_copy = true,
+                                  ReadEvidence read_evidence = nullptr);
 
 }  // namespace handoff::repair

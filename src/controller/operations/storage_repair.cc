@@ -1,6 +1,7 @@
 #include "controller/operations/storage_repair.h"
 
 #include "common/log.h"
+#include "controller/operations/quorum_evidence.h"
 #include "controller/state/failure_domains.h"
 #include "controller/state/layouts.h"
 #include "io/race.h"
@@ -309,7 +310,8 @@ Task<Result<>> StorageRepair::run_repair_steps(Stage stage, uint64_t log_id) {
   Result<wire::Membership> membership = layout.membership();
   if (!membership->next_members().empty()) {
     membership = co_await repair::finish_replacement(
-        context_.clients, layout, std::bind_front(&StorageRepair::store_membership, this, log_id, 1));
+        context_.clients, layout, std::bind_front(&StorageRepair::store_membership, this, log_id, 1),
+        std::bind_front(read_quorum_evidence, std::cref(context_)));
   }
   Result<> result =
       membership ? co_await synchronize_replicas(log_id, should_copy) : Failure(membership.error());
@@ -415,7 +417,8 @@ Task<Result<>> StorageRepair::reinstate_replicas(uint64_t log_id, bool should_co
     co_return co_await store_membership(log_id, 2, std::move(membership));
   };
   co_return co_await repair::reinstate_replicas(context_.clients, layout, std::move(down_ids),
-                                                store_if_end_is_current, should_copy);
+                                                store_if_end_is_current, should_copy,
+                                                std::bind_front(read_quorum_evidence, std::cref(context_)));
 }
 
 Task<Result<>> StorageRepair::synchronize_replicas(uint64_t log_id, bool should_copy) {
@@ -552,7 +555,8 @@ Task<Result<>> StorageRepair::move_replica(Stage stage, uint64_t log_id, uint64_
   CO_RETURN_IF_ERROR(co_await repair::replace_member(
       context_.clients, layout, move->source_server_id, destination.get_descriptor(),
       std::bind_front(&StorageRepair::store_membership, this, log_id, 1),
-      std::bind_front(&StorageRepair::salvage_from_failed_learner, this, log_id, destination.get_id())));
+      std::bind_front(&StorageRepair::salvage_from_failed_learner, this, log_id, destination.get_id()),
+      std::bind_front(read_quorum_evidence, std::cref(context_))));
   move_histories_.erase(log_id);
   log_info("replica moved: log_id={} source={} destination={}", log_id,
            inventory_.servers.at(move->source_server_id).get_name(), destination.get_name());
