@@ -1,6 +1,7 @@
 #pragma once
 
-// When the answers of a log's members suffice for a decision. docs/quarantine.md explains the rule.
+// When the answers of a log's members suffice for a decision. docs/quarantine.md and docs/platforms.md
+// explain the rule.
 
 #include <optional>
 
@@ -57,9 +58,13 @@ inline QuorumEvidence get_quorum_evidence(const LogLayout& log) {
           {log.declared_lost_server_ids().begin(), log.declared_lost_server_ids().end()}};
 }
 
+inline Contribution get_confirmed_contribution(Platform platform) {
+  return platform == PLATFORM_PHYSICAL ? Contribution::kConfirmedVote : Contribution::kVirtualVote;
+}
+
 inline Contribution get_vote_contribution(const ReplicaState& state, Platform platform) {
   if (state.trust() == REPLICA_TRUST_CONFIRMED) {
-    return platform == PLATFORM_PHYSICAL ? Contribution::kConfirmedVote : Contribution::kVirtualVote;
+    return get_confirmed_contribution(platform);
   }
   return state.has_dropped_write() ? Contribution::kSuspectVote : Contribution::kUnconfirmedVote;
 }
@@ -70,13 +75,18 @@ inline Contribution get_vote_contribution(const LogResponse& response) {
 
 // Returns why the vote of a replica may not complete a quorum, for error messages.
 inline std::optional<std::string_view> describe_distrust(Contribution vote) {
-  if (vote == Contribution::kVirtualVote) {
-    return "virtual, and waits for the other replicas or for 'handoff storage declare-lost'";
+  switch (vote) {
+    case Contribution::kVirtualVote:
+      return "virtual, and waits for the other replicas or for 'handoff storage declare-lost'";
+    case Contribution::kUnconfirmedVote:
+      return "unconfirmed since its restart, and waits for the other replicas or for 'handoff storage "
+             "declare-lost'";
+    case Contribution::kSuspectVote:
+      return "unconfirmed since its restart, and waits for the other replicas or for 'handoff storage "
+             "recover'";
+    default:
+      return std::nullopt;
   }
-  if (vote != Contribution::kConfirmedVote) {
-    return "unconfirmed since its restart, and waits for the other replicas or for 'handoff storage recover'";
-  }
-  return std::nullopt;
 }
 
 // An unconfirmed or virtual replica may have forgotten what it shared with one other member. Without other

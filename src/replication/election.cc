@@ -71,6 +71,12 @@ bool can_start_epoch(const Poll& poll, const Poll& first_poll) {
   });
 }
 
+// A request can be delayed beyond another acquisition, which has fenced one of any two confirmed voters.
+bool has_outdated_end(const Poll& poll) {
+  return poll.evidence.end_source != wire::KnownEnd::kNone &&
+         poll.get_max_promised_epoch() > poll.evidence.end.epoch;
+}
+
 struct ElectionProbe {
   std::vector<Poll> polls;
   bool can_start_data_logs = false;
@@ -85,6 +91,12 @@ Task<Result<ElectionProbe>> probe_for_election(std::span<ReplicatedLog* const> l
   std::vector<Poll> first_polls;
   while (true) {
     CO_ASSIGN_OR_RETURN(std::vector<Poll> polls, co_await probe_logs(logs, kElectionStragglerTimeout));
+    if (has_outdated_end(polls.front())) {
+      for (ReplicatedLog* log : logs) {
+        log->get_replicas().set_read_floor_as_end(false);
+      }
+      continue;
+    }
     if (first_polls.empty()) {
       first_polls = polls;
     }

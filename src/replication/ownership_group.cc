@@ -4,6 +4,7 @@
 #include "common/log.h"
 #include "common/scope_exit.h"
 #include "io/combinators.h"
+#include "io/race.h"
 #include "replication/election.h"
 #include "replication/path_check.h"
 #include "replication/replicated_volume.h"
@@ -12,6 +13,7 @@ namespace handoff::replication {
 namespace {
 
 constexpr Duration kAcquisitionTimeout = 30s;
+constexpr Duration kMinEpochCheckInterval = 50ms;
 constexpr Duration kSettleTimeout = 100ms;
 constexpr Duration kMaxLatencySampleAge = 100ms;
 constexpr Duration kDataLogCheckInterval = 1s;
@@ -49,6 +51,16 @@ Task<> refresh_membership(ReplicaSet& replicas) {
   probe.spawn([&replicas]() -> Task<> { co_await probe_replicas(replicas); });
   // The next check replaces a probe that still waits for a lost member.
   co_await sleep_for(kDataLogCheckInterval);
+}
+
+// No record is sent below the minimum epoch, which a forced recovery may raise after the election.
+Task<Result<>> fail_below_min_epoch(std::span<ReplicatedLog* const> logs, uint64_t epoch) {
+  while (epoch >= get_min_epoch(logs)) {
+    co_await sleep_for(kMinEpochCheckInterval);
+  }
+  co_return make_error(ErrorCode::kStaleEpoch,
+                       "a log was recovered during the acquisition: epoch={} min_epoch={}", epoch,
+                       get_min_epoch(logs));
 }
 
 // Reads need only a known end of the log, and a full server may never accept the epoch start.
@@ -259,7 +271,7 @@ Task<Result<>> OwnershipGroup::acquire(wire::OpenMode mode, uint64_t max_owner_e
     co_return make_error(ErrorCode::kFailedPrecondition, "the disk is already open on host {}: group_id={}",
                          context_.holder.host_name(), layout_.group_id());
   }
-  if (logs_.front()->get_replicas().get_quorum_evidence().end_source == wire::KnownEnd::kFromOwner) {
+  if (ownership_log_->get_replicas().is_read_floor_end()) {
     // connect() has set floors that are not the ends.
     set_read_floors_as_ends(false);
   }
@@ -282,10 +294,26 @@ Task<Result<>> OwnershipGroup::run_acquisition(wire::OpenMode mode, uint64_t max
   for (ReplicatedLog* log : logs_) {
     open_connections(*log);
   }
-  CO_ASSIGN_OR_RETURN(Election election,
-                      co_await win_election(logs_, mode, max_owner_epoch, std::move(check_request)));
-  co_return co_await start_recovered_epoch(election.epoch, std::move(election.ownership_tail),
-                                           kElectionStragglerTimeout);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(Election election,
+                        co_await win_election(logs_, mode, max_owner_epoch, check_request));
+    const Result<> started = co_await race_tasks(
+        start_recovered_epoch(election.epoch, std::move(election.ownership_tail), kElectionStragglerTimeout),
+        fail_below_min_epoch(logs_, election.epoch));
+    if (started || has_ended() || epoch_ >= get_min_epoch(logs_)) {
+      co_return started;
+    }
+    log_info("repeating an election: group_id={} cause={}", layout_.group_id(), started.error().message);
+    rejection_check_.cancel_all();
+    takeover_timer_.cancel_all();
+    for (ReplicatedLog* log : logs_) {
+      log->stop_leading(started.error());
+    }
+    // This displaces only its own record, or an owner that the election has already displaced. It waits for
+    // leases again, because the recovery may have erased the fence.
+    mode = wire::OPEN_MODE_TAKEOVER;
+    max_owner_epoch = epoch_;
+  }
 }
 
 // The ownership record commits before any data log is touched. An owner that recovers its own last ownership

@@ -1,6 +1,7 @@
 #include "replication/replica_sender.h"
 
 #include "io/combinators.h"
+#include "protocol/min_epoch.h"
 #include "replication/log_leader.h"
 
 namespace handoff::replication {
@@ -21,14 +22,14 @@ constexpr uint64_t kBacklogCreditSize = 128 * kKiB;
 constexpr uint64_t kMaxUrgentBacklogBytes = 256 * kKiB;
 
 // Every quorum has each committed record, unless an operator has recovered the log from a minority that
-// lacked it.
+// lacked it. Without such a recovery, a virtual server may have been reverted, and the third have the record.
 Task<bool> check_record_is_lost(ReplicaSet& replicas, wire::Position committed) {
   if (replicas.has_quorum(
           [&](const Replica& replica) { return replica.matched_sequence >= committed.sequence; })) {
     co_return false;
   }
   const uint64_t membership_number = replicas.get_membership().number();
-  std::set<uint64_t> lacking_server_ids;
+  std::map<uint64_t, wire::Contribution> lacking_servers;
   const auto probe_replica = [&](std::shared_ptr<Replica> replica) -> Task<Result<>> {
     wire::ProbeRequest request;
     request.set_log_id(replicas.get_log_id());
@@ -36,7 +37,8 @@ Task<bool> check_record_is_lost(ReplicaSet& replicas, wire::Position committed) 
     const wire::ReplicaState& state = reply.message.state();
     if (reply.message.status() == wire::LOG_STATUS_OK && state.membership().number() == membership_number &&
         (state.last().sequence() < committed.sequence || state.last().epoch() < committed.epoch)) {
-      lacking_server_ids.insert(replica->server.server_id());
+      lacking_servers[replica->server.server_id()] =
+          wire::get_confirmed_contribution(reply.message.stamp().platform());
     }
     co_return {};
   };
@@ -48,9 +50,14 @@ Task<bool> check_record_is_lost(ReplicaSet& replicas, wire::Position committed) 
   }
   // A replica that does not answer is not counted.
   std::ignore = co_await run_all(std::move(probes));
-  co_return replicas.get_membership().number() ==
-      membership_number&& replicas.has_quorum(
-          [&](const Replica& replica) { return lacking_server_ids.contains(replica.server.server_id()); });
+  const wire::Membership& membership = replicas.get_membership();
+  const auto get_contribution = [&](const wire::StorageServer& server) {
+    return lacking_servers[server.server_id()];
+  };
+  const bool was_recovered = wire::get_min_epoch(membership) > committed.epoch;
+  co_return (membership.number() == membership_number) &&
+      wire::has_trusted_quorum(membership, get_contribution,
+                               was_recovered ? wire::KnownEnd::kFromOwner : wire::KnownEnd::kNone);
 }
 
 }  // namespace

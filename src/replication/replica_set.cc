@@ -39,10 +39,8 @@ ReplicaSet::ReplicaSet(PoolContext& context, const wire::LogLayout& layout,
                        std::function<void()> on_membership_change)
     : context_(context), log_id_(layout.log_id()), on_membership_change_(std::move(on_membership_change)) {
   set_membership(layout.membership());
-  set_declared_lost_servers(layout);
-  if (layout.has_known_end()) {
-    catalog_end_ = wire::decode_position(layout.known_end());
-  }
+  evidence_ = wire::get_quorum_evidence(layout);
+  evidence_.end_source = std::min(evidence_.end_source, wire::KnownEnd::kFromOwner);
 }
 
 bool ReplicaSet::adopt_membership(const wire::Membership& membership) {
@@ -69,7 +67,7 @@ void ReplicaSet::update_layout(const wire::LogLayout& layout) {
     return;
   }
   adopt_membership(layout.membership());
-  set_declared_lost_servers(layout);
+  evidence_.declared_lost_ids = wire::get_quorum_evidence(layout).declared_lost_ids;
   for (const wire::StorageServer& server : wire::list_servers(layout.membership())) {
     const auto replica = find_replica(server.server_id());
     if (replica != replicas_.end() && wire::validate_server(server)) {
@@ -78,17 +76,21 @@ void ReplicaSet::update_layout(const wire::LogLayout& layout) {
   }
 }
 
-void ReplicaSet::set_declared_lost_servers(const wire::LogLayout& layout) {
-  declared_lost_ids_.assign(layout.declared_lost_server_ids().begin(),
-                            layout.declared_lost_server_ids().end());
+void ReplicaSet::set_catalog_end(std::optional<wire::Position> end) {
+  is_read_floor_end_ = false;
+  evidence_.end_source = end ? wire::KnownEnd::kFromCatalog : wire::KnownEnd::kNone;
+  evidence_.end = end.value_or(wire::Position());
+}
+
+void ReplicaSet::set_read_floor_as_end(bool is_end) {
+  is_read_floor_end_ = is_end;
+  evidence_.end_source = is_end ? wire::KnownEnd::kFromOwner : wire::KnownEnd::kNone;
 }
 
 wire::QuorumEvidence ReplicaSet::get_quorum_evidence() const {
-  if (is_read_floor_end_) {
-    return {wire::KnownEnd::kFromOwner, read_floor_, declared_lost_ids_};
-  }
-  return {catalog_end_ ? wire::KnownEnd::kFromCatalog : wire::KnownEnd::kNone,
-          catalog_end_.value_or(wire::Position()), declared_lost_ids_};
+  wire::QuorumEvidence evidence = evidence_;
+  evidence.end = is_read_floor_end_ ? read_floor_ : evidence.end;
+  return evidence;
 }
 
 ReplicaList::const_iterator ReplicaSet::find_replica(uint64_t server_id) const {

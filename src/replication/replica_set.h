@@ -59,17 +59,15 @@ class ReplicaSet {
   wire::Position get_read_floor() const { return read_floor_; }
   void raise_read_floor(wire::Position committed) { read_floor_ = std::max(read_floor_, committed); }
 
-  // Replaces the known_end of the constructor's layout.
-  void set_catalog_end(std::optional<wire::Position> end) { catalog_end_ = end; }
-  // Whether this holder knows that no other has committed a record beyond the read floor. Either value ends
-  // the use of the catalog's end.
-  void set_read_floor_as_end(bool is_end) {
-    is_read_floor_end_ = is_end;
-    catalog_end_.reset();
-  }
+  // The following replace the known_end of the constructor's layout. That one makes only confirmed votes
+  // suffice, because its request may have been delayed.
+  void set_catalog_end(std::optional<wire::Position> end);
+  // Whether this holder knows that no other has committed a record beyond the read floor.
+  void set_read_floor_as_end(bool is_end);
+  bool is_read_floor_end() const { return is_read_floor_end_; }
   wire::QuorumEvidence get_quorum_evidence() const;
   // A declaration of its loss no longer holds.
-  void record_vote(uint64_t server_id) { std::erase(declared_lost_ids_, server_id); }
+  void record_vote(uint64_t server_id) { std::erase(evidence_.declared_lost_ids, server_id); }
 
   // `observer` is called when an unconfirmed replica answers, if this holder has an epoch.
   void set_unconfirmed_observer(std::function<void()> observer) { on_unconfirmed_ = std::move(observer); }
@@ -86,7 +84,6 @@ class ReplicaSet {
  private:
   ReplicaList::const_iterator find_replica(uint64_t server_id) const;
   void set_membership(const wire::Membership& membership);
-  void set_declared_lost_servers(const wire::LogLayout& layout);
 
   PoolContext& context_;
   uint64_t log_id_;
@@ -97,8 +94,7 @@ class ReplicaSet {
   uint64_t epoch_ = 0;
   wire::Position read_floor_;
   bool is_read_floor_end_ = false;
-  std::optional<wire::Position> catalog_end_;
-  std::vector<uint64_t> declared_lost_ids_;
+  wire::QuorumEvidence evidence_;
   Result<> status_;
 };
 
