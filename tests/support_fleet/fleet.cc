@@ -65,6 +65,7 @@ void Fleet::add_host(const FleetConfig& config) {
   };
   hosts.emplace_back(simulation, config.host_shard_count,
                      host::HostOptions{.name = fmt::format("host-{}", host_index),
+                                       .platform = config.host_platform,
                                        .controller_addresses = controllers.get_addresses(),
                                        .cache = config.cache,
                                        .max_replica_wait = config.max_replica_wait,

@@ -22,6 +22,7 @@ struct FleetConfig {
   cache::CacheOptions cache{.capacity_bytes = 8 * kMiB};
   Duration max_replica_wait = replication::kDefaultMaxReplicaWait;
   controller::ControllerOptions controller{};
+  wire::Platform host_platform = wire::PLATFORM_PHYSICAL;
   // The identities and the controllers' addresses are set by the fleet.
   SimulatedStorageOptions storage{};
 };
