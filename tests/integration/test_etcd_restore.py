@@ -1,11 +1,27 @@
 import signal
 
+import pytest
+
 from harness.cluster import LONG_HANDOFF_LIMITS
+from harness.command_history import CommandHistory
 from harness.etcd_backup import EtcdBackup
 from harness.nbd_client import connect_to_export, write_flushed_data
 from harness.polling import wait_until
 from harness.rollouts import (GatedCommand, list_rollout_hosts, start_runner, wait_for_lease_renewals,
                               wait_for_reason, wait_for_states)
+
+
+@pytest.mark.parametrize("stops_controllers", [True, False])
+@pytest.mark.parametrize("etcd_state", ["restored", "empty"])
+def test_replacing_etcd_undoes_no_command(cluster, scratch_directory, etcd_state, stops_controllers):
+    history = CommandHistory(cluster, scratch_directory)
+    history.replace_etcd_data(etcd_state, stops_controllers)
+    cluster.start()
+    assert history.list_records() == history.records
+    # A leader that has outlived the replacement may still have all records in its memory.
+    cluster.kill_nodes("controller-0")
+    cluster.start()
+    history.assert_nothing_is_undone()
 
 
 def test_a_restored_snapshot_is_reconciled_without_stopping_a_guest(cluster, scratch_directory):
