@@ -24,6 +24,7 @@ The options below were compared by reasoning, and only the chosen ones were buil
 | How to find a guest's tap devices | `/proc/PID/fdinfo` of the descriptors in QEMU's `-netdev` options | Remembering the helper's result misses libvirt's devices and those of adopted guests. |
 | Whether the helper works | Run it, when a bridge, the helper or its access list changes | Reading its capabilities and `bridge.conf` repeats its logic and misses wrappers. A periodic run fills the kernel's log. |
 | Which MTU a guest needs | That of its boot | The source's current MTU would strand a guest that once visited a host with jumbo frames. QEMU does not know the guest's own setting. |
+| A restart that finds only a smaller MTU | Boot, keep the old requirement, and report `disconnected` | A refusal would keep a whole site down after a planned change. Recording the new MTU would hide the fault. |
 | The forward delay | Wait in Prepare, for up to 75 s | The admission's timeout is 30 s, just below the default delay, so every such migration would be refused. Setting the port's state needs `CAP_NET_ADMIN`, and overrides the operator's protection against loops. |
 | A detached tap device | The state `disconnected`, and an alert | Adding it again needs `CAP_NET_ADMIN`. An automatic migration would move every guest of a host during a restart of its networking. |
 | A named destination | The host decides | A report can be 1 s old, so the controller would refuse a command that follows a repair. |

@@ -52,8 +52,9 @@ class UnprivilegedCluster(Cluster):
         super().__init__(home / "cluster")
         self.home = home
         self.enter_command = ["nsenter", "--target", namespace_pid, "--net", "--mount"]
-        self.command = [*self.enter_command, "setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups",
-                        home / "bin/handoff", "--config", self.config_path]
+        self.user_command = [*self.enter_command, "setpriv", "--reuid=nobody", "--regid=nogroup",
+                             "--clear-groups"]
+        self.command = [*self.user_command, home / "bin/handoff", "--config", self.config_path]
 
     def is_guest_reachable(self):
         ping = run_program(*self.enter_command, "ping", "-c", 1, "-W", 1, GUEST_ADDRESS, exit_code=None)
@@ -75,7 +76,8 @@ def cluster(request):
             cluster = UnprivilegedCluster(home, namespace.pid)
             try:
                 yield cluster.start("--hosts", 2, "--host-option",
-                                    f"qemu-bridge-helper={home}/helper/qemu-bridge-helper")
+                                    f"qemu-bridge-helper={home}/helper/qemu-bridge-helper", "--host-option",
+                                    f"libvirt-uri=qemu+unix:///session?socket={home}/libvirt/libvirt-sock")
             finally:
                 cluster.destroy()
 
@@ -152,6 +154,27 @@ def split_cluster(cluster):
     return cluster
 
 
+@pytest.fixture(params=["qemu", "libvirt"])
+def driver(request, split_cluster):
+    """For libvirt, it runs a libvirtd as the cluster's user."""
+    if request.param == "qemu":
+        yield request.param
+        return
+    home = split_cluster.home
+    (home / "libvirt").mkdir()
+    shutil.chown(home / "libvirt", "nobody")
+    (home / "libvirt/qemu.conf").write_text(
+        f'stdio_handler = "file"\nbridge_helper = "{home}/helper/original"\n')
+    environment = dict.fromkeys(["HOME", "XDG_CONFIG_HOME", "XDG_CACHE_HOME", "XDG_RUNTIME_DIR"], home)
+    with subprocess.Popen(map(str, [*split_cluster.user_command, "/usr/sbin/libvirtd"]),
+                          env=environment | {"PATH": os.defpath}) as daemon:
+        try:
+            wait_until((home / "libvirt/libvirt-sock").exists, "libvirtd listens")
+            yield request.param
+        finally:
+            daemon.terminate()
+
+
 def wait_for_dry_run(cluster, expected_blocker):
     """An expected_blocker of None means that the drain of host-0 is feasible."""
     def is_expected():
@@ -185,10 +208,11 @@ def test_no_guest_moves_to_a_bridge_that_does_not_serve_it(split_cluster):
     wait_for_dry_run(cluster, "access denied by acl file")
 
 
-def test_a_guest_whose_second_tap_device_has_left_its_bridge_is_disconnected(split_cluster):
+def test_a_guest_whose_second_tap_device_has_left_its_bridge_is_disconnected(split_cluster, driver):
     cluster = split_cluster
     cluster.run_json("disk", "create", "root", "--size", "1M")
-    cluster.run_json("vm", "create", "vm", "--disk", "root", *SMALL_GUEST, "br0", "--host", "host-0")
+    cluster.run_json("vm", "create", "vm", "--disk", "root", "--driver", driver, "--memory", "16M",
+                     "--network", "br0", "--network", "br0", "--host", "host-0")
     (process,) = list_qemu_processes(cluster)
     descriptor = re.findall(r'"fd":"(\d+)"', Path(f"/proc/{process.pid}/cmdline").read_text())[1]
     tap_name = re.search(r"iff:\t(\S+)", Path(f"/proc/{process.pid}/fdinfo/{descriptor}").read_text())[1]
@@ -225,3 +249,18 @@ def test_a_guest_resumes_only_when_its_port_forwards(split_cluster):
         run_ip(cluster, f"link set {port['ifname']} type bridge_slave state 3")
     wait_until(lambda: get_migration()["outcome"] != "pending", "the migration ends")
     assert get_migration()["outcome"] == "completed"
+
+
+def test_only_a_start_by_an_operator_accepts_a_smaller_mtu(split_cluster):
+    cluster = split_cluster
+    cluster.run_json("disk", "create", "root", "--size", "1M")
+    cluster.run_json("vm", "create", "vm", "--disk", "root", *SMALL_GUEST, "--host", "host-0")
+    cluster.run_json("host", "cordon", "host-0")
+    run_ip(cluster, "link set br1 mtu 1280")
+    os.kill(list_qemu_processes(cluster)[0].pid, signal.SIGKILL)
+    assert "above 1280 bytes" in wait_for_state(cluster, "vm", "disconnected")
+
+    cluster.run_json("vm", "stop", "vm")
+    vm = cluster.run_json("vm", "start", "vm")
+    assert vm["spec"]["qemu"]["machine"]["boot"]["bridges"][0]["mtu"] == 1280
+    wait_for_state(cluster, "vm", "running")

@@ -219,6 +219,10 @@ Task<Result<wire::GroupStatus>> GroupManager::send_open(Group& group, std::strin
   *request.mutable_known_status() = host->known_status;
   if (group.record.has_vm()) {
     *request.mutable_vm() = group.record.vm();
+    // Only a start by an operator accepts a smaller MTU or the loss of an uplink.
+    if (!group.record.needs_restart() && group.record.vm().qemu().machine().has_boot()) {
+      request.mutable_vm()->mutable_qemu()->mutable_machine()->mutable_boot()->clear_bridges();
+    }
   }
   if (request.has_max_owner_epoch()) {
     // It is stored with the request's generation. A new ownership log starts above the group's epoch.

@@ -42,9 +42,10 @@ class QemuDriver final : public hypervisor::Hypervisor {
   Task<Result<std::unique_ptr<VirtualMachine>>> boot_vm(VmConfig config) override {
     wire::QemuSpec& spec = *config.spec.mutable_qemu();
     const wire::QemuSupport support = co_await probe_.wait_for_support();
+    const wire::QemuBoot previous_boot = spec.machine().boot();
     CO_ASSIGN_OR_RETURN(*spec.mutable_machine(),
                         select_boot_machine(support, spec, config.spec.vcpu_count()));
-    CO_ASSIGN_OR_RETURN(auto vm, co_await start_vm(std::move(config), /*is_incoming=*/false));
+    CO_ASSIGN_OR_RETURN(auto vm, co_await start_vm(std::move(config), /*is_incoming=*/false, previous_boot));
     CO_RETURN_IF_ERROR(co_await vm->initialize_new());
     co_return std::move(vm);
   }
@@ -120,7 +121,10 @@ class QemuDriver final : public hypervisor::Hypervisor {
     return vm;
   }
 
-  Task<Result<std::unique_ptr<QemuVm>>> start_vm(VmConfig config, bool is_incoming) {
+  // A guest keeps the bridges of previous_boot, which only an automatic restart has. It boots on a bridge
+  // with a smaller MTU or without an uplink, and is then reported as disconnected.
+  Task<Result<std::unique_ptr<QemuVm>>> start_vm(VmConfig config, bool is_incoming,
+                                                 wire::QemuBoot previous_boot = {}) {
     const InstanceDirectory directory{fmt::format("{}/{:016x}", directory_, runtime_.generate_random())};
     auto process = std::make_unique<Process>(directory);
     CO_RETURN_IF_ERROR(co_await runtime_.get_file_system().create_directories(directory.path));
@@ -142,6 +146,11 @@ class QemuDriver final : public hypervisor::Hypervisor {
     if (const Result<> connected = network.check_ports();
         !connected && connected.error().code != ErrorCode::kUnavailable) {
       co_return Failure(connected.error());
+    }
+    if (!previous_boot.bridges().empty()) {
+      *config.spec.mutable_qemu()->mutable_machine()->mutable_boot()->mutable_bridges() =
+          previous_boot.bridges();
+      CO_ASSIGN_OR_RETURN(network, co_await find_guest_network(*process, config));
     }
     co_return std::make_unique<QemuVm>(runtime_.get_network(), std::move(config), std::move(process),
                                        std::move(socket), std::move(network));

@@ -320,8 +320,8 @@ class BridgeGateTest : public TransitionsTest {
  protected:
   // host-0 is about to run its command, and host-1 has a small VM without a network and one on br0.
   BridgeGateTest() {
-    add_hosts(2, v1::ROLLOUT_HOST_STATE_PENDING);
-    controller.hosts["host-0"].add_cordon_owners(rollout.name());
+    add_hosts(1, v1::ROLLOUT_HOST_STATE_DRAINING);
+    add_hosts(1, v1::ROLLOUT_HOST_STATE_PENDING);
     controller.completes_drains = true;
     rollout.set_command("true");
     rollout.set_soak_duration_ns(Duration(5s).count());
@@ -336,14 +336,13 @@ class BridgeGateTest : public TransitionsTest {
     return *controller.hosts["host-0"].mutable_qemu()->mutable_bridge_list();
   }
 
-  void run_until_state(v1::RolloutHostState state) {
-    while (rollout.hosts(0).state() != state) {
+  void run_command() {
+    do {
       run_steps(1, 1ms);
       std::this_thread::sleep_for(10ms);
-    }
+    } while (list_states()[0] == "draining" || list_states()[0] == "executing");
+    EXPECT_EQ(list_states()[0], "waiting_for_health");
   }
-
-  void run_command() { run_until_state(v1::ROLLOUT_HOST_STATE_WAITING_FOR_HEALTH); }
 };
 
 TEST_F(BridgeGateTest, SoakTestsAGuestWithANetworkAndIgnoresAnUnusedBridge) {
