@@ -186,7 +186,7 @@ TEST_F(DeletionOutageTest, KeepsTheDiskOfAVmThatTheBackupLacks) {
   const Backup backup = create_backup();
   call("CreateVm", "spec { name: 'vm' workload {} } disks: 'd' host: 'host-0'");
   restore_during_outage(backup);
-  EXPECT_TRUE(is_refused("DeleteDisk", "name: 'd'", kFailedPrecondition, "may have an owner"));
+  EXPECT_TRUE(is_refused("DeleteDisk", "name: 'd'", kFailedPrecondition, "read-only"));
   topology.heal_partitions();
   EXPECT_TRUE(wait_until([&] { return try_call("GetVm", "name: 'vm'") && is_running_as_recorded("vm"); }));
   EXPECT_EQ(guests.boot_counts["vm"], 1);
@@ -198,7 +198,7 @@ TEST_F(DeletionOutageTest, KeepsADiskThatWasAttachedAgainAfterTheBackup) {
   const Backup backup = create_backup();
   const auto attachment = call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-0'");
   restore_during_outage(backup);
-  EXPECT_TRUE(is_refused("DeleteDisk", "name: 'd'", kFailedPrecondition, "may have an owner"));
+  EXPECT_TRUE(is_refused("DeleteDisk", "name: 'd'", kFailedPrecondition, "read-only"));
   topology.heal_partitions();
   simulation.run_for(1min);
   EXPECT_OK(write_disk(attachment, 0, std::string(kSectorSize, 'x')));
@@ -230,13 +230,12 @@ class RestoredCommandTest : public CommandOutageTest {
     simulation.run_for(20s);
   }
 
-  void expect_stop_fails_until_the_host_returns(const Backup& backup) {
+  void expect_stop_is_pending_until_the_host_returns(const Backup& backup) {
     call("StartVm", "name: 'vm' host: 'host-0'");
     restore_during_restart(backup);
-    EXPECT_FALSE(try_call("StopVm", "name: 'vm'"));
+    EXPECT_ERROR(try_call("StopVm", "name: 'vm'"), kPending);
     finish_restart();
-    EXPECT_TRUE(is_running_as_recorded("vm"));
-    call("StopVm", "name: 'vm'");
+    EXPECT_EQ(get_vm("vm").state(), v1::VM_STATE_STOPPED);
     EXPECT_TRUE(guests.running_guests.empty());
   }
 };
@@ -244,16 +243,16 @@ class RestoredCommandTest : public CommandOutageTest {
 TEST_F(RestoredCommandTest, StopFindsAVmThatWasStartedAgain) {
   create_vm("vm", "host-0");
   call("StopVm", "name: 'vm'");
-  expect_stop_fails_until_the_host_returns(create_backup());
+  expect_stop_is_pending_until_the_host_returns(create_backup());
 }
 
 TEST_F(RestoredCommandTest, StopFindsAVmThatWasStartedForTheFirstTime) {
   call("CreateDisk", "name: 'd' size: 4096");
   call("CreateVm", "spec { name: 'vm' workload {} } disks: 'd' is_stopped: true");
-  expect_stop_fails_until_the_host_returns(create_backup());
+  expect_stop_is_pending_until_the_host_returns(create_backup());
 }
 
-TEST_F(RestoredCommandTest, StartOverridesAnUnrecordedStop) {
+TEST_F(RestoredCommandTest, StartFollowsAStopThatTheBackupLacks) {
   create_vm("vm", "host-0");
   const Backup backup = create_backup();
   call("StopVm", "name: 'vm'");
@@ -263,13 +262,13 @@ TEST_F(RestoredCommandTest, StartOverridesAnUnrecordedStop) {
   expect_running("vm", 2);
 }
 
-TEST_F(RestoredCommandTest, DetachmentEndsAnUnrecordedOwnership) {
+TEST_F(RestoredCommandTest, DetachmentEndsAnOwnershipThatTheBackupLacks) {
   attach_new_disk();
   call("DetachDisk", "name: 'd'");
   const Backup backup = create_backup();
   call("AttachDisk", "name: 'd' host: 'host-0'");
   restore_during_restart(backup);
-  call("DetachDisk", "name: 'd'");
+  EXPECT_ERROR(try_call("DetachDisk", "name: 'd'"), kPending);
   finish_restart();
   EXPECT_EQ(get_owner("d").host(), "");
 }
@@ -298,13 +297,13 @@ class RestoredDetachmentTest : public RestoredCommandTest {
 TEST_F(RestoredDetachmentTest, FindsTheOwnerOnTheGivenHost) {
   call("DetachDisk", "name: 'd'");
   attach_after_backup();
-  call("DetachDisk", "name: 'd' host: 'host-0'");
+  EXPECT_ERROR(try_call("DetachDisk", "name: 'd' host: 'host-0'"), kPending);
   expect_detached();
 }
 
-TEST_F(RestoredDetachmentTest, FindsTheOwnerOnTheGivenHostIfAnotherIsRecorded) {
+TEST_F(RestoredDetachmentTest, FindsTheOwnerOnTheGivenHostIfTheBackupNamesAnother) {
   attach_after_backup();
-  call("DetachDisk", "name: 'd' host: 'host-0'");
+  EXPECT_ERROR(try_call("DetachDisk", "name: 'd' host: 'host-0'"), kPending);
   expect_detached();
 }
 
@@ -314,7 +313,7 @@ TEST_F(RestoredDetachmentTest, FindsTheOwnerOfADiskWithAnIncomingExport) {
   const Backup backup = create_backup();
   call("AttachDisk", "name: 'd' host: 'host-0'");
   restore_during_restart(backup);
-  call("DetachDisk", "name: 'd'");
+  EXPECT_ERROR(try_call("DetachDisk", "name: 'd'"), kPending);
   expect_detached();
 }
 
@@ -328,9 +327,9 @@ TEST_F(RestoredDetachmentTest, KeepsTheOwnerOnAnotherHost) {
   EXPECT_EQ(get_owner("d").host(), "host-0");
 }
 
-TEST_F(RestoredDetachmentTest, KeepsTheOwnerIfTheGivenHostIsTheRecordedOne) {
+TEST_F(RestoredDetachmentTest, KeepsTheOwnerIfTheGivenHostIsThatOfTheBackup) {
   attach_after_backup();
-  EXPECT_TRUE(is_refused("DetachDisk", "name: 'd' host: 'host-1'", kFailedPrecondition, "host-0 acquired"));
+  call("DetachDisk", "name: 'd' host: 'host-1'");
   finish_restart();
   EXPECT_EQ(get_owner("d").host(), "host-0");
 }

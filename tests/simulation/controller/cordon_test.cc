@@ -1,5 +1,6 @@
 #include "controller/state/record_keys.h"
 #include "tests/simulation/controller/controller_test.h"
+#include "tests/support_controller/restore_check.h"
 
 namespace handoff::sim {
 namespace {
@@ -97,29 +98,26 @@ TEST_F(CordonTest, CordonsThatWereStoredWithoutOwnersReceiveThem) {
   call("PutRollout",
        "rollout { name: 'night' hosts { name: 'host-0' state: ROLLOUT_HOST_STATE_EXECUTING } "
        "hosts { name: 'host-1' state: ROLLOUT_HOST_STATE_EXECUTING was_cordoned: true } }");
-  MemoryMetadataStore::Backup backup = controllers.get_store().create_backup();
-  for (auto& [key, value] : backup) {
+  std::vector<controller::Mutation> mutations;
+  for (const auto& [key, value] : controllers.get_store().create_backup()) {
     if (stored::Host host; key.starts_with("/handoff/hosts/") && host.ParseFromString(value)) {
       host.clear_cordon_owners();
-      value = host.SerializeAsString();
+      mutations.push_back({key, host.SerializeAsString()});
     }
   }
-  restore_backup(backup);
+  controllers.commit_records(mutations);
   EXPECT_THAT(list_owners("host-0"), ElementsAre("night"));
   EXPECT_THAT(list_owners("host-1"), UnorderedElementsAre("night", "operator"));
   EXPECT_THAT(list_owners("host-2"), ElementsAre("operator"));
   EXPECT_THAT(list_owners("host-3"), IsEmpty());
 }
 
-TEST_F(CordonTest, ACordonThatARestoreHasForgottenKeepsItsOwnerUntilTheHostReturnsToService) {
+TEST_F(CordonTest, ARestoreKeepsTheCordonOfARolloutUntilTheHostReturnsToService) {
   const auto backup = controllers.get_store().create_backup();
-  call("PutRollout",
-       "rollout { name: 'night' hosts { name: 'host-0' state: ROLLOUT_HOST_STATE_EXECUTING } }");
-  simulation.run_for(3s);
-  restore_backup(backup);
-  simulation.run_for(3s);
+  put_rollout("EXECUTING");
+  ASSERT_OK(restore_and_compare(simulation, controllers, backup));
   EXPECT_THAT(list_owners(), ElementsAre("night"));
-  call("PutRollout", "rollout { name: 'night' hosts { name: 'host-0' state: ROLLOUT_HOST_STATE_SOAKING } }");
+  put_rollout("SOAKING");
   EXPECT_THAT(list_owners(), IsEmpty());
 }
 
@@ -165,7 +163,7 @@ TEST_F(CordonTest, AHostThatTheBackupLacksReturnsWithItsCordon) {
   EXPECT_THAT(list_owners(), ElementsAre("operator"));
 }
 
-TEST_F(CordonTest, TheOlderCopyOfAHostDoesNotHideTheCopyOfTheServers) {
+TEST_F(CordonTest, BothCordonsReturnWithTheServers) {
   const auto backup = controllers.get_store().create_backup();
   put_rollout("EXECUTING");
   simulation.run_for(3s);
@@ -175,13 +173,13 @@ TEST_F(CordonTest, TheOlderCopyOfAHostDoesNotHideTheCopyOfTheServers) {
   restore_backup(backup);
   hosts[0].get_node().restart();
   simulation.run_for(10s);
-  ASSERT_THAT(list_owners(), ElementsAre("night"));
+  EXPECT_TRUE(is_refused("UncordonHost", "name: 'host-0'", kFailedPrecondition, "read-only"));
   simulation.get_topology().heal_partitions();
   simulation.run_for(5s);
   EXPECT_THAT(list_owners(), UnorderedElementsAre("night", "operator"));
 }
 
-TEST_F(CordonTest, TheOutdatedCopyOfAServerDoesNotUndoAnUncordon) {
+TEST_F(CordonTest, NeitherARestoreNorAReturningServerUndoesAnUncordon) {
   const auto backup = controllers.get_store().create_backup();
   hosts[0].get_node().kill();
   call("CordonHost", "name: 'host-0'");
@@ -212,98 +210,21 @@ TEST_F(CordonTest, ACordonAfterTheRestoreOfAnOlderBackupOutlastsTheRestoreOfANew
   EXPECT_THAT(list_owners(), ElementsAre("operator"));
 }
 
-// The backup has the cordon of the rollout "night". The copies also have the operator's, and reach the
-// controller only after reconnect_nodes.
-class EarlyCordonChangeTest : public CordonTest {
- protected:
-  EarlyCordonChangeTest() {
-    put_rollout("EXECUTING");
-    const auto backup = controllers.get_store().create_backup();
-    call("CordonHost", "name: 'host-0'");
-    simulation.run_for(3s);
-    std::vector<Node*> reporters = storage.get_nodes();
-    reporters.push_back(&hosts[0].get_node());
-    simulation.get_topology().partition_nodes(reporters, controllers.get_nodes());
-    restore_backup(backup);
-  }
-
-  void reconnect_nodes() {
-    simulation.get_topology().heal_partitions();
-    simulation.run_for(10s);
-  }
-};
-
-TEST_F(EarlyCordonChangeTest, OnlyTheLostCordonReturnsAfterAFailover) {
-  put_rollout("SOAKING");
-  ASSERT_THAT(list_owners(), IsEmpty());
-  restart_leader();
-  reconnect_nodes();
-  EXPECT_THAT(list_owners(), ElementsAre("operator"));
-  call("UncordonHost", "name: 'host-0'");
-  simulation.run_for(5s);
-  EXPECT_THAT(list_owners(), IsEmpty());
-}
-
-TEST_F(EarlyCordonChangeTest, LostCordonReturnsFromTheServersAfterTheHostHasStoredTheChange) {
+TEST_F(CordonTest, AChangeDirectlyAfterARestoreKeepsTheCordonThatTheBackupLacks) {
+  put_rollout("EXECUTING");
+  const auto backup = controllers.get_store().create_backup();
+  call("CordonHost", "name: 'host-0'");
   hosts[0].get_node().kill();
   hosts[0].get_node().get_disk().wipe();
-  put_rollout("SOAKING");
-  simulation.get_topology().heal_partitions();
-  simulation.get_topology().partition_nodes(storage.get_nodes(), controllers.get_nodes());
-  hosts[0].get_node().restart();
-  simulation.run_for(10s);
-  ASSERT_THAT(list_owners(), IsEmpty());
-  reconnect_nodes();
-  EXPECT_THAT(list_owners(), ElementsAre("operator"));
-}
-
-TEST_F(EarlyCordonChangeTest, UncordonAlsoRemovesTheLostCordon) {
-  put_rollout("SKIPPED");
-  call("UncordonHost", "name: 'host-0'");
-  reconnect_nodes();
-  EXPECT_THAT(list_owners(), IsEmpty());
-}
-
-// The parameter is the number of rollouts that release host-0 after "night".
-class OutdatedCordonCopyTest : public CordonTest, public testing::WithParamInterface<int> {};
-
-TEST_P(OutdatedCordonCopyTest, DoesNotUndoTheReleaseByARollout) {
-  put_rollout("EXECUTING");
-  simulation.run_for(3s);
-  storage.get_node(0).kill();
-  put_rollout("DONE");
-  call("DeleteRollout", "name: 'night'");
-  for (int index = 0; index < GetParam(); ++index) {
-    uint64_t revision = 0;
-    for (const char* state : {"EXECUTING", "DONE"}) {
-      const std::string request = fmt::format(
-          "rollout {{ name: 'r{}' revision: {} hosts {{ name: 'host-0' state: ROLLOUT_HOST_STATE_{} }} }}",
-          index, revision, state);
-      revision = call<v1::Rollout>("PutRollout", request).revision();
-    }
-  }
-  restart_leader();
-  storage.restart_server(0);
-  simulation.run_for(5s);
-  EXPECT_THAT(list_owners(), IsEmpty());
-}
-
-INSTANTIATE_TEST_SUITE_P(, OutdatedCordonCopyTest, testing::Values(0, 12));
-
-TEST_F(CordonTest, TheOutdatedCopyOfAServerDoesNotUndoAnUncordonByAnOlderController) {
-  call("CordonHost", "name: 'host-0'");
-  simulation.run_for(3s);
-  storage.get_node(0).kill();
-  hosts[0].get_node().kill();
-  auto backup = controllers.get_store().create_backup();
-  stored::Host host;
-  ASSERT_TRUE(host.ParseFromString(backup.at("/handoff/hosts/host-0")));
-  host.set_is_cordoned(false);
-  host.clear_cordon_owners();
-  backup.at("/handoff/hosts/host-0") = host.SerializeAsString();
   restore_backup(backup);
-  storage.restart_server(0);
-  simulation.run_for(5s);
+  put_rollout("SOAKING");
+  EXPECT_THAT(list_owners(), ElementsAre("operator"));
+  hosts[0].get_node().restart();
+  restart_leader();
+  simulation.run_for(10s);
+  EXPECT_THAT(list_owners(), ElementsAre("operator"));
+  call("UncordonHost", "name: 'host-0'");
+  ASSERT_OK(restore_and_compare(simulation, controllers, backup));
   EXPECT_THAT(list_owners(), IsEmpty());
 }
 

@@ -1,4 +1,5 @@
 #include "tests/simulation/controller/ownership_test.h"
+#include "tests/support_controller/restore_check.h"
 
 namespace handoff::sim {
 namespace {
@@ -16,8 +17,6 @@ class DamagedRecordTest : public OwnershipTest {
   }
 
   void expect_nothing_is_lost() {
-    ASSERT_TRUE(
-        wait_until([&] { return try_call("GetVm", "name: 'web'") && try_call("GetDisk", "name: 'd'"); }));
     simulation.run_for(70s);
     expect_running("web", 1);
     EXPECT_THAT(export_volume("disk: 'd'").at(0), testing::StartsWith(data));
@@ -26,24 +25,22 @@ class DamagedRecordTest : public OwnershipTest {
   const std::string data = std::string(kSectorSize, 'x');
 };
 
-TEST_F(DamagedRecordTest, NoControllerLeadsOrWritesUntilABackupIsRestored) {
+TEST_F(DamagedRecordTest, TheCatalogReplacesEachDamagedRecord) {
   const Backup backup = create_backup();
   for (const auto& [key, value] : backup) {
     for (const std::string& damaged_value :
          {std::string(), value + "\xff", std::string(value.size(), '\0')}) {
       Backup damaged = backup;
       damaged[key] = damaged_value;
-      restore_backup(damaged);
-      EXPECT_FALSE(simulation.run_until([&] { return controllers.find_leader().has_value(); }, 4s)) << key;
-      EXPECT_TRUE(create_backup() == damaged) << key;
+      ASSERT_OK(restore_and_compare(simulation, controllers, damaged, 0s)) << key;
+      EXPECT_NE(create_backup()[key], damaged_value) << key;
     }
   }
-  restore_backup(backup);
   expect_nothing_is_lost();
 }
 
 TEST_F(DamagedRecordTest, AnEmptyEtcdReplacesAMissingBackup) {
-  restore_backup({});
+  ASSERT_OK(restore_and_compare(simulation, controllers, {}));
   expect_nothing_is_lost();
 }
 

@@ -2,7 +2,7 @@
 
 #include "protocol/limits.h"
 #include "protocol/witnesses.h"
-#include "tests/simulation/controller/storage_pool_test.h"
+#include "tests/simulation/controller/separate_catalog_test.h"
 
 namespace handoff::sim {
 namespace {
@@ -71,16 +71,26 @@ TEST_F(HostRestartTest, EngineThatIsReplacedTwiceDoesNotRepeatAGeneration) {
 
 // The last flush is on storage-0 and storage-1. Before any other witness learns of it, storage-0 is rolled
 // back and storage-1 fails.
-class LastWitnessTest : public HostRestartTest {
+class LastWitnessTest : public SeparateCatalogTest {
  protected:
-  LastWitnessTest() {
+  LastWitnessTest() : SeparateCatalogTest(3, 3) {
+    create_disk("data");
+    attachment = attach_disk("data");
+    write_block('a');
+    simulation.run_for(7s);
     storage.get_node(2).kill();
     simulation.run_for(wire::kWitnessSaveInterval + 1s);
     snapshot_ = storage.get_node(0).get_disk().take_snapshot();
-    simulation.get_topology().partition_nodes(storage.get_nodes(), controllers.get_nodes());
-    simulation.get_topology().partition_nodes({&storage.get_node(0)}, {&storage.get_node(1)});
+    for (const size_t index : {0, 1}) {
+      std::vector<Node*> witnesses = storage.get_nodes();
+      std::erase(witnesses, &storage.get_node(index));
+      std::ranges::copy(controllers.get_nodes(), std::back_inserter(witnesses));
+      simulation.get_topology().partition_nodes({&storage.get_node(index)}, witnesses);
+    }
     write_block('b');
   }
+
+  void stop_host() { simulation.run(hosts[0].request_stop().wait()); }
 
   void roll_back_server() {
     storage.get_node(1).kill();
@@ -106,7 +116,7 @@ TEST_F(LastWitnessTest, RestartedHostProvesTheRollback) {
   expect_quarantine();
 }
 
-TEST_F(LastWitnessTest, StoppedHostHasLeftItsWitnessesInEtcd) {
+TEST_F(LastWitnessTest, StoppedHostHasLeftItsWitnessesInTheCatalog) {
   stop_host();
   simulation.run_for(wire::kWitnessSaveInterval + 1s);
   restart_leader();

@@ -1,6 +1,6 @@
 #include "controller/state/records.pb.h"
 #include "tests/simulation/controller/ownership_test.h"
-#include "tests/support/known_bug.h"
+#include "tests/support_controller/restore_check.h"
 
 namespace handoff::sim {
 namespace {
@@ -9,8 +9,6 @@ using enum ErrorCode;
 
 class RestoredOwnershipTest : public OwnershipTest {
  protected:
-  explicit RestoredOwnershipTest(size_t server_count = 3) : OwnershipTest({.server_count = server_count}) {}
-
   bool is_pool_healthy() {
     const v1::ReplicaHealth health = call<v1::ClusterStatus>("GetClusterStatus").replica_health();
     return health.degraded_log_count() + health.unavailable_log_count() + health.repairing_log_count() == 0;
@@ -23,8 +21,25 @@ class RestoredOwnershipTest : public OwnershipTest {
   }
 
   void restore_and_settle(const Backup& backup) {
-    restore_backup(backup);
-    simulation.run_for(80s);
+    EXPECT_OK(restore_and_compare(simulation, controllers, backup, 80s));
+  }
+
+  uint64_t get_ownership_log_id() {
+    return call<v1::Disk>("GetDisk", "name: 'd'").layout().ownership_log().log_id();
+  }
+
+  // Leaves the state of an interrupted deletion of the ownership log of the disk "d".
+  void record_start_of_deletion() {
+    stored::Log log;
+    log.set_id(get_ownership_log_id());
+    ASSERT_TRUE(log.ParseFromString(create_backup().at(controller::format_key(log))));
+    log.set_is_deletion_started(true);
+    controllers.commit_records({{controller::format_key(log), log.SerializeAsString()}});
+  }
+
+  void expect_deleted_vm() {
+    EXPECT_ERROR(try_call("StartVm", "name: 'web'"), kNotFound);
+    EXPECT_EQ(guests.boot_counts["web"], 1);
   }
 
   void create_stopped_vm(const std::string& name) {
@@ -64,13 +79,13 @@ class RestoredOwnershipTest : public OwnershipTest {
   }
 };
 
-TEST_F(RestoredOwnershipTest, DeletedVmStaysStoppedWithAnyBackupOfItsFirstStart) {
+TEST_F(RestoredOwnershipTest, DeletedVmStaysDeletedWithAnyBackupOfItsFirstStart) {
   create_stopped_vm("web");
   const std::vector<Backup> backups = collect_backups("StartVm", "name: 'web'");
   call("DeleteVm", "name: 'web'");
   for (const Backup& backup : backups) {
     restore_and_settle(backup);
-    expect_stopped("web", 1);
+    expect_deleted_vm();
   }
 }
 
@@ -120,17 +135,15 @@ TEST_F(RestoredOwnershipTest, VmThatLeftAHostAfterTheBackupIsNoCrashOfThatHost) 
   EXPECT_EQ(get_host("host-2").vm_crash_count(), 1);
 }
 
-TEST_F(RestoredOwnershipTest, DeletedVmStaysStoppedIfItsCleanupIsInterrupted) {
+TEST_F(RestoredOwnershipTest, DeletedVmStaysDeletedWithAnyBackupOfItsDeletion) {
   create_vm("web", "host-0");
-  const Backup backup = create_backup();
-  call("DeleteVm", "name: 'web'");
-  restore_backup(backup);
-  restore_and_settle(wait_for_record<stored::Log>(&stored::Log::is_deletion_started));
-  expect_stopped("web", 1);
-  call("StartVm", "name: 'web'");
+  for (const Backup& backup : collect_backups("DeleteVm", "name: 'web'")) {
+    restore_and_settle(backup);
+    expect_deleted_vm();
+  }
 }
 
-TEST_F(RestoredOwnershipTest, FailedStartDoesNotRestartADeletedVm) {
+TEST_F(RestoredOwnershipTest, StartBeforeTheReplayDoesNotRestartADeletedVm) {
   create_vm("web", "host-0");
   const Backup backup = create_backup();
   call("DeleteVm", "name: 'web'");
@@ -142,57 +155,36 @@ TEST_F(RestoredOwnershipTest, FailedStartDoesNotRestartADeletedVm) {
   simulation.run_for(3s);
   topology.heal_partitions();
   simulation.run_for(80s);
-  expect_stopped("web", 1);
+  expect_deleted_vm();
 }
 
 TEST_F(RestoredOwnershipTest, UnansweredStartDoesNotStopALaterGuest) {
   create_stopped_vm("web");
   hosts[0].get_node().kill();
-  EXPECT_FALSE(try_call("StartVm", "name: 'web' host: 'host-0'"));
+  start_call("StartVm", "name: 'web' host: 'host-0'");
+  const Backup first_backup = wait_for_record<stored::Group>(
+      [](const stored::Group& group) { return !group.opening_host().empty(); });
   hosts[0].get_node().restart();
   simulation.run_for(10s);
-  const Backup first_backup = create_backup();
   call("StartVm", "name: 'web'");
   call("StopVm", "name: 'web'");
   const Backup second_backup = create_backup();
   call("StartVm", "name: 'web'");
+  const int boot_count = guests.boot_counts["web"];
   for (const Backup& backup : {second_backup, first_backup}) {
     restore_and_settle(backup);
-    expect_running("web", 2);
+    expect_running("web", boot_count);
   }
-}
-
-TEST_F(RestoredOwnershipTest, BackupOfAnEarlierReleaseDoesNotStopAGuestThatStartedAfterTheUpgrade) {
-  const Backup backup = create_backup_with_stale_unanswered_open();
-  // The first restore stands for the upgrade.
-  restore_and_settle(backup);
-  expect_stopped("web", 1);
-  call("StartVm", "name: 'web'");
-  restore_and_settle(backup);
-  expect_running("web", 2);
 }
 
 TEST_F(RestoredOwnershipTest, BackupWithAnUnansweredStartDoesNotStopTheNextGuest) {
   const Backup backup = create_backup_with_stale_unanswered_open();
   call("StartVm", "name: 'web'");
   restore_and_settle(backup);
-  EXPECT_KNOWN_BUG("unanswered_start_in_backup_stops_vm", "is_running_as_recorded",
-                   EXPECT_TRUE(is_running_as_recorded("web")));
+  expect_running("web", 2);
 }
 
-TEST_F(RestoredOwnershipTest, FailedStartKeepsTheStopInTheOwnershipLog) {
-  create_vm("web", "host-0");
-  const Backup backup = create_backup();
-  call("StopVm", "name: 'web'");
-  guests.broken_host = "host-0";
-  EXPECT_FALSE(try_call("StartVm", "name: 'web' host: 'host-0'"));
-  guests.broken_host.clear();
-  simulation.run_for(1s);
-  restore_and_settle(backup);
-  expect_stopped("web", 1);
-}
-
-TEST_F(RestoredOwnershipTest, DropsTheDeletedOwnershipLogsOfAnIdleDiskAndAStoppedVm) {
+TEST_F(RestoredOwnershipTest, KeepsNoDeletedOwnershipLogOfAnIdleDiskAndAStoppedVm) {
   call("CreateDisk", "name: 'd' size: 4096");
   call("AttachDisk", "name: 'd' host: 'host-0'");
   call("DetachDisk", "name: 'd'");
@@ -205,7 +197,7 @@ TEST_F(RestoredOwnershipTest, DropsTheDeletedOwnershipLogsOfAnIdleDiskAndAStoppe
   restore_and_settle(backup);
   EXPECT_TRUE(is_pool_healthy());
   EXPECT_TRUE(call<v1::StorageRebootCheck>("CheckStorageReboot", "names: 'storage-0'").is_safe());
-  EXPECT_TRUE(is_refused("StartVm", "name: 'stopped'", kFailedPrecondition, "deleted after the etcd backup"));
+  EXPECT_ERROR(try_call("StartVm", "name: 'stopped'"), kNotFound);
   // The other controller may have released the disk.
   for (int round = 0; round < 2; ++round) {
     const size_t leader_index = *controllers.find_leader();
@@ -214,11 +206,11 @@ TEST_F(RestoredOwnershipTest, DropsTheDeletedOwnershipLogsOfAnIdleDiskAndAStoppe
     controllers.get_node(leader_index).restart();
     simulation.run_for(2s);
     EXPECT_OK(round == 0 ? try_call("AttachDisk", "name: 'd' host: 'host-1'")
-                         : try_call("StartVm", "name: 'stopped'"));
+                         : try_call("CreateVm", "spec { name: 'new' workload {} } disks: 'stopped'"));
   }
 }
 
-TEST_F(RestoredOwnershipTest, SecondRestoreReplacesTheDeletedOwnershipLogsOfARunningVmAndAnAttachedDisk) {
+TEST_F(RestoredOwnershipTest, SecondRestoreKeepsTheNewOwnershipLogsOfARunningVmAndAnAttachedDisk) {
   call("CreateDisk", "name: 'd' size: 4096");
   call("AttachDisk", "name: 'd' host: 'host-1'");
   call("DetachDisk", "name: 'd'");
@@ -228,7 +220,7 @@ TEST_F(RestoredOwnershipTest, SecondRestoreReplacesTheDeletedOwnershipLogsOfARun
   call("CreateVm", "spec { name: 'other' workload {} } disks: 'd'");
   call("DeleteVm", "name: 'other'");
   restore_and_settle(backup);
-  call("StartVm", "name: 'web' host: 'host-0'");
+  call("CreateVm", "spec { name: 'web' workload {} } disks: 'web' host: 'host-0'");
   const auto attachment = call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-1'");
   restore_and_settle(backup);
   expect_running("web", 2);
@@ -240,12 +232,9 @@ TEST_F(RestoredOwnershipTest, SecondRestoreReplacesTheDeletedOwnershipLogsOfARun
   expect_running("web", 3);
 }
 
-TEST_F(RestoredOwnershipTest, UnansweredAttachmentInTheBackupDoesNotHideAFrozenOwner) {
+TEST_F(RestoredOwnershipTest, BackupOfADetachedDiskDoesNotHideAFrozenOwner) {
   call("CreateDisk", "name: 'd' size: 4096");
-  hosts[0].get_node().kill();
-  EXPECT_FALSE(try_call("AttachDisk", "name: 'd' host: 'host-0'"));
-  hosts[0].get_node().restart();
-  const Backup backup = wait_for_record<stored::Group>(&stored::Group::has_unanswered_open);
+  const Backup backup = create_backup();
   const auto attachment = call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-1'");
   ASSERT_OK(write_without_flush(attachment, std::string(kSectorSize, 'x')));
   hosts[1].get_node().freeze();
@@ -257,7 +246,7 @@ TEST_F(RestoredOwnershipTest, UnansweredAttachmentInTheBackupDoesNotHideAFrozenO
   EXPECT_FALSE(call<v1::Disk>("GetDisk", "name: 'd'").has_owner());
 }
 
-TEST_F(RestoredOwnershipTest, DeletesAVmAgainAfterTwoOfItsServersWereReplaced) {
+TEST_F(RestoredOwnershipTest, DeletedVmStaysDeletedAfterTwoOfItsServersWereReplaced) {
   create_vm("web", "host-0");
   call("StopVm", "name: 'web'");
   const Backup backup = create_backup();
@@ -268,8 +257,7 @@ TEST_F(RestoredOwnershipTest, DeletesAVmAgainAfterTwoOfItsServersWereReplaced) {
     ASSERT_TRUE(wait_until([&] { return is_pool_healthy(); }));
   }
   restore_and_settle(backup);
-  EXPECT_TRUE(is_refused("DeleteVm", "name: 'web'", kFailedPrecondition, "repeat the command"));
-  EXPECT_OK(try_call("DeleteVm", "name: 'web'"));
+  expect_deleted_vm();
   EXPECT_OK(try_call("AttachDisk", "name: 'web' host: 'host-1'"));
 }
 
@@ -277,17 +265,11 @@ TEST_F(RestoredOwnershipTest, RepairKeepsTheOwnershipLogOfADiskThatWasTakenOver)
   call("CreateDisk", "name: 'd' size: 4096");
   call("AttachDisk", "name: 'd' host: 'host-0'");
   call("DetachDisk", "name: 'd'");
-  start_call("CreateVm", "spec { name: 'web' workload {} } disks: 'd'");
-  wait_for_record<stored::Log>(&stored::Log::is_deletion_started);
-  restart_leader();
-  simulation.run_for(10s);
-  const auto get_log_id = [this] {
-    return call<v1::Disk>("GetDisk", "name: 'd'").layout().ownership_log().log_id();
-  };
-  const uint64_t first_log_id = get_log_id();
+  const uint64_t first_log_id = get_ownership_log_id();
+  record_start_of_deletion();
   const auto attachment =
       call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-1' mode: ATTACH_MODE_TAKEOVER");
-  EXPECT_NE(get_log_id(), first_log_id);
+  EXPECT_NE(get_ownership_log_id(), first_log_id);
   replace_server(2);
   simulation.run_for(1min);
   EXPECT_OK(write_disk(attachment, 0, std::string(kSectorSize, 'x')));
@@ -298,51 +280,12 @@ TEST_F(RestoredOwnershipTest, RepairKeepsTheOwnershipLogOfADiskThatWasTakenOver)
 TEST_F(RestoredOwnershipTest, RepairKeepsAnOwnedLogWhoseDeletionHadStarted) {
   call("CreateDisk", "name: 'd' size: 4096");
   const auto attachment = call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-0'");
-  Backup backup = create_backup();
-  stored::Log log;
-  log.set_id(call<v1::Disk>("GetDisk", "name: 'd'").layout().ownership_log().log_id());
-  std::string& value = backup.at(controller::format_key(log));
-  ASSERT_TRUE(log.ParseFromString(value));
-  log.set_is_deletion_started(true);
-  value = log.SerializeAsString();
-  restore_and_settle(backup);
+  record_start_of_deletion();
+  simulation.run_for(80s);
   replace_server(2);
   simulation.run_for(1min);
   EXPECT_OK(write_disk(attachment, 0, std::string(kSectorSize, 'x')));
   EXPECT_TRUE(is_pool_healthy());
-}
-
-class NewServersTest : public RestoredOwnershipTest {
- protected:
-  NewServersTest() : RestoredOwnershipTest(6) {}
-
-  void call_for_servers(const std::string& method_name, size_t first_index) {
-    for (size_t index = first_index; index < first_index + 3; ++index) {
-      call(method_name, fmt::format("name: 'storage-{}'", index));
-    }
-  }
-};
-
-TEST_F(NewServersTest, DiskOfAnUnreachableOwnershipLogGetsNoSecondOwner) {
-  call_for_servers("DecommissionStorageServer", 3);
-  call("CreateDisk", "name: 'data' size: 4096");
-  Backup backup = create_backup();
-  std::vector<Node*> unreachable_nodes{&hosts[0].get_node()};
-  for (size_t index = 3; index < 6; ++index) {
-    ASSERT_EQ(backup.erase(fmt::format("/handoff/servers/{}", storage.get_server(index).server_id())), 1);
-    unreachable_nodes.push_back(&storage.get_node(index));
-  }
-  call_for_servers("RecommissionStorageServer", 3);
-  call("CreateDisk", "name: 'root' size: 4096");
-  ASSERT_EQ(count_replicas(3) + count_replicas(4) + count_replicas(5), 3);
-  call("CreateVm", "spec { name: 'web' workload {} } disks: 'root' disks: 'data' host: 'host-0'");
-  disconnect_from_controllers(unreachable_nodes);
-  restore_and_settle(backup);
-  EXPECT_TRUE(is_refused("AttachDisk", "name: 'data' host: 'host-1'", kFailedPrecondition, "host-0"));
-  EXPECT_TRUE(is_refused("DeleteDisk", "name: 'data'", kFailedPrecondition, "host-0"));
-  topology.heal_partitions();
-  EXPECT_TRUE(wait_until([&] { return try_call("GetVm", "name: 'web'") && is_running_as_recorded("web"); }));
-  EXPECT_EQ(guests.boot_counts["web"], 1);
 }
 
 }  // namespace

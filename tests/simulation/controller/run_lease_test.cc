@@ -59,7 +59,7 @@ TEST_F(RunLeaseTest, EmptyDataDirectoryDoesNotEndTheRestartLease) {
   restart_with_empty_directory();
   simulation.run_for(10s);
   EXPECT_THAT(get_vm("web").reason(), HasSubstr("run lease"));
-  EXPECT_TRUE(is_refused("StartVm", "name: 'web'", kFailedPrecondition, "run lease"));
+  EXPECT_TRUE(is_refused("StartVm", "name: 'web'", kPending, "run lease"));
   restart_leader();
   wait_for_replacement();
 }
@@ -79,8 +79,7 @@ TEST_F(RunLeaseTest, StopAndStartDoNotBypassTheRestartLease) {
   stop_host(0);
   restart_with_empty_directory();
   simulation.run_for(4s);
-  EXPECT_TRUE(
-      is_refused("DeleteVm", "name: 'web' discard_unflushed: true", kFailedPrecondition, "run lease"));
+  EXPECT_TRUE(is_refused("DeleteVm", "name: 'web' discard_unflushed: true", kPending, "run lease"));
   EXPECT_TRUE(wait_until([&] { return try_call("StopVm", "name: 'web'").has_value(); }, 90s));
   call("StartVm", "name: 'web'");
   wait_for_replacement(0s);
@@ -105,7 +104,7 @@ TEST_F(RunLeaseTest, RestoreDoesNotEndTheRestartLease) {
   stop_host(0);
   restore_backup(backup);
   simulation.run_for(15s);
-  EXPECT_TRUE(is_refused("StartVm", "name: 'web'", kFailedPrecondition, "run lease"));
+  EXPECT_TRUE(is_refused("StartVm", "name: 'web'", kFailedPrecondition, "host-0 has not confirmed"));
   wait_for_replacement();
 }
 

@@ -1,4 +1,5 @@
 #include "tests/simulation/controller/controller_test.h"
+#include "tests/support_controller/restore_check.h"
 
 namespace handoff::sim {
 namespace {
@@ -163,7 +164,7 @@ TEST_F(StorageMaintenanceTest, RebalanceResumesAfterAFailoverAndAnOutageOfTheDes
   EXPECT_EQ(call<v1::RebalancePlan>("RebalanceStorage").move_count(), 0);
 }
 
-TEST_F(StorageMaintenanceTest, RestoredBackupAdoptsNewerMemberships) {
+TEST_F(StorageMaintenanceTest, RestoreKeepsNewerMemberships) {
   create_disks();
   const auto backup = controllers.get_store().create_backup();
   call("DecommissionStorageServer", "name: 'storage-0'");
@@ -197,8 +198,7 @@ TEST_F(StorageMaintenanceTest, RestoredBackupKeepsEveryVmAndAllData) {
   };
   const size_t replica_count = count_all_replicas();
 
-  restore_backup(backup);
-  simulation.run_for(70s);
+  ASSERT_OK(restore_and_compare(simulation, controllers, backup, 70s));
   restart_leader();
   for (const char* name : {"moved", "started", "regrouped", "created"}) {
     EXPECT_TRUE(is_running_as_recorded(name)) << name;
@@ -210,7 +210,7 @@ TEST_F(StorageMaintenanceTest, RestoredBackupKeepsEveryVmAndAllData) {
   EXPECT_EQ(run_drain("hosts: ['host-0', 'host-1', 'host-2']").state(), v1::DRAIN_STATE_COMPLETED);
 }
 
-TEST_F(StorageMaintenanceTest, RestoredBackupRecoversWhatNoHostUses) {
+TEST_F(StorageMaintenanceTest, RestoredBackupKeepsWhatNoHostUses) {
   const auto backup = controllers.get_store().create_backup();
   const Chunks base_data{{5 * kMiB, std::string(512, 'b')}};
   import_image("base", 9 * kMiB, base_data);
@@ -224,7 +224,6 @@ TEST_F(StorageMaintenanceTest, RestoredBackupRecoversWhatNoHostUses) {
   call("StopVm", "name: 'stopped'");
   call("CreateDisk", "name: 'deleted' size: 4096");
   call("DeleteDisk", "name: 'deleted'");
-  // Moved replicas must have the labels too.
   for (const char* request : {"name: 'storage-0'", "name: 'storage-1'"}) {
     call("DecommissionStorageServer", request);
   }
@@ -232,8 +231,8 @@ TEST_F(StorageMaintenanceTest, RestoredBackupRecoversWhatNoHostUses) {
   const uint64_t log_count = get_health().log_count();
   storage.get_node(2).kill();
 
-  restore_backup(backup);
-  ASSERT_TRUE(wait_until([&] { return get_health().log_count() == log_count; }));
+  ASSERT_OK(restore_and_compare(simulation, controllers, backup));
+  EXPECT_EQ(get_health().log_count(), log_count);
   restart_leader();
   EXPECT_EQ(call<v1::DiskList>("ListDisks").disks_size(), 2);
   EXPECT_EQ(export_volume("image: 'base'"), base_data);
@@ -262,37 +261,10 @@ TEST_F(StorageMaintenanceTest, RestoredBackupGivesNoSecondOwnerToTheDiskOfAnUnre
   call("CreateDisk", "name: 'd' size: 4096");
   const auto attachment = call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-0'");
   simulation.get_topology().partition_nodes({&hosts[0].get_node()}, controllers.get_nodes());
-  restore_backup(backup);
-  ASSERT_TRUE(wait_until([&] { return get_health().log_count() == 2; }));
-  EXPECT_TRUE(is_refused("AttachDisk", "name: 'd' host: 'host-1'", kFailedPrecondition, "lease is live"));
+  ASSERT_OK(restore_and_compare(simulation, controllers, backup));
+  EXPECT_TRUE(is_refused("AttachDisk", "name: 'd' host: 'host-1'", kFailedPrecondition, "host-0"));
   EXPECT_OK(write_disk(attachment, 0, std::string(512, 'a')));
 }
-
-// The parameter is whether the VM's host can reach the controllers.
-class RestoredVmNameTest : public StorageMaintenanceTest, public testing::WithParamInterface<bool> {};
-
-TEST_P(RestoredVmNameTest, DiskOfAVmWithAReusedNameGetsNoSecondOwner) {
-  create_vm("vm", "host-0");
-  call("StopVm", "name: 'vm'");
-  const auto backup = controllers.get_store().create_backup();
-  call("DeleteVm", "name: 'vm'");
-  call("CreateDisk", "name: 'new' size: 4096");
-  call("CreateVm", "spec { name: 'vm' workload {} } disks: 'new' host: 'host-0'");
-  if (!GetParam()) {
-    simulation.get_topology().partition_nodes({&hosts[0].get_node()}, controllers.get_nodes());
-  }
-  restore_backup(backup);
-  simulation.run_for(10s);
-  ASSERT_FALSE(try_call<v1::Attachment>("AttachDisk", "name: 'new' host: 'host-1'").has_value());
-
-  EXPECT_TRUE(is_refused("DeleteVm", "name: 'vm'", kFailedPrecondition, "repeat the command"));
-  call("DeleteVm", "name: 'vm'");
-  ASSERT_TRUE(wait_until([&] { return try_call<v1::Vm>("GetVm", "name: 'vm'").has_value(); }));
-  EXPECT_EQ(call<v1::Disk>("GetDisk", "name: 'new'").vm(), "vm");
-  EXPECT_EQ(guests.boot_counts["vm"], 2);
-}
-
-INSTANTIATE_TEST_SUITE_P(IsHostReachable, RestoredVmNameTest, testing::Bool());
 
 // The method name and the request text.
 using DiskCommand = std::pair<std::string, std::string>;
@@ -315,21 +287,15 @@ class RestoredDiskTest : public StorageMaintenanceTest,
   }
 };
 
-TEST_P(RestoredDiskTest, StaysWithAVmThatCannotBeAdoptedYet) {
+TEST_P(RestoredDiskTest, StaysWithAVmWhoseNameWasReused) {
   create_vm("vm", "host-0");
   call("StopVm", "name: 'vm'");
   const auto backup = controllers.get_store().create_backup();
   call("DeleteVm", "name: 'vm'");
   call("CreateVm", "spec { name: 'vm' workload {} } disks: 'd' host: 'host-0'");
   restore_backup(backup);
-  // The first attempt can fail only because the recorded ownership log is deleted.
-  for (int attempt_count = 0; attempt_count < 2; ++attempt_count) {
-    ASSERT_TRUE(check_error(run_command(), kFailedPrecondition));
-  }
-
-  EXPECT_TRUE(is_refused("DeleteVm", "name: 'vm'", kFailedPrecondition, "repeat the command"));
-  call("DeleteVm", "name: 'vm'");
-  ASSERT_TRUE(wait_until([&] { return call<v1::Disk>("GetDisk", "name: 'd'").vm() == "vm"; }));
+  EXPECT_TRUE(check_error(run_command(), kFailedPrecondition));
+  EXPECT_EQ(call<v1::Disk>("GetDisk", "name: 'd'").vm(), "vm");
   EXPECT_TRUE(wait_until([&] { return is_running_as_recorded("vm"); }));
   EXPECT_EQ(guests.boot_counts["vm"], 2);
 }
@@ -339,7 +305,7 @@ TEST_P(RestoredDiskTest, IsUsableIfItsNewerVmWasDeleted) {
   call("CreateVm", "spec { name: 'vm' workload {} } disks: 'd'");
   call("DeleteVm", "name: 'vm'");
   restore_backup(backup);
-  EXPECT_TRUE(run_command() || (std::get<bool>(GetParam()) && run_command()));
+  EXPECT_OK(run_command());
 }
 
 INSTANTIATE_TEST_SUITE_P(
@@ -387,33 +353,6 @@ TEST_F(StorageMaintenanceTest, DiskChangesGroupsAfterAFailoverWhileTwoOtherServe
   call("CreateVm", "spec { name: 'vm' workload {} } disks: 'd'");
   call("DeleteVm", "name: 'vm'");
   call("DeleteDisk", "name: 'd'");
-}
-
-TEST_F(StorageMaintenanceTest, RestoredBackupRecoversADiskWithAReusedNameOnceTheOldOneIsDeleted) {
-  call("CreateDisk", "name: 'd' size: 4096");
-  const auto backup = controllers.get_store().create_backup();
-  call("DeleteDisk", "name: 'd'");
-  call("CreateDisk", "name: 'd' size: 8192");
-  restore_backup(backup);
-  simulation.run_for(5s);
-  EXPECT_EQ(call<v1::Disk>("GetDisk", "name: 'd'").size(), 4096);
-  call("DeleteDisk", "name: 'd'");
-  EXPECT_TRUE(wait_until(
-      [&] { return try_call<v1::Disk>("GetDisk", "name: 'd'").value_or(v1::Disk()).size() == 8192; }));
-}
-
-TEST_F(StorageMaintenanceTest, RestoredBackupDoesNotStartADeletedVm) {
-  create_vm("vm", "host-0");
-  const auto backup = controllers.get_store().create_backup();
-  call("DeleteVm", "name: 'vm'");
-  call("DeleteDisk", "name: 'vm'");
-  simulation.run_for(1s);
-  restore_backup(backup);
-  simulation.run_for(10s);
-  EXPECT_EQ(get_vm("vm").state(), v1::VM_STATE_STOPPED);
-  call("DeleteVm", "name: 'vm'");
-  call("DeleteDisk", "name: 'vm'");
-  EXPECT_EQ(get_health().log_count(), 0);
 }
 
 TEST_F(StorageMaintenanceTest, BackupFromDuringAnImportKeepsTheFinishedImage) {

@@ -1,7 +1,6 @@
 // A VM's state and alert follow its commands and its guest, also during a migration or a graceful restart.
 
 #include "tests/simulation/controller/ownership_test.h"
-#include "tests/support/known_bug.h"
 
 namespace handoff::sim {
 namespace {
@@ -121,16 +120,15 @@ TEST_F(VmStateTest, StartDoesNotSucceedForAGuestThatPoweredOffDuringARestart) {
   expect_running("web", 2);
 }
 
-TEST_F(VmStateTest, RestoreDoesNotBootAVmThatTheFirstReleaseStopped) {
+TEST_F(VmStateTest, RestoreDoesNotBootAVmWhoseStopOnlyTheCatalogRecords) {
   const Backup backup = create_backup();
   start_call("StopVm", "name: 'web'");
-  // A stop of version 0.1 ends here: the host has detached, and the controller has not marked the log.
+  // As after a stop of version 0.1, the host has detached, and the ownership log does not say why.
   wait_for_record<stored::Group>(
       [](const stored::Group& group) { return !group.should_run() && !group.has_owner(); });
   restore_backup(backup);
-  simulation.run_for(60s);
-  EXPECT_KNOWN_BUG("restore_boots_vm_stopped_by_first_release", "boot_counts",
-                   EXPECT_EQ(guests.boot_counts["web"], 1));
+  simulation.run_for(80s);
+  expect_stopped("web", 1);
 }
 
 }  // namespace

@@ -1,15 +1,10 @@
 // A total loss of etcd beside other faults.
 
 #include "controller/state/record_keys.h"
-#include "protocol/repair_methods.h"
-#include "repair/repair.h"
-#include "repair/replica_calls.h"
 #include "tests/simulation/fleet/test_fleet.h"
 
 namespace handoff::sim {
 namespace {
-
-using testing::HasSubstr;
 
 TEST(EtcdLossTest, HostsStoreNoClusterIdThatOnlyEtcdHas) {
   TestFleet fleet;
@@ -56,7 +51,7 @@ TEST(EtcdLossTest, HostsRestoreTheClusterIdThatEveryServerHasLost) {
             cluster_id);
 }
 
-// Server 0 reboots, server 2 is absent, and etcd is empty.
+// Server 0 reboots, server 2 is absent, and etcd is empty. All three have the catalog.
 class EtcdLossWithoutQuorumTest : public testing::Test {
  protected:
   void SetUp() override {
@@ -74,26 +69,6 @@ class EtcdLossWithoutQuorumTest : public testing::Test {
     ASSERT_OK(fleet.run(fleet.call_with_name("DeclareStorageServerLost", absent_node.get_name())));
     fleet.simulation.run_for(1min);
   }
-  // Earlier releases stored none in the label of an image.
-  void remove_sealed_positions(size_t server_index) {
-    Node& admin = fleet.storage.get_admin_node();
-    const wire::StorageServer server = fleet.storage.get_server(server_index);
-    wire::ProbeRequest probe;
-    probe.set_include_label(true);
-    ASSERT_OK_AND_ASSIGN(const auto replicas,
-                         admin.run(repair::list_logs(fleet.storage.get_admin_pool(), server)));
-    for (const repair::ReplicaSummary& replica : replicas) {
-      const repair::ReplicaCaller caller(fleet.storage.get_admin_pool(), replica.log_id);
-      stored::LogLabel label;
-      ASSERT_TRUE(label.ParseFromString(admin.run(caller.call(server, wire::kProbe, probe)).value().label()));
-      if (label.has_image()) {
-        label.mutable_image()->mutable_volume()->clear_sealed_positions();
-        wire::SetLabelRequest request;
-        request.set_label(label.SerializeAsString());
-        ASSERT_OK(admin.run(caller.call(server, wire::kSetLabel, request)));
-      }
-    }
-  }
   void expect_recovered_disk() {
     v1::RecoverStorageRequest request;
     request.set_accepts_data_loss(true);
@@ -105,13 +80,13 @@ class EtcdLossWithoutQuorumTest : public testing::Test {
   Node& absent_node = fleet.storage.get_node(2);
 };
 
-TEST_F(EtcdLossWithoutQuorumTest, DiskIsRebuiltOnceTheAbsentServerIsDeclaredLost) {
+TEST_F(EtcdLossWithoutQuorumTest, DiskIsUsableOnceTheAbsentServerIsDeclaredLost) {
   declare_server_lost();
   ASSERT_OK(fleet.run(fleet.call_with_name("GetDisk", kDiskName)));
   expect_recovered_disk();
 }
 
-TEST_F(EtcdLossWithoutQuorumTest, DiskIsRebuiltBesideAServerWhoseShardsAreAllDamaged) {
+TEST_F(EtcdLossWithoutQuorumTest, DiskIsUsableBesideAServerWhoseShardsAreAllDamaged) {
   ASSERT_OK(absent_node.get_disk().corrupt_byte(
       fmt::format("/storage/{:016x}/shard-0/index/entries", fleet.storage.get_server(2).server_id()), 0));
   absent_node.restart();
@@ -121,19 +96,17 @@ TEST_F(EtcdLossWithoutQuorumTest, DiskIsRebuiltBesideAServerWhoseShardsAreAllDam
   expect_recovered_disk();
 }
 
-TEST_F(EtcdLossWithoutQuorumTest, ImageWithoutACloneIsNamedAndBlocksNoCommand) {
-  remove_sealed_positions(0);
-  remove_sealed_positions(1);
+TEST_F(EtcdLossWithoutQuorumTest, ImageKeepsItsNameBesideAnEmptiedServer) {
   absent_node.get_disk().wipe();
   absent_node.restart();
   fleet.simulation.run_for(1min);
 
+  EXPECT_OK(fleet.run(fleet.call_with_name("GetImage", kImageName)));
+  expect_recovered_disk();
   EXPECT_OK(fleet.run(fleet.call_api("VerifyStorage")));
-  EXPECT_THAT(fleet.run(fleet.call_api<v1::ClusterStatus>("GetClusterStatus")).value().warnings(),
-              testing::Contains(HasSubstr("of image image has no record")));
 }
 
-TEST_F(EtcdLossWithoutQuorumTest, ImageIsRebuiltIfALostServerReturns) {
+TEST_F(EtcdLossWithoutQuorumTest, ImageIsUsableIfALostServerReturns) {
   declare_server_lost();
   absent_node.restart();
   fleet.simulation.run_for(1min);

@@ -1,5 +1,5 @@
 // A source that has revoked its commit executes the guest under the controller's lease alone. The ownership
-// record names the destination, and a restored etcd names a third host.
+// record names the destination, and the restored etcd backup names a third host.
 
 #include "tests/simulation/fleet/test_fleet.h"
 

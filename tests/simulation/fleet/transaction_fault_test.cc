@@ -48,8 +48,6 @@ class Operation : public TestFleet {
   virtual Task<Result<>> send_commands() = 0;
   // Must have no effect that a repetition of the check would notice.
   virtual void expect_result() = 0;
-  // Whether the manual tells the operator to repeat it after a restore, even if it had succeeded.
-  virtual bool is_repeated_after_restore() const { return false; }
   virtual void expect_intact_data() {}
 
   static inline uint64_t next_seed = 1;
@@ -111,7 +109,6 @@ class StopVm : public VmOperation {
 class DeleteVm : public VmOperation {
  public:
   Task<Result<>> send_commands() override { return send_stop("DeleteVm"); }
-  bool is_repeated_after_restore() const override { return true; }
   void expect_result() override {
     EXPECT_ERROR(run(call_with_name("GetVm", vm.name)), ErrorCode::kNotFound);
     EXPECT_THAT(vm.guests, testing::IsEmpty());
@@ -167,7 +164,6 @@ class ReplaceMembers : public VmOperation {
     }
     co_return {};
   }
-  bool is_repeated_after_restore() const override { return true; }
   void expect_result() override { expect_running(1); }
   void expect_intact_data() override {
     storage.get_node(0).kill();
@@ -254,7 +250,6 @@ class DeleteDisk : public DiskOperation {
   Task<Result<>> send_commands() override {
     co_return accept_error(co_await call_with_name("DeleteDisk", kDiskName), ErrorCode::kNotFound);
   }
-  bool is_repeated_after_restore() const override { return true; }
   void expect_result() override {
     EXPECT_ERROR(run(call_with_name("GetDisk", kDiskName)), ErrorCode::kNotFound);
   }
@@ -332,8 +327,7 @@ TEST_P(TransactionFaultTest, OperationKeepsOrReachesItsResult) {
       EXPECT_GT(transaction_count, 1);
       return;
     }
-    const bool is_restore = fault >= Fault::kRestoreOfPreviousState;
-    if (!operation->run(result.wait()) || (is_restore && operation->is_repeated_after_restore())) {
+    if (!operation->run(result.wait())) {
       operation->simulation.run_for(random.generate_bool(0.5) ? 0s : random.generate_duration(20s));
       Result<> repetition;
       ASSERT_TRUE(operation->wait_until(
