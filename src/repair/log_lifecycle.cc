@@ -30,8 +30,15 @@ Task<Result<>> test_shard_write(rpc::ClientPool& pool, wire::StorageServer serve
 
 Task<Result<>> create_log(rpc::ClientPool& pool, wire::LogLayout log) {
   const ReplicaCaller caller(pool, log);
-  const auto create_replica = [&](const auto& server) {
-    return caller.create_replica(server, log.membership(), /*is_new_log=*/true);
+  const auto create_replica = [&](wire::StorageServer server) -> Task<Result<wire::LogResponse>> {
+    CO_ASSIGN_OR_RETURN(auto response,
+                        co_await caller.create_replica(server, log.membership(), /*is_new_log=*/true));
+    // A replica from an interrupted creation counts after a reboot too. The known end lets a repair confirm
+    // it.
+    if (log.has_known_end() && response.has_state()) {
+      response.mutable_state()->set_trust(wire::REPLICA_TRUST_CONFIRMED);
+    }
+    co_return std::move(response);
   };
   CO_RETURN_IF_ERROR(co_await call_quorum(log.membership(), create_replica, kGracePeriod));
   co_return {};

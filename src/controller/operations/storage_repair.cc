@@ -292,11 +292,7 @@ uint64_t StorageRepair::find_lagging_member(Log& log) {
 
 Task<Result<>> StorageRepair::run_repair_steps(Stage stage, uint64_t log_id) {
   logs_.request_deletion_check(log_id);
-  if (!co_await logs_.create_logs({log_id})) {
-    // A member may have rebooted since an interrupted creation gave it a replica.
-    CO_RETURN_IF_ERROR(co_await reinstate_replicas(log_id, /*should_copy=*/false));
-    CO_RETURN_IF_ERROR(co_await logs_.create_logs({log_id}));
-  }
+  CO_RETURN_IF_ERROR(co_await logs_.create_logs({log_id}));
   CO_ASSIGN_OR_RETURN(Log * log, logs_.find_live_log(log_id));
   const bool should_copy = stage == kCatchUp && find_lagging_member(*log) != 0;
   // A failure leaves an untrusted replica, which the synchronization reports.

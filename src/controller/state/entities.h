@@ -145,11 +145,6 @@ struct Log {
   std::optional<uint64_t> live_bytes;
   // The highest committed position that a scan of this controller has found.
   wire::Position seen_position;
-  // This controller has allocated the log, or found record.final_position on a quorum, so that is not from an
-  // outdated etcd backup.
-  bool is_final_position_verified = false;
-  // Until then: a member on which a scan has found it, or 0.
-  uint64_t final_position_server_id = 0;
 };
 
 struct Image {
