@@ -1,5 +1,6 @@
+#include "controller/handlers/catalog_methods.h"
 #include "controller/handlers/handler_support.h"
-#include "controller/operations/log_recovery.h"
+#include "controller/operations/catalog_recovery.h"
 #include "io/combinators.h"
 
 namespace handoff::controller {
@@ -9,6 +10,9 @@ constexpr int kMaxListedLogCount = 2000;
 // The survey of a log waits for the timeout of a lost server, and takes no other resource.
 constexpr size_t kMaxConcurrentSurveyCount = 1024;
 constexpr size_t kMaxConcurrentRecoveryCount = 64;
+// A new leader opens the catalog within this time if it can.
+constexpr Duration kCatalogOpenTimeout = 5s;
+constexpr Duration kCatalogContinuationTimeout = 1min;
 
 // The key is the log's ID.
 using Recoveries = std::map<uint64_t, LogRecovery>;
@@ -32,7 +36,9 @@ Result<std::vector<uint64_t>> list_covered_logs(Inventory& inventory,
   }
   if (log_ids.empty()) {
     for (const auto& [log_id, log] : inventory.logs) {
-      log_ids.push_back(log_id);
+      if (!log.record.is_catalog()) {
+        log_ids.push_back(log_id);
+      }
     }
   }
   return log_ids;
@@ -66,12 +72,13 @@ v1::StorageRecovery summarize_recoveries(const Recoveries& recoveries) {
   return summary;
 }
 
-Task<Result<Recoveries>> plan_recoveries(Term& term, const v1::RecoverStorageRequest& request) {
+Task<Result<Recoveries>> plan_recoveries(Term& term, const Context& context,
+                                         const v1::RecoverStorageRequest& request) {
   CO_ASSIGN_OR_RETURN(std::vector<uint64_t> log_ids, list_covered_logs(term.inventory, request));
   Recoveries recoveries;
   co_await run_for_each(std::move(log_ids), kMaxConcurrentSurveyCount, [&](uint64_t log_id) -> Task<> {
     const auto entry =
-        recoveries.try_emplace(log_id, term.context, term.logs, term.repair, term.images, log_id).first;
+        recoveries.try_emplace(log_id, context, term.logs, term.repair, term.images, log_id).first;
     if (!co_await entry->second.plan_recovery()) {
       recoveries.erase(entry);
     }
@@ -79,8 +86,12 @@ Task<Result<Recoveries>> plan_recoveries(Term& term, const v1::RecoverStorageReq
   co_return std::move(recoveries);
 }
 
-Task<Result<v1::StorageRecovery>> recover_storage(Term& term, const v1::RecoverStorageRequest& request) {
-  CO_ASSIGN_OR_RETURN(Recoveries recoveries, co_await plan_recoveries(term, request));
+Task<Result<v1::StorageRecovery>> recover_logs(Term& term, const v1::RecoverStorageRequest& request) {
+  // The records of a recovered catalog may name members that have since been replaced.
+  if (describe_catalog(term).unconfirmed_count() > 0) {
+    CO_RETURN_IF_ERROR(co_await term.scanner.confirm_memberships());
+  }
+  CO_ASSIGN_OR_RETURN(Recoveries recoveries, co_await plan_recoveries(term, term.context, request));
   const v1::StorageRecovery plan = summarize_recoveries(recoveries);
   if (request.is_dry_run() || (plan.lossy_log_count() > 0 && !request.accepts_data_loss())) {
     co_return plan;
@@ -94,6 +105,59 @@ Task<Result<v1::StorageRecovery>> recover_storage(Term& term, const v1::RecoverS
   co_await run_for_each(std::move(planned_ids), kMaxConcurrentRecoveryCount,
                         [&](uint64_t log_id) { return recoveries.at(log_id).run_recovery(); });
   co_return summarize_recoveries(recoveries);
+}
+
+Task<bool> wait_for_catalog(Term& term, Duration timeout) {
+  for (const TimePoint deadline = get_time() + timeout; !co_await term.catalog.confirm_writable();) {
+    if (get_time() >= deadline) {
+      co_return false;
+    }
+    co_await sleep_for(100ms);
+  }
+  co_return true;
+}
+
+// Only a leader that has held the catalog until its loss knows the other logs, and keeps its term.
+Task<Result<v1::StorageRecovery>> recover_catalog_and_logs(Term& term,
+                                                           const v1::RecoverStorageRequest& request) {
+  const Context context{term.context.runtime,       term.context.options, term.inventory,
+                        term.catalog.get_clients(), term.storage_pool,    term.catalog};
+  term.catalog_repair.update_inventory();
+  CatalogRecovery catalog(context, term.logs, term.repair, term.images, term.catalog_creator,
+                          request.takes_catalog_from_etcd());
+  CO_RETURN_IF_ERROR(co_await catalog.plan_recovery());
+  const bool has_all_records = catalog.get_report().data_loss() == v1::DATA_LOSS_NONE;
+  v1::StorageRecovery summary;
+  summary.set_is_incomplete(true);
+  if (has_all_records) {
+    CO_ASSIGN_OR_RETURN(const Recoveries recoveries, co_await plan_recoveries(term, context, request));
+    summary = summarize_recoveries(recoveries);
+  }
+  const bool is_permitted =
+      request.accepts_data_loss() || (has_all_records && summary.lossy_log_count() == 0);
+  if (is_permitted && !request.is_dry_run() && catalog.get_report().state() == v1::RECOVERY_STATE_PLANNED) {
+    co_await catalog.run_recovery();
+  }
+  if (has_all_records && catalog.get_report().state() == v1::RECOVERY_STATE_RECOVERED) {
+    if (co_await wait_for_catalog(term, kCatalogContinuationTimeout)) {
+      CO_ASSIGN_OR_RETURN(summary, co_await recover_logs(term, request));
+    } else {
+      summary.set_is_incomplete(true);
+    }
+  }
+  *summary.mutable_catalog() = catalog.get_report();
+  co_return summary;
+}
+
+Task<Result<v1::StorageRecovery>> recover_storage(Term& term, const v1::RecoverStorageRequest& request) {
+  if (!co_await wait_for_catalog(term, kCatalogOpenTimeout)) {
+    co_return co_await recover_catalog_and_logs(term, request);
+  }
+  if (request.takes_catalog_from_etcd()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the catalog is writable, so etcd already has the same records");
+  }
+  co_return co_await recover_logs(term, request);
 }
 
 }  // namespace

@@ -55,6 +55,7 @@ Result<v1::StorageServer> declare_server_lost(Term& term, const v1::NameRequest&
   const bool has_lost_replicas = term.automatic_recovery.declare_replicas_lost(*server);
   if (!server->is_up() || !server->record.status().offline_shards().empty()) {
     server->record.set_is_declared_lost(true);
+    term.catalog.get_declared_server_ids().insert(server->get_id());
     term.storage_registry.save_server(*server);
   } else if (!has_lost_replicas) {
     return make_error(

@@ -7,6 +7,8 @@
 
 namespace handoff::controller {
 
+class Catalog;
+
 // What the components of one leadership term share.
 struct Context {
   Runtime& runtime;
@@ -14,6 +16,7 @@ struct Context {
   Inventory& inventory;
   rpc::ClientPool& clients;
   replication::StoragePool& storage_pool;
+  Catalog& catalog;
 
   int64_t get_wall_time_ns() const { return Duration(runtime.get_wall_time().time_since_epoch()).count(); }
   // IDs of logs, volumes and groups are random, so that a restored etcd backup cannot reuse one.

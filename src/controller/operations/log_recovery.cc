@@ -3,9 +3,11 @@
 #include "common/log.h"
 #include "common/names.h"
 #include "common/units.h"
+#include "controller/catalog/catalog.h"
 #include "controller/state/layouts.h"
 #include "controller/state/replica_placement.h"
 #include "io/combinators.h"
+#include "protocol/catalog_ids.h"
 #include "protocol/min_epoch.h"
 #include "repair/repair.h"
 
@@ -31,13 +33,12 @@ wire::Position get_seen_position(const Log& log) {
 
 }  // namespace
 
-Task<bool> LogRecovery::plan_recovery() {
+Task<bool> LogRecovery::plan_recovery(bool is_damaged) {
   Inventory& inventory = context_.inventory;
   if (!logs_.find_live_log(log_id_)) {
     co_return false;
   }
   layout_ = build_labeled_log_layout(inventory, log_id_);
-  co_await inventory.sync();
   if (trigger_ == RecoveryTrigger::kDeclaredLoss) {
     recovery_.down_ids = list_offline_ids(inventory, layout_);
   }
@@ -47,14 +48,14 @@ Task<bool> LogRecovery::plan_recovery() {
     co_await repair_.adopt_newer_membership(layout_);
     const auto log = logs_.find_live_log(log_id_);
     if (!log || (*log)->record.membership_number() != layout_.membership().number()) {
-      co_return co_await plan_recovery();
+      co_return co_await plan_recovery(is_damaged);
     }
     report_.set_log_id(log_id_);
     report_.set_subject(fmt::format("log {}", log_id_));
     block_recovery(survey.error());
     co_return true;
   }
-  if (!survey || !needs_recovery(*survey)) {
+  if (!survey || !(is_damaged || needs_recovery(*survey))) {
     co_return false;
   }
   co_await add_learners(*survey);
@@ -395,6 +396,13 @@ Task<uint64_t> LogRecovery::find_last_data_epoch(uint64_t group_id) {
   co_return epoch;
 }
 
+// The catalog cannot record its own recovery beforehand. Its replicas and witnesses store the membership.
+Task<> LogRecovery::sync_records() const {
+  if (!wire::is_catalog_log_id(log_id_)) {
+    co_await context_.inventory.sync();
+  }
+}
+
 Task<Result<>> LogRecovery::force_recovery() {
   CO_ASSIGN_OR_RETURN(Log* const log, logs_.find_live_log(log_id_));
   for (const wire::StorageServer& server : recovery_.members) {
@@ -405,7 +413,7 @@ Task<Result<>> LogRecovery::force_recovery() {
     }
   }
   const uint64_t group_id = log->record.group_id();
-  co_await context_.inventory.sync();
+  co_await sync_records();
   // Without the promise of a takeover that the catalog lacks, the deposed owner would regain its lease.
   const uint64_t data_epoch = co_await find_last_data_epoch(group_id);
   recovery_.promised_epoch = std::max(recovery_.promised_epoch, data_epoch);
@@ -449,7 +457,12 @@ Task<Result<>> LogRecovery::store_membership(wire::Membership membership) {
     log->record.mutable_recovered_positions()->insert({server_id, wire::encode_position(recovery_.minimum)});
   }
   CO_RETURN_IF_ERROR(logs_.set_membership(*log, membership));
-  co_await context_.inventory.sync();
+  co_await sync_records();
+  if (wire::is_catalog_log_id(log_id_)) {
+    wire::CatalogWitness witness;
+    *witness.mutable_layout() = build_log_layout(context_.inventory, log_id_);
+    context_.catalog.record_witness(witness);
+  }
   co_return {};
 }
 

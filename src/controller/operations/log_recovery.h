@@ -26,8 +26,9 @@ class LogRecovery {
         log_id_(log_id),
         trigger_(trigger) {}
 
-  // Asks the members and changes no replica. Returns false if the log has a quorum or was deleted.
-  Task<bool> plan_recovery();
+  // Asks the members and changes no replica. Returns false if the log was deleted, or has a quorum and
+  // is_damaged is not set.
+  Task<bool> plan_recovery(bool is_damaged = false);
   // Precondition: the report's state is PLANNED.
   Task<> run_recovery();
 
@@ -46,6 +47,7 @@ class LogRecovery {
   Task<Result<>> assess_image_damage(const repair::Survey& survey);
   // Returns the highest epoch of a record on the data logs of the group whose ownership log this is, or 0.
   Task<uint64_t> find_last_data_epoch(uint64_t group_id);
+  Task<> sync_records() const;
   Task<Result<>> force_recovery();
   Task<Result<>> store_membership(wire::Membership membership);
 

@@ -1,5 +1,6 @@
 #include "controller/operations/quorum_evidence.h"
 
+#include "controller/catalog/catalog.h"
 #include "controller/operations/host_client.h"
 #include "controller/state/layouts.h"
 
@@ -30,7 +31,9 @@ Task<wire::QuorumEvidence> read_quorum_evidence(const Context& context, wire::Lo
   // The evidence in `log` may be as old as the start of a copy.
   wire::LogLayout current = build_log_layout(context.inventory, log.log_id());
   wire::QuorumEvidence evidence = wire::get_quorum_evidence(current);
-  if (evidence.end_source == wire::KnownEnd::kNone) {
+  if (context.inventory.logs.at(log.log_id()).record.is_catalog()) {
+    context.catalog.add_evidence(log, evidence);
+  } else if (evidence.end_source == wire::KnownEnd::kNone) {
     *current.mutable_membership() = log.membership();
     if (const auto end = co_await read_end_from_owner(context, std::move(current))) {
       evidence.end_source = wire::KnownEnd::kFromOwner;

@@ -3,6 +3,7 @@
 #include "controller/catalog/effect_gate.h"
 #include "controller/operations/automatic_recovery.h"
 #include "controller/operations/catalog_creator.h"
+#include "controller/operations/catalog_repair.h"
 #include "controller/operations/command_runner.h"
 #include "controller/operations/deleted_log_cleaner.h"
 #include "controller/operations/drain_scheduler.h"
@@ -27,7 +28,7 @@ struct Term {
         inventory(loaded_inventory),
         clients(runtime, create_effect_gate(writer)),
         storage_pool(runtime, options.name),
-        context{runtime, options, inventory, clients, storage_pool} {}
+        context{runtime, options, inventory, clients, storage_pool, catalog} {}
 
   MetadataStore& store;
   LeaderElection& election;
@@ -49,6 +50,7 @@ struct Term {
   AutomaticRecovery automatic_recovery{context, logs, repair, images};
   ReplicaScanner scanner{context, logs, repair};
   StorageRegistry storage_registry{context, layout_publisher, repair, scanner};
+  CatalogRepair catalog_repair{context, repair, storage_registry};
   PlacementMonitor placement_monitor{context, repair};
   GroupManager groups{context, host_client, authority};
   DeletedLogCleaner deleted_log_cleaner{context, logs, authority, groups};

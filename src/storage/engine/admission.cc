@@ -63,18 +63,13 @@ bool Admission::is_full() const {
     return false;
   }
   return collector_.can_reclaim_space()
-             ? is_space_below(SpaceLevel::kExhausted,
-                              static_cast<int64_t>(core_.segments.get_reserve_bytes() / 4))
+             ? is_space_below(SpaceLevel::kExhausted, core_.segments.get_reserve_bytes() / 4)
              : is_space_below(SpaceLevel::kFull, 0);
 }
 
 Result<> Admission::admit_data(uint64_t log_id, uint64_t data_size, SpaceLevel level) {
-  auto added_bytes = static_cast<int64_t>(data_size);
-  if (wire::is_catalog_log_id(log_id)) {
-    level = SpaceLevel::kExhausted;
-    added_bytes -= static_cast<int64_t>(core_.segments.get_reserve_bytes() / 2);
-  }
-  if (data_size > 0 && is_space_below(level, added_bytes)) {
+  if (data_size > 0 && (wire::is_catalog_log_id(log_id) ? is_catalog_reserve_exhausted(data_size)
+                                                        : is_space_below(level, data_size))) {
     return make_error(ErrorCode::kNoSpace, "storage is full: directory={} used_bytes={} capacity_bytes={}",
                       core_.options.directory, core_.get_device_space().used_bytes.load(),
                       core_.segments.get_capacity_bytes());
@@ -84,12 +79,20 @@ Result<> Admission::admit_data(uint64_t log_id, uint64_t data_size, SpaceLevel l
   return {};
 }
 
+// Garbage collection needs the rest of the last reserve.
+bool Admission::is_catalog_reserve_exhausted(uint64_t added_bytes) const {
+  const DeviceSpace& space = core_.get_device_space();
+  const uint64_t needed_bytes =
+      core_.writer.get_pending_bytes() + added_bytes + core_.segments.get_reserve_bytes() / 2;
+  return static_cast<uint64_t>(space.used_bytes) + needed_bytes > space.physical_capacity_bytes;
+}
+
 // The temporary copies of garbage collection do not count, as long as the reserve has room for them.
-bool Admission::is_space_below(SpaceLevel level, int64_t added_bytes) const {
+bool Admission::is_space_below(SpaceLevel level, uint64_t added_bytes) const {
   const auto temporary_bytes =
       std::clamp<int64_t>(collector_.get_duplicated_bytes(), 0, core_.segments.get_reserve_bytes());
   return core_.segments.is_space_below(
-      level, static_cast<int64_t>(core_.writer.get_pending_bytes()) + added_bytes - temporary_bytes);
+      level, static_cast<int64_t>(core_.writer.get_pending_bytes() + added_bytes) - temporary_bytes);
 }
 
 }  // namespace handoff::engine

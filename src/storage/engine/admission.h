@@ -15,11 +15,13 @@ class Admission {
   Task<Result<>> wait_for_capacity(wire::TrafficClass traffic_class);
   bool is_full() const;
   // Returns kNoSpace if data_size bytes would leave less free space than `level`. Otherwise counts them as
-  // appended. The catalog may use half of the last reserve, because the deletion of a disk needs a record.
+  // appended. The deletion of a disk needs a record in the catalog, so that log may exceed the configured
+  // capacity, and use half of the last reserve.
   Result<> admit_data(uint64_t log_id, uint64_t data_size, SpaceLevel level);
 
  private:
-  bool is_space_below(SpaceLevel level, int64_t added_bytes) const;
+  bool is_catalog_reserve_exhausted(uint64_t added_bytes) const;
+  bool is_space_below(SpaceLevel level, uint64_t added_bytes) const;
 
   Core& core_;
   const Checkpointer& checkpointer_;
