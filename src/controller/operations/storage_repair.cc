@@ -1,6 +1,7 @@
 #include "controller/operations/storage_repair.h"
 
 #include "common/log.h"
+#include "controller/operations/catalog_repair.h"
 #include "controller/operations/quorum_evidence.h"
 #include "controller/state/failure_domains.h"
 #include "controller/state/layouts.h"
@@ -443,7 +444,9 @@ Result<std::optional<StorageRepair::StagedMove>> StorageRepair::select_next_move
   stored::Log& record = log.record;
   const auto history_entry = move_histories_.find(record.id());
   const MoveHistory history = history_entry == move_histories_.end() ? MoveHistory() : history_entry->second;
-  if (const StorageServer* server = find_member_to_replace(inventory_, record)) {
+  const StorageServer* const absent_server = find_absent_catalog_member(context_, log);
+  if (const StorageServer* server =
+          absent_server != nullptr ? absent_server : find_member_to_replace(inventory_, record)) {
     ASSIGN_OR_RETURN(const uint64_t new_server_id,
                      select_replacement(inventory_, context_.runtime, log, server->get_id(), history));
     return StagedMove{{server->get_id(), new_server_id},
