@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "protocol/limits.h"
 #include "tests/fault_simulation/fault_context.h"
+#include "tests/support_cluster/machine_snapshot.h"
 
 namespace handoff::sim {
 namespace {
@@ -102,7 +103,8 @@ Task<> declare_server_lost(FaultContext& context) {
 }
 
 // Only the owners and one other replica have seen what the server forgets, and all of them may crash with it.
-Task<> roll_back_unwitnessed(FaultContext& context) {
+// With keeps_memory, no storage machine reboots, so every replica stays confirmed.
+Task<> roll_back_without_witness(FaultContext& context, bool keeps_memory) {
   Damage& damage = *co_await add_damage(context);
   Node& node = context.get_node(damage);
   std::vector<Node*> peers = context.fleet.storage.get_nodes();
@@ -112,20 +114,51 @@ Task<> roll_back_unwitnessed(FaultContext& context) {
   Node& late_peer = context.select_node(peers);
 
   lagging_peer.kill();
+  SimulatedStorage& storage = context.fleet.storage;
+  const size_t index = storage.get_server_index(damage.server);
   const DiskSnapshot snapshot = node.get_disk().take_snapshot();
+  const auto machine = keeps_memory && storage.is_serving(index)
+                           ? std::optional<MachineSnapshot>({storage, index})
+                           : std::nullopt;
   co_await sleep_for(context.random.generate_duration(300ms));
   std::vector<Node*> crashed_nodes = context.fleet.get_all_nodes();
   const auto exposure = context.exposure.expose_nodes(crashed_nodes);
   for (Node* crashed : crashed_nodes) {
-    crashed->cut_power();
+    machine&& std::ranges::count(storage.get_nodes(), crashed) > 0 ? crashed->kill() : crashed->cut_power();
   }
-  node.get_disk().restore_snapshot(snapshot);
+  machine ? machine->restore_state() : node.get_disk().restore_snapshot(snapshot);
   std::erase(crashed_nodes, &late_peer);
   std::ranges::for_each(crashed_nodes, &Node::restart);
   log_info("unwitnessed rollback: server={} late_peer={}", node.get_name(), late_peer.get_name());
   co_await sleep_for(context.random.generate_duration(20s));
   late_peer.restart();
   damage.is_visible = true;
+}
+
+Task<> roll_back_unwitnessed(FaultContext& context) { return roll_back_without_witness(context, false); }
+
+// A physical machine cannot be reverted with its memory.
+Task<> revert_machine(FaultContext& context) {
+  return roll_back_without_witness(context,
+                                   context.fleet.storage.get_options(0).platform == wire::PLATFORM_VIRTUAL);
+}
+
+// The destroyed server returns empty, possibly after the operator has declared it lost.
+Task<> lose_server_in_power_loss(FaultContext& context) {
+  Node& dead_node = context.get_node(*co_await add_damage(context));
+  std::vector<Node*> nodes = context.fleet.get_all_nodes();
+  {
+    const auto exposure = context.exposure.expose_nodes(nodes);
+    std::ranges::for_each(nodes, &Node::cut_power);
+    dead_node.get_disk().wipe();
+    std::erase(nodes, &dead_node);
+    std::ranges::for_each(nodes, &Node::restart);
+  }
+  co_await sleep_for(context.random.generate_duration(20s));
+  if (context.random.generate_bool(0.5)) {
+    std::ignore = co_await context.fleet.call_with_name("DeclareStorageServerLost", dead_node.get_name());
+  }
+  co_await context.restart_later(dead_node, "destruction in a power loss");
 }
 
 Task<> damage_shard(FaultContext& context) {
@@ -241,6 +274,8 @@ std::vector<FaultKind> list_disk_faults() {
       {.name = "declared_loss", .inject = declare_server_lost},
       {.name = "failed_sync", .inject = fail_sync},
       {.name = "unwitnessed_rollback", .inject = roll_back_unwitnessed, .may_restart_vms = true},
+      {.name = "machine_revert", .inject = revert_machine, .may_restart_vms = true},
+      {.name = "power_loss_with_dead_server", .inject = lose_server_in_power_loss, .may_restart_vms = true},
       {.name = "damaged_shard", .inject = damage_shard},
       {.name = "failed_devices", .inject = fail_devices},
       {.name = "corruption", .inject = corrupt_sectors},

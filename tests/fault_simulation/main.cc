@@ -27,6 +27,7 @@ struct Options {
   std::set<std::string> added_fault_names;
   bool has_only_added_faults = false;
   bool has_command_operator = false;
+  bool is_virtual = false;
   // With 0, the seed selects these.
   unsigned duration_seconds = 0;
   size_t max_concurrent_fault_count = 0;
@@ -49,6 +50,9 @@ int run_seed(const Child& child, const Options& options) {
       [&](const FaultKind& kind) { return options.added_fault_names.contains(std::string(kind.name)); });
   if (options.has_command_operator && !config.command_operator) {
     config.command_operator = config.vms.front();
+  }
+  if (options.is_virtual) {
+    config.fleet.storage.platform = config.fleet.host_platform = wire::PLATFORM_VIRTUAL;
   }
   if (options.duration_seconds > 0) {
     config.duration = std::chrono::seconds(options.duration_seconds);
@@ -148,6 +152,7 @@ int main(int argc, char** argv) {
       ->needs(add_fault);
   app.add_flag("--commands", options.has_command_operator,
                "Every seed has an operator whose commands are checked");
+  app.add_flag("--virtual", options.is_virtual, "Every host and storage server declares a virtual platform");
   CLI11_PARSE(app, argc, argv);
   return handoff::sim::run_seeds(options);
 }

@@ -92,6 +92,12 @@ RunConfig generate_run_config(uint64_t seed) {
   if (random.generate_bool(0.3) || config.has_fault("etcd_restore") || config.has_fault("etcd_loss")) {
     config.command_operator = generate_guest_options(random);
   }
+  if (random.generate_bool(0.1) || config.has_fault("machine_revert")) {
+    config.fleet.storage.platform = wire::PLATFORM_VIRTUAL;
+  }
+  if (random.generate_bool(0.2)) {
+    config.fleet.host_platform = wire::PLATFORM_VIRTUAL;
+  }
   return config;
 }
 

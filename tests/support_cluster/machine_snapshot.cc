@@ -14,7 +14,7 @@ MachineSnapshot::MachineSnapshot(SimulatedStorage& storage, size_t server_index)
   }
 }
 
-void MachineSnapshot::revert_machine() const {
+void MachineSnapshot::restore_state() const {
   Node& node = storage_.get_node(server_index_);
   node.kill();
   node.get_disk().restore_snapshot(disk_);
@@ -22,6 +22,10 @@ void MachineSnapshot::revert_machine() const {
     saved.record->start_id = saved.start_id;
     saved.record->durable_counter = saved.durable_counter;
   }
+}
+
+void MachineSnapshot::revert_machine() const {
+  restore_state();
   storage_.restart_server(server_index_);
 }
 

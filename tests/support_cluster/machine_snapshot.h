@@ -10,6 +10,8 @@ class MachineSnapshot {
  public:
   MachineSnapshot(SimulatedStorage& storage, size_t server_index);
 
+  // Kills the server, and leaves it down.
+  void restore_state() const;
   // Runs until the server is serving again.
   void revert_machine() const;
 

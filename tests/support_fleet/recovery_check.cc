@@ -298,12 +298,22 @@ Task<Result<>> recover_unconfirmed_logs(Fleet& fleet, const DataLossServers& dat
   co_return {};
 }
 
+// The runbook's procedure for two virtual servers that wait for a destroyed one.
+Task<> declare_virtual_servers_lost(Fleet& fleet, const DataLossServers& data_loss_servers) {
+  if (fleet.storage.get_options(0).platform == wire::PLATFORM_VIRTUAL) {
+    for (const std::string& name : data_loss_servers) {
+      std::ignore = co_await fleet.call_with_name("DeclareStorageServerLost", name);
+    }
+  }
+}
+
 Task<Result<>> check_progress(Fleet& fleet, VmRestarts restarts, const DataLossServers& data_loss_servers,
                               const RecordCheck& check_records) {
   TaskScope recovery;
   recovery.spawn([&]() -> Task<> {
     while (!data_loss_servers.empty()) {
       co_await sleep_for(kRecoveryInterval);
+      co_await declare_virtual_servers_lost(fleet, data_loss_servers);
       std::ignore = co_await recover_unconfirmed_logs(fleet, data_loss_servers);
     }
   });
