@@ -12,6 +12,9 @@ import pytest
 
 from harness.polling import wait_until
 from promise_check.client import generate_base_image
+from promise_check.command_model import Call, NameState, find_command_violation
+from promise_check.command_operator import COMMAND_OPERATORS, REUSED_NAME, VM_DISK_NAME
+from promise_check.disasters import DisasterInjector
 from promise_check.disk_operator import HOSTS, DiskOperator
 from promise_check.faults import FaultInjector
 from promise_check.mistakes import MistakeInjector
@@ -24,6 +27,7 @@ DURATION_SECONDS = float(os.environ.get("HANDOFF_PROMISE_SECONDS", 30))
 DISK_COUNT = 6
 # The other disks have no large backlog, so more of their transfers complete.
 BURST_DISK_INDEXES = (4, 5)
+DISASTER_DISK_COUNT = 3
 
 
 def start_random_cluster(cluster, generator, max_replica_wait=None, **run_options):
@@ -97,6 +101,38 @@ def test_promises_hold_under_random_commands_and_faults(make_cluster, seed):
     print_counts(seed, {"highest file numbers": find_highest_file_numbers(cluster)})
 
 
+@pytest.mark.parametrize("platform", ["physical", "virtual"])
+@pytest.mark.parametrize("seed", SEEDS)
+def test_promises_hold_with_etcd_restores_power_losses_and_rollbacks(make_cluster, seed, platform):
+    generator = random.Random(f"{seed} {platform}")
+    cluster = make_cluster()
+    cluster.start("--hosts", len(HOSTS) + 1, "--storage", generator.choice([3, 4, 5]), "--platform", platform,
+                  "--controllers", generator.choice([1, 2]), "--host-option", "cache-size=4M")
+    cluster.import_image("base", generate_base_image())
+    disk_names = [f"disk-{index}" for index in range(DISASTER_DISK_COUNT)]
+    worker_count = len(disk_names) + len(COMMAND_OPERATORS)
+    with multiprocessing.Manager() as manager, multiprocessing.Pool(worker_count) as pool:
+        faults = FaultInjector(cluster, generator, manager.dict())
+        faults.after_round = DisasterInjector(faults, generator, platform).inject_next
+        faults_ended = manager.Event()
+        operators = [DiskOperator(cluster, name, random.Random(generator.random()), faults.recovery_times,
+                                  has_bursts=name == disk_names[-1]) for name in disk_names]
+        operators += [operator(cluster, random.Random(generator.random())) for operator in COMMAND_OPERATORS]
+        results = [pool.apply_async(operator.run_until, [faults_ended]) for operator in operators]
+        faults.run_until(time.monotonic() + DURATION_SECONDS)
+        faults_ended.set()
+        violations, counts = zip(*(result.get(timeout=600 + DURATION_SECONDS) for result in results))
+
+    print_counts(seed, {platform: sum(counts, faults.counts)})
+    assert not any(violations), "\n".join(map(str, sum(violations, [])[:20]))
+    for noun, names in {"disk": {*disk_names, VM_DISK_NAME}, "image": {"base"}, "vm": set()}.items():
+        assert {item["name"] for item in cluster.run_json(noun, "list")[noun + "s"]} - {REUSED_NAME} == names
+    cluster.run_json("vm", "stop", REUSED_NAME, exit_code=None)
+    cluster.check_history()
+    faults.get_running_nodes()
+    cluster.wait_until_replicas_match()
+
+
 @pytest.mark.parametrize("guard", ["revalidation", "final_flush", "index_iterator_status"])
 def test_the_check_fails_without_a_guard(make_cluster, request, guard):
     cluster = make_cluster(program_directory="test-bin")
@@ -163,3 +199,19 @@ def test_the_operator_judges_the_end_of_an_ownership(takeover_host, faulty_host,
     operator.judge_end_of_ownership(next_host)
     history = operator.owner.history
     assert (history.is_released, history.is_dropped) == (is_released, is_dropped)
+
+
+@pytest.mark.parametrize("outcomes, observed, is_violation", [
+    pytest.param({"enable": "succeeded"}, NameState(1), True, id="undone_start"),
+    pytest.param({"delete": "succeeded"}, NameState(1), True, id="undone_deletion"),
+    pytest.param({"delete": "succeeded", "create": "succeeded"}, NameState(1), True, id="former_meaning"),
+    pytest.param({"delete": "succeeded", "create": "succeeded"}, NameState(2), False, id="reused_name"),
+    pytest.param({"create": "succeeded"}, NameState(2), True, id="creation_under_a_used_name"),
+    pytest.param({"enable": "rejected"}, NameState(1, True), True, id="effect_of_a_rejected_start"),
+    pytest.param({"enable": "pending"}, NameState(1, True), False, id="effect_of_a_pending_start"),
+    pytest.param({"enable": "pending", "disable": "succeeded"}, NameState(1, True), True, id="late_start"),
+])
+def test_the_model_judges_known_commands(outcomes, observed, is_violation):
+    calls = [Call(operation, NameState(2), outcome) for operation, outcome in outcomes.items()]
+    calls.append(Call("query", observed, "succeeded"))
+    assert bool(find_command_violation(calls, NameState(1))) == is_violation

@@ -42,7 +42,10 @@ void CommandOracle::record_command(const NameCommand& command, const Result<>& r
                                                             : "a command succeeded on an unused name");
     }
     states_ = std::move(next_states);
-    pending_commands_.clear();
+    std::erase_if(pending_commands_, [&](const NameCommand& pending) {
+      return pending.kind != Kind::kDelete || command.kind != Kind::kDisable;
+    });
+    add_pending_effects();
   } else if (is_pending(result.error())) {
     pending_commands_.push_back(command);
     // The deletion of a VM stops it first.

@@ -33,6 +33,7 @@ struct NameCommand {
 
 // Judges the commands and queries of one name, which one client sends in sequence. A successful command has
 // taken effect, and a rejected one never does. A pending one may, until a later command succeeds.
+// Only a deletion outlasts a later stop.
 class CommandOracle {
  public:
   CommandOracle(std::string subject, NameState state) : subject_(std::move(subject)), states_{state} {}

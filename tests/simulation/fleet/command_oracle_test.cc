@@ -46,6 +46,14 @@ TEST_F(CommandOracleTest, PendingCommandMayTakeEffectUntilALaterOneSucceeds) {
   EXPECT_FALSE(accepts_query(kRunning));
 }
 
+TEST_F(CommandOracleTest, PendingDeletionOutlastsAStopButNotAStart) {
+  oracle.record_command({Kind::kDelete}, fail_with(ErrorCode::kPending));
+  oracle.record_command({Kind::kDisable}, {});
+  EXPECT_TRUE(accepts_query({}));
+  oracle.record_command({Kind::kEnable}, {});
+  EXPECT_FALSE(accepts_query({}));
+}
+
 TEST_F(CommandOracleTest, CreationMustNotSucceedUnderAUsedName) {
   oracle.record_command({Kind::kCreate, {.version = 2}}, {});
   EXPECT_ERROR(oracle.get_verdict(), ErrorCode::kCorruption);
