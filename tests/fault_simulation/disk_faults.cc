@@ -149,7 +149,7 @@ Task<> lose_server_in_power_loss(FaultContext& context) {
   std::vector<Node*> nodes = context.fleet.get_all_nodes();
   {
     const auto exposure = context.exposure.expose_nodes(nodes);
-    std::ranges::for_each(nodes, &Node::cut_power);
+    std::ranges::for_each(nodes, [](Node* node) { node->cut_power(); });
     dead_node.get_disk().wipe();
     std::erase(nodes, &dead_node);
     std::ranges::for_each(nodes, &Node::restart);
