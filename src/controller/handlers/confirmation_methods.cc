@@ -140,7 +140,12 @@ Task<Result<bool>> confirm_group(Term& term, std::shared_ptr<Group> group, const
   if (is_forced && co_await apply_tombstones(term, *group)) {
     co_return false;
   }
-  CO_RETURN_IF_ERROR(co_await term.authority.check_record_is_current(*group, evidence.search));
+  Result<> is_current = co_await term.authority.check_record_is_current(*group, evidence.search);
+  if (!is_current && is_transient(is_current.error())) {
+    co_await sleep_until(term.run_leases.get_inherited_end_time());
+    is_current = co_await term.authority.check_record_is_current(*group, evidence.search);
+  }
+  CO_RETURN_IF_ERROR(is_current);
   if (!is_forced) {
     CO_RETURN_IF_ERROR(co_await check_group_is_current(term, *group, evidence));
   }
