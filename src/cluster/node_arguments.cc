@@ -69,7 +69,12 @@ DaemonOptions make_default_options(const ClusterState& state, NodeRole role) {
   // The nodes share one machine, which is paused or reverted only as a whole.
   const DaemonOptions::value_type platform{"platform", "physical"};
   if (role == NodeRole::kController) {
-    return {platform, {"etcd-endpoints", join_nodes(state, NodeRole::kEtcd, &Node::api_address)}};
+    DaemonOptions options{platform,
+                          {"etcd-endpoints", join_nodes(state, NodeRole::kEtcd, &Node::api_address)}};
+    if (std::ranges::all_of(state.list_nodes(NodeRole::kStorage), &NodeRecord::is_new)) {
+      options["new-cluster"] = "true";
+    }
+    return options;
   }
   if (role != NodeRole::kEtcd) {
     return {platform, {"controller", join_nodes(state, NodeRole::kController, &Node::listen_address)}};

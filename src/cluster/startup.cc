@@ -16,6 +16,7 @@
 namespace handoff::cluster {
 namespace {
 
+constexpr Duration kCatalogTimeout = 2s;
 constexpr Duration kPollInterval = 10ms;
 constexpr Duration kRollbackTimeout = 10s;
 // The kernel closes the sockets of a killed process that used io_uring some time after its exit.
@@ -83,6 +84,13 @@ class Startup {
       return make_error(result.error().code, "the cluster is not ready: {}\nThe logs are in {}",
                         result.error().message, state_.get_log_directory());
     }
+    // A cluster whose servers cannot hold a catalog is up nevertheless, and its status says why.
+    std::ignore = wait_until(TimePoint::clock::now() + kCatalogTimeout, [&]() -> Result<> {
+      ASSIGN_OR_RETURN(const v1::ClusterStatus status, client->call(client::kGetClusterStatus));
+      return status.catalog().is_read_only()
+                 ? make_error(ErrorCode::kUnavailable, "{}", status.catalog().reason())
+                 : Result<>();
+    });
     return result;
   }
 

@@ -75,6 +75,7 @@ Task<Result<wire::StorageReportResponse>> handle_storage_report(Term& term, wire
     co_return std::move(response);
   }
   Inventory& inventory = term.inventory;
+  term.catalog.get_witness_cache().copy_witnesses(server_id, *response.mutable_witnesses());
   term.catalog.update_server(inventory.servers.at(server_id).get_descriptor());
   const bool needs_sync = adopts_cluster_id || response.is_quarantined() ||
                           !response.releasable_server_ids().empty() ||
@@ -93,6 +94,17 @@ Task<Result<wire::StorageReportResponse>> handle_storage_report(Term& term, wire
   }
   add_catalog_witness(term, response);
   co_return std::move(response);
+}
+
+Task<> cache_witnesses_while_read_only(Term& term) {
+  while (true) {
+    co_await sleep_for(wire::kReportInterval);
+    if (!term.inventory.check_writable()) {
+      for (const auto& [server_id, server] : term.inventory.servers) {
+        term.catalog.get_witness_cache().store_witnesses(server_id, server.record.witnesses());
+      }
+    }
+  }
 }
 
 Task<Result<>> check_records(const RecordMap& records) {
@@ -222,6 +234,7 @@ Task<> Controller::campaign_forever(std::string advertised_address) {
       ++term_count_;
       term_start_time_ = get_time();
       result = co_await lead_until_deposed();
+      options_.is_new_cluster = false;
     }
     if (std::exchange(previous_message, result.error().message) != result.error().message) {
       log_warning("not the leader: controller={} error={}", options_.name, result.error().message);
@@ -265,6 +278,7 @@ Task<Result<>> Controller::run_term(Catalog& catalog, TimePoint load_start_time)
            to_milliseconds(get_time() - load_start_time));
   TaskScope scope;
   scope.spawn(serve_after_first_reports());
+  scope.spawn(cache_witnesses_while_read_only(term));
   const auto wait_until_deposed = [this]() -> Task<Result<>> {
     co_return Failure(co_await election_->wait_until_lost());
   };

@@ -39,7 +39,7 @@ class Controller {
 
   Runtime& runtime_;
   MetadataStore& store_;
-  const ControllerOptions options_;
+  ControllerOptions options_;
   const ApiRouter router_;
   std::optional<LeaderElection> election_;
   bool is_leader_ = false;

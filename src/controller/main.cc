@@ -2,6 +2,7 @@
 
 #include "api/channel.h"
 #include "common/log.h"
+#include "common/names.h"
 #include "controller/controller.h"
 #include "controller/etcd/etcd_store.h"
 #include "controller/grpc/api_server.h"
@@ -49,7 +50,7 @@ int main(int argc, char** argv) {
   controller::ProgramOptions options;
   daemon::Definition definition{
       .program_name = "handoff-controller",
-      .description = "Keeps the inventory in etcd, places VMs and replicas, and runs drains and repairs.",
+      .description = "Keeps the catalog, places VMs and replicas, and runs drains and repairs.",
       .example =
           "handoff-controller --name controller-0 --data-dir /var/lib/handoff/controller "
           "--listen 127.0.0.1:7401 --api-listen 127.0.0.1:7400 --etcd-endpoints 127.0.0.1:2379",
@@ -71,5 +72,16 @@ int main(int argc, char** argv) {
                      {2s, 365 * 24h});
   flags.add_duration("replica-scan-interval", options.controller.replica_scan_interval,
                      "Time between searches for missing and lagging replicas", {1s, 24h});
+  flags.add_custom(
+      "new-cluster", "false",
+      "true if no storage server has joined yet: the first term then creates the catalog without "
+      "waiting for such servers",
+      [&options](const std::string& text) -> Result<> {
+        if (text != "true" && text != "false") {
+          return make_error(ErrorCode::kInvalidArgument, "expected true or false: {}", quote_text(text));
+        }
+        options.controller.is_new_cluster = text == "true";
+        return {};
+      });
   return daemon::run_daemon(argc, argv, definition);
 }

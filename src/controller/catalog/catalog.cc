@@ -29,6 +29,7 @@ Catalog::Catalog(Runtime& runtime, std::string controller_name, LeaderElection& 
 
 Task<Result<>> Catalog::load_cache(MetadataStore& store) {
   CO_RETURN_IF_ERROR(co_await cache_.load_records(store, schema_.key_prefixes));
+  CO_RETURN_IF_ERROR(co_await witness_cache_.load_witnesses(store));
   record_witness(cache_.get_marker().witness());
   if (cache_.is_consistent()) {
     loaded_position_ = wire::decode_position(cache_.get_marker().head_position());
@@ -84,8 +85,20 @@ void Catalog::add_evidence(const wire::LogLayout& log, wire::QuorumEvidence& evi
   evidence.end = std::max(wire::decode_position(witness_.position()), holder_->get_position());
 }
 
-void Catalog::request_creation(const wire::LogLayout& layout, bool was_found_with_records) {
-  was_found_with_records_ = was_found_with_records;
+void Catalog::record_layout(const wire::LogLayout& layout) {
+  wire::CatalogWitness witness;
+  *witness.mutable_layout() = layout;
+  record_witness(witness);
+}
+
+void Catalog::record_found_log(const wire::LogLayout& layout) {
+  was_log_found_ = true;
+  mark_outdated();
+  record_layout(layout);
+  location_changed_.notify_all();
+}
+
+void Catalog::request_creation(const wire::LogLayout& layout) {
   requested_layout_ = layout;
   location_changed_.notify_all();
 }
@@ -152,13 +165,12 @@ Task<Result<Catalog::OpenOutcome>> Catalog::open_log() {
   }
   if (requested_layout_ && !is_known_to_exist()) {
     CO_RETURN_IF_ERROR(co_await create_log());
-  } else if (!is_known_to_exist()) {
+  } else if (!is_known_to_exist() && !was_log_found_) {
     co_return make_error(ErrorCode::kFailedPrecondition, "it has not been found or created: {}",
                          creation_obstacle_);
   }
   // If etcd is from a backup, the nodes know a later end.
-  const bool is_end_confirmed =
-      get_time() >= witness_deadline_ && (is_known_to_exist() || !was_found_with_records_);
+  const bool is_end_confirmed = get_time() >= witness_deadline_ && (is_known_to_exist() || !was_log_found_);
   CO_RETURN_IF_ERROR(co_await log_->open({.max_epoch = cache_.get_marker().max_epoch(),
                                           .known_end = wire::decode_position(witness_.position()),
                                           .is_end_confirmed = is_end_confirmed}));
@@ -171,9 +183,7 @@ Task<Result<>> Catalog::create_log() {
     CO_RETURN_IF_ERROR(co_await cache_.commit(writer_->take_transaction(), std::nullopt));
     writer_->finish_transaction();
   }
-  wire::CatalogWitness witness;
-  *witness.mutable_layout() = *requested_layout_;
-  record_witness(witness);
+  record_layout(*requested_layout_);
   co_return co_await repair::resume_log_creation(clients_, witness_.layout());
 }
 
@@ -203,7 +213,7 @@ Task<Result<Catalog::OpenOutcome>> Catalog::reconcile_cache() {
 }
 
 Task<Result<>> Catalog::seed_log() {
-  if (is_known_to_exist()) {
+  if (is_known_to_exist() || was_log_found_) {
     co_return make_error(ErrorCode::kCorruption, "its log has lost all records: log_id={}",
                          witness_.layout().log_id());
   }

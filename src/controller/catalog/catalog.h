@@ -4,6 +4,7 @@
 
 #include "controller/catalog/catalog_cache.h"
 #include "controller/catalog/catalog_log.h"
+#include "controller/catalog/witness_cache.h"
 #include "controller/metadata/metadata_writer.h"
 #include "protocol/trust.h"
 #include "rpc/client_pool.h"
@@ -53,14 +54,19 @@ class Catalog {
   // Adds where the log ends. No later transaction commits under a membership that is older than that of
   // `log`.
   void add_evidence(const wire::LogLayout& log, wire::QuorumEvidence& evidence);
+  WitnessCache& get_witness_cache() { return witness_cache_; }
   // Unlike the clients of a term, these also send requests while the catalog is read-only.
   rpc::ClientPool& get_clients() { return clients_; }
 
   // Whether any node or etcd knows a transaction of the log.
   bool is_known_to_exist() const { return witness_.position().sequence() != 0; }
+  // A replica of `layout` has a head. Unlike a witness, it does not tell where the log ends.
+  void record_found_log(const wire::LogLayout& layout);
+  // The cluster has had more than get_records().
+  void mark_outdated() { loaded_position_.reset(); }
   // Creates the replicas of `layout` unless they exist. If the log then has no records, it receives etcd's
   // and those of the writer. Precondition: the cluster has no catalog with another membership.
-  void request_creation(const wire::LogLayout& layout, bool was_found_with_records);
+  void request_creation(const wire::LogLayout& layout);
   // Says why request_creation has not been called.
   void set_creation_obstacle(std::string reason);
 
@@ -89,6 +95,7 @@ class Catalog {
  private:
   enum class OpenOutcome { kRecordsAreCurrent, kRecordsWereReplaced };
 
+  void record_layout(const wire::LogLayout& layout);
   Task<Result<OpenOutcome>> open_log();
   Task<Result<>> create_log();
   Task<Result<OpenOutcome>> reconcile_cache();
@@ -108,12 +115,13 @@ class Catalog {
   const Schema schema_;
   rpc::ClientPool clients_{runtime_};
   CatalogCache cache_{election_};
+  WitnessCache witness_cache_{election_};
   wire::CatalogWitness witness_;
   // Both exist once the log's layout is known.
   std::optional<LogHolder> holder_;
   std::optional<CatalogLog> log_;
   std::optional<wire::LogLayout> requested_layout_;
-  bool was_found_with_records_ = false;
+  bool was_log_found_ = false;
   std::string creation_obstacle_ = "no storage server has reported";
   // Not null during `run`.
   MetadataWriter* writer_ = nullptr;

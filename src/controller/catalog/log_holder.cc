@@ -16,7 +16,9 @@ using replication::Vote;
 
 constexpr Duration kCommitCheckInterval = 250ms;
 // An append that takes longer is an outage even if a quorum answers, as with full or stalled devices.
-constexpr Duration kMaxCommitDuration = 3s;
+constexpr Duration kStallDuration = 3s;
+// The epoch may continue a tail whose only replica has since been quarantined. A new one needs no such tail.
+constexpr Duration kMaxStallDuration = 10s;
 constexpr Duration kIdlePingInterval = 2s;
 constexpr Duration kReadTimeout = 15s;
 
@@ -115,13 +117,19 @@ Task<Result<>> LogHolder::append_records(std::vector<replication::Record> record
 }
 
 Task<Result<>> LogHolder::wait_for_commit(Future<Result<>> completion) {
-  const TimePoint start_time = get_time();
+  TimePoint start_time = get_time();
   while (!co_await completion.wait_until(get_time() + kCommitCheckInterval)) {
     CO_ASSIGN_OR_RETURN(const bool has_quorum, co_await check_epoch());
-    if (has_quorum && !completion.is_ready() && get_time() > start_time + kMaxCommitDuration) {
-      callbacks_.on_outage({ErrorCode::kTimeout,
-                            fmt::format("its servers answer, but have not stored a record in {} s: log_id={}",
-                                        kMaxCommitDuration / 1s, replicas_.get_log_id())});
+    if (!has_quorum) {
+      start_time = get_time();
+    } else if (!completion.is_ready() && get_time() > start_time + kStallDuration) {
+      Failure stall = make_error(ErrorCode::kTimeout,
+                                 "its servers answer, but have not stored a record in {} s: log_id={}",
+                                 kStallDuration / 1s, replicas_.get_log_id());
+      if (get_time() > start_time + kMaxStallDuration) {
+        co_return stall;
+      }
+      callbacks_.on_outage(stall.value());
     }
   }
   co_return co_await completion.wait();

@@ -39,7 +39,11 @@ Result<v1::HostList> list_hosts(Term& term, const v1::ListRequest& request) {
 Task<Result<v1::Host>> get_host(Term& term, const v1::NameRequest& request) {
   CO_ASSIGN_OR_RETURN(const auto host, term.inventory.find_host(request.name()));
   const bool was_cordoned = host->record.is_cordoned();
-  const auto status = co_await term.host_client.fetch_status(request.name());
+  // The status of a cordoned host includes a fence, which a read-only leader does not send.
+  Result<HostStatusPointer> status = make_error(ErrorCode::kUnavailable, "the catalog is read-only");
+  if (!was_cordoned || co_await term.catalog.confirm_writable()) {
+    status = co_await term.host_client.fetch_status(request.name());
+  }
   v1::Host description = describe_host(*host);
   *description.mutable_qemu() = host->record.qemu();
   if (status) {

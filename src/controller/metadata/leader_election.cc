@@ -105,6 +105,7 @@ Task<> LeaderElection::release_lease() {
 }
 
 Task<Result<>> LeaderElection::commit_as_leader(std::vector<Mutation> mutations) {
+  const Semaphore::Permit lock = co_await commit_mutex_.acquire();
   Transaction transaction{kLeaderKey, format_leader_value(commit_count_), std::move(mutations)};
   const std::string next_value = format_leader_value(++commit_count_);
   transaction.mutations.push_back({kLeaderKey, next_value, lease_id_});

@@ -25,7 +25,8 @@ class LeaderElection {
   Task<> release_lease();
 
   // Applies up to kMaxTransactionMutationCount - 1 mutations exactly once, and only while this controller
-  // is the leader. It retries until the leadership is lost. At most one call may be pending.
+  // is the leader. It retries until the leadership is lost. Calls run one at a time. Once one is
+  // cancelled, the next may end the leadership.
   Task<Result<>> commit_as_leader(std::vector<Mutation> mutations);
 
   // Returns the controllers that have a live lease. It names this one as the leader.
@@ -42,6 +43,7 @@ class LeaderElection {
   int64_t lease_id_ = 0;
   TimePoint lease_expiry_time_ = TimePoint::min();
   uint64_t commit_count_ = 0;
+  Semaphore commit_mutex_{1};
   Future<Error> loss_;
   TaskScope tasks_;
 };

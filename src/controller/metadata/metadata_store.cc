@@ -17,7 +17,7 @@ std::string get_prefix_end(std::string prefix) {
 }  // namespace
 
 // etcd visits every key of a range, whatever the page's limit, so requests for the whole remainder would take
-// quadratic time. The requests after a page first exhaust the prefix that its keys share.
+// quadratic time. The requests after a page first exhaust each prefix that its keys share, longest first.
 Task<Result<std::vector<Entry>>> read_prefix(MetadataStore& store, std::string prefix) {
   std::vector<std::string> end_keys{get_prefix_end(prefix)};
   std::string first_key = std::move(prefix);
@@ -31,10 +31,12 @@ Task<Result<std::vector<Entry>>> read_prefix(MetadataStore& store, std::string p
     }
     const std::string& last_key = page.back().key;
     first_key = last_key + '\0';
-    std::string end_key =
-        get_prefix_end({last_key.begin(), std::ranges::mismatch(last_key, page.front().key).in1});
-    if (page.size() >= kMinFullPageEntryCount && first_key < end_key && end_key < end_keys.back()) {
-      end_keys.push_back(std::move(end_key));
+    const size_t shared_length = std::ranges::mismatch(last_key, page.front().key).in1 - last_key.begin();
+    for (size_t length = 1; page.size() >= kMinFullPageEntryCount && length <= shared_length; ++length) {
+      if (std::string end_key = get_prefix_end(last_key.substr(0, length));
+          first_key < end_key && end_key < end_keys.back()) {
+        end_keys.push_back(std::move(end_key));
+      }
     }
     std::ranges::move(page, std::back_inserter(entries));
   }

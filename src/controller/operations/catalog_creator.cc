@@ -2,16 +2,12 @@
 
 #include "controller/state/layouts.h"
 #include "controller/state/replica_placement.h"
+#include "io/backoff.h"
 #include "protocol/catalog_ids.h"
 #include "protocol/min_epoch.h"
 #include "repair/replica_calls.h"
 
 namespace handoff::controller {
-namespace {
-
-constexpr Duration kRetryInterval = 100ms;
-
-}  // namespace
 
 CatalogCreator::CatalogCreator(const Context& context, Catalog& catalog)
     : context_(context), inventory_(context.inventory), catalog_(catalog) {
@@ -19,59 +15,108 @@ CatalogCreator::CatalogCreator(const Context& context, Catalog& catalog)
 }
 
 Task<> CatalogCreator::request_creation_when_possible() {
-  while (!catalog_.is_known_to_exist()) {
+  for (Backoff backoff(50ms, 500ms); !catalog_.is_known_to_exist(); co_await backoff.wait_for_retry()) {
     const Result<> request = co_await request_creation();
     if (request) {
       co_return;
     }
     catalog_.set_creation_obstacle(request.error().message);
-    co_await sleep_for(inventory_.cluster.cluster_id() == 0 ? kRetryInterval : wire::kHeartbeatInterval);
+    // Until then, an attempt sends no request.
+    if (inventory_.cluster.cluster_id() == 0) {
+      backoff.reset_delay();
+    }
   }
 }
 
 Task<Result<>> CatalogCreator::request_creation() {
+  if (!has_stored_cluster_id_ && co_await find_unannounced_catalog()) {
+    co_return {};
+  }
+  if (!has_stored_logs_ && (inventory_.host_cluster_id != 0 || !check_cluster_is_recorded())) {
+    catalog_.mark_outdated();
+  }
   if (inventory_.cluster.cluster_id() == 0) {
     co_return make_error(ErrorCode::kUnavailable,
                          "a new cluster needs {} storage servers that are up: registered_server_count={}",
                          kReplicaCount, inventory_.servers.size());
   }
   const uint64_t log_id = wire::get_catalog_log_id(inventory_.cluster.cluster_id());
-  Search search;
   // An earlier leader has begun the creation if the log has a record.
   if (!inventory_.logs.contains(log_id)) {
-    // Servers that etcd does not know must have had the time to report.
-    co_await sleep_until(start_time_ + ReportHistory::kMaxReportGap);
-    search = co_await search_servers(log_id);
-    if (!search.has_records) {
-      CO_RETURN_IF_ERROR(search.completeness);
-      refusal_ = check_cluster_is_recorded();
-      if (refusal_ && (has_stored_cluster_id_ || has_stored_logs_)) {
-        LogSearch unrecorded = co_await search_unrecorded_logs(context_);
-        CO_RETURN_IF_ERROR(unrecorded.completeness);
-        refusal_ = co_await check_logs_are_recorded(std::move(unrecorded.logs));
-      }
-      if (!accepts_missing_records_) {
-        CO_RETURN_IF_ERROR(refusal_);
-      }
+    Search search = co_await search_servers(log_id);
+    if (search.has_records) {
+      catalog_.record_found_log(search.layout);
+      co_return {};
+    }
+    if (!context_.options.is_new_cluster && get_time() < start_time_ + ReportHistory::kMaxReportGap) {
+      co_return make_error(ErrorCode::kUnavailable, "servers that etcd does not know may still report");
+    }
+    CO_RETURN_IF_ERROR(search.completeness);
+    refusal_ = check_cluster_is_recorded();
+    if (refusal_ && (has_stored_cluster_id_ || has_stored_logs_)) {
+      LogSearch unrecorded = co_await search_unrecorded_logs(context_);
+      CO_RETURN_IF_ERROR(unrecorded.completeness);
+      refusal_ = co_await check_logs_are_recorded(std::move(unrecorded.logs));
+    }
+    if (!accepts_missing_records_) {
+      CO_RETURN_IF_ERROR(refusal_);
     }
     if (catalog_.is_known_to_exist()) {
       co_return {};
     }
-    if (search.membership.number() == 0) {
+    wire::Membership& membership = *search.layout.mutable_membership();
+    if (membership.number() == 0) {
       CO_ASSIGN_OR_RETURN(const auto server_ids, select_replica_set(inventory_, context_.runtime));
-      search.membership.set_number(refusal_ ? 1 : wire::kMinEpochStride);
+      membership.set_number(refusal_ ? 1 : wire::kMinEpochStride);
       for (const uint64_t server_id : server_ids) {
-        *search.membership.add_members() = inventory_.servers.at(server_id).get_descriptor();
+        *membership.add_members() = inventory_.servers.at(server_id).get_descriptor();
       }
     }
-    add_catalog_log(inventory_, log_id, search.membership);
+    add_catalog_log(inventory_, log_id, membership);
   }
-  catalog_.request_creation(build_log_layout(inventory_, log_id), search.has_records);
+  catalog_.request_creation(build_log_layout(inventory_, log_id));
   co_return {};
+}
+
+// Nodes learn the cluster's ID only from a leader that has a catalog. If etcd is lost just then, nobody knows
+// the ID of the log.
+Task<bool> CatalogCreator::find_unannounced_catalog() {
+  std::vector<wire::StorageServer> servers;
+  for (const auto& [server_id, server] : inventory_.servers) {
+    if (server.record.status().cluster_id() != 0) {
+      co_return false;
+    }
+    if (server.is_up() && server.record.status().log_count() > empty_replica_counts_[server_id]) {
+      servers.push_back(server.get_descriptor());
+    }
+  }
+  for (const wire::StorageServer& server : servers) {
+    const auto replicas = co_await repair::list_logs(context_.clients, server);
+    uint64_t empty_replica_count = 0;
+    for (const repair::ReplicaSummary& replica : replicas.value_or(std::vector<repair::ReplicaSummary>())) {
+      if (!wire::is_catalog_log_id(replica.log_id)) {
+        continue;
+      }
+      const Search search = co_await search_servers(replica.log_id);
+      if (search.has_records) {
+        catalog_.record_found_log(search.layout);
+        co_return true;
+      }
+      const auto is_up = [this](const wire::StorageServer& member) {
+        const auto entry = inventory_.servers.find(member.server_id());
+        return entry != inventory_.servers.end() && entry->second.is_up();
+      };
+      empty_replica_count +=
+          search.completeness && std::ranges::all_of(search.layout.membership().members(), is_up) ? 1 : 0;
+    }
+    empty_replica_counts_[server.server_id()] = empty_replica_count;
+  }
+  co_return false;
 }
 
 Task<CatalogCreator::Search> CatalogCreator::search_servers(uint64_t log_id) const {
   Search search;
+  search.layout.set_log_id(log_id);
   const auto record_absence = [&](const std::string& name) {
     search.completeness = make_error(
         ErrorCode::kUnavailable,
@@ -93,8 +138,8 @@ Task<CatalogCreator::Search> CatalogCreator::search_servers(uint64_t log_id) con
     } else if (const wire::ReplicaState& state = reply.response->state();
                wire::validate_membership(state.membership())) {
       search.has_records |= !state.metadata().empty();
-      if (state.membership().number() > search.membership.number()) {
-        search.membership = state.membership();
+      if (state.membership().number() > search.layout.membership().number()) {
+        *search.layout.mutable_membership() = state.membership();
       }
     }
   }
@@ -104,7 +149,9 @@ Task<CatalogCreator::Search> CatalogCreator::search_servers(uint64_t log_id) con
 Result<> CatalogCreator::check_cluster_is_recorded() const {
   for (const auto& [server_id, server] : inventory_.servers) {
     const wire::StorageStatus& status = server.record.status();
-    const bool has_foreign_replica = status.log_count() > 0 && !has_stored_logs_;
+    const auto empty = empty_replica_counts_.find(server_id);
+    const bool has_foreign_replica =
+        !has_stored_logs_ && status.log_count() > (empty == empty_replica_counts_.end() ? 0 : empty->second);
     if (!has_stored_cluster_id_ && (status.cluster_id() != 0 || has_foreign_replica)) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "etcd has no records of the cluster to which storage server {} belongs; start the "

@@ -18,8 +18,8 @@ class CatalogCreator {
 
  private:
   struct Search {
-    // The newest one of any replica. Its number is 0 if no replica exists.
-    wire::Membership membership;
+    // With the newest membership of any replica. Its number is 0 if no replica exists.
+    wire::LogLayout layout;
     bool has_records = false;
     // Fails if a server that is not lost has not answered.
     Result<> completeness;
@@ -27,6 +27,7 @@ class CatalogCreator {
 
   Task<> request_creation_when_possible();
   Task<Result<>> request_creation();
+  Task<bool> find_unannounced_catalog();
   Task<Search> search_servers(uint64_t log_id) const;
   // Both fail unless the inventory can be the first contents of a catalog.
   Result<> check_cluster_is_recorded() const;
@@ -38,6 +39,8 @@ class CatalogCreator {
   const bool has_stored_cluster_id_ = inventory_.cluster.cluster_id() != 0;
   const bool has_stored_logs_ = !inventory_.logs.empty();
   const TimePoint start_time_ = get_time();
+  // By server ID: the replicas that interrupted creations of a catalog have left.
+  std::map<uint64_t, uint64_t> empty_replica_counts_;
   Result<> refusal_;
   bool accepts_missing_records_ = false;
   TaskScope tasks_;

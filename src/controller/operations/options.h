@@ -10,6 +10,8 @@ namespace handoff::controller {
 struct ControllerOptions {
   std::string name;
   std::function<int64_t()> get_certificate_expiry_time_ns = [] { return 0; };
+  // No storage server has belonged to the cluster yet, so its creation waits for none.
+  bool is_new_cluster = false;
   // A node that has not reported for this long is down, and a host's VMs are restarted.
   Duration node_timeout = 5s;
   // The time that a down host gets to return after storage has, or after a host that vanished with it.

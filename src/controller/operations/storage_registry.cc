@@ -37,17 +37,9 @@ Task<Result<wire::StorageReportResponse>> StorageRegistry::handle_report(wire::S
   CO_RETURN_IF_ERROR(wire::validate_server(status.server()));
   CO_RETURN_IF_ERROR(check_message_size(status));
   CO_RETURN_IF_ERROR(wire::validate_witnesses(status.witnesses(), status.server().shard_count()));
-  stored::Cluster& cluster = inventory_.cluster;
-  if (cluster.cluster_id() == 0 && (status.cluster_id() != 0 || can_generate_cluster_id())) {
-    const uint64_t known_id =
-        status.cluster_id() != 0 ? status.cluster_id() : inventory_.get_lost_cluster_id();
-    cluster.set_cluster_id(known_id != 0 ? known_id : context_.generate_id());
-    inventory_.save_record(cluster);
-    inventory_.has_unsynced_cluster_id = true;
-    tasks_.spawn([this]() -> Task<> {
-      co_await inventory_.sync();
-      inventory_.has_unsynced_cluster_id = false;
-    });
+  const stored::Cluster& cluster = inventory_.cluster;
+  if (cluster.cluster_id() == 0 && status.cluster_id() != 0) {
+    set_cluster_id(status.cluster_id());
   }
   wire::StorageReportResponse response;
   response.set_cluster_id(cluster.cluster_id());
@@ -58,6 +50,7 @@ Task<Result<wire::StorageReportResponse>> StorageRegistry::handle_report(wire::S
 
   StorageServer& server = inventory_.servers[status.server().server_id()];
   update_record(server, std::move(status));
+  first_report_time_ = first_report_time_.value_or(get_time());
   ids_by_name_[server.get_name()].insert(server.get_id());
   *response.mutable_witnessed_counters() = server.record.status().durable_counters();
   *response.mutable_witnesses() = server.record.witnesses();
@@ -69,9 +62,19 @@ Task<Result<wire::StorageReportResponse>> StorageRegistry::handle_report(wire::S
   co_return response;
 }
 
+// It generates an ID if known_id is 0.
+void StorageRegistry::set_cluster_id(uint64_t known_id) {
+  inventory_.cluster.set_cluster_id(known_id != 0 ? known_id : context_.generate_id());
+  inventory_.save_record(inventory_.cluster);
+  inventory_.has_unsynced_cluster_id = true;
+  tasks_.spawn([this]() -> Task<> {
+    co_await inventory_.sync();
+    inventory_.has_unsynced_cluster_id = false;
+  });
+}
+
 // A new ID would lock out every node of a cluster whose etcd was lost, or restored from before it had an ID.
 bool StorageRegistry::can_generate_cluster_id() {
-  first_report_time_ = first_report_time_.value_or(get_time());
   size_t up_count = 0;
   for (const auto& [server_id, server] : inventory_.servers) {
     if (!histories_[server_id].has_reported && !server.is_lost) {
@@ -79,7 +82,8 @@ bool StorageRegistry::can_generate_cluster_id() {
     }
     up_count += server.is_up() ? 1 : 0;
   }
-  return up_count >= kReplicaCount && get_time() >= *first_report_time_ + kClusterIdDelay;
+  return up_count >= kReplicaCount &&
+         (context_.options.is_new_cluster || get_time() >= *first_report_time_ + kClusterIdDelay);
 }
 
 void StorageRegistry::record_witnesses(const wire::Witnesses& witnesses) {
@@ -109,9 +113,15 @@ void StorageRegistry::update_witnesses(StorageServer& server, wire::StorageStatu
   }
 }
 
-// While the catalog is read-only, the periodic writes would only accumulate.
-bool StorageRegistry::is_save_due(const ReportHistory& history) const {
-  return get_time() >= history.last_save_time + wire::kWitnessSaveInterval && inventory_.check_writable();
+// While the catalog is read-only, periodic writes of the record would only accumulate.
+void StorageRegistry::save_witnesses_if_due(const StorageServer& server) {
+  ReportHistory& history = histories_[server.get_id()];
+  if (inventory_.check_writable() && history.has_unsaved_witnesses &&
+      get_time() >= history.last_save_time + wire::kWitnessSaveInterval) {
+    history.last_save_time = get_time();
+    history.has_unsaved_witnesses = false;
+    inventory_.save_record(server.record);
+  }
 }
 
 void StorageRegistry::update_record(StorageServer& server, wire::StorageStatus status) {
@@ -145,7 +155,8 @@ void StorageRegistry::update_record(StorageServer& server, wire::StorageStatus s
   if (server.address_check.begin_probe()) {
     tasks_.spawn(probe_address(server));
   }
-  if (has_moved || has_returned || has_restarted || is_newly_quarantined || is_save_due(history)) {
+  history.has_unsaved_witnesses = true;
+  if (has_moved || has_returned || has_restarted || is_newly_quarantined) {
     history.last_save_time = get_time();
     history.has_unsaved_witnesses = false;
     inventory_.save_record(server.record);
@@ -269,12 +280,10 @@ Task<> StorageRegistry::detect_timeouts() {
       // Inventory::add_absent_servers adds servers without a report.
       ids_by_name_[server.get_name()].insert(server_id);
       update_state(server);
-      if (ReportHistory& history = histories_[server_id];
-          history.has_unsaved_witnesses && is_save_due(history)) {
-        history.last_save_time = get_time();
-        history.has_unsaved_witnesses = false;
-        inventory_.save_record(server.record);
-      }
+      save_witnesses_if_due(server);
+    }
+    if (inventory_.cluster.cluster_id() == 0 && can_generate_cluster_id()) {
+      set_cluster_id(inventory_.get_lost_cluster_id());
     }
     co_await wait_for_timeout_check(kTimeoutCheckInterval);
   }

@@ -27,8 +27,9 @@ class StorageRegistry {
 
   // Whether a node that has a cluster ID can no longer be expected to report.
   bool can_generate_cluster_id();
+  void set_cluster_id(uint64_t known_id);
   static void update_witnesses(StorageServer& server, wire::StorageStatus& status);
-  bool is_save_due(const ReportHistory& history) const;
+  void save_witnesses_if_due(const StorageServer& server);
   void update_record(StorageServer& server, wire::StorageStatus status);
   void record_report(StorageServer& server);
   Task<> probe_address(StorageServer& server);

@@ -98,8 +98,8 @@ TEST_F(DrainContentionTest, StopTakesEffectAtAnyPointOfAMigrationAndAfterAFailov
       simulation.run_for(delay);
       start_call("StopVm", "name: 'vm'");
       if (has_failover) {
-        // The response shows that etcd has the stop.
-        simulation.run_for(10us);
+        // The stop is admitted after a probe of the catalog's log. The response shows that the log has it.
+        simulation.run_for(200us);
         get_vm("vm");
         restart_leader();
       }

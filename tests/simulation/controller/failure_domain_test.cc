@@ -11,6 +11,8 @@ using testing::IsEmpty;
 class FailureDomainTest : public ControllerTest {
  protected:
   static constexpr size_t kDiskCount = 12;
+  // Two for each disk, and the catalog.
+  static constexpr size_t kLogCount = 2 * kDiskCount + 1;
 
   FailureDomainTest() : ControllerTest({.host_count = 1, .server_count = 6}) {}
 
@@ -97,9 +99,9 @@ TEST_F(FailureDomainTest, ReportsPlacementsThatItCannotRepair) {
   restart_servers("abcdef", "xxxyyy");
   wait_for_repairs();
   const v1::ClusterStatus status = get_status();
-  EXPECT_EQ(status.replica_health().misplaced_log_count(), 2 * kDiskCount);
-  EXPECT_EQ(status.replica_health().degraded_log_count(), 2 * kDiskCount);
-  EXPECT_THAT(status.warnings(), ElementsAre(HasSubstr("24 logs have two replicas in one failure domain")));
+  EXPECT_EQ(status.replica_health().misplaced_log_count(), kLogCount);
+  EXPECT_EQ(status.replica_health().degraded_log_count(), kLogCount);
+  EXPECT_THAT(status.warnings(), ElementsAre(HasSubstr("25 logs have two replicas in one failure domain")));
   EXPECT_EQ(count_disks_with_fewer_domains("xxxyyy", 2), 0);
   EXPECT_TRUE(is_refused("CreateDisk", "name: 'new' size: 4096", ErrorCode::kFailedPrecondition,
                          "3 failure domains"));
@@ -117,7 +119,7 @@ TEST_F(FailureDomainTest, PoolOnTwoMachinesUsesBothUntilAThirdJoins) {
   restart_servers("aaaabb");
   create_disks();
   EXPECT_EQ(count_disks_with_fewer_domains("aaaabb", 2), 0);
-  EXPECT_EQ(get_status().replica_health().misplaced_log_count(), 2 * kDiskCount);
+  EXPECT_EQ(get_status().replica_health().misplaced_log_count(), kLogCount);
   restart_servers("aaaabc");
   expect_distinct_domains("aaaabc");
 }
@@ -130,7 +132,7 @@ TEST_F(FailureDomainTest, KeepsTheThirdMachine) {
   storage.get_node(5).kill();
   simulation.run_for(11min);
   EXPECT_EQ(count_disks_with_fewer_domains("aaabbc"), 0);
-  EXPECT_EQ(get_status().replica_health().degraded_log_count(), 2 * kDiskCount);
+  EXPECT_EQ(get_status().replica_health().degraded_log_count(), kLogCount);
 }
 
 }  // namespace

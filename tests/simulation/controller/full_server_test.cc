@@ -32,10 +32,13 @@ class FullServerTest : public ControllerTest {
     return {};
   }
   v1::ClusterStatus get_status() { return call<v1::ClusterStatus>("GetClusterStatus"); }
+  // Disks are filled in whole MiB, and the catalog is smaller than that.
+  static uint64_t subtract_catalog(uint64_t byte_count) { return align_down(byte_count, kMiB); }
   uint64_t get_live_bytes(size_t index) {
-    return call<v1::StorageServer>("GetStorageServer", fmt::format("name: 'storage-{}'", index))
-        .status()
-        .live_bytes();
+    return subtract_catalog(
+        call<v1::StorageServer>("GetStorageServer", fmt::format("name: 'storage-{}'", index))
+            .status()
+            .live_bytes());
   }
 };
 
@@ -101,7 +104,7 @@ TEST_F(FullServerTest, StatusShowsTheProgressOfARebuild) {
   call("RecommissionStorageServer", "name: 'storage-3'");
   call("DecommissionStorageServer", "name: 'storage-0'");
   simulation.run_for(2s);
-  EXPECT_EQ(get_status().rebuild_remaining_bytes(), 96 * kMiB);
+  EXPECT_EQ(subtract_catalog(get_status().rebuild_remaining_bytes()), 96 * kMiB);
   EXPECT_FALSE(get_status().has_rebuild_remaining_ns());
   ASSERT_TRUE(wait_until([&] { return get_status().rebuild_remaining_bytes() <= 48 * kMiB; }));
   EXPECT_THAT(Duration(get_status().rebuild_remaining_ns()),

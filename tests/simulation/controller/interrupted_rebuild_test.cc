@@ -17,7 +17,7 @@ class InterruptedRebuildTest : public ControllerTest {
     call("DetachDisk", "name: 'data'");
     std::string member_name;
     for (size_t index = 0; index < storage.get_server_count(); ++index) {
-      if (storage.get_status(index).appended_bytes() > 0) {
+      if (count_replicas(index) > 0) {
         member_name = storage.get_server(index).name();
       } else {
         spare_indexes.push_back(index);
@@ -33,7 +33,8 @@ class InterruptedRebuildTest : public ControllerTest {
     for (const size_t index : spare_indexes) {
       copied_bytes += storage.get_status(index).appended_bytes();
     }
-    return copied_bytes;
+    // A spare server may have the catalog, which receives less than this alignment.
+    return align_down(copied_bytes, kMiB);
   }
 
   void expect_complete_rebuild() {

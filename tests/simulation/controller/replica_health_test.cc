@@ -97,10 +97,10 @@ TEST_F(ReplicaHealthTest, LagOfAMisplacedLogIsCounted) {
     storage.get_options(index).failure_domain = "rack";
     storage.restart_server(index);
   }
-  EXPECT_EQ(get_health().misplaced_log_count(), 2);
+  EXPECT_EQ(get_health().misplaced_log_count(), 3);
   EXPECT_TRUE(wait_until([&] { return get_health().unhealthy_log_count() == 0; }));
   restart_as_lagging_member(members[0]);
-  EXPECT_EQ(get_health().degraded_log_count(), 2);
+  EXPECT_EQ(get_health().degraded_log_count(), 3);
   EXPECT_GT(get_health().unhealthy_log_count(), 0);
 }
 
@@ -123,7 +123,8 @@ TEST_F(ReplicaHealthTest, LogInSeveralQueuesCountsAsOneRepair) {
     const v1::ReplicaHealth health = get_health();
     return health.repairing_log_count() > health.log_count();
   }));
-  EXPECT_EQ(get_health().repairing_log_count(), 2);
+  // The disk's two logs, and the catalog.
+  EXPECT_EQ(get_health().repairing_log_count(), 3);
 }
 
 }  // namespace
