@@ -13,6 +13,6 @@
 | One limit of bytes in flight for all clients | An interruption used to free all of it. A waiting client could now hold it, so that QEMU's requests would be neither read nor failed. QEMU has its own. |
 
 **Cost.** An export can hold 128 MiB instead of 64 MiB. The pause still waits for another client's writes and flushes that are in flight at the stop,
-and aborts at its deadline.
+and aborts at its deadline. If a client has disconnected with a write in flight, QEMU's next write is ordered behind it, and cannot be interrupted before it ends.
 
 **Tests.** `HypervisorClientTest`, `test_another_client_gets_no_error_from_the_stops_of_a_guest`, `test_a_refusal_in_an_outage_leaves_a_reading_guest_running`.

@@ -193,10 +193,11 @@ def test_no_guest_moves_to_a_bridge_that_does_not_serve_it(split_cluster):
     address = vm["spec"]["qemu"]["network_devices"][0]["mac_address"]
     assert f'"mac":"{address}"' in Path(f"/proc/{list_qemu_processes(cluster)[0].pid}/cmdline").read_text()
 
-    for fault, repair, cause in [("link set br1 mtu 1280", "link set br1 mtu 1500", "above 1280 bytes"),
-                                 ("link set br1 down", "link set br1 up", "it is down"),
-                                 ("link set uplink0 down", "link set uplink0 up", "has no carrier"),
-                                 ("link set uplink1 nomaster", "link set uplink1 master br1", "has no uplink")]:
+    cases = [("link set br1 mtu 1280", "link set br1 mtu 1500", "above 1280 bytes"),
+             ("link set br1 down", "link set br1 up", "it is down"),
+             ("link set uplink0 down", "link set uplink0 up", "has no carrier"),
+             ("link set uplink1 nomaster", "link set uplink1 master br1", "has no uplink")]
+    for fault, repair, cause in cases:
         run_ip(cluster, fault)
         wait_for_dry_run(cluster, cause)
         migration = cluster.run_json("vm", "migrate", "vm", "--to", "host-1", exit_code=1)

@@ -4,7 +4,8 @@ import signal
 
 import pytest
 
-from harness.qemu import TICKING_BOOT_SECTOR, boot_sector, list_qemu_processes, wait_for_output, wait_for_state
+from harness.qemu import (TICKING_BOOT_SECTOR, boot_sector, list_qemu_processes, wait_for_output,
+                          wait_for_state)
 from harness.qemu_upgrade import edit_clean_stop_record
 
 
