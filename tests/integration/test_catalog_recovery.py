@@ -2,10 +2,10 @@
 
 import shutil
 
+from harness.alerts import list_alerts
 from harness.nbd_client import connect_to_export
 from harness.polling import wait_until
 from harness.storage_mistakes import remove_boot_records
-from test_alerts import list_alerts
 
 
 def test_records_are_confirmed_after_the_recovery_and_a_volume_is_exported_by_its_id(make_cluster):
