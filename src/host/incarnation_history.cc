@@ -7,7 +7,7 @@
 namespace handoff::host {
 namespace {
 
-// The controller's record is older than the previous process after a crash loop or an etcd restore.
+// The controller's record is older than the previous process after a crash loop or a catalog recovery.
 constexpr int kMaxPredecessorCount = 16;
 constexpr Duration kWriteRetryInterval = 5s;
 

@@ -26,7 +26,7 @@ bool has_quorum(const Membership& membership, Predicate predicate) {
 Endpoint get_log_endpoint(const StorageServer& server, uint64_t log_id);
 
 // Sets the address_version of a server that has reported `reported`. A new version is at least wall_time_ns,
-// so that it also exceeds the versions that a restored etcd backup lacks.
+// so that it also exceeds the versions that the catalog has lost.
 void assign_address_version(StorageServer& reported, const StorageServer& recorded, int64_t wall_time_ns);
 
 // Differs between two copies of a membership if one has an outdated address.

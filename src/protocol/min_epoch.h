@@ -1,8 +1,8 @@
 #pragma once
 
-// After an etcd restore, an absent server or host can have epochs that nobody else knows. A forced recovery
-// therefore gives its log a minimum epoch, which the membership number encodes: the recovery chooses a
-// multiple of kMinEpochStride, and later membership changes count up from it.
+// After a lossy recovery of the catalog, an absent server or host can have epochs that nobody else knows. A
+// forced recovery therefore gives its log a minimum epoch, which the membership number encodes: the recovery
+// chooses a multiple of kMinEpochStride, and later membership changes count up from it.
 
 #include "common/sizes.h"
 #include "protocol/layout.pb.h"

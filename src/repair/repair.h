@@ -19,7 +19,7 @@ namespace handoff::repair {
 // synchronize_log creates those that are missing.
 Task<Result<>> create_log(rpc::ClientPool& pool, wire::LogLayout log);
 
-// Like create_log, for a log that a host may have used, because its record may be from an etcd backup. It
+// Like create_log, for a log that a host may have used, because the catalog may have lost its creation. It
 // also succeeds if the log was since reconfigured or deleted.
 Task<Result<>> resume_log_creation(rpc::ClientPool& pool, wire::LogLayout log);
 
@@ -46,7 +46,7 @@ Task<Result<>> remove_replica(rpc::ClientPool& pool, wire::StorageServer server,
 Task<Result<>> retire_replica(rpc::ClientPool& pool, wire::LogLayout log, wire::StorageServer server,
                               uint64_t lost_member_id = 0);
 
-// Returns a membership that the members have in place of that of `log`, as after an etcd restore.
+// Returns a membership that the members have in place of that of `log`, as after a catalog recovery.
 Task<std::optional<wire::Membership>> find_newer_membership(rpc::ClientPool& pool, wire::LogLayout log);
 
 // Stores `next` only if the stored membership's number is next.number() - 1.

@@ -46,7 +46,7 @@ Result<std::string> find_capacity_shortage(const Step& step, const v1::RolloutHo
   return "";
 }
 
-// After a restore of etcd, a host may be cordoned for a command of which no record knows.
+// After a lossy recovery of the catalog, a host may be cordoned for a command of which no record knows.
 std::string find_other_rollout(const v1::Host& host) {
   const auto owner =
       std::ranges::find_if(host.cordon_owners(), [](const auto& name) { return name != kOperatorOwner; });

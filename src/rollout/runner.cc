@@ -97,7 +97,7 @@ class Runner {
 
   Result<v1::Rollout> load_record() {
     Result<v1::Rollout> loaded = load_rollout(client_, rollout_.name());
-    // The backup of a restore can be older than the rollout. The controller refuses to store a deleted one.
+    // A recovery of the catalog can lose the rollout. The controller refuses to store a deleted one.
     if (!loaded && loaded.error().code != ErrorCode::kNotFound) {
       return loaded;
     }
@@ -108,13 +108,13 @@ class Runner {
     if (stored.revision() >= rollout_.revision()) {
       return stored;
     }
-    // Only a restore of etcd lowers the revision. The older record lacks commands that have started.
+    // Only such a recovery lowers the revision. The older record lacks commands that have started.
     v1::Rollout latest = rollout_;
     latest.set_revision(stored.revision());
     latest.set_is_cancelled(latest.is_cancelled() || stored.is_cancelled());
     latest.clear_runner();
-    // The restored counter may be lower, so that a crash during the restore would not exceed this one. The
-    // backup has the right one if it knows the host's incarnation.
+    // The restored counter may be lower, so that a crash during the recovery would not exceed this one. The
+    // stored record has the right one if it knows the host's incarnation.
     for (v1::RolloutHost& host : *latest.mutable_hosts()) {
       const auto restored = std::ranges::find(stored.hosts(), host.name(), &v1::RolloutHost::name);
       const bool is_current = restored != stored.hosts().end() &&

@@ -22,7 +22,7 @@ constexpr size_t kMaxOfferedVmCount = 4;
 constexpr int kMaxMonitoredBridgeCount = 4;
 constexpr char kCrashReason[] = "handoff-host or its machine crashed after the host had returned to service";
 
-// A restore of etcd changes the counter without a crash, and has an older record until the host reports.
+// A catalog recovery changes the counter without a crash, and has an older record until the host reports.
 bool has_crashed(const v1::RolloutHost& host, const v1::Host& status) {
   return status.state() != v1::NODE_STATE_DOWN && status.incarnation() != host.incarnation_after_command() &&
          status.crash_count() > host.crash_count_after_command();
@@ -97,7 +97,7 @@ bool is_guest_halted(const v1::Vm& vm) {
 
 // Returns whether a VM has crashed on the host since it returned to service, which fails the host.
 bool fail_after_vm_crash(v1::RolloutHost& host, const v1::Host& status) {
-  // A runner of an older version began the soak, or a restore of etcd has lowered the counter.
+  // A runner of an older version began the soak, or a catalog recovery has lowered the counter.
   if (!host.has_vm_crash_count_after_command() ||
       status.vm_crash_count() < host.vm_crash_count_after_command()) {
     host.set_vm_crash_count_after_command(status.vm_crash_count());

@@ -51,7 +51,7 @@ Result<> start_drain(Step& step, v1::RolloutHost& host) {
 Result<> poll_drain(Step& step, v1::RolloutHost& host) {
   const v1::OperationRequest request = client::make_operation_request(host.drain_id());
   const Result<v1::Drain> drain = step.client.call(client::kGetDrain, request);
-  // After a restore of etcd, the ID may belong to another drain.
+  // After a lossy recovery of the catalog, the ID may belong to another drain.
   if (drain ? drain->hosts_size() != 1 || drain->hosts(0).name() != host.name()
             : drain.error().code == ErrorCode::kNotFound) {
     host.clear_drain_id();

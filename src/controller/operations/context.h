@@ -19,7 +19,7 @@ struct Context {
   Catalog& catalog;
 
   int64_t get_wall_time_ns() const { return Duration(runtime.get_wall_time().time_since_epoch()).count(); }
-  // IDs of logs, volumes and groups are random, so that a restored etcd backup cannot reuse one.
+  // IDs of logs, volumes and groups are random, so that a lossy recovery of the catalog reuses none.
   uint64_t generate_id() const { return runtime.generate_random() / 2 + 1; }
 };
 

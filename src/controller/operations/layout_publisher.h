@@ -15,7 +15,7 @@ class LayoutPublisher {
   // Publishes the groups in the first report of a host process. That covers the changes which a previous
   // leader did not deliver, and those after the host had saved its layouts for a restart.
   // Each report also publishes the groups that the host has without a record, such as one that it was closing
-  // during an etcd restore.
+  // during a lossy recovery of the catalog.
   void handle_report(const wire::HostStatus& status);
 
  private:

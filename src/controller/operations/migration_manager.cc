@@ -95,10 +95,10 @@ Result<std::shared_ptr<v1::Migration>> MigrationManager::start_migration(
   ASSIGN_OR_RETURN(const auto destination, inventory_.find_host(prototype.destination_host()));
   RETURN_IF_ERROR(check_destination(*destination, group.demand));
 
-  // Hosts remember migration IDs. Following the wall clock keeps a restored etcd backup from reusing one.
+  // Hosts remember migration IDs. Following the wall clock keeps a recovered catalog from reusing one.
   const uint64_t wall_time_ms = context_.get_wall_time_ns() / 1'000'000;
   uint64_t next_id = inventory_.cluster.last_migration_id() + 1;
-  // If the clock is behind, the IDs that follow the stored one may have been used since a backup.
+  // If the clock is behind, the IDs that follow the stored one may have been used in lost transactions.
   if (!std::exchange(has_issued_id_, true) && wall_time_ms < next_id) {
     constexpr uint64_t kMaxIdGap = uint64_t{1} << 30;
     next_id += context_.runtime.generate_random() % kMaxIdGap;

@@ -11,7 +11,7 @@ inline constexpr Duration kMaxUnrecordedRunLease = 5s;
 bool is_successor(const stored::Host& record, const wire::HostStatus& status);
 
 // Bounds the time for which the guests of each host may execute without a storage lease. That can exceed
-// the host's timeout: the lease may stem from another leader, from a record that a restore has lost, or
+// the host's timeout: the lease may stem from another leader, from a record that the catalog has lost, or
 // from a process whose guests the current one does not know.
 class RunLeases {
  public:
@@ -21,7 +21,7 @@ class RunLeases {
   uint64_t get_duration_batch_count() const { return duration_batch_count_; }
   // Precondition: `record` does not reflect `status` yet.
   void record_report(const stored::Host& record, const wire::HostStatus& status);
-  // The servers remember the durations of earlier leaders, which a restore may have lost.
+  // The servers remember the durations of earlier leaders, which the catalog may have lost.
   void record_storage_report(const wire::StorageStatus& status);
   void record_grant(const std::string& host_name, Duration duration);
 

@@ -1,14 +1,14 @@
-// A forced recovery while a host that an etcd restore has forgotten is stopping the VM.
+// A forced recovery while a host is stopping a VM that a restored etcd backup shows as stopped.
 
 #include "nbd/client.h"
-#include "tests/simulation/controller/repair_test.h"
+#include "tests/simulation/controller/separate_catalog_test.h"
 
 namespace handoff::sim {
 namespace {
 
-class ForgottenCloseTest : public RepairTest {
+class ForgottenCloseTest : public SeparateCatalogTest {
  protected:
-  ForgottenCloseTest() : RepairTest(5) {}
+  ForgottenCloseTest() : SeparateCatalogTest(5, 5) {}
 };
 
 // The host reaches no former member, so only the controller can tell it the new ones.

@@ -1,4 +1,5 @@
-// A forced recovery after an etcd restore, from a replica that lacks the epochs since the backup.
+// A forced recovery from a server that lacks the epochs since an etcd backup, in its replicas of both the
+// disk and the catalog.
 
 #include "tests/simulation/controller/repair_test.h"
 
@@ -13,6 +14,7 @@ class ForgottenEpochTest : public RepairTest, public testing::WithParamInterface
     for (const size_t index : spares) {
       call_for_server("DecommissionStorageServer", index);
     }
+    EXPECT_TRUE(wait_until_healthy());
     detach_disk("data");
   }
 
@@ -26,20 +28,36 @@ class ForgottenEpochTest : public RepairTest, public testing::WithParamInterface
     return owner;
   }
 
+  // The servers must be in service before the catalog is lost, and stay down so that it does not move to
+  // them.
+  void prepare_new_servers(const Indexes& indexes) {
+    for (const size_t index : indexes) {
+      storage.get_node(index).kill();
+      call_for_server("RecommissionStorageServer", index);
+    }
+    simulation.run_for(6s);
+  }
+
   void recover_storage(const Indexes& lost_indexes, const Indexes& new_indexes) {
     declare_servers_lost(lost_indexes);
     lost_server_indexes.insert(lost_indexes.begin(), lost_indexes.end());
     for (const size_t index : new_indexes) {
-      call_for_server("RecommissionStorageServer", index);
+      storage.restart_server(index);
     }
-    const auto recovery = call<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true");
+    simulation.run_for(2s);
+    auto recovery = call<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true");
+    if (recovery.is_incomplete()) {
+      ASSERT_TRUE(wait_until([&] { return controllers.is_catalog_writable(); })) << recovery.DebugString();
+      recovery = call<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true");
+    }
     ASSERT_EQ(recovery.recovered_log_count(), 2) << recovery.DebugString();
+    ASSERT_THAT(call<v1::RecordConfirmation>("ConfirmRecords", "all: true").refused(), testing::IsEmpty());
   }
 
   // Only survivor_index misses the forgotten branch, and only lost_indexes have it.
   void forget_epochs_and_recover(size_t survivor_index, const Indexes& lost_indexes,
                                  const Indexes& new_indexes, const std::function<void()>& stop_owner) {
-    simulation.run_for(5s);
+    prepare_new_servers(new_indexes);
     const auto backup = controllers.get_store().create_backup();
     storage.get_node(survivor_index).kill();
     forgotten_epoch = write_forgotten_branch().epoch();
@@ -100,6 +118,7 @@ TEST_P(ForgottenEpochTest, SecondRecoveryDoesNotPreferAFormerMember) {
   write_new_branch();
   detach_disk("data");
 
+  prepare_new_servers({spares[2]});
   for (const size_t index : new_members) {
     storage.get_node(index).kill();
   }
@@ -133,6 +152,7 @@ TEST_P(ForgottenEpochTest, RecoverySkipsEpochsThatAreAheadOfItsClock) {
     }
   };
   const Indexes new_members{spares[0], spares[1]};
+  prepare_new_servers(new_members);
   step_clocks(365 * 24h);
   ASSERT_NO_FATAL_FAILURE(recover_storage(lost_members, new_members));
   step_clocks(-365 * 24h);

@@ -1,14 +1,14 @@
-// A forced recovery of an ownership log whose surviving replica, like etcd, lacks the last takeover.
+// A forced recovery of an ownership log whose surviving replica, like the catalog, lacks the last takeover.
 
 #include "protocol/host_methods.h"
-#include "tests/simulation/controller/repair_test.h"
+#include "tests/simulation/controller/separate_catalog_test.h"
 
 namespace handoff::sim {
 namespace {
 
-class ForgottenTakeoverTest : public RepairTest {
+class ForgottenTakeoverTest : public SeparateCatalogTest {
  protected:
-  ForgottenTakeoverTest() : RepairTest(8) {}
+  ForgottenTakeoverTest() : SeparateCatalogTest(8, 8) {}
 
   bool has_group(size_t host_index, uint64_t group_id) {
     SimulatedHost& host = hosts[host_index];
@@ -38,10 +38,10 @@ TEST_F(ForgottenTakeoverTest, DeposedOwnerDoesNotRegainItsLease) {
   hosts[1].get_node().cut_power();
   replace_with_empty_server(storage.get_server_index(members[0]));
   replace_with_empty_server(storage.get_server_index(members[1]));
-  restore_backup(backup);
   storage.restart_server(survivor_index);
+  ASSERT_NO_FATAL_FAILURE(lose_catalog(backup));
   simulation.run_for(15s);
-  const auto recovery = call<v1::StorageRecovery>("RecoverStorage", "disk: 'large' accepts_data_loss: true");
+  const auto recovery = call<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true");
   ASSERT_GT(recovery.recovered_log_count(), 0);
   const auto probe = storage.probe_replica(survivor_index, layout.ownership_log().log_id());
   EXPECT_EQ(probe.value().state().promised_epoch(), successor.epoch());

@@ -1,7 +1,7 @@
 // Which replicas `handoff storage recover` uses, and what it reports about their data.
 
 #include "repair/replica_calls.h"
-#include "tests/simulation/controller/repair_test.h"
+#include "tests/simulation/controller/separate_catalog_test.h"
 
 namespace handoff::sim {
 namespace {
@@ -170,16 +170,19 @@ TEST_P(HalfFullLearnerTest, RecoveryKeepsItsPartialCopy) {
 INSTANTIATE_TEST_SUITE_P(, HalfFullLearnerTest, testing::Bool());
 
 // The parameter is the number of moves after the backup.
-class ReturningMembersTest : public RepairTest, public testing::WithParamInterface<size_t> {
+class ReturningMembersTest : public SeparateCatalogTest, public testing::WithParamInterface<size_t> {
  protected:
-  ReturningMembersTest() : RepairTest(7) {}
+  ReturningMembersTest() : SeparateCatalogTest(7, 7) {
+    create_disk("data");
+    fill_disk("data", 4096, 'a');
+  }
 };
 
-TEST_P(ReturningMembersTest, MembershipThatTheBackupLacksDoesNotUndoARecovery) {
-  detach_disk("data");
+TEST_P(ReturningMembersTest, MembershipThatTheCatalogHasLostDoesNotUndoARecovery) {
   const auto backup = controllers.get_store().create_backup();
   const size_t stale_index = list_members("data")[2];
-  const Indexes spares = list_spares("data");
+  Indexes spares = list_spares("data");
+  spares.resize(spares.size() - catalog_indexes.size());
   for (const size_t index : std::span(spares).subspan(1)) {
     call_for_server("DecommissionStorageServer", index);
   }
@@ -195,10 +198,11 @@ TEST_P(ReturningMembersTest, MembershipThatTheBackupLacksDoesNotUndoARecovery) {
   for (const size_t index : members) {
     storage.get_node(index).kill();
   }
-  restore_backup(backup);
+  ASSERT_NO_FATAL_FAILURE(lose_catalog(backup));
   storage.restart_server(stale_index);
   declare_servers_lost(members);
   ASSERT_EQ(call<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true").recovered_log_count(), 2);
+  ASSERT_EQ(confirm_records(), "");
   fill_disk("data", 4096, 'c');
 
   for (const size_t index : members) {

@@ -179,12 +179,17 @@ TEST_F(StorageRestoreTest, LogThatWasBeingCreatedGetsNoEmptyVoter) {
   ASSERT_TRUE(wait_until([&] { return !get_server(members[1]).status().offline_shards().empty(); }));
   call_for_server("DeclareStorageServerLost", members[1]);
   simulation.run_for(10s);
-  restore_backup(backup);
+  ASSERT_NO_FATAL_FAILURE(lose_catalog(backup));
   storage.restart_server(members[2]);
   simulation.run_for(20s);
+  EXPECT_THAT(confirm_records(), testing::HasSubstr("disk late"));
+  EXPECT_THAT(call<v1::StorageVerification>("VerifyStorage").problems(),
+              testing::Contains(testing::HasSubstr("disk late")));
   EXPECT_FALSE(try_call("AttachDisk", "name: 'late' host: 'host-1'"));
   storage.restart_server(members[0]);
   expect_verified_pool();
+  call("DeleteUnrecorded", "all: true");
+  EXPECT_EQ(confirm_records(), "");
   EXPECT_EQ(export_volume("disk: 'late'"), (Chunks{{0, std::string(4096, 'l')}}));
 }
 

@@ -17,7 +17,7 @@ using testing::Not;
 // Servers 0 to 2 have every log of a volume.
 class UnrecordedTest : public SeparateCatalogTest {
  protected:
-  UnrecordedTest() : SeparateCatalogTest(4, 3) { guests.simulation = &simulation; }
+  UnrecordedTest() : SeparateCatalogTest(5, 3) { guests.simulation = &simulation; }
 
   // Runs `remove` while server 0 is down, empties the servers with the tombstones, and starts server 0.
   void leave_stale_replicas(const std::function<void()>& remove) {
@@ -175,12 +175,16 @@ TEST_F(UnrecordedTest, DeletedVmAndDiskAreNotConfirmed) {
 // The fixture fails the test if two guests of a VM execute at once.
 TEST_F(UnrecordedTest, RestartWaitsForTheRunLeaseOfAHostThatTheCatalogHasLost) {
   create_vm("web", "host-0");
-  Backup backup = create_backup();
+  hosts[1].get_node().kill();
+  ASSERT_TRUE(wait_until([&] { return try_call("DeleteHost", "name: 'host-1'").has_value(); }));
+  const Backup backup = create_backup();
+  hosts[1].get_node().restart();
+  simulation.run_for(3s);
+  call("UncordonHost", "name: 'host-1'");
   call("MigrateVm", "name: 'web' destination_host: 'host-1'");
   simulation.run_for(3s);
   const Future<bool> exited = hosts[1].request_stop();
   ASSERT_TRUE(simulation.run_until([&] { return exited.is_ready(); }));
-  ASSERT_EQ(backup.erase("/handoff/hosts/host-1"), 1);
   ASSERT_NO_FATAL_FAILURE(lose_catalog(backup));
   EXPECT_THAT(confirm_records(), HasSubstr("run lease"));
   ASSERT_TRUE(wait_until([&] { return confirm_records().empty(); }, 2min));
@@ -191,6 +195,7 @@ TEST_F(UnrecordedTest, RestartWaitsForTheRunLeaseOfAHostThatTheCatalogHasLost) {
 TEST_F(UnrecordedTest, ExportIgnoresAQuorumOfFormerMembers) {
   create_disk("root");
   fill_disk("root", 4096, 'a');
+  call_for_servers("RecommissionStorageServer", {3, 4});
   const Backup backup = create_backup();
   for (const size_t index : {0, 1}) {
     simulation.get_topology().isolate_node(storage.get_node(index));

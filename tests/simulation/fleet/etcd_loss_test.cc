@@ -7,26 +7,36 @@ namespace handoff::sim {
 namespace {
 
 TEST(EtcdLossTest, HostsStoreNoClusterIdThatOnlyEtcdHas) {
-  TestFleet fleet;
+  Simulation simulation(1);
+  SimulatedControllers controllers(simulation, 2, true);
+  SimulatedStorage storage(simulation,
+                           {.has_identities = true, .controller_addresses = controllers.get_addresses()});
+  const SimulatedHost host(simulation, 1,
+                           {.name = "host-0",
+                            .controller_addresses = controllers.get_addresses(),
+                            .cache = {.capacity_bytes = 4 * kMiB}});
   const auto has_cluster_id = [&] {
     stored::Cluster cluster;
     return cluster.ParseFromString(
-               fleet.controllers.get_store().create_backup()[controller::format_key(cluster)]) &&
+               controllers.get_store().create_backup()[controller::format_key(cluster)]) &&
            cluster.cluster_id() != 0;
   };
   ASSERT_FALSE(has_cluster_id());
-  ASSERT_TRUE(fleet.simulation.run_until(has_cluster_id, 10s));
-  fleet.topology.partition_nodes(fleet.controllers.get_nodes(), fleet.storage.get_nodes());
-  fleet.simulation.run_for(2s);
-  fleet.restore_backup({});
-  fleet.simulation.run_for(5s);
-  fleet.topology.heal_partitions();
-  fleet.simulation.run_for(30s);
+  ASSERT_TRUE(simulation.run_until(has_cluster_id, 10s));
+  simulation.get_topology().partition_nodes(controllers.get_nodes(), storage.get_nodes());
+  simulation.run_for(2s);
+  controllers.get_store().restore_backup({});
+  std::ranges::for_each(controllers.get_nodes(), &Node::restart);
+  simulation.run_for(5s);
+  simulation.get_topology().heal_partitions();
+  simulation.run_for(30s);
 
-  const auto host = fleet.run(fleet.call_with_name<v1::Host>("GetHost", fleet.source.get_name()));
-  ASSERT_OK(host);
-  EXPECT_EQ(host->state(), v1::NODE_STATE_UP);
-  EXPECT_NE(fleet.fetch_status(fleet.source).cluster_id(), 0);
+  EXPECT_TRUE(controllers.is_catalog_writable());
+  v1::NameRequest request;
+  request.set_name("host-0");
+  ASSERT_OK_AND_ASSIGN(const auto status,
+                       simulation.run(controllers.call_unary<v1::Host>("GetHost", request)));
+  EXPECT_EQ(status.state(), v1::NODE_STATE_UP);
 }
 
 TEST(EtcdLossTest, HostsRestoreTheClusterIdThatEveryServerHasLost) {
@@ -91,9 +101,7 @@ TEST_F(EtcdLossWithoutQuorumTest, DiskIsUsableBesideAServerWhoseShardsAreAllDama
       fmt::format("/storage/{:016x}/shard-0/index/entries", fleet.storage.get_server(2).server_id()), 0));
   absent_node.restart();
   fleet.simulation.run_for(1min);
-  ASSERT_OK(fleet.run(fleet.call_with_name("GetDisk", kDiskName)));
-  declare_server_lost();
-  expect_recovered_disk();
+  EXPECT_EQ(fleet.connect(fleet.attach_disk(fleet.destination)).read_block(0).value(), 'a');
 }
 
 TEST_F(EtcdLossWithoutQuorumTest, ImageKeepsItsNameBesideAnEmptiedServer) {
