@@ -10,10 +10,11 @@ import unittest.mock
 
 import pytest
 
+from harness.etcd_backup import EtcdBackup
 from harness.polling import wait_until
 from promise_check.client import generate_base_image
 from promise_check.command_model import Call, NameState, find_command_violation
-from promise_check.command_operator import COMMAND_OPERATORS, REUSED_NAME, VM_DISK_NAME
+from promise_check.command_operator import COMMAND_OPERATORS, REUSED_NAME, VM_DISK_NAME, DiskNameOperator
 from promise_check.disasters import DisasterInjector
 from promise_check.disk_operator import HOSTS, DiskOperator
 from promise_check.faults import FaultInjector
@@ -24,6 +25,7 @@ from promise_check.slow_server import (FAULT_FREE_SECONDS, MAX_REPLICA_WAITS, St
 
 SEEDS = [int(seed) for seed in os.environ.get("HANDOFF_PROMISE_SEEDS", "1").split()]
 DURATION_SECONDS = float(os.environ.get("HANDOFF_PROMISE_SECONDS", 30))
+PROGRAM_DIRECTORY = "test-bin" if "HANDOFF_REMOVED_GUARD" in os.environ else "bin"
 DISK_COUNT = 6
 # The other disks have no large backlog, so more of their transfers complete.
 BURST_DISK_INDEXES = (4, 5)
@@ -74,7 +76,7 @@ def find_highest_file_numbers(cluster):
 @pytest.mark.parametrize("seed", SEEDS)
 def test_promises_hold_under_random_commands_and_faults(make_cluster, seed):
     generator = random.Random(seed)
-    cluster = make_cluster(program_directory="test-bin" if "HANDOFF_REMOVED_GUARD" in os.environ else "bin")
+    cluster = make_cluster(program_directory=PROGRAM_DIRECTORY)
     max_replica_wait = MAX_REPLICA_WAITS.get(seed % 4)
     down_timeout = start_random_cluster(cluster, generator, max_replica_wait)
     # Each disk has a process, because its clients saturate one interpreter.
@@ -105,7 +107,7 @@ def test_promises_hold_under_random_commands_and_faults(make_cluster, seed):
 @pytest.mark.parametrize("seed", SEEDS)
 def test_promises_hold_with_etcd_restores_power_losses_and_rollbacks(make_cluster, seed, platform):
     generator = random.Random(f"{seed} {platform}")
-    cluster = make_cluster()
+    cluster = make_cluster(program_directory=PROGRAM_DIRECTORY)
     cluster.start("--hosts", len(HOSTS) + 1, "--storage", generator.choice([3, 4, 5]), "--platform", platform,
                   "--controllers", generator.choice([1, 2]), "--host-option", "cache-size=4M")
     cluster.import_image("base", generate_base_image())
@@ -145,6 +147,17 @@ def test_the_check_fails_without_a_guard(make_cluster, request, guard):
         return "wrong_read" in dict(find_violations(operator.list_complete_histories()))
 
     wait_until(has_wrong_read_after_step, "the model reports a wrong read", timeout_seconds=600)
+
+
+def test_the_command_check_fails_without_the_replay(make_cluster, scratch_directory):
+    cluster = make_cluster(program_directory="test-bin").start()
+    operator = DiskNameOperator(cluster, random.Random(1))
+    backup = EtcdBackup(cluster, scratch_directory)
+    operator.send_command("create")
+    backup.replace_etcd_data()
+    cluster.start(environment={"HANDOFF_REMOVED_GUARD": "catalog_replay"})
+    wait_until(operator.send_query, "the controller shows the disk")
+    assert "version=0" in find_command_violation(operator.calls)
 
 
 def make_history(*steps, is_released=False):

@@ -137,11 +137,8 @@ Task<> roll_back_without_witness(FaultContext& context, bool keeps_memory) {
 
 Task<> roll_back_unwitnessed(FaultContext& context) { return roll_back_without_witness(context, false); }
 
-// A physical machine cannot be reverted with its memory.
-Task<> revert_machine(FaultContext& context) {
-  return roll_back_without_witness(context,
-                                   context.fleet.storage.get_options(0).platform == wire::PLATFORM_VIRTUAL);
-}
+// Precondition: the servers are virtual.
+Task<> revert_machine(FaultContext& context) { return roll_back_without_witness(context, true); }
 
 // The destroyed server returns empty, possibly after the operator has declared it lost.
 Task<> lose_server_in_power_loss(FaultContext& context) {

@@ -51,6 +51,9 @@ int run_seed(const Child& child, const Options& options) {
   if (options.has_command_operator && !config.command_operator) {
     config.command_operator = config.vms.front();
   }
+  if (config.has_fault("machine_revert")) {
+    config.fleet.storage.platform = wire::PLATFORM_VIRTUAL;
+  }
   if (options.is_virtual) {
     config.fleet.storage.platform = config.fleet.host_platform = wire::PLATFORM_VIRTUAL;
   }

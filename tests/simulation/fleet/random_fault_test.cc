@@ -70,6 +70,36 @@ TEST_P(EtcdRestoreFaultTest, RestoreOrLossOfEtcdEqualsAFailover) {
 INSTANTIATE_TEST_SUITE_P(QuickSet, EtcdRestoreFaultTest, testing::Range<uint64_t>(1, 17),
                          testing::PrintToStringParamName());
 
+// Returns whether one of the first seeds has a violation, and prints that.
+bool find_violation(const std::function<RunConfig(uint64_t seed)>& generate_config) {
+  constexpr uint64_t kMaxSeedCount = 400;
+  for (uint64_t seed = 1; seed <= kMaxSeedCount; ++seed) {
+    const Result<> verdict = run_random_faults(generate_config(seed)).verdict;
+    if (!verdict && verdict.error().code == ErrorCode::kCorruption) {
+      fmt::print("seed={} {}\n", seed, verdict.error().message);
+      return true;
+    }
+  }
+  return false;
+}
+
+TEST(PlantedFaultTest, OracleDetectsARestoreWithoutTheReplay) {
+  const ScopedGuardRemoval removal("catalog_replay");
+  EXPECT_TRUE(find_violation([](uint64_t seed) {
+    RunConfig config = generate_config_with_faults(seed, {"etcd_restore"});
+    config.command_operator = config.vms.front();
+    return config;
+  }));
+}
+
+TEST(PlantedFaultTest, OracleDetectsTheRevertOfAMachineThatIsDeclaredPhysical) {
+  EXPECT_TRUE(find_violation([](uint64_t seed) {
+    RunConfig config = generate_config_with_faults(seed, {"machine_revert"});
+    config.fleet.storage.platform = wire::PLATFORM_PHYSICAL;
+    return config;
+  }));
+}
+
 // A guard, and the faults that make it necessary.
 struct Mutation {
   std::string guard_name;
@@ -81,20 +111,14 @@ struct Mutation {
 class FleetMutationTest : public testing::TestWithParam<Mutation> {};
 
 TEST_P(FleetMutationTest, OracleDetectsTheRemovedGuard) {
-  constexpr uint64_t kMaxSeedCount = 400;
   const ScopedGuardRemoval removal(GetParam().guard_name);
-  for (uint64_t seed = 1; seed <= kMaxSeedCount; ++seed) {
+  EXPECT_TRUE(find_violation([](uint64_t seed) {
     RunConfig config = generate_config_with_faults(seed, GetParam().fault_names);
     // Its violations do not concern these guards.
     config.command_operator.reset();
     config.max_concurrent_fault_count = 3;
-    const Result<> verdict = run_random_faults(config).verdict;
-    if (!verdict && verdict.error().code == ErrorCode::kCorruption) {
-      fmt::print("guard={} seed={} {}\n", GetParam().guard_name, seed, verdict.error().message);
-      return;
-    }
-  }
-  FAIL() << "no seed caused a violation";
+    return config;
+  }));
 }
 
 INSTANTIATE_TEST_SUITE_P(
