@@ -203,6 +203,12 @@ Task<Result<>> CommandOperator::check_names() {
     if (!tasks_.empty()) {
       co_return make_error(ErrorCode::kTimeout, "a command or a query has not returned");
     }
+    v1::ListCommandsRequest request;
+    request.set_only_pending(true);
+    CO_ASSIGN_OR_RETURN(const auto list, co_await fleet_.call_api<v1::CommandList>("ListCommands", request));
+    if (!list.commands().empty()) {
+      co_return make_error(ErrorCode::kTimeout, "commands stay pending: {}", list.ShortDebugString());
+    }
     for (const auto& [subject, oracle] : oracles_) {
       CO_RETURN_IF_ERROR(co_await judge_query(subject));
     }

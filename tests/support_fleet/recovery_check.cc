@@ -275,7 +275,6 @@ Task<Result<>> recover_unconfirmed_logs(Fleet& fleet, const DataLossServers& dat
   for (const v1::LogRecovery& log : plan.logs()) {
     const auto lost_member = co_await find_cause_of_recovery(fleet, log.log_id(), data_loss_servers);
     if (!lost_member || has_running_owner(fleet, log) || can_be_reinstated(log, *lost_member)) {
-      log_info("no injected fault justifies a recovery: {}", log.ShortDebugString());
       co_return make_unmet_condition("no injected fault justifies a recovery: {}", log.ShortDebugString());
     }
     if (log.state() == v1::RECOVERY_STATE_BLOCKED && !lost_member->response) {
@@ -302,7 +301,8 @@ Task<Result<>> recover_unconfirmed_logs(Fleet& fleet, const DataLossServers& dat
 Task<> declare_virtual_servers_lost(Fleet& fleet, const DataLossServers& data_loss_servers) {
   if (fleet.storage.get_options(0).platform == wire::PLATFORM_VIRTUAL) {
     for (const std::string& name : data_loss_servers) {
-      std::ignore = co_await fleet.call_with_name("DeclareStorageServerLost", name);
+      const auto response = co_await fleet.call_with_name("DeclareStorageServerLost", name);
+      log_info("declare-lost of {} returned: {}", name, response ? "success" : response.error().message);
     }
   }
 }
@@ -314,7 +314,9 @@ Task<Result<>> check_progress(Fleet& fleet, VmRestarts restarts, const DataLossS
     while (!data_loss_servers.empty()) {
       co_await sleep_for(kRecoveryInterval);
       co_await declare_virtual_servers_lost(fleet, data_loss_servers);
-      std::ignore = co_await recover_unconfirmed_logs(fleet, data_loss_servers);
+      if (const Result<> result = co_await recover_unconfirmed_logs(fleet, data_loss_servers); !result) {
+        log_info("no recovery: {}", result.error().message);
+      }
     }
   });
   // A drain request that waited in a frozen controller cordons its host only now.
