@@ -39,6 +39,7 @@ MODEL_BOUNDS = {
     "lease_quorum": ["LEASE_DURATION=2"],
     "lease_guest": [""],
     "commands": ["MAX_COMMAND_COUNT=3 MAX_REQUEST_COUNT=5"],
+    "catalog_recovery": [""],
     "catalog": ["IS_VIRTUAL=0 LEADER_COUNT=2 TRANSACTION_COUNT=2 HAS_RESTORE=1 HAS_ROLLBACK=0",
                 *(f"IS_VIRTUAL={is_virtual} HAS_ROLLBACK=1 {bounds}" for is_virtual in (0, 1) for bounds in (
                     "LEADER_COUNT=2 TRANSACTION_COUNT=1 HAS_RESTORE=1 IS_CLOCK_CORRECT=1 HAS_REPLACEMENT=1",

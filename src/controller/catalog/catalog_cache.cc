@@ -13,7 +13,9 @@ Task<Result<>> CatalogCache::load_records(MetadataStore& store, std::span<const 
   CO_ASSIGN_OR_RETURN(const auto markers,
                       co_await store.read_page(kMarkerKey, std::string(kMarkerKey) + '\0'));
   if (!markers.empty() && !marker_.ParseFromString(markers.front().value)) {
-    co_return make_error(ErrorCode::kCorruption, "malformed record in etcd: key={}", kMarkerKey);
+    // The nodes then locate the log, as after the restore of a backup from before its creation.
+    log_warning("ignoring a malformed record in etcd: key={}", kMarkerKey);
+    marker_.Clear();
   }
   RecordPacer pacer;
   for (const std::string& prefix : key_prefixes) {

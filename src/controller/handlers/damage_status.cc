@@ -26,7 +26,11 @@ void add_damage_status(const Inventory& inventory, v1::ClusterStatus& status) {
   for (auto log_id = damaged_log_ids.begin();
        log_id != damaged_log_ids.end() && warnings.size() < kMaxWarningCount; ++log_id) {
     const stored::Log& log = inventory.logs.at(*log_id).record;
-    if (log.has_group_id()) {
+    if (log.is_catalog()) {
+      warnings.insert(
+          "the catalog's log has sectors that could not be repaired; back up etcd, and run 'handoff storage "
+          "verify'");
+    } else if (log.has_group_id()) {
       warnings.insert("the replicas of an ownership log differ; run 'handoff storage verify'");
     } else {
       warnings.insert(fmt::format(

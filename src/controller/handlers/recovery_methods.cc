@@ -125,7 +125,12 @@ Task<Result<v1::StorageRecovery>> recover_catalog_and_logs(Term& term,
   term.catalog_repair.update_inventory();
   CatalogRecovery catalog(context, term.logs, term.repair, term.images, term.catalog_creator,
                           request.takes_catalog_from_etcd());
-  CO_RETURN_IF_ERROR(co_await catalog.plan_recovery());
+  if (const Result<> plan = co_await catalog.plan_recovery(); !plan) {
+    if (request.takes_catalog_from_etcd() || !co_await wait_for_catalog(term, kCatalogOpenTimeout)) {
+      co_return Failure(plan.error());
+    }
+    co_return co_await recover_logs(term, request);
+  }
   const bool has_all_records = catalog.get_report().data_loss() == v1::DATA_LOSS_NONE;
   v1::StorageRecovery summary;
   summary.set_is_incomplete(true);
@@ -150,7 +155,8 @@ Task<Result<v1::StorageRecovery>> recover_catalog_and_logs(Term& term,
 }
 
 Task<Result<v1::StorageRecovery>> recover_storage(Term& term, const v1::RecoverStorageRequest& request) {
-  if (!co_await wait_for_catalog(term, kCatalogOpenTimeout)) {
+  // A needless recovery by a new leader would cost the confirmation of every record.
+  if (!co_await wait_for_catalog(term, term.catalog.is_verified() ? 0s : kCatalogOpenTimeout)) {
     co_return co_await recover_catalog_and_logs(term, request);
   }
   if (request.takes_catalog_from_etcd()) {

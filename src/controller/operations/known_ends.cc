@@ -80,7 +80,7 @@ std::vector<uint64_t> KnownEnds::list_log_ids(const Group& group, bool has_known
 }
 
 bool KnownEnds::needs_probe(const Group& group) const {
-  if (group.is_erased || group.migration || is_attached(group.record)) {
+  if (group.is_erased || group.record.needs_confirmation() || group.migration || is_attached(group.record)) {
     return false;
   }
   stored::Group record = group.record;

@@ -96,7 +96,11 @@ TEST_F(CatalogUpgradeTest, RecordsMoveToTheCatalog) {
 TEST_F(CatalogUpgradeTest, LabeledLogWithoutARecordLeavesEtcdToTheOldVersion) {
   create_image("forgotten", 2);
   EXPECT_THAT(start_upgraded_controller().reason(), HasSubstr("image forgotten"));
-  EXPECT_EQ(controllers.get_store().create_backup(), records);
+  MemoryMetadataStore::Backup stored_records = controllers.get_store().create_backup();
+  // The old version does not read these keys.
+  std::erase_if(stored_records,
+                [](const auto& entry) { return entry.first.starts_with("/handoff/witnesses/"); });
+  EXPECT_EQ(stored_records, records);
 
   v1::RecoverStorageRequest request;
   EXPECT_EQ(call<v1::StorageRecovery>("RecoverStorage", request).catalog().data_loss(),

@@ -50,8 +50,10 @@ TEST_F(StorageRecoverTest, ChangesNothingWithoutConsentAndThenKeepsTheOwnerRunni
     EXPECT_EQ(find_disk_log(plan).source(), "storage-2");
     EXPECT_EQ(find_disk_log(plan).data_loss(), v1::DATA_LOSS_POSSIBLE);
     EXPECT_EQ(count_replicas(0) + count_replicas(1), 0);
+    EXPECT_EQ(plan.catalog().state(), v1::RECOVERY_STATE_PLANNED);
   }
-  EXPECT_EQ(get_health().unavailable_log_count(), 2);
+  // The catalog's log is the third.
+  EXPECT_EQ(get_health().unavailable_log_count(), 3);
 
   EXPECT_EQ(recover_storage("disk: 'data' accepts_data_loss: true").recovered_log_count(), 2);
   EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
@@ -175,7 +177,10 @@ TEST_F(StorageRecoverTest, LogWithoutAnyReplicaStartsEmptyAndAnImageIsRefused) {
 class InterruptedRecoverTest : public StorageRecoverTest, public testing::WithParamInterface<int> {};
 
 TEST_P(InterruptedRecoverTest, CanBeRepeatedAfterAControllerCrash) {
+  call("CreateDisk", "name: 'other' size: 1048576");
   replace_two_servers();
+  // The crash is to interrupt the recovery of the disk "data", and not that of the catalog.
+  ASSERT_EQ(recover_storage("disk: 'other' accepts_data_loss: true").recovered_log_count(), 1);
   start_call("RecoverStorage", "accepts_data_loss: true");
   simulation.run_for(GetParam() * 700us);
   restart_leader();

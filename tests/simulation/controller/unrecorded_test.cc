@@ -186,8 +186,9 @@ TEST_F(UnrecordedTest, RestartWaitsForTheRunLeaseOfAHostThatTheCatalogHasLost) {
   const Future<bool> exited = hosts[1].request_stop();
   ASSERT_TRUE(simulation.run_until([&] { return exited.is_ready(); }));
   ASSERT_NO_FATAL_FAILURE(lose_catalog(backup));
-  EXPECT_THAT(confirm_records(), HasSubstr("run lease"));
-  ASSERT_TRUE(wait_until([&] { return confirm_records().empty(); }, 2min));
+  const Duration start_time = simulation.get_elapsed_time();
+  ASSERT_EQ(confirm_records(), "");
+  EXPECT_GT(simulation.get_elapsed_time() - start_time, controllers.get_options().host_restart_timeout / 2);
   EXPECT_TRUE(wait_until([&] { return is_running_as_recorded("web"); }));
   EXPECT_EQ(guests.boot_counts["web"], 2);
 }
