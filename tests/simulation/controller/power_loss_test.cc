@@ -245,6 +245,59 @@ TEST_F(LostWriteTest, SuspectMemberPreventsTheAutomaticRecovery) {
   expect_recovery_needs_acceptance("has dropped a write");
 }
 
+TEST_F(LostWriteTest, WitnessOfTheRollbackPreventsTheAutomaticRecovery) {
+  snapshot = storage.get_node(members[0]).get_disk().take_snapshot();
+  simulation.get_topology().partition_nodes({&hosts[0].get_node()}, {&storage.get_node(members[1])});
+  write_block('b');
+  simulation.run_for(6s);
+  cut_site_power();
+  simulation.get_topology().heal_partitions();
+  roll_back_first_member();
+  boot_site_and_declare_third_member_lost();
+
+  EXPECT_FALSE(can_export("disk: 'data'"));
+  EXPECT_THAT(list_warnings(), Not(Contains(HasSubstr("no loss was detected"))));
+}
+
+TEST_F(LostWriteTest, LaterPositionInTheCatalogPreventsTheAutomaticRecovery) {
+  const std::vector<stored::Log> records = list_log_records();
+  stored::Log record = *std::ranges::find(records, "data", &stored::Log::disk);
+  *record.mutable_final_position() = wire::encode_position({3, 1000});
+  controllers.commit_records({{controller::format_key(record), record.SerializeAsString()}});
+  cut_site_power();
+  boot_site_and_declare_third_member_lost();
+
+  expect_recovery_needs_acceptance("record 1000 of epoch 3");
+}
+
+TEST_F(LostWriteTest, PartlyCopiedMemberPreventsTheAutomaticRecovery) {
+  create_disk("large");
+  const v1::Attachment owner = attach_disk("large");
+  storage.get_node(members[1]).kill();
+  for (uint64_t offset = 0; offset < 96 * kMiB; offset += kMiB) {
+    ASSERT_OK(write_disk(owner, offset, std::string(kMiB, 'l')));
+  }
+  set_device_bandwidth(members[1], 4 * kMiB);
+  storage.restart_server(members[1]);
+  simulation.run_for(12s);
+  cut_site_power();
+  set_device_bandwidth(members[1], kGiB);
+  boot_site_and_declare_third_member_lost();
+
+  EXPECT_FALSE(can_export("disk: 'large'"));
+  EXPECT_THAT(list_warnings(), Contains(testing::ContainsRegex("disk large: .* is partly copied")));
+}
+
+TEST_F(LostWriteTest, RecoveryNeedsNoCorrectWallClock) {
+  cut_site_power();
+  for (Node* node : controllers.get_nodes()) {
+    node->get_clock().step_wall_time(-20 * 365 * 24h);
+  }
+  boot_site_and_declare_third_member_lost();
+
+  expect_attached_disk_has(block);
+}
+
 // The parameter is the number of servers. With a spare one, the lost member is replaced before it returns.
 class ReturningLostServerTest : public LostWriteTest, public testing::WithParamInterface<size_t> {
  protected:

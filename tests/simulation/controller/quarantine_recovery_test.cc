@@ -87,17 +87,13 @@ TEST_F(QuarantineRecoveryTest, OperatorEndsTheWaitAndTheReturningReplicaAgrees) 
                          "has reported"));
   call("DeclareStorageServerLost", "name: 'storage-1'");
   simulation.run_for(1min);
-  EXPECT_FALSE(take_over_disk());
-  const auto plan = call<v1::StorageRecovery>("RecoverStorage");
-  ASSERT_EQ(plan.lossy_log_count(), 1);
-  EXPECT_EQ(plan.logs(0).subject(), "disk data");
-  EXPECT_EQ(plan.logs(0).data_loss(), v1::DATA_LOSS_POSSIBLE);
-  EXPECT_EQ(plan.recovered_log_count(), 0);
-  EXPECT_EQ(call<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true").recovered_log_count(), 2);
+  EXPECT_EQ(call<v1::StorageRecovery>("RecoverStorage").log_count(), 0);
   ASSERT_OK_AND_ASSIGN(attachment, take_over_disk());
   block.assign(4096, 'a');
   storage.restart_server(1);
   expect_intact_disk();
+  EXPECT_THAT(call<v1::ClusterStatus>("GetClusterStatus").warnings(),
+              testing::Contains(testing::HasSubstr("disk data lacks writes that storage-1 has saved")));
 }
 
 TEST_F(QuarantineRecoveryTest, CorruptLastBatchBesideADestroyedMemberIsNotReadAsOlderData) {
@@ -205,7 +201,7 @@ TEST_F(QuarantineRecoveryTest, ShardsThatLogsDependOnStayUntouchedUntilTheirCaus
   simulation.run_for(5min);
   EXPECT_EQ(get_server(0).state(), v1::NODE_STATE_QUARANTINED);
   EXPECT_THAT(get_server(1).status().offline_shards(0).cause(), testing::HasSubstr("checksum mismatch"));
-  EXPECT_EQ(get_health().unavailable_log_count(), 2);
+  EXPECT_EQ(get_health().unavailable_log_count(), 3);
   // The second flip restores the bit.
   damage_index(0);
   storage.restart_server(0);

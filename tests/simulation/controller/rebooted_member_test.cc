@@ -105,7 +105,7 @@ TEST_F(RebootedMemberTest, ImageIsReinstatedOnTwoServersByAnyLeader) {
   EXPECT_TRUE(export_volume("image: 'base'") == (Chunks{{0, block}}));
 }
 
-// The two servers and etcd look as they do in the next test.
+// The two servers and etcd look as they do in the next test. Only host-1 has witnessed the later catalog.
 TEST_F(RebootedMemberTest, FinalPositionOfARestoredBackupConfirmsNothing) {
   detach_disk("data");
   simulation.run_for(7s);
@@ -114,6 +114,7 @@ TEST_F(RebootedMemberTest, FinalPositionOfARestoredBackupConfirmsNothing) {
   storage.get_node(0).kill();
   attachment = attach_disk("data");
   write_block('b');
+  simulation.run_for(2s);
   hosts[0].get_node().cut_power();
   storage.get_node(2).kill();
   storage.get_node(1).cut_power();
