@@ -22,13 +22,15 @@ constexpr uint64_t kBacklogCreditSize = 128 * kKiB;
 constexpr uint64_t kMaxUrgentBacklogBytes = 256 * kKiB;
 
 // Every quorum has each committed record, unless an operator has recovered the log from a minority that
-// lacked it. Without such a recovery, a virtual server may have been reverted, and the third have the record.
+// lacked it. Without such a recovery, an unconfirmed or virtual server may have been rolled back, and the
+// third have the record.
 Task<bool> check_record_is_lost(ReplicaSet& replicas, wire::Position committed) {
   if (replicas.has_quorum(
           [&](const Replica& replica) { return replica.matched_sequence >= committed.sequence; })) {
     co_return false;
   }
   const uint64_t membership_number = replicas.get_membership().number();
+  const bool was_recovered = wire::get_min_epoch(membership_number) > committed.epoch;
   std::map<uint64_t, wire::Contribution> lacking_servers;
   const auto probe_replica = [&](std::shared_ptr<Replica> replica) -> Task<Result<>> {
     wire::ProbeRequest request;
@@ -38,7 +40,7 @@ Task<bool> check_record_is_lost(ReplicaSet& replicas, wire::Position committed) 
     if (reply.message.status() == wire::LOG_STATUS_OK && state.membership().number() == membership_number &&
         (state.last().sequence() < committed.sequence || state.last().epoch() < committed.epoch)) {
       lacking_servers[replica->server.server_id()] =
-          wire::get_confirmed_contribution(reply.message.stamp().platform());
+          was_recovered ? wire::Contribution::kConfirmedVote : wire::get_vote_contribution(reply.message);
     }
     co_return {};
   };
@@ -54,10 +56,8 @@ Task<bool> check_record_is_lost(ReplicaSet& replicas, wire::Position committed) 
   const auto get_contribution = [&](const wire::StorageServer& server) {
     return lacking_servers[server.server_id()];
   };
-  const bool was_recovered = wire::get_min_epoch(membership) > committed.epoch;
   co_return (membership.number() == membership_number) &&
-      wire::has_trusted_quorum(membership, get_contribution,
-                               was_recovered ? wire::KnownEnd::kFromOwner : wire::KnownEnd::kNone);
+      wire::has_trusted_quorum(membership, get_contribution);
 }
 
 }  // namespace
