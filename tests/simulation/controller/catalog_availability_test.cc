@@ -1,5 +1,6 @@
 // Faults that the catalog must survive without an operator.
 
+#include "controller/state/records.pb.h"
 #include "tests/simulation/controller/catalog_loss_test.h"
 
 namespace handoff::sim {
@@ -135,6 +136,31 @@ TEST_P(CatalogReplacementTest, DecommissionMovesItsReplica) {
 }
 
 // The joint membership then has a quorum only with the learner.
+TEST_P(CatalogReplacementTest, ReadOnlyLeaderPromotesTheLearner) {
+  const std::vector<size_t> members = list_catalog_servers();
+  start_call("DecommissionStorageServer", fmt::format("name: 'storage-{}'", members[0]));
+  stored::Log log;
+  ASSERT_TRUE(simulation.run_until([&] {
+    return std::ranges::any_of(create_backup(), [&](const auto& entry) {
+      return entry.first.starts_with("/handoff/logs/") && log.ParseFromString(entry.second) &&
+             log.is_catalog() && !log.next_member_ids().empty();
+    });
+  }));
+  size_t learner_index = 0;
+  while (std::ranges::count(members, learner_index) > 0 ||
+         std::ranges::count(log.next_member_ids(), storage.get_server(learner_index).server_id()) == 0) {
+    ++learner_index;
+  }
+  storage.get_node(learner_index).freeze();
+  simulation.run_for(200ms);
+  std::ranges::for_each(controllers.get_nodes(), &Node::kill);
+  storage.get_node(members[1]).kill();
+  storage.get_node(learner_index).kill();
+  storage.get_node(learner_index).restart();
+  std::ranges::for_each(controllers.get_nodes(), &Node::restart);
+  EXPECT_TRUE(wait_until_writable());
+}
+
 TEST_P(CatalogReplacementTest, FailoverAndADeadMemberAtAnyTimeOfAMoveLeaveItWritable) {
   for (Duration delay = 0ms; delay < 60ms; delay += 2ms) {
     SCOPED_TRACE(delay.count());
