@@ -132,6 +132,31 @@ TEST_F(VirtualServerTest, AttachWaitsIfBothVotersLackTheKnownEnd) {
   EXPECT_EQ(second.read_block(0).value(), 2);
 }
 
+TEST_F(VirtualServerTest, KnownEndOfADelayedAttachCountsForNothingAfterAnotherAcquisition) {
+  ASSERT_OK(first.run(first.group->detach()));
+  const wire::GroupLayout plain_layout = layout;
+  record_known_ends(0);
+  const wire::GroupLayout delayed_layout = std::exchange(layout, plain_layout);
+  // Servers 0 and 2 keep the promise of an election, and lose or miss the records that follow it.
+  for (const size_t index : {0, 1, 2}) {
+    fence_replica(index, first.group->get_epoch() + 3);
+  }
+  storage.get_node(1).freeze();
+
+  third.open_group(delayed_layout);
+  EXPECT_ERROR(third.run(third.group->acquire(wire::OPEN_MODE_ACQUIRE)), ErrorCode::kUnavailable);
+}
+
+TEST_F(VirtualServerTest, KnownEndOfAnAttachMakesNoUnconfirmedVoteCount) {
+  ASSERT_OK(first.run(first.group->detach()));
+  record_known_ends(0);
+  storage.get_node(1).kill();
+  storage.get_node(0).cut_power();
+  storage.restart_server(0);
+
+  EXPECT_ERROR(acquire_group(second), ErrorCode::kUnavailable);
+}
+
 TEST_F(VirtualServerTest, IncomingGroupKnowsNoEndForATakeover) {
   hide_last_write();
   second.open_group(layout);
@@ -192,6 +217,7 @@ TEST_F(VirtualServerTest, OwnerDoesNotSupersedeATakeoverWhoseRecordsARevertHasEr
 
   EXPECT_FALSE(simulation.run_until([&] { return first.can_serve(); }, 30s));
   storage.get_node(1).thaw();
+  second.node.thaw();
   EXPECT_ERROR(first.run(first.group->wait_until_serving()), ErrorCode::kNotOwner);
 }
 

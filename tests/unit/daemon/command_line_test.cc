@@ -53,6 +53,23 @@ TEST_F(CommandLineTest, DefaultsAreLocal) {
   EXPECT_EQ(cache_size_, kGiB);
 }
 
+TEST_F(CommandLineTest, PlatformIsVirtualIfTheKernelReportsAHypervisor) {
+  std::ostringstream processors;
+  processors << std::ifstream("/proc/cpuinfo").rdbuf();
+  const bool has_hypervisor = processors.str().find(" hypervisor") != std::string::npos;
+
+  ASSERT_OK_AND_ASSIGN(const auto result, parse_arguments({"--name", "a", "--data-dir", "data"}));
+  EXPECT_EQ(result.options.platform, has_hypervisor ? wire::PLATFORM_VIRTUAL : wire::PLATFORM_PHYSICAL);
+}
+
+TEST_F(CommandLineTest, PlatformCanBeDeclared) {
+  const char* path = write_config("name = 'a'\ndata_dir = 'data'\nplatform = 'Physical'");
+  EXPECT_EQ(parse_arguments({"--config", path}).value().options.platform, wire::PLATFORM_PHYSICAL);
+  EXPECT_EQ(parse_arguments({"--config", path, "--platform=virtual"}).value().options.platform,
+            wire::PLATFORM_VIRTUAL);
+  EXPECT_THAT(get_error({"--platform=undeclared"}), testing::HasSubstr("expected physical or virtual"));
+}
+
 TEST_F(CommandLineTest, FlagsOverrideTheConfigFile) {
   const char* path = write_config(R"(name = "a"
 data_dir = "data"

@@ -2,6 +2,8 @@
 
 #include "storage/server.h"
 
+#include <sys/stat.h>
+
 #include <filesystem>
 #include <fstream>
 #include <random>
@@ -121,6 +123,19 @@ TEST_F(RestoredBootRecordTest, CopyOfTheFileVouchesForNothing) {
   write_file(backup.str());
 
   EXPECT_EQ(read_start_id(), 0U);
+}
+
+// That version has 512 bytes of clock readings before the ctime.
+TEST_F(RestoredBootRecordTest, RecordHasTheLayoutOfTheSecondRelease) {
+  open_shared_boot_record(server_id, 0).value()->start_id = 7;
+  std::array<int64_t, 67> fields{};
+  ASSERT_EQ(std::filesystem::file_size(path), sizeof(fields));
+  std::ifstream(path, std::ios::binary).read(reinterpret_cast<char*>(fields.data()), sizeof(fields));
+  struct stat status{};
+  ASSERT_EQ(stat(path.c_str(), &status), 0);
+
+  EXPECT_EQ(fields.front(), 7);
+  EXPECT_EQ(fields.back(), status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec);
 }
 
 TEST_F(RestoredBootRecordTest, RecordOfAnEarlierReleaseStillVouches) {
