@@ -12,7 +12,7 @@ the servers unconfirmed after 27 s, because it never lowers its bound of the poo
 **Cause.** The [detection of lost time](declared-platform.md) takes a drift above 1% for a revert with memory, so the replicas become unconfirmed. They then wait
 [as after a reboot](storage-reboot-blocks-takeover.md).
 
-**Still open.** Let server A have no contact with any node for 60 s, and let B be down afterwards. A's clock is then 5.4 s behind in both of these executions, and A, C, the
+**What clocks left open.** Let server A have no contact with any node for 60 s, and let B be down afterwards. A's clock is then 5.4 s behind in both of these executions, and A, C, the
 controller and the new owner have the same state:
 
 | Execution | The takeover must |
@@ -28,4 +28,6 @@ controller and the new owner have the same state:
 
 The random runs therefore accept drift, like a reboot, as the second cause of a `storage recover`. They require progress while the drift continues.
 
-**Test.** `ClockDriftTest`, whose cases with 9% and 5% are the expected failures. `RevertedMachineTest.LossOfNinePercentOfAnOutageIsRevealed` is the second execution.
+**End.** A [declared platform](declared-platform.md) has replaced the pool time.
+
+**Test.** `ClockDriftTest` and `ClockFaultTest`.

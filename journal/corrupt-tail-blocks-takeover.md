@@ -8,7 +8,7 @@ Every takeover timed out.
 **Cause.** A recovery leaves out a corrupt tail only if the other replicas are a trusted quorum. Rebooted ones are not, and their reinstatement
 needs a copy of that tail, which is refused.
 
-**Open.** The three servers have the same files in these executions, and the only other witness, the host, has lost its memory:
+**No fix.** The three servers have the same files in these executions, and the only other witness, the host, has lost its memory:
 
 | Execution | A read of that sector must |
 |---|---|
@@ -26,4 +26,4 @@ An operator can stop the server with the corrupt record, declare it lost, and ru
 On real processes, the disk then had its flushed data, and the server rejoined with an identical replica. That run also showed that no message named the
 server, so the acquiring host now logs why it cannot recover a log.
 
-**Test.** `RecoveryTest.CorruptUncommittedTailBesideRebootedReplicasDoesNotBlockATakeover` is the expected failure.
+**Test.** The argument was checked again, and holds: the case is in the [fault model](../docs/fault-model.md#cases-without-a-fix), which names the tests of both executions.

@@ -13,7 +13,7 @@ replica alone, and a silent destination, in both of these executions:
 | The third server was down, so the record never committed, and the destination crashed. | Resume. It has the only copy. |
 | The third server was only cut off from the source. It acknowledged the record, the guest ran on the destination, which is now cut off, and the server was rolled back. | Not resume. |
 
-**Open.** Resuming could run two copies, so the source gives up. No flushed data is lost, and the outcome is `failed`.
+**No fix.** Resuming could run two copies, so the source gives up. No flushed data is lost, and the outcome is `failed`.
 
 No safe fix was found. The source would have to prove that the rebooted replica never acknowledged the record:
 
@@ -25,4 +25,4 @@ No safe fix was found. The source would have to prove that the rebooted replica 
 | Waiting for the destination's run lease to end | That excludes two running copies, but the destination may have run the guest and answered its clients. The source would continue from an older memory. |
 | The restarted destination | It has no record of whether its previous process resumed. Storing one first would add a local sync to every pause, and help only if that host returns within 30 s. |
 
-**Test.** `UnconfirmedResumeTest.SourceReacquiresWhenTheThirdReplicaReturnsAfterAReboot` is the expected failure.
+**Test.** The argument was checked again, and holds: the case is in the [fault model](../docs/fault-model.md#cases-without-a-fix), which names the tests of both executions.

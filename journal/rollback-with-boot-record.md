@@ -31,7 +31,7 @@ reverted server's next report. The controller therefore compares the responses t
 The loss needs a second voter that is confirmed. That one has kept its boot record since before the write, so its readings are evidence from outside the snapshot
 that every such quorum contains, whoever else has restarted.
 
-**Still open.** A hypervisor may advance the guest's `CLOCK_BOOTTIME` across the revert. The reverted server A, the second voter C, the controller and the new
+**What clocks left open.** A hypervisor may advance the guest's `CLOCK_BOOTTIME` across the revert. The reverted server A, the second voter C, the controller and the new
 owner then have the same state in these executions. In each, C is down at first, and the old owner and the third server B are silent at the end.
 
 | Execution | The takeover must |
@@ -48,5 +48,6 @@ yet learned, which takes up to 30 ms after a flush, are not saved either, becaus
 while they cannot be written. A storage machine that is paused with its clock for over 1 s counts as rebooted, as can servers whose clocks drift by over 1%.
 Each request and response has 20 more bytes. A fence, a report, its answer and the response to a replica's probe have up to 30 more for each of 16 clocks.
 
-**Test.** `RestoredBootRecordTest`, `LostWritesTest`, `RevertedMachineTest` and `RevertedReplicaTest`. No hypervisor has reverted a real machine in a test.
-`RevertedReplicaTest.TakeoverAfterTheRollbackOfAMachineWithItsMemoryKeepsAFlushedWrite` is the expected failure.
+**End.** A [declared platform](declared-platform.md) has replaced the pool time.
+
+**Test.** `RestoredBootRecordTest`, `LostWritesTest`, `VirtualServerTest` and `VirtualPoolTest`. No hypervisor has reverted a real machine in a test.

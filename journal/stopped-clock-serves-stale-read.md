@@ -11,7 +11,7 @@ Run leases ignore the wall clock, so a step stops no guest.
 
 **Cost.** After a forward step of more than 2 s, requests wait for the next heartbeat, at most 500 ms.
 
-**Still open.** If all clocks stop, as in the script, the host's state equals that of one that was never paused. Only a message that is sent after
+**What clocks left open.** If all clocks stop, as in the script, the host's state equals that of one that was never paused. Only a message that is sent after
 the request has arrived can tell them apart. A prototype made each batch of reads wait for a probe of the ownership log's quorum. These are the
 mean latencies of random 4 KiB reads with fio's NBD engine, over loopback, in three alternating runs of 2 s on a loaded 32-core machine:
 
@@ -23,5 +23,6 @@ mean latencies of random 4 KiB reads with fio's NBD engine, over loopback, in th
 A single hit would be 6 to 9 times slower, and only 1.4 to 3 times faster than a miss. A real network adds the same round trip to both. Each such hit
 would also send three requests to storage, where a miss sends one. That removes the purpose of the cache, so the prototype was dropped.
 
-**Test.** `StoppedClockTest.WallClockEndsTheLease` and `LeaseTest.WallClockStepCostsAtMostOneHeartbeat`.
-`StoppedClockTest.OwnerWhoseClocksAllStoppedDoesNotServe` is the expected failure.
+**End.** Hosts now [declare their platform](declared-platform.md). Only a virtual one pays that round trip, and leases no longer read the wall clock.
+
+**Test.** `VirtualHostTest` and `tests/integration/test_platforms.py`.

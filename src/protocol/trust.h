@@ -28,13 +28,16 @@ enum class Contribution {
   kConfirmedVote,
 };
 
-// Who knows an end of the log that the most advanced voter has reached.
-enum class KnownEnd { kNone, kFromOwner, kFromCatalog };
+// Who knows an end of the log that the most advanced voter has reached. kMissed: it has not reached that end.
+enum class KnownEnd { kNone, kFromOwner, kFromCatalog, kMissed };
 
 // What is known about a log apart from the answers of its members.
 struct QuorumEvidence {
   KnownEnd get_reached_end(Position most_advanced, uint64_t promised_epoch = 0) const {
-    return most_advanced >= end && promised_epoch <= max_promised_epoch ? end_source : KnownEnd::kNone;
+    if (end_source != KnownEnd::kNone && most_advanced < end) {
+      return KnownEnd::kMissed;
+    }
+    return promised_epoch <= max_promised_epoch ? end_source : KnownEnd::kNone;
   }
   // Returns the contribution of a member whose answer, if any, gives it `answered`.
   Contribution get_contribution(const StorageServer& server, Contribution answered) const {
@@ -104,7 +107,8 @@ bool has_trusted_quorum(const Membership& membership, Function get_contribution,
   Contribution minimum = Contribution::kConfirmedVote;
   if (reached_end == KnownEnd::kFromCatalog) {
     minimum = Contribution::kUnconfirmedVote;
-  } else if (reached_end == KnownEnd::kFromOwner || do_all_contribute(Contribution::kDeclaredLost)) {
+  } else if (reached_end == KnownEnd::kFromOwner ||
+             (reached_end == KnownEnd::kNone && do_all_contribute(Contribution::kDeclaredLost))) {
     minimum = Contribution::kVirtualVote;
   }
   return has_quorum(membership, at_least(minimum)) || do_all_contribute(Contribution::kSuspectVote);

@@ -129,8 +129,8 @@ bool Survey::has_quorum(const wire::Membership& membership) const {
 }
 
 bool Survey::has_trusted_quorum(const wire::Membership& membership) const {
-  return wire::has_trusted_quorum(
-      membership, [&](const auto& server) { return find_reply(replies, server).get_contribution(); });
+  return repair::has_trusted_quorum(membership, replies,
+                                    {.end_source = wire::KnownEnd::kFromOwner, .end = known_end});
 }
 
 const ReplicaReply* Survey::find_source() const {
@@ -150,6 +150,7 @@ Task<Result<Survey>> survey_replicas(rpc::ClientPool& pool, wire::LogLayout log,
   ReplicaCaller caller(pool, log);
   caller.skip_servers(std::move(down_ids));
   Survey survey{co_await caller.probe_servers(log.membership())};
+  survey.known_end = wire::decode_position(log.known_end());
   if (std::ranges::any_of(survey.replies, [](const ReplicaReply& reply) {
         return reply.has_status(wire::LOG_STATUS_DELETED);
       })) {

@@ -14,10 +14,14 @@ struct Survey {
   ReplicaReplies replies;
   // The servers whose replicas mix sectors as of their position with newer ones, from an unfinished catch-up.
   std::set<uint64_t> mixed_server_ids{};
+  // LogLayout.known_end, or the start of the log.
+  wire::Position known_end{};
 
   // Whether a majority is not quarantined. Such a log needs no forced recovery, but may wait for an absent
   // member.
   bool has_quorum(const wire::Membership& membership) const;
+  // Two virtual votes count unless they lack known_end, because `declare-lost` ends their wait without a
+  // loss.
   bool has_trusted_quorum(const wire::Membership& membership) const;
   // Returns the most advanced replica, or null if no member has one. Of equal ones it prefers a member to a
   // learner, and then one that is not mixed.

@@ -1,6 +1,7 @@
 #include "controller/operations/automatic_recovery.h"
 
 #include "controller/operations/log_recovery.h"
+#include "controller/operations/quorum_evidence.h"
 #include "controller/state/layouts.h"
 #include "protocol/witnesses.h"
 
@@ -76,8 +77,8 @@ std::vector<std::string> AutomaticRecovery::list_warnings() const {
   std::vector<std::string> warnings;
   for (const auto& [server_id, log_count] : counts_by_server_id) {
     warnings.push_back(fmt::format(
-        "{0} logs wait for their replicas on {1}, because another member has rebooted; if that data will not "
-        "return, run 'handoff storage declare-lost {1}'",
+        "{0} logs wait for their replicas on {1}, because another member has rebooted or is virtual; if that "
+        "data will not return, run 'handoff storage declare-lost {1}'",
         log_count, inventory_.servers.at(server_id).get_name()));
   }
   if (blocked_count > 0) {
@@ -100,7 +101,8 @@ Task<bool> AutomaticRecovery::update_wait(uint64_t log_id) {
     waits_.erase(log_id);
     co_return false;
   }
-  wire::LogLayout layout = build_log_layout(inventory_, log_id);
+  const wire::LogLayout current_layout = build_log_layout(inventory_, log_id);
+  wire::LogLayout layout = current_layout;
   // Every quorum of a joint membership includes a majority of the old members.
   layout.mutable_membership()->clear_next_members();
   const auto survey =
@@ -115,8 +117,15 @@ Task<bool> AutomaticRecovery::update_wait(uint64_t log_id) {
       wait.absent_server_id = reply.server.server_id();
     }
   }
-  if (!has_unconfirmed_vote || !survey->has_quorum(layout.membership()) ||
-      repair::has_trusted_quorum(layout, survey->replies)) {
+  bool is_waiting = survey && survey->has_quorum(layout.membership()) &&
+                    !repair::has_trusted_quorum(layout, survey->replies);
+  // Virtual votes suffice while an owner runs.
+  if (is_waiting && !has_unconfirmed_vote) {
+    co_await inventory_.sync();
+    const wire::QuorumEvidence evidence = co_await read_quorum_evidence(context_, current_layout);
+    is_waiting = evidence.end_source != wire::KnownEnd::kFromOwner;
+  }
+  if (!is_waiting) {
     if (waits_.erase(log_id) > 0) {
       repair_.request_repair(log_id);
     }

@@ -236,6 +236,29 @@ TEST_F(VirtualPoolTest, QuarantinedReplicaIsReinstatedAtTheEndThatItsOwnerKnows)
   expect_intact_disk();
 }
 
+TEST_F(VirtualPoolTest, QuarantinedReplicaOfACrashedOwnersLogWaitsForTheDeclarationThatTheStatusNames) {
+  const DiskSnapshot snapshot = storage.get_node(0).get_disk().take_snapshot();
+  write_block('b');
+  simulation.run_for(7s);
+  hosts[0].get_node().cut_power();
+  restore_server(0, snapshot);
+  simulation.run_for(1min);
+  EXPECT_FALSE(take_over_disk());
+  EXPECT_THAT(call<v1::ClusterStatus>("GetClusterStatus").warnings(),
+              testing::Contains(HasSubstr("handoff storage declare-lost storage-0")));
+
+  call("DeclareStorageServerLost", "name: 'storage-0'");
+  ASSERT_TRUE(wait_for_takeover(1min));
+  expect_intact_disk();
+}
+
+TEST_F(VirtualPoolTest, ForcedRecoveryLeavesTheLogsOfTwoConfirmedServersAlone) {
+  storage.get_node(2).cut_power();
+  simulation.run_for(11min);
+
+  EXPECT_THAT(call<v1::StorageRecovery>("RecoverStorage", "is_dry_run: true").logs(), testing::IsEmpty());
+}
+
 class VirtualPoolWithSpareTest : public VirtualPoolTest {
  protected:
   VirtualPoolWithSpareTest() : VirtualPoolTest(4) {}

@@ -43,6 +43,18 @@ TEST_F(VirtualHostTest, AnswerToAHeartbeatFromBeforeThePauseConfirmsNoLaterReque
   EXPECT_ERROR(first.run(first.group->wait_for_lease_confirmation(sequence)), ErrorCode::kNotOwner);
 }
 
+TEST_F(VirtualHostTest, RetainedLeaseConfirmsNoRequest) {
+  ASSERT_OK(prepare_handoff(first, second));
+  simulation.get_topology().isolate_node(first.node);
+  first.start(first.group->abort_release());
+  const Future<Result<>> request = first.start(confirm_request(*first.group));
+  EXPECT_FALSE(simulation.run_until([&] { return request.is_ready(); }, 1s));
+  ASSERT_TRUE(first.can_serve());
+
+  heal_and_drop_traffic(first);
+  EXPECT_OK(first.run(request.wait(), 2s));
+}
+
 TEST_F(VirtualHostTest, OneServerConfirmsNothing) {
   partition_servers(first, {2});
   EXPECT_OK(first.run(confirm_request(*first.group), 10ms));

@@ -127,6 +127,10 @@ TEST_F(VirtualServerTest, AttachWaitsIfBothVotersLackTheKnownEnd) {
   });
 
   EXPECT_ERROR(acquire_group(second, wire::OPEN_MODE_TAKEOVER), ErrorCode::kUnavailable);
+  for (wire::LogLayout* log : list_logs()) {
+    log->add_declared_lost_server_ids(storage.get_server(1).server_id());
+  }
+  EXPECT_ERROR(acquire_group(second, wire::OPEN_MODE_TAKEOVER), ErrorCode::kUnavailable);
   storage.get_node(1).thaw();
   ASSERT_OK(acquire_group(second));
   EXPECT_EQ(second.read_block(0).value(), 2);
