@@ -11,10 +11,12 @@ TEST(EtcdLossTest, HostsStoreNoClusterIdThatOnlyEtcdHas) {
   SimulatedControllers controllers(simulation, 2, true);
   SimulatedStorage storage(simulation,
                            {.has_identities = true, .controller_addresses = controllers.get_addresses()});
-  const SimulatedHost host(simulation, 1,
-                           {.name = "host-0",
-                            .controller_addresses = controllers.get_addresses(),
-                            .cache = {.capacity_bytes = 4 * kMiB}});
+  const SimulatedHost host(
+      simulation, 1,
+      {.name = "host-0",
+       .controller_addresses = controllers.get_addresses(),
+       .cache = {.capacity_bytes = 4 * kMiB},
+       .create_hypervisors = [](Runtime&, size_t) { return attachment::Hypervisors(); }});
   const auto has_cluster_id = [&] {
     stored::Cluster cluster;
     return cluster.ParseFromString(
