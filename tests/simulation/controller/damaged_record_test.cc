@@ -33,7 +33,8 @@ TEST_F(DamagedRecordTest, TheCatalogReplacesEachDamagedRecord) {
       Backup damaged = backup;
       damaged[key] = damaged_value;
       ASSERT_OK(restore_and_compare(simulation, controllers, damaged, 0s)) << key;
-      EXPECT_NE(create_backup()[key], damaged_value) << key;
+      // Witnesses are no records of the catalog, and only a later report replaces one.
+      EXPECT_TRUE(key.starts_with("/handoff/witnesses/") || create_backup()[key] != damaged_value) << key;
     }
   }
   expect_nothing_is_lost();

@@ -74,10 +74,7 @@ TEST_F(HostRestartTest, EngineThatIsReplacedTwiceDoesNotRepeatAGeneration) {
 class LastWitnessTest : public SeparateCatalogTest {
  protected:
   LastWitnessTest() : SeparateCatalogTest(3, 3) {
-    create_disk("data");
-    attachment = attach_disk("data");
-    write_block('a');
-    simulation.run_for(7s);
+    create_data_disk();
     storage.get_node(2).kill();
     simulation.run_for(wire::kWitnessSaveInterval + 1s);
     snapshot_ = storage.get_node(0).get_disk().take_snapshot();

@@ -2,7 +2,7 @@
 
 #include "protocol/repair_methods.h"
 #include "repair/replica_calls.h"
-#include "tests/simulation/controller/repair_test.h"
+#include "tests/simulation/controller/separate_catalog_test.h"
 
 namespace handoff::sim {
 namespace {
@@ -34,16 +34,27 @@ class LostMemberTest : public RepairTest {
   const Indexes members = list_members("data");
 };
 
-TEST_F(LostMemberTest, RecoveryWorksAfterAControllerRestart) {
+class LostDataServerTest : public SeparateCatalogTest {
+ protected:
+  LostDataServerTest() : SeparateCatalogTest(5, 5) {
+    create_data_disk();
+    members = list_members("data");
+  }
+
+  Indexes members;
+};
+
+TEST_F(LostDataServerTest, RecoveryWorksAfterAControllerRestart) {
   storage.get_node(members[0]).kill();
   storage.get_node(members[1]).kill();
   restart_leader();
   simulation.run_for(10s);
   call_for_server("DeclareStorageServerLost", members[0]);
-  EXPECT_TRUE(is_refused("RecoverStorage", "accepts_data_loss: true", ErrorCode::kFailedPrecondition,
-                         fmt::format("storage-{}", members[1])));
+  const auto blocked = call<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true");
+  ASSERT_EQ(blocked.blocked_log_count(), 2);
+  EXPECT_THAT(blocked.logs(0).reason(), HasSubstr(fmt::format("storage-{}", members[1])));
   call_for_server("DeclareStorageServerLost", members[1]);
-  EXPECT_EQ(recover_storage().recovered_log_count(), 2);
+  EXPECT_EQ(call<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true").recovered_log_count(), 2);
   EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
 }
 
@@ -54,7 +65,7 @@ TEST_F(LostMemberTest, RecoveryEndsWhileRepairsWaitForMachinesWithoutPower) {
   EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
 }
 
-TEST_F(LostMemberTest, RecoveryIsRepeatedAfterASurvivorHasRestartedDuringTheCopy) {
+TEST_F(LostDataServerTest, RecoveryIsRepeatedAfterASurvivorHasRestartedDuringTheCopy) {
   const std::string chunk(kMiB, 'b');
   call("CreateDisk", "name: 'large' size: 16777216");
   const Indexes servers = list_members("large");
@@ -64,21 +75,19 @@ TEST_F(LostMemberTest, RecoveryIsRepeatedAfterASurvivorHasRestartedDuringTheCopy
   }
   simulation.run_for(10s);
   hosts[0].get_node().cut_power();
-  for (const size_t index : {servers[0], servers[1]}) {
+  for (const size_t index : servers) {
     storage.get_node(index).cut_power();
   }
-  declare_servers_lost({servers[2]});
-  for (const size_t index : {servers[0], servers[1]}) {
-    storage.restart_server(index);
-  }
-  for (const size_t index : list_spares("large")) {
+  restart_servers({servers[0], servers[1]});
+  for (const size_t index : list_spare_data_servers("large")) {
     set_device_bandwidth(index, 2 * kMiB);
   }
   simulation.run_for(10s);
-  const v1::StorageRecovery plan = recover_storage("disk: 'large' is_dry_run: true");
+  const auto plan = call<v1::StorageRecovery>("RecoverStorage", "disk: 'large' is_dry_run: true");
+  ASSERT_GT(plan.logs_size(), 0);
   const size_t other_index = servers[plan.logs(0).source() == fmt::format("storage-{}", servers[0]) ? 1 : 0];
 
-  const auto count_written_bytes = [&, spares = list_spares("large")] {
+  const auto count_written_bytes = [&, spares = list_spare_data_servers("large")] {
     uint64_t byte_count = 0;
     for (const size_t index : spares) {
       byte_count += storage.get_node(index).get_disk().get_statistics().written_bytes;
@@ -86,13 +95,13 @@ TEST_F(LostMemberTest, RecoveryIsRepeatedAfterASurvivorHasRestartedDuringTheCopy
     return byte_count;
   };
   const uint64_t initial_byte_count = count_written_bytes();
-  start_call("RecoverStorage", "accepts_data_loss: true disk: 'large'");
+  // The controller then recovers the logs by itself.
+  call_for_server("DeclareStorageServerLost", servers[2]);
   ASSERT_TRUE(
       simulation.run_until([&] { return count_written_bytes() > initial_byte_count + 4 * kMiB; }, 1min));
   storage.restart_server(other_index);
   simulation.run_for(1min);
 
-  EXPECT_EQ(recover_storage("disk: 'large'").recovered_log_count(), 1);
   ASSERT_OK(
       try_call<v1::Attachment>("AttachDisk", "name: 'large' host: 'host-1' mode: ATTACH_MODE_TAKEOVER"));
   detach_disk("large");
@@ -223,8 +232,8 @@ TEST_F(LostMemberTest, FormerMemberRestoresABlockThatBecameCorruptAfterItsReplac
   EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
 }
 
-TEST_F(LostMemberTest, FormerMemberRestoresABlockWhileItsSuccessorIsDown) {
-  const Indexes spares = list_spares("data");
+TEST_F(LostDataServerTest, FormerMemberRestoresABlockWhileItsSuccessorIsDown) {
+  const Indexes spares = list_spare_data_servers("data");
   detach_disk("data");
   simulation.run_for(10s);
   storage.get_node(members[0]).kill();
@@ -324,13 +333,16 @@ class DamagedMemberTest : public LostMemberTest {
     restart_storage();
     return try_call("AttachDisk", "name: 'data' host: 'host-1' mode: ATTACH_MODE_TAKEOVER").has_value();
   }
-  // Expects that the takeover waits for a recovery, also after the shard has started with an empty engine.
-  void expect_takeover_after_recovery() {
+  void expect_no_takeover_until_declaration() {
     ASSERT_FALSE(take_over_after_restart());
     // A dropped batch is no longer visible to this start.
     ASSERT_FALSE(take_over_after_restart());
     call_for_server("DeclareStorageServerLost", members[1]);
     simulation.run_for(20s);
+  }
+  // Expects that the takeover waits for a recovery, also after the shard has started with an empty engine.
+  void expect_takeover_after_recovery() {
+    ASSERT_NO_FATAL_FAILURE(expect_no_takeover_until_declaration());
     ASSERT_FALSE(take_over_after_restart());
     const v1::StorageRecovery recovery = recover_storage();
     ASSERT_EQ(recovery.lossy_log_count(), 1);
@@ -344,7 +356,8 @@ class DamagedMemberTest : public LostMemberTest {
 // No server can tell this case from an unwitnessed rollback.
 TEST_F(DamagedMemberTest, RecoveryKeepsAnIntactLastBatch) {
   cut_power_after_write();
-  expect_takeover_after_recovery();
+  ASSERT_NO_FATAL_FAILURE(expect_no_takeover_until_declaration());
+  EXPECT_TRUE(take_over_after_restart());
   EXPECT_EQ(export_volume("disk: 'data'"), (Chunks{{0, block}}));
 }
 
@@ -354,10 +367,12 @@ TEST_F(DamagedMemberTest, CorruptLastBatchIsNotReadAsOlderData) {
   expect_takeover_after_recovery();
 }
 
-TEST_F(DamagedMemberTest, UnwitnessedRollbackIsNotReadAsOlderData) {
+// The declaration states that the server has no write which an undetected rollback has erased elsewhere.
+TEST_F(DamagedMemberTest, UnwitnessedRollbackIsNotReadAsOlderDataUntilTheThirdServerIsDeclaredLost) {
   cut_power_after_write();
   roll_back_first_member();
-  expect_takeover_after_recovery();
+  ASSERT_NO_FATAL_FAILURE(expect_no_takeover_until_declaration());
+  EXPECT_TRUE(take_over_after_restart());
 }
 
 TEST_F(DamagedMemberTest, FinalPositionOfAnEarlierOwnerDoesNotHideARollback) {

@@ -108,12 +108,17 @@ TEST_F(RecoverySourceTest, LearnerThatIsAheadOfTheRemainingMemberIsTheSource) {
 }
 
 // The parameter is whether a member remains. Otherwise the learner is also being decommissioned.
-class HalfFullLearnerTest : public RecoverySourceTest, public testing::WithParamInterface<bool> {
+class HalfFullLearnerTest : public SeparateCatalogTest, public testing::WithParamInterface<bool> {
  protected:
+  HalfFullLearnerTest() : SeparateCatalogTest(6, 6) {}
+
+  v1::StorageRecovery recover_storage(const std::string& request_text) {
+    return call<v1::StorageRecovery>("RecoverStorage", request_text);
+  }
   void lose_quorum_during_copy() {
     create_disk("large");
     const Indexes servers = list_members("large");
-    const Indexes spares = list_spares("large");
+    const Indexes spares = list_spare_data_servers("large");
     fill_disk("large", 104 * kMiB, 'b');
     // The scan of a new leader reads the size of the log.
     simulation.run_for(10s);
@@ -124,7 +129,14 @@ class HalfFullLearnerTest : public RecoverySourceTest, public testing::WithParam
     storage.restart_server(learner_index);
     set_device_bandwidth(learner_index, 8 * kMiB);
     for (const size_t index : {spares[1], spares[2]}) {
+      // The restart closes the peer connections that the fixture's moves of the catalog have left.
+      storage.restart_server(index);
       call_for_server("DecommissionStorageServer", index);
+    }
+    // The catalog's servers then have no space for the log.
+    for (const size_t index : catalog_indexes) {
+      storage.get_options(index).capacity_bytes = 96 * kMiB;
+      storage.restart_server(index);
     }
     simulation.run_for(10s);
     declare_servers_lost({servers[2]});
@@ -181,8 +193,7 @@ class ReturningMembersTest : public SeparateCatalogTest, public testing::WithPar
 TEST_P(ReturningMembersTest, MembershipThatTheCatalogHasLostDoesNotUndoARecovery) {
   const auto backup = controllers.get_store().create_backup();
   const size_t stale_index = list_members("data")[2];
-  Indexes spares = list_spares("data");
-  spares.resize(spares.size() - catalog_indexes.size());
+  const Indexes spares = list_spare_data_servers("data");
   for (const size_t index : std::span(spares).subspan(1)) {
     call_for_server("DecommissionStorageServer", index);
   }

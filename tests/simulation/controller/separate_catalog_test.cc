@@ -85,6 +85,19 @@ void SeparateCatalogTest::create_disk_on(const std::string& name, const Indexes&
   }));
 }
 
+void SeparateCatalogTest::create_data_disk() {
+  create_disk("data");
+  attachment = attach_disk("data");
+  write_block('a');
+  simulation.run_for(7s);
+}
+
+SeparateCatalogTest::Indexes SeparateCatalogTest::list_spare_data_servers(const std::string& disk_name) {
+  Indexes indexes = list_spares(disk_name);
+  std::erase_if(indexes, [this](size_t index) { return index >= catalog_indexes.front(); });
+  return indexes;
+}
+
 void SeparateCatalogTest::create_stopped_vm(const std::string& name, const std::string& disk_names) {
   call("CreateVm", fmt::format("spec {{ name: '{}' workload {{}} }} disks: {}", name, disk_names));
   call("StopVm", fmt::format("name: '{}'", name));

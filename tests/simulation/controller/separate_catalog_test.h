@@ -31,6 +31,10 @@ class SeparateCatalogTest : public RepairTest {
   void delete_servers(const Indexes& indexes);
   // Repeats the creation of the disk until its first log is on exactly these servers.
   void create_disk_on(const std::string& name, const Indexes& indexes, const std::string& base_image = "");
+  // Creates the disk of StoragePoolTest.
+  void create_data_disk();
+  // Unlike list_spares, it omits the catalog's servers.
+  Indexes list_spare_data_servers(const std::string& disk_name);
   // The VM has run once. disk_names is a text-format value.
   void create_stopped_vm(const std::string& name, const std::string& disk_names);
   size_t count_all_replicas();

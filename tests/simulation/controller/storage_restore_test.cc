@@ -12,10 +12,7 @@ class StorageRestoreTest : public SeparateCatalogTest {
  protected:
   explicit StorageRestoreTest(size_t server_count = 6, size_t active_count = 6)
       : SeparateCatalogTest(server_count, active_count) {
-    create_disk("data");
-    block.assign(4096, 'a');
-    EXPECT_OK(write_disk(attach_disk("data"), 0, block));
-    simulation.run_for(7s);
+    create_data_disk();
   }
 
   // The backup has the record of a log that is not yet created.
@@ -225,8 +222,7 @@ class RemovedServerRestoreTest : public StorageRestoreTest, public testing::With
 TEST_P(RemovedServerRestoreTest, DeletedObjectsAndServersStayDeleted) {
   detach_disk("data");
   import_image("base");
-  Indexes removed_indexes = list_spares("data");
-  removed_indexes.resize(3);
+  Indexes removed_indexes = list_spare_data_servers("data");
   create_disk_on("second", removed_indexes, "base");
   removed_indexes.resize(GetParam());
   create_stopped_vm("web", "['second', 'data']");
