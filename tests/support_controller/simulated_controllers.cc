@@ -8,6 +8,8 @@ namespace handoff::sim {
 namespace {
 
 struct MemoryStream : controller::ApiStream {
+  Result<uint64_t> get_command_id() const override { return command_id; }
+
   Task<Result<>> read_message(google::protobuf::Message& message) override {
     if (requests.empty()) {
       co_return make_error(ErrorCode::kCancelled, "the client ended the stream");
@@ -22,6 +24,7 @@ struct MemoryStream : controller::ApiStream {
     co_return {};
   }
 
+  uint64_t command_id = 0;
   SimulatedControllers::Messages requests;
   SimulatedControllers::Messages responses;
 };
@@ -132,9 +135,11 @@ void SimulatedControllers::commit_records(const std::vector<controller::Mutation
 
 Task<Result<SimulatedControllers::Messages>> SimulatedControllers::call_controller(size_t controller_index,
                                                                                    std::string method_name,
-                                                                                   Messages requests) {
+                                                                                   Messages requests,
+                                                                                   uint64_t command_id) {
   const Instance& instance = instances_.at(controller_index);
   const auto stream = std::make_shared<MemoryStream>();
+  stream->command_id = command_id;
   stream->requests = std::move(requests);
   const Future<Result<>> result;
   // Ends the call when the controller's process drops the task.
@@ -152,11 +157,28 @@ Task<Result<SimulatedControllers::Messages>> SimulatedControllers::call_controll
 }
 
 Task<Result<SimulatedControllers::Messages>> SimulatedControllers::call_leader(std::string method_name,
-                                                                               Messages requests) {
+                                                                               Messages requests,
+                                                                               uint64_t command_id) {
   while (!find_leader()) {
     co_await sleep_for(10ms);
   }
-  co_return co_await call_controller(*find_leader(), std::move(method_name), std::move(requests));
+  co_return co_await call_controller(*find_leader(), std::move(method_name), std::move(requests), command_id);
+}
+
+v1::Command SimulatedControllers::wait_for_command(const std::string& method_name, Duration timeout) {
+  const Duration deadline = simulation_.get_elapsed_time() + timeout;
+  for (;; simulation_.run_for(100ms)) {
+    const auto list = simulation_.run(call_unary<v1::CommandList>("ListCommands", v1::ListCommandsRequest()));
+    const auto& commands = list.value().commands();
+    const auto latest =
+        std::ranges::find(commands.rbegin(), commands.rend(), method_name, &v1::Command::method);
+    if (latest == commands.rend()) {
+      throw std::runtime_error("there is no command " + method_name);
+    }
+    if (latest->state() != v1::COMMAND_STATE_PENDING || simulation_.get_elapsed_time() >= deadline) {
+      return *latest;
+    }
+  }
 }
 
 }  // namespace handoff::sim

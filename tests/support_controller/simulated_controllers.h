@@ -40,9 +40,13 @@ class SimulatedControllers {
   controller::Controller& get_controller(size_t index) { return *instances_.at(index).controller; }
 
   // Runs an API call with serialized messages on one controller. Any node may await it.
-  Task<Result<Messages>> call_controller(size_t controller_index, std::string method_name, Messages requests);
+  Task<Result<Messages>> call_controller(size_t controller_index, std::string method_name, Messages requests,
+                                         uint64_t command_id = 0);
   // Waits until there is a leader, and calls it once.
-  Task<Result<Messages>> call_leader(std::string method_name, Messages requests);
+  Task<Result<Messages>> call_leader(std::string method_name, Messages requests, uint64_t command_id = 0);
+  // Runs the simulation until the latest command of that method has an outcome, or for `timeout`, and returns
+  // it. Throws, which fails the test, if there is none.
+  v1::Command wait_for_command(const std::string& method_name, Duration timeout = 1min);
 
   template <typename Response, typename Request>
   Task<Result<Response>> call_unary(std::string method_name, Request request) {

@@ -39,7 +39,7 @@ TEST_F(ClosingVmTest, CrashedGuestIsStartingUntilItsWritesAreFlushed) {
 }
 
 TEST_F(ClosingVmTest, StartFailsUntilTheStopHasEnded) {
-  EXPECT_TRUE(is_refused("StopVm", "name: 'web'", ErrorCode::kNoSpace, "full"));
+  EXPECT_TRUE(is_refused("StopVm", "name: 'web'", ErrorCode::kPending, "full"));
   EXPECT_TRUE(is_refused("StartVm", "name: 'web'", ErrorCode::kNoSpace, "full"));
   EXPECT_EQ(get_vm("web").state(), v1::VM_STATE_STOPPING);
   set_capacity(kGiB);

@@ -2,7 +2,6 @@
 
 #include "tests/simulation/controller/ownership_test.h"
 #include "tests/simulator/socket_table.h"
-#include "tests/support/known_bug.h"
 
 namespace handoff::sim {
 namespace {
@@ -90,6 +89,21 @@ class UnansweredCommandTest : public OwnershipTest {
     expect_running("web", 1);
   }
 
+  v1::CommandState wait_for_state(const std::string& method_name, Duration timeout = 1min) {
+    return controllers.wait_for_command(method_name, timeout).state();
+  }
+
+  // The latest detachment must have an outcome that matches the answer, and whether `attachment` still works.
+  void expect_truthful_detachment(const Result<wire::Empty>& answer, const v1::Attachment& attachment) {
+    const bool is_rejected = !answer && answer.error().code != ErrorCode::kPending;
+    EXPECT_EQ(wait_for_state("DetachDisk"),
+              is_rejected ? v1::COMMAND_STATE_REJECTED : v1::COMMAND_STATE_SUCCEEDED);
+    EXPECT_EQ(write_disk(attachment, 0, std::string(kSectorSize, 'y')).has_value(), is_rejected);
+    if (!is_rejected) {
+      EXPECT_EQ(export_volume("disk: 'd'").at(0).substr(0, kSectorSize), std::string(kSectorSize, 'x'));
+    }
+  }
+
   static constexpr uint64_t kDiskSize = 32 * kMiB;
 };
 
@@ -108,15 +122,19 @@ TEST_F(UnansweredCommandTest, TakeoverThatOnlyReportsShowSucceeds) {
   EXPECT_OK(takeover);
 }
 
-TEST_F(UnansweredCommandTest, TakeoverThatNeverArrivesFails) {
+TEST_F(UnansweredCommandTest, TakeoverThatHasNotArrivedIsPendingAndCompletes) {
   const v1::Attachment attachment = attach_new_disk();
   refuse_controllers(1);
   const Duration start_time = simulation.get_elapsed_time();
-  EXPECT_FALSE(try_call("AttachDisk", "name: 'd' host: 'host-1' mode: ATTACH_MODE_TAKEOVER"));
+  EXPECT_ERROR(try_call("AttachDisk", "name: 'd' host: 'host-1' mode: ATTACH_MODE_TAKEOVER"),
+               ErrorCode::kPending);
   EXPECT_LT(simulation.get_elapsed_time() - start_time, 10s);
-  accept_controllers();
-  simulation.run_for(30s);
+  EXPECT_EQ(wait_for_state("AttachDisk", 30s), v1::COMMAND_STATE_PENDING);
   EXPECT_OK(write_disk(attachment, 0, std::string(kSectorSize, 'x')));
+  accept_controllers();
+  EXPECT_EQ(wait_for_state("AttachDisk"), v1::COMMAND_STATE_SUCCEEDED);
+  EXPECT_EQ(get_owner("d").host(), "host-1");
+  EXPECT_FALSE(write_disk(attachment, 0, std::string(kSectorSize, 'y')));
 }
 
 TEST_F(UnansweredCommandTest, DetachmentThatOnlyReportsShowSucceeds) {
@@ -137,7 +155,7 @@ TEST_F(UnansweredCommandTest, DetachmentThatOnlyReportsShowSucceeds) {
     }
     simulation.run_for(30s);
     accept_controllers();
-    EXPECT_NE(write_disk(attachment, 0, std::string(kSectorSize, 'y')).has_value(), detachment.has_value());
+    expect_truthful_detachment(detachment, attachment);
     simulation.run_for(5s);
   }
   EXPECT_EQ(results.size(), 2);
@@ -162,10 +180,10 @@ TEST_F(UnansweredCommandTest, DetachmentOfAnUnreachableHostInAStorageOutageHasIt
     simulation.run_for(30s);
     topology.heal_partitions();
     accept_controllers();
-    EXPECT_NE(write_disk(attachment, 0, std::string(kSectorSize, 'y')).has_value(), detachment.has_value());
+    expect_truthful_detachment(detachment, attachment);
     simulation.run_for(5s);
   }
-  // An outage that starts during the flush fails the command, because the close has not begun.
+  // An outage that starts during the flush leaves the command pending, because the close has not begun.
   EXPECT_EQ(results.size(), 2);
 }
 
@@ -180,11 +198,13 @@ TEST_F(UnansweredCommandTest, DetachmentIsRepeatedToAHostThatIsUnreachableForLes
   EXPECT_EQ(get_owner("d").host(), "");
 }
 
-TEST_F(UnansweredCommandTest, DetachmentThatFailsHasNoLaterEffect) {
+TEST_F(UnansweredCommandTest, UnansweredDetachmentIsPendingAndFlushes) {
   const v1::Attachment attachment = attach_new_disk();
   ASSERT_OK(write_without_flush(attachment, std::string(kSectorSize, 'x')));
-  EXPECT_FALSE(detach_during_outage(40s));
-  EXPECT_OK(write_disk(attachment, 0, std::string(kSectorSize, 'y')));
+  const auto detachment = detach_during_outage(40s);
+  EXPECT_ERROR(detachment, ErrorCode::kPending);
+  accept_controllers();
+  expect_truthful_detachment(detachment, attachment);
 }
 
 TEST_F(UnansweredCommandTest, OutageDuringADetachmentLeavesTheDiskAttachedOrDetached) {
@@ -220,6 +240,7 @@ TEST_F(UnansweredCommandTest, OutageDuringADetachmentLeavesTheDiskAttachedOrDeta
     simulation.run_for(30s);
     ASSERT_TRUE(writer.empty());
     if (!detachment) {
+      EXPECT_ERROR(detachment, ErrorCode::kFailedPrecondition);
       ASSERT_EQ(get_owner("d").nbd_uri(), attachment.nbd_uri()) << detachment.error().message;
       EXPECT_EQ(acknowledged_data, fmt::format("{:4096}", 199));
       call("DetachDisk", "name: 'd'");
@@ -230,45 +251,65 @@ TEST_F(UnansweredCommandTest, OutageDuringADetachmentLeavesTheDiskAttachedOrDeta
   EXPECT_EQ(results.size(), 2);
 }
 
-TEST_F(UnansweredCommandTest, GuestOfAFailedStartIsStoppedWhenItsHostReturns) {
+TEST_F(UnansweredCommandTest, GuestOfAPendingStartKeepsRunningWhenItsHostReturns) {
   create_vm("web", "host-0");
   call("StopVm", "name: 'web'");
   set_storage_link(0, LinkOptions{.delay = 100ms});
-  EXPECT_FALSE(call_with_faults("StartVm", "name: 'web' host: 'host-0'", [&]() -> Task<> {
+  const auto start = call_with_faults("StartVm", "name: 'web' host: 'host-0'", [&]() -> Task<> {
     co_await sleep_for(200ms);
     topology.partition_nodes({&hosts[0].get_node()}, controllers.get_nodes());
-  }));
-  simulation.run_for(10s);
+  });
+  EXPECT_ERROR(start, ErrorCode::kPending);
+  EXPECT_EQ(wait_for_state("StartVm", 10s), v1::COMMAND_STATE_PENDING);
   topology.heal_partitions();
+  EXPECT_EQ(wait_for_state("StartVm"), v1::COMMAND_STATE_SUCCEEDED);
   simulation.run_for(30s);
-  EXPECT_EQ(get_vm("web").state(), v1::VM_STATE_STOPPED);
+  expect_running("web", 2);
 }
 
-TEST_F(UnansweredCommandTest, StopFailsIfTheHostCrashesBeforeItsFlush) {
+TEST_F(UnansweredCommandTest, StopReportsThatTheHostCrashedBeforeItsFlush) {
   create_vm("web", "host-0");
   topology.partition_nodes({&hosts[0].get_node()}, storage.get_nodes());
-  EXPECT_FALSE(call_with_faults("StopVm", "name: 'web'", [&]() -> Task<> {
+  std::ignore = call_with_faults("StopVm", "name: 'web'", [&]() -> Task<> {
+    co_await sleep_for(1s);
+    hosts[0].get_node().restart();
+  });
+  EXPECT_EQ(wait_for_state("StopVm"), v1::COMMAND_STATE_SUCCEEDED);
+  expect_stopped("web", 1);
+  EXPECT_THAT(get_vm("web").reason(), testing::HasSubstr("unflushed writes may be lost"));
+}
+
+TEST_F(UnansweredCommandTest, DetachmentIsRejectedIfTheHostCrashesBeforeItsFlush) {
+  ASSERT_OK(write_without_flush(attach_new_disk(), std::string(kSectorSize, 'x')));
+  topology.partition_nodes({&hosts[0].get_node()}, storage.get_nodes());
+  EXPECT_FALSE(call_with_faults("DetachDisk", "name: 'd'", [&]() -> Task<> {
     co_await sleep_for(1s);
     hosts[0].get_node().restart();
   }));
+  const v1::Command command = controllers.wait_for_command("DetachDisk");
+  EXPECT_EQ(command.state(), v1::COMMAND_STATE_REJECTED);
+  EXPECT_THAT(command.reason(), testing::HasSubstr("unflushed writes"));
+  EXPECT_FALSE(call<v1::Disk>("DetachDisk", "name: 'd'").has_owner());
 }
 
 TEST_F(UnansweredCommandTest, StopThatOnlyReportsShowDoesNotRebootTheGuest) {
   create_vm("web", "host-0");
   topology.partition_nodes({&hosts[0].get_node()}, storage.get_nodes());
-  EXPECT_FALSE(call_with_faults("StopVm", "name: 'web'", [&]() -> Task<> {
+  const auto stop = call_with_faults("StopVm", "name: 'web'", [&]() -> Task<> {
     co_await sleep_for(1s);
     refuse_controllers(0);
-  }));
+  });
+  EXPECT_ERROR(stop, ErrorCode::kPending);
   accept_controllers();
   topology.heal_partitions();
   simulation.run_for(60s);
   expect_stopped("web", 1);
+  EXPECT_EQ(wait_for_state("StopVm", 0s), v1::COMMAND_STATE_SUCCEEDED);
 }
 
 TEST_F(UnansweredCommandTest, PartitionDuringAStopDoesNotRebootTheGuest) {
   set_storage_link(0, LinkOptions{.delay = 20ms});
-  std::set<v1::VmState> states_after_failure;
+  int pending_count = 0;
   for (Duration delay = 100us; delay < 50ms; delay *= 2) {
     const std::string name = fmt::format("vm-{}", delay / 1us);
     create_vm(name, "host-0");
@@ -280,19 +321,20 @@ TEST_F(UnansweredCommandTest, PartitionDuringAStopDoesNotRebootTheGuest) {
     simulation.run_for(30s);
     topology.heal_partitions();
     simulation.run_for(30s);
-    EXPECT_EQ(guests.boot_counts[name], 1) << name;
-    if (!stop) {
-      states_after_failure.insert(get_vm(name).state());
-    }
+    expect_stopped(name, 1);
+    EXPECT_EQ(wait_for_state("StopVm", 0s), v1::COMMAND_STATE_SUCCEEDED) << name;
+    pending_count += stop ? 0 : 1;
   }
-  EXPECT_EQ(states_after_failure, std::set({v1::VM_STATE_RUNNING, v1::VM_STATE_STOPPED}));
+  EXPECT_GT(pending_count, 1);
+  EXPECT_TRUE(guests.running_guests.empty());
 }
 
-TEST_F(UnansweredCommandTest, StopThatNeverArrivedDoesNotPreventALaterRestart) {
+TEST_F(UnansweredCommandTest, PendingStopDoesNotPreventAStartAndALaterRestart) {
   create_vm("web", "host-0");
   disconnect_from_controllers({&hosts[0].get_node()});
-  EXPECT_FALSE(try_call("StopVm", "name: 'web'"));
+  EXPECT_ERROR(try_call("StopVm", "name: 'web'"), ErrorCode::kPending);
   topology.heal_partitions();
+  ASSERT_TRUE(wait_until([&] { return try_call("StartVm", "name: 'web' host: 'host-0'").has_value(); }));
   simulation.run_for(20s);
   stop_host(0);
   hosts[0].get_node().restart();
@@ -344,7 +386,7 @@ TEST_F(UnansweredCommandTest, DetachmentThatAGracefulStopInterruptsNamesTheStop)
     hosts[0].get_node().restart();
     simulation.run_for(10s);
     results.insert(detachment.has_value());
-    EXPECT_NE(write_disk(attachment, 0, std::string(kSectorSize, 'y')).has_value(), detachment.has_value());
+    expect_truthful_detachment(detachment, attachment);
     if (!detachment) {
       EXPECT_THAT(detachment.error().message, testing::ContainsRegex("stopping|restarting"));
     }
@@ -388,19 +430,30 @@ class InterruptedCloseTest : public UnansweredCommandTest, public testing::WithP
     create_vm("web", "host-0");
     block_storage(9s);
     ASSERT_FALSE(call_with_faults(method_name, "name: 'web'", [&] { return replace_leader(); }));
-    ASSERT_OK(try_call("StartVm", "name: 'web'"));
+    if (method_name == "DeleteVm") {
+      EXPECT_FALSE(try_call("StartVm", "name: 'web'"));
+      ASSERT_EQ(wait_for_state("DeleteVm"), v1::COMMAND_STATE_SUCCEEDED);
+      call("CreateVm", "spec { name: 'web' workload {} } disks: 'web' host: 'host-0'");
+    } else {
+      ASSERT_OK(try_call("StartVm", "name: 'web'"));
+    }
     const int boot_count = guests.boot_counts["web"];
     simulation.run_for(60s);
     expect_running("web", boot_count);
   }
 };
 
-TEST_P(InterruptedCloseTest, DetachmentEndsWithItsLeader) {
+TEST_P(InterruptedCloseTest, NextLeaderCompletesADetachment) {
   const v1::Attachment attachment = attach_blocked_disk(9s);
   ASSERT_FALSE(call_with_faults("DetachDisk", "name: 'd'", [&] { return replace_leader(); }));
   simulation.run_for(60s);
-  EXPECT_EQ(get_owner("d").nbd_uri(), attachment.nbd_uri());
-  EXPECT_OK(write_disk(attachment, 0, std::string(kSectorSize, 'y')));
+  // The leader may have stopped before the catalog had the command.
+  if (GetParam() < 10 && !get_owner("d").host().empty()) {
+    EXPECT_THROW(controllers.wait_for_command("DetachDisk"), std::runtime_error);
+    EXPECT_OK(write_disk(attachment, 0, std::string(kSectorSize, 'y')));
+  } else {
+    expect_truthful_detachment({}, attachment);
+  }
 }
 
 TEST_P(InterruptedCloseTest, DetachmentSurvivesResets) {
@@ -414,11 +467,11 @@ TEST_P(InterruptedCloseTest, DetachmentSurvivesResets) {
   EXPECT_TRUE(export_volume("disk: 'd'") == Chunks({{0, std::string(kSectorSize, 'x')}}));
 }
 
-TEST_P(InterruptedCloseTest, StartAfterAFailedStopPersists) {
+TEST_P(InterruptedCloseTest, StartAfterAnInterruptedStopPersists) {
   expect_start_after_failover_persists("StopVm");
 }
 
-TEST_P(InterruptedCloseTest, StartAfterAFailedDeletionPersists) {
+TEST_P(InterruptedCloseTest, CreationAfterAnInterruptedDeletionPersists) {
   expect_start_after_failover_persists("DeleteVm");
 }
 
@@ -512,20 +565,22 @@ TEST_F(UnansweredCommandTest, FailedMigrationDoesNotContinueWhenItsHostsRegainSt
 }
 
 TEST_F(UnansweredCommandTest, DetachmentNeedsNoTakeoverIfTheUnrecordedOwnerHasRestarted) {
-  call("CreateDisk", "name: 'd' size: 4096");
-  call("AttachDisk", "name: 'd' host: 'host-0'");
+  attach_new_disk();
   call("DetachDisk", "name: 'd'");
+  // The leader and the host crash after the host has acquired the disk, and before its answer arrives.
+  for (Node* controller : controllers.get_nodes()) {
+    topology.set_link_options(hosts[0].get_node(), *controller, LinkOptions{.delay = 800ms});
+  }
   start_call("AttachDisk", "name: 'd' host: 'host-0'");
-  // The state that a leader leaves if it crashes before the host's answer.
-  const Backup backup = wait_for_record<stored::Group>(
-      [](const stored::Group& group) { return !group.opening_host().empty(); });
-  ASSERT_TRUE(wait_until([&] { return get_owner("d").host() == "host-0"; }));
+  simulation.run_for(400ms);
+  ASSERT_EQ(get_owner("d").host(), "");
   hosts[0].get_node().kill();
-  restore_backup(backup);
+  restart_leader();
   hosts[0].get_node().restart();
   simulation.run_for(30s);
-  EXPECT_KNOWN_BUG("detach_refused_after_unanswered_attach", "etcd does not record its owner",
-                   EXPECT_OK(try_call("DetachDisk", "name: 'd'")));
+  EXPECT_EQ(wait_for_state("AttachDisk", 0s), v1::COMMAND_STATE_SUCCEEDED);
+  EXPECT_EQ(get_owner("d").host(), "host-0");
+  EXPECT_OK(try_call("DetachDisk", "name: 'd'"));
 }
 
 }  // namespace

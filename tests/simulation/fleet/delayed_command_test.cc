@@ -1,8 +1,7 @@
-// A command that was reported as failed takes no effect later.
+// A command whose request is delayed is pending. Once it has an outcome, that request has no effect.
 
 #include "protocol/limits.h"
 #include "tests/simulation/fleet/test_fleet.h"
-#include "tests/support/known_bug.h"
 
 namespace handoff::sim {
 namespace {
@@ -30,16 +29,60 @@ class DelayedCommandTest : public testing::Test, protected TestFleet {
   Task<Result<v1::Attachment>> start_takeover() {
     return start_attach(kDiskName, destination.get_name(), v1::ATTACH_MODE_TAKEOVER);
   }
+
+  v1::CommandState wait_for_state(const std::string& method_name) {
+    return controllers.wait_for_command(method_name).state();
+  }
+
+  // Withdraws a pending takeover.
+  void confirm_owner() {
+    attach_disk(source);
+    v1::ListCommandsRequest request;
+    request.set_only_pending(true);
+    EXPECT_EQ(
+        get_value(run(controllers.call_unary<v1::CommandList>("ListCommands", request))).commands_size(), 0);
+  }
+
+  void expect_completed_takeover(DiskClient& client) {
+    end_faults();
+    EXPECT_EQ(wait_for_state("AttachDisk"), v1::COMMAND_STATE_SUCCEEDED);
+    simulation.run_for(20s);
+    EXPECT_EQ(fetch_status(destination).groups_size(), 1);
+    EXPECT_FALSE(client.flush());
+  }
+
+  void set_request_delay(SimulatedHost& host, std::optional<Duration> delay) {
+    for (Node* controller : controllers.get_nodes()) {
+      topology.set_link_options(*controller, host.get_node(),
+                                delay ? std::optional(LinkOptions{.delay = *delay}) : std::nullopt);
+    }
+  }
+
+  v1::StartVmRequest make_start_request(const VmOracle& vm) {
+    v1::StartVmRequest request;
+    request.set_name(vm.name);
+    request.set_host(source.get_name());
+    return request;
+  }
+
+  void restart_controllers() {
+    for (Node* controller : controllers.get_nodes()) {
+      controller->kill();
+      controller->restart();
+    }
+    controllers.wait_for_catalog();
+  }
 };
 
-TEST_F(DelayedCommandTest, TakeoverThatWaitedInAFrozenHostDisplacesNoOwner) {
+TEST_F(DelayedCommandTest, WithdrawnTakeoverThatWaitedInAFrozenHostDisplacesNoOwner) {
   DiskClient client = attach_and_write();
   destination.get_node().freeze();
-  EXPECT_FALSE(run(start_takeover()));
+  EXPECT_ERROR(run(start_takeover()), ErrorCode::kPending);
+  confirm_owner();
   expect_undisturbed_owner(client);
 }
 
-TEST_F(DelayedCommandTest, TakeoverWhoseHostFreezesBeforeTheFenceDisplacesNoOwner) {
+TEST_F(DelayedCommandTest, WithdrawnTakeoverWhoseHostFrozeBeforeTheFenceDisplacesNoOwner) {
   DiskClient client = attach_and_write();
   for (Node* server : storage.get_nodes()) {
     topology.set_link_options(*server, destination.get_node(), LinkOptions{.delay = 100ms});
@@ -50,84 +93,152 @@ TEST_F(DelayedCommandTest, TakeoverWhoseHostFreezesBeforeTheFenceDisplacesNoOwne
     }
     destination.get_node().freeze();
   });
-  EXPECT_FALSE(run(start_takeover()));
+  EXPECT_ERROR(run(start_takeover()), ErrorCode::kPending);
+  confirm_owner();
   expect_undisturbed_owner(client);
+}
+
+using PendingTakeoverTest = DelayedCommandTest;
+
+TEST_F(PendingTakeoverTest, IsRejectedOnceTheOwnerHasReacquired) {
+  DiskClient client = attach_and_write();
+  get_operator_node().spawn([&](Runtime&) -> Task<> {
+    co_await sleep_for(1500ms);
+    destination.get_node().freeze();
+  });
+  EXPECT_FALSE(run(start_takeover()));
+  EXPECT_EQ(wait_for_state("AttachDisk"), v1::COMMAND_STATE_REJECTED);
+  expect_undisturbed_owner(client);
+}
+
+TEST_F(PendingTakeoverTest, CompletesAfterItsHostCrashedBehindItsOwnershipRecord) {
+  DiskClient client = attach_and_write();
+  ASSERT_OK(client.flush());
+  for (Node* server : storage.get_nodes()) {
+    topology.set_link_options(*server, destination.get_node(), LinkOptions{.delay = 100ms});
+  }
+  get_operator_node().spawn([&](Runtime&) -> Task<> {
+    for (bool has_sent_record = false; !has_sent_record; co_await sleep_for(10ms)) {
+      const auto status = co_await call_host(destination, wire::kGetHostStatus);
+      has_sent_record = !status->groups().empty() && status->groups(0).epoch() > 0;
+    }
+    destination.get_node().kill();
+  });
+  EXPECT_ERROR(run(start_takeover()), ErrorCode::kPending);
+  EXPECT_EQ(wait_for_state("AttachDisk"), v1::COMMAND_STATE_PENDING);
+  EXPECT_EQ(fetch_status(source).groups_size(), 0);
+  destination.get_node().restart();
+  expect_completed_takeover(client);
+  EXPECT_EQ(connect(attach_disk(destination)).read_block(0), 'a');
 }
 
 class StoppedClockCommandTest : public DelayedCommandTest {
  protected:
-  // Returns how much time the host's clocks have lost. The host stays frozen.
-  Duration fail_during_pause(Node& host, auto start_command) {
+  // The command's request waits in the socket of `host`, whose clocks stand still. The host stays frozen.
+  void call_during_pause(Node& host, auto start_command) {
     host.freeze();
     host.get_clock().set_drift(-999'999);
-    const Duration start_time = simulation.get_elapsed_time();
-    EXPECT_FALSE(run(start_command()));
-    host.get_clock().set_drift(0);
-    return simulation.get_elapsed_time() - start_time;
+    EXPECT_ERROR(run(start_command()), ErrorCode::kPending);
+    paused_hosts_.push_back(&host);
   }
 
-  Duration fail_takeover_during_pause() {
-    return fail_during_pause(destination.get_node(), [this] { return start_takeover(); });
+  void take_over_during_pause() {
+    call_during_pause(destination.get_node(), [this] { return start_takeover(); });
   }
 
-  Duration fail_stop_during_pause() {
-    const std::string name = create_vm(0, kIdleGuest).name;
-    return fail_during_pause(source.get_node(), [&] { return call_with_name("StopVm", name); });
+  void end_pause() {
+    for (Node* host : paused_hosts_) {
+      host->get_clock().set_drift(0);
+      host->thaw();
+    }
   }
 
-  int count_groups_after_pause() {
-    source.get_node().thaw();
-    simulation.run_for(1s);
-    return fetch_status(source).groups_size();
-  }
+ private:
+  std::vector<Node*> paused_hosts_;
 };
 
-TEST_F(StoppedClockCommandTest, ControllerExpiresATakeover) {
+TEST_F(StoppedClockCommandTest, TakeoverCompletes) {
   DiskClient client = attach_and_write();
-  fail_takeover_during_pause();
-  expect_undisturbed_owner(client);
-  EXPECT_OK(run(start_takeover()));
+  take_over_during_pause();
+  end_pause();
+  expect_completed_takeover(client);
 }
 
-TEST_F(StoppedClockCommandTest, TakeoverWithoutAControllerDisplacesNoOwner) {
+TEST_F(StoppedClockCommandTest, NextLeaderCompletesATakeover) {
   DiskClient client = attach_and_write();
-  fail_takeover_during_pause();
-  // The request of the failed command is already in the host's socket.
+  take_over_during_pause();
+  restart_controllers();
+  end_pause();
+  expect_completed_takeover(client);
+}
+
+TEST_F(StoppedClockCommandTest, WithdrawnTakeoverWithoutAControllerDisplacesNoOwner) {
+  DiskClient client = attach_and_write();
+  take_over_during_pause();
+  restart_controllers();
+  confirm_owner();
   topology.partition_nodes({&destination.get_node()}, controllers.get_nodes());
-  destination.get_node().thaw();
+  end_pause();
   simulation.run_for(20s);
   expect_undisturbed_owner(client);
 }
 
-TEST_F(StoppedClockCommandTest, TakeoverDisplacesNoOwnerWhoseLeaseHasExpired) {
+TEST_F(StoppedClockCommandTest, WithdrawnTakeoverDisplacesNoOwnerWhoseLeaseHasExpired) {
   DiskClient client = attach_and_write();
+  take_over_during_pause();
+  confirm_owner();
   source.get_node().freeze();
-  fail_takeover_during_pause();
-  destination.get_node().thaw();
+  simulation.run_for(5s);
+  end_pause();
   simulation.run_for(2s);
   expect_undisturbed_owner(client);
 }
 
-TEST_F(StoppedClockCommandTest, NextLeaderExpiresATakeover) {
-  DiskClient client = attach_and_write();
-  fail_takeover_during_pause();
-  for (Node* controller : controllers.get_nodes()) {
-    controller->kill();
-    controller->restart();
-  }
-  ASSERT_TRUE(simulation.run_until([&] { return controllers.find_leader().has_value(); }));
-  expect_undisturbed_owner(client);
+TEST_F(StoppedClockCommandTest, AttachmentDoesNotFollowALaterDetachment) {
+  attach_and_write();
+  ASSERT_OK(run(call_with_name("DetachDisk", kDiskName)));
+  call_during_pause(destination.get_node(), [this] {
+    return start_attach(kDiskName, destination.get_name(), v1::ATTACH_MODE_ACQUIRE);
+  });
+  ASSERT_OK(run(call_with_name("DetachDisk", kDiskName)));
+  EXPECT_EQ(wait_for_state("AttachDisk"), v1::COMMAND_STATE_SUPERSEDED);
+  end_pause();
+  simulation.run_for(20s);
+  EXPECT_EQ(fetch_status(destination).groups_size(), 0);
 }
 
-TEST_F(StoppedClockCommandTest, WallClockExpiresAStop) {
-  source.get_node().get_clock().step_wall_time(fail_stop_during_pause());
-  EXPECT_EQ(count_groups_after_pause(), 1);
+TEST_F(StoppedClockCommandTest, StopCompletes) {
+  const VmOracle& vm = create_vm(0, kIdleGuest);
+  call_during_pause(source.get_node(), [&] { return call_with_name("StopVm", vm.name); });
+  end_pause();
+  EXPECT_EQ(wait_for_state("StopVm"), v1::COMMAND_STATE_SUCCEEDED);
+  simulation.run_for(30s);
+  EXPECT_EQ(fetch_status(source).groups_size(), 0);
+  EXPECT_EQ(vm.get_boot_count(), 1);
 }
 
-TEST_F(StoppedClockCommandTest, StopExpiresWithoutAnyClock) {
-  fail_stop_during_pause();
-  EXPECT_KNOWN_BUG("stopped_clock_revives_command", "count_groups_after_pause",
-                   EXPECT_EQ(count_groups_after_pause(), 1));
+TEST_F(StoppedClockCommandTest, StartBootsNoGuestAfterALaterStop) {
+  const VmOracle& vm = create_vm(0, kIdleGuest);
+  ASSERT_OK(run(call_with_name("StopVm", vm.name)));
+  call_during_pause(source.get_node(), [&] { return call_api("StartVm", make_start_request(vm)); });
+  ASSERT_OK(run(call_with_name("StopVm", vm.name)));
+  const int boot_count = vm.get_boot_count();
+  end_pause();
+  simulation.run_for(30s);
+  EXPECT_EQ(vm.get_boot_count(), boot_count);
+  EXPECT_EQ(fetch_status(source).groups_size(), 0);
+}
+
+TEST_F(StoppedClockCommandTest, StartOnAnotherHostBootsOneGuest) {
+  const VmOracle& vm = create_vm(0, kIdleGuest);
+  ASSERT_OK(run(call_with_name("StopVm", vm.name)));
+  call_during_pause(source.get_node(), [&] { return call_api("StartVm", make_start_request(vm)); });
+  EXPECT_EQ(wait_for_state("StartVm"), v1::COMMAND_STATE_SUCCEEDED);
+  end_pause();
+  simulation.run_for(30s);
+  EXPECT_EQ(vm.get_boot_count(), 2);
+  EXPECT_EQ(fetch_status(source).groups_size(), 0);
+  EXPECT_OK(get_verdict());
 }
 
 TEST_F(DelayedCommandTest, WallClockStepDoesNotExpireLaterCommands) {
@@ -161,40 +272,61 @@ TEST_P(ClockStepTest, TakeoverSucceedsOrDisplacesNoOwner) {
 
 INSTANTIATE_TEST_SUITE_P(DelayMs, ClockStepTest, testing::Range(2800, 4400, 200));
 
-TEST_F(DelayedCommandTest, DetachThatWaitedInTheNetworkClosesNoExport) {
-  DiskClient client = attach_and_write();
-  for (Node* controller : controllers.get_nodes()) {
-    topology.set_link_options(*controller, source.get_node(), LinkOptions{.delay = 8s});
-  }
-  EXPECT_FALSE(run(call_with_name("DetachDisk", kDiskName)));
-  for (Node* controller : controllers.get_nodes()) {
-    topology.set_link_options(*controller, source.get_node(), std::nullopt);
-  }
+TEST_F(DelayedCommandTest, DetachThatWaitedInTheNetworkFlushesAndCompletes) {
+  attach_and_write();
+  set_request_delay(source, 8s);
+  EXPECT_ERROR(run(call_with_name("DetachDisk", kDiskName)), ErrorCode::kPending);
+  set_request_delay(source, std::nullopt);
+  EXPECT_EQ(wait_for_state("DetachDisk"), v1::COMMAND_STATE_SUCCEEDED);
+  DiskClient client = connect(attach_disk(source));
   expect_undisturbed_owner(client);
 }
 
-TEST_F(DelayedCommandTest, FailedStopOrDeletionLeavesTheVmRunning) {
-  const VmOracle& vm = create_vm(0, kIdleGuest);
+TEST_F(DelayedCommandTest, HostRefusesACloseOfAnEarlierGenerationOrForAnotherProcess) {
+  DiskClient client = attach_and_write();
+  const wire::HostStatus status = fetch_status(source);
+  wire::CloseGroupRequest request;
+  request.set_group_id(status.groups(0).group_id());
+  request.set_discard_if_full(true);
+  request.mutable_generation()->set_incarnation(status.incarnation());
+  request.mutable_generation()->set_number(1);
+  EXPECT_ERROR(run(call_host(source, wire::kCloseGroup, request)), ErrorCode::kStaleEpoch);
+  request.mutable_generation()->set_incarnation(status.incarnation() + 1);
+  request.mutable_generation()->set_number(UINT64_MAX);
+  EXPECT_ERROR(run(call_host(source, wire::kCloseGroup, request)), ErrorCode::kStaleEpoch);
+  expect_undisturbed_owner(client);
+}
+
+TEST_F(DelayedCommandTest, UnansweredStopOrDeletionCompletesWithoutAReboot) {
   for (const char* method_name : {"StopVm", "DeleteVm"}) {
-    for (Node* controller : controllers.get_nodes()) {
-      topology.partition_nodes({controller}, {&source.get_node()});
-    }
-    EXPECT_FALSE(run(call_with_name(method_name, vm.name)));
+    const VmOracle& vm = create_vm(0, kIdleGuest);
+    topology.partition_nodes(controllers.get_nodes(), {&source.get_node()});
+    EXPECT_ERROR(run(call_with_name(method_name, vm.name)), ErrorCode::kPending);
+    EXPECT_EQ(wait_for_state(method_name), v1::COMMAND_STATE_PENDING);
     end_faults();
+    EXPECT_EQ(wait_for_state(method_name), v1::COMMAND_STATE_SUCCEEDED);
     simulation.run_for(30s);
-    EXPECT_TRUE(is_served_on(vm, source));
+    EXPECT_EQ(fetch_status(source).groups_size(), 0);
     EXPECT_EQ(vm.get_boot_count(), 1);
   }
+}
+
+TEST_F(DelayedCommandTest, RejectedStopOrDeletionLeavesTheVmRunning) {
+  const VmOracle& vm = create_vm(0, kIdleGuest);
+  topology.partition_nodes(controllers.get_nodes(), {&source.get_node()});
+  simulation.run_for(10s);
+  EXPECT_ERROR(run(call_with_name("StopVm", vm.name)), ErrorCode::kFailedPrecondition);
+  EXPECT_ERROR(run(call_with_name("DeleteVm", vm.name)), ErrorCode::kFailedPrecondition);
+  end_faults();
+  simulation.run_for(30s);
+  EXPECT_TRUE(is_served_on(vm, source));
+  EXPECT_EQ(vm.get_boot_count(), 1);
 }
 
 TEST_F(DelayedCommandTest, StartBesideAClockStepAndAGracefulRestartIsReportedTruly) {
   const VmOracle& vm = create_vm(0, kIdleGuest);
   ASSERT_OK(run(call_with_name("StopVm", vm.name)));
-  v1::StartVmRequest request;
-  request.set_name(vm.name);
-  request.set_host(source.get_name());
   get_operator_node().spawn([&](Runtime&) -> Task<> {
-    // An earlier step would fail the command before its ownership record.
     while (true) {
       const auto status = co_await call_host(source, wire::kGetHostStatus);
       if (!status->groups().empty() && status->groups(0).epoch() > 0) {
@@ -208,24 +340,22 @@ TEST_F(DelayedCommandTest, StartBesideAClockStepAndAGracefulRestartIsReportedTru
     co_await source.request_stop().wait();
     source.get_node().restart();
   });
-  const bool has_started = run(call_api("StartVm", request)).has_value();
+  std::ignore = run(call_api("StartVm", make_start_request(vm)));
   simulation.run_for(30s);
-  EXPECT_EQ(is_served_on(vm, source), has_started);
+  EXPECT_EQ(is_served_on(vm, source), wait_for_state("StartVm") == v1::COMMAND_STATE_SUCCEEDED);
 }
 
-TEST_F(DelayedCommandTest, FailedStartLeavesTheVmStopped) {
+TEST_F(DelayedCommandTest, UnansweredStartBootsOneGuest) {
   const VmOracle& vm = create_vm(0, kIdleGuest);
   ASSERT_OK(run(call_with_name("StopVm", vm.name)));
   for (Node* controller : controllers.get_nodes()) {
     topology.block_link(*controller, source.get_node());
   }
-  v1::StartVmRequest request;
-  request.set_name(vm.name);
-  request.set_host(source.get_name());
-  EXPECT_FALSE(run(call_api("StartVm", request)));
+  EXPECT_ERROR(run(call_api("StartVm", make_start_request(vm))), ErrorCode::kPending);
   end_faults();
+  EXPECT_EQ(wait_for_state("StartVm"), v1::COMMAND_STATE_SUCCEEDED);
   simulation.run_for(30s);
-  EXPECT_EQ(vm.get_boot_count(), 1);
+  EXPECT_EQ(vm.get_boot_count(), 2);
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 // A source that cannot learn the outcome of its commit, but still answers the controller.
 
 #include "tests/simulation/fleet/test_fleet.h"
-#include "tests/support/known_bug.h"
 
 namespace handoff::sim {
 namespace {
@@ -28,14 +27,11 @@ class InDoubtSourceTest : public testing::Test, protected TestFleet {
 };
 
 TEST_F(InDoubtSourceTest, VmRestartsDuringThePartition) {
-  const bool has_restarted = wait_for_restart();
-  EXPECT_KNOWN_BUG("in_doubt_source_blocks_restart", "has_restarted", EXPECT_TRUE(has_restarted));
-  topology.heal_partitions();
-  EXPECT_TRUE(wait_for_restart());
+  EXPECT_TRUE(wait_until([&] { return vm.get_boot_count() == 2; }, 65s, 1s));
+  EXPECT_OK(get_verdict());
 }
 
 TEST_F(InDoubtSourceTest, VmRestartsOnceTheSourceIsPoweredOff) {
-  simulation.run_for(1min);
   source.get_node().cut_power();
   EXPECT_TRUE(wait_for_restart());
 }

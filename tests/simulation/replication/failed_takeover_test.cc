@@ -1,5 +1,4 @@
 #include "tests/simulation/replication/replication_cluster.h"
-#include "tests/support/known_bug.h"
 
 namespace handoff::replication {
 namespace {
@@ -57,10 +56,10 @@ TEST_F(FailedTakeoverTest, OwnerSurvivesTakeoverWhoseRecordReachesOneReplica) {
   expect_first_serves();
 }
 
-TEST_F(FailedTakeoverTest, OwnerSurvivesTakeoverWhoseCommandExpiresDuringTheLeaseWait) {
+TEST_F(FailedTakeoverTest, OwnerSurvivesTakeoverThatIsClosedDuringTheLeaseWait) {
   Result<> status;
   start_takeover([&] { return status; });
-  status = make_error(ErrorCode::kUnavailable, "the command has expired");
+  status = make_error(ErrorCode::kUnavailable, "a later request has closed the group");
 
   EXPECT_ERROR(second.run(takeover.wait()), ErrorCode::kUnavailable);
   expect_first_serves();
@@ -95,8 +94,9 @@ TEST_F(DataLogOutageTest, TakeoverCompletesIfTheQuorumReturnsSoonAfterTheLeaseWa
   EXPECT_EQ(second.read_block(0).value(), 2);
 }
 
-TEST_F(FailedTakeoverTest, OwnerSurvivesTakeoverThatCrashesBeforeItsDataLogsStart) {
+TEST_F(FailedTakeoverTest, RecordEndsTheOwnerAndLosesNoFlushedWriteIfTheTakeoverCrashes) {
   const uint64_t epoch = first.group->get_epoch();
+  ASSERT_OK(first.write_block(0, 7));
   start_takeover();
   ASSERT_TRUE(simulation.run_until([&] { return second.group->get_epoch() > epoch; }, 5s));
   second.node.freeze();
@@ -107,8 +107,10 @@ TEST_F(FailedTakeoverTest, OwnerSurvivesTakeoverThatCrashesBeforeItsDataLogsStar
     ASSERT_EQ(get_replica_state(index, get_data_log()).last().epoch(), epoch);
   }
 
-  const bool does_owner_serve = first.run(first.group->wait_until_serving(), 12s).has_value();
-  EXPECT_KNOWN_BUG("unfinished_takeover_ends_owner", "does_owner_serve", EXPECT_TRUE(does_owner_serve));
+  EXPECT_ERROR(first.run(first.group->wait_until_serving(), 12s), ErrorCode::kNotOwner);
+  first.open_group(layout);
+  ASSERT_OK(first.run(first.group->acquire(wire::OPEN_MODE_TAKEOVER)));
+  EXPECT_EQ(first.read_block(0).value(), 7);
 }
 
 TEST_F(FailedTakeoverTest, FrozenTakeoverFailsAfterTheOwnerHasReacquired) {

@@ -9,7 +9,9 @@
 #include <thread>
 
 #include "api/channel.h"
+#include "api/commands.h"
 #include "api/controller.grpc.pb.h"
+#include "api/status.h"
 #include "client/volume_transfer.h"
 #include "io/uring/socket_address.h"
 #include "tests/support/require_success.h"
@@ -35,7 +37,8 @@ class MockController : public v1::Controller::Service {
 
   std::string get_address() const { return fmt::format("127.0.0.1:{}", port_); }
 
-  Status CheckLeader(ServerContext* context, const wire::Empty*, v1::Leader*) override {
+  Status CheckLeader(ServerContext* context, const wire::Empty*, v1::Leader* leader) override {
+    leader->set_command_id(next_command_id == 0 ? 0 : next_command_id++);
     if (should_freeze_on_probe) {
       is_frozen_ = true;
       ++frozen_probe_count;
@@ -44,7 +47,19 @@ class MockController : public v1::Controller::Service {
     return is_leader ? Status::OK : Status(failure_code, "not the leader");
   }
 
-  Status CreateDisk(ServerContext*, const v1::CreateDiskRequest*, v1::Disk*) override {
+  Status GetCommand(ServerContext*, const v1::OperationRequest*, v1::Command* command) override {
+    command->set_state(command_state);
+    return Status::OK;
+  }
+
+  Status CreateDisk(ServerContext* context, const v1::CreateDiskRequest*, v1::Disk*) override {
+    if (const auto id = context->client_metadata().find(api::kCommandIdKey);
+        id != context->client_metadata().end()) {
+      last_command_id = std::stoull(std::string(id->second.data(), id->second.size()));
+    }
+    if (pending_answer_count-- > 0) {
+      return api::encode_status(api::make_pending_answer(last_command_id, "injected").value());
+    }
     return handle_call();
   }
 
@@ -87,6 +102,11 @@ class MockController : public v1::Controller::Service {
     return handle_call();
   }
 
+  // 0 stands for a controller of version 0.2.
+  std::atomic<uint64_t> next_command_id = 0;
+  std::atomic<uint64_t> last_command_id = 0;
+  std::atomic<v1::CommandState> command_state = v1::COMMAND_STATE_PENDING;
+  std::atomic<int> pending_answer_count = 0;
   std::atomic<bool> is_leader = false;
   std::atomic<bool> should_freeze_on_probe = false;
   std::atomic<int> frozen_probe_count = 0;
@@ -149,6 +169,44 @@ TEST_F(ApiClientTest, DoesNotRepeatACallThatMayHaveTakenEffect) {
   EXPECT_EQ(leader_.call_count + standby_.call_count, 1);
 }
 
+TEST_F(ApiClientTest, RepeatsACommandWithItsIdOnTheNextLeader) {
+  leader_.next_command_id = 100;
+  standby_.next_command_id = 200;
+  leader_.failing_call_number = 1;
+  leader_.successor = &standby_;
+  EXPECT_TRUE(create_client()->call(kCreateDisk));
+  EXPECT_EQ(leader_.last_command_id, 100);
+  EXPECT_EQ(standby_.last_command_id, 100);
+}
+
+TEST_F(ApiClientTest, RefusalOfARepeatedCommandIsARejectionOnlyIfItsRecordSaysSo) {
+  for (const v1::CommandState state : {v1::COMMAND_STATE_PENDING, v1::COMMAND_STATE_REJECTED}) {
+    leader_.is_leader = true;
+    standby_.is_leader = false;
+    leader_.next_command_id = 100;
+    leader_.successor = &standby_;
+    leader_.failing_call_number = leader_.call_count + 1;
+    standby_.failing_call_number = standby_.call_count + 1;
+    standby_.failure_code = grpc::FAILED_PRECONDITION;
+    standby_.command_state = state;
+    const Error error = create_client()->call(kCreateDisk).error();
+    const bool is_pending = state == v1::COMMAND_STATE_PENDING;
+    EXPECT_EQ(error.code, is_pending ? ErrorCode::kPending : ErrorCode::kFailedPrecondition);
+    EXPECT_EQ(error.message.find("handoff command wait 100") != std::string::npos, is_pending);
+  }
+}
+
+TEST_F(ApiClientTest, WaitsForAPendingCommandOnlyWithAPendingTimeout) {
+  leader_.next_command_id = 100;
+  leader_.pending_answer_count = 3;
+  EXPECT_EQ(create_client()->call(kCreateDisk).error().code, ErrorCode::kPending);
+  const auto client = require_success(
+      ApiClient::create({.controller_addresses = {leader_.get_address()}, .pending_timeout = 2min}));
+  const uint64_t command_id = leader_.next_command_id;
+  EXPECT_TRUE(client->call(kCreateDisk));
+  EXPECT_EQ(leader_.last_command_id, command_id);
+}
+
 TEST_F(ApiClientTest, RefusalOfARepeatedChangeLeavesTheOutcomeUnknown) {
   standby_.is_leader = true;
   standby_.successor = &leader_;
@@ -158,7 +216,7 @@ TEST_F(ApiClientTest, RefusalOfARepeatedChangeLeavesTheOutcomeUnknown) {
   const auto client = create_client();
   const auto repeated = client->call(kCordonHost);
   ASSERT_FALSE(repeated);
-  EXPECT_EQ(repeated.error().code, ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(repeated.error().code, ErrorCode::kPending);
   EXPECT_THAT(repeated.error().message, HasSubstr("may have taken effect"));
   leader_.failing_call_number = 2;
   const auto refused = client->call(kCordonHost);
