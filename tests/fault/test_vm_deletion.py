@@ -20,7 +20,9 @@ def test_a_deletion_on_a_full_pool_drops_no_acknowledged_write(make_cluster):
     cluster.run_json("disk", "delete", "ballast")
     if "error" in deletion:
         assert "--discard-unflushed" in deletion["error"]["message"]
-        cluster.wait_for_success("vm", "delete", "vm")
+        commands = cluster.run_json("command", "list")["commands"]
+        [command_id] = [entry["id"] for entry in commands if entry["method"] == "DeleteVm"]
+        cluster.run_json("command", "wait", command_id)
 
     export = connect_to_export(cluster.run_json("disk", "attach", "root", "--host", "host-1"))
     assert export.pread(len(expected), MIB) == expected

@@ -73,7 +73,7 @@ def test_an_interrupt_ends_the_wait_and_cancel_ends_the_drain(cluster):
             assert any("\x1b[2A" in line and "0/1 VMs moved" in line for line in screen)
             process.send_signal(signal.SIGINT)
             message = json.loads(process.communicate()[0])["error"]["message"]
-    assert process.returncode == 1
+    assert process.returncode == 3
 
     [drain] = cluster.run_json("drain", "list")["drains"]
     assert drain["state"] == "running" and f"handoff drain cancel {drain['id']}" in message

@@ -245,10 +245,8 @@ Task<Result<>> end_ownership(Term& term, Group& group, const v1::DetachDiskReque
   if (!result && result.error().code == ErrorCode::kNoSpace && request.discard_unflushed()) {
     result = co_await term.groups.detach_group(group, /*discard_if_full=*/true, grace_periods);
   }
-  // An owner that still serves the disk after a fence has begun no close, and never will.
   if (result || (!attempt.is_continuation() && sends_close && group.record.has_owner() &&
-                 !group.record.has_unanswered_open() && group.record.opening_host().empty() &&
-                 co_await term.groups.confirm_owner(group))) {
+                 group.record.opening_host().empty() && co_await term.groups.withdraw_close(group))) {
     co_return result;
   }
   co_return make_pending_error(result.error());

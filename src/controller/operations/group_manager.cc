@@ -175,6 +175,16 @@ Task<Result<wire::GroupStatus>> GroupManager::confirm_owner(Group& group) {
   }
 }
 
+Task<bool> GroupManager::withdraw_close(Group& group) {
+  const std::string host_name = group.record.owner().host();
+  if (!co_await host_client_.fence_group(group, host_name, /*min_epoch=*/0)) {
+    co_return false;
+  }
+  const auto host_status = co_await host_client_.fetch_status(host_name);
+  const wire::GroupStatus* status = host_status ? find_group_status(**host_status, group.get_id()) : nullptr;
+  co_return status != nullptr && status->state() != wire::GROUP_STATE_CLOSING;
+}
+
 Task<> GroupManager::resolve_unanswered_open(Group& group) {
   const stored::Group& record = group.record;
   if (!has_outstanding_open(record)) {
@@ -393,7 +403,10 @@ Task<Result<>> GroupManager::start_vm(Group& group, std::string host_name, Start
     if (status) {
       break;
     }
-    ++group.failure_counts[group.boot_host];
+    // The host that an operator chose stays preferred while it is up.
+    if (host_name.empty() || status.error().code != ErrorCode::kPending) {
+      ++group.failure_counts[group.boot_host];
+    }
     failures.emplace(group.boot_host, status.error());
     if (!host_name.empty() || is_transient(status.error()) || status.error().code == ErrorCode::kPending ||
         is_attached(group.record) || failures.size() == kMaxStartHostCount) {

@@ -49,6 +49,9 @@ class GroupManager {
   // Returns its status, or fails unless it still has the group.
   Task<Result<wire::GroupStatus>> confirm_owner(Group& group);
 
+  // Whether the recorded owner has begun no close, and never will for an earlier request.
+  Task<bool> withdraw_close(Group& group);
+
   // Checks the host and reserves its capacity before the first suspension. kPending means that the request
   // may still take effect, until the ownership log has a later record. It has none after any other error.
   Task<Result<wire::GroupStatus>> open_group(Group& group, std::string host_name, wire::OpenMode mode);

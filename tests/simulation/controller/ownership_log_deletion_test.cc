@@ -30,6 +30,17 @@ class OwnershipLogDeletionTest : public ControllerTest, public testing::WithPara
     ASSERT_TRUE(simulation.run_until(is_started, 60s));
   }
 
+  // Replaces the leader by one that does not continue the command, as after one of version 0.2.
+  void abandon_command() {
+    std::vector<controller::Mutation> mutations;
+    for (const auto& [key, value] : controllers.get_store().create_backup()) {
+      if (key.starts_with(controller::format_key_prefix<stored::Command>())) {
+        mutations.push_back({key, std::nullopt});
+      }
+    }
+    controllers.commit_records(mutations);
+  }
+
   // Returns the highest epoch of which a quorum of the ownership log has a record.
   uint64_t get_record_epoch() {
     std::vector<uint64_t> epochs;
@@ -98,7 +109,7 @@ class OwnershipLogDeletionTest : public ControllerTest, public testing::WithPara
 
 TEST_P(OwnershipLogDeletionTest, ResumedDeletionExceedsTheDelayedEpoch) {
   start_deletion();
-  restart_leader();
+  abandon_command();
   simulation.run_for(10s);
   const uint64_t delayed_epoch = commit_delayed_record();
   check_new_owner(attach_new_owner(), delayed_epoch);
@@ -106,7 +117,7 @@ TEST_P(OwnershipLogDeletionTest, ResumedDeletionExceedsTheDelayedEpoch) {
 
 TEST_P(OwnershipLogDeletionTest, PartialDeletionExceedsTheDelayedEpoch) {
   start_deletion();
-  restart_leader();
+  abandon_command();
   simulation.run_for(10s);
   const uint64_t delayed_epoch = commit_delayed_record();
   delete_first_replica();
@@ -126,7 +137,7 @@ TEST_P(OwnershipLogDeletionTest, DeletionThatOutlastsItsLeaseExceedsTheDelayedEp
 
 TEST_P(OwnershipLogDeletionTest, ResumedDeletionDoesNotDisplaceALiveOwner) {
   start_deletion();
-  restart_leader();
+  abandon_command();
   simulation.run_for(10s);
   start_delayed_takeover();
   simulation.run_for(1s);
@@ -138,7 +149,7 @@ TEST_P(OwnershipLogDeletionTest, ResumedDeletionDoesNotDisplaceALiveOwner) {
 
 TEST_P(OwnershipLogDeletionTest, PartialDeletionWaitsForTheDelayedLease) {
   start_deletion();
-  restart_leader();
+  abandon_command();
   simulation.run_for(10s);
   start_delayed_takeover();
   simulation.run_for(1s);

@@ -79,9 +79,19 @@ TEST_F(RunLeaseTest, StopAndStartDoNotBypassTheRestartLease) {
   stop_host(0);
   restart_with_empty_directory();
   simulation.run_for(4s);
+  EXPECT_TRUE(is_refused("StopVm", "name: 'web'", kPending, "run lease"));
+  EXPECT_TRUE(wait_until([&] { return try_call("StartVm", "name: 'web'").has_value(); }, 90s));
+  wait_for_replacement(0s);
+}
+
+TEST_F(RunLeaseTest, DeletionAndCreationDoNotBypassTheRestartLease) {
+  stop_host(0);
+  restart_with_empty_directory();
+  simulation.run_for(4s);
   EXPECT_TRUE(is_refused("DeleteVm", "name: 'web' discard_unflushed: true", kPending, "run lease"));
-  EXPECT_TRUE(wait_until([&] { return try_call("StopVm", "name: 'web'").has_value(); }, 90s));
-  call("StartVm", "name: 'web'");
+  EXPECT_FALSE(try_call("StartVm", "name: 'web'"));
+  ASSERT_EQ(controllers.wait_for_command("DeleteVm", 90s).state(), v1::COMMAND_STATE_SUCCEEDED);
+  call("CreateVm", "spec { name: 'web' workload {} } disks: 'web'");
   wait_for_replacement(0s);
 }
 

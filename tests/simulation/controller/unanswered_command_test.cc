@@ -150,7 +150,8 @@ TEST_F(UnansweredCommandTest, DetachmentThatOnlyReportsShowSucceeds) {
       co_await sleep_for(delay);
       refuse_controllers(0);
     });
-    if (simulation.get_elapsed_time() - start_time > 3s) {
+    // Otherwise the command has ended before the fault.
+    if (simulation.get_elapsed_time() - start_time > delay + 100ms) {
       results.insert(detachment.has_value());
     }
     simulation.run_for(30s);
@@ -265,6 +266,26 @@ TEST_F(UnansweredCommandTest, GuestOfAPendingStartKeepsRunningWhenItsHostReturns
   EXPECT_EQ(wait_for_state("StartVm"), v1::COMMAND_STATE_SUCCEEDED);
   simulation.run_for(30s);
   expect_running("web", 2);
+}
+
+TEST_F(UnansweredCommandTest, DelayedRestartDoesNotDisplaceAnOwnerThatHasReturned) {
+  create_vm("web", "host-0");
+  call("CordonHost", "name: 'host-2'");
+  call("CordonHost", "name: 'host-3'");
+  topology.isolate_node(hosts[0].get_node());
+  wait_for_record<stored::Group>([](const stored::Group& group) { return group.opening_host() == "host-1"; });
+  hosts[1].get_node().freeze();
+  simulation.run_for(10s);
+  topology.heal_partitions();
+  simulation.run_for(20s);
+  // The guest now runs only under the controller's lease, and storage would let the request pass.
+  topology.partition_nodes({&hosts[0].get_node()}, storage.get_nodes());
+  simulation.run_for(10s);
+  hosts[1].get_node().thaw();
+  simulation.run_for(20s);
+  topology.heal_partitions();
+  simulation.run_for(10s);
+  expect_running("web", 1);
 }
 
 TEST_F(UnansweredCommandTest, StopReportsThatTheHostCrashedBeforeItsFlush) {

@@ -67,7 +67,8 @@ TEST_F(VmStateTest, AlertFollowsTheDestinationWhileTheSourceLacksTheOutcome) {
   simulation.run_for(500ms);
   topology.partition_nodes({&hosts[0].get_node()}, storage.get_nodes());
   topology.block_link(hosts[1].get_node(), hosts[0].get_node());
-  simulation.run_for(20s);
+  // The controller reads storage for the source only after 10 s.
+  simulation.run_for(3s);
   ASSERT_EQ(get_vm("web").state(), v1::VM_STATE_MIGRATING);
   EXPECT_FALSE(is_reported_down());
   hosts[1].get_node().kill();

@@ -107,9 +107,13 @@ TEST_F(VmTest, RefusedCreationLeavesNoVm) {
 TEST_F(VmTest, RepeatedCreationWaitsForTheFirstOne) {
   call("CreateDisk", "name: 'd' size: 4096");
   const std::string request = "spec { name: 'vm' workload {} } disks: 'd' ";
-  hosts[0].get_node().freeze();
+  guests.broken_host = "host-0";
+  for (Node* server : storage.get_nodes()) {
+    simulation.get_topology().set_link_options(hosts[0].get_node(), *server, LinkOptions{.delay = 300ms});
+  }
   start_call("CreateVm", request + "host: 'host-0'");
   simulation.run_for(1s);
+  ASSERT_EQ(get_vm("vm").state(), v1::VM_STATE_STARTING);
   EXPECT_OK(try_call("CreateVm", request + "host: 'host-1'"));
   simulation.run_for(1min);
   EXPECT_TRUE(is_running_as_recorded("vm"));

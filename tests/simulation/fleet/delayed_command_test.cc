@@ -65,6 +65,12 @@ class DelayedCommandTest : public testing::Test, protected TestFleet {
     return request;
   }
 
+  void cordon_other_hosts() {
+    for (size_t index = 1; index < hosts.size(); ++index) {
+      ASSERT_OK(run(call_with_name("CordonHost", hosts[index].get_name())));
+    }
+  }
+
   void restart_controllers() {
     for (Node* controller : controllers.get_nodes()) {
       controller->kill();
@@ -138,7 +144,9 @@ class StoppedClockCommandTest : public DelayedCommandTest {
   void call_during_pause(Node& host, auto start_command) {
     host.freeze();
     host.get_clock().set_drift(-999'999);
-    EXPECT_ERROR(run(start_command()), ErrorCode::kPending);
+    const auto answer = run(start_command());
+    // A stop or a start may complete without that host.
+    EXPECT_TRUE(answer || answer.error().code == ErrorCode::kPending) << answer.error().message;
     paused_hosts_.push_back(&host);
   }
 
@@ -220,12 +228,13 @@ TEST_F(StoppedClockCommandTest, StopCompletes) {
 TEST_F(StoppedClockCommandTest, StartBootsNoGuestAfterALaterStop) {
   const VmOracle& vm = create_vm(0, kIdleGuest);
   ASSERT_OK(run(call_with_name("StopVm", vm.name)));
+  cordon_other_hosts();
   call_during_pause(source.get_node(), [&] { return call_api("StartVm", make_start_request(vm)); });
   ASSERT_OK(run(call_with_name("StopVm", vm.name)));
-  const int boot_count = vm.get_boot_count();
+  EXPECT_EQ(wait_for_state("StartVm"), v1::COMMAND_STATE_SUPERSEDED);
   end_pause();
   simulation.run_for(30s);
-  EXPECT_EQ(vm.get_boot_count(), boot_count);
+  EXPECT_EQ(vm.get_boot_count(), 1);
   EXPECT_EQ(fetch_status(source).groups_size(), 0);
 }
 
@@ -348,6 +357,7 @@ TEST_F(DelayedCommandTest, StartBesideAClockStepAndAGracefulRestartIsReportedTru
 TEST_F(DelayedCommandTest, UnansweredStartBootsOneGuest) {
   const VmOracle& vm = create_vm(0, kIdleGuest);
   ASSERT_OK(run(call_with_name("StopVm", vm.name)));
+  cordon_other_hosts();
   for (Node* controller : controllers.get_nodes()) {
     topology.block_link(*controller, source.get_node());
   }

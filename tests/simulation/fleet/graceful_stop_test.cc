@@ -117,7 +117,7 @@ TEST_F(GracefulStopTest, BootsNoGuestThatItWouldEndAtOnce) {
   EXPECT_EQ(vm.get_boot_count(), 1);
 }
 
-TEST_F(GracefulStopTest, RefusesToDetachADiskThatItWillReopen) {
+TEST_F(GracefulStopTest, DetachmentOfADiskThatItWillReopenIsPendingUntilTheRestart) {
   create_disk(kDiskName, kMiB, /*has_base_image=*/false);
   const v1::Attachment attachment = attach_disk(source);
   DiskClient client = connect(attachment);
@@ -131,15 +131,15 @@ TEST_F(GracefulStopTest, RefusesToDetachADiskThatItWillReopen) {
   ASSERT_TRUE(wait_until([&] { return !try_connect(attachment); }, 10s));
   const auto detached = run(call_with_name("DetachDisk", kDiskName));
   ASSERT_FALSE(detached);
+  EXPECT_EQ(detached.error().code, ErrorCode::kPending);
   EXPECT_THAT(detached.error().message, testing::HasSubstr("the host is stopping"));
 
   source.get_node().get_disk().set_stalled(false);
   ASSERT_TRUE(wait_for_exit(kMaxStopDuration));
   source.get_node().restart();
-  simulation.run_for(2 * wire::kReportInterval);
-  EXPECT_EQ(connect(attachment).read_block(0), 'a');
-  EXPECT_OK(run(call_with_name("DetachDisk", kDiskName)));
+  EXPECT_EQ(controllers.wait_for_command("DetachDisk").state(), v1::COMMAND_STATE_SUCCEEDED);
   EXPECT_FALSE(try_connect(attachment));
+  EXPECT_EQ(connect(attach_disk(destination)).read_block(0), 'a');
 }
 
 TEST_F(GracefulStopTest, IncomingExportKeepsItsName) {

@@ -181,14 +181,13 @@ TEST_F(ApiClientTest, RepeatsACommandWithItsIdOnTheNextLeader) {
 
 TEST_F(ApiClientTest, RefusalOfARepeatedCommandIsARejectionOnlyIfItsRecordSaysSo) {
   for (const v1::CommandState state : {v1::COMMAND_STATE_PENDING, v1::COMMAND_STATE_REJECTED}) {
-    leader_.is_leader = true;
-    standby_.is_leader = false;
-    leader_.next_command_id = 100;
-    leader_.successor = &standby_;
-    leader_.failing_call_number = leader_.call_count + 1;
+    standby_.is_leader = true;
+    standby_.next_command_id = 100;
+    standby_.successor = &leader_;
     standby_.failing_call_number = standby_.call_count + 1;
-    standby_.failure_code = grpc::FAILED_PRECONDITION;
-    standby_.command_state = state;
+    leader_.failing_call_number = leader_.call_count + 1;
+    leader_.failure_code = grpc::FAILED_PRECONDITION;
+    leader_.command_state = state;
     const Error error = create_client()->call(kCreateDisk).error();
     const bool is_pending = state == v1::COMMAND_STATE_PENDING;
     EXPECT_EQ(error.code, is_pending ? ErrorCode::kPending : ErrorCode::kFailedPrecondition);
