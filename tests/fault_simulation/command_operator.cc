@@ -203,6 +203,10 @@ Task<Result<>> CommandOperator::check_names() {
     if (!tasks_.empty()) {
       co_return make_error(ErrorCode::kTimeout, "a command or a query has not returned");
     }
+    // A pending start may wait for the cordons of interrupted drains.
+    for (size_t index = 0; index < fleet_.hosts.size() && !oracles_.contains(Subject::kCordon); ++index) {
+      std::ignore = co_await fleet_.call_with_name("UncordonHost", fleet_.hosts[index].get_name());
+    }
     v1::ListCommandsRequest request;
     request.set_only_pending(true);
     CO_ASSIGN_OR_RETURN(const auto list, co_await fleet_.call_api<v1::CommandList>("ListCommands", request));

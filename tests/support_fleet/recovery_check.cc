@@ -17,6 +17,7 @@ constexpr Duration kProgressTimeout = 150s;
 constexpr Duration kScanTimeout = 1s;
 constexpr Duration kRecoveryInterval = 60s;
 constexpr Duration kShardResetDuration = 10s;
+constexpr Duration kAdmissionTimeout = 5s;
 constexpr size_t kCatalogReplicaCount = 3;
 
 template <typename... Args>
@@ -80,6 +81,10 @@ Task<Result<>> run_command(Fleet& fleet, std::string method_name, std::string na
 }
 
 Task<Result<>> check_and_stop_vm(Fleet& fleet, VmOracle& vm, VmRestarts restarts) {
+  // A deletion whose client has gone may still wait for its admission.
+  if (vm.deletions.sent_count > vm.deletions.answered_count) {
+    co_await sleep_for(kAdmissionTimeout);
+  }
   if (vm.is_stopped_by_operator) {
     CO_RETURN_IF_ERROR(co_await retry_until_success([&] { return fleet.start_vm(vm); }));
   }
