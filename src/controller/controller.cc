@@ -219,7 +219,7 @@ Task<Result<>> Controller::check_access(Term& term, Access access) const {
   const bool may_be_current =
       term.catalog.is_verified() || (!term.catalog.is_outdated() && get_time() >= first_report_deadline_);
   if (access == Access::kQuery && !may_be_current) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "etcd lacks the latest records, and {}",
+    co_return make_error(ErrorCode::kFailedPrecondition, "etcd may lack the latest records, and {}",
                          term.inventory.check_writable().error().message);
   }
   co_return {};

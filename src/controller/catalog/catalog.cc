@@ -53,8 +53,15 @@ void Catalog::record_witness(const wire::CatalogWitness& witness) {
   if (holder_) {
     holder_->update_layout(witness_.layout());
   } else {
+    // A replica has a transaction before etcd does, but never two.
+    const auto compare_head = [this](const std::string& metadata) {
+      if (stored::CatalogHead head;
+          head.ParseFromString(metadata) && head.transaction_number() > get_transaction_number() + 1) {
+        mark_outdated();
+      }
+    };
     LogHolder::Callbacks callbacks{std::bind_front(&Catalog::reserve_epoch, this),
-                                   [this](const Error& cause) { set_status(Failure(cause)); }};
+                                   [this](const Error& cause) { set_status(Failure(cause)); }, compare_head};
     log_.emplace(holder_.emplace(runtime_, controller_name_, witness_.layout(), std::move(callbacks)));
   }
   location_changed_.notify_all();
@@ -227,7 +234,7 @@ Task<Result<>> Catalog::seed_log() {
 Task<Result<>> Catalog::replay_log() {
   const RecordSet& records = cache_.get_records();
   CO_ASSIGN_OR_RETURN(std::vector<Mutation> mutations, co_await log_->read_last_transaction());
-  if (records.compute_hash_after(mutations) != log_->get_head().content_hash()) {
+  if (!cache_.is_consistent() || records.compute_hash_after(mutations) != log_->get_head().content_hash()) {
     CO_ASSIGN_OR_RETURN(const RecordSet log_records, co_await log_->read_records());
     CO_RETURN_IF_ERROR(co_await schema_.check_records(log_records.get_values()));
     mutations = co_await records.compute_difference(log_records);

@@ -73,6 +73,9 @@ Task<Result<std::string>> LogHolder::acquire(Evidence evidence) {
   }
   replicas_.set_catalog_end(evidence.is_end_confirmed ? std::optional(evidence.known_end) : std::nullopt);
   const Poll poll = co_await replication::probe_replicas(replicas_);
+  for (const Vote& vote : poll.votes) {
+    callbacks_.on_metadata(vote.state.metadata());
+  }
   const Starts starts = list_starts();
   // The known end is that of the last transaction with an effect, so it also covers a write that a power loss
   // has torn. Otherwise the vote of such a replica would not count.

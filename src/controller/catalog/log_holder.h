@@ -15,6 +15,8 @@ class LogHolder {
     std::function<Task<Result<>>(uint64_t epoch)> reserve_epoch;
     // Receives the cause while appends cannot commit.
     std::function<void(const Error&)> on_outage;
+    // Receives the metadata value of each replica that answers an acquisition, even without a quorum.
+    std::function<void(const std::string&)> on_metadata;
   };
 
   // What an acquisition knows from outside the log.

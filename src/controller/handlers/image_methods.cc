@@ -120,6 +120,11 @@ Task<Result<wire::DiskLayout>> prepare_export(Term& term, const v1::ExportVolume
     }
     co_return std::move(volume.layout);
   }
+  if (!term.catalog.is_verified()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the name may belong to another volume by now, so export by --volume-id: {}",
+                         term.inventory.check_writable().error().message);
+  }
   if (request.has_image()) {
     CO_ASSIGN_OR_RETURN(const Image* const image, resolve_image(term.inventory, request.image()));
     *layout.mutable_overlay() = build_volume_layout(term.inventory, image->record.volume());

@@ -11,6 +11,10 @@ namespace handoff::controller {
 
 CatalogCreator::CatalogCreator(const Context& context, Catalog& catalog)
     : context_(context), inventory_(context.inventory), catalog_(catalog) {
+  // An empty etcd says nothing about a cluster whose nodes are silent.
+  if (!has_stored_cluster_id_ && !has_stored_logs_ && !context.options.is_new_cluster) {
+    catalog_.mark_outdated();
+  }
   tasks_.spawn(request_creation_when_possible());
 }
 

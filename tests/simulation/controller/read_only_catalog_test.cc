@@ -47,6 +47,7 @@ TEST_F(ReadOnlyCatalogTest, NewLeaderAnswersQueriesAndKeepsGuestsRunningDuringAS
   EXPECT_TRUE(is_read_only());
   EXPECT_EQ(get_vm("web").host(), "host-0");
   EXPECT_TRUE(get_host("host-0").is_cordoned());
+  EXPECT_TRUE(is_refused("ExportVolume", "disk: 'web'", ErrorCode::kFailedPrecondition, "--volume-id"));
   EXPECT_TRUE(call<v1::ClusterStatus>("GetClusterStatus").catalog().is_read_only());
 
   std::ranges::for_each(storage.get_nodes(), &Node::restart);
@@ -78,13 +79,32 @@ TEST_F(ReadOnlyCatalogTest, LeaderNeitherActsOnABackupNorAnswersFromIt) {
   }
   restore_backup(backup);
   simulation.run_for(2min);
-  EXPECT_TRUE(is_refused("GetVm", "name: 'web'", ErrorCode::kFailedPrecondition, "etcd lacks"));
+  EXPECT_TRUE(is_refused("GetVm", "name: 'web'", ErrorCode::kFailedPrecondition, "etcd may lack"));
   EXPECT_EQ(guests.running_guests.count("web"), 1);
 
   simulation.get_topology().heal_partitions();
   controllers.wait_for_catalog();
   EXPECT_TRUE(is_running_as_recorded("web"));
   EXPECT_EQ(guests.boot_counts.at("web"), 2);
+}
+
+// The nodes have not heard of the command, but the remaining replica has it.
+TEST_F(ReadOnlyCatalogTest, OneReplicaShowsThatABackupIsOutdated) {
+  simulation.run_for(2s);
+  const auto backup = controllers.get_store().create_backup();
+  call("CreateDisk", "name: 'data' size: 4096");
+  kill_quorum();
+  restore_backup(backup);
+  EXPECT_TRUE(is_refused("GetDisk", "name: 'data'", ErrorCode::kFailedPrecondition, "etcd may lack"));
+}
+
+TEST_F(ReadOnlyCatalogTest, EmptyEtcdAnswersNoQueryWhileEveryNodeIsSilent) {
+  std::ranges::for_each(storage.get_nodes(), &Node::kill);
+  for (SimulatedHost& host : hosts) {
+    host.get_node().kill();
+  }
+  restore_backup({});
+  EXPECT_TRUE(is_refused("ListVms", "", ErrorCode::kFailedPrecondition, "etcd may lack"));
 }
 
 TEST_F(ReadOnlyCatalogTest, FindsMembersThatHaveMovedWhileItWasReadOnly) {
@@ -187,7 +207,7 @@ TEST_F(CatalogCreationTest, NewClusterIsReadOnlyUntilItHasThreeServers) {
   start_server(1);
   simulation.run_for(1min);
   EXPECT_THAT(call_for_host("CordonHost").error().message, HasSubstr("needs 3 storage servers"));
-  EXPECT_ERROR(call_for_host("GetHost"), ErrorCode::kNotFound);
+  EXPECT_THAT(call_for_host("GetHost").error().message, HasSubstr("needs 3 storage servers"));
   start_server(2);
   controllers.wait_for_catalog();
   EXPECT_EQ(read_format_version(), 2);
