@@ -33,9 +33,9 @@ std::string serialize_deterministically(const google::protobuf::Message& request
 }  // namespace
 
 Access get_method_access(std::string_view method_name) {
-  static constexpr std::string_view kAlwaysAvailableNames[] = {
-      "CheckLeader", "GetClusterStatus", "GetCommand",       "DeclareStorageServerLost",
-      "GetCatalog",  "RecoverStorage",   "GetStorageServer", "ListStorageServers"};
+  static constexpr std::string_view kAlwaysAvailableNames[] = {"CheckLeader", "GetClusterStatus",
+                                                               "GetCommand",  "DeclareStorageServerLost",
+                                                               "GetCatalog",  "RecoverStorage"};
   if (contains_value(std::span(kAlwaysAvailableNames), method_name)) {
     return Access::kAlways;
   }

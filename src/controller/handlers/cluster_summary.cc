@@ -195,6 +195,12 @@ v1::ClusterStatus summarize_cluster(const Term& term) {
     status.set_provisioned_bytes(status.provisioned_bytes() + disk.record.volume().size());
   }
   *status.mutable_replica_health() = term.repair.compute_health();
+  // The logs that outdated records lack may be in any state, so an operator must not see a healthy pool.
+  if (v1::ReplicaHealth& health = *status.mutable_replica_health(); term.catalog.is_outdated()) {
+    health.set_log_count(std::max(health.log_count(), health.unavailable_log_count() + 1));
+    health.set_degraded_log_count(health.log_count() - health.unavailable_log_count());
+    health.set_unhealthy_log_count(health.log_count());
+  }
   *status.mutable_catalog() = describe_catalog(term);
   if (status.catalog().is_read_only()) {
     status.add_warnings(status.catalog().reason());

@@ -94,6 +94,17 @@ TEST_P(CatalogAvailabilityTest, WitnessOnAHostRevealsARollbackBesideARestore) {
   EXPECT_EQ(get_catalog().unconfirmed_count(), 0);
 }
 
+TEST_P(CatalogAvailabilityTest, EmptyEtcdShowsNoServerAsEmptyAndNoPoolAsHealthy) {
+  storage.get_node(1).kill();
+  storage.get_node(2).kill();
+  restore_backup({});
+  simulation.run_for(1500ms);
+  EXPECT_GT(get_health().degraded_log_count(), 0);
+  EXPECT_TRUE(
+      is_refused("GetStorageServer", "name: 'storage-0'", ErrorCode::kFailedPrecondition, "etcd lacks"));
+  EXPECT_TRUE(is_refused("ListStorageServers", "", ErrorCode::kFailedPrecondition, "etcd lacks"));
+}
+
 TEST_P(CatalogAvailabilityTest, RebootCheckNamesTheCatalog) {
   EXPECT_THAT(
       call<v1::StorageRebootCheck>("CheckStorageReboot", "names: ['storage-0', 'storage-1']").reasons(),
