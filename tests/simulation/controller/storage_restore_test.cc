@@ -106,10 +106,11 @@ TEST_F(StorageRestoreTest, EmptyEtcdResetsNoShardBeforeItKnowsTheLogs) {
   simulation.run_for(10s);
   storage.get_node(damaged_index).restart();
   simulation.run_for(1min);
-  EXPECT_EQ(get_server(damaged_index).status().offline_shards_size(), 1);
+  EXPECT_EQ(storage.get_status(damaged_index).offline_shards_size(), 1);
   for (Node* node : storage.get_nodes()) {
     node->restart();
   }
+  controllers.wait_for_catalog();
   EXPECT_TRUE(wait_until([&] { return get_server(damaged_index).status().offline_shards().empty(); }, 2min));
   expect_verified_pool();
 }
