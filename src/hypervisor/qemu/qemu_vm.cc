@@ -201,10 +201,9 @@ Task<Result<>> QemuVm::resume() {
 
 void QemuVm::add_condition(wire::GroupStatus& status) const {
   condition_.add_condition(status);
-  if (const Result<> connected = check_network();
-      !connected && status.vm_condition() == wire::VM_CONDITION_NORMAL) {
+  if (!network_check_ && !exit_.is_ready() && status.vm_condition() == wire::VM_CONDITION_NORMAL) {
     status.set_vm_condition(wire::VM_CONDITION_DISCONNECTED);
-    status.set_vm_reason(connected.error().message);
+    status.set_vm_reason(network_check_.error().message);
   }
 }
 
@@ -483,10 +482,13 @@ Task<> QemuVm::watch_guest() {
   co_await queue_probe_.find_devices();
   while (true) {
     const uint64_t previous_stop_count = stop_count_;
+    // A process that is exiting deletes its tap devices first, so only a later answer confirms a fault.
+    const Result<> network_check = check_network();
     const Result<std::string> run_state = co_await condition_.update_run_state();
     if (!run_state) {
       co_return;
     }
+    network_check_ = network_check;
     if (*run_state == "running" && stop_count_ == previous_stop_count) {
       running_stop_count_ = stop_count_;
     } else if (*run_state == "shutdown") {

@@ -84,6 +84,8 @@ class QemuVm final : public hypervisor::VirtualMachine {
   ConditionMonitor condition_{monitor_, process_->get_directory()};
   ResponseProbe response_probe_{monitor_, guest_network_, config_.spec.qemu().uses_libvirt()};
   QueueProbe queue_probe_{monitor_, config_};
+  // The latest result of check_network after which QEMU has answered.
+  Result<> network_check_;
   // Set on a destination until resume.
   std::shared_ptr<Stream> incoming_stream_;
   Future<bool> memory_loaded_;
