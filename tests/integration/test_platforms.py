@@ -26,14 +26,15 @@ def test_a_local_cluster_is_physical_unless_it_is_told_otherwise(make_cluster):
 
 
 @pytest.mark.parametrize("request_kind", ["read", "write"])
-def test_a_virtual_host_that_was_paused_with_its_clocks_answers_no_request(make_cluster, tmp_path, request_kind):
+def test_a_virtual_host_whose_clocks_stopped_answers_no_request(make_cluster, tmp_path, request_kind):
     offset_path = tmp_path / "clock-offset"
     offset_path.write_text("+0\n")
     cluster = make_cluster().start("--platform", "virtual")
     cluster.kill_nodes("host-0")
     cluster.start(environment={
         "LD_PRELOAD": glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
-        "FAKETIME_TIMESTAMP_FILE": str(offset_path), "FAKETIME_NO_CACHE": "1", "FAKETIME_DONT_FAKE_MONOTONIC": "0"})
+        "FAKETIME_TIMESTAMP_FILE": str(offset_path), "FAKETIME_NO_CACHE": "1",
+        "FAKETIME_DONT_FAKE_MONOTONIC": "0"})
     old_export = connect_to_export(cluster.attach_new_disk("data"))
     old_data = write_flushed_data(old_export, 4096)
     assert old_export.pread(4096, 0) == old_data
@@ -58,6 +59,7 @@ def test_a_takeover_on_two_virtual_servers_waits_until_the_third_is_declared_los
     takeover = ("disk", "attach", "data", "--host", "host-1", "--takeover")
     assert "handoff storage declare-lost" in cluster.expect_error(*takeover)
 
-    wait_until(lambda: cluster.run_json("storage", "show", "storage-2")["state"] == "down", "storage-2 is down")
+    wait_until(lambda: cluster.run_json("storage", "show", "storage-2")["state"] == "down",
+               "storage-2 is down")
     cluster.run_json("storage", "declare-lost", "storage-2")
     assert connect_to_export(cluster.wait_for_success(*takeover)).pread(len(data), 0) == data

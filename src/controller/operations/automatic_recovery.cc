@@ -75,6 +75,7 @@ std::vector<std::string> AutomaticRecovery::list_warnings() const {
     }
   }
   std::vector<std::string> warnings;
+  warnings.reserve(counts_by_server_id.size());
   for (const auto& [server_id, log_count] : counts_by_server_id) {
     warnings.push_back(fmt::format(
         "{0} logs wait for their replicas on {1}, because another member has rebooted or is virtual; if that "
