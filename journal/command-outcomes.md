@@ -44,9 +44,12 @@ owner's epoch, so a detachment beside an unanswered open needs a record of the c
 An open that never expires can displace an owner whose storage lease lapses at any later time, while its guest runs under the controller's lease. The owner therefore gets no such lease until the
 open is withdrawn, and is asked to reacquire at once. It reports the new epoch before that record has committed, so the controller reads storage before it believes it.
 
+**Wrong guess: a takeover can stay pending for as long as its host is down.** An existing test showed the cost. The controller does not confirm an owner beside an open request, so a
+healthy owner stalled when one server was dead and another rebooted. The takeover would also have ended that owner hours later. If the host cannot take the disk and the owner answers, the
+owner now reacquires, and only then is the takeover rejected. The random simulation found the similar case of an attach that stayed pending on a host that had returned cordoned.
+
 ## What remains
 
-- A pending takeover ends a healthy owner whenever its host returns. Withdrawing it automatically would be an undo after a timeout, so an operator does it with `disk attach` on the owner.
 - The argument in [the entry on unfinished takeovers](unfinished-takeover-ends-owner.md) holds: its third requirement was the false failure, which is gone.
 - A delayed `disk attach --incoming` can create its read-only export after a later detachment, if the host was down for that. The controller then lists the export.
 - The start of a migration between two hosts that are both down is withdrawn only at the source's next report. Keeping it pending would prevent the VM's restart.
