@@ -13,9 +13,13 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import LONG_HANDOFF_LIMITS
+from harness.command_history import CommandHistory
 from harness.nbd_client import connect_to_export
 from harness.polling import wait_until
 from harness.programs import get_program_path
+
+pytestmark = pytest.mark.skipif("HANDOFF_PREVIOUS_BUILD_DIR" not in os.environ,
+                                reason="needs the previous release")
 
 BLOCK_SIZE = 4096
 BLOCK_COUNT = 256
@@ -41,12 +45,15 @@ def upgrade_node(cluster, name):
     assert Path(f"/proc/{cluster.get_nodes()[name]['pid']}/exe").resolve().parent == cluster.command[0].parent
 
 
-@pytest.mark.skipif("HANDOFF_PREVIOUS_BUILD_DIR" not in os.environ, reason="needs the previous release")
-def test_a_tls_cluster_of_the_previous_release_upgrades_under_load(make_cluster):
-    cluster = make_cluster()
+def start_previous_release(cluster):
     cluster.command[0] = Path(os.environ["HANDOFF_PREVIOUS_BUILD_DIR"]) / "bin/handoff"
     cluster.run_json("cluster", "up", "--dir", cluster.directory, "--hosts", 3, "--storage", 4,
                      "--controllers", 2, "--host-option", f"history-dir={cluster.history_directory}")
+    return cluster
+
+
+def test_a_tls_cluster_of_the_previous_release_upgrades_under_load(make_cluster):
+    cluster = start_previous_release(make_cluster())
     assert (cluster.directory / "tls").is_dir()
     vm_names = ["web", "mail"]
     for name in vm_names:
@@ -100,3 +107,20 @@ def test_a_tls_cluster_of_the_previous_release_upgrades_under_load(make_cluster)
     cluster.wait_until_replicas_match()
     cluster.run_json("disk", "export", "data", cluster.directory / "data.raw")
     assert (cluster.directory / "data.raw").read_bytes() == contents
+
+
+@pytest.mark.parametrize("upgraded_server_count", [0, 2, 4])
+def test_a_backup_of_the_previous_release_undoes_no_command(make_cluster, scratch_directory,
+                                                            upgraded_server_count):
+    cluster = start_previous_release(make_cluster())
+    history = CommandHistory(cluster, scratch_directory)
+    cluster.command[0] = get_program_path("handoff")
+    for name in ("controller-0", "controller-1"):
+        upgrade_node(cluster, name)
+    cluster.wait_for_success("host", "cordon", "host-2")
+    for index in range(upgraded_server_count):
+        cluster.wait_for_success("storage", "check-reboot", f"storage-{index}")
+        upgrade_node(cluster, f"storage-{index}")
+
+    history.backup.restore_snapshot()
+    history.assert_nothing_is_undone()

@@ -93,6 +93,17 @@ TEST_F(CatalogUpgradeTest, RecordsMoveToTheCatalog) {
   EXPECT_EQ(call<v1::ImageList>("ListImages", v1::ListRequest()).images(0).name(), "recorded");
 }
 
+TEST_F(CatalogUpgradeTest, BackupOfTheOldVersionUndoesNoCommand) {
+  ASSERT_FALSE(start_upgraded_controller().is_read_only());
+  v1::NameRequest request;
+  request.set_name("recorded");
+  call("DeleteImage", request);
+
+  EXPECT_FALSE(start_upgraded_controller().is_read_only());
+  EXPECT_EQ(get_format_version(), 2);
+  EXPECT_EQ(call<v1::ImageList>("ListImages", v1::ListRequest()).images_size(), 0);
+}
+
 TEST_F(CatalogUpgradeTest, LabeledLogWithoutARecordLeavesEtcdToTheOldVersion) {
   create_image("forgotten", 2);
   EXPECT_THAT(start_upgraded_controller().reason(), HasSubstr("image forgotten"));
