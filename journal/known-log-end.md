@@ -26,6 +26,9 @@ A log without a known end waits, and `cluster status` names `storage declare-los
 `specs/known_end.pml` has 6.9 million states and ten guards. One of them, `end_recheck`, was not in the old code: a reinstatement reads the end before it probes, so a
 whole ownership and a rollback can lie in between. It now compares the end again when it stores the membership.
 
+In one run of the same site-wide power loss on real processes, the VMs and disks that had been attached were usable 3 to 5 s after `declare-lost`, and the checker found no violation in 75,351 requests.
+With 12 servers and 40 VMs, the 10 stopped VMs started without a command, and the 30 others ran after that one.
+
 ## Options
 
 No option was timed; they differ in which cases they cover.
@@ -54,4 +57,6 @@ later records, which makes it an ordinary fork. A write that was never acknowled
 
 - **A missed replica was created as quarantined** on any server that had ever been rolled back, because its mark had generation 0. A log now records its members' generations at its allocation.
 - **A reinstatement counted concurrent writes as divergence.** The comparison took the local replica for a lagging peer, against a precondition that is now checked.
+- **A new epoch never caught up two lagging members** if both answered before the third, and one was unconfirmed. The leader took them for proof that a forced recovery had
+  lost a committed record. Only a trusted quorum now proves that.
 - **A deleted log's leftover replica** was suspected, and was not reproduced. `DeletedLogTest` covers a server that was down, and one that had been replaced.

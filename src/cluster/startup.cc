@@ -172,7 +172,9 @@ class Startup {
     }
     ASSIGN_OR_RETURN(const v1::ClusterStatus status, client.call(client::kGetClusterStatus));
     for (const v1::Node& node : status.nodes()) {
-      if (node.state() == v1::NODE_STATE_UP) {
+      // A server whose shards are all offline has registered too, and the commands that repair it need the
+      // cluster.
+      if (node.state() == v1::NODE_STATE_UP || node.state() == v1::NODE_STATE_QUARANTINED) {
         missing_names.erase(node.name());
       }
     }

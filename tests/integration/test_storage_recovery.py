@@ -74,7 +74,8 @@ def test_a_disk_is_recovered_from_its_last_replica(cluster):
     log = cluster.wait_for_success("storage", "recover", "--dry-run")["logs"][0]
     assert (log["subject"], log["source"], log["data_loss"]) == ("disk data", "storage-2", "possible")
     assert "--accept-data-loss" in cluster.expect_error("storage", "recover")
-    assert get_health(cluster)["unavailable_log_count"] == 2
+    # The catalog's log is the third.
+    assert get_health(cluster)["unavailable_log_count"] == 3
 
     assert cluster.run_json("storage", "recover", "--accept-data-loss")["recovered_log_count"] == 2
     export.pwrite(contents, len(contents), nbd.CMD_FLAG_FUA)
