@@ -9,6 +9,7 @@
 #include "io/cross_shard.h"
 #include "io/race.h"
 #include "protocol/catalog_ids.h"
+#include "protocol/catalog_witness.h"
 #include "protocol/cluster_id.h"
 #include "protocol/report_methods.h"
 
@@ -51,6 +52,9 @@ void add_catalog_witness(const Term& term, auto& response) {
 }
 
 Task<Result<wire::HostReportResponse>> handle_host_report(Term& term, wire::HostStatus status) {
+  if (wire::has_catalog_layout(status.catalog())) {
+    term.inventory.host_catalog_expiry_time = get_time() + term.context.options.node_timeout;
+  }
   take_catalog_witness(term, status);
   term.storage_registry.record_witnesses(status.witnesses());
   term.migrations.cancel_ended_migrations(status);

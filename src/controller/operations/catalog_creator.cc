@@ -39,6 +39,13 @@ Task<Result<>> CatalogCreator::request_creation() {
   if (!has_stored_logs_ && (inventory_.host_cluster_id != 0 || !check_cluster_is_recorded())) {
     catalog_.mark_outdated();
   }
+  if (inventory_.cluster.cluster_id() == 0 && get_time() < inventory_.host_catalog_expiry_time) {
+    co_return make_error(
+        ErrorCode::kUnavailable,
+        "a host belongs to a cluster that has one; start a storage server of that cluster, or "
+        "stop its hosts to create a new cluster: host_cluster_id={:016x}",
+        inventory_.host_cluster_id);
+  }
   if (inventory_.cluster.cluster_id() == 0) {
     co_return make_error(ErrorCode::kUnavailable,
                          "a new cluster needs {} storage servers that are up: registered_server_count={}",

@@ -82,7 +82,7 @@ bool StorageRegistry::can_generate_cluster_id() {
     }
     up_count += server.is_up() ? 1 : 0;
   }
-  return up_count >= kReplicaCount &&
+  return up_count >= kReplicaCount && get_time() >= inventory_.host_catalog_expiry_time &&
          (context_.options.is_new_cluster || get_time() >= *first_report_time_ + kClusterIdDelay);
 }
 

@@ -83,6 +83,8 @@ class Inventory {
   stored::Cluster cluster;
   // The last cluster ID that a host has reported in this term, or 0.
   uint64_t host_cluster_id = 0;
+  // Until then, a host's last report shows that it belongs to a cluster with a catalog. No ID is generated.
+  TimePoint host_catalog_expiry_time = TimePoint::min();
   HostMap hosts;
   // Such a host rejoins cordoned.
   HostNameSet deleted_host_names;

@@ -1,6 +1,7 @@
 // Commands during a migration, a restart of their host, or an outage or stall of storage.
 
 #include "tests/simulation/controller/ownership_test.h"
+#include "tests/simulation/controller/separate_catalog_test.h"
 
 namespace handoff::sim {
 namespace {
@@ -204,15 +205,20 @@ TEST_F(DeletionOutageTest, KeepsADiskThatWasAttachedAgainAfterTheBackup) {
   EXPECT_OK(write_disk(attachment, 0, std::string(kSectorSize, 'x')));
 }
 
-TEST_F(DeletionOutageTest, DeletesADiskWhoseServersAreDeclaredLost) {
-  attach_new_disk();
-  call("DetachDisk", "name: 'd'");
-  storage.get_node(0).kill();
-  storage.get_node(1).kill();
+// The catalog keeps its quorum.
+class DataOutageTest : public SeparateCatalogTest {
+ protected:
+  DataOutageTest() : SeparateCatalogTest(3, 3) {}
+};
+
+TEST_F(DataOutageTest, DeletesADiskWhoseServersAreDeclaredLost) {
+  create_disk_on("d", {0, 1, 2});
+  attach_disk("d");
+  detach_disk("d");
+  kill_servers({0, 1});
   restart_leader();
   simulation.run_for(10s);
-  call("DeclareStorageServerLost", "name: 'storage-0'");
-  call("DeclareStorageServerLost", "name: 'storage-1'");
+  call_for_servers("DeclareStorageServerLost", {0, 1});
   EXPECT_OK(try_call("DeleteDisk", "name: 'd'"));
 }
 

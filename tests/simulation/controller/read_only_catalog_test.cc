@@ -107,6 +107,28 @@ TEST_F(ReadOnlyCatalogTest, EmptyEtcdAnswersNoQueryWhileEveryNodeIsSilent) {
   EXPECT_TRUE(is_refused("ListVms", "", ErrorCode::kFailedPrecondition, "etcd may lack"));
 }
 
+TEST_F(ReadOnlyCatalogTest, HostsKeepEmptyServersFromFormingANewCluster) {
+  simulation.run_for(2s);
+  std::vector<DiskSnapshot> snapshots;
+  for (Node* node : storage.get_nodes()) {
+    node->kill();
+    snapshots.push_back(node->get_disk().take_snapshot());
+    node->get_disk().wipe();
+  }
+  restore_backup({});
+  std::ranges::for_each(storage.get_nodes(), &Node::restart);
+  simulation.run_for(1min);
+  EXPECT_TRUE(is_refused("ListVms", "", ErrorCode::kFailedPrecondition, "a host belongs to a cluster"));
+
+  for (size_t index = 0; index < snapshots.size(); ++index) {
+    storage.get_node(index).kill();
+    storage.get_node(index).get_disk().restore_snapshot(snapshots[index]);
+    storage.get_node(index).restart();
+  }
+  controllers.wait_for_catalog();
+  EXPECT_EQ(get_vm("web").host(), "host-0");
+}
+
 TEST_F(ReadOnlyCatalogTest, FindsMembersThatHaveMovedWhileItWasReadOnly) {
   std::ranges::for_each(storage.get_nodes(), &Node::kill);
   restart_leader();
