@@ -51,7 +51,13 @@ void CatalogWitnessFile::merge_witness(const CatalogWitness& witness) {
 
 Task<> CatalogWitnessFile::write_latest_witness() {
   while (std::exchange(has_unwritten_witness_, false)) {
-    const Result<> written = co_await write_witness_file(file_system_, path_, witness_);
+    Result<> written;
+    if (check_directory_) {
+      written = co_await check_directory_();
+    }
+    if (written) {
+      written = co_await write_witness_file(file_system_, path_, witness_);
+    }
     if (!written) {
       log_warning("cannot store the catalog's position: path={} error={}", path_, written.error().message);
       has_unwritten_witness_ = true;

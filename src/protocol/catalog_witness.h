@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "io/file_system.h"
 #include "io/sync.h"
 #include "protocol/catalog_witness.pb.h"
@@ -19,11 +21,14 @@ bool merge_catalog_witness(CatalogWitness& known, const CatalogWitness& other);
 // A node's copy of what controllers have told it. Other nodes have copies, so a failure is only logged.
 class CatalogWitnessFile {
  public:
-  // The writes of the file are at least min_write_interval apart.
-  CatalogWitnessFile(FileSystem& file_system, const std::string& data_directory, Duration min_write_interval)
+  // The writes of the file are at least min_write_interval apart. check_directory, unless it is null, must
+  // succeed before each.
+  CatalogWitnessFile(FileSystem& file_system, const std::string& data_directory, Duration min_write_interval,
+                     std::function<Task<Result<>>()> check_directory = nullptr)
       : file_system_(file_system),
         path_(data_directory + "/catalog-witness"),
-        min_write_interval_(min_write_interval) {}
+        min_write_interval_(min_write_interval),
+        check_directory_(std::move(check_directory)) {}
 
   Task<> load_witness();
   // Updates the witness at once, and the file in the background.
@@ -37,6 +42,7 @@ class CatalogWitnessFile {
   FileSystem& file_system_;
   const std::string path_;
   const Duration min_write_interval_;
+  const std::function<Task<Result<>>()> check_directory_;
   CatalogWitness witness_;
   bool has_unwritten_witness_ = false;
   TaskScope writer_;

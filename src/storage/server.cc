@@ -8,6 +8,7 @@
 #include "protocol/cluster_id.h"
 #include "protocol/limits.h"
 #include "protocol/report_methods.h"
+#include "storage/engine/context.h"
 #include "storage/lost_writes.h"
 
 namespace handoff::storage {
@@ -70,6 +71,16 @@ Task<wire::StorageStatus> Server::collect_status() { co_return build_status(co_a
 Task<MetricsSnapshot> Server::collect_metrics() {
   const std::vector<ShardReport> reports = co_await collect_reports();
   co_return build_metrics(build_status(reports), reports);
+}
+
+// A file below an empty mount point would be hidden by the next mount.
+Task<Result<>> Server::check_data_directory() {
+  if (!options_.check_data_directory) {
+    co_return {};
+  }
+  co_return co_await engine::run_on_worker(
+      runtime_,
+      [check = options_.check_data_directory, path = options_.data_directory] { return check(path, false); });
 }
 
 Task<Result<>> Server::load_identity() {

@@ -27,6 +27,7 @@ class Server {
   Task<MetricsSnapshot> collect_metrics();
 
  private:
+  Task<Result<>> check_data_directory();
   Task<Result<>> load_identity();
   Task<Result<>> open_shards();
   // Empty while the server starts or stops.
@@ -54,7 +55,8 @@ class Server {
   Runtime& runtime_;
   ServerOptions options_;
   DataDirectory directory_;
-  wire::CatalogWitnessFile catalog_witness_{runtime_.get_file_system(), options_.data_directory, 0s};
+  wire::CatalogWitnessFile catalog_witness_{runtime_.get_file_system(), options_.data_directory, 0s,
+                                            [this] { return check_data_directory(); }};
   wire::ControllerClient controller_;
   WitnessExchange peers_{runtime_};
   engine::DeviceThrottle throttle_;
