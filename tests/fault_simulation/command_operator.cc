@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "common/log.h"
+#include "protocol/limits.h"
 #include "tests/support/require_success.h"
 
 namespace handoff::sim {
@@ -166,6 +167,13 @@ Task<Result<>> CommandOperator::judge_query(Subject subject) {
   const Result<NameState> state = co_await query_state(subject);
   if (!state && state.error().code != ErrorCode::kNotFound) {
     co_return Failure(state.error());
+  }
+  // A leader that has heard the reports, and cannot open the catalog, has no way to notice such a restore.
+  if (const auto restore_time = context_.unwitnessed_restore_time;
+      restore_time && context_.random.get_elapsed_time() >= *restore_time + wire::kReportInterval &&
+      !fleet_.controllers.is_catalog_writable()) {
+    ++counts_["unjudged_queries"];
+    co_return make_error(ErrorCode::kUnavailable, "the catalog is read-only");
   }
   ++counts_["queries"];
   oracles_.at(subject).record_query(state ? *state : NameState());

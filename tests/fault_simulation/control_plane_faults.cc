@@ -8,6 +8,8 @@ namespace {
 
 constexpr uint64_t kMaxTransactionCount = 4;
 constexpr Duration kTransactionTimeout = 1s;
+// A host stores the catalog's position within 5 s of its next report.
+constexpr Duration kMaxWitnessLag = 6s;
 
 // Returns when etcd has applied one of the next transactions, and the leader has not yet received the
 // response.
@@ -37,14 +39,17 @@ Task<> fail_leader(FaultContext& context) {
 }
 
 // The controllers may keep running meanwhile.
-void replace_etcd(FaultContext& context, const MemoryMetadataStore::Backup& backup) {
+void replace_etcd(FaultContext& context, const EtcdBackup& backup) {
+  const Duration now = context.random.get_elapsed_time();
+  context.unwitnessed_restore_time =
+      !backup.records.empty() && now < backup.time + kMaxWitnessLag ? std::optional(now) : std::nullopt;
   const bool restarts_controllers = context.random.generate_bool(0.5);
-  log_info("etcd replaced: time={:.6f} key_count={} restarts_controllers={}",
-           to_seconds(context.random.get_elapsed_time()), backup.size(), restarts_controllers);
+  log_info("etcd replaced: time={:.6f} key_count={} restarts_controllers={}", to_seconds(now),
+           backup.records.size(), restarts_controllers);
   if (restarts_controllers) {
-    context.fleet.restore_backup(backup);
+    context.fleet.restore_backup(backup.records);
   } else {
-    context.fleet.controllers.get_store().restore_backup(backup);
+    context.fleet.controllers.get_store().restore_backup(backup.records);
   }
 }
 
@@ -52,7 +57,7 @@ void replace_etcd(FaultContext& context, const MemoryMetadataStore::Backup& back
 Task<> restore_etcd(FaultContext& context) {
   co_await wait_for_transaction(context);
   const size_t new_index = context.backups.size();
-  context.backups.push_back(context.fleet.controllers.get_store().create_backup());
+  context.backups.push_back(context.create_backup());
   co_await context.hold_fault("age of an etcd backup");
   co_await wait_for_transaction(context);
   replace_etcd(context, context.random.generate_bool(0.5) ? context.backups[new_index]

@@ -14,6 +14,11 @@ struct Damage {
   bool is_repaired = false;
 };
 
+struct EtcdBackup {
+  MemoryMetadataStore::Backup records;
+  Duration time{};
+};
+
 // What the faults of one run share.
 struct FaultContext {
   template <typename Range>
@@ -35,6 +40,9 @@ struct FaultContext {
     static constexpr Duration kLimits[] = {1ms, 20ms, 400ms, 400ms, 4s, 4s, 10s};
     return random.generate_duration(random.generate_bool(0.02) ? 40s : select_element(kLimits));
   }
+  EtcdBackup create_backup() const {
+    return {fleet.controllers.get_store().create_backup(), random.get_elapsed_time()};
+  }
   // Logs the start and the end of a fault, and waits for a random duration in between.
   Task<> hold_fault(std::string description);
   // Holds a fault that has ended the node's process, and restarts that unless another fault has done so.
@@ -51,8 +59,11 @@ struct FaultContext {
   Semaphore damage_mutex{1};
   // By VM name: the commands that may start it.
   std::map<std::string, CommandCounts> start_counts;
-  // Of etcd, from the start of the run on.
-  std::vector<MemoryMetadataStore::Backup> backups{fleet.controllers.get_store().create_backup()};
+  // From the start of the run on.
+  std::vector<EtcdBackup> backups{create_backup()};
+  // The time of the latest replacement of etcd, if its backup was so recent that no node may know a later
+  // position.
+  std::optional<Duration> unwitnessed_restore_time;
 };
 
 struct FaultKind {

@@ -263,10 +263,11 @@ bool has_running_owner(const Fleet& fleet, const v1::LogRecovery& log) {
          });
 }
 
-// The controller knows the final position of an image, which suffices beside a quarantined member.
+// The controller knows the final position of a finished image, which suffices beside a quarantined member.
 bool can_be_reinstated(const v1::LogRecovery& log, const repair::ReplicaReply& lost_member) {
-  return log.subject().starts_with("image ") && lost_member.response &&
-         lost_member.response->state().trust() == wire::REPLICA_TRUST_QUARANTINED;
+  return log.subject().starts_with("image ") &&
+         log.loss_description().find("import is not known to have finished") == std::string::npos &&
+         lost_member.response && lost_member.response->state().trust() == wire::REPLICA_TRUST_QUARANTINED;
 }
 
 // The runbook's procedure for servers that rebooted while a log's third member was destroyed. Any other log
