@@ -106,6 +106,9 @@ Result<Output> show_status(Invocation& invocation) {
 }
 
 Result<Output> delete_unrecorded(Invocation& invocation) {
+  if (invocation.has_argument("--id") == invocation.has_argument("--all")) {
+    return invocation.make_usage_error("pass either --id or --all");
+  }
   v1::DeleteUnrecordedRequest request;
   request.set_id(invocation.get_integer("--id").value_or(0));
   request.set_all(invocation.has_argument("--all"));

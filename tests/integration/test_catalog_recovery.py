@@ -40,3 +40,9 @@ def test_records_are_confirmed_after_the_recovery_and_a_volume_is_exported_by_it
     export = connect_to_export(cluster.run_json("disk", "attach", "data", "--host", "host-1"))
     assert export.pread(len(contents), 0) == contents
     assert cluster.run_json("storage", "list-unrecorded")["volumes"] == []
+
+    log_id = cluster.run_json("disk", "show", "data")["layout"]["disks"][0]["overlay"]["logs"][0]["log_id"]
+    assert "unrecorded" in cluster.expect_error("cluster", "delete-unrecorded", "--id", str(log_id))
+    cluster.expect_error("cluster", "delete-unrecorded", exit_code=2)
+    assert cluster.run_json("cluster", "delete-unrecorded", "--all") == {"group_count": 0, "log_count": 0}
+    assert export.pread(len(contents), 0) == contents

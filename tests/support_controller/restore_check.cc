@@ -17,7 +17,7 @@ void add_facts(const MemoryMetadataStore::Backup& entries, Facts& facts, auto de
   for (const auto& [key, value] : entries) {
     if (Record record; key.starts_with(prefix) && record.ParseFromString(value)) {
       if (const std::string fact = describe_record(record); !fact.empty()) {
-        facts.insert(key + ": " + fact);
+        facts.insert(fmt::format("{}: {}", key, fact));
       }
     }
   }
