@@ -261,8 +261,13 @@ Task<Result<wire::Empty>> press_power_button(GroupTable& table, wire::PressPower
   const auto admit_press = [&table, request] { return admit_request(table, request.group_id(), request); };
   CO_RETURN_IF_ERROR(admit_press());
   CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(request.group_id()));
-  const auto press_button = [admit_press](VirtualMachine& vm) { return vm.press_power_button(admit_press); };
-  // The driver has the timeouts. One here would answer with an error while the press can still happen.
+  // Only the check has a timeout: after one of the press, the answer would be an error and the press could
+  // follow.
+  const auto press_button = [admit_press](VirtualMachine& vm) -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(
+        co_await run_with_timeout(vm.check_responsive(), kVmCallTimeout, "querying the hypervisor"));
+    co_return co_await vm.press_power_button(admit_press);
+  };
   CO_RETURN_IF_ERROR(co_await group->call_vm<void>(press_button).wait());
   co_return wire::Empty();
 }

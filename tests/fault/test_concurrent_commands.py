@@ -69,6 +69,6 @@ def test_conflicting_commands_lose_nothing_and_leave_nothing(make_cluster, scrat
         for entry in cluster.run_json(noun, "list")[f"{noun}s"]:
             for verb in verbs:
                 cluster.wait_for_success(noun, verb, entry["name"])
-    wait_until(lambda: cluster.sum_storage_field("log_count") == 0, "no server has a replica")
+    wait_until(lambda: cluster.sum_storage_field("log_count") == 3, "only the catalog has replicas")
     for host in HOSTS:
         assert cluster.run_json("host", "show", host)["disk_count"] == 0

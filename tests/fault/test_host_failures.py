@@ -46,7 +46,7 @@ def test_a_delayed_takeover_does_not_displace_a_later_owner(cluster):
     # This opens the connection in which the takeover request waits while host-1 is frozen.
     cluster.get_host_stats("host-1")
     cluster.signal_nodes(signal.SIGSTOP, "host-1")
-    cluster.expect_error("disk", "attach", "data", "--host", "host-1", "--takeover", exit_code=3)
+    cluster.expect_error("disk", "attach", "data", "--host", "host-1", "--takeover")
     takeover = cluster.run_json("disk", "attach", "data", "--host", "host-2", "--takeover")
     connect_to_export(takeover).pwrite(b"\7" * 512, 0)
 

@@ -2,6 +2,7 @@
 #include "common/units.h"
 #include "controller/handlers/handler_support.h"
 #include "controller/state/group_record.h"
+#include "controller/state/host_placement.h"
 #include "controller/state/layouts.h"
 
 namespace handoff::controller {
@@ -179,7 +180,8 @@ Task<Result<v1::Attachment>> find_or_open_export(Term& term, Group& group,
 Task<Result<v1::Attachment>> attach_disk(Term& term, const v1::AttachDiskRequest& request,
                                          CommandAttempt& attempt) {
   CO_RETURN_IF_ERROR(check_limit("mode", request.mode(), v1::AttachMode_MAX));
-  CO_RETURN_IF_ERROR(attempt.reject_unless_continuation(term.inventory.find_host(request.host())));
+  CO_ASSIGN_OR_RETURN(const auto host,
+                      attempt.reject_unless_continuation(term.inventory.find_host(request.host())));
   CO_ASSIGN_OR_RETURN(
       const GroupLock group,
       co_await lock_for_command(term, attempt, find_standalone_disk(term, request.name()), kLockTimeout));
@@ -200,8 +202,20 @@ Task<Result<v1::Attachment>> attach_disk(Term& term, const v1::AttachDiskRequest
                          "host {} did not acquire disk {}, and no longer can: host {} owns it at epoch {}",
                          request.host(), request.name(), record.owner().host(), record.epoch());
   }
-  co_return attempt.reject_unless_continuation(
+  Result<v1::Attachment> attachment = attempt.reject_unless_continuation(
       co_await find_or_open_export(term, *group, request, attempt, owner_status.has_value()));
+  if (attachment || attachment.error().code != ErrorCode::kPending) {
+    co_return attachment;
+  }
+  // A cordon does not end by itself, and a takeover would end a healthy owner whenever its own host returns.
+  const bool is_incoming = request.mode() == v1::ATTACH_MODE_INCOMING;
+  const bool should_withdraw = host->record.is_cordoned() || (record.has_owner() && !is_incoming &&
+                                                              (host->is_timed_out || host->is_reporting()));
+  if (const Result<> usable = check_destination(*host, get_boot_demand(*group));
+      !usable && should_withdraw && co_await term.groups.withdraw_open(*group, request.host(), is_incoming)) {
+    co_return Failure(usable.error());
+  }
+  co_return attachment;
 }
 
 Task<Result<>> check_can_flush(Term& term, Group& group, const CommandAttempt& attempt) {

@@ -185,6 +185,26 @@ Task<bool> GroupManager::withdraw_close(Group& group) {
   co_return status != nullptr && status->state() != wire::GROUP_STATE_CLOSING;
 }
 
+Task<bool> GroupManager::withdraw_open(Group& group, std::string host_name, bool is_incoming) {
+  const stored::Group& record = group.record;
+  if (record.has_owner() && !is_incoming) {
+    co_return record.owner().host() != host_name&& co_await confirm_owner(group);
+  }
+  if (!co_await host_client_.fence_group(group, host_name, /*min_epoch=*/0)) {
+    co_return false;
+  }
+  const auto host_status = co_await host_client_.fetch_status(host_name);
+  if (!host_status || find_group_status(**host_status, group.get_id()) != nullptr) {
+    co_return false;
+  }
+  // The open's record may be what has ended the last owner.
+  if (record.is_abandoned() && !is_incoming) {
+    const Result<uint64_t> owner_epoch = co_await authority_.read_owner_epoch(group);
+    co_return owner_epoch && *owner_epoch <= record.epoch();
+  }
+  co_return true;
+}
+
 Task<> GroupManager::resolve_unanswered_open(Group& group) {
   const stored::Group& record = group.record;
   if (!has_outstanding_open(record)) {

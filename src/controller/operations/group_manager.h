@@ -51,6 +51,8 @@ class GroupManager {
 
   // Whether the recorded owner has begun no close, and never will for an earlier request.
   Task<bool> withdraw_close(Group& group);
+  // Whether the unanswered opens that went to host_name have had no effect, and never will.
+  Task<bool> withdraw_open(Group& group, std::string host_name, bool is_incoming);
 
   // Checks the host and reserves its capacity before the first suspension. kPending means that the request
   // may still take effect, until the ownership log has a later record. It has none after any other error.

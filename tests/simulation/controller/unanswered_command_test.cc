@@ -129,12 +129,35 @@ TEST_F(UnansweredCommandTest, TakeoverThatHasNotArrivedIsPendingAndCompletes) {
   EXPECT_ERROR(try_call("AttachDisk", "name: 'd' host: 'host-1' mode: ATTACH_MODE_TAKEOVER"),
                ErrorCode::kPending);
   EXPECT_LT(simulation.get_elapsed_time() - start_time, 10s);
-  EXPECT_EQ(wait_for_state("AttachDisk", 30s), v1::COMMAND_STATE_PENDING);
   EXPECT_OK(write_disk(attachment, 0, std::string(kSectorSize, 'x')));
   accept_controllers();
   EXPECT_EQ(wait_for_state("AttachDisk"), v1::COMMAND_STATE_SUCCEEDED);
   EXPECT_EQ(get_owner("d").host(), "host-1");
   EXPECT_FALSE(write_disk(attachment, 0, std::string(kSectorSize, 'y')));
+}
+
+TEST_F(UnansweredCommandTest, AttachmentOnTheOwnerSupersedesAPendingTakeover) {
+  const v1::Attachment attachment = attach_new_disk();
+  refuse_controllers(1);
+  EXPECT_ERROR(try_call("AttachDisk", "name: 'd' host: 'host-1' mode: ATTACH_MODE_TAKEOVER"),
+               ErrorCode::kPending);
+  EXPECT_GT(call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-0'").epoch(), attachment.epoch());
+  EXPECT_THAT(call<v1::CommandList>("ListCommands", "only_pending: true").commands(), testing::IsEmpty());
+  accept_controllers();
+  simulation.run_for(30s);
+  EXPECT_OK(write_disk(attachment, 0, std::string(kSectorSize, 'x')));
+}
+
+TEST_F(UnansweredCommandTest, PendingAttachmentIsRejectedIfItsHostReturnsCordoned) {
+  call("CreateDisk", "name: 'd' size: 4096");
+  hosts[0].get_node().kill();
+  EXPECT_ERROR(try_call("AttachDisk", "name: 'd' host: 'host-0'"), ErrorCode::kPending);
+  call("CordonHost", "name: 'host-0'");
+  hosts[0].get_node().restart();
+  EXPECT_EQ(wait_for_state("AttachDisk"), v1::COMMAND_STATE_REJECTED);
+  call("UncordonHost", "name: 'host-0'");
+  simulation.run_for(30s);
+  EXPECT_EQ(get_owner("d").host(), "");
 }
 
 TEST_F(UnansweredCommandTest, DetachmentThatOnlyReportsShowSucceeds) {

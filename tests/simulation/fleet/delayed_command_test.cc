@@ -34,18 +34,9 @@ class DelayedCommandTest : public testing::Test, protected TestFleet {
     return controllers.wait_for_command(method_name).state();
   }
 
-  // Withdraws a pending takeover.
-  void confirm_owner() {
-    attach_disk(source);
-    v1::ListCommandsRequest request;
-    request.set_only_pending(true);
-    EXPECT_EQ(
-        get_value(run(controllers.call_unary<v1::CommandList>("ListCommands", request))).commands_size(), 0);
-  }
-
   void expect_completed_takeover(DiskClient& client) {
-    end_faults();
     EXPECT_EQ(wait_for_state("AttachDisk"), v1::COMMAND_STATE_SUCCEEDED);
+    end_faults();
     simulation.run_for(20s);
     EXPECT_EQ(fetch_status(destination).groups_size(), 1);
     EXPECT_FALSE(client.flush());
@@ -80,15 +71,14 @@ class DelayedCommandTest : public testing::Test, protected TestFleet {
   }
 };
 
-TEST_F(DelayedCommandTest, WithdrawnTakeoverThatWaitedInAFrozenHostDisplacesNoOwner) {
+TEST_F(DelayedCommandTest, RejectedTakeoverThatWaitedInAFrozenHostDisplacesNoOwner) {
   DiskClient client = attach_and_write();
   destination.get_node().freeze();
-  EXPECT_ERROR(run(start_takeover()), ErrorCode::kPending);
-  confirm_owner();
+  EXPECT_ERROR(run(start_takeover()), ErrorCode::kFailedPrecondition);
   expect_undisturbed_owner(client);
 }
 
-TEST_F(DelayedCommandTest, WithdrawnTakeoverWhoseHostFrozeBeforeTheFenceDisplacesNoOwner) {
+TEST_F(DelayedCommandTest, RejectedTakeoverWhoseHostFrozeBeforeTheFenceDisplacesNoOwner) {
   DiskClient client = attach_and_write();
   for (Node* server : storage.get_nodes()) {
     topology.set_link_options(*server, destination.get_node(), LinkOptions{.delay = 100ms});
@@ -99,8 +89,7 @@ TEST_F(DelayedCommandTest, WithdrawnTakeoverWhoseHostFrozeBeforeTheFenceDisplace
     }
     destination.get_node().freeze();
   });
-  EXPECT_ERROR(run(start_takeover()), ErrorCode::kPending);
-  confirm_owner();
+  EXPECT_ERROR(run(start_takeover()), ErrorCode::kFailedPrecondition);
   expect_undisturbed_owner(client);
 }
 
@@ -141,17 +130,16 @@ TEST_F(PendingTakeoverTest, CompletesAfterItsHostCrashedBehindItsOwnershipRecord
 class StoppedClockCommandTest : public DelayedCommandTest {
  protected:
   // The command's request waits in the socket of `host`, whose clocks stand still. The host stays frozen.
-  void call_during_pause(Node& host, auto start_command) {
+  auto call_during_pause(Node& host, auto start_command) {
     host.freeze();
     host.get_clock().set_drift(-999'999);
-    const auto answer = run(start_command());
-    // A stop or a start may complete without that host.
-    EXPECT_TRUE(answer || answer.error().code == ErrorCode::kPending) << answer.error().message;
     paused_hosts_.push_back(&host);
+    return run(start_command());
   }
 
-  void take_over_during_pause() {
-    call_during_pause(destination.get_node(), [this] { return start_takeover(); });
+  void take_over_during_pause(ErrorCode expected_code) {
+    EXPECT_ERROR(call_during_pause(destination.get_node(), [this] { return start_takeover(); }),
+                 expected_code);
   }
 
   void end_pause() {
@@ -165,36 +153,36 @@ class StoppedClockCommandTest : public DelayedCommandTest {
   std::vector<Node*> paused_hosts_;
 };
 
-TEST_F(StoppedClockCommandTest, TakeoverCompletes) {
+TEST_F(StoppedClockCommandTest, TakeoverOfASilentOwnerCompletes) {
   DiskClient client = attach_and_write();
-  take_over_during_pause();
+  source.get_node().freeze();
+  take_over_during_pause(ErrorCode::kPending);
   end_pause();
   expect_completed_takeover(client);
 }
 
 TEST_F(StoppedClockCommandTest, NextLeaderCompletesATakeover) {
   DiskClient client = attach_and_write();
-  take_over_during_pause();
+  source.get_node().freeze();
+  take_over_during_pause(ErrorCode::kPending);
   restart_controllers();
   end_pause();
   expect_completed_takeover(client);
 }
 
-TEST_F(StoppedClockCommandTest, WithdrawnTakeoverWithoutAControllerDisplacesNoOwner) {
+TEST_F(StoppedClockCommandTest, RejectedTakeoverWithoutAControllerDisplacesNoOwner) {
   DiskClient client = attach_and_write();
-  take_over_during_pause();
+  take_over_during_pause(ErrorCode::kFailedPrecondition);
   restart_controllers();
-  confirm_owner();
   topology.partition_nodes({&destination.get_node()}, controllers.get_nodes());
   end_pause();
   simulation.run_for(20s);
   expect_undisturbed_owner(client);
 }
 
-TEST_F(StoppedClockCommandTest, WithdrawnTakeoverDisplacesNoOwnerWhoseLeaseHasExpired) {
+TEST_F(StoppedClockCommandTest, RejectedTakeoverDisplacesNoOwnerWhoseLeaseHasExpired) {
   DiskClient client = attach_and_write();
-  take_over_during_pause();
-  confirm_owner();
+  take_over_during_pause(ErrorCode::kFailedPrecondition);
   source.get_node().freeze();
   simulation.run_for(5s);
   end_pause();
@@ -205,9 +193,10 @@ TEST_F(StoppedClockCommandTest, WithdrawnTakeoverDisplacesNoOwnerWhoseLeaseHasEx
 TEST_F(StoppedClockCommandTest, AttachmentDoesNotFollowALaterDetachment) {
   attach_and_write();
   ASSERT_OK(run(call_with_name("DetachDisk", kDiskName)));
-  call_during_pause(destination.get_node(), [this] {
+  const auto attach = [this] {
     return start_attach(kDiskName, destination.get_name(), v1::ATTACH_MODE_ACQUIRE);
-  });
+  };
+  EXPECT_ERROR(call_during_pause(destination.get_node(), attach), ErrorCode::kPending);
   ASSERT_OK(run(call_with_name("DetachDisk", kDiskName)));
   EXPECT_EQ(wait_for_state("AttachDisk"), v1::COMMAND_STATE_SUPERSEDED);
   end_pause();
@@ -217,7 +206,7 @@ TEST_F(StoppedClockCommandTest, AttachmentDoesNotFollowALaterDetachment) {
 
 TEST_F(StoppedClockCommandTest, StopCompletes) {
   const VmOracle& vm = create_vm(0, kIdleGuest);
-  call_during_pause(source.get_node(), [&] { return call_with_name("StopVm", vm.name); });
+  std::ignore = call_during_pause(source.get_node(), [&] { return call_with_name("StopVm", vm.name); });
   end_pause();
   EXPECT_EQ(wait_for_state("StopVm"), v1::COMMAND_STATE_SUCCEEDED);
   simulation.run_for(30s);
@@ -229,7 +218,8 @@ TEST_F(StoppedClockCommandTest, StartBootsNoGuestAfterALaterStop) {
   const VmOracle& vm = create_vm(0, kIdleGuest);
   ASSERT_OK(run(call_with_name("StopVm", vm.name)));
   cordon_other_hosts();
-  call_during_pause(source.get_node(), [&] { return call_api("StartVm", make_start_request(vm)); });
+  std::ignore =
+      call_during_pause(source.get_node(), [&] { return call_api("StartVm", make_start_request(vm)); });
   ASSERT_OK(run(call_with_name("StopVm", vm.name)));
   EXPECT_EQ(wait_for_state("StartVm"), v1::COMMAND_STATE_SUPERSEDED);
   end_pause();
@@ -241,7 +231,8 @@ TEST_F(StoppedClockCommandTest, StartBootsNoGuestAfterALaterStop) {
 TEST_F(StoppedClockCommandTest, StartOnAnotherHostBootsOneGuest) {
   const VmOracle& vm = create_vm(0, kIdleGuest);
   ASSERT_OK(run(call_with_name("StopVm", vm.name)));
-  call_during_pause(source.get_node(), [&] { return call_api("StartVm", make_start_request(vm)); });
+  std::ignore =
+      call_during_pause(source.get_node(), [&] { return call_api("StartVm", make_start_request(vm)); });
   EXPECT_EQ(wait_for_state("StartVm"), v1::COMMAND_STATE_SUCCEEDED);
   end_pause();
   simulation.run_for(30s);

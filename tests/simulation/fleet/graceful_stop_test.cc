@@ -199,8 +199,7 @@ class RestartInOutageTest : public GracefulStopTest {
  protected:
   RestartInOutageTest() : GracefulStopTest(kIdleGuest) {
     stop_gracefully(source);
-    storage.get_node(0).kill();
-    storage.get_node(1).kill();
+    topology.partition_nodes({&source.get_node()}, {&storage.get_node(0), &storage.get_node(1)});
     source.get_node().restart();
     simulation.run_for(5s);
   }
@@ -209,7 +208,7 @@ class RestartInOutageTest : public GracefulStopTest {
 TEST_F(RestartInOutageTest, VmIsReportedAsStalled) { EXPECT_EQ(get_vm_state(), v1::VM_STATE_STALLED); }
 
 TEST_F(RestartInOutageTest, StopEndsTheGuestAtOnceAndCompletesWhenStorageReturns) {
-  EXPECT_FALSE(run(call_with_name("StopVm", vm.name)));
+  EXPECT_ERROR(run(call_with_name("StopVm", vm.name)), ErrorCode::kPending);
   EXPECT_THAT(vm.guests, testing::IsEmpty());
   end_faults();
   simulation.run_for(30s);

@@ -364,14 +364,13 @@ TEST_F(HandoffTest, CompletionIsReportedAfterBothTheControllerAndTheSourceRestar
   EXPECT_THAT(finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
 }
 
-TEST_F(HandoffTest, RepeatedStartFindsAnOwnerThatTheControllerDidNotRecord) {
+TEST_F(HandoffTest, StartFindsAnOwnerThatTheControllerDidNotRecord) {
   restarts = VmRestarts::kAllowed;
   get_operator_node().spawn([&](Runtime&) -> Task<> { EXPECT_OK(co_await take_over_vm(vm, destination)); });
   simulation.run_for(10ms);
   source.get_node().restart();
   simulation.run_for(10ms);
 
-  EXPECT_ERROR(run(call_with_name("StartVm", vm.name)), ErrorCode::kFailedPrecondition);
   EXPECT_EQ(get_value(run(call_with_name<v1::Vm>("StartVm", vm.name))).host(), destination.get_name());
   EXPECT_EQ(vm.get_boot_count(), 2);
 }
