@@ -100,9 +100,9 @@ TEST_P(CatalogAvailabilityTest, EmptyEtcdShowsNoServerAsEmptyAndNoPoolAsHealthy)
   restore_backup({});
   simulation.run_for(1500ms);
   EXPECT_GT(get_health().degraded_log_count(), 0);
-  EXPECT_TRUE(
-      is_refused("GetStorageServer", "name: 'storage-0'", ErrorCode::kFailedPrecondition, "etcd lacks"));
-  EXPECT_TRUE(is_refused("ListStorageServers", "", ErrorCode::kFailedPrecondition, "etcd lacks"));
+  EXPECT_TRUE(is_refused("GetStorageServer", "name: 'storage-0'", ErrorCode::kFailedPrecondition,
+                         "the latest records"));
+  EXPECT_TRUE(is_refused("ListStorageServers", "", ErrorCode::kFailedPrecondition, "the latest records"));
 }
 
 TEST_P(CatalogAvailabilityTest, RebootCheckNamesTheCatalog) {
