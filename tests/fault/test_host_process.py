@@ -200,21 +200,21 @@ def test_sighup_does_not_end_a_host(make_cluster):
     assert export.pread(4096, 0) == b"a" * 4096
 
 
-def test_a_pending_shutdown_presses_the_power_button_once(make_cluster):
+def test_a_shutdown_that_failed_does_not_press_the_power_button_later(make_cluster):
     cluster = start_cluster(make_cluster)
     process = start_guest(cluster)
     monitor = process.connect_monitor()
     os.kill(process.pid, signal.SIGSTOP)
     wait_until(lambda: is_process_stopped(process.pid), "QEMU has stopped")
-    cluster.expect_error("vm", "shutdown", "idle", exit_code=3)
-    [command] = cluster.run_json("command", "list", "--pending")["commands"]
+    cluster.expect_error("vm", "shutdown", "idle")
     os.kill(process.pid, signal.SIGCONT)
-    cluster.run_json("command", "wait", command["id"])
     # QEMU answers in order, so each of these follows one more of the host's delayed commands.
     for _ in range(3):
         wait_until(lambda: cluster.run_json("vm", "show", "idle")["state"] == "running", "QEMU answers")
         cluster.wait_for_success("vm", "console", "idle")
-    assert monitor.list_event_names().count("POWERDOWN") == 1
+    assert "POWERDOWN" not in monitor.list_event_names()
+    cluster.run_json("vm", "shutdown", "idle")
+    monitor.wait_for_event("POWERDOWN")
 
 
 def test_a_stalled_directory_blocks_no_migration_and_no_disk(mounted_host):
