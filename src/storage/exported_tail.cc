@@ -147,13 +147,8 @@ Task<Result<>> restore_tail(ShardContext& context, const Replica& replica, wire:
         std::ranges::none_of(tail, has_lost_extent)) {
       continue;
     }
-    auto begun =
+    const auto begun =
         co_await context.call_peer(peer, log_id, wire::kBeginExport, request, wire::TRAFFIC_CLASS_GUEST);
-    // An idle connection to a peer that has restarted fails on its first use.
-    if (!begun && begun.error().code == ErrorCode::kUnavailable) {
-      begun =
-          co_await context.call_peer(peer, log_id, wire::kBeginExport, request, wire::TRAFFIC_CLASS_GUEST);
-    }
     if (!begun) {
       continue;
     }

@@ -29,12 +29,7 @@ Task<std::vector<Result<T>>> call_peers(std::vector<wire::StorageServer> peers, 
   TaskScope scope;
   for (size_t index = 0; index < peers.size(); ++index) {
     scope.spawn([&, index]() -> Task<> {
-      Result<T> result = co_await call(peers[index]);
-      // An idle connection to a peer that has restarted fails on its first use.
-      if (!result && result.error().code == ErrorCode::kUnavailable) {
-        result = co_await call(peers[index]);
-      }
-      results[index] = std::move(result);
+      results[index] = co_await call(peers[index]);
       --pending_count;
       replied.notify_all();
     });

@@ -23,6 +23,9 @@ using PeerAddress = std::pair<std::string, std::string>;
 // Each channel to a peer is a connection of its own.
 enum PeerChannel : uint8_t { kUrgentPeerChannel, kBulkPeerChannel, kForwardingPeerChannel };
 
+// A connection that fails later than this has waited for a silent peer, which a repetition would do again.
+inline constexpr Duration kMaxConnectionResetDelay = 1s;
+
 // Since the shard started.
 struct ShardStatistics {
   uint64_t stale_epoch_rejection_count = 0;
@@ -62,15 +65,25 @@ struct ShardContext {
   Semaphore page_write_mutex{1};
 
   // Calls the shard of `peer` that serves log_id. Bulk classes have their own connection.
+  // The peer may execute the request twice.
   template <typename Request, typename Response>
-  Task<Result<rpc::Reply<Response>>> call_peer(const wire::StorageServer& peer, uint64_t log_id,
+  Task<Result<rpc::Reply<Response>>> call_peer(wire::StorageServer peer, uint64_t log_id,
                                                const rpc::Method<Request, Response>& method, Request request,
                                                wire::TrafficClass traffic_class) {
     const bool is_bulk = is_bulk_class(traffic_class);
     request.mutable_witness()->set_server_id(peer.server_id());
-    return peers
-        .get_client(wire::get_log_endpoint(peer, log_id), is_bulk ? kBulkPeerChannel : kUrgentPeerChannel)
-        .call(method, std::move(request), is_bulk ? 20s : 3s);
+    rpc::Client& client = peers.get_client(wire::get_log_endpoint(peer, log_id),
+                                           is_bulk ? kBulkPeerChannel : kUrgentPeerChannel);
+    const Duration timeout = is_bulk ? 20s : 3s;
+    const TimePoint start_time = get_time();
+    bool is_answered = false;
+    auto reply = co_await client.call(method, request, timeout, {}, &is_answered);
+    // An idle connection to a peer that has rebooted is reset on its first use.
+    if (!reply && !is_answered && reply.error().code == ErrorCode::kUnavailable &&
+        get_time() - start_time < kMaxConnectionResetDelay) {
+      co_return co_await client.call(method, std::move(request), timeout);
+    }
+    co_return reply;
   }
 };
 

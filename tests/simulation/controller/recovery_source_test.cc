@@ -129,8 +129,6 @@ class HalfFullLearnerTest : public SeparateCatalogTest, public testing::WithPara
     storage.restart_server(learner_index);
     set_device_bandwidth(learner_index, 8 * kMiB);
     for (const size_t index : {spares[1], spares[2]}) {
-      // The restart closes the peer connections that the fixture's moves of the catalog have left.
-      storage.restart_server(index);
       call_for_server("DecommissionStorageServer", index);
     }
     // The catalog's servers then have no space for the log.
