@@ -40,9 +40,17 @@ void add_damage_status(const Inventory& inventory, v1::ClusterStatus& status) {
   }
   for (const auto& [server_id, server] : inventory.servers) {
     for (const uint64_t log_id : server.record.status().lost_write_log_ids()) {
-      if (const auto log = inventory.logs.find(log_id);
-          log != inventory.logs.end() && log->second.record.has_disk() && !log->second.record.is_deleted() &&
-          !server.is_retired() && warnings.size() < 2 * kMaxWarningCount) {
+      const auto log = inventory.logs.find(log_id);
+      if (log == inventory.logs.end() || log->second.record.is_deleted() || server.is_retired() ||
+          warnings.size() >= 2 * kMaxWarningCount) {
+        continue;
+      }
+      if (log->second.record.is_catalog()) {
+        warnings.insert(fmt::format(
+            "the catalog lacks transactions that {} has saved in the files lost-writes-{}-*; check the "
+            "objects of the last commands, run 'handoff storage verify', then move or delete the files",
+            server.get_name(), log_id));
+      } else if (log->second.record.has_disk()) {
         warnings.insert(fmt::format(
             "disk {} lacks writes that {} has saved in the files lost-writes-{}-*; check the disk, then move "
             "or delete them",

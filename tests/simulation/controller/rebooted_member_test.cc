@@ -21,6 +21,26 @@ class RebootedMemberTest : public RepairTest {
   Result<v1::Attachment> take_over_disk() {
     return try_call<v1::Attachment>("AttachDisk", "name: 'data' host: 'host-1' mode: ATTACH_MODE_TAKEOVER");
   }
+  // Servers 1 and 2 get an attachment and a write. After report_duration, its host and server 2 fail, and
+  // both server 1 and etcd return to their state before it.
+  void roll_back_server_and_etcd(Duration report_duration) {
+    detach_disk("data");
+    simulation.run_for(7s);
+    const MemoryMetadataStore::Backup backup = controllers.get_store().create_backup();
+    const DiskSnapshot snapshot = storage.get_node(1).get_disk().take_snapshot();
+    storage.get_node(0).kill();
+    attachment = attach_disk("data");
+    write_block('b');
+    simulation.run_for(report_duration);
+    hosts[0].get_node().cut_power();
+    storage.get_node(2).kill();
+    storage.get_node(1).cut_power();
+    storage.get_node(1).get_disk().restore_snapshot(snapshot);
+    restore_backup(backup);
+    storage.get_node(0).restart();
+    storage.restart_server(1);
+    simulation.run_for(30s);
+  }
   void expect_last_block() {
     detach_disk("data");
     EXPECT_TRUE(export_volume("disk: 'data'") == (Chunks{{0, block}})) << "expected " << block.front();
@@ -107,27 +127,24 @@ TEST_F(RebootedMemberTest, ImageIsReinstatedOnTwoServersByAnyLeader) {
 
 // The two servers and etcd look as they do in the next test. Only host-1 has witnessed the later catalog.
 TEST_F(RebootedMemberTest, FinalPositionOfARestoredBackupConfirmsNothing) {
-  detach_disk("data");
-  simulation.run_for(7s);
-  const MemoryMetadataStore::Backup backup = controllers.get_store().create_backup();
-  const DiskSnapshot snapshot = storage.get_node(1).get_disk().take_snapshot();
-  storage.get_node(0).kill();
-  attachment = attach_disk("data");
-  write_block('b');
-  simulation.run_for(2s);
-  hosts[0].get_node().cut_power();
-  storage.get_node(2).kill();
-  storage.get_node(1).cut_power();
-  storage.get_node(1).get_disk().restore_snapshot(snapshot);
-  restore_backup(backup);
-  storage.get_node(0).restart();
-  storage.restart_server(1);
-  simulation.run_for(30s);
+  roll_back_server_and_etcd(/*report_duration=*/2s);
 
   EXPECT_FALSE(take_over_disk());
   storage.restart_server(2);
   ASSERT_TRUE(wait_until([&] { return take_over_disk().has_value(); }, 2min));
   expect_last_block();
+}
+
+// Every node that answers looks as it does in the next test, so this is outside the fault model.
+TEST_F(RebootedMemberTest, UnwitnessedRestoreAndRollbackAreReportedWhenTheThirdServerReturns) {
+  roll_back_server_and_etcd(/*report_duration=*/0s);
+
+  ASSERT_OK(take_over_disk());
+  storage.restart_server(2);
+  simulation.run_for(1min);
+  EXPECT_THAT(
+      call<v1::ClusterStatus>("GetClusterStatus").warnings(),
+      testing::Contains(testing::HasSubstr("the catalog lacks transactions that storage-2 has saved")));
 }
 
 TEST_F(RebootedMemberTest, DetachedDiskCanBeAttachedAfterARebootDuringAFailover) {
