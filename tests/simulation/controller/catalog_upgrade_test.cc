@@ -93,6 +93,22 @@ TEST_F(CatalogUpgradeTest, RecordsMoveToTheCatalog) {
   EXPECT_EQ(call<v1::ImageList>("ListImages", v1::ListRequest()).images(0).name(), "recorded");
 }
 
+// No catalog can replace such a record yet.
+TEST_F(CatalogUpgradeTest, NoControllerLeadsOrWritesWhileARecordIsDamaged) {
+  for (const auto& [key, value] : records) {
+    for (const std::string& damaged_value :
+         {std::string(), value + "\xff", std::string(value.size(), '\0')}) {
+      MemoryMetadataStore::Backup damaged = records;
+      damaged[key] = damaged_value;
+      controllers.get_store().restore_backup(damaged);
+      controllers.get_node(0).restart();
+      EXPECT_FALSE(simulation.run_until([&] { return controllers.find_leader().has_value(); }, 4s)) << key;
+      EXPECT_TRUE(controllers.get_store().create_backup() == damaged) << key;
+    }
+  }
+  EXPECT_FALSE(start_upgraded_controller().is_read_only());
+}
+
 TEST_F(CatalogUpgradeTest, BackupOfTheOldVersionUndoesNoCommand) {
   ASSERT_FALSE(start_upgraded_controller().is_read_only());
   v1::NameRequest request;

@@ -1,3 +1,5 @@
+#include "protocol/catalog_ids.h"
+#include "repair/repair.h"
 #include "tests/simulation/controller/controller_test.h"
 
 namespace handoff::sim {
@@ -32,13 +34,17 @@ class FullServerTest : public ControllerTest {
     return {};
   }
   v1::ClusterStatus get_status() { return call<v1::ClusterStatus>("GetClusterStatus"); }
-  // Disks are filled in whole MiB, and the catalog is smaller than that.
-  static uint64_t subtract_catalog(uint64_t byte_count) { return align_down(byte_count, kMiB); }
+  uint64_t fetch_catalog_bytes(size_t index) {
+    const auto replicas = get_value(
+        storage.get_admin_node().run(repair::list_logs(storage.get_admin_pool(), storage.get_server(index))));
+    const auto catalog =
+        std::ranges::find_if(replicas, wire::is_catalog_log_id, &repair::ReplicaSummary::log_id);
+    return catalog == replicas.end() ? 0 : catalog->live_bytes.value();
+  }
+  // Without those of the catalog, which must not have changed since the server's last report.
   uint64_t get_live_bytes(size_t index) {
-    return subtract_catalog(
-        call<v1::StorageServer>("GetStorageServer", fmt::format("name: 'storage-{}'", index))
-            .status()
-            .live_bytes());
+    const auto server = call<v1::StorageServer>("GetStorageServer", fmt::format("name: 'storage-{}'", index));
+    return server.status().live_bytes() - fetch_catalog_bytes(index);
   }
 };
 
@@ -104,7 +110,9 @@ TEST_F(FullServerTest, StatusShowsTheProgressOfARebuild) {
   call("RecommissionStorageServer", "name: 'storage-3'");
   call("DecommissionStorageServer", "name: 'storage-0'");
   simulation.run_for(2s);
-  EXPECT_EQ(subtract_catalog(get_status().rebuild_remaining_bytes()), 96 * kMiB);
+  // The catalog has grown since the controller read its size.
+  EXPECT_THAT(get_status().rebuild_remaining_bytes(),
+              testing::AllOf(testing::Ge(96 * kMiB), testing::Le(96 * kMiB + fetch_catalog_bytes(1))));
   EXPECT_FALSE(get_status().has_rebuild_remaining_ns());
   ASSERT_TRUE(wait_until([&] { return get_status().rebuild_remaining_bytes() <= 48 * kMiB; }));
   EXPECT_THAT(Duration(get_status().rebuild_remaining_ns()),

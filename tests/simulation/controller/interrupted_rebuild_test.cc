@@ -1,4 +1,4 @@
-#include "tests/simulation/controller/controller_test.h"
+#include "tests/simulation/controller/separate_catalog_test.h"
 
 namespace handoff::sim {
 namespace {
@@ -6,9 +6,12 @@ namespace {
 constexpr uint64_t kDiskSize = 32 * kMiB;
 
 // One member of a disk's log is being replaced, and about half of the data is copied.
-class InterruptedRebuildTest : public ControllerTest {
+class InterruptedRebuildTest : public SeparateCatalogTest {
  protected:
-  InterruptedRebuildTest() : ControllerTest({.host_count = 1, .server_count = 8}) {
+  InterruptedRebuildTest() : SeparateCatalogTest(8, 8) {
+    // A restart resets appended_bytes, which includes the catalog that the fixture has moved away.
+    restart_servers({0, 1, 2, 3, 4, 5, 6, 7});
+    simulation.run_for(2s);
     call("CreateDisk", fmt::format("name: 'data' size: {}", kDiskSize));
     const auto attachment = call<v1::Attachment>("AttachDisk", "name: 'data' host: 'host-0'");
     for (uint64_t offset = 0; offset < kDiskSize; offset += kMiB) {
@@ -16,8 +19,8 @@ class InterruptedRebuildTest : public ControllerTest {
     }
     call("DetachDisk", "name: 'data'");
     std::string member_name;
-    for (size_t index = 0; index < storage.get_server_count(); ++index) {
-      if (count_replicas(index) > 0) {
+    for (size_t index = 0; index < catalog_indexes.front(); ++index) {
+      if (storage.get_status(index).appended_bytes() > 0) {
         member_name = storage.get_server(index).name();
       } else {
         spare_indexes.push_back(index);
@@ -33,8 +36,7 @@ class InterruptedRebuildTest : public ControllerTest {
     for (const size_t index : spare_indexes) {
       copied_bytes += storage.get_status(index).appended_bytes();
     }
-    // A spare server may have the catalog, which receives less than this alignment.
-    return align_down(copied_bytes, kMiB);
+    return copied_bytes;
   }
 
   void expect_complete_rebuild() {

@@ -219,6 +219,7 @@ TEST_F(QuarantineRecoveryTest, RebootedServersWaitForAMissingShardUnlessTheEndIs
   std::ranges::for_each(storage.get_nodes(), &Node::restart);
   simulation.run_for(1min);
   EXPECT_EQ(get_health().unavailable_log_count(), 2);
+  EXPECT_FALSE(take_over_disk());
   ASSERT_OK(simulation.run(disk.rename_path("/moved", get_shard_path(0))));
   simulation.run_for(40s);
   EXPECT_OK(take_over_disk());

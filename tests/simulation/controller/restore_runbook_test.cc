@@ -18,6 +18,57 @@ class RestoreRunbookTest : public SeparateCatalogTest {
   void recommission_spares() { call_for_servers("RecommissionStorageServer", {3, 4}); }
 };
 
+// After the backup, the disk "root" leaves servers 0 and 1, which keep their replicas, and is written again.
+class FormerMembersTest : public RestoreRunbookTest {
+ protected:
+  void SetUp() override {
+    create_disk("root");
+    fill_disk("root", 4096, 'a');
+    volume_id = call<v1::Disk>("GetDisk", "name: 'root'").layout().disks(0).overlay().volume_id();
+    recommission_spares();
+    simulation.run_for(10s);
+    backup = create_backup();
+    for (const size_t index : {0, 1}) {
+      simulation.get_topology().isolate_node(storage.get_node(index));
+      simulation.run_for(6s);
+      call_for_server("DeclareStorageServerLost", index);
+      ASSERT_TRUE(wait_until([&] { return !is_member("root", index); }));
+      ASSERT_TRUE(wait_until_healthy());
+    }
+    fill_disk("root", 4096, 'b');
+    std::ranges::for_each(controllers.get_nodes(), &Node::kill);
+    simulation.get_topology().heal_partitions();
+    // The export precedes every scan that would find a newer membership, and the third recorded member is
+    // down.
+    for (const size_t index : {0, 1, 3, 4}) {
+      storage.get_options(index).controller_addresses.clear();
+      storage.restart_server(index);
+    }
+    storage.get_node(2).kill();
+  }
+
+  char export_first_byte(const std::string& selector) {
+    return export_volume(selector + " ranges { length: 4096 }").at(0).front();
+  }
+
+  uint64_t volume_id = 0;
+  Backup backup;
+};
+
+TEST_F(FormerMembersTest, ExportDirectlyAfterARestoreIgnoresTheirQuorum) {
+  restore_backup(backup);
+  EXPECT_EQ(export_first_byte("disk: 'root'"), 'b');
+}
+
+TEST_F(FormerMembersTest, ExportDirectlyAfterALossyRecoveryOfTheCatalogIsRefused) {
+  ASSERT_NO_FATAL_FAILURE(lose_catalog(backup));
+  EXPECT_THAT(confirm_records(), HasSubstr("disk root"));
+  EXPECT_THAT([&] { export_first_byte("disk: 'root'"); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("confirm")));
+  EXPECT_THAT([&] { export_first_byte(fmt::format("volume_id: {}", volume_id)); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("no quorum")));
+}
+
 TEST_F(RestoreRunbookTest, DeletedVmStaysDeletedWithoutAnyOfItsServers) {
   call("CreateDisk", fmt::format("name: 'root' size: {}", 33 * kGiB));
   create_stopped_vm("web", "'root'");

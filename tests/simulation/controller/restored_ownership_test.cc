@@ -184,6 +184,18 @@ TEST_F(RestoredOwnershipTest, BackupWithAnUnansweredStartDoesNotStopTheNextGuest
   expect_running("web", 2);
 }
 
+TEST_F(RestoredOwnershipTest, FailedStartKeepsAStopThatTheBackupLacks) {
+  create_vm("web", "host-0");
+  const Backup backup = create_backup();
+  call("StopVm", "name: 'web'");
+  guests.broken_host = "host-0";
+  EXPECT_FALSE(try_call("StartVm", "name: 'web' host: 'host-0'"));
+  guests.broken_host.clear();
+  simulation.run_for(1s);
+  restore_and_settle(backup);
+  expect_stopped("web", 1);
+}
+
 TEST_F(RestoredOwnershipTest, KeepsNoDeletedOwnershipLogOfAnIdleDiskAndAStoppedVm) {
   call("CreateDisk", "name: 'd' size: 4096");
   call("AttachDisk", "name: 'd' host: 'host-0'");

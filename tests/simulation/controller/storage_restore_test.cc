@@ -191,7 +191,11 @@ TEST_F(StorageRestoreTest, LogThatWasBeingCreatedGetsNoEmptyVoter) {
   EXPECT_EQ(export_volume("disk: 'late'"), (Chunks{{0, std::string(4096, 'l')}}));
 }
 
-TEST_F(StorageRestoreTest, MembershipThatOnlyStorageHasIsAdopted) {
+// The parameter is whether the catalog has already stored its own membership under that number, as it can
+// after a lossy recovery. Otherwise it has planned another move.
+class JointMembershipRestoreTest : public StorageRestoreTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(JointMembershipRestoreTest, MembershipThatOnlyStorageHasIsAdopted) {
   detach_disk("data");
   const wire::LogLayout log = get_data_log("data");
   const Indexes members = list_members("data");
@@ -212,10 +216,24 @@ TEST_F(StorageRestoreTest, MembershipThatOnlyStorageHasIsAdopted) {
                    storage.get_admin_pool(), log, storage.get_server(members[0]).server_id(),
                    storage.get_server(spares[1]), reject_membership)),
                ErrorCode::kFailedPrecondition);
-  ASSERT_OK(restore_and_compare({}));
+  stored::Log record;
+  record.set_id(log.log_id());
+  ASSERT_TRUE(record.ParseFromString(create_backup().at(controller::format_key(record))));
+  const uint64_t other_server_id = storage.get_server(spares[1]).server_id();
+  if (GetParam()) {
+    record.set_membership_number(record.membership_number() + 1);
+    *record.mutable_next_member_ids() = record.member_ids();
+    record.set_next_member_ids(0, other_server_id);
+  } else {
+    record.mutable_planned_move()->set_source_server_id(record.member_ids(0));
+    record.mutable_planned_move()->set_destination_server_id(other_server_id);
+  }
+  controllers.commit_records({{controller::format_key(record), record.SerializeAsString()}});
   expect_verified_pool();
   EXPECT_TRUE(is_member("data", spares[0]));
 }
+
+INSTANTIATE_TEST_SUITE_P(, JointMembershipRestoreTest, testing::Bool());
 
 // The parameter is the number of the volumes' servers that are removed.
 class RemovedServerRestoreTest : public StorageRestoreTest, public testing::WithParamInterface<size_t> {};

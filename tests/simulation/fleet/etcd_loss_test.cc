@@ -39,6 +39,10 @@ TEST(EtcdLossTest, HostsStoreNoClusterIdThatOnlyEtcdHas) {
   ASSERT_OK_AND_ASSIGN(const auto status,
                        simulation.run(controllers.call_unary<v1::Host>("GetHost", request)));
   EXPECT_EQ(status.state(), v1::NODE_STATE_UP);
+  rpc::Client& client = storage.get_admin_pool().get_client({host.get_address(), 0, {Role::kHost, "host-0"}});
+  ASSERT_OK_AND_ASSIGN(const auto reply,
+                       storage.get_admin_node().run(client.call(wire::kGetHostStatus, {}, 1s)));
+  EXPECT_NE(reply.message.cluster_id(), 0);
 }
 
 TEST(EtcdLossTest, HostsRestoreTheClusterIdThatEveryServerHasLost) {

@@ -194,6 +194,21 @@ TEST(GracefulStopSweepTest, GuestThatArrivesDuringTheStopGetsTheRunLease) {
   });
 }
 
+// The catalog is read-only too.
+TEST_F(GracefulStopTest, RestartBesideTwoDeadServersStallsTheVmAndARejectedStopHasNoEffect) {
+  stop_gracefully(source);
+  storage.get_node(0).kill();
+  storage.get_node(1).kill();
+  source.get_node().restart();
+  simulation.run_for(5s);
+  EXPECT_EQ(get_vm_state(), v1::VM_STATE_STALLED);
+  EXPECT_ERROR(run(call_with_name("StopVm", vm.name)), ErrorCode::kFailedPrecondition);
+  end_faults();
+  simulation.run_for(30s);
+  EXPECT_EQ(vm.get_boot_count(), 1);
+  EXPECT_EQ(get_vm_state(), v1::VM_STATE_RUNNING);
+}
+
 // The host has restarted while storage is unreachable, and has not reacquired the disks.
 class RestartInOutageTest : public GracefulStopTest {
  protected:
