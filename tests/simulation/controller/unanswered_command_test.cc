@@ -474,9 +474,15 @@ class InterruptedCloseTest : public UnansweredCommandTest, public testing::WithP
     create_vm("web", "host-0");
     block_storage(9s);
     ASSERT_FALSE(call_with_faults(method_name, "name: 'web'", [&] { return replace_leader(); }));
-    if (method_name == "DeleteVm") {
+    // A leader that stops within the first milliseconds has not stored the deletion.
+    const auto commands = call<v1::CommandList>("ListCommands").commands();
+    const bool is_deletion_stored = std::any_of(
+        commands.begin(), commands.end(), [](const auto& command) { return command.method() == "DeleteVm"; });
+    EXPECT_TRUE(is_deletion_stored || method_name != "DeleteVm" || GetParam() < 10);
+    if (is_deletion_stored) {
       EXPECT_FALSE(try_call("StartVm", "name: 'web'"));
       ASSERT_EQ(wait_for_state("DeleteVm"), v1::COMMAND_STATE_SUCCEEDED);
+      ASSERT_TRUE(wait_until([&] { return get_host("host-0").state() == v1::NODE_STATE_UP; }));
       call("CreateVm", "spec { name: 'web' workload {} } disks: 'web' host: 'host-0'");
     } else {
       ASSERT_OK(try_call("StartVm", "name: 'web'"));
