@@ -122,6 +122,7 @@ def test_promises_hold_with_etcd_restores_power_losses_and_rollbacks(make_cluste
         operators += [operator(cluster, random.Random(generator.random())) for operator in COMMAND_OPERATORS]
         results = [pool.apply_async(operator.run_until, [faults_ended]) for operator in operators]
         faults.run_until(time.monotonic() + DURATION_SECONDS)
+        faults.wait_for_repairs()
         faults_ended.set()
         violations, counts = zip(*(result.get(timeout=600 + DURATION_SECONDS) for result in results))
 

@@ -1,6 +1,7 @@
 """Injects restores and losses of etcd, power losses of the whole site, and rollbacks."""
 
 import contextlib
+import re
 import signal
 import time
 
@@ -25,6 +26,16 @@ class DisasterInjector(MistakeInjector):
                       self.roll_back_server,
                       self.revert_machine if platform == "virtual" else self.roll_back_unwitnessed]
         generator.shuffle(self.kinds)
+        if platform == "virtual":
+            faults.during_repairs = self.declare_damaged_server_lost
+
+    def declare_damaged_server_lost(self):
+        """Two virtual servers cannot tell where a crashed host's log ends, so the status asks for this."""
+        for warning in self.cluster.run_json("cluster", "status").get("warnings", []):
+            if match := re.search(r"run 'handoff storage declare-lost (\S+)'", warning):
+                log_event(self.cluster, f"declaration: {warning}")
+                self.faults.counts["declared_loss"] += 1
+                self.cluster.run_json("storage", "declare-lost", match[1], exit_code=None)
 
     def inject_next(self):
         self.backups.append(EtcdBackup(self.cluster, self.backup_directory))

@@ -29,6 +29,7 @@ class FaultInjector:
         self.recovery_times = recovery_times
         self.counts = collections.Counter()
         self.after_round = lambda: None
+        self.during_repairs = lambda: None
 
     def run_until(self, end_time, before_round=lambda: None):
         while time.monotonic() < end_time:
@@ -87,6 +88,7 @@ class FaultInjector:
         self.recovery_times.update(dict.fromkeys(signals, time.monotonic()))
 
     def are_wiped_replicas_replaced(self):
+        self.during_repairs()
         return all(server["replica_count"] == 0 or (
             server["state"] == "up" and not any(server[key] for key in QUARANTINE_KEYS))
                    for server in self.cluster.wait_for_success("storage", "list")["servers"])
