@@ -20,6 +20,11 @@ def delete_etcd_data(cluster, stops_controllers=True):
     shutil.rmtree(nodes["etcd-0"]["data_dir"])
 
 
+def restart_etcd(cluster):
+    """`cluster up` fails until a controller that kept running has reconnected to etcd."""
+    cluster.wait_for_success("cluster", "up", "--dir", cluster.directory)
+
+
 class EtcdBackup:
     def __init__(self, cluster, directory):
         self.cluster = cluster

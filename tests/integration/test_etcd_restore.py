@@ -4,7 +4,7 @@ import pytest
 
 from harness.cluster import LONG_HANDOFF_LIMITS
 from harness.command_history import CommandHistory
-from harness.etcd_backup import EtcdBackup
+from harness.etcd_backup import EtcdBackup, restart_etcd
 from harness.nbd_client import connect_to_export, write_flushed_data
 from harness.polling import wait_until
 from harness.rollouts import (GatedCommand, list_rollout_hosts, start_runner, wait_for_lease_renewals,
@@ -16,7 +16,7 @@ from harness.rollouts import (GatedCommand, list_rollout_hosts, start_runner, wa
 def test_replacing_etcd_undoes_no_command(cluster, scratch_directory, etcd_state, stops_controllers):
     history = CommandHistory(cluster, scratch_directory)
     history.replace_etcd_data(etcd_state, stops_controllers)
-    cluster.start()
+    restart_etcd(cluster)
     assert history.list_records() == history.records
     # A leader that has outlived the replacement may still have all records in its memory.
     cluster.kill_nodes("controller-0")

@@ -5,7 +5,7 @@ import re
 import signal
 import time
 
-from harness.etcd_backup import EtcdBackup, delete_etcd_data
+from harness.etcd_backup import EtcdBackup, delete_etcd_data, restart_etcd
 from harness.polling import wait_until
 from harness.storage_mistakes import (copy_data_directory, cut_power, list_boot_records,
                                       replace_data_directory)
@@ -30,12 +30,14 @@ class DisasterInjector(MistakeInjector):
             faults.during_repairs = self.declare_damaged_server_lost
 
     def declare_damaged_server_lost(self):
-        """Two virtual servers cannot tell where a crashed host's log ends, so the status asks for this."""
+        """Two virtual servers cannot tell where a crashed host's log ends."""
+        names = {server["name"] for server in self.cluster.wait_for_success("storage", "list")["servers"]
+                 if server["state"] == "superseded" and server["replica_count"] > 0}
         for warning in self.cluster.run_json("cluster", "status").get("warnings", []):
-            if match := re.search(r"run 'handoff storage declare-lost (\S+)'", warning):
-                log_event(self.cluster, f"declaration: {warning}")
-                self.faults.counts["declared_loss"] += 1
-                self.cluster.run_json("storage", "declare-lost", match[1], exit_code=None)
+            names.update(re.findall(r"run 'handoff storage declare-lost (\S+)'", warning))
+        for name in names:
+            log_event(self.cluster, f"declare-lost {name}")
+            self.cluster.run_json("storage", "declare-lost", name, exit_code=None)
 
     def inject_next(self):
         self.backups.append(EtcdBackup(self.cluster, self.backup_directory))
@@ -50,6 +52,7 @@ class DisasterInjector(MistakeInjector):
         else:
             self.faults.counts["etcd_restore"] += 1
             self.generator.choice(self.backups).replace_etcd_data(stops_controllers)
+        restart_etcd(self.cluster)
 
     def list_other_nodes(self, *names):
         return [name for name in self.cluster.get_nodes() if name not in names]
@@ -64,13 +67,11 @@ class DisasterInjector(MistakeInjector):
         for _ in range(2):
             time.sleep(self.generator.uniform(0, 2))
             self.replace_etcd_data()
-            self.cluster.start()
 
     def restore_etcd_in_storage_outage(self, _, *other_names):
         with self.freeze_servers(*other_names):
             time.sleep(WITNESS_DELAY_SECONDS)
             self.replace_etcd_data()
-            self.cluster.start()
             time.sleep(self.generator.uniform(0, 5))
 
     def lose_server_in_power_loss(self, dead_name, *_):
