@@ -1,5 +1,6 @@
 #include "controller/handlers/cluster_summary.h"
 #include "controller/handlers/handler_support.h"
+#include "controller/state/confirmation.h"
 #include "controller/state/crash_backoff.h"
 #include "controller/state/group_record.h"
 #include "controller/state/host_placement.h"
@@ -36,6 +37,11 @@ v1::Vm describe_vm(const Term& term, const Group& group) {
   description.set_restart_count(record.restart_count());
   description.set_reason(get_vm_reason(term, group));
   description.set_needs_confirmation(record.needs_confirmation());
+  // Reports do not update such a record.
+  if (const Result<> confirmation = check_is_confirmed(group); !confirmation) {
+    description.set_state(v1::VM_STATE_UNKNOWN);
+    description.set_reason(confirmation.error().message);
+  }
   description.set_last_crash(record.last_crash());
   description.set_create_time_ns(record.create_time_ns());
   return description;
