@@ -2,6 +2,7 @@
 
 #include "cli/cluster_status.h"
 #include "cli/command.h"
+#include "cli/file_transfer.h"
 #include "cli/interrupt.h"
 #include "cluster/local_cluster.h"
 #include "common/names.h"
@@ -106,11 +107,13 @@ Result<Output> show_status(Invocation& invocation) {
 }
 
 Result<Output> delete_unrecorded(Invocation& invocation) {
-  if (invocation.has_argument("--id") == invocation.has_argument("--all")) {
-    return invocation.make_usage_error("pass either --id or --all");
+  const auto has_option = [&](const char* name) { return invocation.has_argument(name); };
+  if (std::ranges::count_if(std::array{"--id", "--volume-id", "--all"}, has_option) != 1) {
+    return invocation.make_usage_error("pass one of --id, --volume-id and --all");
   }
   v1::DeleteUnrecordedRequest request;
-  request.set_id(invocation.get_integer("--id").value_or(0));
+  request.set_id(has_option("--volume-id") ? *parse_volume_id(invocation.get_string("--volume-id"))
+                                           : invocation.get_integer("--id").value_or(0));
   request.set_all(invocation.has_argument("--all"));
   ASSIGN_OR_RETURN(const v1::UnrecordedDeletion deletion,
                    invocation.call(client::kDeleteUnrecorded, request));
@@ -170,11 +173,13 @@ CommandGroup make_cluster_commands() {
                .help = "Close the groups and delete the logs that have no record in the catalog",
                .parameters = {{"--id", make_integer_type(1, UINT64_MAX),
                                "Only this group, or this log with its volume, as 'cluster status' names it"},
+                              {"--volume-id", make_value_type("ID", parse_volume_id),
+                               "Only this disk or image, as 'storage list-unrecorded' names it"},
                               {"--all", kFlagType, "All of them"}},
-               .examples = {"--id 4211096582", "--all"},
+               .examples = {"--id 4211096582", "--volume-id 3f9c2a51d07be864", "--all"},
                .run = delete_unrecorded,
-               .notes =
-                   "Their guests end and their data is lost. 'handoff storage export' saves a volume first."},
+               .notes = "A group's guest ends, and its disks stay. A volume's data is lost; 'handoff storage "
+                        "export' saves it first."},
               {.verb = "down",
                .help = "Flush and stop a local cluster, and keep its data",
                .parameters = {directory,

@@ -34,16 +34,6 @@ Result<Output> import_image(Invocation& invocation) {
   return Output(image);
 }
 
-Result<uint64_t> parse_volume_id(const std::string& text) {
-  constexpr size_t kDigitCount = 16;
-  uint64_t volume_id = 0;
-  const char* const end = text.data() + text.size();
-  if (text.size() != kDigitCount || std::from_chars(text.data(), end, volume_id, 16).ptr != end) {
-    return make_error(ErrorCode::kInvalidArgument, "a volume ID has {} hexadecimal digits", kDigitCount);
-  }
-  return volume_id;
-}
-
 Parameters make_export_parameters(Parameter source) {
   return {std::move(source),
           {"FILE", kPathType, "Output file; it appears only when complete", Arity::kRequired},
@@ -76,6 +66,16 @@ Result<Output> export_volume(client::VolumeKind kind, Invocation& invocation) {
 }
 
 }  // namespace
+
+Result<uint64_t> parse_volume_id(const std::string& text) {
+  constexpr size_t kDigitCount = 16;
+  uint64_t volume_id = 0;
+  const char* const end = text.data() + text.size();
+  if (text.size() != kDigitCount || std::from_chars(text.data(), end, volume_id, 16).ptr != end) {
+    return make_error(ErrorCode::kInvalidArgument, "a volume ID has {} hexadecimal digits", kDigitCount);
+  }
+  return volume_id;
+}
 
 Command make_import_command() {
   return {.verb = "import",

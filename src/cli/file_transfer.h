@@ -5,6 +5,8 @@
 
 namespace handoff::cli {
 
+Result<uint64_t> parse_volume_id(const std::string& text);
+
 Command make_import_command();
 Command make_export_command(const ObjectKind& object_kind, client::VolumeKind volume_kind);
 Command make_volume_export_command();

@@ -44,5 +44,8 @@ def test_records_are_confirmed_after_the_recovery_and_a_volume_is_exported_by_it
     log_id = cluster.run_json("disk", "show", "data")["layout"]["disks"][0]["overlay"]["logs"][0]["log_id"]
     assert "unrecorded" in cluster.expect_error("cluster", "delete-unrecorded", "--id", str(log_id))
     cluster.expect_error("cluster", "delete-unrecorded", exit_code=2)
+    selection = ("cluster", "delete-unrecorded", "--volume-id", record["volume_id"])
+    assert f"id={int(record['volume_id'], 16)}" in cluster.expect_error(*selection)
+    cluster.expect_error(*selection, "--all", exit_code=2)
     assert cluster.run_json("cluster", "delete-unrecorded", "--all") == {"group_count": 0, "log_count": 0}
     assert export.pread(len(contents), 0) == contents

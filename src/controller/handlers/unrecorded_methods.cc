@@ -8,6 +8,7 @@ namespace handoff::controller {
 namespace {
 
 constexpr size_t kMaxConcurrentDeletionCount = 64;
+constexpr Duration kCloseTimeout = 30s;
 
 // Returns the ID of a log, group or volume, and those of the logs and the group that belong to that object.
 std::set<uint64_t> expand_id(const UnrecordedLogs& logs, uint64_t id) {
@@ -22,6 +23,77 @@ std::set<uint64_t> expand_id(const UnrecordedLogs& logs, uint64_t id) {
     }
   }
   return ids;
+}
+
+// The deletion of an image would also destroy its clones, which `ids` do not select.
+Result<> check_has_no_clone(const UnrecordedLogs& logs, const std::set<uint64_t>& ids) {
+  std::set<uint64_t> image_ids;
+  for (const auto& [log_id, log] : logs) {
+    if (log.label.has_image() && ids.contains(log_id)) {
+      image_ids.insert(log.label.image().volume().id());
+    }
+  }
+  for (const auto& [log_id, log] : logs) {
+    const stored::LogLabel& label = log.label;
+    if (label.has_disk() && !label.volume_ids().empty() && image_ids.contains(label.volume_ids(0))) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the image is the base of disk {}; export and delete that first: volume_id={:016x}",
+                        label.disk().name(), label.disk().volume().id());
+    }
+  }
+  return {};
+}
+
+// False if a log of the group has lost its quorum for good. No recovery covers a log without a record, so the
+// owner would wait forever.
+bool can_flush(const LogSearch& search, uint64_t group_id) {
+  if (!search.completeness) {
+    return true;
+  }
+  const auto has_quorum = [&](uint64_t log_id) {
+    const auto log = search.logs.find(log_id);
+    return log != search.logs.end() &&
+           wire::has_quorum(log->second.layout.membership(), [&](const wire::StorageServer& member) {
+             return log->second.holder_ids.contains(member.server_id());
+           });
+  };
+  const auto ownership_log = std::ranges::find(
+      search.logs, group_id, [](const auto& entry) { return entry.second.label.group().id(); });
+  if (ownership_log == search.logs.end() || !has_quorum(ownership_log->first)) {
+    return false;
+  }
+  return std::ranges::all_of(search.logs | std::views::values, [&](const UnrecordedLog& log) {
+    const stored::Volume& volume = log.label.disk().volume();
+    return !contains_value(ownership_log->second.label.volume_ids(), volume.id()) ||
+           std::ranges::all_of(volume.log_ids(), has_quorum);
+  });
+}
+
+// A host answers kTimeout while it flushes, and once more before it detaches a standalone disk.
+Task<Result<>> close_until_deadline(Term& term, UnrecordedGroups::Entry entry, TimePoint deadline) {
+  while (true) {
+    const Result<> result = co_await term.unrecorded_groups.close_group(entry);
+    if (result) {
+      co_return {};
+    }
+    if (result.error().code != ErrorCode::kTimeout || get_time() >= deadline) {
+      co_return make_error(ErrorCode::kPending, "group {} is not closed yet; repeat the command: {}",
+                           entry.group_id, result.error().message);
+    }
+  }
+}
+
+Task<Result<>> close_groups(Term& term, const std::vector<UnrecordedGroups::Entry>& entries,
+                            Duration timeout) {
+  std::vector<Task<Result<>>> closes;
+  closes.reserve(entries.size());
+  for (const UnrecordedGroups::Entry& entry : entries) {
+    closes.push_back(close_until_deadline(term, entry, get_time() + timeout));
+  }
+  for (const Result<>& result : co_await collect_results(std::move(closes))) {
+    CO_RETURN_IF_ERROR(result);
+  }
+  co_return {};
 }
 
 // The tombstones let the replica scan remove the replicas of the servers that are down.
@@ -42,17 +114,24 @@ Task<Result<v1::UnrecordedDeletion>> delete_unrecorded(Term& term,
   }
   const LogSearch search = co_await search_unrecorded_logs(term.context);
   const std::set<uint64_t> ids = request.all() ? std::set<uint64_t>() : expand_id(search.logs, request.id());
+  CO_RETURN_IF_ERROR(check_has_no_clone(search.logs, ids));
   const auto is_selected = [&](uint64_t id) { return request.all() || ids.contains(id); };
   // A leader that has been deposed takes the logs and groups of its successor for unrecorded.
   co_await term.inventory.confirm_leadership();
 
-  v1::UnrecordedDeletion deletion;
+  std::vector<UnrecordedGroups::Entry> flushable_groups;
+  std::vector<UnrecordedGroups::Entry> unflushable_groups;
   for (const UnrecordedGroups::Entry& entry : term.unrecorded_groups.list_groups()) {
     if (is_selected(entry.group_id)) {
-      CO_RETURN_IF_ERROR(co_await term.unrecorded_groups.close_group(entry));
-      deletion.set_group_count(deletion.group_count() + 1);
+      (can_flush(search, entry.group_id) ? flushable_groups : unflushable_groups).push_back(entry);
     }
   }
+  v1::UnrecordedDeletion deletion;
+  deletion.set_group_count(flushable_groups.size() + unflushable_groups.size());
+  CO_RETURN_IF_ERROR(co_await close_groups(term, flushable_groups, kCloseTimeout));
+  // This ends their guests, and flushes what it can. The tombstones then end the ownership.
+  std::ignore = co_await close_groups(term, unflushable_groups, 0s);
+
   std::vector<uint64_t> log_ids;
   bool has_ownership_log = false;
   for (const auto& [log_id, log] : search.logs) {
@@ -70,13 +149,15 @@ Task<Result<v1::UnrecordedDeletion>> delete_unrecorded(Term& term,
   Result<> result;
   co_await run_for_each(std::move(log_ids), kMaxConcurrentDeletionCount, [&](uint64_t log_id) -> Task<> {
     if (Result<> removal = co_await delete_replicas(term, search.logs.at(log_id)); !removal) {
-      result = std::move(removal);
+      result = make_error(ErrorCode::kPending, "log {} is not deleted yet; repeat the command: {}", log_id,
+                          removal.error().message);
     }
   });
   // An owner that does not report may serve the disks until its storage lease ends.
   co_await sleep_for(has_ownership_log ? wire::kLeaseDuration : 0s);
   co_await term.scanner.request_scan().wait();
   CO_RETURN_IF_ERROR(result);
+  CO_RETURN_IF_ERROR(co_await close_groups(term, unflushable_groups, kCloseTimeout));
   co_return deletion;
 }
 

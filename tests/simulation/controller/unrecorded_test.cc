@@ -158,6 +158,86 @@ TEST_F(UnrecordedTest, VmWithoutARecordRunsUntilTheCommand) {
   EXPECT_THAT(list_unrecorded(), testing::AllOf(HasSubstr("disk web"), Not(HasSubstr("host-0"))));
 }
 
+TEST_F(UnrecordedTest, ImageIsNotDeletedWithoutItsClone) {
+  const Backup backup = create_backup();
+  const Chunks contents{{0, std::string(4096, 'i')}};
+  import_image("base", kMiB, contents);
+  call("CreateDisk", "name: 'clone' base_image: 'base'");
+  const wire::DiskLayout clone = get_layout("clone").disks(0);
+  ASSERT_NO_FATAL_FAILURE(lose_catalog(backup));
+
+  for (const uint64_t id : {clone.base().volume_id(), clone.base().logs(0).log_id()}) {
+    EXPECT_TRUE(is_refused("DeleteUnrecorded", fmt::format("id: {}", id), kFailedPrecondition, "disk clone"));
+  }
+  EXPECT_EQ(export_volume(fmt::format("volume_id: {}", clone.overlay().volume_id())), contents);
+  delete_unrecorded(clone.overlay().volume_id());
+  delete_unrecorded(clone.base().volume_id());
+  EXPECT_EQ(list_unrecorded(), "");
+}
+
+TEST_F(UnrecordedTest, DiskIsConfirmedOnceItsUnrecordedOwnerIsEnded) {
+  create_disk("kept");
+  const Backup backup = create_backup();
+  ASSERT_OK(write_disk(attach_disk("kept"), 0, std::string(4096, 'k')));
+  const uint64_t ownership_log_id = get_layout("kept").ownership_log().log_id();
+  ASSERT_NO_FATAL_FAILURE(lose_catalog(backup));
+  simulation.run_for(10s);
+  ASSERT_THAT(confirm_records(), HasSubstr("may have another owner"));
+
+  EXPECT_EQ(delete_unrecorded(ownership_log_id).log_count(), 1);
+  EXPECT_EQ(confirm_records(), "");
+  EXPECT_EQ(list_unrecorded(), "");
+  EXPECT_EQ(export_volume("disk: 'kept'"), (Chunks{{0, std::string(4096, 'k')}}));
+}
+
+// The VM "web" and the standalone disk "data" are open, and have no record.
+class UnrecordedOwnerTest : public UnrecordedTest {
+ protected:
+  void SetUp() override {
+    const Backup backup = create_backup();
+    create_vm("web", "host-0");
+    create_data_disk();
+    ASSERT_NO_FATAL_FAILURE(lose_catalog(backup));
+    simulation.run_for(10s);
+  }
+  void expect_nothing_is_left() {
+    EXPECT_EQ(call<v1::UnrecordedDeletion>("DeleteUnrecorded", "all: true").group_count(), 2);
+    simulation.run_for(10s);
+    EXPECT_THAT(guests.running_guests, IsEmpty());
+    EXPECT_EQ(list_unrecorded(), "");
+  }
+};
+
+TEST_F(UnrecordedOwnerTest, CommandClosesEveryGroup) { expect_nothing_is_left(); }
+
+TEST_F(UnrecordedOwnerTest, CommandIsPendingUntilTheServersAreDeclaredLost) {
+  // This moves only the recovered catalog.
+  ASSERT_NO_FATAL_FAILURE(evacuate_servers({0, 1, 2}));
+  kill_servers({0, 1});
+  simulation.run_for(20s);
+  EXPECT_ERROR(try_call("DeleteUnrecorded", "all: true"), kPending);
+  EXPECT_EQ(count_replicas(2), 4);
+
+  declare_servers_lost({0, 1});
+  expect_nothing_is_left();
+}
+
+TEST_F(UnrecordedTest, StateOfAnUnconfirmedVmIsUnknown) {
+  create_vm("stopped", "host-0");
+  create_vm("started", "host-0");
+  call("StopVm", "name: 'started'");
+  const Backup backup = create_backup();
+  call("StopVm", "name: 'stopped'");
+  call("StartVm", "name: 'started'");
+  ASSERT_NO_FATAL_FAILURE(lose_catalog(backup));
+  const auto list = call<v1::VmList>("ListVms");
+  ASSERT_EQ(list.vms_size(), 2);
+  for (const v1::Vm& vm : list.vms()) {
+    EXPECT_EQ(vm.state(), v1::VM_STATE_UNKNOWN) << vm.name();
+    EXPECT_THAT(vm.reason(), HasSubstr("catalog confirm " + vm.name()));
+  }
+}
+
 TEST_F(UnrecordedTest, DeletedVmAndDiskAreNotConfirmed) {
   create_vm("web", "host-0");
   create_disk("deleted");
