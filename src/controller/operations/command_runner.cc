@@ -247,8 +247,15 @@ std::vector<stored::Command*> CommandRunner::list_claimants(uint64_t group_id) c
   return records;
 }
 
-Result<> CommandRunner::check_not_forgotten(uint64_t id) const {
-  if (!inventory_.commands.contains(id) && id <= inventory_.cluster.max_forgotten_command_id()) {
+Result<> CommandRunner::check_id_is_in_range(uint64_t id) const {
+  if (inventory_.commands.contains(id)) {
+    return {};
+  }
+  // Once its record is forgotten, all later IDs must exceed it.
+  if (id > std::max(last_id_, kMaxIssuedId) + kMaxIdGap) {
+    return make_error(ErrorCode::kNotFound, "no controller has issued the command ID {}", id);
+  }
+  if (id <= inventory_.cluster.max_forgotten_command_id()) {
     return make_error(ErrorCode::kNotFound,
                       "command {} is not pending, and only the latest {} outcomes are kept", id,
                       kMaxFinishedCommandCount);
@@ -272,7 +279,7 @@ Result<bool> CommandRunner::add_command(stored::Command& request) {
   if (status.id() == 0) {
     status.set_id(issue_id());
   }
-  RETURN_IF_ERROR(check_not_forgotten(status.id()));
+  RETURN_IF_ERROR(check_id_is_in_range(status.id()));
   status.set_start_time_ns(context_.get_wall_time_ns());
   request.set_request_checksum(compute_crc32c(std::as_bytes(std::span(request.request()))));
   const auto [entry, is_new] = inventory_.commands.try_emplace(status.id(), request);
@@ -332,7 +339,7 @@ Task<Result<v1::Command>> CommandRunner::wait_for_command(uint64_t id, TimePoint
   if (const auto active = active_commands_.find(id); active != active_commands_.end()) {
     co_await active->second.outcome.wait_until(deadline);
   }
-  CO_RETURN_IF_ERROR(check_not_forgotten(id));
+  CO_RETURN_IF_ERROR(check_id_is_in_range(id));
   if (const auto [entry, is_new] = inventory_.commands.try_emplace(id); is_new) {
     entry->second.mutable_status()->set_id(id);
     active_commands_.try_emplace(id);

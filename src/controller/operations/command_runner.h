@@ -95,7 +95,7 @@ class CommandRunner {
   void end_overrides(const stored::Command& record, const Result<std::string>& outcome);
   void keep_outcome(uint64_t id);
   std::vector<stored::Command*> list_claimants(uint64_t group_id) const;
-  Result<> check_not_forgotten(uint64_t id) const;
+  Result<> check_id_is_in_range(uint64_t id) const;
   Task<Result<>> wait_until_durable();
 
   const Context& context_;

@@ -519,6 +519,7 @@ Task<Result<>> GroupManager::close_on_host(Group& group, std::string host_name, 
   const bool was_owner = group.record.owner().host() == host_name;
   if (was_owner) {
     record_detachment(group.record);
+    group.reason.clear();
   }
   record_absence(group.record, host_name);
   inventory_.save_group(group);

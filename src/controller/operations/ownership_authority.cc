@@ -397,6 +397,8 @@ Task<Result<>> OwnershipAuthority::force_detachment(Group& group, GracePeriods g
         fmt::format("host {} was down, so the unflushed writes may be lost", group.record.last_host());
     log_warning("detached without a flush: {}={} host={}", group.get_kind(), group.get_name(),
                 group.record.last_host());
+  } else if (group.record.has_owner() || group.record.is_abandoned()) {
+    group.reason.clear();
   }
   group.record.clear_has_unanswered_open();
   group.record.set_epoch(epoch);

@@ -113,9 +113,12 @@ Task<Result<>> Reconciler::reconcile_vm(Group& group) {
     }
     record.set_needs_restart(record.should_run());
     inventory_.save_record(record);
-    group.reason =
+    const std::string reason = group.reason =
         owner_status->is_vm_powered_off() ? "the guest powered itself off" : describe_crashes(group);
     CO_RETURN_IF_ERROR(co_await groups_.detach_group(group));
+    if (group.reason.empty()) {
+      group.reason = reason;
+    }
   }
   if (!record.should_run()) {
     co_return co_await groups_.detach_group(group);

@@ -68,6 +68,21 @@ TEST_F(CommandRecordTest, ForgottenCommandIsNeitherRepeatedNorCalledRejected) {
   EXPECT_OK(run_command(issue_id(), "CordonHost", "name: 'host-0'"));
 }
 
+TEST_F(CommandRecordTest, MistypedIdDoesNotExhaustTheIds) {
+  constexpr uint64_t kMaxExactJsonInteger = uint64_t{1} << 53;
+  for (const uint64_t id : {issue_id() + 2 * kMaxExactJsonInteger, UINT64_MAX}) {
+    EXPECT_ERROR(try_call("GetCommand", fmt::format("id: {}", id)), kNotFound);
+    EXPECT_ERROR(run_command(id, "CordonHost", "name: 'host-0'"), kNotFound);
+  }
+  for (size_t count = 0; count < controller::kMaxFinishedCommandCount + 2; ++count) {
+    start_call("UncordonHost", "name: 'host-0'");
+  }
+  simulation.run_for(10s);
+  const uint64_t id = issue_id();
+  EXPECT_LT(id, kMaxExactJsonInteger);
+  EXPECT_OK(run_command(id, "CordonHost", "name: 'host-0'"));
+}
+
 TEST_F(CommandRecordTest, WriteWhoseCatalogLosesItsQuorumIsPending) {
   const uint64_t id = issue_id();
   for (Node* server : storage.get_nodes()) {
@@ -97,6 +112,17 @@ TEST_F(CommandRecordTest, RepeatedCommandGivesThePendingOneItsOutcome) {
   EXPECT_EQ(wait_for_command(first_id).state(), v1::COMMAND_STATE_SUCCEEDED);
   EXPECT_EQ(wait_for_command(second_id).state(), v1::COMMAND_STATE_SUCCEEDED);
   EXPECT_ERROR(try_call("GetVm", "name: 'web'"), kNotFound);
+}
+
+TEST_F(CommandRecordTest, StoppedVmDoesNotShowWhatItsStopWaitedFor) {
+  create_vm("web", "host-0");
+  disconnect_from_controllers({&hosts[0].get_node()});
+  const uint64_t id = issue_id();
+  EXPECT_ERROR(run_command(id, "StopVm", "name: 'web'"), kPending);
+  EXPECT_NE(call<v1::Vm>("GetVm", "name: 'web'").reason(), "");
+  topology.heal_partitions();
+  EXPECT_EQ(wait_for_command(id).state(), v1::COMMAND_STATE_SUCCEEDED);
+  EXPECT_EQ(call<v1::Vm>("GetVm", "name: 'web'").reason(), "");
 }
 
 TEST_F(CommandRecordTest, PendingAttachmentBlocksADeletionUntilADetachmentSupersedesIt) {
