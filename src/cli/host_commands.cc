@@ -1,6 +1,11 @@
+#include <fmt/ranges.h>
+
+#include <set>
+
 #include "cli/drain_control.h"
 #include "cli/report_option.h"
 #include "cli/standard_commands.h"
+#include "common/names.h"
 
 namespace handoff::cli {
 namespace {
@@ -37,14 +42,40 @@ Result<Output> drain_hosts(Invocation& invocation) {
                                               : wait_for_drain(invocation, drain.id());
 }
 
+Result<> check_hosts_exist(Invocation& invocation, const std::vector<std::string>& names) {
+  ASSIGN_OR_RETURN(const v1::HostList list, invocation.call(client::kListHosts));
+  std::set<std::string> known_names;
+  for (const v1::Host& host : list.hosts()) {
+    known_names.insert(host.name());
+  }
+  for (const std::string& name : names) {
+    if (!known_names.contains(name)) {
+      return make_error(ErrorCode::kNotFound, "host {} does not exist", quote_text(name));
+    }
+  }
+  return {};
+}
+
+// Each host gets its own command, so an error also says what has become of the others.
 Result<Output> update_hosts(const client::Method<v1::NameRequest, v1::Host>& method, Invocation& invocation) {
+  const std::vector<std::string>& names = invocation.get_strings("HOST");
+  if (names.size() > 1) {
+    RETURN_IF_ERROR(check_hosts_exist(invocation, names));
+  }
   Output output;
   output.set_columns("hosts", make_host_columns());
-  for (const std::string& name : invocation.get_strings("HOST")) {
-    const Result<v1::Host> host = invocation.call(method, client::make_name_request(name));
+  for (auto name = names.begin(); name != names.end(); ++name) {
+    const Result<v1::Host> host = invocation.call(method, client::make_name_request(*name));
     if (!host) {
-      return invocation.has_usage_error() ? Failure(host.error())
-                                          : Result<Output>(output.set_error(host.error()));
+      Error error = host.error();
+      if (name != names.begin()) {
+        error.message += fmt::format("; succeeded for {}", fmt::join(names.begin(), name, ", "));
+      }
+      if (name + 1 != names.end()) {
+        error.message +=
+            fmt::format("; not sent, so repeat the command for {}", fmt::join(name + 1, names.end(), ", "));
+      }
+      return invocation.has_usage_error() ? Failure(error) : Result<Output>(output.set_error(error));
     }
     output.append_row("hosts", Output(*host));
   }

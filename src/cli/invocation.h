@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "api/commands.h"
+#include "cli/interrupt.h"
 #include "client/api_client.h"
 
 namespace handoff::cli {
@@ -44,7 +46,12 @@ class Invocation {
     if constexpr (requires { request.page_token(); }) {
       return client->list_all(method, request);
     } else {
-      return client->call(method, request);
+      if (!api::is_recorded_command(method.name)) {
+        return client->call(method, request);
+      }
+      // The command continues, so the user needs its ID.
+      catch_interrupts();
+      return client->call(method, request, std::nullopt, check_interrupt);
     }
   }
 

@@ -90,7 +90,7 @@ Result<Output> store_and_run(
   const Result<v1::Rollout> record = rollout::run_rollout(
       *client, initial, {log_directory, policy == OtherRunnerPolicy::kWait, report_progress});
   if (!record) {
-    return make_error(record.error().code,
+    return make_error(check_interrupt() ? record.error().code : ErrorCode::kPending,
                       "{}; started drains and commands continue: see 'handoff rollout {} {}'",
                       record.error().message, initial.is_cancelled() ? "cancel" : "resume", initial.name());
   }

@@ -63,6 +63,11 @@ Result<v1::Leader> probe_leader(const std::shared_ptr<grpc::Channel>& channel, D
   return leader;
 }
 
+bool is_catalog_outage(const Error& error) {
+  return error.code == ErrorCode::kFailedPrecondition &&
+         error.message.find("the catalog is read-only") != std::string::npos;
+}
+
 }  // namespace
 
 void add_command_id(grpc::ClientContext& context, uint64_t command_id) {
@@ -164,12 +169,17 @@ Result<> ApiClient::check_is_not_replaced(const std::shared_ptr<grpc::Channel>& 
   return {};
 }
 
-Result<> ApiClient::call_leader(const MethodProperties& method, const Message& request,
-                                Message& response) const {
+Result<> ApiClient::call_leader(const MethodProperties& method, const Message& request, Message& response,
+                                const InterruptCheck& check_interrupt) const {
   const TimePoint deadline = TimePoint::clock::now() + config_.pending_timeout;
   for (uint64_t command_id = 0;; std::this_thread::sleep_for(kProbeInterval)) {
-    Result<> result = attempt_call(method, request, response, command_id);
-    if (result || result.error().code != ErrorCode::kPending || command_id == 0 ||
+    Result<> result = attempt_call(method, request, response, check_interrupt, command_id);
+    // Like a missing leader, it says nothing about the request. The status UNAVAILABLE would mean a lost
+    // answer.
+    if (!result && is_catalog_outage(result.error())) {
+      result.error().code = ErrorCode::kUnavailable;
+    }
+    if (result || result.error().code != ErrorCode::kPending || command_id == 0 || !check_interrupt() ||
         TimePoint::clock::now() >= deadline) {
       return result;
     }
@@ -177,21 +187,30 @@ Result<> ApiClient::call_leader(const MethodProperties& method, const Message& r
 }
 
 Result<> ApiClient::attempt_call(const MethodProperties& method, const Message& request, Message& response,
-                                 uint64_t& command_id) const {
+                                 const InterruptCheck& check_interrupt, uint64_t& command_id) const {
   constexpr int kMaxAttemptCount = 3;
   const bool was_sent = command_id != 0;
   for (int attempt = 1;; ++attempt) {
     const bool is_first = attempt == 1 && !was_sent;
     const auto leader =
         find_leader(is_first && api::is_recorded_command(method.name) ? &command_id : nullptr);
-    const Result<> result = leader ? invoke_method(
-                                         *leader, method.name, method.timeout, request, response,
-                                         [&] { return check_is_not_replaced(*leader); }, command_id)
+    if (is_first) {
+      RETURN_IF_ERROR(check_interrupt());
+    }
+    const auto check_progress = [&]() -> Result<> {
+      RETURN_IF_ERROR(check_interrupt());
+      return check_is_not_replaced(*leader);
+    };
+    const Result<> result = leader ? invoke_method(*leader, method.name, method.timeout, request, response,
+                                                   check_progress, command_id)
                                    : Failure(leader.error());
     if (result || result.error().code == ErrorCode::kPending) {
       return result;
     }
     const Error& error = result.error();
+    if (const Result<> interrupt = check_interrupt(); !interrupt && (leader || !is_first)) {
+      return make_unknown_outcome_error(method.name, command_id, interrupt.error());
+    }
     const bool is_refused = !leader || !is_transient(error);
     // The controller reports its own refusals with other codes, so the outcome is unknown.
     if (!is_refused && (method.retry != Retry::kNever || command_id != 0) && attempt < kMaxAttemptCount &&

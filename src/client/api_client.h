@@ -24,16 +24,20 @@ namespace handoff::client {
 // kPending.
 class ApiClient {
  public:
+  // Its error ends a call. A change that was already sent is then pending.
+  using InterruptCheck = std::function<Result<>()>;
+
   // Reads the TLS files, and does not connect yet.
   static Result<std::unique_ptr<ApiClient>> create(const ClientConfig& config);
 
   template <typename Request, typename Response>
-  Result<Response> call(const Method<Request, Response>& method,
-                        const std::type_identity_t<Request>& request = {},
-                        std::optional<Duration> timeout = std::nullopt) const {
+  Result<Response> call(
+      const Method<Request, Response>& method, const std::type_identity_t<Request>& request = {},
+      std::optional<Duration> timeout = std::nullopt,
+      const InterruptCheck& check_interrupt = [] { return Result<>(); }) const {
     Response response;
-    RETURN_IF_ERROR(
-        call_leader({method.name, method.retry, timeout.value_or(method.timeout)}, request, response));
+    RETURN_IF_ERROR(call_leader({method.name, method.retry, timeout.value_or(method.timeout)}, request,
+                                response, check_interrupt));
     return response;
   }
 
@@ -60,10 +64,11 @@ class ApiClient {
   explicit ApiClient(ClientConfig config) : config_(std::move(config)) {}
 
   Result<> call_leader(const MethodProperties& method, const google::protobuf::Message& request,
-                       google::protobuf::Message& response) const;
+                       google::protobuf::Message& response, const InterruptCheck& check_interrupt) const;
   // Sets command_id if it is 0 and the controller records the method's calls.
   Result<> attempt_call(const MethodProperties& method, const google::protobuf::Message& request,
-                        google::protobuf::Message& response, uint64_t& command_id) const;
+                        google::protobuf::Message& response, const InterruptCheck& check_interrupt,
+                        uint64_t& command_id) const;
   bool has_ended_without_success(uint64_t command_id) const;
 
   const ClientConfig config_;

@@ -41,6 +41,20 @@ def test_rollout_restarts_every_host_once_under_verified_load(make_cluster):
     assert "no rollout" in cluster.expect_error("rollout", "status")
 
 
+def test_rollout_waits_while_the_catalog_is_read_only(cluster, command):
+    hold = command.create_flag("hold", "host-0")
+    with start_runner(cluster, *command.arguments) as runner:
+        command.wait_for_run("host-0")
+        cluster.signal_nodes(signal.SIGSTOP, "storage-0", "storage-1")
+        hold.unlink()
+        assert "read-only" in cluster.expect_error("disk", "create", "rejected", "--size", "1M")
+        assert any("read-only" in line for line in runner.stderr)
+        cluster.signal_nodes(signal.SIGCONT, "storage-0", "storage-1")
+        rollout = json.loads(runner.communicate()[0])
+    assert "error" not in rollout, rollout
+    assert rollout["state"] == "completed" and command.list_hosts() == HOSTS
+
+
 def test_rollout_survives_a_crash_of_the_runner_and_of_the_controller(cluster, command):
     holds = [command.create_flag("hold", host) for host in HOSTS[:2]]
     with run_verified_load(cluster, HOSTS):
@@ -131,6 +145,7 @@ def test_cancel_ends_the_drains_of_an_interrupted_rollout_for_good(cluster, comm
         wait_until(lambda: cluster.run_json("migration", "list")["migrations"], "a migration has started")
         runner.send_signal(signal.SIGINT)
         assert "handoff rollout resume rollout-1" in runner.communicate()[1]
+    assert runner.returncode == 3
     assert cluster.run_json("rollout", "cancel", *command.log_arguments)["state"] == "cancelled"
     assert [drain["state"] for drain in cluster.run_json("drain", "list")["drains"]] == ["cancelled"]
     assert "cancelled" in cluster.expect_error("rollout", "resume", *command.log_arguments)
