@@ -146,7 +146,8 @@ def test_memory_and_descriptors_stay_constant_over_1000_failed_migrations(make_c
     names = [f"vm-{index}" for index in range(5)]
     for name in names:
         cluster.create_workload_vm(name, disk_count=2, working_set="64K", initial_dirty="64K")
-    fail_migrations(100)
+    # Until after the catalog's first compaction, whose large buffers make the servers touch huge pages.
+    fail_migrations(1200)
     pids = cluster.list_pids() - {cluster.get_nodes()["etcd-0"]["pid"]}
     initial_usage = {pid: get_resource_usage(pid) for pid in pids}
     fail_migrations(1000)
