@@ -175,6 +175,12 @@ def driver(request, split_cluster):
             daemon.terminate()
 
 
+def get_tap_name(cluster, device_index):
+    (process,) = list_qemu_processes(cluster)
+    descriptor = re.findall(r'"fd":"(\d+)"', Path(f"/proc/{process.pid}/cmdline").read_text())[device_index]
+    return re.search(r"iff:\t(\S+)", Path(f"/proc/{process.pid}/fdinfo/{descriptor}").read_text())[1]
+
+
 def wait_for_dry_run(cluster, expected_blocker):
     """An expected_blocker of None means that the drain of host-0 is feasible."""
     def is_expected():
@@ -214,9 +220,7 @@ def test_a_guest_whose_second_tap_device_has_left_its_bridge_is_disconnected(spl
     cluster.run_json("disk", "create", "root", "--size", "1M")
     cluster.run_json("vm", "create", "vm", "--disk", "root", "--driver", driver, "--memory", "16M",
                      "--network", "br0", "--network", "br0", "--host", "host-0")
-    (process,) = list_qemu_processes(cluster)
-    descriptor = re.findall(r'"fd":"(\d+)"', Path(f"/proc/{process.pid}/cmdline").read_text())[1]
-    tap_name = re.search(r"iff:\t(\S+)", Path(f"/proc/{process.pid}/fdinfo/{descriptor}").read_text())[1]
+    tap_name = get_tap_name(cluster, device_index=1)
     run_ip(cluster, f"link set {tap_name} nomaster")
     assert tap_name in wait_for_state(cluster, "vm", "disconnected")
     run_ip(cluster, f"link set {tap_name} master br0")
@@ -227,6 +231,19 @@ def test_a_guest_whose_second_tap_device_has_left_its_bridge_is_disconnected(spl
     cluster.start()
     assert tap_name in wait_for_state(cluster, "vm", "disconnected")
     cluster.wait_for_success("vm", "migrate", "vm", "--to", "host-1", *LONG_HANDOFF_LIMITS)
+    wait_for_state(cluster, "vm", "running")
+
+
+def test_a_restarted_daemon_remembers_the_bridge_of_a_tap_device(split_cluster):
+    cluster = split_cluster
+    cluster.run_json("disk", "create", "root", "--size", "1M")
+    cluster.run_json("vm", "create", "vm", "--disk", "root", *SMALL_GUEST, "--host", "host-0")
+    tap_name = get_tap_name(cluster, device_index=0)
+    cluster.kill_nodes("host-0", signal_number=signal.SIGTERM)
+    run_ip(cluster, f"link set {tap_name} master br1")
+    cluster.start()
+    assert 'is not a port of bridge "br0"' in wait_for_state(cluster, "vm", "disconnected")
+    run_ip(cluster, f"link set {tap_name} master br0")
     wait_for_state(cluster, "vm", "running")
 
 

@@ -1,5 +1,7 @@
 #include "hypervisor/qemu/guest_network.h"
 
+#include <algorithm>
+
 #include "common/names.h"
 #include "hypervisor/qemu/tap_device.h"
 #include "io/uring/blocking_call.h"
@@ -48,7 +50,8 @@ Result<> check_tap_port(const LinkTable& table, const TapPort& port) {
 }
 
 Task<Result<GuestNetwork>> GuestNetwork::find_devices(const LinkMonitor& links, pid_t pid,
-                                                      wire::QemuSpec& spec) {
+                                                      wire::QemuSpec& spec,
+                                                      std::vector<std::string> bridge_names) {
   GuestNetwork network;
   if (spec.network_devices().empty()) {
     co_return network;
@@ -64,13 +67,17 @@ Task<Result<GuestNetwork>> GuestNetwork::find_devices(const LinkMonitor& links, 
   const std::shared_ptr<const LinkTable> table = links.get_table();
   network.links_ = &links;
   for (wire::BridgeRequirement& requirement : wire::list_bridge_requirements(spec)) {
-    const int tap_index = table->find_index(tap_names[network.ports_.size()]);
+    const size_t device_index = network.ports_.size();
+    const int tap_index = table->find_index(tap_names[device_index]);
     const std::optional<wire::Bridge> path = describe_path(*table, table->find_link(tap_index));
     if (path && requirement.mtu() == 0) {
       requirement.set_mtu(path->mtu());
       requirement.set_needs_uplink(path->has_uplink());
     }
-    network.ports_.push_back({tap_index, path ? path->name() : requirement.name(), requirement});
+    if (device_index == bridge_names.size()) {
+      bridge_names.push_back(path ? path->name() : requirement.name());
+    }
+    network.ports_.push_back({tap_index, bridge_names[device_index], requirement});
   }
   wire::QemuBoot& boot = *spec.mutable_machine()->mutable_boot();
   boot.clear_bridges();
@@ -78,6 +85,12 @@ Task<Result<GuestNetwork>> GuestNetwork::find_devices(const LinkMonitor& links, 
     *boot.add_bridges() = port.requirement;
   }
   co_return network;
+}
+
+std::vector<std::string> GuestNetwork::list_bridge_names() const {
+  std::vector<std::string> names(ports_.size());
+  std::ranges::transform(ports_, names.begin(), &TapPort::bridge_name);
+  return names;
 }
 
 Result<> GuestNetwork::check_ports() const {

@@ -24,8 +24,13 @@ class GuestNetwork {
   GuestNetwork() = default;
 
   // Finds the tap devices of the process `pid`. `spec` receives each requirement that it has not recorded,
-  // from the bridge's current state. `links` must outlive the result.
-  static Task<Result<GuestNetwork>> find_devices(const LinkMonitor& links, pid_t pid, wire::QemuSpec& spec);
+  // from the bridge's current state. `links` must outlive the result. bridge_names is the result of
+  // list_bridge_names in the previous daemon, and is empty for a new process.
+  static Task<Result<GuestNetwork>> find_devices(const LinkMonitor& links, pid_t pid, wire::QemuSpec& spec,
+                                                 std::vector<std::string> bridge_names);
+
+  // Returns TapPort::bridge_name of each device.
+  std::vector<std::string> list_bridge_names() const;
 
   // Checks every device. A lasting fault precedes one with the code kUnavailable. It makes no system call.
   Result<> check_ports() const;

@@ -88,7 +88,8 @@ class QemuDriver final : public hypervisor::Hypervisor {
         std::ignore = process->detach();
       }
     });
-    Result<GuestNetwork> network = co_await find_guest_network(*process, config);
+    const std::vector bridge_names(state.bridge_names().begin(), state.bridge_names().end());
+    Result<GuestNetwork> network = co_await find_guest_network(*process, config, bridge_names);
     if (!network) {
       log_warning("cannot check the guest's network: vm={} error={}", config.spec.name(),
                   network.error().message);
@@ -156,9 +157,10 @@ class QemuDriver final : public hypervisor::Hypervisor {
                                        std::move(socket), std::move(network));
   }
 
-  Task<Result<GuestNetwork>> find_guest_network(const Process& process, VmConfig& config) const {
+  Task<Result<GuestNetwork>> find_guest_network(const Process& process, VmConfig& config,
+                                                std::vector<std::string> bridge_names = {}) const {
     return GuestNetwork::find_devices(bridge_probe_.get_link_monitor(), process.get_pid(),
-                                      *config.spec.mutable_qemu());
+                                      *config.spec.mutable_qemu(), std::move(bridge_names));
   }
 
   Task<Result<>> start_process(Process& process, const VmConfig& config, bool is_incoming) const {

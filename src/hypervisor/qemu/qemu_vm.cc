@@ -251,6 +251,9 @@ Result<std::string> QemuVm::detach() {
   DetachedState state;
   state.set_instance_directory(process_->get_directory().path);
   *state.mutable_guest() = save_guest_state();
+  for (const std::string& name : guest_network_.list_bridge_names()) {
+    state.add_bridge_names(name);
+  }
   if (const std::optional<uint64_t> offset = console_.get_log_offset()) {
     state.set_console_log_offset(*offset);
   }
@@ -258,7 +261,10 @@ Result<std::string> QemuVm::detach() {
 }
 
 std::optional<uint64_t> QemuVm::get_max_detached_state_size() const {
-  return process_->get_directory().path.size() + kConsoleSize + kKiB;
+  // An interface name has at most 15 bytes, and its tag and length have 3.
+  constexpr uint64_t kMaxBridgeEntrySize = 18;
+  return process_->get_directory().path.size() + kConsoleSize + kKiB +
+         kMaxBridgeEntrySize * config_.spec.qemu().network_devices_size();
 }
 
 // If QEMU has exited, the error has its last output.
