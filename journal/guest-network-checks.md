@@ -27,6 +27,8 @@ The options below were compared by reasoning, and only the chosen ones were buil
 | A restart that finds only a smaller MTU | Boot, keep the old requirement, and report `disconnected` | A refusal would keep a whole site down after a planned change. Recording the new MTU would hide the fault. |
 | The forward delay | Wait in Prepare, for up to 75 s | The admission's timeout is 30 s, just below the default delay, so every such migration would be refused. Setting the port's state needs `CAP_NET_ADMIN`, and overrides the operator's protection against loops. |
 | A detached tap device | The state `disconnected`, and an alert | Adding it again needs `CAP_NET_ADMIN`. An automatic migration would move every guest of a host during a restart of its networking. |
+| A guest with no recorded requirement, at its first boot or from 0.2.0 | Prefer hosts whose bridge has an uplink. Without that, an empty host that had lost its uplink received such guests, recorded that they need none, and showed them as `running`. | A refusal would rule out a bridge that has an uplink on only some hosts by design. |
+| The bridge of an adopted guest's tap device | The one that the previous daemon saved | The current one. A tap device that had moved to another bridge was `running` after a graceful restart, and `disconnected` after its repair. |
 | A named destination | The host decides | A report can be 1 s old, so the controller would refuse a command that follows a repair. |
 | What a patched host must have | What it offered to any VM before its command | All bridges of the cluster would fail hosts that never had one. Its own earlier bridges would forbid removing an unused one. |
 

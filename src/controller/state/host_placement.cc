@@ -26,6 +26,15 @@ Result<> check_machine(const Host& host, const Demand& demand) {
              : Result<>();
 }
 
+bool has_uplink_on_any_host(const HostMap& hosts, const std::string& bridge_name) {
+  return std::ranges::any_of(hosts, [&](const auto& entry) {
+    const auto& bridges = entry.second->record.qemu().bridge_list().bridges();
+    return std::any_of(bridges.begin(), bridges.end(), [&](const wire::Bridge& bridge) {
+      return bridge.has_uplink() && bridge.name() == bridge_name;
+    });
+  });
+}
+
 double compute_load_score(const Host& host) {
   const double capacity = host.record.vm_memory_capacity_bytes();
   const double memory_score = capacity == 0 ? 0 : kFullMemoryScore * host.load.memory_bytes / capacity;
@@ -98,6 +107,22 @@ HostSelector::HostSelector(const HostMap& hosts, std::shared_ptr<HostNameSet> ch
 }
 
 Result<std::shared_ptr<Host>> HostSelector::select_host(const Demand& demand, const PlacementHints& hints) {
+  // No host can tell that a bridge has lost its uplink if the guest has recorded no requirement for it.
+  const auto is_unrecorded = [](const wire::BridgeRequirement& requirement) {
+    return requirement.mtu() == 0;
+  };
+  if (std::ranges::any_of(demand.bridges, is_unrecorded)) {
+    Demand strict = demand;
+    for (wire::BridgeRequirement& requirement : strict.bridges) {
+      requirement.set_needs_uplink(
+          requirement.needs_uplink() ||
+          (is_unrecorded(requirement) && has_uplink_on_any_host(hosts_, requirement.name())));
+    }
+    if (auto host = select_compatible_host(strict, hints);
+        host || host.error().code == ErrorCode::kLimitExceeded) {
+      return host;
+    }
+  }
   Result<std::shared_ptr<Host>> host = select_compatible_host(demand, hints);
   if (host || !demand.is_boot || demand.bridges.empty()) {
     return host;

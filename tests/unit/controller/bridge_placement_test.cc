@@ -69,6 +69,26 @@ TEST_F(BridgePlacementTest, AHostThatReportsNoBridgesStaysADestination) {
   EXPECT_EQ(select_host(), "a");
 }
 
+TEST_F(BridgePlacementTest, AGuestWithoutRecordedRequirementsPrefersABridgeWithAnUplink) {
+  demand.bridges[0].clear_mtu();
+  demand.bridges[0].clear_needs_uplink();
+  // No host has an uplink on br1.
+  demand.bridges.emplace_back().set_name("br1");
+  const auto add_host_with_both_bridges = [&](const std::string& name, bool has_uplink) {
+    add_host(name).set_has_uplink(has_uplink);
+    hosts[name]->record.mutable_qemu()->mutable_bridge_list()->add_bridges()->set_name("br1");
+  };
+  add_host_with_both_bridges("a", /*has_uplink=*/false);
+  EXPECT_EQ(select_host(), "a");
+  add_host_with_both_bridges("b", /*has_uplink=*/true);
+  for (const bool is_boot : {false, true}) {
+    demand.is_boot = is_boot;
+    EXPECT_EQ(select_host(), "b");
+  }
+  hosts["b"]->record.set_is_cordoned(true);
+  EXPECT_EQ(select_host(), "a");
+}
+
 TEST_F(BridgePlacementTest, ABootPrefersThePreviousNetworkAndThenAnyWorkingBridge) {
   demand.is_boot = true;
   add_host("a").set_error("it is down");
