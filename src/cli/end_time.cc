@@ -2,6 +2,7 @@
 
 #include <absl/time/time.h>
 
+#include <algorithm>
 #include <ctime>
 
 #include "client/wall_time.h"
@@ -14,10 +15,19 @@ namespace {
 constexpr absl::Duration kMaxDistance = absl::Hours(365 * 24);
 
 // Unlike absl::LocalTimeZone, which then silently uses UTC, mktime understands a TZ of the POSIX form.
+// A time that a change of daylight saving time repeats or skips has two readings. The earlier one is
+// returned.
 absl::Time convert_local_time(absl::CivilSecond local_time) {
-  std::tm fields = absl::ToTM(absl::FromCivil(local_time, absl::UTCTimeZone()), absl::UTCTimeZone());
-  fields.tm_isdst = -1;
-  return absl::FromTimeT(std::mktime(&fields));
+  const std::tm fields = absl::ToTM(absl::FromCivil(local_time, absl::UTCTimeZone()), absl::UTCTimeZone());
+  // mktime changes the time of day if tm_isdst does not apply at that time.
+  const auto read_time = [&](int is_daylight_saving_time) {
+    std::tm result = fields;
+    result.tm_isdst = is_daylight_saving_time;
+    const std::time_t time = std::mktime(&result);
+    const bool is_changed = result.tm_hour != fields.tm_hour || result.tm_min != fields.tm_min;
+    return std::pair(is_changed, time);
+  };
+  return absl::FromTimeT(std::min(read_time(0), read_time(1)).second);
 }
 
 // A time of day alone is not accepted: a command line that is repeated after it would mean the next day.

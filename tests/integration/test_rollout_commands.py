@@ -1,5 +1,6 @@
 """A rollout's command never runs twice at once, and its end is noticed."""
 
+import datetime
 import glob
 import json
 import os
@@ -162,3 +163,16 @@ def test_a_step_of_the_wall_clock_ends_no_command_wait_or_soak(cluster, tmp_path
             assert not cluster.run_json("rollout", "status")["is_expired"]
         finally:
             runner.kill()
+
+
+@pytest.mark.parametrize(("start_offset_days", "end_offset_days"), [(180, 0), (0, 180)],
+                         ids=["repeated", "skipped"])
+def test_an_ambiguous_end_time_is_the_earlier_one(cluster, start_offset_days, end_offset_days):
+    """Daylight saving time ends at 03:00 or starts at 02:00 on the day of the end time."""
+    date = datetime.datetime.now(datetime.timezone.utc) - datetime.timedelta(days=2)
+    start_index, end_index = ((date.timetuple().tm_yday - 1 + offset_days) % 366
+                              for offset_days in (start_offset_days, end_offset_days))
+    rollout = cluster.run_json("rollout", "--exec", "false", "--log-dir", cluster.directory / "rollout-logs",
+                               "--end-time", f"{date:%Y-%m-%d} 02:30",
+                               environment={"TZ": f"CET-1CEST,{start_index}/2,{end_index}/3"}, exit_code=1)
+    assert rollout["start_deadline_time"] == f"{date:%Y-%m-%d}T00:30:00Z"
