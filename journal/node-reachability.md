@@ -20,10 +20,14 @@ trusts a recorded process until two probes fail, because a failover would otherw
 while its address is unverified or failing. It then is `down` by the ordinary timeout, and replacement and `declare-lost` apply as after a partition
 from the controller, which was already safe.
 
-**Limit.** An address that only the controller's machine reaches passes. A migration to such a host fails in its preparation and is retried elsewhere.
+**Limits.** An address that only the controller's machine reaches passes, and so does a firewall that still passes the controller's established connection.
+A migration to such a host fails in its preparation and is retried elsewhere. After a failover, a server whose address drops packets was `up` for about 6 s and
+received replicas. A `vm create` in that interval chose such a host, was pending, and ran on another one 5 s later.
 
 **Names with several addresses** (`dual_stack_name.py`). The attempts ran one after another inside one timeout of 2 s, so a first address that dropped
 packets hid the second for ever. The next attempt now starts after 100 ms. gRPC channels use `round_robin`, which connects to all addresses at once.
+It also alternates the calls between them, so a name must denote one process. With one name for two controllers, half of the commands reached the standby and
+failed or were pending; 0.2.0 found no leader unless the first address led. With one name for three etcd members, one of them frozen, commands took up to 16 s.
 
 **A stopped daemon** (`host_power_off_hides_dead_vm.py`). The controller cannot tell a restart of the daemon from a power-off, and the guests' run
 lease forbids an earlier restart, so the outage stays at 60 s. The VMs are now `unknown`, with that reason, after 5 s.

@@ -47,6 +47,14 @@ Task<Result<>> CatalogCreator::request_creation() {
         inventory_.host_cluster_id);
   }
   if (inventory_.cluster.cluster_id() == 0) {
+    for (const auto& [server_id, server] : inventory_.servers) {
+      if (!server.is_lost && !server.address_check.is_reachable()) {
+        co_return make_error(ErrorCode::kUnavailable,
+                             "storage server {0} may have it: {1}; correct that address, or run "
+                             "'handoff storage declare-lost {0}'",
+                             server.get_name(), server.address_check.get_failure_cause());
+      }
+    }
     co_return make_error(ErrorCode::kUnavailable,
                          "a new cluster needs {} storage servers that are up: registered_server_count={}",
                          kReplicaCount, inventory_.servers.size());

@@ -52,8 +52,14 @@ HostMap copy_hosts(const HostMap& hosts) {
   return copies;
 }
 
+// The controller cannot command such a host to start a migration.
+bool is_unreachable(const Host& host) {
+  return host.is_reporting() && host.diagnosis.cause == HostHealth::Cause::kAddress;
+}
+
 bool is_movable(const Group& group, const Host& source) {
-  return group.record.has_vm() && source.is_reporting() && !source.stall_reasons.contains(group.get_id());
+  return group.record.has_vm() && source.is_reporting() && !is_unreachable(source) &&
+         !source.stall_reasons.contains(group.get_id());
 }
 
 CapacityReservations::Claims list_claims(const Inventory& inventory, const v1::DrainRequest& request,
@@ -213,6 +219,8 @@ Task<v1::DrainPlan> plan_drain(const Inventory& inventory, const v1::DrainReques
     v1::DrainHost& status = *plan.add_hosts() = make_drain_host(source);
     if (!source.is_reporting()) {
       add_blocker(status, "host", name, "the host is not up");
+    } else if (is_unreachable(source)) {
+      add_blocker(status, "host", name, source.describe_state());
     }
     for (const uint64_t group_id : source.group_ids) {
       const Group& group = *inventory.groups.at(group_id);

@@ -50,6 +50,18 @@ TEST_F(ReachabilityTest, HostThatRefusesConnectionsReceivesNoVm) {
   EXPECT_TRUE(wait_for_state("host-2", v1::NODE_STATE_UP));
 }
 
+TEST_F(ReachabilityTest, DrainOfAnUnreachableHostIsNotFeasible) {
+  create_vm("vm", "host-0");
+  const auto plan_drain = [&] { return call<v1::DrainPlan>("PlanDrain", "hosts: 'host-0'"); };
+  EXPECT_TRUE(plan_drain().is_feasible());
+  simulation.run(hosts[0].request_stop().wait());
+  restart_host(0, "host-0:1");
+  ASSERT_TRUE(wait_for_state("host-0", v1::NODE_STATE_UNHEALTHY));
+  const v1::DrainPlan plan = plan_drain();
+  ASSERT_FALSE(plan.is_feasible());
+  EXPECT_THAT(plan.hosts(0).blockers(0).reason(), HasSubstr("does not answer at its address host-0:1"));
+}
+
 TEST_F(ReachabilityTest, HostWithTheAddressOfAnotherIsUnhealthyUnderEveryLeader) {
   restart_host(2, hosts[1].get_address());
   ASSERT_TRUE(wait_for_state("host-2", v1::NODE_STATE_UNHEALTHY));

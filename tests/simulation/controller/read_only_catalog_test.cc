@@ -235,6 +235,19 @@ TEST_F(CatalogCreationTest, NewClusterIsReadOnlyUntilItHasThreeServers) {
   EXPECT_EQ(read_format_version(), 2);
 }
 
+TEST_F(CatalogCreationTest, NewClusterNamesTheServerThatDoesNotAnswerAtItsAddress) {
+  storage.get_options(2).advertise_address = "storage-2:1";
+  for (const size_t index : {0, 1, 2}) {
+    start_server(index);
+  }
+  simulation.run_for(1min);
+  EXPECT_THAT(call_for_host("CordonHost").error().message,
+              HasSubstr("does not answer at its address storage-2:1"));
+  storage.get_options(2).advertise_address.clear();
+  start_server(2);
+  controllers.wait_for_catalog();
+}
+
 TEST_F(CatalogCreationTest, ClusterThatIsDeclaredNewWaitsForNoOtherServer) {
   controllers.get_options().is_new_cluster = true;
   controllers.get_node(0).restart();
