@@ -170,8 +170,13 @@ class Startup {
         missing_names.insert(node.name());
       }
     }
-    ASSIGN_OR_RETURN(const v1::ClusterStatus status, client.call(client::kGetClusterStatus));
-    for (const v1::Node& node : status.nodes()) {
+    const Result<v1::ClusterStatus> status = client.call(client::kGetClusterStatus);
+    // A leader that has not reconnected to a restarted etcd answers with this code.
+    if (!status && status.error().code == ErrorCode::kFailedPrecondition) {
+      return make_error(ErrorCode::kUnavailable, "{}", status.error().message);
+    }
+    RETURN_IF_ERROR(status);
+    for (const v1::Node& node : status->nodes()) {
       // A server whose shards are all offline has registered too, and the commands that repair it need the
       // cluster.
       if (node.state() == v1::NODE_STATE_UP || node.state() == v1::NODE_STATE_QUARANTINED) {

@@ -5,6 +5,7 @@ import signal
 import socket
 import stat
 import subprocess
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -50,6 +51,15 @@ def test_up_restarts_only_the_nodes_that_are_down_and_adds_nodes(cluster):
     assert set(get_field(after, "state").values()) == {"up"}
     restarted_names = {name for name in before if before[name]["pid"] != after[name]["pid"]}
     assert restarted_names == {"host-1", "storage-0", "controller-0"}
+
+
+def test_up_waits_until_a_running_controller_has_reconnected_to_etcd(cluster):
+    for _ in range(5):
+        cluster.kill_nodes("etcd-0")
+        # The controller's reconnection backoff reaches its maximum in this time.
+        time.sleep(1.5)
+        cluster.start()
+    assert set(get_field(cluster.get_nodes(), "state").values()) == {"up"}
 
 
 def test_flushed_data_survives_sigkill_of_every_process(cluster):
