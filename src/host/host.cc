@@ -9,6 +9,7 @@
 #include "protocol/host_methods.h"
 #include "protocol/limits.h"
 #include "protocol/report_methods.h"
+#include "protocol/run_lease.h"
 
 namespace handoff::host {
 namespace {
@@ -17,7 +18,7 @@ constexpr Duration kReportTimeout = 1s;
 constexpr Duration kReportRetryInterval = 250ms;
 // A failover of the controller takes about 10 s.
 constexpr Duration kAnnouncementTimeout = 15s;
-// The answer to an announcement waits for etcd.
+// The answer to an announcement waits for the catalog.
 constexpr Duration kMaxAnnouncementReportTimeout = 4s;
 constexpr Duration kInitialHoldTimeout = 5s;
 constexpr Duration kMaxHoldTimeout = 10min;
@@ -65,7 +66,8 @@ ControllerLease make_controller_lease(const wire::HostStatus& status,
   for (const uint64_t group_id : response.excluded_group_ids()) {
     lease.group_epochs.erase(group_id);
   }
-  lease.is_for_restart = status.is_restarting() && response.run_lease_ns() > 0;
+  // A shortened lease does not last for the restart. One of any other duration is host_restart_timeout.
+  lease.is_for_restart = status.is_restarting() && duration > 0s && duration != wire::kMaxUnrecordedRunLease;
   return lease;
 }
 

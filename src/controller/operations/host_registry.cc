@@ -12,6 +12,7 @@
 #include "controller/state/vm_crashes.h"
 #include "protocol/cluster_id.h"
 #include "protocol/enum_names.h"
+#include "protocol/run_lease.h"
 
 namespace handoff::controller {
 namespace {
@@ -153,7 +154,8 @@ Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostSta
   // The next leader must know the duration of the lease, and whether it is that of a restart.
   if (!co_await context_.inventory.try_sync(
           std::max(run_leases_.get_duration_batch_count(), order.restart_batch_count.value_or(0)))) {
-    response.set_run_lease_ns(std::min<uint64_t>(response.run_lease_ns(), kMaxUnrecordedRunLease.count()));
+    response.set_run_lease_ns(
+        std::min<uint64_t>(response.run_lease_ns(), wire::kMaxUnrecordedRunLease.count()));
   }
   co_return std::move(response);
 }

@@ -1,6 +1,7 @@
 #include "controller/operations/run_leases.h"
 
 #include "protocol/cluster_id.h"
+#include "protocol/run_lease.h"
 
 namespace handoff::controller {
 namespace {
@@ -21,7 +22,7 @@ RunLeases::RunLeases(const Context& context) : inventory_(context.inventory) {
   const Duration duration = std::max(options.node_timeout, Duration(inventory_.cluster.run_lease_ns()));
   const Duration restart_duration =
       std::max(options.host_restart_timeout, Duration(inventory_.cluster.restart_run_lease_ns()));
-  inherited_report_end_time_ = get_time() + std::max(duration, kMaxUnrecordedRunLease);
+  inherited_report_end_time_ = get_time() + std::max(duration, wire::kMaxUnrecordedRunLease);
   inherited_end_time_ = std::max(inherited_report_end_time_, get_time() + restart_duration);
   save_durations(duration, restart_duration);
   duration_batch_count_ = inventory_.get_batch_count();

@@ -4,9 +4,6 @@
 
 namespace handoff::controller {
 
-// The longest run lease that a leader grants without a record of it. Every leader assumes such leases.
-inline constexpr Duration kMaxUnrecordedRunLease = 5s;
-
 // Whether the process that sent `status` is the recorded one, or has adopted or killed that one's guests.
 bool is_successor(const stored::Host& record, const wire::HostStatus& status);
 

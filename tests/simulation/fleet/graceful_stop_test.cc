@@ -53,6 +53,15 @@ TEST_F(GracefulStopTest, WaitsForTheRunLeaseOfASlowLeader) {
   expect_uninterrupted_guest_after(kRestartDelay);
 }
 
+TEST_F(GracefulStopTest, WaitsForTheRunLeaseOfAWritableCatalog) {
+  topology.partition_nodes(controllers.get_nodes(), storage.get_nodes());
+  const Future<bool> exited = source.request_stop();
+  simulation.run_for(6s);
+  topology.heal_partitions();
+  run(exited.wait());
+  expect_uninterrupted_guest_after(kRestartDelay);
+}
+
 TEST_F(GracefulStopTest, StopDuringTheReacquisitionGetsTheRunLease) {
   stop_gracefully(source);
   for (Duration delay = 100us; delay < 4ms; delay += 200us) {
