@@ -83,7 +83,8 @@ def test_prometheus_scrapes_every_daemon_and_evaluates_the_alerts(deployment, pr
     program = (deployment.prefix / "bin/handoff-controller").read_bytes()
     assert all(name.encode() + b"\0" in program for name in FAULT_SERIES)
     headings = re.findall("^## (.*)", (documents / "runbook.md").read_text().lower(), re.MULTILINE)
-    assert {rule["annotations"]["runbook"].replace("-", " ") for rule in group["rules"]} <= set(headings)
+    anchors = {heading.replace(" ", "-") for heading in headings}
+    assert {rule["annotations"]["runbook"] for rule in group["rules"]} <= anchors
 
     prometheus.wait_for_result('absent(ALERTS{alertname=~".*(Down|Unreachable|Unavailable|NoLeader)"})')
     deployment.stop_nodes("storage-0", "storage-1")
