@@ -31,6 +31,11 @@ physical one needs none. The pool time is deleted.
 - **"A quorum lacks my committed record"** made a leader conclude that the log had been recovered with a loss, and give up. After a revert beside a lagging replica, the third server had the
   record. That conclusion now needs a trusted quorum or a minimum epoch.
 - **A declared loss must not outrank a known end.** The first rule let two virtual votes continue after `declare-lost` even if the catalog knew a later end.
+- **A detachment without an answer.** With one server down, one failed boot, or the SIGTERM of a stand-in guest's host, left the VM unable to start or to be deleted until `declare-lost`:
+  the open had cleared the known ends, and two virtual votes did not prove the `DETACHED` record to be the last. The catalog does prove it for a VM, because every open first raises
+  `max_open_epoch`. The first idea, to compare with the recorded owner's epoch, would have missed a start that failed after its guest had run. A standalone disk is excluded, because its
+  host detaches for a restart and reacquires without the catalog. An open that fails before its acquisition voids this evidence. No model has this rule;
+  `VirtualPoolTest.DetachmentBeforeTheLastStartOfAVmIsNoEndAfterARevert` fails without the comparison of epochs.
 - **A corrupt last write on one virtual server.** Adopting it with lost sectors was built, and removed for the reason in [its own entry](corrupt-tail-blocks-takeover.md): it can turn intact,
   flushed data into `EIO`.
 

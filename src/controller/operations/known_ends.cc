@@ -19,6 +19,55 @@ std::optional<wire::OwnershipRecord> find_detachment(const repair::ReplicaReplie
              : std::nullopt;
 }
 
+// Returns the detachment that follows the last open of a VM. Unlike a standalone disk, a detached VM is
+// acquired again only by an open, which first raises max_open_epoch, so no revert hides a later guest.
+std::optional<wire::OwnershipRecord> find_final_detachment(const Inventory& inventory, const stored::Log& log,
+                                                           const repair::ReplicaReplies& replies) {
+  const std::shared_ptr<Group> group = inventory.find_group(log.group_id()).value_or(nullptr);
+  if (!group || !group->record.has_vm() || group->record.needs_confirmation() ||
+      !group->record.has_max_open_epoch() ||
+      repair::get_most_advanced_position(replies) < wire::decode_position(log.final_position())) {
+    return std::nullopt;
+  }
+  const std::optional<wire::OwnershipRecord> detachment = find_detachment(replies);
+  const bool is_final = detachment && detachment->epoch() > group->record.max_open_epoch() &&
+                        detachment->epoch() >= group->record.epoch();
+  return is_final ? detachment : std::nullopt;
+}
+
+// Returns the ends that a VM's final detachment shows, if an election on virtual servers may need them.
+Task<replication::FinalPositions> read_detachment_ends(const Inventory& inventory, LogManager& logs,
+                                                       const stored::Group& group) {
+  const uint64_t log_id = group.ownership_log_id();
+  const auto is_physical = [&](uint64_t server_id) {
+    return inventory.servers.at(server_id).record.status().platform() == wire::PLATFORM_PHYSICAL;
+  };
+  auto log = logs.find_live_log(log_id);
+  if (!group.has_vm() || !log || (*log)->record.has_known_end() ||
+      std::ranges::all_of((*log)->record.member_ids(), is_physical)) {
+    co_return replication::FinalPositions();
+  }
+  const auto replies = co_await logs.probe_log(log_id);
+  log = logs.find_live_log(log_id);
+  const auto detachment =
+      replies && log ? find_final_detachment(inventory, (*log)->record, *replies) : std::nullopt;
+  if (!detachment) {
+    co_return replication::FinalPositions();
+  }
+  replication::FinalPositions ends = detachment->final_positions();
+  wire::FinalPosition& ownership_end = *ends.Add();
+  ownership_end.set_log_id(log_id);
+  *ownership_end.mutable_position() = wire::encode_position(repair::get_most_advanced_position(*replies));
+  co_return std::move(ends);
+}
+
+void add_known_end(wire::LogLayout& log, const replication::FinalPositions& ends) {
+  const auto end = std::ranges::find(ends, log.log_id(), &wire::FinalPosition::log_id);
+  if (end != ends.end() && !log.has_known_end()) {
+    *log.mutable_known_end() = end->position();
+  }
+}
+
 }  // namespace
 
 KnownEnds::KnownEnds(const Context& context, LogManager& logs)
@@ -36,12 +85,20 @@ Task<Result<wire::GroupLayout>> KnownEnds::begin_ownership(const Group& group) {
     CO_RETURN_IF_ERROR(co_await logs_.probe_log(log_id));
     co_return {};
   };
+  // The catalog lacks these while it names an owner, and the background probe waits for the group's lock.
+  const auto detachment_ends = co_await read_detachment_ends(inventory_, logs_, group.record);
   std::vector<Task<Result<>>> checks;
   for (const uint64_t log_id : list_log_ids(group, /*has_known_end=*/true)) {
     checks.push_back(check_quorum(log_id));
   }
   CO_RETURN_IF_ERROR(co_await run_all(std::move(checks)));
   wire::GroupLayout layout = build_group_layout(inventory_, group.record);
+  add_known_end(*layout.mutable_ownership_log(), detachment_ends);
+  for (wire::DiskLayout& disk : *layout.mutable_disks()) {
+    for (wire::LogLayout& log : *disk.mutable_overlay()->mutable_logs()) {
+      add_known_end(log, detachment_ends);
+    }
+  }
   probed_group_ids_.erase(group.get_id());
   for (const uint64_t log_id : list_log_ids(group, /*has_known_end=*/true)) {
     stored::Log& record = inventory_.logs.at(log_id).record;
@@ -108,7 +165,8 @@ Task<Result<repair::ReplicaReplies>> KnownEnds::probe_trusted_quorum(uint64_t lo
   const wire::Position recorded_end = wire::decode_position(log->record.final_position());
   const bool shows_recorded_end =
       recorded_end.epoch >= owner_epoch && repair::get_most_advanced_position(replies) == recorded_end;
-  if (!shows_recorded_end && !repair::has_trusted_quorum(layout, replies)) {
+  if (!shows_recorded_end && !find_final_detachment(inventory_, log->record, replies) &&
+      !repair::has_trusted_quorum(layout, replies)) {
     co_return repair::make_quorum_error(layout.membership(), replies);
   }
   co_return std::move(replies);

@@ -341,8 +341,13 @@ Task<Result<>> StorageRepair::run_repair_steps(Stage stage, uint64_t log_id) {
     result = std::move(removal);
   }
   // A member that cannot catch up must not prevent the replacement of another.
-  CO_RETURN_IF_ERROR(co_await move_replica(stage, log_id, learner_id));
-  co_return result;
+  const Result<> moved = co_await move_replica(stage, log_id, learner_id);
+  // Two virtual members may wait for the absent one, which the cluster's status must then show.
+  if (!moved && wait_check_ && logs_.find_live_log(log_id) &&
+      !list_offline_ids(inventory_, build_log_layout(inventory_, log_id)).empty()) {
+    co_await wait_check_(log_id);
+  }
+  co_return moved ? result : moved;
 }
 
 Task<> StorageRepair::adopt_newer_membership(wire::LogLayout layout) {

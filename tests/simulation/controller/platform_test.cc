@@ -227,6 +227,64 @@ TEST_F(VirtualPoolTest, CommandsSucceedOnTwoServersAfterAFailover) {
   EXPECT_EQ(get_health().unavailable_log_count(), 0);
 }
 
+TEST_F(VirtualPoolTest, FailedBootOnTwoServersBlocksNoLaterCommand) {
+  create_vm("vm", "host-0");
+  call("StopVm", "name: 'vm'");
+  storage.get_node(2).kill();
+  guests.broken_host = "host-1";
+  ASSERT_FALSE(try_call("StartVm", "name: 'vm' host: 'host-1'"));
+  simulation.run_for(1s);
+  EXPECT_NO_THROW(export_volume("disk: 'vm'"));
+
+  // The second host gets the VM without a pause for the background probe.
+  call("CreateDisk", "name: 'web' size: 1048576");
+  guests.broken_host = "host-0";
+  EXPECT_OK(try_call("CreateVm", "spec { name: 'web' workload {} } disks: 'web'"));
+  EXPECT_TRUE(is_running_as_recorded("web"));
+  EXPECT_OK(try_call("StartVm", "name: 'vm' host: 'host-1'"));
+}
+
+TEST_F(VirtualPoolTest, VmStartsOnTwoServersAfterItsHostFailedWithTheAnswerToAStop) {
+  create_vm("vm", "host-0");
+  storage.get_node(2).kill();
+  start_call("StopVm", "name: 'vm'");
+  ASSERT_TRUE(simulation.run_until([&] { return guests.running_guests.empty(); }, 10s));
+  std::ranges::for_each(controllers.get_nodes(), &Node::kill);
+  simulation.run_for(1s);
+  hosts[0].get_node().cut_power();
+  std::ranges::for_each(controllers.get_nodes(), &Node::restart);
+  simulation.run_for(2min);
+
+  EXPECT_OK(try_call("StartVm", "name: 'vm'"));
+  EXPECT_TRUE(is_running_as_recorded("vm"));
+}
+
+TEST_F(VirtualPoolTest, DetachmentBeforeTheLastStartOfAVmIsNoEndAfterARevert) {
+  create_vm("vm", "host-0");
+  call("StopVm", "name: 'vm'");
+  simulation.run_for(7s);
+  // Server 2 gets the catalog's records of the start, but not the host's.
+  simulation.get_topology().partition_nodes(
+      {&storage.get_node(2)}, {&hosts[0].get_node(), &storage.get_node(0), &storage.get_node(1)});
+  const MachineSnapshot snapshot(storage, 0);
+  call("StartVm", "name: 'vm' host: 'host-0'");
+  std::ranges::for_each(controllers.get_nodes(), &Node::kill);
+  hosts[0].get_node().cut_power();
+  storage.get_node(1).freeze();
+  storage.get_node(0).kill();
+  simulation.get_topology().reset_connections(hosts[0].get_node(), storage.get_node(2));
+  simulation.get_topology().heal_partitions();
+  simulation.get_topology().isolate_node(hosts[0].get_node());
+  std::ranges::for_each(controllers.get_nodes(), &Node::restart);
+  snapshot.revert_machine();
+  simulation.run_for(3min);
+  ASSERT_EQ(storage.get_status(0).untrusted_replica_count(), 0);
+  EXPECT_EQ(guests.boot_counts["vm"], 2);
+
+  storage.get_node(1).thaw();
+  EXPECT_TRUE(wait_until([&] { return guests.boot_counts["vm"] == 3; }, 2min));
+}
+
 TEST_F(VirtualPoolTest, QuarantinedReplicaIsReinstatedAtTheEndThatItsOwnerKnows) {
   const DiskSnapshot snapshot = storage.get_node(0).get_disk().take_snapshot();
   write_block('b');
@@ -250,6 +308,21 @@ TEST_F(VirtualPoolTest, QuarantinedReplicaOfACrashedOwnersLogWaitsForTheDeclarat
   call("DeclareStorageServerLost", "name: 'storage-0'");
   ASSERT_TRUE(wait_for_takeover(1min));
   expect_intact_disk();
+}
+
+TEST_F(VirtualPoolTest, StatusNamesTheDeclarationForACrashedOwnersLogOnAnEmptiedServer) {
+  hosts[0].get_node().cut_power();
+  storage.get_node(2).kill();
+  storage.get_node(2).get_disk().wipe();
+  storage.restart_server(2);
+  simulation.run_for(1min);
+  const auto has_warning = testing::Contains(HasSubstr("handoff storage declare-lost storage-2"));
+  EXPECT_THAT(call<v1::ClusterStatus>("GetClusterStatus").warnings(), has_warning);
+
+  call("DeclareStorageServerLost", "name: 'storage-2'");
+  ASSERT_TRUE(wait_for_takeover(1min));
+  expect_intact_disk();
+  EXPECT_THAT(call<v1::ClusterStatus>("GetClusterStatus").warnings(), testing::Not(has_warning));
 }
 
 TEST_F(VirtualPoolTest, ForcedRecoveryLeavesTheLogsOfTwoConfirmedServersAlone) {
