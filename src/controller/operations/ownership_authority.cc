@@ -368,9 +368,9 @@ Task<Result<>> OwnershipAuthority::adopt_unknown_detachment(Group& group) {
       co_return {};
     }
   }
-  record_detachment(record);
-  inventory_.save_group(group);
-  co_return {};
+  // The host may have detached for a restart, and may yet start on the directory that has the group. Only a
+  // later epoch keeps it from reacquiring the disk, and from writing beyond the known ends.
+  co_return co_await force_detachment(group, GracePeriods::kApply);
 }
 
 Task<Result<wire::OpenMode>> OwnershipAuthority::select_detachment_mode(Group& group,
