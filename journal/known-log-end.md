@@ -53,8 +53,23 @@ A fork saved only applied records. The last flushed write before a power loss is
 and the removal of a former member saved nothing. A replica that has missed a forced recovery now refuses appends until the controller has told it the recovered position. It then applies its
 later records, which makes it an ordinary fork. A write that was never acknowledged is saved too, because the replica cannot tell.
 
+## A known end that a restarted host outdated
+
+An independent test, model-run, read an old write on real processes. A host stopped gracefully, which detaches a standalone disk, and first restarted on an empty directory.
+The controller read the `DETACHED` record, and recorded the detachment and the ends. Back on its own directory, the host reacquired the disk, as after any graceful restart.
+That is the one acquisition that no controller requests, so the model lacks it, and the ends stayed. A rollback beside a lagging and a dead server then went unnoticed.
+
+| Option | Result |
+|---|---|
+| Clear the ends when a host reports the disk. | Rejected: the host writes before its report arrives. |
+| Mark the record of a restart, and leave such a disk abandoned. | Rejected: a host of version 0.2.0 sets no mark, and the disk would have no end. |
+| The controller acquires and detaches the disk before it records the detachment. | Chosen. A disk that was shown as detached stays so, and its clients need a new attach. |
+
 ## Related bugs
 
+- **A forced recovery failed forever** if a member lacked a tail record that was corrupt on the source, because a voter copies no such record, and the status named no command.
+  The automatic recovery now reports it. `storage recover --accept-data-loss` quarantines that member, which then copies the record with its lost sectors.
+- **An interrupted import needed `--accept-data-loss`**, and kept its name until then, although no client had been told of its success. The declaration now deletes it.
 - **A missed replica was created as quarantined** on any server that had ever been rolled back, because its mark had generation 0. A log now records its members' generations at its allocation.
 - **A reinstatement counted concurrent writes as divergence.** The comparison took the local replica for a lagging peer, against a precondition that is now checked.
 - **A new epoch never caught up two lagging members** if both answered before the third, and one was unconfirmed. The leader took them for proof that a forced recovery had

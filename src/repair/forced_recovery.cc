@@ -55,6 +55,15 @@ Task<Result<std::vector<wire::VersionedRange>>> salvage_from_replica(const Repli
   co_return skipped_ranges;
 }
 
+// Empties and quarantines `replica`, after `source` has copied the sectors that it has lost from it.
+Task<Result<>> discard_replica(const ReplicaCaller& caller, const ReplicaReply& source,
+                               const ReplicaReply& replica) {
+  CO_ASSIGN_OR_RETURN(auto lost_ranges, co_await salvage_from_replica(caller, source, replica));
+  CO_RETURN_IF_ERROR(co_await resolve_partial_copy(caller, replica.server, wire::PARTIAL_COPY_ACTION_DISCARD,
+                                                   /*after_sequence=*/0, std::move(lost_ranges)));
+  co_return {};
+}
+
 using OffsetSet = boost::icl::interval_set<uint64_t>;
 
 // It is empty for a release that lacks the request or its field should_read_data.
@@ -91,10 +100,7 @@ Task<Result<>> remove_lost_versions(const ReplicaCaller& caller, Survey& survey)
                         co_await resolve_partial_copy(caller, reply.server, wire::PARTIAL_COPY_ACTION_INSPECT,
                                                       source.get_last_position().sequence));
     if (is_source_mixed || inspection.has_newer_version()) {
-      CO_ASSIGN_OR_RETURN(auto lost_ranges, co_await salvage_from_replica(caller, source, reply));
-      CO_RETURN_IF_ERROR(co_await resolve_partial_copy(caller, reply.server,
-                                                       wire::PARTIAL_COPY_ACTION_DISCARD,
-                                                       /*after_sequence=*/0, std::move(lost_ranges)));
+      CO_RETURN_IF_ERROR(co_await discard_replica(caller, source, reply));
     }
   }
   if (is_source_mixed) {
@@ -112,13 +118,33 @@ Task<Result<>> remove_lost_versions(const ReplicaCaller& caller, Survey& survey)
   co_return {};
 }
 
-Task<Result<>> copy_from_source(const ReplicaCaller& caller, ReplicaReply target, ReplicaReply source) {
+// A member that votes copies no tail record with lost data, so its transfer completes before that record.
+Task<bool> refuses_tail(const ReplicaCaller& caller, const ReplicaReply& target, const ReplicaReply& source) {
+  wire::CatchUpRequest request;
+  *request.mutable_source() = source.server;
+  const auto response = co_await caller.call(target.server, wire::kCatchUp, request);
+  co_return response && response->status() == wire::LOG_STATUS_OK&& wire::decode_position(
+                                                  response->state().last()) < source.get_last_position();
+}
+
+Task<Result<>> copy_from_source(const ReplicaCaller& caller, ReplicaReply target, ReplicaReply source,
+                                bool accepts_corrupt_tail) {
   if (target.get_last_position() >= source.get_last_position()) {
     co_return {};
   }
   // Only here does a quarantined replica count as a source.
   source.response->set_status(wire::LOG_STATUS_OK);
-  co_return co_await caller.catch_up_replica(target.server, ReplicaReplies(1, source));
+  const ReplicaReplies sources(1, source);
+  const Result<> result = co_await caller.catch_up_replica(target.server, sources);
+  if (result || !co_await refuses_tail(caller, target, source)) {
+    co_return result;
+  }
+  if (!accepts_corrupt_tail) {
+    co_return make_error(ErrorCode::kCorruption, "only {} has the last writes, and one of them is corrupt",
+                         source.server.name());
+  }
+  CO_RETURN_IF_ERROR(co_await discard_replica(caller, source, target));
+  co_return co_await caller.catch_up_replica(target.server, sources);
 }
 
 }  // namespace
@@ -244,7 +270,7 @@ Task<Result<>> force_recovery(rpc::ClientPool& pool, wire::LogLayout log, Forced
   std::vector<Task<Result<>>> copies;
   for (const ReplicaReply& reply : survey.replies) {
     recovery.promised_epoch = std::max(recovery.promised_epoch, reply.response->state().promised_epoch());
-    copies.push_back(copy_from_source(caller, reply, source));
+    copies.push_back(copy_from_source(caller, reply, source, recovery.accepts_corrupt_tail));
   }
   CO_RETURN_IF_ERROR(co_await run_all(std::move(copies)));
 

@@ -60,6 +60,8 @@ struct ForcedRecovery {
   uint64_t promised_epoch = 0;
   // Otherwise the recovery fails, with no record changed, if the source is mixed.
   bool accepts_mixed_source = false;
+  // Otherwise it fails with kCorruption if a member lacks a tail record that is corrupt on the source.
+  bool accepts_corrupt_tail = false;
   // Above every membership number and epoch that an absent server may have, because it also determines
   // wire::get_min_epoch. After an etcd restore, the recorded ones are no bound.
   uint64_t min_membership_number = 0;

@@ -160,8 +160,11 @@ Task<Result<>> AutomaticRecovery::end_wait(uint64_t log_id) {
   const v1::LogRecovery& report = recovery.get_report();
   if (report.state() == v1::RECOVERY_STATE_RECOVERED) {
     waits_.erase(log_id);
-    Recoveries& recoveries = recoveries_[absent.get_id()];
-    recoveries = {recoveries.log_count + 1, get_time()};
+    // The log of an interrupted import is deleted instead.
+    if (logs_.find_live_log(log_id)) {
+      Recoveries& recoveries = recoveries_[absent.get_id()];
+      recoveries = {recoveries.log_count + 1, get_time()};
+    }
     co_return {};
   }
   if (const auto entry = waits_.find(log_id);

@@ -39,6 +39,7 @@ Task<bool> LogRecovery::plan_recovery(bool is_damaged) {
     co_return false;
   }
   layout_ = build_labeled_log_layout(inventory, log_id_);
+  recovery_.accepts_corrupt_tail = trigger_ == RecoveryTrigger::kCommand;
   if (trigger_ == RecoveryTrigger::kDeclaredLoss) {
     recovery_.down_ids = list_offline_ids(inventory, layout_);
   }
@@ -209,7 +210,10 @@ Task<> LogRecovery::run_recovery() {
                               : images_.abandon_import(interrupted_image_);
   repair_.request_repair(log_id_);
   report_.set_state(result ? v1::RECOVERY_STATE_RECOVERED : v1::RECOVERY_STATE_FAILED);
-  if (!result) {
+  if (!result && result.error().code == ErrorCode::kCorruption &&
+      trigger_ == RecoveryTrigger::kDeclaredLoss) {
+    block_recovery(result.error());
+  } else if (!result) {
     report_.set_reason(sanitize_reason(result.error().message));
   }
 }
@@ -231,9 +235,17 @@ Result<> LogRecovery::check_absent_members(const repair::Survey& survey) const {
 
 // A witness that shows more has quarantined a member, which then does not vote.
 Result<> LogRecovery::check_no_loss_is_detected(const Log& log, const repair::Survey& survey) const {
+  if (log.record.has_image()) {
+    // No import succeeds before the catalog has its seal, but a lossy recovery can forget that.
+    if (!interrupted_image_.empty() &&
+        !context_.inventory.images.at(interrupted_image_).record.needs_confirmation()) {
+      return {};
+    }
+    return make_error(ErrorCode::kFailedPrecondition, "its replicas do not show that it is complete");
+  }
   wire::Membership old_membership = layout_.membership();
   old_membership.clear_next_members();
-  if (log.record.has_image() || !survey.has_quorum(old_membership)) {
+  if (!survey.has_quorum(old_membership)) {
     return make_error(ErrorCode::kFailedPrecondition, "too few members vote");
   }
   for (const wire::StorageServer& member : old_membership.members()) {

@@ -207,6 +207,51 @@ TEST_F(PowerLossTest, EndIsKnownAfterADiskHasLeftItsVm) {
   expect_attached_disk_has(block);
 }
 
+TEST_F(PowerLossTest, DeclarationDeletesAnInterruptedImport) {
+  detach_disk("data");
+  for (size_t index = 0; index < storage.get_server_count(); ++index) {
+    set_device_bandwidth(index, 4 * kMiB);
+  }
+  Chunks chunks;
+  for (uint64_t offset = 0; offset < 32 * kMiB; offset += kMiB) {
+    chunks[offset].assign(kMiB, 'i');
+  }
+  simulation.get_default_node().spawn([&](Runtime&) -> Task<> {
+    std::ignore = co_await controllers.call_leader("ImportImage", encode_import("base", 32 * kMiB, chunks));
+  });
+  simulation.run_for(2s);
+  cut_site_power();
+  boot_site_without(2);
+  ASSERT_GT(get_health().unavailable_log_count(), 0);
+
+  call_for_server("DeclareStorageServerLost", 2);
+
+  ASSERT_TRUE(wait_until([&] { return get_health().unavailable_log_count() == 0; }));
+  EXPECT_THAT(list_warnings(), Not(Contains(HasSubstr("recover"))));
+  import_image("base", kMiB, {{0, block}});
+  EXPECT_TRUE(export_volume("image: 'base'") == (Chunks{{0, block}}));
+}
+
+// A graceful stop detaches the disk, and the next start on the same directory tries to reacquire it.
+TEST_F(PowerLossTest, HostThatFirstRestartsOnAnEmptyDirectoryCannotWriteBeyondTheKnownEnd) {
+  Node& host = hosts[0].get_node();
+  simulation.run(hosts[0].request_stop().wait());
+  const DiskSnapshot directory = host.get_disk().take_snapshot();
+  host.get_disk().wipe();
+  host.restart();
+  ASSERT_TRUE(wait_until([&] { return get_data_log("data").has_known_end(); }));
+  host.kill();
+  host.get_disk().restore_snapshot(directory);
+  host.restart();
+  simulation.run_for(10s);
+
+  EXPECT_FALSE(call<v1::Disk>("GetDisk", "name: 'data'").has_owner());
+  EXPECT_FALSE(write_disk(attachment, 0, std::string(kBlockSize, 'b')));
+  cut_site_power();
+  boot_site_without(2);
+  expect_attached_disk_has(block);
+}
+
 // Only storage-0 and storage-2 get the last block. Nobody who has seen storage-0 acknowledge it survives.
 class LostWriteTest : public PowerLossTest {
  protected:
@@ -296,6 +341,36 @@ TEST_F(LostWriteTest, RecoveryNeedsNoCorrectWallClock) {
   boot_site_and_declare_third_member_lost();
 
   expect_attached_disk_has(block);
+}
+
+// An attach waits for an intact copy until the lost member is replaced, which needs a fourth server.
+class CorruptLastWriteTest : public LostWriteTest {
+ protected:
+  CorruptLastWriteTest() : LostWriteTest(4) {}
+};
+
+TEST_F(CorruptLastWriteTest, OnlyCopyNeedsAcceptanceAndCostsItsSectors) {
+  ASSERT_OK(write_disk(attachment, kBlockSize, std::string(kBlockSize, 'k')));
+  write_block_without_second_member();
+  // No replica learns of the commit. With a later batch of another log, the restart keeps the corrupt record.
+  hosts[0].get_node().cut_power();
+  simulation.run_for(6s);
+  create_disk("other");
+  cut_site_power();
+  ASSERT_GT(storage.get_node(members[0]).get_disk().corrupt_pattern(block), 0);
+  boot_site_and_declare_third_member_lost();
+
+  EXPECT_THAT(list_warnings(),
+              Contains(testing::AllOf(HasSubstr("'handoff storage recover'"), HasSubstr("is corrupt"))));
+  EXPECT_EQ(call<v1::StorageRecovery>("RecoverStorage").recovered_log_count(), 0);
+  EXPECT_EQ(call<v1::StorageRecovery>("RecoverStorage", "accepts_data_loss: true").recovered_log_count(), 1);
+  attachment = attach_disk("data");
+  detach_disk("data");
+  EXPECT_FALSE(can_export("disk: 'data'"));
+  attachment = attach_disk("data");
+  write_block('c');
+  detach_disk("data");
+  EXPECT_TRUE(export_volume("disk: 'data'") == (Chunks{{0, block + std::string(kBlockSize, 'k')}}));
 }
 
 // The parameter is the number of servers. With a spare one, the lost member is replaced before it returns.
