@@ -113,7 +113,7 @@ const Host& get_guest_host(const Term& term, const Group& group) {
 
 // The end of a daemon's process looks the same whether it restarts or its machine powers off.
 bool is_silent_after_stop(const Term& term, const Host& host) {
-  return host.state == v1::NODE_STATE_RESTARTING &&
+  return host.record.is_restarting() && !host.is_timed_out &&
          get_time() > host.reports.get_last_report_time() + term.context.options.node_timeout;
 }
 
@@ -159,7 +159,8 @@ std::string get_vm_reason(const Term& term, const Group& group) {
   if (host && is_silent_after_stop(term, *host) && group.reason.empty() && group.record.should_run()) {
     return fmt::format(
         "the daemon of host {} has stopped, and the guest may have ended with its machine; "
-        "the VM restarts elsewhere unless the daemon returns within {} of its last report",
+        "the VM restarts elsewhere unless the daemon returns within {} of its last report or of a later "
+        "failover",
         host->get_name(), format_duration(term.context.options.host_restart_timeout));
   }
   return group.reason.empty() && group.record.should_run() ? describe_crashes(group) : group.reason;

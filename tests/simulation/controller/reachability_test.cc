@@ -103,6 +103,9 @@ TEST_F(ReachabilityTest, VmIsUnknownWhileTheStoppedDaemonOfItsHostIsSilent) {
   simulation.run_for(6s);
   EXPECT_EQ(get_vm("vm").state(), v1::VM_STATE_UNKNOWN);
   EXPECT_THAT(get_vm("vm").reason(), HasSubstr("the daemon of host host-0 has stopped"));
+  restart_leader();
+  simulation.run_for(6s);
+  EXPECT_THAT(get_vm("vm").reason(), HasSubstr("the daemon of host host-0 has stopped"));
 
   hosts[0].get_node().restart();
   ASSERT_TRUE(wait_until([&] { return get_vm("vm").state() == v1::VM_STATE_RUNNING; }));
