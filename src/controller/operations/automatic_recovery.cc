@@ -120,11 +120,12 @@ Task<bool> AutomaticRecovery::update_wait(uint64_t log_id) {
   }
   bool is_waiting = survey && survey->has_quorum(layout.membership()) &&
                     !repair::has_trusted_quorum(layout, survey->replies);
-  // Virtual votes suffice while an owner runs.
+  // Virtual votes suffice while an owner runs, unless a failed takeover has fenced one of them.
   if (is_waiting && !has_unconfirmed_vote) {
     co_await inventory_.sync();
     const wire::QuorumEvidence evidence = co_await read_quorum_evidence(context_, current_layout);
-    is_waiting = evidence.end_source != wire::KnownEnd::kFromOwner;
+    is_waiting = evidence.end_source != wire::KnownEnd::kFromOwner ||
+                 repair::get_max_promised_epoch(survey->replies) > evidence.max_promised_epoch;
   }
   if (!is_waiting) {
     if (waits_.erase(log_id) > 0) {

@@ -325,6 +325,36 @@ TEST_F(VirtualPoolTest, StatusNamesTheDeclarationForACrashedOwnersLogOnAnEmptied
   EXPECT_THAT(call<v1::ClusterStatus>("GetClusterStatus").warnings(), testing::Not(has_warning));
 }
 
+// The parameter is whether the third server is emptied. Otherwise it is rolled back, and quarantined.
+class FencedOwnerTest : public VirtualPoolTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(FencedOwnerTest, StatusNamesTheDeclarationThatEndsItsWaitAfterAFailedTakeover) {
+  const DiskSnapshot snapshot = storage.get_node(2).get_disk().take_snapshot();
+  write_block('b');
+  simulation.run_for(7s);
+  // The takeover has fenced all three, and waits for the owner's lease.
+  start_call("AttachDisk", "name: 'data' host: 'host-1' mode: ATTACH_MODE_TAKEOVER");
+  simulation.run_for(500ms);
+  if (GetParam()) {
+    storage.get_node(2).kill();
+    storage.get_node(2).get_disk().wipe();
+    storage.restart_server(2);
+  } else {
+    restore_server(2, snapshot);
+  }
+  simulation.run_for(1min);
+  ASSERT_EQ(call<v1::Disk>("GetDisk", "name: 'data'").owner().host(), "host-0");
+  ASSERT_THAT(call<v1::ClusterStatus>("GetClusterStatus").warnings(),
+              testing::Contains(HasSubstr("handoff storage declare-lost storage-2")));
+
+  call("DeclareStorageServerLost", "name: 'storage-2'");
+  simulation.run_for(30s);
+  write_block('c');
+  expect_intact_disk();
+}
+
+INSTANTIATE_TEST_SUITE_P(IsEmptied, FencedOwnerTest, testing::Bool());
+
 TEST_F(VirtualPoolTest, ForcedRecoveryLeavesTheLogsOfTwoConfirmedServersAlone) {
   storage.get_node(2).cut_power();
   simulation.run_for(11min);
