@@ -83,6 +83,7 @@ Result<Output> update_hosts(const client::Method<v1::NameRequest, v1::Host>& met
 }
 
 Result<Output> make_stats_output(const v1::Host& host) {
+  RETURN_IF_ERROR(client::check_host_was_asked(host));
   if (!host.is_fresh()) {
     return make_error(ErrorCode::kUnavailable,
                       "host {0} does not answer; 'handoff host show {0}' has its last report", host.name());

@@ -63,12 +63,18 @@ Result<v1::Leader> probe_leader(const std::shared_ptr<grpc::Channel>& channel, D
   return leader;
 }
 
-bool is_catalog_outage(const Error& error) {
-  return error.code == ErrorCode::kFailedPrecondition &&
-         error.message.find("the catalog is read-only") != std::string::npos;
+bool is_catalog_outage(std::string_view message) {
+  return message.find("the catalog is read-only") != std::string_view::npos;
 }
 
 }  // namespace
+
+Result<> check_host_was_asked(const v1::Host& host) {
+  if (!host.is_fresh() && is_catalog_outage(host.reason())) {
+    return make_error(ErrorCode::kUnavailable, "host {}: {}", host.name(), host.reason());
+  }
+  return {};
+}
 
 void add_command_id(grpc::ClientContext& context, uint64_t command_id) {
   if (command_id != 0) {
@@ -176,7 +182,8 @@ Result<> ApiClient::call_leader(const MethodProperties& method, const Message& r
     Result<> result = attempt_call(method, request, response, check_interrupt, command_id);
     // Like a missing leader, it says nothing about the request. The status UNAVAILABLE would mean a lost
     // answer.
-    if (!result && is_catalog_outage(result.error())) {
+    if (!result && result.error().code == ErrorCode::kFailedPrecondition &&
+        is_catalog_outage(result.error().message)) {
       result.error().code = ErrorCode::kUnavailable;
     }
     if (result || result.error().code != ErrorCode::kPending || command_id == 0 || !check_interrupt() ||

@@ -81,6 +81,9 @@ inline bool is_undecided(const Error& error) {
   return is_transient(error) || error.code == ErrorCode::kPending;
 }
 
+// Fails with kUnavailable if `host`, a result of GetHost, lacks a fresh status through no fault of the host.
+Result<> check_host_was_asked(const v1::Host& host);
+
 // Does nothing for the ID 0.
 void add_command_id(grpc::ClientContext& context, uint64_t command_id);
 // For a change whose answer was lost. Without a command ID, only its repetition shows the outcome.

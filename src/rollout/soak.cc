@@ -44,6 +44,7 @@ Result<std::string> fetch_problem(const client::ApiClient& client, const v1::Rol
     return is_transient(status.error()) ? Result<std::string>(Failure(status.error()))
                                         : status.error().message;
   }
+  RETURN_IF_ERROR(client::check_host_was_asked(*status));
   if (has_crashed(host, *status)) {
     return kCrashReason;
   }

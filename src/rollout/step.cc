@@ -32,7 +32,9 @@ Result<const v1::StorageServerList*> Step::fetch_storage_servers() {
 }
 
 Result<v1::Host> Step::fetch_host(const v1::RolloutHost& host) const {
-  return client.call(client::kGetHost, client::make_name_request(host.name()));
+  ASSIGN_OR_RETURN(v1::Host status, client.call(client::kGetHost, client::make_name_request(host.name())));
+  RETURN_IF_ERROR(client::check_host_was_asked(status));
+  return status;
 }
 
 void end_attempt(v1::RolloutHost& host, v1::RolloutHostState state, const std::string& reason) {

@@ -48,6 +48,7 @@ def test_rollout_waits_while_the_catalog_is_read_only(cluster, command):
         cluster.signal_nodes(signal.SIGSTOP, "storage-0", "storage-1")
         hold.unlink()
         assert "read-only" in cluster.expect_error("disk", "create", "rejected", "--size", "1M")
+        assert "read-only" in cluster.expect_error("host", "stats", "host-0")
         assert any("read-only" in line for line in runner.stderr)
         cluster.signal_nodes(signal.SIGCONT, "storage-0", "storage-1")
         rollout = json.loads(runner.communicate()[0])

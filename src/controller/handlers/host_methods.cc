@@ -40,11 +40,20 @@ Task<Result<v1::Host>> get_host(Term& term, const v1::NameRequest& request) {
   CO_ASSIGN_OR_RETURN(const auto host, term.inventory.find_host(request.name()));
   const bool was_cordoned = host->record.is_cordoned();
   // The status of a cordoned host includes a fence, which a read-only leader does not send.
-  Result<HostStatusPointer> status = make_error(ErrorCode::kUnavailable, "the catalog is read-only");
-  if (!was_cordoned || co_await term.catalog.confirm_writable()) {
+  Result<> access;
+  if (was_cordoned) {
+    access = co_await term.catalog.confirm_writable();
+  }
+  Result<HostStatusPointer> status;
+  if (access) {
     status = co_await term.host_client.fetch_status(request.name());
+  } else {
+    status = Failure(access.error());
   }
   v1::Host description = describe_host(*host);
+  if (!access && host->state == v1::NODE_STATE_UP) {
+    description.set_reason("its status was not requested, because " + access.error().message);
+  }
   *description.mutable_qemu() = host->record.qemu();
   if (status) {
     description.set_is_fresh(true);

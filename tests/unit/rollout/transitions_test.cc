@@ -165,11 +165,15 @@ class TransitionsTest : public testing::Test {
     rollout.set_soak_duration_ns(Duration(20s).count());
   }
 
+  Result<> run_step(Duration elapsed_duration = 1s) {
+    observations_.next_admission_time = {};
+    Step step{*client_, directory_.get_path(), rollout, observations_, elapsed_duration};
+    return advance_hosts(step);
+  }
+
   void run_steps(int count, Duration elapsed_duration = 1s) {
     for (int index = 0; index < count; ++index) {
-      observations_.next_admission_time = {};
-      Step step{*client_, directory_.get_path(), rollout, observations_, elapsed_duration};
-      require_success(advance_hosts(step));
+      require_success(run_step(elapsed_duration));
     }
   }
 
@@ -251,6 +255,23 @@ TEST_F(TransitionsTest, EndTimeCancelsOnlyTheRolloutsOwnDrain) {
   EXPECT_THAT(list_states(), ElementsAre("pending", "pending"));
   EXPECT_EQ(controller.drains.at(0).state(), v1::DRAIN_STATE_RUNNING);
   EXPECT_EQ(controller.drains.at(1).state(), v1::DRAIN_STATE_CANCELLED);
+}
+
+TEST_F(TransitionsTest, ReadOnlyCatalogDoesNotBlockADrainedHost) {
+  add_hosts(1, v1::ROLLOUT_HOST_STATE_DRAINING);
+  rollout.set_command("true");
+  run_steps(1);
+  controller.completes_drains = true;
+  v1::Host& status = controller.hosts.at("host-0");
+  const v1::Host fresh_status = status;
+  status.set_is_fresh(false);
+  status.set_is_safe_to_reboot(false);
+  status.set_reason("its status was not requested, because the catalog is read-only: no quorum");
+  EXPECT_FALSE(run_step());
+  EXPECT_THAT(list_states(), ElementsAre("draining"));
+  status = fresh_status;
+  run_to_end();
+  EXPECT_TRUE(is_completed(rollout));
 }
 
 TEST_F(TransitionsTest, DeletedHostHoldsNoSlot) {
