@@ -36,7 +36,7 @@ The refused upgrade reuses the condition: its log is created with a minimum epoc
 
 ## What a confirmation can do
 
-The proposal only refuses a contradicted record. That leaves the name unusable forever, because an unconfirmed object cannot be deleted either. A separate command to drop a record
+The first design only refused a contradicted record. That leaves the name unusable forever, because an unconfirmed object cannot be deleted either. A separate command to drop a record
 would not help a VM that runs although it is recorded as stopped. `--force` covers both, but never overrides the check for a second owner.
 
 ## Repairs without a quorum

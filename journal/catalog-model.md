@@ -4,7 +4,7 @@
 
 The catalog became a log on storage, with etcd as a cache. Its availability rule is new: two rebooted or virtual members elect a leader if the more
 advanced one has the *known end*, the highest position in etcd or on any node. That rule trusts etcd, which can be restored, and a member, which can be
-rolled back. `specs/catalog.pml` was written from the design, before the code and by someone who did not write it.
+rolled back. `specs/catalog.pml` was written from the design, before the code and independently of it.
 
 ## Counterexamples
 

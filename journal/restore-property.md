@@ -4,7 +4,7 @@
 
 Version 0.2.0 was tested with one directed test for each way in which a restore had gone wrong, and its random simulation excused what the manual allowed after a
 restore: renamed images, VMs that reappear, a detachment that needs a takeover. The catalog promises one thing instead: no command that succeeded is undone, and nothing is
-created, named or deleted from a label. These checks were written from that sentence, before the catalog's code, and by a tester (a model) who wrote none of it.
+created, named or deleted from a label. These checks were written from that sentence, before the catalog's code and independently of it.
 
 ## The oracle
 
