@@ -385,7 +385,7 @@ class ReturningLostServerTest : public LostWriteTest, public testing::WithParamI
     std::map<std::string, std::string> files;
     for (const std::string& name : get_value(simulation.run(disk.list_directory(directory)))) {
       if (name.starts_with("lost-writes-") && name.ends_with(".data")) {
-        const std::string path = directory + "/" + name;
+        const std::string path = fmt::format("{}/{}", directory, name);
         files[path] = get_value(simulation.run(read_file(disk, path))).as_string_view();
       }
     }
