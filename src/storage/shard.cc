@@ -2,6 +2,7 @@
 
 #include "common/names.h"
 #include "io/file_util.h"
+#include "protocol/catalog_ids.h"
 #include "protocol/repair_methods.h"
 #include "protocol/storage_methods.h"
 #include "protocol/witnesses.h"
@@ -150,6 +151,10 @@ template <typename Request>
 Result<> Shard::check_call(const rpc::Call<Request>& call) {
   const Request& request = call.message;
   if constexpr (requires { request.log_id(); }) {
+    if (call.peer && call.peer->role == Role::kHost && wire::is_catalog_log_id(request.log_id())) {
+      return make_error(ErrorCode::kPermissionDenied, "host {} may not access the catalog's log",
+                        quote_text(call.peer->name));
+    }
     // A client of another server_id may assume another shard count; check_witness rejects it.
     if (request.witness().server_id() == context_.server_id) {
       RETURN_IF_ERROR(check_log_id(request.log_id()));

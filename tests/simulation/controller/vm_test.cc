@@ -1,5 +1,9 @@
+#include "protocol/catalog_ids.h"
 #include "protocol/host_methods.h"
+#include "protocol/membership.h"
 #include "protocol/report_methods.h"
+#include "protocol/storage_methods.h"
+#include "repair/repair.h"
 #include "tests/simulation/controller/controller_test.h"
 
 namespace handoff::sim {
@@ -31,6 +35,36 @@ TEST_F(VmTest, RejectsReportsUnderAnotherName) {
   storage.get_node(0).run([&](Runtime& runtime) -> Task<> {
     rpc::Client client(runtime, leader);
     EXPECT_ERROR(co_await client.call(wire::kReportStorage, storage_status, 1s), kPermissionDenied);
+  });
+}
+
+TEST_F(VmTest, StorageDeniesAHostTheCatalog) {
+  call("CreateDisk", "name: 'a' size: 4096");
+  const wire::StorageServer server = storage.get_server(0);
+  const auto replicas =
+      get_value(storage.get_admin_node().run(repair::list_logs(storage.get_admin_pool(), server)));
+  const auto catalog =
+      std::ranges::find_if(replicas, wire::is_catalog_log_id, &repair::ReplicaSummary::log_id);
+  ASSERT_NE(catalog, replicas.end());
+  const uint64_t log_id = catalog->log_id;
+  const uint64_t promised_epoch = get_value(storage.probe_replica(0, log_id)).state().promised_epoch();
+  ASSERT_GT(promised_epoch, 0);
+  hosts[0].get_node().run([&](Runtime& runtime) -> Task<> {
+    rpc::Client client(runtime, wire::get_log_endpoint(server, log_id));
+    const auto address_request = [&](auto request) {
+      request.mutable_witness()->set_server_id(server.server_id());
+      request.set_log_id(log_id);
+      return request;
+    };
+    wire::FenceRequest fence = address_request(wire::FenceRequest());
+    fence.set_epoch(promised_epoch + 3);
+    fence.mutable_holder()->set_host_name("host-0");
+    EXPECT_ERROR(co_await client.call(wire::kFence, fence, 1s), kPermissionDenied);
+    wire::AppendRequest append = address_request(wire::AppendRequest());
+    *append.mutable_holder() = fence.holder();
+    EXPECT_ERROR(co_await client.call(wire::kAppend, append, 1s), kPermissionDenied);
+    EXPECT_ERROR(co_await client.call(wire::kRead, address_request(wire::ReadRequest()), 1s),
+                 kPermissionDenied);
   });
 }
 
