@@ -96,12 +96,15 @@ def test_the_third_server_brings_the_catalog_back(cluster, scratch_directory, et
 
     assert "read-only" in cluster.expect_error("disk", "delete", "reused")
     cluster.wait_for_success("storage", "recover", "--accept-data-loss")
-    assert history.list_records() == expected_records
-    # The lost servers may have had later commands, so no name resolves yet.
+    # The lost servers may have had later commands, so no VM is known to be stopped, and no name resolves yet.
+    unconfirmed_vms = dict.fromkeys(expected_records["vms"], False)
+    assert history.list_records() == {**expected_records, "vms": unconfirmed_vms}
+    assert {vm["state"] for vm in cluster.run_json("vm", "list")["vms"]} == {"unknown"}
     assert "confirm" in cluster.expect_error("disk", "attach", "reused", "--host", "host-0")
     assert "confirm" in cluster.expect_error("vm", "start", "stopped")
 
     cluster.wait_for_success("catalog", "confirm", "--all")
+    assert history.list_records() == expected_records
     history.assert_volumes_are_intact()
     cluster.run_json("vm", "start", "stopped")
     cluster.wait_for_requests("stopped")
