@@ -208,9 +208,9 @@ Result<> ApiClient::attempt_call(const MethodProperties& method, const Message& 
       RETURN_IF_ERROR(check_interrupt());
       return check_is_not_replaced(*leader);
     };
-    const Result<> result = leader ? invoke_method(*leader, method.name, method.timeout, request, response,
-                                                   check_progress, command_id)
-                                   : Failure(leader.error());
+    Result<> result = leader ? invoke_method(*leader, method.name, method.timeout, request, response,
+                                             check_progress, command_id)
+                             : Failure(leader.error());
     if (result || result.error().code == ErrorCode::kPending) {
       return result;
     }
