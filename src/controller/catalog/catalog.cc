@@ -127,9 +127,16 @@ void Catalog::set_status(Result<> status) {
 }
 
 Task<Result<>> Catalog::confirm_writable() {
-  CO_RETURN_IF_ERROR(writer_->check_writable());
+  // The calls of a term can run before `run` has started, and after it has ended.
+  const auto check_writable = [this]() -> Result<> {
+    if (writer_ == nullptr) {
+      return make_error(ErrorCode::kUnavailable, "the leader's term is starting or ending");
+    }
+    return writer_->check_writable();
+  };
+  CO_RETURN_IF_ERROR(check_writable());
   const Result<> quorum = co_await holder_->check_quorum();
-  co_return quorum ? writer_->check_writable() : make_read_only_error(quorum.error().message);
+  co_return quorum ? check_writable() : make_read_only_error(quorum.error().message);
 }
 
 Task<Result<>> Catalog::run(MetadataWriter& writer) {

@@ -37,7 +37,7 @@ class Catalog {
   // lost, and must not be cancelled before that.
   Task<Result<>> run(MetadataWriter& writer);
 
-  // Like MetadataWriter::check_writable, but it also probes the log. Precondition: `run` is running.
+  // Like MetadataWriter::check_writable, but it also probes the log. Fails unless `run` is running.
   Task<Result<>> confirm_writable();
   // This leader has found that get_records() are those of the log.
   bool is_verified() const { return is_verified_; }

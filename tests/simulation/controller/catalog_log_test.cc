@@ -99,6 +99,16 @@ class CatalogLogTest : public testing::Test {
   MetadataWriter* writer = nullptr;
 };
 
+TEST_F(CatalogLogTest, RefusesACommandThatArrivesBetweenTwoRuns) {
+  const auto confirm_without_run = [this](Runtime& runtime) -> Task<Result<>> {
+    LeaderElection election(store, "other", "other:1");
+    Catalog idle_catalog(runtime, "other", election, {{kKeyPrefix}});
+    co_return co_await idle_catalog.confirm_writable();
+  };
+  sim::Node& node = storage.get_admin_node();
+  EXPECT_ERROR(node.run(confirm_without_run(node.get_runtime())), ErrorCode::kUnavailable);
+}
+
 TEST_F(CatalogLogTest, ReplaysTheOneTransactionThatACrashHasKeptFromEtcd) {
   write_records(3, 'a');
   store.is_available = false;
