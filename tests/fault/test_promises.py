@@ -215,6 +215,19 @@ def test_the_operator_judges_the_end_of_an_ownership(takeover_host, faulty_host,
     assert (history.is_released, history.is_dropped) == (is_released, is_dropped)
 
 
+@pytest.mark.parametrize("code, is_released", [("pending", False), ("failed_precondition", True)])
+def test_only_a_pending_takeover_may_end_the_owner_without_an_export(tmp_path, code, is_released):
+    (tmp_path / "logs").mkdir()
+    cluster = unittest.mock.Mock(directory=tmp_path)
+    cluster.run_json.return_value = {"error": {"code": code}}
+    operator = DiskOperator(cluster, "disk", random.Random(1), {})
+    operator.set_owner(unittest.mock.Mock(history=ExportHistory("host-0", "uri")))
+    operator.attach_disk("host-1", "--takeover")
+    operator.judge_end_of_ownership(None)
+    history = operator.owner.history
+    assert (history.is_released, history.is_dropped) == (is_released, is_released)
+
+
 @pytest.mark.parametrize("outcomes, observed, is_violation", [
     pytest.param({"enable": "succeeded"}, NameState(1), True, id="undone_start"),
     pytest.param({"delete": "succeeded"}, NameState(1), True, id="undone_deletion"),

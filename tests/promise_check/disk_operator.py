@@ -32,6 +32,8 @@ class DiskOperator:
         self.stale_clients = collections.deque()
         # By host: when a takeover was sent that has succeeded, or that may do so although its command failed.
         self.takeover_times = {}
+        # The hosts whose takeover was reported as pending, and may have ended the owner without an export.
+        self.pending_takeover_hosts = set()
         # The destinations of the current owner's transfers.
         self.transfer_hosts = set()
         self.is_detach_requested = False
@@ -46,6 +48,8 @@ class DiskOperator:
         log_event(self.cluster, f"{self.name} {verb} returned {result}")
         kind = next((mode for mode in ("takeover", "incoming") if f"--{mode}" in arguments), verb)
         self.counts[f"failed_{kind}" if "error" in document else kind] += 1
+        if kind == "takeover" and document.get("error", {}).get("code") == "pending":
+            self.pending_takeover_hosts.add(arguments[arguments.index("--host") + 1])
         return None if "error" in document else document
 
     def start_client(self, host, uri):
@@ -62,6 +66,7 @@ class DiskOperator:
         if client:
             client.history.ownership_time = time.monotonic()
             self.takeover_times.pop(client.history.host, None)
+            self.pending_takeover_hosts.discard(client.history.host)
         while len(self.stale_clients) > MAX_STALE_CLIENT_COUNT:
             self.stale_clients.popleft().stop()
 
@@ -75,6 +80,7 @@ class DiskOperator:
         # A takeover or a transfer has no export if its host has failed since.
         if next_host is None:
             is_taken_over = any(self.had_fault(*takeover) for takeover in self.takeover_times.items())
+            is_taken_over |= bool(self.pending_takeover_hosts)
             is_handed_off = any(self.had_fault(host, history.ownership_time) for host in self.transfer_hosts)
         else:
             is_taken_over = next_host in self.takeover_times
