@@ -68,7 +68,7 @@ These scripts passed on 0.2.0, and were run again unchanged. They still pass: `d
 | `restore_during_log_creation` | It freezes all servers so that its backup has a half-created log. Without storage, the creation is now rejected. With delayed links instead, it passes. | `StorageRestoreTest.LogThatWasBeingCreatedIsFoundAfterItsMoves` and `.OwnershipLogThatWasBeingCreatedMayHaveBeenDeleted`; `TransactionFaultTest` for `create_disk` and `attach_disk` |
 | `restore_starts_deleted_vm` | It holds a start in the same way, and expects the deleted VM to reappear stopped. With frozen hosts instead, the VM stays deleted. | `RestoredOwnershipTest.DeletedVmStaysDeletedWithAnyBackupOfItsFirstStart` |
 | `repair_deletes_live_ownership_log` | It takes a disk over after a crash has interrupted `vm create`. That command is now pending and completes, so the disk belongs to the VM. | `RestoredOwnershipTest.RepairKeepsTheOwnershipLogOfADiskThatWasTakenOver` and `.RepairKeepsAnOwnedLogWhoseDeletionHadStarted` |
-| `restore_old_backup_during_upgrade` | It upgrades a running version 0.1, which now goes through 0.2.0. It was not run. | `test_a_backup_of_the_previous_release_undoes_no_command`, with 0, 2 and 4 of 4 servers upgraded; `CatalogUpgradeTest.BackupOfTheOldVersionUndoesNoCommand` |
+| `restore_old_backup_during_upgrade` | It upgrades a running version 0.1, which now goes through 0.2.0. It [still passes](bug-scripts-after-catalog.md). | `test_a_backup_of_the_previous_release_undoes_no_command`, with 0, 2 and 4 of 4 servers upgraded; `CatalogUpgradeTest.BackupOfTheOldVersionUndoesNoCommand` |
 
 ## Random runs
 
