@@ -1,8 +1,10 @@
 """Frozen, crashed and restarted hosts, and handoffs that keep failing."""
 
+import itertools
 import os
 import re
 import signal
+import statistics
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -146,14 +148,21 @@ def test_memory_and_descriptors_stay_constant_over_1000_failed_migrations(make_c
     names = [f"vm-{index}" for index in range(5)]
     for name in names:
         cluster.create_workload_vm(name, disk_count=2, working_set="64K", initial_dirty="64K")
-    # Until after the catalog's first compaction, whose large buffers make the servers touch huge pages.
-    fail_migrations(1200)
-    pids = cluster.list_pids() - {cluster.get_nodes()["etcd-0"]["pid"]}
-    initial_usage = {pid: get_resource_usage(pid) for pid in pids}
-    fail_migrations(1000)
-    for pid, (initial_memory_kib, initial_descriptor_count) in initial_usage.items():
-        memory_kib, descriptor_count = get_resource_usage(pid)
-        assert memory_kib < initial_memory_kib + 4096 and descriptor_count < initial_descriptor_count + 16
+    fail_migrations(100)
+    nodes = cluster.get_nodes()
+    samples = {pid: [get_resource_usage(pid)] for pid in cluster.list_pids() - {nodes["etcd-0"]["pid"]}}
+    for _ in range(10):
+        fail_migrations(100)
+        for pid, usages in samples.items():
+            usages.append(get_resource_usage(pid))
+    # The catalog's writes make these allocate a few blocks of several MiB. A leak shows in most intervals.
+    catalog_pids = {node["pid"] for node in nodes.values() if node["role"] in ("controller", "storage")}
+    for pid, usages in samples.items():
+        memory_kib, descriptor_counts = zip(*usages)
+        increments_kib = [after - before for before, after in itertools.pairwise(memory_kib)]
+        assert 10 * statistics.median(increments_kib) < 4096, increments_kib
+        assert sum(increments_kib) < (16384 if pid in catalog_pids else 4096), increments_kib
+        assert descriptor_counts[-1] < descriptor_counts[0] + 16
 
     cluster.run_json("host", "drain", "host-0", *LONG_HANDOFF_LIMITS)
     for name in names:
