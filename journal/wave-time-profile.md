@@ -84,3 +84,5 @@ The runs alternated on the same machine, 0.2.0 first. Those of 0.2.0 also passed
 The medians of the drain time and the pause lie inside the ranges of 0.2.0, so three runs show no change. The controller uses
 about 15% more CPU. The machine is virtual, and lost more CPU time to its hypervisor in the runs of 0.2.0 (0.19 to 0.60 cores,
 against 0.02 to 0.17).
+
+The nodes of `96a3fd9b` were `physical`, the default of a scenario. The pause on `virtual` was not measured.
