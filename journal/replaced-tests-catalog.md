@@ -50,7 +50,7 @@ An epoch from the wall clock at such a reinstatement would make the disk's fork 
 
 | Test | Change | What it no longer detects |
 |---|---|---|
-| `test_memory_and_descriptors_stay_constant...` | The controller and the servers may grow by 16 MiB instead of 4 MiB in 1,000 migrations. The median of ten intervals must stay below the former rate. | Up to 16 MiB of their growth that falls into at most four intervals. See [below](#the-memory-test). |
+| `test_memory_and_descriptors_stay_constant...` | The servers may grow by 12 MiB instead of 4 MiB in 1,000 migrations. The median of ten intervals must stay below the former rate. | Up to 12 MiB of their growth that falls into at most four intervals. See [below](#the-memory-test). |
 | The promise check | A takeover that was reported as pending may end an owner, with its unflushed writes, as the contract allows. | The exception lasts until that takeover's host owns the disk, even if the command has been rejected meanwhile. Until then, it would hide an owner that ends without a cause. Flushed writes are still checked. |
 
 ### The memory test
@@ -72,11 +72,11 @@ The first attempt was a wrong guess: that the catalog's first compaction causes 
 In the first five, a process of 15 MiB, probably the controller, grew by 4.4 to 4.8 MiB. In two more, one of 18.5 MiB, a host or a server, grew by 4.0 and 5.0 MiB.
 
 A model that did not write the replacement reviewed its code and these measurements, and injected no leak. **It is less strict than the original.** The workload, the
-descriptor limit and the limit of the hosts and guests are the same, and a steady leak of 4 KiB for each migration still fails in any process. In the controller or a
+descriptor limit and the limit of the controller, the hosts and the guests are the same, and a steady leak of 4 KiB for each migration still fails in any process. In a
 server, a leak that becomes resident in large steps can pass. For example, one 4 KiB block of huge pages for each migration makes two steps of 2 MiB, which the median
 ignores. The test thus cannot tell the servers' own steps from a leak. Only the long run, with about 1 MiB for each 1,000 later migrations, suggests that they are none.
 
-The runs above would also pass with 4 MiB for the controller and 12 MiB for the servers.
+The ten runs allowed 16 MiB for the controller and the servers. The present limits are the review's proposal, which those runs also meet.
 
 ## Successors
 

@@ -155,13 +155,13 @@ def test_memory_and_descriptors_stay_constant_over_1000_failed_migrations(make_c
         fail_migrations(100)
         for pid, usages in samples.items():
             usages.append(get_resource_usage(pid))
-    # The catalog's writes make these allocate a few blocks of several MiB. A leak shows in most intervals.
-    catalog_pids = {node["pid"] for node in nodes.values() if node["role"] in ("controller", "storage")}
+    # The catalog's writes make the servers grow in steps of about 3.5 MiB. A leak shows in most intervals.
+    server_pids = {node["pid"] for node in nodes.values() if node["role"] == "storage"}
     for pid, usages in samples.items():
         memory_kib, descriptor_counts = zip(*usages)
         increments_kib = [after - before for before, after in itertools.pairwise(memory_kib)]
         assert 10 * statistics.median(increments_kib) < 4096, increments_kib
-        assert sum(increments_kib) < (16384 if pid in catalog_pids else 4096), increments_kib
+        assert sum(increments_kib) < (12288 if pid in server_pids else 4096), increments_kib
         assert descriptor_counts[-1] < descriptor_counts[0] + 16
 
     cluster.run_json("host", "drain", "host-0", *LONG_HANDOFF_LIMITS)
