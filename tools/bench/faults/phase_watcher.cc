@@ -26,11 +26,11 @@ Result<std::optional<v1::Migration>> PhaseWatcher::wait_for_hold(size_t repetiti
       return std::nullopt;
     }
     size_t refresh_count = 0;
-    for (v1::Migration migration : list.migrations()) {
-      if (!activity.drain_ids.contains(migration.drain_id()) &&
-          !activity.migration_ids.contains(migration.id())) {
+    for (const v1::Migration& listed : list.migrations()) {
+      if (!activity.drain_ids.contains(listed.drain_id()) && !activity.migration_ids.contains(listed.id())) {
         continue;
       }
+      v1::Migration migration = listed;
       if (migration.status().phase() < trigger_.phase && refresh_count++ < kMaxRefreshCount) {
         migration =
             context_.client.call(client::kGetMigration, client::make_operation_request(migration.id()))
