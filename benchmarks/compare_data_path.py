@@ -20,7 +20,7 @@ from typing import Callable, Iterator
 from data_path import operations, storm
 from data_path.ceph import Ceph
 from data_path.handoff import Handoff
-from data_path.system import DISK_COUNT, MIB, REPOSITORY, Figures, Settings
+from data_path.system import DISK_COUNT, MIB, REPOSITORY, Metrics, Settings
 from data_path.workloads import Workloads, measure_device, measure_nbdkit
 
 SYSTEMS = ["handoff-tls", "handoff", "ceph", "nbdkit", "device"]
@@ -53,9 +53,9 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def list_measurements(system: Handoff | Ceph) -> dict[str, Callable[[], Figures]]:
+def list_measurements(system: Handoff | Ceph) -> dict[str, Callable[[], Metrics]]:
     workloads = Workloads(system)
-    common: dict[str, Callable[[], Figures]] = {
+    common: dict[str, Callable[[], Metrics]] = {
         "sequential": workloads.measure_sequential_writes,
         "read": workloads.measure_cold_reads,
         "flush": workloads.measure_flushes,
@@ -75,7 +75,7 @@ def list_measurements(system: Handoff | Ceph) -> dict[str, Callable[[], Figures]
             "listing": functools.partial(operations.measure_listings, system)}
 
 
-def measure_system(name: str, rows: list[str], directory: Path, settings: Settings) -> Iterator[Figures]:
+def measure_system(name: str, rows: list[str], directory: Path, settings: Settings) -> Iterator[Metrics]:
     if name == "device":
         yield measure_device(directory, settings, rows)
     elif name == "nbdkit":
@@ -112,8 +112,8 @@ def main() -> None:
     table: dict[str, dict[str, list[float]]] = {}
     for name in arguments.systems * arguments.runs:
         with tempfile.TemporaryDirectory(prefix="data-path-", dir=arguments.directory.resolve()) as directory:
-            for figures in measure_system(name, arguments.rows, Path(directory), settings):
-                for label, value in figures.items():
+            for metrics in measure_system(name, arguments.rows, Path(directory), settings):
+                for label, value in metrics.items():
                     print(f"{name}: {label}: {format_value(value)}", file=sys.stderr)
                     table.setdefault(label, {}).setdefault(name, []).append(value)
     print("| Workload |", " | ".join(arguments.systems), "|")

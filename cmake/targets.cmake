@@ -7,11 +7,27 @@ function(handoff_add_subdirectories parent)
   endforeach()
 endfunction()
 
-# Static library of the current directory's .cc files, except main.cc. ARGN: libraries to link.
+# Sets `variable` to the files that match the patterns ARGN in the current directory, and in its
+# subdirectories that have no CMakeLists.txt.
+function(handoff_list_files variable)
+  file(GLOB_RECURSE paths CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} ${ARGN})
+  file(GLOB list_files RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */CMakeLists.txt)
+  foreach(list_file ${list_files})
+    get_filename_component(directory ${list_file} DIRECTORY)
+    list(FILTER paths EXCLUDE REGEX "^${directory}/")
+  endforeach()
+  list(TRANSFORM paths PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)
+  set(${variable} ${paths} PARENT_SCOPE)
+endfunction()
+
+# Static library of the .cc files that handoff_list_files finds, except main.cc. ARGN: libraries to link.
 function(handoff_add_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  handoff_list_files(sources *.cc *.h)
+  set_property(GLOBAL APPEND PROPERTY HANDOFF_LIBRARIES ${name})
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   add_library(${name} STATIC ${sources})
+  # A library may have only headers.
+  set_target_properties(${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
   target_link_libraries(${name} PUBLIC ${ARGN})
 endfunction()
@@ -19,7 +35,7 @@ endfunction()
 # Everything in bin/.
 add_custom_target(programs)
 
-# Builds main.cc into bin/<name>, and into test-bin/<name> with removable guards (common/guards.h).
+# Builds main.cc into bin/<name>, and into test-bin/<name> with removable guards (base/common/guards.h).
 function(handoff_add_program name)
   add_library(${name}-main OBJECT main.cc)
   target_link_libraries(${name}-main PUBLIC ${ARGN})
@@ -34,6 +50,13 @@ function(handoff_add_program name)
     set_target_properties(${name}-test-build PROPERTIES
       OUTPUT_NAME ${name} RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
   endif()
+endfunction()
+
+# Builds main.cc into test-bin/<name>. ARGN: libraries to link.
+function(handoff_add_test_program name)
+  add_executable(${name} main.cc)
+  target_link_libraries(${name} PRIVATE ${ARGN})
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 endfunction()
 
 # Seconds for each test. Sanitizers make the simulations eight times slower.
@@ -53,14 +76,15 @@ function(handoff_add_test name)
     PROPERTIES LABELS ${name} TIMEOUT ${HANDOFF_TEST_TIMEOUT})
 endfunction()
 
-# Compiles the current directory's .proto files into `target`. Import and include paths are relative to
-# src/. With the argument GRPC, service stubs are generated too.
+# Compiles the .proto files that handoff_list_files finds into `target`. Import and include paths are relative
+# to src/. With the argument GRPC, service stubs are generated too.
 function(handoff_add_protobuf_sources target)
   set(output_directory ${PROJECT_BINARY_DIR}/generated)
   file(MAKE_DIRECTORY ${output_directory})
   file(GLOB_RECURSE all_protos CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/*.proto)
-  file(GLOB protos RELATIVE ${PROJECT_SOURCE_DIR}/src *.proto)
+  handoff_list_files(protos *.proto)
   foreach(proto ${protos})
+    file(RELATIVE_PATH proto ${PROJECT_SOURCE_DIR}/src ${proto})
     string(REGEX REPLACE "\\.proto$" "" stem ${output_directory}/${proto})
     set(outputs ${stem}.pb.cc ${stem}.pb.h)
     set(arguments --cpp_out=${output_directory})

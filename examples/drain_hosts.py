@@ -1,4 +1,4 @@
-"""Drains hosts through the gRPC API. docs/api.md explains how to generate the `api` package."""
+"""Drains hosts through the gRPC API. docs/reference/api.md explains how to generate the `api` package."""
 
 import argparse
 import sys

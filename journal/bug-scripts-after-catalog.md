@@ -47,7 +47,7 @@ In the second, the former completed 3 of 6, with pauses of at most 229 ms.
 Version 0.2.0 waited for `--accept-data-loss`, and read the flushed version when that server returned. Now the declaration starts the [automatic recovery](known-log-end.md), and the disk
 reads the older version. The returning server saves the write, and the status names the disk, which the script accepts.
 
-This is the cost of needing only `declare-lost` after a power loss, and is among the [rollbacks that are not detected](../docs/quarantine.md#what-is-not-detected).
+This is the cost of needing only `declare-lost` after a power loss, and is among the [rollbacks that are not detected](../docs/concepts/quarantine.md#what-is-not-detected).
 `ReturningLostServerTest.AcknowledgedWriteIsSavedAndTheStatusNamesItsDisk` tests it. Without the command the log still waits: `QuarantineRecoveryTest.DownTimeoutDoesNotGiveUpTheReplicaThatKnowsMore`.
 A corrupt last write does stop that recovery: with `declare-lost` added, `corrupt_last_batch_read_as_old_data` still had its attachment refused.
 

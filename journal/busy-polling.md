@@ -29,3 +29,9 @@ delays the one it waits for.
 
 The cost that remains is that one guest with back-to-back small requests keeps its host shard and up to three storage shards
 busy. Polling is also up to half of the CPU time of a host shard whose guests are throttled by storage. `--busy-poll 0s` turns it off.
+
+## The default
+
+On separate machines, a wave paused for 37 / 73 ms (p50 / p99) without polling and 40 / 80 ms with it, which is less than the spread of
+identical waves. On one idle machine at `ebe74f1`, a 4 KiB write and flush took 1.06, 0.83 and 0.81 ms without polling, and
+0.68, 0.73 and 0.50 ms with it. The default therefore stays at 200 µs.

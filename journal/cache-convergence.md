@@ -54,3 +54,27 @@ Six transfers each, in alternating groups of three, with other changes between t
 
 Replies are paced below the target too. Otherwise all of them would leave together, and 32 MiB of new writes would follow. The six
 simulated workloads above converge in 4.2 to 4.6 s and 13.7 s, with the same longest writes.
+
+## One pacer, which bounds the time between replies
+
+The dirty limiter and the convergence throttle each had a pacer, with 16 constants together. The limit on a request's delay
+was the wrong bound: it did not slow a guest with a deep queue until it had doubled for seconds, and then it bounded nothing.
+A guest is stalled when *no* request completes, so `WriteThrottle` limits the time between two replies to 80 ms. It serves both
+purposes with 3 constants. Only after 10 s without progress may replies be further apart, for a disk on which storage needs
+more than 80 ms for one write.
+
+| Write size x depth, storage rate | Time to converge | Longest write | Throughput once converged |
+|---|---|---|---|
+| 4 KiB x 1, 16 MiB/s | 4.2 s | 9 ms | 76% of the storage rate |
+| 4 KiB x 32, 16 MiB/s | 4.2 s | 25 ms | 77% |
+| 4 KiB x 1, 1 MiB/s | 3.8 s | 78 ms | 98% |
+| 128 KiB x 4, 16 MiB/s | 4.3 s | 68 ms | 84% |
+| 1 MiB x 1, 32 MiB/s | 4.3 s | 67 ms | 90% |
+| 1 MiB x 4, 16 MiB/s | 13.1 s | 320 ms | 92% |
+| 1 MiB x 64, 32 MiB/s | 8.4 s | 4.2 s | 90% |
+
+The longest writes of the last two rows are the guest's own queue, which keeps moving. Small writers lose 6 to 7 points of throughput
+while they wait for admission.
+
+This change alone did not help two writers of 1 MiB that share a 40 MiB/s link. In one simulated run the drain went from 43.9 to
+38.2 s, and the longest stall from 307 to 340 ms: the host sent all three copies itself, so one write took storage longer than 80 ms.

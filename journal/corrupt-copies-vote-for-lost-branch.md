@@ -13,7 +13,7 @@ A verified replica that has lost a version does not end these rules for it. A sa
 **Rejected.** Ignoring the votes alone makes every sector with one intact copy a conflict, also without a fork.
 
 **Cost.** A lost extent, a block that several extents share, and a peer of an earlier release supply no checksum. Unverified data of version 0.1 whose only intact copy has no other support therefore reads as `EIO`,
-although it may be right. The replica that has it keeps it, also as a former member, unless it is [copied anew](../docs/repair.md#limits).
+although it may be right. The replica that has it keeps it, also as a former member, unless it is [copied anew](../docs/internals/repair.md#limits).
 
 **Tests.** `LegacyDataTest`: `CorruptCopiesDoNotVoteForTheLostBranch`, `CorruptCopyIsNotRepairedFromTheLostBranchWhileTheThirdIsDown`, `LostBranchOfAFormerMemberIsNotSalvaged`,
 `SalvageThatReadsDataCopiesOnlyBlocksWithTheStoredChecksum`. `OnlyIntactCopyIsReadAndRepairsTheOthers` covers the case without a fork.

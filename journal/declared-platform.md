@@ -4,7 +4,7 @@
 controller led, and the wall clock in leases. That [missed reverts](rollback-with-boot-record.md), [missed pauses](stopped-clock-serves-stale-read.md) and
 [took drift for a revert](clock-drift-blocks-takeover.md). Six more entries of this journal are bugs of the pool time itself. Each tolerance traded one error for the other.
 
-**Decision.** Only a virtual machine has these faults, so a daemon [declares](../docs/platforms.md) whether it is one. A virtual node gives no evidence by itself, and a
+**Decision.** Only a virtual machine has these faults, so a daemon [declares](../docs/concepts/platforms.md) whether it is one. A virtual node gives no evidence by itself, and a
 physical one needs none. The pool time is deleted.
 
 ## Options

@@ -14,7 +14,7 @@ The 64-disk storm has 3 servers with 4 shards on one uncapped disk, whose floor 
 | No delay | 6.6; 7.2 / 22 | 1.28 x; 7.3 / 13.7; 7.9 ms |
 | Batches of 3 sync times | 4.9; 14 / 39 | |
 | The same without a delay | 4.1; 22 / 60 | |
-| **Delay only while another shard is transferring** | 5.4; 8.7 / 28 | see [the manual](../docs/performance.md#the-flush-storm) |
+| **Delay only while another shard is transferring** | 5.4; 8.7 / 28 | see [the figures](flush-storm-figures.md#the-flush-storm) |
 
 The unconditional delay took scheduling noise for queueing. With 400 hosts on one machine it kept the devices at 65% of their
 bandwidth, and the drain at 1.82 times its floor. The chosen rule never leaves the device idle for longer than its poll interval. It gives

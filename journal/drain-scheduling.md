@@ -47,3 +47,8 @@ after 5.88 s and the last after 6.15 s, with a floor of 4.14 s, so the tail expl
 
 The controller does not know each VM's dirty bytes, so it cannot start the largest first. If one VM holds most of a host's
 dirty data and starts last, it writes back alone. That needs a field in the hosts' reports, and is not built.
+
+## The interval of a small drain
+
+The interval of 50 ms spreads the starts of 40 sources, but delayed the fourth VM of a single source by 150 ms of 1.2 s. It is now 10 ms for each
+source, up to 50 ms. Its gain was not measured separately.

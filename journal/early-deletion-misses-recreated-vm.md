@@ -11,7 +11,7 @@ It fails if it finds such a VM, whose record then replaces the backup's by itsel
 
 **Cost.** While two servers have been down since the election and are not declared lost, `vm delete` fails for a VM that was never started, or whose deletion was interrupted.
 
-**Still open, for a second VM with only other disks.** No data is lost, and repeating the command deletes that VM. The same command is the [documented way](../docs/controller.md) to get the second VM's record back,
+**Still open, for a second VM with only other disks.** No data is lost, and repeating the command deletes that VM. The same command is the [documented way](../docs/concepts/controller.md) to get the second VM's record back,
 and nothing in the request tells the two purposes apart. Each of its possible results breaks one of them:
 
 | Result | What breaks |

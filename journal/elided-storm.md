@@ -28,7 +28,7 @@ Shifting the last record of each log by one block makes the check of the extents
 
 ## What the storm showed
 
-At the real bandwidth, the complete runs meet the goals ([figures](../docs/scale.md#the-5-tib-storm)), so the divisors caused the 159 ms. The mechanism was not isolated at those
+At the real bandwidth, the complete runs meet the goals ([figures](past-measurements.md#the-simulated-5-tib-storm)), so the divisors caused the 159 ms. The mechanism was not isolated at those
 divisors; the queues are bounded in bytes, so they last longer on a slower link.
 
 The full 5 TiB passed twice: 1.10 times the floor at `9017126` and 1.11 at `0016fc4`, both with a p99 of 11 ms. An earlier run's process ended at 3.6 TiB.

@@ -133,6 +133,6 @@ table better. The daemons now grow it before they start threads. In the next ful
 Turning payload forwarding off saved about 8% of the CPU time and did not change the pause (one run each). Choosing the route by the
 number of competing hosts was therefore not built.
 
-[The final runs](../docs/performance.md#the-flush-storm) met the pause goal on both machines. The drain took 1.24 times its floor on the
+[The final runs](flush-storm-figures.md#the-flush-storm) met the pause goal on both machines. The drain took 1.24 times its floor on the
 machine used for tuning, but 1.36 to 1.41 times on another, where the baseline took 1.31. Its small batches probably suffer more when the
 real disk is slow; that was not tested.

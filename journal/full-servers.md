@@ -39,3 +39,12 @@ a crash. Writing that record over undrained logs was rejected, because a detachm
 
 A guest's discard still waits behind the refused record. Reserving space with the credit might remove both the wait and the second
 check, and has not been tried.
+
+## A reserve of one record
+
+With shrunk thresholds, a pool of 64 MiB returned `ENOSPC` after 45 or 48 MiB in 2 of 6 runs, and after 57 MiB in the others. Segments of
+512 KiB had made the reserve 1.3 MiB, so one record of 1 MiB and the unused end of a segment passed from the throttled level to the full one.
+The reserve now has room for four records, as it always had with default segments: 51 to 54 MiB in 7 runs.
+
+A test expected all three servers to report that they are full. Their garbage differs by a few MiB, and the host stops at the first full one, so
+the test was wrong. It now requires that each server is full or holds the flushed data, and that at least one is reported full, with the disk.

@@ -5,7 +5,7 @@ Fixed since: the controller [reads the ownership log for the source](command-out
 **Found by** a model, as a variant of the script `running_destination_reported_down.py`, and reproduced in the simulation. The crash was not run on real processes.
 
 **How it showed.** At the commit, the source lost storage and the destination's replies, but still reached the controller. The destination resumed the guest, and crashed 15 s later.
-Five minutes after that, the VM was still `migrating` without a running copy, although the VMs of a crashed host should [restart within 65 s](../docs/fault-model.md). It restarted when the partition ended.
+Five minutes after that, the VM was still `migrating` without a running copy, although the VMs of a crashed host should [restart within 65 s](../docs/internals/verification.md). It restarted when the partition ended.
 
 **Cause.** The source cannot learn the outcome, so it reports the migration as pending. `MigrationManager::poll_source` waits for as long as the source answers, and consults neither the destination nor storage.
 

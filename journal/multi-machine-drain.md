@@ -64,3 +64,48 @@ In 5 of 7 full runs, old and new, one to three servers collapsed. On one of them
 for seconds, but received 50 to 76 MiB/s, and its guest appends took over 1 s. Hosts ignore a shard that has accepted no append for 250 ms or withheld
 credit for 2 s, which protects a drain from a stalled server but floods a slow one. Which rule fired was not recorded. All three runs with a stall over 100 ms
 had such a server. [The fix](slow-replicas.md) sends a replica only what it has granted credit for.
+
+## The single commit and delay windows, on 93 machines
+
+40 hosts drained 2,560 stand-in VMs with 12.5 GiB dirty to 40 others, with 12 uncapped servers. The candidate was 14d9f05 with
+a jitter allowance in the windows, which was not kept. Each row is one run, in which 9 to 18% of the CPU time was stolen.
+
+| Run | Pause p50 / p99 / max, ms | Probe p50 / p99 | Drain | Longest stall | Aborts | Violations |
+|---|---|---|---|---|---|---|
+| Version 0.1 | 45 / 150 / 283 | 13 / 65 | 28 s | 0.3 s | 0 | 0 |
+| Candidate | 25 / 138 / 392 | 9 / 35 | 47 s | 2.2 s | 1 | 0 |
+| With 160 Linux guests | 34 / 579 / 1,301 | 9 / 53 | 121 s | 6.4 s | 110 | 0 |
+| Those guests alone, timed by the hosts | 58 / 432 / 448 | | | | 27 | |
+| One server frozen | Not measured | 9 / 46 | 44 s | | 4 | Unknown: the comparison needs that server |
+
+No VM was left behind. The drain and the stalls are worse than in version 0.1, and the wave with Linux guests misses the promise.
+The largest parts of the candidate's p99 were the load at the destination (71 ms) and the final flush (46 ms).
+[Flow control](flow-control.md) and [the device model](device-model.md) have the suspected cause of the slow drain.
+
+## After the windows were corrected
+
+[The performance page](../docs/performance.md#a-wave-on-separate-machines) has the audited runs of de2e104, and
+[another entry](windows-on-separate-machines.md) the variants that led to it. On the second set of machines it alternated with version 0.1,
+without an audit and timed by the hosts. The result of the fourth run was lost.
+
+| Run | Drain, s | Pause p50 / p99 / max, ms |
+|---|---|---|
+| Version 0.1 | 26.4 | 37 / 140 / 351 |
+| de2e104 | 37.2 | 16 / 45 / 86 |
+| Version 0.1 | 28.2 | 36 / 125 / 182 |
+
+A second wave with Linux guests, on the first set and without an audit, took 41.8 s with one abort: 27 / 127 / 238 ms for all VMs, and 83 / 194 / 216 ms for
+the Linux guests. A probe of one round trip and one quorum sync beside the audited waves had a p50 of 6.5 to 8.5 ms and a p99 of 22 to 38 ms, which is the floor of a pause.
+
+## With reserved switchovers
+
+A third set of machines alternated 37f66d0 with the changes up to 68781e9, which reserve each switchover and keep a latency probe from cancelling forwarded payloads.
+Pauses are on the hosts' clocks, in the order of the runs. The totals of a first run of 37f66d0 were lost.
+
+| Build | RAM | Drain, s | Pause p50 / p99 / max, ms | Audit |
+|---|---|---|---|---|
+| New | No | 28.9 | 11 / 36 / 83 | |
+| 37f66d0 | 1 MiB | 31.9 | 17 / 74 / 153 | |
+| New | 1 MiB | 25.1 | 16 / 56 / 91 | 0 violations |
+| 37f66d0 | No | 32.8 | 15 / 50 / 122 | |
+| New | No | 24.2 | 12 / 37 / 141 | 0 violations |

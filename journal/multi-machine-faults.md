@@ -1,7 +1,7 @@
 # What separate machines found
 
 One machine cannot lose a page cache, resolves no host names, and has one latency for all paths. The runs in
-[docs/multi-machine.md](../docs/multi-machine.md) were meant to find what that hides.
+[docs/multi-machine.md](../docs/internals/verification.md#power-loss-on-separate-machines) were meant to find what that hides.
 
 ## Fault runs
 

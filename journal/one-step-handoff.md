@@ -60,3 +60,5 @@ steps. Releases over 1 ms went from 103 of 2,560 to between 9 and 14.
   reacquired. Its `DETACHED` record was rejected forever. The order is possible with two steps too. A detach or release now waits for the
   reacquisition.
 - Seed 2429: a delayed drain request cordoned a host after the recovery check had uncordoned it. That was a race in the check.
+
+[QEMU guests now take this path too](single-commit.md).

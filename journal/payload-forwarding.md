@@ -7,7 +7,7 @@ Fan-out sends each dirty byte three times over the link of a draining host.
 - **The forwarder sends the append.** Not built: a storage server could then forge a host's writes.
 - **The append waits at the replica for its payload.** Not built: later appends would queue behind it, and only the host
   knows how long the payload may take.
-- **Stage, then append.** Built; [the protocol](../docs/protocol.md#forwarding) describes it. It costs a round trip more, and changes no
+- **Stage, then append.** Built; [the protocol](../docs/internals/protocol.md#forwarding) describes it. It costs a round trip more, and changes no
   rule of the log. A CRC would not do as the payload's name, because a forwarder can construct a collision.
 
 ## Measurements

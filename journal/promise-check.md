@@ -2,7 +2,7 @@
 
 **Problem.** The simulation's oracle and the checker were written together with the system, so they can share its
 misunderstandings. This check started from P1-P6 and the manual, and used real processes, the command line and libnbd.
-[The fault model](../docs/fault-model.md) lists the promises' tests.
+[The fault model](../docs/concepts/fault-model.md) lists the promises' tests.
 
 ## Defects
 
@@ -42,7 +42,7 @@ unflushed writes after a failed attach command.
 
 ## Failover times
 
-`tests/fault/measure_failover.py`, six runs each, on a 32-core virtual machine with a load average of about 220.
+`tests/integration/faults/measure_failover.py`, six runs each, on a 32-core virtual machine with a load average of about 220.
 
 | Milliseconds | No fault | SIGKILL | SIGSTOP |
 |---|---|---|---|
@@ -63,7 +63,7 @@ rolled-back and the lagging server, although the third server was up.
 An attach or a takeover now waits up to 200 ms for the remaining votes, and 12 of 12 runs kept the write. A frozen server adds
 that wait to the probe and to the fence; a handoff never waits. The regression test is
 `TakeoverKeepsATailThatOnlyTheSlowestReplicaHas`. Saving witnessed counters more often was not built, because it only shortens
-the window. [The rollback itself is still not detected](../docs/quarantine.md#what-is-not-detected).
+the window. [The rollback itself is still not detected](../docs/concepts/quarantine.md#what-is-not-detected).
 
 ## The third check
 
@@ -129,7 +129,7 @@ admission, and a source that has sent commit cannot abort. The longest of the 7,
 ## The fifth check
 
 It followed [credit for every bulk record](slow-replicas.md), at commit `0016fc4`. Even seeds now have a slow storage server;
-[the fault model](../docs/fault-model.md#results) has the method and the totals. No run found a violation.
+[the fault model](../docs/internals/verification.md#results) has the method and the totals. No run found a violation.
 
 **The defect** came from reading the change. Appends used to reveal a dead bulk connection. Now they wait for a credit request, whose
 timeout is 30 s. The simulated cases freeze or partition a server with such a request pending:
@@ -161,6 +161,7 @@ in 16 runs. They still require every replica to be healthy and identical after t
 A sender that is paused for a catch-up still accumulates the grants of `acquire_bulk_credit`, and could spend them at once on a resend. That was not measured.
 
 Those grants are now discarded when the sender resumes. After the last fixes, at `019582e`, seeds 132400 to 132407 ran for 2 minutes each without a violation. Four had a slow server.
+<<<<<<< released
 
 ## The check of version 0.2.0
 
@@ -168,6 +169,40 @@ An independent, model-run record of NBD requests and commands (`recorded_history
 In 549 faults, 1,673 migrations and 108 million checked sectors, it found no lost write, wrong read or second copy. The pause had a p99 of 94 ms. Two seeds failed its checks of progress:
 
 - **Seed 4.** A power loss destroyed one server's rolled-back data while another had rebooted, and a failed takeover had fenced the owner. That disk waited for 95 s,
-  until `storage recover`. An owner [does not vouch](../docs/quarantine.md) for a rebooted server beside such a takeover, so this is a documented cost.
+  until `storage recover`. An owner [does not vouch](../docs/concepts/quarantine.md) for a rebooted server beside such a takeover, so this is a documented cost.
 - **Seed 9.** Two wipes erased a deleted log's tombstones, and a rollback brought back its third replica. Every live log was redundant, but the check counts
   any quarantined replica. [Such a replica stays](stale-replica-blocks-maintenance.md) until its server is emptied.
+||||||| 3101ec1
+=======
+
+## The sixth check
+
+It followed the windows that replaced credits, the memory channels, automatic forwarding and the catch-up from two sources. It found no
+violation. The load average of the 32 cores reached 180.
+
+| Commit | Seeds, 2 minutes of faults each | Checked reads | Writes | Transfers | Failed transfers | Takeovers | Kills | Freezes | Graceful restarts | Wipes |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `298d0df` | 710001 to 710004 | 366,386 | 363,475 | 779 | 316 | 86 | 52 | 46 | 16 | 3 |
+| `702185e` | 720001 to 720006 | 530,660 | 531,605 | 1,201 | 542 | 155 | 71 | 116 | 20 | 4 |
+
+At the same commits, `fault_simulation` passed 400 seeds from 71000000 and 600 from 72000000, with 22,964 faults and 195,308 migrations.
+Neither check has a guest with RAM of its own, so neither could have found [the lost writes under emulation](qemu-memory-stream.md#lost-writes-under-emulation).
+
+After the device model and the windows changed, seeds 730001 to 730004 at `5d770c8` and 740001 to 740004 at `b886444` ran with 45 s of faults
+each, without a violation. The simulation passed 200 seeds from 73000000, and 199 of 200 from 74000000.
+
+**A defect: a late witness quarantines reinstated replicas.** At `b886444`, `fault_simulation --seed 74000124` makes no progress.
+`storage-2` is rolled back while all nodes lose power. Its replicas are reinstated, and the pool is reported as healthy. `storage-0` is then
+wiped. Only afterwards a witness, probably a host with its first request, shows counter 727 of the old start, which had recovered 721.
+That quarantines the whole shard, although the reinstatement has already copied what it forgot. Each log is left with one trusted replica,
+and needs `storage recover`. The run reports no wrong read. Whether earlier commits have the defect was not tested.
+Hosts now [report their witnesses](rollback-detection.md#third-round-a-late-witness) without waiting for a request.
+
+**A fault outside the model.** With that fix, the simulation passed 200 seeds from 74000000 and 399 of 400 from 75000000. Seed 75000372 made no
+progress, with the same error at `de2e104`. A second daemon had taken the name of a wiped server and received its replicas, so the injector
+counted that server as replaced and chose another. The daemon's end and the other server's wipe then destroyed two replicas of each log.
+The injector now keeps to one server for as long as a second daemon runs.
+
+At `946f25c`, which has the hosts' reports, seeds 750001, 750002 and 750004 ran with 2 minutes of faults each, without a violation: 299,081 checked
+reads, 297,949 writes, 937 transfers, 106 takeovers, 83 kills, 81 freezes, 7 wipes and 15 rollbacks, of which 7 were unwitnessed.
+>>>>>>> f59c5a9

@@ -13,13 +13,20 @@ meanwhile. All pages are dirty at the first collection.
 | A cancelled migration at boot, to clear the bitmap | Every page that the guest touches is dirty again, and an incoming QEMU cannot do it. It would help only idle test guests. |
 | Several RAM blocks | Each block needs the slow path. |
 
-These were judged from QEMU's source, not built. The padding now depends on the QEMU that boots the guest, and the freeze is
+These were judged from QEMU's source, not built. The padding was kept at first, and was later [found to lose writes
+too](qemu-memory-stream.md#lost-writes-under-emulation); one pass replaced it. Guests of version 0.1 still have it, so the freeze is
 counted: the source sends `query-status` every 10 ms, whose answer needs the same lock. For an idle guest with 4 vCPUs and 4 GiB
 it reported 6.7 s, where the guest's own ticks of 1 s showed a gap of 7 s. QEMU's `setup-time` would have missed the later
 collections and the throttle.
 
+<<<<<<< released
 The padding is part of the VM's record. It did not prevent every loss, and [a single pass](emulated-migration-loses-ram-writes.md)
 has since replaced it.
+||||||| 3101ec1
+An unpadded guest must never reach QEMU 7.2, whose next migration would corrupt it, so the padding is part of the VM's record.
+=======
+The destination needs the same RAM size, so the padding is part of the VM's record.
+>>>>>>> f59c5a9
 
 ## Refused migrations that could converge
 

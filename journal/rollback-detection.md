@@ -62,4 +62,34 @@ flushed writes whenever the other server with those writes was slow to start.
 
 ### Decision
 
-Trust is a property of a replica, and the server keeps its ID. `docs/quarantine.md` has the rules.
+Trust is a property of a replica, and the server keeps its ID. `docs/concepts/quarantine.md` has the rules.
+
+## Third round: a late witness
+
+### Problem
+
+`fault_simulation --seed 74000124` made no progress at `b886444` and `de2e104`. After an unwitnessed rollback, both hosts were up while the
+replicas were reinstated, but had sent no request. Another server was wiped. The shard was quarantined just as a host first used storage,
+which left each log with one trusted replica. A host presented a witness only in a request, so an idle one could withhold it indefinitely.
+
+### Options
+
+Options 1 to 3 were decided by counterexample, and not built.
+
+1. **Exempt the replicas that were reinstated after the witnessed start.** This was the first proposal, and it is unsafe. Two servers are
+   rolled back past a write that only they had, and are reinstated from each other and the third. The owner's late witnesses prove both
+   rollbacks. Today the log then stops; with the exemption, it would answer without the write. The same holds for a reinstatement
+   beside a lost member. `specs/rollback.pml` has one rollback and no lost member, so it would not have shown either.
+2. **Exempt only those that were reinstated from two confirmed peers.** It does not cover the seed, in which every server lost power.
+3. **Reinstate only after every host has answered.** One dead host would block the recovery from every power loss.
+4. **Deliver the witness early.** The host has no address for a server that it does not use, so it reports to the controller, which
+   already sends witnesses to each server every second. A counter that still rises is not reported, because requests carry it.
+
+### Decision
+
+Option 4. It changes no rule of trust: a shard applies the same check to the same witness, only earlier, so the model is unchanged.
+Both cases of `HostWitnessTest` fail without the report, with `storage-2: LOG_STATUS_QUARANTINED`. The seed passes, but it takes another path,
+so it proves nothing.
+
+A host that is down or cut off from the controllers is still a late witness, and a running one can be late by about 12 s. A second loss
+then needs `storage recover`. That costs availability, and the alternative is the wrong answer of option 1.

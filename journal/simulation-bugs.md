@@ -3,7 +3,7 @@
 ## Problem
 
 Each component had its own simulation tests, but the host's state machines had none, and nothing ran the controller, hosts and
-storage together under faults with guests that verify their data. [docs/simulation.md](../docs/simulation.md) describes the result.
+storage together under faults with guests that verify their data. [docs/internals/simulation.md](../docs/internals/simulation.md) describes the result.
 
 ## Options
 

@@ -13,4 +13,4 @@ So `Threshold` constants read one seed from the environment, in every build. Any
 
 Shrinking was not enough. With the fix removed, one disk of the promise check showed a wrong read within 120 s for only 2 of 4 threshold seeds.
 Its clients overwrite each region four times a second, so the current version of a sector was almost never below the memtable. A connection that
-makes only small writes to a larger region lets extents grow old. [The fault model](../docs/fault-model.md#size-thresholds) has the result.
+makes only small writes to a larger region lets extents grow old. [The fault model](../docs/internals/verification.md#size-thresholds) has the result.

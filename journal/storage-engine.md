@@ -1,7 +1,7 @@
 # Storage engine
 
 The engine must commit with one sync, take 100k scattered 4 KiB extents a second per server, and never turn damage into wrong data.
-[The manual](../docs/storage-format.md) has the result and its current figures. Apart from the first table, everything here was measured
+[The manual](../docs/internals/storage-format.md) has the result and its current figures. Apart from the first table, everything here was measured
 on a 32-core VM that other builds kept at a load average of 19-49, so differences below a factor of 2 are not significant.
 
 ## What a sync costs

@@ -1,24 +1,32 @@
 #!/usr/bin/env bash
 # Builds, starts a local cluster, drains hosts under verified load, prints the result and stops.
 # With --qemu as the first argument, the VMs are small Linux guests under QEMU. With --debian, they are Debian
-# guests that run PostgreSQL on a private network, which needs root or sudo.
+# guests that run PostgreSQL on a private network, which needs root or sudo. With --libvirt, one such guest is a
+# running libvirt domain that handoff adopts.
 set -euo pipefail
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
 
+# Runs the program $1 of tools/debian_demo with the arguments that follow.
 run_debian_demo() {
-  local qemu guest=${XDG_CACHE_HOME:-$HOME/.cache}/handoff/debian
+  local guest=${XDG_CACHE_HOME:-$HOME/.cache}/handoff/debian
   install_packages tools/debian_demo/packages.txt
-  qemu=$(scripts/unpack-qemu10.sh)
   run_as_root tools/debian_demo/build-image.sh "$guest"
-  run_as_root scripts/run-with-bridge.sh br0 192.168.77.1/24 /usr/bin/python3 -B tools/debian_demo/demo.py \
-    --handoff "$PWD/build/bin/handoff" --guest "$guest" --qemu "$qemu" "$@"
+  run_as_root scripts/run-with-bridge.sh br0 192.168.77.1/24 /usr/bin/python3 -B "tools/debian_demo/$1" \
+    --handoff "$PWD/build/bin/handoff" --guest "$guest" "${@:2}"
 }
 
 scripts/build.sh
 unset HANDOFF_CONFIG
 case ${1:-} in
-  --debian) run_debian_demo "${@:2}" ;;
+  --debian)
+    qemu=$(scripts/unpack-qemu10.sh)
+    run_debian_demo demo.py --qemu "$qemu" "${@:2}"
+    ;;
+  --libvirt)
+    install_packages tools/debian_demo/libvirt-packages.txt
+    run_debian_demo libvirt_demo.py "${@:2}"
+    ;;
   --qemu) exec build/bin/handoff bench run scenarios/qemu-demo.toml "${@:2}" ;;
   *) exec build/bin/handoff bench run scenarios/demo.toml "$@" ;;
 esac

@@ -1,12 +1,15 @@
 #!/usr/bin/env bash
 # Installs missing packages, builds, lints and tests.
-# Usage: scripts/test.sh [STAGE...]    Stages: unit integration model lint asan tsan fuzz. The default is all.
+# Usage: scripts/test.sh [STAGE...]    Stages: unit seeds integration model lint asan tsan fuzz. The default is all.
 set -euo pipefail
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
 
+seed=${HANDOFF_SEED:-1}
 # The multi-threaded tests that use neither gRPC nor RocksDB, whose Debian builds ThreadSanitizer cannot follow.
 threaded_tests=(cache_test daemon_test uring_test)
+# The simulated bounds whose tests have one seed each.
+bound_suites='FlushStorm|Forwarding|DeviceSharing|DeviceChange|Throttle|Convergence|MemoryStream|ServerFailure'
 
 run_ctest() {
   ctest --parallel "$(nproc)" --output-on-failure --no-tests=error --progress --test-dir "$@"
@@ -36,13 +39,17 @@ run_integration_and_lint() {
 run_stage() {
   case $1 in
     unit) run_ctest build ;;
+    seeds)
+      scripts/test-seeds.sh "$((seed + 2))" "$((seed + 4))" ctest --parallel "$(nproc)" --output-on-failure \
+        --no-tests=error --test-dir build --tests-regex "($bound_suites)Test"
+      ;;
     integration) run_pytest build tests ;;
     integration+lint) run_integration_and_lint ;;
     model) specs/check.py ;;
     lint) scripts/lint.sh ;;
     asan)
       build_with_asan all
-      run_ctest build-asan
+      HANDOFF_SEED=$((seed + 1)) run_ctest build-asan
       ;;
     tsan)
       configure_build build-tsan -DHANDOFF_SANITIZE=thread
@@ -60,7 +67,13 @@ run_stage() {
   esac
 }
 
+<<<<<<< released
 (($# > 0)) || set -- unit integration+lint model asan tsan fuzz
+||||||| 3101ec1
+(($# > 0)) || set -- unit integration model lint asan tsan fuzz
+=======
+(($# > 0)) || set -- unit seeds integration model lint asan tsan fuzz
+>>>>>>> f59c5a9
 install_packages scripts/packages.txt scripts/test-packages.txt
 configure_build build
 cmake --build build

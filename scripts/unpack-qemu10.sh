@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
 # Unpacks QEMU 10 from Debian's backports, without installing it or changing the system's APT state.
 # It does nothing if that has been done. Prints the path of a value for handoff-host's --qemu-program.
-# Usage: scripts/unpack-qemu10.sh [OUTPUT_DIRECTORY]
+# Usage: scripts/unpack-qemu10.sh [OUTPUT_DIRECTORY [ADDITIONAL_PACKAGE...]]
 set -euo pipefail
 
 output_directory=${1:-${XDG_CACHE_HOME:-$HOME/.cache}/handoff/qemu-10}
+packages=(qemu-system-x86 qemu-system-common qemu-system-data seabios "${@:2}")
 
 # Downloads the packages, and the libraries that the system lacks, into the directory $1.
 download_packages() {
@@ -19,7 +20,7 @@ download_packages() {
     -o "Dir::State::Lists=$1/lists" -o "Dir::Cache=$1" -o Debug::NoLocking=true -o "APT::Sandbox::User=$(id -un)")
   "${apt[@]}" update
   "${apt[@]}" install --yes --download-only --reinstall --no-install-recommends \
-    {qemu-system-x86,qemu-system-common,qemu-system-data,seabios}/"$release-backports"
+    "${packages[@]/%//$release-backports}"
 }
 
 unpack_qemu() {

@@ -1,7 +1,7 @@
 /*
  * The deletion of an ownership log while a delayed command acquires it, and the first owner of the disk's next
  * ownership log. Models OwnershipAuthority::delete_ownership_log, LogManager::delete_log_at_quorum, and the
- * fence and append rules of a data log in src/storage/consensus_service.cc.
+ * fence and append rules of a data log in src/storage/services/consensus_service.cc.
  *
  * An election on an ownership log is one step, as ownership.pml justifies. The controller may crash between
  * any two steps, and its requests may arrive at any later time. With IS_CONTROLLER_CORRECT=0 it finishes a

@@ -1,7 +1,7 @@
 /*
  * When a log continues on two unconfirmed members: at its known end, or by the forced recovery that follows
- * `storage declare-lost`. Models src/controller/operations/known_ends.cc, automatic_recovery.cc and
- * src/repair/reinstatement.cc.
+ * `storage declare-lost`. Models src/controller/storage/known_ends.cc, automatic_recovery.cc and
+ * src/replication/repair/reinstatement.cc.
  *
  * Server 0 loses acknowledged records once: by a rollback that no witness detects, or by dropping its last
  * batch. Any server reboots or is silent at any time, and the leader may change between any two steps. A commit

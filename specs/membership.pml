@@ -4,8 +4,8 @@
  * With ROLLED_BACK_SERVER, that server loses any part of its state once, and no witness but host 0 notices.
  * With IS_VIRTUAL, it is reverted with its memory: it stays confirmed, and nobody notices.
  * The controller then completes the replacement at its first attempt, and host 1 commits once it is elected.
- * Models src/repair/replacement.cc, src/storage/membership_service.cc and
- * src/replication/ownership_confirmation.cc.
+ * Models src/replication/repair/replacement.cc, src/storage/services/membership_service.cc and
+ * src/ownership/ownership_confirmation.cc.
  */
 #include "checks.pml"
 #include "quorums.pml"

@@ -1,6 +1,6 @@
 /*
  * Attach, takeover, detach, handoff, abort, in-doubt resolution and reacquisition, on an ownership log with
- * 3 replicas. Models src/replication/{election,ownership_*}.cc and the decisions of src/migration.
+ * 3 replicas. Models src/ownership/state_machine.cc, its drivers and the decisions of src/host/migration.
  *
  * A replica keeps only its last record, as log.pml justifies. The lease wait is one step, as lease.pml and
  * lease_quorum.pml justify. Timeouts and probes only decide when a host acts, so here it may act at any time.
@@ -17,22 +17,35 @@
 #endif
 
 mtype = { epoch_check, fence_condition, repetition_holder, election_offset, commit_quorum, lease_wait,
+<<<<<<< released
           reacquisition_check, resumed_record, in_doubt_pause, revocation_before_serving, undoubted_abort };
+||||||| 3101ec1
+          reacquisition_check, resumed_record, in_doubt_pause, revocation_before_serving };
+=======
+          reacquisition_check, resumed_record, in_doubt_pause, revocation_before_serving,
+          commit_after_last_byte };
+>>>>>>> f59c5a9
 mtype = { second_handoff, abort_in_doubt, abort_discards_resumed, destination_reacquires, owner_reacquires,
+<<<<<<< released
           attach_after_detach, takeover_during_handoff, abort_ignores_resumed, reacquisition_after_late_fence };
+||||||| 3101ec1
+          attach_after_detach, takeover_during_handoff, abort_ignores_resumed };
+=======
+          attach_after_detach, takeover_during_handoff, abort_ignores_resumed, abort_while_loading };
+>>>>>>> f59c5a9
 
 /* In the order in which one epoch can write them, so that a later record has a higher value. */
 #define OWNED 1
-#define PREPARED 2
+#define RESUMED 2
 #define SURRENDERED 3
-#define RESUMED 4
-#define REVOKED 5  /* A SURRENDERED record that follows RESUMED. */
-#define DETACHED 6
+#define DETACHED 4
 #define RECORD(epoch, kind) ((epoch) * 8 + (kind))
 #define GET_EPOCH(record) ((record) / 8)
 #define GET_KIND(record) ((record) % 8)
 
-mtype = { unused, electing, acquiring, preparing, resuming, owned, releasing, released, reacquiring,
+/* The alternatives of ownership::State. unused and loading are Unowned, releasing and released are Released,
+ * detached includes Detaching, and surrendered includes Surrendering. Draining and Restarting send nothing. */
+mtype = { unused, electing, acquiring, loading, resuming, owned, releasing, released, reacquiring,
           detached, surrendered };
 
 typedef Host {
@@ -42,7 +55,9 @@ typedef Host {
   byte max_promised_epoch;
   byte recovered;          /* The most advanced record in the replies to that fence. */
   byte source = NO_HOST;   /* The source of the handoff that gave it the group. */
+  byte handoff_epoch;      /* The epoch that this handoff gave to it. */
   bit has_outgoing_handoff;
+  bit can_hypervisor_resume; /* It resumes the guest by itself if it fails to send the rest of the memory. */
   bit is_in_doubt;
   bit is_commit_revoked;
   bit is_guest_running;
@@ -75,15 +90,22 @@ hidden byte other;
                       HAS_BIT(replicas[2].field, host_index))
 #define IS_COMMITTED (COUNT(acknowledged) >= (GUARD(commit_quorum) -> 2 : 1))
 #define IS_RECOVERING (self.state == electing || self.state == reacquiring)
+<<<<<<< released
 #define IS_AWAITING_COMMIT (self.state == acquiring || self.state == preparing || self.state == resuming)
 #define HAS_RETAINED_LEASE(host) (host.retained_epoch > 0 && host.retained_epoch >= min_leased_epoch)
 #define CAN_SERVE(host) \
   ((host.state == owned && GET_EPOCH(host.record) >= min_leased_epoch) || HAS_RETAINED_LEASE(host))
+||||||| 3101ec1
+#define IS_AWAITING_COMMIT (self.state == acquiring || self.state == preparing || self.state == resuming)
+#define CAN_SERVE(host) (host.state == owned && GET_EPOCH(host.record) >= min_leased_epoch)
+=======
+#define IS_AWAITING_COMMIT (self.state == acquiring || self.state == resuming)
+#define CAN_SERVE(host) (host.state == owned && GET_EPOCH(host.record) >= min_leased_epoch)
+>>>>>>> f59c5a9
 
-/* OwnershipGroup::end_if_displaced */
+/* StateMachine::find_displacement */
 #define IS_DISPLACED (GET_EPOCH(self.recovered) > EPOCH && !(self.has_outgoing_handoff && \
-  (self.recovered == RECORD(EPOCH + 1, PREPARED) || self.recovered == RECORD(EPOCH + 1, SURRENDERED) || \
-   self.recovered == RECORD(EPOCH + 1, REVOKED) || \
+  (self.recovered == RECORD(EPOCH + 1, SURRENDERED) || \
    (self.is_commit_revoked && GET_EPOCH(self.recovered) == EPOCH + 1))))
 
 /* ConsensusService::admit_fence */
@@ -136,15 +158,6 @@ inline start_election(new_state) {
   send_fence(self.fence_epoch, replica.promised_epoch, new_state)
 }
 
-inline deliver_release(kind, destination_state) {
-  claim_epoch(EPOCH + 1);
-  hosts[used_host_count].state = destination_state;
-  hosts[used_host_count].record = RECORD(EPOCH + 1, kind);
-  hosts[used_host_count].source = host_index;
-  used_host_count++;
-  set_state(released)
-}
-
 inline start_serving() {
   set_state(owned);
   self.is_guest_running = true;
@@ -171,13 +184,14 @@ proctype run_host(byte host_index) {
   /* Attach, takeover and detach. */
   :: d_step { self.state == electing && COUNT(voted) >= 2 ->
        COVER(attach_after_detach, GET_KIND(self.recovered) == DETACHED);
-       COVER(takeover_during_handoff, GET_KIND(self.recovered) == PREPARED);
+       COVER(takeover_during_handoff, GET_KIND(self.recovered) == RESUMED);
        WHEN(GET_KIND(self.recovered) != DETACHED && GUARD(lease_wait),
             min_leased_epoch = MAX(min_leased_epoch, self.fence_epoch));
        start_recovered_epoch() }
   :: d_step { self.state == acquiring && IS_COMMITTED ->
        COVER(abort_in_doubt, self.is_in_doubt);
        COVER(abort_discards_resumed, self.is_in_doubt && replicas[0].last == RECORD(EPOCH - 1, RESUMED));
+       COVER(abort_while_loading, self.is_in_doubt && hosts[used_host_count - 1].state == loading);
        COVER(destination_reacquires, self.source != NO_HOST && !self.is_guest_running && !self.is_in_doubt);
        COVER(owner_reacquires, host_index == 0 && release_count == 0);
        start_serving() }
@@ -191,38 +205,51 @@ proctype run_host(byte host_index) {
        release_count++;
        self.is_guest_running = false;
        self.has_outgoing_handoff = true;
+       self.can_hypervisor_resume = true;
        set_state(releasing) }
-  :: d_step { self.state == releasing && used_host_count < HOST_COUNT ->
-       deliver_release(PREPARED, preparing) }
-  /* A commit request that includes the release. */
-  :: d_step { self.state == releasing && used_host_count < HOST_COUNT ->
+  /* The hypervisor has written the last byte of the guest's state. */
+  :: d_step { self.can_hypervisor_resume ->
+       self.can_hypervisor_resume = false }
+  :: d_step { self.can_hypervisor_resume ->
+       self.can_hypervisor_resume = false;
+       self.is_guest_running = true }
+  /* The commit request, which includes the release. Its delay or loss is equivalent to a slow load. */
+  :: d_step { self.state == releasing && used_host_count < HOST_COUNT && !self.is_guest_running &&
+              (!self.can_hypervisor_resume || !GUARD(commit_after_last_byte)) ->
        self.is_in_doubt = true;
-       deliver_release(RESUMED, resuming) }
+       hosts[used_host_count].state = loading;
+       hosts[used_host_count].source = host_index;
+       hosts[used_host_count].handoff_epoch = EPOCH + 1;
+       used_host_count++;
+       set_state(released) }
   :: d_step { self.state == releasing || self.state == released ->
        self.is_guest_running = !self.is_in_doubt || !GUARD(in_doubt_pause);
+<<<<<<< released
        WHEN(!self.is_in_doubt || !GUARD(undoubted_abort), self.retained_epoch = EPOCH);
        assert(!HAS_RETAINED_LEASE(self) || !self.is_cache_stale);
+||||||| 3101ec1
+=======
+       self.can_hypervisor_resume = false;
+>>>>>>> f59c5a9
        send_fence(EPOCH + 2, EPOCH + 1, reacquiring) }
 
-  /* The destination of a handoff. */
-  :: d_step { self.state == preparing && IS_COMMITTED ->
-       send_record(EPOCH, SURRENDERED, surrendered) }
-  /* The commit request. Its delay or loss is equivalent to that of the RESUMED record. */
-  :: d_step { self.state == preparing && IS_COMMITTED && hosts[self.source].state == released &&
-              hosts[self.source].record < self.record ->
-       hosts[self.source].is_in_doubt = true;
-       send_record(EPOCH, RESUMED, resuming) }
+  /* The destination of a handoff. It writes nothing before the guest's state has loaded. */
+  :: d_step { self.state == loading ->
+       claim_epoch(self.handoff_epoch);
+       send_record(self.handoff_epoch, RESUMED, resuming) }
   :: d_step { self.state == resuming && (IS_COMMITTED || !GUARD(resumed_record)) ->
        COVER(second_handoff, self.source == 1 && EPOCH == INITIAL_EPOCH + 2);
        start_serving() }
 
-  /* The source revokes its commit. The SURRENDERED record follows only if RESUMED has committed. */
+  /* The load fails, or the source revokes its commit. SURRENDERED follows only a committed RESUMED. */
+  :: d_step { self.state == loading ->
+       set_state(surrendered) }
   :: d_step { (self.state == resuming || (self.state == owned && !GUARD(revocation_before_serving))) &&
               GET_KIND(self.record) == RESUMED ->
-       send_record(EPOCH, (IS_COMMITTED -> REVOKED : RESUMED), surrendered) }
+       send_record(EPOCH, (IS_COMMITTED -> SURRENDERED : RESUMED), surrendered) }
   /* The reply, which may be lost. */
   :: d_step { self.state == surrendered && hosts[self.source].state == released &&
-              hosts[self.source].record < self.record && hosts[self.source].is_in_doubt ->
+              GET_EPOCH(hosts[self.source].record) < self.handoff_epoch && hosts[self.source].is_in_doubt ->
        hosts[self.source].is_in_doubt = false;
        hosts[self.source].is_commit_revoked = true }
 

@@ -2,8 +2,8 @@
  * Server 0 returns to an earlier state, or loses its shard, while two hosts lead one log in turn and the
  * controller reinstates replicas. One server may restart, or with RESTART_LOSES_SHARD lose its shard as well.
  * No witness is assumed to answer. With IS_VIRTUAL, server 0 is reverted with its memory, and nobody notices.
- * Models src/storage/shard_history.cc, src/protocol/trust.h, src/repair/reinstatement.cc and
- * src/replication/ownership_confirmation.cc.
+ * Models src/storage/identity/shard_history.cc, src/protocol/trust.h, src/replication/repair/reinstatement.cc and
+ * src/ownership/ownership_confirmation.cc.
  */
 #include "checks.pml"
 #include "records.pml"

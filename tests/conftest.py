@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import random
 import shutil
 import zlib
 
@@ -12,9 +13,15 @@ pytest.register_assert_rewrite("harness")
 
 from harness.cluster import Cluster  # noqa: E402
 from harness.deployment import Deployment  # noqa: E402
+<<<<<<< released
 from harness.file_systems import LoopFileSystem, enter_mount_namespace  # noqa: E402
 from harness.known_bugs import apply_known_bug_marker  # noqa: E402
+||||||| 3101ec1
+=======
+from harness.libvirt import Libvirtd  # noqa: E402
+>>>>>>> f59c5a9
 from harness.programs import BUILD_DIRECTORY, run_program  # noqa: E402
+from harness.seeds import get_seed  # noqa: E402
 
 
 @pytest.hookimpl(hookwrapper=True)
@@ -28,15 +35,16 @@ def pytest_runtest_makereport(item, call):
 
 
 @pytest.fixture(autouse=True)
-def threshold_seed(request, monkeypatch):
-    """Shrinks the size thresholds of all programs, by a seed that depends on the test's name.
+def apply_seed(request, monkeypatch):
+    """Seeds the module `random`, and shrinks the size thresholds of all programs.
 
-    HANDOFF_THRESHOLD_SEED selects the seed instead. 0, like the marker default_thresholds, shrinks nothing.
+    Both depend on HANDOFF_SEED and the test's name. The marker default_thresholds shrinks nothing.
     """
-    seed = int(os.environ.get("HANDOFF_THRESHOLD_SEED", zlib.crc32(request.node.name.encode())))
-    seed = 0 if request.node.get_closest_marker("default_thresholds") else seed
-    monkeypatch.setenv("HANDOFF_THRESHOLD_SEED", str(seed))
-    print(f"HANDOFF_THRESHOLD_SEED={seed}")
+    seed = zlib.crc32(request.node.name.encode(), get_seed() - 1)
+    random.seed(seed)
+    threshold_seed = 0 if request.node.get_closest_marker("default_thresholds") else seed
+    monkeypatch.setenv("HANDOFF_THRESHOLD_SEED", str(threshold_seed))
+    print(f"HANDOFF_SEED={get_seed()} threshold_seed={threshold_seed}")
 
 
 @pytest.fixture
@@ -61,6 +69,7 @@ def cluster(make_cluster):
 
 
 @pytest.fixture
+<<<<<<< released
 def make_file_system(tmp_path):
     """A factory of mounted file systems. It must precede the fixtures whose processes are to see them."""
     if not enter_mount_namespace():
@@ -77,6 +86,24 @@ def make_file_system(tmp_path):
 
 
 @pytest.fixture
+||||||| 3101ec1
+=======
+def make_libvirtd(request, make_cluster):
+    """A factory of Libvirtd instances that are not yet started. They are destroyed after the test."""
+    if os.geteuid() != 0:
+        pytest.skip("a system instance of libvirtd needs root")
+    with contextlib.ExitStack() as cleanup:
+        def add_libvirtd(host_name, **options):
+            libvirtd = Libvirtd(host_name, **options)
+            request.node.clusters.append(libvirtd)
+            cleanup.callback(libvirtd.destroy)
+            return libvirtd
+
+        yield add_libvirtd
+
+
+@pytest.fixture
+>>>>>>> f59c5a9
 def scratch_directory(tmp_path):
     """A directory for large files. Unlike tmp_path, it is deleted after the test."""
     directory = tmp_path / "scratch"

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from .fio import run_fio
 from .handoff import Handoff
-from .system import DISK_COUNT, GIB, KIB, MIB, Figures, measure_seconds, read_process_field, wait_until
+from .system import DISK_COUNT, GIB, KIB, MIB, Metrics, measure_seconds, read_process_field, wait_until
 from .workloads import SCATTERED, Workloads
 
 CACHE_SIZE_FACTOR = 8
@@ -14,15 +14,15 @@ LISTED_VM_COUNT = 12_000
 LISTED_HOST_COUNT = 40
 
 
-def measure_flushes_under_load(system: Handoff, workloads: Workloads) -> Figures:
+def measure_flushes_under_load(system: Handoff, workloads: Workloads) -> Metrics:
     """Flush one disk while scattered writes to all the others saturate the pool."""
     workloads.fragment_disks()
     targets = workloads.open_disks(DISK_COUNT)
-    system.create_disk("bystander", 4 * MIB)
-    bystander = system.open_disk("bystander")
+    system.create_disk("unrelated", 4 * MIB)
+    unrelated_disk = system.open_disk("unrelated")
     with ThreadPoolExecutor() as executor:
         load = executor.submit(workloads.run_writes, targets, rw="randwrite", norandommap=1, **SCATTERED)
-        result = run_fio([bystander], rw="randwrite", bs=4 * KIB, size=4 * MIB, fsync=1, time_based=1,
+        result = run_fio([unrelated_disk], rw="randwrite", bs=4 * KIB, size=4 * MIB, fsync=1, time_based=1,
                          startdelay=2, runtime=max(system.settings.duration_seconds - 2, 1))
         load.result()
     return {"Flush during scattered writeback, p99 ms": result.flush_p99_ms}
@@ -38,7 +38,7 @@ def kill_first_server(system: Handoff) -> None:
     wait_until(lambda: system.list_nodes("storage")[0]["pid"] is None, f"the end of pid={pid}")
 
 
-def measure_recovery(system: Handoff, workloads: Workloads) -> Figures:
+def measure_recovery(system: Handoff, workloads: Workloads) -> Metrics:
     def get_resident_mib() -> float:
         return get_resident_size(system.servers[0]["pid"]) / MIB
 
@@ -46,10 +46,10 @@ def measure_recovery(system: Handoff, workloads: Workloads) -> Figures:
         return system.read_storage_metric(0, "catch_up_bytes_total")
 
     workloads.open_disks(DISK_COUNT)
-    figures = {"Storage server memory, MiB": get_resident_mib()}
+    metrics = {"Storage server memory, MiB": get_resident_mib()}
     kill_first_server(system)
-    figures["Storage restart after SIGKILL, s"] = measure_seconds(system.start_nodes)
-    figures["Storage server memory after restart, MiB"] = get_resident_mib()
+    metrics["Storage restart after SIGKILL, s"] = measure_seconds(system.start_nodes)
+    metrics["Storage server memory after restart, MiB"] = get_resident_mib()
 
     kill_first_server(system)
     shutil.rmtree(system.servers[0]["data_dir"])
@@ -58,10 +58,10 @@ def measure_recovery(system: Handoff, workloads: Workloads) -> Figures:
     wait_until(lambda: get_copied_bytes() > 0, "the start of the rebuild")
     remaining_size = data_size - get_copied_bytes()
     seconds = measure_seconds(lambda: wait_until(lambda: get_copied_bytes() >= data_size, "the rebuild"))
-    return {**figures, "Rebuild of an empty server, MiB/s": remaining_size / MIB / seconds}
+    return {**metrics, "Rebuild of an empty server, MiB/s": remaining_size / MIB / seconds}
 
 
-def measure_cache_memory(system: Handoff) -> Figures:
+def measure_cache_memory(system: Handoff) -> Metrics:
     """Fill a second host's cache with dirty data that is never written back."""
     disk_size = CACHE_SIZE_FACTOR * system.settings.disk_size
     data_size = DISK_COUNT * disk_size
@@ -76,7 +76,7 @@ def measure_cache_memory(system: Handoff) -> Figures:
     return {f"Host memory beyond {data_size / GIB:g} GiB of data, %": 100 * (resident_size / data_size - 1)}
 
 
-def measure_listings(system: Handoff) -> Figures:
+def measure_listings(system: Handoff) -> Metrics:
     def create_vm(index: int) -> None:
         name = f"vm-{index}"
         system.create_disk(name, 64 * MIB)

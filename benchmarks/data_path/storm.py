@@ -1,14 +1,15 @@
 """Moves 64 disks, each with 32 MiB of sequential dirty data, from one host to another."""
 import contextlib
 import json
-import math
 import os
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
+from percentile import get_percentile
+
 from .ceph import POOL_NAME, Ceph
 from .handoff import Handoff
-from .system import KIB, MIB, Figures, measure_seconds, run_command
+from .system import KIB, MIB, Metrics, measure_seconds, run_command
 
 STORM_DISK_COUNT = 64
 DIRTY_SIZE = 32 * MIB
@@ -41,18 +42,18 @@ drain = "0"
 """
 
 
-def make_figures(variant: str, pause_p99_ms: float, drain_seconds: float) -> Figures:
+def make_metrics(variant: str, pause_p99_ms: float, drain_seconds: float) -> Metrics:
     return {f"Storm{variant}, pause p99 ms": pause_p99_ms, f"Storm{variant}, drain s": drain_seconds}
 
 
-def measure_handoff_storm(system: Handoff) -> Figures:
+def measure_handoff_storm(system: Handoff) -> Metrics:
     path = system.directory / "storm.toml"
     path.write_text(SCENARIO_TEMPLATE.format(
         tls=json.dumps(system.uses_tls), settings=system.settings,
         disk_count=STORM_DISK_COUNT, dirty_size=DIRTY_SIZE, total_size=STORM_DISK_COUNT * DIRTY_SIZE))
     result = json.loads(run_command(system.program, "bench", "run", path, "--json",
                                     "--dir", system.directory / "storm"))
-    return make_figures("", result["pause_ms"]["p99"], result["drain_seconds"])
+    return make_metrics("", result["pause_ms"]["p99"], result["drain_seconds"])
 
 
 class LockHandoff:
@@ -88,7 +89,7 @@ class LockHandoff:
         self.source, self.destination = self.destination, self.source
 
 
-def run_ceph_storm(handoffs: list[LockHandoff], policy: str, concurrency: int) -> Figures:
+def run_ceph_storm(handoffs: list[LockHandoff], policy: str, concurrency: int) -> Metrics:
     def migrate_disk(handoff: LockHandoff) -> float:
         if policy == "default cache":
             # This cache cannot hold the data, so the drain includes writing it.
@@ -104,19 +105,19 @@ def run_ceph_storm(handoffs: list[LockHandoff], policy: str, concurrency: int) -
         drain_seconds = measure_seconds(lambda: pauses.extend(executor.map(migrate_disk, handoffs)))
     if not all(handoff.source.is_exclusive_lock_owner() for handoff in handoffs):
         raise RuntimeError(f"a lock did not move: policy={policy} concurrency={concurrency}")
-    pause_p99 = sorted(pauses)[math.ceil(0.99 * len(pauses)) - 1]
-    return make_figures(f" ({policy}, {concurrency} at once)", 1e3 * pause_p99, drain_seconds)
+    pause_p99 = get_percentile(pauses, 99)
+    return make_metrics(f" ({policy}, {concurrency} at once)", 1e3 * pause_p99, drain_seconds)
 
 
-def measure_ceph_storm(system: Ceph) -> Figures:
+def measure_ceph_storm(system: Ceph) -> Metrics:
     names = [f"storm-{index}" for index in range(STORM_DISK_COUNT)]
     system.create_disks(names, DIRTY_SIZE)
-    figures = {}
+    metrics = {}
     for policies in (["default cache"], ["large cache", "flush first"]):
         options = LARGE_CACHE if "large cache" in policies else {}
         with contextlib.ExitStack() as stack:
             handoffs = [LockHandoff(stack, system, name, options) for name in names]
             for policy in policies:
                 for concurrency in CEPH_CONCURRENCIES:
-                    figures.update(run_ceph_storm(handoffs, policy, concurrency))
-    return figures
+                    metrics.update(run_ceph_storm(handoffs, policy, concurrency))
+    return metrics

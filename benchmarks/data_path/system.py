@@ -19,7 +19,7 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 # The fio options that select one disk.
 Target = list[str]
 # Measured values by the label of their table row.
-Figures = dict[str, float]
+Metrics = dict[str, float]
 
 
 @dataclasses.dataclass(frozen=True)

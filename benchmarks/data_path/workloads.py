@@ -4,7 +4,7 @@ import math
 from pathlib import Path
 
 from .fio import FioResult, make_nbd_target, run_fio
-from .system import (DISK_COUNT, GIB, KIB, MIB, REPLICA_COUNT, Figures, Settings, System, Target,
+from .system import (DISK_COUNT, GIB, KIB, MIB, REPLICA_COUNT, Metrics, Settings, System, Target,
                      measure_seconds, run_server, wait_until)
 
 SEQUENTIAL = {"bs": MIB, "iodepth": 16}
@@ -24,7 +24,7 @@ def describe_disks(disk_count: int) -> str:
     return "1 disk" if disk_count == 1 else f"{disk_count} disks"
 
 
-def measure_cache_hits(targets: list[Target], settings: Settings) -> Figures:
+def measure_cache_hits(targets: list[Target], settings: Settings) -> Metrics:
     run_fio(targets, rw="write", size=CACHED_DISK_SIZE, end_fsync=1, **SEQUENTIAL)
     variants = {"1 disk": targets[:1], "1 disk, 4 connections": targets[:1] * 4,
                 describe_disks(len(targets)): targets}
@@ -34,7 +34,7 @@ def measure_cache_hits(targets: list[Target], settings: Settings) -> Figures:
             for label, selected_targets in variants.items()}
 
 
-def measure_nbdkit(directory: Path, settings: Settings) -> Figures:
+def measure_nbdkit(directory: Path, settings: Settings) -> Metrics:
     socket_path = directory / "nbdkit.sock"
     with run_server("nbdkit", "-f", "-U", socket_path, "memory", CACHED_DISK_COUNT * CACHED_DISK_SIZE):
         wait_until(socket_path.exists, "the nbdkit socket")
@@ -42,7 +42,7 @@ def measure_nbdkit(directory: Path, settings: Settings) -> Figures:
         return measure_cache_hits([target] * CACHED_DISK_COUNT, settings)
 
 
-def measure_device(directory: Path, settings: Settings, rows: list[str]) -> Figures:
+def measure_device(directory: Path, settings: Settings, rows: list[str]) -> Metrics:
     """Measure the limits of the device, which holds all replicas. Huge pages raise them."""
     def run_job(**options: object) -> FioResult:
         return run_fio([[f"--filename={directory}/device"]], USE_HUGE_PAGES, direct=1,
@@ -51,20 +51,20 @@ def measure_device(directory: Path, settings: Settings, rows: list[str]) -> Figu
 
     run_job(rw="write", time_based=0, runtime=0, **SEQUENTIAL)
     disks = describe_disks(DISK_COUNT)
-    figures = {}
+    metrics = {}
     if "sequential" in rows or "scattered" in rows:
         write_rate = run_job(rw="write", end_fsync=1, **SEQUENTIAL).get_mib_per_second() / REPLICA_COUNT
-        figures[f"Sequential writeback, {disks}, MiB/s"] = write_rate
-        figures[f"Scattered writeback, {disks}, IOPS"] = write_rate * MIB / SCATTERED["bs"]
+        metrics[f"Sequential writeback, {disks}, MiB/s"] = write_rate
+        metrics[f"Scattered writeback, {disks}, IOPS"] = write_rate * MIB / SCATTERED["bs"]
     for count in settings.disk_counts if "read" in rows else []:
-        figures[f"Cold sequential read, {describe_disks(count)}, MiB/s"] = run_job(
+        metrics[f"Cold sequential read, {describe_disks(count)}, MiB/s"] = run_job(
             rw="read", numjobs=count, **SEQUENTIAL).get_mib_per_second()
-        figures[f"Cold random read, {describe_disks(count)}, IOPS"] = run_job(
+        metrics[f"Cold random read, {describe_disks(count)}, IOPS"] = run_job(
             rw="randread", numjobs=count, **SCATTERED).get_iops()
     if "flush" in rows:
-        figures[FLUSH_LABEL] = run_job(rw="randwrite", bs=4 * KIB, sync="dsync",
+        metrics[FLUSH_LABEL] = run_job(rw="randwrite", bs=4 * KIB, sync="dsync",
                                        ioengine="psync").get_mean_ms()
-    return figures
+    return metrics
 
 
 class Workloads:
@@ -122,9 +122,9 @@ class Workloads:
         return dataclasses.replace(result, request_count=result.request_count * share,
                                    byte_count=result.byte_count * share)
 
-    def measure_writeback(self, label: str, **options: object) -> Figures:
+    def measure_writeback(self, label: str, **options: object) -> Metrics:
         self.write_whole_capacity()
-        figures = {}
+        metrics = {}
         for disk_count in self.settings.disk_counts:
             targets = self.open_disks(disk_count)
             initial_cpu_seconds = self.system.get_storage_cpu_seconds()
@@ -132,18 +132,18 @@ class Workloads:
             result = self.run_writes(targets, **options)
             unit, rate = (("MiB/s", result.get_mib_per_second()) if options["bs"] == MIB
                           else ("IOPS", result.get_iops()))
-            figures[f"{label}, {describe_disks(disk_count)}, {unit}"] = rate
+            metrics[f"{label}, {describe_disks(disk_count)}, {unit}"] = rate
             if disk_count == max(self.settings.disk_counts):
                 cpu_seconds = self.system.get_storage_cpu_seconds() - initial_cpu_seconds
-                figures[f"{label}, storage CPU, s/GiB"] = cpu_seconds * GIB / result.byte_count
+                metrics[f"{label}, storage CPU, s/GiB"] = cpu_seconds * GIB / result.byte_count
                 device_bytes = self.system.get_device_bytes() - initial_device_bytes
-                figures[f"{label}, write amplification"] = device_bytes / REPLICA_COUNT / result.byte_count
-        return figures
+                metrics[f"{label}, write amplification"] = device_bytes / REPLICA_COUNT / result.byte_count
+        return metrics
 
-    def measure_sequential_writes(self) -> Figures:
+    def measure_sequential_writes(self) -> Metrics:
         return self.measure_writeback("Sequential writeback", rw="write", **SEQUENTIAL)
 
-    def measure_scattered_writes(self) -> Figures:
+    def measure_scattered_writes(self) -> Metrics:
         self.fragment_disks()
         return self.measure_writeback("Scattered writeback", rw="randwrite", norandommap=1, **SCATTERED)
 
@@ -157,21 +157,21 @@ class Workloads:
                          sum(result.byte_count for result in results),
                          sum(result.seconds for result in results), flush_p99_ms=0)
 
-    def measure_cold_reads(self) -> Figures:
+    def measure_cold_reads(self) -> Metrics:
         state = "Fragmented" if self.is_fragmented else "Cold"
-        figures = {}
+        metrics = {}
         for count in self.settings.disk_counts:
-            figures[f"{state} sequential read, {describe_disks(count)}, MiB/s"] = self.run_cold_reads(
+            metrics[f"{state} sequential read, {describe_disks(count)}, MiB/s"] = self.run_cold_reads(
                 count, rw="read", **SEQUENTIAL).get_mib_per_second()
-            figures[f"{state} random read, {describe_disks(count)}, IOPS"] = self.run_cold_reads(
+            metrics[f"{state} random read, {describe_disks(count)}, IOPS"] = self.run_cold_reads(
                 count, rw="randread", **SCATTERED).get_iops()
-        return figures
+        return metrics
 
-    def measure_fragmented_reads(self) -> Figures:
+    def measure_fragmented_reads(self) -> Metrics:
         self.fragment_disks()
         return self.measure_cold_reads()
 
-    def verify_data(self) -> Figures:
+    def verify_data(self) -> Metrics:
         """Overwrite each disk, 1/16 of it at random, and check every block through empty caches.
 
         No other workload writes block headers, so fio also fails on a block that was not replaced.
@@ -187,11 +187,11 @@ class Workloads:
         result = run_fio(self.open_cold_disks(disk_count), rw="read", size=size, **VERIFIED, **SEQUENTIAL)
         return {"Data verified, MiB": result.byte_count / MIB}
 
-    def measure_flushes(self) -> Figures:
+    def measure_flushes(self) -> Metrics:
         result = self.run_writes(self.open_disks(1), rw="randwrite", bs=4 * KIB, fsync=1)
         return {FLUSH_LABEL: result.get_mean_ms()}
 
-    def measure_clone(self) -> Figures:
+    def measure_clone(self) -> Metrics:
         size = self.settings.disk_size
         path = self.system.directory / "image.raw"
         run_fio([[f"--filename={path}"]], rw="write", size=size, bs=MIB, refill_buffers=1, end_fsync=1)
@@ -203,7 +203,7 @@ class Workloads:
         return {"First write to a clone + flush, mean ms": result.get_mean_ms(),
                 "Image import, MiB/s": size / MIB / import_seconds}
 
-    def measure_cache_hits(self) -> Figures:
+    def measure_cache_hits(self) -> Metrics:
         names = [f"cached-{index}" for index in range(CACHED_DISK_COUNT)]
         self.system.create_disks(names, CACHED_DISK_SIZE)
         return measure_cache_hits([self.system.open_disk(name, needs_cache=True) for name in names],

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Draws the plots of docs/performance.md from the output of `run.py storm`. Requires python3-matplotlib."""
+"""Draws the pause and the load from the output of `run.py storm`. Requires python3-matplotlib."""
 
 import argparse
 import json
@@ -11,7 +11,7 @@ from matplotlib.figure import Figure
 
 from run import PERCENTILES, REPOSITORY_ROOT, SERIES_INTERVAL_SECONDS
 
-PAUSE_GOAL_MS = 25
+PAUSE_GOAL_MS = 8
 
 
 def plot_pauses(summaries: list[Any]) -> Any:

@@ -1,9 +1,8 @@
 #!/usr/bin/python3
-"""Runs one variant of the storm benchmarks, and prints its main figures as one line of JSON."""
+"""Runs one variant of the storm benchmarks, and prints its main metrics as one line of JSON."""
 
 import argparse
 import json
-import os
 import statistics
 import subprocess
 import sys
@@ -13,16 +12,20 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+sys.path.insert(1, str(Path(__file__).resolve().parents[1]))
+
+from percentile import get_percentile  # noqa: E402
+
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 PERCENTILES = (0, 1, 10, 25, 50, 75, 90, 95, 98, 99, 99.5, 99.9, 100)
 SERIES_INTERVAL_SECONDS = 5
 MIB = 1 << 20
-FIGURE_PATHS = (
+METRIC_PATHS = (
     "verdict", "violation_count", "errors", "pause_ms", "attempts_per_vm.mean", "migrations.refused",
     "vms_left_behind", "drain_seconds", "drain_floor_seconds", "dirty_bytes_at_start", "migrating_guests",
     "bystanders", "cache.hit_ratio", "cache.base_evicted_bytes", "base_refetch_bytes",
     "storage.read_bytes_per_second", "storage.write_amplification", "phase_ms.admit", "phase_ms.release",
-    "phase_ms.acquire", "phase_ms.commit",
+    "phase_ms.acquire", "phase_ms.commit", "pause_breakdown_ms",
 )
 
 
@@ -30,8 +33,6 @@ FIGURE_PATHS = (
 class Variant:
     scenario_path: str
     replacements: dict[str, str] = field(default_factory=dict)
-    # Requires the programs in test-bin/.
-    removed_guard: str = ""
 
 
 STORM = "scenarios/flush-storm.toml"
@@ -55,7 +56,6 @@ at = "45s"
 duration = "10s"
 
 [expect]"""}
-LONG_PAUSE = {'drain = "0-39"': 'drain = "0-39"\npause_deadline = "60s"', "max = 300": "max = 60_000"}
 # Hosts and servers each delay what they send by 1 ms.
 DELAYED_LINKS = {"[fleet.host]": '[fleet.host]\nlink_delay = "1ms"',
                  "[fleet.storage]": '[fleet.storage]\nlink_delay = "1ms"'}
@@ -63,38 +63,33 @@ EARLY_FAULTS = {'"12s"': '"7s"', '"45s"': '"17s"', 'duration = "10s"': 'duration
 
 VARIANTS = {
     "storm": Variant(STORM),
-    "two-steps": Variant(STORM, {"[run]": "[run]\ntwo_steps = true"}),
     "storage-faults": Variant(STORM, STORAGE_FAULTS),
     "delayed-links": Variant(STORM, DELAYED_LINKS),
     "slow-storage": Variant(STORM, SLOW_STORAGE),
     "quarter": Variant(STORM, QUARTER),
     "quarter-faults": Variant(STORM, QUARTER | STORAGE_FAULTS | EARLY_FAULTS),
-    "flush-in-pause": Variant(STORM, QUARTER | LONG_PAUSE, "convergence"),
-    "drop-cache": Variant(STORM, QUARTER, "cache_retention"),
-    "no-cache": Variant(STORM, QUARTER | {"2_684_354_560": "0", "min = 15": "min = 0"}, "host_cache"),
     "base-image": Variant(BASE_IMAGE),
     "dirty-sweep": Variant("benchmarks/storm/dirty-sweep.toml"),
     "size-sweep": Variant("benchmarks/storm/size-sweep.toml"),
 }
 
 
-def make_scenario_text(variant: Variant) -> str:
+def make_scenario_text(variant: Variant, has_ram: bool) -> str:
     text = (REPOSITORY_ROOT / variant.scenario_path).read_text()
     for old_text, new_text in variant.replacements.items():
         if old_text not in text:
             sys.exit(f"{variant.scenario_path} does not contain {old_text!r}")
         text = text.replace(old_text, new_text)
-    return text
+    return text if has_ram else text.replace("[[vm]]", '[[vm]]\npopulated_memory = "0B"')
 
 
-def run_variant(variant: Variant, build_directory: Path) -> Any:
+def run_variant(variant: Variant, has_ram: bool, build_directory: Path) -> Any:
     """Returns the result document, also of a run that failed."""
-    program = build_directory / ("test-bin" if variant.removed_guard else "bin") / "handoff"
+    program = build_directory / "bin/handoff"
     with tempfile.NamedTemporaryFile("w", suffix=".toml") as scenario:
-        scenario.write(make_scenario_text(variant))
+        scenario.write(make_scenario_text(variant, has_ram))
         scenario.flush()
-        process = subprocess.run([program, "bench", "run", scenario.name, "--json"], stdout=subprocess.PIPE,
-                                 env=os.environ | {"HANDOFF_REMOVED_GUARD": variant.removed_guard})
+        process = subprocess.run([program, "bench", "run", scenario.name, "--json"], stdout=subprocess.PIPE)
     if not process.stdout:
         sys.exit(f"{program} printed no result: exit_code={process.returncode}")
     return json.loads(process.stdout)
@@ -106,11 +101,11 @@ def get_field(document: Any, path: str) -> Any:
     return document
 
 
-def round_figures(value: Any) -> Any:
+def round_metrics(value: Any) -> Any:
     if isinstance(value, dict):
-        return {key: round_figures(item) for key, item in value.items() if item is not None}
+        return {key: round_metrics(item) for key, item in value.items() if item is not None}
     if isinstance(value, list):
-        return [round_figures(item) for item in value]
+        return [round_metrics(item) for item in value]
     if isinstance(value, float):
         return round(value) if value >= 100 else float(f"{value:.3g}")
     return value
@@ -141,13 +136,12 @@ def summarize_classes(result: Any) -> dict[str, list[float]]:
 
 
 def summarize_result(result: Any) -> Any:
-    summary = {path: get_field(result, path) for path in FIGURE_PATHS}
+    summary = {path: get_field(result, path) for path in METRIC_PATHS}
     pauses = sorted(pause["pause_ms"] for pause in result["pause_list"])
-    summary["percentiles_ms"] = [pauses[round(percentile / 100 * (len(pauses) - 1))]
-                                 for percentile in PERCENTILES if pauses]
+    summary["percentiles_ms"] = [get_percentile(pauses, percent) for percent in PERCENTILES if pauses]
     summary["classes"] = summarize_classes(result)
     summary["series_mib"] = summarize_series(result["time_series"])
-    return round_figures(summary)
+    return round_metrics(summary)
 
 
 def main() -> None:
@@ -155,8 +149,10 @@ def main() -> None:
     parser.add_argument("variant", choices=VARIANTS)
     parser.add_argument("--build-directory", type=Path, default=REPOSITORY_ROOT / "build")
     parser.add_argument("--result", type=Path, help="file that receives the whole result document")
+    parser.add_argument("--without-ram", dest="has_ram", action="store_false",
+                        help="the guests transfer no RAM, instead of 1 MiB each")
     arguments = parser.parse_args()
-    result = run_variant(VARIANTS[arguments.variant], arguments.build_directory)
+    result = run_variant(VARIANTS[arguments.variant], arguments.has_ram, arguments.build_directory)
     if arguments.result:
         arguments.result.write_text(json.dumps(result))
     print(json.dumps(summarize_result(result), separators=(",", ":")))

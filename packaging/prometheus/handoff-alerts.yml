@@ -1,4 +1,4 @@
-# Each `runbook` is a section of /usr/share/doc/handoff/runbook.md.
+# Each `runbook` is a section of /usr/share/doc/handoff/guides/runbook.md.
 groups:
   - name: handoff
     rules:

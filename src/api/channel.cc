@@ -9,9 +9,9 @@
 
 #include "api/status.h"
 #include "api/validated_tls_files.h"
-#include "common/clock.h"
-#include "io/uring/socket_address.h"
-#include "security/peer_identity.h"
+#include "base/common/clock.h"
+#include "base/security/peer_identity.h"
+#include "base/uring/socket_address.h"
 
 #if __has_feature(address_sanitizer)
 #include <sanitizer/lsan_interface.h>

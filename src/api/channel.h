@@ -5,11 +5,14 @@
 
 #include <optional>
 
-#include "common/result.h"
-#include "common/sizes.h"
-#include "security/tls_files.h"
+#include "base/common/result.h"
+#include "base/common/sizes.h"
+#include "base/security/tls_files.h"
 
 namespace handoff::api {
+
+// The metadata key of AuditEvent.client.
+inline constexpr char kClientMetadataKey[] = "handoff-client";
 
 inline constexpr int kMaxMessageSize = 64 * kMiB;
 

@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "api/command.pb.h"
-#include "common/result.h"
+#include "base/common/result.h"
 
 namespace handoff::api {
 

@@ -87,4 +87,37 @@ std::string format_progress(const v1::Rollout& rollout) {
   return text;
 }
 
+std::vector<int> list_pending_indexes(const v1::Rollout& rollout) {
+  std::vector<int> indexes;
+  for (const bool is_deferred : {false, true}) {
+    for (int index = 0; index < rollout.hosts_size(); ++index) {
+      const v1::RolloutHost& host = rollout.hosts(index);
+      if (host.state() == v1::ROLLOUT_HOST_STATE_PENDING && host.is_deferred() == is_deferred) {
+        indexes.push_back(index);
+      }
+    }
+  }
+  return indexes;
+}
+
+std::vector<std::string> list_next_hosts(const v1::Rollout& rollout) {
+  std::vector<std::string> names;
+  if (rollout.is_paused() || !find_stop_reason(rollout).empty()) {
+    return names;
+  }
+  const size_t next_count = std::min<size_t>(
+      rollout.wave_size(), get_slot_count(rollout) + std::ranges::count_if(rollout.hosts(), is_in_progress));
+  for (const int index : list_pending_indexes(rollout)) {
+    if (names.size() < next_count) {
+      names.push_back(rollout.hosts(index).name());
+    }
+  }
+  for (const v1::RolloutHost& host : rollout.hosts()) {
+    if (host.state() == v1::ROLLOUT_HOST_STATE_DRAINING && host.drain_id() == 0) {
+      names.push_back(host.name());
+    }
+  }
+  return names;
+}
+
 }  // namespace handoff::rollout

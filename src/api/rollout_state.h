@@ -32,4 +32,9 @@ std::string get_state_name(const v1::Rollout& rollout);
 // For example "3/8 done, 2 draining, 1 failed".
 std::string format_progress(const v1::Rollout& rollout);
 
+// Returns the indexes of the pending hosts, in the order in which they start.
+std::vector<int> list_pending_indexes(const v1::Rollout& rollout);
+// Returns the names of the hosts that start when those in progress are done, and of those that are starting.
+std::vector<std::string> list_next_hosts(const v1::Rollout& rollout);
+
 }  // namespace handoff::rollout

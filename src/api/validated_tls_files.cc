@@ -8,11 +8,11 @@
 #include <mutex>
 #include <thread>
 
-#include "io/uring/descriptor.h"
-#include "io/uring/system_call.h"
-#include "security/certificate_authority.h"
-#include "security/certificate_validity.h"
-#include "security/peer_identity.h"
+#include "base/security/certificate_authority.h"
+#include "base/security/certificate_validity.h"
+#include "base/security/peer_identity.h"
+#include "base/uring/descriptor.h"
+#include "base/uring/system_call.h"
 
 namespace handoff::api {
 namespace {

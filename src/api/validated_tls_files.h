@@ -1,7 +1,7 @@
 #pragma once
 
-#include "common/result.h"
-#include "security/tls_files.h"
+#include "base/common/result.h"
+#include "base/security/tls_files.h"
 
 namespace handoff::api {
 

@@ -1,5 +1,2 @@
-handoff_add_library(handoff_cli handoff_bench handoff_cluster)
-find_package(absl REQUIRED)
-target_link_libraries(handoff_cli PRIVATE CLI11::CLI11 absl::time)
-set_source_files_properties(command_line.cc PROPERTIES COMPILE_DEFINITIONS HANDOFF_VERSION="${PROJECT_VERSION}")
-handoff_add_program(handoff handoff_cli)
+handoff_add_subdirectories(.)
+handoff_add_program(handoff handoff_cli_commands)

@@ -1,5 +1,6 @@
 #include "api/channel.h"
-#include "cli/command_line.h"
+#include "cli/commands/command_groups.h"
+#include "cli/framework/command_line.h"
 
 int main(int argc, char** argv) {
   handoff::api::select_system_resolver();

@@ -1,17 +1,18 @@
 #include "controller/controller.h"
 
-#include "common/log.h"
-#include "common/names.h"
+#include "base/common/log.h"
+#include "base/common/names.h"
+#include "base/io/cross_shard.h"
+#include "base/io/race.h"
 #include "controller/handlers/alert_metrics.h"
 #include "controller/handlers/cluster_summary.h"
-#include "controller/operations/term.h"
 #include "controller/state/confirmation.h"
-#include "io/cross_shard.h"
-#include "io/race.h"
+#include "controller/term/term.h"
 #include "protocol/catalog_ids.h"
 #include "protocol/catalog_witness.h"
 #include "protocol/cluster_id.h"
-#include "protocol/report_methods.h"
+#include "protocol/methods/external_migration_methods.h"
+#include "protocol/methods/report_methods.h"
 
 namespace handoff::controller {
 namespace {
@@ -35,7 +36,7 @@ Result<> check_reporter(const std::optional<PeerIdentity>& peer, const std::stri
 // Removes the witness from `status`, because it is no part of the node's record. Only a storage server can
 // tell an empty etcd which cluster it belongs to.
 template <typename Status>
-void take_catalog_witness(Term& term, Status& status) {
+void take_catalog_witness(LeadershipTerm& term, Status& status) {
   const uint64_t cluster_id = term.inventory.cluster.cluster_id();
   if (cluster_id == 0 ? std::same_as<Status, wire::StorageStatus>
                       : status.catalog().layout().log_id() == wire::get_catalog_log_id(cluster_id)) {
@@ -45,13 +46,13 @@ void take_catalog_witness(Term& term, Status& status) {
 }
 
 // A layout whose log has no records yet may never become the catalog.
-void add_catalog_witness(const Term& term, auto& response) {
+void add_catalog_witness(const LeadershipTerm& term, auto& response) {
   if (term.catalog.is_known_to_exist()) {
     *response.mutable_catalog() = term.catalog.get_witness();
   }
 }
 
-Task<Result<wire::HostReportResponse>> handle_host_report(Term& term, wire::HostStatus status) {
+Task<Result<wire::HostReportResponse>> handle_host_report(LeadershipTerm& term, wire::HostStatus status) {
   if (wire::has_catalog_layout(status.catalog())) {
     term.inventory.host_catalog_expiry_time = get_time() + term.context.options.node_timeout;
   }
@@ -66,7 +67,8 @@ Task<Result<wire::HostReportResponse>> handle_host_report(Term& term, wire::Host
   co_return std::move(response);
 }
 
-Task<Result<wire::StorageReportResponse>> handle_storage_report(Term& term, wire::StorageStatus status) {
+Task<Result<wire::StorageReportResponse>> handle_storage_report(LeadershipTerm& term,
+                                                                wire::StorageStatus status) {
   term.run_leases.record_storage_report(status);
   // A server of version 0.2 adds the cordons of all hosts, which can exceed the size limit of a record.
   status.DiscardUnknownFields();
@@ -100,7 +102,7 @@ Task<Result<wire::StorageReportResponse>> handle_storage_report(Term& term, wire
   co_return std::move(response);
 }
 
-Task<> cache_witnesses_while_read_only(Term& term) {
+Task<> cache_witnesses_while_read_only(LeadershipTerm& term) {
   while (true) {
     co_await sleep_for(wire::kReportInterval);
     if (!term.inventory.check_writable()) {
@@ -128,7 +130,7 @@ bool have_all_nodes_reported(const Inventory& inventory) {
 
 // The term's scope owns the task, so that the end of the term cancels it before it destroys the components.
 template <typename Function>
-std::invoke_result_t<Function&, Term&> Controller::run_in_term(Function function) {
+std::invoke_result_t<Function&, LeadershipTerm&> Controller::run_in_term(Function function) {
   if (term_ == nullptr) {
     co_return make_standby_error();
   }
@@ -147,33 +149,63 @@ Controller::Controller(Runtime& runtime, MetadataStore& store, ControllerOptions
   server_.register_handler(
       wire::kReportHost, [this](rpc::Call<wire::HostStatus> call) -> Task<Result<HostReply>> {
         CO_RETURN_IF_ERROR(check_reporter(call.peer, call.message.name()));
-        CO_ASSIGN_OR_RETURN(auto response,
-                            co_await run_in_term([status = std::move(call.message)](Term& term) mutable {
-                              return handle_host_report(term, std::move(status));
-                            }));
+        CO_ASSIGN_OR_RETURN(
+            auto response,
+            co_await run_in_term([status = std::move(call.message)](LeadershipTerm& term) mutable {
+<<<<<<< released
+              return handle_host_report(term, std::move(status));
+||||||| 3101ec1
+              return term.host_registry.handle_report(std::move(status));
+=======
+              term.vm_history.record_io_waits(status);
+              return term.host_registry.handle_report(std::move(status));
+>>>>>>> f59c5a9
+            }));
         if (!election_->is_lease_valid()) {
           response.clear_run_lease_ns();
         }
         co_return HostReply{std::move(response)};
       });
   server_.register_handler(wire::kGetClusterId, [this](const rpc::Call<wire::Empty>& /*call*/) {
-    return run_in_term([](Term& term) -> Task<Result<rpc::Reply<wire::ClusterId>>> {
-      rpc::Reply<wire::ClusterId> reply;
+    return run_in_term([](LeadershipTerm& term) -> Task<Result<rpc::Reply<wire::GetClusterIdResponse>>> {
+      rpc::Reply<wire::GetClusterIdResponse> reply;
       reply.message.set_cluster_id(term.inventory.cluster.cluster_id());
       co_return reply;
     });
   });
+  using MigrationReply = rpc::Reply<wire::MigrationStatus>;
+  server_.register_handler(
+      wire::kRequestExternalMigration,
+      [this](rpc::Call<wire::ExternalMigrationRequest> call) -> Task<Result<MigrationReply>> {
+        CO_RETURN_IF_ERROR(check_reporter(call.peer, call.message.destination_host()));
+        if (!is_serving_) {
+          co_return make_standby_error();
+        }
+        CO_ASSIGN_OR_RETURN(auto status,
+                            co_await run_in_term([request = std::move(call.message)](LeadershipTerm& term) {
+                              return term.migrations.request_external_migration(request);
+                            }));
+        co_return MigrationReply{std::move(status)};
+      });
   using StorageReply = rpc::Reply<wire::StorageReportResponse>;
   server_.register_handler(
       wire::kReportStorage, [this](rpc::Call<wire::StorageStatus> call) -> Task<Result<StorageReply>> {
         CO_RETURN_IF_ERROR(check_reporter(call.peer, call.message.server().name()));
-        CO_ASSIGN_OR_RETURN(auto response,
-                            co_await run_in_term([status = std::move(call.message)](Term& term) mutable {
-                              return handle_storage_report(term, std::move(status));
-                            }));
+        CO_ASSIGN_OR_RETURN(
+            auto response,
+            co_await run_in_term([status = std::move(call.message)](LeadershipTerm& term) mutable {
+              return handle_storage_report(term, std::move(status));
+            }));
         response.set_max_run_lease_ns(std::max(options_.node_timeout, options_.host_restart_timeout).count());
         co_return StorageReply{std::move(response)};
       });
+  server_.register_handler(wire::kReportWitnesses, [this](rpc::Call<wire::WitnessList> call) {
+    return run_in_term(
+        [list = std::move(call.message)](LeadershipTerm& term) -> Task<Result<rpc::Reply<wire::Empty>>> {
+          term.storage_registry.add_host_witnesses(list);
+          co_return rpc::Reply<wire::Empty>{};
+        });
+  });
 }
 
 void Controller::start(std::string advertised_address) {
@@ -199,8 +231,8 @@ Task<Result<>> Controller::handle_api_call(std::string method_name, std::shared_
   const TimePoint deadline = get_time() + kAccessTimeout;
   const auto is_dispatched = std::make_shared<bool>(false);
   while (true) {
-    Result<> result =
-        co_await run_in_term([this, method_name, stream, is_dispatched](Term& term) -> Task<Result<>> {
+    Result<> result = co_await run_in_term(
+        [this, method_name, stream, is_dispatched](LeadershipTerm& term) -> Task<Result<>> {
           CO_RETURN_IF_ERROR(co_await check_access(term, get_method_access(method_name)));
           *is_dispatched = true;
           co_return co_await router_.dispatch_call(term, method_name, *stream);
@@ -212,7 +244,7 @@ Task<Result<>> Controller::handle_api_call(std::string method_name, std::shared_
   }
 }
 
-Task<Result<>> Controller::check_access(Term& term, Access access) const {
+Task<Result<>> Controller::check_access(LeadershipTerm& term, Access access) const {
   if (!is_serving_) {
     co_return make_standby_error();
   }
@@ -267,7 +299,7 @@ Task<Result<>> Controller::run_term(Catalog& catalog, TimePoint load_start_time)
   MetadataWriter writer;
   Inventory inventory(writer);
   CO_RETURN_IF_ERROR(co_await inventory.load_records(catalog.get_records()));
-  Term term(runtime_, options_, store_, *election_, catalog, writer, inventory);
+  LeadershipTerm term(runtime_, options_, store_, *election_, catalog, writer, inventory);
   term_ = &term;
   writer_ = &writer;
   first_report_deadline_ = get_time() + kFirstReportTimeout;

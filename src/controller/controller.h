@@ -1,10 +1,10 @@
 #pragma once
 
-#include "common/metrics.h"
+#include "base/metrics/metrics.h"
+#include "base/rpc/server.h"
 #include "controller/catalog/catalog.h"
+#include "controller/context/options.h"
 #include "controller/handlers/api_router.h"
-#include "controller/operations/options.h"
-#include "rpc/server.h"
 
 namespace handoff::controller {
 
@@ -29,12 +29,12 @@ class Controller {
 
  private:
   template <typename Function>
-  std::invoke_result_t<Function&, Term&> run_in_term(Function function);
+  std::invoke_result_t<Function&, LeadershipTerm&> run_in_term(Function function);
   Failure make_standby_error() const;
   Task<> campaign_forever(std::string advertised_address);
   Task<Result<>> lead_until_deposed();
   Task<Result<>> run_term(Catalog& catalog, TimePoint load_start_time);
-  Task<Result<>> check_access(Term& term, Access access) const;
+  Task<Result<>> check_access(LeadershipTerm& term, Access access) const;
   Task<> serve_after_first_reports();
 
   Runtime& runtime_;
@@ -44,7 +44,7 @@ class Controller {
   std::optional<LeaderElection> election_;
   bool is_leader_ = false;
   // Not null while this controller is the leader and has loaded its records.
-  Term* term_ = nullptr;
+  LeadershipTerm* term_ = nullptr;
   const MetadataWriter* writer_ = nullptr;
   bool is_serving_ = false;
   uint64_t term_count_ = 0;

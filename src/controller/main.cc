@@ -1,12 +1,12 @@
 #include <grpc/support/log.h>
 
 #include "api/channel.h"
-#include "common/log.h"
-#include "common/names.h"
+#include "base/common/log.h"
+#include "base/common/names.h"
+#include "base/daemon/daemon.h"
 #include "controller/controller.h"
 #include "controller/etcd/etcd_store.h"
 #include "controller/grpc/api_server.h"
-#include "daemon/daemon.h"
 
 namespace handoff::controller {
 namespace {
@@ -34,7 +34,8 @@ Task<Result<>> run_controller(const ProgramOptions& options, daemon::Context& co
   controller.start(context.get_advertised_address(address));
   context.set_metrics_collector(
       [&controller]() -> Task<MetricsSnapshot> { co_return controller.collect_metrics(); });
-  log_info("controller started: name={} listen={} api_port={}", common.name, address, api_server->get_port());
+  log_info("controller started: name={} listen={} api_listen={}", common.name, address,
+           api_server->get_address());
   co_await context.wait_for_shutdown();
   co_await controller.stop();
   co_return {};

@@ -1,4 +1,4 @@
+handoff_add_subdirectories(.)
 handoff_add_library(handoff_host handoff_migration)
 handoff_add_protobuf_sources(handoff_host)
-add_subdirectory(drivers)
 handoff_add_program(handoff-host handoff_host_drivers)

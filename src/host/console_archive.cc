@@ -17,7 +17,7 @@ Task<Result<wire::ReadConsoleResponse>> read_vm_console(hypervisor::VirtualMachi
   co_return response;
 }
 
-void ConsoleArchive::save_console(uint64_t group_id, wire::ReadConsoleResponse console) {
+void ConsoleArchive::save_console(GroupId group_id, wire::ReadConsoleResponse console) {
   consoles_.remove_if([&](const auto& entry) { return entry.first == group_id; });
   consoles_.emplace_back(group_id, std::move(console));
   if (consoles_.size() > kMaxConsoleCount) {
@@ -25,7 +25,7 @@ void ConsoleArchive::save_console(uint64_t group_id, wire::ReadConsoleResponse c
   }
 }
 
-std::optional<wire::ReadConsoleResponse> ConsoleArchive::read_console(uint64_t group_id,
+std::optional<wire::ReadConsoleResponse> ConsoleArchive::read_console(GroupId group_id,
                                                                       uint64_t offset) const {
   const auto found =
       std::ranges::find_if(consoles_, [&](const auto& entry) { return entry.first == group_id; });

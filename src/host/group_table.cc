@@ -1,11 +1,11 @@
 #include "host/group_table.h"
 
-#include "common/guards.h"
+#include "base/common/guards.h"
 #include "protocol/membership.h"
 
 namespace handoff::host {
 
-Result<HostedGroup*> GroupTable::find_group(uint64_t group_id) const {
+Result<HostedGroup*> GroupTable::find_group(GroupId group_id) const {
   const auto found = groups_.find(group_id);
   if (found == groups_.end()) {
     return make_error(ErrorCode::kNotFound, "the host does not have the group: group_id={}", group_id);
@@ -15,28 +15,44 @@ Result<HostedGroup*> GroupTable::find_group(uint64_t group_id) const {
 
 Result<HostedGroup*> GroupTable::add_group(const wire::GroupLayout& layout,
                                            const wire::HostStatusId& known_status,
-                                           std::optional<uint64_t> attachment_id) {
+                                           std::optional<AttachmentId> attachment_id) {
   RETURN_IF_ERROR(wire::validate_layout(layout));
-  const uint64_t group_id = layout.group_id();
+  const GroupId group_id{layout.group_id()};
   if (is_stopping_) {
-    return make_error(ErrorCode::kFailedPrecondition, "the host is stopping");
+    return make_error(ErrorCode::kFailedPrecondition, "the host is stopping: group_id={}", group_id);
   }
   if (fence_ && (known_status.incarnation() != fence_->incarnation() ||
                  known_status.status_sequence() < fence_->status_sequence())) {
-    return make_error(ErrorCode::kFailedPrecondition, "the host was cordoned after this command was issued");
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the host was cordoned after this command was issued: group_id={}", group_id);
   }
   if (groups_.contains(group_id)) {
     return make_error(ErrorCode::kUnavailable, "the host still has the group: group_id={}", group_id);
   }
+<<<<<<< released
   auto group = std::make_unique<HostedGroup>(environment_, history_, consoles_, layout,
                                              attachment_id.value_or(environment_.runtime.generate_random()),
                                              [this, group_id] {
                                                ++removed_group_count_;
                                                groups_.extract(group_id);
                                              });
+||||||| 3101ec1
+  auto group = std::make_unique<HostedGroup>(environment_, history_, consoles_, layout,
+                                             attachment_id.value_or(environment_.runtime.generate_random()),
+                                             [this, group_id] { groups_.extract(group_id); });
+=======
+  auto group = std::make_unique<HostedGroup>(
+      environment_, history_, consoles_, layout,
+      attachment_id.value_or(AttachmentId(environment_.runtime.generate_random())),
+      [this, group_id] { remove_group(group_id); });
+  io_waits_.start_stall_checks();
+  group->get_attachment().get_access().get_request_timer().set_observer(
+      std::bind_front(&GroupTable::record_slow_request, this, group_id, std::ref(*group)));
+>>>>>>> f59c5a9
   return groups_.emplace(group_id, std::move(group)).first->second.get();
 }
 
+<<<<<<< released
 Result<> GroupTable::admit_request(uint64_t group_id, uint64_t generation) {
   uint64_t& max_generation = generations_[group_id];
   if (generation < max_generation && is_guard_enabled("generation_check")) {
@@ -46,6 +62,60 @@ Result<> GroupTable::admit_request(uint64_t group_id, uint64_t generation) {
   }
   max_generation = generation;
   return {};
+||||||| 3101ec1
+std::shared_ptr<const CommandDeadline> GroupTable::track_deadline(CommandDeadline deadline) {
+  std::erase_if(deadlines_, [](const auto& entry) { return entry.expired(); });
+  auto tracked = std::make_shared<CommandDeadline>(deadline);
+  deadlines_.push_back(tracked);
+  return tracked;
+=======
+void GroupTable::record_restart(HostedGroup& group, GroupId group_id, TimePoint suspend_time) {
+  const auto record_wait = [this, group_id, suspend_time] {
+    if (suspend_time != TimePoint()) {
+      io_waits_.record_wait(group_id, wire::IO_WAIT_CAUSE_HOST_RESTART, suspend_time);
+    }
+  };
+  record_wait();
+  group.watch_reconnection(get_time() - suspend_time, record_wait);
+}
+
+void GroupTable::remove_group(GroupId group_id) {
+  const auto node = groups_.extract(group_id);
+  if (groups_.empty()) {
+    io_waits_.stop_stall_checks();
+  }
+}
+
+std::vector<GroupId> GroupTable::list_owned_vm_group_ids() const {
+  std::vector<GroupId> group_ids;
+  for (const auto& [group_id, group] : groups_) {
+    if (group->get_state() == wire::GROUP_STATE_OWNED && group->get_attachment().get_vm_spec()) {
+      group_ids.push_back(group_id);
+    }
+  }
+  return group_ids;
+}
+
+void GroupTable::record_slow_request(GroupId group_id, HostedGroup& group,
+                                     const attachment::RequestTimer::Request& request) {
+  if (!group.get_attachment().get_vm_spec()) {
+    return;
+  }
+  wire::IoWaitCause cause = request.get_main_cause();
+  if (cause == wire::IO_WAIT_CAUSE_DIRTY_LIMIT && group.get_outgoing() != nullptr &&
+      group.get_outgoing()->get_status().phase() >= wire::MIGRATION_PHASE_CONVERGE) {
+    cause = wire::IO_WAIT_CAUSE_MIGRATION_THROTTLE;
+  }
+  io_waits_.record_wait(group_id, cause, request.start_time, request.operation,
+                        group.get_attachment().get_disk_name(request.disk_index));
+}
+
+std::shared_ptr<const CommandDeadline> GroupTable::track_deadline(CommandDeadline deadline) {
+  std::erase_if(deadlines_, [](const auto& entry) { return entry.expired(); });
+  auto tracked = std::make_shared<CommandDeadline>(deadline);
+  deadlines_.push_back(tracked);
+  return tracked;
+>>>>>>> f59c5a9
 }
 
 void GroupTable::record_controller_lease(const ControllerLease& lease) {
@@ -56,14 +126,33 @@ void GroupTable::record_controller_lease(const ControllerLease& lease) {
 
 void GroupTable::add_status(wire::HostStatus& status) {
   for (const auto& [group_id, group] : groups_) {
+    group->get_attachment().get_access().get_request_timer().report_oldest_request();
     wire::GroupStatus& group_status = *status.add_groups() = group->get_status();
+<<<<<<< released
     const replication::IoStall stall = group->describe_io_stall();
     group_status.set_io_stall_reason(stall.reason);
     status.mutable_unreachable_server_ids()->Add(stall.server_ids.begin(), stall.server_ids.end());
+||||||| 3101ec1
+    if (group_status.state() == wire::GROUP_STATE_OWNED) {
+      const replication::IoStall stall = group->get_attachment().get_ownership().describe_io_stall();
+      group_status.set_io_stall_reason(stall.reason);
+      status.mutable_unreachable_server_ids()->Add(stall.server_ids.begin(), stall.server_ids.end());
+    }
+=======
+    if (group_status.state() == wire::GROUP_STATE_OWNED) {
+      const ownership::IoStall stall = group->get_attachment().get_ownership().describe_io_stall();
+      group_status.set_io_stall_reason(stall.reason);
+      status.mutable_unreachable_server_ids()->Add(stall.server_ids.begin(), stall.server_ids.end());
+    }
+    if (group_status.is_vm_running()) {
+      *status.add_group_loads() = group->get_load();
+    }
+>>>>>>> f59c5a9
     if (group->get_outgoing() != nullptr) {
       *status.add_migrations() = group->get_outgoing()->get_status();
     }
   }
+  io_waits_.add_status(status);
 }
 
 void GroupTable::resume_suspended_groups() {

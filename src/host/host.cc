@@ -1,14 +1,15 @@
 #include "host/host.h"
 
-#include "common/log.h"
-#include "common/units.h"
-#include "host/control_requests.h"
-#include "host/handoff_requests.h"
+#include "base/common/log.h"
+#include "base/common/units.h"
+#include "base/io/combinators.h"
 #include "host/host_metrics.h"
-#include "io/combinators.h"
-#include "protocol/host_methods.h"
+#include "host/requests/control_requests.h"
+#include "host/requests/drain_requests.h"
+#include "host/requests/handoff_requests.h"
 #include "protocol/limits.h"
-#include "protocol/report_methods.h"
+#include "protocol/methods/host_methods.h"
+#include "protocol/methods/report_methods.h"
 #include "protocol/run_lease.h"
 
 namespace handoff::host {
@@ -27,11 +28,11 @@ constexpr Duration kMaxRunLease = 24h;
 constexpr int kMaxStoppedIncarnationCount = 16;
 
 template <typename Request>
-uint64_t get_group_id(const Request& request) {
+GroupId get_group_id(const Request& request) {
   if constexpr (requires { request.layout(); }) {
-    return request.layout().group_id();
+    return GroupId(request.layout().group_id());
   } else {
-    return request.group_id();
+    return GroupId(request.group_id());
   }
 }
 
@@ -61,9 +62,9 @@ ControllerLease make_controller_lease(const wire::HostStatus& status,
       .report_time = report_time,
       .confirmed_group_ids = {response.confirmed_group_ids().begin(), response.confirmed_group_ids().end()}};
   for (const wire::GroupStatus& group : status.groups()) {
-    lease.group_epochs[group.group_id()] = group.epoch();
+    lease.group_epochs[GroupId(group.group_id())] = Epoch(group.epoch());
   }
-  for (const uint64_t group_id : response.excluded_group_ids()) {
+  for (const GroupId group_id : decode_ids<GroupId>(response.excluded_group_ids())) {
     lease.group_epochs.erase(group_id);
   }
   // A shortened lease does not last for the restart. One of any other duration is host_restart_timeout.
@@ -88,6 +89,7 @@ Host::Host(const std::vector<Runtime*>& runtimes, HostOptions options)
   identity_.mutable_predecessors();
   identity_.mutable_labels()->insert(options_.labels.begin(), options_.labels.end());
   identity_.set_vm_memory_capacity_bytes(options_.vm_memory_capacity_bytes);
+  identity_.set_link_bytes_per_second(options_.link_bytes_per_second);
   identity_.set_max_vm_count(options_.max_vm_count);
 }
 
@@ -202,6 +204,7 @@ Task<Result<>> Host::suspend_groups() {
     co_return co_await shard.groups.suspend_groups();
   };
   CleanStop clean_stop;
+  clean_stop.set_suspend_time_ns(get_time().time_since_epoch().count());
   *clean_stop.mutable_settings() = get_client_settings(options_, shards_.size());
   const auto& stopped = identity_.stopped_incarnations();
   clean_stop.mutable_stopped_incarnations()->Assign(
@@ -233,7 +236,12 @@ Task<Result<>> Host::suspend_groups() {
 
 Task<Result<>> Host::stop_shards() {
   reporter_.cancel_all();
+<<<<<<< released
   catalog_witness_.stop_writing();
+||||||| 3101ec1
+=======
+  hook_server_.reset();
+>>>>>>> f59c5a9
   return shards_.stop();
 }
 
@@ -245,32 +253,50 @@ Task<MetricsSnapshot> Host::collect_metrics() {
   for (const auto& snapshot : co_await collect_results(shards_.call_all(*runtimes_[0], collect))) {
     total.merge(snapshot.value_or(MetricsSnapshot()));
   }
+  total.add_counter("handoff_host_migration_sent_bytes_total",
+                    "RAM, warm blocks and writeback that were sent for migrations.",
+                    migration_limiter_->get_reserved_bytes());
   co_return total;
 }
 
 Task<Result<std::unique_ptr<HostShard>>> Host::create_shard(size_t shard_index, const CleanStop& clean_stop) {
   Runtime& runtime = *runtimes_[shard_index];
-  const auto is_local_group = [this, shard_index](uint64_t group_id) {
+  const auto is_local_group = [this, shard_index](GroupId group_id) {
     return get_shard_index(group_id) == shard_index;
   };
   const std::string socket_path = options_.socket_directory + "/" + get_nbd_socket_name(shard_index);
   CO_ASSIGN_OR_RETURN(auto nbd_listener, runtime.get_network().listen("unix:" + socket_path));
-  auto shard = std::make_unique<HostShard>(runtime, shard_index, options_, cache_pool_, socket_path,
-                                           std::move(nbd_listener));
+  auto shard = std::make_unique<HostShard>(runtime, shard_index, options_, cache_pool_, migration_limiter_,
+                                           socket_path, std::move(nbd_listener));
 
   shard->storage_pool.add_witnesses(directory_.list_witnesses());
   register_control_requests(shard->rpc_server, runtime);
+  register_drain_requests(shard->rpc_server, runtime, shards_);
   register_handoff_requests(shard->rpc_server, shard->groups, is_local_group);
-  CO_ASSIGN_OR_RETURN(const std::string bound_address, shard->rpc_server.listen(options_.listen_address));
+  CO_ASSIGN_OR_RETURN(auto listener, runtime.get_network().listen_for_peers(options_.listen_address));
+  const std::string bound_address = listener->get_address();
+  shard->rpc_server.accept_from(
+      divert_memory_channels(std::move(listener), shard->groups, shard->link_probes));
+  if (shard_index == 0 && !options_.hook_socket_path.empty()) {
+    CO_ASSIGN_OR_RETURN(auto hook_listener,
+                        runtime.get_network().listen("unix:" + options_.hook_socket_path));
+    hook_server_.emplace(runtime, options_, shards_, std::move(hook_listener));
+  }
   if (shard_index == 0) {
     identity_.set_address(options_.advertise_address.empty() ? bound_address : options_.advertise_address);
   }
 
   for (const SuspendedGroup& suspended : clean_stop.groups()) {
     if (is_local_group(get_group_id(suspended.definition()))) {
-      CO_ASSIGN_OR_RETURN(HostedGroup * group, shard->groups.add_group(suspended.definition().layout(), {},
-                                                                       suspended.attachment_id()));
+      CO_ASSIGN_OR_RETURN(HostedGroup * group,
+                          shard->groups.add_group(suspended.definition().layout(), {},
+                                                  AttachmentId(suspended.attachment_id())));
       group->open_suspended(suspended);
+      if (suspended.definition().has_vm()) {
+        const bool is_same_boot = clean_stop.settings().boot_id() == options_.boot_id;
+        shard->groups.record_restart(*group, get_group_id(suspended.definition()),
+                                     TimePoint(Duration(is_same_boot ? clean_stop.suspend_time_ns() : 0)));
+      }
     }
   }
   co_return std::move(shard);
@@ -299,7 +325,15 @@ void Host::register_control_requests(rpc::Server& server, Runtime& runtime) {
   route_by_group(wire::kFenceGroup, fence_group);
   route_by_group(wire::kReportResumption, report_resumption);
   route_by_group(wire::kUpdateLayout, update_layout);
+<<<<<<< released
   route_by_group(wire::kReadLogEnd, read_log_end);
+||||||| 3101ec1
+=======
+  route_by_group(wire::kReplaceDisks, replace_disks);
+  route_by_group(wire::kInspectDomain, inspect_domain);
+  route_by_group(wire::kChangeDomain, change_domain);
+  route_by_group(wire::kResizeDisk, resize_disk);
+>>>>>>> f59c5a9
   route_by_group(wire::kStartMigration, start_migration);
   route_by_group(wire::kGetMigration, get_migration);
   route_by_group(wire::kCancelMigration, cancel_migration);
@@ -317,7 +351,7 @@ void Host::register_control_requests(rpc::Server& server, Runtime& runtime) {
   });
 }
 
-size_t Host::get_shard_index(uint64_t group_id) const {
+size_t Host::get_shard_index(GroupId group_id) const {
   return wire::get_group_shard_key(group_id) % shards_.size();
 }
 
@@ -343,7 +377,13 @@ Task<Result<wire::HostStatus>> Host::collect_status() {
     CO_ASSIGN_OR_RETURN(const wire::HostStatus status, std::move(result));
     cache::add_stats(*total.mutable_cache(), status.cache());
     total.mutable_groups()->MergeFrom(status.groups());
+<<<<<<< released
     total.mutable_holder_incarnations()->MergeFrom(status.holder_incarnations());
+||||||| 3101ec1
+=======
+    total.mutable_group_loads()->MergeFrom(status.group_loads());
+    total.mutable_io_waits()->MergeFrom(status.io_waits());
+>>>>>>> f59c5a9
     total.mutable_migrations()->MergeFrom(status.migrations());
     total.mutable_unreachable_server_ids()->MergeFrom(status.unreachable_server_ids());
   }
@@ -383,21 +423,49 @@ Task<Result<>> Host::send_report(Duration timeout) {
     reported_removed_group_count_ = removed_group_count;
     next_witness_report_time_ = get_time() + wire::kWitnessSaveInterval;
   }
-  directory_.adopt_cluster_id(response.cluster_id());
+  directory_.adopt_cluster_id(ClusterId(response.cluster_id()));
   catalog_witness_.merge_witness(response.catalog());
   storage_check_.ping_servers(response.check_servers());
+<<<<<<< released
   const ControllerLease lease = make_controller_lease(status, response);
   run_lease_end_time_ = std::max(run_lease_end_time_, lease.end_time);
   const auto record_lease = [lease](HostShard& shard) -> Task<Result<>> {
+||||||| 3101ec1
+  const auto record_lease =
+      [lease = make_controller_lease(status, response)](HostShard& shard) -> Task<Result<>> {
+=======
+  const auto record_lease = [lease = make_controller_lease(status, response),
+                             status_time =
+                                 TimePoint(Duration(status.time_ns()))](HostShard& shard) -> Task<Result<>> {
+>>>>>>> f59c5a9
     shard.groups.record_controller_lease(lease);
+    shard.groups.get_io_waits().erase_reported_waits(status_time);
     co_return {};
   };
   co_return co_await run_all(shards_.call_all(*runtimes_[0], record_lease));
 }
 
+// A witness that waited for the host's next request would quarantine a rolled-back shard at an arbitrary
+// time, possibly while another member of its logs is lost.
+Task<> Host::report_witnesses() {
+  const wire::WitnessList list = directory_.list_unreported_witnesses();
+  if (!list.witnesses().empty() && co_await controller_.call(wire::kReportWitnesses, list, kReportTimeout)) {
+    directory_.mark_as_reported(list);
+  }
+}
+
 Task<> Host::send_periodic_reports() {
   while (true) {
+<<<<<<< released
     const Result<> sent = co_await send_report(kReportTimeout);
+||||||| 3101ec1
+    const Result<> sent = co_await send_report();
+=======
+    const Result<> sent = co_await send_report();
+    if (sent) {
+      co_await report_witnesses();
+    }
+>>>>>>> f59c5a9
     co_await sleep_for(sent ? wire::kReportInterval : kReportRetryInterval);
   }
 }

@@ -1,13 +1,14 @@
 #pragma once
 
-#include "host/clean_stop_file.h"
-#include "host/host_directory.h"
+#include "base/io/sharded.h"
+#include "host/directory/clean_stop_file.h"
+#include "host/directory/host_directory.h"
+#include "host/directory/incarnation_history.h"
 #include "host/host_shard.h"
-#include "host/incarnation_history.h"
-#include "host/storage_check.h"
-#include "io/sharded.h"
+#include "host/requests/hook_server.h"
+#include "host/requests/storage_check.h"
 #include "protocol/catalog_witness.h"
-#include "protocol/controller_client.h"
+#include "protocol/methods/controller_client.h"
 #include "protocol/witnesses.h"
 
 namespace handoff::host {
@@ -30,8 +31,9 @@ class Host {
  private:
   Task<Result<std::unique_ptr<HostShard>>> create_shard(size_t shard_index, const CleanStop& clean_stop);
   void register_control_requests(rpc::Server& server, Runtime& runtime);
-  size_t get_shard_index(uint64_t group_id) const;
+  size_t get_shard_index(GroupId group_id) const;
   Task<Result<wire::HostStatus>> collect_status();
+<<<<<<< released
   Task<Result<wire::HostStatus>> fence_commands();
   Task<uint64_t> sum_over_shards(uint64_t (GroupTable::*get_value)() const);
   Task<> prepare_suspension(CleanStopWriter& writer);
@@ -39,6 +41,14 @@ class Host {
   Task<uint64_t> wait_for_restart_leases(TimePoint deadline);
   // `timeout` applies to each controller.
   Task<Result<>> send_report(Duration timeout);
+||||||| 3101ec1
+  Task<Result<wire::HostStatus>> fence_commands(wire::CordonState cordons);
+  Task<Result<>> send_report();
+=======
+  Task<Result<wire::HostStatus>> fence_commands(wire::CordonState cordons);
+  Task<Result<>> send_report();
+  Task<> report_witnesses();
+>>>>>>> f59c5a9
   Task<> send_periodic_reports();
   // Adds the shards' witnesses to directory_.
   Task<> collect_witnesses();
@@ -49,6 +59,7 @@ class Host {
   // The fields that do not come from the shards.
   wire::HostStatus identity_;
   cache::CachePool cache_pool_;
+  std::shared_ptr<BandwidthLimiter> migration_limiter_ = std::make_shared<BandwidthLimiter>();
   wire::ControllerClient controller_;
   StorageCheck storage_check_;
   IncarnationHistory incarnations_{runtimes_[0]->get_file_system(), options_};
@@ -60,6 +71,7 @@ class Host {
   TimePoint next_witness_report_time_ = TimePoint::min();
   TimePoint run_lease_end_time_ = TimePoint::min();
   Sharded<HostShard> shards_;
+  std::optional<HookServer> hook_server_;
   TaskScope reporter_;
 };
 

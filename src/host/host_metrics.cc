@@ -23,7 +23,7 @@ MetricsSnapshot collect_shard_metrics(HostShard& shard) {
   add_counter("invalidated_bytes", "Bytes dropped by revalidation.", cache.invalidated_bytes());
   add_counter("warmed_bytes", "Bytes received from the caches of sources.", cache.warmed_bytes());
 
-  const replication::PoolCounters& storage = shard.storage_pool.get_counters();
+  const storage_client::PoolCounters& storage = shard.storage_pool.get_counters();
   add_counter("storage_requests", "Requests to storage servers.", storage.request_count);
   add_counter("failed_storage_requests", "Requests to storage servers that failed.",
               storage.failed_request_count);

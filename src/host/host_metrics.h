@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/metrics.h"
+#include "base/metrics/metrics.h"
 #include "host/host_shard.h"
 
 namespace handoff::host {

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "attachment/environment.h"
-#include "cache/cache_options.h"
+#include "host/attachment/environment.h"
+#include "host/cache/cache_options.h"
 #include "replication/storage_pool.h"
 
 namespace handoff::host {
@@ -26,15 +26,20 @@ struct HostOptions {
   // Both must exist.
   std::string data_directory;
   std::string socket_directory;
+  // For libvirt's hook. If empty, the host receives no external migration.
+  std::string hook_socket_path;
   cache::CacheOptions cache;
   Duration max_replica_wait = replication::kDefaultMaxReplicaWait;
   std::map<std::string, std::string> labels;
+  // 0 if it is unknown.
+  uint64_t link_bytes_per_second = 0;
   // For placement. 0 means no limit.
   uint64_t vm_memory_capacity_bytes = 0;
   uint64_t max_vm_count = 0;
   // Adds what the drivers support. Called on shard 0.
   std::function<void(wire::HostStatus&)> add_driver_status = [](wire::HostStatus& /*status*/) {};
   std::function<int64_t()> get_certificate_expiry_time_ns = [] { return 0; };
+  std::shared_ptr<TaskRunner> transfer_runner = std::make_shared<TaskRunner>();
   // Called once on each shard.
   std::function<attachment::Hypervisors(Runtime& runtime, size_t shard_index)> create_hypervisors;
 };

@@ -1,27 +1,43 @@
 #pragma once
 
+#include "base/rpc/server.h"
+#include "host/early_writeback.h"
 #include "host/group_table.h"
 #include "host/host_options.h"
-#include "rpc/server.h"
 
 namespace handoff::host {
 
 // Everything that one event loop of a host owns, in dependency order.
 struct HostShard {
   HostShard(Runtime& runtime, size_t shard_index, const HostOptions& options, cache::CachePool& cache_pool,
+<<<<<<< released
             const std::string& socket_path, std::unique_ptr<Listener> nbd_listener)
       : storage_pool(runtime, options.name, options.max_replica_wait, options.platform),
+||||||| 3101ec1
+            const std::string& socket_path, std::unique_ptr<Listener> nbd_listener)
+      : storage_pool(runtime, options.name, options.max_replica_wait),
+=======
+            std::shared_ptr<BandwidthLimiter> migration_limiter, const std::string& socket_path,
+            std::unique_ptr<Listener> nbd_listener)
+      : storage_pool(runtime, options.name, options.max_replica_wait),
+>>>>>>> f59c5a9
         cache_shard(cache_pool, shard_index),
         nbd_server(std::move(nbd_listener)),
         hypervisors(options.create_hypervisors(runtime, shard_index)),
-        groups({runtime, storage_pool, cache_shard, nbd_server, socket_path, hypervisors}),
-        rpc_server(runtime) {}
+        groups({runtime, storage_pool, cache_shard, std::move(migration_limiter), nbd_server, socket_path,
+                hypervisors, *options.transfer_runner, cleanup_tasks}),
+        rpc_server(runtime) {
+    storage_pool.set_link_priority(cache_shard.get_link_priority());
+  }
 
   replication::StoragePool storage_pool;
   cache::CacheShard cache_shard;
   nbd::Server nbd_server;
   attachment::Hypervisors hypervisors;
+  TaskScope cleanup_tasks;
   GroupTable groups;
+  EarlyWriteback early_writeback{groups};
+  TaskScope link_probes;
   rpc::Server rpc_server;
 };
 

@@ -1,8 +1,8 @@
 #include "host/hosted_group.h"
 
-#include "common/log.h"
-#include "io/combinators.h"
-#include "io/race.h"
+#include "base/common/log.h"
+#include "base/io/combinators.h"
+#include "base/io/race.h"
 
 namespace handoff::host {
 namespace {
@@ -11,11 +11,20 @@ using attachment::AccessMode;
 
 constexpr Duration kAcquireTimeout = 15s;
 constexpr Duration kSuspendDetachTimeout = 5s;
+<<<<<<< released
 // The controller repeats a close until it has begun.
 constexpr Duration kCloseRepetitionTimeout = 5s;
 // Below the time after which the host answers a close.
 constexpr Duration kCleanDetachTimeout = 15s;
+||||||| 3101ec1
+=======
+// QEMU doubles the interval between its attempts to reconnect from the first value to the second.
+constexpr Duration kMinReconnectInterval = 1s;
+constexpr Duration kMaxReconnectInterval = 16s;
+constexpr Duration kReconnectPollInterval = 20ms;
+>>>>>>> f59c5a9
 constexpr Duration kFlushRetryInterval = 500ms;
+<<<<<<< released
 constexpr Duration kHandoffPollInterval = 5ms;
 // A reacquisition that takes longer is reported as a stall, even if every server answers.
 constexpr Duration kReacquisitionStallTimeout = 5s;
@@ -23,12 +32,18 @@ constexpr Duration kReacquisitionStallTimeout = 5s;
 constexpr uint64_t kSuspendedSizeMargin = kKiB;
 constexpr char kUncommittedWritesReason[] = "storage has not committed the remaining writes";
 constexpr char kStopReason[] = "the host is stopping";
+||||||| 3101ec1
+=======
+// Of a change of disks: the writeback while requests are served, and the flush while they wait.
+constexpr Duration kWritebackTimeout = 1min;
+constexpr Duration kQuiesceTimeout = 10s;
+>>>>>>> f59c5a9
 
 }  // namespace
 
 HostedGroup::HostedGroup(const attachment::Environment& environment, MigrationHistory& history,
-                         ConsoleArchive& consoles, const wire::GroupLayout& layout, uint64_t attachment_id,
-                         std::function<void()> destroy)
+                         ConsoleArchive& consoles, const wire::GroupLayout& layout,
+                         AttachmentId attachment_id, std::function<void()> destroy)
     : runtime_(environment.runtime),
       history_(history),
       consoles_(consoles),
@@ -38,7 +53,14 @@ HostedGroup::HostedGroup(const attachment::Environment& environment, MigrationHi
 
 HostedGroup::~HostedGroup() {
   opened_.set_value(make_error(ErrorCode::kUnavailable, "the host is stopping"));
+<<<<<<< released
   stop_step_result_.set_value(true);
+||||||| 3101ec1
+=======
+  if (disk_change_) {
+    disk_change_->result.set_value(make_error(ErrorCode::kUnavailable, "the host no longer has the disks"));
+  }
+>>>>>>> f59c5a9
   suspended_.set_value(std::nullopt);
   closed_.set_value({});
 }
@@ -62,6 +84,23 @@ void HostedGroup::resume_suspended() {
   }
 }
 
+// An idle disk reconnects only at its next request, so the wait ends after the longest possible interval.
+void HostedGroup::watch_reconnection(Duration outage_duration, std::function<void()> on_reconnection) {
+  const TimePoint deadline =
+      get_time() + std::min(outage_duration, kMaxReconnectInterval) + kMinReconnectInterval;
+  reconnected_.emplace();
+  reconnection_watch_.spawn([this, deadline, notify = std::move(on_reconnection)]() -> Task<> {
+    for (size_t count = attachment_.count_unconnected_disks(); count > 0 && get_time() < deadline;) {
+      co_await sleep_for(kReconnectPollInterval);
+      if (const size_t previous_count = std::exchange(count, attachment_.count_unconnected_disks());
+          count < previous_count) {
+        notify();
+      }
+    }
+    reconnected_->set_value(true);
+  });
+}
+
 void HostedGroup::open_as_incoming() {
   has_incoming_clients_ = true;
   state_ = wire::GROUP_STATE_INCOMING;
@@ -78,7 +117,7 @@ void HostedGroup::receive_handoff(wire::PrepareRequest request) {
 }
 
 Result<> HostedGroup::start_handoff(wire::StartMigrationRequest request) {
-  if (state_ != wire::GROUP_STATE_OWNED || outgoing_ || is_close_requested_ || vm_exit_) {
+  if (!is_idle_owner() || vm_exit_) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the group is not running here, or is already migrating: group_id={}", group_id_);
   }
@@ -87,13 +126,35 @@ Result<> HostedGroup::start_handoff(wire::StartMigrationRequest request) {
     end_close_hold();
   }
   attachment_.get_ownership().update_layout(request.layout());
-  outgoing_ = std::make_unique<migration::OutgoingMigration>(runtime_, attachment_, std::move(request));
+  outgoing_ = std::make_unique<migration::OutgoingMigration>(
+      runtime_, attachment_, std::move(request), std::bind_front(&HostedGroup::prepare_convergence, this));
   transition_requested_.notify_all();
   return {};
 }
 
+<<<<<<< released
 Future<Result<wire::CloseGroupResponse>> HostedGroup::request_close() {
+||||||| 3101ec1
+Future<Result<>> HostedGroup::request_close() {
+=======
+Future<Result<>> HostedGroup::request_disk_change(wire::GroupLayout layout) {
+  Future<Result<>> result;
+  if (is_idle_owner()) {
+    disk_change_ = {std::move(layout), result};
+    transition_requested_.notify_all();
+  } else {
+    result.set_value(
+        make_error(ErrorCode::kFailedPrecondition,
+                   "the group is not owned here, or is migrating, closing or changing its disks: group_id={}",
+                   group_id_));
+  }
+  return result;
+}
+
+Future<Result<>> HostedGroup::request_close() {
+>>>>>>> f59c5a9
   is_close_requested_ = true;
+  stop_early_writeback();
   transition_requested_.notify_all();
   const Error cause{ErrorCode::kCancelled, is_suspend_requested_ ? kStopReason : "the disks were detached"};
   if (reopened_) {
@@ -297,6 +358,12 @@ void HostedGroup::record_controller_lease(const ControllerLease& lease) {
   }
 }
 
+bool HostedGroup::has_disk_sizes(const wire::GroupLayout& layout) const {
+  const auto get_size = [](const wire::DiskLayout& disk) { return disk.overlay().size(); };
+  return std::ranges::equal(attachment_.get_ownership().get_layout().disks(), layout.disks(), {}, get_size,
+                            get_size);
+}
+
 wire::GroupStatus HostedGroup::get_status() const {
   wire::GroupStatus status;
   status.set_group_id(group_id_);
@@ -315,6 +382,7 @@ wire::GroupStatus HostedGroup::get_status() const {
   if (attachment_.get_vm() != nullptr) {
     attachment_.get_vm()->add_condition(status);
     if (attachment_.get_vm_spec()->has_qemu()) {
+      status.set_domain_digest(attachment_.get_vm_spec()->qemu().domain().digest());
       *status.mutable_machine() = attachment_.get_vm_spec()->qemu().machine();
     }
   }
@@ -329,11 +397,13 @@ wire::GroupStatus HostedGroup::get_status() const {
     status.set_vm_reason(vm_exit_->reason);
   }
   if (incoming_ || outgoing_) {
-    status.set_migration_id(incoming_ ? incoming_->get_id().migration_id() : outgoing_->get_id());
+    status.set_migration_id(incoming_ ? MigrationId(incoming_->get_id().migration_id())
+                                      : outgoing_->get_id());
   }
   return status;
 }
 
+<<<<<<< released
 uint64_t HostedGroup::get_epoch() const {
   return std::max(attachment_.get_ownership().get_epoch(), reopened_ ? reopened_->epoch() : 0);
 }
@@ -349,6 +419,58 @@ replication::IoStall HostedGroup::describe_io_stall() const {
   return stall;
 }
 
+||||||| 3101ec1
+=======
+void HostedGroup::defer_convergence() {
+  if (!convergence_permitted_) {
+    convergence_permitted_.emplace();
+  }
+}
+
+void HostedGroup::permit_convergence() {
+  if (const auto permitted = std::exchange(convergence_permitted_, std::nullopt)) {
+    permitted->set_value(true);
+  }
+}
+
+Task<> HostedGroup::prepare_convergence() {
+  if (reconnected_) {
+    co_await reconnected_->wait();
+  }
+  if (convergence_permitted_) {
+    co_await convergence_permitted_->wait();
+  }
+  early_writeback_.cancel_all();
+}
+
+void HostedGroup::start_early_writeback(std::shared_ptr<BandwidthLimiter> limiter) {
+  const bool is_preparing_handoff =
+      outgoing_ && !is_close_requested_ && outgoing_->get_status().phase() <= wire::MIGRATION_PHASE_PREPARE;
+  if ((is_idle_owner() || is_preparing_handoff) && !is_writing_back_early()) {
+    early_writeback_.spawn([this, limiter = std::move(limiter)]() -> Task<> {
+      // After a failure the data stays dirty, and the migration reports the cause.
+      std::ignore = co_await attachment_.get_disks().write_back_early(*limiter);
+    });
+  }
+  permit_convergence();
+}
+
+void HostedGroup::stop_early_writeback() {
+  early_writeback_.cancel_all();
+  permit_convergence();
+}
+
+wire::GroupLoad HostedGroup::get_load() const {
+  const cache::WritebackStatus writeback = attachment_.get_disks().get_writeback_status();
+  wire::GroupLoad load;
+  load.set_group_id(group_id_);
+  load.set_dirty_bytes(writeback.dirty_bytes);
+  load.set_write_bytes_per_second(static_cast<uint64_t>(writeback.dirty_bytes_per_second));
+  *load.mutable_memory() = attachment_.get_vm()->get_memory_usage();
+  return load;
+}
+
+>>>>>>> f59c5a9
 wire::OpenGroupRequest HostedGroup::get_definition() const {
   wire::OpenGroupRequest definition;
   *definition.mutable_layout() = attachment_.get_ownership().get_layout();
@@ -358,6 +480,7 @@ wire::OpenGroupRequest HostedGroup::get_definition() const {
   return definition;
 }
 
+<<<<<<< released
 Task<Result<>> HostedGroup::acquire_disks(const wire::OpenGroupRequest& request) {
   const uint64_t max_owner_epoch = request.has_max_owner_epoch() ? request.max_owner_epoch() : UINT64_MAX;
   const auto check_not_closed = [this]() -> Result<> {
@@ -374,6 +497,31 @@ Task<Result<>> HostedGroup::acquire_disks(const wire::OpenGroupRequest& request)
   if (!result && request.mode() == wire::OPEN_MODE_TAKEOVER) {
     result.error().code =
         ownership.get_epoch() > 0 ? ErrorCode::kUnavailable : ErrorCode::kFailedPrecondition;
+||||||| 3101ec1
+Task<Result<>> HostedGroup::acquire_and_boot(wire::OpenGroupRequest request,
+                                             std::shared_ptr<const CommandDeadline> deadline) {
+  const uint64_t max_owner_epoch = request.has_max_owner_epoch() ? request.max_owner_epoch() : UINT64_MAX;
+  const auto check_deadline = [command = std::move(deadline)] { return command->check_not_expired(); };
+  CO_RETURN_IF_ERROR(co_await run_with_timeout(
+      attachment_.get_ownership().acquire(request.mode(), max_owner_epoch, check_deadline), kAcquireTimeout,
+      "acquiring the disks"));
+  start_serving();
+  if (request.has_vm()) {
+    CO_RETURN_IF_ERROR(check_deadline());
+    CO_RETURN_IF_ERROR(co_await attachment_.boot_vm(request.vm()));
+=======
+Task<Result<>> HostedGroup::acquire_and_boot(wire::OpenGroupRequest request,
+                                             std::shared_ptr<const CommandDeadline> deadline) {
+  const Epoch max_owner_epoch{request.has_max_owner_epoch() ? request.max_owner_epoch() : UINT64_MAX};
+  const auto check_deadline = [command = std::move(deadline)] { return command->check_not_expired(); };
+  CO_RETURN_IF_ERROR(co_await run_with_timeout(
+      attachment_.get_ownership().acquire_ownership(request.mode(), max_owner_epoch, check_deadline),
+      kAcquireTimeout, "acquiring the disks"));
+  start_serving();
+  if (request.has_vm()) {
+    CO_RETURN_IF_ERROR(check_deadline());
+    CO_RETURN_IF_ERROR(co_await attachment_.boot_vm(request.vm()));
+>>>>>>> f59c5a9
   }
   co_return result;
 }
@@ -437,7 +585,7 @@ Task<> HostedGroup::run_incoming() {
            incoming_->get_id().migration_id(), group_id_, attachment_.get_ownership().get_epoch(),
            result ? "" : result.error().message);
   if (!result) {
-    history_.add_incoming_failure(incoming_->get_id().migration_id(), result.error().message);
+    history_.add_incoming_failure(MigrationId(incoming_->get_id().migration_id()), result.error().message);
   }
   incoming_.reset();
   if (result) {
@@ -469,6 +617,14 @@ Task<> HostedGroup::serve_as_owner() {
     vm_tasks_.spawn(watch_vm());
   }
   while (outgoing_ || !is_close_requested_) {
+    if (disk_change_) {
+      const Result<> changed = co_await change_disks();
+      std::exchange(disk_change_, std::nullopt)->result.set_value(changed);
+      if (!changed && ownership_watch_.empty()) {
+        co_return end_life_cycle(changed.error());
+      }
+      continue;
+    }
     if (!outgoing_) {
       co_await transition_requested_.wait();
       continue;
@@ -482,6 +638,11 @@ Task<> HostedGroup::serve_as_owner() {
     if (has_failed && !vm_exit_) {
       vm_exit_ = {.reason = "the abort of a handoff failed"};
     }
+    if (outcome == wire::MIGRATION_OUTCOME_COMPLETED && attachment_.get_vm() != nullptr) {
+      attachment_.get_vm()->set_end_cause(hypervisor::EndCause::kHandedOff);
+      vm_tasks_.cancel_all();
+      attachment_.release_handed_off_vm();
+    }
     // If only the VM has failed, the group stays until it is closed, which flushes its dirty data.
     if (outcome == wire::MIGRATION_OUTCOME_COMPLETED ||
         (has_failed && !co_await attachment_.get_ownership().wait_until_serving())) {
@@ -491,6 +652,9 @@ Task<> HostedGroup::serve_as_owner() {
   if (is_suspend_requested_) {
     co_return co_await suspend_attachment();
   }
+  if (attachment_.get_vm() != nullptr) {
+    attachment_.get_vm()->set_end_cause(hypervisor::EndCause::kStopped);
+  }
   const Result<> closed = co_await close_attachment();
   wire::CloseGroupResponse response;
   *response.mutable_final_positions() = attachment_.get_ownership().get_final_positions();
@@ -498,11 +662,47 @@ Task<> HostedGroup::serve_as_owner() {
   end_life_cycle(closed ? Error{ErrorCode::kNotOwner, "the disks were detached"} : closed.error());
 }
 
+// After a failure the group is still served, unless another owner has displaced this one. The ownership watch
+// has then ended.
+Task<Result<>> HostedGroup::change_disks() {
+  const wire::GroupLayout& layout = disk_change_->layout;
+  auto disks = std::make_shared<attachment::DiskSet>(attachment_.get_environment(), layout);
+  CO_ASSIGN_OR_RETURN(const auto promised_epoch, co_await disks->get_ownership().probe_promised_epoch());
+  CO_RETURN_IF_ERROR(co_await run_with_timeout(attachment_.get_disks().converge_writeback(),
+                                               kWritebackTimeout, "the writeback"));
+  Result<> ready = co_await run_with_timeout(quiesce_and_flush(), kQuiesceTimeout, "the final flush");
+  if (ready) {
+    ready = attachment_.check_removed_disks_are_unused(layout);
+  }
+  if (!ready) {
+    attachment_.get_access().set_mode(AccessMode::kOwner);
+    co_return ready;
+  }
+  early_writeback_.cancel_all();
+  ownership_watch_.cancel_all();
+  const auto last_epoch = attachment_.get_ownership().get_epoch();
+  disks->get_ownership().update_layout(attachment_.get_ownership().get_layout());
+  const Result<> replaced = attachment_.replace_disks(std::move(disks));
+  is_reacquiring_ = true;
+  const Result<> reacquired =
+      co_await attachment_.get_ownership().reacquire_after_restart(last_epoch, promised_epoch);
+  is_reacquiring_ = false;
+  CO_RETURN_IF_ERROR(reacquired);
+  start_serving();
+  co_return replaced;
+}
+
+Task<Result<>> HostedGroup::quiesce_and_flush() {
+  co_await attachment_.get_access().quiesce_requests();
+  CO_RETURN_IF_ERROR(co_await attachment_.get_disks().flush());
+  co_return co_await attachment_.get_ownership().wait_until_serving();
+}
+
 Task<> HostedGroup::watch_ownership() {
   Error cause = co_await attachment_.get_ownership().wait_until_lost();
   if (incoming_) {
     cause.message = incoming_->describe_failure(cause);
-    history_.add_incoming_failure(incoming_->get_id().migration_id(), cause.message);
+    history_.add_incoming_failure(MigrationId(incoming_->get_id().migration_id()), cause.message);
     co_return end_incoming(std::move(cause));
   }
   if (outgoing_) {
@@ -561,18 +761,51 @@ Task<bool> HostedGroup::stop_clients_and_flush() {
                   flushed.error().message);
       co_return false;
     }
-    close_obstacle_ = flushed.error();
+    close_error_ = flushed.error();
     co_await sleep_for(kFlushRetryInterval);
   }
   co_return true;
 }
 
 Task<Result<>> HostedGroup::close_attachment() {
+<<<<<<< released
   // Without the detachment, the next owner recovers the logs as after a host crash.
   const auto succeed_after = [](Duration timeout) -> Task<Result<>> {
     co_await sleep_for(timeout);
     co_return {};
+||||||| 3101ec1
+  if (!co_await stop_clients_and_flush()) {
+    // The detachment waits for the records in flight, which a full server may never accept. Without it, the
+    // next owner recovers the logs as after a host crash.
+    const auto succeed_after_timeout = []() -> Task<Result<>> {
+      co_await sleep_for(kSuspendDetachTimeout);
+      co_return {};
+    };
+    co_return co_await race_tasks(attachment_.get_ownership().detach(), succeed_after_timeout());
+  }
+  // The detachment only spares another host the takeover, so unreachable storage does not prevent a stop.
+  const auto fail_after_stop = [this]() -> Task<Result<>> {
+    co_await host_stopping_.wait();
+    co_await sleep_for(kSuspendDetachTimeout);
+    co_return make_error(ErrorCode::kUnavailable, "the host is stopping");
+=======
+  if (!co_await stop_clients_and_flush()) {
+    // The detachment waits for the records in flight, which a full server may never accept. Without it, the
+    // next owner recovers the logs as after a host crash.
+    const auto succeed_after_timeout = []() -> Task<Result<>> {
+      co_await sleep_for(kSuspendDetachTimeout);
+      co_return {};
+    };
+    co_return co_await race_tasks(attachment_.get_ownership().detach_disks(), succeed_after_timeout());
+  }
+  // The detachment only spares another host the takeover, so unreachable storage does not prevent a stop.
+  const auto fail_after_stop = [this]() -> Task<Result<>> {
+    co_await host_stopping_.wait();
+    co_await sleep_for(kSuspendDetachTimeout);
+    co_return make_error(ErrorCode::kUnavailable, "the host is stopping");
+>>>>>>> f59c5a9
   };
+<<<<<<< released
   if (!co_await stop_clients_and_flush()) {
     // The detachment waits for the records in flight, which a full server may never accept.
     co_return co_await race_tasks(attachment_.get_ownership().detach(), succeed_after(kSuspendDetachTimeout));
@@ -584,9 +817,17 @@ Task<Result<>> HostedGroup::close_attachment() {
     detachment = race_tasks(std::move(detachment), succeed_after(kCleanDetachTimeout));
   }
   co_return co_await detachment;
+||||||| 3101ec1
+  co_return co_await race_tasks(attachment_.get_ownership().detach(), fail_after_stop());
+=======
+  co_return co_await race_tasks(attachment_.get_ownership().detach_disks(), fail_after_stop());
+>>>>>>> f59c5a9
 }
 
 Task<> HostedGroup::suspend_attachment() {
+  if (attachment_.get_vm() != nullptr) {
+    co_await attachment_.get_vm()->prepare_detach();
+  }
   std::optional<SuspendedGroup> suspended = suspend_clients();
   if (suspended && suspended->definition().has_vm()) {
     // A detach would end the storage lease that the guest's run deadline relies on.

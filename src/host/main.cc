@@ -1,13 +1,14 @@
 #include <unistd.h>
 
-#include "common/names.h"
-#include "daemon/daemon.h"
-#include "host/clean_stop_file.h"
+#include "base/common/names.h"
+#include "base/daemon/daemon.h"
+#include "base/process/process_handle.h"
+#include "base/runtime/transfer_threads.h"
+#include "base/uring/socket_address.h"
+#include "host/directory/clean_stop_file.h"
 #include "host/drivers/drivers.h"
 #include "host/drivers/socket_directory.h"
 #include "host/host.h"
-#include "io/uring/process_handle.h"
-#include "io/uring/socket_address.h"
 
 namespace handoff::host {
 namespace {
@@ -38,14 +39,17 @@ void declare_options(daemon::OptionSet& set, HostOptions& options, std::vector<s
                {1 * kMiB, 16 * kTiB});
   set.add_size("max-dirty", options.cache.max_dirty_bytes,
                "Dirty data limit of the host; at most 3/4 of the cache", {64 * kKiB, UINT64_MAX});
+  set.set_default_text("3/4 of the cache");
   set.add_size("max-dirty-per-disk", options.cache.max_dirty_bytes_per_disk, "Dirty data limit of one disk",
                {64 * kKiB, 16 * kTiB});
   set.add_duration("max-dirty-age", options.cache.max_dirty_age, "Age at which dirty data is written back",
                    {1ms, 24h});
   set.add_size("forwarding-threshold", options.cache.forwarding_threshold_bytes,
                "Above this much dirty data, a migrating disk sends one copy, which the replicas forward");
+  set.set_default_text("any disk does, while the network is the bottleneck");
   set.add_duration("max-replica-wait", options.max_replica_wait,
-                   "Time for which writeback waits for a slow replica that no quorum needs", {1ms, 30s});
+                   "Excess latency above which writeback does not wait for a replica that no quorum needs",
+                   {1ms, 30s});
   options.vm_memory_capacity_bytes = kDefaultVmMemory;
   set.add_size("vm-memory", options.vm_memory_capacity_bytes,
                "Memory that placement may assign to VMs; 0 is unlimited");
@@ -85,16 +89,26 @@ Task<Result<>> run_host(daemon::Context& context, HostOptions options, DriverOpt
   options.platform = common.platform;
   options.get_certificate_expiry_time_ns = [&context] { return context.get_certificate_expiry_time_ns(); };
   options.boot_id = uring::read_boot_id();
+<<<<<<< released
   CO_ASSIGN_OR_RETURN(std::vector<std::string> machine_addresses, uring::list_interface_addresses());
   options.get_machine_addresses = [&machine_addresses] { return machine_addresses; };
   TaskScope tasks;
   tasks.spawn(refresh_machine_addresses(*context.get_runtimes()[0], machine_addresses));
+||||||| 3101ec1
+  CO_ASSIGN_OR_RETURN(options.machine_addresses, uring::list_interface_addresses());
+=======
+  CO_ASSIGN_OR_RETURN(options.machine_addresses, uring::list_interface_addresses());
+  options.link_bytes_per_second = common.get_link_speed();
+>>>>>>> f59c5a9
   options.listen_address = common.listen_address;
   options.advertise_address = common.advertise_address;
   options.controller_addresses = common.controller_addresses;
   options.data_directory = common.data_directory;
   if (options.socket_directory.empty()) {
     options.socket_directory = common.data_directory;
+  }
+  if (!driver_options.qemu.libvirt_uri.empty()) {
+    options.hook_socket_path = options.socket_directory + "/libvirt-hook.sock";
   }
   if (options.vm_memory_capacity_bytes == kDefaultVmMemory) {
     options.vm_memory_capacity_bytes = compute_default_vm_memory(options.cache.capacity_bytes);
@@ -129,13 +143,14 @@ Task<Result<>> run_host(daemon::Context& context, HostOptions options, DriverOpt
 
 int main(int argc, char** argv) {
   handoff::host::HostOptions options;
+  options.transfer_runner = std::make_shared<handoff::TransferThreads>();
   handoff::host::DriverOptions driver_options;
   std::vector<std::string> labels;
   handoff::daemon::Definition definition{
       .program_name = "handoff-host",
       .description = "Runs VMs, exports their disks over NBD through a writeback cache, and migrates them.",
       .example =
-          "handoff-host --name host-0 --data-dir /var/lib/handoff/host --controller 127.0.0.1:7400 "
+          "handoff-host --name host-0 --data-dir /var/lib/handoff/host --controller 127.0.0.1:7401 "
           "--cache-size 8GiB",
       .run = [&](handoff::daemon::Context& context) {
         return handoff::host::run_host(context, options, driver_options, labels);

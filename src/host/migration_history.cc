@@ -1,6 +1,6 @@
 #include "host/migration_history.h"
 
-#include "common/log.h"
+#include "base/common/log.h"
 #include "protocol/enum_names.h"
 
 namespace handoff::host {
@@ -19,7 +19,7 @@ void MigrationHistory::add_outcome(const wire::MigrationStatus& status) {
       status.migration_id(), status.group_id(), wire::get_enum_name(status.outcome()),
       wire::get_enum_name(status.phase()), status.destination_group().epoch(),
       to_milliseconds(Duration(status.pause_ns())), status.reason());
-  insertion_order_.push_back(status.migration_id());
+  insertion_order_.push_back(MigrationId(status.migration_id()));
   if (insertion_order_.size() > kMaxOutcomeCount) {
     outcomes_.erase(insertion_order_.front());
     insertion_order_.pop_front();
@@ -31,17 +31,17 @@ void MigrationHistory::add_outcome(const wire::MigrationStatus& status) {
   outcome_added_.notify_all();
 }
 
-const wire::MigrationStatus* MigrationHistory::find_outcome(uint64_t migration_id) const {
+const wire::MigrationStatus* MigrationHistory::find_outcome(MigrationId migration_id) const {
   const auto found = outcomes_.find(migration_id);
   return found == outcomes_.end() ? nullptr : &found->second;
 }
 
-void MigrationHistory::add_incoming_failure(uint64_t migration_id, std::string cause) {
+void MigrationHistory::add_incoming_failure(MigrationId migration_id, std::string cause) {
   incoming_failures_.emplace_front(migration_id, std::move(cause));
   incoming_failures_.resize(std::min(incoming_failures_.size(), kMaxOutcomeCount));
 }
 
-std::string MigrationHistory::find_incoming_failure(uint64_t migration_id) const {
+std::string MigrationHistory::find_incoming_failure(MigrationId migration_id) const {
   const auto found = std::ranges::find_if(incoming_failures_,
                                           [&](const auto& entry) { return entry.first == migration_id; });
   return found == incoming_failures_.end() ? "" : found->second;

@@ -3,8 +3,9 @@
 #include <deque>
 #include <map>
 
-#include "common/metrics.h"
-#include "io/sync.h"
+#include "base/common/identifiers.h"
+#include "base/io/sync.h"
+#include "base/metrics/metrics.h"
 #include "protocol/host.pb.h"
 
 namespace handoff::host {
@@ -14,21 +15,21 @@ class MigrationHistory {
  public:
   void add_outcome(const wire::MigrationStatus& status);
   // Returns null if the migration has no recorded outcome.
-  const wire::MigrationStatus* find_outcome(uint64_t migration_id) const;
+  const wire::MigrationStatus* find_outcome(MigrationId migration_id) const;
   // `co_await` yields false if no outcome was added before `deadline`.
   [[nodiscard]] Waiter wait_for_outcome(TimePoint deadline) { return outcome_added_.wait_until(deadline); }
   // Why incoming migrations have failed, for a source whose request arrives afterwards. Empty if unknown.
-  void add_incoming_failure(uint64_t migration_id, std::string cause);
-  std::string find_incoming_failure(uint64_t migration_id) const;
+  void add_incoming_failure(MigrationId migration_id, std::string cause);
+  std::string find_incoming_failure(MigrationId migration_id) const;
   // For a source that repeats its revocation.
   void add_revocation(uint64_t destination_token);
   bool has_revocation(uint64_t destination_token) const;
   void add_metrics(MetricsSnapshot& snapshot) const;
 
  private:
-  std::map<uint64_t, wire::MigrationStatus> outcomes_;
-  std::deque<uint64_t> insertion_order_;
-  std::deque<std::pair<uint64_t, std::string>> incoming_failures_;
+  std::map<MigrationId, wire::MigrationStatus> outcomes_;
+  std::deque<MigrationId> insertion_order_;
+  std::deque<std::pair<MigrationId, std::string>> incoming_failures_;
   std::deque<uint64_t> revoked_tokens_;
   Condition outcome_added_;
   std::map<wire::MigrationOutcome, uint64_t> outcome_counts_;

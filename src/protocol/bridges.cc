@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/names.h"
+#include "base/common/names.h"
 
 namespace handoff::wire {
 

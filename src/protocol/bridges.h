@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "common/result.h"
+#include "base/common/result.h"
 #include "protocol/vm.pb.h"
 
 namespace handoff::wire {

@@ -1,6 +1,6 @@
 #include "protocol/catalog_witness.h"
 
-#include "common/log.h"
+#include "base/common/log.h"
 #include "protocol/membership.h"
 #include "protocol/position.h"
 #include "protocol/witnesses.h"

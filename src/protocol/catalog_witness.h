@@ -2,8 +2,8 @@
 
 #include <functional>
 
-#include "io/file_system.h"
-#include "io/sync.h"
+#include "base/io/file_system.h"
+#include "base/io/sync.h"
 #include "protocol/catalog_witness.pb.h"
 
 namespace handoff::wire {

@@ -3,8 +3,8 @@
 #include <span>
 #include <vector>
 
-#include "common/extent.h"
-#include "common/result.h"
+#include "base/common/extent.h"
+#include "base/common/result.h"
 #include "protocol/layout.pb.h"
 
 namespace handoff::wire {

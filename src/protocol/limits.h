@@ -2,10 +2,13 @@
 
 // Constants on which hosts, storage servers and controllers must agree.
 
-#include "common/clock.h"
-#include "common/sizes.h"
+#include "base/common/clock.h"
+#include "base/common/sizes.h"
 
 namespace handoff::wire {
+
+// Of each log.
+inline constexpr size_t kReplicaCount = 3;
 
 inline constexpr Duration kLeaseDuration = 3s;
 inline constexpr Duration kHeartbeatInterval = 500ms;

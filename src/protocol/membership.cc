@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/common/names.h"
 #include "protocol/extents.h"
 #include "protocol/limits.h"
 
@@ -11,10 +12,10 @@ namespace {
 constexpr int kMaxMemberCount = 7;
 
 Result<> validate_servers(const google::protobuf::RepeatedPtrField<StorageServer>& servers) {
-  std::set<uint64_t> server_ids;
+  std::set<ServerId> server_ids;
   for (const StorageServer& server : servers) {
     RETURN_IF_ERROR(validate_server(server));
-    if (!server_ids.insert(server.server_id()).second || servers.size() > kMaxMemberCount) {
+    if (!server_ids.insert(ServerId(server.server_id())).second || servers.size() > kMaxMemberCount) {
       return make_error(ErrorCode::kInvalidArgument,
                         "a membership needs at most {} distinct servers: server_id={:x} count={}",
                         kMaxMemberCount, server.server_id(), servers.size());
@@ -48,7 +49,7 @@ std::vector<StorageServer> list_servers(const Membership& membership) {
   return servers;
 }
 
-Endpoint get_log_endpoint(const StorageServer& server, uint64_t log_id) {
+Endpoint get_log_endpoint(const StorageServer& server, LogId log_id) {
   return {server.address(), log_id % server.shard_count(), {Role::kStorage, server.name()}};
 }
 
@@ -85,12 +86,17 @@ Result<> validate_membership(const Membership& membership) {
 }
 
 Result<> validate_layout(const GroupLayout& layout) {
-  if (layout.disks().empty() || layout.disks_size() > kMaxDisksPerGroup) {
+  if ((layout.disks().empty() && !layout.has_hot_plug()) || layout.disks_size() > kMaxDisksPerGroup) {
     return make_error(ErrorCode::kInvalidArgument, "a group needs 1 to {} disks: group_id={} disk_count={}",
                       kMaxDisksPerGroup, layout.group_id(), layout.disks_size());
   }
   RETURN_IF_ERROR(validate_membership(layout.ownership_log().membership()));
+  std::set<std::string> names;
   for (const DiskLayout& disk : layout.disks()) {
+    if (layout.has_hot_plug() && !names.insert(disk.name().substr(0, kMaxNameLength)).second) {
+      return make_error(ErrorCode::kInvalidArgument, "two disks of a group are named {}",
+                        quote_text(disk.name()));
+    }
     RETURN_IF_ERROR(validate_volume(disk.overlay()));
     if (disk.has_base()) {
       RETURN_IF_ERROR(validate_volume(disk.base()));

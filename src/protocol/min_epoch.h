@@ -4,7 +4,7 @@
 // forced recovery therefore gives its log a minimum epoch, which the membership number encodes: the recovery
 // chooses a multiple of kMinEpochStride, and later membership changes count up from it.
 
-#include "common/sizes.h"
+#include "base/common/sizes.h"
 #include "protocol/layout.pb.h"
 
 namespace handoff::wire {

@@ -4,20 +4,21 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/common/identifiers.h"
 #include "protocol/layout.pb.h"
 
 namespace handoff::wire {
 
 // LogPosition as a value type.
 struct Position {
-  uint64_t epoch = 0;
-  uint64_t sequence = 0;
+  Epoch epoch;
+  Sequence sequence;
 
   friend auto operator<=>(const Position&, const Position&) = default;
 };
 
 inline Position decode_position(const LogPosition& position) {
-  return {position.epoch(), position.sequence()};
+  return {Epoch(position.epoch()), Sequence(position.sequence())};
 }
 
 inline LogPosition encode_position(Position position) {

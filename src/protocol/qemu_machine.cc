@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "common/checksum.h"
-#include "common/names.h"
+#include "base/common/names.h"
+#include "base/memory/checksum.h"
 
 namespace handoff::wire {
 namespace {
@@ -44,6 +44,11 @@ const QemuAccelerator* find_accelerator(const QemuSupport& support, const std::s
 }
 
 Result<> check_machine_support(const QemuSupport& support, const QemuMachine& machine) {
+  if (machine.is_libvirt_domain()) {
+    return support.has_libvirt() ? Result<>()
+                                 : make_error(ErrorCode::kFailedPrecondition,
+                                              "an adopted domain needs the host option libvirt-uri");
+  }
   if (!support.has_default_machine() && machine.ByteSizeLong() != 0) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "its handoff-host is too old to keep a VM's machine type, CPU model and accelerator");
@@ -63,6 +68,7 @@ Result<> check_machine_support(const QemuSupport& support, const QemuMachine& ma
     return make_error(ErrorCode::kFailedPrecondition, "QEMU {} has no versioned q35 machine type {}",
                       support.version(), quote_text(required.type()));
   }
+<<<<<<< released
   if (required.boot().device_set_version() > std::max(support.max_device_set_version(), 1U)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "its handoff-host is older than the one that booted the VM: device_set_version={}",
@@ -88,6 +94,16 @@ Result<> check_machine_support(const QemuSupport& support, const QemuMachine& ma
                         support.version());
     }
   }
+||||||| 3101ec1
+  if (required.has_boot() && !required.boot().has_memory_padding() && required.accelerator() == "tcg" &&
+      support.needs_memory_padding()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the VM was booted by a newer QEMU, and QEMU {} would corrupt its memory in the next "
+                      "migration",
+                      support.version());
+  }
+=======
+>>>>>>> f59c5a9
   return check_cpu_support(*accelerator, required);
 }
 

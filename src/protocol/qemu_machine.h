@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/result.h"
+#include "base/common/result.h"
 #include "protocol/vm.pb.h"
 
 namespace handoff::wire {

@@ -1,7 +1,7 @@
 #pragma once
 
-// When the answers of a log's members suffice for a decision. docs/quarantine.md and docs/platforms.md
-// explain the rule.
+// When the answers of a log's members suffice for a decision. docs/concepts/quarantine.md and
+// docs/concepts/platforms.md explain the rule.
 
 #include <optional>
 

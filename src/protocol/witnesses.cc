@@ -1,8 +1,8 @@
 #include "protocol/witnesses.h"
 
-#include "common/checksum.h"
-#include "common/log.h"
-#include "io/file_util.h"
+#include "base/common/log.h"
+#include "base/io/file_util.h"
+#include "base/memory/checksum.h"
 
 namespace handoff::wire {
 namespace {
@@ -15,7 +15,7 @@ uint32_t compute_checksum(const WitnessFile& file) {
 
 }  // namespace
 
-Witnesses make_witnesses(const CounterList& counters, uint64_t start_id) {
+Witnesses make_witnesses(const CounterList& counters, StartId start_id) {
   Witnesses witnesses;
   for (int index = 0; index < counters.size(); ++index) {
     ServerWitness& witness = *witnesses.Add();

@@ -2,8 +2,9 @@
 
 // What hosts, peers and the controller remember of a storage server's durable counters.
 
-#include "common/clock.h"
-#include "io/file_system.h"
+#include "base/common/clock.h"
+#include "base/common/identifiers.h"
+#include "base/io/file_system.h"
 #include "protocol/durable_counters.h"
 #include "protocol/witness.pb.h"
 
@@ -21,7 +22,7 @@ constexpr uint64_t get_generation(uint64_t durable_counter) { return durable_cou
 using Witnesses = google::protobuf::RepeatedPtrField<ServerWitness>;
 
 // Returns one witness for each shard. A start_id of 0 stands for an unknown start.
-Witnesses make_witnesses(const CounterList& counters, uint64_t start_id = 0);
+Witnesses make_witnesses(const CounterList& counters, StartId start_id = StartId());
 Result<> validate_witnesses(const Witnesses& witnesses, uint32_t shard_count);
 
 // Adds a witness of the same server. Of each shard, the starts with the highest counters are kept: a

@@ -1,1 +1,2 @@
-handoff_add_library(handoff_replication handoff_protocol handoff_rpc)
+handoff_add_subdirectories(.)
+handoff_add_library(handoff_replication handoff_storage_client)

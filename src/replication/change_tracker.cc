@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/threshold.h"
+#include "base/common/threshold.h"
 #include "protocol/extents.h"
 
 namespace handoff::replication {

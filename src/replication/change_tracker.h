@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "common/sizes.h"
+#include "base/common/sizes.h"
 #include "protocol/cache.pb.h"
 #include "protocol/position.h"
 

@@ -2,13 +2,13 @@
 
 #include <map>
 
-#include "common/guards.h"
+#include "base/common/guards.h"
+#include "base/common/log.h"
 #include "protocol/min_epoch.h"
 
 namespace handoff::replication {
 namespace {
 
-constexpr Duration kDeadlineCheckInterval = 15ms;
 // Longer than the gaps between the records of a log that has a small share of storage.
 constexpr Duration kIdleInterval = 400ms;
 // A record that a full server still has room for commits within this time.
@@ -19,13 +19,15 @@ constexpr Duration kMinRefusedRecordAge = 250ms;
 LogLeader::LogLeader(ReplicaSet& replicas, const LogObserver& observer, LogTail tail)
     : replicas_(replicas), observer_(observer), window_(replicas.get_context().counters, std::move(tail)) {}
 
-void LogLeader::start_epoch(uint64_t epoch, Record record) {
+void LogLeader::start_epoch(Epoch epoch, WindowRecord record) {
+  HANDOFF_CHECK(epoch >= replicas_.get_epoch(), "the epoch decreased: log_id={} epoch={} previous_epoch={}",
+                replicas_.get_log_id(), epoch, replicas_.get_epoch());
   end_epoch();
   replicas_.set_epoch(epoch);
   epoch_start_sequence_ = window_.get_last_sequence() + 1;
   update_senders();
   append_record(std::move(record));
-  for (Record& withdrawn : std::exchange(withdrawn_records_, {})) {
+  for (WindowRecord& withdrawn : std::exchange(withdrawn_records_, {})) {
     append_record(std::move(withdrawn));
   }
   if (is_epoch_outdated()) {
@@ -47,7 +49,7 @@ bool LogLeader::has_withdrawable_records() const {
 }
 
 // An export or a verification applies the records that it finds on a quorum, before the leader need know.
-uint64_t LogLeader::find_last_kept_sequence(const Poll& poll) const {
+uint64_t LogLeader::find_last_kept_sequence(const QuorumResponse& poll) const {
   std::map<uint64_t, uint64_t> last_sequences;
   bool has_full_voter = false;
   for (const Vote& vote : poll.votes) {
@@ -64,7 +66,7 @@ uint64_t LogLeader::find_last_kept_sequence(const Poll& poll) const {
   }
   for (const auto& entry : last_sequences) {
     // Discards do not wait for an absent member. If only that one has applied a record, it is copied again.
-    const auto may_have_record = [&](const Replica& replica) {
+    const auto may_have_record = [&](const RemoteReplica& replica) {
       const auto voter = last_sequences.find(replica.server.server_id());
       return voter == last_sequences.end() ? !has_full_voter : voter->second >= entry.second;
     };
@@ -77,10 +79,10 @@ uint64_t LogLeader::find_last_kept_sequence(const Poll& poll) const {
 
 // The records are appended again after a copy of each discard; the original keeps its position among the
 // writes, so the final contents are the same.
-void LogLeader::withdraw_records(const Poll& poll) {
+void LogLeader::withdraw_records(const QuorumResponse& poll) {
   forwarder_.cancel_transfers();
-  std::vector<Record> originals = window_.take_records_after(find_last_kept_sequence(poll));
-  for (Record& original : originals) {
+  std::vector<WindowRecord> originals = window_.take_records_after(find_last_kept_sequence(poll));
+  for (WindowRecord& original : originals) {
     original.staged.reset();
     original.route = PayloadRoute::kFanOut;
     if (original.is_discard() && !std::exchange(original.has_overtaken_data, true)) {
@@ -93,7 +95,7 @@ void LogLeader::withdraw_records(const Poll& poll) {
 bool LogLeader::has_blocked_discard() const {
   const uint64_t first_sequence = window_.get_committed_sequence() + 1;
   const auto is_full = [](const auto& replica) { return replica->shard->is_full(); };
-  const auto has_space = [](const Replica& replica) {
+  const auto has_space = [](const RemoteReplica& replica) {
     return !replica.shard->is_full() && replica.shard->is_reachable();
   };
   if (first_sequence > window_.get_last_sequence() ||
@@ -104,7 +106,7 @@ bool LogLeader::has_blocked_discard() const {
   }
   for (uint64_t sequence = std::max(first_sequence, epoch_start_sequence_);
        sequence <= window_.get_last_sequence(); ++sequence) {
-    if (const Record& record = window_.get_record(sequence);
+    if (const WindowRecord& record = window_.get_record(sequence);
         record.is_discard() && !record.has_overtaken_data) {
       return true;
     }
@@ -125,16 +127,18 @@ void LogLeader::end_epoch() {
   }
 }
 
-void LogLeader::append_record(Record record) {
-  if (get_channel(record.traffic_class) != kBulkChannel) {
-    forwarder_.cancel_transfers();
-    if (deadline_timer_.empty()) {
-      deadline_timer_.spawn(check_urgent_records());
-    }
-  } else if (record.route == PayloadRoute::kForwarded) {
-    record.staged = forwarder_.start_transfer(record.payload);
+void LogLeader::append_record(WindowRecord record) {
+  const Channel channel = get_channel(record.traffic_class);
+  WindowRecord& added = window_.add_record(replicas_.get_epoch(), std::move(record));
+  const uint64_t size =
+      window_.get_size_between(window_.get_last_sequence() - 1, window_.get_last_sequence());
+  added.staged = forwarder_.start_transfer(added, size);
+  if (channel != kBulkChannel && deadline_timer_.empty()) {
+    deadline_timer_.spawn(check_urgent_records());
   }
-  window_.add_record(replicas_.get_epoch(), std::move(record));
+  for (const auto& sender : senders_) {
+    sender->handle_new_record(size, channel);
+  }
   send_requests();
   start_idle_timer();
 }
@@ -156,13 +160,15 @@ void LogLeader::update_senders() {
   for (const auto& replica : replicas_.get_replicas()) {
     const auto existing = std::ranges::find_if(
         senders_, [&](const auto& sender) { return sender && &sender->get_replica() == replica.get(); });
-    senders.push_back(existing != senders_.end() ? std::move(*existing)
-                                                 : std::make_unique<ReplicaSender>(*this, replica));
+    senders.push_back(existing != senders_.end()
+                          ? std::move(*existing)
+                          : std::make_unique<ReplicaSender>(static_cast<Leader&>(*this), replicas_, window_,
+                                                            replica, observer_.on_lease_renewal != nullptr));
   }
   senders_ = std::move(senders);
 }
 
-const ReplicaSender& LogLeader::get_sender(const Replica& replica) const {
+const ReplicaSender& LogLeader::get_sender(const RemoteReplica& replica) const {
   return **std::ranges::find_if(senders_,
                                 [&](const auto& sender) { return &sender->get_replica() == &replica; });
 }
@@ -174,21 +180,22 @@ void LogLeader::send_requests() {
 }
 
 void LogLeader::advance_commit() {
-  uint64_t sequence = window_.get_committed_sequence();
+  Sequence sequence = window_.get_committed_sequence();
   for (const auto& candidate : replicas_.get_replicas()) {
-    const uint64_t matched = candidate->matched_sequence;
-    if (matched > sequence && (replicas_.has_quorum([&](const Replica& replica) {
+    const Sequence matched = candidate->matched_sequence;
+    if (matched > sequence && (replicas_.has_quorum([&](const RemoteReplica& replica) {
           return replica.matched_sequence >= matched;
         }) || !is_guard_enabled("commit_quorum"))) {
       sequence = matched;
     }
   }
   while (window_.get_committed_sequence() < sequence) {
-    const Record& record = window_.commit_next_record();
+    const WindowRecord& record = window_.commit_next_record();
     replicas_.raise_read_floor(wire::decode_position(record.header.position()));
     if (get_channel(record.traffic_class) != kBulkChannel) {
       latency_sample_time_ = get_time();
       commit_latency_ = latency_sample_time_ - record.append_time;
+      min_commit_latency_ = std::min(min_commit_latency_, commit_latency_);
     }
     if (observer_.on_commit) {
       observer_.on_commit(record.header);
@@ -199,7 +206,7 @@ void LogLeader::advance_commit() {
 }
 
 void LogLeader::trim_window() {
-  uint64_t unneeded_sequence = window_.get_committed_sequence();
+  Sequence unneeded_sequence = window_.get_committed_sequence();
   for (const auto& sender : senders_) {
     unneeded_sequence = std::min(unneeded_sequence, sender->get_unneeded_sequence());
   }
@@ -212,33 +219,80 @@ void LogLeader::start_idle_timer() {
   }
 }
 
-void LogLeader::check_replicas_before(uint64_t sequence) {
-  for (const auto& replica : replicas_.get_replicas()) {
-    if (replica->matched_sequence < sequence) {
-      replica->shard->check_health();
+void LogLeader::record_feedback(const wire::FlowFeedback& feedback) {
+  if (window_.get_committed_sequence() < epoch_start_sequence_) {
+    epoch_start_feedback_ = feedback;
+  }
+}
+
+void LogLeader::handle_rejection() {
+  trim_window();
+  observer_.on_rejection();
+}
+
+bool LogLeader::has_quorum_without(const ReplicaSender& sender) const {
+  return replicas_.has_quorum([&](const RemoteReplica& replica) {
+    const ReplicaSender& peer = get_sender(replica);
+    return &peer != &sender && peer.get_state() == ReplicaSender::State::kReplicating && !peer.is_lagging() &&
+           replica.shard->get_health() < Health::kStalled;
+  });
+}
+
+bool LogLeader::has_capacity(Channel channel) const {
+  if (channel != kBulkChannel) {
+    return channel == kUrgentChannel || replicas_.has_quorum([&](const RemoteReplica& replica) {
+      return get_sender(replica).get_backlog_bytes() <= kMaxGuestBacklogBytes;
+    });
+  }
+  // Half a window is enough to refill it. With less than two records in it, the backlog must be empty.
+  const auto get_limit = [&](const RemoteReplica& replica) {
+    return forwarder_.get_in_flight_bytes() +
+           replica.shard->get_flow_control().get_limiting_window(kBulkChannel).get_size() / 2;
+  };
+  return replicas_.has_quorum([&](const RemoteReplica& replica) {
+    return get_sender(replica).get_backlog_bytes() <= get_limit(replica);
+  }) && std::ranges::all_of(senders_, [&](const auto& sender) {
+           return sender->get_awaited_bytes() <= get_limit(sender->get_replica());
+         });
+}
+
+Duration LogLeader::estimate_flush_latency() const {
+  const Duration uncommitted_age =
+      window_.has_uncommitted_record()
+          ? get_time() - window_.get_record(window_.get_committed_sequence() + 1).append_time
+          : 0s;
+  const auto get_latency = [&](const RemoteReplica& replica) {
+    const Duration latency = replica.shard->get_flow_control().get_append_latency();
+    return get_sender(replica).get_state() == ReplicaSender::State::kReplicating
+               ? latency
+               : std::max(latency, uncommitted_age);
+  };
+  Duration quorum_latency = Duration::max();
+  for (const auto& candidate : replicas_.get_replicas()) {
+    const Duration latency = get_latency(*candidate);
+    if (replicas_.has_quorum([&](const RemoteReplica& replica) { return get_latency(replica) <= latency; })) {
+      quorum_latency = std::min(quorum_latency, latency);
     }
   }
+  return quorum_latency;
 }
 
 // Ends after an interval without a switchover or guest record, unless a lagging replica may become necessary.
 Task<> LogLeader::check_urgent_records() {
   while (due_sequence_ != window_.get_last_urgent_sequence() ||
          (is_commit_overdue() && std::ranges::any_of(senders_, &ReplicaSender::is_lagging))) {
-    const uint64_t urgent_sequence = window_.get_last_urgent_sequence();
-    co_await sleep_for(kDeadlineCheckInterval);
+    const Sequence urgent_sequence = window_.get_last_urgent_sequence();
+    co_await sleep_for(storage_client::kHealthCheckInterval);
     due_sequence_ = urgent_sequence;
-    check_replicas_before(urgent_sequence);
     send_requests();
   }
   announce_commit();
 }
 
 Task<> LogLeader::announce_commit_when_idle() {
-  uint64_t last_sequence = 0;
+  Sequence last_sequence;
   while (std::exchange(last_sequence, window_.get_last_sequence()) != window_.get_last_sequence()) {
-    const uint64_t committed_sequence = window_.get_committed_sequence();
     co_await sleep_for(kIdleInterval);
-    check_replicas_before(committed_sequence);
   }
   announce_commit();
 }
@@ -248,18 +302,20 @@ void LogLeader::announce_commit() {
   send_requests();
 }
 
-const Record* LogLeader::find_last_uncommitted_record() const {
-  const uint64_t sequence = window_.get_last_sequence();
+const WindowRecord* LogLeader::find_last_uncommitted_record() const {
+  const Sequence sequence = window_.get_last_sequence();
   return sequence > window_.get_committed_sequence() ? &window_.get_record(sequence) : nullptr;
 }
 
-bool LogLeader::is_settled() const { return std::ranges::all_of(senders_, &ReplicaSender::is_settled); }
+bool LogLeader::is_fully_replicated() const {
+  return std::ranges::all_of(senders_, &ReplicaSender::is_fully_replicated);
+}
 
 bool LogLeader::has_lease() const { return has_lease_until(get_time() + 1ns); }
 
 bool LogLeader::is_lease_confirmed(uint64_t sequence) const {
   return replicas_.has_quorum(
-      [&](const Replica& replica) { return get_sender(replica).is_lease_confirmed(sequence); });
+      [&](const RemoteReplica& replica) { return get_sender(replica).is_lease_confirmed(sequence); });
 }
 
 void LogLeader::request_lease_confirmation(uint64_t sequence, Condition& answered) {
@@ -270,7 +326,7 @@ void LogLeader::request_lease_confirmation(uint64_t sequence, Condition& answere
 
 bool LogLeader::has_lease_until(TimePoint time) const {
   return replicas_.has_quorum(
-      [&](const Replica& replica) { return time <= get_sender(replica).get_lease_end_time(); });
+      [&](const RemoteReplica& replica) { return time <= get_sender(replica).get_lease_end_time(); });
 }
 
 TimePoint LogLeader::get_lease_end_time() const {
@@ -294,11 +350,12 @@ std::vector<wire::LogResponse> LogLeader::list_rejections() const {
 }
 
 bool LogLeader::has_accepting_quorum() const {
-  return replicas_.has_quorum([&](const Replica& replica) { return !get_sender(replica).get_rejection(); });
+  return replicas_.has_quorum(
+      [&](const RemoteReplica& replica) { return !get_sender(replica).get_rejection(); });
 }
 
 Duration LogLeader::get_commit_latency() const {
-  const uint64_t sequence = window_.get_last_urgent_sequence();
+  const Sequence sequence = window_.get_last_urgent_sequence();
   if (sequence <= window_.get_committed_sequence()) {
     return commit_latency_;
   }

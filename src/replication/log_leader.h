@@ -8,6 +8,9 @@
 
 namespace handoff::replication {
 
+// A flush waits while a quorum has more than this to send, which is more than bulk traffic leaves there.
+inline constexpr uint64_t kMaxGuestBacklogBytes = flow::kMaxWindowSize;
+
 // The callbacks run inside the leader, so they must not change or destroy it.
 struct LogObserver {
   // A replica refused the epoch, or a membership change may have made earlier refusals decisive.
@@ -19,7 +22,7 @@ struct LogObserver {
 };
 
 // Replicates and commits the records of a log whose epoch this holder has been granted.
-class LogLeader {
+class LogLeader final : private ReplicaSender::Leader {
  public:
   // The caller must call start_epoch next.
   LogLeader(ReplicaSet& replicas, const LogObserver& observer, LogTail tail);
@@ -27,7 +30,7 @@ class LogLeader {
 
   // Appends the first record of `epoch`. Precondition: no other holder has led the log since `tail` was read.
   // The records that withdraw_records has removed follow it.
-  void start_epoch(uint64_t epoch, Record record);
+  void start_epoch(Epoch epoch, WindowRecord record);
   // Sends the records so far even below the log's minimum epoch. Precondition: a release has reserved the
   // epoch, so that no other holder can have started it at another position, and none of them has guest data.
   void exempt_appended_records();
@@ -38,16 +41,22 @@ class LogLeader {
   // Removes those of them that nobody can have applied, because a full server may be refusing them. `poll`
   // has a quorum's votes for the next epoch. Precondition: it follows end_epoch, and start_epoch follows at
   // once.
-  void withdraw_records(const Poll& poll);
-  void append_record(Record record);
+  void withdraw_records(const QuorumResponse& poll);
+  void append_record(WindowRecord record);
   void apply_membership();
   void fail_uncommitted_records(const Error& error) { window_.fail_uncommitted_records(error); }
 
+  // Whether a record of `channel` may be appended: docs/internals/flow-control.md gives the rule.
+  bool has_capacity(Channel channel) const;
+  // The time in which a quorum would accept a flush now. It rises while storage does not answer.
+  Duration estimate_flush_latency() const;
+
   // Returns nullptr if all records have committed.
-  const Record* find_last_uncommitted_record() const;
+  const WindowRecord* find_last_uncommitted_record() const;
+  Sequence get_last_sequence() const { return window_.get_last_sequence(); }
   // Tells the replicas the commit sequence now, instead of once the log is idle.
   void announce_commit();
-  bool is_settled() const;
+  bool is_fully_replicated() const;
 
   // Pings the shards that have not replied after `time`, and appends to those that have restarted.
   void check_replica_starts(TimePoint time);
@@ -64,43 +73,60 @@ class LogLeader {
   bool has_accepting_quorum() const;
   // The latency of the last switchover or guest record, or its age if that is higher and it is uncommitted.
   Duration get_commit_latency() const;
+  // The lowest such latency since this holder has led the log; 0 before the first.
+  Duration get_min_commit_latency() const { return std::min(min_commit_latency_, commit_latency_); }
   // Whether such a record committed after `time`.
   bool has_latency_sample_since(TimePoint time) const { return latency_sample_time_ > time; }
-  bool has_uncommitted_urgent_record() const {
-    return window_.get_last_urgent_sequence() > window_.get_committed_sequence();
-  }
+  bool has_uncommitted_urgent_record() const { return window_.has_uncommitted_urgent_record(); }
+  // From the reply that committed the first record of the epoch.
+  const wire::FlowFeedback& get_epoch_start_feedback() const { return epoch_start_feedback_; }
 
  private:
-  friend class ReplicaSender;
+  Sequence get_epoch_start_sequence() const override { return epoch_start_sequence_; }
+  Sequence get_announcement_sequence() const override { return announcement_sequence_; }
+  bool is_commit_overdue() const override { return window_.get_committed_sequence() < due_sequence_; }
+  bool has_quorum_without(const ReplicaSender& sender) const override;
+  void handle_lease_renewal() override { observer_.on_lease_renewal(); }
+  void handle_progress() override { advance_commit(); }
+  void record_feedback(const wire::FlowFeedback& feedback) override;
+  void handle_rejection() override;
 
-  const ReplicaSender& get_sender(const Replica& replica) const;
+  const ReplicaSender& get_sender(const RemoteReplica& replica) const;
   // Whether a forced recovery requires a higher epoch. Appends then carry no records after exempt_sequence_.
   bool is_epoch_outdated() const;
   bool has_lease_until(TimePoint time) const;
-  uint64_t find_last_kept_sequence(const Poll& poll) const;
+  uint64_t find_last_kept_sequence(const QuorumResponse& poll) const;
   void update_senders();
   void send_requests();
   void advance_commit();
   void trim_window();
-  bool is_commit_overdue() const { return window_.get_committed_sequence() < due_sequence_; }
   void start_idle_timer();
-  // Pings the replicas that have not acknowledged `sequence`.
-  void check_replicas_before(uint64_t sequence);
   Task<> check_urgent_records();
   Task<> announce_commit_when_idle();
 
   ReplicaSet& replicas_;
   const LogObserver& observer_;
   RecordWindow window_;
+<<<<<<< released
   uint64_t epoch_start_sequence_ = 0;
   uint64_t exempt_sequence_ = 0;
   // The commit sequence that every replica must learn even if no further record follows.
   uint64_t announcement_sequence_ = 0;
+||||||| 3101ec1
+  uint64_t epoch_start_sequence_ = 0;
+  // The commit sequence that every replica must learn even if no further record follows.
+  uint64_t announcement_sequence_ = 0;
+=======
+  Sequence epoch_start_sequence_;
+  wire::FlowFeedback epoch_start_feedback_;
+  Sequence announcement_sequence_;
+>>>>>>> f59c5a9
   // The last switchover or guest record that is older than one check interval.
-  uint64_t due_sequence_ = 0;
+  Sequence due_sequence_;
   Duration commit_latency_ = 0s;
+  Duration min_commit_latency_ = Duration::max();
   TimePoint latency_sample_time_ = TimePoint::min();
-  std::vector<Record> withdrawn_records_;
+  std::vector<WindowRecord> withdrawn_records_;
   // Empty between end_epoch and start_epoch.
   std::vector<std::unique_ptr<ReplicaSender>> senders_;
   PayloadForwarder forwarder_{replicas_, window_, [this] { send_requests(); }};

@@ -1,20 +1,20 @@
 #include "replication/log_reader.h"
 
-#include "common/checksum.h"
-#include "common/guards.h"
-#include "io/backoff.h"
+#include "base/common/guards.h"
+#include "base/io/backoff.h"
+#include "base/memory/checksum.h"
 #include "protocol/extents.h"
 
 namespace handoff::replication {
 namespace {
 
 constexpr Duration kReadTimeout = 10s;
-constexpr Duration kHealthCheckInterval = 10ms;
+constexpr Duration kHedgeCheckInterval = 10ms;
 // A read is hedged after this multiple of the average latency, so that overload does not multiply the load.
 constexpr int kHedgeLatencyFactor = 4;
 constexpr Duration kHedgeDelayPerByte = 5ns;
-// The average lags behind a sudden overload. So each read also earns only this share of a hedge, and without
-// that budget, a read from a replica that answers pings is hedged much later.
+// The average lags behind a sudden overload. So each read adds only this share of its size to the hedge
+// budget. Without budget, a read from a replica that answers pings is hedged much later.
 constexpr uint64_t kHedgeBudgetDivisor = 10;
 constexpr uint64_t kMaxHedgeBudget = 16 * kMiB;
 constexpr Duration kHedgeDelayWithoutBudget = 500ms;
@@ -63,7 +63,7 @@ class HedgedRead {
       if (std::ranges::all_of(attempts_, [&](const Attempt& attempt) { return check_overdue(attempt); })) {
         start_next_attempt();
       }
-      co_await attempt_ended_.wait_until(get_time() + kHealthCheckInterval);
+      co_await attempt_ended_.wait_until(get_time() + kHedgeCheckInterval);
     }
     co_return std::move(*result_);
   }
@@ -71,18 +71,18 @@ class HedgedRead {
  private:
   // The most recent request to one replica.
   struct Attempt {
-    std::shared_ptr<Replica> replica;
+    std::shared_ptr<RemoteReplica> replica;
     TimePoint start_time;
     // kNoDeadline while the request is pending.
     TimePoint retry_time = kNoDeadline;
     bool is_corrupt = false;
   };
 
-  static void penalize_replica(Replica& replica) { replica.read_penalty_end = get_time() + 1s; }
+  static void penalize_replica(RemoteReplica& replica) { replica.read_penalty_end = get_time() + 1s; }
 
   uint64_t get_data_size() const { return request_.allocation_only() ? 0 : request_.length(); }
 
-  Attempt* find_attempt(const Replica& replica) {
+  Attempt* find_attempt(const RemoteReplica& replica) {
     const auto attempt = std::ranges::find_if(
         attempts_, [&](const Attempt& candidate) { return candidate.replica.get() == &replica; });
     return attempt == attempts_.end() ? nullptr : &*attempt;
@@ -96,8 +96,8 @@ class HedgedRead {
     ShardClient& shard = *attempt.replica->shard;
     shard.check_health();
     const auto byte_count = static_cast<int64_t>(get_data_size());
-    const Duration hedge_delay =
-        kHedgeLatencyFactor * context_.read_latencies[channel_] + byte_count * kHedgeDelayPerByte;
+    const Duration hedge_delay = kHedgeLatencyFactor * context_.read_latencies[channel_] +
+                                 byte_count * kHedgeDelayPerByte + context_.read_queue.estimate_delay();
     if (shard.is_responsive() && get_time() < attempt.start_time + hedge_delay) {
       return false;
     }
@@ -107,7 +107,7 @@ class HedgedRead {
   }
 
   // Lower is better.
-  auto get_rank(const Replica& replica) {
+  auto get_rank(const RemoteReplica& replica) {
     const Attempt* attempt = find_attempt(replica);
     return std::tuple(attempt ? attempt->retry_time : TimePoint::min(), !replica.shard->is_responsive(),
                       replica.matched_sequence < request_.minimum().sequence(),
@@ -116,7 +116,7 @@ class HedgedRead {
 
   void start_next_attempt() {
     const ReplicaList& candidates = replicas_.get_replicas();
-    std::shared_ptr<Replica> best;
+    std::shared_ptr<RemoteReplica> best;
     for (size_t index = 0; index < candidates.size(); ++index) {
       const auto& candidate = candidates[(rotation_ + index) % candidates.size()];
       if (!best || get_rank(*candidate) < get_rank(*best)) {
@@ -135,7 +135,7 @@ class HedgedRead {
     requests_.spawn(run_attempt(std::move(best)));
   }
 
-  Task<> run_attempt(std::shared_ptr<Replica> replica) {
+  Task<> run_attempt(std::shared_ptr<RemoteReplica> replica) {
     Result<VolumeContents> contents = co_await read_replica(*replica);
     Attempt& attempt = *find_attempt(*replica);
     attempt_ended_.notify_all();
@@ -160,7 +160,7 @@ class HedgedRead {
     });
   }
 
-  Task<Result<VolumeContents>> read_replica(Replica& replica) {
+  Task<Result<VolumeContents>> read_replica(RemoteReplica& replica) {
     request_.set_epoch(replicas_.get_epoch());
     CO_ASSIGN_OR_RETURN(const auto reply,
                         co_await replica.shard->call(wire::kRead, request_, channel_, kReadTimeout));
@@ -193,6 +193,17 @@ class HedgedRead {
   TaskScope requests_;
 };
 
+Task<Result<VolumeContents>> run_queued_read(ReplicaSet& replicas, const wire::ReadRequest& request) {
+  std::optional<storage_client::ReadQueue::Entry> entry;
+  if (!request.allocation_only() && request.length() >= flow::kQueueBudget) {
+    storage_client::ReadQueue& queue = replicas.get_context().read_queue;
+    co_await queue.wait_for_capacity(request.length());
+    entry.emplace(queue, request.length());
+  }
+  HedgedRead read(replicas, request);
+  co_return co_await read.run_attempts();
+}
+
 // For a range that is corrupt on every replica, possibly in different blocks.
 Task<Result<VolumeContents>> read_halves(ReplicaSet& replicas, wire::ReadRequest request) {
   const uint64_t end_offset = request.offset() + request.length();
@@ -209,8 +220,7 @@ Task<Result<VolumeContents>> read_halves(ReplicaSet& replicas, wire::ReadRequest
 }  // namespace
 
 Task<Result<VolumeContents>> read_log(ReplicaSet& replicas, wire::ReadRequest request) {
-  HedgedRead read(replicas, request);
-  Result<VolumeContents> contents = co_await read.run_attempts();
+  Result<VolumeContents> contents = co_await run_queued_read(replicas, request);
   if (!contents && contents.error().code == ErrorCode::kCorruption && !request.allocation_only() &&
       request.length() > kSectorSize) {
     co_return co_await read_halves(replicas, std::move(request));

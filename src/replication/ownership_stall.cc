@@ -2,7 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include "replication/ownership_group.h"
+#include "ownership/ownership_group.h"
 #include "replication/replicated_volume.h"
 
 namespace handoff::replication {
@@ -11,7 +11,7 @@ namespace {
 // A reacquisition on healthy storage takes milliseconds.
 constexpr Duration kReacquisitionStallDuration = 5s;
 
-bool is_reachable(const Replica& replica) { return replica.shard->is_reachable(); }
+bool is_reachable(const RemoteReplica& replica) { return replica.shard->is_reachable(); }
 
 IoStall describe_missing_quorum(const ReplicaSet& replicas) {
   IoStall stall;

@@ -13,7 +13,7 @@ constexpr Duration kStatusPollInterval = 250ms;
 constexpr uint64_t kMinBulkRecordSize = 32 * kKiB;
 
 struct Grant {
-  std::shared_ptr<Replica> replica;
+  std::shared_ptr<RemoteReplica> replica;
   CreditAccount& account;
   bool is_granted = false;
   bool is_pending = false;
@@ -35,7 +35,7 @@ std::vector<Grant> create_grants(const ReplicaSet& replicas, uint64_t cost) {
 }
 
 bool has_granting_quorum(const ReplicaSet& replicas, const std::vector<Grant>& grants) {
-  return replicas.has_quorum([&](const Replica& replica) {
+  return replicas.has_quorum([&](const RemoteReplica& replica) {
     return std::ranges::any_of(
         grants, [&](const Grant& grant) { return grant.is_granted && grant.replica.get() == &replica; });
   });

@@ -2,37 +2,34 @@
 
 #include <set>
 
-#include "io/combinators.h"
+#include "base/io/combinators.h"
 #include "replication/poll.h"
 
 namespace handoff::replication {
 namespace {
 
 Task<Result<>> verify_quorum_paths(ReplicaSet& replicas) {
-  std::set<uint64_t> verified_server_ids;
+  std::set<ServerId> verified_server_ids;
   std::string failures;
-  size_t pending_count = replicas.get_replicas().size();
-  Condition finished;
-  TaskScope checks;
-  for (const auto& replica : replicas.get_replicas()) {
-    checks.spawn([&, replica]() -> Task<> {
-      if (const Result<> result = co_await replica->shard->verify_path()) {
-        verified_server_ids.insert(replica->server.server_id());
-      } else {
-        failures += fmt::format("; {}: {}", replica->server.name(), result.error().message);
-      }
-      --pending_count;
-      finished.notify_all();
-    });
-  }
-  while (!replicas.has_quorum(
-      [&](const Replica& replica) { return verified_server_ids.contains(replica.server.server_id()); })) {
-    if (pending_count == 0) {
-      co_return make_error(ErrorCode::kUnavailable,
-                           "no quorum of storage servers exchanges full-size packets: log_id={}{}",
-                           replicas.get_log_id(), failures);
+  const auto verify_path = [&](std::shared_ptr<RemoteReplica> replica) -> Task<> {
+    if (const Result<> result = co_await replica->shard->verify_path()) {
+      verified_server_ids.insert(ServerId(replica->server.server_id()));
+    } else {
+      failures += fmt::format("; {}: {}", replica->server.name(), result.error().message);
     }
-    co_await finished.wait();
+  };
+  const auto has_quorum = [&] {
+    return replicas.has_quorum([&](const RemoteReplica& replica) {
+      return verified_server_ids.contains(ServerId(replica.server.server_id()));
+    });
+  };
+  co_await call_replicas(replicas, verify_path, [&](const auto& /*pending_server_ids*/) {
+    return has_quorum() ? std::optional(Duration()) : std::nullopt;
+  });
+  if (!has_quorum()) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "no quorum of storage servers exchanges full-size packets: log_id={}{}",
+                         replicas.get_log_id(), failures);
   }
   co_return {};
 }

@@ -16,21 +16,30 @@ class PayloadForwarder {
   PayloadForwarder(ReplicaSet& replicas, const RecordWindow& window, std::function<void()> on_progress)
       : replicas_(replicas), window_(window), on_progress_(std::move(on_progress)) {}
 
-  // Returns null if fewer than two replicas can take part.
-  std::shared_ptr<StagedPayload> start_transfer(const BufferList& payload);
-  // Ends every wait without calling on_progress.
-  void cancel_transfers();
+  // Returns null if the record takes the direct route. If it is urgent, its predecessors then take that route
+  // too. `size` is its size in the window.
+  std::shared_ptr<StagedPayload> start_transfer(const WindowRecord& record, uint64_t size);
+  // The size of the records whose payloads have been sent, and whose appends still wait for them.
+  uint64_t get_in_flight_bytes() const { return in_flight_bytes_; }
 
  private:
   struct Transfer {
     // The first one forwards to the others.
     ReplicaList participants;
     std::shared_ptr<StagedPayload> staged;
+    uint64_t size = 0;
+    BufferList payload;
+    Channel channel = kBulkChannel;
+    bool is_sent = false;
   };
   using TransferIterator = std::list<Transfer>::iterator;
 
   ReplicaList select_participants() const;
-  Task<> run_transfer(TransferIterator transfer, BufferList payload);
+  void raise_priority(Channel channel);
+  Task<> wait_for_window(TransferIterator transfer);
+  Task<> run_transfer(TransferIterator transfer, storage_client::FlowControl::Transfer flow_transfer);
+  // Ends every wait without calling on_progress.
+  void cancel_transfers();
   bool check_participants() const;
   Task<> monitor_participants();
 
@@ -38,6 +47,8 @@ class PayloadForwarder {
   const RecordWindow& window_;
   std::function<void()> on_progress_;
   std::list<Transfer> transfers_;
+  uint64_t in_flight_bytes_ = 0;
+  TaskScope window_waits_;
   TaskScope transfer_tasks_;
   TaskScope monitor_;
 };

@@ -1,7 +1,7 @@
 #include "replication/poll.h"
 
-#include "common/guards.h"
-#include "io/backoff.h"
+#include "base/common/guards.h"
+#include "base/io/backoff.h"
 #include "protocol/trust.h"
 
 namespace handoff::replication {
@@ -9,22 +9,24 @@ namespace {
 
 constexpr Duration kQuorumTimeout = 2s;
 
-bool has_matching_vote(const Poll& poll, const wire::StorageServer& server, const VotePredicate& predicate) {
+bool has_matching_vote(const QuorumResponse& poll, const wire::StorageServer& server,
+                       const VotePredicate& predicate) {
   return std::ranges::any_of(poll.votes, [&](const Vote& vote) {
     return vote.replica->server.server_id() == server.server_id() && predicate(vote);
   });
 }
 
-void add_reply(Poll& poll, ReplicaSet& replicas, const std::shared_ptr<Replica>& replica,
-               const Result<rpc::Reply<wire::LogResponse>>& reply) {
-  if (!reply) {
-    poll.failures += fmt::format("; {}: {}", replica->server.name(), reply.error().message);
+void add_reply(QuorumResponse& poll, ReplicaSet& replicas, const std::shared_ptr<RemoteReplica>& replica,
+               const Result<wire::LogResponse>& response) {
+  poll.failures += storage_client::describe_missing_vote(replica->server, response);
+  if (!response) {
     return;
   }
-  const wire::LogStatus status = reply->message.status();
-  replicas.adopt_membership(reply->message.state().membership());
+  const wire::LogStatus status = response->status();
+  replicas.adopt_membership(response->state().membership());
   poll.is_deleted |= status == wire::LOG_STATUS_DELETED;
   if (status == wire::LOG_STATUS_OK || status == wire::LOG_STATUS_STALE_EPOCH) {
+<<<<<<< released
     Vote& vote = poll.votes.emplace_back(replica, status == wire::LOG_STATUS_OK, reply->message.state(),
                                          reply->message.stamp().platform());
     replicas.record_vote(replica->server.server_id());
@@ -41,66 +43,93 @@ void add_reply(Poll& poll, ReplicaSet& replicas, const std::shared_ptr<Replica>&
     poll.failures += fmt::format("; {}: {}", replica->server.name(), wire::LogStatus_Name(status));
   } else if (const auto distrust = wire::describe_distrust(poll.votes.back().get_contribution())) {
     poll.failures += fmt::format("; {}: {}", replica->server.name(), *distrust);
+||||||| 3101ec1
+    poll.votes.push_back({replica, status == wire::LOG_STATUS_OK, reply->message.state()});
+  }
+  if (status == wire::LOG_STATUS_QUARANTINED) {
+    poll.quarantined_server_ids.insert(replica->server.server_id());
+  }
+  if (status == wire::LOG_STATUS_OK && reply->message.state().trust() != wire::REPLICA_TRUST_CONFIRMED) {
+    poll.failures += fmt::format(
+        "; {}: unconfirmed since its restart, and waits for the other replicas or for 'handoff storage "
+        "declare-lost'",
+        replica->server.name());
+  }
+  if (status != wire::LOG_STATUS_OK) {
+    poll.failures += fmt::format("; {}: {}", replica->server.name(), wire::LogStatus_Name(status));
+=======
+    poll.votes.push_back({replica, status == wire::LOG_STATUS_OK, response->state()});
+  }
+  if (status == wire::LOG_STATUS_QUARANTINED) {
+    poll.quarantined_server_ids.insert(ServerId(replica->server.server_id()));
+>>>>>>> f59c5a9
   }
 }
 
-bool is_decided(const Poll& poll, const std::set<uint64_t>& pending_server_ids,
+bool is_decided(const QuorumResponse& poll, const std::set<ServerId>& pending_server_ids,
                 const VotePredicate& is_sufficient) {
   if (pending_server_ids.empty() || poll.is_deleted || poll.has_quorum(is_sufficient)) {
     return true;
   }
   return poll.has_quorum() && !wire::has_quorum(poll.membership, [&](const wire::StorageServer& server) {
-           return pending_server_ids.contains(server.server_id()) ||
+           return pending_server_ids.contains(ServerId(server.server_id())) ||
                   has_matching_vote(poll, server, is_sufficient);
          });
 }
 
 template <typename Request>
-Task<Poll> poll_replicas(ReplicaSet& replicas, const rpc::Method<Request, wire::LogResponse>& method,
-                         Request request, VotePredicate is_sufficient, Duration straggler_timeout = {}) {
+Task<QuorumResponse> poll_replicas(ReplicaSet& replicas,
+                                   const rpc::Method<Request, wire::LogResponse>& method, Request request,
+                                   VotePredicate is_sufficient, Duration straggler_timeout = {}) {
   request.set_log_id(replicas.get_log_id());
   while (true) {
-    Poll poll;
+    QuorumResponse poll;
     poll.log_id = replicas.get_log_id();
     poll.membership = replicas.get_membership();
     poll.evidence = replicas.get_quorum_evidence();
     if constexpr (std::same_as<Request, wire::FenceRequest>) {
       request.set_membership_number(poll.membership.number());
     }
-    std::set<uint64_t> pending_server_ids;
-    Condition replied;
-    TaskScope calls;
-    for (const auto& replica : replicas.get_replicas()) {
-      pending_server_ids.insert(replica->server.server_id());
-      calls.spawn([&, replica]() -> Task<> {
-        add_reply(poll, replicas, replica, co_await replica->shard->call(method, request));
-        pending_server_ids.erase(replica->server.server_id());
-        replied.notify_all();
-      });
-    }
-    TimePoint deadline = kNoDeadline;
-    while (poll.membership.number() == replicas.get_membership().number()) {
-      if (is_decided(poll, pending_server_ids, is_sufficient)) {
-        // The first attach of a new disk has nothing to recover.
-        const bool has_records =
-            std::ranges::any_of(poll.votes, [](const Vote& vote) { return vote.state.last().epoch() > 0; });
-        deadline = std::min(deadline, get_time() + (has_records ? straggler_timeout : Duration()));
-      }
-      if (pending_server_ids.empty() || get_time() >= deadline) {
-        co_return std::move(poll);
-      }
-      co_await replied.wait_until(deadline);
+    const auto call_replica = [&](std::shared_ptr<RemoteReplica> replica) -> Task<> {
+      auto reply = co_await replica->shard->call(method, request);
+      add_reply(poll, replicas, replica,
+                reply ? Result<wire::LogResponse>(std::move(reply->message)) : Failure(reply.error()));
+    };
+    const auto is_current = [&] { return poll.membership.number() == replicas.get_membership().number(); };
+    co_await call_replicas(
+        replicas, call_replica, [&](const auto& pending_server_ids) -> std::optional<Duration> {
+          if (is_current() && !is_decided(poll, pending_server_ids, is_sufficient)) {
+            return std::nullopt;
+          }
+          // The first attach of a new disk has nothing to recover.
+          const bool has_records =
+              std::ranges::any_of(poll.votes, [](const Vote& vote) { return vote.state.last().epoch() > 0; });
+          return is_current() && has_records ? straggler_timeout : Duration();
+        });
+    if (is_current()) {
+      co_return std::move(poll);
     }
   }
 }
 
 }  // namespace
 
-bool Poll::has_quorum() const {
+Task<> call_replicas(const ReplicaSet& replicas, std::function<Task<>(std::shared_ptr<RemoteReplica>)> call,
+                     storage_client::DecisionRule rule) {
+  auto call_server = [members = replicas.get_replicas(),
+                      call = std::move(call)](const wire::StorageServer& server) {
+    return call(*std::ranges::find(members, server.server_id(),
+                                   [](const auto& replica) { return replica->server.server_id(); }));
+  };
+  return storage_client::call_until_decided(replicas.get_membership(), std::move(call_server),
+                                            std::move(rule));
+}
+
+bool QuorumResponse::has_quorum() const {
   return has_quorum([](const Vote&) { return true; });
 }
 
-bool Poll::has_quorum(const VotePredicate& predicate) const {
+bool QuorumResponse::has_quorum(const VotePredicate& predicate) const {
   wire::Position most_advanced;
   for (const Vote& vote : votes) {
     if (predicate(vote)) {
@@ -119,25 +148,25 @@ bool Poll::has_quorum(const VotePredicate& predicate) const {
   return wire::has_trusted_quorum(membership, get_contribution, evidence.get_reached_end(most_advanced));
 }
 
-bool Poll::is_in_every_quorum(const VotePredicate& predicate) const {
+bool QuorumResponse::is_in_every_quorum(const VotePredicate& predicate) const {
   return !wire::has_quorum(membership, [&](const wire::StorageServer& server) {
     return !has_matching_vote(*this, server, predicate);
   });
 }
 
-bool Poll::is_superseded(uint64_t epoch) const {
+bool QuorumResponse::is_superseded(Epoch epoch) const {
   return is_in_every_quorum([&](const Vote& vote) { return vote.state.promised_epoch() > epoch; });
 }
 
-uint64_t Poll::get_max_promised_epoch() const {
-  uint64_t epoch = 0;
+Epoch QuorumResponse::get_max_promised_epoch() const {
+  Epoch epoch;
   for (const Vote& vote : votes) {
-    epoch = std::max(epoch, vote.state.promised_epoch());
+    epoch = std::max(epoch, Epoch(vote.state.promised_epoch()));
   }
   return epoch;
 }
 
-wire::Position Poll::get_committed_position() const {
+wire::Position QuorumResponse::get_committed_position() const {
   wire::Position position;
   for (const Vote& vote : votes) {
     if (vote.is_accepted) {
@@ -147,7 +176,7 @@ wire::Position Poll::get_committed_position() const {
   return position;
 }
 
-const Vote* Poll::find_most_advanced() const {
+const Vote* QuorumResponse::find_most_advanced() const {
   const Vote* best = nullptr;
   for (const Vote& vote : votes) {
     if (vote.is_accepted && (best == nullptr || vote.get_last_position() > best->get_last_position())) {
@@ -157,7 +186,7 @@ const Vote* Poll::find_most_advanced() const {
   return best;
 }
 
-Failure Poll::make_quorum_error() const {
+Failure QuorumResponse::make_quorum_error() const {
   if (is_deleted) {
     return make_error(ErrorCode::kNotFound, "the log was deleted: log_id={}", log_id);
   }
@@ -165,11 +194,11 @@ Failure Poll::make_quorum_error() const {
                     failures);
 }
 
-Task<Poll> probe_replicas(ReplicaSet& replicas, VotePredicate is_sufficient) {
+Task<QuorumResponse> probe_replicas(ReplicaSet& replicas, VotePredicate is_sufficient) {
   return poll_replicas(replicas, wire::kProbe, wire::ProbeRequest(), std::move(is_sufficient));
 }
 
-Task<Poll> fence_replicas(ReplicaSet& replicas, Fence fence, VotePredicate is_sufficient) {
+Task<QuorumResponse> fence_replicas(ReplicaSet& replicas, Fence fence, VotePredicate is_sufficient) {
   wire::FenceRequest request;
   request.set_epoch(fence.epoch);
   request.set_max_promised_epoch(fence.max_promised_epoch);
@@ -181,12 +210,12 @@ Task<Poll> fence_replicas(ReplicaSet& replicas, Fence fence, VotePredicate is_su
                        fence.straggler_timeout);
 }
 
-Task<Result<Poll>> probe_quorum(ReplicaSet& replicas, Duration straggler_timeout) {
+Task<Result<QuorumResponse>> probe_quorum(ReplicaSet& replicas, Duration straggler_timeout) {
   const TimePoint deadline = get_time() + kQuorumTimeout;
   Backoff backoff(5ms, 200ms);
   while (true) {
-    Poll poll = co_await poll_replicas(replicas, wire::kProbe, wire::ProbeRequest(), &Vote::is_accepted,
-                                       straggler_timeout);
+    QuorumResponse poll = co_await poll_replicas(replicas, wire::kProbe, wire::ProbeRequest(),
+                                                 &Vote::is_accepted, straggler_timeout);
     if (poll.has_quorum() && !poll.is_deleted) {
       co_return std::move(poll);
     }

@@ -5,11 +5,12 @@
 #include <string>
 
 #include "replication/replica_set.h"
+#include "storage_client/quorum_call.h"
 
 namespace handoff::replication {
 
 struct Vote {
-  std::shared_ptr<Replica> replica;
+  std::shared_ptr<RemoteReplica> replica;
   // False if the replica rejected a fence.
   bool is_accepted = false;
   wire::ReplicaState state;
@@ -22,8 +23,8 @@ struct Vote {
 using VotePredicate = std::function<bool(const Vote&)>;
 
 // The answers of a log's replicas to one probe or fence, all under one membership.
-struct Poll {
-  uint64_t log_id = 0;
+struct QuorumResponse {
+  LogId log_id;
   wire::Membership membership;
   wire::QuorumEvidence evidence;
   std::vector<Vote> votes;
@@ -37,8 +38,8 @@ struct Poll {
   // Whether every quorum contains a replica whose vote satisfies `predicate`.
   bool is_in_every_quorum(const VotePredicate& predicate) const;
   // Whether every quorum contains a replica that has promised a higher epoch than `epoch`.
-  bool is_superseded(uint64_t epoch) const;
-  uint64_t get_max_promised_epoch() const;
+  bool is_superseded(Epoch epoch) const;
+  Epoch get_max_promised_epoch() const;
   wire::Position get_committed_position() const;
   // Returns the accepted vote with the highest last position, or nullptr if there is none.
   const Vote* find_most_advanced() const;
@@ -48,19 +49,23 @@ struct Poll {
 
 // The fields of wire::FenceRequest, and how long to wait for the remaining votes once the poll is decided.
 struct Fence {
-  uint64_t epoch = 0;
-  uint64_t max_promised_epoch = 0;
-  std::optional<uint64_t> max_record_epoch;
+  Epoch epoch;
+  Epoch max_promised_epoch;
+  std::optional<Epoch> max_record_epoch;
   Duration straggler_timeout{};
 };
 
+// storage_client::call_until_decided for the current replicas.
+Task<> call_replicas(const ReplicaSet& replicas, std::function<Task<>(std::shared_ptr<RemoteReplica>)> call,
+                     storage_client::DecisionRule rule);
+
 // Both return once a quorum has accepted (and satisfies `is_sufficient`), or once a quorum has voted and that
 // is impossible, or when all requests have ended. They adopt a newer membership and poll its replicas.
-Task<Poll> probe_replicas(ReplicaSet& replicas, VotePredicate is_sufficient = &Vote::is_accepted);
-Task<Poll> fence_replicas(ReplicaSet& replicas, Fence fence,
-                          VotePredicate is_sufficient = &Vote::is_accepted);
+Task<QuorumResponse> probe_replicas(ReplicaSet& replicas, VotePredicate is_sufficient = &Vote::is_accepted);
+Task<QuorumResponse> fence_replicas(ReplicaSet& replicas, Fence fence,
+                                    VotePredicate is_sufficient = &Vote::is_accepted);
 
 // Repeats the probe for a short time if no quorum answers.
-Task<Result<Poll>> probe_quorum(ReplicaSet& replicas, Duration straggler_timeout = {});
+Task<Result<QuorumResponse>> probe_quorum(ReplicaSet& replicas, Duration straggler_timeout = {});
 
 }  // namespace handoff::replication

@@ -5,14 +5,14 @@
 #include <optional>
 #include <set>
 
-#include "common/buffer.h"
-#include "common/result.h"
-#include "io/sync.h"
+#include "base/common/result.h"
+#include "base/io/sync.h"
+#include "base/memory/buffer.h"
 #include "protocol/limits.h"
 #include "protocol/position.h"
 #include "protocol/storage.pb.h"
-#include "replication/pool_counters.h"
 #include "replication/volume_store.h"
+#include "storage_client/pool_counters.h"
 
 namespace handoff::replication {
 
@@ -21,10 +21,10 @@ struct StagedPayload {
   std::string sha256;
   bool is_in_transit = true;
   // The servers that have the payload, and to which no append has named it yet.
-  std::set<uint64_t> server_ids{};
+  std::set<ServerId> server_ids{};
 };
 
-struct Record {
+struct WindowRecord {
   wire::LogRecord header;
   BufferList payload;
   PayloadRoute route = PayloadRoute::kFanOut;
@@ -47,7 +47,7 @@ struct Record {
 struct LogTail {
   // The predecessor of records[0].
   wire::Position committed;
-  std::vector<Record> records;
+  std::vector<WindowRecord> records;
 
   wire::Position get_last_position() const {
     return records.empty() ? committed : wire::decode_position(records.back().header.position());
@@ -57,46 +57,48 @@ struct LogTail {
 // The leader's records in memory: all uncommitted ones, and a bounded suffix of the committed ones.
 class RecordWindow {
  public:
-  RecordWindow(PoolCounters& counters, LogTail tail);
+  RecordWindow(storage_client::PoolCounters& counters, LogTail tail);
   ~RecordWindow();
   RecordWindow(const RecordWindow&) = delete;
   RecordWindow& operator=(const RecordWindow&) = delete;
 
   // The window holds the sequences in (base, last].
-  uint64_t get_base_sequence() const { return base_.sequence; }
-  uint64_t get_last_sequence() const { return base_.sequence + records_.size(); }
-  uint64_t get_committed_sequence() const { return committed_sequence_; }
-  const Record& get_record(uint64_t sequence) const { return records_[sequence - base_.sequence - 1]; }
+  Sequence get_base_sequence() const { return base_.sequence; }
+  Sequence get_last_sequence() const { return base_.sequence + records_.size(); }
+  Sequence get_committed_sequence() const { return committed_sequence_; }
+  const WindowRecord& get_record(Sequence sequence) const;
   // Precondition: `sequence` is in [base, last].
-  wire::Position get_position(uint64_t sequence) const;
+  wire::Position get_position(Sequence sequence) const;
   bool contains_position(wire::Position position) const;
   // Returns the memory size of the window's records in (from_sequence, to_sequence].
-  uint64_t get_size_between(uint64_t from_sequence, uint64_t to_sequence) const;
+  uint64_t get_size_between(Sequence from_sequence, Sequence to_sequence) const;
 
   // Returns the most urgent class of the record at `sequence` and of those that wait behind it.
-  wire::TrafficClass get_inherited_class(uint64_t sequence) const;
+  wire::TrafficClass get_inherited_class(Sequence sequence) const;
   // The last switchover or guest record, or 0.
-  uint64_t get_last_urgent_sequence() const;
+  Sequence get_last_urgent_sequence() const;
+  bool has_uncommitted_record() const { return get_last_sequence() > committed_sequence_; }
+  bool has_uncommitted_urgent_record() const { return get_last_urgent_sequence() > committed_sequence_; }
 
   // Gives `record` the next sequence.
-  void add_record(uint64_t epoch, Record record);
+  WindowRecord& add_record(Epoch epoch, WindowRecord record);
   // Marks the first uncommitted record of the window as committed, and returns it.
-  const Record& commit_next_record();
+  const WindowRecord& commit_next_record();
   // Removes and returns the records after `sequence`. Precondition: none of them has committed.
-  std::vector<Record> take_records_after(uint64_t sequence);
+  std::vector<WindowRecord> take_records_after(uint64_t sequence);
   void fail_uncommitted_records(const Error& error);
   // Drops the committed records up to unneeded_sequence, and further ones while a size limit is exceeded.
-  void trim_records(uint64_t unneeded_sequence);
+  void trim_records(Sequence unneeded_sequence);
 
  private:
-  uint64_t get_end_offset(uint64_t sequence) const;
+  uint64_t get_end_offset(Sequence sequence) const;
 
-  PoolCounters& counters_;
+  storage_client::PoolCounters& counters_;
   wire::Position base_;
   uint64_t base_offset_ = 0;
-  uint64_t committed_sequence_;
-  std::deque<Record> records_;
-  std::array<uint64_t, wire::TrafficClass_ARRAYSIZE> last_sequences_by_class_{};
+  Sequence committed_sequence_;
+  std::deque<WindowRecord> records_;
+  std::array<Sequence, wire::TrafficClass_ARRAYSIZE> last_sequences_by_class_{};
 };
 
 }  // namespace handoff::replication

@@ -1,7 +1,7 @@
 #include "replication/recovery.h"
 
-#include "common/checksum.h"
-#include "common/guards.h"
+#include "base/common/guards.h"
+#include "base/memory/checksum.h"
 #include "protocol/extents.h"
 
 namespace handoff::replication {
@@ -14,8 +14,8 @@ Result<> add_tail_records(LogTail& tail, const rpc::Reply<wire::ReadTailResponse
     ASSIGN_OR_RETURN(const auto extents,
                      wire::decode_extents(header.extents(), kMaxDiskSize, ExtentKind::kLost));
     const uint64_t size = std::min(wire::get_payload_size(extents), payload.size() - offset);
-    const uint64_t expected_sequence = tail.get_last_position().sequence + 1;
-    Record& record = tail.records.emplace_back();
+    const Sequence expected_sequence = tail.get_last_position().sequence + 1;
+    WindowRecord& record = tail.records.emplace_back();
     record.header = header;
     record.payload = {payload.slice(offset, size)};
     offset += size;
@@ -29,7 +29,7 @@ Result<> add_tail_records(LogTail& tail, const rpc::Reply<wire::ReadTailResponse
 }
 
 // The uncommitted records are read into memory, so that the new epoch survives the loss of `source`.
-Task<Result<LogTail>> read_tail(const Poll& poll, const Vote& source) {
+Task<Result<LogTail>> read_tail(const QuorumResponse& poll, const Vote& source) {
   const wire::Position last = source.get_last_position();
   LogTail tail{poll.get_committed_position(), {}};
   if (!is_guard_enabled("tail_recovery")) {
@@ -67,7 +67,7 @@ Task<Result<LogTail>> read_tail(const Poll& poll, const Vote& source) {
 }
 
 bool is_intact(const Result<LogTail>& tail) {
-  return tail && std::ranges::none_of(tail->records, [](const Record& record) {
+  return tail && std::ranges::none_of(tail->records, [](const WindowRecord& record) {
            return std::ranges::count(record.header.extents().kinds(),
                                      static_cast<uint32_t>(ExtentKind::kLost)) > 0;
          });
@@ -75,7 +75,7 @@ bool is_intact(const Result<LogTail>& tail) {
 
 // Any fenced quorum is sufficient. If full servers would keep the longest tail from committing, and the other
 // votes are such a quorum, that tail has never committed and its vote is dropped.
-void drop_refused_tail(Poll& poll) {
+void drop_refused_tail(QuorumResponse& poll) {
   const wire::Position last = poll.find_most_advanced()->get_last_position();
   const wire::Position committed = poll.get_committed_position();
   const VotePredicate lacks_tail = [&](const Vote& vote) {
@@ -98,9 +98,9 @@ void drop_refused_tail(Poll& poll) {
 
 Task<Recovery> recover_log(ReplicaSet& replicas, Fence fence, VotePredicate is_preferred) {
   // Any fenced quorum is sufficient, so a replica whose tail no voter can return is left out.
-  std::set<uint64_t> excluded_server_ids;
+  std::set<ServerId> excluded_server_ids;
   const auto is_usable = [&](const Vote& vote) {
-    return vote.is_accepted && !excluded_server_ids.contains(vote.replica->server.server_id());
+    return vote.is_accepted && !excluded_server_ids.contains(ServerId(vote.replica->server.server_id()));
   };
   const auto is_sufficient = [&](const Vote& vote) {
     return is_usable(vote) && (!is_preferred || is_preferred(vote));
@@ -108,17 +108,17 @@ Task<Recovery> recover_log(ReplicaSet& replicas, Fence fence, VotePredicate is_p
   std::optional<Error> tail_error;
   // The last resort, once every quorum has a replica with a corrupt tail: it costs those sectors instead of
   // the log. Until then, an absent replica may have an intact copy, or show that the record never committed.
-  std::set<uint64_t> damaged_server_ids;
+  std::set<ServerId> damaged_server_ids;
   std::optional<Recovery> damaged_recovery;
   while (true) {
-    Poll poll = co_await fence_replicas(replicas, fence, is_sufficient);
+    QuorumResponse poll = co_await fence_replicas(replicas, fence, is_sufficient);
     if (is_preferred && poll.has_quorum(is_sufficient)) {
       std::erase_if(poll.votes, std::not_fn(is_preferred));
     }
     std::erase_if(poll.votes, [&](const Vote& vote) { return vote.is_accepted && !is_usable(vote); });
     if (!poll.has_quorum(&Vote::is_accepted)) {
       const auto may_be_intact = [&](const wire::StorageServer& server) {
-        return !damaged_server_ids.contains(server.server_id());
+        return !damaged_server_ids.contains(ServerId(server.server_id()));
       };
       if (damaged_recovery && !wire::has_quorum(poll.membership, may_be_intact)) {
         co_return std::move(*damaged_recovery);
@@ -140,7 +140,7 @@ Task<Recovery> recover_log(ReplicaSet& replicas, Fence fence, VotePredicate is_p
     if (is_intact(tail)) {
       co_return Recovery{std::move(poll), std::move(tail)};
     }
-    excluded_server_ids.insert(source.replica->server.server_id());
+    excluded_server_ids.insert(ServerId(source.replica->server.server_id()));
     if (!tail) {
       tail_error = tail.error();
       continue;
@@ -150,7 +150,7 @@ Task<Recovery> recover_log(ReplicaSet& replicas, Fence fence, VotePredicate is_p
         fmt::format(
             "the last records on {} are corrupt, and another replica is absent or unconfirmed: log_id={}",
             source.replica->server.name(), poll.log_id)};
-    damaged_server_ids.insert(source.replica->server.server_id());
+    damaged_server_ids.insert(ServerId(source.replica->server.server_id()));
     if (!damaged_recovery) {
       damaged_recovery.emplace(Recovery{std::move(poll), std::move(tail)});
     }
@@ -158,7 +158,7 @@ Task<Recovery> recover_log(ReplicaSet& replicas, Fence fence, VotePredicate is_p
 }
 
 Task<Recovery> recover_ownership_log(ReplicaSet& replicas, Fence fence, VotePredicate is_preferred) {
-  if (Poll poll = co_await fence_replicas(replicas, fence); !poll.has_quorum(&Vote::is_accepted)) {
+  if (QuorumResponse poll = co_await fence_replicas(replicas, fence); !poll.has_quorum(&Vote::is_accepted)) {
     Failure failure = poll.make_quorum_error();
     co_return Recovery{std::move(poll), std::move(failure)};
   }

@@ -7,7 +7,7 @@ namespace handoff::replication {
 
 struct Recovery {
   // The accepted votes are those on which `tail` is based.
-  Poll poll;
+  QuorumResponse poll;
   // The tail of the most advanced fenced replica. An error unless a quorum accepted the fence.
   Result<LogTail> tail;
 };

@@ -1,12 +1,11 @@
 #include "replication/replica_sender.h"
 
-#include "io/combinators.h"
+#include "base/common/log.h"
 #include "protocol/min_epoch.h"
-#include "replication/log_leader.h"
 
 namespace handoff::replication {
-namespace {
 
+<<<<<<< released
 // The transfer continues after a timeout, and the next request joins it.
 constexpr Duration kCatchUpTimeout = 10s;
 constexpr Duration kQuorumCheckInterval = 15ms;
@@ -20,19 +19,36 @@ constexpr size_t kMaxPendingRequestCount = 64;
 constexpr uint64_t kBacklogCreditSize = 128 * kKiB;
 // A replica that lacks more committed bytes is lagging.
 constexpr uint64_t kMaxUrgentBacklogBytes = 256 * kKiB;
+||||||| 3101ec1
+// The transfer continues after a timeout, and the next request joins it.
+constexpr Duration kCatchUpTimeout = 10s;
+constexpr Duration kQuorumCheckInterval = 15ms;
+constexpr uint64_t kMaxBatchBytes = 1 * kMiB;
+constexpr uint64_t kMaxBatchRecordCount = 64;
+// Per channel.
+constexpr uint64_t kMaxPendingBytes = 16 * kMiB;
+constexpr size_t kMaxPendingRequestCount = 64;
+// Small records of a backlog share one grant, and thus one append.
+constexpr uint64_t kBacklogCreditSize = 128 * kKiB;
+// A replica that lacks more committed bytes is lagging.
+constexpr uint64_t kMaxUrgentBacklogBytes = 256 * kKiB;
+=======
+using storage_client::FlowControl;
+>>>>>>> f59c5a9
 
+<<<<<<< released
 // Every quorum has each committed record, unless an operator has recovered the log from a minority that
 // lacked it. Without such a recovery, an unconfirmed or virtual server may have been rolled back, and the
 // third have the record.
 Task<bool> check_record_is_lost(ReplicaSet& replicas, wire::Position committed) {
   if (replicas.has_quorum(
-          [&](const Replica& replica) { return replica.matched_sequence >= committed.sequence; })) {
+          [&](const RemoteReplica& replica) { return replica.matched_sequence >= committed.sequence; })) {
     co_return false;
   }
   const uint64_t membership_number = replicas.get_membership().number();
   const bool was_recovered = wire::get_min_epoch(membership_number) > committed.epoch;
   std::map<uint64_t, wire::Contribution> lacking_servers;
-  const auto probe_replica = [&](std::shared_ptr<Replica> replica) -> Task<Result<>> {
+  const auto probe_replica = [&](std::shared_ptr<RemoteReplica> replica) -> Task<Result<>> {
     wire::ProbeRequest request;
     request.set_log_id(replicas.get_log_id());
     CO_ASSIGN_OR_RETURN(const auto reply, co_await replica->shard->call(wire::kProbe, std::move(request)));
@@ -62,17 +78,59 @@ Task<bool> check_record_is_lost(ReplicaSet& replicas, wire::Position committed) 
 
 }  // namespace
 
-ReplicaSender::ReplicaSender(LogLeader& leader, std::shared_ptr<Replica> replica)
+ReplicaSender::ReplicaSender(LogLeader& leader, std::shared_ptr<RemoteReplica> replica)
+||||||| 3101ec1
+// Every quorum has each committed record, unless an operator has recovered the log from a minority that
+// lacked it.
+Task<bool> check_record_is_lost(ReplicaSet& replicas, uint64_t committed_sequence) {
+  if (replicas.has_quorum(
+          [&](const RemoteReplica& replica) { return replica.matched_sequence >= committed_sequence; })) {
+    co_return false;
+  }
+  const uint64_t membership_number = replicas.get_membership().number();
+  std::set<uint64_t> lacking_server_ids;
+  const auto probe_replica = [&](std::shared_ptr<RemoteReplica> replica) -> Task<Result<>> {
+    wire::ProbeRequest request;
+    request.set_log_id(replicas.get_log_id());
+    CO_ASSIGN_OR_RETURN(const auto reply, co_await replica->shard->call(wire::kProbe, std::move(request)));
+    const wire::ReplicaState& state = reply.message.state();
+    if (reply.message.status() == wire::LOG_STATUS_OK && state.membership().number() == membership_number &&
+        state.last().sequence() < committed_sequence) {
+      lacking_server_ids.insert(replica->server.server_id());
+    }
+    co_return {};
+  };
+  std::vector<Task<Result<>>> probes;
+  for (const auto& replica : replicas.get_replicas()) {
+    if (replica->shard->is_reachable() && replica->shard->is_responsive()) {
+      probes.push_back(probe_replica(replica));
+    }
+  }
+  // A replica that does not answer is not counted.
+  std::ignore = co_await run_all(std::move(probes));
+  co_return replicas.get_membership().number() ==
+      membership_number&& replicas.has_quorum([&](const RemoteReplica& replica) {
+        return lacking_server_ids.contains(replica.server.server_id());
+      });
+}
+
+}  // namespace
+
+ReplicaSender::ReplicaSender(LogLeader& leader, std::shared_ptr<RemoteReplica> replica)
+=======
+ReplicaSender::ReplicaSender(Leader& leader, ReplicaSet& replicas, const RecordWindow& window,
+                             std::shared_ptr<RemoteReplica> replica, bool has_lease)
+>>>>>>> f59c5a9
     : leader_(leader),
-      replicas_(leader.replicas_),
-      window_(leader.window_),
+      replicas_(replicas),
+      window_(window),
       replica_(std::move(replica)),
       sent_sequence_(window_.get_committed_sequence()) {
-  if (leader_.observer_.on_lease_renewal) {
+  if (has_lease) {
     lease_.emplace(replicas_.get_context().heartbeats, *replica_->shard, replicas_.get_log_id(),
                    replicas_.get_epoch(), [this] {
                      send_requests();
-                     leader_.observer_.on_lease_renewal();
+                     leader_.handle_lease_renewal();
                    });
   }
 }
@@ -84,37 +142,54 @@ void ReplicaSender::drop_lease() {
   }
 }
 
-uint64_t ReplicaSender::get_unneeded_sequence() const {
-  return rejection_ || is_unreachable_ ? window_.get_last_sequence() : replica_->matched_sequence;
+Sequence ReplicaSender::get_unneeded_sequence() const {
+  const bool needs_records = state_ != State::kRejected && state_ != State::kDisconnected;
+  return needs_records ? replica_->matched_sequence : window_.get_last_sequence();
 }
 
-bool ReplicaSender::is_settled() const {
-  return rejection_ || !replica_->shard->is_responsive() ||
+bool ReplicaSender::is_fully_replicated() const {
+  return state_ == State::kRejected || !replica_->shard->is_responsive() ||
          announced_sequence_ == window_.get_last_sequence();
+}
+
+bool ReplicaSender::is_lagging() const {
+  return window_.get_size_between(replica_->matched_sequence, window_.get_committed_sequence()) >
+         flow::kQueueBudget;
+}
+
+uint64_t ReplicaSender::get_backlog_bytes() const {
+  return window_.get_size_between(state_ == State::kReplicating ? sent_sequence_ : replica_->matched_sequence,
+                                  window_.get_last_sequence());
+}
+
+bool ReplicaSender::is_awaited() const {
+  return state_ == State::kReplicating && replica_->shard->get_health() == Health::kHealthy;
+}
+
+uint64_t ReplicaSender::get_awaited_bytes() const {
+  const uint64_t backlog_bytes = is_awaited() ? get_backlog_bytes() : 0;
+  return backlog_bytes - std::min(backlog_bytes, excused_bytes_);
+}
+
+void ReplicaSender::handle_new_record(uint64_t size, Channel channel) {
+  if (channel != kBulkChannel || !is_awaited()) {
+    excused_bytes_ += size;
+  }
+}
+
+flow::Window& ReplicaSender::get_flow_window(Channel channel) const {
+  return replica_->shard->get_flow_control().get_window(storage_client::get_append_flow(channel));
 }
 
 bool ReplicaSender::has_pending_requests() const {
   return std::ranges::any_of(loads_, [](const Load& load) { return load.request_count > 0; });
 }
 
-bool ReplicaSender::is_lagging() const {
-  return window_.get_size_between(replica_->matched_sequence, window_.get_committed_sequence()) >
-         kMaxUrgentBacklogBytes;
-}
-
-// Whether the other replicas are likely to commit without this one.
-bool ReplicaSender::has_other_quorum() const {
-  return replicas_.has_quorum([&](const Replica& peer) {
-    const ReplicaSender& sender = leader_.get_sender(peer);
-    return &sender != this && !sender.is_paused_ && !sender.rejection_ && !sender.is_lagging() &&
-           peer.shard->is_responsive() && !peer.shard->are_appends_stalled();
-  });
-}
-
 // The backlog of a lagging replica stays off the urgent connections unless a commit appears to need it.
-wire::TrafficClass ReplicaSender::get_traffic_class(uint64_t sequence) const {
+wire::TrafficClass ReplicaSender::get_traffic_class(Sequence sequence) const {
   const wire::TrafficClass inherited_class = window_.get_inherited_class(sequence);
-  const bool is_deferred = is_lagging() && (!leader_.is_commit_overdue() || has_other_quorum());
+  const bool is_deferred =
+      is_lagging() && (!leader_.is_commit_overdue() || leader_.has_quorum_without(*this));
   return is_deferred ? std::max(inherited_class, wire::TRAFFIC_CLASS_WRITEBACK) : inherited_class;
 }
 
@@ -123,15 +198,11 @@ bool ReplicaSender::can_send(Channel channel) const {
     return false;
   }
   // A request that overtakes its predecessor causes a resend, which only a more urgent one justifies.
-  for (size_t index = 0; index < channel; ++index) {
-    if (loads_[index].byte_count > 0) {
-      return false;
-    }
-  }
-  return loads_[channel].request_count < kMaxPendingRequestCount &&
-         loads_[channel].byte_count < kMaxPendingBytes;
+  return std::ranges::none_of(std::span(loads_).first(channel),
+                              [](const Load& load) { return load.cost > 0; });
 }
 
+<<<<<<< released
 // A full server fails an append that has data, which discards the pending acknowledgements and the commit
 // sequence. It must acknowledge and apply the earlier records first, because those may free space.
 bool ReplicaSender::has_unacknowledged_progress() const {
@@ -141,36 +212,29 @@ bool ReplicaSender::has_unacknowledged_progress() const {
 }
 
 bool ReplicaSender::is_record_held(uint64_t sequence) const {
-  const Record& record = window_.get_record(sequence);
+||||||| 3101ec1
+bool ReplicaSender::is_payload_in_transit(uint64_t sequence) const {
+=======
+bool ReplicaSender::is_sendable(Sequence sequence) const {
+  if (sequence > window_.get_last_sequence()) {
+    return false;
+  }
+>>>>>>> f59c5a9
+  const WindowRecord& record = window_.get_record(sequence);
+<<<<<<< released
   return (leader_.is_epoch_outdated() && sequence > leader_.exempt_sequence_) ||
          (record.staged && record.staged->is_in_transit) ||
          (!record.payload.empty() && has_unacknowledged_progress());
+||||||| 3101ec1
+  return record.staged && record.staged->is_in_transit;
+=======
+  return !record.staged || !record.staged->is_in_transit;
+>>>>>>> f59c5a9
 }
 
-bool ReplicaSender::has_credit(uint64_t sequence) const {
-  return get_channel(get_traffic_class(sequence)) != kBulkChannel ||
-         window_.get_record(sequence).get_cost() <= replica_->credit;
-}
-
-// For records that were appended without this replica's grant, or that it receives a second time.
-void ReplicaSender::request_credit() {
-  if (std::exchange(is_awaiting_credit_, true)) {
-    return;
-  }
-  replica_->shard->record_append_start();
-  const uint64_t backlog_bytes = window_.get_size_between(sent_sequence_, window_.get_last_sequence());
-  const uint64_t cost = std::max(window_.get_record(sent_sequence_ + 1).get_cost() - replica_->credit,
-                                 std::min(backlog_bytes, kBacklogCreditSize));
-  tasks_.spawn([this, cost]() -> Task<> {
-    CreditAccount& account = replicas_.get_context().get_credit_account(*replica_->shard);
-    if (!co_await account.spend_credit(cost)) {
-      restart_after(wait_before_retry());
-      co_return;
-    }
-    is_awaiting_credit_ = false;
-    replica_->credit += cost;
-    send_requests();
-  });
+bool ReplicaSender::is_staged(Sequence sequence) const {
+  const WindowRecord& record = window_.get_record(sequence);
+  return record.staged && record.staged->server_ids.contains(ServerId(replica_->server.server_id()));
 }
 
 // An append without records raises the class of the pending ones, verifies the replica's log, announces the
@@ -182,48 +246,121 @@ bool ReplicaSender::needs_empty_append() const {
   }
   const bool is_unverified = replica_->matched_sequence < sent_sequence_;
   if (has_pending_requests()) {
-    return is_unverified && get_traffic_class(sent_sequence_) < sent_class_;
+    return is_unverified && sent_sequence_ == window_.get_last_sequence() &&
+           get_traffic_class(sent_sequence_) < sent_class_;
   }
+<<<<<<< released
   return is_unverified || announced_sequence_ < leader_.announcement_sequence_ ||
          (lease_ && !lease_->is_renewable()) || has_unacknowledged_progress() ||
          accepted_start_id_ != replica_->shard->get_witness().start_id();
+||||||| 3101ec1
+  return is_unverified || announced_sequence_ < leader_.announcement_sequence_ ||
+         (lease_ && !lease_->is_renewable());
+=======
+  return is_unverified || announced_sequence_ < leader_.get_announcement_sequence() ||
+         (lease_ && !lease_->is_renewable());
+>>>>>>> f59c5a9
+}
+
+// Returns nullopt if no record can be sent, whatever the path's windows admit.
+std::optional<ReplicaSender::Batch> ReplicaSender::plan_batch() const {
+  if (sent_sequence_ < window_.get_base_sequence() || !is_sendable(sent_sequence_ + 1)) {
+    return std::nullopt;
+  }
+  Batch batch{.traffic_class = get_traffic_class(sent_sequence_ + 1),
+              .previous_sequence = sent_sequence_,
+              .last_sequence = sent_sequence_ + 1,
+              .cost = window_.get_record(sent_sequence_ + 1).get_cost()};
+  // Overtaken appends are sent again with their payloads, which the link of a forwarding host has no room
+  // for.
+  const bool would_overtake = std::ranges::any_of(std::span(loads_).subspan(batch.get_channel() + 1),
+                                                  [](const Load& load) { return load.cost > 0; });
+  if (!can_send(batch.get_channel()) || (would_overtake && is_staged(batch.last_sequence))) {
+    return std::nullopt;
+  }
+  // A request names at most one staged payload, and then has no other record.
+  const uint64_t max_cost =
+      is_staged(batch.last_sequence)
+          ? 0
+          : std::min(get_flow_window(batch.get_channel()).get_transfer_size(), wire::kMaxRecordPayloadSize);
+  for (Sequence sequence = batch.last_sequence + 1;
+       is_sendable(sequence) && !is_staged(sequence) && get_traffic_class(sequence) == batch.traffic_class &&
+       batch.cost + window_.get_record(sequence).get_cost() <= max_cost;
+       ++sequence) {
+    batch.cost += window_.get_record(sequence).get_cost();
+    batch.last_sequence = sequence;
+  }
+  return batch;
 }
 
 void ReplicaSender::send_requests() {
-  if (is_paused_ || rejection_) {
+  if (state_ != State::kReplicating) {
     return;
   }
   if (sent_sequence_ < window_.get_base_sequence()) {
+    cancel_wait_for_window();
     if (has_pending_requests()) {
       return;
     }
     sent_sequence_ = window_.get_last_sequence();
   }
+<<<<<<< released
   while (sent_sequence_ < window_.get_last_sequence() && !is_record_held(sent_sequence_ + 1)) {
     const wire::TrafficClass traffic_class = get_traffic_class(sent_sequence_ + 1);
     if (!can_send(get_channel(traffic_class))) {
+||||||| 3101ec1
+  while (sent_sequence_ < window_.get_last_sequence() && !is_payload_in_transit(sent_sequence_ + 1)) {
+    const wire::TrafficClass traffic_class = get_traffic_class(sent_sequence_ + 1);
+    if (!can_send(get_channel(traffic_class))) {
+=======
+  while (const std::optional<Batch> batch = plan_batch()) {
+    const Channel channel = batch->get_channel();
+    if (awaited_channel_ == channel) {
+>>>>>>> f59c5a9
       return;
     }
-    if (!has_credit(sent_sequence_ + 1)) {
-      request_credit();
+    cancel_wait_for_window();
+    std::optional<flow::Window::Permit> permit = get_flow_window(channel).try_acquire(batch->cost);
+    if (!permit) {
+      awaited_channel_ = channel;
+      window_wait_.spawn(wait_for_window(channel, batch->cost));
       return;
     }
-    send_batch(traffic_class);
+    send_batch(*batch, std::move(permit));
   }
-  if (needs_empty_append()) {
-    send_batch(get_traffic_class(sent_sequence_));
+  if (!is_sendable(sent_sequence_ + 1) && needs_empty_append()) {
+    send_batch({get_traffic_class(sent_sequence_), sent_sequence_, sent_sequence_}, std::nullopt);
   }
 }
 
-void ReplicaSender::send_batch(wire::TrafficClass traffic_class) {
-  const uint64_t previous_sequence = sent_sequence_;
+void ReplicaSender::cancel_wait_for_window() {
+  window_wait_.cancel_all();
+  awaited_channel_.reset();
+}
+
+Task<> ReplicaSender::wait_for_window(Channel channel, uint64_t cost) {
+  std::optional<flow::Window::Permit> permit = co_await get_flow_window(channel).acquire(cost);
+  awaited_channel_.reset();
+  if (const std::optional<Batch> batch = plan_batch(); batch && batch->get_channel() == channel) {
+    permit->set_size(batch->cost);
+    send_batch(*batch, std::exchange(permit, std::nullopt));
+  }
+  permit.reset();
+  send_requests();
+}
+
+void ReplicaSender::send_batch(const Batch& batch, std::optional<flow::Window::Permit> permit) {
+  const Channel channel = batch.get_channel();
+  FlowControl::Transfer transfer =
+      replica_->shard->start_transfer(storage_client::get_append_flow(channel), std::move(permit));
   wire::AppendRequest request;
   request.set_log_id(replicas_.get_log_id());
   request.set_membership_number(replicas_.get_membership().number());
   request.set_epoch(replicas_.get_epoch());
   *request.mutable_holder() = replicas_.get_context().holder;
-  *request.mutable_previous() = wire::encode_position(window_.get_position(previous_sequence));
+  *request.mutable_previous() = wire::encode_position(window_.get_position(batch.previous_sequence));
   request.set_commit_sequence(window_.get_committed_sequence());
+<<<<<<< released
   request.set_traffic_class(traffic_class);
   request.set_vouched_start_id(replica_->vouched_start_id);
 
@@ -253,35 +390,89 @@ BufferList ReplicaSender::add_records(wire::AppendRequest& request) {
            get_traffic_class(sequence) == request.traffic_class() && has_credit(sequence) &&
            (staged == nullptr || !staged->server_ids.contains(replica_->server.server_id()));
   };
-  BufferList payload;
-  while (sent_sequence_ < max_sequence && !is_record_held(sent_sequence_ + 1) &&
-         (request.records().empty() || can_share_request(sent_sequence_ + 1))) {
-    const Record& record = window_.get_record(++sent_sequence_);
-    // A grant is for an estimated cost, and the surpluses must not add up.
-    const bool is_last = sent_sequence_ == window_.get_last_sequence();
-    replica_->credit -= is_last ? replica_->credit : std::min(replica_->credit, record.get_cost());
-    *request.add_records() = record.header;
-    if (record.staged && record.staged->server_ids.erase(replica_->server.server_id()) > 0) {
-      request.set_payload_sha256(record.staged->sha256);
-      break;
-    }
-    payload.insert(payload.end(), record.payload.begin(), record.payload.end());
-  }
-  return payload;
+||||||| 3101ec1
+  request.set_traffic_class(traffic_class);
+
+  BufferList payload = add_records(request);
+  sent_class_ = traffic_class;
+
+  const Batch batch{.previous_sequence = previous_sequence,
+                    .last_sequence = sent_sequence_,
+                    .commit_sequence = std::min(request.commit_sequence(), sent_sequence_),
+                    .byte_count = window_.get_size_between(previous_sequence, sent_sequence_),
+                    .channel = get_channel(traffic_class),
+                    .lease_stamp = lease_ ? lease_->create_append_stamp() : ReplicaLease::AppendStamp()};
+  replica_->shard->record_append_start();
+  ++loads_[batch.channel].request_count;
+  loads_[batch.channel].byte_count += batch.byte_count;
+  tasks_.spawn(run_append(batch, std::move(request), std::move(payload)));
 }
 
-Task<> ReplicaSender::run_append(Batch batch, wire::AppendRequest request, BufferList payload) {
-  const auto reply = co_await replica_->shard->call(wire::kAppend, std::move(request), batch.channel,
-                                                    kAppendTimeout, std::move(payload));
-  --loads_[batch.channel].request_count;
-  loads_[batch.channel].byte_count -= batch.byte_count;
+// Adds the next unsent records to `request`, and returns the payload to attach.
+BufferList ReplicaSender::add_records(wire::AppendRequest& request) {
+  const uint64_t previous_sequence = sent_sequence_;
+  const uint64_t max_sequence =
+      std::min(window_.get_last_sequence(), previous_sequence + kMaxBatchRecordCount);
+  const auto can_share_request = [&](uint64_t sequence) {
+    const StagedPayload* staged = window_.get_record(sequence).staged.get();
+    return window_.get_size_between(previous_sequence, sequence) <= kMaxBatchBytes &&
+           get_traffic_class(sequence) == request.traffic_class() && has_credit(sequence) &&
+           (staged == nullptr || !staged->server_ids.contains(replica_->server.server_id()));
+  };
+=======
+  request.set_traffic_class(batch.traffic_class);
+  request.set_is_window_used(channel == kBulkChannel && transfer.is_window_used());
+>>>>>>> f59c5a9
+  BufferList payload;
+<<<<<<< released
+  while (sent_sequence_ < max_sequence && !is_record_held(sent_sequence_ + 1) &&
+         (request.records().empty() || can_share_request(sent_sequence_ + 1))) {
+||||||| 3101ec1
+  while (sent_sequence_ < max_sequence && !is_payload_in_transit(sent_sequence_ + 1) &&
+         (request.records().empty() || can_share_request(sent_sequence_ + 1))) {
+=======
+  while (sent_sequence_ < batch.last_sequence) {
+>>>>>>> f59c5a9
+    const WindowRecord& record = window_.get_record(++sent_sequence_);
+    *request.add_records() = record.header;
+    if (record.staged && record.staged->server_ids.erase(ServerId(replica_->server.server_id())) > 0) {
+      request.set_payload_sha256(record.staged->sha256);
+    } else {
+      payload.insert(payload.end(), record.payload.begin(), record.payload.end());
+    }
+  }
+  sent_class_ = batch.traffic_class;
+  excused_bytes_ = std::min(excused_bytes_ - std::min(excused_bytes_, batch.cost / 2), get_backlog_bytes());
+  ++loads_[channel].request_count;
+  loads_[channel].cost += batch.cost;
+  tasks_.spawn(run_append(batch, std::move(transfer), std::move(request), std::move(payload),
+                          lease_ ? lease_->create_append_stamp() : ReplicaLease::AppendStamp()));
+  replicas_.get_backlog_condition().notify_all();
+}
+
+Task<> ReplicaSender::run_append(Batch batch, FlowControl::Transfer transfer, wire::AppendRequest request,
+                                 BufferList payload, ReplicaLease::AppendStamp lease_stamp) {
+  const Sequence commit_sequence = std::min(Sequence(request.commit_sequence()), batch.last_sequence);
+  transfer.set_payload_size(get_total_size(payload));
+  const auto reply = co_await replica_->shard->call(wire::kAppend, std::move(request), batch.get_channel(),
+                                                    storage_client::kAppendTimeout, std::move(payload));
+  --loads_[batch.get_channel()].request_count;
+  loads_[batch.get_channel()].cost -= batch.cost;
   if (!reply) {
-    restart_after(wait_before_retry());
+    start_backoff();
   } else if (reply->message.status() == wire::LOG_STATUS_OK) {
+<<<<<<< released
     if (reply->message.state().trust() != wire::REPLICA_TRUST_CONFIRMED && confirmation_retry_.empty()) {
       confirmation_retry_.spawn(repeat_confirmation());
     }
     handle_acceptance(batch);
+||||||| 3101ec1
+    handle_acceptance(batch);
+=======
+    transfer.complete(reply->message.feedback());
+    leader_.record_feedback(reply->message.feedback());
+    handle_acceptance(batch, commit_sequence, lease_stamp);
+>>>>>>> f59c5a9
   } else {
     handle_refusal(batch, reply->message);
     // This must be the last statement, because it may destroy this object.
@@ -289,6 +480,7 @@ Task<> ReplicaSender::run_append(Batch batch, wire::AppendRequest request, Buffe
   }
 }
 
+<<<<<<< released
 // An accepted append confirms no replica that has yet to receive the membership from a controller.
 Task<> ReplicaSender::repeat_confirmation() {
   co_await sleep_for(kConfirmationRetryInterval);
@@ -298,19 +490,26 @@ Task<> ReplicaSender::repeat_confirmation() {
 
 void ReplicaSender::handle_acceptance(const Batch& batch) {
   replica_->shard->record_append_acceptance();
+||||||| 3101ec1
+void ReplicaSender::handle_acceptance(const Batch& batch) {
+  replica_->shard->record_append_acceptance();
+=======
+void ReplicaSender::handle_acceptance(const Batch& batch, Sequence commit_sequence,
+                                      ReplicaLease::AppendStamp lease_stamp) {
+>>>>>>> f59c5a9
   backoff_.reset_delay();
   has_accepted_append_ = true;
   accepted_start_id_ = replica_->shard->get_witness().start_id();
   // Records of earlier epochs never count: a catch-up may still replace them.
-  if (batch.last_sequence >= leader_.epoch_start_sequence_) {
+  if (batch.last_sequence >= leader_.get_epoch_start_sequence()) {
     replica_->matched_sequence = std::max(replica_->matched_sequence, batch.last_sequence);
   }
-  announced_sequence_ = std::max(announced_sequence_, batch.commit_sequence);
+  announced_sequence_ = std::max(announced_sequence_, commit_sequence);
   if (lease_) {
-    lease_->record_accepted_append(batch.lease_stamp);
-    leader_.observer_.on_lease_renewal();
+    lease_->record_accepted_append(lease_stamp);
+    leader_.handle_lease_renewal();
   }
-  leader_.advance_commit();
+  leader_.handle_progress();
   send_requests();
 }
 
@@ -321,7 +520,7 @@ void ReplicaSender::handle_refusal(const Batch& batch, const wire::LogResponse& 
       break;
     case wire::LOG_STATUS_PAYLOAD_MISSING:
       replica_->shard->suspend_forwarding();
-      restart_after(wait_before_retry());
+      start_backoff();
       break;
     case wire::LOG_STATUS_UNCONFIRMED:
       replicas_.report_unconfirmed_replica();
@@ -329,83 +528,80 @@ void ReplicaSender::handle_refusal(const Batch& batch, const wire::LogResponse& 
       break;
     case wire::LOG_STATUS_STALE_EPOCH:
     case wire::LOG_STATUS_DELETED:
-      cancel_requests();
-      rejection_ = response;
-      leader_.trim_window();
-      leader_.observer_.on_rejection();
+      reject_epoch(response);
       break;
     default:
-      restart_after(wait_before_retry());
+      start_backoff();
   }
 }
 
 void ReplicaSender::handle_missing_predecessor(const Batch& batch, const wire::ReplicaState& state) {
   const wire::Position last = wire::decode_position(state.last());
   // A divergent tail begins after the replica's committed position.
-  const uint64_t resume_sequence = window_.contains_position(last)
-                                       ? last.sequence
-                                       : std::max(state.committed().sequence(), window_.get_base_sequence());
+  const Sequence resume_sequence =
+      window_.contains_position(last)
+          ? last.sequence
+          : std::max(Sequence(state.committed().sequence()), window_.get_base_sequence());
   if (resume_sequence <= last.sequence && resume_sequence < batch.previous_sequence) {
     restart_from(resume_sequence);
   } else {
-    restart_after(catch_up_from_peer());
+    start_catch_up();
   }
 }
 
-// Requests that are still in a send queue are dropped.
-void ReplicaSender::cancel_requests() {
+// Ends the tasks of the previous state. Requests that are still in a send queue are dropped.
+void ReplicaSender::enter_state(State state) {
+  HANDOFF_CHECK(state_ != State::kRejected, "a rejected sender changed its state: log_id={}",
+                replicas_.get_log_id());
   tasks_.cancel_all();
+  cancel_wait_for_window();
   loads_ = {};
-  is_awaiting_credit_ = false;
+  state_ = state;
+  replicas_.get_backlog_condition().notify_all();
 }
 
-void ReplicaSender::restart_from(uint64_t sent_sequence) {
-  cancel_requests();
-  // Grants that accumulated during the pause would allow a burst.
-  if (std::exchange(is_paused_, false)) {
-    replica_->credit = 0;
-  }
+void ReplicaSender::restart_from(Sequence sent_sequence) {
+  enter_state(State::kReplicating);
   sent_sequence_ = sent_sequence;
+<<<<<<< released
   has_accepted_append_ = false;
+||||||| 3101ec1
+=======
+  excused_bytes_ = get_backlog_bytes();
+>>>>>>> f59c5a9
   send_requests();
 }
 
-// Afterwards the replica's position is unknown, so the first request carries no records.
-void ReplicaSender::restart_after(Task<> recovery_step) {
-  cancel_requests();
-  is_paused_ = true;
-  tasks_.spawn([this, step = std::move(recovery_step)]() mutable -> Task<> {
-    co_await step;
-    restart_from(window_.get_last_sequence());
-  });
+void ReplicaSender::start_backoff() {
+  enter_state(State::kBackingOff);
+  tasks_.spawn(retry_after_backoff());
 }
 
-Task<> ReplicaSender::wait_before_retry() {
+void ReplicaSender::start_catch_up() {
+  enter_state(State::kCatchingUp);
+  tasks_.spawn(catch_up_from_peer());
+}
+
+void ReplicaSender::reject_epoch(wire::LogResponse response) {
+  enter_state(State::kRejected);
+  rejection_ = std::move(response);
+  leader_.handle_rejection();
+}
+
+Task<> ReplicaSender::retry_after_backoff() {
   co_await backoff_.wait_for_retry();
   if (!replica_->shard->is_reachable()) {
-    is_unreachable_ = true;
-    leader_.trim_window();
+    state_ = State::kDisconnected;
+    leader_.handle_progress();
     co_await replica_->shard->wait_until_reachable();
-    is_unreachable_ = false;
     backoff_.reset_delay();
   }
-}
-
-const Replica* ReplicaSender::choose_catch_up_source() const {
-  const auto get_rank = [&](const std::shared_ptr<Replica>& peer) {
-    return std::tuple(peer != replica_ && peer->matched_sequence > 0, peer->shard->is_responsive(),
-                      peer->server.server_id() != failed_source_id_, peer->matched_sequence);
-  };
-  const auto& source = *std::ranges::max_element(replicas_.get_replicas(), {}, get_rank);
-  return std::get<0>(get_rank(source)) ? source.get() : nullptr;
+  restart_from(window_.get_last_sequence());
 }
 
 wire::CatchUpUrgency ReplicaSender::get_catch_up_urgency() const {
-  const bool is_guest_waiting = lease_ || leader_.has_uncommitted_urgent_record();
-  if (!is_guest_waiting && leader_.find_last_uncommitted_record() == nullptr) {
-    return wire::CATCH_UP_URGENCY_NONE;
-  }
-  if (has_other_quorum()) {
+  const bool is_guest_waiting = lease_ || window_.has_uncommitted_urgent_record();
+  if ((!is_guest_waiting && !window_.has_uncommitted_record()) || leader_.has_quorum_without(*this)) {
     return wire::CATCH_UP_URGENCY_NONE;
   }
   return is_guest_waiting ? wire::CATCH_UP_URGENCY_GUEST : wire::CATCH_UP_URGENCY_WRITEBACK;
@@ -414,46 +610,43 @@ wire::CatchUpUrgency ReplicaSender::get_catch_up_urgency() const {
 // The restart leads to a new catch-up request.
 Task<> ReplicaSender::restart_when_urgency_exceeds(wire::CatchUpUrgency urgency) {
   do {
-    co_await sleep_for(kQuorumCheckInterval);
-    if (leader_.find_last_uncommitted_record() != nullptr) {
-      for (const auto& peer : replicas_.get_replicas()) {
-        peer->shard->check_health();
-      }
-    }
+    co_await sleep_for(storage_client::kHealthCheckInterval);
   } while (get_catch_up_urgency() <= urgency);
   restart_from(window_.get_last_sequence());
 }
 
 Task<> ReplicaSender::catch_up_from_peer() {
-  if (const Replica* source = choose_catch_up_source()) {
-    wire::CatchUpRequest request;
-    request.set_log_id(replicas_.get_log_id());
-    *request.mutable_source() = source->server;
-    request.set_urgency(get_catch_up_urgency());
-    if (request.urgency() != wire::CATCH_UP_URGENCY_GUEST) {
-      tasks_.spawn(restart_when_urgency_exceeds(request.urgency()));
+  if (catch_up_.has_source()) {
+    const wire::CatchUpUrgency urgency = get_catch_up_urgency();
+    if (urgency != wire::CATCH_UP_URGENCY_GUEST) {
+      tasks_.spawn(restart_when_urgency_exceeds(urgency));
     }
-    const wire::Position source_position{replicas_.get_epoch(), source->matched_sequence};
-    ++replicas_.get_context().counters.catch_up_count;
-    const auto reply =
-        co_await replica_->shard->call(wire::kCatchUp, request, kGuestChannel, kCatchUpTimeout);
     // Only progress is retried without a delay.
-    if (reply && wire::decode_position(reply->message.state().last()) >= source_position &&
-        std::exchange(caught_up_sequence_, source_position.sequence) < source_position.sequence) {
+    if (co_await catch_up_.request_copy(urgency)) {
+      restart_from(window_.get_last_sequence());
       co_return;
     }
-    if (reply || reply.error().code != ErrorCode::kTimeout) {
-      failed_source_id_ = request.source().server_id();
-    }
   }
+  state_ = State::kBackingOff;
   // The retry does not wait for this check, and cancels it.
   tasks_.spawn([this]() -> Task<> {
+<<<<<<< released
     if (co_await check_record_is_lost(replicas_, window_.get_position(window_.get_base_sequence()))) {
       rejection_.emplace().set_status(wire::LOG_STATUS_BEHIND);
       leader_.observer_.on_rejection();
+||||||| 3101ec1
+    if (co_await check_record_is_lost(replicas_, window_.get_base_sequence())) {
+      rejection_.emplace().set_status(wire::LOG_STATUS_BEHIND);
+      leader_.observer_.on_rejection();
+=======
+    if (co_await check_record_is_lost(replicas_, window_.get_base_sequence())) {
+      wire::LogResponse response;
+      response.set_status(wire::LOG_STATUS_BEHIND);
+      reject_epoch(std::move(response));
+>>>>>>> f59c5a9
     }
   });
-  co_await wait_before_retry();
+  co_await retry_after_backoff();
 }
 
 }  // namespace handoff::replication

@@ -1,22 +1,56 @@
 #pragma once
 
-#include "io/backoff.h"
+#include "base/io/backoff.h"
+#include "replication/peer_catch_up.h"
 #include "replication/record_window.h"
-#include "replication/replica_set.h"
 
 namespace handoff::replication {
-
-class LogLeader;
 
 // Brings one replica up to the leader's log: pipelined appends, resends from the window, and catch-up
 // from a peer. It has no task while the replica is up to date, and no timer while its server is unreachable.
 class ReplicaSender {
  public:
-  ReplicaSender(LogLeader& leader, std::shared_ptr<Replica> replica);
-  ~ReplicaSender() { replica_->matched_sequence = 0; }
+  // What a sender needs from the leader of its log.
+  class Leader {
+   public:
+    virtual Sequence get_epoch_start_sequence() const = 0;
+    // The commit sequence that every replica must learn even if no further record follows.
+    virtual Sequence get_announcement_sequence() const = 0;
+    virtual bool is_commit_overdue() const = 0;
+    // Whether the other replicas are likely to commit before this one.
+    virtual bool has_quorum_without(const ReplicaSender& sender) const = 0;
+    virtual void handle_lease_renewal() = 0;
+    // Follows a change of the sender's state or of its replica's matched_sequence.
+    virtual void handle_progress() = 0;
+    // Precedes the handle_progress of an accepted append.
+    virtual void record_feedback(const wire::FlowFeedback& feedback) = 0;
+    virtual void handle_rejection() = 0;
 
-  const Replica& get_replica() const { return *replica_; }
+   protected:
+    ~Leader() = default;
+  };
+
+  enum class State : uint8_t {
+    // Sends records as the path's windows admit them. Only this state starts appends.
+    kReplicating,
+    // A request has failed. Afterwards an append without records finds the replica's position.
+    kBackingOff,
+    // The same, until the server answers a ping. The window keeps no records for the replica.
+    kDisconnected,
+    // The replica copies from a peer.
+    kCatchingUp,
+    // The replica has refused the epoch. Final.
+    kRejected,
+  };
+
+  ReplicaSender(Leader& leader, ReplicaSet& replicas, const RecordWindow& window,
+                std::shared_ptr<RemoteReplica> replica, bool has_lease);
+  ~ReplicaSender() { replica_->matched_sequence = Sequence(); }
+
+  State get_state() const { return state_; }
+  const RemoteReplica& get_replica() const { return *replica_; }
   TimePoint get_lease_end_time() const { return lease_ ? lease_->get_end_time() : TimePoint::min(); }
+<<<<<<< released
   // See ReplicaLease.
   bool is_lease_confirmed(uint64_t sequence) const { return lease_ && lease_->is_confirmed(sequence); }
   void request_lease_confirmation(uint64_t sequence, Condition& answered) {
@@ -25,70 +59,112 @@ class ReplicaSender {
     }
   }
   // The response with which the replica permanently refused this epoch, if it did.
+||||||| 3101ec1
+  // The response with which the replica permanently refused this epoch, if it did.
+=======
+  // Present in State::kRejected.
+>>>>>>> f59c5a9
   const std::optional<wire::LogResponse>& get_rejection() const { return rejection_; }
   // The window need not keep the records up to this sequence for this replica.
-  uint64_t get_unneeded_sequence() const;
+  Sequence get_unneeded_sequence() const;
   // Whether the replica has, or is not expected to receive soon, all records and the commit sequence.
-  bool is_settled() const;
+  bool is_fully_replicated() const;
   bool is_lagging() const;
 
-  // Starts the requests that the replica needs and the limits allow.
+  // The size of the records that have yet to be sent, or sent again.
+  uint64_t get_backlog_bytes() const;
+  // The part of it that the next bulk record must wait for, although a quorum may be ready.
+  uint64_t get_awaited_bytes() const;
+  // For each record that has been added to the window.
+  void handle_new_record(uint64_t size, Channel channel);
+  // Starts the requests that the replica needs and the path's windows admit.
   void send_requests();
   void drop_lease();
 
  private:
+  // The records in (previous_sequence, last_sequence].
+  struct Batch {
+    wire::TrafficClass traffic_class{};
+    Sequence previous_sequence;
+    Sequence last_sequence;
+    uint64_t cost = 0;
+
+    Channel get_channel() const { return storage_client::get_channel(traffic_class); }
+  };
+
   struct Load {
     size_t request_count = 0;
-    uint64_t byte_count = 0;
+    uint64_t cost = 0;
   };
 
-  // One append request, with the records in (previous_sequence, last_sequence].
-  struct Batch {
-    uint64_t previous_sequence = 0;
-    uint64_t last_sequence = 0;
-    uint64_t commit_sequence = 0;
-    uint64_t byte_count = 0;
-    Channel channel = kUrgentChannel;
-    ReplicaLease::AppendStamp lease_stamp;
-  };
-
+  flow::Window& get_flow_window(Channel channel) const;
+  bool is_awaited() const;
   bool has_pending_requests() const;
-  bool has_other_quorum() const;
-  wire::TrafficClass get_traffic_class(uint64_t sequence) const;
+  wire::TrafficClass get_traffic_class(Sequence sequence) const;
   bool can_send(Channel channel) const;
+<<<<<<< released
   bool has_unacknowledged_progress() const;
   bool is_record_held(uint64_t sequence) const;
   bool has_credit(uint64_t sequence) const;
   void request_credit();
+||||||| 3101ec1
+  bool is_payload_in_transit(uint64_t sequence) const;
+  bool has_credit(uint64_t sequence) const;
+  void request_credit();
+=======
+  bool is_sendable(Sequence sequence) const;
+  bool is_staged(Sequence sequence) const;
+>>>>>>> f59c5a9
   bool needs_empty_append() const;
+<<<<<<< released
   void send_batch(wire::TrafficClass traffic_class);
   BufferList add_records(wire::AppendRequest& request);
   Task<> run_append(Batch batch, wire::AppendRequest request, BufferList payload);
   Task<> repeat_confirmation();
   void handle_acceptance(const Batch& batch);
+||||||| 3101ec1
+  void send_batch(wire::TrafficClass traffic_class);
+  BufferList add_records(wire::AppendRequest& request);
+  Task<> run_append(Batch batch, wire::AppendRequest request, BufferList payload);
+  void handle_acceptance(const Batch& batch);
+=======
+  std::optional<Batch> plan_batch() const;
+  void cancel_wait_for_window();
+  Task<> wait_for_window(Channel channel, uint64_t cost);
+  void send_batch(const Batch& batch, std::optional<flow::Window::Permit> permit);
+  Task<> run_append(Batch batch, storage_client::FlowControl::Transfer transfer, wire::AppendRequest request,
+                    BufferList payload, ReplicaLease::AppendStamp lease_stamp);
+  void handle_acceptance(const Batch& batch, Sequence commit_sequence, ReplicaLease::AppendStamp lease_stamp);
+>>>>>>> f59c5a9
   void handle_refusal(const Batch& batch, const wire::LogResponse& response);
   void handle_missing_predecessor(const Batch& batch, const wire::ReplicaState& state);
-  void cancel_requests();
-  void restart_after(Task<> recovery_step);
-  void restart_from(uint64_t sent_sequence);
-  Task<> wait_before_retry();
+
+  // The transitions.
+  void enter_state(State state);
+  void restart_from(Sequence sent_sequence);
+  void start_backoff();
+  void start_catch_up();
+  void reject_epoch(wire::LogResponse response);
+
+  Task<> retry_after_backoff();
   wire::CatchUpUrgency get_catch_up_urgency() const;
   Task<> restart_when_urgency_exceeds(wire::CatchUpUrgency urgency);
   Task<> catch_up_from_peer();
-  const Replica* choose_catch_up_source() const;
 
-  LogLeader& leader_;
+  Leader& leader_;
   ReplicaSet& replicas_;
   const RecordWindow& window_;
-  std::shared_ptr<Replica> replica_;
+  std::shared_ptr<RemoteReplica> replica_;
   std::optional<ReplicaLease> lease_;
 
-  uint64_t sent_sequence_;
+  State state_ = State::kReplicating;
+  Sequence sent_sequence_;
   wire::TrafficClass sent_class_ = wire::TRAFFIC_CLASS_SWITCHOVER;
-  uint64_t announced_sequence_ = 0;
+  Sequence announced_sequence_;
   // The shard's start when the replica last accepted an append, or 0 if that has not confirmed it.
   uint64_t accepted_start_id_ = 0;
   std::array<Load, kChannelCount> loads_{};
+<<<<<<< released
   // A retry delay or a catch-up is in progress.
   bool is_paused_ = false;
   bool is_awaiting_credit_ = false;
@@ -97,8 +173,25 @@ class ReplicaSender {
   bool has_accepted_append_ = false;
   uint64_t caught_up_sequence_ = 0;
   uint64_t failed_source_id_ = 0;
+||||||| 3101ec1
+  // A retry delay or a catch-up is in progress.
+  bool is_paused_ = false;
+  bool is_awaiting_credit_ = false;
+  bool is_unreachable_ = false;
+  uint64_t caught_up_sequence_ = 0;
+  uint64_t failed_source_id_ = 0;
+=======
+  // The backlog that arose while the log did not wait for this replica. Half of what is sent reduces it, so
+  // the replica recovers without stopping the log.
+  uint64_t excused_bytes_ = 0;
+  // The channel whose window window_wait_ waits for.
+  std::optional<Channel> awaited_channel_;
+>>>>>>> f59c5a9
   std::optional<wire::LogResponse> rejection_;
+  PeerCatchUp catch_up_{replicas_, *replica_};
   Backoff backoff_{500us, 500ms};
+  TaskScope window_wait_;
+  // Those of the current state.
   TaskScope tasks_;
   TaskScope confirmation_retry_;
 };

@@ -19,11 +19,11 @@ void close_unused_connections(PoolContext& context) {
 }
 
 std::shared_ptr<ShardClient> get_shard(PoolContext& context, const wire::StorageServer& server,
-                                       uint64_t log_id) {
+                                       LogId log_id) {
   const uint64_t shard_index = log_id % server.shard_count();
-  auto& shard = context.shards[{server.server_id(), shard_index}];
+  auto& shard = context.shards[{ServerId(server.server_id()), shard_index}];
   if (!shard) {
-    shard = std::make_shared<ShardClient>(context.runtime, context.counters, server, shard_index);
+    shard = std::make_shared<ShardClient>(context, server, shard_index);
     if (const auto earlier = context.earlier_witnesses.extract(shard->get_key())) {
       shard->set_witness(earlier.mapped());
     }
@@ -56,7 +56,7 @@ wire::Membership ReplicaSet::describe_membership() const {
   wire::Membership membership = membership_;
   for (auto* servers : {membership.mutable_members(), membership.mutable_next_members()}) {
     for (wire::StorageServer& server : *servers) {
-      server = (*find_replica(server.server_id()))->server;
+      server = (*find_replica(ServerId(server.server_id())))->server;
     }
   }
   return membership;
@@ -69,7 +69,7 @@ void ReplicaSet::update_layout(const wire::LogLayout& layout) {
   adopt_membership(layout.membership());
   evidence_.declared_lost_ids = wire::get_quorum_evidence(layout).declared_lost_ids;
   for (const wire::StorageServer& server : wire::list_servers(layout.membership())) {
-    const auto replica = find_replica(server.server_id());
+    const auto replica = find_replica(ServerId(server.server_id()));
     if (replica != replicas_.end() && wire::validate_server(server)) {
       (*replica)->shard->update_address(server);
     }
@@ -93,7 +93,7 @@ wire::QuorumEvidence ReplicaSet::get_quorum_evidence() const {
   return evidence;
 }
 
-ReplicaList::const_iterator ReplicaSet::find_replica(uint64_t server_id) const {
+ReplicaList::const_iterator ReplicaSet::find_replica(ServerId server_id) const {
   return std::ranges::find_if(replicas_,
                               [&](const auto& replica) { return replica->server.server_id() == server_id; });
 }
@@ -101,12 +101,13 @@ ReplicaList::const_iterator ReplicaSet::find_replica(uint64_t server_id) const {
 void ReplicaSet::set_membership(const wire::Membership& membership) {
   ReplicaList replicas;
   for (const wire::StorageServer& server : wire::list_servers(membership)) {
-    const auto existing = find_replica(server.server_id());
+    const auto existing = find_replica(ServerId(server.server_id()));
     // If a membership was skipped, the server's replica may have been removed and created again.
     const bool is_same_replica =
         existing != replicas_.end() && membership.number() == membership_.number() + 1;
     const auto shard = get_shard(context_, server, log_id_);
-    replicas.push_back(is_same_replica ? *existing : std::make_shared<Replica>(shard->get_server(), shard));
+    replicas.push_back(is_same_replica ? *existing
+                                       : std::make_shared<RemoteReplica>(shard->get_server(), shard));
   }
   membership_ = membership;
   replicas_ = std::move(replicas);

@@ -11,21 +11,29 @@
 namespace handoff::replication {
 
 // Operations share ownership of a replica, because a membership change may remove it at any time.
-struct Replica {
+struct RemoteReplica {
   // The descriptor of `shard`, which has the current address.
   const wire::StorageServer& server;
   std::shared_ptr<ShardClient> shard;
   // The last record of this holder's current epoch that the replica has acknowledged, or 0.
+<<<<<<< released
   uint64_t matched_sequence = 0;
   // Bulk credit that the shard has granted for this log, and that no append has used yet.
   uint64_t credit = 0;
   // AppendRequest.vouched_start_id. The replica's votes of that start count as confirmed for this holder.
   uint64_t vouched_start_id = 0;
+||||||| 3101ec1
+  uint64_t matched_sequence = 0;
+  // Bulk credit that the shard has granted for this log, and that no append has used yet.
+  uint64_t credit = 0;
+=======
+  Sequence matched_sequence;
+>>>>>>> f59c5a9
   // Until then, reads prefer other replicas.
   TimePoint read_penalty_end = TimePoint::min();
 };
 
-using ReplicaList = std::vector<std::shared_ptr<Replica>>;
+using ReplicaList = std::vector<std::shared_ptr<RemoteReplica>>;
 
 // What one holder knows about one log: its membership, and what a read must include.
 class ReplicaSet {
@@ -33,7 +41,7 @@ class ReplicaSet {
   ReplicaSet(PoolContext& context, const wire::LogLayout& layout, std::function<void()> on_membership_change);
 
   PoolContext& get_context() const { return context_; }
-  uint64_t get_log_id() const { return log_id_; }
+  LogId get_log_id() const { return log_id_; }
   const wire::Membership& get_membership() const { return membership_; }
   // Returns the membership with the servers' current addresses.
   wire::Membership describe_membership() const;
@@ -45,17 +53,17 @@ class ReplicaSet {
   // describes another log.
   void update_layout(const wire::LogLayout& layout);
 
-  // Returns whether the replicas that satisfy predicate(const Replica&) form a quorum.
+  // Returns whether the replicas that satisfy predicate(const RemoteReplica&) form a quorum.
   template <typename Predicate>
   bool has_quorum(Predicate predicate) const {
     return wire::has_quorum(membership_, [&](const wire::StorageServer& server) {
-      return predicate(**find_replica(server.server_id()));
+      return predicate(**find_replica(ServerId(server.server_id())));
     });
   }
 
   // The epoch of requests; 0 without ownership.
-  uint64_t get_epoch() const { return epoch_; }
-  void set_epoch(uint64_t epoch) { epoch_ = epoch; }
+  Epoch get_epoch() const { return epoch_; }
+  void set_epoch(Epoch epoch) { epoch_ = epoch; }
   wire::Position get_read_floor() const { return read_floor_; }
   void raise_read_floor(wire::Position committed) { read_floor_ = std::max(read_floor_, committed); }
 
@@ -81,21 +89,25 @@ class ReplicaSet {
   const Result<>& get_status() const { return status_; }
   void set_error(Error error) { status_ = Failure(std::move(error)); }
 
+  // Notified when a replica's backlog has shrunk, or may no longer be waited for.
+  Condition& get_backlog_condition() { return backlog_changed_; }
+
  private:
-  ReplicaList::const_iterator find_replica(uint64_t server_id) const;
+  ReplicaList::const_iterator find_replica(ServerId server_id) const;
   void set_membership(const wire::Membership& membership);
 
   PoolContext& context_;
-  uint64_t log_id_;
+  LogId log_id_;
   std::function<void()> on_membership_change_;
   std::function<void()> on_unconfirmed_;
   wire::Membership membership_;
   ReplicaList replicas_;
-  uint64_t epoch_ = 0;
+  Epoch epoch_;
   wire::Position read_floor_;
   bool is_read_floor_end_ = false;
   wire::QuorumEvidence evidence_;
   Result<> status_;
+  Condition backlog_changed_;
 };
 
 }  // namespace handoff::replication

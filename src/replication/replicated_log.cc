@@ -1,8 +1,8 @@
 #include "replication/replicated_log.h"
 
-#include "common/log.h"
+#include "base/common/log.h"
 #include "protocol/limits.h"
-#include "replication/pacing.h"
+#include "protocol/size_record.h"
 #include "replication/recovery.h"
 
 namespace handoff::replication {
@@ -12,8 +12,8 @@ namespace {
 constexpr Duration kWithdrawalStragglerTimeout = 100ms;
 constexpr Duration kRecoveryWarningDelay = 5s;
 
-Record create_metadata_record(std::optional<std::string> metadata) {
-  Record record;
+WindowRecord create_metadata_record(std::optional<std::string> metadata) {
+  WindowRecord record;
   if (metadata) {
     record.header.set_metadata(std::move(*metadata));
   }
@@ -23,7 +23,7 @@ Record create_metadata_record(std::optional<std::string> metadata) {
 // Whether no record after `floor`, a committed position, changes a sector.
 bool ends_with_known_writes(const LogTail& tail, wire::Position floor) {
   return floor.sequence > 0 && tail.committed <= floor &&
-         std::ranges::all_of(tail.records, [&](const Record& record) {
+         std::ranges::all_of(tail.records, [&](const WindowRecord& record) {
            return wire::decode_position(record.header.position()) <= floor ||
                   record.header.extents().kinds().empty();
          });
@@ -40,9 +40,9 @@ ReplicatedLog::ReplicatedLog(PoolContext& context, const wire::LogLayout& layout
                 }),
       observer_(std::move(observer)) {}
 
-Future<Result<>> ReplicatedLog::start_epoch(uint64_t epoch, std::optional<LogTail> tail,
+Future<Result<>> ReplicatedLog::start_epoch(Epoch epoch, std::optional<LogTail> tail,
                                             std::optional<std::string> metadata) {
-  Record record = create_metadata_record(std::move(metadata));
+  WindowRecord record = create_metadata_record(std::move(metadata));
   Future<Result<>> completion = record.completion;
   if (!replicas_.get_status()) {
     completion.set_value(replicas_.get_status());
@@ -53,13 +53,15 @@ Future<Result<>> ReplicatedLog::start_epoch(uint64_t epoch, std::optional<LogTai
   }
   leader_->start_epoch(epoch, std::move(record));
   is_deferring_ = false;
-  for (Record& deferred : std::exchange(deferred_records_, {})) {
+  deferred_cost_ = 0;
+  for (WindowRecord& deferred : std::exchange(deferred_records_, {})) {
     leader_->append_record(std::move(deferred));
   }
   return completion;
 }
 
-Task<Result<>> ReplicatedLog::recover_and_start_epoch(uint64_t epoch, Duration straggler_timeout) {
+Task<Result<>> ReplicatedLog::recover_and_start_epoch(Epoch epoch, Duration straggler_timeout,
+                                                      const wire::VolumeLayout* disk) {
   Backoff backoff(1ms, 200ms);
   TimePoint warning_time = get_time() + kRecoveryWarningDelay;
   while (true) {
@@ -67,6 +69,7 @@ Task<Result<>> ReplicatedLog::recover_and_start_epoch(uint64_t epoch, Duration s
     Recovery recovery = co_await recover_log(
         replicas_, {.epoch = epoch, .max_promised_epoch = epoch, .straggler_timeout = straggler_timeout});
     if (recovery.tail) {
+<<<<<<< released
       // Checked first, because the epoch-start record makes any log look newer.
       const wire::Position last = recovery.tail->get_last_position();
       CO_RETURN_IF_ERROR(check_record_epoch(last));
@@ -85,6 +88,16 @@ Task<Result<>> ReplicatedLog::recover_and_start_epoch(uint64_t epoch, Duration s
         co_return {};
       }
       co_return co_await start.wait();
+||||||| 3101ec1
+      co_return co_await start_epoch(epoch, std::move(*recovery.tail)).wait();
+=======
+      std::optional<std::string> metadata;
+      if (disk != nullptr) {
+        CO_ASSIGN_OR_RETURN(
+            metadata, wire::update_size_record(*disk, recovery.poll.find_most_advanced()->state.metadata()));
+      }
+      co_return co_await start_epoch(epoch, std::move(*recovery.tail), std::move(metadata)).wait();
+>>>>>>> f59c5a9
     }
     CO_RETURN_IF_ERROR(check_fence_can_succeed(recovery.poll, epoch));
     // The caller's timeout names no cause.
@@ -102,7 +115,7 @@ Task<Result<Future<Result<>>>> ReplicatedLog::continue_at_epoch(uint64_t epoch) 
   // For reads, which the fence would reject.
   replicas_.set_epoch(epoch);
   for (Backoff backoff(1ms, 200ms); leader_->has_withdrawable_records();) {
-    const Poll poll = co_await fence_replicas(
+    const QuorumResponse poll = co_await fence_replicas(
         replicas_,
         {.epoch = epoch, .max_promised_epoch = epoch, .straggler_timeout = kWithdrawalStragglerTimeout});
     CO_RETURN_IF_ERROR(replicas_.get_status());
@@ -117,7 +130,7 @@ Task<Result<Future<Result<>>>> ReplicatedLog::continue_at_epoch(uint64_t epoch) 
   co_return start_epoch(epoch, std::nullopt);
 }
 
-Result<> ReplicatedLog::check_fence_can_succeed(const Poll& poll, uint64_t epoch) const {
+Result<> ReplicatedLog::check_fence_can_succeed(const QuorumResponse& poll, uint64_t epoch) const {
   if (poll.is_deleted) {
     return poll.make_quorum_error();
   }
@@ -150,11 +163,13 @@ Result<> ReplicatedLog::check_record_epoch(wire::Position position) const {
   return {};
 }
 
-Future<Result<>> ReplicatedLog::append_record(Record record) {
+Future<Result<>> ReplicatedLog::append_record(WindowRecord record) {
   Future<Result<>> completion = record.completion;
   if (!replicas_.get_status()) {
     completion.set_value(replicas_.get_status());
   } else if (is_deferring_) {
+    record.append_time = get_time();
+    deferred_cost_ += record.get_cost();
     deferred_records_.push_back(std::move(record));
   } else {
     leader_->append_record(std::move(record));
@@ -177,21 +192,64 @@ void ReplicatedLog::stop_leading(const Error& error) {
 void ReplicatedLog::close(const Error& error) {
   stop_leading(error);
   replicas_.set_error(error);
-  for (const Record& record : std::exchange(deferred_records_, {})) {
+  replicas_.get_backlog_condition().notify_all();
+  for (const WindowRecord& record : std::exchange(deferred_records_, {})) {
     record.completion.set_value(Failure(error));
   }
 }
 
-Task<Result<>> ReplicatedLog::acquire_credit(uint64_t byte_count, uint64_t extent_count,
-                                             wire::TrafficClass traffic_class) {
-  CO_RETURN_IF_ERROR(replicas_.get_status());
-  if (byte_count > 0) {
-    CO_RETURN_IF_ERROR(co_await check_free_space(replicas_));
+Task<Result<>> ReplicatedLog::check_free_space() {
+  for (size_t index = 0; index < replicas_.get_replicas().size(); ++index) {
+    if (!replicas_.get_replicas()[index]->shard->is_full()) {
+      continue;
+    }
+    const auto replica = replicas_.get_replicas()[index];
+    co_await replica->shard->wait_for_health_check();
+    if (replica->shard->is_full() && replica->shard->is_responsive()) {
+      co_return make_error(ErrorCode::kNoSpace, "storage server {} is full: log_id={}",
+                           replica->server.name(), replicas_.get_log_id());
+    }
   }
-  if (get_channel(traffic_class) != kBulkChannel) {
-    co_return {};
+  co_return replicas_.get_status();
+}
+
+bool ReplicatedLog::has_capacity(Channel channel) const {
+  if (!is_deferring_) {
+    return leader_->has_capacity(channel);
   }
-  co_return co_await acquire_bulk_credit(replicas_, wire::compute_transfer_cost(byte_count, extent_count));
+  return channel == kUrgentChannel || (channel == kGuestChannel && deferred_cost_ <= kMaxGuestBacklogBytes);
+}
+
+Task<Result<>> ReplicatedLog::wait_for_capacity(Channel channel, bool has_data) {
+  while (true) {
+    CO_RETURN_IF_ERROR(has_data ? co_await check_free_space() : replicas_.get_status());
+    if (has_capacity(channel)) {
+      co_return {};
+    }
+    // A replica becomes slow without an event.
+    co_await replicas_.get_backlog_condition().wait_until(get_time() + storage_client::kHealthCheckInterval);
+  }
+}
+
+uint64_t ReplicatedLog::get_record_size(Channel channel) const {
+  uint64_t size = wire::kMaxRecordPayloadSize;
+  for (const auto& replica : replicas_.get_replicas()) {
+    if (ShardClient& shard = *replica->shard; shard.is_responsive()) {
+      size = std::min(size, shard.get_flow_control().get_limiting_window(channel).get_transfer_size());
+      // Urgent commits wait for the bulk record that the device is writing.
+      if (channel == kBulkChannel) {
+        size = std::min(size, std::max(shard.get_bulk_record_size(), flow::kMinTransferSize));
+      }
+    }
+  }
+  return size;
+}
+
+Duration ReplicatedLog::estimate_flush_latency() const {
+  if (!deferred_records_.empty()) {
+    return get_time() - deferred_records_.front().append_time;
+  }
+  return leader_ ? leader_->estimate_flush_latency() : 0s;
 }
 
 }  // namespace handoff::replication

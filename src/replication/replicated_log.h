@@ -18,13 +18,23 @@ class ReplicatedLog {
 
   // Leads the log from `tail`, or from the current leader's records if there is no tail. The future is that
   // of the epoch-start record, which deferred records follow.
-  Future<Result<>> start_epoch(uint64_t epoch, std::optional<LogTail> tail,
+  Future<Result<>> start_epoch(Epoch epoch, std::optional<LogTail> tail,
                                std::optional<std::string> metadata = {});
   // For a data log: recovers it and starts `epoch`, which the ownership log has granted. It retries until
+<<<<<<< released
   // that succeeds, a higher epoch has superseded this one, or the log is closed or deleted. It fails, and
   // appends nothing, if the log lacks the read floor or contradicts the checkpoint. It waits for the
   // commit of the epoch start, unless the checkpoint has the last write.
   Task<Result<>> recover_and_start_epoch(uint64_t epoch, Duration straggler_timeout = {});
+||||||| 3101ec1
+  // that succeeds, a higher epoch has superseded this one, or the log is closed or deleted.
+  Task<Result<>> recover_and_start_epoch(uint64_t epoch, Duration straggler_timeout = {});
+=======
+  // that succeeds, a higher epoch has superseded this one, or the log is closed or deleted.
+  // The first log of a disk gets its layout as `disk`, and applies update_size_record to it.
+  Task<Result<>> recover_and_start_epoch(Epoch epoch, Duration straggler_timeout = {},
+                                         const wire::VolumeLayout* disk = nullptr);
+>>>>>>> f59c5a9
 
   // For a data log that this holder leads: starts `epoch`, which the ownership log has granted, after
   // withdrawing the uncommitted records. It fails like recover_and_start_epoch. The result is that of
@@ -39,7 +49,7 @@ class ReplicatedLog {
   Result<> check_record_epoch(wire::Position position) const;
 
   // Precondition of both: start_epoch was called.
-  Future<Result<>> append_record(Record record);
+  Future<Result<>> append_record(WindowRecord record);
   Future<Result<>> append_metadata(std::string metadata);
   // Records that are appended from now on wait for the next start_epoch.
   void defer_appends() { is_deferring_ = true; }
@@ -48,19 +58,29 @@ class ReplicatedLog {
   // Fails all pending and later operations with `error`.
   void close(const Error& error);
 
-  // See VolumeStore::acquire_credit.
-  Task<Result<>> acquire_credit(uint64_t byte_count, uint64_t extent_count, wire::TrafficClass traffic_class);
+  // See VolumeStore for these four.
+  Task<Result<>> check_free_space();
+  Task<Result<>> wait_for_capacity(Channel channel, bool has_data);
+  uint64_t get_record_size(Channel channel) const;
+  Duration estimate_flush_latency() const;
 
  private:
+<<<<<<< released
   // Fails if no repetition of the fence for `epoch` can succeed.
-  Result<> check_fence_can_succeed(const Poll& poll, uint64_t epoch) const;
+  Result<> check_fence_can_succeed(const QuorumResponse& poll, uint64_t epoch) const;
 
+||||||| 3101ec1
+=======
+  bool has_capacity(Channel channel) const;
+
+>>>>>>> f59c5a9
   ReplicaSet replicas_;
   LogObserver observer_;
   bool is_deferring_ = true;
   // LogCheckpoint.max_epoch, until the checkpoint is verified.
   std::optional<uint64_t> max_record_epoch_;
-  std::vector<Record> deferred_records_;
+  std::vector<WindowRecord> deferred_records_;
+  uint64_t deferred_cost_ = 0;
   std::unique_ptr<LogLeader> leader_;
 };
 

@@ -1,18 +1,55 @@
 #include "replication/replicated_volume.h"
 
-#include "common/checksum.h"
-#include "common/log.h"
-#include "common/ranges.h"
+#include "base/common/log.h"
+#include "base/common/ranges.h"
+#include "base/io/combinators.h"
+#include "base/memory/checksum.h"
 #include "protocol/extents.h"
 #include "protocol/limits.h"
 #include "replication/log_reader.h"
-#include "replication/pacing.h"
 
 namespace handoff::replication {
+namespace {
+
+// Combines the contiguous extents of several logs, from the start of allocations[0] up to the earliest end or
+// about twice wire::kMaxRecordExtentCount extents, which is what a single log can return.
+std::vector<Extent> merge_allocations(const std::vector<std::vector<Extent>>& allocations) {
+  std::vector<std::span<const Extent>> remainders(allocations.begin(), allocations.end());
+  uint64_t end = kMaxDiskSize;
+  for (const std::span<const Extent> extents : remainders) {
+    end = std::min(end, extents.back().range.end());
+  }
+  const auto get_start = [end](std::span<const Extent> extents) {
+    return extents.empty() ? end : std::min(end, extents.front().range.offset);
+  };
+  std::vector<Extent> merged;
+  uint64_t offset = allocations.front().front().range.offset;
+  const auto extend_to = [&](uint64_t next_offset, ExtentKind kind) {
+    if (next_offset > offset) {
+      if (merged.empty() || merged.back().kind != kind) {
+        merged.push_back({{offset, 0}, kind});
+      }
+      merged.back().range.length += next_offset - std::exchange(offset, next_offset);
+    }
+  };
+  while (offset < end && merged.size() < 2 * wire::kMaxRecordExtentCount) {
+    std::span<const Extent>& extents = *std::ranges::min_element(remainders, {}, get_start);
+    extend_to(get_start(extents), ExtentKind::kUnallocated);
+    if (offset < end) {
+      if (extents.front().kind != ExtentKind::kUnallocated) {
+        extend_to(std::min(end, extents.front().range.end()), extents.front().kind);
+      }
+      extents = extents.subspan(1);
+    }
+  }
+  return merged;
+}
+
+}  // namespace
 
 ReplicatedVolume::ReplicatedVolume(PoolContext& context, const wire::VolumeLayout& layout,
                                    const std::function<void()>& on_rejection)
-    : geometry_{layout.volume_id(), layout.size(), layout.segment_size(),
+    : geometry_{VolumeId(layout.volume_id()), layout.size(), layout.segment_size(),
                 static_cast<size_t>(layout.logs_size())} {
   LogObserver observer;
   observer.on_rejection = on_rejection;
@@ -50,11 +87,12 @@ void ReplicatedVolume::copy_memberships_to(wire::VolumeLayout& layout) const {
   }
 }
 
-Task<Result<VolumeContents>> ReplicatedVolume::read_segment(ByteRange range, wire::TrafficClass traffic_class,
-                                                            bool allocation_only) {
+Task<Result<VolumeContents>> ReplicatedVolume::read_first_log(ByteRange range,
+                                                              wire::TrafficClass traffic_class,
+                                                              bool allocation_only) {
   HANDOFF_CHECK(wire::validate_range(range, geometry_.size) &&
-                    range.offset % geometry_.segment_size + range.length <= geometry_.segment_size &&
-                    (allocation_only || range.length <= wire::kMaxReadSize),
+                    (allocation_only || (range == get_aligned_prefix(range, geometry_.segment_size) &&
+                                         range.length <= wire::kMaxReadSize)),
                 "invalid read: volume_id={} offset={} length={}", geometry_.volume_id, range.offset,
                 range.length);
   wire::ReadRequest request;
@@ -66,18 +104,30 @@ Task<Result<VolumeContents>> ReplicatedVolume::read_segment(ByteRange range, wir
 }
 
 Task<Result<VolumeContents>> ReplicatedVolume::read(ByteRange range, wire::TrafficClass traffic_class) {
-  return read_segment(range, traffic_class, false);
+  return read_first_log(range, traffic_class, false);
 }
 
+// A log is unallocated in the segments of the others, so one request to each covers any number of segments.
 Task<Result<std::vector<Extent>>> ReplicatedVolume::read_allocation(ByteRange range) {
-  range = get_aligned_prefix(range, geometry_.segment_size);
-  CO_ASSIGN_OR_RETURN(auto contents, co_await read_segment(range, wire::TRAFFIC_CLASS_GUEST, true));
-  co_return std::move(contents.extents);
+  CO_ASSIGN_OR_RETURN(auto first_contents, co_await read_first_log(range, wire::TRAFFIC_CLASS_GUEST, true));
+  const uint64_t end = first_contents.extents.back().range.end();
+  std::vector<Task<Result<VolumeContents>>> reads;
+  for (uint64_t offset = align_up(range.offset + 1, geometry_.segment_size);
+       offset < end && reads.size() + 1 < logs_.size(); offset += geometry_.segment_size) {
+    reads.push_back(read_first_log(make_range(offset, end), wire::TRAFFIC_CLASS_GUEST, true));
+  }
+  std::vector<std::vector<Extent>> allocations;
+  allocations.push_back(std::move(first_contents.extents));
+  for (Result<VolumeContents>& contents : co_await collect_results(std::move(reads))) {
+    CO_RETURN_IF_ERROR(contents);
+    allocations.push_back(std::move(contents->extents));
+  }
+  co_return merge_allocations(allocations);
 }
 
-Task<Result<>> ReplicatedVolume::acquire_credit(size_t log_index, uint64_t byte_count, uint64_t extent_count,
-                                                wire::TrafficClass traffic_class) {
-  return logs_[log_index]->acquire_credit(byte_count, extent_count, traffic_class);
+Task<Result<>> ReplicatedVolume::wait_for_capacity(size_t log_index, uint64_t byte_count,
+                                                   wire::TrafficClass traffic_class) {
+  return logs_[log_index]->wait_for_capacity(get_channel(traffic_class), byte_count > 0);
 }
 
 Future<Result<>> ReplicatedVolume::append(size_t log_index, std::vector<Extent> extents, BufferList data,
@@ -88,7 +138,7 @@ Future<Result<>> ReplicatedVolume::append(size_t log_index, std::vector<Extent> 
                     extents.size() <= wire::kMaxRecordExtentCount,
                 "invalid record: volume_id={} byte_count={} extent_count={}", geometry_.volume_id, byte_count,
                 extents.size());
-  Record record;
+  WindowRecord record;
   if (!is_writable_) {
     record.completion.set_value(
         make_error(ErrorCode::kNotOwner, "append without ownership: volume_id={}", geometry_.volume_id));
@@ -97,7 +147,7 @@ Future<Result<>> ReplicatedVolume::append(size_t log_index, std::vector<Extent> 
   *record.header.mutable_extents() = wire::encode_extents(extents);
   record.header.set_payload_crc32c(compute_crc32c(data));
   record.payload = std::move(data);
-  record.route = record.payload.empty() ? PayloadRoute::kFanOut : bulk_route_;
+  record.route = get_channel(traffic_class) == kBulkChannel ? bulk_route_ : flush_route_;
   record.traffic_class = traffic_class;
   return logs_[log_index]->append_record(std::move(record));
 }
@@ -107,8 +157,12 @@ void ReplicatedVolume::raise_priority(size_t log_index, wire::TrafficClass traff
   append(log_index, {}, {}, traffic_class);
 }
 
-uint64_t ReplicatedVolume::get_bulk_record_size(size_t log_index) const {
-  return replication::get_bulk_record_size(logs_[log_index]->get_replicas());
+uint64_t ReplicatedVolume::get_record_size(size_t log_index, wire::TrafficClass traffic_class) const {
+  return logs_[log_index]->get_record_size(get_channel(traffic_class));
+}
+
+Duration ReplicatedVolume::estimate_flush_latency(size_t log_index) const {
+  return logs_[log_index]->estimate_flush_latency();
 }
 
 void ReplicatedVolume::raise_read_floor(size_t log_index, wire::Position floor) {

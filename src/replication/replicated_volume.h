@@ -25,23 +25,28 @@ class ReplicatedVolume final : public VolumeStore {
   const VolumeGeometry& get_geometry() const override { return geometry_; }
   Task<Result<VolumeContents>> read(ByteRange range, wire::TrafficClass traffic_class) override;
   Task<Result<std::vector<Extent>>> read_allocation(ByteRange range) override;
-  Task<Result<>> acquire_credit(size_t log_index, uint64_t byte_count, uint64_t extent_count,
-                                wire::TrafficClass traffic_class) override;
+  Task<Result<>> check_free_space(size_t log_index) override { return logs_[log_index]->check_free_space(); }
+  Task<Result<>> wait_for_capacity(size_t log_index, uint64_t byte_count,
+                                   wire::TrafficClass traffic_class) override;
   Future<Result<>> append(size_t log_index, std::vector<Extent> extents, BufferList data,
                           wire::TrafficClass traffic_class) override;
   void set_bulk_route(PayloadRoute route) override { bulk_route_ = route; }
+  void set_flush_route(PayloadRoute route) override { flush_route_ = route; }
   void raise_priority(size_t log_index, wire::TrafficClass traffic_class) override;
-  uint64_t get_bulk_record_size(size_t log_index) const override;
+  uint64_t get_record_size(size_t log_index, wire::TrafficClass traffic_class) const override;
+  Duration estimate_flush_latency(size_t log_index) const override;
   wire::DiskDelta take_delta() override { return changes_.take_delta(get_committed_positions()); }
   void stop_change_tracking() override { changes_ = {}; }
   void raise_read_floor(size_t log_index, wire::Position floor) override;
 
  private:
-  Task<Result<VolumeContents>> read_segment(ByteRange range, wire::TrafficClass traffic_class,
-                                            bool allocation_only);
+  // Asks the log that has range.offset.
+  Task<Result<VolumeContents>> read_first_log(ByteRange range, wire::TrafficClass traffic_class,
+                                              bool allocation_only);
 
   VolumeGeometry geometry_;
   PayloadRoute bulk_route_ = PayloadRoute::kFanOut;
+  PayloadRoute flush_route_ = PayloadRoute::kFanOut;
   bool is_writable_ = false;
   ChangeTracker changes_;
   std::vector<std::unique_ptr<ReplicatedLog>> logs_;

@@ -14,9 +14,19 @@ std::shared_ptr<VolumeStore> StoragePool::open_image(const wire::VolumeLayout& l
   return share_image(layout);
 }
 
+<<<<<<< released
 uint64_t StoragePool::get_incarnation() const { return context_->holder.incarnation(); }
 
 const PoolCounters& StoragePool::get_counters() const { return context_->counters; }
+||||||| 3101ec1
+const PoolCounters& StoragePool::get_counters() const { return context_->counters; }
+=======
+const storage_client::PoolCounters& StoragePool::get_counters() const { return context_->counters; }
+
+void StoragePool::set_writeback_weight(double weight) { context_->load.weight = weight; }
+
+void StoragePool::set_link_priority(LinkPriority& priority) { context_->link_priority = &priority; }
+>>>>>>> f59c5a9
 
 std::vector<wire::ServerWitness> StoragePool::list_witnesses() const {
   std::vector<wire::ServerWitness> witnesses;
@@ -28,12 +38,12 @@ std::vector<wire::ServerWitness> StoragePool::list_witnesses() const {
 
 void StoragePool::add_witnesses(const std::vector<wire::ServerWitness>& witnesses) {
   for (const wire::ServerWitness& witness : witnesses) {
-    context_->earlier_witnesses[{witness.server_id(), witness.shard_index()}] = witness;
+    context_->earlier_witnesses[{ServerId(witness.server_id()), witness.shard_index()}] = witness;
   }
 }
 
 std::shared_ptr<ReplicatedVolume> StoragePool::share_image(const wire::VolumeLayout& layout) {
-  auto& entry = images_[{layout.volume_id(), layout.logs_size()}];
+  auto& entry = images_[{VolumeId(layout.volume_id()), layout.logs_size(), layout.size()}];
   if (auto image = entry.lock()) {
     image->update_layout(layout);
     return image;

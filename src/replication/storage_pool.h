@@ -4,20 +4,20 @@
 #include <memory>
 #include <string>
 
-#include "io/runtime.h"
+#include "base/common/link_priority.h"
+#include "base/flow/constants.h"
+#include "base/io/runtime.h"
 #include "protocol/storage.pb.h"
-#include "replication/pool_counters.h"
 #include "replication/volume_store.h"
+#include "storage_client/pool_counters.h"
 
 namespace handoff::replication {
 
 class ReplicatedVolume;
 struct PoolContext;
 
-// How long bulk traffic waits for a slow replica after a quorum has granted credit. A lower value, such as
-// 500 ms, shortens a drain on slow, unequal devices. It is not the default, because replicas of a healthy
-// pool then lag and copy from their peers. journal/slow-replicas.md has the measurements.
-inline constexpr Duration kDefaultMaxReplicaWait = 2s;
+// See storage_client::ShardEnvironment::max_replica_wait.
+inline constexpr Duration kDefaultMaxReplicaWait = flow::kSlowReplicaLatency;
 
 // One event-loop shard's client of all storage servers. Epochs and leases are granted to a pool. It must
 // outlive its groups and images.
@@ -31,23 +31,33 @@ class StoragePool {
   // Precondition: `layout` is part of a layout that passed wire::validate_layout.
   std::shared_ptr<VolumeStore> open_image(const wire::VolumeLayout& layout);
 
+<<<<<<< released
   const PoolCounters& get_counters() const;
   // The wire::Holder::incarnation of its epochs and leases.
   uint64_t get_incarnation() const;
+||||||| 3101ec1
+  const PoolCounters& get_counters() const;
+=======
+  const storage_client::PoolCounters& get_counters() const;
+  // See storage_client::PoolLoad::weight.
+  void set_writeback_weight(double weight);
+  // Forwarded writeback then waits for final passes. `priority` must outlive the pool's groups.
+  void set_link_priority(LinkPriority& priority);
+>>>>>>> f59c5a9
 
   // The highest counter that the pool has received from each storage shard.
   std::vector<wire::ServerWitness> list_witnesses() const;
   // Adds those of an earlier process. Precondition: the pool has not been used.
   void add_witnesses(const std::vector<wire::ServerWitness>& witnesses);
 
- private:
-  friend class OwnershipGroup;
-
+  // For the layer that leads logs. share_image returns the volume of open_image.
+  PoolContext& get_context() { return *context_; }
   std::shared_ptr<ReplicatedVolume> share_image(const wire::VolumeLayout& layout);
 
+ private:
   std::unique_ptr<PoolContext> context_;
-  // By volume ID and log count. All users of an image share the memberships that any of them learns.
-  std::map<std::pair<uint64_t, int>, std::weak_ptr<ReplicatedVolume>> images_;
+  // By volume ID, log count and size. All users of an image share the memberships that any of them learns.
+  std::map<std::tuple<VolumeId, int, uint64_t>, std::weak_ptr<ReplicatedVolume>> images_;
 };
 
 }  // namespace handoff::replication

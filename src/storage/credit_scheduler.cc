@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "io/combinators.h"
+#include "base/io/combinators.h"
 
 namespace handoff::storage {
 namespace {

@@ -4,11 +4,11 @@
 #include <map>
 #include <string>
 
-#include "common/histogram.h"
-#include "common/result.h"
-#include "common/scope_exit.h"
-#include "common/sizes.h"
-#include "io/sync.h"
+#include "base/common/result.h"
+#include "base/common/scope_exit.h"
+#include "base/common/sizes.h"
+#include "base/io/sync.h"
+#include "base/metrics/histogram.h"
 #include "protocol/limits.h"
 #include "protocol/storage.pb.h"
 

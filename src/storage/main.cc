@@ -1,10 +1,10 @@
 #include <unistd.h>
 
-#include "common/names.h"
-#include "daemon/daemon.h"
-#include "io/race.h"
-#include "storage/engine/rocksdb_store.h"
-#include "storage/machine_name.h"
+#include "base/common/names.h"
+#include "base/daemon/daemon.h"
+#include "base/io/race.h"
+#include "storage/engine/index/rocksdb_store.h"
+#include "storage/identity/machine_name.h"
 #include "storage/server.h"
 
 namespace handoff::storage {
@@ -27,6 +27,7 @@ Task<Result<>> run_server(daemon::Context& context, ServerOptions options) {
   options.get_certificate_expiry_time_ns = [&context] { return context.get_certificate_expiry_time_ns(); };
   options.machine = read_machine_name();
   options.data_directory = common.data_directory;
+  options.link_bytes_per_second = common.get_link_speed();
   options.listen_address = common.listen_address;
   options.advertise_address = common.advertise_address;
   options.controller_addresses = common.controller_addresses;
@@ -78,7 +79,7 @@ int main(int argc, char** argv) {
       .description = "Stores disk replicas, and enforces their epochs and leases.",
       .example =
           "handoff-storage --name storage-0 --data-dir /var/lib/handoff/storage --listen 127.0.0.1:7000 "
-          "--controller 127.0.0.1:7400",
+          "--controller 127.0.0.1:7401",
       .defaults = {.shard_count = 2},
       .run = [&options](daemon::Context& context) { return storage::run_server(context, options); }};
   storage::declare_options(definition.options, options);

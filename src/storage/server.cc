@@ -2,14 +2,14 @@
 
 #include <ranges>
 
-#include "common/log.h"
-#include "common/names.h"
-#include "io/combinators.h"
+#include "base/common/log.h"
+#include "base/common/names.h"
+#include "base/io/combinators.h"
 #include "protocol/cluster_id.h"
 #include "protocol/limits.h"
-#include "protocol/report_methods.h"
+#include "protocol/methods/report_methods.h"
+#include "storage/catch_up/lost_writes.h"
 #include "storage/engine/context.h"
-#include "storage/lost_writes.h"
 
 namespace handoff::storage {
 namespace {
@@ -103,6 +103,11 @@ Task<Result<>> Server::load_identity() {
                          "or an empty one",
                          options_.data_directory, quote_text(identity_.name()), options_.name);
   }
+  // Before an engine writes, so that an earlier release refuses the directory.
+  if (identity_.format_version() < kFormatVersion) {
+    identity_.set_format_version(kFormatVersion);
+    co_return co_await directory_.write_identity(identity_);
+  }
   co_return {};
 }
 
@@ -110,7 +115,8 @@ Task<Result<>> Server::open_shards() {
   CO_RETURN_IF_ERROR(co_await shards_.start([this, identity = identity_](size_t index) {
     return ShardSupervisor::create(
         *runtimes_[index], throttle_, device_activity_, options_,
-        {identity, index, directory_.get_shard_path(identity.server_id(), index), identity.is_formatting()},
+        {identity, index, directory_.get_shard_path(ServerId(identity.server_id()), index),
+         identity.is_formatting()},
         incarnation_);
   }));
   if (!identity_.is_formatting()) {
@@ -153,6 +159,7 @@ wire::StorageStatus Server::build_status(std::span<const ShardReport> reports) c
   status.set_machine(options_.machine);
   status.set_platform(options_.platform);
   status.set_certificate_expiry_time_ns(options_.get_certificate_expiry_time_ns());
+  status.set_link_bytes_per_second(options_.link_bytes_per_second);
   status.set_max_bytes_per_second(options_.device_limits.bytes_per_second);
   status.mutable_retained_server_ids()->Add(retained_server_ids_.begin(), retained_server_ids_.end());
   status.mutable_damaged_directories()->Add(damaged_directories_.begin(), damaged_directories_.end());
@@ -230,8 +237,8 @@ Task<Result<>> Server::report_to_controller() {
     co_return response.error().code == ErrorCode::kFailedPrecondition ? Failure(response.error())
                                                                       : Result<>();
   }
-  const Result<> same_cluster =
-      wire::check_cluster_id(options_.data_directory, identity_.cluster_id(), response->cluster_id());
+  const Result<> same_cluster = wire::check_cluster_id(
+      options_.data_directory, ClusterId(identity_.cluster_id()), ClusterId(response->cluster_id()));
   // If this server has been serving, it is the controller that has changed, and guests must not lose storage.
   if (!same_cluster && is_serving_) {
     if (!std::exchange(has_foreign_controller_, true)) {
@@ -260,7 +267,7 @@ Task<> Server::apply_response(wire::StorageReportResponse response) {
   is_admitted_ = true;
   has_foreign_controller_ = false;
   if (identity_scope_.empty()) {
-    identity_scope_.spawn(store_admission(response.cluster_id()));
+    identity_scope_.spawn(store_admission(ClusterId(response.cluster_id())));
   }
   for (const uint32_t shard_index : response.resettable_shard_indexes()) {
     const auto request_reset = [](ShardSupervisor& shard) -> Task<Result<>> {
@@ -296,11 +303,11 @@ Task<> Server::check_witnesses(wire::Witnesses witnesses) {
   return call_shards([shared](ShardSupervisor& shard) { shard.check_witnesses(*shared); });
 }
 
-Task<> Server::store_admission(uint64_t cluster_id) {
+Task<> Server::store_admission(ClusterId cluster_id) {
   ServerIdentity identity = identity_;
   identity.set_name(descriptor_.name());
   identity.set_address(descriptor_.address());
-  identity.set_cluster_id(std::max(identity.cluster_id(), cluster_id));
+  identity.set_cluster_id(std::max(ClusterId(identity.cluster_id()), cluster_id));
   if (identity.SerializeAsString() == identity_.SerializeAsString()) {
     co_return;
   }
@@ -329,7 +336,7 @@ Task<> Server::list_lost_writes() {
 Task<Result<>> Server::delete_released_files(wire::StorageReportResponse response) {
   // A directory that cannot be deleted must not keep the others.
   Result<> result;
-  for (const uint64_t server_id : response.releasable_server_ids()) {
+  for (const ServerId server_id : decode_ids<ServerId>(response.releasable_server_ids())) {
     if (std::ranges::count(retained_server_ids_, server_id) > 0) {
       if (Result<> deleted = co_await directory_.delete_retained_data(server_id); !deleted) {
         result = std::move(deleted);

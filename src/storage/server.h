@@ -1,9 +1,9 @@
 #pragma once
 
-#include "io/sharded.h"
+#include "base/io/sharded.h"
 #include "protocol/catalog_witness.h"
-#include "protocol/controller_client.h"
-#include "storage/data_directory.h"
+#include "protocol/methods/controller_client.h"
+#include "storage/identity/data_directory.h"
 #include "storage/shard_supervisor.h"
 #include "storage/witness_exchange.h"
 
@@ -47,7 +47,7 @@ class Server {
   Task<bool> report_to_peers(size_t max_peer_count);
   Task<> check_witnesses(wire::Witnesses witnesses);
   // Records the name, address and cluster under which the directory is in use.
-  Task<> store_admission(uint64_t cluster_id);
+  Task<> store_admission(ClusterId cluster_id);
   Task<Result<>> delete_released_files(wire::StorageReportResponse response);
   Task<> list_lost_writes();
 
@@ -62,11 +62,11 @@ class Server {
   engine::DeviceThrottle throttle_;
   const std::shared_ptr<engine::DeviceActivity> device_activity_ = std::make_shared<engine::DeviceActivity>();
   Sharded<ShardSupervisor> shards_;
-  const uint64_t incarnation_ = runtime_.generate_random() | 1;
+  const Incarnation incarnation_{runtime_.generate_random() | 1};
   // As in the identity file.
   ServerIdentity identity_;
   wire::StorageServer descriptor_;
-  std::vector<uint64_t> retained_server_ids_;
+  std::vector<ServerId> retained_server_ids_;
   std::vector<std::string> damaged_directories_;
   std::set<uint64_t> lost_write_log_ids_;
   bool is_admitted_ = false;

@@ -3,19 +3,21 @@
 #include <string>
 #include <vector>
 
-#include "common/sizes.h"
+#include "base/common/sizes.h"
+#include "base/emulation/throttled_file_system.h"
 #include "protocol/platform.pb.h"
-#include "storage/boot_record.h"
-#include "storage/directory_check.h"
-#include "storage/engine/key_value_store.h"
-#include "storage/engine/throttled_file_system.h"
+#include "storage/engine/index/key_value_store.h"
+#include "storage/identity/boot_record.h"
+#include "storage/identity/directory_check.h"
 
 namespace handoff::storage {
 
-// docs/storage.md describes the corresponding flags.
+// docs/reference/storage.md describes the corresponding flags.
 struct ServerOptions {
   std::string name;
   std::string data_directory;
+  // 0 if it is unknown.
+  uint64_t link_bytes_per_second = 0;
   std::string listen_address;
   // Empty selects the bound address.
   std::string advertise_address;

@@ -1,13 +1,14 @@
 #include "storage/shard.h"
 
-#include "common/names.h"
-#include "io/file_util.h"
+#include "base/common/names.h"
+#include "base/io/file_util.h"
+#include "base/memory/bulk_memory.h"
 #include "protocol/catalog_ids.h"
-#include "protocol/repair_methods.h"
-#include "protocol/storage_methods.h"
+#include "protocol/methods/repair_methods.h"
+#include "protocol/methods/storage_methods.h"
 #include "protocol/witnesses.h"
-#include "storage/engine/index_reserve.h"
-#include "storage/peer_methods.h"
+#include "storage/engine/index/index_reserve.h"
+#include "storage/messages/peer_methods.h"
 
 namespace handoff::storage {
 namespace {
@@ -27,8 +28,8 @@ Task<Result<>> prepare_directory(FileSystem& file_system, const ShardLocation& l
     co_return co_await create_directories_durably(file_system, location.directory);
   }
   for (const std::string& path : {location.directory + "/index", location.directory + "/data"}) {
-    if (const auto names = co_await file_system.list_directory(path);
-        names ? names->empty() : names.error().code == ErrorCode::kNotFound) {
+    if (const auto is_empty = co_await file_system.is_directory_empty(path);
+        is_empty ? *is_empty : is_empty.error().code == ErrorCode::kNotFound) {
       co_return make_error(ErrorCode::kNotFound, "{} is empty or missing", path);
     }
   }
@@ -37,7 +38,7 @@ Task<Result<>> prepare_directory(FileSystem& file_system, const ShardLocation& l
 
 // The marker tells a formatted engine from one that was deleted and then created empty. It is written last.
 Task<Result<ShardHistory>> start_history(engine::Engine& engine, const ShardLocation& location,
-                                         BootRecord& boot_record, uint64_t start_id,
+                                         BootRecord& boot_record, StartId start_id,
                                          std::optional<uint64_t> lost_counter) {
   const engine::LogState* marker = engine.find_log(kFormatMarkerLogId);
   if (!location.is_new && (marker == nullptr || marker->attributes != make_format_marker(location))) {
@@ -72,6 +73,7 @@ Task<Result<std::unique_ptr<Shard>>> Shard::open(Runtime& runtime, engine::Devic
   const uint64_t shard_count = location.identity.shard_count();
   std::unique_ptr<FileSystem> file_system =
       engine::create_throttled_file_system(runtime.get_file_system(), throttle);
+  populate_bulk_memory(flow::kMaxWindowSize);
   CO_RETURN_IF_ERROR(co_await prepare_directory(runtime.get_file_system(), location));
   CO_ASSIGN_OR_RETURN(auto index, co_await engine::open_index_using_reserve(runtime, options.open_index,
                                                                             location.directory + "/index",
@@ -83,9 +85,9 @@ Task<Result<std::unique_ptr<Shard>>> Shard::open(Runtime& runtime, engine::Devic
       .device_activity = std::move(device_activity)};
   CO_ASSIGN_OR_RETURN(auto engine,
                       co_await engine::open_engine(runtime, *file_system, std::move(index), engine_options));
-  CO_ASSIGN_OR_RETURN(
-      ShardHistory history,
-      co_await start_history(*engine, location, boot_record, runtime.generate_random() | 1, lost_counter));
+  CO_ASSIGN_OR_RETURN(ShardHistory history,
+                      co_await start_history(*engine, location, boot_record,
+                                             StartId(runtime.generate_random() | 1), lost_counter));
 
   std::unique_ptr<Shard> shard(new Shard(runtime, std::move(location), std::move(file_system),
                                          std::move(engine), std::move(history), options.platform));
@@ -128,8 +130,6 @@ ShardReport Shard::make_report() const {
                      .replica_count = static_cast<uint64_t>(context_.replica_count),
                      .resident_tombstone_count = replicas_.get_entries().size() - context_.replica_count,
                      .lease_holder_count = context_.leases.get_holder_count(),
-                     .waiting_credit_count = context_.credits.get_waiting_count(),
-                     .credit_waits = context_.credits.get_wait_histogram(),
                      .statistics = context_.statistics,
                      .engine = engine_->get_statistics()};
   if (report.engine.pending_write_duration >= kWriteStallTimeout) {
@@ -157,7 +157,7 @@ Result<> Shard::check_call(const rpc::Call<Request>& call) {
     }
     // A client of another server_id may assume another shard count; check_witness rejects it.
     if (request.witness().server_id() == context_.server_id) {
-      RETURN_IF_ERROR(check_log_id(request.log_id()));
+      RETURN_IF_ERROR(check_log_id(LogId(request.log_id())));
     }
   }
   if constexpr (requires { request.holder(); }) {
@@ -189,8 +189,8 @@ void Shard::add_handler(const rpc::Method<Request, Response>& method, Service& s
         CO_RETURN_IF_ERROR(check_call(call));
         std::optional<ReplicaTable::Pin> pin;
         if constexpr (requires { call.message.log_id(); }) {
-          pin.emplace(replicas_, call.message.log_id());
-          if (replicas_.find_entry(call.message.log_id()) == nullptr) {
+          pin.emplace(replicas_, LogId(call.message.log_id()));
+          if (replicas_.find_entry(LogId(call.message.log_id())) == nullptr) {
             const Result<> restored = co_await replicas_.restore_tombstone(call.message.log_id());
             CO_RETURN_IF_ERROR(check_failure());
             CO_RETURN_IF_ERROR(restored);
@@ -229,6 +229,7 @@ void Shard::register_handlers() {
   add_handler(wire::kRead, reads_, &ReadService::handle_read);
   add_handler(wire::kReadTail, reads_, &ReadService::handle_read_tail);
   add_handler(wire::kReadPage, scrubber_, &Scrubber::handle_read_page);
+  add_handler(wire::kSalvage, salvage_, &SalvageService::handle_salvage);
   add_handler(wire::kCompareReplicas, scrubber_, &Scrubber::handle_compare);
   add_handler(wire::kBeginExport, exports_, &ExportService::handle_begin);
   add_handler(wire::kReadExportPage, exports_, &ExportService::handle_read_page);
@@ -246,7 +247,7 @@ Task<Result<wire::TestWriteResponse>> Shard::handle_test_write(const wire::TestW
   co_return wire::TestWriteResponse();
 }
 
-Result<> Shard::check_log_id(uint64_t log_id) const {
+Result<> Shard::check_log_id(LogId log_id) const {
   const uint32_t shard_count = location_.identity.shard_count();
   if (is_reserved_log_id(log_id) || log_id % shard_count != location_.shard_index) {
     return make_error(
@@ -268,7 +269,8 @@ Result<> Shard::check_witness(const wire::ServerWitness& witness) {
 
 Result<> Shard::check_counter(const wire::ServerWitness& witness) {
   const uint64_t witnessed_counter = witness.durable_counter();
-  if (const uint64_t counter = history_.get_final_counter(witness.start_id()); witnessed_counter > counter) {
+  if (const uint64_t counter = history_.get_final_counter(StartId(witness.start_id()));
+      witnessed_counter > counter) {
     // One bad request must not use up the generations.
     if (wire::get_generation(witnessed_counter - counter) > wire::kMaxGeneration / 16) {
       return make_error(ErrorCode::kInvalidArgument, "no shard has issued witnessed_counter={}",

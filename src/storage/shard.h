@@ -1,15 +1,15 @@
 #pragma once
 
-#include "rpc/server.h"
-#include "storage/catch_up_service.h"
-#include "storage/consensus_service.h"
-#include "storage/export_service.h"
-#include "storage/forwarding_service.h"
-#include "storage/membership_service.h"
-#include "storage/partial_copy_service.h"
-#include "storage/read_service.h"
-#include "storage/salvage_service.h"
+#include "base/rpc/server.h"
+#include "storage/catch_up/catch_up_service.h"
+#include "storage/catch_up/export_service.h"
+#include "storage/catch_up/partial_copy_service.h"
+#include "storage/catch_up/salvage_service.h"
 #include "storage/server_options.h"
+#include "storage/services/consensus_service.h"
+#include "storage/services/forwarding_service.h"
+#include "storage/services/membership_service.h"
+#include "storage/services/read_service.h"
 #include "storage/shard_report.h"
 
 namespace handoff::storage {
@@ -59,7 +59,7 @@ class Shard {
   template <typename Request>
   Result<> check_call(const rpc::Call<Request>& call);
   Task<Result<wire::TestWriteResponse>> handle_test_write(const wire::TestWriteRequest& request);
-  Result<> check_log_id(uint64_t log_id) const;
+  Result<> check_log_id(LogId log_id) const;
   Result<> check_witness(const wire::ServerWitness& witness);
   Result<> check_failure() const;
 
@@ -80,6 +80,7 @@ class Shard {
   ForwardingService forwarding_{context_, replicas_};
   MembershipService membership_{context_, replicas_};
   ReadService reads_{context_, replicas_, scrubber_, verifier_};
+  SalvageService salvage_{context_, replicas_, scrubber_};
   ExportService exports_{context_, replicas_, scrubber_};
   CatchUpService catch_up_{context_, replicas_, verifier_};
   PartialCopyService partial_copies_{context_, replicas_};

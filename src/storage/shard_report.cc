@@ -20,11 +20,11 @@ void add_shard_metrics(MetricsSnapshot& metrics, const ShardReport& report) {
   add_gauge("used_bytes", "Size of the data log, garbage included.", report.engine.used_bytes);
   add_gauge("live_bytes", "Referenced data at the last checkpoint.", report.engine.live_bytes);
   add_gauge("lease_holders", "Lease table entries of all shards.", report.lease_holder_count);
-  add_gauge("waiting_credit_requests", "Credit requests not yet granted.", report.waiting_credit_count);
   add_counter("appended_bytes", "Record payload accepted.", report.engine.appended_bytes);
   add_counter("read_bytes", "Data read from the engine.", report.engine.read_bytes);
   add_counter("device_written_bytes", "Bytes written to the data log.", report.engine.device_written_bytes);
   add_counter("relocated_bytes", "Data moved by garbage collection.", report.engine.relocated_bytes);
+  add_counter("defragmented_bytes", "Data rewritten for locality.", report.engine.defragmented_bytes);
   add_counter("syncs", "Syncs of the data log.", report.witness.durable_counter() - report.recovered_counter);
   add_counter("stale_epoch_rejections", "Requests answered with STALE_EPOCH.",
               statistics.stale_epoch_rejection_count);
@@ -44,13 +44,18 @@ void add_shard_metrics(MetricsSnapshot& metrics, const ShardReport& report) {
             report.unverified_replica_count);
   add_gauge("damaged_logs", "Logs with sectors that no reachable peer could repair.",
             report.damaged_log_ids.size());
-  metrics.add_duration_histogram("handoff_storage_credit_wait_seconds", "Wait for bulk credit.",
-                                 report.credit_waits);
   for (size_t index = 0; index < wire::TrafficClass_ARRAYSIZE; ++index) {
-    metrics.add_duration_histogram("handoff_storage_append_seconds",
-                                   "Time from an append's arrival until it is durable.",
-                                   statistics.append_latencies[index],
-                                   {{"class", wire::get_enum_name(static_cast<wire::TrafficClass>(index))}});
+    const auto add_latencies = [&](const char* name, const char* help, const auto& latencies) {
+      metrics.add_duration_histogram(
+          name, help, latencies[index],
+          {{"class", wire::get_enum_name(static_cast<wire::TrafficClass>(index))}});
+    };
+    add_latencies("handoff_storage_append_seconds", "Time from an append's arrival until it is durable.",
+                  statistics.append_latencies);
+    add_latencies("handoff_storage_write_queue_seconds",
+                  "Time until the write of an operation's batch starts.", report.engine.queue_latencies);
+    add_latencies("handoff_storage_device_write_seconds", "Time from then until the operation is durable.",
+                  report.engine.write_latencies);
   }
 }
 

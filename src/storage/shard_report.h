@@ -3,18 +3,24 @@
 #include <set>
 #include <span>
 
-#include "common/metrics.h"
+#include "base/metrics/metrics.h"
 #include "protocol/report.pb.h"
-#include "storage/scrub_schedule.h"
-#include "storage/shard_context.h"
+#include "storage/replica/shard_context.h"
+#include "storage/scrub/scrub_schedule.h"
 
 namespace handoff::storage {
 
-// A copy of one shard's figures, for use on shard 0.
+// A copy of one shard's metrics, for use on shard 0.
 struct ShardReport {
   static constexpr size_t kMaxDamagedLogCount = 64;
 
+<<<<<<< released
   // If it is set, the shard is offline. It has other figures only if its device is stalled.
+||||||| 3101ec1
+  // If it is set, the shard is offline and has no other figure.
+=======
+  // If it is set, the shard is offline and has no other metric.
+>>>>>>> f59c5a9
   std::optional<Error> fault;
   wire::ServerWitness witness;
   // The durable counter when the shard started.
@@ -22,8 +28,6 @@ struct ShardReport {
   uint64_t replica_count = 0;
   uint64_t resident_tombstone_count = 0;
   uint64_t lease_holder_count = 0;
-  uint64_t waiting_credit_count = 0;
-  Histogram credit_waits;
   ShardStatistics statistics;
   engine::EngineStatistics engine;
   bool is_full = false;
@@ -32,7 +36,7 @@ struct ShardReport {
   uint64_t untrusted_replica_count = 0;
   ScrubProgress scrub;
   uint64_t unverified_replica_count = 0;
-  std::vector<uint64_t> damaged_log_ids;
+  std::vector<LogId> damaged_log_ids;
 };
 
 // Sets the counters and sizes of `status`. configured_capacity is 0 if only the file system limits the size.

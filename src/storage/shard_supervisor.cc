@@ -1,11 +1,11 @@
 #include "storage/shard_supervisor.h"
 
-#include "common/log.h"
-#include "io/race.h"
-#include "protocol/storage_methods.h"
-#include "storage/data_directory.h"
+#include "base/common/log.h"
+#include "base/io/race.h"
+#include "protocol/methods/storage_methods.h"
 #include "storage/engine/context.h"
-#include "storage/peer_methods.h"
+#include "storage/identity/data_directory.h"
+#include "storage/messages/peer_methods.h"
 
 namespace handoff::storage {
 namespace {
@@ -17,7 +17,7 @@ constexpr int kFullCheckCount = 3;
 
 std::shared_ptr<BootRecord> open_boot_record(const ServerOptions& options, const ShardLocation& location) {
   if (options.open_boot_record) {
-    auto record = options.open_boot_record(location.identity.server_id(), location.shard_index);
+    auto record = options.open_boot_record(ServerId(location.identity.server_id()), location.shard_index);
     if (record) {
       return std::move(*record);
     }
@@ -31,7 +31,7 @@ std::shared_ptr<BootRecord> open_boot_record(const ServerOptions& options, const
 Task<Result<std::unique_ptr<ShardSupervisor>>> ShardSupervisor::create(
     Runtime& runtime, engine::DeviceThrottle& throttle,
     std::shared_ptr<engine::DeviceActivity> device_activity, ServerOptions options, ShardLocation location,
-    uint64_t incarnation) {
+    Incarnation incarnation) {
   std::unique_ptr<ShardSupervisor> supervisor(new ShardSupervisor(
       runtime, throttle, std::move(device_activity), std::move(options), std::move(location), incarnation));
   const bool is_new = supervisor->location_.is_new;
@@ -49,7 +49,7 @@ Task<Result<std::unique_ptr<ShardSupervisor>>> ShardSupervisor::create(
 
 ShardSupervisor::ShardSupervisor(Runtime& runtime, engine::DeviceThrottle& throttle,
                                  std::shared_ptr<engine::DeviceActivity> device_activity,
-                                 ServerOptions options, ShardLocation location, uint64_t incarnation)
+                                 ServerOptions options, ShardLocation location, Incarnation incarnation)
     : runtime_(runtime),
       throttle_(throttle),
       device_activity_(std::move(device_activity)),

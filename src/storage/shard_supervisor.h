@@ -1,7 +1,7 @@
 #pragma once
 
+#include "storage/identity/witness_table.h"
 #include "storage/shard.h"
-#include "storage/witness_table.h"
 
 namespace handoff::storage {
 
@@ -14,7 +14,7 @@ class ShardSupervisor {
   static Task<Result<std::unique_ptr<ShardSupervisor>>> create(
       Runtime& runtime, engine::DeviceThrottle& throttle,
       std::shared_ptr<engine::DeviceActivity> device_activity, ServerOptions options, ShardLocation location,
-      uint64_t incarnation);
+      Incarnation incarnation);
 
   // Returns the bound address. Requests about logs wait for start_serving.
   Result<std::string> listen(const std::string& address);
@@ -29,7 +29,7 @@ class ShardSupervisor {
  private:
   ShardSupervisor(Runtime& runtime, engine::DeviceThrottle& throttle,
                   std::shared_ptr<engine::DeviceActivity> device_activity, ServerOptions options,
-                  ShardLocation location, uint64_t incarnation);
+                  ShardLocation location, Incarnation incarnation);
 
   Task<Result<>> check_data_directory();
   // Returns the first error of check_data_directory.
@@ -50,7 +50,7 @@ class ShardSupervisor {
   std::shared_ptr<engine::DeviceActivity> device_activity_;
   ServerOptions options_;
   ShardLocation location_;
-  uint64_t incarnation_;
+  Incarnation incarnation_;
   std::shared_ptr<BootRecord> boot_record_;
   // What the controller, the peers and this process know of the shard.
   wire::Witnesses witnesses_;

@@ -1,7 +1,7 @@
 #include "storage/witness_exchange.h"
 
-#include "io/combinators.h"
-#include "storage/peer_methods.h"
+#include "base/io/combinators.h"
+#include "storage/messages/peer_methods.h"
 
 namespace handoff::storage {
 

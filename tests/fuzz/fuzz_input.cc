@@ -4,9 +4,9 @@
 
 #include <boost/endian/conversion.hpp>
 
-#include "common/checksum.h"
-#include "common/sizes.h"
-#include "io/combinators.h"
+#include "base/common/sizes.h"
+#include "base/io/combinators.h"
+#include "base/memory/checksum.h"
 
 namespace handoff::fuzz {
 namespace {

@@ -3,8 +3,8 @@
 #include <fuzzer/FuzzedDataProvider.h>
 #include <google/protobuf/message.h>
 
-#include "common/log.h"
-#include "io/network.h"
+#include "base/common/log.h"
+#include "base/io/network.h"
 
 namespace handoff::fuzz {
 

@@ -1,18 +1,18 @@
 // Sends control requests, handoff requests and guest I/O to two hosts with real storage. The fuzzer itself
 // can be the source of a handoff, so that it has a valid release. Both hosts must keep reporting a status.
 
-#include "common/checksum.h"
+#include "base/io/combinators.h"
+#include "base/memory/checksum.h"
 #include "host/host.h"
-#include "io/combinators.h"
-#include "nbd/client.h"
-#include "nbd/uri.h"
-#include "protocol/host_methods.h"
-#include "protocol/migration_methods.h"
-#include "replication/ownership_group.h"
+#include "host/nbd/client.h"
+#include "host/nbd/uri.h"
+#include "ownership/ownership_group.h"
+#include "protocol/methods/host_methods.h"
+#include "protocol/methods/migration_methods.h"
 #include "tests/fuzz/fuzz_input.h"
 #include "tests/fuzz/payload.h"
+#include "tests/support/cluster/simulated_storage.h"
 #include "tests/support/require_success.h"
-#include "tests/support_cluster/simulated_storage.h"
 
 namespace handoff::fuzz {
 namespace {
@@ -43,7 +43,7 @@ Task<Result<>> access_export(Network& network, std::string uri, ByteRange range)
     co_return {};
   }
   CO_RETURN_IF_ERROR(co_await disk->read(range));
-  CO_RETURN_IF_ERROR(co_await disk->get_block_status(range));
+  CO_RETURN_IF_ERROR(co_await disk->get_block_status(range, StatusScope::kAllExtents));
   co_return co_await disk->write(range.offset, Buffer::allocate_zeroed(range.length), false);
 }
 
@@ -175,9 +175,9 @@ class HostFuzzer {
   }
 
   Task<Result<wire::Release>> acquire_and_release() {
-    replication::OwnershipGroup group(storage_pool_, layout_);
-    CO_RETURN_IF_ERROR(co_await group.acquire(wire::OPEN_MODE_ACQUIRE));
-    co_return co_await group.release(1, get_host_name(host_index_));
+    ownership::OwnershipGroup group(storage_pool_, layout_);
+    CO_RETURN_IF_ERROR(co_await group.acquire_ownership(wire::OPEN_MODE_ACQUIRE));
+    co_return co_await group.get_source().release_ownership(MigrationId(1), get_host_name(host_index_));
   }
 
   std::optional<std::string> create_acquire_request() {

@@ -1,14 +1,14 @@
 // Sends a handshake and requests to the NBD server. The device aborts on a range that the server should have
 // refused, and afterwards the server must have released the connection and must serve another client.
 
-#include "nbd/client.h"
-#include "nbd/protocol.h"
-#include "nbd/server.h"
-#include "nbd/uri.h"
+#include "host/nbd/client.h"
+#include "host/nbd/protocol.h"
+#include "host/nbd/server.h"
+#include "host/nbd/uri.h"
 #include "tests/fuzz/fuzz_input.h"
-#include "tests/simulator/memory_block_device.h"
-#include "tests/simulator/simulation.h"
 #include "tests/support/require_success.h"
+#include "tests/support/simulator/memory_block_device.h"
+#include "tests/support/simulator/simulation.h"
 
 namespace handoff::nbd {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/buffer.h"
+#include "base/memory/buffer.h"
 #include "protocol/extents.h"
 
 namespace handoff::fuzz {

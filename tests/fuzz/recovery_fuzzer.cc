@@ -3,13 +3,13 @@
 
 #include <boost/endian/conversion.hpp>
 
-#include "storage/engine/batch_format.h"
 #include "storage/engine/engine.h"
+#include "storage/engine/format/batch_format.h"
 #include "tests/fuzz/fuzz_input.h"
 #include "tests/fuzz/payload.h"
-#include "tests/simulator/simulation.h"
+#include "tests/support/index/simulated_store.h"
 #include "tests/support/require_success.h"
-#include "tests/support_storage/simulated_store.h"
+#include "tests/support/simulator/simulation.h"
 
 namespace handoff::engine {
 namespace {
@@ -18,8 +18,8 @@ using test::require_success;
 
 using fuzz::FuzzInput;
 
-constexpr uint64_t kLogId = 1;
-// From docs/storage-format.md.
+constexpr LogId kLogId{1};
+// From docs/internals/storage-format.md.
 constexpr size_t kStoreIdOffset = 8;
 constexpr const char* kFirstSegmentPath = "/data/0000000001.segment";
 
@@ -32,7 +32,7 @@ Task<Result<std::unique_ptr<Engine>>> recover_engine(Runtime& runtime, size_t ch
 }
 
 // `sequence` is the last sequence of the log, if no operation was edited.
-std::string consume_change_text(FuzzInput& input, uint64_t& sequence) {
+std::string consume_change_text(FuzzInput& input, Sequence& sequence) {
   const std::string extents =
       fmt::format("extents {{ offsets: [{}, 65536] lengths: [4096, 8192] kinds: [1, 2] }}",
                   input.consume_index(32) * kSectorSize);
@@ -42,12 +42,13 @@ std::string consume_change_text(FuzzInput& input, uint64_t& sequence) {
     case 1:
       return fmt::format("truncate_after: {}", --sequence);
     case 2:
-      sequence = 0;
+      sequence = Sequence(0);
       return "drop: true";
     case 3:
       return fmt::format("import_id: 1 stage {{ {} sequences: [1, 2] }}", extents);
     case 4:
-      return fmt::format("install {{ import_id: 1 applied {{ epoch: 1 sequence: {} }} }}", sequence += 2);
+      return fmt::format("install {{ import_id: 1 applied {{ epoch: 1 sequence: {} }} }}",
+                         sequence = sequence + 2);
     case 5:
       return fmt::format("rewrite {{ {} sequences: [1, 2] }}", extents);
     default:
@@ -57,7 +58,7 @@ std::string consume_change_text(FuzzInput& input, uint64_t& sequence) {
   }
 }
 
-Buffer consume_batch(FuzzInput& input, LogHead& head, uint64_t& sequence) {
+Buffer consume_batch(FuzzInput& input, LogHead& head, Sequence& sequence) {
   format::OperationList list;
   BufferList buffers(1);
   for (size_t operation_count = input.consume_index(4); operation_count > 0; --operation_count) {
@@ -69,9 +70,10 @@ Buffer consume_batch(FuzzInput& input, LogHead& head, uint64_t& sequence) {
     buffers.push_back(Buffer::allocate_zeroed(operation.checksums_size() * kBlockSize));
     buffers.push_back(prepare_payload({fuzz::create_payload(extents)}, operation));
   }
-  buffers.front() = encode_batch_prefix(head, list);
+  BatchHeader header{.number = head.batch_count + 1, .address = head.address};
+  buffers.front() = encode_batch_prefix(head.store_id, header, list);
   Buffer batch = concatenate_buffers(buffers);
-  head.advance_past_batch(list, head.address + batch.size());
+  head.advance_past_batch(header, list);
   if (input.consume_rare_flag()) {
     input.edit_header(batch.as_span().first(kBatchHeaderSize));
     input.edit_bytes(batch.as_span());
@@ -93,7 +95,7 @@ Task<> overwrite_data_log(Runtime& runtime, FuzzInput& input) {
   require_success(co_await file->read_at(kStoreIdOffset, store_id));
   LogHead head{.store_id = boost::endian::load_little_u64(reinterpret_cast<unsigned char*>(store_id.data()))};
   BufferList batches;
-  uint64_t sequence = 0;
+  Sequence sequence;
   do {
     batches.push_back(consume_batch(input, head, sequence));
   } while (batches.size() < 8 && input.remaining_bytes() > 0);
@@ -108,7 +110,7 @@ void require_success_or_corruption(const Result<T>& result) {
 }
 
 Task<> read_logs(Engine& engine) {
-  for (const uint64_t log_id : engine.list_logs(0, 4)) {
+  for (const LogId log_id : engine.list_logs(LogId(0), 4)) {
     require_success_or_corruption(co_await engine.read(log_id, {0, 128 * kKiB}));
     require_success(co_await engine.read_allocation(log_id, {0, kMaxDiskSize}));
     require_success(co_await engine.read_page(log_id, {.max_data_size = kMiB}));

@@ -1,18 +1,18 @@
 // Sends frames to an RPC server, which must then answer a valid call, and to a client, whose call must end.
 
-#include "protocol/storage_methods.h"
-#include "rpc/client.h"
-#include "rpc/server.h"
+#include "base/rpc/client.h"
+#include "base/rpc/server.h"
+#include "protocol/methods/storage_methods.h"
 #include "tests/fuzz/fuzz_input.h"
-#include "tests/simulator/simulation.h"
 #include "tests/support/require_success.h"
+#include "tests/support/simulator/simulation.h"
 
 namespace handoff::rpc {
 namespace {
 
 using test::require_success;
 
-// From docs/wire-format.md.
+// From docs/internals/wire-format.md.
 constexpr size_t kKindOffset = 5;
 constexpr size_t kCodeOffset = 6;
 

@@ -1,6 +1,6 @@
 // Parses a scenario, which uses the reader of all configuration files. An error must name the file.
 
-#include "common/log.h"
+#include "base/common/log.h"
 #include "tools/bench/scenario/parser.h"
 
 namespace handoff::bench {

@@ -2,16 +2,16 @@
 // a crash or a power loss a server must recover the same identity and replica state. Only the power loss
 // must make a confirmed replica unconfirmed.
 
-#include "common/checksum.h"
+#include "base/memory/checksum.h"
 #include "protocol/membership.h"
+#include "protocol/methods/repair_methods.h"
+#include "protocol/methods/storage_methods.h"
 #include "protocol/position.h"
-#include "protocol/repair_methods.h"
-#include "protocol/storage_methods.h"
-#include "storage/peer_methods.h"
+#include "storage/messages/peer_methods.h"
 #include "tests/fuzz/fuzz_input.h"
 #include "tests/fuzz/payload.h"
+#include "tests/support/cluster/simulated_storage.h"
 #include "tests/support/require_success.h"
-#include "tests/support_cluster/simulated_storage.h"
 
 namespace handoff::fuzz {
 namespace {
@@ -74,7 +74,7 @@ class StorageFuzzer {
   }
 
   wire::ReplicaState probe_replica() {
-    return require_success(storage_.probe_replica(server_index_, log_.log_id())).state();
+    return require_success(storage_.probe_replica(server_index_, LogId(log_.log_id()))).state();
   }
 
   static std::string describe_durable_state(uint64_t server_id, wire::ReplicaState state) {
@@ -106,7 +106,8 @@ class StorageFuzzer {
       payload =
           input_.consume_rare_flag() ? BufferList{input_.consume_buffer()} : create_record_payloads(request);
     }
-    rpc::Client& client = storage_.get_admin_pool().get_client(wire::get_log_endpoint(server, log_.log_id()));
+    rpc::Client& client =
+        storage_.get_admin_pool().get_client(wire::get_log_endpoint(server, LogId(log_.log_id())));
     const auto reply = storage_.get_admin_node().run(client.call(method, request, 1s, payload));
     return reply ? reply->message : Response();
   }
@@ -114,8 +115,8 @@ class StorageFuzzer {
   void send_append() {
     const wire::Position previous =
         wire::decode_position(input_.consume_rare_flag() ? state_.committed() : state_.last());
-    const uint64_t epoch = std::max<uint64_t>(state_.promised_epoch(), 1) + input_.consume_index(2);
-    const uint64_t commit_sequence = input_.ConsumeBool() ? previous.sequence : 0;
+    const Epoch epoch{std::max<uint64_t>(state_.promised_epoch(), 1) + input_.consume_index(2)};
+    const Sequence commit_sequence = input_.ConsumeBool() ? previous.sequence : Sequence();
     // No start has this ID, so an unconfirmed replica refuses the append.
     const std::string_view voucher = input_.consume_rare_flag() ? "vouched_start_id: 2" : "";
     send_request(wire::kAppend,
@@ -127,7 +128,7 @@ class StorageFuzzer {
   }
 
   void send_host_request() {
-    const uint64_t epoch = state_.promised_epoch();
+    const Epoch epoch{state_.promised_epoch()};
     switch (input_.consume_index(6)) {
       case 0:
         send_request(wire::kFence, "{} membership_number: 1 epoch: {} max_promised_epoch: {}", kHolder,

@@ -3,11 +3,11 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include "base/runtime/shard_group.h"
+#include "base/uring/descriptor.h"
 #include "host/drivers/drivers.h"
-#include "io/uring/descriptor.h"
-#include "io/uring/shard_group.h"
-#include "tests/simulator/memory_block_device.h"
 #include "tests/support/require_success.h"
+#include "tests/support/simulator/memory_block_device.h"
 #include "tests/support/temporary_directory.h"
 
 namespace handoff::test {
@@ -46,11 +46,11 @@ class GuestProcessHost {
 
   // Boots or reboots "vm-<vm_index>" on its disk of the same name.
   Result<> boot_vm(size_t vm_index, const wire::WorkloadSpec& spec) {
-    hypervisor::VmConfig config{.epoch = ++epoch_};
+    hypervisor::VmConfig config{.epoch = Epoch(++epoch_)};
     const std::string name = fmt::format("vm-{}", vm_index);
     config.spec.set_name(name);
     *config.spec.mutable_workload() = spec;
-    config.disks = {{name, vm_index, kDiskSize, 0, get_socket_path(vm_index % kShardCount), name}};
+    config.disks = {{name, VolumeId(vm_index), kDiskSize, 0, get_socket_path(vm_index % kShardCount), name}};
     return run_on_shard_of(vm_index, [&](Shard& shard) -> Task<Result<>> {
       if (!shard.disks.contains(vm_index)) {
         shard.disks[vm_index] = std::make_shared<sim::MemoryBlockDevice>(kDiskSize);

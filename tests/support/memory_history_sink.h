@@ -3,7 +3,7 @@
 #include <functional>
 #include <string>
 
-#include "common/clock.h"
+#include "base/common/clock.h"
 #include "tools/guest/history_sink.h"
 
 namespace handoff::guest {

@@ -2,8 +2,8 @@
 
 #include <type_traits>
 
-#include "common/log.h"
-#include "common/result.h"
+#include "base/common/log.h"
+#include "base/common/result.h"
 
 namespace handoff::test {
 

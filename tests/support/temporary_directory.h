@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <string>
 
-#include "common/log.h"
+#include "base/common/log.h"
 
 namespace handoff::test {
 

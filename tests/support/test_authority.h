@@ -1,7 +1,7 @@
 #pragma once
 
-#include "security/certificate_authority.h"
-#include "security/tls_files.h"
+#include "base/security/certificate_authority.h"
+#include "base/security/tls_files.h"
 #include "tests/support/require_success.h"
 #include "tests/support/temporary_directory.h"
 

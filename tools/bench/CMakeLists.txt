@@ -1,2 +1,3 @@
 handoff_add_subdirectories(.)
 handoff_add_library(handoff_bench handoff_bench_faults handoff_bench_report)
+handoff_add_program(handoff-bench handoff_bench handoff_cli_commands)

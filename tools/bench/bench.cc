@@ -5,9 +5,9 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
-#include "client/atomic_file.h"
-#include "cluster/private_directory.h"
-#include "io/uring/system_call.h"
+#include "base/uring/system_call.h"
+#include "cli/client/atomic_file.h"
+#include "cli/client/private_directory.h"
 #include "tools/bench/execution.h"
 #include "tools/bench/report/result.h"
 #include "tools/bench/run/provisioning.h"
@@ -61,8 +61,8 @@ RunRecord make_initial_record(const RunContext& context) {
 bool needs_history(const Scenario& scenario) { return scenario.has_driver(wire::VmSpec::kWorkload); }
 
 // Checks the run if that is possible, and saves its record and its result in `directory`.
-Result<Json> judge_run(RunContext& context, const std::vector<std::string>& history_paths,
-                       const std::string& directory) {
+Result<Json> compute_run_result(RunContext& context, const std::vector<std::string>& history_paths,
+                                const std::string& directory) {
   const RunRecord record = *context.record.lock();
   RETURN_IF_ERROR(client::write_file_atomically(get_record_path(directory), record.SerializeAsString()));
   checker::History history;
@@ -105,7 +105,7 @@ Result<Json> run_on_own_cluster(const Scenario& scenario, uint64_t seed, const s
           fmt::format("copy the history to {}: {}", directory, error.message()));
     }
   }
-  return judge_run(context, {testbed->get_history_directory()}, directory);
+  return compute_run_result(context, {testbed->get_history_directory()}, directory);
 }
 
 // The hosts were not cordoned when the run selected them.
@@ -139,7 +139,7 @@ Result<Json> run_on_shared_cluster(const Scenario& scenario, const Plan& plan, c
   if (const Result<> uncordoned = uncordon_drained_hosts(context); !uncordoned) {
     context.record.lock()->add_errors(uncordoned.error().message);
   }
-  Result<Json> result = judge_run(context, options.history_paths, directory);
+  Result<Json> result = compute_run_result(context, options.history_paths, directory);
   if (result && needs_history(scenario) && options.history_paths.empty() &&
       context.record.lock()->are_vms_stopped()) {
     options.print_line(fmt::format(
@@ -157,7 +157,7 @@ Result<Json> run_on_shared_cluster(const Scenario& scenario, const Plan& plan, c
 
 Result<Json> run_scenario(const std::string& scenario_path, std::optional<uint64_t> seed,
                           const Options& options) {
-  ASSIGN_OR_RETURN(const Scenario scenario, load_scenario(scenario_path, has_figure));
+  ASSIGN_OR_RETURN(const Scenario scenario, load_scenario(scenario_path, has_metric));
   // The proxies need two descriptors for each connection between nodes.
   RETURN_IF_ERROR(uring::prepare_descriptor_table());
   std::random_device random;
@@ -188,7 +188,7 @@ Result<Json> check_run(const Options& options) {
                       options.output_directory);
   }
   ASSIGN_OR_RETURN(const Scenario scenario,
-                   parse_scenario(record.scenario_text(), record.scenario_path(), has_figure));
+                   parse_scenario(record.scenario_text(), record.scenario_path(), has_metric));
   const Plan plan = make_plan(scenario, record.seed(), record.name_prefix());
   ASSIGN_OR_RETURN(const auto testbed, Testbed::connect(scenario, options.config_path));
   RunContext context{scenario, plan, *testbed, options.print_line, Cancellation(options.check_interrupt)};
@@ -196,7 +196,7 @@ Result<Json> check_run(const Options& options) {
       add_error_context(context.call_api(client::kGetVm, client::make_name_request(plan.vms.front().name)),
                         "the audit needs the run's VMs, which a passed check deletes"));
   *context.record.lock() = record;
-  ASSIGN_OR_RETURN(Json result, judge_run(context, options.history_paths, options.output_directory));
+  ASSIGN_OR_RETURN(Json result, compute_run_result(context, options.history_paths, options.output_directory));
   if (result["verdict"] == "passed") {
     RETURN_IF_ERROR(delete_resources(context.client, plan));
   } else {
@@ -209,8 +209,16 @@ Result<Json> check_run(const Options& options) {
 Result<> clean_run(const Options& options) {
   ASSIGN_OR_RETURN(const RunRecord record, load_record(options.output_directory));
   ASSIGN_OR_RETURN(const Scenario scenario,
+<<<<<<< released
                    parse_scenario(record.scenario_text(), record.scenario_path(), has_figure));
   ASSIGN_OR_RETURN(const auto testbed, Testbed::connect(scenario, options.config_path));
+||||||| 3101ec1
+                   parse_scenario(record.scenario_text(), record.scenario_path(), has_figure));
+  ASSIGN_OR_RETURN(const auto testbed, Testbed::connect(options.config_path));
+=======
+                   parse_scenario(record.scenario_text(), record.scenario_path(), has_metric));
+  ASSIGN_OR_RETURN(const auto testbed, Testbed::connect(options.config_path));
+>>>>>>> f59c5a9
   return delete_resources(testbed->get_client(), make_plan(scenario, record.seed(), record.name_prefix()));
 }
 

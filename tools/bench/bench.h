@@ -1,14 +1,14 @@
 #pragma once
 
-// The operations of `handoff bench`. They block. docs/scenarios.md describes them.
+// The operations of `handoff bench`. They block. docs/reference/scenarios.md describes them.
 
 #include <functional>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "client/json_format.h"
-#include "common/result.h"
+#include "base/common/result.h"
+#include "cli/client/json_format.h"
 
 namespace handoff::bench {
 
@@ -31,7 +31,7 @@ struct Options {
 // "unchecked", and the stopped VMs remain for check_run.
 Result<client::Json> run_scenario(const std::string& scenario_path, std::optional<uint64_t> seed,
                                   const Options& options);
-// Judges the unchecked run in output_directory. Deletes its resources if it passes.
+// Checks the unchecked run in output_directory. Deletes its resources if it passes.
 Result<client::Json> check_run(const Options& options);
 
 // Deletes the resources of the run in output_directory from the cluster.

@@ -3,7 +3,7 @@
 #include <deque>
 #include <numeric>
 
-#include "common/units.h"
+#include "base/common/units.h"
 #include "tools/bench/faults/fault_runner.h"
 #include "tools/bench/run/final_checks.h"
 #include "tools/bench/run/moves.h"
@@ -108,14 +108,16 @@ Result<> run_steps(RunContext& context, const std::string& scratch_directory) {
   RETURN_IF_ERROR(import_images(context, scratch_directory));
   // The first sample must include the imports, and the last one the final flushes.
   TimePoint report_time = TimePoint::clock::now() + (context.plan.images.empty() ? 0s : kReportDelay);
+  RETURN_IF_ERROR(start_guest_client(context));
   RETURN_IF_ERROR(create_vms(context));
   RETURN_IF_ERROR(context.cancellation.sleep_until(report_time));
 
   std::optional<Sampler> sampler(context);
   RETURN_IF_ERROR(boot_vms(context, std::nullopt));
   RETURN_IF_ERROR(run_load(context, *sampler));
+  stop_guest_client(context);
   RETURN_IF_ERROR(restart_crashed_nodes(context));
-  RETURN_IF_ERROR(find_stuck_vms(context));
+  RETURN_IF_ERROR(find_unresponsive_vms(context));
   RETURN_IF_ERROR(record_migrations(context, {}));
   RETURN_IF_ERROR(finish_qemu_guests(context));
   RETURN_IF_ERROR(stop_vms(context));

@@ -1,6 +1,6 @@
 #pragma once
 
-// Judges a history against the promises P1-P4. This library shares no code with src/.
+// Checks a history against the promises P1-P4. This library shares no code with src/.
 
 #include <chrono>
 #include <memory>

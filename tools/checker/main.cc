@@ -109,7 +109,7 @@ int run_checker(const Arguments& arguments) {
 }  // namespace handoff::checker
 
 int main(int argc, char** argv) {
-  CLI::App app("Judges the recorded I/O of stand-in guests. Exits with 1 on a violation.", "handoff-checker");
+  CLI::App app("Checks the recorded I/O of stand-in guests. Exits with 1 on a violation.", "handoff-checker");
   handoff::checker::Arguments arguments;
   handoff::checker::declare_arguments(app, arguments);
   try {

@@ -9,7 +9,7 @@
 
 namespace handoff::checker {
 
-// docs/guests-and-checker.md defines each kind.
+// docs/reference/guests-and-checker.md defines each kind.
 enum class ViolationKind {
   kStaleRead,
   kLostAcknowledgedWrite,

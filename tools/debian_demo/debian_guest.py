@@ -40,16 +40,17 @@ class DebianGuest:
         self.address = address
         options = ["BatchMode=yes", "ConnectTimeout=30", "StrictHostKeyChecking=accept-new",
                    "UserKnownHostsFile=/dev/null", "LogLevel=ERROR"]
-        self._ssh = ["ssh", "-Fnone", f"-i{key_path}", *(f"-o{text}" for text in options), f"root@{address}"]
+        self.ssh_command = ["ssh", "-Fnone", f"-i{key_path}", *(f"-o{text}" for text in options),
+                            f"root@{address}"]
         self._memory_checksum = ""
         self._transaction_count = 0
 
     def run_shell(self, script: str) -> str:
-        return run_program(*self._ssh, f"set -e; cd /; {script}").stdout
+        return run_program(*self.ssh_command, f"set -e; cd /; {script}").stdout
 
     def start_load(self, fill_mebibytes: int) -> None:
         """Waits for the boot, fills memory with a file, and returns once pgbench has committed."""
-        wait_until(lambda: run_program(*self._ssh, "pg_isready", allows_failure=True).returncode == 0,
+        wait_until(lambda: run_program(*self.ssh_command, "pg_isready", allows_failure=True).returncode == 0,
                    f"PostgreSQL runs on {self.name}")
         self._memory_checksum = self.run_shell(
             f"head -c 1M /dev/urandom >/run/seed; yes /run/seed | head -n {fill_mebibytes} |"

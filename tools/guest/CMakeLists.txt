@@ -1,2 +1,2 @@
-handoff_add_library(handoff_guest handoff_workload_driver handoff_nbd)
+handoff_add_library(handoff_guest handoff_workload_driver handoff_nbd handoff_checker handoff_uring)
 handoff_add_program(handoff-guest handoff_guest handoff_daemon CLI11::CLI11)

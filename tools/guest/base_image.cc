@@ -1,6 +1,6 @@
 #include "tools/guest/base_image.h"
 
-#include "common/sizes.h"
+#include "base/common/sizes.h"
 #include "tools/checker/format/sector.h"
 
 namespace handoff::guest {

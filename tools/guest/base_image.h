@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/file_system.h"
+#include "base/io/file_system.h"
 
 namespace handoff::guest {
 

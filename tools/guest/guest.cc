@@ -2,8 +2,8 @@
 
 #include <cmath>
 
-#include "common/checksum.h"
-#include "common/log.h"
+#include "base/common/log.h"
+#include "base/memory/checksum.h"
 
 namespace handoff::guest {
 namespace {
@@ -19,6 +19,7 @@ constexpr double kMaxBacklogCount = 4096;
 constexpr double kDropBatchCount = 256;
 constexpr uint32_t kMaxInitialDirtyQueueDepth = 8;
 constexpr Duration kMaxGuestTime = std::chrono::years(30);
+constexpr Duration kMemoryStatusInterval = 100ms;
 
 int64_t get_nanoseconds() { return get_time().time_since_epoch().count(); }
 
@@ -31,6 +32,7 @@ bool have_write_conflict(const Request& first, const Request& second) {
 
 bool is_state_valid(const wire::GuestState& state, const wire::CreateGuestRequest& config) {
   return state.boot_id() != checker::kImageBootId && state.next_arrival_load() >= 0 &&
+         state.memory_page_write_count() >= 0 && state.memory_page_write_count() < 0x1p63 &&
          state.guest_time_ns() >= 0 && Duration(state.guest_time_ns()) < kMaxGuestTime &&
          state.next_flush_time_ns() >= 0 && Duration(state.next_flush_time_ns()) < kMaxGuestTime &&
          std::cmp_less(std::max(state.sequential_disk_index(), state.last_write_disk_index()),
@@ -45,7 +47,8 @@ Guest::Guest(const GuestEnvironment& environment, wire::CreateGuestRequest confi
     : environment_(environment),
       config_(std::move(config)),
       generator_(config_),
-      load_curve_(config_.spec()) {}
+      load_curve_(config_.spec()),
+      memory_(config_.spec()) {}
 
 Task<Result<>> Guest::start() {
   for (const wire::GuestDisk& disk : config_.disks()) {
@@ -62,9 +65,44 @@ Task<Result<>> Guest::start() {
   co_return {};
 }
 
+Result<> Guest::listen_for_memory(const std::string& address, size_t channel_count) {
+  RETURN_IF_ERROR(check_phase(Phase::kIncoming, "receive the RAM of"));
+  if (memory_receiver_) {
+    return make_error(ErrorCode::kAlreadyExists, "the guest already receives RAM: vm={}", config_.vm_name());
+  }
+  ASSIGN_OR_RETURN(auto listener, listen_for_channels(address, channel_count));
+  memory_receiver_.emplace(memory_, std::move(listener), channel_count);
+  return {};
+}
+
+Result<> Guest::start_memory_copy(const std::string& address, size_t channel_count) {
+  RETURN_IF_ERROR(check_phase(Phase::kRunning, "send the RAM of"));
+  cancel_memory_copy();
+  ASSIGN_OR_RETURN(auto listener, listen_for_channels(address, channel_count));
+  memory_sender_ = std::make_shared<MemorySender>(
+      memory_, state_.boot_id(), [this] { return static_cast<uint64_t>(get_page_write_count()); },
+      std::move(listener), channel_count);
+  return {};
+}
+
+Task<Result<wire::MemoryCopyStatus>> Guest::wait_for_memory_copy(Duration downtime_limit,
+                                                                 uint32_t throttle_percentage) {
+  const std::shared_ptr<MemorySender> sender = memory_sender_;
+  if (!sender) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "the guest sends no RAM: vm={}", config_.vm_name());
+  }
+  set_memory_throttle(std::min(throttle_percentage, 100U));
+  co_return co_await sender->wait_until_converged(downtime_limit, get_time() + kMemoryStatusInterval);
+}
+
 Result<Duration> Guest::stop() {
   RETURN_IF_ERROR(check_phase(Phase::kRunning, "stop"));
+  state_.set_memory_page_write_count(get_page_write_count() +
+                                     memory_.count_page_writes(config_.spec().final_pass_bytes()));
   phase_ = Phase::kStopped;
+  if (memory_sender_) {
+    memory_sender_->start_final_pass();
+  }
   dispatcher_.cancel_all();
   state_.set_guest_time_ns(get_guest_time().count());
   const int64_t stall_ns = stalls_.get_stall_duration(get_nanoseconds());
@@ -73,25 +111,33 @@ Result<Duration> Guest::stop() {
 }
 
 Task<Result<wire::GuestState>> Guest::save_state() {
-  while (phase_ == Phase::kStopped && has_requests_in_flight()) {
+  if (memory_sender_) {
+    CO_RETURN_IF_ERROR(co_await memory_sender_->wait_until_finished());
+  }
+  while (phase_ == Phase::kStopped && !in_flight_requests_.empty()) {
     co_await changed_.wait();
   }
   CO_RETURN_IF_ERROR(check_phase(Phase::kStopped, "save"));
   co_return state_;
 }
 
-Result<> Guest::load_state(const wire::GuestState& state) {
-  RETURN_IF_ERROR(check_phase(Phase::kIncoming, "load"));
+Task<Result<>> Guest::load_state(wire::GuestState state) {
   if (!is_state_valid(state, config_)) {
-    return make_error(ErrorCode::kInvalidArgument, "invalid guest state: vm={} state={{{}}}",
-                      config_.vm_name(), state.ShortDebugString());
+    co_return make_error(ErrorCode::kInvalidArgument, "invalid guest state: vm={} state={{{}}}",
+                         config_.vm_name(), state.ShortDebugString());
   }
-  state_ = state;
+  if (memory_receiver_) {
+    CO_RETURN_IF_ERROR(co_await memory_receiver_->wait_until_loaded(
+        state.boot_id(), static_cast<uint64_t>(state.memory_page_write_count())));
+  }
+  CO_RETURN_IF_ERROR(check_phase(Phase::kIncoming, "load"));
+  state_ = std::move(state);
   phase_ = Phase::kStopped;
-  return {};
+  co_return {};
 }
 
 Task<Result<>> Guest::resume() {
+  cancel_memory_copy();
   if (phase_ == Phase::kStopped) {
     if (incomplete_probe_count_ == 0) {
       unsent_probes_ = generator_.generate_resume_probes(state_);
@@ -114,6 +160,10 @@ void Guest::terminate(std::string reason) {
   }
   dispatcher_.cancel_all();
   requests_.cancel_all();
+  cancel_memory_copy();
+  if (memory_receiver_) {
+    memory_receiver_->cancel();
+  }
   record_event({.kind = EventKind::kExit});
   exit_reason_.set_value(std::move(reason));
   changed_.notify_all();
@@ -165,6 +215,7 @@ void Guest::start_running() {
     recorder_.emplace(*environment_.history, std::move(copy));
   }
   phase_ = Phase::kRunning;
+  page_write_count_time_ = get_time();
   guest_time_origin_ = get_time() - Duration(state_.guest_time_ns());
   dispatcher_.spawn(dispatch_requests());
   changed_.notify_all();
@@ -173,6 +224,35 @@ void Guest::start_running() {
 bool Guest::is_initial_dirty_done() const {
   return state_.initial_dirty_index() >= generator_.get_initial_dirty_request_count() &&
          in_flight_initial_dirty_count_ == 0;
+}
+
+Result<std::unique_ptr<Listener>> Guest::listen_for_channels(const std::string& address,
+                                                             size_t channel_count) const {
+  if (channel_count == 0 || memory_.get_page_count() == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a memory copy needs channels and RAM: channel_count={} page_count={}", channel_count,
+                      memory_.get_page_count());
+  }
+  return environment_.runtime.get_network().listen(address);
+}
+
+double Guest::get_page_write_count() const {
+  const double seconds = phase_ == Phase::kRunning ? to_seconds(get_time() - page_write_count_time_) : 0;
+  return state_.memory_page_write_count() + memory_.count_page_writes(config_.spec().memory_dirty_rate()) *
+                                                seconds * (100 - throttle_percentage_) / 100;
+}
+
+void Guest::set_memory_throttle(uint32_t percentage) {
+  state_.set_memory_page_write_count(get_page_write_count());
+  page_write_count_time_ = get_time();
+  throttle_percentage_ = percentage;
+}
+
+void Guest::cancel_memory_copy() {
+  if (const auto sender = std::exchange(memory_sender_, nullptr)) {
+    sender->cancel();
+    set_memory_throttle(0);
+  }
 }
 
 Task<> Guest::dispatch_requests() {
@@ -327,7 +407,10 @@ void Guest::handle_acknowledged_write(const Request& request) {
   if (request.purpose == Purpose::kWorkload && flush_interval > 0s && !state_.has_next_flush_time_ns()) {
     const Duration guest_time =
         phase_ == Phase::kRunning ? get_guest_time() : Duration(state_.guest_time_ns());
-    state_.set_next_flush_time_ns((guest_time + flush_interval).count());
+    // Each VM has its own phase.
+    const Duration phase(hash_words(state_.seed(), 0) % flush_interval.count());
+    state_.set_next_flush_time_ns(
+        (guest_time + flush_interval - (guest_time + phase) % flush_interval).count());
   }
 }
 

@@ -2,12 +2,14 @@
 
 #include <map>
 
-#include "io/runtime.h"
-#include "io/sync.h"
+#include "base/io/runtime.h"
+#include "base/io/sync.h"
 #include "tools/checker/format/stall_tracker.h"
 #include "tools/guest/guest_disks.h"
 #include "tools/guest/history_recorder.h"
 #include "tools/guest/load_curve.h"
+#include "tools/guest/memory_receiver.h"
+#include "tools/guest/memory_sender.h"
 #include "tools/guest/request_generator.h"
 
 namespace handoff::guest {
@@ -29,13 +31,20 @@ class Guest {
 
   // Connects to the disks, and boots if config.boot_epoch is present.
   Task<Result<>> start();
+  // Both accept the channels on `address`.
+  Result<> listen_for_memory(const std::string& address, size_t channel_count);
+  Result<> start_memory_copy(const std::string& address, size_t channel_count);
+  // The throttle slows only the writes to RAM, and lasts until resume.
+  Task<Result<wire::MemoryCopyStatus>> wait_for_memory_copy(Duration downtime_limit,
+                                                            uint32_t throttle_percentage);
   // Stops submitting requests, and returns the duration of the I/O stall that ran into the stop.
   Result<Duration> stop();
-  bool has_requests_in_flight() const { return !in_flight_requests_.empty(); }
-  // Returns the state of a stopped guest once no request is in flight.
+  bool can_save_state_at_once() const { return in_flight_requests_.empty() && !memory_sender_; }
+  // Returns the state of a stopped guest once no request is in flight and the final pass is written.
   Task<Result<wire::GuestState>> save_state();
-  Result<> load_state(const wire::GuestState& state);
-  // Returns when a read and a write have completed. Has no effect on a running guest.
+  // After listen_for_memory, it waits for RAM and verifies it.
+  Task<Result<>> load_state(wire::GuestState state);
+  // Ends a memory copy. Returns when a read and a write have completed, or at once if the guest is running.
   Task<Result<>> resume();
   // Cancels the requests in flight. Only the first call has an effect.
   void terminate(std::string reason);
@@ -53,6 +62,11 @@ class Guest {
   void start_running();
   Duration get_guest_time() const { return get_time() - guest_time_origin_; }
   bool is_initial_dirty_done() const;
+  Result<std::unique_ptr<Listener>> listen_for_channels(const std::string& address,
+                                                        size_t channel_count) const;
+  double get_page_write_count() const;
+  void set_memory_throttle(uint32_t percentage);
+  void cancel_memory_copy();
 
   // The submit_ functions submit what is due and not blocked. A returned time is when to call them again.
   Task<> dispatch_requests();
@@ -74,6 +88,7 @@ class Guest {
   const wire::CreateGuestRequest config_;
   const RequestGenerator generator_;
   const LoadCurve load_curve_;
+  const GuestMemory memory_;
 
   Phase phase_ = Phase::kConnecting;
   wire::GuestState state_;
@@ -92,6 +107,13 @@ class Guest {
   checker::StallTracker stalls_;
   // Notified when a request completes or the phase changes.
   Condition changed_;
+
+  // While the guest runs, state_ has the page writes until this time.
+  TimePoint page_write_count_time_;
+  uint32_t throttle_percentage_ = 0;
+  // Calls in progress share ownership.
+  std::shared_ptr<MemorySender> memory_sender_;
+  std::optional<MemoryReceiver> memory_receiver_;
 
   GuestDisks disks_;
   TaskScope requests_;

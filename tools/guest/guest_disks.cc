@@ -1,6 +1,6 @@
 #include "tools/guest/guest_disks.h"
 
-#include "nbd/client.h"
+#include "host/nbd/client.h"
 
 namespace handoff::guest {
 namespace {

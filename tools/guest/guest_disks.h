@@ -2,9 +2,9 @@
 
 #include <functional>
 
-#include "hypervisor/workload/guest.pb.h"
-#include "io/block_device.h"
-#include "io/network.h"
+#include "base/io/block_device.h"
+#include "base/io/network.h"
+#include "host/hypervisor/workload/guest.pb.h"
 #include "tools/checker/format/event.h"
 
 namespace handoff::guest {

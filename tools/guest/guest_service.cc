@@ -1,6 +1,6 @@
 #include "tools/guest/guest_service.h"
 
-#include "hypervisor/workload/workload_spec.h"
+#include "host/hypervisor/workload/workload_spec.h"
 #include "protocol/limits.h"
 
 namespace handoff::guest {
@@ -33,14 +33,21 @@ Task<Result<>> save_guest_state(Guest& guest, const GuestRequest& /*request*/, G
 Task<Result<>> stop_guest(Guest& guest, const GuestRequest& request, GuestResponse& response) {
   CO_ASSIGN_OR_RETURN(const Duration stall, guest.stop());
   response.set_stall_ns(stall.count());
-  if (guest.has_requests_in_flight()) {
+  if (!guest.can_save_state_at_once()) {
     co_return {};
   }
   co_return co_await save_guest_state(guest, request, response);
 }
 
 Task<Result<>> load_guest_state(Guest& guest, const GuestRequest& request, GuestResponse& /*response*/) {
-  co_return guest.load_state(request.state());
+  return guest.load_state(request.state());
+}
+
+Task<Result<>> wait_for_memory_copy(Guest& guest, const GuestRequest& request, GuestResponse& response) {
+  CO_ASSIGN_OR_RETURN(*response.mutable_memory(),
+                      co_await guest.wait_for_memory_copy(Duration(request.downtime_limit_ns()),
+                                                          request.throttle_percentage()));
+  co_return {};
 }
 
 Task<Result<>> resume_guest(Guest& guest, const GuestRequest& /*request*/, GuestResponse& /*response*/) {
@@ -73,6 +80,9 @@ GuestService::GuestService(GuestEnvironment environment)
   register_guest_handler(wire::kResumeGuest, resume_guest);
   register_guest_handler(wire::kWaitForGuestExit, wait_for_guest_exit);
   register_guest_handler(wire::kGetGuestStatus, get_guest_status);
+  register_channel_handler(wire::kListenForMemory, &Guest::listen_for_memory);
+  register_channel_handler(wire::kStartMemoryCopy, &Guest::start_memory_copy);
+  register_guest_handler(wire::kWaitForMemoryCopy, wait_for_memory_copy);
   register_guest_handler(wire::kDestroyGuest,
                          [this](Guest& guest, const GuestRequest& request, GuestResponse&) -> Task<Result<>> {
                            guest.terminate("the VM was destroyed");
@@ -87,6 +97,7 @@ Result<> GuestService::listen(const std::string& address) {
                       address);
   }
   RETURN_IF_ERROR(server_.listen(address));
+  address_ = address;
   return {};
 }
 
@@ -101,6 +112,15 @@ void GuestService::register_guest_handler(const wire::GuestMethod& method, Guest
     CO_RETURN_IF_ERROR(co_await handler(*guest, call.message, reply.message));
     co_return std::move(reply);
   });
+}
+
+void GuestService::register_channel_handler(const wire::GuestMethod& method, ChannelHandler handler) {
+  register_guest_handler(
+      method,
+      [this, handler](Guest& guest, const GuestRequest& request, GuestResponse& response) -> Task<Result<>> {
+        response.set_text(fmt::format("{}.{:x}", address_, ++memory_socket_count_));
+        co_return (guest.*handler)(response.text(), request.channel_count());
+      });
 }
 
 // A guest that fails to start stays until DestroyGuest, which the driver always sends.

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "hypervisor/workload/guest_methods.h"
-#include "hypervisor/workload/plain_socket_runtime.h"
-#include "rpc/server.h"
+#include "base/io/plain_socket_runtime.h"
+#include "base/rpc/server.h"
+#include "host/hypervisor/workload/guest_methods.h"
 #include "tools/guest/guest.h"
 
 namespace handoff::guest {
@@ -23,12 +23,17 @@ class GuestService {
  private:
   using Reply = rpc::Reply<wire::GuestResponse>;
   using GuestHandler = std::function<Task<Result<>>(Guest&, const wire::GuestRequest&, wire::GuestResponse&)>;
+  using ChannelHandler = Result<> (Guest::*)(const std::string& address, size_t channel_count);
 
   void register_guest_handler(const wire::GuestMethod& method, GuestHandler handler);
+  // Gives `handler` a new socket address, which is also the response.
+  void register_channel_handler(const wire::GuestMethod& method, ChannelHandler handler);
   Task<Result<Reply>> create_guest(wire::CreateGuestRequest request);
 
   const GuestEnvironment environment_;
-  workload::PlainSocketRuntime server_runtime_;
+  PlainSocketRuntime server_runtime_;
+  std::string address_;
+  uint64_t memory_socket_count_ = 0;
   // Handlers in progress share ownership.
   std::map<uint64_t, std::shared_ptr<Guest>> guests_;
   rpc::Server server_;

@@ -6,11 +6,11 @@
 #include <atomic>
 #include <filesystem>
 
-#include "common/clock.h"
-#include "common/log.h"
-#include "common/sizes.h"
-#include "io/uring/descriptor.h"
-#include "io/uring/system_call.h"
+#include "base/common/clock.h"
+#include "base/common/log.h"
+#include "base/common/sizes.h"
+#include "base/uring/descriptor.h"
+#include "base/uring/system_call.h"
 #include "tools/checker/format/event.h"
 
 namespace handoff::guest {

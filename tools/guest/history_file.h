@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "common/result.h"
+#include "base/common/result.h"
 #include "tools/guest/history_sink.h"
 
 namespace handoff::guest {

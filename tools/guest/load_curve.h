@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/clock.h"
+#include "base/common/clock.h"
 #include "protocol/workload.pb.h"
 
 namespace handoff::guest {

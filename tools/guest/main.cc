@@ -1,11 +1,11 @@
 #include <CLI/CLI.hpp>
 #include <future>
 
-#include "common/names.h"
-#include "common/scope_exit.h"
-#include "common/units.h"
-#include "daemon/process_setup.h"
-#include "io/uring/shard_group.h"
+#include "base/common/names.h"
+#include "base/common/scope_exit.h"
+#include "base/common/units.h"
+#include "base/daemon/process_setup.h"
+#include "base/runtime/shard_group.h"
 #include "tools/guest/base_image.h"
 #include "tools/guest/guest_service.h"
 #include "tools/guest/history_file.h"

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "hypervisor/workload/guest.pb.h"
+#include "host/hypervisor/workload/guest.pb.h"
 #include "tools/checker/format/event.h"
 #include "tools/guest/random.h"
 #include "tools/guest/working_set.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/sizes.h"
+#include "base/common/sizes.h"
 
 namespace handoff::guest {
 

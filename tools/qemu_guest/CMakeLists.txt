@@ -1,11 +1,16 @@
 # The guest has no shared libraries, and the sanitizers do not support static linking.
-add_executable(handoff-verifier main.cc block_file.cc verifier.cc)
-target_include_directories(handoff-verifier PRIVATE ${PROJECT_SOURCE_DIR})
-target_compile_options(handoff-verifier PRIVATE -O2 -fno-sanitize=all)
-# Replaces the inherited options, which name a shared library.
-set_property(TARGET handoff-verifier PROPERTY LINK_OPTIONS -fuse-ld=lld -static -s)
-set_target_properties(handoff-verifier PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
-add_dependencies(programs handoff-verifier)
+function(handoff_add_guest_program name)
+  add_executable(${name} block_file.cc memory_load.cc ${ARGN})
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR})
+  target_compile_options(${name} PRIVATE -O2 -fno-sanitize=all)
+  # Replaces the inherited options, which name a shared library.
+  set_property(TARGET ${name} PROPERTY LINK_OPTIONS -fuse-ld=lld -static -s)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+  add_dependencies(programs ${name})
+endfunction()
+
+handoff_add_guest_program(handoff-guest-load load_main.cc)
+handoff_add_guest_program(handoff-verifier main.cc verifier.cc)
 install(TARGETS handoff-verifier)
 
 configure_file(build-guest.sh ${PROJECT_BINARY_DIR}/bin/handoff-build-guest COPYONLY)
@@ -15,5 +20,7 @@ if(HANDOFF_BUILD_TESTS)
 endif()
 install(PROGRAMS build-guest.sh TYPE BIN RENAME handoff-build-guest)
 
-configure_file(${PROJECT_SOURCE_DIR}/scripts/unpack-qemu10.sh ${PROJECT_BINARY_DIR}/bin/handoff-unpack-qemu10 COPYONLY)
-install(PROGRAMS ${PROJECT_BINARY_DIR}/bin/handoff-unpack-qemu10 TYPE BIN)
+foreach(name unpack-qemu10 run-with-bridge)
+  configure_file(${PROJECT_SOURCE_DIR}/scripts/${name}.sh ${PROJECT_BINARY_DIR}/bin/handoff-${name} COPYONLY)
+  install(PROGRAMS ${PROJECT_BINARY_DIR}/bin/handoff-${name} TYPE BIN)
+endforeach()

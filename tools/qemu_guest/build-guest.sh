@@ -7,7 +7,7 @@ PATH=$PATH:/usr/sbin
 
 # In dependency order.
 readonly MODULES=(virtio_ring virtio virtio_pci_legacy_dev virtio_pci_modern_dev virtio_pci virtio_blk evdev button
-  pvpanic pvpanic-mmio failover net_failover virtio_net)
+  pvpanic pvpanic-mmio failover net_failover virtio_net virtio_balloon)
 
 script=$(realpath "$0")
 verifier=$(dirname "$script")/handoff-verifier

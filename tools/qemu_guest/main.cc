@@ -1,10 +1,11 @@
-// The init process of the QEMU test guest. docs/qemu.md lists its kernel arguments and its output.
+// The init process of the QEMU test guest. docs/guides/qemu.md lists its kernel arguments and its output.
 
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <linux/input.h>
 #include <net/if.h>
 #include <poll.h>
+#include <sched.h>
 #include <sys/mount.h>
 #include <sys/reboot.h>
 #include <sys/syscall.h>
@@ -16,9 +17,12 @@
 #include <cstdio>
 #include <cstring>
 #include <fstream>
+#include <functional>
 #include <set>
 #include <thread>
 
+#include "tools/qemu_guest/heartbeat.h"
+#include "tools/qemu_guest/memory_load.h"
 #include "tools/qemu_guest/verifier.h"
 
 namespace handoff::verifier {
@@ -52,6 +56,11 @@ void configure_network(const char* address_text) {
   ifreq request{.ifr_ifrn = {"eth0"}};
   std::memcpy(&request.ifr_addr, &address, sizeof(address));
   check_result(ioctl(descriptor, SIOCSIFADDR, &request), "set the address of eth0");
+  if (const char* netmask_text = secure_getenv("netmask")) {
+    const sockaddr_in netmask{.sin_family = AF_INET, .sin_addr = {inet_addr(netmask_text)}};
+    std::memcpy(&request.ifr_netmask, &netmask, sizeof(netmask));
+    check_result(ioctl(descriptor, SIOCSIFNETMASK, &request), "set the netmask of eth0");
+  }
   request.ifr_flags = IFF_UP;
   check_result(ioctl(descriptor, SIOCSIFFLAGS, &request), "start eth0");
 }
@@ -88,20 +97,59 @@ int open_power_button() {
   throw std::runtime_error("/dev/input has no power button");
 }
 
-// Rewrites one word of each page without pause, and checks its previous value.
-void rewrite_memory(uint64_t mebibyte_count) {
-  std::vector<Block> pages((mebibyte_count << 20) / sizeof(Block));
-  for (uint64_t version = 0;; ++version) {
-    for (volatile Block& page : pages) {
-      if (page.version != version) {
-        std::printf("verifier error: wrong RAM: version=%lu expected_version=%lu\n", page.version, version);
-        _exit(EXIT_FAILURE);
-      }
-      page.version = version + 1;
+int report_failure(const std::exception& error) {
+  std::printf("verifier error: %s\n", error.what());
+  tcdrain(STDOUT_FILENO);
+  return EXIT_FAILURE;
+}
+
+std::jthread start_thread(std::function<void(const std::stop_token&)> function) {
+  return std::jthread([function = std::move(function)](const std::stop_token& token) {
+    try {
+      function(token);
+    } catch (const std::exception& error) {
+      _exit(report_failure(error));
     }
+  });
+}
+
+// What the threads share.
+struct Load {
+  MemoryLoad memory;
+  std::atomic<uint64_t> operation_count = 0;
+};
+
+// Writes and reads the block after the dirty data of the raw disk, and then tells the client, repeatedly.
+void send_heartbeats(const std::stop_token& token, const Load& load, const char* client_address) {
+  const sched_param priority{.sched_priority = 1};
+  check_result(sched_setscheduler(0, SCHED_FIFO, &priority), "raise the priority of the heartbeats");
+  const auto descriptor = static_cast<int>(check_result(socket(AF_INET, SOCK_DGRAM, 0), "create a socket"));
+  const sockaddr_in client{.sin_family = AF_INET,
+                           .sin_port = htons(get_setting("client_port", 0)),
+                           .sin_addr = {inet_addr(client_address)}};
+  const std::chrono::microseconds interval(get_setting("heartbeat_us", 5000));
+  const BlockFile disk("/dev/vda", O_DIRECT);
+  const uint64_t block_index = (get_setting("dirty_mib", 0) << 20) / sizeof(Block);
+  std::vector<Block> blocks(2, Block::generate(block_index, /*version=*/0, /*seed=*/0));
+  while (!token.stop_requested()) {
+    const auto start_time = Clock::now();
+    ++blocks[0].version;
+    disk.write_blocks(block_index, {blocks.data(), 1});
+    disk.read_blocks(block_index, {&blocks[1], 1});
+    if (std::memcmp(blocks.data(), &blocks[1], sizeof(Block)) != 0) {
+      throw std::runtime_error(
+          "wrong read of the heartbeat block: version=" + std::to_string(blocks[1].version) +
+          " expected_version=" + std::to_string(blocks[0].version));
+    }
+    const Heartbeat heartbeat{load.operation_count, load.memory.get_rewritten_bytes()};
+    // A heartbeat that cannot be sent is part of a gap.
+    sendto(descriptor, &heartbeat, sizeof(heartbeat), MSG_DONTWAIT,
+           reinterpret_cast<const sockaddr*>(&client), sizeof(client));
+    std::this_thread::sleep_until(start_time + interval);
   }
 }
 
+<<<<<<< released
 // Overwrites 512 KiB of the raw disk without pause, and reads each version back.
 void rewrite_raw_range(const std::stop_token& stop_token, uint64_t writer_index) {
   const BlockFile disk("/dev/vda", O_DIRECT);
@@ -121,6 +169,11 @@ void rewrite_raw_range(const std::stop_token& stop_token, uint64_t writer_index)
 }
 
 void run_until_power_button(Verifier& verifier, int button_descriptor) {
+||||||| 3101ec1
+void run_until_power_button(Verifier& verifier, int button_descriptor) {
+=======
+void run_until_power_button(Verifier& verifier, Load& load, int button_descriptor) {
+>>>>>>> f59c5a9
   const auto interval_ms = static_cast<int>(get_setting("interval_ms", 4));
   pollfd button{.fd = button_descriptor, .events = POLLIN};
   for (uint64_t status_count = 1;; ++status_count) {
@@ -131,6 +184,7 @@ void run_until_power_button(Verifier& verifier, int button_descriptor) {
     }
     for (const auto deadline = Clock::now() + kStatusInterval; Clock::now() < deadline;) {
       verifier.run_random_operation();
+      ++load.operation_count;
       if (poll(&button, 1, interval_ms) > 0) {
         return;
       }
@@ -146,15 +200,32 @@ void verify_disks(int button_descriptor) {
   if (const uint64_t mebibyte_count = get_setting("dirty_mib", 0)) {
     verifier.fill_raw_disk("/dev/vda", mebibyte_count);
   }
-  if (const uint64_t mebibyte_count = get_setting("rewrite_memory_mib", 0)) {
-    std::thread(rewrite_memory, mebibyte_count).detach();
+  const uint64_t rewritten_count = get_setting("rewrite_memory_mib", 0);
+  Load load{MemoryLoad(std::max(get_setting("populated_memory_mib", 0), rewritten_count))};
+  std::vector<std::jthread> threads;
+  if (rewritten_count > 0) {
+    threads.push_back(start_thread([&](const std::stop_token& token) {
+      load.memory.rewrite_pages(token, rewritten_count, get_setting("rewrite_mib_per_second", 0));
+    }));
   }
+<<<<<<< released
   // A request that is never answered keeps this function from returning.
   std::vector<std::jthread> writers;
   while (writers.size() < get_setting("raw_writer_count", 0)) {
     writers.emplace_back(rewrite_raw_range, writers.size());
   }
   run_until_power_button(verifier, button_descriptor);
+||||||| 3101ec1
+  run_until_power_button(verifier, button_descriptor);
+=======
+  if (const char* address = secure_getenv("client")) {
+    threads.push_back(start_thread(
+        [&load, address](const std::stop_token& token) { send_heartbeats(token, load, address); }));
+  }
+  run_until_power_button(verifier, load, button_descriptor);
+  threads.clear();
+  load.memory.verify_pages();
+>>>>>>> f59c5a9
   verifier.verify_all_blocks();
   verifier.print_status("finished");
 }
@@ -185,7 +256,5 @@ int main(int argc, char** argv) try {
   }
   handoff::verifier::run_guest();
 } catch (const std::exception& error) {
-  std::printf("verifier error: %s\n", error.what());
-  tcdrain(STDOUT_FILENO);
-  return EXIT_FAILURE;
+  return handoff::verifier::report_failure(error);
 }

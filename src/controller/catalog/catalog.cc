@@ -1,11 +1,11 @@
 #include "controller/catalog/catalog.h"
 
-#include "common/guards.h"
-#include "common/log.h"
-#include "io/backoff.h"
+#include "base/common/guards.h"
+#include "base/common/log.h"
+#include "base/io/backoff.h"
 #include "protocol/catalog_witness.h"
 #include "protocol/min_epoch.h"
-#include "repair/repair.h"
+#include "replication/repair/repair.h"
 
 namespace handoff::controller {
 namespace {

@@ -2,17 +2,17 @@
 
 #include <set>
 
+#include "base/rpc/client_pool.h"
 #include "controller/catalog/catalog_cache.h"
 #include "controller/catalog/catalog_log.h"
 #include "controller/catalog/witness_cache.h"
 #include "controller/metadata/metadata_writer.h"
 #include "protocol/trust.h"
-#include "rpc/client_pool.h"
 
 namespace handoff::controller {
 
 // The records of the cluster, for one leader. A log on storage is their authority, and etcd has a copy.
-// docs/controller.md has the rules.
+// docs/concepts/controller.md has the rules.
 class Catalog {
  public:
   // What the catalog knows about its records.

@@ -1,6 +1,6 @@
 #include "controller/catalog/catalog_cache.h"
 
-#include "common/log.h"
+#include "base/common/log.h"
 
 namespace handoff::controller {
 namespace {

@@ -1,6 +1,6 @@
 // How the catalog continues after a forced recovery of its log.
 
-#include "common/log.h"
+#include "base/common/log.h"
 #include "controller/catalog/catalog.h"
 
 namespace handoff::controller {

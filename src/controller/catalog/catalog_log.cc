@@ -1,7 +1,7 @@
 #include "controller/catalog/catalog_log.h"
 
-#include "common/checksum.h"
-#include "common/ranges.h"
+#include "base/common/ranges.h"
+#include "base/memory/checksum.h"
 #include "controller/catalog/frames.h"
 #include "protocol/extents.h"
 

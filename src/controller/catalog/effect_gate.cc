@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <array>
 
-#include "protocol/host_methods.h"
-#include "protocol/storage_methods.h"
+#include "protocol/methods/host_methods.h"
+#include "protocol/methods/storage_methods.h"
 
 namespace handoff::controller {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "base/rpc/client.h"
 #include "controller/metadata/metadata_writer.h"
-#include "rpc/client.h"
 
 namespace handoff::controller {
 

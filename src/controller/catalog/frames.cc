@@ -3,8 +3,8 @@
 #include <boost/endian/arithmetic.hpp>
 #include <cstring>
 
-#include "common/checksum.h"
-#include "common/log.h"
+#include "base/common/log.h"
+#include "base/memory/checksum.h"
 #include "controller/catalog/catalog.pb.h"
 
 namespace handoff::controller {

@@ -4,7 +4,7 @@
 
 #include <span>
 
-#include "common/buffer.h"
+#include "base/memory/buffer.h"
 #include "controller/metadata/metadata_store.h"
 
 namespace handoff::controller {

@@ -1,9 +1,9 @@
 #include "controller/catalog/log_holder.h"
 
-#include "common/guards.h"
-#include "io/combinators.h"
+#include "base/common/guards.h"
+#include "base/io/combinators.h"
+#include "ownership/election.h"
 #include "protocol/min_epoch.h"
-#include "replication/election.h"
 #include "replication/log_reader.h"
 #include "replication/recovery.h"
 #include "replication/storage_pool.h"

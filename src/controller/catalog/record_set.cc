@@ -2,7 +2,7 @@
 
 #include <boost/endian/conversion.hpp>
 
-#include "common/checksum.h"
+#include "base/memory/checksum.h"
 
 namespace handoff::controller {
 namespace {

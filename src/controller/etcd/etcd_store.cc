@@ -2,11 +2,11 @@
 
 #include "api/channel.h"
 #include "api/status.h"
-#include "common/log.h"
-#include "common/scope_exit.h"
+#include "base/common/log.h"
+#include "base/common/scope_exit.h"
+#include "base/io/combinators.h"
 #include "controller/etcd/etcd.grpc.pb.h"
 #include "controller/grpc/completion_poller.h"
-#include "io/combinators.h"
 
 namespace handoff::controller {
 namespace {

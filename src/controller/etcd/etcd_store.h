@@ -1,8 +1,8 @@
 #pragma once
 
+#include "base/io/runtime.h"
+#include "base/security/tls_files.h"
 #include "controller/metadata/metadata_store.h"
-#include "io/runtime.h"
-#include "security/tls_files.h"
 
 namespace handoff::controller {
 

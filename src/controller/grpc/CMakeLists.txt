@@ -1,1 +1,1 @@
-handoff_add_library(handoff_controller_grpc handoff_api)
+handoff_add_library(handoff_controller_grpc handoff_controller_handlers)

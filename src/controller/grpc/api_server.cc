@@ -12,12 +12,12 @@
 #include "api/channel.h"
 #include "api/commands.h"
 #include "api/status.h"
-#include "common/log.h"
-#include "common/scope_exit.h"
+#include "base/common/log.h"
+#include "base/common/scope_exit.h"
+#include "base/security/peer_identity.h"
+#include "base/uring/event_loop.h"
+#include "base/uring/listening_socket.h"
 #include "controller/grpc/completion_poller.h"
-#include "io/uring/event_loop.h"
-#include "io/uring/listening_socket.h"
-#include "security/peer_identity.h"
 
 namespace handoff::controller {
 namespace {
@@ -28,6 +28,7 @@ constexpr std::string_view kMethodPrefix = "/handoff.v1.Controller/";
 constexpr int kMaxRequestSize = 16 * kMiB;
 constexpr size_t kMaxCallCount = 32'768;
 constexpr size_t kPendingAcceptCount = 32;
+constexpr size_t kMaxClientLength = 128;
 constexpr Duration kMessageTimeout = 2min;
 
 // Returns a non-blocking duplicate for gRPC to own, or -1. The last eighth of the descriptors is left to the
@@ -76,6 +77,7 @@ class GrpcCall : public ApiStream, public std::enable_shared_from_this<GrpcCall>
     return values.empty() ? "" : std::string(values[0].data(), values[0].size());
   }
 
+<<<<<<< released
   Result<uint64_t> get_command_id() const override {
     const auto entry = context_.client_metadata().find(api::kCommandIdKey);
     if (entry == context_.client_metadata().end()) {
@@ -89,6 +91,21 @@ class GrpcCall : public ApiStream, public std::enable_shared_from_this<GrpcCall>
     return id;
   }
 
+||||||| 3101ec1
+=======
+  void set_operator_name(const std::string& name) { operator_name_ = name; }
+
+  Caller get_caller() const override {
+    Caller caller{operator_name_};
+    if (const auto entry = context_.client_metadata().find(api::kClientMetadataKey);
+        entry != context_.client_metadata().end()) {
+      caller.client.assign(entry->second.data(), std::min(entry->second.size(), kMaxClientLength));
+      std::erase_if(caller.client, [](char character) { return character < ' ' || character > '~'; });
+    }
+    return caller;
+  }
+
+>>>>>>> f59c5a9
   Task<Result<>> read_message(Message& message) override {
     CO_RETURN_IF_ERROR(
         co_await wait_for_client(start_operation([this](void* tag) { stream_.Read(&input_, tag); })));
@@ -127,6 +144,7 @@ class GrpcCall : public ApiStream, public std::enable_shared_from_this<GrpcCall>
   }
 
   const CompletionPoller& poller_;
+  std::string operator_name_ = Caller().operator_name;
   grpc::GenericServerContext context_;
   grpc::GenericServerAsyncReaderWriter stream_{&context_};
   grpc::ByteBuffer input_;
@@ -180,7 +198,13 @@ class GrpcApiServer : public ApiServer {
     return {};
   }
 
+<<<<<<< released
   int get_port() const override { return std::atoi(address_.substr(address_.rfind(':') + 1).c_str()); }
+||||||| 3101ec1
+  int get_port() const override { return port_; }
+=======
+  const std::string& get_address() const override { return address_; }
+>>>>>>> f59c5a9
 
  private:
   Task<> accept_connections(std::shared_ptr<uring::ListeningSocket> listener) {
@@ -228,6 +252,7 @@ class GrpcApiServer : public ApiServer {
       }
       RETURN_IF_ERROR(security::check_peer_identity(*peer, {Role::kOperator}));
       last_operator_certificate_ = std::move(certificate);
+      last_operator_name_ = peer.name;
     }
     return {};
   }
@@ -235,6 +260,7 @@ class GrpcApiServer : public ApiServer {
   Task<Result<>> run_handler(std::shared_ptr<GrpcCall> call) {
     if (has_tls_) {
       CO_RETURN_IF_ERROR(check_is_operator(call->get_certificate()));
+      call->set_operator_name(last_operator_name_);
     }
     if (call_count_ > kMaxCallCount) {
       co_return make_error(ErrorCode::kLimitExceeded, "more than {} API calls are in progress",
@@ -249,12 +275,20 @@ class GrpcApiServer : public ApiServer {
   const bool has_tls_;
   // Avoids parsing the same certificate for every call.
   std::optional<std::string> last_operator_certificate_;
+<<<<<<< released
   std::string address_;
+||||||| 3101ec1
+  int port_ = 0;
+=======
+  std::string last_operator_name_;
+  std::string address_;
+>>>>>>> f59c5a9
   size_t call_count_ = 0;
   grpc::AsyncGenericService service_;
   std::unique_ptr<grpc::ServerCompletionQueue> queue_;
   std::unique_ptr<grpc::experimental::ExternalConnectionAcceptor> acceptor_;
   std::unique_ptr<grpc::Server> server_;
+  std::unique_ptr<grpc::experimental::ExternalConnectionAcceptor> acceptor_;
   std::optional<CompletionPoller> poller_;
   TaskScope tasks_;
 };

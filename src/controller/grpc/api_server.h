@@ -1,8 +1,8 @@
 #pragma once
 
+#include "base/io/runtime.h"
+#include "base/security/tls_files.h"
 #include "controller/handlers/api_stream.h"
-#include "io/runtime.h"
-#include "security/tls_files.h"
 
 namespace handoff::controller {
 
@@ -11,7 +11,8 @@ class ApiServer {
  public:
   virtual ~ApiServer() = default;
 
-  virtual int get_port() const = 0;
+  // The bound address, with the assigned port if port 0 was requested.
+  virtual const std::string& get_address() const = 0;
 };
 
 // Runs on the event loop. It is not cancelled when the client disconnects, so no operation ends halfway.

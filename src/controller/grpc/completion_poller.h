@@ -4,8 +4,8 @@
 
 #include <thread>
 
-#include "io/runtime.h"
-#include "io/sync.h"
+#include "base/io/runtime.h"
+#include "base/io/sync.h"
 
 namespace handoff::controller {
 

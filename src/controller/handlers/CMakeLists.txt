@@ -1,1 +1,1 @@
-handoff_add_library(handoff_controller_handlers handoff_controller_operations)
+handoff_add_library(handoff_controller_handlers handoff_controller_term)

@@ -1,9 +1,9 @@
 #include "controller/handlers/alert_metrics.h"
 
 #include "api/rollout_state.h"
-#include "controller/handlers/cluster_summary.h"
-#include "controller/operations/term.h"
 #include "controller/state/crash_backoff.h"
+#include "controller/state/vm_state.h"
+#include "controller/term/term.h"
 
 namespace handoff::controller {
 namespace {
@@ -16,12 +16,13 @@ constexpr Duration kRecentFailureDuration = 15min;
 constexpr size_t kMaxNamedVmCount = 1000;
 
 // Returns the hosts that are expected to go down, because a drain or a rollout has emptied them.
-HostNameSet list_hosts_in_maintenance(const Term& term) {
+HostNameSet list_hosts_in_maintenance(const LeadershipTerm& term) {
   HostNameSet names;
   for (const auto& [drain_id, drain] : term.inventory.drains) {
     for (const auto& [name, host] : drain->hosts) {
-      if (drain->record.request().rollout().empty() && host.status().is_safe_to_reboot() &&
-          Duration(term.context.get_wall_time_ns() - host.status().end_time_ns()) < kMaintenanceDuration) {
+      if (drain->record.request().rollout().empty() && host.record.status().is_safe_to_reboot() &&
+          Duration(term.context.get_wall_time_ns() - host.record.status().end_time_ns()) <
+              kMaintenanceDuration) {
         names.insert(name);
       }
     }
@@ -37,7 +38,7 @@ HostNameSet list_hosts_in_maintenance(const Term& term) {
   return names;
 }
 
-void add_host_metrics(const Term& term, MetricsSnapshot& metrics) {
+void add_host_metrics(const LeadershipTerm& term, MetricsSnapshot& metrics) {
   const HostNameSet maintained_names = list_hosts_in_maintenance(term);
   for (const auto& [name, host] : term.inventory.hosts) {
     if (host->state == v1::NODE_STATE_DOWN) {
@@ -50,8 +51,14 @@ void add_host_metrics(const Term& term, MetricsSnapshot& metrics) {
 
 // The label is coarser than the state, so that an alert stays active while a VM goes from `unknown` to
 // `starting`.
-const char* find_outage_cause(const Term& term, const Group& group) {
+const char* find_outage_cause(const LeadershipTerm& term, const Group& group) {
+<<<<<<< released
   switch (get_guest_state(term, group)) {
+||||||| 3101ec1
+  switch (get_vm_state(term, group)) {
+=======
+  switch (get_vm_state(term.inventory, group)) {
+>>>>>>> f59c5a9
     case v1::VM_STATE_STOPPED:
     case v1::VM_STATE_STOPPING:
       return nullptr;
@@ -69,7 +76,7 @@ const char* find_outage_cause(const Term& term, const Group& group) {
   }
 }
 
-void add_vm_metrics(const Term& term, MetricsSnapshot& metrics) {
+void add_vm_metrics(const LeadershipTerm& term, MetricsSnapshot& metrics) {
   std::map<std::string_view, size_t> counts_by_cause;
   for (const auto& [name, group] : term.inventory.vms) {
     if (const char* cause = find_outage_cause(term, *group);
@@ -81,7 +88,7 @@ void add_vm_metrics(const Term& term, MetricsSnapshot& metrics) {
 }
 
 // The counter of failures ends with its term, possibly before a scrape. The records outlast it.
-void add_failed_migration_metric(const Term& term, MetricsSnapshot& metrics) {
+void add_failed_migration_metric(const LeadershipTerm& term, MetricsSnapshot& metrics) {
   const int64_t min_end_time_ns = term.context.get_wall_time_ns() - kRecentFailureDuration.count();
   const auto is_recent_failure = [&](const auto& entry) {
     return entry.second->status().outcome() == wire::MIGRATION_OUTCOME_FAILED &&
@@ -92,13 +99,13 @@ void add_failed_migration_metric(const Term& term, MetricsSnapshot& metrics) {
                     std::ranges::count_if(term.inventory.migrations, is_recent_failure));
 }
 
-void add_rollout_metrics(const Term& term, MetricsSnapshot& metrics) {
+void add_rollout_metrics(const LeadershipTerm& term, MetricsSnapshot& metrics) {
   for (const auto& [name, rollout] : term.inventory.rollouts) {
     const v1::Rollout& record = rollout.record;
     if (rollout::is_closed(record)) {
       continue;
     }
-    const bool has_runner = rollout.lease_expiry_time > get_time();
+    const bool has_runner = rollout.has_runner();
     const bool is_idle = record.is_paused() && std::ranges::none_of(record.hosts(), rollout::is_in_progress);
     if (!rollout::has_remaining_work(record) || (!has_runner && !is_idle)) {
       metrics.add_gauge(
@@ -117,7 +124,7 @@ void add_rollout_metrics(const Term& term, MetricsSnapshot& metrics) {
 
 }  // namespace
 
-void add_alert_metrics(const Term& term, MetricsSnapshot& metrics) {
+void add_alert_metrics(const LeadershipTerm& term, MetricsSnapshot& metrics) {
   add_host_metrics(term, metrics);
   add_vm_metrics(term, metrics);
   add_failed_migration_metric(term, metrics);

@@ -1,13 +1,13 @@
 #pragma once
 
-#include "common/metrics.h"
+#include "base/metrics/metrics.h"
 
 namespace handoff::controller {
 
-struct Term;
+struct LeadershipTerm;
 
 // Adds the series that name a host, a VM or a rollout. Each exists only while its object may need an
 // operator.
-void add_alert_metrics(const Term& term, MetricsSnapshot& metrics);
+void add_alert_metrics(const LeadershipTerm& term, MetricsSnapshot& metrics);
 
 }  // namespace handoff::controller

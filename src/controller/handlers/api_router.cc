@@ -3,9 +3,9 @@
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 
-#include "common/log.h"
-#include "common/names.h"
-#include "controller/operations/term.h"
+#include "base/common/log.h"
+#include "base/common/names.h"
+#include "controller/term/term.h"
 
 namespace handoff::controller {
 namespace {
@@ -59,15 +59,25 @@ Result<stored::Command> make_command_record(const ApiStream& stream, const std::
 
 ApiRouter::ApiRouter() {
   for (const auto add_methods :
+<<<<<<< released
        {add_cluster_methods, add_command_methods, add_catalog_methods, add_confirmation_methods,
         add_unrecorded_methods, add_host_methods, add_storage_methods, add_recovery_methods,
         add_image_methods, add_disk_methods, add_vm_methods, add_migration_methods, add_drain_methods,
         add_rollout_methods}) {
+||||||| 3101ec1
+       {add_cluster_methods, add_host_methods, add_storage_methods, add_recovery_methods, add_image_methods,
+        add_disk_methods, add_vm_methods, add_migration_methods, add_drain_methods, add_rollout_methods}) {
+=======
+       {add_cluster_methods, add_host_methods, add_storage_methods, add_recovery_methods, add_image_methods,
+        add_disk_methods, add_vm_methods, add_migration_methods, add_drain_methods, add_rollout_methods,
+        add_history_methods}) {
+>>>>>>> f59c5a9
     add_methods(*this);
   }
 }
 
-Task<Result<>> ApiRouter::dispatch_call(Term& term, std::string method_name, ApiStream& stream) const {
+Task<Result<>> ApiRouter::dispatch_call(LeadershipTerm& term, std::string method_name,
+                                        ApiStream& stream) const {
   const auto handler = handlers_.find(method_name);
   if (handler == handlers_.end()) {
     co_return make_error(ErrorCode::kInvalidArgument, "unknown method {}", quote_text(method_name));
@@ -80,7 +90,7 @@ Task<Result<>> ApiRouter::dispatch_call(Term& term, std::string method_name, Api
   co_return result;
 }
 
-Task<Result<>> ApiRouter::serve_command(Term& term, ApiStream& stream, std::string method_name,
+Task<Result<>> ApiRouter::serve_command(LeadershipTerm& term, ApiStream& stream, std::string method_name,
                                         const google::protobuf::Message& request, CommandHandler handler) {
   CO_ASSIGN_OR_RETURN(stored::Command record, make_command_record(stream, method_name, request));
   CO_ASSIGN_OR_RETURN(
@@ -92,7 +102,7 @@ Task<Result<>> ApiRouter::serve_command(Term& term, ApiStream& stream, std::stri
   co_return co_await stream.write_message(message);
 }
 
-void ApiRouter::resume_commands(Term& term) const {
+void ApiRouter::resume_commands(LeadershipTerm& term) const {
   term.commands.resume_commands([this, &term](const std::string& method_name) -> CommandRunner::Handler {
     return [this, &term, method_name](CommandAttempt& attempt) -> Task<Result<std::string>> {
       const auto handler = command_handlers_.find(method_name);
@@ -109,7 +119,7 @@ void ApiRouter::add_streaming_method(std::string name, StreamHandler handler) {
   handlers_.emplace(std::move(name), std::move(handler));
 }
 
-Task<> ApiRouter::sync_inventory(Term& term, Access access) {
+Task<> ApiRouter::sync_inventory(LeadershipTerm& term, Access access) {
   if (access == Access::kCommand) {
     co_return co_await term.inventory.sync();
   }

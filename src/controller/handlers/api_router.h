@@ -5,12 +5,12 @@
 #include <string>
 
 #include "api/commands.h"
-#include "controller/handlers/api_stream.h"
-#include "controller/operations/command_runner.h"
+#include "controller/handlers/audit_log.h"
+#include "controller/vm/command_runner.h"
 
 namespace handoff::controller {
 
-struct Term;
+struct LeadershipTerm;
 
 // What a method needs from the catalog.
 enum class Access {
@@ -29,41 +29,76 @@ Result<stored::Command> make_command_record(const ApiStream& stream, const std::
 // The methods of the service handoff.v1.Controller, independent of the transport.
 class ApiRouter {
  public:
-  using StreamHandler = std::function<Task<Result<>>(Term&, ApiStream&)>;
-  using CommandHandler = std::function<Task<Result<std::string>>(Term&, CommandAttempt&)>;
+  using StreamHandler = std::function<Task<Result<>>(LeadershipTerm&, ApiStream&)>;
+  using CommandHandler = std::function<Task<Result<std::string>>(LeadershipTerm&, CommandAttempt&)>;
 
   ApiRouter();
 
   // method_name is unqualified: "CreateDisk".
-  Task<Result<>> dispatch_call(Term& term, std::string method_name, ApiStream& stream) const;
+  Task<Result<>> dispatch_call(LeadershipTerm& term, std::string method_name, ApiStream& stream) const;
 
   void add_streaming_method(std::string name, StreamHandler handler);
 
+<<<<<<< released
   // `handler` returns Result<Response> or Task<Result<Response>>. Its result is sent once everything that
   // it may have read or written is durable. Only a command waits for that while the catalog is read-only.
   template <typename Request, typename Return>
-  void add_method(std::string name, Return (*handler)(Term&, const Request&)) {
+  void add_method(std::string name, Return (*handler)(LeadershipTerm&, const Request&)) {
     if (api::is_recorded_command(name)) {
       return add_command<Request>(std::move(name),
-                                  [handler](Term& term, const Request& request, CommandAttempt& /*attempt*/) {
-                                    return handler(term, request);
-                                  });
+                                  [handler](LeadershipTerm& term, const Request& request,
+                                            CommandAttempt& /*attempt*/) { return handler(term, request); });
     }
     const Access access = get_method_access(name);
-    add_streaming_method(std::move(name), [handler, access](Term& term, ApiStream& stream) -> Task<Result<>> {
+    add_streaming_method(std::move(name),
+                         [handler, access](LeadershipTerm& term, ApiStream& stream) -> Task<Result<>> {
+                           Request request;
+                           CO_RETURN_IF_ERROR(co_await stream.read_message(request));
+                           auto response = co_await make_task(handler(term, request));
+                           co_await sync_inventory(term, access);
+                           CO_ASSIGN_OR_RETURN(const auto message, std::move(response));
+                           co_return co_await stream.write_message(message);
+                         });
+||||||| 3101ec1
+  // `handler` returns Result<Response> or Task<Result<Response>>. Its result is sent once everything that
+  // it may have read or written is durable.
+  template <typename Request, typename Return>
+  void add_method(std::string name, Return (*handler)(LeadershipTerm&, const Request&)) {
+    add_streaming_method(std::move(name),
+                         [handler](LeadershipTerm& term, ApiStream& stream) -> Task<Result<>> {
+                           Request request;
+                           CO_RETURN_IF_ERROR(co_await stream.read_message(request));
+                           auto response = co_await make_task(handler(term, request));
+                           co_await sync_inventory(term);
+                           CO_ASSIGN_OR_RETURN(const auto message, std::move(response));
+                           co_return co_await stream.write_message(message);
+                         });
+=======
+  // `handler` returns Result<Response> or Task<Result<Response>>, and may take the Caller as its third
+  // parameter. Its result is sent once everything that it may have read or written is durable.
+  template <typename Request, typename Return, typename... OptionalCaller>
+  void add_method(const std::string& name,
+                  Return (*handler)(LeadershipTerm&, const Request&, const OptionalCaller&...)) {
+    add_streaming_method(name, [name, handler](LeadershipTerm& term, ApiStream& stream) -> Task<Result<>> {
       Request request;
       CO_RETURN_IF_ERROR(co_await stream.read_message(request));
-      auto response = co_await make_task(handler(term, request));
-      co_await sync_inventory(term, access);
+      const Caller caller = stream.get_caller();
+      const uint64_t event_id =
+          is_audited(name) ? record_call_start(term, caller, name, request.ShortDebugString()) : 0;
+      auto response =
+          co_await make_task(handler(term, request, static_cast<const OptionalCaller&>(caller)...));
+      record_call_end(term, event_id, response ? nullptr : &response.error());
+      co_await sync_inventory(term);
       CO_ASSIGN_OR_RETURN(const auto message, std::move(response));
       co_return co_await stream.write_message(message);
     });
+>>>>>>> f59c5a9
   }
 
   // For a command that needs to know of its earlier attempts. Any other one is repeated as it is after a
   // failover.
   template <typename Request, typename Return>
-  void add_method(std::string name, Return (*handler)(Term&, const Request&, CommandAttempt&)) {
+  void add_method(std::string name, Return (*handler)(LeadershipTerm&, const Request&, CommandAttempt&)) {
     add_command<Request>(std::move(name), handler);
   }
 
@@ -72,12 +107,12 @@ class ApiRouter {
     command_handlers_.emplace(std::move(name), std::move(handler));
   }
   // Must precede the term's first call.
-  void resume_commands(Term& term) const;
+  void resume_commands(LeadershipTerm& term) const;
 
  private:
   template <typename Request>
   void add_command(std::string name, auto handler) {
-    const CommandHandler run_attempt = [handler](Term& term,
+    const CommandHandler run_attempt = [handler](LeadershipTerm& term,
                                                  CommandAttempt& attempt) -> Task<Result<std::string>> {
       Request request;
       request.ParseFromString(attempt.get_record().request());
@@ -85,13 +120,14 @@ class ApiRouter {
       co_return response.SerializeAsString();
     };
     add_resumption(name, run_attempt);
-    add_streaming_method(name, [name, run_attempt](Term& term, ApiStream& stream) -> Task<Result<>> {
-      Request request;
-      CO_RETURN_IF_ERROR(co_await stream.read_message(request));
-      co_return co_await serve_command(term, stream, name, request, run_attempt);
-    });
+    add_streaming_method(name,
+                         [name, run_attempt](LeadershipTerm& term, ApiStream& stream) -> Task<Result<>> {
+                           Request request;
+                           CO_RETURN_IF_ERROR(co_await stream.read_message(request));
+                           co_return co_await serve_command(term, stream, name, request, run_attempt);
+                         });
   }
-  static Task<Result<>> serve_command(Term& term, ApiStream& stream, std::string method_name,
+  static Task<Result<>> serve_command(LeadershipTerm& term, ApiStream& stream, std::string method_name,
                                       const google::protobuf::Message& request, CommandHandler handler);
 
   template <typename T>
@@ -102,7 +138,7 @@ class ApiRouter {
   static Task<Result<T>> make_task(Result<T> result) {
     co_return std::move(result);
   }
-  static Task<> sync_inventory(Term& term, Access access);
+  static Task<> sync_inventory(LeadershipTerm& term, Access access);
 
   std::map<std::string, StreamHandler> handlers_;
   std::map<std::string, CommandHandler> command_handlers_;
@@ -122,5 +158,6 @@ void add_vm_methods(ApiRouter& router);
 void add_migration_methods(ApiRouter& router);
 void add_drain_methods(ApiRouter& router);
 void add_rollout_methods(ApiRouter& router);
+void add_history_methods(ApiRouter& router);
 
 }  // namespace handoff::controller

@@ -1,7 +1,7 @@
 #include "controller/handlers/catalog_methods.h"
 
 #include "controller/handlers/handler_support.h"
-#include "controller/operations/stored_volumes.h"
+#include "controller/storage/stored_volumes.h"
 
 namespace handoff::controller {
 namespace {
@@ -26,7 +26,7 @@ void visit_unconfirmed_records(const Inventory& inventory, auto visit_record) {
   }
 }
 
-Result<v1::Catalog> get_catalog(Term& term, const wire::Empty& /*request*/) {
+Result<v1::Catalog> get_catalog(LeadershipTerm& term, const wire::Empty& /*request*/) {
   v1::Catalog catalog;
   *catalog.mutable_status() = describe_catalog(term);
   visit_unconfirmed_records(term.inventory, [&](const char* kind, const std::string& name, uint64_t volume_id,
@@ -42,11 +42,11 @@ Result<v1::Catalog> get_catalog(Term& term, const wire::Empty& /*request*/) {
   return catalog;
 }
 
-Task<Result<v1::StoredVolumeList>> list_volumes(Term& term, const wire::Empty& /*request*/) {
+Task<Result<v1::StoredVolumeList>> list_volumes(LeadershipTerm& term, const wire::Empty& /*request*/) {
   co_return co_await list_unrecorded_volumes(term.context);
 }
 
-Task<Result<v1::StoredVolume>> get_volume(Term& term, const v1::VolumeRequest& request) {
+Task<Result<v1::StoredVolume>> get_volume(LeadershipTerm& term, const v1::VolumeRequest& request) {
   CO_ASSIGN_OR_RETURN(const StoredVolume volume,
                       co_await find_stored_volume(term.context, request.volume_id()));
   co_return volume.description;
@@ -54,7 +54,7 @@ Task<Result<v1::StoredVolume>> get_volume(Term& term, const v1::VolumeRequest& r
 
 }  // namespace
 
-v1::CatalogStatus describe_catalog(const Term& term) {
+v1::CatalogStatus describe_catalog(const LeadershipTerm& term) {
   v1::CatalogStatus status;
   if (const Result<>& writable = term.inventory.check_writable(); !writable) {
     status.set_is_read_only(true);

@@ -4,9 +4,9 @@
 
 namespace handoff::controller {
 
-struct Term;
+struct LeadershipTerm;
 
 // Takes time proportional to the number of groups.
-v1::CatalogStatus describe_catalog(const Term& term);
+v1::CatalogStatus describe_catalog(const LeadershipTerm& term);
 
 }  // namespace handoff::controller

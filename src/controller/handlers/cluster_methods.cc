@@ -20,7 +20,7 @@ void add_members(v1::ClusterStatus& status, const char* role, const std::vector<
   }
 }
 
-Task<Result<v1::ClusterStatus>> get_cluster_status(Term& term, const wire::Empty& /*request*/) {
+Task<Result<v1::ClusterStatus>> get_cluster_status(LeadershipTerm& term, const wire::Empty& /*request*/) {
   CO_ASSIGN_OR_RETURN(const auto etcd_members, co_await term.store.list_members());
   CO_ASSIGN_OR_RETURN(const auto controllers, co_await term.election.list_controllers());
   v1::ClusterStatus status;
@@ -36,7 +36,7 @@ Task<Result<v1::ClusterStatus>> get_cluster_status(Term& term, const wire::Empty
   co_return status;
 }
 
-Result<v1::Leader> check_leader(Term& term, const wire::Empty& /*request*/) {
+Result<v1::Leader> check_leader(LeadershipTerm& term, const wire::Empty& /*request*/) {
   v1::Leader leader;
   leader.set_command_id(term.commands.issue_id());
   return leader;

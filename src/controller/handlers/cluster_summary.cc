@@ -1,12 +1,12 @@
 #include "controller/handlers/cluster_summary.h"
 
-#include "common/units.h"
+#include "base/common/units.h"
 #include "controller/handlers/catalog_methods.h"
 #include "controller/handlers/damage_status.h"
+#include "controller/handlers/drain_metrics.h"
 #include "controller/handlers/pool_status.h"
-#include "controller/operations/term.h"
-#include "controller/state/crash_backoff.h"
-#include "controller/state/group_record.h"
+#include "controller/state/vm_state.h"
+#include "controller/term/term.h"
 #include "protocol/enum_names.h"
 
 namespace handoff::controller {
@@ -33,7 +33,8 @@ const char* get_cause_label(HostHealth::Cause cause) {
   }
 }
 
-void add_state_metrics(const Term& term, const v1::ClusterStatus& status, MetricsSnapshot& metrics) {
+void add_state_metrics(const LeadershipTerm& term, const v1::ClusterStatus& status,
+                       MetricsSnapshot& metrics) {
   for (const char* role : {"storage", "host"}) {
     for (int state = v1::NodeState_MIN; state <= v1::NodeState_MAX; ++state) {
       const auto is_match = [&](const v1::Node& node) {
@@ -52,7 +53,7 @@ void add_state_metrics(const Term& term, const v1::ClusterStatus& status, Metric
   }
   std::array<uint64_t, v1::VmState_ARRAYSIZE> vm_counts{};
   for (const auto& [name, group] : term.inventory.vms) {
-    ++vm_counts.at(get_vm_state(term, *group));
+    ++vm_counts.at(get_vm_state(term.inventory, *group));
   }
   for (int state = v1::VmState_MIN; state <= v1::VmState_MAX; ++state) {
     metrics.add_gauge("handoff_controller_vms", "VMs by state.", vm_counts.at(state),
@@ -75,6 +76,7 @@ void add_migration_metrics(const MigrationStatistics& statistics, MetricsSnapsho
                                  "Durations of completed migrations.", statistics.completed_durations);
 }
 
+<<<<<<< released
 // Returns null if the guest runs normally. Stalled storage precedes a network fault, and QEMU cannot answer
 // while it waits for it.
 const VmCondition* find_vm_condition(const Host& host, const Group& group) {
@@ -100,7 +102,7 @@ v1::VmState get_condition_state(wire::VmCondition condition) {
 
 // A migration's destination runs the guest before it is recorded as the owner. Precondition: the record of
 // `group` has an owner.
-const Host& get_guest_host(const Term& term, const Group& group) {
+const Host& get_guest_host(const LeadershipTerm& term, const Group& group) {
   if (group.migration) {
     const auto destination = term.inventory.find_host(group.migration->destination_host());
     if (destination && (*destination)->state != v1::NODE_STATE_DOWN &&
@@ -112,18 +114,42 @@ const Host& get_guest_host(const Term& term, const Group& group) {
 }
 
 // The end of a daemon's process looks the same whether it restarts or its machine powers off.
-bool is_silent_after_stop(const Term& term, const Host& host) {
+bool is_silent_after_stop(const LeadershipTerm& term, const Host& host) {
   return host.record.is_restarting() && !host.is_timed_out &&
          get_time() > host.reports.get_last_report_time() + term.context.options.node_timeout;
 }
 
+||||||| 3101ec1
+// Returns null if the guest runs normally. QEMU cannot answer while it waits for stalled storage.
+const VmCondition* find_vm_condition(const Host& host, const Group& group) {
+  const auto found = host.vm_conditions.find(group.get_id());
+  const bool is_reported =
+      found != host.vm_conditions.end() && !(found->second.condition == wire::VM_CONDITION_UNRESPONSIVE &&
+                                             host.stall_reasons.contains(group.get_id()));
+  return is_reported ? &found->second : nullptr;
+}
+
+v1::VmState get_condition_state(wire::VmCondition condition) {
+  static const std::map<wire::VmCondition, v1::VmState> kStates{
+      {wire::VM_CONDITION_PANICKED, v1::VM_STATE_PANICKED},
+      {wire::VM_CONDITION_IO_ERROR, v1::VM_STATE_IO_ERROR},
+      {wire::VM_CONDITION_INTERNAL_ERROR, v1::VM_STATE_INTERNAL_ERROR},
+      {wire::VM_CONDITION_SUSPENDED, v1::VM_STATE_SUSPENDED},
+      {wire::VM_CONDITION_PAUSED, v1::VM_STATE_PAUSED},
+      {wire::VM_CONDITION_UNRESPONSIVE, v1::VM_STATE_UNRESPONSIVE}};
+  return kStates.contains(condition) ? kStates.at(condition) : v1::VM_STATE_UNKNOWN;
+}
+
+=======
+>>>>>>> f59c5a9
 }  // namespace
 
-v1::VmState get_vm_state(const Term& term, const Group& group) {
+<<<<<<< released
+v1::VmState get_vm_state(const LeadershipTerm& term, const Group& group) {
   return group.migration ? v1::VM_STATE_MIGRATING : get_guest_state(term, group);
 }
 
-v1::VmState get_guest_state(const Term& term, const Group& group) {
+v1::VmState get_guest_state(const LeadershipTerm& term, const Group& group) {
   if (!group.record.should_run()) {
     return is_attached(group.record) ? v1::VM_STATE_STOPPING : v1::VM_STATE_STOPPED;
   }
@@ -144,7 +170,7 @@ v1::VmState get_guest_state(const Term& term, const Group& group) {
   return host.stall_reasons.contains(group.get_id()) ? v1::VM_STATE_STALLED : v1::VM_STATE_RUNNING;
 }
 
-std::string get_vm_reason(const Term& term, const Group& group) {
+std::string get_vm_reason(const LeadershipTerm& term, const Group& group) {
   const auto host = term.inventory.find_host(group.record.owner().host()).value_or(nullptr);
   if (const VmCondition* condition =
           host && host->is_reporting() ? find_vm_condition(*host, group) : nullptr) {
@@ -166,7 +192,42 @@ std::string get_vm_reason(const Term& term, const Group& group) {
   return group.reason.empty() && group.record.should_run() ? describe_crashes(group) : group.reason;
 }
 
-v1::ClusterStatus summarize_cluster(const Term& term) {
+||||||| 3101ec1
+v1::VmState get_vm_state(const LeadershipTerm& term, const Group& group) {
+  if (group.migration) {
+    return v1::VM_STATE_MIGRATING;
+  }
+  if (!group.record.should_run()) {
+    return is_attached(group.record) ? v1::VM_STATE_STOPPING : v1::VM_STATE_STOPPED;
+  }
+  if (!group.record.has_owner() || !group.record.opening_host().empty()) {
+    return v1::VM_STATE_STARTING;
+  }
+  const Host& host = *term.inventory.hosts.at(group.record.owner().host());
+  if (host.state == v1::NODE_STATE_DOWN) {
+    return v1::VM_STATE_UNKNOWN;
+  }
+  if (const VmCondition* condition = find_vm_condition(host, group)) {
+    return get_condition_state(condition->condition);
+  }
+  return host.stall_reasons.contains(group.get_id()) ? v1::VM_STATE_STALLED : v1::VM_STATE_RUNNING;
+}
+
+std::string get_vm_reason(const LeadershipTerm& term, const Group& group) {
+  const auto host = term.inventory.find_host(group.record.owner().host()).value_or(nullptr);
+  if (const VmCondition* condition =
+          host && host->is_reporting() ? find_vm_condition(*host, group) : nullptr) {
+    return condition->reason;
+  }
+  if (host && host->is_reporting() && host->stall_reasons.contains(group.get_id())) {
+    return host->stall_reasons.at(group.get_id());
+  }
+  return group.reason.empty() && group.record.should_run() ? describe_crashes(group) : group.reason;
+}
+
+=======
+>>>>>>> f59c5a9
+v1::ClusterStatus summarize_cluster(const LeadershipTerm& term) {
   const Inventory& inventory = term.inventory;
   v1::ClusterStatus status;
   for (const auto& [name, server] : inventory.list_visible_servers()) {
@@ -220,7 +281,7 @@ v1::ClusterStatus summarize_cluster(const Term& term) {
   return status;
 }
 
-void add_term_metrics(const Term& term, MetricsSnapshot& metrics) {
+void add_term_metrics(const LeadershipTerm& term, MetricsSnapshot& metrics) {
   const v1::ClusterStatus status = summarize_cluster(term);
   const v1::ReplicaHealth& health = status.replica_health();
   const auto add_gauge = [&](const std::string& name, std::string_view help, uint64_t value) {
@@ -251,6 +312,7 @@ void add_term_metrics(const Term& term, MetricsSnapshot& metrics) {
   add_gauge("active_drains", "Drains that have not ended.", term.drains.get_active_count());
   add_state_metrics(term, status, metrics);
   add_migration_metrics(term.migrations.get_statistics(), metrics);
+  add_drain_metrics(term, metrics);
 }
 
 }  // namespace handoff::controller

@@ -3,11 +3,11 @@
 namespace handoff::controller {
 namespace {
 
-Task<Result<v1::Command>> get_command(Term& term, const v1::OperationRequest& request) {
+Task<Result<v1::Command>> get_command(LeadershipTerm& term, const v1::OperationRequest& request) {
   return term.commands.wait_for_command(request.id(), get_wait_deadline(request));
 }
 
-Result<v1::CommandList> list_commands(Term& term, const v1::ListCommandsRequest& request) {
+Result<v1::CommandList> list_commands(LeadershipTerm& term, const v1::ListCommandsRequest& request) {
   ASSIGN_OR_RETURN(const uint64_t last_id, parse_page_token(request.page_token()));
   v1::CommandList list;
   fill_page(term.inventory.commands, last_id, list, [&](const stored::Command& record) -> v1::Command* {

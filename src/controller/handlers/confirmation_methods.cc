@@ -1,12 +1,12 @@
 // Ends the state of controller/state/confirmation.h.
 
-#include "common/log.h"
-#include "common/names.h"
+#include "base/common/log.h"
+#include "base/common/names.h"
+#include "base/io/combinators.h"
 #include "controller/handlers/handler_support.h"
-#include "controller/operations/stored_volumes.h"
 #include "controller/state/group_record.h"
 #include "controller/state/layouts.h"
-#include "io/combinators.h"
+#include "controller/storage/stored_volumes.h"
 
 namespace handoff::controller {
 namespace {
@@ -22,7 +22,7 @@ struct Evidence {
   std::map<uint64_t, std::string> owner_names;
 };
 
-Task<Evidence> collect_evidence(Term& term) {
+Task<Evidence> collect_evidence(LeadershipTerm& term) {
   Evidence evidence{co_await search_unrecorded_logs(term.context)};
   const auto add_name = [&](const char* kind, const std::string& name, int64_t create_time_ns) {
     int64_t& time_ns = evidence.create_times_ns[{kind, name}];
@@ -64,7 +64,7 @@ Result<> check_name_is_current(const Evidence& evidence, const std::string& kind
 }
 
 // Fails if a confirmation would stop a VM that was started later, or start one that was stopped.
-Task<Result<>> check_vm_state_is_current(Term& term, const Group& group, const Evidence& evidence) {
+Task<Result<>> check_vm_state_is_current(LeadershipTerm& term, const Group& group, const Evidence& evidence) {
   const auto owner = evidence.owner_names.find(group.get_id());
   const bool is_running = owner != evidence.owner_names.end();
   if (is_running && !group.record.should_run()) {
@@ -84,7 +84,7 @@ Task<Result<>> check_vm_state_is_current(Term& term, const Group& group, const E
   co_return {};
 }
 
-Task<Result<>> check_group_is_current(Term& term, const Group& group, const Evidence& evidence) {
+Task<Result<>> check_group_is_current(LeadershipTerm& term, const Group& group, const Evidence& evidence) {
   for (const std::string& name : group.record.disks()) {
     CO_RETURN_IF_ERROR(
         check_name_is_current(evidence, "disk", name, term.inventory.disks.at(name).record.create_time_ns()));
@@ -98,7 +98,7 @@ Task<Result<>> check_group_is_current(Term& term, const Group& group, const Evid
 
 // Repeats the deletions that storage shows. Returns whether the group is erased. The disks of a VM still
 // need a confirmation then.
-Task<bool> apply_tombstones(Term& term, Group& group) {
+Task<bool> apply_tombstones(LeadershipTerm& term, Group& group) {
   Inventory& inventory = term.inventory;
   bool has_deleted_disk = false;
   for (const std::string& name : group.record.disks()) {
@@ -131,7 +131,7 @@ Task<bool> apply_tombstones(Term& term, Group& group) {
 }
 
 // Both return false if they have removed the record instead.
-Task<Result<bool>> confirm_group(Term& term, std::shared_ptr<Group> group, const Evidence& evidence,
+Task<Result<bool>> confirm_group(LeadershipTerm& term, std::shared_ptr<Group> group, const Evidence& evidence,
                                  bool is_forced) {
   const Semaphore::Permit permit = co_await group->mutex.acquire();
   if (group->is_erased || !group->record.needs_confirmation()) {
@@ -158,7 +158,8 @@ Task<Result<bool>> confirm_group(Term& term, std::shared_ptr<Group> group, const
   co_return true;
 }
 
-Task<Result<bool>> confirm_image(Term& term, stored::Image record, const Evidence& evidence, bool is_forced) {
+Task<Result<bool>> confirm_image(LeadershipTerm& term, stored::Image record, const Evidence& evidence,
+                                 bool is_forced) {
   const bool is_deleted = co_await has_tombstone(term.context, record.volume().log_ids(0));
   const auto entry = term.inventory.images.find(record.name());
   if (entry == term.inventory.images.end() || entry->second.record.volume().id() != record.volume().id()) {
@@ -200,7 +201,8 @@ void add_outcome(v1::RecordConfirmation& confirmation, const std::string& kind, 
   }
 }
 
-Task<Result<v1::RecordConfirmation>> confirm_records(Term& term, const v1::ConfirmRecordsRequest& request) {
+Task<Result<v1::RecordConfirmation>> confirm_records(LeadershipTerm& term,
+                                                     const v1::ConfirmRecordsRequest& request) {
   const Inventory& inventory = term.inventory;
   const std::string& name = request.name();
   if (request.all() ? request.force() : name.empty()) {

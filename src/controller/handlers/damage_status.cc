@@ -9,7 +9,7 @@ constexpr size_t kMaxWarningCount = 20;
 
 void add_damage_status(const Inventory& inventory, v1::ClusterStatus& status) {
   v1::ReplicaHealth& health = *status.mutable_replica_health();
-  std::set<uint64_t> damaged_log_ids;
+  std::set<LogId> damaged_log_ids;
   for (const auto& [server_id, server] : inventory.servers) {
     if (!server.is_up()) {
       continue;
@@ -18,8 +18,9 @@ void add_damage_status(const Inventory& inventory, v1::ClusterStatus& status) {
     health.set_unverified_replica_count(health.unverified_replica_count() +
                                         report.unverified_replica_count());
     status.set_repaired_range_count(status.repaired_range_count() + report.repaired_range_count());
-    std::ranges::copy_if(report.damaged_log_ids(), std::inserter(damaged_log_ids, damaged_log_ids.end()),
-                         [&](uint64_t log_id) { return server.log_ids.contains(log_id); });
+    std::ranges::copy_if(decode_ids<LogId>(report.damaged_log_ids()),
+                         std::inserter(damaged_log_ids, damaged_log_ids.end()),
+                         [&](LogId log_id) { return server.log_ids.contains(log_id); });
   }
   health.set_damaged_log_count(damaged_log_ids.size());
   std::set<std::string> warnings;

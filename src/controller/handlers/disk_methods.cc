@@ -1,16 +1,17 @@
-#include "common/names.h"
-#include "common/units.h"
+#include "base/common/names.h"
+#include "base/common/units.h"
 #include "controller/handlers/handler_support.h"
 #include "controller/state/group_record.h"
 #include "controller/state/host_placement.h"
 #include "controller/state/layouts.h"
+#include "protocol/guest_identity.h"
 
 namespace handoff::controller {
 namespace {
 
 constexpr int kMaxIncomingExportCount = 16;
 
-v1::Attachment describe_export(const stored::Export& entry, int disk_index, uint64_t epoch) {
+v1::Attachment describe_export(const stored::Export& entry, int disk_index, Epoch epoch) {
   v1::Attachment attachment;
   attachment.set_host(entry.host());
   attachment.set_nbd_uri(disk_index < entry.nbd_uris_size() ? entry.nbd_uris(disk_index) : "");
@@ -23,6 +24,7 @@ v1::Disk describe_disk(const Inventory& inventory, const Disk& disk) {
   v1::Disk description;
   description.set_name(disk.record.name());
   description.set_size(disk.record.volume().size());
+  description.set_serial(wire::make_disk_serial(disk.record.name()));
   description.set_base_image(disk.record.base_image());
   description.set_vm(group.vm().name());
   description.set_create_time_ns(disk.record.create_time_ns());
@@ -30,13 +32,22 @@ v1::Disk describe_disk(const Inventory& inventory, const Disk& disk) {
   const int disk_index =
       std::find(group.disks().begin(), group.disks().end(), disk.record.name()) - group.disks().begin();
   if (group.has_owner() || group.is_abandoned()) {
-    *description.mutable_owner() = describe_export(group.owner(), disk_index, group.epoch());
+    *description.mutable_owner() = describe_export(group.owner(), disk_index, Epoch(group.epoch()));
     description.mutable_owner()->set_host(group.last_host());
   }
   for (const stored::Export& incoming : group.incoming()) {
-    *description.add_incoming() = describe_export(incoming, disk_index, 0);
+    *description.add_incoming() = describe_export(incoming, disk_index, Epoch());
   }
   return description;
+}
+
+Result<> validate_disk_size(uint64_t size) {
+  if (size == 0 || size % kSectorSize != 0 || size > kMaxDiskSize) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the size of a disk must be a positive multiple of {}, up to {}: size={}", kSectorSize,
+                      format_size(kMaxDiskSize), size);
+  }
+  return {};
 }
 
 Result<uint64_t> validate_new_disk(Inventory& inventory, const v1::CreateDiskRequest& request) {
@@ -50,11 +61,21 @@ Result<uint64_t> validate_new_disk(Inventory& inventory, const v1::CreateDiskReq
     base_size = image->record.volume().size();
   }
   const uint64_t size = request.size() == 0 ? base_size : request.size();
+<<<<<<< released
   if (size == 0 || size % kSectorSize != 0 || size > kMaxDiskSize) {
     return make_error(size > kMaxDiskSize ? ErrorCode::kLimitExceeded : ErrorCode::kInvalidArgument,
                       "the size of a disk must be a positive multiple of {}, up to {}: size={}", kSectorSize,
                       format_size(kMaxDiskSize), size);
   }
+||||||| 3101ec1
+  if (size == 0 || size % kSectorSize != 0 || size > kMaxDiskSize) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the size of a disk must be a positive multiple of {}, up to {}: size={}", kSectorSize,
+                      format_size(kMaxDiskSize), size);
+  }
+=======
+  RETURN_IF_ERROR(validate_disk_size(size));
+>>>>>>> f59c5a9
   if (size < base_size) {
     return make_error(ErrorCode::kInvalidArgument,
                       "disk {} would be smaller than its base image {}: size={} base_size={}", request.name(),
@@ -63,8 +84,34 @@ Result<uint64_t> validate_new_disk(Inventory& inventory, const v1::CreateDiskReq
   return size;
 }
 
-Result<> add_disk_records(Term& term, const v1::CreateDiskRequest& request, CommandAttempt& attempt) {
+<<<<<<< released
+Result<> add_disk_records(LeadershipTerm& term, const v1::CreateDiskRequest& request,
+                          CommandAttempt& attempt) {
   ASSIGN_OR_RETURN(const uint64_t size, validate_new_disk(term.inventory, request));
+||||||| 3101ec1
+void erase_disk(LeadershipTerm& term, Group& group) {
+  const auto batch = term.inventory.begin_batch();
+  term.logs.delete_log(group.record.ownership_log_id());
+  term.logs.delete_volume(term.inventory.disks.at(group.get_name()).record.volume());
+  term.inventory.erase_disk(group.get_name());
+  term.inventory.erase_group(group);
+}
+
+Task<Result<v1::Disk>> create_disk_and_logs(LeadershipTerm& term, const v1::CreateDiskRequest& request) {
+  CO_ASSIGN_OR_RETURN(const uint64_t size, validate_new_disk(term.inventory, request));
+=======
+void erase_disk(LeadershipTerm& term, Group& group) {
+  const auto batch = term.inventory.begin_batch();
+  term.logs.delete_log(LogId(group.record.ownership_log_id()));
+  term.logs.delete_reserved_logs(term.inventory.disks.at(group.get_name()));
+  term.logs.delete_volume(term.inventory.disks.at(group.get_name()).record.volume());
+  term.inventory.erase_disk(group.get_name());
+  term.inventory.erase_group(group);
+}
+
+Task<Result<v1::Disk>> create_disk_and_logs(LeadershipTerm& term, const v1::CreateDiskRequest& request) {
+  CO_ASSIGN_OR_RETURN(const uint64_t size, validate_new_disk(term.inventory, request));
+>>>>>>> f59c5a9
   stored::Disk record;
   record.set_name(request.name());
   record.set_base_image(request.base_image());
@@ -80,7 +127,7 @@ Result<> add_disk_records(Term& term, const v1::CreateDiskRequest& request, Comm
   return {};
 }
 
-Task<Result<v1::Disk>> create_disk_and_logs(Term& term, const v1::CreateDiskRequest& request,
+Task<Result<v1::Disk>> create_disk_and_logs(LeadershipTerm& term, const v1::CreateDiskRequest& request,
                                             CommandAttempt& attempt) {
   if (!attempt.is_continuation()) {
     CO_RETURN_IF_ERROR(add_disk_records(term, request, attempt));
@@ -96,12 +143,12 @@ Task<Result<v1::Disk>> create_disk_and_logs(Term& term, const v1::CreateDiskRequ
   co_return describe_disk(term.inventory, term.inventory.disks.at(request.name()));
 }
 
-Task<Result<v1::Disk>> create_disk(Term& term, const v1::CreateDiskRequest& request,
+Task<Result<v1::Disk>> create_disk(LeadershipTerm& term, const v1::CreateDiskRequest& request,
                                    CommandAttempt& attempt) {
   return term.disk_creations.run_exclusively(request.name(), create_disk_and_logs(term, request, attempt));
 }
 
-Result<v1::DiskList> list_disks(Term& term, const v1::ListRequest& request) {
+Result<v1::DiskList> list_disks(LeadershipTerm& term, const v1::ListRequest& request) {
   RETURN_IF_ERROR(check_host_filter(term, request));
   v1::DiskList list;
   fill_page(term.inventory.disks, request.page_token(), list, [&](const Disk& disk) {
@@ -112,7 +159,7 @@ Result<v1::DiskList> list_disks(Term& term, const v1::ListRequest& request) {
   return list;
 }
 
-Result<v1::Disk> get_disk(Term& term, const v1::NameRequest& request) {
+Result<v1::Disk> get_disk(LeadershipTerm& term, const v1::NameRequest& request) {
   ASSIGN_OR_RETURN(const Disk* const disk, resolve_disk(term.inventory, request.name()));
   v1::Disk description = describe_disk(term.inventory, *disk);
   *description.mutable_layout() =
@@ -120,15 +167,37 @@ Result<v1::Disk> get_disk(Term& term, const v1::NameRequest& request) {
   return description;
 }
 
-Task<Result<wire::Empty>> delete_disk(Term& term, const v1::NameRequest& request, CommandAttempt& attempt) {
+<<<<<<< released
+Task<Result<wire::Empty>> delete_disk(LeadershipTerm& term, const v1::NameRequest& request,
+                                      CommandAttempt& attempt) {
   CO_ASSIGN_OR_RETURN(const GroupLock group,
                       co_await lock_standalone_disk(term, request.name(), kShortLockTimeout));
   CO_RETURN_IF_ERROR(co_await check_disk_is_detached(term, attempt, *group));
+||||||| 3101ec1
+Task<Result<wire::Empty>> delete_disk(LeadershipTerm& term, const v1::NameRequest& request) {
+  CO_ASSIGN_OR_RETURN(const GroupLock group, co_await lock_standalone_disk(term, request.name()));
+  CO_RETURN_IF_ERROR(co_await check_disk_is_detached(term, *group));
+=======
+Task<Result<v1::Disk>> resize_disk(LeadershipTerm& term, const v1::ResizeDiskRequest& request) {
+  CO_RETURN_IF_ERROR(validate_disk_size(request.size()));
+  CO_RETURN_IF_ERROR(co_await term.log_adopter.refresh_disk_size(request.name()));
+  CO_ASSIGN_OR_RETURN(const GroupLock group,
+                      co_await term.groups.lock_group(term.inventory.find_disk_group(request.name())));
+  CO_RETURN_IF_ERROR(co_await term.resizer.resize_disk(*group, request.name(), request.size()));
+  co_return describe_disk(term.inventory, term.inventory.disks.at(request.name()));
+}
+
+Task<Result<wire::Empty>> delete_disk(LeadershipTerm& term, const v1::NameRequest& request) {
+  // It finds the logs that a resize has added. A disk whose first log is lost can still be deleted.
+  std::ignore = co_await term.log_adopter.refresh_disk_size(request.name());
+  CO_ASSIGN_OR_RETURN(const GroupLock group, co_await lock_standalone_disk(term, request.name()));
+  CO_RETURN_IF_ERROR(co_await check_disk_is_detached(term, *group));
+>>>>>>> f59c5a9
   erase_disk(term, *group);
   co_return wire::Empty();
 }
 
-Task<Result<wire::OpenMode>> select_attach_mode(Term& term, Group& group,
+Task<Result<wire::OpenMode>> select_attach_mode(LeadershipTerm& term, Group& group,
                                                 const v1::AttachDiskRequest& request) {
   const stored::Group& record = group.record;
   if (request.mode() == v1::ATTACH_MODE_TAKEOVER) {
@@ -151,7 +220,7 @@ Task<Result<wire::OpenMode>> select_attach_mode(Term& term, Group& group,
 }
 
 // Returns the export on request.host, which this attempt opens unless it exists.
-Task<Result<v1::Attachment>> find_or_open_export(Term& term, Group& group,
+Task<Result<v1::Attachment>> find_or_open_export(LeadershipTerm& term, Group& group,
                                                  const v1::AttachDiskRequest& request,
                                                  CommandAttempt& attempt, bool is_owner_responsive) {
   const stored::Group& record = group.record;
@@ -173,11 +242,11 @@ Task<Result<v1::Attachment>> find_or_open_export(Term& term, Group& group,
   CO_ASSIGN_OR_RETURN(const wire::OpenMode mode, co_await select_attach_mode(term, group, request));
   claim_group();
   CO_RETURN_IF_ERROR(co_await term.groups.open_group(group, request.host(), mode));
-  co_return is_owner() ? describe_export(record.owner(), 0, record.epoch())
-                       : describe_export(*record.incoming().rbegin(), 0, 0);
+  co_return is_owner() ? describe_export(record.owner(), 0, Epoch(record.epoch()))
+                       : describe_export(*record.incoming().rbegin(), 0, Epoch());
 }
 
-Task<Result<v1::Attachment>> attach_disk(Term& term, const v1::AttachDiskRequest& request,
+Task<Result<v1::Attachment>> attach_disk(LeadershipTerm& term, const v1::AttachDiskRequest& request,
                                          CommandAttempt& attempt) {
   CO_RETURN_IF_ERROR(check_limit("mode", request.mode(), v1::AttachMode_MAX));
   CO_ASSIGN_OR_RETURN(const auto host,
@@ -218,7 +287,7 @@ Task<Result<v1::Attachment>> attach_disk(Term& term, const v1::AttachDiskRequest
   co_return attachment;
 }
 
-Task<Result<>> check_can_flush(Term& term, Group& group, const CommandAttempt& attempt) {
+Task<Result<>> check_can_flush(LeadershipTerm& term, Group& group, const CommandAttempt& attempt) {
   const stored::Group& record = group.record;
   if (const auto owner = term.inventory.find_host(record.owner().host()); owner && (*owner)->is_timed_out) {
     co_return attempt.reject_unless_continuation<void>(
@@ -242,7 +311,7 @@ Task<Result<>> check_can_flush(Term& term, Group& group, const CommandAttempt& a
   co_return {};
 }
 
-Task<Result<>> end_ownership(Term& term, Group& group, const v1::DetachDiskRequest& request,
+Task<Result<>> end_ownership(LeadershipTerm& term, Group& group, const v1::DetachDiskRequest& request,
                              const CommandAttempt& attempt) {
   const GracePeriods grace_periods = request.allow_takeover() ? GracePeriods::kSkip : GracePeriods::kApply;
   if (!request.allow_takeover()) {
@@ -266,7 +335,7 @@ Task<Result<>> end_ownership(Term& term, Group& group, const v1::DetachDiskReque
   co_return make_pending_error(result.error());
 }
 
-Task<Result<v1::Disk>> detach_disk(Term& term, const v1::DetachDiskRequest& request,
+Task<Result<v1::Disk>> detach_disk(LeadershipTerm& term, const v1::DetachDiskRequest& request,
                                    CommandAttempt& attempt) {
   CO_RETURN_IF_ERROR(attempt.reject_unless_continuation(check_host_filter(term, request)));
   CO_ASSIGN_OR_RETURN(const GroupLock group,
@@ -316,6 +385,7 @@ void add_disk_methods(ApiRouter& router) {
   router.add_method("CreateDisk", create_disk);
   router.add_method("ListDisks", list_disks);
   router.add_method("GetDisk", get_disk);
+  router.add_method("ResizeDisk", resize_disk);
   router.add_method("DeleteDisk", delete_disk);
   router.add_method("AttachDisk", attach_disk);
   router.add_method("DetachDisk", detach_disk);

@@ -1,6 +1,7 @@
+#include "base/io/combinators.h"
+#include "controller/drain/drain_plan.h"
+#include "controller/drain/drain_report.h"
 #include "controller/handlers/handler_support.h"
-#include "controller/operations/drain_report.h"
-#include "io/combinators.h"
 
 namespace handoff::controller {
 namespace {
@@ -9,8 +10,6 @@ constexpr uint32_t kMaxCount = 10'000;
 constexpr Duration kMaxTimeout = 30 * 24h;
 // A host that answers later than this contributes the dirty bytes of its last report.
 constexpr Duration kCacheRefreshTimeout = 250ms;
-// For a dry run before any migration has been measured.
-constexpr Duration kAssumedMigrationDuration = 1s;
 
 bool has_labels(const Host& host, const google::protobuf::Map<std::string, std::string>& selector) {
   return std::all_of(selector.begin(), selector.end(), [&](const auto& required) {
@@ -25,8 +24,8 @@ Result<v1::DrainRequest> resolve_request(const Inventory& inventory, v1::DrainRe
   RETURN_IF_ERROR(check_limit("max_per_source", request.max_per_source(), kMaxCount));
   RETURN_IF_ERROR(check_limit("max_per_destination", request.max_per_destination(), kMaxCount));
   RETURN_IF_ERROR(check_limit("max_attempts", request.max_attempts(), kMaxCount));
-  for (const auto* names :
-       {&request.hosts(), &request.allowed_destinations(), &request.preferred_destinations()}) {
+  for (const auto* names : {&request.hosts(), &request.allowed_destinations(),
+                            &request.preferred_destinations(), &request.avoided_destinations()}) {
     for (const std::string& name : *names) {
       RETURN_IF_ERROR(inventory.find_host(name));
     }
@@ -41,10 +40,6 @@ Result<v1::DrainRequest> resolve_request(const Inventory& inventory, v1::DrainRe
     return make_error(ErrorCode::kInvalidArgument, "the drain names no host, and its selector matches none");
   }
   request.mutable_hosts()->Assign(names.begin(), names.end());
-  // A bandwidth limit is divided among a fixed number of migrations.
-  if (request.max_per_source() == 0 && request.max_bytes_per_second() != 0) {
-    request.set_max_per_source(kDefaultMigrationLimit.max_busy);
-  }
   if (request.max_attempts() == 0) {
     request.set_max_attempts(kDefaultMaxAttempts);
   }
@@ -53,7 +48,7 @@ Result<v1::DrainRequest> resolve_request(const Inventory& inventory, v1::DrainRe
 }
 
 // Also updates the hosts' cache counters, because a report may be a second old.
-Task<Result<v1::DrainRequest>> prepare_request(Term& term, const v1::DrainRequest& request) {
+Task<Result<v1::DrainRequest>> prepare_request(LeadershipTerm& term, const v1::DrainRequest& request) {
   CO_ASSIGN_OR_RETURN(const v1::DrainRequest resolved, resolve_request(term.inventory, request));
   std::vector<Task<Result<HostStatusPointer>>> fetches;
   for (const std::string& name : resolved.hosts()) {
@@ -62,54 +57,54 @@ Task<Result<v1::DrainRequest>> prepare_request(Term& term, const v1::DrainReques
   }
   for (const auto& status : co_await collect_results(std::move(fetches))) {
     if (const auto host = term.inventory.find_host(status ? (*status)->name() : "")) {
-      (*host)->cache.set_dirty_bytes((*status)->cache().dirty_bytes());
+      record_cache_state(**host, **status);
+      term.inventory.record_group_loads(**status);
     }
   }
   co_return resolve_request(term.inventory, request);
 }
 
-Task<Result<v1::Drain>> start_drain(Term& term, const v1::DrainRequest& request) {
+Task<Result<v1::Drain>> start_drain(LeadershipTerm& term, const v1::DrainRequest& request,
+                                    const Caller& caller) {
   CO_ASSIGN_OR_RETURN(const v1::DrainRequest resolved, co_await prepare_request(term, request));
-  CO_ASSIGN_OR_RETURN(const auto drain, term.drains.start_drain(resolved));
+  CO_ASSIGN_OR_RETURN(const auto drain, term.drains.start_drain(resolved, caller.format_name()));
   co_return term.drains.describe_drain(*drain);
 }
 
-Task<Result<v1::DrainPlan>> run_dry_run(Term& term, const v1::DrainRequest& request) {
+Task<Result<v1::DrainPlan>> run_dry_run(LeadershipTerm& term, const v1::DrainRequest& request) {
   CO_ASSIGN_OR_RETURN(const v1::DrainRequest resolved, co_await prepare_request(term, request));
-  const Histogram& durations = term.migrations.get_statistics().completed_durations;
-  co_return co_await plan_drain(
-      term.inventory, resolved,
-      durations.get_count() == 0 ? kAssumedMigrationDuration : durations.get_duration_quantile(0.5));
+  co_return co_await plan_drain(term.context, term.host_client, resolved);
 }
 
-Result<v1::DrainList> list_drains(Term& term, const wire::Empty& /*request*/) {
+Result<v1::DrainList> list_drains(LeadershipTerm& term, const wire::Empty& /*request*/) {
   v1::DrainList list;
   for (const auto& [drain_id, drain] : term.inventory.drains) {
-    v1::Drain& summary = *list.add_drains() = summarize_drain(term.context, *drain);
+    v1::Drain& summary = *list.add_drains() = term.drains.describe_drain(*drain);
     summary.clear_hosts();
   }
   return list;
 }
 
-Task<Result<v1::Drain>> get_drain(Term& term, const v1::OperationRequest& request) {
-  CO_ASSIGN_OR_RETURN(const auto drain, term.inventory.find_drain(request.id()));
+Task<Result<v1::Drain>> get_drain(LeadershipTerm& term, const v1::OperationRequest& request) {
+  CO_ASSIGN_OR_RETURN(const auto drain, term.inventory.find_drain(DrainId(request.id())));
   co_await term.drains.wait_for_end(drain, get_wait_deadline(request));
   co_return term.drains.describe_drain(*drain);
 }
 
-Task<Result<v1::Drain>> cancel_drain(Term& term, const v1::OperationRequest& request) {
-  CO_ASSIGN_OR_RETURN(const auto drain, term.inventory.find_drain(request.id()));
-  term.drains.stop_drain(*drain, v1::DRAIN_STATE_CANCELLED);
+Task<Result<v1::Drain>> cancel_drain(LeadershipTerm& term, const v1::OperationRequest& request,
+                                     const Caller& caller) {
+  CO_ASSIGN_OR_RETURN(const auto drain, term.inventory.find_drain(DrainId(request.id())));
+  term.drains.stop_drain(*drain, v1::DRAIN_STATE_CANCELLED, caller.format_name());
   co_return co_await get_drain(term, request);
 }
 
-Result<wire::Empty> delete_drain(Term& term, const v1::OperationRequest& request) {
-  ASSIGN_OR_RETURN(const auto drain, term.inventory.find_drain(request.id()));
+Result<wire::Empty> delete_drain(LeadershipTerm& term, const v1::OperationRequest& request) {
+  ASSIGN_OR_RETURN(const auto drain, term.inventory.find_drain(DrainId(request.id())));
   if (drain->is_active()) {
     return make_error(ErrorCode::kFailedPrecondition, "drain {} has not ended; cancel it first",
                       request.id());
   }
-  term.drains.erase_drain(request.id());
+  term.inventory.erase_drain(DrainId(request.id()));
   return wire::Empty();
 }
 

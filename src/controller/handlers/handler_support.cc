@@ -2,10 +2,11 @@
 
 #include <charconv>
 
-#include "common/names.h"
+#include "base/common/names.h"
 #include "controller/state/confirmation.h"
 namespace handoff::controller {
 
+<<<<<<< released
 Result<uint64_t> parse_page_token(const std::string& token) {
   uint64_t last_id = 0;
   if (std::from_chars(token.data(), token.data() + token.size(), last_id).ptr !=
@@ -16,6 +17,20 @@ Result<uint64_t> parse_page_token(const std::string& token) {
 }
 
 Result<> check_limit(std::string_view field, uint64_t value, uint64_t max_value, ErrorCode code) {
+||||||| 3101ec1
+Result<> check_limit(std::string_view field, uint64_t value, uint64_t max_value) {
+=======
+Result<uint64_t> parse_page_token(const std::string& token) {
+  uint64_t last_id = 0;
+  if (std::from_chars(token.data(), token.data() + token.size(), last_id).ptr !=
+      token.data() + token.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "invalid page_token {}", quote_text(token));
+  }
+  return last_id;
+}
+
+Result<> check_limit(std::string_view field, uint64_t value, uint64_t max_value) {
+>>>>>>> f59c5a9
   if (value > max_value) {
     return make_error(code, "{}={} exceeds the limit of {}", field, value, max_value);
   }
@@ -40,7 +55,7 @@ std::string describe_log(const Inventory& inventory, const stored::Log& log) {
                      log.has_image() ? "image " + log.image() : "disk " + log.disk());
 }
 
-void erase_disk(Term& term, Group& group) {
+void erase_disk(LeadershipTerm& term, Group& group) {
   const auto batch = term.inventory.begin_batch();
   term.logs.delete_log(group.record.ownership_log_id());
   term.logs.delete_volume(term.inventory.disks.at(group.get_name()).record.volume());
@@ -59,7 +74,7 @@ Result<Image*> resolve_image(Inventory& inventory, const std::string& name) {
   return image;
 }
 
-Task<Result<GroupLock>> lock_for_command(Term& term, const CommandAttempt& attempt,
+Task<Result<GroupLock>> lock_for_command(LeadershipTerm& term, const CommandAttempt& attempt,
                                          Result<std::shared_ptr<Group>> named,
                                          std::optional<Duration> timeout) {
   const auto group =
@@ -72,7 +87,7 @@ Task<Result<GroupLock>> lock_for_command(Term& term, const CommandAttempt& attem
   co_return attempt.reject_unless_continuation(std::move(lock));
 }
 
-Result<std::shared_ptr<Group>> find_standalone_disk(Term& term, const std::string& disk_name) {
+Result<std::shared_ptr<Group>> find_standalone_disk(LeadershipTerm& term, const std::string& disk_name) {
   ASSIGN_OR_RETURN(auto group, term.inventory.find_disk_group(disk_name));
   if (group->record.has_vm()) {
     return make_error(ErrorCode::kFailedPrecondition, "disk {} belongs to vm {}{}", disk_name,
@@ -82,11 +97,11 @@ Result<std::shared_ptr<Group>> find_standalone_disk(Term& term, const std::strin
   return group;
 }
 
-Task<Result<GroupLock>> lock_standalone_disk(Term& term, std::string disk_name, Duration timeout) {
+Task<Result<GroupLock>> lock_standalone_disk(LeadershipTerm& term, std::string disk_name, Duration timeout) {
   co_return co_await term.groups.lock_group(find_standalone_disk(term, disk_name), timeout);
 }
 
-Task<Result<>> check_disk_is_detached(Term& term, const CommandAttempt& attempt, Group& group) {
+Task<Result<>> check_disk_is_detached(LeadershipTerm& term, const CommandAttempt& attempt, Group& group) {
   CO_RETURN_IF_ERROR(attempt.check_unclaimed(group));
   co_await term.groups.refresh_group(group);
   if (!group.hosts.empty()) {

@@ -4,16 +4,23 @@
 
 #include "api/controller.pb.h"
 #include "controller/handlers/api_router.h"
-#include "controller/operations/term.h"
+#include "controller/term/term.h"
 
 namespace handoff::controller {
 
+<<<<<<< released
 // A close can hold a group's lock for 55 min. A command that waits for it is rejected before its client's
 // default deadline. These are for 5 min and 1 min.
 inline constexpr Duration kLockTimeout = 3min;
 inline constexpr Duration kShortLockTimeout = 40s;
 
 inline constexpr size_t kMaxPageSize = kMiB;
+||||||| 3101ec1
+inline constexpr size_t kMaxPageSize = kMiB;
+=======
+// The event loop copies, serializes and encrypts a page at once.
+inline constexpr size_t kMaxPageSize = 128 * kKiB;
+>>>>>>> f59c5a9
 inline constexpr Duration kMaxWaitDuration = 60s;
 
 // Fills one page of `list` from the entries of a map that follow last_key. add_entry(value) appends zero or
@@ -31,9 +38,16 @@ void fill_page(const Map& entries, const typename Map::key_type& last_key, List&
   }
 }
 
+<<<<<<< released
 // For a list in the order of IDs.
 Result<uint64_t> parse_page_token(const std::string& token);
 
+||||||| 3101ec1
+=======
+// For a list that is sorted by ID: returns the last ID of the previous page, or 0.
+Result<uint64_t> parse_page_token(const std::string& token);
+
+>>>>>>> f59c5a9
 inline TimePoint get_wait_deadline(const v1::OperationRequest& request) {
   return get_time() + Duration(std::min<uint64_t>(request.wait_ns(), kMaxWaitDuration.count()));
 }
@@ -45,7 +59,7 @@ Result<> check_limit(std::string_view field, uint64_t value, uint64_t max_value,
 Result<> validate_migration_options(const wire::MigrationOptions& options);
 
 // Fails if the request's optional `host` field names no host.
-Result<> check_host_filter(const Term& term, const auto& request) {
+Result<> check_host_filter(const LeadershipTerm& term, const auto& request) {
   if (!request.host().empty()) {
     RETURN_IF_ERROR(term.inventory.find_host(request.host()));
   }
@@ -55,7 +69,7 @@ Result<> check_host_filter(const Term& term, const auto& request) {
 std::string describe_log(const Inventory& inventory, const stored::Log& log);
 
 // Erases the records of a standalone disk, and starts to delete its logs.
-void erase_disk(Term& term, Group& group);
+void erase_disk(LeadershipTerm& term, Group& group);
 
 // Like the inventory's methods, but they fail for a record that needs a confirmation.
 Result<Disk*> resolve_disk(Inventory& inventory, const std::string& name);
@@ -63,16 +77,16 @@ Result<Image*> resolve_image(Inventory& inventory, const std::string& name);
 
 // Locks the group that the command has claimed, or else `named`. Without a timeout, it also locks a migrating
 // group.
-Task<Result<GroupLock>> lock_for_command(Term& term, const CommandAttempt& attempt,
+Task<Result<GroupLock>> lock_for_command(LeadershipTerm& term, const CommandAttempt& attempt,
                                          Result<std::shared_ptr<Group>> named,
                                          std::optional<Duration> timeout = std::nullopt);
 
 // Both fail if the disk belongs to a VM.
-Result<std::shared_ptr<Group>> find_standalone_disk(Term& term, const std::string& disk_name);
-Task<Result<GroupLock>> lock_standalone_disk(Term& term, std::string disk_name,
+Result<std::shared_ptr<Group>> find_standalone_disk(LeadershipTerm& term, const std::string& disk_name);
+Task<Result<GroupLock>> lock_standalone_disk(LeadershipTerm& term, std::string disk_name,
                                              Duration timeout = kLockTimeout);
 // Fails, naming the host, if the standalone disk has an owner or an incoming export. Also fails if only
 // storage knows of an owner, or if another command is pending.
-Task<Result<>> check_disk_is_detached(Term& term, const CommandAttempt& attempt, Group& group);
+Task<Result<>> check_disk_is_detached(LeadershipTerm& term, const CommandAttempt& attempt, Group& group);
 
 }  // namespace handoff::controller

@@ -29,14 +29,14 @@ v1::Host describe_host(const Host& host) {
   return description;
 }
 
-Result<v1::HostList> list_hosts(Term& term, const v1::ListRequest& request) {
+Result<v1::HostList> list_hosts(LeadershipTerm& term, const v1::ListRequest& request) {
   v1::HostList list;
   fill_page(term.inventory.hosts, request.page_token(), list,
             [&](const auto& host) { return &(*list.add_hosts() = describe_host(*host)); });
   return list;
 }
 
-Task<Result<v1::Host>> get_host(Term& term, const v1::NameRequest& request) {
+Task<Result<v1::Host>> get_host(LeadershipTerm& term, const v1::NameRequest& request) {
   CO_ASSIGN_OR_RETURN(const auto host, term.inventory.find_host(request.name()));
   const bool was_cordoned = host->record.is_cordoned();
   // The status of a cordoned host includes a fence, which a read-only leader does not send.
@@ -61,7 +61,7 @@ Task<Result<v1::Host>> get_host(Term& term, const v1::NameRequest& request) {
     *description.mutable_machine_addresses() = (*status)->machine_addresses();
     *description.mutable_cache() = (*status)->cache();
     description.set_is_safe_to_reboot(was_cordoned && host->record.is_cordoned() && host->group_ids.empty() &&
-                                      (*status)->groups().empty());
+                                      (*status)->groups().empty() && (*status)->unmanaged_domains().empty());
   }
   if (description.is_safe_to_reboot()) {
     co_await term.inventory.confirm_leadership();
@@ -69,13 +69,13 @@ Task<Result<v1::Host>> get_host(Term& term, const v1::NameRequest& request) {
   co_return description;
 }
 
-Result<v1::Host> cordon_host(Term& term, const v1::NameRequest& request) {
+Result<v1::Host> cordon_host(LeadershipTerm& term, const v1::NameRequest& request) {
   ASSIGN_OR_RETURN(const auto host, term.inventory.find_host(request.name()));
   add_cordon(term.inventory, *host, kOperatorOwner);
   return describe_host(*host);
 }
 
-Result<v1::Host> uncordon_host(Term& term, const v1::NameRequest& request) {
+Result<v1::Host> uncordon_host(LeadershipTerm& term, const v1::NameRequest& request) {
   ASSIGN_OR_RETURN(const auto host, term.inventory.find_host(request.name()));
   RETURN_IF_ERROR(check_no_rollout_holds(term.inventory, request.name()));
   RETURN_IF_ERROR(term.drains.check_not_draining(request.name()));
@@ -87,7 +87,7 @@ Result<v1::Host> uncordon_host(Term& term, const v1::NameRequest& request) {
   return describe_host(*host);
 }
 
-Result<wire::Empty> delete_host(Term& term, const v1::NameRequest& request) {
+Result<wire::Empty> delete_host(LeadershipTerm& term, const v1::NameRequest& request) {
   ASSIGN_OR_RETURN(const auto host, term.inventory.find_host(request.name()));
   RETURN_IF_ERROR(term.drains.check_not_draining(request.name()));
   RETURN_IF_ERROR(check_no_rollout_holds(term.inventory, request.name()));
@@ -100,12 +100,7 @@ Result<wire::Empty> delete_host(Term& term, const v1::NameRequest& request) {
     return make_error(ErrorCode::kFailedPrecondition, "{} {} is still recorded on host {}", group.get_kind(),
                       group.get_name(), request.name());
   }
-  stored::Host tombstone;
-  tombstone.set_name(request.name());
-  tombstone.set_is_deleted(true);
-  term.inventory.save_record(tombstone);
-  term.inventory.deleted_host_names.insert(request.name());
-  term.inventory.hosts.erase(request.name());
+  term.inventory.delete_host(request.name());
   return wire::Empty();
 }
 

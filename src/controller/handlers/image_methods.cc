@@ -1,14 +1,14 @@
+#include "base/io/combinators.h"
 #include "controller/handlers/handler_support.h"
-#include "controller/operations/stored_volumes.h"
-#include "controller/operations/volume_export.h"
 #include "controller/state/group_record.h"
 #include "controller/state/layouts.h"
-#include "io/combinators.h"
+#include "controller/storage/stored_volumes.h"
+#include "controller/storage/volume_export.h"
 
 namespace handoff::controller {
 namespace {
 
-constexpr Duration kExportCheckInterval = 1s;
+constexpr Duration kProgressInterval = 200ms;
 
 v1::Image describe_image(const Image& image) {
   v1::Image description;
@@ -34,13 +34,13 @@ Task<Result<std::optional<v1::DataChunk>>> read_chunk(ApiStream& stream) {
   co_return std::move(*request.mutable_chunk());
 }
 
-Task<Result<std::string>> receive_image(Term& term, ApiStream& stream, v1::ImageHeader header) {
+Task<Result<std::string>> receive_image(LeadershipTerm& term, ApiStream& stream, v1::ImageHeader header) {
   CO_RETURN_IF_ERROR(
       co_await term.images.import_image(header, std::bind_front(read_chunk, std::ref(stream))));
   co_return describe_image(term.inventory.images.at(header.name())).SerializeAsString();
 }
 
-Task<Result<>> import_image(Term& term, ApiStream& stream) {
+Task<Result<>> import_image(LeadershipTerm& term, ApiStream& stream) {
   v1::ImportImageRequest request;
   CO_RETURN_IF_ERROR(co_await stream.read_message(request));
   CO_ASSIGN_OR_RETURN(stored::Command command, make_command_record(stream, "ImportImage", request.header()));
@@ -53,7 +53,7 @@ Task<Result<>> import_image(Term& term, ApiStream& stream) {
 }
 
 // The ImageManager completes or deletes an import that a failover has interrupted.
-Task<Result<std::string>> find_imported_image(Term& term, CommandAttempt& attempt) {
+Task<Result<std::string>> find_imported_image(LeadershipTerm& term, CommandAttempt& attempt) {
   const v1::Command& command = attempt.get_record().status();
   const auto image = term.inventory.images.find(command.name());
   if (image == term.inventory.images.end() ||
@@ -67,7 +67,7 @@ Task<Result<std::string>> find_imported_image(Term& term, CommandAttempt& attemp
   co_return describe_image(image->second).SerializeAsString();
 }
 
-Result<v1::ImageList> list_images(Term& term, const v1::ListRequest& request) {
+Result<v1::ImageList> list_images(LeadershipTerm& term, const v1::ListRequest& request) {
   v1::ImageList list;
   fill_page(term.inventory.images, request.page_token(), list, [&](const Image& image) {
     return image.is_complete() ? &(*list.add_images() = describe_image(image)) : nullptr;
@@ -75,12 +75,12 @@ Result<v1::ImageList> list_images(Term& term, const v1::ListRequest& request) {
   return list;
 }
 
-Result<v1::Image> get_image(Term& term, const v1::NameRequest& request) {
+Result<v1::Image> get_image(LeadershipTerm& term, const v1::NameRequest& request) {
   ASSIGN_OR_RETURN(const Image* const image, resolve_image(term.inventory, request.name()));
   return describe_image(*image);
 }
 
-Result<wire::Empty> delete_image(Term& term, const v1::NameRequest& request) {
+Result<wire::Empty> delete_image(LeadershipTerm& term, const v1::NameRequest& request) {
   ASSIGN_OR_RETURN(const Image* const image, resolve_image(term.inventory, request.name()));
   if (!image->clone_names.empty()) {
     return make_error(ErrorCode::kFailedPrecondition, "image {} is the base of disk {}: clone_count={}",
@@ -109,7 +109,7 @@ Result<std::vector<ByteRange>> decode_ranges(const v1::ExportVolumeRequest& requ
 }
 
 // Returns a layout whose volumes all have sealed_positions.
-Task<Result<wire::DiskLayout>> prepare_export(Term& term, const v1::ExportVolumeRequest& request) {
+Task<Result<wire::DiskLayout>> prepare_export(LeadershipTerm& term, const v1::ExportVolumeRequest& request) {
   wire::DiskLayout layout;
   if (request.has_volume_id()) {
     CO_ASSIGN_OR_RETURN(StoredVolume volume, co_await find_stored_volume(term.context, request.volume_id()));
@@ -130,7 +130,14 @@ Task<Result<wire::DiskLayout>> prepare_export(Term& term, const v1::ExportVolume
     *layout.mutable_overlay() = build_volume_layout(term.inventory, image->record.volume());
     co_return layout;
   }
+<<<<<<< released
   CO_ASSIGN_OR_RETURN(const Disk* const disk, resolve_disk(term.inventory, request.disk()));
+||||||| 3101ec1
+  CO_ASSIGN_OR_RETURN(const Disk* const disk, term.inventory.find_disk(request.disk()));
+=======
+  CO_RETURN_IF_ERROR(co_await term.log_adopter.refresh_disk_size(request.disk()));
+  CO_ASSIGN_OR_RETURN(const Disk* const disk, term.inventory.find_disk(request.disk()));
+>>>>>>> f59c5a9
   layout = build_disk_layout(term.inventory, disk->record);
   Result<> result = co_await find_committed_positions(term.context, term.logs, *layout.mutable_overlay());
   if (!result && result.error().code == ErrorCode::kFailedPrecondition) {
@@ -146,7 +153,7 @@ Task<Result<wire::DiskLayout>> prepare_export(Term& term, const v1::ExportVolume
 }
 
 // Adds the first log without a quorum to the message of a read that has timed out.
-Task<Error> explain_read_timeout(Term& term, const wire::DiskLayout& layout, Error error) {
+Task<Error> explain_read_timeout(LeadershipTerm& term, const wire::DiskLayout& layout, Error error) {
   for (const wire::VolumeLayout* volume : {&layout.base(), &layout.overlay()}) {
     std::vector<Task<Result<repair::ReplicaReplies>>> probes;
     for (const wire::LogLayout& log : volume->logs()) {
@@ -164,7 +171,7 @@ Task<Error> explain_read_timeout(Term& term, const wire::DiskLayout& layout, Err
 }
 
 // All replicas of a log can move, or change their addresses, between two reads.
-Task<> update_export_layout(Term& term, wire::VolumeLayout layout) {
+Task<> update_export_layout(LeadershipTerm& term, wire::VolumeLayout layout) {
   while (true) {
     co_await sleep_for(kExportCheckInterval);
     for (wire::LogLayout& log : *layout.mutable_logs()) {
@@ -178,10 +185,11 @@ Task<> update_export_layout(Term& term, wire::VolumeLayout layout) {
   }
 }
 
-Task<Result<>> export_volume(Term& term, ApiStream& stream) {
+Task<Result<>> export_volume(LeadershipTerm& term, ApiStream& stream) {
   v1::ExportVolumeRequest request;
   CO_RETURN_IF_ERROR(co_await stream.read_message(request));
   CO_ASSIGN_OR_RETURN(const wire::DiskLayout layout, co_await prepare_export(term, request));
+<<<<<<< released
   CO_ASSIGN_OR_RETURN(std::vector<ByteRange> ranges, decode_ranges(request, layout.overlay().size()));
   TaskScope layout_updates;
   layout_updates.spawn(update_export_layout(term, layout.overlay()));
@@ -202,9 +210,73 @@ Task<Result<>> export_volume(Term& term, ApiStream& stream) {
     if (get_time() >= next_check_time) {
       CO_RETURN_IF_ERROR(co_await check_is_unchanged());
       next_check_time = get_time() + kExportCheckInterval;
-    }
-    co_return co_await stream.write_message(chunk);
+||||||| 3101ec1
+  CO_ASSIGN_OR_RETURN(std::vector<ByteRange> ranges, decode_ranges(request, layout.overlay().size()));
+  const auto check_is_unchanged = [&]() -> Task<Result<>> {
+    co_return request.has_image() ? Result<>()
+                                  : co_await check_volume_is_unchanged(term.logs, layout.overlay());
   };
+  // Only the last check is needed for correctness. The others end a long export early.
+  TimePoint next_check_time = get_time() + kExportCheckInterval;
+  const auto write_chunk = [&](const v1::DataChunk& chunk) -> Task<Result<>> {
+    if (get_time() >= next_check_time) {
+      CO_RETURN_IF_ERROR(co_await check_is_unchanged());
+      next_check_time = get_time() + kExportCheckInterval;
+=======
+  CO_ASSIGN_OR_RETURN(const std::vector<ByteRange> ranges, decode_ranges(request, layout.overlay().size()));
+  const ChunkSource read_volume = request.has_image()
+                                      ? read_ranges(term.storage_pool, layout, ranges)
+                                      : read_unchanged_ranges(term.storage_pool, term.logs, layout, ranges);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const std::optional<v1::DataChunk> chunk, co_await read_volume());
+    if (!chunk) {
+      co_return {};
+>>>>>>> f59c5a9
+    }
+    CO_RETURN_IF_ERROR(co_await stream.write_message(*chunk));
+  }
+}
+
+Task<Result<>> check_source_is_detached(LeadershipTerm& term, std::string disk_name) {
+  CO_ASSIGN_OR_RETURN(const GroupLock group,
+                      co_await term.groups.lock_group(term.inventory.find_disk_group(disk_name)));
+  if (group->record.has_vm() && (group->record.should_run() || is_attached(group->record))) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "disk {} belongs to vm {}; stop the vm first",
+                         disk_name, group->get_name());
+  }
+  co_return co_await check_disk_is_detached(term, *group);
+}
+
+// The copy does not hold the group's lock, so it cannot delay the start of a VM.
+Task<Result<>> create_image(LeadershipTerm& term, ApiStream& stream) {
+  v1::CreateImageRequest request;
+  CO_RETURN_IF_ERROR(co_await stream.read_message(request));
+  CO_RETURN_IF_ERROR(co_await check_source_is_detached(term, request.disk()));
+  v1::ExportVolumeRequest source;
+  source.set_disk(request.disk());
+  CO_ASSIGN_OR_RETURN(const wire::DiskLayout layout, co_await prepare_export(term, source));
+  v1::ImageHeader header;
+  header.set_name(request.name());
+  header.set_size(layout.overlay().size());
+  const ChunkSource read_disk =
+      read_unchanged_ranges(term.storage_pool, term.logs, layout, {{0, header.size()}});
+
+  v1::CreateImageProgress progress;
+  progress.set_size(header.size());
+  TimePoint next_report_time = get_time();
+  const auto read_and_report = [&]() -> Task<Result<std::optional<v1::DataChunk>>> {
+    if (get_time() >= next_report_time) {
+      CO_RETURN_IF_ERROR(co_await stream.write_message(progress));
+      next_report_time = get_time() + kProgressInterval;
+    }
+    CO_ASSIGN_OR_RETURN(std::optional<v1::DataChunk> chunk, co_await read_disk());
+    if (chunk) {
+      progress.set_offset(chunk->offset() + chunk->data().size());
+      progress.set_data_bytes(progress.data_bytes() + chunk->data().size());
+    }
+    co_return std::move(chunk);
+  };
+<<<<<<< released
   const Result<> result = co_await export_ranges(term.storage_pool, term.images.get_export_read_slots(),
                                                  layout, std::move(ranges), write_chunk);
   if (!result && result.error().code == ErrorCode::kTimeout) {
@@ -212,13 +284,28 @@ Task<Result<>> export_volume(Term& term, ApiStream& stream) {
   }
   CO_RETURN_IF_ERROR(result);
   co_return co_await check_is_unchanged();
+||||||| 3101ec1
+  CO_RETURN_IF_ERROR(co_await export_ranges(term.storage_pool, layout, std::move(ranges), write_chunk));
+  co_return co_await check_is_unchanged();
+=======
+  CO_RETURN_IF_ERROR(co_await term.images.import_image(header, read_and_report));
+  progress.set_offset(header.size());
+  *progress.mutable_image() = describe_image(term.inventory.images.at(request.name()));
+  co_await term.inventory.sync();
+  co_return co_await stream.write_message(progress);
+>>>>>>> f59c5a9
 }
 
 }  // namespace
 
 void add_image_methods(ApiRouter& router) {
   router.add_streaming_method("ImportImage", import_image);
+<<<<<<< released
   router.add_resumption("ImportImage", find_imported_image);
+||||||| 3101ec1
+=======
+  router.add_streaming_method("CreateImage", create_image);
+>>>>>>> f59c5a9
   router.add_method("ListImages", list_images);
   router.add_method("GetImage", get_image);
   router.add_method("DeleteImage", delete_image);

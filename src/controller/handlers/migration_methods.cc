@@ -3,8 +3,10 @@
 namespace handoff::controller {
 namespace {
 
+<<<<<<< released
 // Returns the migration that this attempt or an earlier one has started.
-Task<Result<std::shared_ptr<v1::Migration>>> start_migration(Term& term, const v1::MigrateRequest& request,
+Task<Result<std::shared_ptr<v1::Migration>>> start_migration(LeadershipTerm& term,
+                                                             const v1::MigrateRequest& request,
                                                              CommandAttempt& attempt,
                                                              Result<std::shared_ptr<Group>> named,
                                                              Duration timeout) {
@@ -17,12 +19,31 @@ Task<Result<std::shared_ptr<v1::Migration>>> start_migration(Term& term, const v
   // A VM's record says whether it may move, and a pending press of its power button follows it.
   if (!group.record.has_vm()) {
     CO_RETURN_IF_ERROR(attempt.check_unclaimed(group));
+||||||| 3101ec1
+Result<std::shared_ptr<v1::Migration>> start_migration(LeadershipTerm& term, const Result<GroupLock>& lock,
+                                                       const v1::MigrateRequest& request) {
+  if (!lock) {
+    return Failure(lock.error());
+=======
+Result<std::shared_ptr<const v1::Migration>> start_migration(LeadershipTerm& term,
+                                                             const Result<GroupLock>& lock,
+                                                             const v1::MigrateRequest& request,
+                                                             const Caller& caller) {
+  if (!lock) {
+    return Failure(lock.error());
+>>>>>>> f59c5a9
   }
   v1::Migration prototype;
   prototype.set_attempt(1);
+<<<<<<< released
   if (request.options().ByteSizeLong() > 0) {
     *prototype.mutable_options() = request.options();
   }
+||||||| 3101ec1
+=======
+  prototype.set_is_awaiting_libvirt(request.options().is_external());
+  prototype.set_requested_by(caller.format_name());
+>>>>>>> f59c5a9
   prototype.set_destination_host(request.destination_host());
   if (request.destination_host().empty() && group.record.has_vm()) {
     const PlacementHints hints{.excluded_host = group.record.owner().host()};
@@ -37,27 +58,50 @@ Task<Result<std::shared_ptr<v1::Migration>>> start_migration(Term& term, const v
   co_return migration;
 }
 
-Task<Result<v1::Migration>> migrate_vm(Term& term, const v1::MigrateRequest& request,
+<<<<<<< released
+Task<Result<v1::Migration>> migrate_vm(LeadershipTerm& term, const v1::MigrateRequest& request,
                                        CommandAttempt& attempt) {
   CO_ASSIGN_OR_RETURN(const auto migration,
                       co_await start_migration(term, request, attempt, term.inventory.find_vm(request.name()),
                                                kShortLockTimeout));
+||||||| 3101ec1
+Task<Result<v1::Migration>> migrate_vm(LeadershipTerm& term, const v1::MigrateRequest& request) {
+  const auto lock = co_await term.groups.lock_group(term.inventory.find_vm(request.name()));
+  CO_ASSIGN_OR_RETURN(const auto migration, start_migration(term, lock, request));
+=======
+Task<Result<v1::Migration>> migrate_vm(LeadershipTerm& term, const v1::MigrateRequest& request,
+                                       const Caller& caller) {
+  const auto lock = co_await term.groups.lock_group(term.inventory.find_vm(request.name()));
+  CO_ASSIGN_OR_RETURN(const auto migration, start_migration(term, lock, request, caller));
+>>>>>>> f59c5a9
   co_return *migration;
 }
 
-Task<Result<v1::Migration>> transfer_disk(Term& term, const v1::MigrateRequest& request,
+<<<<<<< released
+Task<Result<v1::Migration>> transfer_disk(LeadershipTerm& term, const v1::MigrateRequest& request,
                                           CommandAttempt& attempt) {
   CO_ASSIGN_OR_RETURN(const auto migration,
                       co_await start_migration(term, request, attempt,
                                                find_standalone_disk(term, request.name()), kLockTimeout));
+||||||| 3101ec1
+Task<Result<v1::Migration>> transfer_disk(LeadershipTerm& term, const v1::MigrateRequest& request) {
+  CO_ASSIGN_OR_RETURN(const auto migration,
+                      start_migration(term, co_await lock_standalone_disk(term, request.name()), request));
+=======
+Task<Result<v1::Migration>> transfer_disk(LeadershipTerm& term, const v1::MigrateRequest& request,
+                                          const Caller& caller) {
+  CO_ASSIGN_OR_RETURN(
+      const auto migration,
+      start_migration(term, co_await lock_standalone_disk(term, request.name()), request, caller));
+>>>>>>> f59c5a9
   co_await term.migrations.wait_for_outcome(migration, kNoDeadline);
   co_return *migration;
 }
 
-Result<v1::MigrationList> list_migrations(Term& term, const v1::ListMigrationsRequest& request) {
+Result<v1::MigrationList> list_migrations(LeadershipTerm& term, const v1::ListMigrationsRequest& request) {
   ASSIGN_OR_RETURN(const uint64_t last_id, parse_page_token(request.page_token()));
   v1::MigrationList list;
-  fill_page(term.inventory.migrations, last_id, list, [&](const auto& migration) {
+  fill_page(term.inventory.migrations, MigrationId(last_id), list, [&](const auto& migration) {
     const bool is_match = (request.drain_id() == 0 || request.drain_id() == migration->drain_id()) &&
                           (request.vm().empty() || request.vm() == migration->vm()) &&
                           (!request.only_active() || is_pending(*migration));
@@ -66,25 +110,25 @@ Result<v1::MigrationList> list_migrations(Term& term, const v1::ListMigrationsRe
   return list;
 }
 
-Task<Result<v1::Migration>> get_migration(Term& term, const v1::OperationRequest& request) {
-  CO_ASSIGN_OR_RETURN(const auto migration, term.inventory.find_migration(request.id()));
+Task<Result<v1::Migration>> get_migration(LeadershipTerm& term, const v1::OperationRequest& request) {
+  CO_ASSIGN_OR_RETURN(const auto migration, term.inventory.find_migration(MigrationId(request.id())));
   co_await term.migrations.wait_for_outcome(migration, get_wait_deadline(request));
   co_return *migration;
 }
 
-Task<Result<v1::Migration>> cancel_migration(Term& term, const v1::OperationRequest& request) {
-  CO_ASSIGN_OR_RETURN(const auto migration, term.inventory.find_migration(request.id()));
+Task<Result<v1::Migration>> cancel_migration(LeadershipTerm& term, const v1::OperationRequest& request) {
+  CO_ASSIGN_OR_RETURN(const auto migration, term.inventory.find_migration(MigrationId(request.id())));
   term.migrations.cancel_migration(*migration);
   co_return co_await get_migration(term, request);
 }
 
-Result<wire::Empty> delete_migration(Term& term, const v1::OperationRequest& request) {
-  ASSIGN_OR_RETURN(const auto migration, term.inventory.find_migration(request.id()));
+Result<wire::Empty> delete_migration(LeadershipTerm& term, const v1::OperationRequest& request) {
+  ASSIGN_OR_RETURN(const auto migration, term.inventory.find_migration(MigrationId(request.id())));
   if (is_pending(*migration)) {
     return make_error(ErrorCode::kFailedPrecondition, "migration {} has not ended; cancel it first",
                       request.id());
   }
-  term.migrations.erase_migration(request.id());
+  term.migrations.erase_migration(MigrationId(request.id()));
   return wire::Empty();
 }
 

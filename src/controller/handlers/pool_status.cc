@@ -2,8 +2,8 @@
 
 #include <fmt/ranges.h>
 
-#include "controller/state/failure_domains.h"
-#include "controller/state/replica_placement.h"
+#include "controller/placement/failure_domains.h"
+#include "controller/placement/replica_placement.h"
 
 namespace handoff::controller {
 namespace {
@@ -14,7 +14,7 @@ constexpr int kMaxUnrecordedWarningCount = 20;
 v1::FullStorageServer describe_full_server(const Inventory& inventory, const StorageServer& server) {
   std::set<std::string> disk_names;
   std::set<std::string> vm_names;
-  for (const uint64_t log_id : server.log_ids) {
+  for (const LogId log_id : server.log_ids) {
     const auto disk = inventory.disks.find(inventory.logs.at(log_id).record.disk());
     if (disk == inventory.disks.end()) {
       continue;
@@ -36,7 +36,7 @@ v1::FullStorageServer describe_full_server(const Inventory& inventory, const Sto
   return description;
 }
 
-void add_unrecorded_warnings(const Term& term, v1::ClusterStatus& status) {
+void add_unrecorded_warnings(const LeadershipTerm& term, v1::ClusterStatus& status) {
   const std::vector<UnrecordedGroups::Entry> groups = term.unrecorded_groups.list_groups();
   for (const auto& [host_name, group_id] : groups | std::views::take(kMaxUnrecordedWarningCount)) {
     status.add_warnings(
@@ -73,11 +73,13 @@ void add_outdated_guest_warnings(const Inventory& inventory, v1::ClusterStatus& 
 
 }  // namespace
 
-void add_pool_status(const Term& term, v1::ClusterStatus& status) {
+void add_pool_status(const LeadershipTerm& term, v1::ClusterStatus& status) {
   const Inventory& inventory = term.inventory;
   const RebuildProgress& rebuild = term.placement_monitor.get_rebuild_progress();
+  status.set_rebuild_total_bytes(rebuild.get_total_bytes());
   status.set_rebuild_remaining_bytes(rebuild.get_remaining_bytes());
-  if (const std::optional<Duration> remaining_time = rebuild.estimate_remaining_time()) {
+  if (const std::optional<Duration> remaining_time =
+          rebuild.estimate_remaining_time(term.context.options.replica_scan_interval)) {
     status.set_rebuild_remaining_ns(remaining_time->count());
   }
   status.set_storage_machine_count(count_storage_machines(inventory));
@@ -88,7 +90,7 @@ void add_pool_status(const Term& term, v1::ClusterStatus& status) {
     status.add_warnings(
         fmt::format("{} logs have two replicas in one failure domain; they move if {} domains have servers "
                     "with free space",
-                    log_count, kReplicaCount));
+                    log_count, wire::kReplicaCount));
   }
   // Otherwise the inventory may lack records that the catalog has.
   if (inventory.check_writable()) {
@@ -103,7 +105,10 @@ void add_pool_status(const Term& term, v1::ClusterStatus& status) {
       continue;
     }
     status.set_storage_live_bytes(status.storage_live_bytes() + server->get_live_bytes());
-    if (server->record.status().is_full()) {
+    const wire::StorageStatus& report = server->record.status();
+    status.set_scrub_remaining_bytes(status.scrub_remaining_bytes() + report.scrub_remaining_bytes());
+    status.set_scrub_remaining_ns(std::max(status.scrub_remaining_ns(), report.scrub_remaining_ns()));
+    if (report.is_full()) {
       const auto& full_server = *status.add_full_storage_servers() = describe_full_server(inventory, *server);
       status.add_warnings(fmt::format("storage server {} is full, so flushes fail: disk_count={} vm_count={}",
                                       name, full_server.disk_count(), full_server.vm_count()));

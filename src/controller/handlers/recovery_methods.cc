@@ -1,7 +1,7 @@
+#include "base/io/combinators.h"
 #include "controller/handlers/catalog_methods.h"
 #include "controller/handlers/handler_support.h"
-#include "controller/operations/catalog_recovery.h"
-#include "io/combinators.h"
+#include "controller/storage/catalog_recovery.h"
 
 namespace handoff::controller {
 namespace {
@@ -19,20 +19,20 @@ using Recoveries = std::map<uint64_t, LogRecovery>;
 
 Result<std::vector<uint64_t>> list_covered_logs(Inventory& inventory,
                                                 const v1::RecoverStorageRequest& request) {
-  std::vector<uint64_t> log_ids;
+  std::vector<LogId> log_ids;
   std::set<std::string> image_names{request.image()};
   if (!request.disk().empty()) {
     ASSIGN_OR_RETURN(const Disk* const disk, inventory.find_disk(request.disk()));
-    std::ranges::copy(disk->record.volume().log_ids(), std::back_inserter(log_ids));
+    std::ranges::copy(decode_ids<LogId>(disk->record.volume().log_ids()), std::back_inserter(log_ids));
     image_names.insert(disk->record.base_image());
     if (const auto group = inventory.find_group(disk->group_id)) {
-      log_ids.push_back((*group)->record.ownership_log_id());
+      log_ids.push_back(LogId((*group)->record.ownership_log_id()));
     }
   }
   image_names.erase("");
   for (const std::string& name : image_names) {
     ASSIGN_OR_RETURN(const Image* const image, inventory.find_image(name));
-    std::ranges::copy(image->record.volume().log_ids(), std::back_inserter(log_ids));
+    std::ranges::copy(decode_ids<LogId>(image->record.volume().log_ids()), std::back_inserter(log_ids));
   }
   if (log_ids.empty()) {
     for (const auto& [log_id, log] : inventory.logs) {
@@ -72,11 +72,11 @@ v1::StorageRecovery summarize_recoveries(const Recoveries& recoveries) {
   return summary;
 }
 
-Task<Result<Recoveries>> plan_recoveries(Term& term, const Context& context,
+Task<Result<Recoveries>> plan_recoveries(LeadershipTerm& term, const Context& context,
                                          const v1::RecoverStorageRequest& request) {
-  CO_ASSIGN_OR_RETURN(std::vector<uint64_t> log_ids, list_covered_logs(term.inventory, request));
+  CO_ASSIGN_OR_RETURN(std::vector<LogId> log_ids, list_covered_logs(term.inventory, request));
   Recoveries recoveries;
-  co_await run_for_each(std::move(log_ids), kMaxConcurrentSurveyCount, [&](uint64_t log_id) -> Task<> {
+  co_await run_for_each(std::move(log_ids), kMaxConcurrentSurveyCount, [&](LogId log_id) -> Task<> {
     const auto entry =
         recoveries.try_emplace(log_id, context, term.logs, term.repair, term.images, log_id).first;
     if (!co_await entry->second.plan_recovery()) {
@@ -86,7 +86,8 @@ Task<Result<Recoveries>> plan_recoveries(Term& term, const Context& context,
   co_return std::move(recoveries);
 }
 
-Task<Result<v1::StorageRecovery>> recover_logs(Term& term, const v1::RecoverStorageRequest& request) {
+Task<Result<v1::StorageRecovery>> recover_logs(LeadershipTerm& term,
+                                               const v1::RecoverStorageRequest& request) {
   // The records of a recovered catalog may name members that have since been replaced.
   if (describe_catalog(term).unconfirmed_count() > 0) {
     CO_RETURN_IF_ERROR(co_await term.scanner.confirm_memberships());
@@ -96,18 +97,18 @@ Task<Result<v1::StorageRecovery>> recover_logs(Term& term, const v1::RecoverStor
   if (request.is_dry_run() || (plan.lossy_log_count() > 0 && !request.accepts_data_loss())) {
     co_return plan;
   }
-  std::vector<uint64_t> planned_ids;
+  std::vector<LogId> planned_ids;
   for (const auto& [log_id, recovery] : recoveries) {
     if (recovery.get_report().state() == v1::RECOVERY_STATE_PLANNED) {
       planned_ids.push_back(log_id);
     }
   }
   co_await run_for_each(std::move(planned_ids), kMaxConcurrentRecoveryCount,
-                        [&](uint64_t log_id) { return recoveries.at(log_id).run_recovery(); });
+                        [&](LogId log_id) { return recoveries.at(log_id).run_recovery(); });
   co_return summarize_recoveries(recoveries);
 }
 
-Task<bool> wait_for_catalog(Term& term, Duration timeout) {
+Task<bool> wait_for_catalog(LeadershipTerm& term, Duration timeout) {
   for (const TimePoint deadline = get_time() + timeout; !co_await term.catalog.confirm_writable();) {
     if (get_time() >= deadline) {
       co_return false;
@@ -118,7 +119,7 @@ Task<bool> wait_for_catalog(Term& term, Duration timeout) {
 }
 
 // Only a leader that has held the catalog until its loss knows the other logs, and keeps its term.
-Task<Result<v1::StorageRecovery>> recover_catalog_and_logs(Term& term,
+Task<Result<v1::StorageRecovery>> recover_catalog_and_logs(LeadershipTerm& term,
                                                            const v1::RecoverStorageRequest& request) {
   const Context context{term.context.runtime,       term.context.options, term.inventory,
                         term.catalog.get_clients(), term.storage_pool,    term.catalog};
@@ -154,7 +155,8 @@ Task<Result<v1::StorageRecovery>> recover_catalog_and_logs(Term& term,
   co_return summary;
 }
 
-Task<Result<v1::StorageRecovery>> recover_storage(Term& term, const v1::RecoverStorageRequest& request) {
+Task<Result<v1::StorageRecovery>> recover_storage(LeadershipTerm& term,
+                                                  const v1::RecoverStorageRequest& request) {
   // A needless recovery by a new leader would cost the confirmation of every record.
   if (!co_await wait_for_catalog(term, term.catalog.is_verified() ? 0s : kCatalogOpenTimeout)) {
     co_return co_await recover_catalog_and_logs(term, request);

@@ -1,5 +1,5 @@
 #include "api/rollout_state.h"
-#include "common/names.h"
+#include "base/common/names.h"
 #include "controller/handlers/handler_support.h"
 #include "controller/state/cordons.h"
 #include "protocol/enum_names.h"
@@ -17,7 +17,7 @@ v1::Rollout describe_rollout(const Rollout& rollout) {
 }
 
 Result<> check_lease_has_expired(const Rollout& rollout) {
-  if (rollout.lease_expiry_time > get_time()) {
+  if (rollout.has_runner()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "rollout {} is being run by {}, whose lease ends in {:.1f} s", rollout.record.name(),
                       quote_text(rollout.record.runner()),
@@ -38,7 +38,31 @@ Result<> check_update(const Rollout& current, const v1::Rollout& update) {
   return has_new_runner ? check_lease_has_expired(current) : Result<>();
 }
 
-Result<v1::Rollout> put_rollout(Term& term, const v1::PutRolloutRequest& request) {
+// Returns what an operator, rather than the runner, changes with `update`, or an empty string.
+std::string describe_operator_change(const v1::Rollout& current, const v1::Rollout& update) {
+  if (current.revision() == 0) {
+    return fmt::format("start on {} hosts: {}", update.hosts_size(), update.command());
+  }
+  std::string text = update.is_cancelled() && !current.is_cancelled() ? "cancel " : "";
+  if (update.is_paused() != current.is_paused()) {
+    text += update.is_paused() ? "pause " : "resume ";
+  }
+  if (update.uses_service() != current.uses_service()) {
+    text += update.uses_service() ? "run in the service " : "run locally ";
+  }
+  for (int index = 0; index < std::min(current.hosts_size(), update.hosts_size()); ++index) {
+    const v1::RolloutHost& host = update.hosts(index);
+    const bool is_skipped = host.state() == v1::ROLLOUT_HOST_STATE_SKIPPED;
+    const bool is_retried = host.state() == v1::ROLLOUT_HOST_STATE_DRAINING && host.is_retry();
+    if (host.state() != current.hosts(index).state() && (is_skipped || is_retried)) {
+      text += fmt::format("{} {} ", is_skipped ? "skip" : "retry", host.name());
+    }
+  }
+  return text.substr(0, text.rfind(' '));
+}
+
+Result<v1::Rollout> put_rollout(LeadershipTerm& term, const v1::PutRolloutRequest& request,
+                                const Caller& caller) {
   const v1::Rollout& update = request.rollout();
   RETURN_IF_ERROR(validate_name("rollout", update.name()));
   if (update.name() == kOperatorOwner) {
@@ -48,6 +72,7 @@ Result<v1::Rollout> put_rollout(Term& term, const v1::PutRolloutRequest& request
   RETURN_IF_ERROR(check_limit("lease_duration_ns", request.lease_duration_ns(), kMaxLeaseDuration.count()));
   auto& rollouts = term.inventory.rollouts;
   const bool is_new = !rollouts.contains(update.name());
+<<<<<<< released
   RETURN_IF_ERROR(check_limit("rollout_count", rollouts.size() + (is_new ? 1 : 0), kMaxRolloutCount,
                               ErrorCode::kLimitExceeded));
   if (is_new && update.start_time_ns() != 0 &&
@@ -57,7 +82,23 @@ Result<v1::Rollout> put_rollout(Term& term, const v1::PutRolloutRequest& request
   }
   Rollout rollout = is_new ? Rollout{.lease_expiry_time = get_time()} : rollouts.at(update.name());
   RETURN_IF_ERROR(check_update(rollout, update));
+||||||| 3101ec1
+  RETURN_IF_ERROR(check_limit("rollout_count", rollouts.size() + (is_new ? 1 : 0), kMaxRolloutCount));
+  Rollout rollout = is_new ? Rollout{.lease_expiry_time = get_time()} : rollouts.at(update.name());
+  RETURN_IF_ERROR(check_update(rollout, update));
+=======
+  RETURN_IF_ERROR(check_limit("rollout_count", rollouts.size() + (is_new ? 1 : 0), kMaxRolloutCount));
+  const Rollout absent{.lease_expiry_time = get_time()};
+  const Rollout& current = is_new ? absent : rollouts.at(update.name());
+  RETURN_IF_ERROR(check_update(current, update));
+  if (const std::string change = describe_operator_change(current.record, update); !change.empty()) {
+    record_call_end(term, record_call_start(term, caller, "PutRollout", update.name() + ": " + change),
+                    nullptr);
+  }
+  const std::string requested_by = is_new ? caller.format_name() : current.record.requested_by();
+>>>>>>> f59c5a9
 
+  Rollout& rollout = rollouts[update.name()];
   if (update.runner().empty()) {
     rollout.lease_expiry_time = get_time();
   } else if (request.lease_duration_ns() != 0) {
@@ -65,27 +106,30 @@ Result<v1::Rollout> put_rollout(Term& term, const v1::PutRolloutRequest& request
   }
   // A failover after any prefix of these writes leaves a state that restore_cordon_owners completes.
   release_rollout_cordons(term.inventory, rollout.record, update);
-  rollout.record = update;
-  rollout.record.set_revision(update.revision() + 1);
-  rollout.record = describe_rollout(rollout);
-  term.inventory.save_record(rollout.record);
+  {
+    const auto record = term.inventory.edit_record(rollout);
+    *record = update;
+    record->set_requested_by(requested_by);
+    record->set_revision(update.revision() + 1);
+    *record = describe_rollout(rollout);
+  }
   add_rollout_cordons(term.inventory, rollout.record);
-  return (rollouts[update.name()] = std::move(rollout)).record;
+  return rollout.record;
 }
 
-Result<v1::RolloutList> list_rollouts(Term& term, const v1::ListRequest& request) {
+Result<v1::RolloutList> list_rollouts(LeadershipTerm& term, const v1::ListRequest& request) {
   v1::RolloutList list;
   fill_page(term.inventory.rollouts, request.page_token(), list,
             [&](const Rollout& rollout) { return &(*list.add_rollouts() = describe_rollout(rollout)); });
   return list;
 }
 
-Result<v1::Rollout> get_rollout(Term& term, const v1::NameRequest& request) {
+Result<v1::Rollout> get_rollout(LeadershipTerm& term, const v1::NameRequest& request) {
   ASSIGN_OR_RETURN(const Rollout* const rollout, term.inventory.find_rollout(request.name()));
   return describe_rollout(*rollout);
 }
 
-Result<wire::Empty> delete_rollout(Term& term, const v1::NameRequest& request) {
+Result<wire::Empty> delete_rollout(LeadershipTerm& term, const v1::NameRequest& request) {
   ASSIGN_OR_RETURN(const Rollout* const rollout, term.inventory.find_rollout(request.name()));
   RETURN_IF_ERROR(check_lease_has_expired(*rollout));
   const auto& hosts = rollout->record.hosts();
@@ -98,6 +142,7 @@ Result<wire::Empty> delete_rollout(Term& term, const v1::NameRequest& request) {
   v1::Rollout cancelled = rollout->record;
   cancelled.set_is_cancelled(true);
   release_rollout_cordons(term.inventory, rollout->record, cancelled);
+<<<<<<< released
   auto& start_times = *term.inventory.cluster.mutable_deleted_rollout_start_times_ns();
   if (std::cmp_greater_equal(start_times.size(), kMaxRolloutCount)) {
     start_times.erase(start_times.begin());
@@ -106,6 +151,12 @@ Result<wire::Empty> delete_rollout(Term& term, const v1::NameRequest& request) {
   term.inventory.save_record(term.inventory.cluster);
   term.inventory.erase_record(rollout->record);
   term.inventory.rollouts.erase(request.name());
+||||||| 3101ec1
+  term.inventory.erase_record(rollout->record);
+  term.inventory.rollouts.erase(request.name());
+=======
+  term.inventory.erase_rollout(request.name());
+>>>>>>> f59c5a9
   return wire::Empty();
 }
 

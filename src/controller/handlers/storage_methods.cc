@@ -1,7 +1,7 @@
 #include "controller/handlers/handler_support.h"
-#include "controller/operations/storage_reach.h"
 #include "controller/state/layouts.h"
-#include "repair/repair.h"
+#include "controller/storage/storage_reach.h"
+#include "replication/repair/repair.h"
 
 namespace handoff::controller {
 namespace {
@@ -22,35 +22,38 @@ v1::StorageServer describe_server(const StorageServer& server) {
   return description;
 }
 
-Result<v1::StorageServerList> list_servers(Term& term, const v1::ListRequest& request) {
+Result<v1::StorageServerList> list_servers(LeadershipTerm& term, const v1::ListRequest& request) {
   v1::StorageServerList list;
   fill_page(term.inventory.list_visible_servers(), request.page_token(), list,
             [&](const StorageServer* server) { return &(*list.add_servers() = describe_server(*server)); });
   return list;
 }
 
-Result<v1::StorageServer> get_server(Term& term, const v1::NameRequest& request) {
+Result<v1::StorageServer> get_server(LeadershipTerm& term, const v1::NameRequest& request) {
   ASSIGN_OR_RETURN(const StorageServer* const server, term.inventory.find_server(request.name()));
   return describe_server(*server);
 }
 
 template <bool kIsDecommissioning>
-Result<v1::StorageServer> set_decommissioning(Term& term, const v1::NameRequest& request) {
+Result<v1::StorageServer> set_decommissioning(LeadershipTerm& term, const v1::NameRequest& request) {
   ASSIGN_OR_RETURN(StorageServer* const server, term.inventory.find_server(request.name()));
-  const bool was_decommissioning = server->record.is_decommissioning();
-  server->record.set_is_decommissioning(kIsDecommissioning);
-  if (const auto servers = select_replica_set(term.inventory, term.context.runtime);
-      kIsDecommissioning && !servers) {
-    server->record.set_is_decommissioning(was_decommissioning);
+  // A trial selection shows whether the remaining servers suffice.
+  stored::StorageServer& trial = term.inventory.edit_without_saving(*server);
+  const bool was_decommissioning = trial.is_decommissioning();
+  trial.set_is_decommissioning(kIsDecommissioning);
+  const auto servers = select_replica_set(term.inventory, term.context.runtime);
+  trial.set_is_decommissioning(was_decommissioning);
+  if (kIsDecommissioning && !servers) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "cannot decommission storage server {}; add a server first: {}", request.name(),
                       servers.error().message);
   }
-  term.storage_registry.save_server(*server);
+  term.inventory.edit_record(*server)->set_is_decommissioning(kIsDecommissioning);
+  term.storage_registry.update_state(*server);
   return describe_server(*server);
 }
 
-Result<v1::StorageServer> declare_server_lost(Term& term, const v1::NameRequest& request) {
+Result<v1::StorageServer> declare_server_lost(LeadershipTerm& term, const v1::NameRequest& request) {
   ASSIGN_OR_RETURN(StorageServer* const server, term.inventory.find_server(request.name()));
   const bool has_lost_replicas = term.automatic_recovery.declare_replicas_lost(*server);
   if (!server->is_up() || !server->record.status().offline_shards().empty()) {
@@ -64,23 +67,59 @@ Result<v1::StorageServer> declare_server_lost(Term& term, const v1::NameRequest&
         "waits for it",
         request.name());
   }
+<<<<<<< released
+||||||| 3101ec1
+  server->record.set_is_declared_lost(true);
+  term.storage_registry.save_server(*server);
+=======
+  term.inventory.edit_record(*server)->set_is_declared_lost(true);
+  term.storage_registry.update_state(*server);
+>>>>>>> f59c5a9
   return describe_server(*server);
 }
 
-Result<wire::Empty> delete_server(Term& term, const v1::NameRequest& request) {
+Result<wire::Empty> delete_server(LeadershipTerm& term, const v1::NameRequest& request) {
   ASSIGN_OR_RETURN(StorageServer* const server, term.inventory.find_server(request.name()));
   if (server->is_up() || !server->log_ids.empty()) {
+<<<<<<< released
     return make_error(ErrorCode::kFailedPrecondition,
                       "decommission and stop storage server {} first: is_up={} replica_count={}",
                       request.name(), server->is_up(), server->log_ids.size());
+||||||| 3101ec1
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "decommission and stop storage server {} first: is_up={} replica_count={}",
+                         request.name(), server->is_up(), server->log_ids.size());
   }
+  for (const auto& [log_id, log] : search.logs) {
+    if (std::ranges::count(wire::list_servers(log.layout.membership()), server->get_id(),
+                           &wire::StorageServer::server_id) > 0 &&
+        log.label.parent_case() != stored::LogLabel::PARENT_NOT_SET) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "storage server {} is a member of a log without a record: log_id={}",
+                           request.name(), log_id);
+    }
+=======
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "decommission and stop storage server {} first: is_up={} replica_count={}",
+                         request.name(), server->is_up(), server->log_ids.size());
+  }
+  for (const auto& [log_id, log] : search.logs) {
+    if (wire::has_server(log.layout.membership(), server->get_id()) &&
+        log.label.parent_case() != stored::LogLabel::PARENT_NOT_SET) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "storage server {} is a member of a log without a record: log_id={}",
+                           request.name(), log_id);
+    }
+>>>>>>> f59c5a9
+  }
+<<<<<<< released
   server->record.set_is_superseded(true);
   term.storage_registry.save_server(*server);
   return wire::Empty();
 }
 
 // A server answers a listing from memory, so only a write shows that its device still works.
-Task<std::set<uint64_t>> find_stalled_servers(Term& term, std::set<uint64_t> log_ids,
+Task<std::set<uint64_t>> find_stalled_servers(LeadershipTerm& term, std::set<uint64_t> log_ids,
                                               std::set<uint64_t> excluded_ids) {
   std::vector<uint64_t> server_ids;
   for (const uint64_t log_id : log_ids) {
@@ -99,10 +138,20 @@ Task<std::set<uint64_t>> find_stalled_servers(Term& term, std::set<uint64_t> log
                           }
                         });
   co_return stalled_ids;
+||||||| 3101ec1
+  server->record.set_is_superseded(true);
+  term.storage_registry.save_server(*server);
+  co_return wire::Empty();
+=======
+  term.inventory.edit_record(*server)->set_is_superseded(true);
+  term.storage_registry.update_state(*server);
+  co_return wire::Empty();
+>>>>>>> f59c5a9
 }
 
-Task<Result<v1::StorageRebootCheck>> check_reboot(Term& term, const v1::CheckStorageRebootRequest& request) {
-  std::set<uint64_t> rebooting_ids;
+Task<Result<v1::StorageRebootCheck>> check_reboot(LeadershipTerm& term,
+                                                  const v1::CheckStorageRebootRequest& request) {
+  std::set<ServerId> rebooting_ids;
   for (const std::string& name : request.names()) {
     CO_ASSIGN_OR_RETURN(const StorageServer* const server, term.inventory.find_server(name));
     rebooting_ids.insert(server->get_id());
@@ -110,17 +159,17 @@ Task<Result<v1::StorageRebootCheck>> check_reboot(Term& term, const v1::CheckSto
   if (rebooting_ids.empty()) {
     co_return make_error(ErrorCode::kInvalidArgument, "the check needs at least one storage server");
   }
-  std::set<uint64_t> excluded_ids = co_await term.scanner.request_scan().wait();
+  std::set<ServerId> excluded_ids = co_await term.scanner.request_scan().wait();
   excluded_ids.insert(rebooting_ids.begin(), rebooting_ids.end());
-  std::set<uint64_t> log_ids;
-  for (const uint64_t server_id : rebooting_ids) {
-    const std::set<uint64_t>& server_log_ids = term.inventory.servers.at(server_id).log_ids;
+  std::set<LogId> log_ids;
+  for (const ServerId server_id : rebooting_ids) {
+    const std::set<LogId>& server_log_ids = term.inventory.servers.at(server_id).log_ids;
     log_ids.insert(server_log_ids.begin(), server_log_ids.end());
     std::ranges::copy(term.repair.list_logs_moving_to(server_id), std::inserter(log_ids, log_ids.end()));
   }
-  const std::set<uint64_t> affected_log_ids = log_ids;
+  const std::set<LogId> affected_log_ids = log_ids;
   excluded_ids.merge(co_await find_stalled_servers(term, log_ids, excluded_ids));
-  const auto keeps_quorum = [&](uint64_t log_id) {
+  const auto keeps_quorum = [&](LogId log_id) {
     const auto log = term.logs.find_live_log(log_id);
     return !log || term.repair.has_healthy_quorum(**log, excluded_ids);
   };
@@ -136,7 +185,7 @@ Task<Result<v1::StorageRebootCheck>> check_reboot(Term& term, const v1::CheckSto
   for (const auto& [log_id, problem] : reach_problems) {
     log_ids.insert(log_id);
   }
-  std::erase_if(log_ids, [&](uint64_t log_id) { return !term.logs.find_live_log(log_id); });
+  std::erase_if(log_ids, [&](LogId log_id) { return !term.logs.find_live_log(log_id); });
 
   v1::StorageRebootCheck check;
   check.set_is_safe(log_ids.empty());
@@ -146,7 +195,7 @@ Task<Result<v1::StorageRebootCheck>> check_reboot(Term& term, const v1::CheckSto
     const Log& log = term.inventory.logs.at(*log_id);
     std::string& reason = *check.add_reasons() =
         describe_log(term.inventory, log.record) + " would lose its quorum:";
-    for (const uint64_t server_id : log.indexed_server_ids) {
+    for (const ServerId server_id : log.indexed_server_ids) {
       const char* state = contains_value(log.lagging_server_ids, server_id) ? "lagging" : "current";
       state = excluded_ids.contains(server_id) ? "unreachable" : state;
       reason += fmt::format(" {}={}", term.inventory.servers.at(server_id).get_name(),
@@ -166,7 +215,7 @@ Task<Result<v1::StorageRebootCheck>> check_reboot(Term& term, const v1::CheckSto
   co_return check;
 }
 
-Task<Result<v1::RebalancePlan>> rebalance_storage(Term& term, const wire::Empty& /*request*/) {
+Task<Result<v1::RebalancePlan>> rebalance_storage(LeadershipTerm& term, const wire::Empty& /*request*/) {
   // The scan updates the sizes of the logs.
   co_await term.scanner.request_scan().wait();
   v1::RebalancePlan plan;
@@ -174,11 +223,11 @@ Task<Result<v1::RebalancePlan>> rebalance_storage(Term& term, const wire::Empty&
   co_return plan;
 }
 
-Result<std::vector<uint64_t>> list_logs_to_verify(Inventory& inventory,
-                                                  const v1::VerifyStorageRequest& request) {
-  std::vector<uint64_t> log_ids;
+Result<std::vector<LogId>> list_logs_to_verify(Inventory& inventory,
+                                               const v1::VerifyStorageRequest& request) {
+  std::vector<LogId> log_ids;
   const auto add_volume = [&](const stored::Volume& volume) {
-    log_ids.insert(log_ids.end(), volume.log_ids().begin(), volume.log_ids().end());
+    std::ranges::copy(decode_ids<LogId>(volume.log_ids()), std::back_inserter(log_ids));
   };
   if (!request.disk().empty()) {
     ASSIGN_OR_RETURN(const Disk* const disk, inventory.find_disk(request.disk()));
@@ -221,9 +270,24 @@ std::string describe_finding(const wire::ComparisonFinding& finding) {
   }
 }
 
-Task<> verify_log(Term& term, v1::StorageVerification& verification, uint64_t log_id) {
+<<<<<<< released
+Task<> verify_log(LeadershipTerm& term, v1::StorageVerification& verification, uint64_t log_id) {
   // The comparison reports a log that cannot be created.
   std::ignore = co_await term.logs.create_logs({log_id});
+||||||| 3101ec1
+Task<> verify_log(LeadershipTerm& term, v1::StorageVerification& verification, uint64_t log_id) {
+=======
+bool is_about_down_server(const Inventory& inventory, const wire::LogLayout& layout,
+                          const wire::ComparisonFinding& finding) {
+  return std::ranges::any_of(wire::list_servers(layout.membership()), [&](const wire::StorageServer& member) {
+    const auto server = inventory.servers.find(ServerId(member.server_id()));
+    return member.name() == finding.server_name() &&
+           (server == inventory.servers.end() || !server->second.is_up());
+  });
+}
+
+Task<> verify_log(LeadershipTerm& term, v1::StorageVerification& verification, LogId log_id) {
+>>>>>>> f59c5a9
   const auto log = term.logs.find_live_log(log_id);
   if (!log) {
     co_return;
@@ -242,9 +306,11 @@ Task<> verify_log(Term& term, v1::StorageVerification& verification, uint64_t lo
     co_return;
   }
   bool is_mismatched = false;
+  size_t down_server_count = 0;
   if (comparison) {
     for (const wire::ComparisonFinding& finding : comparison->findings) {
       is_mismatched |= finding.kind() != wire::FINDING_KIND_NOT_COMPARED;
+      down_server_count += is_about_down_server(term.inventory, layout, finding) ? 1 : 0;
       problem += (problem.ends_with(':') ? " " : "; ") + describe_finding(finding);
     }
   } else {
@@ -252,13 +318,17 @@ Task<> verify_log(Term& term, v1::StorageVerification& verification, uint64_t lo
   }
   verification.set_mismatched_log_count(verification.mismatched_log_count() + (is_mismatched ? 1 : 0));
   verification.set_unverified_log_count(verification.unverified_log_count() + (is_mismatched ? 0 : 1));
+  if (!is_mismatched && down_server_count == 1 && comparison->findings.size() == 1) {
+    verification.set_partly_compared_log_count(verification.partly_compared_log_count() + 1);
+  }
   if (verification.problems_size() < kMaxListedProblemCount) {
     verification.add_problems(sanitize_reason(problem));
   }
 }
 
-Task<Result<v1::StorageVerification>> verify_storage(Term& term, const v1::VerifyStorageRequest& request) {
-  CO_ASSIGN_OR_RETURN(std::vector<uint64_t> log_ids, list_logs_to_verify(term.inventory, request));
+Task<Result<v1::StorageVerification>> verify_storage(LeadershipTerm& term,
+                                                     const v1::VerifyStorageRequest& request) {
+  CO_ASSIGN_OR_RETURN(std::vector<LogId> log_ids, list_logs_to_verify(term.inventory, request));
   v1::StorageVerification verification;
   co_await run_for_each(std::move(log_ids), kConcurrentComparisonsPerServer * term.inventory.servers.size(),
                         std::bind_front(verify_log, std::ref(term), std::ref(verification)));

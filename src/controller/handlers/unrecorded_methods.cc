@@ -1,8 +1,8 @@
 // The only way to remove a group or a log that has no record and no tombstone.
 
-#include "common/log.h"
+#include "base/common/log.h"
+#include "base/io/combinators.h"
 #include "controller/handlers/handler_support.h"
-#include "io/combinators.h"
 
 namespace handoff::controller {
 namespace {
@@ -70,7 +70,7 @@ bool can_flush(const LogSearch& search, uint64_t group_id) {
 }
 
 // A host answers kTimeout while it flushes, and once more before it detaches a standalone disk.
-Task<Result<>> close_until_deadline(Term& term, UnrecordedGroups::Entry entry, TimePoint deadline) {
+Task<Result<>> close_until_deadline(LeadershipTerm& term, UnrecordedGroups::Entry entry, TimePoint deadline) {
   while (true) {
     const Result<> result = co_await term.unrecorded_groups.close_group(entry);
     if (result) {
@@ -83,7 +83,7 @@ Task<Result<>> close_until_deadline(Term& term, UnrecordedGroups::Entry entry, T
   }
 }
 
-Task<Result<>> close_groups(Term& term, const std::vector<UnrecordedGroups::Entry>& entries,
+Task<Result<>> close_groups(LeadershipTerm& term, const std::vector<UnrecordedGroups::Entry>& entries,
                             Duration timeout) {
   std::vector<Task<Result<>>> closes;
   closes.reserve(entries.size());
@@ -97,7 +97,7 @@ Task<Result<>> close_groups(Term& term, const std::vector<UnrecordedGroups::Entr
 }
 
 // The tombstones let the replica scan remove the replicas of the servers that are down.
-Task<Result<>> delete_replicas(Term& term, const UnrecordedLog& log) {
+Task<Result<>> delete_replicas(LeadershipTerm& term, const UnrecordedLog& log) {
   log_warning("deleting on the operator's command: {}", describe_unrecorded_log(term.inventory, log));
   for (const uint64_t server_id : log.holder_ids) {
     CO_RETURN_IF_ERROR(co_await repair::remove_replica(
@@ -106,7 +106,7 @@ Task<Result<>> delete_replicas(Term& term, const UnrecordedLog& log) {
   co_return {};
 }
 
-Task<Result<v1::UnrecordedDeletion>> delete_unrecorded(Term& term,
+Task<Result<v1::UnrecordedDeletion>> delete_unrecorded(LeadershipTerm& term,
                                                        const v1::DeleteUnrecordedRequest& request) {
   if (request.all() == (request.id() != 0)) {
     co_return make_error(ErrorCode::kInvalidArgument, "pass either an ID or 'all': id={} all={}",

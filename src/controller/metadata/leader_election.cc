@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "common/log.h"
-#include "io/combinators.h"
+#include "base/common/log.h"
+#include "base/io/combinators.h"
 
 namespace handoff::controller {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "base/io/sync.h"
 #include "controller/metadata/metadata_store.h"
-#include "io/sync.h"
 
 namespace handoff::controller {
 

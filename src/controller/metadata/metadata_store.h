@@ -5,10 +5,10 @@
 #include <string>
 #include <vector>
 
-#include "common/clock.h"
-#include "common/result.h"
-#include "common/sizes.h"
-#include "io/executor.h"
+#include "base/common/clock.h"
+#include "base/common/result.h"
+#include "base/common/sizes.h"
+#include "base/io/executor.h"
 
 namespace handoff::controller {
 

@@ -1,6 +1,6 @@
 #include "controller/metadata/metadata_writer.h"
 
-#include "common/log.h"
+#include "base/common/log.h"
 
 namespace handoff::controller {
 

@@ -3,9 +3,9 @@
 #include <deque>
 #include <map>
 
-#include "common/scope_exit.h"
+#include "base/common/scope_exit.h"
+#include "base/io/sync.h"
 #include "controller/metadata/metadata_store.h"
-#include "io/sync.h"
 
 namespace handoff::controller {
 

@@ -2,8 +2,8 @@
 
 #include <string>
 
-#include "common/result.h"
-#include "io/executor.h"
+#include "base/common/result.h"
+#include "base/io/executor.h"
 
 namespace handoff::controller {
 

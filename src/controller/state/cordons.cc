@@ -1,6 +1,6 @@
 #include "controller/state/cordons.h"
 
-#include "common/names.h"
+#include "base/common/names.h"
 #include "protocol/enum_names.h"
 
 namespace handoff::controller {
@@ -25,16 +25,30 @@ RolloutHostMap list_held_hosts(const v1::Rollout& record) {
   return hosts;
 }
 
+<<<<<<< released
 void save_cordons(Inventory& inventory, Host& host) {
   host.record.set_is_cordoned(!host.record.cordon_owners().empty());
   inventory.save_host(host);
+||||||| 3101ec1
+void save_cordons(Inventory& inventory, Host& host) {
+  host.record.set_is_cordoned(!host.record.cordon_owners().empty());
+  host.record.set_cordon_version(host.record.cordon_version() + 1);
+  inventory.save_host(host);
+=======
+void change_cordons(Inventory& inventory, Host& host,
+                    const std::function<void(stored::Host&)>& change_record) {
+  const auto record = inventory.edit_record(host);
+  change_record(*record);
+  record->set_is_cordoned(!record->cordon_owners().empty());
+  record->set_cordon_version(record->cordon_version() + 1);
+>>>>>>> f59c5a9
 }
 
 void remove_cordon(Inventory& inventory, Host& host, const std::string& owner) {
-  auto& owners = *host.record.mutable_cordon_owners();
+  const auto& owners = host.record.cordon_owners();
   if (const auto entry = std::ranges::find(owners, owner); entry != owners.end()) {
-    owners.erase(entry);
-    save_cordons(inventory, host);
+    change_cordons(inventory, host,
+                   [&](stored::Host& record) { record.mutable_cordon_owners()->erase(entry); });
   }
 }
 
@@ -42,18 +56,60 @@ void remove_cordon(Inventory& inventory, Host& host, const std::string& owner) {
 
 void add_cordon(Inventory& inventory, Host& host, const std::string& owner) {
   if (!contains_value(host.record.cordon_owners(), owner)) {
-    host.record.add_cordon_owners(owner);
-    save_cordons(inventory, host);
+    change_cordons(inventory, host, [&](stored::Host& record) { record.add_cordon_owners(owner); });
   }
 }
 
 void clear_cordons(Inventory& inventory, Host& host) {
   if (host.record.is_cordoned()) {
-    host.record.clear_cordon_owners();
+    change_cordons(inventory, host, [&](stored::Host& record) { record.clear_cordon_owners(); });
+  }
+}
+
+<<<<<<< released
+||||||| 3101ec1
+wire::CordonState describe_cordons(const Host& host) {
+  wire::CordonState state;
+  state.set_version(host.record.cordon_version());
+  *state.mutable_owners() = host.record.cordon_owners();
+  return state;
+}
+
+void adopt_cordons(Inventory& inventory, Host& host, const wire::CordonState& reported) {
+  if (reported.version() > host.record.cordon_version()) {
+    host.record.set_cordon_version(reported.version());
+    for (const std::string& owner : reported.owners()) {
+      if (!contains_value(host.record.cordon_owners(), owner)) {
+        // Only an operator can remove the cordon of a rollout whose record was lost too.
+        add_cordon(inventory, host, inventory.rollouts.contains(owner) ? owner : kOperatorOwner);
+      }
+    }
     save_cordons(inventory, host);
   }
 }
 
+=======
+wire::CordonState describe_cordons(const Host& host) {
+  wire::CordonState state;
+  state.set_version(host.record.cordon_version());
+  *state.mutable_owners() = host.record.cordon_owners();
+  return state;
+}
+
+void adopt_cordons(Inventory& inventory, Host& host, const wire::CordonState& reported) {
+  if (reported.version() > host.record.cordon_version()) {
+    inventory.edit_without_saving(host).set_cordon_version(reported.version());
+    for (const std::string& owner : reported.owners()) {
+      if (!contains_value(host.record.cordon_owners(), owner)) {
+        // Only an operator can remove the cordon of a rollout whose record was lost too.
+        add_cordon(inventory, host, inventory.rollouts.contains(owner) ? owner : kOperatorOwner);
+      }
+    }
+    change_cordons(inventory, host, [](stored::Host& /*record*/) {});
+  }
+}
+
+>>>>>>> f59c5a9
 Result<> check_no_rollout_holds(const Inventory& inventory, const std::string& host_name) {
   for (const auto& [name, rollout] : inventory.rollouts) {
     const RolloutHostMap hosts = list_held_hosts(rollout.record);
@@ -111,6 +167,16 @@ void release_rollout_cordons(Inventory& inventory, const v1::Rollout& current, c
     }
     remove_cordon(inventory, **host, current.name());
   }
+  // After a restore of etcd, a host that is pending in `current` may have reported this rollout's cordon.
+  for (int index = 0; index < std::min(current.hosts_size(), next.hosts_size()); ++index) {
+    const v1::RolloutHost& status = next.hosts(index);
+    const bool has_returned =
+        current.hosts(index).state() == v1::ROLLOUT_HOST_STATE_PENDING &&
+        (status.state() == v1::ROLLOUT_HOST_STATE_SOAKING || status.state() == v1::ROLLOUT_HOST_STATE_DONE);
+    if (const auto host = inventory.find_host(status.name()); host && has_returned) {
+      remove_cordon(inventory, **host, current.name());
+    }
+  }
 }
 
 void restore_cordon_owners(Inventory& inventory) {
@@ -118,7 +184,7 @@ void restore_cordon_owners(Inventory& inventory) {
   HostNameSet ownerless_names;
   for (const auto& [name, host] : inventory.hosts) {
     if (!host->record.is_cordoned()) {
-      host->record.clear_cordon_owners();
+      inventory.edit_without_saving(*host).clear_cordon_owners();
     } else if (host->record.cordon_owners().empty()) {
       ownerless_names.insert(name);
     }

@@ -2,13 +2,16 @@
 
 #include <fmt/core.h>
 
+#include "base/io/backoff.h"
+#include "controller/state/inventory.h"
+
 namespace handoff::controller {
 namespace {
 
 // A run of this length ends a series of crashes.
 constexpr Duration kStableUptime = 1min;
 constexpr Duration kInitialBackoff = 1s;
-constexpr int kMaxBackoffDoublingCount = 6;
+constexpr Duration kMaxBackoff = 64s;
 
 bool has_run_stably(const Group& group) { return group.boot_time + kStableUptime <= get_time(); }
 
@@ -20,13 +23,13 @@ void record_crash(Group& group, Host& host, const std::string& cause) {
     reset_crash_backoff(group);
     host.health.record_vm_failure(group.get_name(), cause);
   }
-  group.record.set_last_crash(fmt::format("host {}: {}", host.get_name(), cause));
+  Inventory::edit_without_saving(group).set_last_crash(fmt::format("host {}: {}", host.get_name(), cause));
   group.boot_host = host.get_name();
   group.boot_time = get_time();
   if (++group.crash_count > 1) {
     ++group.failure_counts[host.get_name()];
     group.restart_time =
-        get_time() + kInitialBackoff * (1 << std::min(group.crash_count - 2, kMaxBackoffDoublingCount));
+        get_time() + compute_backoff_delay(kInitialBackoff, kMaxBackoff, group.crash_count - 2);
   }
 }
 

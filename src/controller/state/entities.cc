@@ -1,7 +1,7 @@
 #include "controller/state/entities.h"
 
-#include "protocol/host_methods.h"
 #include "protocol/limits.h"
+#include "protocol/methods/host_methods.h"
 
 namespace handoff::controller {
 
@@ -26,21 +26,28 @@ std::string Host::describe_state() const {
   }
 }
 
-void HostLoad::add_demand(const Demand& demand, int sign) {
+void HostLoad::add_demand(const ResourceRequest& demand, int sign) {
   vm_count += sign * demand.vm_count;
   disk_count += sign * demand.disk_count;
   memory_bytes += sign * demand.memory_bytes;
-  for (const uint64_t image_id : demand.image_ids) {
+  for (const VolumeId image_id : demand.image_ids) {
     clone_counts[image_id] += sign;
     if (clone_counts[image_id] == 0) {
       clone_counts.erase(image_id);
     }
   }
+  for (const std::string& group_name : demand.anti_affinity_groups) {
+    if (sign > 0) {
+      anti_affinity_members.emplace(group_name, demand.vm_name);
+    } else {
+      anti_affinity_members.erase({group_name, demand.vm_name});
+    }
+  }
 }
 
-std::vector<uint64_t> list_member_ids(const stored::Log& log) {
-  std::vector<uint64_t> server_ids(log.member_ids().begin(), log.member_ids().end());
-  for (const uint64_t server_id : log.next_member_ids()) {
+std::vector<ServerId> list_member_ids(const stored::Log& log) {
+  std::vector<ServerId> server_ids(log.member_ids().begin(), log.member_ids().end());
+  for (const ServerId server_id : decode_ids<ServerId>(log.next_member_ids())) {
     if (!contains_value(server_ids, server_id)) {
       server_ids.push_back(server_id);
     }
@@ -48,9 +55,15 @@ std::vector<uint64_t> list_member_ids(const stored::Log& log) {
   return server_ids;
 }
 
+<<<<<<< released
 bool has_guest_ended(const Host& host, const Group& group) {
   const auto found = host.ended_guest_epochs.find(group.get_id());
   return found != host.ended_guest_epochs.end() && found->second == group.record.epoch();
 }
 
+||||||| 3101ec1
+=======
+bool Rollout::has_runner() const { return lease_expiry_time > get_time(); }
+
+>>>>>>> f59c5a9
 }  // namespace handoff::controller

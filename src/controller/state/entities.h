@@ -8,26 +8,35 @@
 
 #include "api/node.pb.h"
 #include "api/rollout.pb.h"
+#include "base/io/sync.h"
+#include "controller/state/counter_rate.h"
 #include "controller/state/host_health.h"
 #include "controller/state/migration_limit.h"
 #include "controller/state/records.pb.h"
 #include "controller/state/report_history.h"
-#include "io/sync.h"
+#include "controller/state/stored_entity.h"
+#include "protocol/drain.pb.h"
 #include "protocol/position.h"
 
 namespace handoff::controller {
 
 // What a group needs from a host.
-struct Demand {
+struct ResourceRequest {
   int64_t vm_count = 0;
   int64_t disk_count = 0;
   int64_t memory_bytes = 0;
-  std::vector<uint64_t> image_ids;
+  std::vector<VolumeId> image_ids;
   // Of a QEMU VM.
   std::optional<wire::QemuMachine> machine;
+<<<<<<< released
   std::vector<wire::BridgeRequirement> bridges;
   // The VM does not run yet, so an attempt on a host whose last report lacks its bridges interrupts nothing.
   bool is_boot = false;
+||||||| 3101ec1
+=======
+  std::string vm_name;
+  std::vector<std::string> anti_affinity_groups;
+>>>>>>> f59c5a9
 };
 
 struct VmCondition {
@@ -40,14 +49,15 @@ struct HostLoad {
   int64_t disk_count = 0;
   int64_t memory_bytes = 0;
   // The key is the volume ID of a base image.
-  std::map<uint64_t, int64_t> clone_counts;
+  std::map<VolumeId, int64_t> clone_counts;
+  // The name of an anti-affinity group, and of a VM in it.
+  std::set<std::pair<std::string, std::string>> anti_affinity_members;
 
   // A `sign` of -1 removes the demand.
-  void add_demand(const Demand& demand, int sign = 1);
+  void add_demand(const ResourceRequest& demand, int sign = 1);
 };
 
-struct Host {
-  stored::Host record;
+struct Host : StoredEntity<stored::Host> {
   v1::NodeState state = v1::NODE_STATE_DOWN;
   // The host has stopped reporting. A new leader starts with the state DOWN, but without this flag.
   bool is_timed_out = false;
@@ -57,8 +67,9 @@ struct Host {
   // As of the last report. It has a cause if and only if that report made the state UNHEALTHY.
   HostHealth::Diagnosis diagnosis;
   // GroupStatus.io_stall_reason of the stalled groups in the last report, by group ID.
-  std::map<uint64_t, std::string> stall_reasons;
+  std::map<GroupId, std::string> stall_reasons;
   // Likewise, of the VMs whose condition is not normal.
+<<<<<<< released
   std::map<uint64_t, VmCondition> vm_conditions;
   // Likewise, the epochs of the VMs whose guest has ended while the host still has the disks.
   std::map<uint64_t, uint64_t> ended_guest_epochs;
@@ -68,6 +79,13 @@ struct Host {
   std::set<uint64_t> running_group_ids;
   // The groups that were on the host when its process last changed, and that the new one has not served yet.
   std::set<uint64_t> unconfirmed_group_ids;
+||||||| 3101ec1
+  std::map<uint64_t, VmCondition> vm_conditions;
+=======
+  std::map<GroupId, VmCondition> vm_conditions;
+  // As in the last report.
+  std::vector<std::string> unmanaged_domains;
+>>>>>>> f59c5a9
   wire::HostStatusId known_status;
   // Its time_ns, and when the commands that name that time have certainly expired.
   std::optional<int64_t> known_status_time_ns;
@@ -75,18 +93,23 @@ struct Host {
   // See HostReportResponse.
   int64_t min_status_time_ns = 0;
   wire::CacheStats cache;
+  CounterRate writeback;
+  CounterRate storage_reads;
+  ReportedCounter base_reads;
+  // HostStatus.link_bytes_per_second.
+  std::optional<uint64_t> link_bytes_per_second;
   int64_t certificate_expiry_time_ns = 0;
   // Absent until the host has reported to this leader.
   std::optional<wire::Platform> platform;
   // The groups that the host has or is about to receive, and the sum of their demands.
-  std::set<uint64_t> group_ids;
+  std::set<GroupId> group_ids;
   HostLoad load;
   // Of the last report that agreed with the records, unless one of those groups has changed since.
   std::optional<size_t> matching_report_hash;
   MigrationCount incoming_migrations;
   MigrationCount outgoing_migrations;
-  // The host recently failed to prepare a migration. It would otherwise stay the emptiest, and attract every
-  // VM.
+  // The host recently failed to prepare a migration. It would otherwise keep the lowest load, and be
+  // selected for every VM.
   TimePoint backoff_end_time = TimePoint::min();
 
   const std::string& get_name() const { return record.name(); }
@@ -99,21 +122,25 @@ struct Host {
 };
 
 // The key is the host's name.
-using HostMap = std::map<std::string, std::shared_ptr<Host>>;
+using HostMap = EntityMap<std::string, std::shared_ptr<Host>>;
 using HostNameSet = std::set<std::string>;
 
-struct StorageServer {
-  stored::StorageServer record;
+struct StorageServer : StoredEntity<stored::StorageServer> {
   v1::NodeState state = v1::NODE_STATE_DOWN;
   // Only those that arrive while its address is reachable, so an unreachable server is down.
   ReportHistory reports;
+<<<<<<< released
   AddressCheck address_check;
+||||||| 3101ec1
+=======
+  CounterRate device_writes;
+>>>>>>> f59c5a9
   // Its replicas must move to other servers.
   bool needs_replacement = false;
   // No unconfirmed replica waits for it.
   bool is_lost = false;
   // The logs that are not deleted and whose membership lists the server.
-  std::set<uint64_t> log_ids;
+  std::set<LogId> log_ids;
   // How many of them hold the data of a volume, by shard index.
   std::map<uint64_t, size_t> data_log_counts;
   // Replicas that are being moved to the server.
@@ -121,9 +148,9 @@ struct StorageServer {
   uint64_t learner_bytes = 0;
 
   const wire::StorageServer& get_descriptor() const { return record.status().server(); }
-  uint64_t get_id() const { return get_descriptor().server_id(); }
+  ServerId get_id() const { return ServerId(get_descriptor().server_id()); }
   const std::string& get_name() const { return get_descriptor().name(); }
-  uint64_t get_shard_index(uint64_t log_id) const {
+  uint64_t get_shard_index(LogId log_id) const {
     return log_id % std::max(get_descriptor().shard_count(), 1U);
   }
   uint64_t get_live_bytes() const {
@@ -133,39 +160,40 @@ struct StorageServer {
   bool is_up() const { return state == v1::NODE_STATE_UP; }
 };
 
-struct Log {
-  stored::Log record;
+struct Log : StoredEntity<stored::Log> {
   // The members whose replica is missing or behind.
-  std::vector<uint64_t> lagging_server_ids;
+  std::vector<ServerId> lagging_server_ids;
   // Those of lagging_server_ids that are not known to lack their vote or a committed record.
   std::vector<uint64_t> available_server_ids;
   // The servers whose log_ids contain this log.
-  std::vector<uint64_t> indexed_server_ids;
+  std::vector<ServerId> indexed_server_ids;
   // As a member last listed it.
   std::optional<uint64_t> live_bytes;
+  // As a learner last listed it, under that membership number.
+  uint64_t copied_bytes = 0;
+  uint64_t copied_membership_number = 0;
   // The highest committed position that a scan of this controller has found.
   wire::Position seen_position;
+
+  LogId get_id() const { return LogId(record.id()); }
 };
 
-struct Image {
-  stored::Image record;
+struct Image : StoredEntity<stored::Image> {
   std::set<std::string> clone_names;
 
   bool is_complete() const { return !record.volume().sealed_positions().empty(); }
 };
 
-struct Disk {
-  stored::Disk record;
-  uint64_t group_id = 0;
+struct Disk : StoredEntity<stored::Disk> {
+  GroupId group_id;
 };
 
-struct Group {
-  stored::Group record;
+struct Group : StoredEntity<stored::Group> {
   // Held by the operation that commands hosts about the group. A migration does not hold it.
   Semaphore mutex{1};
   bool is_erased = false;
   // The migration without an outcome. While there is one, only its task changes the owner.
-  std::shared_ptr<v1::Migration> migration;
+  std::shared_ptr<const v1::Migration> migration;
   // Hosts whose reports disagree with the record.
   std::set<std::string> conflicting_hosts;
   // Why the VM does not run, and how often it has recently failed to start or crashed on each host.
@@ -179,9 +207,11 @@ struct Group {
   TimePoint restart_time = TimePoint::min();
   // The hosts whose group_ids and load include this group.
   std::set<std::string> hosts;
-  Demand demand;
+  ResourceRequest demand;
+  // As its host last reported it.
+  wire::GroupLoad load;
 
-  uint64_t get_id() const { return record.id(); }
+  GroupId get_id() const { return GroupId(record.id()); }
   bool is_locked() const { return mutex.get_available_count() == 0; }
   bool is_busy() const { return is_locked() || migration; }
   // "vm" or "disk", and the name of the VM or of the standalone disk.
@@ -189,23 +219,27 @@ struct Group {
   const std::string& get_name() const { return record.has_vm() ? record.vm().name() : record.disks(0); }
 };
 
-struct Drain {
-  // Without the fields that are derived from `hosts`.
-  v1::Drain record;
-  std::map<std::string, stored::DrainHost> hosts;
+using DrainHost = StoredEntity<stored::DrainHost>;
 
+// The record lacks the fields that are derived from `hosts`.
+struct Drain : StoredEntity<v1::Drain> {
+  EntityMap<std::string, DrainHost> hosts;
+
+  DrainId get_id() const { return DrainId(record.id()); }
   // A drain that is cancelled or timed out is active until its migrations have ended.
   bool is_active() const { return record.end_time_ns() == 0; }
 };
 
-struct Rollout {
-  // lease_remaining_ns is the value at the last write.
-  v1::Rollout record;
+// record.lease_remaining_ns is the value at the last write.
+struct Rollout : StoredEntity<v1::Rollout> {
   TimePoint lease_expiry_time;
+
+  // Whether a `handoff rollout` process holds the lease.
+  bool has_runner() const;
 };
 
 // Returns member_ids and next_member_ids without duplicates.
-std::vector<uint64_t> list_member_ids(const stored::Log& log);
+std::vector<ServerId> list_member_ids(const stored::Log& log);
 
 inline bool is_pending(const v1::Migration& migration) {
   return migration.status().outcome() == wire::MIGRATION_OUTCOME_PENDING;

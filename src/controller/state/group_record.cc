@@ -1,6 +1,10 @@
 #include "controller/state/group_record.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+
+#include "protocol/guest_identity.h"
 
 namespace handoff::controller {
 namespace {
@@ -41,6 +45,12 @@ void record_owner(stored::Group& group, const std::string& host, const wire::Gro
   }
 }
 
+void assign_missing_uuid(stored::Group& group, uint64_t cluster_id) {
+  if (group.vm().has_qemu() && group.vm().qemu().uuid().empty()) {
+    group.mutable_vm()->mutable_qemu()->set_uuid(wire::make_vm_uuid(cluster_id, group.vm().name()));
+  }
+}
+
 void record_incoming(stored::Group& group, const std::string& host, const wire::GroupStatus& status) {
   record_absence(group, host);
   *group.add_incoming() = make_export(host, status);
@@ -72,6 +82,8 @@ bool is_recorded(const stored::Group& group, const std::string& host, const wire
   switch (status.state()) {
     case wire::GROUP_STATE_OWNED:
       return is_equal(group.owner()) && status.epoch() == group.epoch() && group.opening_host() != host &&
+             status.nbd_uris_size() <= group.disks_size() &&
+             status.domain_digest() == group.vm().qemu().domain().digest() &&
              (!status.has_machine() || group.vm().qemu().machine().has_boot());
     case wire::GROUP_STATE_INCOMING:
       // The exports that a migration opens belong to the migration.
@@ -81,6 +93,23 @@ bool is_recorded(const stored::Group& group, const std::string& host, const wire
     default:
       return true;
   }
+}
+
+wire::VmSpec omit_domain_contents(wire::VmSpec spec) {
+  if (spec.qemu().has_domain()) {
+    spec.mutable_qemu()->mutable_domain()->clear_xml();
+    spec.mutable_qemu()->mutable_domain()->clear_nvram();
+  }
+  return spec;
+}
+
+Result<> check_vm_is_portable(const stored::Group& group) {
+  const wire::LibvirtDomain& domain = group.vm().qemu().domain();
+  if (!domain.blockers().empty()) {
+    return make_error(ErrorCode::kFailedPrecondition, "vm {} cannot leave host {}: {}", group.vm().name(),
+                      domain.host_name(), fmt::to_string(fmt::join(domain.blockers(), "; ")));
+  }
+  return {};
 }
 
 }  // namespace handoff::controller

@@ -2,6 +2,7 @@
 
 // The transitions of a group's stored ownership.
 
+#include "base/common/result.h"
 #include "controller/state/records.pb.h"
 
 namespace handoff::controller {
@@ -37,5 +38,12 @@ inline const std::string& get_attached_host(const stored::Group& group) {
 inline bool has_guest_exited(const wire::GroupStatus& status) {
   return status.state() == wire::GROUP_STATE_OWNED && status.migration_id() == 0 && !status.is_vm_running();
 }
+
+// Precondition: the VM does not run. A VM of version 0.1 has no UUID until its next boot.
+void assign_missing_uuid(stored::Group& group, uint64_t cluster_id);
+// Removes the XML and the variable store of an adopted domain, which are large and may hold secrets.
+wire::VmSpec omit_domain_contents(wire::VmSpec spec);
+// Fails, naming the blockers, if an adopted domain cannot leave its host.
+Result<> check_vm_is_portable(const stored::Group& group);
 
 }  // namespace handoff::controller

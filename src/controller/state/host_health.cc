@@ -2,7 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include "common/units.h"
+#include "base/common/units.h"
 #include "controller/state/report_history.h"
 
 namespace handoff::controller {

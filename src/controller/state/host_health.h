@@ -9,7 +9,7 @@
 
 namespace handoff::controller {
 
-// The evidence that a reporting host is unfit for VMs.
+// The observations that make a reporting host unfit for VMs.
 class HostHealth {
  public:
   enum class Cause { kNone, kAddress, kStorage, kVmFailures };

@@ -1,6 +1,8 @@
 #include "controller/state/host_placement.h"
 
-#include "common/units.h"
+#include <fmt/format.h>
+
+#include "base/common/units.h"
 #include "protocol/bridges.h"
 #include "protocol/enum_names.h"
 #include "protocol/qemu_machine.h"
@@ -20,7 +22,7 @@ Result<> add_host_name(const Host& host, Result<> result) {
   return {};
 }
 
-Result<> check_machine(const Host& host, const Demand& demand) {
+Result<> check_machine(const Host& host, const ResourceRequest& demand) {
   return demand.machine
              ? add_host_name(host, wire::check_machine_support(host.record.qemu(), *demand.machine))
              : Result<>();
@@ -35,21 +37,26 @@ bool has_uplink_on_any_host(const HostMap& hosts, const std::string& bridge_name
   });
 }
 
+Result<> check_compatibility(const Host& host, const ResourceRequest& demand) {
+  RETURN_IF_ERROR(check_anti_affinity(host, demand));
+  return check_machine(host, demand);
+}
+
 double compute_load_score(const Host& host) {
   const double capacity = host.record.vm_memory_capacity_bytes();
   const double memory_score = capacity == 0 ? 0 : kFullMemoryScore * host.load.memory_bytes / capacity;
   return std::max<double>(host.load.vm_count, memory_score);
 }
 
-double compute_affinity_bonus(const Host& host, const Demand& demand) {
+double compute_affinity_bonus(const Host& host, const ResourceRequest& demand) {
   const double count = std::ranges::count_if(
-      demand.image_ids, [&](uint64_t image_id) { return host.load.clone_counts.contains(image_id); });
+      demand.image_ids, [&](VolumeId image_id) { return host.load.clone_counts.contains(image_id); });
   return count == 0 ? 0 : kImageAffinityBonus * (count / demand.image_ids.size());
 }
 
 }  // namespace
 
-bool has_capacity(const Host& host, const Demand& demand) {
+bool has_capacity(const Host& host, const ResourceRequest& demand) {
   const auto is_within_limit = [](int64_t value, uint64_t limit) {
     return limit == 0 || std::cmp_less_equal(value, limit);
   };
@@ -59,13 +66,27 @@ bool has_capacity(const Host& host, const Demand& demand) {
                           host.record.vm_memory_capacity_bytes()));
 }
 
+Result<> check_anti_affinity(const Host& host, const ResourceRequest& demand) {
+  const auto& members = host.load.anti_affinity_members;
+  for (const std::string& group_name : demand.anti_affinity_groups) {
+    for (auto member = members.lower_bound({group_name, ""});
+         member != members.end() && member->first == group_name; ++member) {
+      if (member->second != demand.vm_name) {
+        return make_error(ErrorCode::kFailedPrecondition, "host {} has vm {} of the anti-affinity group {}",
+                          host.get_name(), member->second, group_name);
+      }
+    }
+  }
+  return {};
+}
+
 bool PlacementPolicy::accepts_host(const Host& host) const {
   return host.is_up() && !host.record.is_cordoned() && !excluded_hosts.contains(host.get_name()) &&
          (allowed_hosts.empty() || allowed_hosts.contains(host.get_name()));
 }
 
-Demand get_boot_demand(const Group& group) {
-  Demand demand = group.demand;
+ResourceRequest get_boot_demand(const Group& group) {
+  ResourceRequest demand = group.demand;
   if (demand.machine) {
     demand.machine->clear_boot();
   }
@@ -73,7 +94,7 @@ Demand get_boot_demand(const Group& group) {
   return demand;
 }
 
-Result<> check_destination(const Host& host, const Demand& demand) {
+Result<> check_destination(const Host& host, const ResourceRequest& demand) {
   if (!host.is_reporting() || host.diagnosis.cause == HostHealth::Cause::kAddress ||
       host.diagnosis.cause == HostHealth::Cause::kStorage) {
     return make_error(ErrorCode::kFailedPrecondition, "host {} is {}: {}", host.get_name(),
@@ -90,10 +111,10 @@ Result<> check_destination(const Host& host, const Demand& demand) {
                       host.record.max_vm_count(), format_size(host.load.memory_bytes),
                       format_size(host.record.vm_memory_capacity_bytes()));
   }
-  return check_machine(host, demand);
+  return check_compatibility(host, demand);
 }
 
-Result<> check_compatibility(const Host& host, const Demand& demand) {
+Result<> check_compatibility(const Host& host, const ResourceRequest& demand) {
   RETURN_IF_ERROR(check_machine(host, demand));
   return add_host_name(host, wire::check_bridges(host.record.qemu(), demand.bridges));
 }
@@ -106,13 +127,14 @@ HostSelector::HostSelector(const HostMap& hosts, std::shared_ptr<HostNameSet> ch
   }
 }
 
-Result<std::shared_ptr<Host>> HostSelector::select_host(const Demand& demand, const PlacementHints& hints) {
+Result<std::shared_ptr<Host>> HostSelector::select_host(const ResourceRequest& demand,
+                                                        const PlacementHints& hints) {
   // No host can tell that a bridge has lost its uplink if the guest has recorded no requirement for it.
   const auto is_unrecorded = [](const wire::BridgeRequirement& requirement) {
     return requirement.mtu() == 0;
   };
   if (std::ranges::any_of(demand.bridges, is_unrecorded)) {
-    Demand strict = demand;
+    ResourceRequest strict = demand;
     for (wire::BridgeRequirement& requirement : strict.bridges) {
       requirement.set_needs_uplink(
           requirement.needs_uplink() ||
@@ -128,7 +150,7 @@ Result<std::shared_ptr<Host>> HostSelector::select_host(const Demand& demand, co
     return host;
   }
   // The operator may have changed the network of every host since the previous boot.
-  Demand relaxed = demand;
+  ResourceRequest relaxed = demand;
   for (wire::BridgeRequirement& requirement : relaxed.bridges) {
     requirement.clear_mtu();
     requirement.clear_needs_uplink();
@@ -141,12 +163,18 @@ Result<std::shared_ptr<Host>> HostSelector::select_host(const Demand& demand, co
   return select_compatible_host(relaxed, hints);
 }
 
-Result<std::shared_ptr<Host>> HostSelector::select_compatible_host(const Demand& demand,
+Result<std::shared_ptr<Host>> HostSelector::select_compatible_host(const ResourceRequest& demand,
                                                                    const PlacementHints& hints) {
   apply_changes();
   const Entry* best_entry = nullptr;
   Rank best_rank;
+<<<<<<< released
   Result<> last_compatibility;
+||||||| 3101ec1
+  Result<> last_machine_check;
+=======
+  Result<> last_check;
+>>>>>>> f59c5a9
   const auto consider_host = [&](const Entry& entry) {
     const std::string& name = entry.host->get_name();
     const auto failures = hints.failure_counts.find(name);
@@ -157,14 +185,22 @@ Result<std::shared_ptr<Host>> HostSelector::select_compatible_host(const Demand&
     rank.score -= compute_affinity_bonus(*entry.host, demand);
     if (name != hints.excluded_host && has_capacity(*entry.host, demand) &&
         (best_entry == nullptr || rank < best_rank) && (!hints.is_allowed || hints.is_allowed(*entry.host))) {
+<<<<<<< released
       last_compatibility = check_compatibility(*entry.host, demand);
       if (last_compatibility) {
+||||||| 3101ec1
+      last_machine_check = check_machine(*entry.host, demand);
+      if (last_machine_check) {
+=======
+      last_check = check_compatibility(*entry.host, demand);
+      if (last_check) {
+>>>>>>> f59c5a9
         best_entry = &entry;
         best_rank = rank;
       }
     }
   };
-  const auto search_ranking = [&](uint64_t key, double max_bonus) {
+  const auto search_ranking = [&](VolumeId key, double max_bonus) {
     const auto ranking = rankings_.find(key);
     if (ranking == rankings_.end()) {
       return;
@@ -181,21 +217,36 @@ Result<std::shared_ptr<Host>> HostSelector::select_compatible_host(const Demand&
   if (const auto preferred = entries_.find(hints.preferred_host); preferred != entries_.end()) {
     consider_host(preferred->second);
   }
-  for (const uint64_t image_id : demand.image_ids) {
+  for (const VolumeId image_id : demand.image_ids) {
     search_ranking(image_id, kImageAffinityBonus);
   }
   search_ranking(kAnyImage, 0);
 
+<<<<<<< released
   if (best_entry == nullptr && !last_compatibility) {
+||||||| 3101ec1
+  if (best_entry == nullptr && !last_machine_check) {
+=======
+  if (best_entry == nullptr && !last_check) {
+>>>>>>> f59c5a9
     return make_error(ErrorCode::kFailedPrecondition, "no destination host with capacity is compatible; {}",
+<<<<<<< released
                       last_compatibility.error().message);
+||||||| 3101ec1
+                      last_machine_check.error().message);
+=======
+                      last_check.error().message);
+>>>>>>> f59c5a9
   }
   if (best_entry == nullptr) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "no destination host has capacity for a VM with {} of memory: {} of {} hosts are up, "
-                      "uncordoned and allowed",
-                      format_size(demand.memory_bytes), entries_.size() - entries_.count(hints.excluded_host),
-                      hosts_.size());
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "no destination host has capacity for a VM with {} of memory{}{}: {} of {} hosts are up, "
+        "uncordoned and allowed",
+        format_size(demand.memory_bytes),
+        demand.anti_affinity_groups.empty() ? "" : " in the anti-affinity groups ",
+        fmt::to_string(fmt::join(demand.anti_affinity_groups, ",")),
+        entries_.size() - entries_.count(hints.excluded_host), hosts_.size());
   }
   if (hints.incoming_limit.value_or(policy_.incoming_limit)
           .is_reached(best_entry->host->incoming_migrations)) {
@@ -219,7 +270,7 @@ void HostSelector::apply_changes() {
 
 void HostSelector::erase_entry(const std::string& name) {
   if (const auto node = entries_.extract(name)) {
-    for (const uint64_t key : node.mapped().ranking_keys) {
+    for (const VolumeId key : node.mapped().ranking_keys) {
       const auto ranking = rankings_.find(key);
       ranking->second.erase(node.mapped().rank);
       if (ranking->second.empty()) {
@@ -232,9 +283,13 @@ void HostSelector::erase_entry(const std::string& name) {
 void HostSelector::add_entry(const std::string& name, const std::shared_ptr<Host>& host) {
   auto& [stored_name, entry] = *entries_.try_emplace(name).first;
   entry.host = host;
+  const auto avoidance = policy_.avoidance_ranks.find(name);
+  const bool is_avoided = avoidance != policy_.avoidance_ranks.end();
   entry.rank = {.is_in_backoff = get_time() < host->backoff_end_time,
                 .is_not_preferred = !policy_.preferred_hosts.contains(name),
+                .is_avoided = is_avoided,
                 .is_at_migration_limit = policy_.incoming_limit.is_reached(host->incoming_migrations),
+                .avoidance_rank = is_avoided ? avoidance->second : 0,
                 .score = compute_load_score(*host),
                 .name = stored_name};
   if (entry.rank.is_in_backoff) {
@@ -246,7 +301,7 @@ void HostSelector::add_entry(const std::string& name, const std::shared_ptr<Host
       entry.ranking_keys.push_back(image_id);
     }
   }
-  for (const uint64_t key : entry.ranking_keys) {
+  for (const VolumeId key : entry.ranking_keys) {
     rankings_[key].emplace(entry.rank, &entry);
   }
 }

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "common/result.h"
+#include "base/common/result.h"
 #include "controller/state/entities.h"
 
 namespace handoff::controller {
@@ -12,6 +12,9 @@ struct PlacementPolicy {
   std::set<std::string> allowed_hosts;
   std::set<std::string> preferred_hosts;
   std::set<std::string> excluded_hosts;
+  // Ranked after all other hosts, and among themselves by the value, of which the lowest wins. It is
+  // positive.
+  std::map<std::string, int> avoidance_ranks;
   MigrationLimit incoming_limit;
 
   // Whether the host is up, not cordoned, and permitted by this policy.
@@ -33,18 +36,30 @@ struct PlacementHints {
 };
 
 // Whether `demand` is within the host's limits of VMs and memory.
-bool has_capacity(const Host& host, const Demand& demand);
+bool has_capacity(const Host& host, const ResourceRequest& demand);
+
+// Fails, naming the other VM, if the host has one that shares an anti-affinity group with `demand`.
+Result<> check_anti_affinity(const Host& host, const ResourceRequest& demand);
 
 // Returns the demand of a VM that is about to boot, and so does not depend on its previous boot.
-Demand get_boot_demand(const Group& group);
+ResourceRequest get_boot_demand(const Group& group);
 
+<<<<<<< released
 // Fails, naming the cause, unless the host reports, reaches storage, is not cordoned and has capacity for
 // `demand`. Unlike a selector, it accepts a host that is unhealthy because VMs have failed on it, and
 // leaves the check of the bridges to the host, whose answer is current.
-Result<> check_destination(const Host& host, const Demand& demand);
+||||||| 3101ec1
+// Fails, naming the cause, unless the host reports, reaches storage, is not cordoned and has capacity for
+// `demand`. Unlike a selector, it accepts a host that is unhealthy because VMs have failed on it.
+=======
+// Fails, naming the cause, unless the host reports, reaches storage, is not cordoned, has capacity for
+// `demand` and satisfies its anti-affinity groups. Unlike a selector, it accepts a host that is unhealthy
+// because VMs have failed on it.
+>>>>>>> f59c5a9
+Result<> check_destination(const Host& host, const ResourceRequest& demand);
 
 // Fails, naming the cause, unless the host's last report has the hardware and the bridges of `demand`.
-Result<> check_compatibility(const Host& host, const Demand& demand);
+Result<> check_compatibility(const Host& host, const ResourceRequest& demand);
 
 // Keeps the hosts that a policy accepts sorted by their rank as a destination.
 class HostSelector {
@@ -55,13 +70,14 @@ class HostSelector {
   HostSelector& operator=(const HostSelector&) = delete;
 
   // Returns the least loaded host with capacity; one that already has the base images counts as less loaded.
-  // Before the load, it compares the failure counts, the hosts' backoff, and whether they are preferred.
+  // Before the load, it compares the failure counts, the hosts' backoff, and whether they are preferred or
+  // avoided.
   // Fails with kLimitExceeded if the best hosts are all at incoming_limit, and with kFailedPrecondition if no
   // host has capacity. It takes logarithmic time for each changed host, and constant time for each better
   // host that lacks the memory, has failed, or has only some of several base images.
   // It selects only a compatible host, except that a boot falls back to hosts without the bridges.
   // Precondition: demand.vm_count is 1.
-  Result<std::shared_ptr<Host>> select_host(const Demand& demand, const PlacementHints& hints = {});
+  Result<std::shared_ptr<Host>> select_host(const ResourceRequest& demand, const PlacementHints& hints = {});
 
  private:
   // The lowest rank wins.
@@ -69,7 +85,9 @@ class HostSelector {
     int failure_count = 0;
     bool is_in_backoff = false;
     bool is_not_preferred = false;
+    bool is_avoided = false;
     bool is_at_migration_limit = false;
+    int avoidance_rank = 0;
     double score = 0;
     std::string_view name;
 
@@ -80,14 +98,15 @@ class HostSelector {
     // For a VM without hints or base images.
     Rank rank;
     // The keys of the rankings that contain the host.
-    std::vector<uint64_t> ranking_keys;
+    std::vector<VolumeId> ranking_keys;
   };
   using Ranking = std::map<Rank, const Entry*>;
 
   // No volume has this ID.
-  static constexpr uint64_t kAnyImage = 0;
+  static constexpr VolumeId kAnyImage{};
 
-  Result<std::shared_ptr<Host>> select_compatible_host(const Demand& demand, const PlacementHints& hints);
+  Result<std::shared_ptr<Host>> select_compatible_host(const ResourceRequest& demand,
+                                                       const PlacementHints& hints);
   void apply_changes();
   void erase_entry(const std::string& name);
   void add_entry(const std::string& name, const std::shared_ptr<Host>& host);
@@ -98,7 +117,7 @@ class HostSelector {
   // The hosts that the policy accepts.
   std::map<std::string, Entry> entries_;
   // Those below their VM limit, by the volume ID of a base image that they have, and under kAnyImage.
-  std::map<uint64_t, Ranking> rankings_;
+  std::map<VolumeId, Ranking> rankings_;
   std::set<std::pair<TimePoint, std::string>> backoff_ends_;
 };
 

@@ -1,7 +1,7 @@
 #include "controller/state/inventory.h"
 
-#include "common/log.h"
-#include "common/names.h"
+#include "base/common/log.h"
+#include "base/common/names.h"
 #include "controller/state/confirmation.h"
 #include "protocol/bridges.h"
 #include "protocol/membership.h"
@@ -18,7 +18,7 @@ Failure make_not_found_error(std::string_view kind, uint64_t id) {
 }
 
 template <typename Key, typename Value>
-Result<std::shared_ptr<Value>> find_shared(const std::map<Key, std::shared_ptr<Value>>& values,
+Result<std::shared_ptr<Value>> find_shared(const EntityMap<Key, std::shared_ptr<Value>>& values,
                                            std::string_view kind, const Key& key) {
   const auto entry = values.find(key);
   if (entry == values.end()) {
@@ -28,7 +28,7 @@ Result<std::shared_ptr<Value>> find_shared(const std::map<Key, std::shared_ptr<V
 }
 
 template <typename Value>
-Result<Value*> find_value(std::map<std::string, Value>& values, std::string_view kind,
+Result<Value*> find_value(EntityMap<std::string, Value>& values, std::string_view kind,
                           const std::string& name) {
   const auto entry = values.find(name);
   if (entry == values.end()) {
@@ -62,7 +62,7 @@ Result<Image*> Inventory::find_image(const std::string& name) {
 
 Result<Disk*> Inventory::find_disk(const std::string& name) { return find_value(disks, "disk", name); }
 
-Result<std::shared_ptr<Group>> Inventory::find_group(uint64_t id) const {
+Result<std::shared_ptr<Group>> Inventory::find_group(GroupId id) const {
   return find_shared(groups, "group", id);
 }
 
@@ -78,11 +78,11 @@ Result<std::shared_ptr<Group>> Inventory::find_vm(const std::string& name) const
   return group;
 }
 
-Result<std::shared_ptr<v1::Migration>> Inventory::find_migration(uint64_t id) const {
+Result<std::shared_ptr<const v1::Migration>> Inventory::find_migration(MigrationId id) const {
   return find_shared(migrations, "migration", id);
 }
 
-Result<std::shared_ptr<Drain>> Inventory::find_drain(uint64_t id) const {
+Result<std::shared_ptr<Drain>> Inventory::find_drain(DrainId id) const {
   return find_shared(drains, "drain", id);
 }
 
@@ -120,16 +120,17 @@ void Inventory::notify_host_changed(const std::string& name) {
 
 void Inventory::add_absent_servers(const wire::Membership& membership) {
   for (const wire::StorageServer& descriptor : wire::list_servers(membership)) {
-    if (!servers.contains(descriptor.server_id())) {
+    if (!servers.contains(ServerId(descriptor.server_id()))) {
       stored::StorageServer record;
       *record.mutable_status()->mutable_server() = descriptor;
       record.set_is_superseded(find_server(descriptor.name()).has_value());
       save_record(record);
-      servers[descriptor.server_id()].record = std::move(record);
+      servers[ServerId(descriptor.server_id())].record_ = std::move(record);
     }
   }
 }
 
+<<<<<<< released
 uint64_t Inventory::get_lost_cluster_id() const {
   // A server of version 0.1, which reports no incarnation, has never had an ID.
   const auto has_lost_id = [](const auto& entry) {
@@ -139,25 +140,96 @@ uint64_t Inventory::get_lost_cluster_id() const {
 }
 
 void Inventory::save_host(const Host& host) {
+||||||| 3101ec1
+void Inventory::save_host(const Host& host) {
+=======
+Task<> Inventory::sync() {
+  HANDOFF_CHECK(editor_count_ == 0, "an edit has not been queued: editor_count={}", editor_count_);
+  return writer_.sync();
+}
+
+RecordEditor<stored::Cluster> Inventory::edit_cluster() { return edit_record(cluster_); }
+
+RecordEditor<v1::Migration> Inventory::edit_record(const v1::Migration& migration) {
+  return create_editor(edit_without_saving(migration), [this, &migration] { save_record(migration); });
+}
+
+v1::Migration& Inventory::edit_without_saving(const v1::Migration& migration) {
+  HANDOFF_CHECK(migrations.at(MigrationId(migration.id())).get() == &migration,
+                "the record is a copy: migration_id={}", migration.id());
+  return const_cast<v1::Migration&>(migration);
+}
+
+RecordEditor<stored::Group> Inventory::edit_if_changed(Group& group) {
+  return create_editor(group.record_, [this, &group, previous = group.record.SerializeAsString()] {
+    if (group.record.SerializeAsString() != previous) {
+      save_entity(group);
+    }
+  });
+}
+
+void Inventory::delete_host(const std::string& name) {
+  stored::Host tombstone;
+  tombstone.set_name(name);
+  tombstone.set_is_deleted(true);
+  save_record(tombstone);
+  deleted_host_names.insert(name);
+  hosts.erase(name);
+}
+
+void Inventory::erase_log(LogId log_id) { erase_record(logs.extract(log_id).mapped().record); }
+
+void Inventory::erase_image(const std::string& name) { erase_record(images.extract(name).mapped().record); }
+
+void Inventory::erase_rollout(const std::string& name) {
+  erase_record(rollouts.extract(name).mapped().record);
+}
+
+void Inventory::add_migration(Group& group, v1::Migration record) {
+  const MigrationId migration_id{record.id()};
+  save_record(record);
+  migrations[migration_id] = group.migration = std::make_shared<v1::Migration>(std::move(record));
+  index_group(group);
+}
+
+void Inventory::clear_migration(Group& group) {
+  group.migration = nullptr;
+  index_group(group);
+}
+
+void Inventory::erase_migration(MigrationId migration_id) {
+  erase_record(*migrations.extract(migration_id).mapped());
+}
+
+void Inventory::erase_drain(DrainId drain_id) {
+  const auto node = drains.extract(drain_id);
+  erase_record(node.mapped()->record);
+  for (const auto& [name, host] : node.mapped()->hosts) {
+    erase_record(host.record);
+  }
+}
+
+void Inventory::save_entity(Host& host) {
+>>>>>>> f59c5a9
   save_record(host.record);
   notify_host_changed(host.get_name());
 }
 
-void Inventory::save_log(Log& log) {
+void Inventory::save_entity(Log& log) {
   index_log(log);
   save_record(log.record);
 }
 
 void Inventory::index_log(Log& log) {
-  const uint64_t log_id = log.record.id();
+  const LogId log_id{log.record.id()};
   const size_t data_log_count = log.record.has_group_id() ? 0 : 1;
-  for (const uint64_t server_id : log.indexed_server_ids) {
+  for (const ServerId server_id : log.indexed_server_ids) {
     StorageServer& server = servers.at(server_id);
     server.log_ids.erase(log_id);
     server.data_log_counts[server.get_shard_index(log_id)] -= data_log_count;
   }
-  log.indexed_server_ids = log.record.is_deleted() ? std::vector<uint64_t>() : list_member_ids(log.record);
-  for (const uint64_t server_id : log.indexed_server_ids) {
+  log.indexed_server_ids = log.record.is_deleted() ? std::vector<ServerId>() : list_member_ids(log.record);
+  for (const ServerId server_id : log.indexed_server_ids) {
     StorageServer& server = servers.at(server_id);
     server.log_ids.insert(log_id);
     server.data_log_counts[server.get_shard_index(log_id)] += data_log_count;
@@ -180,16 +252,33 @@ void Inventory::erase_disk(const std::string& name) {
 }
 
 std::shared_ptr<Group> Inventory::add_group(stored::Group record) {
-  const uint64_t group_id = record.id();
+  const GroupId group_id{record.id()};
   save_record(record);
   const Result<> insertion = insert_record(std::move(record));
   HANDOFF_CHECK(insertion, "{}", insertion.error().message);
   return groups.at(group_id);
 }
 
-void Inventory::save_group(Group& group) {
+void Inventory::save_entity(Group& group) {
+  if (group.is_erased) {
+    return;
+  }
+  set_group_hosts(group, {});
+  const Result<> indexed = index_resources(group);
+  HANDOFF_CHECK(indexed, "{}", indexed.error().message);
   index_group(group);
   save_record(group.record);
+  if (group_observer_) {
+    group_observer_(group);
+  }
+}
+
+void Inventory::record_group_loads(const wire::HostStatus& status) {
+  for (const wire::GroupLoad& load : status.group_loads()) {
+    if (const auto entry = groups.find(GroupId(load.group_id())); entry != groups.end()) {
+      entry->second->load = load;
+    }
+  }
 }
 
 void Inventory::erase_group(Group& group) {

@@ -25,6 +25,7 @@ Task<Result<>> Inventory::load_kind(const RecordMap& records) {
   co_return {};
 }
 
+<<<<<<< released
 struct Inventory::Kind {
   template <typename Record>
   static Kind create() {
@@ -52,6 +53,28 @@ std::vector<std::string> Inventory::list_key_prefixes() {
 Task<Result<>> Inventory::load_records(const RecordMap& records) {
   for (const Kind& kind : list_kinds()) {
     CO_RETURN_IF_ERROR(co_await (this->*kind.load)(records));
+||||||| 3101ec1
+// Each kind refers only to the kinds before it.
+Task<Result<>> Inventory::load_records(MetadataStore& store) {
+  for (const auto load : {&Inventory::load_kind<stored::Cluster>, &Inventory::load_kind<stored::Host>,
+                          &Inventory::load_kind<stored::StorageServer>, &Inventory::load_kind<stored::Log>,
+                          &Inventory::load_kind<stored::Image>, &Inventory::load_kind<stored::Disk>,
+                          &Inventory::load_kind<stored::Group>, &Inventory::load_kind<v1::Migration>,
+                          &Inventory::load_kind<v1::Drain>, &Inventory::load_kind<stored::DrainHost>,
+                          &Inventory::load_kind<v1::Rollout>}) {
+    CO_RETURN_IF_ERROR(co_await (this->*load)(store));
+=======
+// Each kind refers only to the kinds before it.
+Task<Result<>> Inventory::load_records(MetadataStore& store) {
+  for (const auto load : {&Inventory::load_kind<stored::Cluster>, &Inventory::load_kind<stored::Host>,
+                          &Inventory::load_kind<stored::StorageServer>, &Inventory::load_kind<stored::Log>,
+                          &Inventory::load_kind<stored::Image>, &Inventory::load_kind<stored::Disk>,
+                          &Inventory::load_kind<stored::Group>, &Inventory::load_kind<v1::Migration>,
+                          &Inventory::load_kind<v1::Drain>, &Inventory::load_kind<stored::DrainHost>,
+                          &Inventory::load_kind<v1::Rollout>, &Inventory::load_kind<v1::AuditEvent>,
+                          &Inventory::load_kind<stored::LoadChunk>}) {
+    CO_RETURN_IF_ERROR(co_await (this->*load)(store));
+>>>>>>> f59c5a9
   }
   for (const auto& [name, disk] : disks) {
     if (disk.group_id == 0) {
@@ -59,6 +82,7 @@ Task<Result<>> Inventory::load_records(const RecordMap& records) {
     }
   }
   restore_cordon_owners(*this);
+<<<<<<< released
   // No report or lease renewal is accepted during the load, so their timeouts start at its end.
   for (const auto& [name, host] : hosts) {
     host->reports = {};
@@ -72,6 +96,14 @@ Task<Result<>> Inventory::load_records(const RecordMap& records) {
   if (cluster.format_version() != kFormatVersion) {
     cluster.set_format_version(kFormatVersion);
     save_record(cluster);
+||||||| 3101ec1
+  if (cluster.format_version() == 0) {
+    cluster.set_format_version(kFormatVersion);
+    save_record(cluster);
+=======
+  if (cluster.format_version() == 0) {
+    edit_cluster()->set_format_version(kFormatVersion);
+>>>>>>> f59c5a9
   }
   co_return {};
 }
@@ -82,7 +114,7 @@ Result<> Inventory::insert_record(stored::Cluster record) {
                       "format_version={}, but this controller supports only {} to {}",
                       record.format_version(), kMinFormatVersion, kFormatVersion);
   }
-  cluster = std::move(record);
+  cluster_.record_ = std::move(record);
   return {};
 }
 
@@ -92,31 +124,31 @@ Result<> Inventory::insert_record(stored::Host record) {
     return {};
   }
   auto& host = hosts[record.name()] = std::make_shared<Host>();
-  host->record = std::move(record);
+  host->record_ = std::move(record);
   return {};
 }
 
 Result<> Inventory::insert_record(stored::StorageServer record) {
-  servers[record.status().server().server_id()].record.Swap(&record);
+  servers[ServerId(record.status().server().server_id())].record_.Swap(&record);
   return {};
 }
 
 Result<> Inventory::insert_record(stored::Log record) {
   for (const auto* server_ids : {&record.member_ids(), &record.next_member_ids(), &record.nonmember_ids()}) {
-    for (const uint64_t server_id : *server_ids) {
+    for (const ServerId server_id : decode_ids<ServerId>(*server_ids)) {
       if (!servers.contains(server_id)) {
         return make_error(ErrorCode::kNotFound, "server_id={:x} does not exist", server_id);
       }
     }
   }
-  Log& log = logs[record.id()];
-  log.record = std::move(record);
+  Log& log = logs[LogId(record.id())];
+  log.record_ = std::move(record);
   index_log(log);
   return {};
 }
 
 Result<> Inventory::check_logs_exist(const stored::Volume& volume) const {
-  for (const uint64_t log_id : volume.log_ids()) {
+  for (const LogId log_id : decode_ids<LogId>(volume.log_ids())) {
     if (!logs.contains(log_id)) {
       return make_error(ErrorCode::kNotFound, "log_id={} does not exist", log_id);
     }
@@ -126,7 +158,7 @@ Result<> Inventory::check_logs_exist(const stored::Volume& volume) const {
 
 Result<> Inventory::insert_record(stored::Image record) {
   RETURN_IF_ERROR(check_logs_exist(record.volume()));
-  images[record.name()].record.Swap(&record);
+  images[record.name()].record_.Swap(&record);
   return {};
 }
 
@@ -136,7 +168,25 @@ Result<> Inventory::insert_record(stored::Disk record) {
     ASSIGN_OR_RETURN(Image* const image, find_image(record.base_image()));
     image->clone_names.insert(record.name());
   }
-  disks[record.name()].record.Swap(&record);
+  disks[record.name()].record_.Swap(&record);
+  return {};
+}
+
+Result<> Inventory::index_resources(Group& group) {
+  const stored::Group& record = group.record;
+  group.demand = {.vm_count = record.has_vm() ? 1 : 0,
+                  .disk_count = record.disks_size(),
+                  .memory_bytes = static_cast<int64_t>(record.vm().memory_bytes()),
+                  .vm_name = record.vm().name(),
+                  .anti_affinity_groups = {record.vm().anti_affinity_groups().begin(),
+                                           record.vm().anti_affinity_groups().end()}};
+  for (const std::string& disk_name : record.disks()) {
+    ASSIGN_OR_RETURN(Disk* const disk, find_disk(disk_name));
+    disk->group_id = GroupId(record.id());
+    if (!disk->record.base_image().empty()) {
+      group.demand.image_ids.emplace_back(images.at(disk->record.base_image()).record.volume().id());
+    }
+  }
   return {};
 }
 
@@ -145,17 +195,8 @@ Result<> Inventory::insert_record(stored::Group record) {
     RETURN_IF_ERROR(find_host(record.owner().host()));
   }
   const auto group = std::make_shared<Group>();
-  group->demand = {.vm_count = record.has_vm() ? 1 : 0,
-                   .disk_count = record.disks_size(),
-                   .memory_bytes = static_cast<int64_t>(record.vm().memory_bytes())};
-  for (const std::string& disk_name : record.disks()) {
-    ASSIGN_OR_RETURN(Disk* const disk, find_disk(disk_name));
-    disk->group_id = record.id();
-    if (!disk->record.base_image().empty()) {
-      group->demand.image_ids.push_back(images.at(disk->record.base_image()).record.volume().id());
-    }
-  }
-  group->record = std::move(record);
+  group->record_ = std::move(record);
+  RETURN_IF_ERROR(index_resources(*group));
   groups[group->get_id()] = group;
   if (group->record.has_vm()) {
     vms[group->get_name()] = group;
@@ -167,7 +208,7 @@ Result<> Inventory::insert_record(stored::Group record) {
 
 Result<> Inventory::insert_record(v1::Migration record) {
   const auto migration = std::make_shared<v1::Migration>(std::move(record));
-  migrations[migration->id()] = migration;
+  migrations[MigrationId(migration->id())] = migration;
   if (!is_pending(*migration)) {
     return {};
   }
@@ -181,15 +222,15 @@ Result<> Inventory::insert_record(v1::Migration record) {
 }
 
 Result<> Inventory::insert_record(v1::Drain record) {
-  auto& drain = drains[record.id()] = std::make_shared<Drain>();
-  drain->record = std::move(record);
+  auto& drain = drains[DrainId(record.id())] = std::make_shared<Drain>();
+  drain->record_ = std::move(record);
   return {};
 }
 
 // A drain is erased before its hosts, in more than one transaction.
 Result<> Inventory::insert_record(stored::DrainHost record) {
-  if (const auto drain = find_drain(record.drain_id())) {
-    (*drain)->hosts[record.status().name()].Swap(&record);
+  if (const auto drain = find_drain(DrainId(record.drain_id()))) {
+    (*drain)->hosts[record.status().name()].record_.Swap(&record);
   } else {
     erase_record(record);
   }
@@ -197,12 +238,32 @@ Result<> Inventory::insert_record(stored::DrainHost record) {
 }
 
 Result<> Inventory::insert_record(v1::Rollout record) {
+<<<<<<< released
   rollouts[record.name()].record.Swap(&record);
   return {};
 }
 
 Result<> Inventory::insert_record(stored::Command record) {
   commands[record.status().id()].Swap(&record);
+||||||| 3101ec1
+  Rollout& rollout = rollouts[record.name()];
+  rollout.lease_expiry_time = get_time() + Duration(record.lease_remaining_ns());
+  rollout.record = std::move(record);
+=======
+  Rollout& rollout = rollouts[record.name()];
+  rollout.lease_expiry_time = get_time() + Duration(record.lease_remaining_ns());
+  rollout.record_ = std::move(record);
+  return {};
+}
+
+Result<> Inventory::insert_record(v1::AuditEvent record) {
+  audit_events[record.id()].record_.Swap(&record);
+  return {};
+}
+
+Result<> Inventory::insert_record(stored::LoadChunk record) {
+  load_chunks[record.id()].record_.Swap(&record);
+>>>>>>> f59c5a9
   return {};
 }
 

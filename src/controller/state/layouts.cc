@@ -1,10 +1,25 @@
 #include "controller/state/layouts.h"
 
-#include "controller/state/replica_placement.h"
+#include "controller/placement/replica_placement.h"
+#include "controller/state/group_record.h"
 #include "protocol/membership.h"
 
 namespace handoff::controller {
 namespace {
+
+stored::Disk describe_initial_disk(stored::Disk disk) {
+  if (disk.initial_size() != 0) {
+    stored::Volume& volume = *disk.mutable_volume();
+    volume.set_size(disk.initial_size());
+    volume.mutable_log_ids()->Truncate(
+        count_volume_logs(volume.size(), volume.segment_size(), volume.log_ids_size()));
+  }
+  disk.clear_released_epoch();
+  disk.clear_initial_size();
+  disk.clear_reserved_log_ids();
+  disk.clear_is_resizing();
+  return disk;
+}
 
 stored::LogLabel build_log_label(const Inventory& inventory, const stored::Log& log) {
   const auto is_first_log = [&](const auto& entry) {
@@ -17,18 +32,30 @@ stored::LogLabel build_log_label(const Inventory& inventory, const stored::Log& 
     label.mutable_image()->clear_data_bytes();
   } else if (const auto disk = inventory.disks.find(log.disk());
              disk != inventory.disks.end() && is_first_log(disk)) {
+<<<<<<< released
     *label.mutable_disk() = disk->second.record;
+||||||| 3101ec1
+    *label.mutable_disk() = disk->second.record;
+    label.mutable_disk()->clear_released_epoch();
+=======
+    *label.mutable_disk() = describe_initial_disk(disk->second.record);
+>>>>>>> f59c5a9
     if (!label.disk().base_image().empty()) {
       const stored::Volume& base = inventory.images.at(label.disk().base_image()).record.volume();
       label.add_volume_ids(base.id());
       *label.mutable_base_sealed_positions() = base.sealed_positions();
     }
-  } else if (const auto group = inventory.groups.find(log.group_id()); group != inventory.groups.end()) {
+  } else if (const auto group = inventory.groups.find(GroupId(log.group_id()));
+             group != inventory.groups.end()) {
     const stored::Group& record = group->second->record;
     label.mutable_group()->set_id(record.id());
     label.mutable_group()->set_create_time_ns(record.create_time_ns());
     if (record.has_vm()) {
-      *label.mutable_group()->mutable_vm() = record.vm();
+      *label.mutable_group()->mutable_vm() = omit_domain_contents(record.vm());
+    }
+    // A label never changes, so it would claim a disk that has been unplugged.
+    if (record.vm().qemu().has_domain()) {
+      return label;
     }
     for (const std::string& disk_name : record.disks()) {
       label.mutable_group()->add_disks(disk_name);
@@ -40,16 +67,28 @@ stored::LogLabel build_log_label(const Inventory& inventory, const stored::Log& 
 
 }  // namespace
 
-wire::LogLayout build_log_layout(const Inventory& inventory, uint64_t log_id) {
+int count_volume_logs(uint64_t size, uint64_t segment_size, uint64_t max_log_count) {
+  return static_cast<int>(std::min(align_up(size, segment_size) / segment_size, max_log_count));
+}
+
+void record_disk_size(stored::Disk& disk, uint64_t size, std::span<const LogId> added_log_ids) {
+  if (disk.initial_size() == 0) {
+    disk.set_initial_size(disk.volume().size());
+  }
+  disk.mutable_volume()->set_size(size);
+  disk.mutable_volume()->mutable_log_ids()->Add(added_log_ids.begin(), added_log_ids.end());
+}
+
+wire::LogLayout build_log_layout(const Inventory& inventory, LogId log_id) {
   const stored::Log& log = inventory.logs.at(log_id).record;
   wire::LogLayout layout;
   layout.set_log_id(log_id);
   wire::Membership& membership = *layout.mutable_membership();
   membership.set_number(log.membership_number());
-  for (const uint64_t server_id : log.member_ids()) {
+  for (const ServerId server_id : decode_ids<ServerId>(log.member_ids())) {
     *membership.add_members() = inventory.servers.at(server_id).get_descriptor();
   }
-  for (const uint64_t server_id : log.next_member_ids()) {
+  for (const ServerId server_id : decode_ids<ServerId>(log.next_member_ids())) {
     *membership.add_next_members() = inventory.servers.at(server_id).get_descriptor();
   }
   if (const std::optional<wire::Position> end = find_known_end(inventory, log)) {
@@ -63,7 +102,7 @@ wire::LogLayout build_log_layout(const Inventory& inventory, uint64_t log_id) {
   return layout;
 }
 
-wire::LogLayout build_labeled_log_layout(const Inventory& inventory, uint64_t log_id) {
+wire::LogLayout build_labeled_log_layout(const Inventory& inventory, LogId log_id) {
   wire::LogLayout layout = build_log_layout(inventory, log_id);
   const stored::Log& record = inventory.logs.at(log_id).record;
   layout.set_label(build_log_label(inventory, record).SerializeAsString());
@@ -77,7 +116,7 @@ wire::VolumeLayout build_volume_layout(const Inventory& inventory, const stored:
   layout.set_volume_id(volume.id());
   layout.set_size(volume.size());
   layout.set_segment_size(volume.segment_size());
-  for (const uint64_t log_id : volume.log_ids()) {
+  for (const LogId log_id : decode_ids<LogId>(volume.log_ids())) {
     *layout.add_logs() = build_log_layout(inventory, log_id);
   }
   *layout.mutable_sealed_positions() = volume.sealed_positions();
@@ -88,6 +127,7 @@ wire::DiskLayout build_disk_layout(const Inventory& inventory, const stored::Dis
   wire::DiskLayout layout;
   layout.set_name(disk.name());
   *layout.mutable_overlay() = build_volume_layout(inventory, disk.volume());
+  layout.mutable_overlay()->set_is_resized(disk.initial_size() != 0);
   if (!disk.base_image().empty()) {
     *layout.mutable_base() =
         build_volume_layout(inventory, inventory.images.at(disk.base_image()).record.volume());
@@ -141,15 +181,16 @@ int find_log_index(const stored::Volume& volume, uint64_t log_id) {
 }
 
 bool has_ownership_log(const Inventory& inventory, const stored::Group& group) {
-  const auto log = inventory.logs.find(group.ownership_log_id());
+  const auto log = inventory.logs.find(LogId(group.ownership_log_id()));
   return log != inventory.logs.end() && !log->second.record.is_deleted();
 }
 
 wire::GroupLayout build_group_layout(const Inventory& inventory, const stored::Group& group) {
   wire::GroupLayout layout;
   layout.set_group_id(group.id());
+  layout.set_has_hot_plug(group.vm().qemu().has_domain());
   if (has_ownership_log(inventory, group)) {
-    *layout.mutable_ownership_log() = build_log_layout(inventory, group.ownership_log_id());
+    *layout.mutable_ownership_log() = build_log_layout(inventory, LogId(group.ownership_log_id()));
   }
   for (const std::string& disk_name : group.disks()) {
     *layout.add_disks() = build_disk_layout(inventory, inventory.disks.at(disk_name).record);

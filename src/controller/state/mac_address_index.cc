@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/names.h"
+#include "base/common/names.h"
 #include "controller/state/group_record.h"
 #include "protocol/qemu_machine.h"
 

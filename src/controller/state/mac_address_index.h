@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/result.h"
+#include "base/common/result.h"
 #include "controller/state/entities.h"
 
 namespace handoff::controller {
@@ -17,7 +17,7 @@ class MacAddressIndex {
 
  private:
   // The key is the bridge and the address in lower case.
-  std::map<std::pair<std::string, std::string>, std::map<uint64_t, const Group*>> groups_by_address_;
+  std::map<std::pair<std::string, std::string>, std::map<GroupId, const Group*>> groups_by_address_;
 };
 
 }  // namespace handoff::controller

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+
+#include "base/common/clock.h"
 
 namespace handoff::controller {
 
@@ -23,6 +26,12 @@ struct MigrationLimit {
 
 // A few migrations fill a link, and more would only converge more slowly.
 inline constexpr MigrationLimit kDefaultMigrationLimit{.max_total = 32, .max_busy = 8};
+
+// Each source adds one migration in this interval, which spreads the starts and the pauses of a wave.
+// journal/drain-scheduling.md has the measurements.
+inline Duration get_window_growth_interval(int64_t source_count) {
+  return std::min<Duration>(source_count * 10ms, 50ms);
+}
 
 // requested_count is max_per_source or max_per_destination of a drain, where 0 selects the default.
 inline MigrationLimit make_migration_limit(uint32_t requested_count) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/executor.h"
+#include "base/io/executor.h"
 #include "protocol/limits.h"
 
 namespace handoff::controller {

@@ -1,9 +1,10 @@
 #include "host/drivers/drivers.h"
 
-#include "common/names.h"
-#include "hypervisor/qemu/qemu_driver.h"
-#include "hypervisor/workload/workload_driver.h"
-#include "protocol/migration_methods.h"
+#include "base/common/names.h"
+#include "host/hypervisor/qemu/qemu_driver.h"
+#include "host/hypervisor/qemu/qemu_user.h"
+#include "host/hypervisor/workload/workload_driver.h"
+#include "protocol/methods/migration_methods.h"
 
 namespace handoff::host {
 namespace {
@@ -25,7 +26,13 @@ void declare_driver_options(daemon::OptionSet& set, DriverOptions& options) {
   set.add_size("history-limit", options.guest_process.history_limit_bytes,
                "Total size of this host's history files, at which recording stops", {64 * kKiB, 1 * kTiB});
   set.add_string("libvirt-uri", options.qemu.libvirt_uri,
-                 "Local libvirt for VMs with --driver libvirt, such as qemu:///session");
+                 "Local libvirt for adopted domains and --driver libvirt, such as qemu:///system");
+  set.add_string("qemu-user", options.qemu.user_name,
+                 "User of all QEMU processes, such as libvirt-qemu; the daemon must run as root",
+                 [](const std::string& name) -> Result<> {
+                   RETURN_IF_ERROR(qemu::find_user(name));
+                   return {};
+                 });
   set.add_string("qemu-program", options.qemu.program, "QEMU system emulator: a path, or a name in PATH");
   set.add_path("qemu-bridge-helper", options.qemu.bridge_helper, "Program that adds guests to bridges");
   set.add_string("qemu-accelerator", options.qemu.accelerator,
@@ -40,7 +47,7 @@ void declare_driver_options(daemon::OptionSet& set, DriverOptions& options) {
 Result<> Drivers::check_suspended_vms(const CleanStop& clean_stop, size_t shard_count) const {
   for (const SuspendedGroup& group : clean_stop.groups()) {
     const size_t shard_index =
-        wire::get_group_shard_key(group.definition().layout().group_id()) % shard_count;
+        wire::get_group_shard_key(GroupId(group.definition().layout().group_id())) % shard_count;
     if (group.definition().has_vm() &&
         !qemu::is_detached_vm_reachable(qemu_directory_, group.detached_vm_state(),
                                         get_nbd_socket_name(shard_index))) {
@@ -75,6 +82,15 @@ Task<Result<>> Drivers::start_probes() {
 void Drivers::add_status(wire::HostStatus& status) const {
   *status.mutable_qemu() = qemu_probe_.get_support();
   bridge_probe_.add_bridges(*status.mutable_qemu());
+}
+
+void Drivers::add_status(wire::HostStatus& status) const {
+  *status.mutable_qemu() = qemu_probe_.get_support();
+  if (domain_scanner_) {
+    status.mutable_qemu()->set_has_libvirt(true);
+    const std::vector<std::string>& names = domain_scanner_->get_unmanaged_names();
+    status.mutable_unmanaged_domains()->Assign(names.begin(), names.end());
+  }
 }
 
 attachment::Hypervisors Drivers::create_hypervisors(Runtime& runtime, size_t shard_index) {

@@ -1,11 +1,12 @@
 #pragma once
 
-#include "daemon/option_set.h"
-#include "host/clean_stop.pb.h"
+#include "base/daemon/option_set.h"
+#include "host/directory/clean_stop.pb.h"
 #include "host/drivers/guest_process.h"
-#include "hypervisor/qemu/bridge_probe.h"
-#include "hypervisor/qemu/detached_processes.h"
-#include "hypervisor/qemu/support_probe.h"
+#include "host/hypervisor/qemu/bridge_probe.h"
+#include "host/hypervisor/qemu/detached_processes.h"
+#include "host/hypervisor/qemu/libvirt/domain_scanner.h"
+#include "host/hypervisor/qemu/support_probe.h"
 
 namespace handoff::host {
 
@@ -23,9 +24,19 @@ class Drivers {
       : guest_process_(runtimes, host, options.guest_process),
         qemu_options_(options.qemu),
         qemu_directory_(host.socket_directory + "/qemu"),
+<<<<<<< released
         qemu_probe_(*runtimes[0], qemu_options_, qemu_directory_),
         bridge_probe_(*runtimes[0], qemu_options_, qemu_directory_) {
+||||||| 3101ec1
+        qemu_probe_(*runtimes[0], qemu_options_, qemu_directory_) {
+=======
+        qemu_probe_(*runtimes[0], qemu_options_, qemu_directory_) {
+    qemu_options_.host_name = host.name;
+>>>>>>> f59c5a9
     qemu_options_.supervisor_socket_path = host.socket_directory + "/supervisor.sock";
+    if (!qemu_options_.libvirt_uri.empty()) {
+      domain_scanner_.emplace(*runtimes[0], qemu_options_.libvirt_uri);
+    }
   }
 
   // For a record without settings: fails if its running VMs were started with another socket_dir or
@@ -48,8 +59,13 @@ class Drivers {
   qemu::Options qemu_options_;
   std::string qemu_directory_;
   qemu::SupportProbe qemu_probe_;
+<<<<<<< released
   qemu::BridgeProbe bridge_probe_;
   qemu::DetachedProcesses detached_processes_;
+||||||| 3101ec1
+=======
+  std::optional<qemu::DomainScanner> domain_scanner_;
+>>>>>>> f59c5a9
 };
 
 }  // namespace handoff::host

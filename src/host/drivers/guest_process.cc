@@ -2,12 +2,12 @@
 
 #include <filesystem>
 
-#include "common/log.h"
-#include "io/combinators.h"
-#include "io/cross_shard.h"
-#include "io/uring/blocking_call.h"
-#include "io/uring/spawn_process.h"
-#include "supervisor/oom_score.h"
+#include "base/common/log.h"
+#include "base/io/combinators.h"
+#include "base/io/cross_shard.h"
+#include "base/process/blocking_call.h"
+#include "base/process/spawn_process.h"
+#include "host/supervisor/oom_score.h"
 
 namespace handoff::host {
 namespace {

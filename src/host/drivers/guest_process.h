@@ -1,8 +1,8 @@
 #pragma once
 
-#include "common/sizes.h"
+#include "base/common/sizes.h"
+#include "base/process/subprocess.h"
 #include "host/host_options.h"
-#include "io/uring/subprocess.h"
 
 namespace handoff::host {
 

@@ -7,11 +7,11 @@
 #include <filesystem>
 #include <optional>
 
-#include "common/log.h"
-#include "common/names.h"
-#include "io/file_util.h"
-#include "io/uring/process_list.h"
-#include "io/uring/system_call.h"
+#include "base/common/log.h"
+#include "base/common/names.h"
+#include "base/io/file_util.h"
+#include "base/process/process_list.h"
+#include "base/uring/system_call.h"
 
 namespace handoff::host {
 namespace {

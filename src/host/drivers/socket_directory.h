@@ -1,8 +1,8 @@
 #pragma once
 
+#include "base/io/file_system.h"
+#include "base/uring/descriptor.h"
 #include "host/host_options.h"
-#include "io/file_system.h"
-#include "io/uring/descriptor.h"
 
 namespace handoff::host {
 

@@ -1,3 +1,3 @@
-handoff_add_library(handoff_engine handoff_protocol)
+handoff_add_library(handoff_engine handoff_flow handoff_protocol)
 handoff_add_protobuf_sources(handoff_engine)
 target_link_libraries(handoff_engine PRIVATE RocksDB::rocksdb-shared)

@@ -1,7 +1,7 @@
 #include "storage/engine/archive.h"
 
 #include "storage/engine/context.h"
-#include "storage/engine/index_format.h"
+#include "storage/engine/format/index_format.h"
 
 namespace handoff::engine {
 namespace {
@@ -16,7 +16,7 @@ Result<std::optional<std::string>> read_value(const KeyValueSnapshot& snapshot, 
 
 }  // namespace
 
-std::vector<KeyValueUpdate> make_archive_updates(std::map<uint64_t, std::string> attributes) {
+std::vector<KeyValueUpdate> make_archive_updates(std::map<LogId, std::string> attributes) {
   std::vector<KeyValueUpdate> updates;
   updates.reserve(attributes.size());
   for (auto& [log_id, value] : attributes) {
@@ -27,7 +27,7 @@ std::vector<KeyValueUpdate> make_archive_updates(std::map<uint64_t, std::string>
 
 Task<Result<std::optional<std::string>>> read_archive_entry(Runtime& runtime,
                                                             std::shared_ptr<const KeyValueSnapshot> snapshot,
-                                                            uint64_t log_id) {
+                                                            LogId log_id) {
   const std::string key = encode_key(KeyType::kArchive, log_id);
   if (auto cached = read_value(*snapshot, key, ReadMode::kCacheOnly)) {
     co_return std::move(cached);

@@ -4,14 +4,15 @@
 
 #include <map>
 
-#include "storage/engine/key_value_store.h"
+#include "base/common/identifiers.h"
+#include "storage/engine/index/key_value_store.h"
 
 namespace handoff::engine {
 
-std::vector<KeyValueUpdate> make_archive_updates(std::map<uint64_t, std::string> attributes);
+std::vector<KeyValueUpdate> make_archive_updates(std::map<LogId, std::string> attributes);
 
 Task<Result<std::optional<std::string>>> read_archive_entry(Runtime& runtime,
                                                             std::shared_ptr<const KeyValueSnapshot> snapshot,
-                                                            uint64_t log_id);
+                                                            LogId log_id);
 
 }  // namespace handoff::engine

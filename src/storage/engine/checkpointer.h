@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/engine/core.h"
+#include "storage/engine/engine_state.h"
 
 namespace handoff::engine {
 
@@ -8,11 +8,11 @@ namespace handoff::engine {
 // and finds unreferenced segments.
 class Checkpointer {
  public:
-  explicit Checkpointer(Core& core) : core_(core) {}
+  explicit Checkpointer(EngineState& engine) : engine_(engine) {}
 
   // indexed_bytes comes from the loaded checkpoint.
   void start_checkpointing(SegmentUsage indexed_bytes);
-  // Call after a change that Context::progress does not announce.
+  // Call after a change that EngineContext::progress does not announce.
   void notify_change();
   // Waits until a checkpoint includes the present state.
   Task<Result<>> force_checkpoint();
@@ -38,10 +38,12 @@ class Checkpointer {
   LogMark get_log_mark() const;
   bool is_log_growth_below(LogMark mark, size_t factor) const;
 
-  Core& core_;
+  EngineState& engine_;
   // What the next checkpoint adds to the segments' live bytes, besides its index entries and tail records.
   SegmentUsage live_byte_changes_;
   std::vector<KeyValueUpdate> added_updates_;
+  // Deltas that checkpoints have written, and that readers still used then. Each owns its successors.
+  std::deque<std::shared_ptr<IndexDelta>> retired_deltas_;
   LogMark started_mark_;
   LogMark durable_mark_;
   uint64_t started_count_ = 0;

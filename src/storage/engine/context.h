@@ -1,8 +1,8 @@
 #pragma once
 
-#include "common/log.h"
-#include "io/runtime.h"
-#include "io/sync.h"
+#include "base/common/log.h"
+#include "base/io/runtime.h"
+#include "base/io/sync.h"
 #include "storage/engine/types.h"
 
 namespace handoff::engine {
@@ -12,7 +12,7 @@ namespace handoff::engine {
 inline constexpr size_t kScatteredReadDepth = 16;
 
 // The environment and fault state that the components of one engine share.
-struct Context {
+struct EngineContext {
   Runtime& runtime;
   FileSystem& file_system;
   EngineOptions options;
@@ -21,6 +21,8 @@ struct Context {
   // Notified after every batch, checkpoint, change of free space and fault.
   Condition progress;
   Semaphore scattered_reads{kScatteredReadDepth};
+  // Its capacity stands for the bytes of one batch.
+  Semaphore bulk_reads{kScatteredReadDepth};
 
   DeviceSpace& get_device_space() const { return options.device_activity->space; }
 

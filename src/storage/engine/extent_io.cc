@@ -1,20 +1,18 @@
 #include "storage/engine/extent_io.h"
 
-#include "io/combinators.h"
-#include "storage/engine/record_format.h"
+#include "base/io/combinators.h"
+#include "storage/engine/format/record_format.h"
 
 namespace handoff::engine {
 namespace {
 
 // A read with more device requests than this waits for the shard's permits for scattered reads.
 constexpr size_t kMaxUnqueuedRequestCount = 4;
-// Reading a gap of this size is cheaper than a second request.
-constexpr uint64_t kMaxReadGap = 16 * kKiB;
 
 // An I/O error is damage of these blocks only if the device can still write. Otherwise the engine faults.
-Task<Result<Buffer>> repeat_failed_read(Core& core, ByteRange blocks) {
-  CO_RETURN_IF_ERROR(co_await core.writer.test_write());
-  Result<Buffer> result = co_await core.segments.read_blocks(blocks.offset, blocks.length);
+Task<Result<Buffer>> repeat_failed_read(EngineState& engine, ByteRange blocks) {
+  CO_RETURN_IF_ERROR(co_await engine.writer.test_write());
+  Result<Buffer> result = co_await engine.segments.read_blocks(blocks.offset, blocks.length);
   if (!result && result.error().code == ErrorCode::kIoError) {
     result.error().code = ErrorCode::kCorruption;
   }
@@ -24,8 +22,8 @@ Task<Result<Buffer>> repeat_failed_read(Core& core, ByteRange blocks) {
 // Reads extents with one request for each group that is adjacent in the data log.
 class ExtentReader {
  public:
-  ExtentReader(Core& core, std::span<const StoredExtent> extents)
-      : core_(core), extents_(extents), results_(extents.size()) {
+  ExtentReader(EngineState& engine, std::span<const StoredExtent> extents, wire::TrafficClass traffic_class)
+      : engine_(engine), extents_(extents), traffic_class_(traffic_class), results_(extents.size()) {
     for (size_t index = 0; index < extents.size(); ++index) {
       if (extents[index].get_data_size() > 0) {
         sorted_indexes_.push_back(index);
@@ -56,7 +54,9 @@ class ExtentReader {
   Group find_first_group(std::span<const size_t> indexes) const {
     ByteRange blocks = extents_[indexes.front()].get_blocks();
     size_t count = 1;
-    for (; count < indexes.size() && blocks.length < kMiB; ++count) {
+    const uint64_t max_size =
+        is_bulk(traffic_class_) ? std::min(kMiB, engine_.writer.get_target_size()) : kMiB;
+    for (; count < indexes.size() && blocks.length < max_size; ++count) {
       const ByteRange next = extents_[indexes[count]].get_blocks();
       if (next.offset > blocks.end() + kMaxReadGap) {
         break;
@@ -66,16 +66,27 @@ class ExtentReader {
     return {blocks, indexes.first(count)};
   }
 
-  Task<Result<>> read_groups() {
-    Semaphore::Permit permit;
-    if (groups_.size() > kMaxUnqueuedRequestCount) {
-      permit = co_await core_.scattered_reads.acquire();
+  // A shard's bulk reads keep the size of one batch in flight.
+  Task<Semaphore::Permit> acquire_permit(uint64_t size) {
+    if (is_bulk(traffic_class_)) {
+      // An engine fault fails the read itself or the caller's next step.
+      std::ignore = co_await engine_.writer.wait_for_read_share(traffic_class_, size);
+      co_return co_await engine_.bulk_reads.acquire(
+          std::max<uint64_t>(kScatteredReadDepth * size / engine_.writer.get_target_size(), 1));
     }
+    co_return co_await engine_.scattered_reads.acquire();
+  }
+
+  Task<Result<>> read_groups() {
     while (started_count_ < groups_.size()) {
       const Group& group = groups_[started_count_++];
-      Result<Buffer> blocks = co_await core_.segments.read_blocks(group.blocks.offset, group.blocks.length);
+      Semaphore::Permit permit;
+      if (is_bulk(traffic_class_) || groups_.size() > kMaxUnqueuedRequestCount) {
+        permit = co_await acquire_permit(group.blocks.length);
+      }
+      Result<Buffer> blocks = co_await engine_.segments.read_blocks(group.blocks.offset, group.blocks.length);
       if (!blocks && blocks.error().code == ErrorCode::kIoError) {
-        blocks = co_await repeat_failed_read(core_, group.blocks);
+        blocks = co_await repeat_failed_read(engine_, group.blocks);
       }
       for (const size_t index : group.indexes) {
         results_[index] = blocks ? extract_data(extents_[index], *blocks, group.blocks.offset) : blocks;
@@ -88,17 +99,18 @@ class ExtentReader {
     const ByteRange blocks = extent.get_blocks();
     if (!verify_blocks(group.as_span().subspan(blocks.offset - group_address, blocks.length),
                        {extent.checksums.data(), extent.checksums.size()})) {
-      ++core_.statistics.checksum_error_count;
+      ++engine_.statistics.checksum_error_count;
       return make_error(ErrorCode::kCorruption,
                         "checksum mismatch: directory={} segment_id={} offset={} length={}",
-                        core_.options.directory, get_segment_id(blocks.offset),
+                        engine_.options.directory, get_segment_id(blocks.offset),
                         get_segment_offset(blocks.offset), blocks.length);
     }
     return group.slice(extent.address - group_address, extent.range.length);
   }
 
-  Core& core_;
+  EngineState& engine_;
   std::span<const StoredExtent> extents_;
+  wire::TrafficClass traffic_class_;
   std::vector<Result<Buffer>> results_;
   // The data extents in address order.
   std::vector<size_t> sorted_indexes_;
@@ -106,64 +118,29 @@ class ExtentReader {
   size_t started_count_ = 0;
 };
 
-void submit_rewrite(Core& core, LogKey key, const ExtentData& data, wire::TrafficClass traffic_class,
-                    std::function<void(const StoredExtent& payload)> on_durable) {
-  format::Operation operation = make_operation(key);
-  *operation.mutable_rewrite() = encode_versioned_extents(data.extents);
-  auto complete_rewrite = [on_durable = std::move(on_durable)](const format::Operation& written,
-                                                               Address address) {
-    on_durable(locate_payload(written, address));
-  };
-  core.writer.submit_operation(kBackgroundStreamId, std::move(operation), data.payload, traffic_class,
-                               std::move(complete_rewrite));
-}
-
 }  // namespace
 
-Task<std::vector<Result<Buffer>>> read_each_extent(Core& core, std::span<const StoredExtent> extents) {
-  co_return co_await ExtentReader(core, extents).read_extents();
+Task<std::vector<Result<Buffer>>> read_each_extent(EngineState& engine, std::span<const StoredExtent> extents,
+                                                   wire::TrafficClass traffic_class) {
+  co_return co_await ExtentReader(engine, extents, traffic_class).read_extents();
 }
 
-Task<Result<ExtentData>> read_extent_data(Core& core, std::span<const StoredExtent> extents) {
+Task<Result<ExtentData>> read_extent_data(EngineState& engine, std::span<const StoredExtent> extents) {
   if (const auto lost = std::ranges::find(extents, ExtentKind::kLost, &StoredExtent::kind);
       lost != extents.end()) {
     co_return make_error(ErrorCode::kCorruption, "this replica has no intact copy: offset={} length={}",
                          lost->range.offset, lost->range.length);
   }
   ExtentData data{.extents = {extents.begin(), extents.end()}};
-  for (Result<Buffer>& result : co_await read_each_extent(core, extents)) {
+  for (Result<Buffer>& result : co_await read_each_extent(engine, extents)) {
     CO_ASSIGN_OR_RETURN(Buffer buffer, std::move(result));
-    core.statistics.read_bytes += buffer.size();
+    engine.statistics.read_bytes += buffer.size();
     if (!buffer.empty()) {
       data.payload.push_back(std::move(buffer));
     }
   }
-  CO_RETURN_IF_ERROR(core.status);
+  CO_RETURN_IF_ERROR(engine.status);
   co_return data;
-}
-
-void rewrite_extents(Core& core, LogKey key, IndexView view, MapId map_id, const ExtentData& data,
-                     wire::TrafficClass traffic_class) {
-  if (data.extents.empty()) {
-    return;
-  }
-  auto update_index = [&index = core.index, view = std::move(view), map_id,
-                       extents = data.extents](const StoredExtent& payload) {
-    for (const StoredExtent& extent : locate_extents(extents, payload)) {
-      for (StoredExtent& part : view.get_current_parts(map_id, extent)) {
-        index.assign_extent(map_id, std::move(part));
-      }
-    }
-  };
-  submit_rewrite(core, key, data, traffic_class, std::move(update_index));
-}
-
-void rewrite_tail_record(Core& core, LogKey key, Address old_address, const ExtentData& data,
-                         wire::TrafficClass traffic_class) {
-  const auto update_catalog = [&catalog = core.catalog, key, old_address](const StoredExtent& payload) {
-    catalog.relocate_tail_payload(key, old_address, payload.address);
-  };
-  submit_rewrite(core, key, data, traffic_class, update_catalog);
 }
 
 }  // namespace handoff::engine

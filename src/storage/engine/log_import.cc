@@ -1,6 +1,6 @@
 #include "storage/engine/log_import.h"
 
-#include "storage/engine/record_format.h"
+#include "storage/engine/format/record_format.h"
 
 namespace handoff::engine {
 namespace {
@@ -11,7 +11,7 @@ using AssignExtents = std::function<void(std::vector<StoredExtent>)>;
 Task<Result<MapId>> wait_for_base_map(const ImportTarget& target) {
   CO_ASSIGN_OR_RETURN(const StoredLog* stored,
                       co_await target.log.wait_for_stored_log(target.log.get_state().applied.sequence));
-  CO_RETURN_IF_ERROR(co_await target.core.wait_until([&] { return stored->map_ids.size() == 1; }));
+  CO_RETURN_IF_ERROR(co_await target.engine.wait_until([&] { return stored->map_ids.size() == 1; }));
   co_return stored->map_ids.front();
 }
 
@@ -27,21 +27,21 @@ Task<Result<>> write_extents(const ImportTarget& target, const ExtentData& data,
   format::Operation operation = make_operation({.log_id = target.log.get_log_id()});
   *operation.mutable_rewrite() = encode_versioned_extents(data_extents);
   // A stream of its own, so that an urgent page does not wait for garbage collection or other transfers.
-  const uint64_t stream_id = target.core.runtime.generate_random() | 1;
-  target.core.writer.submit_operation(
+  const uint64_t stream_id = target.engine.runtime.generate_random() | 1;
+  target.engine.writer.submit_operation(
       stream_id, std::move(operation), data.payload, traffic_class,
       [extents = data.extents, assign_extents = std::move(assign_extents)](const format::Operation& written,
                                                                            Address address) {
         assign_extents(locate_extents(extents, locate_payload(written, address)));
       });
-  co_return co_await target.core.writer.wait_until_durable(stream_id, traffic_class);
+  co_return co_await target.engine.writer.wait_until_durable(stream_id, traffic_class);
 }
 
 // The log's state when an import began. A record that is applied later may overwrite newer imported data.
 struct ImportOrigin {
   const OpenLog& log;
   uint64_t drop_count = log.get_drop_count();
-  uint64_t sequence = log.get_state().applied.sequence;
+  Sequence sequence = log.get_state().applied.sequence;
 
   Result<> check_is_current() const {
     if (log.get_drop_count() == drop_count && log.get_state().applied.sequence == sequence) {
@@ -65,7 +65,7 @@ class LogImport final : public Import {
     CO_RETURN_IF_ERROR(validate_payload(page.extents, get_total_size(page.payload)));
     CO_RETURN_IF_ERROR(co_await target_.admission.wait_for_capacity(traffic_class));
     CO_ASSIGN_OR_RETURN(const MapId map_id, co_await wait_for_base_map(target_));
-    const auto assign_extents = [&index = target_.core.index, weak_origin = std::weak_ptr(origin_),
+    const auto assign_extents = [&index = target_.engine.index, weak_origin = std::weak_ptr(origin_),
                                  map_id](std::vector<StoredExtent> extents) {
       if (const auto origin = weak_origin.lock(); origin && origin->check_is_current()) {
         for (StoredExtent& extent : extents) {
@@ -86,7 +86,7 @@ class LogImport final : public Import {
     co_return origin_->check_is_current();
   }
 
-  Result<> install(LogExport source) override {
+  Result<> install_log(LogExport source) override {
     const wire::Position applied = source.state.applied;
     RETURN_IF_ERROR(origin_->check_is_current());
     if (flushed_count_ < started_count_ || origin_->sequence > applied.sequence) {
@@ -94,15 +94,23 @@ class LogImport final : public Import {
                         "import cannot be installed: unflushed_page_count={} sequence={} local_sequence={}",
                         started_count_ - flushed_count_, applied.sequence, origin_->sequence);
     }
-    uint64_t sequence = applied.sequence;
+    Sequence sequence = applied.sequence;
     uint64_t data_size = 0;
     for (const Record& record : source.tail) {
       RETURN_IF_ERROR(validate_record(record, ++sequence));
       data_size += record.payload.size();
     }
+<<<<<<< released
     RETURN_IF_ERROR(
         target_.admission.admit_data(target_.log.get_log_id(), data_size, SpaceLevel::kExhausted));
     target_.log.install_import(target_.core.runtime.generate_random() | 1, std::move(source));
+||||||| 3101ec1
+    RETURN_IF_ERROR(target_.admission.admit_data(data_size, SpaceLevel::kExhausted));
+    target_.log.install_import(target_.core.runtime.generate_random() | 1, std::move(source));
+=======
+    RETURN_IF_ERROR(target_.admission.admit_data(data_size, SpaceLevel::kExhausted));
+    target_.log.install_import(target_.engine.runtime.generate_random() | 1, std::move(source));
+>>>>>>> f59c5a9
     return {};
   }
 
@@ -119,7 +127,7 @@ class LogImport final : public Import {
 
 // Returns the parts of `extent` over which `local` has no version that is newer than it and than `sequence`.
 std::vector<StoredExtent> subtract_newer_versions(const StoredExtent& extent, const ExtentMap& local,
-                                                  uint64_t sequence) {
+                                                  Sequence sequence) {
   std::vector<StoredExtent> parts;
   uint64_t offset = extent.range.offset;
   const auto add_part = [&](uint64_t end_offset) {
@@ -139,29 +147,29 @@ std::vector<StoredExtent> subtract_newer_versions(const StoredExtent& extent, co
 }
 
 // Each step leaves the combination of the log's maps unchanged, so none needs to be logged.
-Task<Result<>> merge_lowest_imported_map(Core& core, LogKey key) {
-  const std::vector<MapId> map_ids = core.catalog.find_log(key)->map_ids;
+Task<Result<>> merge_lowest_imported_map(EngineState& engine, LogKey key) {
+  const std::vector<MapId> map_ids = engine.catalog.find_log(key)->map_ids;
   const MapId base_map_id = map_ids[0];
   const MapId imported_map_id = map_ids[1];
   for (uint64_t offset = 0; offset < kMaxDiskSize;) {
     CO_RETURN_IF_ERROR(
-        co_await core.wait_until([&] { return core.is_index_backlog_below(kBackgroundBacklogFactor); }));
+        co_await engine.wait_until([&] { return engine.is_index_backlog_below(kBackgroundBacklogFactor); }));
     const ScanQuery query{.map_ids = {imported_map_id},
                           .range = {offset, kMaxDiskSize - offset},
                           .max_data_size = kMaxDiskSize};
-    CO_ASSIGN_OR_RETURN(ScanResult scan, co_await scan_extents(core, core.index.get_view(), query));
-    if (const StoredLog* log = core.catalog.find_log(key);
+    CO_ASSIGN_OR_RETURN(ScanResult scan, co_await scan_extents(engine, engine.index.get_view(), query));
+    if (const StoredLog* log = engine.catalog.find_log(key);
         log == nullptr || log->map_ids.front() != base_map_id) {
       co_return {};  // The log was dropped.
     }
     for (StoredExtent& extent : scan.extents) {
-      core.index.assign_extent(base_map_id, std::move(extent));
+      engine.index.assign_extent(base_map_id, std::move(extent));
     }
-    core.index.clear_range(imported_map_id, {offset, scan.end_offset - offset});
+    engine.index.clear_range(imported_map_id, {offset, scan.end_offset - offset});
     offset = scan.end_offset;
-    core.progress.notify_all();
+    engine.progress.notify_all();
   }
-  core.catalog.remove_map(key, imported_map_id);
+  engine.catalog.remove_map(key, imported_map_id);
   co_return {};
 }
 
@@ -169,31 +177,31 @@ Task<Result<>> merge_lowest_imported_map(Core& core, LogKey key) {
 
 std::unique_ptr<Import> create_import(ImportTarget target) { return std::make_unique<LogImport>(target); }
 
-Task<Result<>> repair_extents(ImportTarget target, ExtentData data, uint64_t sequence) {
+Task<Result<>> repair_extents(ImportTarget target, ExtentData data, Sequence sequence) {
   CO_RETURN_IF_ERROR(validate_payload(data.extents, get_total_size(data.payload)));
   if (data.extents.empty()) {
     co_return {};
   }
-  Core& core = target.core;
+  EngineState& engine = target.engine;
   const OpenLog& log = target.log;
   const uint64_t drop_count = log.get_drop_count();
   CO_RETURN_IF_ERROR(co_await target.admission.wait_for_capacity(wire::TRAFFIC_CLASS_REPAIR));
   CO_ASSIGN_OR_RETURN(const MapId map_id, co_await wait_for_base_map(target));
 
   // The view collects the changes that follow the scan.
-  const IndexView view = core.index.get_view();
+  const IndexView view = engine.index.get_view();
   const ByteRange span = make_range(data.extents.front().range.offset, data.extents.back().range.end());
   ExtentMap local;
   for (ByteRange range = span; range.length > 0;) {
     const ScanQuery query{
         .map_ids = {map_id}, .range = range, .max_data_size = kMaxDiskSize, .min_sequence = sequence + 1};
-    CO_ASSIGN_OR_RETURN(ScanResult scan, co_await scan_extents(core, view, query));
+    CO_ASSIGN_OR_RETURN(ScanResult scan, co_await scan_extents(engine, view, query));
     for (StoredExtent& extent : scan.extents) {
       local.assign(std::move(extent));
     }
     range = make_range(scan.end_offset, span.end());
   }
-  auto assign_extents = [&core, &log, drop_count, map_id, view, sequence,
+  auto assign_extents = [&engine, &log, drop_count, map_id, view, sequence,
                          local = std::move(local)](const std::vector<StoredExtent>& extents) mutable {
     if (log.get_drop_count() != drop_count) {
       return;
@@ -201,7 +209,7 @@ Task<Result<>> repair_extents(ImportTarget target, ExtentData data, uint64_t seq
     for (const StoredExtent& extent : extents) {
       view.apply_changes(map_id, extent.range, local);
       for (StoredExtent& part : subtract_newer_versions(extent, local, sequence)) {
-        core.index.assign_extent(map_id, std::move(part));
+        engine.index.assign_extent(map_id, std::move(part));
       }
     }
   };
@@ -214,11 +222,11 @@ Task<Result<>> repair_extents(ImportTarget target, ExtentData data, uint64_t seq
   co_return co_await target.checkpointer.force_checkpoint();
 }
 
-Task<Result<>> merge_imported_maps(Core& core) {
-  const std::set<LogKey>& layered_logs = core.catalog.get_layered_logs();
+Task<Result<>> merge_imported_maps(EngineState& engine) {
+  const std::set<LogKey>& layered_logs = engine.catalog.get_layered_logs();
   while (true) {
-    CO_RETURN_IF_ERROR(co_await core.wait_until([&] { return !layered_logs.empty(); }));
-    CO_RETURN_IF_ERROR(co_await merge_lowest_imported_map(core, *layered_logs.begin()));
+    CO_RETURN_IF_ERROR(co_await engine.wait_until([&] { return !layered_logs.empty(); }));
+    CO_RETURN_IF_ERROR(co_await merge_lowest_imported_map(engine, *layered_logs.begin()));
   }
 }
 

@@ -1,6 +1,6 @@
 #include "storage/engine/open_log.h"
 
-#include "storage/engine/record_format.h"
+#include "storage/engine/format/record_format.h"
 
 namespace handoff::engine {
 namespace {
@@ -22,7 +22,7 @@ void OpenLog::append_record(Record record, wire::TrafficClass traffic_class) {
   submit_record(key_, std::move(record), traffic_class);
 }
 
-void OpenLog::truncate_tail(uint64_t last_sequence) {
+void OpenLog::truncate_tail(Sequence last_sequence) {
   HANDOFF_CHECK(last_sequence >= state_.applied.sequence, "log_id={} last_sequence={} applied={}",
                 key_.log_id, last_sequence, state_.applied.sequence);
   if (last_sequence < state_.get_last_position().sequence) {
@@ -33,7 +33,7 @@ void OpenLog::truncate_tail(uint64_t last_sequence) {
   }
 }
 
-void OpenLog::advance_commit(uint64_t sequence) {
+void OpenLog::advance_commit(Sequence sequence) {
   while (!state_.tail.empty() && state_.applied.sequence < sequence) {
     state_.apply_first_record();
   }
@@ -65,16 +65,16 @@ void OpenLog::install_import(uint64_t import_id, LogExport source) {
   state_.epoch_ends = std::move(source.state.epoch_ends);
 }
 
-Task<Result<const StoredLog*>> OpenLog::wait_for_stored_log(uint64_t sequence) {
-  CO_RETURN_IF_ERROR(core_.status);
+Task<Result<const StoredLog*>> OpenLog::wait_for_stored_log(Sequence sequence) {
+  CO_RETURN_IF_ERROR(engine_.status);
   while (true) {
-    const StoredLog* log = core_.catalog.find_log(key_);
+    const StoredLog* log = engine_.catalog.find_log(key_);
     sequence = std::min(sequence, state_.get_last_position().sequence);
     if (log != nullptr && pending_removal_count_ == 0 &&
         log->state.get_last_position().sequence >= sequence) {
       co_return log;
     }
-    CO_RETURN_IF_ERROR(co_await core_.writer.wait_until_durable(key_.log_id, wire::TRAFFIC_CLASS_GUEST));
+    CO_RETURN_IF_ERROR(co_await engine_.writer.wait_until_durable(key_.log_id, wire::TRAFFIC_CLASS_GUEST));
   }
 }
 
@@ -87,12 +87,12 @@ void OpenLog::submit_record(LogKey target, Record record, wire::TrafficClass tra
 
 void OpenLog::submit_operation(format::Operation operation, Buffer payload,
                                wire::TrafficClass traffic_class) {
-  operation.set_commit_sequence(get_target(operation).is_import() ? 0 : state_.applied.sequence);
+  operation.set_commit_sequence(get_target(operation).is_import() ? Sequence() : state_.applied.sequence);
   pending_removal_count_ += is_tail_removal(operation) ? 1 : 0;
-  core_.writer.submit_operation(
+  engine_.writer.submit_operation(
       key_.log_id, std::move(operation), {std::move(payload)}, traffic_class,
       [this](const format::Operation& written, Address payload_address) {
-        core_.fault_on_error(core_.catalog.apply_operation(written, payload_address));
+        engine_.fault_on_error(engine_.catalog.apply_operation(written, payload_address));
         pending_removal_count_ -= is_tail_removal(written) ? 1 : 0;
         propagate_commit();
       });
@@ -100,7 +100,7 @@ void OpenLog::submit_operation(format::Operation operation, Buffer payload,
 
 void OpenLog::propagate_commit() {
   if (pending_removal_count_ == 0) {
-    core_.catalog.advance_commit(key_, state_.applied.sequence);
+    engine_.catalog.advance_commit(key_, state_.applied.sequence);
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/engine/core.h"
+#include "storage/engine/engine_state.h"
 
 namespace handoff::engine {
 
@@ -8,22 +8,22 @@ namespace handoff::engine {
 // The caller has validated the arguments of each mutation.
 class OpenLog {
  public:
-  OpenLog(Core& core, uint64_t log_id, LogState state = {})
-      : core_(core), key_{.log_id = log_id}, state_(std::move(state)) {}
+  OpenLog(EngineState& engine, LogId log_id, LogState state = {})
+      : engine_(engine), key_{.log_id = log_id}, state_(std::move(state)) {}
 
-  uint64_t get_log_id() const { return key_.log_id; }
+  LogId get_log_id() const { return key_.log_id; }
   const LogState& get_state() const { return state_; }
   uint64_t get_drop_count() const { return drop_count_; }
 
   void set_attributes(std::string attributes);
   void append_record(Record record, wire::TrafficClass traffic_class);
-  void truncate_tail(uint64_t last_sequence);
-  void advance_commit(uint64_t sequence);
+  void truncate_tail(Sequence last_sequence);
+  void advance_commit(Sequence sequence);
   void drop_data();
   void install_import(uint64_t import_id, LogExport source);
 
   // Waits until the catalog has the records up to `sequence`, and no truncation, drop or import is pending.
-  Task<Result<const StoredLog*>> wait_for_stored_log(uint64_t sequence);
+  Task<Result<const StoredLog*>> wait_for_stored_log(Sequence sequence);
 
  private:
   void submit_record(LogKey target, Record record, wire::TrafficClass traffic_class);
@@ -31,7 +31,7 @@ class OpenLog {
                         wire::TrafficClass traffic_class = wire::TRAFFIC_CLASS_WRITEBACK);
   void propagate_commit();
 
-  Core& core_;
+  EngineState& engine_;
   LogKey key_;
   LogState state_;
   uint64_t drop_count_ = 0;

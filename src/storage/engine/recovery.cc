@@ -1,47 +1,51 @@
 #include "storage/engine/recovery.h"
 
-#include "storage/engine/batch_reader.h"
-#include "storage/engine/checkpoint_format.h"
+#include <deque>
+
+#include "protocol/limits.h"
+#include "storage/engine/data_log/batch_reader.h"
+#include "storage/engine/format/checkpoint_format.h"
 
 namespace handoff::engine {
 namespace {
 
-// Larger than any batch, so that it contains the successor of an unreadable one.
-constexpr uint64_t kSearchWindowSize = 2 * kMaxBatchTargetSize;
+// Contains the batches that overlap with an unreadable one, and the header of the next.
+constexpr uint64_t kSearchWindowSize =
+    kMaxUnsyncedBatchCount * (flow::kMaxBatchSize + wire::kMaxRecordPayloadSize);
 
-// Applies the batches after a checkpoint. Only the last batch can be torn: the header of a later batch
-// proves that a batch was durable.
+// Applies the batches after a checkpoint. A batch can be torn unless the header of a later one proves that it
+// was durable. No batch after a torn one was acknowledged.
 class LogReplay {
  public:
-  LogReplay(Core& core, LogHead head) : core_(core), head_(head) {}
+  LogReplay(EngineState& engine, LogHead head) : engine_(engine), head_(head) {}
 
   Task<Result<LogHead>> replay_batches() {
-    std::optional<StoredBatch> last_batch;
-    Address end_address = head_.address;
-    uint64_t next_number = head_.batch_count + 1;
+    LogHead end = head_;
     while (true) {
-      CO_ASSIGN_OR_RETURN(std::optional<StoredBatch> batch, co_await find_batch(end_address, next_number));
+      CO_ASSIGN_OR_RETURN(std::optional<StoredBatch> batch,
+                          co_await find_batch(end.address, end.batch_count + 1));
       if (!batch) {
         break;
       }
-      if (last_batch) {
-        CO_RETURN_IF_ERROR(apply_batch(*last_batch));
-      }
-      end_address = batch->get_end_address();
-      ++next_number;
-      last_batch = std::move(batch);
+      CO_RETURN_IF_ERROR(apply_proven_batches(batch->header.get_first_unproven_number()));
+      end.advance_past_batch(batch->header, batch->list);
+      unproven_batches_.push_back(std::move(*batch));
     }
-    CO_ASSIGN_OR_RETURN(const uint64_t highest_number, co_await find_highest_batch_number(end_address));
-    if (highest_number > next_number) {
+    CO_ASSIGN_OR_RETURN(const uint64_t unproven_number, co_await find_first_unproven_number(end.address));
+    if (unproven_number > end.batch_count + 1) {
       co_return make_error(
           ErrorCode::kCorruption,
           "an acknowledged batch is unreadable: directory={} batch={} segment_id={} offset={} later_batch={}",
-          core_.options.directory, next_number, get_segment_id(end_address), get_segment_offset(end_address),
-          highest_number);
+          engine_.options.directory, end.batch_count + 1, get_segment_id(end.address),
+          get_segment_offset(end.address), unproven_number);
     }
-    if (last_batch) {
-      CO_RETURN_IF_ERROR(highest_number == next_number ? apply_batch(*last_batch)
-                                                       : co_await apply_unless_torn(*last_batch));
+    CO_RETURN_IF_ERROR(apply_proven_batches(unproven_number));
+    for (const StoredBatch& batch : unproven_batches_) {
+      CO_ASSIGN_OR_RETURN(const bool is_intact, co_await sync_unless_torn(batch));
+      if (!is_intact) {
+        break;
+      }
+      CO_RETURN_IF_ERROR(apply_batch(batch));
     }
     co_return head_;
   }
@@ -58,110 +62,135 @@ class LogReplay {
   }
 
   // Searches after end_address and at the start of every later segment. Returns 0 without a header.
-  Task<Result<uint64_t>> find_highest_batch_number(Address end_address) {
+  Task<Result<uint64_t>> find_first_unproven_number(Address end_address) {
     uint64_t highest_number = 0;
-    const auto& segments = core_.segments.get_segments();
+    const auto& segments = engine_.segments.get_segments();
     for (auto entry = segments.lower_bound(get_segment_id(end_address)); entry != segments.end(); ++entry) {
       const Address address = std::max(end_address, make_address(entry->first, 0));
       const uint64_t size = entry->first <= get_segment_id(end_address) + 1 ? kSearchWindowSize : kBlockSize;
       CO_ASSIGN_OR_RETURN(const std::vector<BatchHeader> headers,
                           co_await reader_.find_headers(address, size));
       for (const BatchHeader& header : headers) {
-        highest_number = std::max(highest_number, header.number);
+        highest_number = std::max(highest_number, header.get_first_unproven_number());
       }
     }
     co_return highest_number;
   }
 
-  Task<Result<>> apply_unless_torn(const StoredBatch& batch) {
+  Result<> apply_proven_batches(uint64_t first_unproven_number) {
+    for (; !unproven_batches_.empty() && unproven_batches_.front().header.number < first_unproven_number;
+         unproven_batches_.pop_front()) {
+      RETURN_IF_ERROR(apply_batch(unproven_batches_.front()));
+    }
+    return {};
+  }
+
+  // Returns false if the batch is torn.
+  Task<Result<bool>> sync_unless_torn(const StoredBatch& batch) {
     const BatchHeader& header = batch.header;
     CO_ASSIGN_OR_RETURN(const Buffer blocks,
-                        co_await core_.segments.read_blocks(header.address, header.get_size()));
+                        co_await engine_.segments.read_blocks(header.address, header.get_size()));
     std::vector<uint32_t> checksums;
     for (const format::Operation& operation : batch.list.operations()) {
       checksums.insert(checksums.end(), operation.checksums().begin(), operation.checksums().end());
     }
     if (!verify_blocks(blocks.as_span().subspan(header.get_prefix_size()), checksums)) {
+<<<<<<< released
       for (const format::Operation& operation : batch.list.operations()) {
         if (!operation.has_rewrite()) {
-          core_.torn_log_ids.insert(operation.log_id());
+          engine_.torn_log_ids.insert(operation.log_id());
         }
       }
       co_return {};
+||||||| 3101ec1
+      co_return {};
+=======
+      co_return false;
+>>>>>>> f59c5a9
     }
     // The batch may be readable without being durable, if its sync never ran or failed.
-    File& file = *core_.segments.find_segment(get_segment_id(header.address))->file;
-    CO_RETURN_IF_ERROR(co_await file.write_at(get_segment_offset(header.address), {blocks}));
-    CO_RETURN_IF_ERROR(co_await file.sync_data());
-    co_return apply_batch(batch);
+    const std::shared_ptr<File> file = engine_.segments.find_segment(get_segment_id(header.address))->file;
+    CO_RETURN_IF_ERROR(co_await file->write_at(get_segment_offset(header.address), {blocks}));
+    CO_RETURN_IF_ERROR(co_await file->sync_data());
+    co_return true;
   }
 
   Result<> apply_batch(const StoredBatch& batch) {
     Address payload_address = batch.header.address + batch.header.get_prefix_size();
     for (const format::Operation& operation : batch.list.operations()) {
-      if (const Result<> applied = core_.catalog.apply_operation(operation, payload_address); !applied) {
+      if (const Result<> applied = engine_.catalog.apply_operation(operation, payload_address); !applied) {
         return make_error(ErrorCode::kCorruption, "replay failed: directory={} batch={}: {}",
-                          core_.options.directory, batch.header.number, applied.error().message);
+                          engine_.options.directory, batch.header.number, applied.error().message);
       }
       payload_address += operation.checksums_size() * kBlockSize;
     }
-    head_.advance_past_batch(batch.list, batch.get_end_address());
+    head_.advance_past_batch(batch.header, batch.list);
     return {};
   }
 
-  Core& core_;
+  EngineState& engine_;
   LogHead head_;
-  BatchReader reader_{core_.segments, head_.store_id};
+  std::deque<StoredBatch> unproven_batches_;
+  BatchReader reader_{engine_.segments, head_.store_id};
 };
 
 // The checkpoint is created before the first segment, so segments without one have lost their index.
-Task<Result<LogHead>> create_checkpoint(Core& core) {
-  if (!core.segments.get_segments().empty()) {
+Task<Result<LogHead>> create_checkpoint(EngineState& engine) {
+  if (!engine.segments.get_segments().empty()) {
     co_return make_error(ErrorCode::kCorruption, "the data log has no index: directory={}",
-                         core.options.directory);
+                         engine.options.directory);
   }
-  const CheckpointInput input{.head = {.store_id = core.runtime.generate_random()},
-                              .view = core.index.get_view(),
+  const CheckpointInput input{.head = {.store_id = engine.runtime.generate_random()},
+                              .view = engine.index.get_view(),
                               .has_map_usage = true};
   CO_ASSIGN_OR_RETURN(CheckpointUpdate update, compute_checkpoint_update(input));
-  CO_RETURN_IF_ERROR(co_await core.store->write_batch(std::move(update.updates)));
+  CO_RETURN_IF_ERROR(co_await engine.store->write_batch(std::move(update.updates)));
   co_return input.head;
 }
 
 // Checks that the segment of end_address reaches up to that address.
-Result<> check_segment(const Core& core, Address end_address) {
-  const Segment* segment = core.segments.find_segment(get_segment_id(end_address));
+Result<> check_segment(const EngineState& engine, Address end_address) {
+  const Segment* segment = engine.segments.find_segment(get_segment_id(end_address));
   if ((segment != nullptr ? segment->size : 0) < get_segment_offset(end_address)) {
     return make_error(ErrorCode::kCorruption, "a segment is missing or truncated: directory={} segment_id={}",
-                      core.options.directory, get_segment_id(end_address));
+                      engine.options.directory, get_segment_id(end_address));
   }
   return {};
 }
 
-}  // namespace
-
-Task<Result<SegmentUsage>> recover_core(Core& core) {
-  CO_RETURN_IF_ERROR(co_await core.segments.open_segments());
-  const std::shared_ptr<const KeyValueSnapshot> snapshot = core.store->get_snapshot();
-  CO_ASSIGN_OR_RETURN(Checkpoint checkpoint, co_await run_on_worker(core.runtime, [snapshot] {
-                        return load_checkpoint(*snapshot);
-                      }));
-  core.index.finish_checkpoint(snapshot, std::move(checkpoint.deferred_extents));
-  if (!checkpoint.head) {
-    CO_ASSIGN_OR_RETURN(checkpoint.head, co_await create_checkpoint(core));
-  }
-  for (const SegmentUsage& usage : {checkpoint.indexed_bytes, get_tail_usage(checkpoint.logs)}) {
-    for (const auto& [segment_id, byte_count] : usage) {
-      CO_RETURN_IF_ERROR(check_segment(core, make_address(segment_id, kBlockSize)));
+Task<Result<>> check_segments(const EngineState& engine, const SegmentUsage& usage) {
+  size_t step_count = 0;
+  for (const auto& [segment_id, byte_count] : usage) {
+    CO_RETURN_IF_ERROR(check_segment(engine, make_address(segment_id, kBlockSize)));
+    if (++step_count % kSegmentsPerStep == 0) {
+      co_await sleep_for(0s);
     }
   }
-  core.catalog.restore_logs(std::move(checkpoint.logs), checkpoint.last_map_id);
+  co_return {};
+}
 
-  CO_ASSIGN_OR_RETURN(const LogHead head, co_await LogReplay(core, *checkpoint.head).replay_batches());
-  CO_RETURN_IF_ERROR(check_segment(core, head.address));
-  core.catalog.discard_imports();
-  CO_RETURN_IF_ERROR(co_await core.segments.start_maintenance(head.address));
-  CO_RETURN_IF_ERROR(co_await core.writer.start_writing(head));
+}  // namespace
+
+Task<Result<SegmentUsage>> recover_core(EngineState& engine) {
+  CO_RETURN_IF_ERROR(co_await engine.segments.open_segments());
+  const std::shared_ptr<const KeyValueSnapshot> snapshot = engine.store->get_snapshot();
+  CO_ASSIGN_OR_RETURN(Checkpoint checkpoint, co_await run_on_worker(engine.runtime, [snapshot] {
+                        return load_checkpoint(*snapshot);
+                      }));
+  engine.index.finish_checkpoint(snapshot, std::move(checkpoint.deferred_extents));
+  if (!checkpoint.head) {
+    CO_ASSIGN_OR_RETURN(checkpoint.head, co_await create_checkpoint(engine));
+  }
+  engine.catalog.restore_logs(std::move(checkpoint.logs), checkpoint.last_map_id);
+  const SegmentUsage tail_usage = get_tail_usage(engine.catalog);
+  CO_RETURN_IF_ERROR(co_await check_segments(engine, checkpoint.indexed_bytes));
+  CO_RETURN_IF_ERROR(co_await check_segments(engine, tail_usage));
+
+  CO_ASSIGN_OR_RETURN(const LogHead head, co_await LogReplay(engine, *checkpoint.head).replay_batches());
+  CO_RETURN_IF_ERROR(check_segment(engine, head.address));
+  engine.catalog.discard_imports();
+  CO_RETURN_IF_ERROR(co_await engine.segments.start_maintenance(head.address));
+  CO_RETURN_IF_ERROR(co_await engine.writer.start_writing(head));
   co_return std::move(checkpoint.indexed_bytes);
 }
 

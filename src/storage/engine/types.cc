@@ -11,7 +11,7 @@ const std::string& LogState::get_last_metadata() const {
   return metadata;
 }
 
-const RecordHeader* LogState::find_record(uint64_t sequence) const {
+const RecordHeader* LogState::find_record(Sequence sequence) const {
   if (sequence <= applied.sequence || sequence - applied.sequence > tail.size()) {
     return nullptr;
   }

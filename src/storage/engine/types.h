@@ -1,29 +1,32 @@
 #pragma once
 
-#include <atomic>
 // The value types of engine.h.
 
+#include <array>
 #include <deque>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "common/buffer.h"
-#include "common/clock.h"
-#include "common/extent.h"
+#include "base/common/clock.h"
+#include "base/common/extent.h"
+#include "base/memory/buffer.h"
+#include "base/metrics/histogram.h"
 #include "protocol/position.h"
-#include "storage/engine/device_space.h"
+#include "protocol/storage.pb.h"
+#include "storage/engine/data_log/device_model.h"
+#include "storage/engine/data_log/device_space.h"
 
 namespace handoff::engine {
 
 // What the engines on one device know of each other.
 struct DeviceActivity {
-  // Of the latest guest or switchover commit.
-  std::atomic<TimePoint> urgent_time = TimePoint::min();
-  // The large batches that are being transferred.
-  std::atomic<int> transfer_count = 0;
+  DeviceModel model;
   DeviceSpace space;
+  // The batches, except for copies of local data, with a write that found more than the target queueing
+  // delay.
+  std::atomic<uint64_t> delayed_batch_count = 0;
 };
 
 struct EngineOptions {
@@ -72,7 +75,7 @@ struct LogState {
   // Returns the metadata value as of the last record.
   const std::string& get_last_metadata() const;
   // Returns null unless `sequence` is in the tail.
-  const RecordHeader* find_record(uint64_t sequence) const;
+  const RecordHeader* find_record(Sequence sequence) const;
   // Moves `applied` and `metadata` past the first tail record. Precondition: the tail is not empty.
   void apply_first_record();
 };
@@ -84,7 +87,7 @@ struct VersionedExtent {
   ByteRange range;
   ExtentKind kind = ExtentKind::kData;
   // The sequence of the record that wrote the extent; 0 if it is unallocated.
-  uint64_t sequence = 0;
+  Sequence sequence;
   // That record's epoch, which tells it from another branch's record with the same sequence. 0 if unknown.
   uint64_t epoch = 0;
 
@@ -104,10 +107,12 @@ struct ExtentData {
 struct PageQuery {
   ByteRange range{0, kMaxDiskSize};
   // Extents up to this sequence are left out.
-  uint64_t after_sequence = 0;
+  Sequence after_sequence;
   // Kept between one block and kMaxRecordPayloadSize. With 0, only the index is read, and there is no
   // payload.
   uint64_t max_data_size = 0;
+  // A bulk class waits for its share of the device.
+  wire::TrafficClass traffic_class = wire::TRAFFIC_CLASS_REPAIR;
 };
 
 struct CorruptBlock {
@@ -148,8 +153,12 @@ struct EngineStatistics {
   uint64_t read_bytes = 0;
   uint64_t device_written_bytes = 0;
   uint64_t relocated_bytes = 0;
+  uint64_t defragmented_bytes = 0;
   uint64_t checkpoint_count = 0;
   uint64_t checksum_error_count = 0;
+  // Of the operations of each class: until the write of their batch starts, and from then until it completes.
+  std::array<Histogram, wire::TrafficClass_ARRAYSIZE> queue_latencies{};
+  std::array<Histogram, wire::TrafficClass_ARRAYSIZE> write_latencies{};
 };
 
 }  // namespace handoff::engine

@@ -3,10 +3,10 @@
 #include <gmock/gmock.h>
 
 #include "controller/catalog/catalog.h"
-#include "repair/repair.h"
-#include "tests/simulator/assertions.h"
-#include "tests/support_cluster/simulated_storage.h"
-#include "tests/support_controller/memory_metadata_store.h"
+#include "replication/repair/repair.h"
+#include "tests/support/cluster/simulated_storage.h"
+#include "tests/support/controller/memory_metadata_store.h"
+#include "tests/support/simulator/assertions.h"
 
 namespace handoff::controller {
 namespace {

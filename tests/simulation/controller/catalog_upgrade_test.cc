@@ -3,10 +3,10 @@
 #include <gmock/gmock.h>
 
 #include "controller/state/record_keys.h"
-#include "repair/repair.h"
-#include "tests/simulator/assertions.h"
-#include "tests/support_cluster/simulated_storage.h"
-#include "tests/support_controller/simulated_controllers.h"
+#include "replication/repair/repair.h"
+#include "tests/support/cluster/simulated_storage.h"
+#include "tests/support/controller/simulated_controllers.h"
+#include "tests/support/simulator/assertions.h"
 
 namespace handoff::sim {
 namespace {

@@ -1,8 +1,8 @@
 // Cases in which the outcome of a command does not match its effect, or the command has no outcome.
 
 #include "tests/simulation/controller/ownership_test.h"
-#include "tests/simulator/socket_table.h"
 #include "tests/support/known_bug.h"
+#include "tests/support/simulator/network/socket_table.h"
 
 namespace handoff::sim {
 namespace {

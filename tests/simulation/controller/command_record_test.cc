@@ -1,6 +1,6 @@
 // A command ID is executed at most once, and its outcome can be read afterwards.
 
-#include "controller/operations/command_runner.h"
+#include "controller/vm/command_runner.h"
 #include "tests/simulation/controller/ownership_test.h"
 
 namespace handoff::sim {

@@ -2,11 +2,11 @@
 
 #include <google/protobuf/text_format.h>
 
-#include "common/log.h"
-#include "controller/state/replica_placement.h"
-#include "nbd/client.h"
+#include "base/common/log.h"
+#include "controller/placement/replica_placement.h"
+#include "host/nbd/client.h"
 #include "protocol/catalog_ids.h"
-#include "repair/repair.h"
+#include "replication/repair/repair.h"
 
 namespace handoff::sim {
 
@@ -35,7 +35,8 @@ ControllerTest::ControllerTest(FleetOptions options)
                                          .labels = {{"rack", std::to_string(index / 2)}},
                                          .vm_memory_capacity_bytes = options.vm_memory_capacities[index],
                                          .max_vm_count = options.max_vm_count,
-                                         .create_hypervisors = create_hypervisors});
+                                         .create_hypervisors = create_hypervisors},
+                       options.host_bytes_per_second);
   }
   simulation.run_for(1500ms);
   if (options.server_count >= controller::kReplicaCount) {
@@ -120,12 +121,12 @@ bool ControllerTest::is_running_as_recorded(const std::string& name) {
          guests.running_guests.find(name)->second.host_name == vm.host();
 }
 
-v1::Drain ControllerTest::wait_for_drain(uint64_t drain_id) {
+v1::Drain ControllerTest::wait_for_drain(DrainId drain_id) {
   return call<v1::Drain>("GetDrain", fmt::format("id: {} wait_ns: 60000000000", drain_id));
 }
 
 v1::Drain ControllerTest::run_drain(const std::string& request_text) {
-  return wait_for_drain(call<v1::Drain>("StartDrain", request_text).id());
+  return wait_for_drain(DrainId(call<v1::Drain>("StartDrain", request_text).id()));
 }
 
 SimulatedControllers::Messages ControllerTest::encode_import(const std::string& name, uint64_t size,

@@ -3,10 +3,10 @@
 #include <gmock/gmock.h>
 
 #include "tests/simulation/controller/idle_hypervisor.h"
-#include "tests/simulator/assertions.h"
-#include "tests/support_cluster/simulated_storage.h"
-#include "tests/support_controller/simulated_controllers.h"
-#include "tests/support_fleet/simulated_host.h"
+#include "tests/support/cluster/simulated_storage.h"
+#include "tests/support/controller/simulated_controllers.h"
+#include "tests/support/fleet/simulated_host.h"
+#include "tests/support/simulator/assertions.h"
 
 namespace handoff::sim {
 
@@ -14,13 +14,19 @@ struct FleetOptions {
   size_t host_count = 4;
   size_t server_count = 3;
   uint64_t max_vm_count = 0;
-  uint64_t seed = 1;
+  uint64_t seed = get_seed();
   // By host index. The other hosts have no limit.
   std::vector<uint64_t> vm_memory_capacities;
+<<<<<<< released
   // Of each storage server.
   size_t shard_count = 1;
   // Of the storage servers and the hosts.
   wire::Platform platform = wire::PLATFORM_PHYSICAL;
+||||||| 3101ec1
+=======
+  // Of each host's link. 0 is unlimited.
+  uint64_t host_bytes_per_second = 0;
+>>>>>>> f59c5a9
 };
 
 // Production controllers, hosts and storage servers. Host i is "host-i" and has the label rack=<i / 2>.
@@ -75,7 +81,7 @@ class ControllerTest : public testing::Test {
   v1::Host get_host(const std::string& name) { return call<v1::Host>("GetHost", "name: '" + name + "'"); }
   // Whether exactly one copy of the VM runs, on the host that the controller names.
   bool is_running_as_recorded(const std::string& name);
-  v1::Drain wait_for_drain(uint64_t drain_id);
+  v1::Drain wait_for_drain(DrainId drain_id);
   v1::Drain run_drain(const std::string& request_text);
 
   // The key of `chunks` is the offset.

@@ -1,6 +1,6 @@
 #include "controller/state/record_keys.h"
 #include "tests/simulation/controller/controller_test.h"
-#include "tests/support_controller/restore_check.h"
+#include "tests/support/controller/restore_check.h"
 
 namespace handoff::sim {
 namespace {
@@ -30,7 +30,6 @@ class CordonTest : public ControllerTest {
     return {host.cordon_owners().begin(), host.cordon_owners().end()};
   }
 
- private:
   uint64_t revision_ = 0;
 };
 
@@ -64,6 +63,7 @@ TEST_F(CordonTest, RolloutRemovesOnlyItsOwnCordon) {
       is_refused("StartDrain", "hosts: 'host-0' rollout: 'night'", kFailedPrecondition, "not cordoned"));
 }
 
+<<<<<<< released
 TEST_F(CordonTest, DrainThatTheOperatorJoinsIsNoLongerTheRollouts) {
   create_vms("host-0", 4);
   put_rollout("DRAINING");
@@ -75,6 +75,23 @@ TEST_F(CordonTest, DrainThatTheOperatorJoinsIsNoLongerTheRollouts) {
   EXPECT_EQ(call<v1::Drain>("GetDrain", "id: 1").request().rollout(), "");
 }
 
+||||||| 3101ec1
+=======
+TEST_F(CordonTest, RolloutRemovesACordonThatIsNewerThanItsRestoredRecord) {
+  put_rollout("PENDING");
+  const auto backup = controllers.get_store().create_backup();
+  const uint64_t backup_revision = revision_;
+  put_rollout("EXECUTING");
+  simulation.run_for(2s);
+  restore_backup(backup);
+  simulation.run_for(10s);
+  ASSERT_THAT(list_owners(), ElementsAre("night"));
+  revision_ = backup_revision;
+  put_rollout("DONE");
+  EXPECT_THAT(list_owners(), IsEmpty());
+}
+
+>>>>>>> f59c5a9
 TEST_F(CordonTest, CordonOfAFailedHostPassesToTheOperator) {
   const std::function<void()> releases[] = {[&] { put_rollout("SKIPPED"); },
                                             [&] { put_rollout("FAILED", "is_cancelled: true"); }};

@@ -1,5 +1,5 @@
 #include "tests/simulation/controller/ownership_test.h"
-#include "tests/support_controller/restore_check.h"
+#include "tests/support/controller/restore_check.h"
 
 namespace handoff::sim {
 namespace {

@@ -1,7 +1,7 @@
 // Drains that compete for capacity or slots, and commands that arrive during a drain.
 
-#include "protocol/host_methods.h"
-#include "protocol/report_methods.h"
+#include "protocol/methods/host_methods.h"
+#include "protocol/methods/report_methods.h"
 #include "tests/simulation/controller/controller_test.h"
 
 namespace handoff::sim {
@@ -84,7 +84,7 @@ TEST_F(DrainContentionTest, StopAndDeleteCancelTheMigration) {
   EXPECT_EQ(call<v1::Vm>("StopVm", "name: 'host-0.0'").state(), v1::VM_STATE_STOPPED);
   call("DeleteVm", "name: 'host-0.1'");
   EXPECT_TRUE(guests.running_guests.empty());
-  EXPECT_EQ(wait_for_drain(1).state(), v1::DRAIN_STATE_COMPLETED);
+  EXPECT_EQ(wait_for_drain(DrainId(1)).state(), v1::DRAIN_STATE_COMPLETED);
   EXPECT_EQ(get_first_migration().reason(), "the VM is being stopped");
 }
 
@@ -147,7 +147,7 @@ TEST_F(DrainContentionTest, TimeoutEndsADrainWhoseMigrationHasNoOutcome) {
     co_return co_await client.call(wire::kReportHost, status, 1s);
   }));
   hosts[0].get_node().freeze();
-  const v1::Drain drain = wait_for_drain(1);
+  const v1::Drain drain = wait_for_drain(DrainId(1));
   EXPECT_EQ(drain.state(), v1::DRAIN_STATE_TIMED_OUT);
   EXPECT_LT(Duration(drain.elapsed_ns()), 21s);
   EXPECT_EQ(drain.migrations().active(), 1);
@@ -184,7 +184,7 @@ TEST_P(DrainCapacityTest, SeparateDrainsShareTheReservations) {
   create_sized_vms("host-1", {1, 1, 1, 1});
   call("StartDrain", "hosts: 'host-0' allowed_destinations: ['host-2', 'host-3'] max_per_source: 1");
   EXPECT_EQ(run_drain("hosts: 'host-1'").state(), v1::DRAIN_STATE_COMPLETED);
-  EXPECT_EQ(wait_for_drain(1).state(), v1::DRAIN_STATE_COMPLETED);
+  EXPECT_EQ(wait_for_drain(DrainId(1)).state(), v1::DRAIN_STATE_COMPLETED);
 }
 
 TEST_P(DrainCapacityTest, VmThatFitsNowhereBlocksNoOther) {
@@ -194,7 +194,7 @@ TEST_P(DrainCapacityTest, VmThatFitsNowhereBlocksNoOther) {
   EXPECT_EQ(drain.hosts(0).blockers(0).name(), "host-0.0");
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, DrainCapacityTest, testing::Range<uint64_t>(1, 7));
+INSTANTIATE_TEST_SUITE_P(Seeds, DrainCapacityTest, testing::ValuesIn(list_seeds(6)));
 
 }  // namespace
 }  // namespace handoff::sim

@@ -1,4 +1,4 @@
-#include "protocol/host_methods.h"
+#include "protocol/methods/host_methods.h"
 #include "tests/simulation/controller/controller_test.h"
 
 namespace handoff::sim {
@@ -85,7 +85,7 @@ TEST_F(DrainTest, SharesScarceDestinationSlotsBetweenSources) {
     EXPECT_EQ(drain.hosts(0).active_migration_count(), 1);
     EXPECT_EQ(drain.hosts(1).active_migration_count(), 1);
   }
-  EXPECT_EQ(wait_for_drain(1).state(), v1::DRAIN_STATE_COMPLETED);
+  EXPECT_EQ(wait_for_drain(DrainId(1)).state(), v1::DRAIN_STATE_COMPLETED);
   EXPECT_THAT(list_vm_counts(), testing::ElementsAre(0, 0, 0, 0, 12));
 }
 
@@ -97,8 +97,8 @@ TEST_F(DrainTest, StaggersTheStartsOfAWave) {
   const auto migrations = call<v1::MigrationList>("ListMigrations").migrations();
   ASSERT_EQ(migrations.size(), 12);
   for (int index = 1; index < migrations.size(); ++index) {
-    EXPECT_NEAR(std::abs(migrations[index].start_time_ns() - migrations[index - 1].start_time_ns()), 25e6,
-                1e6);
+    EXPECT_NEAR(std::abs(migrations[index].start_time_ns() - migrations[index - 1].start_time_ns()), 10e6,
+                0.4e6);
   }
 }
 
@@ -140,8 +140,8 @@ TEST_F(DrainConcurrencyTest, ExplicitLimitCountsIdleMigrations) {
   EXPECT_EQ(count_concurrent_migrations(0, "hosts: 'host-0' max_per_source: 10"), 10);
 }
 
-TEST_F(DrainConcurrencyTest, BandwidthLimitFixesTheConcurrency) {
-  EXPECT_EQ(count_concurrent_migrations(0, "hosts: 'host-0' max_bytes_per_second: 1000000"), 8);
+TEST_F(DrainConcurrencyTest, BandwidthLimitDoesNotLowerTheConcurrency) {
+  EXPECT_EQ(count_concurrent_migrations(0, "hosts: 'host-0' max_bytes_per_second: 1000000"), 32);
 }
 
 TEST_F(DrainTest, FillsPreferredDestinationsFirstAndSkipsCordonedAndDownHosts) {
@@ -222,6 +222,28 @@ TEST_F(DrainTest, FrozenHostDelaysNoOtherAndIsNotSafeToReboot) {
   EXPECT_LT(Duration(drain.hosts(1).end_time_ns() - drain.start_time_ns()), 200ms);
 }
 
+TEST_F(DrainTest, CountsTheVmsOfACrashedSourceAsCrashedAndNotAsMoved) {
+  create_vms("host-0", 6);
+  call("StartDrain", "hosts: 'host-0' max_per_source: 1");
+  simulation.run_for(250ms);
+  hosts[0].get_node().cut_power();
+  restart_leader();
+  const v1::Drain drain = wait_for_drain(DrainId(1));
+  EXPECT_EQ(drain.remaining_vm_count(), 0);
+  EXPECT_EQ(drain.moved_vm_count(), 2);
+  EXPECT_EQ(drain.crashed_vm_count(), 4);
+}
+
+TEST_F(DrainTest, CountsAStoppedVmAsNeitherMovedNorCrashed) {
+  create_vms("host-0", 2);
+  create_vm("last", "host-0");
+  call("StartDrain", "hosts: 'host-0' max_per_source: 1");
+  call("StopVm", "name: 'last'");
+  const v1::Drain drain = wait_for_drain(DrainId(1));
+  EXPECT_EQ(drain.moved_vm_count(), 2);
+  EXPECT_EQ(drain.crashed_vm_count(), 0);
+}
+
 TEST_F(DrainTest, AlsoMovesAVmThatWasArrivingAtTheStart) {
   create_vm("vm", "host-1");
   call("MigrateVm", "name: 'vm' destination_host: 'host-0'");
@@ -238,7 +260,7 @@ TEST_F(DrainTest, ContinuesOnTheStandbyAfterTheLeaderDies) {
   EXPECT_TRUE(is_refused("StartDrain", "hosts: ['host-0', 'host-1']", kFailedPrecondition, "drain 1"));
   EXPECT_TRUE(is_refused("UncordonHost", "name: 'host-0'", kFailedPrecondition, "drain 1"));
   controllers.get_node(*controllers.find_leader()).cut_power();
-  const v1::Drain drain = wait_for_drain(1);
+  const v1::Drain drain = wait_for_drain(DrainId(1));
   EXPECT_EQ(drain.state(), v1::DRAIN_STATE_COMPLETED);
   EXPECT_EQ(drain.migrations().completed(), 10);
 }
@@ -250,7 +272,7 @@ TEST_F(DrainTest, StaysCancelledAfterAFailover) {
   call("CancelDrain", "id: 1");
   restart_leader();
   simulation.run_for(30s);
-  const v1::Drain drain = wait_for_drain(1);
+  const v1::Drain drain = wait_for_drain(DrainId(1));
   EXPECT_EQ(drain.state(), v1::DRAIN_STATE_CANCELLED);
   EXPECT_EQ(drain.migrations().cancelled(), 2);
   EXPECT_EQ(get_host("host-0").vm_count(), 4);

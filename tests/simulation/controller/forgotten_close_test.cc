@@ -1,6 +1,6 @@
 // A forced recovery while a host is stopping a VM that a restored etcd backup shows as stopped.
 
-#include "nbd/client.h"
+#include "host/nbd/client.h"
 #include "tests/simulation/controller/separate_catalog_test.h"
 
 namespace handoff::sim {

@@ -1,6 +1,6 @@
 // A forced recovery of an ownership log whose surviving replica, like the catalog, lacks the last takeover.
 
-#include "protocol/host_methods.h"
+#include "protocol/methods/host_methods.h"
 #include "tests/simulation/controller/separate_catalog_test.h"
 
 namespace handoff::sim {

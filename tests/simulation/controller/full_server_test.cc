@@ -1,5 +1,5 @@
 #include "protocol/catalog_ids.h"
-#include "repair/repair.h"
+#include "replication/repair/repair.h"
 #include "tests/simulation/controller/controller_test.h"
 
 namespace handoff::sim {

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "hypervisor/hypervisor.h"
-#include "tests/simulator/simulation.h"
+#include "host/hypervisor/hypervisor.h"
+#include "tests/support/simulator/simulation.h"
 
 namespace handoff::sim {
 

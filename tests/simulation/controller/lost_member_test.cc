@@ -1,7 +1,7 @@
 // What is kept, and what is reported, when members are lost for good or return after their replacement.
 
-#include "protocol/repair_methods.h"
-#include "repair/replica_calls.h"
+#include "protocol/methods/repair_methods.h"
+#include "replication/repair/replica_calls.h"
 #include "tests/simulation/controller/separate_catalog_test.h"
 
 namespace handoff::sim {

@@ -1,6 +1,6 @@
 #include "controller/state/record_keys.h"
-#include "repair/repair.h"
-#include "replication/ownership_group.h"
+#include "ownership/ownership_group.h"
+#include "replication/repair/repair.h"
 #include "tests/simulation/controller/controller_test.h"
 
 namespace handoff::sim {
@@ -42,11 +42,11 @@ class OwnershipLogDeletionTest : public ControllerTest, public testing::WithPara
   }
 
   // Returns the highest epoch of which a quorum of the ownership log has a record.
-  uint64_t get_record_epoch() {
-    std::vector<uint64_t> epochs;
+  Epoch get_record_epoch() {
+    std::vector<Epoch> epochs;
     for (size_t index = 0; index < storage.get_server_count(); ++index) {
-      const auto response = storage.probe_replica(index, layout.ownership_log().log_id());
-      epochs.push_back(get_value(response).state().last().epoch());
+      const auto response = storage.probe_replica(index, LogId(layout.ownership_log().log_id()));
+      epochs.push_back(Epoch(get_value(response).state().last().epoch()));
     }
     std::ranges::sort(epochs);
     return epochs[1];
@@ -55,8 +55,8 @@ class OwnershipLogDeletionTest : public ControllerTest, public testing::WithPara
   void start_delayed_takeover() {
     delayed_node.spawn([this](Runtime& runtime) -> Task<> {
       replication::StoragePool pool(runtime, "delayed");
-      replication::OwnershipGroup group(pool, layout);
-      std::ignore = co_await group.acquire(wire::OPEN_MODE_TAKEOVER_IF_EXPIRED);
+      ownership::OwnershipGroup group(pool, layout);
+      std::ignore = co_await group.acquire_ownership(wire::OPEN_MODE_TAKEOVER_IF_EXPIRED);
       while (true) {
         last_serving_time = group.can_serve() ? simulation.get_elapsed_time() : last_serving_time;
         co_await sleep_for(10ms);
@@ -66,7 +66,7 @@ class OwnershipLogDeletionTest : public ControllerTest, public testing::WithPara
 
   // Freezes the delayed host between the commit of its ownership record and its fence of the data log.
   uint64_t commit_delayed_record() {
-    const uint64_t controller_epoch = get_record_epoch();
+    const Epoch controller_epoch = get_record_epoch();
     start_delayed_takeover();
     for (int step_count = 0; get_record_epoch() == controller_epoch && step_count < 1000; ++step_count) {
       delayed_node.thaw();
@@ -80,7 +80,7 @@ class OwnershipLogDeletionTest : public ControllerTest, public testing::WithPara
 
   void delete_first_replica() {
     ASSERT_OK(storage.get_admin_node().run(repair::remove_replica(
-        storage.get_admin_pool(), storage.get_server(0), layout.ownership_log().log_id(), 0)));
+        storage.get_admin_pool(), storage.get_server(0), LogId(layout.ownership_log().log_id()), 0)));
   }
 
   v1::Attachment attach_new_owner() {
@@ -92,7 +92,7 @@ class OwnershipLogDeletionTest : public ControllerTest, public testing::WithPara
     return attachment;
   }
 
-  void check_new_owner(const v1::Attachment& attachment, uint64_t delayed_epoch) {
+  void check_new_owner(const v1::Attachment& attachment, Epoch delayed_epoch) {
     EXPECT_GT(attachment.epoch(), delayed_epoch);
     delayed_node.thaw();
     simulation.run_for(5s);
@@ -111,7 +111,7 @@ TEST_P(OwnershipLogDeletionTest, ResumedDeletionExceedsTheDelayedEpoch) {
   start_deletion();
   abandon_command();
   simulation.run_for(10s);
-  const uint64_t delayed_epoch = commit_delayed_record();
+  const Epoch delayed_epoch{commit_delayed_record()};
   check_new_owner(attach_new_owner(), delayed_epoch);
 }
 
@@ -119,7 +119,7 @@ TEST_P(OwnershipLogDeletionTest, PartialDeletionExceedsTheDelayedEpoch) {
   start_deletion();
   abandon_command();
   simulation.run_for(10s);
-  const uint64_t delayed_epoch = commit_delayed_record();
+  const Epoch delayed_epoch{commit_delayed_record()};
   delete_first_replica();
   check_new_owner(attach_new_owner(), delayed_epoch);
 }
@@ -129,7 +129,7 @@ TEST_P(OwnershipLogDeletionTest, DeletionThatOutlastsItsLeaseExceedsTheDelayedEp
   Node& leader = controllers.get_node(*controllers.find_leader());
   simulation.get_topology().partition_nodes({&leader}, storage.get_nodes());
   simulation.run_for(3500ms);
-  const uint64_t delayed_epoch = commit_delayed_record();
+  const Epoch delayed_epoch{commit_delayed_record()};
   simulation.get_topology().heal_partitions();
   ASSERT_TRUE(wait_until([&] { return try_call("GetVm", "name: 'vm'") && is_running_as_recorded("vm"); }));
   check_new_owner(call<v1::Disk>("GetDisk", "name: 'd'").owner(), delayed_epoch);
@@ -162,7 +162,7 @@ TEST_P(OwnershipLogDeletionTest, PartialDeletionWaitsForTheDelayedLease) {
   EXPECT_LT(last_serving_time, attach_time);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, OwnershipLogDeletionTest, testing::Range<uint64_t>(1, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, OwnershipLogDeletionTest, testing::ValuesIn(list_seeds(3)));
 
 }  // namespace
 }  // namespace handoff::sim

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "controller/state/record_keys.h"
-#include "nbd/client.h"
+#include "host/nbd/client.h"
 #include "tests/simulation/controller/controller_test.h"
 
 namespace handoff::sim {

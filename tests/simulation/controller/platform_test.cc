@@ -1,7 +1,7 @@
 // What the controller does on virtual servers, and that no clock affects the trust in a replica.
 
 #include "tests/simulation/controller/storage_pool_test.h"
-#include "tests/support_cluster/machine_snapshot.h"
+#include "tests/support/cluster/machine_snapshot.h"
 
 namespace handoff::sim {
 namespace {

@@ -1,6 +1,6 @@
 // How the controller ends quarantines, and what waits for a replica that may know more.
 
-#include "nbd/client.h"
+#include "host/nbd/client.h"
 #include "protocol/witnesses.h"
 #include "tests/simulation/controller/storage_pool_test.h"
 
@@ -141,7 +141,7 @@ TEST_F(QuarantineRecoveryTest, RebootedServerIsConfirmedWhileAllMembersAreUp) {
 }
 
 TEST_F(QuarantineRecoveryTest, RolledBackServerIsReinstatedInPlace) {
-  const uint64_t server_id = storage.get_server(0).server_id();
+  const ServerId server_id{storage.get_server(0).server_id()};
   const DiskSnapshot snapshot = storage.get_node(0).get_disk().take_snapshot();
   call("CreateDisk", "name: 'forgotten' size: 1048576");
   write_block('b');

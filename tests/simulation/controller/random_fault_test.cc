@@ -1,6 +1,7 @@
 #include <random>
 
 #include "tests/simulation/controller/controller_test.h"
+#include "tests/support/simulator/seeds.h"
 
 namespace handoff::sim {
 namespace {
@@ -16,6 +17,8 @@ class RandomFaultTest : public testing::WithParamInterface<uint64_t>, public Con
       : ControllerTest({.host_count = kHostCount, .server_count = kServerCount, .seed = GetParam()}) {
     guests.simulation = &simulation;
   }
+
+  void run_commands_and_verify(bool should_resize_disks);
 
   size_t draw_index(size_t count) { return random_() % count; }
 
@@ -94,7 +97,7 @@ class RandomFaultTest : public testing::WithParamInterface<uint64_t>, public Con
   std::mt19937_64 random_{GetParam()};
 };
 
-TEST_P(RandomFaultTest, ConvergesWithoutLosingDataOrLeakingReplicas) {
+void RandomFaultTest::run_commands_and_verify(bool should_resize_disks) {
   const Chunks data{{0, std::string(512, 'x')}};
   for (size_t index = 0; index < kVmCount; ++index) {
     const std::string name = create_vm(fmt::format("vm-{}", index), "").name();
@@ -102,6 +105,10 @@ TEST_P(RandomFaultTest, ConvergesWithoutLosingDataOrLeakingReplicas) {
   }
   for (int step = 0; step < 400; ++step) {
     start_random_command();
+    if (should_resize_disks && draw_index(3) == 0) {
+      start_call("ResizeDisk",
+                 fmt::format("name: 'vm-{}' size: {}", draw_index(kVmCount), (step + 2) * kGiB));
+    }
     simulation.run_for(1us * draw_index(10'000));
     if (draw_index(6) == 0) {
       inject_random_fault();
@@ -124,6 +131,10 @@ TEST_P(RandomFaultTest, ConvergesWithoutLosingDataOrLeakingReplicas) {
       EXPECT_FALSE(guests.running_guests.contains(name)) << name;
     }
     EXPECT_EQ(export_volume("disk: '" + name + "'"), data) << name;
+    const auto disk = should_resize_disks ? call<v1::Disk>("GetDisk", request) : v1::Disk();
+    if (!disk.owner().nbd_uri().empty()) {
+      EXPECT_OK(write_disk(disk.owner(), disk.size() - kSectorSize, data.at(0))) << name;
+    }
     call(vm ? "DeleteVm" : "DetachDisk", request);
     call("DeleteDisk", request);
   }
@@ -135,12 +146,15 @@ TEST_P(RandomFaultTest, ConvergesWithoutLosingDataOrLeakingReplicas) {
   }
 }
 
-uint64_t get_seed_count() {
-  const char* text = std::getenv("HANDOFF_SEED_COUNT");
-  return text == nullptr ? 10 : std::stoull(text);
+TEST_P(RandomFaultTest, ConvergesWithoutLosingDataOrLeakingReplicas) {
+  run_commands_and_verify(/*should_resize_disks=*/false);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, testing::Range<uint64_t>(0, get_seed_count()));
+TEST_P(RandomFaultTest, OwnersReachTheRecordedSizesOfResizedDisks) {
+  run_commands_and_verify(/*should_resize_disks=*/true);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, testing::ValuesIn(list_seeds(10)));
 
 }  // namespace
 }  // namespace handoff::sim

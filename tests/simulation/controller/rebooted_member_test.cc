@@ -1,8 +1,8 @@
 // What the controller contributes when a member has rebooted.
 
-#include "protocol/controller_client.h"
-#include "protocol/host_methods.h"
-#include "protocol/report_methods.h"
+#include "protocol/methods/controller_client.h"
+#include "protocol/methods/host_methods.h"
+#include "protocol/methods/report_methods.h"
 #include "tests/simulation/controller/repair_test.h"
 
 namespace handoff::sim {

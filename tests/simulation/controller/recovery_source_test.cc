@@ -1,6 +1,6 @@
 // Which replicas `handoff storage recover` uses, and what it reports about their data.
 
-#include "repair/replica_calls.h"
+#include "replication/repair/replica_calls.h"
 #include "tests/simulation/controller/separate_catalog_test.h"
 
 namespace handoff::sim {

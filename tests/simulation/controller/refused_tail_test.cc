@@ -1,6 +1,6 @@
 // One server has stored records that the two others, which are full, have refused.
 
-#include "nbd/client.h"
+#include "host/nbd/client.h"
 #include "tests/simulation/controller/repair_test.h"
 
 namespace handoff::sim {

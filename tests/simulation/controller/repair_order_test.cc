@@ -1,6 +1,6 @@
 // A repair waits for no less urgent one, and repeats no failed choice.
 
-#include "nbd/client.h"
+#include "host/nbd/client.h"
 #include "tests/simulation/controller/repair_test.h"
 
 namespace handoff::sim {

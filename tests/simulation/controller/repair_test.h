@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/file_util.h"
+#include "base/io/file_util.h"
 #include "tests/simulation/controller/storage_pool_test.h"
 
 namespace handoff::sim {

@@ -1,6 +1,6 @@
 // After a restore beside lost or emptied data servers, the runbook's commands lead to a healthy pool.
 
-#include "repair/forced_recovery.h"
+#include "replication/repair/forced_recovery.h"
 #include "tests/simulation/controller/separate_catalog_test.h"
 
 namespace handoff::sim {

@@ -2,7 +2,7 @@
 
 #include "protocol/limits.h"
 #include "tests/simulation/controller/ownership_test.h"
-#include "tests/support_controller/restore_check.h"
+#include "tests/support/controller/restore_check.h"
 
 namespace handoff::sim {
 namespace {

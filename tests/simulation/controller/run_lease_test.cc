@@ -1,4 +1,4 @@
-#include "io/file_util.h"
+#include "base/io/file_util.h"
 #include "tests/simulation/controller/ownership_test.h"
 #include "tests/support/require_success.h"
 

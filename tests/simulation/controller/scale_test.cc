@@ -1,5 +1,5 @@
-#include "common/log.h"
-#include "io/combinators.h"
+#include "base/common/log.h"
+#include "base/io/combinators.h"
 #include "tests/simulation/controller/controller_test.h"
 
 namespace handoff::sim {

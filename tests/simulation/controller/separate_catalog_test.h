@@ -1,7 +1,7 @@
 #pragma once
 
 #include "tests/simulation/controller/repair_test.h"
-#include "tests/support_controller/restore_check.h"
+#include "tests/support/controller/restore_check.h"
 
 namespace handoff::sim {
 

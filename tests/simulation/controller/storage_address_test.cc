@@ -63,7 +63,7 @@ TEST_F(StorageAddressTest, AServerLearnsTheMoveOfAPeerThatItMissed) {
   restart_leader();
   storage.restart_server(0);
   simulation.run_for(10s);
-  const uint64_t log_id = call<v1::Disk>("GetDisk", "name: 'd'").layout().disks(0).overlay().logs(0).log_id();
+  const LogId log_id{call<v1::Disk>("GetDisk", "name: 'd'").layout().disks(0).overlay().logs(0).log_id()};
   EXPECT_THAT(get_value(storage.probe_replica(0, log_id)).state().membership().DebugString(),
               testing::HasSubstr("storage-1:7001"));
 }

@@ -1,9 +1,9 @@
 // Second daemons, copied directories and directories of other clusters.
 
-#include "io/file_util.h"
+#include "base/io/file_util.h"
 #include "protocol/witnesses.h"
 #include "tests/simulation/controller/storage_pool_test.h"
-#include "tests/support_cluster/stray_server.h"
+#include "tests/support/cluster/stray_server.h"
 
 namespace handoff::sim {
 namespace {
@@ -173,7 +173,7 @@ TEST_F(StorageIdentityTest, ControllerIgnoresAHostOfAnotherCluster) {
 }
 
 TEST_F(StorageIdentityTest, EmptyEtcdLearnsTheClusterIdFromStorage) {
-  const uint64_t cluster_id = get_server(0).status().cluster_id();
+  const ClusterId cluster_id{get_server(0).status().cluster_id()};
   ASSERT_NE(cluster_id, 0);
   restore_backup({});
   simulation.run_for(20s);

@@ -1,5 +1,5 @@
 #include "tests/simulation/controller/controller_test.h"
-#include "tests/support_controller/restore_check.h"
+#include "tests/support/controller/restore_check.h"
 
 namespace handoff::sim {
 namespace {
@@ -82,7 +82,7 @@ TEST_F(StorageMaintenanceTest, ReplacesADownServerOnlyAfterTheTimeout) {
 
 TEST_F(StorageMaintenanceTest, RebuildsAServerThatReturnsEmpty) {
   create_disks();
-  const uint64_t old_server_id = get_server(0).status().server().server_id();
+  const ServerId old_server_id{get_server(0).status().server().server_id()};
   storage.get_node(0).kill();
   storage.get_node(0).get_disk().wipe();
   storage.restart_server(0);
@@ -184,7 +184,7 @@ TEST_F(StorageMaintenanceTest, RestoredBackupKeepsEveryVmAndAllData) {
   call("AttachDisk", "name: 'old' host: 'host-0'");
   const auto backup = controllers.get_store().create_backup();
 
-  const uint64_t migration_id = call<v1::Migration>("MigrateVm", "name: 'moved'").id();
+  const MigrationId migration_id{call<v1::Migration>("MigrateVm", "name: 'moved'").id()};
   call("StartVm", "name: 'started'");
   call("DetachDisk", "name: 'old'");
   call("CreateVm", "spec { name: 'regrouped' workload {} } disks: 'old'");

@@ -1,8 +1,8 @@
 // An etcd backup that is older than what happened to logs and servers, or no backup at all.
 
 #include "controller/state/record_keys.h"
-#include "repair/repair.h"
-#include "repair/replica_calls.h"
+#include "replication/repair/repair.h"
+#include "replication/repair/replica_calls.h"
 #include "tests/simulation/controller/separate_catalog_test.h"
 
 namespace handoff::sim {

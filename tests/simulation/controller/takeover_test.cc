@@ -73,7 +73,7 @@ TEST_F(TakeoverTest, HostGetsAGracePeriodAfterAnOutageThatIncludedEtcd) {
 
 TEST_F(TakeoverTest, SourceGetsAGracePeriodAfterItsDestinationHasGivenUp) {
   call("MigrateVm",
-       "name: 'host-0' destination_host: 'host-1' options { needs_two_steps: true pause_deadline_ns: "
+       "name: 'host-0' destination_host: 'host-1' options { pause_deadline_ns: "
        "2000000000 hold_phase: MIGRATION_PHASE_COMMIT hold_duration_ns: 1000000000 }");
   simulation.run_for(500ms);
   isolate_hosts(hosts.size());

@@ -1,7 +1,7 @@
 // The result of a command matches its effect, also if its host is slow, or reports but cannot be reached.
 
 #include "tests/simulation/controller/ownership_test.h"
-#include "tests/simulator/socket_table.h"
+#include "tests/support/simulator/network/socket_table.h"
 
 namespace handoff::sim {
 namespace {

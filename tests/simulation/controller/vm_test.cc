@@ -1,9 +1,9 @@
 #include "protocol/catalog_ids.h"
-#include "protocol/host_methods.h"
 #include "protocol/membership.h"
-#include "protocol/report_methods.h"
-#include "protocol/storage_methods.h"
-#include "repair/repair.h"
+#include "protocol/methods/host_methods.h"
+#include "protocol/methods/report_methods.h"
+#include "protocol/methods/storage_methods.h"
+#include "replication/repair/repair.h"
 #include "tests/simulation/controller/controller_test.h"
 
 namespace handoff::sim {
@@ -109,7 +109,7 @@ TEST_F(VmTest, DelayedCommandCannotAcquireThePreviousGroupOfADisk) {
 TEST_F(VmTest, ListsInPages) {
   for (const char* name : {"a", "b", "c"}) {
     call("PutRollout",
-         fmt::format("rollout {{ name: '{}' command: '{}' }}", name, std::string(600 * kKiB, 'x')));
+         fmt::format("rollout {{ name: '{}' command: '{}' }}", name, std::string(75 * kKiB, 'x')));
   }
   EXPECT_EQ(call<v1::RolloutList>("ListRollouts").next_page_token(), "b");
   const auto last_page = call<v1::RolloutList>("ListRollouts", "page_token: 'b'");
@@ -176,7 +176,7 @@ TEST_F(VmTest, RestartsTheVmsOfACrashedHostOnItsNextIncarnation) {
 }
 
 TEST_F(VmTest, KeepsAVmWhoseHostIsPartitionedOnlyFromTheControllers) {
-  const uint64_t epoch = create_vm("vm", "host-0").epoch();
+  const Epoch epoch{create_vm("vm", "host-0").epoch()};
   simulation.get_topology().partition_nodes({&hosts[0].get_node()}, controllers.get_nodes());
   simulation.run_for(30s);
   EXPECT_EQ(get_vm("vm").state(), v1::VM_STATE_UNKNOWN);
@@ -216,7 +216,7 @@ TEST_F(VmTest, IgnoresAReportThatIsOlderThanACommand) {
   rpc::Client& host_client = storage.get_admin_pool().get_client({"host-0:7100", 0, {Role::kHost}});
   const auto old_status =
       get_value(storage.get_admin_node().run(host_client.call(wire::kGetHostStatus, {}, 1s)));
-  const uint64_t epoch = create_vm("vm", "host-0").epoch();
+  const Epoch epoch{create_vm("vm", "host-0").epoch()};
   hosts[0].get_node().run([&](Runtime& runtime) -> Task<> {
     rpc::Client client(runtime, leader);
     EXPECT_OK(co_await client.call(wire::kReportHost, old_status.message, 1s));

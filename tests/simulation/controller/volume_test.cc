@@ -11,6 +11,9 @@ class VolumeTest : public ControllerTest {
     call("CreateDisk", "name: 'd' " + options);
     return call<v1::Attachment>("AttachDisk", "name: 'd' host: 'host-0'");
   }
+  auto create_image() {
+    return controllers.call_leader("CreateImage", {encode_request("CreateImage", "name: 'copy' disk: 'd'")});
+  }
   bool has_no_replicas() { return count_replicas(0) + count_replicas(1) + count_replicas(2) == 0; }
 
   const std::string block = std::string(4096, 'x');
@@ -38,6 +41,30 @@ TEST_F(VolumeTest, ExportsSparseDataOfTheLargestDisk) {
     ASSERT_OK(write_disk(attachment, offset, data));
   }
   EXPECT_EQ(export_volume("disk: 'd'"), expected);
+}
+
+TEST_F(VolumeTest, ExportOfASparseImageDoesNotVisitItsEmptySegments) {
+  const Chunks expected{{0, block}, {4 * kMiB - 512, block}, {5 * kTiB, block}, {16 * kTiB - 4096, block}};
+  import_image("base", 16 * kTiB, expected);
+  call("CreateDisk", "name: 'd' base_image: 'base'");
+  for (const char* request : {"image: 'base'", "disk: 'd'"}) {
+    const auto start_time = simulation.get_elapsed_time();
+    EXPECT_EQ(export_volume(request), expected);
+    EXPECT_LT(simulation.get_elapsed_time() - start_time, 1s);
+  }
+}
+
+// Each log answers with a prefix of another length.
+TEST_F(VolumeTest, ExportsAnImageWhoseLogsDifferInFragmentation) {
+  Chunks expected;
+  for (const uint64_t segment_index : {1, 3, 4, 8}) {
+    for (uint64_t index = 0; index < segment_index * 300; ++index) {
+      expected[segment_index * 4 * kMiB + index * 1536] = block.substr(0, 512);
+    }
+  }
+  expected[39 * kMiB] = block;
+  import_image("base", kGiB, expected);
+  EXPECT_TRUE(export_volume("image: 'base'") == expected);
 }
 
 TEST_F(VolumeTest, ExportsCloneOverItsBaseImage) {
@@ -77,6 +104,46 @@ TEST_F(VolumeTest, DeletesEveryReplicaAlsoOnAServerThatWasDown) {
   restart_leader();
   storage.restart_server(0);
   EXPECT_TRUE(wait_until([&] { return has_no_replicas(); }));
+}
+
+TEST_F(VolumeTest, ImageOfACloneOutlivesTheCloneAndItsBase) {
+  import_image("base", 9 * kMiB, {{0, std::string(8192, 'b')}, {8 * kMiB, block}});
+  const v1::Attachment attachment = create_attached_disk("size: 107374182400 base_image: 'base'");
+  ASSERT_OK(write_disk(attachment, 4096, block));
+  ASSERT_OK(write_disk(attachment, 99 * kGiB, block));
+  EXPECT_TRUE(is_refused("CreateImage", "name: 'copy' disk: 'd'", kFailedPrecondition, "host-0"));
+  call("DetachDisk", "name: 'd'");
+  EXPECT_TRUE(is_refused("CreateImage", "name: 'base' disk: 'd'", kAlreadyExists, "image base"));
+  EXPECT_TRUE(is_refused("CreateImage", "name: 'copy' disk: 'missing'", kNotFound, "missing"));
+  ASSERT_OK(simulation.run(create_image()));
+  call("DeleteDisk", "name: 'd'");
+  call("DeleteImage", "name: 'base'");
+  EXPECT_EQ(call<v1::Image>("GetImage", "name: 'copy'").size(), 100 * kGiB);
+  EXPECT_EQ(export_volume("image: 'copy'"),
+            (Chunks{{0, std::string(4096, 'b') + block}, {8 * kMiB, block}, {99 * kGiB, block}}));
+}
+
+TEST_F(VolumeTest, ImageOfAVmDiskNeedsAStoppedVm) {
+  create_vm("d", "host-0");
+  EXPECT_TRUE(is_refused("CreateImage", "name: 'copy' disk: 'd'", kFailedPrecondition, "stop the vm"));
+  call("StopVm", "name: 'd'");
+  EXPECT_OK(simulation.run(create_image()));
+}
+
+TEST_F(VolumeTest, AttachmentDuringTheCopyLeavesNoImage) {
+  const v1::Attachment attachment = create_attached_disk();
+  for (uint64_t offset = 0; offset < kGiB; offset += kMiB) {
+    ASSERT_OK(write_disk(attachment, offset, block));
+  }
+  call("DetachDisk", "name: 'd'");
+  const size_t replica_count = count_replicas(0);
+  simulation.get_default_node().spawn([&](Runtime&) -> Task<> {
+    co_await sleep_for(10ms);
+    EXPECT_OK(co_await call_async("AttachDisk", "name: 'd' host: 'host-0'"));
+  });
+  EXPECT_ERROR(simulation.run(create_image()), kFailedPrecondition);
+  EXPECT_TRUE(call<v1::ImageList>("ListImages").images().empty());
+  EXPECT_TRUE(wait_until([&] { return count_replicas(0) == replica_count; }));
 }
 
 TEST_F(VolumeTest, FailedImportLeavesNothing) {

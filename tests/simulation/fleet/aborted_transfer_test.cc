@@ -1,6 +1,6 @@
 // The requests of both hosts' clients around a handoff that does not complete.
 
-#include "nbd/client.h"
+#include "host/nbd/client.h"
 #include "tests/simulation/fleet/test_fleet.h"
 
 namespace handoff::sim {

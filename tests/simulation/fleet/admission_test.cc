@@ -19,7 +19,7 @@ class AdmissionTest : public testing::Test, protected TestFleet {
   // Half of the copy remains, which takes 1 s. The converge timeout is 2 s.
   uint64_t start_memory_copy() {
     vm.options.memory_size = 200 * 64 * kKiB;
-    const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_ADMIT, 1ms);
+    const MigrationId migration_id{hold_migration(vm, wire::MIGRATION_PHASE_ADMIT, 1ms)};
     simulation.run_for(1s);
     return migration_id;
   }
@@ -40,7 +40,7 @@ class AdmissionTest : public testing::Test, protected TestFleet {
 };
 
 TEST_F(AdmissionTest, MemoryCopyWaitsForTheEndOfAStorageOutage) {
-  const uint64_t migration_id = start_memory_copy();
+  const MigrationId migration_id{start_memory_copy()};
   freeze_quorum();
   EXPECT_FALSE(wait_until([&] { return !vm.guests.front()->is_executing(); }, 1800ms, 1ms));
   ASSERT_EQ(fetch_status(source).migrations_size(), 1);
@@ -53,7 +53,7 @@ TEST_F(AdmissionTest, MemoryCopyWaitsForTheEndOfAStorageOutage) {
 }
 
 TEST_F(AdmissionTest, MemoryCopyIsRefusedIfTheDestinationLosesStorage) {
-  const uint64_t migration_id = start_memory_copy();
+  const MigrationId migration_id{start_memory_copy()};
   topology.partition_nodes({&destination.get_node()}, storage.get_nodes());
 
   expect_no_pause(finish_migration(migration_id), "the memory copy was paused for 2s");
@@ -95,34 +95,59 @@ TEST(WarmingTest, SlowWarmingDelaysAMigrationOnlyForTheConvergeTimeout) {
   const Duration start_time = fleet.simulation.get_elapsed_time();
   const auto transfer = fleet.run(fleet.start_transfer(kDiskName, fleet.destination.get_name(), options));
 
-  EXPECT_THAT(fleet.finish_migration(transfer.value().id()), has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
+  EXPECT_THAT(fleet.finish_migration(MigrationId(transfer.value().id())),
+              has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
   EXPECT_LT(fleet.simulation.get_elapsed_time() - start_time, 3s);
 }
 
 class LargePoolAdmissionTest : public AdmissionTest {
  protected:
   LargePoolAdmissionTest() : AdmissionTest({.storage = {.server_count = 6}}) {}
+
+  // Returns a VM, and the servers without its overlay, which are a quorum of the image. Placement is random.
+  std::pair<VmOracle&, std::vector<Node*>> create_vm_apart_from_image() {
+    for (int attempt_count = 1;; ++attempt_count) {
+      VmOracle& clone = create_vm(0, vm.options);
+      const wire::DiskLayout disk =
+          get_value(run(call_with_name<v1::Disk>("GetDisk", get_disk_name(clone, 0)))).layout().disks(0);
+      const auto is_member = [](const wire::VolumeLayout& volume, const Node* server) {
+        return std::ranges::count(volume.logs(0).membership().members(), server->get_name(),
+                                  &wire::StorageServer::name) > 0;
+      };
+      std::vector<Node*> servers = storage.get_nodes();
+      std::erase_if(servers, std::bind_front(is_member, disk.overlay()));
+      if (std::ranges::count_if(servers, std::bind_front(is_member, disk.base())) >= 2) {
+        return {clone, servers};
+      }
+      HANDOFF_CHECK(attempt_count < 20, "every overlay shares a quorum with the image: attempt_count={}",
+                    attempt_count);
+    }
+  }
 };
 
 TEST_F(LargePoolAdmissionTest, DestinationThatCannotReachTheBaseImageGetsNoVm) {
-  const wire::GroupLayout layout =
-      get_value(run(call_with_name<v1::Disk>("GetDisk", get_disk_name(vm, 0)))).layout();
-  const auto& overlay_members = layout.disks(0).overlay().logs(0).membership().members();
-  for (Node* server : storage.get_nodes()) {
-    if (std::ranges::count(overlay_members, server->get_name(), &wire::StorageServer::name) == 0) {
-      topology.partition_nodes({&destination.get_node()}, {server});
-    }
-  }
+  const auto [clone, other_servers] = create_vm_apart_from_image();
+  topology.partition_nodes({&destination.get_node()}, other_servers);
 
-  expect_no_pause(migrate_to(vm, destination), "no quorum of storage servers exchanges full-size packets");
+  expect_no_pause(migrate_to(clone, destination), "no quorum of storage servers exchanges full-size packets");
 }
 
-// The parameter is GuestOptions::has_final_memory.
+TEST_F(LargePoolAdmissionTest, DestinationThatLosesTheBaseImageInALongPauseGetsNoVm) {
+  const auto [clone, other_servers] = create_vm_apart_from_image();
+  const MigrationId migration_id{hold_migration(clone, wire::MIGRATION_PHASE_COMMIT, 1500ms)};
+  topology.partition_nodes({&destination.get_node()}, other_servers);
+
+  EXPECT_THAT(finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_ABORTED));
+  EXPECT_TRUE(is_served_on(clone, source));
+}
+
+// The parameter is whether memory remains to be sent in the pause.
 class RevocationTest : public AdmissionTest, public testing::WithParamInterface<bool> {
  protected:
   RevocationTest() {
-    vm.options.has_final_memory = GetParam();
-    migration_id = hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, GetParam() ? kHoldDuration : 5ms);
+    vm.options.final_memory_duration = GetParam() ? 5ms : 0ms;
+    migration_id =
+        MigrationId(hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, GetParam() ? kHoldDuration : 5ms));
   }
 
   void block_replies_to_destination() {
@@ -131,7 +156,7 @@ class RevocationTest : public AdmissionTest, public testing::WithParamInterface<
     }
   }
 
-  uint64_t migration_id = 0;
+  MigrationId migration_id;
 };
 
 INSTANTIATE_TEST_SUITE_P(, RevocationTest, testing::Bool());
@@ -144,6 +169,25 @@ TEST_P(RevocationTest, SourceKeepsTheVmAlthoughTheRevokedRecordCommits) {
   const wire::MigrationStatus status = finish_migration(migration_id);
   EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_ABORTED));
   EXPECT_THAT(status.reason(), HasSubstr("storage did not commit"));
+  EXPECT_TRUE(is_served_on(vm, source));
+}
+
+TEST_P(RevocationTest, SourceKeepsTheVmThroughAnOutageAfterTheRevocation) {
+  block_replies_to_destination();
+  ASSERT_TRUE(simulation.run_until([&] { return vm.guests.size() == 1; }));
+  topology.reset_connections(source.get_node(), destination.get_node());
+  topology.isolate_node(source.get_node());
+  topology.isolate_node(destination.get_node());
+  simulation.run_for(6s);
+  topology.reconnect_node(source.get_node());
+  simulation.run_for(8s);
+  ASSERT_EQ(vm.guests.size(), 1);
+  EXPECT_FALSE(vm.guests.front()->is_running());
+  topology.reconnect_node(destination.get_node());
+  topology.heal_partitions();
+  simulation.run_for(5s);
+
+  ASSERT_EQ(vm.guests.size(), 1);
   EXPECT_TRUE(is_served_on(vm, source));
 }
 

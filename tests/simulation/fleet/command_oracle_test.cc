@@ -1,6 +1,6 @@
-#include "tests/fault_simulation/command_oracle.h"
+#include "tests/simulation/random_faults/command_oracle.h"
 
-#include "tests/simulator/assertions.h"
+#include "tests/support/simulator/assertions.h"
 
 namespace handoff::sim {
 namespace {

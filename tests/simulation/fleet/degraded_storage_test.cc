@@ -61,23 +61,36 @@ std::set<size_t> get_server_indexes(const Fleet& fleet, const wire::LogLayout& l
   return indexes;
 }
 
+// Returns the VM, and the two or three servers that have its second disk but not its first. Placement is
+// random.
+std::pair<VmOracle&, std::set<size_t>> create_vm_with_separate_quorums(TestFleet& fleet) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    VmOracle& vm = fleet.create_vm(0, kBusyWriter);
+    const wire::GroupLayout layout = TestFleet::get_value(fleet.run(fleet.call_with_name<v1::Disk>(
+                                                              "GetDisk", Fleet::get_disk_name(vm, 0))))
+                                         .layout();
+    std::set<size_t> servers = get_server_indexes(fleet, layout.disks(1).overlay().logs(0));
+    for (const size_t index : get_server_indexes(fleet, layout.disks(0).overlay().logs(0))) {
+      servers.erase(index);
+    }
+    if (servers.size() >= 2) {
+      return {vm, servers};
+    }
+    HANDOFF_CHECK(attempt_count < 20, "the disks of every VM share a quorum: attempt_count={}",
+                  attempt_count);
+    vm.options.max_request_interval = 1s;
+  }
+}
+
 TEST(DegradedStorageTest, FailedFinalFlushOfTheSecondDiskKeepsBothDisksOnTheSource) {
   TestFleet fleet({.storage = {.server_count = 8}});
-  VmOracle& vm = fleet.create_vm(0, kBusyWriter);
-  const wire::GroupLayout layout =
-      TestFleet::get_value(fleet.run(fleet.call_with_name<v1::Disk>("GetDisk", Fleet::get_disk_name(vm, 0))))
-          .layout();
-  std::set<size_t> second_disk_servers = get_server_indexes(fleet, layout.disks(1).overlay().logs(0));
-  for (const size_t index : get_server_indexes(fleet, layout.disks(0).overlay().logs(0))) {
-    second_disk_servers.erase(index);
-  }
-  ASSERT_GE(second_disk_servers.size(), 2);
+  const auto [vm, second_disk_servers] = create_vm_with_separate_quorums(fleet);
   // The guest dirties the second disk again during the flush that precedes the stop.
   for (const size_t index : second_disk_servers) {
     fleet.storage.get_node(index).get_disk().get_options().sync_latency = 3ms;
   }
 
-  const uint64_t migration_id = fleet.hold_migration(vm, wire::MIGRATION_PHASE_RELEASE, 20ms);
+  const MigrationId migration_id{fleet.hold_migration(vm, wire::MIGRATION_PHASE_RELEASE, 20ms)};
   vm.options.max_request_interval = 100ms;
   for (const size_t index : second_disk_servers) {
     fleet.storage.get_node(index).cut_power();
@@ -119,7 +132,7 @@ TEST(DegradedStorageTest, SlowCommitsDelayAndThenRefuseTheMigrationWithTheFigure
   EXPECT_THAT(waiting.status(), has_outcome(wire::MIGRATION_OUTCOME_PENDING));
   EXPECT_THAT(waiting.status().reason(), has_figures);
 
-  const wire::MigrationStatus status = fleet.finish_migration(started.id());
+  const wire::MigrationStatus status = fleet.finish_migration(MigrationId(started.id()));
   EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_REFUSED));
   EXPECT_THAT(status.reason(), has_figures);
   EXPECT_EQ(status.pause_ns(), 0);
@@ -141,7 +154,7 @@ TEST(DegradedNetworkTest, SlowPathToTheDestinationDelaysThePause) {
   EXPECT_THAT(waiting.status().reason(), HasSubstr("destination_round_trip=200"));
 
   topology.set_link_options(source, destination, std::nullopt);
-  const wire::MigrationStatus status = fleet.finish_migration(started.id());
+  const wire::MigrationStatus status = fleet.finish_migration(MigrationId(started.id()));
   EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
   EXPECT_LT(to_milliseconds(Duration(status.pause_ns())), 25);
   EXPECT_OK(check_recovery(fleet));
@@ -159,7 +172,7 @@ TEST(DegradedStorageTest, GuestThatWritesTenTimesFasterThanStorageIsSlowedAndMig
   ASSERT_OK_AND_ASSIGN(const auto waiting,
                        fleet.run(fleet.call_with_id("GetMigration", started.id(), 100ms)));
   EXPECT_THAT(waiting.status().reason(), ContainsRegex("dirty=[0-9.]+MiB dirty_rate=.* writeback_rate="));
-  const wire::MigrationStatus status = fleet.finish_migration(started.id());
+  const wire::MigrationStatus status = fleet.finish_migration(MigrationId(started.id()));
   EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
   EXPECT_LT(status.pause_ns(), Duration(50ms).count());
   vm.options.max_request_interval = 100ms;
@@ -197,7 +210,7 @@ TEST(DegradedStorageTest, FullPoolLosesNothingAndAllowsAbortAndDeletion) {
       TestFleet::get_value(fleet.run(fleet.start_transfer(kDiskName, fleet.destination.get_name()))).status();
   EXPECT_THAT(refusal, has_outcome(wire::MIGRATION_OUTCOME_REFUSED));
   EXPECT_THAT(refusal.reason(), HasSubstr("full"));
-  const uint64_t migration_id = fleet.hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, 20ms);
+  const MigrationId migration_id{fleet.hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, 20ms)};
   ASSERT_OK(fleet.run(fleet.call_with_id("CancelMigration", migration_id)));
   EXPECT_THAT(fleet.finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_CANCELLED));
   EXPECT_TRUE(fleet.is_served_on(vm, fleet.source));

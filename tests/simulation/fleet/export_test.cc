@@ -1,7 +1,7 @@
 // What the NBD clients of a standalone disk observe across transfers, takeovers and host restarts.
 
-#include "tests/guards/removable_guards.h"
 #include "tests/simulation/fleet/test_fleet.h"
+#include "tests/support/guards/removable_guards.h"
 
 namespace handoff::sim {
 namespace {

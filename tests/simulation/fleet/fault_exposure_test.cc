@@ -1,6 +1,6 @@
 // The evidence that the random runs' check of reboots and kNoSpace errors can fail.
 
-#include "tests/fault_simulation/fault_exposure.h"
+#include "tests/simulation/random_faults/fault_exposure.h"
 
 #include "tests/simulation/fleet/test_fleet.h"
 

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "common/log.h"
+#include "base/common/log.h"
 
 namespace handoff::sim {
 namespace {

@@ -1,5 +1,5 @@
-#include "tests/simulator/assertions.h"
-#include "tests/support_fleet/vm_oracle.h"
+#include "tests/support/fleet/vm_oracle.h"
+#include "tests/support/simulator/assertions.h"
 
 namespace handoff::sim {
 namespace {

@@ -1,6 +1,6 @@
-#include "tests/fault_simulation/outage_faults.h"
-#include "tests/fault_simulation/random_run.h"
-#include "tests/simulator/assertions.h"
+#include "tests/simulation/random_faults/outage_faults.h"
+#include "tests/simulation/random_faults/random_run.h"
+#include "tests/support/simulator/assertions.h"
 
 namespace handoff::sim {
 namespace {
@@ -16,7 +16,7 @@ TEST_P(NetworkOutageTest, RestartsNoVmDuringMigrations) {
   EXPECT_GT(report.counts["faults.all"], 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, NetworkOutageTest, testing::Range<uint64_t>(1, 9));
+INSTANTIATE_TEST_SUITE_P(Seeds, NetworkOutageTest, testing::ValuesIn(list_seeds(8)));
 
 }  // namespace
 }  // namespace handoff::sim

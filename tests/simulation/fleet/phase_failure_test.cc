@@ -11,6 +11,7 @@ using testing::Combine;
 using testing::Values;
 
 constexpr Duration kHoldDuration = 20ms;
+constexpr Duration kFinalMemoryDuration = 5ms;
 constexpr Duration kMaxAbortedPause = kHoldDuration + 300ms;
 // Longer than the lease and every timeout of a handoff.
 constexpr Duration kOutageDuration = 20s;
@@ -44,16 +45,17 @@ class HandoffTest : public testing::Test, protected TestFleet {
 
 class PhaseFailureTest
     : public HandoffTest,
-      public testing::WithParamInterface<std::tuple<wire::MigrationPhase, const char*, bool>> {
+      public testing::WithParamInterface<std::tuple<wire::MigrationPhase, const char*, std::string>> {
  protected:
   PhaseFailureTest() {
-    vm.options.has_final_memory = std::get<2>(GetParam());
-    migration_id = hold_migration(vm, phase, kHoldDuration);
+    const std::string& variant = std::get<2>(GetParam());
+    vm.options.final_memory_duration = variant == "_without_memory" ? 0ms : kFinalMemoryDuration;
+    migration_id = MigrationId(hold_migration(vm, phase, kHoldDuration, variant == "_external"));
   }
 
   wire::MigrationPhase phase = std::get<0>(GetParam());
   std::string_view failure = std::get<1>(GetParam());
-  uint64_t migration_id = 0;
+  MigrationId migration_id;
 };
 
 TEST_P(PhaseFailureTest, SourceFailureRestartsTheVmOnOneOtherHost) {
@@ -71,8 +73,7 @@ TEST_P(PhaseFailureTest, DestinationFailureLeavesTheVmRunningOnTheSource) {
   const wire::MigrationStatus status = finish_migration(migration_id);
   EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_ABORTED));
   EXPECT_TRUE(is_served_on(vm, source));
-  const Duration lease_wait = phase == wire::MIGRATION_PHASE_COMMIT ? wire::kLeaseDuration : 0s;
-  EXPECT_LT(status.pause_ns(), (kMaxAbortedPause + lease_wait).count());
+  EXPECT_LT(status.pause_ns(), kMaxAbortedPause.count());
 }
 
 TEST_P(PhaseFailureTest, StorageQuorumFailureCompletesNoHandoffAndKeepsTheVm) {
@@ -110,11 +111,11 @@ TEST_P(PhaseFailureTest, HandoffCompletesWithoutControllersAndEtcd) {
   EXPECT_THAT(finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
 }
 
-INSTANTIATE_TEST_SUITE_P(, PhaseFailureTest, Combine(kPhases, kFailures, testing::Bool()),
+INSTANTIATE_TEST_SUITE_P(, PhaseFailureTest,
+                         Combine(kPhases, kFailures, Values("", "_without_memory", "_external")),
                          [](const auto& parameter) {
                            return wire::get_enum_name(std::get<0>(parameter.param)) + "_" +
-                                  std::get<1>(parameter.param) +
-                                  (std::get<2>(parameter.param) ? "" : "_without_memory");
+                                  std::get<1>(parameter.param) + std::get<2>(parameter.param);
                          });
 
 class PhaseTest : public HandoffTest, public testing::WithParamInterface<wire::MigrationPhase> {
@@ -139,7 +140,7 @@ class PhaseTest : public HandoffTest, public testing::WithParamInterface<wire::M
     return has_rebuild_started() && health.degraded_log_count() + health.repairing_log_count() == 0;
   }
 
-  void expect_completion_from_phase(uint64_t migration_id) {
+  void expect_completion_from_phase(MigrationId migration_id) {
     ASSERT_EQ(fetch_status(source).migrations_size(), 1);
     EXPECT_EQ(fetch_status(source).migrations(0).phase(), GetParam());
     EXPECT_THAT(finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
@@ -154,7 +155,7 @@ class PhaseTest : public HandoffTest, public testing::WithParamInterface<wire::M
 };
 
 TEST_P(PhaseTest, CancellationLeavesTheVmRunningOnTheSource) {
-  const uint64_t migration_id = hold_migration(vm, GetParam(), kHoldDuration);
+  const MigrationId migration_id{hold_migration(vm, GetParam(), kHoldDuration)};
   ASSERT_OK(run(call_with_id("CancelMigration", migration_id)));
 
   const wire::MigrationStatus status = finish_migration(migration_id);
@@ -165,7 +166,7 @@ TEST_P(PhaseTest, CancellationLeavesTheVmRunningOnTheSource) {
 }
 
 TEST_P(PhaseTest, CrashOfTheIncomingGuestAbortsTheHandoff) {
-  const uint64_t migration_id = hold_migration(vm, GetParam(), kHoldDuration);
+  const MigrationId migration_id{hold_migration(vm, GetParam(), kHoldDuration)};
   ASSERT_TRUE(simulation.run_until([&] { return vm.guests.size() == 2; }));
   vm.guests.back()->exit();
 
@@ -197,7 +198,7 @@ TEST_P(PhaseTest, GracefulRestartOfTheSourceKeepsTheVmThere) {
 }
 
 TEST_P(PhaseTest, GracefulStopOfTheDestinationAbortsTheHandoff) {
-  const uint64_t migration_id = hold_migration(vm, GetParam(), kHoldDuration);
+  const MigrationId migration_id{hold_migration(vm, GetParam(), kHoldDuration)};
   stop_gracefully(destination);
 
   const wire::MigrationStatus status = finish_migration(migration_id);
@@ -206,7 +207,7 @@ TEST_P(PhaseTest, GracefulStopOfTheDestinationAbortsTheHandoff) {
 }
 
 TEST_P(PhaseTest, HandoffCompletesIfARebuildStarts) {
-  const uint64_t migration_id = hold_migration(vm, GetParam(), kRebuildTimeout);
+  const MigrationId migration_id{hold_migration(vm, GetParam(), kRebuildTimeout)};
   partition_wiped_server();
   wipe_server();
   ASSERT_TRUE(wait_until([&] { return has_rebuild_started(); }, kRebuildTimeout));
@@ -221,7 +222,7 @@ TEST_P(PhaseTest, HandoffCompletesIfARebuildEnds) {
   partition_wiped_server();
   wipe_server();
   ASSERT_TRUE(wait_until([&] { return has_rebuild_started(); }, kRebuildTimeout));
-  const uint64_t migration_id = hold_migration(vm, GetParam(), kRebuildTimeout);
+  const MigrationId migration_id{hold_migration(vm, GetParam(), kRebuildTimeout)};
   EXPECT_FALSE(has_rebuild_ended());
   topology.heal_partitions();
   ASSERT_TRUE(wait_until([&] { return has_rebuild_ended(); }, kRebuildTimeout));
@@ -234,7 +235,7 @@ INSTANTIATE_TEST_SUITE_P(, PhaseTest, kPhases,
                          [](const auto& parameter) { return wire::get_enum_name(parameter.param); });
 
 TEST_F(HandoffTest, DestinationThatLosesStorageAfterPrepareIsNeverAdmitted) {
-  const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_ADMIT, kHoldDuration);
+  const MigrationId migration_id{hold_migration(vm, wire::MIGRATION_PHASE_ADMIT, kHoldDuration)};
   topology.partition_nodes({&destination.get_node()}, storage.get_nodes());
 
   const wire::MigrationStatus status = finish_migration(migration_id);
@@ -243,33 +244,78 @@ TEST_F(HandoffTest, DestinationThatLosesStorageAfterPrepareIsNeverAdmitted) {
   EXPECT_EQ(status.pause_ns(), 0);
 }
 
-TEST_F(HandoffTest, EachStepOfThePauseTakesTwoRoundTrips) {
+TEST_F(HandoffTest, PauseTakesTwoRoundTripsBesideTheMemory) {
   constexpr Duration kRoundTripTime = 4ms;
   VmOracle& idle_vm = create_vm(0, kIdleGuest);
-  idle_vm.options.has_final_memory = false;
   topology.set_default_link_options({.delay = kRoundTripTime / 2});
 
-  for (const int step_count : {1, 2}) {
-    wire::MigrationOptions options;
-    options.set_needs_two_steps(step_count == 2);
+  for (const Duration memory_duration : {0ms, 20ms}) {
+    idle_vm.options.final_memory_duration = memory_duration;
     const wire::MigrationStatus status =
-        finish_migration(get_value(run(start_migration(idle_vm, "", options))).id());
+        finish_migration(MigrationId(get_value(run(start_migration(idle_vm, ""))).id()));
     EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
-    EXPECT_EQ(Duration(status.pause_ns()) / kRoundTripTime, 2 * step_count);
+    EXPECT_EQ((Duration(status.pause_ns()) - 2 * memory_duration) / kRoundTripTime, 2);
+    const wire::PauseBreakdown& parts = status.pause_breakdown();
+    EXPECT_EQ(Duration(parts.peer_round_trip_ns()) / kRoundTripTime, 1);
+    EXPECT_EQ(Duration(parts.storage_round_trip_ns()) / kRoundTripTime, 1);
+    EXPECT_EQ(Duration(parts.transfer_ns()) / 1ms, memory_duration / 1ms);
+    EXPECT_EQ(Duration(parts.load_ns()) / 1ms, memory_duration / 1ms);
+    EXPECT_EQ(parts.stop_ns() + parts.flush_ns() + parts.transfer_ns() + parts.peer_round_trip_ns() +
+                  parts.load_ns() + parts.storage_round_trip_ns() + parts.storage_queue_ns() +
+                  parts.storage_sync_ns() + parts.resume_ns(),
+              status.pause_ns());
   }
 }
 
-// The parameter is GuestOptions::has_final_memory. Without it, the commit request includes the acquire
-// request.
+// The destination has the commit request and loads the guest's state, so the source is in doubt.
+class LoadFailureTest : public HandoffTest {
+ protected:
+  LoadFailureTest() {
+    vm.options.final_memory_duration = 50ms;
+    migration_id = MigrationId(hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration));
+    simulation.run_for(2 * kHoldDuration);
+  }
+
+  MigrationId migration_id;
+};
+
+class DestinationLoadFailureTest : public LoadFailureTest, public testing::WithParamInterface<const char*> {};
+
+INSTANTIATE_TEST_SUITE_P(, DestinationLoadFailureTest, kFailures);
+
+TEST_P(DestinationLoadFailureTest, SourceResumesByThePauseDeadline) {
+  fail_node(destination.get_node(), GetParam());
+
+  const wire::MigrationStatus status = finish_migration(migration_id);
+  EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_ABORTED));
+  EXPECT_LT(status.pause_ns(), kMaxAbortedPause.count());
+  end_faults();
+  simulation.run_for(1s);
+  EXPECT_TRUE(is_served_on(vm, source));
+}
+
+TEST_F(LoadFailureTest, SourceResumesWithoutStorageAfterAFailedLoad) {
+  std::ranges::for_each(storage.get_nodes(), &Node::freeze);
+  vm.guests.back()->exit();
+  simulation.run_for(5ms);
+  EXPECT_TRUE(vm.guests.front()->is_running());
+  end_faults();
+
+  const wire::MigrationStatus status = finish_migration(migration_id);
+  EXPECT_THAT(status, has_outcome(wire::MIGRATION_OUTCOME_ABORTED));
+  EXPECT_THAT(status.reason(), testing::HasSubstr("the incoming VM exited"));
+}
+
+// The parameter is whether memory remains to be sent in the pause.
 class CommitFailureTest : public HandoffTest, public testing::WithParamInterface<bool> {
  protected:
-  CommitFailureTest() { vm.options.has_final_memory = GetParam(); }
+  CommitFailureTest() { vm.options.final_memory_duration = GetParam() ? kFinalMemoryDuration : 0ms; }
 };
 
 INSTANTIATE_TEST_SUITE_P(, CommitFailureTest, testing::Bool());
 
 TEST_P(CommitFailureTest, LostCommitAbortsAndItsLateDeliveryResumesNothing) {
-  const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration);
+  const MigrationId migration_id{hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration)};
   topology.block_link(source.get_node(), destination.get_node());
 
   EXPECT_THAT(finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_ABORTED));
@@ -280,7 +326,7 @@ TEST_P(CommitFailureTest, LostCommitAbortsAndItsLateDeliveryResumesNothing) {
 }
 
 TEST_P(CommitFailureTest, LostCommitReplyIsResolvedAsCompletedByStorage) {
-  const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration);
+  const MigrationId migration_id{hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration)};
   topology.block_link(destination.get_node(), source.get_node());
 
   EXPECT_THAT(finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_COMPLETED));
@@ -289,7 +335,7 @@ TEST_P(CommitFailureTest, LostCommitReplyIsResolvedAsCompletedByStorage) {
 }
 
 TEST_P(CommitFailureTest, DestinationThatCannotStoreItsResumedRecordNeverRuns) {
-  const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration);
+  const MigrationId migration_id{hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration)};
   topology.partition_nodes({&destination.get_node()}, storage.get_nodes());
 
   EXPECT_THAT(finish_migration(migration_id), has_outcome(wire::MIGRATION_OUTCOME_ABORTED));
@@ -308,7 +354,7 @@ TEST_P(CommitFailureTest, VmSurvivesACrashOfTheSourceAfterCommitArrived) {
 }
 
 TEST_P(CommitFailureTest, VmSurvivesAGracefulRestartOfTheDestinationAfterTheOutcomeWasLost) {
-  const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration);
+  const MigrationId migration_id{hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration)};
   topology.partition_nodes({&source.get_node()}, controllers.get_nodes());
   ASSERT_TRUE(simulation.run_until([&] { return vm.guests.back()->is_running(); }));
   simulation.run_for(100ms);
@@ -355,7 +401,7 @@ TEST_P(DestinationCrashTest, VmRestartsAndALostAnnouncementIsReportedAsAFailure)
 }
 
 TEST_F(HandoffTest, CompletionIsReportedAfterBothTheControllerAndTheSourceRestart) {
-  const uint64_t migration_id = hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration);
+  const MigrationId migration_id{hold_migration(vm, wire::MIGRATION_PHASE_COMMIT, kHoldDuration)};
   std::ranges::for_each(controllers.get_nodes(), &Node::kill);
   simulation.run_for(1s);
   source.get_node().kill();

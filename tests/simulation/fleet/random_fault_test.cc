@@ -1,8 +1,8 @@
 // The quick set of test-bin/fault_simulation, and the evidence that it can fail.
 
-#include "tests/fault_simulation/random_run.h"
-#include "tests/guards/removable_guards.h"
-#include "tests/simulator/assertions.h"
+#include "tests/simulation/random_faults/random_run.h"
+#include "tests/support/guards/removable_guards.h"
+#include "tests/support/simulator/assertions.h"
 
 namespace handoff::sim {
 namespace {
@@ -24,8 +24,7 @@ TEST_P(FleetFaultTest, KeepsEveryPromiseAndRecovers) {
   EXPECT_GT(report.counts["guests.requests"], 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(QuickSet, FleetFaultTest, testing::Range<uint64_t>(1, kQuickSeedCount + 1),
-                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(QuickSet, FleetFaultTest, testing::ValuesIn(list_seeds(kQuickSeedCount)));
 
 TEST(FleetReplayTest, SeedDeterminesTheTraceWithEveryFaultKind) {
   const auto run_seed = [](uint64_t seed) {
@@ -35,9 +34,9 @@ TEST(FleetReplayTest, SeedDeterminesTheTraceWithEveryFaultKind) {
     config.max_fault_interval = 200ms;
     return run_random_faults(config);
   };
-  const RunReport first = run_seed(1);
-  const RunReport other = run_seed(2);
-  const RunReport replay = run_seed(1);
+  const RunReport first = run_seed(get_seed());
+  const RunReport other = run_seed(get_seed() + 1);
+  const RunReport replay = run_seed(get_seed());
 
   EXPECT_EQ(replay.trace_hash, first.trace_hash);
   EXPECT_EQ(replay.counts, first.counts);
@@ -112,10 +111,24 @@ class FleetMutationTest : public testing::TestWithParam<Mutation> {};
 
 TEST_P(FleetMutationTest, OracleDetectsTheRemovedGuard) {
   const ScopedGuardRemoval removal(GetParam().guard_name);
+<<<<<<< released
   EXPECT_TRUE(find_violation([](uint64_t seed) {
     RunConfig config = generate_config_with_faults(seed, GetParam().fault_names);
     // Its violations do not concern these guards.
     config.command_operator.reset();
+||||||| 3101ec1
+  for (uint64_t seed = 1; seed <= kMaxSeedCount; ++seed) {
+    RunConfig config = generate_short_config(seed);
+    config.fault_kinds = list_fault_kinds();
+    std::erase_if(config.fault_kinds,
+                  [](const FaultKind& kind) { return !GetParam().fault_names.contains(kind.name); });
+=======
+  for (const uint64_t seed : list_seeds(kMaxSeedCount)) {
+    RunConfig config = generate_short_config(seed);
+    config.fault_kinds = list_fault_kinds();
+    std::erase_if(config.fault_kinds,
+                  [](const FaultKind& kind) { return !GetParam().fault_names.contains(kind.name); });
+>>>>>>> f59c5a9
     config.max_concurrent_fault_count = 3;
     return config;
   }));
@@ -130,8 +143,7 @@ INSTANTIATE_TEST_SUITE_P(
                     Mutation{"run_deadline", {"isolation", "host_freeze"}},
                     Mutation{"resumed_record", {"host_power_loss", "isolation"}},
                     Mutation{"reacquisition_check", {"host_power_loss"}},
-                    Mutation{"epoch_check", {"isolation", "request_duplication"}}),
-    testing::PrintToStringParamName());
+                    Mutation{"epoch_check", {"isolation", "request_duplication"}}));
 
 }  // namespace
 }  // namespace handoff::sim

@@ -1,10 +1,10 @@
 // The final comparison of the replicas excuses only the corruption that a fault has injected.
 
-#include "tests/support_fleet/recovery_check.h"
+#include "tests/support/fleet/recovery_check.h"
 
 #include <gmock/gmock.h>
 
-#include "tests/simulator/assertions.h"
+#include "tests/support/simulator/assertions.h"
 
 namespace handoff::sim {
 namespace {

@@ -3,7 +3,7 @@
 #include <malloc.h>
 
 #include "tests/simulation/fleet/test_fleet.h"
-#include "tests/simulator/socket_table.h"
+#include "tests/support/simulator/network/socket_table.h"
 
 namespace handoff::sim {
 namespace {
@@ -41,7 +41,7 @@ HostResources measure_after_aborts(size_t abort_count) {
   const VmOracle& vm = fleet.create_vm(0, {.queue_depth = 1, .precopy_duration = 0s});
   for (size_t index = 0; index < abort_count; ++index) {
     const auto phase = static_cast<wire::MigrationPhase>(1 + index % wire::MigrationPhase_MAX);
-    const uint64_t migration_id = fleet.hold_migration(vm, phase, 1s);
+    const MigrationId migration_id{fleet.hold_migration(vm, phase, 1s)};
     EXPECT_THAT(
         TestFleet::get_value(fleet.run(fleet.call_with_id("CancelMigration", migration_id, 1s))).status(),
         has_outcome(wire::MIGRATION_OUTCOME_CANCELLED));

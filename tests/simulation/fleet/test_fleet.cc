@@ -1,6 +1,6 @@
 #include "tests/simulation/fleet/test_fleet.h"
 
-#include "nbd/client.h"
+#include "host/nbd/client.h"
 
 namespace handoff::sim {
 namespace {
@@ -50,12 +50,17 @@ bool TestFleet::wait_until(const std::function<bool()>& predicate, Duration time
 
 void TestFleet::stop_gracefully(SimulatedHost& host) { run(host.request_stop().wait()); }
 
-uint64_t TestFleet::hold_migration(const VmOracle& vm, wire::MigrationPhase phase, Duration hold_duration) {
+uint64_t TestFleet::hold_migration(const VmOracle& vm, wire::MigrationPhase phase, Duration hold_duration,
+                                   bool is_external) {
   wire::MigrationOptions options;
+  options.set_is_external(is_external);
   options.set_hold_phase(phase);
   options.set_hold_duration_ns(hold_duration.count());
   options.set_converge_timeout_ns(kConvergeTimeout.count());
-  const uint64_t migration_id = get_value(run(start_migration(vm, destination.get_name(), options))).id();
+  const MigrationId migration_id{get_value(run(start_migration(vm, destination.get_name(), options))).id()};
+  // An external migration has started only when libvirt has asked for it.
+  while (is_external && get_value(run(call_with_id("GetMigration", migration_id))).is_awaiting_libvirt()) {
+  }
   wait_for_phase(phase);
   return migration_id;
 }
@@ -70,7 +75,7 @@ void TestFleet::wait_for_phase(wire::MigrationPhase phase) {
   }
 }
 
-wire::MigrationStatus TestFleet::finish_migration(uint64_t migration_id) {
+wire::MigrationStatus TestFleet::finish_migration(MigrationId migration_id) {
   return get_value(run(wait_for_outcome(migration_id))).status();
 }
 

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "tests/simulator/assertions.h"
-#include "tests/support_fleet/recovery_check.h"
+#include "tests/support/fleet/recovery_check.h"
+#include "tests/support/simulator/assertions.h"
 
 namespace handoff::sim {
 
@@ -54,9 +54,10 @@ class TestFleet : public Fleet {
 
   // Starts a migration that waits hold_duration on entering `phase`, and returns its ID when it has entered
   // it.
-  uint64_t hold_migration(const VmOracle& vm, wire::MigrationPhase phase, Duration hold_duration);
+  uint64_t hold_migration(const VmOracle& vm, wire::MigrationPhase phase, Duration hold_duration,
+                          bool is_external = false);
   void wait_for_phase(wire::MigrationPhase phase);
-  wire::MigrationStatus finish_migration(uint64_t migration_id);
+  wire::MigrationStatus finish_migration(MigrationId migration_id);
   wire::MigrationStatus migrate_to(const VmOracle& vm, const SimulatedHost& host);
   // Whether the VM has a running copy on `host` that flushes and reads all of its data within one second.
   bool is_served_on(const VmOracle& vm, const SimulatedHost& host);

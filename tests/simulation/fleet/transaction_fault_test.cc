@@ -1,8 +1,8 @@
 // A failure of the leader, or a restore of etcd, at each transaction of each main operation.
 
-#include "common/log.h"
-#include "tests/fault_simulation/fault_exposure.h"
+#include "base/common/log.h"
 #include "tests/simulation/fleet/test_fleet.h"
+#include "tests/simulation/random_faults/fault_exposure.h"
 
 namespace handoff::sim {
 namespace {

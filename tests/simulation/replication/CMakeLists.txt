@@ -1,1 +1,1 @@
-handoff_add_test(replication_simulation_test handoff_replication handoff_repair handoff_test_cluster)
+handoff_add_test(replication_simulation_test handoff_ownership handoff_repair handoff_test_cluster)

@@ -11,12 +11,12 @@ TEST(CatalogReserveTest, CatalogAppendsCommitOnServersThatRefuseAllOtherData) {
   data_log.set_log_id(wire::get_catalog_log_id(1));
   ASSERT_OK(
       cluster.storage.get_admin_node().run(repair::create_log(cluster.storage.get_admin_pool(), data_log)));
-  Host& leader = cluster.second;
+  Host& leader = cluster.second_host;
   leader.open_group(catalog);
   ASSERT_OK(leader.run(leader.group->acquire(wire::OPEN_MODE_ACQUIRE)));
 
   // These appends ignore that the servers are full, and so exhaust the margin for records in flight.
-  Host& host = cluster.first;
+  Host& host = cluster.first_host;
   ASSERT_OK(cluster.acquire_group(host));
   const auto append_record = [&](Host& writer, uint64_t record_index) {
     const Future<Result<>> commit = writer.node.call([&] {

@@ -13,17 +13,17 @@ class FailedTakeoverTest : public AttachedGroupTest {
 
   // Returns while `second` waits for the lease of `first`.
   void start_takeover(std::function<Result<>()> check_request = {}) {
-    second.open_group(layout);
-    takeover =
-        second.start(second.group->acquire(wire::OPEN_MODE_TAKEOVER, UINT64_MAX, std::move(check_request)));
+    second_host.open_group(layout);
+    takeover = second_host.start(
+        second_host.group->acquire(wire::OPEN_MODE_TAKEOVER, UINT64_MAX, std::move(check_request)));
     simulation.run_for(1500ms);
-    ASSERT_EQ(second.group->get_epoch(), 0);
+    ASSERT_EQ(second_host.group->get_epoch(), 0);
   }
 
   void expect_first_serves() {
-    ASSERT_OK(first.run(first.group->wait_until_serving(), 12s));
-    ASSERT_OK(first.write_block(0, 9));
-    EXPECT_FALSE(simulation.run_until([&] { return !first.can_serve(); }, 10s));
+    ASSERT_OK(first_host.run(first_host.group->wait_until_serving(), 12s));
+    ASSERT_OK(first_host.write_block(0, 9));
+    EXPECT_FALSE(simulation.run_until([&] { return !first_host.can_serve(); }, 10s));
     expect_identical_replicas();
   }
 
@@ -32,10 +32,10 @@ class FailedTakeoverTest : public AttachedGroupTest {
 
 TEST_F(FailedTakeoverTest, OwnerSurvivesTakeoverThatCrashesAfterItsFence) {
   start_takeover();
-  crash_host(second);
+  crash_host(second_host);
   simulation.run_for(2s);
 
-  EXPECT_FALSE(first.can_serve());
+  EXPECT_FALSE(first_host.can_serve());
   expect_first_serves();
 }
 
@@ -44,14 +44,14 @@ TEST_F(FailedTakeoverTest, OwnerSurvivesTakeoverWhoseRecordReachesOneReplica) {
   // The last call of check_request directly precedes the record.
   start_takeover([&]() -> Result<> {
     if (has_fenced) {
-      partition_servers(second, {1, 2});
+      partition_servers(second_host, {1, 2});
     }
     return {};
   });
   has_fenced = true;
   simulation.run_for(2s);
-  ASSERT_GT(get_replica_state(0, layout.ownership_log()).last().epoch(), first.group->get_epoch());
-  crash_host(second);
+  ASSERT_GT(get_replica_state(0, layout.ownership_log()).last().epoch(), first_host.group->get_epoch());
+  crash_host(second_host);
 
   expect_first_serves();
 }
@@ -61,7 +61,7 @@ TEST_F(FailedTakeoverTest, OwnerSurvivesTakeoverThatIsClosedDuringTheLeaseWait) 
   start_takeover([&] { return status; });
   status = make_error(ErrorCode::kUnavailable, "a later request has closed the group");
 
-  EXPECT_ERROR(second.run(takeover.wait()), ErrorCode::kUnavailable);
+  EXPECT_ERROR(second_host.run(takeover.wait()), ErrorCode::kUnavailable);
   expect_first_serves();
 }
 
@@ -72,107 +72,107 @@ class DataLogOutageTest : public FailedTakeoverTest {
     FailedTakeoverTest::SetUp();
     wire::LogLayout& log = *layout.mutable_disks(0)->mutable_overlay()->mutable_logs(0);
     ASSERT_OK(storage.get_admin_node().run(replace_server(log, 0, 3)));
-    ASSERT_OK(first.write_block(0, 2));
+    ASSERT_OK(first_host.write_block(0, 2));
   }
 };
 
 TEST_F(DataLogOutageTest, OwnerSurvivesTakeoverThatLosesAQuorumDuringTheLeaseWait) {
   start_takeover();
-  partition_servers(second, {2, 3});
+  partition_servers(second_host, {2, 3});
 
-  EXPECT_FALSE(second.run(takeover.wait()));
+  EXPECT_FALSE(second_host.run(takeover.wait()));
   expect_first_serves();
 }
 
 TEST_F(DataLogOutageTest, TakeoverCompletesIfTheQuorumReturnsSoonAfterTheLeaseWait) {
   start_takeover();
-  partition_servers(second, {2, 3});
+  partition_servers(second_host, {2, 3});
   simulation.run_for(2s);
   simulation.get_topology().heal_partitions();
 
-  ASSERT_OK(second.run(takeover.wait()));
-  EXPECT_EQ(second.read_block(0).value(), 2);
+  ASSERT_OK(second_host.run(takeover.wait()));
+  EXPECT_EQ(second_host.read_block(0).value(), 2);
 }
 
 TEST_F(FailedTakeoverTest, RecordEndsTheOwnerAndLosesNoFlushedWriteIfTheTakeoverCrashes) {
-  const uint64_t epoch = first.group->get_epoch();
-  ASSERT_OK(first.write_block(0, 7));
+  const uint64_t epoch = first_host.group->get_epoch();
+  ASSERT_OK(first_host.write_block(0, 7));
   start_takeover();
-  ASSERT_TRUE(simulation.run_until([&] { return second.group->get_epoch() > epoch; }, 5s));
-  second.node.freeze();
+  ASSERT_TRUE(simulation.run_until([&] { return second_host.group->get_epoch() > epoch; }, 5s));
+  second_host.node.freeze();
   simulation.run_for(100ms);
-  second.node.kill();
+  second_host.node.kill();
   for (size_t index = 0; index < 3; ++index) {
     ASSERT_GT(get_replica_state(index, layout.ownership_log()).last().epoch(), epoch);
     ASSERT_EQ(get_replica_state(index, get_data_log()).last().epoch(), epoch);
   }
 
-  EXPECT_ERROR(first.run(first.group->wait_until_serving(), 12s), ErrorCode::kNotOwner);
-  first.open_group(layout);
-  ASSERT_OK(first.run(first.group->acquire(wire::OPEN_MODE_TAKEOVER)));
-  EXPECT_EQ(first.read_block(0).value(), 7);
+  EXPECT_ERROR(first_host.run(first_host.group->wait_until_serving(), 12s), ErrorCode::kNotOwner);
+  first_host.open_group(layout);
+  ASSERT_OK(first_host.run(first_host.group->acquire(wire::OPEN_MODE_TAKEOVER)));
+  EXPECT_EQ(first_host.read_block(0).value(), 7);
 }
 
 TEST_F(FailedTakeoverTest, FrozenTakeoverFailsAfterTheOwnerHasReacquired) {
   start_takeover();
-  second.node.freeze();
+  second_host.node.freeze();
   simulation.run_for(6s);
-  second.node.thaw();
+  second_host.node.thaw();
 
-  EXPECT_FALSE(simulation.run_until([&] { return second.can_serve(); }, 5s));
+  EXPECT_FALSE(simulation.run_until([&] { return second_host.can_serve(); }, 5s));
   expect_first_serves();
 }
 
 TEST_F(FailedTakeoverTest, OwnerWaitsForTheReplicaThatMayHaveCommittedTheRecord) {
   start_takeover();
-  partition_servers(first, {1});
-  partition_servers(second, {2});
-  ASSERT_TRUE(simulation.run_until([&] { return second.can_serve(); }, 3s));
-  second.restart_process();
+  partition_servers(first_host, {1});
+  partition_servers(second_host, {2});
+  ASSERT_TRUE(simulation.run_until([&] { return second_host.can_serve(); }, 3s));
+  second_host.restart_process();
 
-  EXPECT_FALSE(simulation.run_until([&] { return first.can_serve(); }, 1min));
-  heal_and_drop_traffic(first);
-  EXPECT_ERROR(first.run(first.group->wait_until_serving(), 2s), ErrorCode::kNotOwner);
+  EXPECT_FALSE(simulation.run_until([&] { return first_host.can_serve(); }, 1min));
+  heal_and_drop_traffic(first_host);
+  EXPECT_ERROR(first_host.run(first_host.group->wait_until_serving(), 2s), ErrorCode::kNotOwner);
 }
 
 TEST_F(FailedTakeoverTest, DetachCompletesAfterALateFence) {
-  fence_all_replicas(first.group->get_epoch() + 3);
+  fence_all_replicas(first_host.group->get_epoch() + 3);
 
-  ASSERT_OK(first.run(first.group->detach(), 6s));
-  ASSERT_OK(acquire_group(second));
-  EXPECT_EQ(second.read_block(0).value(), 1);
+  ASSERT_OK(first_host.run(first_host.group->detach(), 6s));
+  ASSERT_OK(acquire_group(second_host));
+  EXPECT_EQ(second_host.read_block(0).value(), 1);
 }
 
 TEST_F(FailedTakeoverTest, AbortCompletesAfterALateFence) {
-  ASSERT_OK(prepare_handoff(first, second));
-  fence_all_replicas(first.group->get_epoch() + 4);
+  ASSERT_OK(prepare_handoff(first_host, second_host));
+  fence_all_replicas(first_host.group->get_epoch() + 4);
 
-  ASSERT_OK(first.run(first.group->abort_release(), 6s));
+  ASSERT_OK(first_host.run(first_host.group->abort_release(), 6s));
   expect_first_serves();
 }
 
 TEST_F(FailedTakeoverTest, AbortCompletesAfterALateFenceRejectsItsRecord) {
-  ASSERT_OK(release_group(first, second));
-  const uint64_t epoch = first.group->get_epoch();
+  ASSERT_OK(release_group(first_host, second_host));
+  const uint64_t epoch = first_host.group->get_epoch();
   for (size_t index = 0; index < 3; ++index) {
-    simulation.get_topology().set_link_options(first.node, storage.get_node(index),
+    simulation.get_topology().set_link_options(first_host.node, storage.get_node(index),
                                                sim::LinkOptions{.delay = 50ms});
   }
-  const auto aborted = first.start(first.group->abort_release());
-  ASSERT_TRUE(simulation.run_until([&] { return first.group->get_epoch() > epoch; }, 1s));
+  const auto aborted = first_host.start(first_host.group->abort_release());
+  ASSERT_TRUE(simulation.run_until([&] { return first_host.group->get_epoch() > epoch; }, 1s));
   fence_all_replicas(epoch + 5);
 
-  ASSERT_OK(first.run(aborted.wait(), 7s));
-  EXPECT_EQ(first.group->get_epoch(), epoch + 8);
+  ASSERT_OK(first_host.run(aborted.wait(), 7s));
+  EXPECT_EQ(first_host.group->get_epoch(), epoch + 8);
   expect_first_serves();
 }
 
 TEST_F(FailedTakeoverTest, DestinationResumesAfterALateFence) {
-  ASSERT_OK(prepare_handoff(first, second));
-  fence_all_replicas(second.group->get_epoch() + 3);
+  ASSERT_OK(prepare_handoff(first_host, second_host));
+  fence_all_replicas(second_host.group->get_epoch() + 3);
 
-  ASSERT_OK(second.run(second.group->record_resumed(), 6s));
-  EXPECT_OK(second.write_block(0, 2));
+  ASSERT_OK(second_host.run(second_host.group->record_resumed(), 6s));
+  EXPECT_OK(second_host.write_block(0, 2));
 }
 
 // The RESUMED record of a destination that has crashed is on server 0, and server 2 is down.
@@ -180,12 +180,12 @@ class UnconfirmedResumeTest : public AttachedGroupTest {
  protected:
   void SetUp() override {
     AttachedGroupTest::SetUp();
-    ASSERT_OK(prepare_handoff(first, second));
+    ASSERT_OK(prepare_handoff(first_host, second_host));
     storage.get_node(2).kill();
-    partition_servers(second, {1});
-    EXPECT_ERROR(second.run(second.group->record_resumed(), 100ms), ErrorCode::kTimeout);
-    crash_host(second);
-    outcome = first.start(first.group->resolve_in_doubt());
+    partition_servers(second_host, {1});
+    EXPECT_ERROR(second_host.run(second_host.group->record_resumed(), 100ms), ErrorCode::kTimeout);
+    crash_host(second_host);
+    outcome = first_host.start(first_host.group->resolve_in_doubt());
   }
 
   bool wait_for_outcome(Duration timeout) {
@@ -200,8 +200,8 @@ TEST_F(UnconfirmedResumeTest, SourceReacquiresWhenTheThirdReplicaReturns) {
   storage.restart_server(2);
 
   ASSERT_TRUE(wait_for_outcome(1s));
-  EXPECT_EQ(first.node.run(outcome.wait()), InDoubtOutcome::kReacquired);
-  EXPECT_OK(first.write_block(0, 2));
+  EXPECT_EQ(first_host.node.run(outcome.wait()), InDoubtOutcome::kReacquired);
+  EXPECT_OK(first_host.write_block(0, 2));
   expect_identical_replicas();
 }
 
@@ -215,8 +215,8 @@ TEST_F(UnconfirmedResumeTest, SourceReacquiresAfterARepairCopiedTheRecordToAFenc
   storage.restart_server(2);
 
   ASSERT_TRUE(wait_for_outcome(1s));
-  EXPECT_EQ(first.node.run(outcome.wait()), InDoubtOutcome::kReacquired);
-  EXPECT_OK(first.write_block(0, 2));
+  EXPECT_EQ(first_host.node.run(outcome.wait()), InDoubtOutcome::kReacquired);
+  EXPECT_OK(first_host.write_block(0, 2));
 }
 
 // The source sees the same as in SourceInDoubtTest.DoesNotResumeIfARollbackHasErasedTheSecondCopyOfTheRecord.
@@ -226,49 +226,50 @@ TEST_F(UnconfirmedResumeTest, SourceGivesUpWithoutLosingFlushedDataIfTheThirdRep
   storage.restart_server(2);
 
   ASSERT_TRUE(wait_for_outcome(23s));
-  EXPECT_EQ(first.node.run(outcome.wait()), InDoubtOutcome::kLost);
-  ASSERT_OK(acquire_group(third, wire::OPEN_MODE_TAKEOVER));
-  EXPECT_EQ(third.read_block(0).value(), 1);
+  EXPECT_EQ(first_host.node.run(outcome.wait()), InDoubtOutcome::kLost);
+  ASSERT_OK(acquire_group(third_host, wire::OPEN_MODE_TAKEOVER));
+  EXPECT_EQ(third_host.read_block(0).value(), 1);
 }
 
 TEST_F(UnconfirmedResumeTest, SourceReportsNoCompletionAtItsTimeLimit) {
   EXPECT_FALSE(wait_for_outcome(29s));
 
   ASSERT_TRUE(wait_for_outcome(2s));
-  EXPECT_EQ(first.node.run(outcome.wait()), InDoubtOutcome::kLost);
+  EXPECT_EQ(first_host.node.run(outcome.wait()), InDoubtOutcome::kLost);
 }
 
 using SourceInDoubtTest = AttachedGroupTest;
 
 TEST_F(SourceInDoubtTest, DoesNotResumeIfARollbackHasErasedTheSecondCopyOfTheRecord) {
-  ASSERT_OK(prepare_handoff(first, second));
+  ASSERT_OK(prepare_handoff(first_host, second_host));
   sim::Node& server = storage.get_node(2);
   const sim::DiskSnapshot snapshot = server.get_disk().take_snapshot();
-  partition_servers(first, {2});
-  partition_servers(second, {1});
-  second.start(second.group->record_resumed());
-  ASSERT_TRUE(simulation.run_until([&] { return second.can_serve(); }, 1s));
-  partition_servers(second, {0});
+  partition_servers(first_host, {2});
+  partition_servers(second_host, {1});
+  second_host.start(second_host.group->record_resumed());
+  ASSERT_TRUE(simulation.run_until([&] { return second_host.can_serve(); }, 1s));
+  partition_servers(second_host, {0});
   server.cut_power();
-  crash_host(second);
+  crash_host(second_host);
   server.get_disk().restore_snapshot(snapshot);
-  const Future<InDoubtOutcome> outcome = first.start(first.group->resolve_in_doubt());
+  const Future<InDoubtOutcome> outcome = first_host.start(first_host.group->resolve_in_doubt());
   simulation.run_for(10s);
   storage.restart_server(2);
 
-  EXPECT_FALSE(simulation.run_until([&] { return first.can_serve(); }, 1min));
-  EXPECT_EQ(first.node.run(outcome.wait()), InDoubtOutcome::kLost);
+  EXPECT_FALSE(simulation.run_until([&] { return first_host.can_serve(); }, 1min));
+  EXPECT_EQ(first_host.node.run(outcome.wait()), InDoubtOutcome::kLost);
 }
 
 TEST_F(SourceInDoubtTest, ReportsNoCompletionIfTheDestinationNeverLearnedOfItsCommit) {
-  ASSERT_OK(prepare_handoff(first, second));
+  ASSERT_OK(prepare_handoff(first_host, second_host));
   for (sim::Node* server : storage.get_nodes()) {
-    simulation.get_topology().block_link(*server, second.node);
+    simulation.get_topology().block_link(*server, second_host.node);
   }
-  EXPECT_ERROR(second.run(second.group->record_resumed(), 100ms), ErrorCode::kTimeout);
-  crash_host(second);
+  EXPECT_ERROR(second_host.run(second_host.group->record_resumed(), 100ms), ErrorCode::kTimeout);
+  crash_host(second_host);
 
-  EXPECT_EQ(first.node.run(first.group->resolve_in_doubt(), {.timeout = 4s}), InDoubtOutcome::kLost);
+  EXPECT_EQ(first_host.node.run(first_host.group->resolve_in_doubt(), {.timeout = 4s}),
+            InDoubtOutcome::kLost);
 }
 
 }  // namespace

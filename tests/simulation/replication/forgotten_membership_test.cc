@@ -1,7 +1,7 @@
 // A rollback erases a membership from a replica, and the owner has not heard of that membership.
 
-#include "repair/reinstatement.h"
-#include "repair/replica_calls.h"
+#include "replication/repair/reinstatement.h"
+#include "replication/repair/replica_calls.h"
 #include "tests/simulation/replication/replication_cluster.h"
 
 namespace handoff::replication {
@@ -14,8 +14,8 @@ class ForgottenMembershipTest : public testing::Test, protected ReplicationClust
 
   void SetUp() override {
     *layout.mutable_ownership_log() = storage.create_log({4, 5, 6});
-    ASSERT_OK(acquire_group(first));
-    ASSERT_OK(first.write_block(0, 1));
+    ASSERT_OK(acquire_group(first_host));
+    ASSERT_OK(first_host.write_block(0, 1));
     simulation.run_for(5s);
   }
 
@@ -40,13 +40,13 @@ class ForgottenMembershipTest : public testing::Test, protected ReplicationClust
   // The owner crashes. If `commit` has succeeded, its successor must read version 2.
   void expect_no_lost_commit(const Future<Result<>>& commit, const std::vector<size_t>& absent_indexes) {
     simulation.run_for(20s);
-    const uint64_t min_version = commit.is_ready() && first.run(commit.wait()) ? 2 : 1;
-    crash_host(first);
-    partition_servers(second, absent_indexes);
+    const uint64_t min_version = commit.is_ready() && first_host.run(commit.wait()) ? 2 : 1;
+    crash_host(first_host);
+    partition_servers(second_host, absent_indexes);
     // Only the first data log is under test.
     *layout.mutable_disks(0)->mutable_overlay()->mutable_logs(1) = storage.create_log({4, 5, 6});
-    ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
-    EXPECT_GE(second.read_block(0).value(), min_version);
+    ASSERT_OK(acquire_group(second_host, wire::OPEN_MODE_TAKEOVER));
+    EXPECT_GE(second_host.read_block(0).value(), min_version);
   }
 
   // Repeats the owner's empty append on server 0, and returns the replica's trust afterwards.
@@ -72,56 +72,56 @@ class ForgottenMembershipTest : public testing::Test, protected ReplicationClust
 TEST_F(ForgottenMembershipTest, AcknowledgementFromBeforeAReinstatementCommitsNothing) {
   const sim::DiskSnapshot first_snapshot = take_snapshot(0);
   const sim::DiskSnapshot second_snapshot = take_snapshot(1);
-  partition_servers(first, {0, 2});
-  const auto commit = first.start_write(0, 2);
+  partition_servers(first_host, {0, 2});
+  const auto commit = first_host.start_write(0, 2);
   simulation.run_for(100ms);
-  partition_servers(first, {1});
+  partition_servers(first_host, {1});
   roll_back_server(1, second_snapshot);
   ASSERT_OK(storage.get_admin_node().run(
       repair::reinstate_replicas(storage.get_admin_pool(), log, {}, create_membership_store(log))));
   roll_back_server(0, first_snapshot);
-  heal_and_drop_traffic(first);
-  partition_servers(first, {1, 2});
+  heal_and_drop_traffic(first_host);
+  partition_servers(first_host, {1, 2});
 
   expect_no_lost_commit(commit, {0});
 }
 
 TEST_F(ForgottenMembershipTest, FormerMembersCommitNothingAfterAReplacement) {
   const sim::DiskSnapshot snapshot = take_snapshot(0);
-  partition_servers(first, {0, 1, 2, 3});
+  partition_servers(first_host, {0, 1, 2, 3});
   simulation.get_topology().isolate_node(storage.get_node(2));
   ASSERT_OK(storage.get_admin_node().run(replace_server(log, 0, 3)));
   reset_connections(storage.get_node(2));
   reset_connections(storage.get_admin_node());
-  heal_and_drop_traffic(first);
+  heal_and_drop_traffic(first_host);
   partition_peers();
-  partition_servers(first, {1, 3});
+  partition_servers(first_host, {1, 3});
   roll_back_server(0, snapshot);
 
-  expect_no_lost_commit(first.start_write(0, 2), {0, 2});
+  expect_no_lost_commit(first_host.start_write(0, 2), {0, 2});
 }
 
 TEST_F(ForgottenMembershipTest, OwnerLearnsTheMembershipFromTheThirdMemberAndContinues) {
   const sim::DiskSnapshot snapshot = take_snapshot(0);
-  partition_servers(first, {0, 1, 2, 3});
+  partition_servers(first_host, {0, 1, 2, 3});
   ASSERT_OK(storage.get_admin_node().run(replace_server(log, 0, 3)));
   roll_back_server(0, snapshot);
-  heal_and_drop_traffic(first);
+  heal_and_drop_traffic(first_host);
 
-  EXPECT_OK(first.write_block(0, 2, 5s));
+  EXPECT_OK(first_host.write_block(0, 2, 5s));
 }
 
 TEST_F(ForgottenMembershipTest, IdleOwnerConfirmsAReplicaThatMissedAMembershipBesideALostMember) {
   storage.get_node(2).cut_power();
   ASSERT_OK(storage.get_admin_node().run(replace_server(log, 1, 3)));
-  ASSERT_OK(first.write_block(0, 2));
+  ASSERT_OK(first_host.write_block(0, 2));
   storage.get_node(0).kill();
   storage.restart_server(2);
   // In place of a controller's answers.
   for (int count = 0; count < 15; ++count) {
     simulation.run_for(1s);
-    first.node.spawn([this](Runtime&) -> Task<> {
-      first.group->record_controller_confirmation(get_time());
+    first_host.node.spawn([this](Runtime&) -> Task<> {
+      first_host.group->record_controller_confirmation(get_time());
       co_return;
     });
   }
@@ -140,7 +140,7 @@ TEST_F(ForgottenMembershipTest, IdleOwnerConfirmsAReplicaThatMissedAMembershipBe
 
 // A confirmed replica would vote for a host that has the same outdated membership.
 TEST_F(ForgottenMembershipTest, AppendDoesNotConfirmAReplicaWithAnOlderMembership) {
-  crash_host(first);
+  crash_host(first_host);
   roll_back_server(0, take_snapshot(0));
   const uint64_t last_sequence = get_replica_state(0, log).last().sequence();
 
@@ -150,7 +150,7 @@ TEST_F(ForgottenMembershipTest, AppendDoesNotConfirmAReplicaWithAnOlderMembershi
 
 // The owner has no witness of the records that a replacement or a reinstatement has copied.
 TEST_F(ForgottenMembershipTest, AppendDoesNotConfirmAReplicaThatLacksCommittedRecords) {
-  crash_host(first);
+  crash_host(first_host);
   roll_back_server(0, take_snapshot(0));
   const uint64_t last_sequence = get_replica_state(0, log).last().sequence();
 

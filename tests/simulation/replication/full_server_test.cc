@@ -1,6 +1,6 @@
 #include <numeric>
 
-#include "repair/replica_calls.h"
+#include "replication/repair/replica_calls.h"
 #include "tests/simulation/replication/replication_cluster.h"
 
 namespace handoff::replication {
@@ -12,7 +12,7 @@ class RefusedRecordTest : public testing::Test, protected ReplicationCluster {
   RefusedRecordTest() : ReplicationCluster(1, {.shard_count = 1, .capacity_bytes = 128 * kMiB}) {}
 
   void SetUp() override {
-    ASSERT_OK(acquire_group(first));
+    ASSERT_OK(acquire_group(first_host));
     while (commits.empty() || simulation.run_until([&] { return commits.back().is_ready(); }, 5s)) {
       ASSERT_LT(commits.size(), 128);
       start_next_write();
@@ -33,8 +33,8 @@ class RefusedRecordTest : public testing::Test, protected ReplicationCluster {
 
   // Record i writes version i + 1.
   void start_next_write() {
-    commits.push_back(first.node.call([&] {
-      return append_blocks(first.group->get_disk(0), get_block_index(commits.size()), commits.size() + 1,
+    commits.push_back(first_host.node.call([&] {
+      return append_blocks(first_host.group->get_disk(0), get_block_index(commits.size()), commits.size() + 1,
                            wire::TRAFFIC_CLASS_GUEST, kBlocksPerRecord);
     }));
   }
@@ -45,8 +45,8 @@ class RefusedRecordTest : public testing::Test, protected ReplicationCluster {
     for (const uint64_t index : record_indexes) {
       extents.push_back({{get_block_index(index) * kBlockSize, kMiB}, ExtentKind::kZero});
     }
-    return first.node.call(
-        [&] { return first.group->get_disk(0).append(0, extents, {}, wire::TRAFFIC_CLASS_GUEST); });
+    return first_host.node.call(
+        [&] { return first_host.group->get_disk(0).append(0, extents, {}, wire::TRAFFIC_CLASS_GUEST); });
   }
 
   std::vector<Future<Result<>>> commits;
@@ -57,15 +57,15 @@ TEST_F(RefusedRecordTest, DiscardFreesSpaceAndKeepsItsOrderAmongWrites) {
   std::vector<uint64_t> discarded_indexes = list_first_records(48);
   discarded_indexes.push_back(last_index);
   const auto discarded = start_discard(discarded_indexes);
-  const auto overwritten = first.start_write(0, 1000);
+  const auto overwritten = first_host.start_write(0, 1000);
 
-  ASSERT_OK(first.run(discarded.wait(), 10s));
-  ASSERT_OK(first.run(overwritten.wait(), 10s));
-  EXPECT_OK(first.run(commits.back().wait()));
-  EXPECT_EQ(first.read_block(0).value(), 1000);
-  EXPECT_EQ(first.read_block(1).value(), 0);
-  EXPECT_EQ(first.read_block(get_block_index(last_index - 1)).value(), last_index);
-  EXPECT_EQ(first.read_block(get_block_index(last_index)).value(), 0);
+  ASSERT_OK(first_host.run(discarded.wait(), 10s));
+  ASSERT_OK(first_host.run(overwritten.wait(), 10s));
+  EXPECT_OK(first_host.run(commits.back().wait()));
+  EXPECT_EQ(first_host.read_block(0).value(), 1000);
+  EXPECT_EQ(first_host.read_block(1).value(), 0);
+  EXPECT_EQ(first_host.read_block(get_block_index(last_index - 1)).value(), last_index);
+  EXPECT_EQ(first_host.read_block(get_block_index(last_index)).value(), 0);
   expect_identical_replicas();
 }
 
@@ -75,7 +75,7 @@ TEST_F(RefusedRecordTest, ThousandsOfSmallDiscardsDoNotBlockALargeOne) {
   }
   simulation.run_for(3s);
 
-  EXPECT_OK(first.run(start_discard(list_first_records(48)).wait(), 10s));
+  EXPECT_OK(first_host.run(start_discard(list_first_records(48)).wait(), 10s));
 }
 
 TEST_F(RefusedRecordTest, DiscardStartsNoEpochWithoutAQuorum) {
@@ -84,17 +84,17 @@ TEST_F(RefusedRecordTest, DiscardStartsNoEpochWithoutAQuorum) {
   start_discard({400});
   simulation.run_for(1500ms);
 
-  EXPECT_TRUE(first.can_serve());
+  EXPECT_TRUE(first_host.can_serve());
 }
 
 TEST_F(RefusedRecordTest, DiscardThatFreesNothingCostsOneEpoch) {
-  const uint64_t epoch = first.group->get_epoch();
+  const uint64_t epoch = first_host.group->get_epoch();
   const auto discarded = start_discard({400});
   simulation.run_for(1min);
 
   EXPECT_FALSE(discarded.is_ready());
-  EXPECT_EQ(first.group->get_epoch(), epoch + 3);
-  EXPECT_TRUE(first.can_serve());
+  EXPECT_EQ(first_host.group->get_epoch(), epoch + 3);
+  EXPECT_TRUE(first_host.can_serve());
 }
 
 // Server 0 is smaller, and lacks committed records that it has no room for.
@@ -107,14 +107,14 @@ class LaggingFullServerTest : public RefusedRecordTest {
 };
 
 TEST_F(LaggingFullServerTest, ReadsContinueWhileAnEpochStartCannotCommit) {
-  const uint64_t epoch = first.group->get_epoch();
+  const uint64_t epoch = first_host.group->get_epoch();
   storage.get_node(2).kill();
   start_discard({400});
   simulation.run_for(10s);
 
-  ASSERT_GT(first.group->get_epoch(), epoch);
-  EXPECT_TRUE(first.can_serve());
-  EXPECT_EQ(first.read_block(0).value(), 1);
+  ASSERT_GT(first_host.group->get_epoch(), epoch);
+  EXPECT_TRUE(first_host.can_serve());
+  EXPECT_EQ(first_host.read_block(0).value(), 1);
 }
 
 // Server 0 is full and lacks committed records. No record is in flight, and server 2 is down.
@@ -126,20 +126,20 @@ class CleanRestartTest : public RefusedRecordTest {
   }
 
   void SetUp() override {
-    ASSERT_OK(acquire_group(first));
+    ASSERT_OK(acquire_group(first_host));
     while (commits.size() < 80) {
       start_next_write();
-      ASSERT_OK(first.run(commits.back().wait()));
+      ASSERT_OK(first_host.run(commits.back().wait()));
     }
     storage.get_node(2).kill();
   }
 
   Result<> restart_owner() {
-    const uint64_t epoch = first.group->get_epoch();
-    wire::LogCheckpoints checkpoints = first.group->list_checkpoints();
-    first.restart_process();
-    first.open_group(layout);
-    return first.run(first.group->reacquire_after_restart(epoch, std::move(checkpoints)), 10s);
+    const uint64_t epoch = first_host.group->get_epoch();
+    wire::LogCheckpoints checkpoints = first_host.group->list_checkpoints();
+    first_host.restart_process();
+    first_host.open_group(layout);
+    return first_host.run(first_host.group->reacquire_after_restart(epoch, std::move(checkpoints)), 10s);
   }
 };
 
@@ -147,15 +147,15 @@ TEST_F(CleanRestartTest, ReadsContinueWhileTheEpochStartCannotCommit) {
   // The second restart finds the uncommitted epoch start of the first.
   for (int restart_count = 0; restart_count < 2; ++restart_count) {
     ASSERT_OK(restart_owner());
-    EXPECT_EQ(first.read_block(get_block_index(commits.size() - 1)).value(), commits.size());
+    EXPECT_EQ(first_host.read_block(get_block_index(commits.size() - 1)).value(), commits.size());
   }
-  const auto written = first.start_write(0, 1000);
+  const auto written = first_host.start_write(0, 1000);
   simulation.run_for(5s);
   EXPECT_FALSE(written.is_ready());
 
   storage.restart_server(2);
-  ASSERT_OK(first.run(written.wait()));
-  EXPECT_EQ(first.read_block(0).value(), 1000);
+  ASSERT_OK(first_host.run(written.wait()));
+  EXPECT_EQ(first_host.read_block(0).value(), 1000);
 }
 
 TEST_F(CleanRestartTest, RecoveredWriteMustCommitBeforeAnyRead) {
@@ -165,17 +165,17 @@ TEST_F(CleanRestartTest, RecoveredWriteMustCommitBeforeAnyRead) {
 }
 
 TEST_F(CleanRestartTest, TakeoverThatCannotStartItsEpochKeepsTheOwner) {
-  const uint64_t epoch = first.group->get_epoch();
-  EXPECT_ERROR(acquire_group(second, wire::OPEN_MODE_TAKEOVER), ErrorCode::kFailedPrecondition);
+  const uint64_t epoch = first_host.group->get_epoch();
+  EXPECT_ERROR(acquire_group(second_host, wire::OPEN_MODE_TAKEOVER), ErrorCode::kFailedPrecondition);
   simulation.run_for(10s);
-  ASSERT_TRUE(first.node.call([&] { return first.group->can_serve(); }));
-  EXPECT_EQ(first.group->get_epoch(), epoch);
-  EXPECT_EQ(first.read_block(get_block_index(commits.size() - 1)).value(), commits.size());
+  ASSERT_TRUE(first_host.node.call([&] { return first_host.group->can_serve(); }));
+  EXPECT_EQ(first_host.group->get_epoch(), epoch);
+  EXPECT_EQ(first_host.read_block(get_block_index(commits.size() - 1)).value(), commits.size());
 
   storage.restart_server(2);
   simulation.run_for(5s);
-  ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
-  EXPECT_EQ(second.read_block(get_block_index(commits.size() - 1)).value(), commits.size());
+  ASSERT_OK(acquire_group(second_host, wire::OPEN_MODE_TAKEOVER));
+  EXPECT_EQ(second_host.read_block(get_block_index(commits.size() - 1)).value(), commits.size());
 }
 
 // Server 2 is larger, and stores the records that the other two refuse.
@@ -191,12 +191,12 @@ TEST_F(OneLargerServerTest, TakeoverNeedsNoSpaceForRecordsThatNeverCommitted) {
   simulation.run_for(5s);
   ASSERT_GT(get_replica_state(2, get_data_log()).last().sequence(),
             get_replica_state(0, get_data_log()).last().sequence());
-  crash_host(first);
+  crash_host(first_host);
 
-  ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
+  ASSERT_OK(acquire_group(second_host, wire::OPEN_MODE_TAKEOVER));
   const uint64_t last_committed_index = commits.size() - 3;
-  EXPECT_EQ(second.read_block(get_block_index(last_committed_index)).value(), last_committed_index + 1);
-  EXPECT_EQ(second.read_block(get_block_index(last_committed_index + 1)).value(), 0);
+  EXPECT_EQ(second_host.read_block(get_block_index(last_committed_index)).value(), last_committed_index + 1);
+  EXPECT_EQ(second_host.read_block(get_block_index(last_committed_index + 1)).value(), 0);
   expect_identical_replicas();
 }
 
@@ -209,7 +209,7 @@ class ExportedTailTest : public RefusedRecordTest {
       storage.get_options(index).capacity_bytes = 512 * kMiB;
       storage.restart_server(index);
     }
-    partition_servers(first, {2});
+    partition_servers(first_host, {2});
   }
 
   void SetUp() override {
@@ -234,11 +234,11 @@ class ExportedTailTest : public RefusedRecordTest {
   }
 
   void expect_writes_after_the_partition(const Future<Result<>>& discarded) {
-    heal_and_drop_traffic(first);
-    ASSERT_OK(first.run(discarded.wait()));
-    EXPECT_OK(first.write_block(0, 1000));
-    EXPECT_EQ(first.read_block(1).value(), 0);
-    EXPECT_EQ(first.read_block(get_block_index(commits.size() - 1)).value(), commits.size());
+    heal_and_drop_traffic(first_host);
+    ASSERT_OK(first_host.run(discarded.wait()));
+    EXPECT_OK(first_host.write_block(0, 1000));
+    EXPECT_EQ(first_host.read_block(1).value(), 0);
+    EXPECT_EQ(first_host.read_block(get_block_index(commits.size() - 1)).value(), commits.size());
   }
 
   wire::LogPosition exported_position;
@@ -247,10 +247,10 @@ class ExportedTailTest : public RefusedRecordTest {
 TEST_F(ExportedTailTest, OwnerKeepsTheRecordsThatAnExportHasApplied) {
   ASSERT_EQ(read_as_export(0).value(), wire::LOG_STATUS_OK);
   ASSERT_EQ(read_as_export(2).value(), wire::LOG_STATUS_OK);
-  const uint64_t epoch = first.group->get_epoch();
+  const uint64_t epoch = first_host.group->get_epoch();
   const auto discarded = start_discard(list_first_records(48));
   simulation.run_for(20s);
-  EXPECT_EQ(first.group->get_epoch(), epoch + 3);
+  EXPECT_EQ(first_host.group->get_epoch(), epoch + 3);
 
   expect_writes_after_the_partition(discarded);
 }
@@ -263,12 +263,12 @@ TEST_F(ExportedTailTest, DiscardDoesNotWaitForTheOnlyReplicaThatHasAppliedThem) 
   simulation.run_for(10ms);
   ASSERT_EQ(get_replica_state(2, get_data_log()).committed().sequence(), exported_position.sequence());
   const auto discarded = start_discard(list_first_records(48));
-  ASSERT_OK(first.run(discarded.wait(), 20s));
+  ASSERT_OK(first_host.run(discarded.wait(), 20s));
 
   expect_writes_after_the_partition(discarded);
   simulation.run_for(30s);
   storage.get_node(0).kill();
-  EXPECT_OK(first.write_block(0, 1001));
+  EXPECT_OK(first_host.write_block(0, 1001));
 }
 
 TEST_F(ExportedTailTest, ExportAppliesNothingBetweenTheOwnersFenceAndItsEpochStart) {
@@ -288,10 +288,10 @@ TEST_F(ExportedTailTest, ExportAppliesNothingBetweenTheOwnersFenceAndItsEpochSta
 
 TEST_F(RefusedRecordTest, TakeoverSucceedsIfNoServerHasTheRefusedRecords) {
   simulation.run_for(5s);
-  crash_host(first);
+  crash_host(first_host);
 
-  ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
-  EXPECT_EQ(second.read_block(0).value(), 1);
+  ASSERT_OK(acquire_group(second_host, wire::OPEN_MODE_TAKEOVER));
+  EXPECT_EQ(second_host.read_block(0).value(), 1);
 }
 
 }  // namespace

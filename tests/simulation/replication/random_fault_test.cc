@@ -1,5 +1,4 @@
 // Three hosts write, read, hand off and take over one group while storage, hosts and links fail.
-// HANDOFF_FIRST_SEED and HANDOFF_SEED_COUNT select other seeds.
 
 #include <cstdlib>
 #include <map>
@@ -7,18 +6,16 @@
 #include <set>
 
 #include "tests/simulation/replication/replication_cluster.h"
+#include "tests/support/simulator/seeds.h"
 
 namespace handoff::replication {
 namespace {
 
 constexpr uint64_t kBlockCount = 8;
 
-// What a source sends to its destination. Each message may be lost.
+// What a source sends to its destination. It may be lost.
 struct Migration {
-  bool has_one_step = false;
   Future<wire::Release> release;
-  Future<bool> prepared;
-  Future<bool> commit;
 };
 
 class RandomFaultRun : ReplicationCluster {
@@ -91,7 +88,7 @@ class RandomFaultRun : ReplicationCluster {
       const auto mode = has_faults_ && draw_number(5) == 0 ? static_cast<wire::OpenMode>(draw_number(2))
                                                            : wire::OPEN_MODE_TAKEOVER_IF_EXPIRED;
       bool is_owner = migration ? co_await receive_group(host, *migration)
-                                : (co_await run_or_cancel(host.group->acquire(mode))).has_value();
+                                : (co_await run_or_cancel(host.group->acquire_ownership(mode))).has_value();
       event_counts[migration ? "handoff" : "takeover"] += is_owner ? 1 : 0;
       while (is_owner) {
         is_owner = co_await run_guest(*host.group) && (!has_faults_ || co_await send_group(index));
@@ -111,6 +108,8 @@ class RandomFaultRun : ReplicationCluster {
         const uint64_t block_index = draw_block_index();
         group.get_disk(0).set_bulk_route(draw_number(4) == 0 ? PayloadRoute::kFanOut
                                                              : PayloadRoute::kForwarded);
+        group.get_disk(0).set_flush_route(block_index % 2 == 0 ? PayloadRoute::kFanOut
+                                                               : PayloadRoute::kForwarded);
         const auto commit =
             append_blocks(group.get_disk(0), block_index, ++last_version_,
                           static_cast<wire::TrafficClass>(draw_number(3)), 1 + draw_number(4));
@@ -152,26 +151,24 @@ class RandomFaultRun : ReplicationCluster {
   Task<bool> send_group(size_t source_index) {
     OwnershipGroup& group = *hosts_[source_index]->group;
     const size_t destination_index = (source_index + 1 + draw_number(2)) % hosts_.size();
-    const Migration migration{.has_one_step = draw_number(2) == 0};
+    const Migration migration;
     incoming_[destination_index].set_value(migration);
     inject_phase_fault(*hosts_[source_index]);
-    const auto release = co_await run_or_cancel(
-        group.release(++last_migration_id_, hosts_[destination_index]->node.get_name()));
-    if (release) {
+    const auto release = co_await run_or_cancel(group.get_source().release_ownership(
+        MigrationId(++last_migration_id_), hosts_[destination_index]->node.get_name()));
+    const bool is_committed = release && draw_number(4) > 0;
+    if (is_committed && draw_number(6) > 0) {
       migration.release.set_value(*release);
     }
     inject_phase_fault(*hosts_[source_index]);
-    if (!release || (!migration.has_one_step &&
-                     !co_await migration.prepared.wait_until(get_time() + draw_timeout() / 40))) {
-      const bool is_owner = (co_await group.abort_release()).has_value();
+    if (!is_committed) {
+      const bool is_owner = (co_await group.get_source().abort_release()).has_value();
       event_counts["abort"] += is_owner ? 1 : 0;
       co_return is_owner;
     }
-    if (draw_number(6) > 0) {
-      migration.commit.set_value(true);
-    }
+    co_await sleep_for(draw_timeout() / 40);
     const uint64_t acquisition_count = event_counts["handoff"] + event_counts["takeover"];
-    const bool is_owner = co_await group.resolve_in_doubt() == InDoubtOutcome::kReacquired;
+    const bool is_owner = co_await group.get_source().resolve_in_doubt() == InDoubtOutcome::kReacquired;
     if (is_owner && event_counts["handoff"] + event_counts["takeover"] != acquisition_count) {
       violations.insert("the source reacquired after another host had served");
     }
@@ -181,20 +178,14 @@ class RandomFaultRun : ReplicationCluster {
 
   Task<bool> receive_group(Host& host, Migration migration) {
     OwnershipGroup& group = *host.group;
-    std::ignore = co_await run_or_cancel(group.connect());
+    std::ignore = co_await run_or_cancel(group.connect_logs());
     const auto release = co_await migration.release.wait_until(get_time() + 300ms);
     inject_phase_fault(host);
-    if (release && migration.has_one_step) {
-      co_return (co_await run_or_cancel(group.resume_released(*release))).has_value();
+    if (release && co_await run_or_cancel(group.get_destination().resume_released(*release))) {
+      co_return true;
     }
-    if (release && co_await run_or_cancel(group.acquire_released(*release))) {
-      migration.prepared.set_value(true);
-      if (co_await migration.commit.wait_until(get_time() + 100ms)) {
-        inject_phase_fault(host);
-        co_return (co_await run_or_cancel(group.record_resumed())).has_value();
-      }
-    }
-    std::ignore = co_await run_or_cancel(group.surrender());
+    inject_phase_fault(host);
+    std::ignore = co_await run_or_cancel(group.get_destination().abort_acquisition());
     co_return false;
   }
 
@@ -275,7 +266,7 @@ class RandomFaultRun : ReplicationCluster {
   }
 
   std::mt19937_64 random_;
-  std::array<Host*, 3> hosts_{&first, &second, &third};
+  std::array<Host*, 3> hosts_{&first_host, &second_host, &third_host};
   std::array<Future<Migration>, 3> incoming_;
   std::map<uint64_t, uint64_t> min_versions_;
   uint64_t last_version_ = 0;
@@ -285,16 +276,9 @@ class RandomFaultRun : ReplicationCluster {
   bool is_replacing_ = false;
 };
 
-uint64_t get_environment_number(const char* name, uint64_t default_value) {
-  const char* text = std::getenv(name);
-  return text == nullptr ? default_value : std::stoull(text);
-}
-
 TEST(RandomFaultTest, KeepsOneOwnerAndFreshReadsAndRecovers) {
-  const uint64_t first_seed = get_environment_number("HANDOFF_FIRST_SEED", 1);
-  const uint64_t seed_count = get_environment_number("HANDOFF_SEED_COUNT", 20);
   std::map<std::string, uint64_t> event_counts;
-  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+  for (const uint64_t seed : sim::list_seeds(20)) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     RandomFaultRun run(seed);
     run.run_with_faults();
@@ -323,7 +307,7 @@ using RemovedGuardTest = testing::TestWithParam<std::string>;
 
 TEST_P(RemovedGuardTest, RandomFaultsCauseViolation) {
   const ScopedGuardRemoval removal(GetParam());
-  for (uint64_t seed = 1; seed <= 300; ++seed) {
+  for (const uint64_t seed : sim::list_seeds(300)) {
     RandomFaultRun run(seed);
     run.run_with_faults();
     if (!run.violations.empty()) {

@@ -1,4 +1,4 @@
-#include "repair/repair.h"
+#include "replication/repair/repair.h"
 #include "tests/simulation/replication/replication_cluster.h"
 
 namespace handoff::replication {
@@ -27,19 +27,19 @@ class RebootedReplicaTest : public AttachedGroupTest {
   void roll_back_change_of_owner(const std::function<Result<>()>& change_owner) {
     sim::Topology& topology = simulation.get_topology();
     sim::Node& server = storage.get_node(0);
-    topology.isolate_node(first.node);
+    topology.isolate_node(first_host.node);
     topology.isolate_node(storage.get_node(2));
     const sim::DiskSnapshot snapshot = server.get_disk().take_snapshot();
     ASSERT_OK(change_owner());
-    ASSERT_OK(second.write_block(0, 2));
+    ASSERT_OK(second_host.write_block(0, 2));
     server.cut_power();
     server.get_disk().restore_snapshot(snapshot);
-    reset_connections(first.node);
-    reset_connections(second.node);
+    reset_connections(first_host.node);
+    reset_connections(second_host.node);
     reset_connections(storage.get_node(2));
     topology.heal_partitions();
-    topology.partition_nodes({&first.node, &server, &storage.get_node(2)},
-                             {&second.node, &storage.get_node(1)});
+    topology.partition_nodes({&first_host.node, &server, &storage.get_node(2)},
+                             {&second_host.node, &storage.get_node(1)});
     storage.restart_server(0);
   }
 
@@ -53,36 +53,36 @@ class RebootedReplicaTest : public AttachedGroupTest {
 };
 
 TEST_F(RebootedReplicaTest, DeposedOwnerNeitherServesNorCommitsAfterARollback) {
-  roll_back_change_of_owner([&] { return acquire_group(second, wire::OPEN_MODE_TAKEOVER); });
-  const auto stale_commit = first.start_write(0, 3);
+  roll_back_change_of_owner([&] { return acquire_group(second_host, wire::OPEN_MODE_TAKEOVER); });
+  const auto stale_commit = first_host.start_write(0, 3);
 
-  EXPECT_FALSE(simulation.run_until([&] { return first.can_serve() || stale_commit.is_ready(); }, 30s));
+  EXPECT_FALSE(simulation.run_until([&] { return first_host.can_serve() || stale_commit.is_ready(); }, 30s));
   expect_unconfirmed_replicas(0);
-  heal_and_drop_traffic(first);
-  EXPECT_ERROR(first.run(stale_commit.wait()), ErrorCode::kNotOwner);
-  EXPECT_EQ(second.read_block(0).value(), 2);
+  heal_and_drop_traffic(first_host);
+  EXPECT_ERROR(first_host.run(stale_commit.wait()), ErrorCode::kNotOwner);
+  EXPECT_EQ(second_host.read_block(0).value(), 2);
 }
 
 // The controller may not know yet that the handoff has completed.
 TEST_F(RebootedReplicaTest, SourceInDoubtDoesNotReacquireAfterARollback) {
-  start_controller_confirmations(first);
-  ASSERT_OK_AND_ASSIGN(const auto release, release_group(first, second));
-  roll_back_change_of_owner([&] { return second.run(second.group->resume_released(release)); });
-  const auto outcome = first.start(first.group->resolve_in_doubt());
+  start_controller_confirmations(first_host);
+  ASSERT_OK_AND_ASSIGN(const auto release, release_group(first_host, second_host));
+  roll_back_change_of_owner([&] { return second_host.run(second_host.group->resume_released(release)); });
+  const auto outcome = first_host.start(first_host.group->resolve_in_doubt());
 
   EXPECT_FALSE(simulation.run_until([&] { return outcome.is_ready(); }, 1min));
   expect_unconfirmed_replicas(0);
 }
 
 TEST_F(RebootedReplicaTest, OwnerNeedsAConfirmationThatIsNewerThanTheReboot) {
-  first.node.call([&] { first.group->record_controller_confirmation(get_time()); });
+  first_host.node.call([&] { first_host.group->record_controller_confirmation(get_time()); });
   storage.get_node(2).kill();
   reboot_server(1);
-  EXPECT_FALSE(simulation.run_until([&] { return first.can_serve(); }, 20s));
+  EXPECT_FALSE(simulation.run_until([&] { return first_host.can_serve(); }, 20s));
 
-  start_controller_confirmations(first);
-  ASSERT_OK(first.run(first.group->wait_until_serving(), 2s));
-  EXPECT_OK(first.write_block(0, 2, 2s));
+  start_controller_confirmations(first_host);
+  ASSERT_OK(first_host.run(first_host.group->wait_until_serving(), 2s));
+  EXPECT_OK(first_host.write_block(0, 2, 2s));
 }
 
 TEST_F(RebootedReplicaTest, OwnerNeedsNoControllerIfAllMembersReturn) {
@@ -94,51 +94,51 @@ TEST_F(RebootedReplicaTest, OwnerNeedsNoControllerIfAllMembersReturn) {
     storage.get_node(index).restart();
   }
 
-  ASSERT_OK(first.run(first.group->wait_until_serving(), 3s));
-  EXPECT_OK(first.write_block(0, 2, 2s));
+  ASSERT_OK(first_host.run(first_host.group->wait_until_serving(), 3s));
+  EXPECT_OK(first_host.write_block(0, 2, 2s));
 }
 
 TEST_F(RebootedReplicaTest, IdleOwnerConfirmsEveryLogForItsSuccessor) {
-  start_controller_confirmations(first);
+  start_controller_confirmations(first_host);
   storage.get_node(2).kill();
   reboot_server(1);
   simulation.run_for(7s);
-  crash_host(first);
+  crash_host(first_host);
 
-  ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
-  EXPECT_EQ(second.read_block(0).value(), 1);
+  ASSERT_OK(acquire_group(second_host, wire::OPEN_MODE_TAKEOVER));
+  EXPECT_EQ(second_host.read_block(0).value(), 1);
 }
 
 TEST_F(RebootedReplicaTest, AbortCompletesOnTwoServersAfterAReboot) {
-  start_controller_confirmations(first);
+  start_controller_confirmations(first_host);
   storage.get_node(2).kill();
-  ASSERT_OK(prepare_handoff(first, second));
-  second.restart_process();
+  ASSERT_OK(prepare_handoff(first_host, second_host));
+  second_host.restart_process();
   reboot_server(1);
 
-  ASSERT_OK(first.run(first.group->abort_release(), 4s));
-  EXPECT_EQ(first.read_block(0).value(), 1);
-  EXPECT_OK(first.write_block(0, 2));
+  ASSERT_OK(first_host.run(first_host.group->abort_release(), 4s));
+  EXPECT_EQ(first_host.read_block(0).value(), 1);
+  EXPECT_OK(first_host.write_block(0, 2));
 }
 
 TEST_F(RebootedReplicaTest, ReleaseCarriesTheWitnessesOfTheFinalFlush) {
-  second.open_group(layout);
-  ASSERT_OK(second.run(second.group->connect()));
+  second_host.open_group(layout);
+  ASSERT_OK(second_host.run(second_host.group->connect()));
   sim::Node& server = storage.get_node(0);
-  simulation.get_topology().partition_nodes({&server}, {&second.node, &storage.get_node(1)});
+  simulation.get_topology().partition_nodes({&server}, {&second_host.node, &storage.get_node(1)});
   storage.get_node(2).kill();
   const sim::DiskSnapshot snapshot = server.get_disk().take_snapshot();
-  ASSERT_OK(first.write_block(0, 2));
-  ASSERT_OK_AND_ASSIGN(const auto release, first.run(first.group->release(kMigrationId, "host-2")));
-  first.restart_process();
+  ASSERT_OK(first_host.write_block(0, 2));
+  ASSERT_OK_AND_ASSIGN(const auto release, first_host.run(first_host.group->release(kMigrationId, "host-2")));
+  first_host.restart_process();
   server.cut_power();
   server.get_disk().restore_snapshot(snapshot);
   storage.get_node(1).kill();
-  heal_and_drop_traffic(second);
+  heal_and_drop_traffic(second_host);
   storage.get_node(2).restart();
   storage.restart_server(0);
 
-  second.start(second.group->resume_released(release));
+  second_host.start(second_host.group->resume_released(release));
   simulation.run_for(10s);
   reset_connections(storage.get_admin_node());
   simulation.run_for(10ms);

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "protocol/membership.h"
-#include "protocol/storage_methods.h"
+#include "protocol/methods/storage_methods.h"
 
 namespace handoff::replication {
 namespace {
@@ -67,7 +67,7 @@ Task<Result<>> Host::write_back(uint64_t record_count) {
   VolumeStore& disk = group->get_disk(0);
   std::deque<Future<Result<>>> commits;
   for (uint64_t index = 0; index < record_count; ++index) {
-    CO_RETURN_IF_ERROR(co_await disk.acquire_credit(0, kMiB, 1, wire::TRAFFIC_CLASS_WRITEBACK));
+    CO_RETURN_IF_ERROR(co_await disk.wait_for_capacity(0, kMiB, wire::TRAFFIC_CLASS_WRITEBACK));
     commits.push_back(append_blocks(disk, index * kBlocksPerRecord % kBlocksPerSegment, record_count,
                                     wire::TRAFFIC_CLASS_WRITEBACK, kBlocksPerRecord));
     if (commits.size() == 8) {
@@ -96,23 +96,18 @@ wire::GroupLayout ReplicationCluster::create_group() {
 
 Result<> ReplicationCluster::acquire_group(Host& host, wire::OpenMode mode) {
   host.open_group(layout);
-  return host.run(host.group->acquire(mode));
+  return host.run(host.group->acquire_ownership(mode));
 }
 
 Result<wire::Release> ReplicationCluster::release_group(Host& source, Host& destination) {
   destination.open_group(source.group->get_layout());
-  RETURN_IF_ERROR(destination.run(destination.group->connect()));
-  return source.run(source.group->release(kMigrationId, destination.node.get_name()));
-}
-
-Result<> ReplicationCluster::prepare_handoff(Host& source, Host& destination) {
-  ASSIGN_OR_RETURN(const wire::Release release, release_group(source, destination));
-  return destination.run(destination.group->acquire_released(release));
+  RETURN_IF_ERROR(destination.run(destination.group->connect_logs()));
+  return source.run(source.group->get_source().release_ownership(kMigrationId, destination.node.get_name()));
 }
 
 Result<> ReplicationCluster::complete_handoff(Host& source, Host& destination) {
-  RETURN_IF_ERROR(prepare_handoff(source, destination));
-  return destination.run(destination.group->record_resumed());
+  ASSIGN_OR_RETURN(const wire::Release release, release_group(source, destination));
+  return destination.run(destination.group->get_destination().resume_released(release));
 }
 
 void ReplicationCluster::partition_servers(Host& host, const std::vector<size_t>& server_indexes) {
@@ -139,7 +134,7 @@ void ReplicationCluster::crash_host(Host& host) {
   simulation.run_for(10ms);
 }
 
-void ReplicationCluster::fence_replica(size_t server_index, uint64_t epoch) {
+void ReplicationCluster::fence_replica(size_t server_index, Epoch epoch) {
   const wire::StorageServer server = storage.get_server(server_index);
   wire::FenceRequest request;
   request.mutable_witness()->set_server_id(server.server_id());
@@ -149,7 +144,8 @@ void ReplicationCluster::fence_replica(size_t server_index, uint64_t epoch) {
   request.set_max_promised_epoch(epoch - 3);
   request.mutable_holder()->set_host_name("crashed-host");
   request.mutable_holder()->set_incarnation(1);
-  rpc::Client& client = storage.get_admin_pool().get_client(wire::get_log_endpoint(server, request.log_id()));
+  rpc::Client& client =
+      storage.get_admin_pool().get_client(wire::get_log_endpoint(server, LogId(request.log_id())));
   ASSERT_OK_AND_ASSIGN(const auto reply,
                        storage.get_admin_node().run(client.call(wire::kFence, request, 1s)));
   ASSERT_EQ(reply.message.status(), wire::LOG_STATUS_OK);
@@ -157,7 +153,8 @@ void ReplicationCluster::fence_replica(size_t server_index, uint64_t epoch) {
 
 Task<Result<wire::Membership>> ReplicationCluster::replace_server(wire::LogLayout& log, size_t old_index,
                                                                   size_t new_index) {
-  return repair::replace_member(storage.get_admin_pool(), log, storage.get_server(old_index).server_id(),
+  return repair::replace_member(storage.get_admin_pool(), log,
+                                ServerId(storage.get_server(old_index).server_id()),
                                 storage.get_server(new_index), create_membership_store(log));
 }
 
@@ -174,7 +171,7 @@ std::vector<wire::LogLayout*> ReplicationCluster::list_logs() {
 }
 
 wire::ReplicaState ReplicationCluster::get_replica_state(size_t server_index, const wire::LogLayout& log) {
-  return storage.probe_replica(server_index, log.log_id()).value().state();
+  return storage.probe_replica(server_index, LogId(log.log_id())).value().state();
 }
 
 void ReplicationCluster::expect_identical_replicas() {
@@ -196,8 +193,8 @@ void ReplicationCluster::expect_identical_replicas() {
 }
 
 void AttachedGroupTest::SetUp() {
-  ASSERT_OK(acquire_group(first));
-  ASSERT_OK(first.write_block(0, 1));
+  ASSERT_OK(acquire_group(first_host));
+  ASSERT_OK(first_host.write_block(0, 1));
   // New replicas assume that a lease is outstanding.
   simulation.run_for(wire::kLeaseDuration + 100ms);
 }

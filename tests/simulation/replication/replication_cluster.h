@@ -2,15 +2,18 @@
 
 #include <gmock/gmock.h>
 
-#include "io/combinators.h"
+#include "base/io/combinators.h"
+#include "ownership/ownership_group.h"
 #include "protocol/limits.h"
-#include "repair/repair.h"
-#include "replication/ownership_group.h"
-#include "tests/guards/removable_guards.h"
-#include "tests/simulator/assertions.h"
-#include "tests/support_cluster/simulated_storage.h"
+#include "replication/repair/repair.h"
+#include "tests/support/cluster/simulated_storage.h"
+#include "tests/support/guards/removable_guards.h"
+#include "tests/support/simulator/assertions.h"
 
 namespace handoff::replication {
+
+using ownership::InDoubtOutcome;
+using ownership::OwnershipGroup;
 
 // Every 8 bytes of a written block contain its version. An unwritten block has version 0.
 Future<Result<>> append_blocks(VolumeStore& disk, uint64_t block_index, uint64_t version,
@@ -23,7 +26,7 @@ repair::StoreMembership create_membership_store(wire::LogLayout& log);
 
 inline constexpr uint64_t kBlocksPerSegment = 4 * kMiB / kBlockSize;
 inline constexpr uint64_t kBlocksPerRecord = wire::kMaxRecordPayloadSize / kBlockSize;
-inline constexpr uint64_t kMigrationId = 7;
+inline constexpr MigrationId kMigrationId{7};
 
 // A node with one pool and one group. Its methods run the simulation.
 struct Host {
@@ -63,14 +66,14 @@ struct Host {
 
 // Storage servers, three hosts, and a group of one disk with two data logs. All logs are on servers 0 to 2.
 struct ReplicationCluster {
-  explicit ReplicationCluster(uint64_t seed = 1, sim::SimulatedStorageOptions options = {.server_count = 4});
+  explicit ReplicationCluster(uint64_t seed = sim::get_seed(),
+                              sim::SimulatedStorageOptions options = {.server_count = 4});
 
   wire::GroupLayout create_group();
   // Opens a new group on `host` and acquires it.
   Result<> acquire_group(Host& host, wire::OpenMode mode = wire::OPEN_MODE_ACQUIRE);
-  // The steps of a handoff up to the release, up to PREPARED, and up to RESUMED.
+  // The steps of a handoff up to the release, and up to RESUMED.
   Result<wire::Release> release_group(Host& source, Host& destination);
-  Result<> prepare_handoff(Host& source, Host& destination);
   Result<> complete_handoff(Host& source, Host& destination);
 
   void partition_servers(Host& host, const std::vector<size_t>& server_indexes);
@@ -81,7 +84,7 @@ struct ReplicationCluster {
   // The same, and `host` restarts without a group.
   void crash_host(Host& host);
   // Leaves a promise of `epoch` on one replica of the ownership log, as a takeover that crashed does.
-  void fence_replica(size_t server_index, uint64_t epoch);
+  void fence_replica(size_t server_index, Epoch epoch);
   // Updates `log` as etcd would be updated.
   Task<Result<wire::Membership>> replace_server(wire::LogLayout& log, size_t old_index, size_t new_index);
 
@@ -100,12 +103,12 @@ struct ReplicationCluster {
   sim::Simulation simulation;
   sim::SimulatedStorage storage;
   wire::GroupLayout layout = create_group();
-  Host first{simulation.add_node("host-1")};
-  Host second{simulation.add_node("host-2")};
-  Host third{simulation.add_node("host-3")};
+  Host first_host{simulation.add_node("host-1")};
+  Host second_host{simulation.add_node("host-2")};
+  Host third_host{simulation.add_node("host-3")};
 };
 
-// The group starts attached to `first`, and block 0 has version 1 on every replica.
+// The group starts attached to `first_host`, and block 0 has version 1 on every replica.
 class AttachedGroupTest : public testing::Test, protected ReplicationCluster {
  protected:
   using ReplicationCluster::ReplicationCluster;

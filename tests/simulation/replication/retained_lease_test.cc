@@ -10,20 +10,20 @@ class RetainedLeaseTest : public AttachedGroupTest {
  protected:
   void SetUp() override {
     AttachedGroupTest::SetUp();
-    ASSERT_OK(prepare_handoff(first, second));
-    simulation.get_topology().isolate_node(first.node);
+    ASSERT_OK(prepare_handoff(first_host, second_host));
+    simulation.get_topology().isolate_node(first_host.node);
   }
 
   void start_abort() {
-    first.start(first.group->abort_release());
+    first_host.start(first_host.group->abort_release());
     simulation.run_for(1ms);
   }
 
   // After a surrender, the source reacquires while the lease of its released epoch is still valid.
   void expect_source_in_doubt_serves_only_at_new_epoch() {
-    ASSERT_OK(second.run(second.group->surrender()));
-    const auto outcome = first.start(first.group->resolve_in_doubt());
-    ASSERT_TRUE(simulation.run_until([&] { return first.can_serve(); }, 1s));
+    ASSERT_OK(second_host.run(second_host.group->surrender()));
+    const auto outcome = first_host.start(first_host.group->resolve_in_doubt());
+    ASSERT_TRUE(simulation.run_until([&] { return first_host.can_serve(); }, 1s));
     simulation.run_for(1us);
     EXPECT_TRUE(outcome.is_ready());
   }
@@ -31,25 +31,25 @@ class RetainedLeaseTest : public AttachedGroupTest {
 
 TEST_F(RetainedLeaseTest, EndsBeforeATakeoverServes) {
   start_abort();
-  ASSERT_TRUE(first.can_serve());
-  third.open_group(layout);
-  third.start(third.group->acquire(wire::OPEN_MODE_TAKEOVER));
+  ASSERT_TRUE(first_host.can_serve());
+  third_host.open_group(layout);
+  third_host.start(third_host.group->acquire(wire::OPEN_MODE_TAKEOVER));
 
-  ASSERT_TRUE(simulation.run_until([&] { return third.can_serve(); }, 5s));
-  EXPECT_FALSE(first.can_serve());
+  ASSERT_TRUE(simulation.run_until([&] { return third_host.can_serve(); }, 5s));
+  EXPECT_FALSE(first_host.can_serve());
 }
 
 TEST_F(RetainedLeaseTest, EndsByTheMonotonicClock) {
   start_abort();
-  first.node.get_clock().step_wall_time(-1min);
-  ASSERT_TRUE(first.can_serve());
+  first_host.node.get_clock().step_wall_time(-1min);
+  ASSERT_TRUE(first_host.can_serve());
   simulation.run_for(3s);
-  EXPECT_FALSE(first.can_serve());
+  EXPECT_FALSE(first_host.can_serve());
 }
 
 TEST_F(RetainedLeaseTest, DoesNotApplyToASourceInDoubt) {
-  first.start(first.group->resolve_in_doubt());
-  EXPECT_FALSE(simulation.run_until([&] { return first.can_serve(); }, 5s));
+  first_host.start(first_host.group->resolve_in_doubt());
+  EXPECT_FALSE(simulation.run_until([&] { return first_host.can_serve(); }, 5s));
 }
 
 TEST_F(RetainedLeaseTest, DoesNotApplyToTheReacquisitionOfASourceInDoubt) {
@@ -59,8 +59,8 @@ TEST_F(RetainedLeaseTest, DoesNotApplyToTheReacquisitionOfASourceInDoubt) {
 
 TEST_F(RetainedLeaseTest, DoesNotApplyToTheNextHandoff) {
   simulation.get_topology().heal_partitions();
-  ASSERT_OK(first.run(first.group->abort_release()));
-  ASSERT_OK(prepare_handoff(first, second));
+  ASSERT_OK(first_host.run(first_host.group->abort_release()));
+  ASSERT_OK(prepare_handoff(first_host, second_host));
   expect_source_in_doubt_serves_only_at_new_epoch();
 }
 

@@ -1,8 +1,8 @@
 // Which quorums suffice on storage servers that can be reverted with their memory.
 
-#include "repair/replica_calls.h"
+#include "replication/repair/replica_calls.h"
 #include "tests/simulation/replication/replication_cluster.h"
-#include "tests/support_cluster/machine_snapshot.h"
+#include "tests/support/cluster/machine_snapshot.h"
 
 namespace handoff::replication {
 namespace {
@@ -32,8 +32,8 @@ class VirtualServerTest : public AttachedGroupTest {
   }
   void hide_last_write() {
     hide_by_revert([&] {
-      ASSERT_OK(first.write_block(0, 2));
-      crash_host(first);
+      ASSERT_OK(first_host.write_block(0, 2));
+      crash_host(first_host);
     });
   }
 
@@ -67,31 +67,31 @@ class VirtualServerTest : public AttachedGroupTest {
 TEST_F(VirtualServerTest, TakeoverAfterARevertWaitsForTheServerThatHasAFlushedWrite) {
   hide_last_write();
 
-  const Result<> refused = acquire_group(second, wire::OPEN_MODE_TAKEOVER);
+  const Result<> refused = acquire_group(second_host, wire::OPEN_MODE_TAKEOVER);
   ASSERT_FALSE(refused);
   EXPECT_THAT(refused.error().message, HasSubstr("storage-0: virtual"));
   EXPECT_THAT(refused.error().message, HasSubstr("handoff storage declare-lost"));
   storage.get_node(1).thaw();
-  ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
-  EXPECT_EQ(second.read_block(0).value(), 2);
+  ASSERT_OK(acquire_group(second_host, wire::OPEN_MODE_TAKEOVER));
+  EXPECT_EQ(second_host.read_block(0).value(), 2);
 }
 
 TEST_F(VirtualServerTest, TakeoverOnTwoServersNeedsBothToBePhysical) {
-  crash_host(first);
+  crash_host(first_host);
   set_platform(0, wire::PLATFORM_PHYSICAL);
   storage.get_node(2).kill();
   for (const wire::Platform platform : {wire::PLATFORM_VIRTUAL, wire::PLATFORM_UNDECLARED}) {
     set_platform(1, platform);
-    EXPECT_ERROR(acquire_group(second, wire::OPEN_MODE_TAKEOVER), ErrorCode::kUnavailable);
+    EXPECT_ERROR(acquire_group(second_host, wire::OPEN_MODE_TAKEOVER), ErrorCode::kUnavailable);
   }
 
   set_platform(1, wire::PLATFORM_PHYSICAL);
-  ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
-  EXPECT_EQ(second.read_block(0).value(), 1);
+  ASSERT_OK(acquire_group(second_host, wire::OPEN_MODE_TAKEOVER));
+  EXPECT_EQ(second_host.read_block(0).value(), 1);
 }
 
 TEST_F(VirtualServerTest, TakeoverOnTwoServersSucceedsOnceTheThirdIsDeclaredLost) {
-  crash_host(first);
+  crash_host(first_host);
   storage.get_node(2).kill();
   const auto declare_lost = [&](size_t server_index) {
     for (wire::LogLayout* log : list_logs()) {
@@ -99,130 +99,131 @@ TEST_F(VirtualServerTest, TakeoverOnTwoServersSucceedsOnceTheThirdIsDeclaredLost
     }
   };
   declare_lost(1);
-  EXPECT_ERROR(acquire_group(second, wire::OPEN_MODE_TAKEOVER), ErrorCode::kUnavailable);
+  EXPECT_ERROR(acquire_group(second_host, wire::OPEN_MODE_TAKEOVER), ErrorCode::kUnavailable);
 
   declare_lost(2);
-  ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
-  EXPECT_EQ(second.read_block(0).value(), 1);
+  ASSERT_OK(acquire_group(second_host, wire::OPEN_MODE_TAKEOVER));
+  EXPECT_EQ(second_host.read_block(0).value(), 1);
 }
 
 TEST_F(VirtualServerTest, KnownEndAllowsOneAttachOnTwoServers) {
   storage.get_node(2).kill();
-  ASSERT_OK(first.run(first.group->detach()));
-  EXPECT_ERROR(acquire_group(second), ErrorCode::kUnavailable);
+  ASSERT_OK(first_host.run(first_host.group->detach()));
+  EXPECT_ERROR(acquire_group(second_host), ErrorCode::kUnavailable);
 
   record_known_ends(0);
-  ASSERT_OK(acquire_group(second));
-  EXPECT_EQ(second.read_block(0).value(), 1);
-  layout = second.group->get_layout();
-  crash_host(second);
-  EXPECT_ERROR(acquire_group(third, wire::OPEN_MODE_TAKEOVER), ErrorCode::kUnavailable);
+  ASSERT_OK(acquire_group(second_host));
+  EXPECT_EQ(second_host.read_block(0).value(), 1);
+  layout = second_host.group->get_layout();
+  crash_host(second_host);
+  EXPECT_ERROR(acquire_group(third_host, wire::OPEN_MODE_TAKEOVER), ErrorCode::kUnavailable);
 }
 
 TEST_F(VirtualServerTest, AttachWaitsIfBothVotersLackTheKnownEnd) {
   hide_by_revert([&] {
-    ASSERT_OK(first.write_block(0, 2));
-    ASSERT_OK(first.run(first.group->detach()));
+    ASSERT_OK(first_host.write_block(0, 2));
+    ASSERT_OK(first_host.run(first_host.group->detach()));
     record_known_ends(1);
   });
 
-  EXPECT_ERROR(acquire_group(second, wire::OPEN_MODE_TAKEOVER), ErrorCode::kUnavailable);
+  EXPECT_ERROR(acquire_group(second_host, wire::OPEN_MODE_TAKEOVER), ErrorCode::kUnavailable);
   for (wire::LogLayout* log : list_logs()) {
     log->add_declared_lost_server_ids(storage.get_server(1).server_id());
   }
-  EXPECT_ERROR(acquire_group(second, wire::OPEN_MODE_TAKEOVER), ErrorCode::kUnavailable);
+  EXPECT_ERROR(acquire_group(second_host, wire::OPEN_MODE_TAKEOVER), ErrorCode::kUnavailable);
   storage.get_node(1).thaw();
-  ASSERT_OK(acquire_group(second));
-  EXPECT_EQ(second.read_block(0).value(), 2);
+  ASSERT_OK(acquire_group(second_host));
+  EXPECT_EQ(second_host.read_block(0).value(), 2);
 }
 
 TEST_F(VirtualServerTest, KnownEndOfADelayedAttachCountsForNothingAfterAnotherAcquisition) {
-  ASSERT_OK(first.run(first.group->detach()));
+  ASSERT_OK(first_host.run(first_host.group->detach()));
   const wire::GroupLayout plain_layout = layout;
   record_known_ends(0);
   const wire::GroupLayout delayed_layout = std::exchange(layout, plain_layout);
   // Servers 0 and 2 keep the promise of an election, and lose or miss the records that follow it.
   for (const size_t index : {0, 1, 2}) {
-    fence_replica(index, first.group->get_epoch() + 3);
+    fence_replica(index, first_host.group->get_epoch() + 3);
   }
   storage.get_node(1).freeze();
 
-  third.open_group(delayed_layout);
-  EXPECT_ERROR(third.run(third.group->acquire(wire::OPEN_MODE_ACQUIRE)), ErrorCode::kUnavailable);
+  third_host.open_group(delayed_layout);
+  EXPECT_ERROR(third_host.run(third_host.group->acquire(wire::OPEN_MODE_ACQUIRE)), ErrorCode::kUnavailable);
 }
 
 TEST_F(VirtualServerTest, KnownEndOfAnAttachMakesNoUnconfirmedVoteCount) {
-  ASSERT_OK(first.run(first.group->detach()));
+  ASSERT_OK(first_host.run(first_host.group->detach()));
   record_known_ends(0);
   storage.get_node(1).kill();
   storage.get_node(0).cut_power();
   storage.restart_server(0);
 
-  EXPECT_ERROR(acquire_group(second), ErrorCode::kUnavailable);
+  EXPECT_ERROR(acquire_group(second_host), ErrorCode::kUnavailable);
 }
 
 TEST_F(VirtualServerTest, IncomingGroupKnowsNoEndForATakeover) {
   hide_last_write();
-  second.open_group(layout);
-  ASSERT_OK(second.run(second.group->connect()));
+  second_host.open_group(layout);
+  ASSERT_OK(second_host.run(second_host.group->connect()));
 
-  EXPECT_ERROR(second.run(second.group->acquire(wire::OPEN_MODE_TAKEOVER)), ErrorCode::kUnavailable);
+  EXPECT_ERROR(second_host.run(second_host.group->acquire(wire::OPEN_MODE_TAKEOVER)),
+               ErrorCode::kUnavailable);
 }
 
 TEST_F(VirtualServerTest, OwnerAbortsHandsOffAndRestartsOnTwoServers) {
   storage.get_node(2).kill();
-  ASSERT_OK(prepare_handoff(first, second));
-  ASSERT_OK(first.run(first.group->abort_release()));
-  ASSERT_OK(first.write_block(0, 2));
-  ASSERT_OK(complete_handoff(first, third));
-  ASSERT_OK(third.write_block(1, 3));
+  ASSERT_OK(prepare_handoff(first_host, second_host));
+  ASSERT_OK(first_host.run(first_host.group->abort_release()));
+  ASSERT_OK(first_host.write_block(0, 2));
+  ASSERT_OK(complete_handoff(first_host, third_host));
+  ASSERT_OK(third_host.write_block(1, 3));
 
-  const uint64_t epoch = third.group->get_epoch();
-  const wire::LogCheckpoints checkpoints = third.group->list_checkpoints();
-  third.restart_process();
-  third.open_group(layout);
-  ASSERT_OK(third.run(third.group->reacquire_after_restart(epoch, checkpoints)));
-  EXPECT_EQ(third.read_block(0).value(), 2);
-  EXPECT_EQ(third.read_block(1).value(), 3);
+  const uint64_t epoch = third_host.group->get_epoch();
+  const wire::LogCheckpoints checkpoints = third_host.group->list_checkpoints();
+  third_host.restart_process();
+  third_host.open_group(layout);
+  ASSERT_OK(third_host.run(third_host.group->reacquire_after_restart(epoch, checkpoints)));
+  EXPECT_EQ(third_host.read_block(0).value(), 2);
+  EXPECT_EQ(third_host.read_block(1).value(), 3);
 }
 
 TEST_F(VirtualServerTest, SourceInDoubtDoesNotResumeAfterARevertHasErasedTheDestinationsRecord) {
-  ASSERT_OK(prepare_handoff(first, second));
-  simulation.get_topology().isolate_node(first.node);
+  ASSERT_OK(prepare_handoff(first_host, second_host));
+  simulation.get_topology().isolate_node(first_host.node);
   hide_by_revert([&] {
-    ASSERT_OK(second.run(second.group->record_resumed()));
+    ASSERT_OK(second_host.run(second_host.group->record_resumed()));
     simulation.run_for(100ms);
-    second.node.freeze();
+    second_host.node.freeze();
   });
-  heal_and_drop_traffic(first);
+  heal_and_drop_traffic(first_host);
 
-  const Future<InDoubtOutcome> outcome = first.start(first.group->resolve_in_doubt());
-  EXPECT_FALSE(simulation.run_until([&] { return outcome.is_ready() || first.can_serve(); }, 20s));
+  const Future<InDoubtOutcome> outcome = first_host.start(first_host.group->resolve_in_doubt());
+  EXPECT_FALSE(simulation.run_until([&] { return outcome.is_ready() || first_host.can_serve(); }, 20s));
   storage.get_node(1).thaw();
-  EXPECT_EQ(first.node.run(outcome.wait()), InDoubtOutcome::kDestinationResumed);
+  EXPECT_EQ(first_host.node.run(outcome.wait()), InDoubtOutcome::kDestinationResumed);
 }
 
 TEST_F(VirtualServerTest, OwnerDoesNotSupersedeATakeoverWhoseRecordsARevertHasErased) {
-  simulation.get_topology().isolate_node(first.node);
-  second.open_group(layout);
-  const Future<Result<>> takeover = second.start(second.group->acquire(wire::OPEN_MODE_TAKEOVER));
+  simulation.get_topology().isolate_node(first_host.node);
+  second_host.open_group(layout);
+  const Future<Result<>> takeover = second_host.start(second_host.group->acquire(wire::OPEN_MODE_TAKEOVER));
   // All three have accepted the fence, and the takeover waits for the lease.
   simulation.run_for(1s);
   hide_by_revert([&] {
     for (wire::LogLayout* log : list_logs()) {
       log->add_declared_lost_server_ids(storage.get_server(2).server_id());
     }
-    second.node.call([&] { second.group->update_layout(layout); });
-    ASSERT_OK(second.run(takeover.wait()));
-    ASSERT_OK(second.write_block(0, 2));
-    second.node.freeze();
+    second_host.node.call([&] { second_host.group->update_layout(layout); });
+    ASSERT_OK(second_host.run(takeover.wait()));
+    ASSERT_OK(second_host.write_block(0, 2));
+    second_host.node.freeze();
   });
-  heal_and_drop_traffic(first);
+  heal_and_drop_traffic(first_host);
 
-  EXPECT_FALSE(simulation.run_until([&] { return first.can_serve(); }, 30s));
+  EXPECT_FALSE(simulation.run_until([&] { return first_host.can_serve(); }, 30s));
   storage.get_node(1).thaw();
-  second.node.thaw();
-  EXPECT_ERROR(first.run(first.group->wait_until_serving()), ErrorCode::kNotOwner);
+  second_host.node.thaw();
+  EXPECT_ERROR(first_host.run(first_host.group->wait_until_serving()), ErrorCode::kNotOwner);
 }
 
 TEST_F(VirtualServerTest, ReplacementWaitsForTheOutgoingMemberThatHasAFlushedWrite) {
@@ -258,7 +259,7 @@ TEST_F(VirtualServerTest, ReplacementOnTwoServersNeedsAnOwnersEndThatTheyHave) {
 
 TEST_F(VirtualServerTest, EndFromADeposedOwnerAllowsNoReplacement) {
   const wire::LogPosition end = probe_data_log(0).last();
-  ASSERT_OK(acquire_group(second, wire::OPEN_MODE_TAKEOVER));
+  ASSERT_OK(acquire_group(second_host, wire::OPEN_MODE_TAKEOVER));
   storage.get_node(1).kill();
 
   EXPECT_ERROR(replace_second_server(create_owner_evidence(end)), ErrorCode::kUnavailable);
@@ -268,8 +269,8 @@ TEST_F(VirtualServerTest, MemberThatWasRevertedToALearnerGetsThePromiseAgain) {
   wire::LogLayout& log = *layout.mutable_ownership_log();
   const repair::ReplicaCaller caller(storage.get_admin_pool(), log);
   sim::Node& admin = storage.get_admin_node();
-  const uint64_t promised_epoch = first.group->get_epoch() + 3;
-  crash_host(first);
+  const uint64_t promised_epoch = first_host.group->get_epoch() + 3;
+  crash_host(first_host);
   ASSERT_OK(admin.run(caller.create_replica(storage.get_server(3), log.membership())));
   const sim::MachineSnapshot snapshot(storage, 3);
   for (const size_t index : {0, 1, 2}) {

@@ -1,1 +1,1 @@
-handoff_add_test(storage_simulation_test handoff_test_cluster)
+handoff_add_test(storage_simulation_test handoff_storage_client handoff_test_cluster)

@@ -1,6 +1,6 @@
 // Replacements of a member while the log is being written.
 
-#include "repair/replica_calls.h"
+#include "replication/repair/replica_calls.h"
 #include "tests/simulation/storage/copy_verification_test.h"
 
 namespace handoff::storage {

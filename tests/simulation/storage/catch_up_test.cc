@@ -1,4 +1,4 @@
-#include "repair/repair.h"
+#include "replication/repair/repair.h"
 #include "tests/simulation/storage/test_host.h"
 
 namespace handoff::storage {
@@ -29,7 +29,7 @@ class CatchUpTest : public StorageTest {
 };
 
 TEST_F(CatchUpTest, CopiesExtentsDiscardsAndTailOfUnattachedLog) {
-  const TestWrite discard{.previous = {3, 2}, .seed = 0, .range = {kSectorSize, kMiB}};
+  const TestWrite discard{.previous = {Epoch(3), Sequence(2)}, .seed = 0, .range = {kSectorSize, kMiB}};
   write_records({0, 1, 2}, 2);
   first_host.replicate_record({0, 1}, discard);
   const TestWrite last = write_records({0, 1}, 10, discard.get_position());
@@ -78,9 +78,10 @@ class ResumedCatchUpTest : public StorageTest {
 
   // Overwrites a block that is already copied, and continues from server 1.
   void finish_catch_up() {
-    const TestWrite overwrite{last.get_position(), 3, 7, {0, kBlockSize}, kRecordCount + 1};
+    const TestWrite overwrite{last.get_position(), Epoch(3), 7, {0, kBlockSize}, Sequence(kRecordCount + 1)};
     first_host.replicate_record({1}, overwrite);
-    first_host.replicate_record({1}, {overwrite.get_position(), 3, 8, {kMiB, kBlockSize}, kRecordCount + 1});
+    first_host.replicate_record(
+        {1}, {overwrite.get_position(), Epoch(3), 8, {kMiB, kBlockSize}, Sequence(kRecordCount + 1)});
     ASSERT_OK(second_host.node.run(call_catch_up(1)));
     EXPECT_TRUE(first_host.check_data(2, overwrite));
     for (uint64_t index = 2; index < kRecordCount; ++index) {
@@ -118,6 +119,67 @@ TEST_F(ResumedCatchUpTest, ContinuesAfterPowerLoss) {
   EXPECT_LT(first_bytes + get_copied_bytes(), (kRecordCount + 10) * kMiB);
 }
 
+class TwoSourceCatchUpTest : public StorageTest {
+ protected:
+  static constexpr uint64_t kRecordCount = 48;
+
+  TwoSourceCatchUpTest() : StorageTest({.device_bytes_per_second = 16 * kMiB, .scrub_bytes_per_second = 0}) {}
+
+  // Makes server 2 copy from server 0, with server 1 as the second source.
+  Result<> run_catch_up() {
+    wire::CatchUpRequest request;
+    *request.mutable_source() = storage.get_server(0);
+    *request.mutable_second_source() = storage.get_server(1);
+    RETURN_IF_ERROR(second_host.try_call(2, wire::kCatchUp, request));
+    return {};
+  }
+
+  void check_copy(const TestWrite& last) {
+    for (uint64_t index = 0; index < kRecordCount; ++index) {
+      EXPECT_TRUE(first_host.check_data(2, {.seed = 100 + index, .range = {index * kMiB, kMiB}},
+                                        last.get_position()));
+    }
+  }
+
+  uint64_t get_read_bytes(size_t server_index) { return storage.get_status(server_index).read_bytes(); }
+};
+
+TEST_F(TwoSourceCatchUpTest, ReadsEachPageOnceAndFromBothSources) {
+  const TestWrite last = write_records({0, 1}, kRecordCount);
+  ASSERT_OK(run_catch_up());
+  check_copy(last);
+  EXPECT_GT(std::min(get_read_bytes(0), get_read_bytes(1)), kRecordCount * kMiB / 4);
+  EXPECT_LE(storage.get_status(2).appended_bytes(), kRecordCount * kMiB);
+}
+
+TEST_F(TwoSourceCatchUpTest, IgnoresASecondSourceThatIsBehind) {
+  const TestWrite middle = write_records({0, 1}, kRecordCount / 2);
+  const TestWrite last = write_records({0}, kRecordCount / 2, middle.get_position());
+  ASSERT_OK(run_catch_up());
+  check_copy(last);
+}
+
+TEST_F(TwoSourceCatchUpTest, ReadsFromTheFirstSourceWhatTheSecondHasLost) {
+  const TestWrite last = write_records({0, 1}, kRecordCount);
+  for (uint64_t index = 8; index + 1 < kRecordCount; ++index) {
+    const Buffer data = TestWrite{.seed = 100 + index, .range = {0, kMiB}}.get_data();
+    ASSERT_GT(storage.get_node(1).get_disk().corrupt_pattern(data.as_string_view().substr(0, 32)), 0U);
+  }
+  ASSERT_OK(run_catch_up());
+  check_copy(last);
+}
+
+TEST_F(TwoSourceCatchUpTest, SurvivesTheLossOfTheSecondSource) {
+  const TestWrite last = write_records({0, 1}, kRecordCount);
+  admin.spawn([this](Runtime&) -> Task<> {
+    co_await sleep_for(1500ms);
+    storage.get_node(1).kill();
+  });
+  ASSERT_OK(run_catch_up());
+  check_copy(last);
+  EXPECT_LT(get_read_bytes(0), (kRecordCount - 2) * kMiB);
+}
+
 TEST_F(CatchUpTest, KeepsItsIntactTailCopyOfARecordThatTheSourceHasLost) {
   const TestWrite write{.seed = 7};
   first_host.replicate_record({0, 2}, write);
@@ -129,9 +191,9 @@ TEST_F(CatchUpTest, KeepsItsIntactTailCopyOfARecordThatTheSourceHasLost) {
 }
 
 TEST_F(CatchUpTest, IgnoresLongerLogOfEarlierEpoch) {
-  const TestWrite newer{.epoch = 6, .seed = 9};
+  const TestWrite newer{.epoch = Epoch(6), .seed = 9};
   first_host.replicate_record({0}, {});
-  first_host.replicate_record({0}, {.previous = {3, 1}});
+  first_host.replicate_record({0}, {.previous = {Epoch(3), Sequence(1)}});
   second_host.replicate_record({1, 2}, newer);
   EXPECT_OK(first_host.node.run(start_catch_up(first_host)));
   EXPECT_EQ(get_state(2).promised_epoch(), 6U);
@@ -139,7 +201,7 @@ TEST_F(CatchUpTest, IgnoresLongerLogOfEarlierEpoch) {
 }
 
 TEST_F(CatchUpTest, CopiedRecordsFenceEarlierEpochs) {
-  const TestWrite newer{.epoch = 6, .seed = 9};
+  const TestWrite newer{.epoch = Epoch(6), .seed = 9};
   first_host.replicate_record({2}, {});
   second_host.replicate_record({0, 1}, newer);
   EXPECT_OK(second_host.node.run(start_catch_up(second_host)));
@@ -177,7 +239,7 @@ TEST_F(CatchUpTest, ShortTransferDoesNotWaitForLongOnes) {
     write_records({0, 1}, 12);
   }
   second_host.replicate_record({0, 1}, {});
-  second_host.replicate_record({0, 1}, {.previous = {3, 1}, .commit_sequence = 1});
+  second_host.replicate_record({0, 1}, {.previous = {Epoch(3), Sequence(1)}, .commit_sequence = Sequence(1)});
   for (const wire::LogLayout& large_log : large_logs) {
     spawn_synchronization(large_log);
   }
@@ -189,7 +251,7 @@ TEST_F(CatchUpTest, ShortTransferDoesNotWaitForLongOnes) {
   EXPECT_LT(to_milliseconds(simulation.get_elapsed_time() - start_time), 100);
   simulation.run_for(10s);
   for (const wire::LogLayout& large_log : large_logs) {
-    EXPECT_EQ(storage.probe_replica(2, large_log.log_id()).value().state().last().sequence(), 12U);
+    EXPECT_EQ(storage.probe_replica(2, LogId(large_log.log_id())).value().state().last().sequence(), 12U);
   }
 }
 

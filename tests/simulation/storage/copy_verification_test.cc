@@ -1,7 +1,7 @@
 #include "tests/simulation/storage/copy_verification_test.h"
 
-#include "protocol/repair_methods.h"
-#include "storage/peer_methods.h"
+#include "protocol/methods/repair_methods.h"
+#include "storage/messages/peer_methods.h"
 
 namespace handoff::storage {
 namespace {
@@ -83,15 +83,16 @@ TEST_F(CopyVerificationTest, UnverifiedReplicaAnswersWhileOnePeerIsDown) {
 
 TEST_F(CopyVerificationTest, ScrubRepairsDifferentBytesAndMissingExtentsOnEveryMember) {
   for (const size_t wrong_index : {0, 1, 2}) {
-    const TestWrite write{
-        .previous = last, .range = {wrong_index * kMiB, kBlockSize}, .commit_sequence = last.sequence + 1};
+    const TestWrite write{.previous = last,
+                          .range = {wrong_index * kMiB, kBlockSize},
+                          .commit_sequence = Sequence(last.sequence + 1)};
     TestWrite wrong_write = write;
     wrong_write.seed = 2;
     first_host.replicate_record({(wrong_index + 1) % 3, (wrong_index + 2) % 3}, write);
     first_host.replicate_record({wrong_index}, wrong_write);
     last = write.get_position();
   }
-  first_host.replicate_record({0, 1, 2}, {last, 3, 1, {3 * kMiB, kBlockSize}, last.sequence + 1});
+  first_host.replicate_record({0, 1, 2}, {last, Epoch(3), 1, {3 * kMiB, kBlockSize}, last.sequence + 1});
   simulation.run_for(5s);
   restart_with_damage(0, {.max_end_offset = 3 * kMiB});
   simulation.run_for(Scrubber::kFirstPassDelay + 5s);
@@ -105,7 +106,7 @@ TEST_F(CopyVerificationTest, ScrubRepairsDifferentBytesAndMissingExtentsOnEveryM
 
 TEST_F(CopyVerificationTest, ConflictWithoutMajorityIsReportedAndKept) {
   for (const size_t index : {0, 1, 2}) {
-    first_host.replicate_record({index}, {.seed = index + 1, .commit_sequence = 1});
+    first_host.replicate_record({index}, {.seed = index + 1, .commit_sequence = Sequence(1)});
   }
   simulation.run_for(Scrubber::kFirstPassDelay + 5s);
   for (const size_t index : {0, 1, 2}) {
@@ -176,14 +177,19 @@ TEST_P(ForkTest, ReplicaWithLostRecordsServesNoLaterEpochAndIsCopiedAnew) {
   write_committed_records({0, 1, 2}, 2);
   wire::Position previous = last;
   for (uint64_t index = 0; index < 4; ++index) {
-    const TestWrite write{previous, 3, 50 + index, {index * kMiB, kBlockSize}, previous.sequence + 1};
+    const TestWrite write{
+        previous, Epoch(3), 50 + index, {index * kMiB, kBlockSize}, Sequence(previous.sequence + 1)};
     first_host.replicate_record({2}, write);
     previous = write.get_position();
   }
   TestWrite write;
   previous = last;
   for (uint64_t index = 0; index < GetParam(); ++index) {
-    write = {previous, 6, 70 + index, {3 * kMiB + index * kBlockSize, kBlockSize}, previous.sequence + 1};
+    write = {previous,
+             Epoch(6),
+             70 + index,
+             {3 * kMiB + index * kBlockSize, kBlockSize},
+             Sequence(previous.sequence + 1)};
     second_host.replicate_record({0, 1}, write);
     EXPECT_EQ(second_host.append_record(2, write), wire::LOG_STATUS_BEHIND);
     previous = write.get_position();
@@ -192,7 +198,7 @@ TEST_P(ForkTest, ReplicaWithLostRecordsServesNoLaterEpochAndIsCopiedAnew) {
 
   ASSERT_OK(admin.run(repair::synchronize_log(pool, log)));
   EXPECT_TRUE(check_replicas_are_identical());
-  EXPECT_TRUE(second_host.check_data(2, get_write(1), previous));
+  EXPECT_TRUE(second_host.check_data(2, get_write(Sequence(1)), previous));
   EXPECT_TRUE(second_host.check_data(2, {.seed = 70, .range = {3 * kMiB, kBlockSize}}, previous));
   EXPECT_EQ(storage.get_status(2).divergent_range_count(), 1U);
 }
@@ -201,11 +207,11 @@ INSTANTIATE_TEST_SUITE_P(LaterRecordCounts, ForkTest, testing::Values(1, 4, 9));
 
 TEST_F(CopyVerificationTest, ComparisonOfALogInUseFindsOnlyRealDamage) {
   write_committed_records({0, 1, 2}, 24);
-  corrupt_block(2, get_write(24));
+  corrupt_block(2, get_write(Sequence(24)));
   first_host.node.spawn([&](Runtime&) -> Task<> {
     while (true) {
       const TestWrite write{
-          last, 3, last.sequence, {last.sequence * 37 % 4096 * kBlockSize, kBlockSize}, last.sequence};
+          last, Epoch(3), last.sequence, {last.sequence * 37 % 4096 * kBlockSize, kBlockSize}, last.sequence};
       for (const size_t index : {0, 1, 2}) {
         CO_ASSERT_OK(co_await first_host.start_append(index, write));
       }
@@ -217,7 +223,7 @@ TEST_F(CopyVerificationTest, ComparisonOfALogInUseFindsOnlyRealDamage) {
   EXPECT_EQ(report.findings[0].kind(), wire::FINDING_KIND_CORRUPT);
   EXPECT_EQ(report.findings[0].server_name(), "storage-2");
   EXPECT_EQ(report.findings[0].first_offset(), 23 * kMiB);
-  const uint64_t initial_sequence = last.sequence;
+  const Sequence initial_sequence = last.sequence;
   EXPECT_TRUE(check_replicas_are_identical());
   EXPECT_GT(last.sequence, initial_sequence + 10);
   first_host.node.kill();
@@ -228,8 +234,11 @@ TEST_F(CopyVerificationTest, ComparisonTimeFollowsTheDataAndNotItsSpread) {
   for (const uint64_t stride : {kBlockSize, kGiB}) {
     first_host.log = log = storage.create_log({0, 1, 2});
     for (uint64_t index = 0; index < 512; ++index) {
-      first_host.replicate_record({0, 1, 2},
-                                  {{index == 0 ? 0U : 3U, index}, 3, 1, {index * stride, kBlockSize}, index});
+      first_host.replicate_record({0, 1, 2}, {{Epoch(index == 0 ? 0U : 3U), Sequence(index)},
+                                              Epoch(3),
+                                              1,
+                                              {index * stride, kBlockSize},
+                                              Sequence(index)});
     }
     const Duration start_time = simulation.get_elapsed_time();
     EXPECT_TRUE(check_replicas_are_identical());
@@ -241,7 +250,7 @@ TEST_F(CopyVerificationTest, ComparisonTimeFollowsTheDataAndNotItsSpread) {
 TEST_F(CopyVerificationTest, BlockWithoutIntactCopyCostsOnlyThatBlockUntilAPeerReturns) {
   write_committed_records({0, 1});
   storage.get_node(1).kill();
-  const TestWrite write = get_write(3);
+  const TestWrite write = get_write(Sequence(3));
   corrupt_block(0, write);
   ASSERT_OK_AND_ASSIGN(const auto response, catch_up_from(2, 0));
   EXPECT_EQ(wire::decode_position(response.state().last()), last);
@@ -268,7 +277,7 @@ TEST_F(CopyVerificationTest, BlockWithoutIntactCopyCostsOnlyThatBlockUntilAPeerR
 TEST_F(CopyVerificationTest, RebuildSucceedsWithALostBlockAndAnOverwriteEndsTheDamage) {
   write_committed_records({0, 1, 2});
   for (const size_t index : {0, 1, 2}) {
-    corrupt_block(index, get_write(3));
+    corrupt_block(index, get_write(Sequence(3)));
   }
   ASSERT_OK(admin.run(replace_server(0, 3)));
   ASSERT_OK_AND_ASSIGN(const auto report, admin.run(repair::compare_replicas(pool, log)));
@@ -277,7 +286,7 @@ TEST_F(CopyVerificationTest, RebuildSucceedsWithALostBlockAndAnOverwriteEndsTheD
   EXPECT_EQ(report.findings[0].first_offset(), 2 * kMiB);
   EXPECT_EQ(report.findings[0].byte_count(), kBlockSize);
 
-  first_host.replicate_record({1, 2, 3}, {last, 3, 5, {2 * kMiB, kBlockSize}, last.sequence + 1});
+  first_host.replicate_record({1, 2, 3}, {last, Epoch(3), 5, {2 * kMiB, kBlockSize}, last.sequence + 1});
   simulation.run_for(Scrubber::kDamageRetryInterval + 1s);
   for (const size_t index : {1, 2, 3}) {
     EXPECT_EQ(storage.get_status(index).damaged_log_ids_size(), 0);

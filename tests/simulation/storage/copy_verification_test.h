@@ -1,9 +1,9 @@
 #pragma once
 
-#include "repair/repair.h"
-#include "storage/engine/index_format.h"
-#include "storage/scrubber.h"
-#include "storage/state.pb.h"
+#include "replication/repair/repair.h"
+#include "storage/engine/format/index_format.h"
+#include "storage/messages/state.pb.h"
+#include "storage/scrub/scrubber.h"
 #include "tests/simulation/storage/test_host.h"
 
 namespace handoff::storage {

@@ -1,7 +1,7 @@
 // Copies from a source that is corrupt or forked, and the record of the damage that remains.
 
-#include "io/file_util.h"
-#include "repair/forced_recovery.h"
+#include "base/io/file_util.h"
+#include "replication/repair/forced_recovery.h"
 #include "tests/simulation/storage/copy_verification_test.h"
 
 namespace handoff::storage {

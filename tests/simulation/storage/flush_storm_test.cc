@@ -1,15 +1,16 @@
 #include <deque>
 #include <numeric>
 
-#include "common/histogram.h"
-#include "io/combinators.h"
+#include "base/io/combinators.h"
+#include "base/metrics/histogram.h"
 #include "protocol/limits.h"
+#include "storage_client/flow_control.h"
 #include "tests/simulation/storage/test_host.h"
 
 namespace handoff::storage {
 namespace {
 
-constexpr size_t kReplicaCount = 3;
+using wire::kReplicaCount;
 constexpr Duration kWarmUpDuration = 500ms;
 constexpr Duration kMeasurementDuration = 2s;
 
@@ -22,10 +23,10 @@ struct StormOptions {
   uint64_t record_size = 256 * kKiB;
   // Applies to the last hosts. The others send writeback.
   std::vector<wire::TrafficClass> other_classes{};
-  bool uses_credits = true;
+  bool uses_windows = true;
 };
 
-// Hosts that write back as fast as credit allows, and one host that measures urgent appends.
+// Hosts that write back as fast as their windows allow, and one host that measures urgent appends.
 class FlushStorm {
  public:
   explicit FlushStorm(StormOptions options)
@@ -80,19 +81,34 @@ class FlushStorm {
   Histogram bulk_latencies;
 
  private:
-  template <typename Request, typename Response>
-  Task<> call_replicas(TestHost& host, const rpc::Method<Request, Response>& method, Request request,
-                       BufferList payload = {}) {
-    std::vector<Task<Result<rpc::Reply<Response>>>> calls;
-    for (const wire::StorageServer& server : host.log.membership().members()) {
-      calls.push_back(host.start_call(storage_.get_server_index(server), method, request, payload));
+  using Transfer = storage_client::FlowControl::Transfer;
+
+  Task<Result<>> append_to_replica(TestHost& host, int replica_index, wire::AppendRequest request,
+                                   BufferList payload, Transfer* transfer) {
+    request.set_is_window_used(transfer != nullptr && transfer->is_window_used());
+    const size_t server_index = storage_.get_server_index(host.log.membership().members(replica_index));
+    if (transfer != nullptr) {
+      transfer->set_payload_size(get_total_size(payload));
     }
-    for (const auto& reply : co_await collect_results(std::move(calls))) {
-      CO_ASSERT_OK(reply);
-      if constexpr (std::is_same_v<Response, wire::LogResponse>) {
-        EXPECT_EQ(reply->message.status(), wire::LOG_STATUS_OK);
-      }
+    CO_ASSIGN_OR_RETURN(const auto reply,
+                        co_await host.start_call(server_index, wire::kAppend, request, payload));
+    EXPECT_EQ(reply.message.status(), wire::LOG_STATUS_OK);
+    if (transfer != nullptr) {
+      transfer->complete(reply.message.feedback());
     }
+    co_return {};
+  }
+
+  // `transfers` is empty, or has one element for each replica.
+  Task<> append_to_replicas(TestHost& host, wire::AppendRequest request, BufferList payload,
+                            std::vector<Transfer> transfers = {}) {
+    std::vector<Task<Result<>>> calls;
+    calls.reserve(kReplicaCount);
+    for (int index = 0; index < host.log.membership().members_size(); ++index) {
+      calls.push_back(
+          append_to_replica(host, index, request, payload, transfers.empty() ? nullptr : &transfers[index]));
+    }
+    EXPECT_OK(co_await run_all(std::move(calls)));
   }
 
   Task<> write_bulk(size_t host_index, wire::TrafficClass traffic_class) {
@@ -101,19 +117,31 @@ class FlushStorm {
         .seed = host_index + 1, .range = {0, options_.record_size}, .traffic_class = traffic_class};
     const BufferList payload{write.get_data()};
     wire::AppendRequest append = TestHost::make_append(write);
-    wire::CreditRequest credit;
-    credit.set_traffic_class(traffic_class);
-    credit.set_byte_count(wire::compute_transfer_cost(options_.record_size, 1));
+    storage_client::PoolLoad load;
+    std::deque<storage_client::FlowControl> paths;
+    while (options_.uses_windows && paths.size() < kReplicaCount) {
+      paths.emplace_back(load, paths.size(), host.log.membership().members(0).shard_count());
+    }
     Semaphore window(4 * kMiB);
     TaskScope scope;
     while (true) {
       Semaphore::Permit permit = co_await window.acquire(options_.record_size);
-      if (options_.uses_credits) {
-        co_await call_replicas(host, wire::kRequestCredit, credit);
+      // The transfers start together, so that their delays exclude the wait for the other windows.
+      std::vector<Transfer> transfers;
+      while (transfers.size() < paths.size()) {
+        storage_client::FlowControl& path = paths[transfers.size()];
+        flow::Window& path_window = path.get_window(storage_client::kBulkFlow);
+        if (auto path_permit = path_window.try_acquire(options_.record_size)) {
+          transfers.emplace_back(path, storage_client::kBulkFlow, std::move(path_permit));
+        } else {
+          transfers.clear();
+          std::ignore = co_await path_window.acquire(options_.record_size);
+        }
       }
-      scope.spawn([&, request = append, owned_permit = std::move(permit)]() -> Task<> {
+      scope.spawn([&, request = append, owned_permit = std::move(permit),
+                   owned_transfers = std::move(transfers)]() mutable -> Task<> {
         const TimePoint start_time = get_time();
-        co_await call_replicas(host, wire::kAppend, request, payload);
+        co_await append_to_replicas(host, request, payload, std::move(owned_transfers));
         bulk_latencies.record(get_time() - start_time);
         host_bytes[host_index] += static_cast<double>(options_.record_size);
         append.set_commit_sequence(request.records(0).position().sequence());
@@ -132,8 +160,7 @@ class FlushStorm {
       write.traffic_class =
           write.commit_sequence % 2 == 0 ? wire::TRAFFIC_CLASS_GUEST : wire::TRAFFIC_CLASS_SWITCHOVER;
       const TimePoint start_time = get_time();
-      co_await call_replicas(host, wire::kAppend, TestHost::make_append(write),
-                             BufferList(1, write.get_data()));
+      co_await append_to_replicas(host, TestHost::make_append(write), BufferList(1, write.get_data()));
       urgent_latencies.record(get_time() - start_time);
     }
   }
@@ -153,8 +180,8 @@ TEST(FlushStormTest, FillsDeviceFairlyWithoutDelayingUrgentAppends) {
   EXPECT_LT(FlushStorm::get_p99_milliseconds(storm.bulk_latencies), 100);
 }
 
-TEST(FlushStormTest, WithoutCreditsBulkRecordsQueueOnTheServers) {
-  const FlushStorm storm({.uses_credits = false});
+TEST(FlushStormTest, WithoutWindowsBulkRecordsQueueOnTheServers) {
+  const FlushStorm storm({.uses_windows = false});
   EXPECT_GT(FlushStorm::get_p99_milliseconds(storm.bulk_latencies), 500);
 }
 
@@ -174,7 +201,7 @@ TEST(FlushStormTest, WritebackStarvesNeitherRepairNorPrefetch) {
 
 TEST(FlushStormTest, SlowSyncIsNotMistakenForCongestion) {
   const double unpaced_utilization =
-      FlushStorm({.host_count = 8, .sync_latency = 10ms, .uses_credits = false}).get_utilization();
+      FlushStorm({.host_count = 8, .sync_latency = 10ms, .uses_windows = false}).get_utilization();
   EXPECT_GE(FlushStorm({.host_count = 8, .sync_latency = 10ms}).get_utilization(), 0.9 * unpaced_utilization);
 }
 
@@ -184,8 +211,8 @@ TEST(FlushStormTest, BatchesAmortizeAHighWriteLatency) {
   EXPECT_LT(FlushStorm::get_p99_milliseconds(storm.urgent_latencies), 10);
 }
 
-TEST(FlushStormTest, CreditsDoNotSlowASingleHost) {
-  const double unpaced_utilization = FlushStorm({.host_count = 1, .uses_credits = false}).get_utilization();
+TEST(FlushStormTest, WindowsDoNotSlowASingleHost) {
+  const double unpaced_utilization = FlushStorm({.host_count = 1, .uses_windows = false}).get_utilization();
   EXPECT_GE(FlushStorm({.host_count = 1}).get_utilization(), 0.99 * unpaced_utilization);
 }
 

@@ -1,7 +1,7 @@
 #include <random>
 
-#include "io/combinators.h"
-#include "repair/repair.h"
+#include "base/io/combinators.h"
+#include "replication/repair/repair.h"
 #include "tests/simulation/storage/test_host.h"
 
 namespace handoff::storage {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/limits.h"
-#include "storage/lease_table.h"
+#include "storage/replica/lease_table.h"
 #include "tests/simulation/storage/test_host.h"
 
 namespace handoff::storage {
@@ -28,18 +28,20 @@ TEST_F(LeaseTest, FenceStopsRenewalsAndReportsRemainingLease) {
   simulation.run_for(2s);
   send_heartbeat();
   simulation.run_for(1s);
-  EXPECT_NEAR(convert_to_seconds(second_host.fence_replica(0, 6).state().previous_leases_remaining_ns()), 2,
-              0.01);
+  EXPECT_NEAR(
+      convert_to_seconds(second_host.fence_replica(0, Epoch(6)).state().previous_leases_remaining_ns()), 2,
+      0.01);
   simulation.run_for(1s);
   send_heartbeat();
   // A second takeover must still wait for the first holder.
-  EXPECT_NEAR(convert_to_seconds(second_host.fence_replica(0, 9).state().previous_leases_remaining_ns()), 1,
-              0.01);
+  EXPECT_NEAR(
+      convert_to_seconds(second_host.fence_replica(0, Epoch(9)).state().previous_leases_remaining_ns()), 1,
+      0.01);
 }
 
 TEST_F(LeaseTest, ListsDisplacementUntilHolderAcknowledgesIt) {
   EXPECT_THAT(send_heartbeat().changed_log_ids(), IsEmpty());
-  second_host.fence_replica(0, 6);
+  second_host.fence_replica(0, Epoch(6));
   EXPECT_THAT(send_heartbeat().changed_log_ids(), ElementsAre(log.log_id()));
   const wire::HeartbeatResponse repeated = send_heartbeat();
   EXPECT_THAT(repeated.changed_log_ids(), ElementsAre(log.log_id()));
@@ -52,8 +54,9 @@ TEST_F(LeaseTest, RestartedServerAssumesFullLeaseAndReportsAllLogsChanged) {
   simulation.run_for(10s);
   ASSERT_EQ(get_state(0).lease_remaining_ns(), 0U);
   restart_server(0);
-  EXPECT_NEAR(convert_to_seconds(second_host.fence_replica(0, 6).state().previous_leases_remaining_ns()), 3,
-              0.1);
+  EXPECT_NEAR(
+      convert_to_seconds(second_host.fence_replica(0, Epoch(6)).state().previous_leases_remaining_ns()), 3,
+      0.1);
   EXPECT_TRUE(send_heartbeat().all_logs_changed());
 }
 
@@ -79,10 +82,10 @@ class LeaseTableTest : public testing::Test {
 
 TEST_F(LeaseTableTest, OverflowingChangeListReportsAllLogsChanged) {
   for (uint64_t log_id = 1; log_id <= LeaseTable::kMaxChangeCount; ++log_id) {
-    table.record_change(holder, log_id);
+    table.record_change(holder, LogId(log_id));
   }
   EXPECT_FALSE(table.process_heartbeat(holder, generation)->all_logs_changed());
-  table.record_change(holder, 1);
+  table.record_change(holder, LogId(1));
   EXPECT_TRUE(table.process_heartbeat(holder, generation)->all_logs_changed());
 }
 

@@ -2,12 +2,12 @@
 
 #include <gmock/gmock.h>
 
-#include "io/file_util.h"
-#include "protocol/repair_methods.h"
-#include "repair/forced_recovery.h"
-#include "repair/replica_calls.h"
-#include "rpc/server.h"
-#include "storage/peer_methods.h"
+#include "base/io/file_util.h"
+#include "base/rpc/server.h"
+#include "protocol/methods/repair_methods.h"
+#include "replication/repair/forced_recovery.h"
+#include "replication/repair/replica_calls.h"
+#include "storage/messages/peer_methods.h"
 #include "tests/simulation/storage/copy_verification_test.h"
 
 namespace handoff::storage {

@@ -8,7 +8,8 @@ namespace {
 using LogTest = StorageTest;
 
 constexpr TestWrite kFirstWrite{.seed = 1};
-constexpr TestWrite kSecondWrite{.previous = {3, 1}, .seed = 2, .commit_sequence = 1};
+constexpr TestWrite kSecondWrite{
+    .previous = {Epoch(3), Sequence(1)}, .seed = 2, .commit_sequence = Sequence(1)};
 
 TEST_F(LogTest, AcknowledgedRecordSurvivesPowerLoss) {
   wire::Position previous;
@@ -40,24 +41,30 @@ TEST_F(LogTest, NeitherProbeNorRepetitionReportsRecordThatIsNotDurable) {
   storage.get_node(0).get_disk().set_stalled(false);
   restart_server(0);
   EXPECT_EQ(acknowledgement_count, 0);
-  EXPECT_EQ(first_host.append_record(0, {.previous = {3, 2}, .seed = 3}), wire::LOG_STATUS_BEHIND);
+  EXPECT_EQ(first_host.append_record(0, {.previous = {Epoch(3), Sequence(2)}, .seed = 3}),
+            wire::LOG_STATUS_BEHIND);
 }
 
 TEST_F(LogTest, LaggingReplicaRefusesReadsAndAppendsAfterItsGap) {
   first_host.replicate_record({0, 1, 2}, kFirstWrite);
   first_host.replicate_record({0, 1}, kSecondWrite);
-  EXPECT_EQ(first_host.call(2, wire::kRead, TestHost::make_read({3, 2})).status(), wire::LOG_STATUS_BEHIND);
-  EXPECT_EQ(first_host.append_record(2, {.previous = {3, 2}, .commit_sequence = 2}), wire::LOG_STATUS_BEHIND);
+  EXPECT_EQ(first_host.call(2, wire::kRead, TestHost::make_read({Epoch(3), Sequence(2)})).status(),
+            wire::LOG_STATUS_BEHIND);
+  EXPECT_EQ(
+      first_host.append_record(2, {.previous = {Epoch(3), Sequence(2)}, .commit_sequence = Sequence(2)}),
+      wire::LOG_STATUS_BEHIND);
 }
 
 TEST_F(LogTest, DivergentTailIsNeverReadableAndIsTruncated) {
-  const TestWrite replacement{.previous = {3, 1}, .epoch = 6, .seed = 3, .range = {kMiB, kBlockSize}};
+  const TestWrite replacement{
+      .previous = {Epoch(3), Sequence(1)}, .epoch = Epoch(6), .seed = 3, .range = {kMiB, kBlockSize}};
   first_host.replicate_record({0}, kFirstWrite);
   first_host.replicate_record({0}, kSecondWrite);
-  EXPECT_EQ(second_host.call(0, wire::kRead, TestHost::make_read({6, 2})).status(), wire::LOG_STATUS_BEHIND);
+  EXPECT_EQ(second_host.call(0, wire::kRead, TestHost::make_read({Epoch(6), Sequence(2)})).status(),
+            wire::LOG_STATUS_BEHIND);
 
-  wire::AppendRequest commit_notice =
-      TestHost::make_append({.previous = {3, 1}, .epoch = 6, .commit_sequence = 2});
+  wire::AppendRequest commit_notice = TestHost::make_append(
+      {.previous = {Epoch(3), Sequence(1)}, .epoch = Epoch(6), .commit_sequence = Sequence(2)});
   commit_notice.clear_records();
   EXPECT_EQ(second_host.call(0, wire::kAppend, commit_notice).status(), wire::LOG_STATUS_OK);
   EXPECT_TRUE(second_host.check_data(0, kFirstWrite));
@@ -68,7 +75,7 @@ TEST_F(LogTest, DivergentTailIsNeverReadableAndIsTruncated) {
 }
 
 TEST_F(LogTest, LateDuplicateUndoesNeitherWriteNorDiscard) {
-  const TestWrite discard{.previous = {3, 2}, .seed = 0};
+  const TestWrite discard{.previous = {Epoch(3), Sequence(2)}, .seed = 0};
   first_host.replicate_record({0}, kFirstWrite);
   first_host.replicate_record({0}, kSecondWrite);
   first_host.replicate_record({0}, kFirstWrite);
@@ -87,7 +94,7 @@ TEST_F(LogTest, RecoveryCopiesTailFromFencedReplica) {
   request.set_first_sequence(1);
   EXPECT_ERROR(second_host.try_call(0, wire::kReadTail, request), ErrorCode::kFailedPrecondition);
 
-  ASSERT_EQ(second_host.fence_replica(0, 6).state().last().sequence(), 2U);
+  ASSERT_EQ(second_host.fence_replica(0, Epoch(6)).state().last().sequence(), 2U);
   ASSERT_OK_AND_ASSIGN(const auto tail, second_host.try_call(0, wire::kReadTail, request));
   wire::AppendRequest copy;
   copy.set_epoch(6);
@@ -140,7 +147,7 @@ TEST_F(LogTest, RejectsInvalidReads) {
 
 TEST_F(LogTest, OnlyTheControllerCreatesReplicas) {
   EXPECT_EQ(first_host.append_record(3, kFirstWrite), wire::LOG_STATUS_UNKNOWN_LOG);
-  EXPECT_EQ(first_host.fence_replica(3, 3).status(), wire::LOG_STATUS_UNKNOWN_LOG);
+  EXPECT_EQ(first_host.fence_replica(3, Epoch(3)).status(), wire::LOG_STATUS_UNKNOWN_LOG);
   EXPECT_EQ(first_host.call(3, wire::kRead, TestHost::make_read({})).status(), wire::LOG_STATUS_UNKNOWN_LOG);
 }
 

@@ -1,5 +1,5 @@
-#include "io/file_util.h"
-#include "repair/repair.h"
+#include "base/io/file_util.h"
+#include "replication/repair/repair.h"
 #include "tests/simulation/storage/test_host.h"
 
 namespace handoff::storage {

@@ -1,5 +1,5 @@
-#include "repair/repair.h"
-#include "repair/replica_calls.h"
+#include "replication/repair/repair.h"
+#include "replication/repair/replica_calls.h"
 #include "tests/simulation/storage/test_host.h"
 
 namespace handoff::storage {
@@ -20,7 +20,7 @@ class MembershipTest : public StorageTest {
 
   // Replaces server 2 by server 3.
   Result<wire::Membership> replace_member(repair::StoreMembership store) {
-    return admin.run(repair::replace_member(pool, log, storage.get_server(2).server_id(),
+    return admin.run(repair::replace_member(pool, log, ServerId(storage.get_server(2).server_id()),
                                             storage.get_server(3), std::move(store)));
   }
 
@@ -30,13 +30,13 @@ class MembershipTest : public StorageTest {
         ErrorCode::kCancelled);
   }
 
-  repair::ReplicaCaller caller{pool, log.log_id()};
+  repair::ReplicaCaller caller{pool, LogId(log.log_id())};
 };
 
 TEST_F(MembershipTest, ReplacementCarriesDataEpochAndLeaseToNewMember) {
   const TestWrite last = write_records({0, 2}, 6);
-  second_host.fence_replica(1, 6);
-  second_host.fence_replica(2, 6);
+  second_host.fence_replica(1, Epoch(6));
+  second_host.fence_replica(2, Epoch(6));
   storage.get_node(2).cut_power();
   simulation.run_for(10s);
   ASSERT_OK(replace_member(make_store()));
@@ -54,10 +54,11 @@ TEST_F(MembershipTest, OldMembershipLosesItsQuorum) {
   first_host.replicate_record({0, 1, 2}, {});
   ASSERT_OK(replace_member(make_store()));
 
-  const wire::LogResponse rejection = second_host.fence_replica(0, 6);
+  const wire::LogResponse rejection = second_host.fence_replica(0, Epoch(6));
   EXPECT_EQ(rejection.status(), wire::LOG_STATUS_STALE_MEMBERSHIP);
   EXPECT_EQ(rejection.state().membership().number(), 3U);
-  EXPECT_EQ(first_host.append_record(1, {.previous = {3, 1}}), wire::LOG_STATUS_STALE_MEMBERSHIP);
+  EXPECT_EQ(first_host.append_record(1, {.previous = {Epoch(3), Sequence(1)}}),
+            wire::LOG_STATUS_STALE_MEMBERSHIP);
   // A delayed creation must not bring the removed replica back empty.
   restart_server(2);
   EXPECT_EQ(
@@ -71,7 +72,7 @@ TEST_F(MembershipTest, LearnerNeitherVotesNorServesReads) {
   stop_after_storing_joint_membership();
   ASSERT_EQ(get_state(3).last().sequence(), 2U);
   first_host.log = log;
-  EXPECT_EQ(first_host.fence_replica(3, 6).status(), wire::LOG_STATUS_UNKNOWN_LOG);
+  EXPECT_EQ(first_host.fence_replica(3, Epoch(6)).status(), wire::LOG_STATUS_UNKNOWN_LOG);
   EXPECT_EQ(first_host.append_record(3, {.previous = last.get_position()}), wire::LOG_STATUS_UNKNOWN_LOG);
   EXPECT_EQ(first_host.call(3, wire::kRead, TestHost::make_read({})).status(), wire::LOG_STATUS_UNKNOWN_LOG);
 }
@@ -92,7 +93,7 @@ TEST_F(MembershipTest, ResumedReplacementCreatesTheMissingReplicaThatItsQuorumNe
   stop_after_storing_joint_membership();
   storage.get_node(2).kill();
   restart_server(1);
-  ASSERT_EQ(storage.probe_replica(1, log.log_id()).value().status(), wire::LOG_STATUS_UNKNOWN_LOG);
+  ASSERT_EQ(storage.probe_replica(1, LogId(log.log_id())).value().status(), wire::LOG_STATUS_UNKNOWN_LOG);
 
   ASSERT_OK(admin.run(repair::finish_replacement(pool, log, make_store())));
   EXPECT_TRUE(first_host.check_data(1, last));
@@ -100,12 +101,12 @@ TEST_F(MembershipTest, ResumedReplacementCreatesTheMissingReplicaThatItsQuorumNe
 }
 
 TEST_F(MembershipTest, LoserOfElectionGainsNoVoteFromNewMember) {
-  ASSERT_EQ(second_host.fence_replica(0, 3).status(), wire::LOG_STATUS_OK);
-  first_host.fence_replica(1, 3);
-  first_host.fence_replica(2, 3);
+  ASSERT_EQ(second_host.fence_replica(0, Epoch(3)).status(), wire::LOG_STATUS_OK);
+  first_host.fence_replica(1, Epoch(3));
+  first_host.fence_replica(2, Epoch(3));
   ASSERT_OK(replace_member(make_store()));
   second_host.log = log;
-  EXPECT_EQ(second_host.fence_replica(3, 3).status(), wire::LOG_STATUS_STALE_EPOCH);
+  EXPECT_EQ(second_host.fence_replica(3, Epoch(3)).status(), wire::LOG_STATUS_STALE_EPOCH);
 }
 
 TEST_F(MembershipTest, RollsBackWhenNewServerDiesAndCanTryAgain) {
@@ -129,10 +130,10 @@ TEST_F(MembershipTest, RollsBackWhenNewServerDiesAndCanTryAgain) {
 TEST_F(MembershipTest, RemovedServerCanBecomeMemberAgain) {
   write_records({0, 1, 2}, 3);
   ASSERT_OK(replace_member(make_store()));
-  ASSERT_OK(admin.run(repair::replace_member(pool, log, storage.get_server(0).server_id(),
+  ASSERT_OK(admin.run(repair::replace_member(pool, log, ServerId(storage.get_server(0).server_id()),
                                              storage.get_server(2), make_store())));
   // A delayed copy of the first removal.
-  EXPECT_ERROR(admin.run(repair::remove_replica(pool, storage.get_server(2), log.log_id(), 3)),
+  EXPECT_ERROR(admin.run(repair::remove_replica(pool, storage.get_server(2), LogId(log.log_id()), 3)),
                ErrorCode::kFailedPrecondition);
   EXPECT_TRUE(check_replicas_are_identical());
 }

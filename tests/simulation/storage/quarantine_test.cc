@@ -1,18 +1,18 @@
 #include <gmock/gmock.h>
 
-#include "io/file_util.h"
-#include "protocol/report_methods.h"
+#include "base/io/file_util.h"
+#include "base/rpc/server.h"
+#include "protocol/methods/report_methods.h"
 #include "protocol/witnesses.h"
-#include "repair/reinstatement.h"
-#include "repair/replica_calls.h"
-#include "rpc/server.h"
+#include "replication/repair/reinstatement.h"
+#include "replication/repair/replica_calls.h"
 #include "tests/simulation/storage/test_host.h"
 
 namespace handoff::storage {
 namespace {
 
 constexpr TestWrite kFirstWrite{.seed = 1};
-constexpr TestWrite kLostWrite{.previous = {3, 1}, .seed = 2};
+constexpr TestWrite kLostWrite{.previous = {Epoch(3), Sequence(1)}, .seed = 2};
 
 class QuarantineTest : public StorageTest {
  protected:
@@ -71,7 +71,7 @@ class QuarantineTest : public StorageTest {
   }
 
   Result<wire::LogResponse> probe_original_server() {
-    return admin.run(repair::ReplicaCaller(pool, log.log_id()).call(original, wire::kProbe));
+    return admin.run(repair::ReplicaCaller(pool, LogId(log.log_id())).call(original, wire::kProbe));
   }
 
   bool has_status(wire::LogStatus status) {
@@ -100,8 +100,9 @@ class QuarantineTest : public StorageTest {
     }
     restart_server(0);
     simulation.run_for(1s);
-    EXPECT_EQ(second_host.fence_replica(0, 99).status(), wire::LOG_STATUS_QUARANTINED);
-    EXPECT_EQ(second_host.append_record(0, {.previous = {3, 1}}), wire::LOG_STATUS_QUARANTINED);
+    EXPECT_EQ(second_host.fence_replica(0, Epoch(99)).status(), wire::LOG_STATUS_QUARANTINED);
+    EXPECT_EQ(second_host.append_record(0, {.previous = {Epoch(3), Sequence(1)}}),
+              wire::LOG_STATUS_QUARANTINED);
     EXPECT_FALSE(second_host.check_data(0, kFirstWrite));
   }
 
@@ -124,7 +125,7 @@ class QuarantineTest : public StorageTest {
 
   // Advances the counter of the log's shard beyond its value before the rollback.
   void advance_counter() {
-    for (uint64_t epoch = 6; epoch < 60; epoch += 3) {
+    for (Epoch epoch{6}; epoch < 60; epoch = epoch + 3) {
       ASSERT_EQ(second_host.fence_replica(0, epoch).status(), wire::LOG_STATUS_OK);
     }
   }
@@ -142,7 +143,7 @@ TEST_F(QuarantineTest, WipedServerNeitherVotesNorDeniesData) {
   node.get_disk().wipe();
   restart_server(0);
   EXPECT_ERROR(probe_original_server(), ErrorCode::kNotFound);
-  EXPECT_EQ(second_host.fence_replica(0, 6).status(), wire::LOG_STATUS_UNKNOWN_LOG);
+  EXPECT_EQ(second_host.fence_replica(0, Epoch(6)).status(), wire::LOG_STATUS_UNKNOWN_LOG);
 }
 
 TEST_F(QuarantineTest, OnlyTheShardWithoutFilesIsOfflineUntilTheyReturn) {
@@ -154,7 +155,7 @@ TEST_F(QuarantineTest, OnlyTheShardWithoutFilesIsOfflineUntilTheyReturn) {
     restart_server(0);
     simulation.run_for(1min);
     EXPECT_ERROR(probe_original_server(), ErrorCode::kUnavailable);
-    EXPECT_EQ(storage.probe_replica(0, other_log.log_id()).value().status(), wire::LOG_STATUS_OK);
+    EXPECT_EQ(storage.probe_replica(0, LogId(other_log.log_id())).value().status(), wire::LOG_STATUS_OK);
     ASSERT_OK(simulation.run(node.get_disk().rename_path("/moved", path)));
     expect_recovered_replica();
   }
@@ -217,7 +218,7 @@ TEST_F(QuarantineTest, HostDetectsRollbackThatOutlastedASecondRestart) {
 
 TEST_F(QuarantineTest, HostDetectsRollbackAcrossAStart) {
   restart_server(0);
-  first_host.replicate_record({0}, {.previous = {3, 2}});
+  first_host.replicate_record({0}, {.previous = {Epoch(3), Sequence(2)}});
   roll_back_undetected();
   advance_counter();
   EXPECT_FALSE(first_host.try_call(0, wire::kProbe));
@@ -236,9 +237,9 @@ TEST_F(QuarantineTest, RebootLeavesAReplicaUnconfirmedUntilItsOwnerAppends) {
   EXPECT_EQ(get_state(0).trust(), wire::REPLICA_TRUST_CONFIRMED);
   node.cut_power();
   restart_server(0);
-  ASSERT_EQ(second_host.fence_replica(0, 3 + 3).status(), wire::LOG_STATUS_OK);
+  ASSERT_EQ(second_host.fence_replica(0, Epoch(3 + 3)).status(), wire::LOG_STATUS_OK);
   EXPECT_EQ(get_state(0).trust(), wire::REPLICA_TRUST_UNCONFIRMED);
-  second_host.replicate_record({0}, {.previous = {3, 2}, .epoch = 6});
+  second_host.replicate_record({0}, {.previous = {Epoch(3), Sequence(2)}, .epoch = Epoch(6)});
   EXPECT_EQ(get_state(0).trust(), wire::REPLICA_TRUST_CONFIRMED);
 }
 
@@ -255,7 +256,7 @@ TEST_F(QuarantineTest, UnconfirmedReplicaWaitsForTheMemberThatMayKnowMore) {
 }
 
 TEST_F(QuarantineTest, QuarantinedReplicaIsReinstatedOnlyByBothPeers) {
-  ASSERT_EQ(second_host.fence_replica(1, 6).status(), wire::LOG_STATUS_OK);
+  ASSERT_EQ(second_host.fence_replica(1, Epoch(6)).status(), wire::LOG_STATUS_OK);
   simulation.run_for(2s);
   roll_back_server();
   expect_quarantine();
@@ -329,7 +330,7 @@ TEST_F(QuarantineTest, QuorumServesAfterPowerLossOnAllServersWithoutController) 
 TEST_F(QuarantineTest, CorruptWitnessFileQuarantinesNoServer) {
   simulation.run_for(10s);
   sim::Node& peer = storage.get_node(1);
-  const uint64_t peer_id = storage.get_server(1).server_id();
+  const ServerId peer_id{storage.get_server(1).server_id()};
   const std::string path = fmt::format("/storage/{:016x}/shard-0/witnesses", peer_id);
   ASSERT_OK_AND_ASSIGN(const Buffer contents, simulation.run(read_file(peer.get_disk(), path)));
   for (size_t offset = 0; offset < contents.size(); ++offset) {
@@ -359,9 +360,9 @@ TEST_F(QuarantineTest, PowerLossIsNotMistakenForRollback) {
 
 TEST_F(QuarantineTest, FailedSyncIsNeverAcknowledgedAndLosesNothing) {
   node.get_disk().fail_next_sync();
-  EXPECT_FALSE(first_host.node.run(first_host.start_append(0, {.previous = {3, 2}})));
+  EXPECT_FALSE(first_host.node.run(first_host.start_append(0, {.previous = {Epoch(3), Sequence(2)}})));
   expect_recovered_replica();
-  const TestWrite next{.previous = {3, 2}};
+  const TestWrite next{.previous = {Epoch(3), Sequence(2)}};
   first_host.replicate_record({0}, next);
   node.cut_power();
   restart_server(0);
@@ -371,7 +372,7 @@ TEST_F(QuarantineTest, FailedSyncIsNeverAcknowledgedAndLosesNothing) {
 TEST_F(QuarantineTest, ReportsFailedDeviceAndRejoinsWhenItRecovers) {
   start_controller();
   node.get_disk().set_failed(true);
-  EXPECT_FALSE(first_host.node.run(first_host.start_append(0, {.previous = {3, 2}})));
+  EXPECT_FALSE(first_host.node.run(first_host.start_append(0, {.previous = {Epoch(3), Sequence(2)}})));
   simulation.run_for(20s);
   ASSERT_FALSE(last_status.offline_shards().empty());
   EXPECT_FALSE(last_status.offline_shards(0).is_damaged());
@@ -383,7 +384,7 @@ TEST_F(QuarantineTest, ReportsFailedDeviceAndRejoinsWhenItRecovers) {
 TEST_F(QuarantineTest, DeviceThatReturnsWithoutAcknowledgedWritesIsQuarantined) {
   isolate_from_peers();
   node.get_disk().restore_snapshot(snapshot);
-  EXPECT_FALSE(second_host.try_call(0, wire::kFence, TestHost::make_fence(6)));
+  EXPECT_FALSE(second_host.try_call(0, wire::kFence, TestHost::make_fence(Epoch(6))));
   ASSERT_TRUE(wait_for_status(wire::LOG_STATUS_QUARANTINED));
 }
 

@@ -1,4 +1,5 @@
-#include "repair/repair.h"
+<<<<<<< released
+#include "replication/repair/repair.h"
 #include "tests/simulation/storage/test_host.h"
 
 namespace handoff::storage {
@@ -119,3 +120,92 @@ INSTANTIATE_TEST_SUITE_P(AppliedOrInTheTail, SalvageTest, testing::Bool());
 
 }  // namespace
 }  // namespace handoff::storage
+||||||| 3101ec1
+=======
+#include "replication/repair/repair.h"
+#include "tests/simulation/storage/test_host.h"
+
+namespace handoff::storage {
+namespace {
+
+// Server 0 has the only intact copy of one block, and is replaced by server 3 while it is down.
+class SalvageTest : public StorageTest, public testing::WithParamInterface<bool> {
+ protected:
+  SalvageTest() {
+    const bool is_applied_on_former_member = GetParam();
+    first_host.replicate_record({0, 1, 2}, write);
+    if (is_applied_on_former_member) {
+      EXPECT_TRUE(first_host.check_data(0, write));
+    }
+    simulation.run_for(5s);
+    storage.get_node(0).kill();
+    first_host.replicate_record({1, 2}, later_write);
+    for (const size_t index : {1, 2}) {
+      EXPECT_GT(storage.get_node(index).get_disk().corrupt_pattern(
+                    write.get_data().as_string_view().substr(kBlockSize, 32)),
+                0U);
+    }
+    EXPECT_OK(admin.run(repair::replace_member(pool, log, ServerId(storage.get_server(0).server_id()),
+                                               storage.get_server(3),
+                                               [this](wire::Membership next) -> Task<Result<>> {
+                                                 *log.mutable_membership() = std::move(next);
+                                                 co_return {};
+                                               })));
+    first_host.log = log;
+    EXPECT_ERROR(first_host.try_call(3, wire::kRead, TestHost::make_read(last, write.range)),
+                 ErrorCode::kCorruption);
+    // The members forget which ranges are damaged.
+    for (const size_t index : {0, 1, 2, 3}) {
+      restart_server(index);
+    }
+  }
+
+  Result<> retire_former_member() {
+    return admin.run(repair::retire_replica(pool, log, storage.get_server(0), 1s));
+  }
+  bool has_former_replica() { return storage.probe_replica(0, LogId(log.log_id())).value().has_state(); }
+
+  const TestWrite write{.seed = 7, .range = {kMiB, 4 * kBlockSize}};
+  const TestWrite later_write{.previous = write.get_position(), .seed = 8, .commit_sequence = Sequence(2)};
+  wire::Position last = later_write.get_position();
+};
+
+TEST_P(SalvageTest, MembersCopyTheBlockBeforeTheReplicaIsRemoved) {
+  ASSERT_OK(retire_former_member());
+  EXPECT_FALSE(has_former_replica());
+  for (const size_t index : {1, 2, 3}) {
+    EXPECT_TRUE(first_host.check_data(index, write, last)) << index;
+  }
+}
+
+TEST_P(SalvageTest, ReplicaStaysWhileTheMemberThatLacksTheBlockIsDown) {
+  storage.get_node(3).kill();
+  EXPECT_FALSE(retire_former_member());
+  EXPECT_TRUE(has_former_replica());
+  restart_server(3);
+  ASSERT_OK(retire_former_member());
+  EXPECT_TRUE(first_host.check_data(3, write, last));
+}
+
+TEST_P(SalvageTest, OlderVersionDoesNotReplaceALostOverwrite) {
+  const TestWrite overwrite{
+      .previous = last, .seed = 9, .range = write.range, .commit_sequence = Sequence(3)};
+  first_host.replicate_record({1, 2}, overwrite);
+  for (const size_t index : {1, 2}) {
+    ASSERT_GT(storage.get_node(index).get_disk().corrupt_pattern(
+                  overwrite.get_data().as_string_view().substr(0, 32)),
+              0U);
+  }
+  ASSERT_OK(admin.run(repair::synchronize_log(pool, log)));
+  ASSERT_OK(retire_former_member());
+  EXPECT_FALSE(has_former_replica());
+  EXPECT_ERROR(
+      first_host.try_call(3, wire::kRead, TestHost::make_read(overwrite.get_position(), {kMiB, kBlockSize})),
+      ErrorCode::kCorruption);
+}
+
+INSTANTIATE_TEST_SUITE_P(AppliedOrInTheTail, SalvageTest, testing::Bool());
+
+}  // namespace
+}  // namespace handoff::storage
+>>>>>>> f59c5a9

@@ -1,5 +1,5 @@
-#include "repair/repair.h"
-#include "storage/scrubber.h"
+#include "replication/repair/repair.h"
+#include "storage/scrub/scrubber.h"
 #include "tests/simulation/storage/test_host.h"
 
 namespace handoff::storage {
@@ -23,8 +23,9 @@ class ScrubTest : public StorageTest {
 
 TEST_F(ScrubTest, CorruptDataIsAnErrorUntilRepairedFromIntactPeer) {
   write_and_corrupt({0, 1});
-  EXPECT_ERROR(first_host.try_call(0, wire::kRead, TestHost::make_read({3, 1}, kWrite.range)),
-               ErrorCode::kCorruption);
+  EXPECT_ERROR(
+      first_host.try_call(0, wire::kRead, TestHost::make_read({Epoch(3), Sequence(1)}, kWrite.range)),
+      ErrorCode::kCorruption);
   simulation.run_for(1s);
   EXPECT_TRUE(first_host.check_data(0, kWrite));
   EXPECT_TRUE(first_host.check_data(1, kWrite));
@@ -61,7 +62,7 @@ TEST_F(ScrubTest, ComparisonFindsDifferentBytesAtEqualPositions) {
 
 TEST_F(ScrubTest, ComparisonCommitsNoRecordThatALaterEpochMayDiscard) {
   first_host.replicate_record({0, 1}, {});
-  second_host.fence_replica(1, 6);
+  second_host.fence_replica(1, Epoch(6));
   ASSERT_OK_AND_ASSIGN(const auto comparison, admin.run(repair::compare_replicas(pool, log)));
   EXPECT_EQ(comparison.position, wire::Position());
 }

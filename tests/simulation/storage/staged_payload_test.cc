@@ -1,6 +1,6 @@
-#include "common/checksum.h"
-#include "storage/payload_table.h"
-#include "storage/peer_methods.h"
+#include "base/memory/checksum.h"
+#include "storage/messages/peer_methods.h"
+#include "storage/replica/payload_table.h"
 #include "tests/simulation/storage/test_host.h"
 
 namespace handoff::storage {

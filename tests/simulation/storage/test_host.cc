@@ -1,9 +1,9 @@
 #include "tests/simulation/storage/test_host.h"
 
-#include "common/checksum.h"
+#include "base/memory/checksum.h"
 #include "protocol/extents.h"
-#include "repair/repair.h"
-#include "tests/simulator/test_data.h"
+#include "replication/repair/repair.h"
+#include "tests/support/simulator/test_data.h"
 
 namespace handoff::storage {
 namespace {
@@ -42,7 +42,7 @@ wire::AppendRequest TestHost::make_append(const TestWrite& write) {
   return request;
 }
 
-wire::FenceRequest TestHost::make_fence(uint64_t epoch) {
+wire::FenceRequest TestHost::make_fence(Epoch epoch) {
   wire::FenceRequest request;
   request.set_epoch(epoch);
   request.set_max_promised_epoch(epoch - 3);
@@ -72,7 +72,7 @@ void TestHost::replicate_record(const std::vector<size_t>& server_indexes, const
   }
 }
 
-wire::LogResponse TestHost::fence_replica(size_t server_index, uint64_t epoch) {
+wire::LogResponse TestHost::fence_replica(size_t server_index, Epoch epoch) {
   return call(server_index, wire::kFence, make_fence(epoch));
 }
 
@@ -125,7 +125,7 @@ void StorageTest::restart_server(size_t server_index) {
 }
 
 wire::ReplicaState StorageTest::get_state(size_t server_index) {
-  return storage.probe_replica(server_index, log.log_id()).value().state();
+  return storage.probe_replica(server_index, LogId(log.log_id())).value().state();
 }
 
 testing::AssertionResult StorageTest::check_replicas_are_identical() {

@@ -1,23 +1,23 @@
 #pragma once
 
 #include "protocol/membership.h"
+#include "protocol/methods/storage_methods.h"
 #include "protocol/position.h"
-#include "protocol/storage_methods.h"
-#include "tests/simulator/assertions.h"
-#include "tests/support_cluster/simulated_storage.h"
+#include "tests/support/cluster/simulated_storage.h"
+#include "tests/support/simulator/assertions.h"
 
 namespace handoff::storage {
 
 // One record. Its data is generate_test_data(range.length, seed), or zeros for the seed 0.
 struct TestWrite {
   wire::Position previous;
-  uint64_t epoch = 3;
+  Epoch epoch{3};
   uint64_t seed = 1;
   ByteRange range{0, kBlockSize};
-  uint64_t commit_sequence = 0;
+  Sequence commit_sequence;
   wire::TrafficClass traffic_class = wire::TRAFFIC_CLASS_GUEST;
 
-  wire::Position get_position() const { return {epoch, previous.sequence + 1}; }
+  wire::Position get_position() const { return {epoch, Sequence(previous.sequence + 1)}; }
   Buffer get_data() const;
 };
 
@@ -34,7 +34,7 @@ class TestHost {
                                                 const rpc::Method<Request, Response>& method, Request request,
                                                 BufferList payload = {}) {
     const wire::StorageServer server = storage_.get_server(server_index);
-    const Endpoint endpoint = wire::get_log_endpoint(server, log.log_id());
+    const Endpoint endpoint = wire::get_log_endpoint(server, LogId(log.log_id()));
     wire::ServerWitness& witness = witnesses_[{server.server_id(), endpoint.shard_key}];
     witness.set_server_id(server.server_id());
     *request.mutable_witness() = witness;
@@ -72,14 +72,14 @@ class TestHost {
   }
 
   static wire::AppendRequest make_append(const TestWrite& write);
-  static wire::FenceRequest make_fence(uint64_t epoch);
+  static wire::FenceRequest make_fence(Epoch epoch);
   static wire::ReadRequest make_read(wire::Position minimum, ByteRange range = {0, kBlockSize});
 
   Task<Result<rpc::Reply<wire::LogResponse>>> start_append(size_t server_index, const TestWrite& write);
   wire::LogStatus append_record(size_t server_index, const TestWrite& write);
   // Expects OK from each server.
   void replicate_record(const std::vector<size_t>& server_indexes, const TestWrite& write);
-  wire::LogResponse fence_replica(size_t server_index, uint64_t epoch);
+  wire::LogResponse fence_replica(size_t server_index, Epoch epoch);
   // Reads write.range at `minimum`, by default the write's position, and compares it with the write's data.
   testing::AssertionResult check_data(size_t server_index, const TestWrite& write,
                                       std::optional<wire::Position> minimum = {});

@@ -1,4 +1,4 @@
-#include "common/threshold.h"
+#include "base/common/threshold.h"
 #include "tests/simulation/storage/test_host.h"
 
 namespace handoff::storage {
@@ -54,18 +54,18 @@ class TombstoneTest : public StorageTest {
 
 TEST_F(TombstoneTest, DeletedLogDoesNotReturn) {
   first_host.replicate_record({0}, {});
-  first_host.fence_replica(0, 9);
+  first_host.fence_replica(0, Epoch(9));
   delete_replica();
   check_archived_tombstone([&] {
     EXPECT_EQ(create_replica(), wire::LOG_STATUS_DELETED);
-    EXPECT_EQ(first_host.append_record(0, {.epoch = 12}), wire::LOG_STATUS_DELETED);
+    EXPECT_EQ(first_host.append_record(0, {.epoch = Epoch(12)}), wire::LOG_STATUS_DELETED);
     EXPECT_EQ(delete_replica().state().promised_epoch(), 9U);
   });
 }
 
 TEST_F(TombstoneTest, RemovedReplicaReturnsOnlyInALaterMembershipAndKeepsItsPromise) {
   first_host.replicate_record({0}, {});
-  first_host.fence_replica(0, 9);
+  first_host.fence_replica(0, Epoch(9));
   delete_replica(3);
   check_archived_tombstone([&] { EXPECT_EQ(create_replica(2), wire::LOG_STATUS_STALE_MEMBERSHIP); });
   EXPECT_EQ(create_replica(4), wire::LOG_STATUS_OK);

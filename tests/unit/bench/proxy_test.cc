@@ -1,10 +1,10 @@
 #include <gtest/gtest.h>
 
-#include "io/uring/peer_preamble.h"
+#include "base/rpc/frame.h"
+#include "base/runtime/peer_preamble.h"
 #include "protocol/host.pb.h"
-#include "rpc/frame.h"
-#include "tests/simulator/simulation.h"
 #include "tests/support/require_success.h"
+#include "tests/support/simulator/simulation.h"
 #include "tools/bench/network/proxied_connection.h"
 
 namespace handoff::bench {

@@ -33,7 +33,7 @@ class ResultTest : public testing::Test {
 
   Json compute_result(const std::string& extra_text = "") const {
     const Scenario scenario =
-        require_success(parse_scenario("[fleet]\nhosts = 2\n[[vm]]\n" + extra_text, "test.toml", has_figure));
+        require_success(parse_scenario("[fleet]\nhosts = 2\n[[vm]]\n" + extra_text, "test.toml", has_metric));
     return make_result({scenario, record_, checker::History(), audit_});
   }
 
@@ -56,7 +56,7 @@ TEST_F(ResultTest, NeverReportsZeroViolationsWithoutCompleteCheck) {
 
 TEST_F(ResultTest, CountsViolationsOfEveryCheck) {
   audit_->violations.add_violation({.kind = checker::ViolationKind::kTwoCopiesServed});
-  (*record_.mutable_stuck_vms())["web-0"] = "no progress";
+  (*record_.mutable_unresponsive_vms())["web-0"] = "no progress";
   record_.add_hosts_with_duplicate_vms("host-1");
   record_.mutable_replicas()->set_mismatched_log_count(2);
   const Json result = compute_result();

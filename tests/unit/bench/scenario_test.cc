@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "common/sizes.h"
+#include "base/common/sizes.h"
 #include "tests/support/require_success.h"
 #include "tools/bench/report/result.h"
 #include "tools/bench/scenario/parser.h"
@@ -18,13 +18,13 @@ using testing::HasSubstr;
 constexpr std::string_view kPrefix = "[fleet]\nhosts = 4\n[[vm]]\nname = 'web'\n";
 
 Result<Scenario> parse_after_prefix(std::string_view text) {
-  return parse_scenario(fmt::format("{}{}", kPrefix, text), "test.toml", has_figure);
+  return parse_scenario(fmt::format("{}{}", kPrefix, text), "test.toml", has_metric);
 }
 
 TEST(ScenarioTest, ParsesEveryShippedScenario) {
   size_t file_count = 0;
   for (const auto& entry : std::filesystem::directory_iterator(SCENARIO_DIRECTORY)) {
-    const auto scenario = load_scenario(entry.path(), has_figure);
+    const auto scenario = load_scenario(entry.path(), has_metric);
     EXPECT_TRUE(scenario) << scenario.error().message;
     ++file_count;
   }
@@ -32,7 +32,7 @@ TEST(ScenarioTest, ParsesEveryShippedScenario) {
 }
 
 TEST(ScenarioTest, PlansKiwaraFleet) {
-  const Scenario scenario = require_success(load_scenario(SCENARIO_DIRECTORY "/kiwara.toml", has_figure));
+  const Scenario scenario = require_success(load_scenario(SCENARIO_DIRECTORY "/kiwara.toml", has_metric));
   const Plan plan = make_plan(scenario, 1, "");
   EXPECT_EQ(plan.vms.size(), 12'000);
   EXPECT_EQ(std::ranges::count(plan.vms, std::optional<size_t>(), &PlannedVm::image_index), 9'000);
@@ -48,7 +48,7 @@ TEST(ScenarioTest, AcceptsByteOrderMarkCrlfAndAnyLetterCase) {
       "\xEF\xBB\xBF[fleet]\r\nhosts = 9\r\nprecopy_duration = '2S'\r\n[fleet.host]\r\ncache_size = '1g'\r\n"
       "[[vm]]\r\nhosts = '7, 1-3'\r\nflush_interval = 'Never'\r\nsizes = { 1mib = 2 }\r\n"
       "[[fault]]\r\nkind = 'Clock_Step'\r\ntarget = 'host-8'\r\noffset = '-1H'\r\n",
-      "test.toml", has_figure));
+      "test.toml", has_metric));
   EXPECT_EQ(scenario.fleet.daemon_options.at("host").at("cache-size"), std::to_string(kGiB));
   EXPECT_THAT(scenario.vm_classes.at(0).hosts, ElementsAre(1, 2, 3, 7));
   const wire::WorkloadSpec& workload = scenario.vm_classes[0].spec.workload();
@@ -97,9 +97,9 @@ TEST(ScenarioTest, NamesLineAndCauseOfEachError) {
 }
 
 TEST(ScenarioTest, RefusesEmptyAndUnreadableFiles) {
-  EXPECT_THAT(parse_scenario("", "test.toml", has_figure).error().message, HasSubstr("fleet.hosts"));
-  EXPECT_THAT(load_scenario(SCENARIO_DIRECTORY, has_figure).error().message, HasSubstr("Is a directory"));
-  EXPECT_EQ(load_scenario(SCENARIO_DIRECTORY "/absent.toml", has_figure).error().code, ErrorCode::kNotFound);
+  EXPECT_THAT(parse_scenario("", "test.toml", has_metric).error().message, HasSubstr("fleet.hosts"));
+  EXPECT_THAT(load_scenario(SCENARIO_DIRECTORY, has_metric).error().message, HasSubstr("Is a directory"));
+  EXPECT_EQ(load_scenario(SCENARIO_DIRECTORY "/absent.toml", has_metric).error().code, ErrorCode::kNotFound);
 }
 
 }  // namespace

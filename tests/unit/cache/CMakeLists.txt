@@ -1,1 +1,1 @@
-handoff_add_test(cache_test handoff_cache_test_support handoff_uring)
+handoff_add_test(cache_test handoff_cache_test_support handoff_runtime)

@@ -1,6 +1,6 @@
 #include <deque>
 
-#include "io/combinators.h"
+#include "base/io/combinators.h"
 #include "tests/unit/cache/cache_fixture.h"
 
 namespace handoff::cache {

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "tests/simulator/assertions.h"
-#include "tests/support_cache/test_host.h"
+#include "tests/support/cache/test_host.h"
+#include "tests/support/simulator/assertions.h"
 
 namespace handoff::cache {
 
@@ -24,9 +24,11 @@ class CacheFixture : public testing::Test {
   sim::Node& node = simulation.add_node("host", {.shard_count = 2});
   // Direct calls from a test read the clock of `node`.
   Executor::Activation activation{node.get_executor()};
-  MemoryVolume volume{{.volume_id = 1, .size = 1 * kGiB, .segment_size = 64 * kMiB, .log_count = 2}};
-  MemoryVolume other_volume{{.volume_id = 2, .size = 1 * kGiB, .segment_size = 64 * kMiB, .log_count = 1}};
-  MemoryVolume image{{.volume_id = 3, .size = 8 * kMiB, .segment_size = 4 * kMiB, .log_count = 2}};
+  MemoryVolume volume{
+      {.volume_id = VolumeId(1), .size = 1 * kGiB, .segment_size = 64 * kMiB, .log_count = 2}};
+  MemoryVolume other_volume{
+      {.volume_id = VolumeId(2), .size = 1 * kGiB, .segment_size = 64 * kMiB, .log_count = 1}};
+  MemoryVolume image{{.volume_id = VolumeId(3), .size = 8 * kMiB, .segment_size = 4 * kMiB, .log_count = 2}};
   std::shared_ptr<MemoryVolumeStore> base = std::make_shared<MemoryVolumeStore>(image);
   TestHost host = create_host({.capacity_bytes = 64 * kMiB});
 };

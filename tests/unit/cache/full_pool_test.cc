@@ -1,4 +1,4 @@
-#include "io/combinators.h"
+#include "base/io/combinators.h"
 #include "tests/unit/cache/cache_fixture.h"
 
 namespace handoff::cache {

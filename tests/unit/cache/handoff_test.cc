@@ -1,5 +1,5 @@
 #include "protocol/extents.h"
-#include "tests/guards/removable_guards.h"
+#include "tests/support/guards/removable_guards.h"
 #include "tests/unit/cache/cache_fixture.h"
 
 namespace handoff::cache {
@@ -29,6 +29,22 @@ class CacheHandoffTest : public CacheFixture {
   TestDisk source{host, volume, base};
   TestDisk destination{destination_host, volume, base};
 };
+
+TEST_F(CacheHandoffTest, WarmingEndsWhileTheGuestRewritesTheBlocksThatItHasRead) {
+  constexpr ByteRange kRange{0, 512 * kKiB};
+  ASSERT_OK(source.write_version(kRange, 1));
+  EXPECT_THAT(source.read_versions(kRange), has_version(1));
+  bool has_more = true;
+  for (Version version = 2; has_more; ++version) {
+    ASSERT_LT(version, 50);
+    ASSERT_OK_AND_ASSIGN(has_more, transfer_update(source, destination, 64 * kKiB));
+    simulation.run_for(1ms);
+    ASSERT_OK(source.write_version(kRange, version));
+    ASSERT_OK(source.run_task(source.disk.flush()));
+    // The first update has seen only dirty blocks.
+    has_more = has_more || version == 2;
+  }
+}
 
 // Each case also runs without revalidation, where it must return the stale version.
 class RevalidationTest : public CacheHandoffTest, public testing::WithParamInterface<bool> {
@@ -140,7 +156,8 @@ TEST_F(CacheHandoffTest, DeltaDropsOnlyChangedSectorsAndRaisesReadFloors) {
   EXPECT_EQ(destination_host.get_stats().invalidated_bytes(), kSectorSize);
   EXPECT_THAT(destination.read_versions({kSectorSize, kMiB - kSectorSize}), has_version(1));
   EXPECT_THAT(destination.store.reads, IsEmpty());
-  EXPECT_THAT(destination.store.read_floors, ElementsAre(wire::Position{0, 2}, wire::Position{}));
+  EXPECT_THAT(destination.store.read_floors,
+              ElementsAre(wire::Position{Epoch(0), Sequence(2)}, wire::Position{}));
 }
 
 TEST_F(CacheHandoffTest, WarmsOnlyTheBaseBlocksThatTheDiskUsesAndTheDestinationLacks) {
@@ -173,6 +190,22 @@ TEST_F(CacheHandoffTest, SendsHottestBlockFirstAndDirtyBlockAfterItsCommit) {
   EXPECT_THAT(destination.store.reads, IsEmpty());
 }
 
+TEST_F(CacheHandoffTest, WarmsOnlyTheLatestOfTheWritesThatWereNeverRead) {
+  for (const uint64_t offset : {2 * kMiB, 0 * kMiB, 1 * kMiB}) {
+    ASSERT_OK(source.write_version({offset, kMiB}, 1, /*force_unit_access=*/true));
+  }
+  warm_destination();
+  EXPECT_EQ(destination_host.get_stats().warmed_bytes(), kMiB);
+  EXPECT_THAT(destination.read_versions({kMiB, kBlockSize}), has_version(1));
+
+  for (uint64_t index = 0; index < 20; ++index) {
+    ASSERT_OK(source.write_version(get_block_range(index), 2, /*force_unit_access=*/true));
+  }
+  ASSERT_OK(transfer_update(source, destination, 2 * kBlockSize));
+  EXPECT_THAT(destination.read_versions(get_block_range(19)), has_version(2));
+  EXPECT_THAT(destination.store.reads, IsEmpty());
+}
+
 TEST_F(CacheHandoffTest, DoesNotSendAHoleThatAnUnacknowledgedCommitHasFilled) {
   EXPECT_THAT(source.read_versions(get_block_range(0)), has_version(kBaseVersion));
   ASSERT_OK(source.write_version(get_block_range(0), 1));
@@ -187,15 +220,15 @@ TEST_F(CacheHandoffTest, DoesNotSendAHoleThatAnUnacknowledgedCommitHasFilled) {
 
 TEST_F(CacheHandoffTest, WarmingAFullCacheUsesTheReserveAndEvictsNothing) {
   other_volume.set_version({16 * kMiB, 8 * kMiB}, 1);
-  TestDisk bystander(destination_host, other_volume, base);
-  bystander.read_versions({0, 2 * kMiB});
-  bystander.read_versions({16 * kMiB, 8 * kMiB});
-  const uint64_t bystander_bytes = destination_host.get_stats().cached_bytes();
+  TestDisk unrelated_disk(destination_host, other_volume, base);
+  unrelated_disk.read_versions({0, 2 * kMiB});
+  unrelated_disk.read_versions({16 * kMiB, 8 * kMiB});
+  const uint64_t unrelated_disk_bytes = destination_host.get_stats().cached_bytes();
   ASSERT_OK(source.write_version({0, 4 * kMiB}, 2, /*force_unit_access=*/true));
   warm_destination();
   const wire::CacheStats stats = destination_host.get_stats();
   EXPECT_GE(stats.warmed_bytes(), 512 * kKiB);
-  EXPECT_EQ(stats.cached_bytes(), bystander_bytes + stats.warmed_bytes());
+  EXPECT_EQ(stats.cached_bytes(), unrelated_disk_bytes + stats.warmed_bytes());
   EXPECT_EQ(stats.base_evicted_bytes(), 0);
 }
 

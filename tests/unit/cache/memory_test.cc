@@ -1,6 +1,6 @@
 #include <deque>
 
-#include "cache/base_layer.h"
+#include "host/cache/read/base_layer.h"
 #include "tests/unit/cache/cache_fixture.h"
 
 namespace handoff::cache {

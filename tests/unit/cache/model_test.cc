@@ -3,10 +3,10 @@
 
 #include <random>
 
-#include "io/combinators.h"
-#include "tests/guards/removable_guards.h"
-#include "tests/simulator/assertions.h"
-#include "tests/support_cache/test_host.h"
+#include "base/io/combinators.h"
+#include "tests/support/cache/test_host.h"
+#include "tests/support/guards/removable_guards.h"
+#include "tests/support/simulator/assertions.h"
 
 namespace handoff::cache {
 namespace {
@@ -63,8 +63,8 @@ class GuestModel {
   std::unique_ptr<TestDisk> open_disk(TestHost& host) {
     auto disk = std::make_unique<TestDisk>(host, volume_, base_, shard_index_);
     MemoryVolumeStore& store = disk->store;
-    for (CompletionControl* control : {&store.read_control, &store.bulk_credit_control, &store.commit_control,
-                                       &store.acknowledgement_control}) {
+    for (CompletionControl* control : {&store.read_control, &store.bulk_capacity_control,
+                                       &store.commit_control, &store.acknowledgement_control}) {
       control->set_latency([this] { return draw_latency(); });
     }
     return disk;
@@ -97,7 +97,9 @@ class GuestModel {
 
   Task<> check_block_status(ByteRange range) {
     const auto check_sector = create_checker("block status", range);
-    CO_ASSERT_OK_AND_ASSIGN(const auto extents, co_await owner_->disk.get_block_status(range));
+    const StatusScope scope =
+        range.length / kSectorSize % 2 == 0 ? StatusScope::kAllExtents : StatusScope::kFirstExtent;
+    CO_ASSERT_OK_AND_ASSIGN(const auto extents, co_await owner_->disk.get_block_status(range, scope));
     CO_ASSERT_TRUE(!extents.empty() && extents.back().range.end() <= range.end());
     uint64_t offset = range.offset;
     for (const Extent& extent : extents) {
@@ -216,7 +218,8 @@ class GuestModel {
   std::array<TestHost, 2>& hosts_;
   size_t shard_index_;
   std::mt19937_64 random_;
-  MemoryVolume volume_{{.volume_id = 1, .size = kDiskSize, .segment_size = 4 * kMiB, .log_count = 2}};
+  MemoryVolume volume_{
+      {.volume_id = VolumeId(1), .size = kDiskSize, .segment_size = 4 * kMiB, .log_count = 2}};
   std::shared_ptr<MemoryVolumeStore> base_;
   std::unique_ptr<TestDisk> owner_;
   std::vector<Sector> sectors_;
@@ -227,7 +230,8 @@ class GuestModel {
 std::vector<std::string> find_violations(uint64_t seed) {
   sim::Simulation simulation(seed);
   sim::Node& node = simulation.add_node("host", {.shard_count = 2});
-  MemoryVolume image({.volume_id = 2, .size = kImageSize, .segment_size = 4 * kMiB, .log_count = 1});
+  MemoryVolume image(
+      {.volume_id = VolumeId(2), .size = kImageSize, .segment_size = 4 * kMiB, .log_count = 1});
   image.set_version({0, kImageSize}, kBaseVersion);
   const CacheOptions options{.capacity_bytes = 64 * kKiB << seed % 5,
                              .max_dirty_age = seed % 2 == 0 ? 5ms : 1s};
@@ -250,11 +254,8 @@ std::vector<std::string> find_violations(uint64_t seed) {
   return violations;
 }
 
-// CACHE_MODEL_SEED_COUNT selects a longer run.
 TEST(CacheModelTest, EveryResultMatchesTheWriteHistory) {
-  const char* configured_count = std::getenv("CACHE_MODEL_SEED_COUNT");
-  const uint64_t seed_count = configured_count != nullptr ? std::stoull(configured_count) : 40;
-  for (uint64_t seed = 1; seed <= seed_count; ++seed) {
+  for (const uint64_t seed : sim::list_seeds(40)) {
     const std::vector<std::string> violations = find_violations(seed);
     ASSERT_TRUE(violations.empty()) << "seed=" << seed << " " << violations.front();
   }

@@ -136,12 +136,72 @@ TEST_F(CacheReadTest, BlockStatusCombinesDirtyDataStorageAndBaseImage) {
   disk.store.commit_control.hold_completions();
   ASSERT_OK(disk.run_task(disk.disk.write_zeroes({4 * kMiB, kMiB}, false)));
   ASSERT_OK(disk.write_version({9 * kMiB, kSectorSize}, 2));
-  ASSERT_OK_AND_ASSIGN(const auto extents, disk.run_task(disk.disk.get_block_status({4 * kMiB, 7 * kMiB})));
+  ASSERT_OK_AND_ASSIGN(const auto extents, disk.run_task(disk.disk.get_block_status(
+                                               {4 * kMiB, 7 * kMiB}, StatusScope::kAllExtents)));
   EXPECT_THAT(extents,
               ElementsAre(Extent{{4 * kMiB, kMiB}, ExtentKind::kZero}, Extent{{5 * kMiB, 3 * kMiB}},
                           Extent{{8 * kMiB, kMiB}, ExtentKind::kUnallocated}, Extent{{9 * kMiB, kSectorSize}},
                           Extent{{9 * kMiB + kSectorSize, kMiB - kSectorSize}, ExtentKind::kUnallocated},
                           Extent{{10 * kMiB, kMiB}}));
+}
+
+// Returns the kind that a request for one extent reports at `offset`.
+ExtentKind get_first_kind(TestDisk& disk, uint64_t offset) {
+  const ByteRange range = make_range(offset, disk.disk.get_size());
+  return disk.run_task(disk.disk.get_block_status(range, StatusScope::kFirstExtent)).value().front().kind;
+}
+
+TEST_F(CacheReadTest, RequestsForOneExtentShareStorageRequestsAndExamineFewEntries) {
+  constexpr uint64_t kBlockCount = 1024;
+  for (uint64_t index = 0; index < kBlockCount; index += 2) {
+    volume.set_version(get_block_range(index), 1);
+  }
+  TestDisk plain(host, volume, nullptr);
+  const auto fragmented_base = std::make_shared<MemoryVolumeStore>(volume);
+  TestDisk clone(host, other_volume, fragmented_base);
+  for (TestDisk* disk : {&plain, &clone}) {
+    for (uint64_t index = 0; index + 1 < kBlockCount; ++index) {
+      const ByteRange range = make_range(index * kBlockSize, kGiB);
+      ASSERT_OK_AND_ASSIGN(const auto extents,
+                           disk->run_task(disk->disk.get_block_status(range, StatusScope::kFirstExtent)));
+      const ExtentKind expected_kind = index % 2 == 0 ? ExtentKind::kData : ExtentKind::kUnallocated;
+      ASSERT_EQ(extents.front(), (Extent{get_block_range(index), expected_kind}));
+      ASSERT_LE(extents.size(), 8);
+    }
+  }
+  // The store returns 16 extents at a time.
+  EXPECT_EQ(plain.store.allocation_read_count, kBlockCount / 16);
+  EXPECT_EQ(fragmented_base->allocation_read_count, kBlockCount / 16);
+  EXPECT_EQ(clone.store.allocation_read_count, 1);
+}
+
+TEST_F(CacheReadTest, RequestForOneExtentCoversALongRunOfCachedBlocks) {
+  TestDisk disk(host, volume, nullptr);
+  ASSERT_OK(disk.write_version({0, 4 * kMiB}, 1));
+  ASSERT_OK_AND_ASSIGN(const auto extents,
+                       disk.run_task(disk.disk.get_block_status({0, kGiB}, StatusScope::kFirstExtent)));
+  EXPECT_EQ(extents.front(), (Extent{{0, 4 * kMiB}}));
+}
+
+TEST_F(CacheReadTest, BlockStatusReportsEvictedWritesThatCommittedDuringOrAfterAScan) {
+  TestDisk disk(host, volume, nullptr);
+  disk.store.read_control.hold_completions();
+  TaskScope scope;
+  scope.spawn([&]() -> Task<> {
+    EXPECT_OK(co_await disk.disk.get_block_status({0, kGiB}, StatusScope::kAllExtents));
+  });
+  simulation.run_for(1ms);
+  for (const uint64_t offset : {kMiB, 2 * kMiB}) {
+    ASSERT_OK(disk.write_version({offset, kBlockSize}, 1));
+    ASSERT_OK(disk.run_task(disk.disk.flush()));
+    disk.store.read_control.release_completions();
+    simulation.run_for(10ms);
+    ASSERT_TRUE(scope.empty());
+    // Evicts every clean block.
+    host.shards[0]->reserve_blocks(64 * kMiB / kBlockSize);
+    ASSERT_EQ(host.get_stats().cached_bytes(), 0);
+    EXPECT_EQ(get_first_kind(disk, offset), ExtentKind::kData);
+  }
 }
 
 }  // namespace

@@ -3,13 +3,13 @@
 #include <random>
 #include <thread>
 
-#include "io/uring/shard_group.h"
+#include "base/runtime/shard_group.h"
 #include "tests/unit/cache/cache_fixture.h"
 
 namespace handoff::cache {
 namespace {
 
-constexpr replication::VolumeGeometry kGeometry{1, 2 * kMiB, 4 * kMiB, 1};
+constexpr replication::VolumeGeometry kGeometry{VolumeId(1), 2 * kMiB, 4 * kMiB, 1};
 constexpr Version kBaseVersion = 1;
 
 Task<> run_guest(CacheShard& shard, MemoryVolume& image, uint64_t seed) {

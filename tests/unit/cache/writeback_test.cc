@@ -1,4 +1,4 @@
-#include "io/combinators.h"
+#include "base/io/combinators.h"
 #include "tests/unit/cache/cache_fixture.h"
 
 namespace handoff::cache {
@@ -32,6 +32,19 @@ TEST_F(WritebackTest, WritesBackAtTheMaximumAgeAndThenHasNoTimer) {
   EXPECT_EQ(volume.get_version(0), 2);
   EXPECT_EQ(disk.store.appends.at(0).traffic_class, wire::TRAFFIC_CLASS_WRITEBACK);
   EXPECT_EQ(node.get_executor().get_next_deadline(), kNoDeadline);
+}
+
+TEST_F(WritebackTest, WaitsForAFinalPassButAFlushDoesNot) {
+  TestDisk disk(host, volume);
+  ASSERT_OK(disk.write_version(get_block_range(0), 1));
+  simulation.run_for(30s - 20ms);
+  const LinkPriority::Claim claim =
+      node.call([&] { return host.shards[0]->get_link_priority().claim_for_final_pass(get_time()); });
+  simulation.run_for(50ms);
+  EXPECT_THAT(disk.store.appends, IsEmpty());
+  const auto flush = disk.start_task(disk.disk.flush());
+  simulation.run_for(20ms);
+  EXPECT_THAT(disk.store.appends, SizeIs(1));
 }
 
 TEST_F(WritebackTest, BlockRewrittenDuringItsWritebackStaysDirty) {
@@ -72,7 +85,8 @@ TEST_F(WritebackTest, LargeFlushHasABoundedWindowAndContinuesAsBulkTraffic) {
 }
 
 TEST_F(WritebackTest, ZeroingTheLargestDiskIsOrderedAgainstWrites) {
-  MemoryVolume huge_volume({.volume_id = 9, .size = kMaxDiskSize, .segment_size = 32 * kGiB, .log_count = 8});
+  MemoryVolume huge_volume(
+      {.volume_id = VolumeId(9), .size = kMaxDiskSize, .segment_size = 32 * kGiB, .log_count = 8});
   TestDisk disk(host, huge_volume, base);
   disk.store.commit_control.hold_completions();
   ASSERT_OK(disk.write_version({0, 2 * kSectorSize}, 1));
@@ -175,14 +189,14 @@ TEST_F(WritebackTest, HostPressureWritesBackAnIdleDiskOnAnotherShard) {
   EXPECT_EQ(idle.disk.get_writeback_status().dirty_bytes, 0);
 }
 
-TEST_F(WritebackTest, SwitchoverFlushDoesNotWaitForAPendingBulkCredit) {
+TEST_F(WritebackTest, SwitchoverFlushDoesNotWaitForBulkCapacity) {
   TestDisk disk(host, volume);
-  disk.store.bulk_credit_control.hold_completions();
+  disk.store.bulk_capacity_control.hold_completions();
   ASSERT_OK(disk.write_version(get_block_range(0), 1));
   disk.disk.start_convergence(nullptr);
   simulation.run_for(10ms);
   ASSERT_OK(disk.run_task(disk.disk.flush_for_switchover()));
-  disk.store.bulk_credit_control.release_completions();
+  disk.store.bulk_capacity_control.release_completions();
   simulation.run_for(10ms);
   ASSERT_THAT(disk.store.appends, SizeIs(1));
   EXPECT_EQ(disk.store.appends[0].traffic_class, wire::TRAFFIC_CLASS_SWITCHOVER);

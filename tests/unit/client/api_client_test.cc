@@ -1,4 +1,4 @@
-#include "client/api_client.h"
+#include "cli/client/api_client.h"
 
 #include <gmock/gmock.h>
 #include <grpcpp/server_builder.h>
@@ -12,8 +12,8 @@
 #include "api/commands.h"
 #include "api/controller.grpc.pb.h"
 #include "api/status.h"
-#include "client/volume_transfer.h"
-#include "io/uring/socket_address.h"
+#include "base/uring/socket_address.h"
+#include "cli/client/volume_transfer.h"
 #include "tests/support/require_success.h"
 #include "tests/support/temporary_directory.h"
 

@@ -1,4 +1,4 @@
-#include "client/atomic_file.h"
+#include "cli/client/atomic_file.h"
 
 #include <gtest/gtest.h>
 #include <linux/filter.h>

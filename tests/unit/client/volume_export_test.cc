@@ -4,8 +4,8 @@
 #include <filesystem>
 
 #include "api/controller.grpc.pb.h"
-#include "client/volume_transfer.h"
-#include "common/sizes.h"
+#include "base/common/sizes.h"
+#include "cli/client/volume_transfer.h"
 #include "tests/support/require_success.h"
 #include "tests/support/temporary_directory.h"
 

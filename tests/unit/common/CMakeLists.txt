@@ -1,1 +1,1 @@
-handoff_add_test(common_test handoff_common)
+handoff_add_test(common_test handoff_memory handoff_metrics)

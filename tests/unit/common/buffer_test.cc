@@ -1,11 +1,11 @@
-#include "common/buffer.h"
+#include "base/memory/buffer.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <thread>
 
-#include "common/sizes.h"
+#include "base/common/sizes.h"
 
 namespace handoff {
 namespace {

@@ -1,4 +1,4 @@
-#include "common/histogram.h"
+#include "base/metrics/histogram.h"
 
 #include <gtest/gtest.h>
 
@@ -6,11 +6,13 @@
 #include <array>
 #include <random>
 
+#include "tests/support/simulator/seeds.h"
+
 namespace handoff {
 namespace {
 
 TEST(HistogramTest, MergedQuantilesBoundTheExactOnes) {
-  std::mt19937_64 random(1);
+  std::mt19937_64 random(sim::get_seed());
   std::vector<uint64_t> values;
   std::array<Histogram, 2> parts;
   for (size_t index = 0; index < 10'000; ++index) {

@@ -1,11 +1,11 @@
-#include "common/log.h"
+#include "base/common/log.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>
 
 #include <array>
 
-#include "common/log_thread.h"
+#include "base/common/log_thread.h"
 
 namespace handoff {
 namespace {

@@ -1,6 +1,6 @@
-#include "common/names.h"
+#include "base/common/names.h"
 
-#include "tests/simulator/assertions.h"
+#include "tests/support/simulator/assertions.h"
 
 namespace handoff {
 namespace {

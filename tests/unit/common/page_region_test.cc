@@ -1,4 +1,4 @@
-#include "common/page_region.h"
+#include "base/memory/page_region.h"
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>
@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "common/sizes.h"
+#include "base/common/sizes.h"
 
 namespace handoff {
 namespace {

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "common/rate_estimator.h"
-#include "common/token_bucket.h"
+#include "base/common/token_bucket.h"
+#include "base/metrics/rate_estimator.h"
 
 namespace handoff {
 namespace {

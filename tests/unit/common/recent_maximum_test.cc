@@ -1,4 +1,4 @@
-#include "common/recent_maximum.h"
+#include "base/metrics/recent_maximum.h"
 
 #include <gtest/gtest.h>
 

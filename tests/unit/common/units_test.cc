@@ -1,7 +1,7 @@
-#include "common/units.h"
+#include "base/common/units.h"
 
-#include "common/sizes.h"
-#include "tests/simulator/assertions.h"
+#include "base/common/sizes.h"
+#include "tests/support/simulator/assertions.h"
 
 namespace handoff {
 namespace {

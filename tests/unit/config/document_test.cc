@@ -1,10 +1,10 @@
-#include "config/document.h"
+#include "base/config/document.h"
 
 #include <gmock/gmock.h>
 
 #include <boost/algorithm/string/replace.hpp>
 
-#include "tests/simulator/assertions.h"
+#include "tests/support/simulator/assertions.h"
 
 namespace handoff::config {
 namespace {

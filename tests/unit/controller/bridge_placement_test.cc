@@ -38,7 +38,7 @@ class BridgePlacementTest : public LeaderFixture {
   }
 
   HostMap hosts;
-  Demand demand{.vm_count = 1};
+  ResourceRequest demand{.vm_count = 1};
 };
 
 TEST_F(BridgePlacementTest, AMigrationGoesOnlyToAHostWhoseBridgeServesTheGuest) {

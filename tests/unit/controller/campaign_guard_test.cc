@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
+#include "base/io/combinators.h"
 #include "controller/metadata/leader_election.h"
-#include "io/combinators.h"
-#include "tests/simulator/assertions.h"
-#include "tests/support_controller/memory_metadata_store.h"
+#include "tests/support/controller/memory_metadata_store.h"
+#include "tests/support/simulator/assertions.h"
 
 namespace handoff::controller {
 namespace {

@@ -1,10 +1,10 @@
 #include <gmock/gmock.h>
 
+#include "base/rpc/client_pool.h"
+#include "base/rpc/server.h"
 #include "controller/catalog/effect_gate.h"
 #include "controller/catalog/frames.h"
-#include "protocol/host_methods.h"
-#include "rpc/client_pool.h"
-#include "rpc/server.h"
+#include "protocol/methods/host_methods.h"
 #include "tests/unit/controller/leader_fixture.h"
 
 namespace handoff::controller {

@@ -1,15 +1,16 @@
 #include <random>
 
-#include "common/units.h"
+#include "base/common/units.h"
+#include "tests/support/simulator/seeds.h"
 #include "tests/unit/controller/leader_fixture.h"
 
 namespace handoff::controller {
 namespace {
 
-// The rules of docs/controller.md, applied to every host.
+// The rules of docs/concepts/controller.md, applied to every host.
 Result<std::string> select_by_brute_force(const HostMap& hosts, const PlacementPolicy& policy,
-                                          const Demand& demand, PlacementHints hints) {
-  std::set<std::tuple<int, bool, bool, bool, double, std::string>> ranks;
+                                          const ResourceRequest& demand, PlacementHints hints) {
+  std::set<std::tuple<int, bool, bool, bool, bool, int, double, std::string>> ranks;
   for (const auto& [name, host] : hosts) {
     if (!policy.accepts_host(*host) || name == hints.excluded_host || !check_destination(*host, demand)) {
       continue;
@@ -18,14 +19,15 @@ Result<std::string> select_by_brute_force(const HostMap& hosts, const PlacementP
     if (const double capacity = host->record.vm_memory_capacity_bytes(); capacity != 0) {
       score = std::max(score, 64 * host->load.memory_bytes / capacity);
     }
-    for (const uint64_t image_id : demand.image_ids) {
+    for (const VolumeId image_id : demand.image_ids) {
       score -= host->load.clone_counts.contains(image_id) ? 2.5 / demand.image_ids.size() : 0;
     }
+    const int avoidance_rank = policy.avoidance_ranks.contains(name) ? policy.avoidance_ranks.at(name) : 0;
     ranks.emplace(hints.failure_counts[name], get_time() < host->backoff_end_time,
-                  name != hints.preferred_host && !policy.preferred_hosts.contains(name),
-                  policy.incoming_limit.is_reached(host->incoming_migrations), score, name);
+                  name != hints.preferred_host && !policy.preferred_hosts.contains(name), avoidance_rank > 0,
+                  policy.incoming_limit.is_reached(host->incoming_migrations), avoidance_rank, score, name);
   }
-  if (ranks.empty() || std::get<3>(*ranks.begin())) {
+  if (ranks.empty() || std::get<4>(*ranks.begin())) {
     return make_error(ranks.empty() ? ErrorCode::kFailedPrecondition : ErrorCode::kLimitExceeded, "no host");
   }
   return std::get<std::string>(*ranks.begin());
@@ -43,11 +45,16 @@ class HostSelectorTest : public LeaderFixture {
     return names;
   }
 
-  Demand draw_demand() {
-    Demand demand{.vm_count = 1, .memory_bytes = static_cast<int64_t>(random() % 3 * (random() % 8) * kGiB)};
+  ResourceRequest draw_demand() {
+    ResourceRequest demand{.vm_count = 1,
+                           .memory_bytes = static_cast<int64_t>(random() % 3 * (random() % 8) * kGiB)};
     // A power of two keeps the scores exact.
     demand.image_ids.resize((1 << random() % 4) / 2);
-    std::ranges::generate(demand.image_ids, [&] { return 1 + random() % 8; });
+    std::ranges::generate(demand.image_ids, [&] { return VolumeId(1 + random() % 8); });
+    if (random() % 8 == 0) {
+      demand.vm_name = fmt::format("vm-{}", random());
+      demand.anti_affinity_groups = {fmt::format("group-{}", random() % 2)};
+    }
     return demand;
   }
 
@@ -57,23 +64,23 @@ class HostSelectorTest : public LeaderFixture {
     std::shared_ptr<Host>& host = inventory.hosts[name];
     if (!host) {
       host = std::make_shared<Host>();
-      host->record.set_name(name);
-      host->record.set_max_vm_count(random() % 2 * 6);
-      host->record.set_vm_memory_capacity_bytes(random() % 3 * 16 * kGiB);
+      Inventory::edit_without_saving(*host).set_name(name);
+      Inventory::edit_without_saving(*host).set_max_vm_count(random() % 2 * 6);
+      Inventory::edit_without_saving(*host).set_vm_memory_capacity_bytes(random() % 3 * 16 * kGiB);
     }
     host->state = random() % 8 == 0 ? v1::NODE_STATE_DOWN : v1::NODE_STATE_UP;
-    host->record.set_is_cordoned(random() % 8 == 0);
+    Inventory::edit_without_saving(*host).set_is_cordoned(random() % 8 == 0);
     host->incoming_migrations.total = random() % 4;
     host->incoming_migrations.idle = host->incoming_migrations.total * (random() % 2);
     if (random() % 4 == 0) {
       host->backoff_end_time = get_time() + random() % 20 * 1ms;
     }
     if (random() % 8 == 0) {
-      inventory.hosts.erase(name);
+      inventory.delete_host(name);
     }
   }
 
-  std::mt19937_64 random{1};
+  std::mt19937_64 random{sim::get_seed()};
   size_t host_count = 0;
 };
 
@@ -81,14 +88,22 @@ TEST_F(HostSelectorTest, AgreesWithBruteForceWhileHostsChange) {
   std::map<ErrorCode, int> error_counts;
   int selection_count = 0;
   for (host_count = 2; host_count < 50; ++host_count) {
-    inventory.hosts.clear();
-    const PlacementPolicy policy{draw_names(), draw_names(), draw_names(), {.max_total = 3, .max_busy = 2}};
+    simulation.run([&](Runtime&) -> Task<> {
+      while (!inventory.hosts.empty()) {
+        inventory.delete_host(std::string(inventory.hosts.begin()->first));
+      }
+      co_return;
+    });
+    PlacementPolicy policy{draw_names(), draw_names(), draw_names(), {}, {.max_total = 3, .max_busy = 2}};
+    for (const std::string& name : draw_names()) {
+      policy.avoidance_ranks[name] = 1 + random() % 3;
+    }
     HostSelector selector(inventory.hosts, inventory.watch_hosts(), policy);
     for (int step = 0; step < 1000; ++step) {
       simulation.run_for(1ms);
       simulation.run([&](Runtime&) -> Task<> {
         change_random_host();
-        const Demand demand = draw_demand();
+        const ResourceRequest demand = draw_demand();
         PlacementHints hints;
         if (random() % 2 == 0) {
           hints = {{{draw_name(), 1}, {draw_name(), 2}}, draw_name(), draw_name()};

@@ -2,8 +2,8 @@
 
 #include "controller/metadata/leader_election.h"
 #include "controller/state/inventory.h"
-#include "tests/simulator/assertions.h"
-#include "tests/support_controller/memory_metadata_store.h"
+#include "tests/support/controller/memory_metadata_store.h"
+#include "tests/support/simulator/assertions.h"
 
 namespace handoff::controller {
 

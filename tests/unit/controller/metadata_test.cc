@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "io/combinators.h"
+#include "base/io/combinators.h"
 #include "tests/unit/controller/leader_fixture.h"
 
 namespace handoff::controller {

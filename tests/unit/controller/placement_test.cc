@@ -1,7 +1,8 @@
 #include <random>
 
+#include "controller/placement/replica_placement.h"
 #include "controller/state/host_placement.h"
-#include "controller/state/replica_placement.h"
+#include "tests/support/simulator/seeds.h"
 #include "tests/unit/controller/leader_fixture.h"
 
 namespace handoff::controller {
@@ -10,11 +11,11 @@ namespace {
 class PlacementTest : public LeaderFixture {
  protected:
   StorageServer& add_server(const std::string& failure_domain, uint64_t capacity_bytes = kTiB,
-                            uint64_t server_id = 0) {
-    server_id = server_id != 0 ? server_id : inventory.servers.size() + 1;
+                            ServerId server_id = ServerId(0)) {
+    server_id = server_id != 0 ? server_id : ServerId(inventory.servers.size() + 1);
     StorageServer& server = inventory.servers[server_id];
     server.state = v1::NODE_STATE_UP;
-    wire::StorageStatus& status = *server.record.mutable_status();
+    wire::StorageStatus& status = *Inventory::edit_without_saving(server).mutable_status();
     status.mutable_server()->set_server_id(server_id);
     status.set_failure_domain(failure_domain);
     status.set_capacity_bytes(capacity_bytes);
@@ -24,14 +25,14 @@ class PlacementTest : public LeaderFixture {
   Host& add_host(uint64_t memory_capacity_bytes = 0) {
     const std::string name = fmt::format("host-{}", inventory.hosts.size());
     Host& host = *(inventory.hosts[name] = std::make_shared<Host>());
-    host.record.set_name(name);
-    host.record.set_vm_memory_capacity_bytes(memory_capacity_bytes);
+    Inventory::edit_without_saving(host).set_name(name);
+    Inventory::edit_without_saving(host).set_vm_memory_capacity_bytes(memory_capacity_bytes);
     host.state = v1::NODE_STATE_UP;
     inventory.notify_host_changed(name);
     return host;
   }
 
-  void add_demand(Host& host, const Demand& demand) {
+  void add_demand(Host& host, const ResourceRequest& demand) {
     host.load.add_demand(demand);
     inventory.notify_host_changed(host.get_name());
   }
@@ -43,30 +44,30 @@ TEST_F(PlacementTest, UsesDistinctFailureDomainsInProportionToCapacity) {
   for (const char* domain : {"a", "b", "c"}) {
     add_server(domain, kTiB);
     add_server(domain, 3 * kTiB);
-    add_server(domain).record.mutable_status()->set_used_bytes(kTiB - kGiB);
+    Inventory::edit_without_saving(add_server(domain)).mutable_status()->set_used_bytes(kTiB - kGiB);
   }
   for (uint64_t log_id = 0; log_id < 400; ++log_id) {
     ASSERT_OK_AND_ASSIGN(const auto server_ids, select_replica_set(inventory, runtime));
     std::set<std::string> domains;
-    for (const uint64_t server_id : server_ids) {
-      inventory.servers[server_id].log_ids.insert(log_id);
+    for (const ServerId server_id : server_ids) {
+      inventory.servers[server_id].log_ids.insert(LogId(log_id));
       domains.insert(inventory.servers[server_id].record.status().failure_domain());
     }
     ASSERT_EQ(domains.size(), 3);
   }
-  EXPECT_NEAR(inventory.servers[1].log_ids.size(), 100, 2);
-  EXPECT_NEAR(inventory.servers[2].log_ids.size(), 300, 2);
-  EXPECT_EQ(inventory.servers[3].log_ids.size(), 0);
+  EXPECT_NEAR(inventory.servers[ServerId(1)].log_ids.size(), 100, 2);
+  EXPECT_NEAR(inventory.servers[ServerId(2)].log_ids.size(), 300, 2);
+  EXPECT_EQ(inventory.servers[ServerId(3)].log_ids.size(), 0);
 }
 
 TEST_F(PlacementTest, BalancesPoolThatIsLargerThanOneSample) {
   for (uint64_t index = 0; index < 300; ++index) {
-    add_server(std::to_string(index % 10), (1 + index % 3) * kTiB, runtime.generate_random());
+    add_server(std::to_string(index % 10), (1 + index % 3) * kTiB, ServerId(runtime.generate_random()));
   }
   for (uint64_t log_id = 0; log_id < 20'000; ++log_id) {
     ASSERT_OK_AND_ASSIGN(const auto server_ids, select_replica_set(inventory, runtime));
-    for (const uint64_t server_id : server_ids) {
-      inventory.servers[server_id].log_ids.insert(log_id);
+    for (const ServerId server_id : server_ids) {
+      inventory.servers[server_id].log_ids.insert(LogId(log_id));
     }
   }
   for (const auto& [server_id, server] : inventory.servers) {
@@ -80,35 +81,36 @@ TEST_F(PlacementTest, FindsTheOnlyUsableServersOfLargePool) {
     if (index % 2 == 1) {
       server.state = v1::NODE_STATE_DOWN;
     } else if (index % 100 != 0) {
-      server.record.mutable_status()->set_used_bytes(kTiB);
+      Inventory::edit_without_saving(server).mutable_status()->set_used_bytes(kTiB);
     }
   }
   for (int count = 0; count < 20; ++count) {
     ASSERT_OK_AND_ASSIGN(const auto server_ids, select_replica_set(inventory, runtime));
-    EXPECT_EQ(std::set(server_ids.begin(), server_ids.end()), (std::set<uint64_t>{1, 101, 201}));
+    EXPECT_EQ(std::set<uint64_t>(server_ids.begin(), server_ids.end()), (std::set<uint64_t>{1, 101, 201}));
   }
 }
 
 TEST_F(PlacementTest, RebalanceEqualizesSkewedLogsWithFewMoves) {
   constexpr size_t kOldServerCount = 190;
   constexpr size_t kServerCount = 200;
-  std::mt19937_64 random(1);
+  std::mt19937_64 random(sim::get_seed());
   std::lognormal_distribution<double> size_distribution(21, 1.5);
   for (size_t index = 0; index < kServerCount; ++index) {
     add_server(std::to_string(index % 10), 32 * kTiB);
   }
-  const auto add_bytes = [&](uint64_t server_id, int64_t byte_count) {
-    wire::StorageStatus& status = *inventory.servers.at(server_id).record.mutable_status();
+  const auto add_bytes = [&](ServerId server_id, int64_t byte_count) {
+    wire::StorageStatus& status =
+        *Inventory::edit_without_saving(inventory.servers.at(server_id)).mutable_status();
     status.set_live_bytes(status.live_bytes() + byte_count);
   };
   for (uint64_t log_id = 1; log_id <= 180'000; ++log_id) {
-    Log& log = inventory.logs[log_id];
-    log.record.set_id(log_id);
+    Log& log = inventory.logs[LogId(log_id)];
+    Inventory::edit_without_saving(log).set_id(log_id);
     log.live_bytes = log_id % 3 == 0 ? 0 : std::llround(size_distribution(random));
     for (uint64_t index = random(); log.record.member_ids_size() < 3; index += 1 + 10 * (random() % 19)) {
-      const uint64_t server_id = 1 + index % kOldServerCount;
-      log.record.add_member_ids(server_id);
-      inventory.servers.at(server_id).log_ids.insert(log_id);
+      const ServerId server_id{1 + index % kOldServerCount};
+      Inventory::edit_without_saving(log).add_member_ids(server_id);
+      inventory.servers.at(server_id).log_ids.insert(LogId(log_id));
       add_bytes(server_id, static_cast<int64_t>(*log.live_bytes));
     }
   }
@@ -129,7 +131,7 @@ TEST_F(PlacementTest, RebalanceEqualizesSkewedLogsWithFewMoves) {
 
 TEST_F(PlacementTest, GivesEachShardTheSameNumberOfDataLogs) {
   StorageServer& server = add_server("a");
-  server.record.mutable_status()->mutable_server()->set_shard_count(5);
+  Inventory::edit_without_saving(server).mutable_status()->mutable_server()->set_shard_count(5);
   const std::vector server_ids{server.get_id()};
   for (int count = 0; count < 50; ++count) {
     ++server.data_log_counts[select_data_log_id(inventory, server_ids, runtime.generate_random() / 2) % 5];
@@ -153,7 +155,7 @@ TEST_F(PlacementTest, NeedsThreeFailureDomainsWithTwoOfThemUp) {
 TEST_F(PlacementTest, RespectsMemoryCapacity) {
   add_host(4 * kGiB);
   Host& large = add_host(8 * kGiB);
-  const Demand demand{.vm_count = 1, .memory_bytes = 8 * kGiB};
+  const ResourceRequest demand{.vm_count = 1, .memory_bytes = 8 * kGiB};
   EXPECT_EQ(inventory.host_selector.select_host(demand).value().get(), &large);
   add_demand(large, demand);
   EXPECT_ERROR(inventory.host_selector.select_host(demand), ErrorCode::kFailedPrecondition);
@@ -163,12 +165,13 @@ TEST_F(PlacementTest, RespectsMemoryCapacity) {
 // 40 hosts with 64 VMs each drain onto 360 with 26. A quarter of the VMs are clones of 20 Zipf-distributed
 // images.
 TEST_F(PlacementTest, WaveLandsOnHostsWithTheBaseImageAndStaysBalanced) {
-  std::mt19937_64 random(1);
+  std::mt19937_64 random(sim::get_seed());
   std::discrete_distribution<uint64_t> image_distribution(20, 0.5, 20.5,
                                                           [](double rank) { return 1 / rank; });
   const auto draw_demand = [&] {
-    return random() % 4 == 0 ? Demand{.vm_count = 1, .image_ids = {image_distribution(random)}}
-                             : Demand{.vm_count = 1};
+    return random() % 4 == 0
+               ? ResourceRequest{.vm_count = 1, .image_ids = {VolumeId(image_distribution(random))}}
+               : ResourceRequest{.vm_count = 1};
   };
   for (int host_index = 0; host_index < 360; ++host_index) {
     for (Host& host = add_host(); host.load.vm_count < 26;) {
@@ -179,9 +182,9 @@ TEST_F(PlacementTest, WaveLandsOnHostsWithTheBaseImageAndStaysBalanced) {
   int cold_clone_count = 0;
   int64_t max_vm_count = 0;
   for (int vm_index = 0; vm_index < 40 * 64; ++vm_index) {
-    const Demand demand = draw_demand();
+    const ResourceRequest demand = draw_demand();
     ASSERT_OK_AND_ASSIGN(const auto host, inventory.host_selector.select_host(demand));
-    for (const uint64_t image_id : demand.image_ids) {
+    for (const VolumeId image_id : demand.image_ids) {
       ++clone_count;
       cold_clone_count += host->load.clone_counts.contains(image_id) ? 0 : 1;
     }

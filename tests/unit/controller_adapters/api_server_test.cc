@@ -7,8 +7,8 @@
 #include "api/channel.h"
 #include "api/controller.grpc.pb.h"
 #include "api/status.h"
-#include "io/uring/shard_group.h"
-#include "tests/simulator/assertions.h"
+#include "base/runtime/shard_group.h"
+#include "tests/support/simulator/assertions.h"
 #include "tests/support/test_authority.h"
 
 namespace handoff::controller {
@@ -36,9 +36,15 @@ class ApiServerTest : public testing::Test {
     });
   }
 
+<<<<<<< released
   std::string get_address(std::string_view host = "127.0.0.1") const {
     return fmt::format("{}:{}", host, server_->get_port());
   }
+||||||| 3101ec1
+  std::string get_address() const { return fmt::format("127.0.0.1:{}", server_->get_port()); }
+=======
+  std::string get_address() const { return server_->get_address(); }
+>>>>>>> f59c5a9
 
   static Result<v1::Host> get_host(const std::string& address, const Tls& tls, const std::string& name) {
     grpc::ClientContext context;

@@ -6,13 +6,13 @@
 #include <csignal>
 #include <fstream>
 
-#include "cluster/port_registry.h"
+#include "base/io/combinators.h"
+#include "base/process/subprocess.h"
+#include "base/runtime/shard_group.h"
+#include "cli/local_cluster/port_registry.h"
 #include "controller/metadata/leader_election.h"
 #include "controller/metadata/metadata_writer.h"
-#include "io/combinators.h"
-#include "io/uring/shard_group.h"
-#include "io/uring/subprocess.h"
-#include "tests/simulator/assertions.h"
+#include "tests/support/simulator/assertions.h"
 #include "tests/support/test_authority.h"
 
 namespace handoff::controller {

@@ -1,11 +1,11 @@
-#include "daemon/command_line.h"
+#include "base/daemon/command_line.h"
 
 #include <gmock/gmock.h>
 
 #include <fstream>
 
-#include "common/sizes.h"
-#include "tests/simulator/assertions.h"
+#include "base/common/sizes.h"
+#include "tests/support/simulator/assertions.h"
 #include "tests/support/temporary_directory.h"
 
 namespace handoff::daemon {

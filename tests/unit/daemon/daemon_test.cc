@@ -1,4 +1,4 @@
-#include "daemon/daemon.h"
+#include "base/daemon/daemon.h"
 
 #include <gmock/gmock.h>
 #include <httplib.h>

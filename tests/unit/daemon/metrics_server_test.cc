@@ -1,11 +1,11 @@
-#include "daemon/metrics_server.h"
+#include "base/daemon/metrics_server.h"
 
 #include <gmock/gmock.h>
 #include <httplib.h>
 
-#include "daemon/prometheus_format.h"
-#include "io/uring/socket_address.h"
-#include "tests/simulator/assertions.h"
+#include "base/daemon/prometheus_format.h"
+#include "base/uring/socket_address.h"
+#include "tests/support/simulator/assertions.h"
 #include "tests/support/test_authority.h"
 
 namespace handoff::daemon {
@@ -70,6 +70,26 @@ TEST(MetricsServerTest, AnswersEachRequestWithItsStatus) {
   }
   EXPECT_NE(get_status(client.Get("/healthz", {{"Range", "bytes=0-" + std::string(8150, '1')}})), 0);
   EXPECT_EQ(get_status(client.Get("/healthz")), 200);
+}
+
+TEST(MetricsServerTest, ListensAgainAfterAFailedAccept) {
+  ASSERT_OK_AND_ASSIGN(const auto server, start_server("127.0.0.1:0"));
+  httplib::Client client("127.0.0.1", get_port(*server));
+  int listener_count = 0;
+  for (int descriptor = 0; descriptor < FD_SETSIZE && listener_count == 0; ++descriptor) {
+    uring::SocketAddress address;
+    if (getsockname(descriptor, address.as_sockaddr(), &address.length) == 0 &&
+        address.to_string() == server->get_address()) {
+      // accept then fails with EINVAL.
+      listener_count += shutdown(descriptor, SHUT_RDWR) == 0 ? 1 : 0;
+    }
+  }
+  ASSERT_EQ(listener_count, 1);
+  const auto deadline = std::chrono::steady_clock::now() + 30s;
+  while (get_status(client.Get("/healthz")) != 200) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+    std::this_thread::sleep_for(10ms);
+  }
 }
 
 TEST(MetricsServerTest, RefusesAPortInUse) {

@@ -1,10 +1,10 @@
-#include "daemon/shaped_network.h"
+#include "base/emulation/shaped_network.h"
 
 #include <deque>
 
-#include "io/stream_reader.h"
-#include "tests/simulator/assertions.h"
-#include "tests/simulator/simulation.h"
+#include "base/io/stream_reader.h"
+#include "tests/support/simulator/assertions.h"
+#include "tests/support/simulator/simulation.h"
 
 namespace handoff::daemon {
 namespace {

@@ -1,1 +1,1 @@
-handoff_add_test(engine_test handoff_engine handoff_test_index handoff_simulator handoff_uring)
+handoff_add_test(engine_test handoff_emulation handoff_engine handoff_test_index handoff_simulator handoff_runtime)

@@ -6,7 +6,7 @@
 
 #include <semaphore>
 
-#include "tests/simulator/assertions.h"
+#include "tests/support/simulator/assertions.h"
 #include "tests/unit/engine/rocksdb_fixture.h"
 
 namespace handoff::engine {

@@ -19,21 +19,22 @@ TEST_F(EngineCorruptionTest, PageShowsCorruptBlocksAndRepairKeepsNewerVersions) 
   EXPECT_OK(node.run(engine->read(kLogId, {kBlockSize, kBlockSize})));
   ASSERT_OK_AND_ASSIGN(const LogPage page, node.run(engine->read_page(kLogId, {.max_data_size = kMiB})));
   EXPECT_THAT(page.data.extents,
-              testing::ElementsAre(VersionedExtent{{0, kBlockSize}, ExtentKind::kLost, 1},
-                                   VersionedExtent{{kBlockSize, kBlockSize}, ExtentKind::kData, 1},
-                                   VersionedExtent{kOtherRange, ExtentKind::kData, 2}));
+              testing::ElementsAre(VersionedExtent{{0, kBlockSize}, ExtentKind::kLost, Sequence(1)},
+                                   VersionedExtent{{kBlockSize, kBlockSize}, ExtentKind::kData, Sequence(1)},
+                                   VersionedExtent{kOtherRange, ExtentKind::kData, Sequence(2)}));
   EXPECT_EQ(get_total_size(page.data.payload), 2 * kBlockSize);
   EXPECT_EQ(page.next_offset, kMaxDiskSize);
 
   const ExtentData repairs{{peer_data.extents.front()}, peer_data.payload};
-  EXPECT_ERROR(node.run(engine->repair(kLogId, {repairs.extents}, 2)), ErrorCode::kInvalidArgument);
+  EXPECT_ERROR(node.run(engine->repair_extents(kLogId, {repairs.extents}, Sequence(2))),
+               ErrorCode::kInvalidArgument);
   ASSERT_OK(write_data({kBlockSize, kBlockSize}, 3));
-  ASSERT_OK(node.run(engine->repair(kLogId, repairs, 2)));
+  ASSERT_OK(node.run(engine->repair_extents(kLogId, repairs, Sequence(2))));
   ASSERT_OK(restart_engine());
   ASSERT_OK_AND_ASSIGN(const ExtentData repaired, node.run(engine->read(kLogId, {0, kBlockSize})));
   EXPECT_TRUE(concatenate_buffers(repaired.payload).as_string_view() ==
               sim::generate_test_data(kRange.length, 1).as_string_view().substr(0, kBlockSize));
-  engine->advance_commit(kLogId, 3);
+  engine->advance_commit(kLogId, Sequence(3));
   EXPECT_TRUE(has_data({kBlockSize, kBlockSize}, 3));
 }
 
@@ -53,13 +54,14 @@ TEST_F(EngineCorruptionTest, UnreadableDataOnAWorkingDeviceIsCorrupt) {
   EXPECT_ERROR(node.run(engine->read(kLogId, kRange)), ErrorCode::kCorruption);
   // The replay includes the probes. The commit position was not durable.
   ASSERT_OK(restart_engine());
-  engine->advance_commit(kLogId, 1);
+  engine->advance_commit(kLogId, Sequence(1));
   EXPECT_TRUE(has_data(kRange, 1));
 }
 
 TEST_F(EngineCorruptionTest, LostExtentIsAnErrorUntilItIsOverwritten) {
   ASSERT_OK(write_data(kRange, 1));
-  ASSERT_OK(node.run(engine->repair(kLogId, {{{{0, kSectorSize}, ExtentKind::kLost, 1}}}, 1)));
+  ASSERT_OK(node.run(
+      engine->repair_extents(kLogId, {{{{0, kSectorSize}, ExtentKind::kLost, Sequence(1)}}}, Sequence(1))));
   ASSERT_OK(restart_engine());
   EXPECT_ERROR(node.run(engine->read(kLogId, kRange)), ErrorCode::kCorruption);
   EXPECT_OK(node.run(engine->read(kLogId, {kSectorSize, kBlockSize})));
@@ -75,7 +77,7 @@ TEST_F(EngineCorruptionTest, KeepsALastRecordWhosePayloadIsCorrupt) {
   corrupt_data(1);
   ASSERT_OK(restart_engine());
   EXPECT_EQ(engine->find_log(kLogId)->get_last_position().sequence, 1);
-  ASSERT_OK_AND_ASSIGN(const Record record, node.run(engine->read_tail_record(kLogId, 1)));
+  ASSERT_OK_AND_ASSIGN(const Record record, node.run(engine->read_tail_record(kLogId, Sequence(1))));
   EXPECT_THAT(record.header.extents,
               testing::ElementsAre(Extent{{0, kBlockSize}, ExtentKind::kLost},
                                    Extent{{kBlockSize, kBlockSize}, ExtentKind::kData}));
@@ -166,7 +168,7 @@ TEST_F(EngineCorruptionTest, FailedSyncIsPermanentAndLosesNothingAfterARestart) 
   ASSERT_OK_AND_ASSIGN(engine, node.run(open_test_engine(node.get_runtime(), options)));
   ASSERT_EQ(engine->find_log(kLogId)->tail.size(), 1);
   ASSERT_OK(restart_engine());
-  engine->advance_commit(kLogId, 1);
+  engine->advance_commit(kLogId, Sequence(1));
   EXPECT_TRUE(has_data(kRange, 1));
 }
 

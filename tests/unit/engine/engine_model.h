@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "common/scope_exit.h"
+#include "base/common/scope_exit.h"
 #include "tests/unit/engine/engine_fixture.h"
 #include "tests/unit/engine/log_model.h"
 
@@ -19,7 +19,7 @@ class EngineModel {
                 .checkpoint_extent_count = size_t{1} << random_() % 9};
     options_.max_open_segment_count = seed % 2 == 0 ? 1 : 256;
     for (uint64_t log_id = 1; log_id <= 3; ++log_id) {
-      logs_.emplace_back(log_id, random_(), coverage_);
+      logs_.emplace_back(LogId(log_id), random_(), coverage_);
     }
   }
 
@@ -31,6 +31,7 @@ class EngineModel {
     const ScopeExit record_counters([&] {
       durable_counter_ = engine->get_durable_counter();
       relocated_bytes_ += engine->get_statistics().relocated_bytes;
+      defragmented_bytes_ += engine->get_statistics().defragmented_bytes;
     });
     for (LogModel& log : logs_) {
       co_await log.verify_recovered_state(*engine);
@@ -50,6 +51,8 @@ class EngineModel {
            coverage_.repaired_bytes > 0 && coverage_.lost_mutation_count > 0 && relocated_bytes_ > 0;
   }
 
+  uint64_t get_defragmented_bytes() const { return defragmented_bytes_; }
+
  private:
   std::mt19937_64 random_;
   KeyValueStoreOpener open_store_;
@@ -58,6 +61,7 @@ class EngineModel {
   std::list<LogModel> logs_;
   uint64_t durable_counter_ = 0;
   uint64_t relocated_bytes_ = 0;
+  uint64_t defragmented_bytes_ = 0;
 };
 
 }  // namespace handoff::engine

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "io/combinators.h"
+#include "base/io/combinators.h"
 #include "protocol/limits.h"
 #include "tests/unit/engine/engine_fixture.h"
 
@@ -20,7 +20,7 @@ TEST_F(EngineTest, ReadsOnlyAppliedDataAndCommitsWithoutASync) {
   EXPECT_TRUE(has_data(kBlock, 1));
 
   const uint64_t sync_count = disk.get_statistics().sync_count;
-  engine->advance_commit(kLogId, 2);
+  engine->advance_commit(kLogId, Sequence(2));
   EXPECT_TRUE(has_data(kBlock, 2));
   EXPECT_EQ(disk.get_statistics().sync_count, sync_count);
 }
@@ -29,7 +29,7 @@ TEST_F(EngineTest, CommitsConcurrentRecordsWithOneWriteAndOneSync) {
   simulation.run_for(10s);
   const sim::DiskStatistics initial = disk.get_statistics();
   const uint64_t durable_counter = engine->get_durable_counter();
-  for (const uint64_t log_id : {kLogId, kOtherLogId, kLogId}) {
+  for (const LogId log_id : {kLogId, kOtherLogId, kLogId}) {
     ASSERT_OK(engine->append_record(log_id, make_next_record(*engine, log_id, {kBlock}), kBulk));
   }
   ASSERT_OK(node.run(engine->wait_until_durable(kLogId, kBulk)));
@@ -49,13 +49,13 @@ TEST_F(EngineTest, DoesNothingWhenIdle) {
 TEST_F(EngineTest, RejectsMalformedRequestsWithoutAnEffect) {
   const Buffer block = sim::generate_test_data(kBlockSize, 1);
   const std::vector<Record> records = {
-      {{{1, 2}}},
-      {{{1, 1}, {{kBlock}}}},
-      {{{1, 1}, {{{1, kBlockSize}}}}, block},
-      {{{1, 1}, {{{kMaxDiskSize, kBlockSize}}}}, block},
-      {{{1, 1}, {{kBlock}, {kBlock, ExtentKind::kZero}}}, block},
-      {{{1, 1}, {{kBlock, ExtentKind::kUnallocated}}}},
-      {{{1, 1}, {}, std::string(wire::kMaxMetadataSize + 1, 'm')}},
+      {{{Epoch(1), Sequence(2)}}},
+      {{{Epoch(1), Sequence(1)}, {{kBlock}}}},
+      {{{Epoch(1), Sequence(1)}, {{{1, kBlockSize}}}}, block},
+      {{{Epoch(1), Sequence(1)}, {{{kMaxDiskSize, kBlockSize}}}}, block},
+      {{{Epoch(1), Sequence(1)}, {{kBlock}, {kBlock, ExtentKind::kZero}}}, block},
+      {{{Epoch(1), Sequence(1)}, {{kBlock, ExtentKind::kUnallocated}}}},
+      {{{Epoch(1), Sequence(1)}, {}, std::string(wire::kMaxMetadataSize + 1, 'm')}},
       make_next_record(*engine, kLogId, {{0, 2 * kMiB}}),
   };
   for (const Record& record : records) {
@@ -64,8 +64,8 @@ TEST_F(EngineTest, RejectsMalformedRequestsWithoutAnEffect) {
   EXPECT_TRUE(engine->find_log(kLogId)->tail.empty());
   EXPECT_ERROR(node.run(engine->read(kLogId, {0, 0})), ErrorCode::kInvalidArgument);
   EXPECT_ERROR(node.run(engine->read(kLogId, {0, kGiB})), ErrorCode::kInvalidArgument);
-  EXPECT_ERROR(node.run(engine->read(99, kBlock)), ErrorCode::kNotFound);
-  EXPECT_ERROR(node.run(engine->read_tail_record(kLogId, 1)), ErrorCode::kNotFound);
+  EXPECT_ERROR(node.run(engine->read(LogId(99), kBlock)), ErrorCode::kNotFound);
+  EXPECT_ERROR(node.run(engine->read_tail_record(kLogId, Sequence(1))), ErrorCode::kNotFound);
   EXPECT_THAT(engine->list_logs(kLogId, 10), ElementsAre(kOtherLogId));
 }
 
@@ -87,7 +87,7 @@ TEST_F(EngineTest, UrgentRecordAndItsPredecessorPassOtherLogsBulkRecords) {
   }
   ASSERT_OK(engine->append_record(kLogId, make_next_record(*engine, kLogId, {kBlock}), kBulk));
   simulation.run_for(2ms);
-  ASSERT_OK(engine->append_record(kLogId, {{{1, 2}}}, wire::TRAFFIC_CLASS_SWITCHOVER));
+  ASSERT_OK(engine->append_record(kLogId, {{{Epoch(1), Sequence(2)}}}, wire::TRAFFIC_CLASS_SWITCHOVER));
   simulation.run_for(4ms);
   EXPECT_EQ(engine->find_durable_log(kLogId)->tail.size(), 2);
   EXPECT_LT(engine->find_durable_log(kOtherLogId)->tail.size(), 25);
@@ -98,9 +98,9 @@ TEST_F(EngineTest, BatchesGrowWhenSyncsBecomeSlow) {
   const auto append_records = [&] {
     const uint64_t durable_counter = engine->get_durable_counter();
     const Record record = make_next_record(*engine, kLogId, {{0, 256 * kKiB}});
-    for (uint64_t sequence = 1; sequence <= 200; ++sequence) {
-      EXPECT_OK(
-          engine->append_record(kLogId, {{{1, sequence}, record.header.extents}, record.payload}, kBulk));
+    for (Sequence sequence{1}; sequence <= 200; ++sequence) {
+      EXPECT_OK(engine->append_record(kLogId, {{{Epoch(1), sequence}, record.header.extents}, record.payload},
+                                      kBulk));
     }
     engine->drop_data(kLogId);
     EXPECT_OK(wait_until_durable());
@@ -155,7 +155,7 @@ TEST_F(EngineTest, DiscardsTheWholeDiskWithOneBlock) {
 TEST_F(EngineTest, CopiesAFragmentedLogInPages) {
   constexpr uint64_t kRecordSpan = 2 * kMiB;
   for (uint64_t index = 0; index < 3; ++index) {
-    Record record{{{1, index + 1}}, sim::generate_test_data(kMiB, index)};
+    Record record{{{Epoch(1), Sequence(index + 1)}}, sim::generate_test_data(kMiB, index)};
     for (uint64_t offset = 0; offset < kRecordSpan; offset += 2 * kSectorSize) {
       record.header.extents.push_back({{index * kRecordSpan + offset, kSectorSize}});
     }
@@ -168,14 +168,15 @@ TEST_F(EngineTest, CopiesAFragmentedLogInPages) {
   ASSERT_OK_AND_ASSIGN(const LogExport snapshot, node.run(engine->export_log(kLogId)));
   ASSERT_OK_AND_ASSIGN(auto import, engine->begin_import(kOtherLogId));
   for (uint64_t offset = 0; offset < kMaxDiskSize;) {
-    ASSERT_OK_AND_ASSIGN(const LogPage page,
-                         node.run(engine->read_page(kLogId, {{offset, kMaxDiskSize - offset}, 0, kMiB})));
+    ASSERT_OK_AND_ASSIGN(
+        const LogPage page,
+        node.run(engine->read_page(kLogId, {{offset, kMaxDiskSize - offset}, Sequence(0), kMiB})));
     ASSERT_OK(node.run(import->add_page(page.data)));
     offset = page.next_offset;
   }
-  EXPECT_ERROR(import->install(snapshot), ErrorCode::kFailedPrecondition);
+  EXPECT_ERROR(import->install_log(snapshot), ErrorCode::kFailedPrecondition);
   ASSERT_OK(node.run(import->flush_pages()));
-  ASSERT_OK(import->install(snapshot));
+  ASSERT_OK(import->install_log(snapshot));
   ASSERT_OK(wait_until_durable(kOtherLogId));
   import.reset();
 
@@ -192,9 +193,9 @@ TEST_F(EngineTest, DropsAPageThatOutlivesItsImport) {
   ASSERT_OK(write_data(kBlock, 1));
   ASSERT_OK_AND_ASSIGN(auto import, engine->begin_import(kLogId));
   disk.set_stalled(true);
-  EXPECT_ERROR(
-      node.run(run_with_timeout(import->add_page({{{kBlock, ExtentKind::kZero, 2}}}), 1ms, "the page")),
-      ErrorCode::kTimeout);
+  EXPECT_ERROR(node.run(run_with_timeout(import->add_page({{{kBlock, ExtentKind::kZero, Sequence(2)}}}), 1ms,
+                                         "the page")),
+               ErrorCode::kTimeout);
   import.reset();
   disk.set_stalled(false);
   simulation.run_for(1s);
@@ -204,21 +205,23 @@ TEST_F(EngineTest, DropsAPageThatOutlivesItsImport) {
 TEST_F(EngineTest, RefusesAnImportThatIsIncompleteOrOutdated) {
   ASSERT_OK(write_data(kBlock, 1));
   ASSERT_OK_AND_ASSIGN(auto import, engine->begin_import(kLogId));
-  EXPECT_ERROR(import->install({}), ErrorCode::kFailedPrecondition);
-  EXPECT_ERROR(import->install({{.applied = {1, 5}}, {Record{{{1, 7}}}}}), ErrorCode::kInvalidArgument);
+  EXPECT_ERROR(import->install_log({}), ErrorCode::kFailedPrecondition);
+  EXPECT_ERROR(
+      import->install_log({{.applied = {Epoch(1), Sequence(5)}}, {Record{{{Epoch(1), Sequence(7)}}}}}),
+      ErrorCode::kInvalidArgument);
   EXPECT_ERROR(node.run(import->add_page({.extents = {{kBlock}}})), ErrorCode::kInvalidArgument);
-  EXPECT_ERROR(import->install({{.applied = {1, 5}}}), ErrorCode::kFailedPrecondition);
+  EXPECT_ERROR(import->install_log({{.applied = {Epoch(1), Sequence(5)}}}), ErrorCode::kFailedPrecondition);
   EXPECT_TRUE(has_data(kBlock, 1));
 
   ASSERT_OK_AND_ASSIGN(import, engine->begin_import(kLogId));
   ASSERT_OK(write_data(kBlock, 2));
-  EXPECT_ERROR(node.run(import->add_page({{{kBlock, ExtentKind::kZero, 4}}})),
+  EXPECT_ERROR(node.run(import->add_page({{{kBlock, ExtentKind::kZero, Sequence(4)}}})),
                ErrorCode::kFailedPrecondition);
   EXPECT_TRUE(has_data(kBlock, 2));
 
   ASSERT_OK_AND_ASSIGN(import, engine->begin_import(kLogId));
   engine->drop_data(kLogId);
-  EXPECT_ERROR(import->install({{.applied = {1, 5}}}), ErrorCode::kFailedPrecondition);
+  EXPECT_ERROR(import->install_log({{.applied = {Epoch(1), Sequence(5)}}}), ErrorCode::kFailedPrecondition);
 }
 
 }  // namespace

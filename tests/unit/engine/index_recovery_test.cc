@@ -4,7 +4,8 @@
 #include <random>
 #include <thread>
 
-#include "tests/simulator/assertions.h"
+#include "tests/support/simulator/assertions.h"
+#include "tests/support/simulator/seeds.h"
 #include "tests/unit/engine/rocksdb_fixture.h"
 
 namespace handoff::engine {
@@ -133,8 +134,7 @@ TEST_F(IndexRecoveryTest, ReportsCorruptionOrReturnsEveryEntryAfterDamageToAnyFi
     }
     store.reset();
   };
-  // --gtest_shuffle with --gtest_repeat damages other bytes.
-  std::mt19937_64 random(GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0);
+  std::mt19937_64 random(sim::get_seed());
   for (const fs::path& path : paths) {
     SCOPED_TRACE(path);
     const uint64_t size = fs::file_size(saved_path / path.filename());

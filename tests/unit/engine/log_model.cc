@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
-#include "tests/simulator/assertions.h"
+#include "base/common/ranges.h"
+#include "tests/support/simulator/assertions.h"
 
 namespace handoff::engine {
 namespace {
@@ -31,7 +32,7 @@ uint64_t decode_sector(const Buffer& sector) {
 
 }  // namespace
 
-LogModel::LogModel(uint64_t log_id, uint64_t seed, ModelCoverage& coverage)
+LogModel::LogModel(LogId log_id, uint64_t seed, ModelCoverage& coverage)
     : log_id_(log_id), random_(seed), coverage_(coverage), contents_{Sectors(kSectorCount)} {}
 
 Task<> LogModel::verify_recovered_state(Engine& engine) {
@@ -56,6 +57,14 @@ Task<> LogModel::verify_recovered_state(Engine& engine) {
   CO_ASSERT_OK_AND_ASSIGN(const ExtentData data, co_await engine.read(log_id_, kModelRange));
   Sectors sectors(kSectorCount);
   apply_data(data, sectors);
+  CO_ASSERT_TRUE(matches_contents(sectors, state_.applied.epoch, /*has_merged_extents=*/true));
+  sectors.assign(kSectorCount, {});
+  for (ByteRange range = kModelRange; range.length > 0;) {
+    CO_ASSERT_OK_AND_ASSIGN(const LogPage page,
+                            co_await engine.read_page(log_id_, {range, Sequence(0), kMiB}));
+    apply_data(page.data, sectors);
+    range = make_range(page.next_offset, range.end());
+  }
   CO_ASSERT_TRUE(matches_contents(sectors, state_.applied.epoch));
   co_await verify_tail(engine);
   if (imported_sectors_.contains(state_.applied.epoch)) {
@@ -68,7 +77,7 @@ Task<> LogModel::run_mutations(Engine& engine) {
     co_await apply_random_mutation(engine);
     CO_ASSERT_TRUE(are_states_equal(state_, *engine.find_log(log_id_)));
     if (generate_below(3) == 0) {
-      const uint64_t sequence = state_.applied.sequence + generate_below(state_.tail.size() + 3);
+      const Sequence sequence = state_.applied.sequence + generate_below(state_.tail.size() + 3);
       engine.advance_commit(log_id_, sequence);
       advance_commit(sequence);
     }
@@ -103,20 +112,22 @@ Task<> LogModel::run_reads(Engine& engine) {
     }
     CO_ASSERT_TRUE(offset == range.end());
     CO_ASSERT_TRUE(
-        std::any_of(applied_epochs_.begin() + first_index, applied_epochs_.end(), [&](uint64_t epoch) {
+        std::any_of(applied_epochs_.begin() + first_index, applied_epochs_.end(), [&](Epoch epoch) {
           Sectors sectors = contents_[epoch];
           apply_data(*data, sectors);
-          return matches_contents(sectors, epoch);
+          return matches_contents(sectors, epoch, /*has_merged_extents=*/true);
         }));
     ++coverage_.read_count;
+    if (generate_below(20) != 0) {
+      continue;
+    }
+    const Result<LogPage> page = co_await engine.read_page(log_id_, {range, Sequence(0), kMiB});
+    CO_ASSERT_TRUE(page || was_dropped(page));
     // A drop starts another history, to which the data does not belong.
-    if (generate_below(20) == 0 && drop_count_ == initial_drop_count &&
-        !imported_sectors_.contains(initial_position.epoch) &&
+    if (drop_count_ == initial_drop_count && !imported_sectors_.contains(initial_position.epoch) &&
         !imported_sectors_.contains(state_.applied.epoch)) {
-      ExtentData repairs = *data;
-      std::erase_if(repairs.extents,
-                    [](const VersionedExtent& extent) { return extent.kind == ExtentKind::kUnallocated; });
-      const Result<> repaired = co_await engine.repair(log_id_, repairs, initial_position.sequence);
+      const ExtentData& repairs = page->data;
+      const Result<> repaired = co_await engine.repair_extents(log_id_, repairs, initial_position.sequence);
       CO_ASSERT_TRUE(repaired || was_dropped(repaired) || repaired.error().code == ErrorCode::kNoSpace);
       coverage_.repaired_bytes += repaired ? get_total_size(repairs.payload) : 0;
     }
@@ -152,7 +163,7 @@ ByteRange LogModel::generate_range() {
   return {first_index * kSectorSize, (1 + generate_below(kSectorCount - first_index)) * kSectorSize};
 }
 
-ExtentData LogModel::generate_data(uint64_t sequence) {
+ExtentData LogModel::generate_data(Sequence sequence) {
   ExtentData data;
   for (uint64_t index = generate_below(kSectorCount + 50); index < kSectorCount;) {
     const uint64_t count =
@@ -168,7 +179,7 @@ ExtentData LogModel::generate_data(uint64_t sequence) {
 }
 
 Record LogModel::generate_record(wire::Position previous) {
-  const wire::Position position{contents_.size(), previous.sequence + 1};
+  const wire::Position position{Epoch(contents_.size()), previous.sequence + 1};
   const ExtentData data = generate_data(position.sequence);
   contents_.push_back(contents_[previous.epoch]);
   apply_data(data, contents_.back());
@@ -217,16 +228,22 @@ Task<> LogModel::apply_random_mutation(Engine& engine) {
 void LogModel::drop_data(Engine& engine) {
   engine.drop_data(log_id_);
   state_ = {.attributes = state_.attributes};
-  applied_epochs_.push_back(0);
+  applied_epochs_.push_back(Epoch(0));
   recoverable_states_.push_back(state_);
   ++drop_count_;
 }
 
-bool LogModel::matches_contents(const Sectors& sectors, uint64_t epoch) const {
+bool LogModel::matches_contents(const Sectors& sectors, Epoch epoch, bool has_merged_extents) const {
   const auto [first, last] = imported_sectors_.equal_range(epoch);
   for (size_t index = 0; index < kSectorCount; ++index) {
-    if (sectors[index] != contents_[epoch][index] &&
-        std::none_of(first, last, [&](const auto& entry) { return entry.second[index] == sectors[index]; })) {
+    const auto matches_sector = [&](Sector expected) {
+      if (has_merged_extents) {
+        expected.sequence = std::max(expected.sequence, sectors[index].sequence);
+      }
+      return sectors[index] == expected;
+    };
+    if (!matches_sector(contents_[epoch][index]) &&
+        std::none_of(first, last, [&](const auto& entry) { return matches_sector(entry.second[index]); })) {
       return false;
     }
   }
@@ -236,9 +253,9 @@ bool LogModel::matches_contents(const Sectors& sectors, uint64_t epoch) const {
 // The model cannot continue the history of an unfinished import, so it drops the log then.
 Task<> LogModel::import_random_data(Engine& engine) {
   CO_ASSERT_OK_AND_ASSIGN(const auto import, engine.begin_import(log_id_));
-  const uint64_t sequence = state_.applied.sequence + 1 + generate_below(5);
+  const Sequence sequence = state_.applied.sequence + 1 + generate_below(5);
   Sectors sectors = contents_[state_.applied.epoch];
-  for (uint64_t page_sequence = state_.applied.sequence + 2; page_sequence <= sequence; ++page_sequence) {
+  for (Sequence page_sequence = state_.applied.sequence + 2; page_sequence <= sequence; ++page_sequence) {
     const ExtentData page = generate_data(page_sequence);
     apply_data(page, sectors);
     imported_sectors_.emplace(state_.applied.epoch, sectors);
@@ -248,7 +265,7 @@ Task<> LogModel::import_random_data(Engine& engine) {
     }
   }
   CO_ASSERT_OK(co_await import->flush_pages());
-  LogExport imported{{state_.attributes, {contents_.size(), sequence}, std::to_string(random_())}};
+  LogExport imported{{state_.attributes, {Epoch(contents_.size()), sequence}, std::to_string(random_())}};
   imported.state.epoch_ends = {state_.applied};
   contents_.push_back(std::move(sectors));
   imported.tail.resize(generate_below(4));
@@ -256,7 +273,7 @@ Task<> LogModel::import_random_data(Engine& engine) {
     record = generate_record(imported.state.get_last_position());
     imported.state.tail.push_back(std::make_shared<RecordHeader>(record.header));
   }
-  if (const Result<> installed = import->install(imported); !installed) {
+  if (const Result<> installed = import->install_log(imported); !installed) {
     EXPECT_ERROR(installed, ErrorCode::kNoSpace);
     co_return drop_data(engine);
   }
@@ -280,8 +297,8 @@ Task<> LogModel::verify_export(Engine& engine) {
   for (size_t index = 0; index < snapshot.tail.size(); ++index) {
     verify_record(snapshot.tail[index], *snapshot.state.tail[index]);
   }
-  const uint64_t after_sequence =
-      state_.applied.sequence - std::min(state_.applied.sequence, generate_below(100));
+  const Sequence after_sequence =
+      state_.applied.sequence - std::min<uint64_t>(state_.applied.sequence, generate_below(100));
   const size_t initial_drop_count = drop_count_;
   for (uint64_t offset = 0; offset < kMaxDiskSize;) {
     const size_t first_index = applied_epochs_.size() - 1;
@@ -292,7 +309,7 @@ Task<> LogModel::verify_export(Engine& engine) {
     }
     CO_ASSERT_OK(page);
     CO_ASSERT_TRUE(
-        std::any_of(applied_epochs_.begin() + first_index, applied_epochs_.end(), [&](uint64_t epoch) {
+        std::any_of(applied_epochs_.begin() + first_index, applied_epochs_.end(), [&](Epoch epoch) {
           // Within the page, the newer sectors must come from the page.
           Sectors sectors = contents_[epoch];
           for (uint64_t index = offset / kSectorSize;
@@ -318,7 +335,7 @@ void LogModel::verify_record(const Record& record, const RecordHeader& expected_
               payloads_.at(expected_header.position.epoch).as_string_view());
 }
 
-void LogModel::advance_commit(uint64_t sequence) {
+void LogModel::advance_commit(Sequence sequence) {
   while (!state_.tail.empty() && state_.applied.sequence < sequence) {
     state_.apply_first_record();
     applied_epochs_.push_back(state_.applied.epoch);

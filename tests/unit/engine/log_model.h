@@ -19,7 +19,7 @@ struct ModelCoverage {
 // Every position gets an epoch of its own, which identifies the log's contents at that position.
 class LogModel {
  public:
-  LogModel(uint64_t log_id, uint64_t seed, ModelCoverage& coverage);
+  LogModel(LogId log_id, uint64_t seed, ModelCoverage& coverage);
 
   // Checks that the log is in one of the states since the last durable one, and continues from it.
   Task<> verify_recovered_state(Engine& engine);
@@ -31,7 +31,7 @@ class LogModel {
  private:
   struct Sector {
     ExtentKind kind = ExtentKind::kUnallocated;
-    uint64_t sequence = 0;
+    Sequence sequence;
     // The value of each 8 bytes of a data sector.
     uint64_t value = 0;
 
@@ -43,19 +43,20 @@ class LogModel {
 
   uint64_t generate_below(uint64_t limit) { return random_() % limit; }
   ByteRange generate_range();
-  ExtentData generate_data(uint64_t sequence);
+  ExtentData generate_data(Sequence sequence);
   Record generate_record(wire::Position previous);
   Task<> apply_random_mutation(Engine& engine);
   void drop_data(Engine& engine);
-  // Whether each sector is that of the epoch, or of an import that began there.
-  bool matches_contents(const Sectors& sectors, uint64_t epoch) const;
+  // Whether each sector is that of the epoch, or of an import that began there. A merged extent has the
+  // highest sequence of its sectors.
+  bool matches_contents(const Sectors& sectors, Epoch epoch, bool has_merged_extents = false) const;
   Task<> import_random_data(Engine& engine);
   Task<> verify_tail(Engine& engine);
   Task<> verify_export(Engine& engine);
   void verify_record(const Record& record, const RecordHeader& expected_header) const;
-  void advance_commit(uint64_t sequence);
+  void advance_commit(Sequence sequence);
 
-  uint64_t log_id_;
+  LogId log_id_;
   std::mt19937_64 random_;
   ModelCoverage& coverage_;
   LogState state_;
@@ -67,7 +68,7 @@ class LogModel {
   // The contents after each page of an import, by the epoch at which it began.
   std::multimap<uint64_t, Sectors> imported_sectors_;
   // The history of state_.applied.epoch.
-  std::vector<uint64_t> applied_epochs_{0};
+  std::vector<Epoch> applied_epochs_{Epoch(0)};
   size_t drop_count_ = 0;
 };
 

@@ -5,10 +5,10 @@
 #include <filesystem>
 #include <map>
 
-#include "common/sizes.h"
-#include "common/threshold.h"
-#include "io/uring/shard_group.h"
-#include "storage/engine/rocksdb_store.h"
+#include "base/common/sizes.h"
+#include "base/common/threshold.h"
+#include "base/runtime/shard_group.h"
+#include "storage/engine/index/rocksdb_store.h"
 #include "tests/support/temporary_directory.h"
 
 namespace handoff::engine {

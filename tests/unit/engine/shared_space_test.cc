@@ -1,7 +1,8 @@
 #include <random>
 
-#include "io/combinators.h"
-#include "storage/engine/index_format.h"
+#include "base/io/combinators.h"
+#include "storage/engine/format/index_format.h"
+#include "tests/support/simulator/seeds.h"
 #include "tests/unit/engine/engine_fixture.h"
 
 namespace handoff::engine {
@@ -46,7 +47,7 @@ class SharedSpaceTest : public EngineFixture, public testing::WithParamInterface
   }
 
   std::unique_ptr<Engine> other_engine;
-  std::mt19937_64 random{1};
+  std::mt19937_64 random{sim::get_seed()};
   Duration longest_write_duration{};
 };
 

@@ -1,6 +1,7 @@
 #include <random>
 
-#include "io/combinators.h"
+#include "base/io/combinators.h"
+#include "tests/support/simulator/seeds.h"
 #include "tests/unit/engine/engine_fixture.h"
 
 namespace handoff::engine {
@@ -65,9 +66,30 @@ TEST_P(EngineSpaceTest, DiscardsOnAFullPoolAreReclaimed) {
   }
 }
 
+// Nothing is written after the failed passes, so only the collector's timer can start another.
+TEST_P(EngineSpaceTest, CollectionResumesWithoutWritesAfterItsPassesHaveFailed) {
+  uint64_t write_count = 0;
+  while (write_data(get_range(write_count), write_count)) {
+    ++write_count;
+  }
+  disk.set_failing_read_count(SIZE_MAX);
+  for (uint64_t index = 0; index < write_count; index += 2) {
+    ASSERT_OK(node.run(commit_extent(*engine, kLogId, {get_range(index), ExtentKind::kZero})));
+  }
+  simulation.run_for(5s);
+  ASSERT_GT(engine->get_statistics().used_bytes, 0.9 * engine->get_statistics().capacity_bytes);
+
+  disk.set_failing_read_count(0);
+  simulation.run_for(2min);
+  EXPECT_LT(engine->get_statistics().used_bytes, 0.87 * engine->get_statistics().capacity_bytes);
+  for (uint64_t index = 1; index < write_count; index += 2) {
+    ASSERT_TRUE(has_data(get_range(index), index));
+  }
+}
+
 TEST_P(EngineSpaceTest, OverwritesNeverFillAMostlyLivePool) {
   std::vector<uint64_t> seeds(kCapacity * 2 / 3 / kWriteSize);
-  std::mt19937_64 random(1);
+  std::mt19937_64 random(sim::get_seed());
   for (uint64_t seed = 0; seed < 8 * seeds.size(); ++seed) {
     const uint64_t index = seed < seeds.size() ? seed : random() % seeds.size();
     ASSERT_OK(write_data(get_range(index), seeds[index] = seed));
@@ -89,9 +111,9 @@ TEST_F(EngineFixture, ScatteredOverwritesKeepTheReserveOfAPoolThatIs80PercentLiv
   options.max_segment_size = 4 * kMiB;
   options.capacity_bytes = kPoolSize;
   ASSERT_OK(restart_engine());
-  std::mt19937_64 random(1);
+  std::mt19937_64 random(sim::get_seed());
   uint64_t min_free_bytes = kPoolSize;
-  const auto write_log = [&](uint64_t log_id) -> Task<Result<>> {
+  const auto write_log = [&](LogId log_id) -> Task<Result<>> {
     for (uint64_t block = 0; block < kBlocksPerLog; block += kBlocksPerRecord) {
       CO_RETURN_IF_ERROR(
           co_await commit_extent(*engine, log_id, {{block * kBlockSize, kBlocksPerRecord * kBlockSize}}));
@@ -151,13 +173,13 @@ TEST_P(EngineSpaceTest, ImportNeedsNoRoomForASecondCopy) {
   }
   ASSERT_OK_AND_ASSIGN(const auto import, engine->begin_import(kLogId));
   for (uint64_t index = 0; index < kWriteCount; ++index) {
-    const uint64_t sequence = kWriteCount + 1 + index;
+    const Sequence sequence{kWriteCount + 1 + index};
     ASSERT_OK(node.run(import->add_page({{{get_range(index), ExtentKind::kData, sequence}},
                                          {sim::generate_test_data(kWriteSize, sequence)}})));
     ASSERT_FALSE(engine->is_full()) << index;
   }
   ASSERT_OK(node.run(import->flush_pages()));
-  ASSERT_OK(import->install({{.applied = {1, 2 * kWriteCount}}}));
+  ASSERT_OK(import->install_log({{.applied = {Epoch(1), Sequence(2 * kWriteCount)}}}));
   for (uint64_t index = 0; index < kWriteCount; ++index) {
     EXPECT_TRUE(has_data(get_range(index), kWriteCount + 1 + index));
   }

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <thread>
 
-#include "io/combinators.h"
-#include "tests/guards/removable_guards.h"
-#include "tests/simulator/assertions.h"
+#include "base/io/combinators.h"
+#include "tests/support/guards/removable_guards.h"
+#include "tests/support/simulator/assertions.h"
 #include "tests/unit/engine/rocksdb_fixture.h"
 
 namespace handoff::engine {

@@ -1,8 +1,8 @@
-#include "storage/engine/throttled_file_system.h"
+#include "base/emulation/throttled_file_system.h"
 
-#include "io/combinators.h"
-#include "tests/simulator/assertions.h"
-#include "tests/simulator/simulation.h"
+#include "base/io/combinators.h"
+#include "tests/support/simulator/assertions.h"
+#include "tests/support/simulator/simulation.h"
 
 namespace handoff::engine {
 namespace {

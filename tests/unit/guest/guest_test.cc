@@ -1,13 +1,13 @@
 #include <gmock/gmock.h>
 
-#include "hypervisor/workload/workload_driver.h"
-#include "io/combinators.h"
-#include "nbd/server.h"
-#include "tests/simulator/assertions.h"
-#include "tests/simulator/memory_block_device.h"
-#include "tests/simulator/simulation.h"
+#include "base/io/combinators.h"
+#include "host/hypervisor/workload/workload_driver.h"
+#include "host/nbd/server.h"
 #include "tests/support/memory_history_sink.h"
 #include "tests/support/require_success.h"
+#include "tests/support/simulator/assertions.h"
+#include "tests/support/simulator/memory_block_device.h"
+#include "tests/support/simulator/simulation.h"
 #include "tools/checker/boot_trace.h"
 #include "tools/checker/checker.h"
 #include "tools/checker/measurement/measurement.h"
@@ -78,7 +78,7 @@ class GuestTest : public testing::Test {
 
   FaultyDevice& add_disk(uint64_t size = 64 * kMiB, uint64_t base_size = 0) {
     const std::string name = fmt::format("disk-{}", devices_.size());
-    config_.disks.push_back({name, devices_.size(), size, base_size, "", name});
+    config_.disks.push_back({name, VolumeId(devices_.size()), size, base_size, "", name});
     devices_.push_back(std::make_shared<FaultyDevice>(size));
     for (TestHost& host : hosts_) {
       require_success(host.nbd_server.add_export(name, devices_.back()));
@@ -205,11 +205,14 @@ TEST_F(GuestTest, CheckerDetectsDroppedWritesAndErrors) {
 }
 
 TEST_F(GuestTest, AbortedPauseCoversStallAndResumeProbe) {
-  add_disk().write_latency = 1s;
+  // The first write ends just after the abort, because the probe waits for it if both have the same block.
+  FaultyDevice& device = add_disk();
+  device.write_latency = 303ms;
   spec_.set_requests_per_second(0);
   spec_.set_initial_dirty_bytes(kBlockSize);
   boot_vm();
   simulation_.run_for(100ms);
+  device.write_latency = 1s;
   const Future<TimePoint> stop_time;
   const TimePoint call_time = get_time();
   EXPECT_ERROR(simulation_.run(run_with_timeout(vm_->stop_for_switchover(stop_time), 200ms, "stop")),
@@ -258,7 +261,8 @@ TEST_F(GuestTest, OverloadKeepsOfferedLoadAndBoundsBacklog) {
   const checker::Measurements result = measure_vm();
   EXPECT_NEAR(result.offered_request_count, 40960, 400);
   EXPECT_LT(result.completed_request_count, 5000);
-  EXPECT_NEAR(to_seconds(Duration(result.read_latency.get_max())), 1, 0.05);
+  // Arrivals are dropped in batches, so the backlog is between 15/16 s and 1 s.
+  EXPECT_NEAR(to_seconds(Duration(result.read_latency.get_max())), 0.97, 0.04);
 }
 
 TEST_F(GuestTest, ArrivalTickBatchesRequestsAtSameRate) {

@@ -3,7 +3,7 @@
 #include <csignal>
 #include <fstream>
 
-#include "common/sizes.h"
+#include "base/common/sizes.h"
 #include "tests/support/require_success.h"
 #include "tests/support/temporary_directory.h"
 #include "tests/unit/checker/history_builder.h"

@@ -3,7 +3,7 @@
 
 #include <cmath>
 
-#include "hypervisor/workload/workload_spec.h"
+#include "host/hypervisor/workload/workload_spec.h"
 #include "tests/support/require_success.h"
 #include "tools/guest/load_curve.h"
 #include "tools/guest/request_generator.h"

@@ -4,8 +4,8 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "tests/simulator/assertions.h"
 #include "tests/support/guest_process_host.h"
+#include "tests/support/simulator/assertions.h"
 #include "tools/checker/format/sector.h"
 
 namespace handoff::test {

@@ -1,10 +1,10 @@
-#include "io/combinators.h"
+#include "base/io/combinators.h"
 
 #include <gmock/gmock.h>
 
-#include "io/race.h"
-#include "tests/simulator/assertions.h"
-#include "tests/simulator/simulation.h"
+#include "base/io/race.h"
+#include "tests/support/simulator/assertions.h"
+#include "tests/support/simulator/simulation.h"
 
 namespace handoff {
 namespace {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "common/scope_exit.h"
-#include "tests/simulator/simulation.h"
+#include "base/common/scope_exit.h"
+#include "tests/support/simulator/simulation.h"
 
 namespace handoff {
 namespace {

@@ -1,16 +1,16 @@
-#include "io/file_util.h"
+#include "base/io/file_util.h"
 
 #include <gmock/gmock.h>
 
-#include "tests/simulator/assertions.h"
-#include "tests/simulator/simulation.h"
+#include "tests/support/simulator/assertions.h"
+#include "tests/support/simulator/simulation.h"
 
 namespace handoff {
 namespace {
 
 TEST(FileUtilTest, ReplacementIsAtomicAndDurableAcrossPowerLoss) {
   std::set<std::string> observed_contents;
-  for (uint64_t seed = 0; seed < 300; ++seed) {
+  for (const uint64_t seed : sim::list_seeds(300)) {
     sim::Simulation simulation(seed);
     sim::Node& node = simulation.get_default_node();
     sim::Disk& disk = node.get_disk();
@@ -20,7 +20,7 @@ TEST(FileUtilTest, ReplacementIsAtomicAndDurableAcrossPowerLoss) {
     node.spawn([&](Runtime&) -> Task<> {
       is_replaced = (co_await replace_file(disk, "/data/shard/state", Buffer::copy_from("new"))).has_value();
     });
-    simulation.run_for(seed * 3us);
+    simulation.run_for(seed % 300 * 3us);
     node.cut_power();
     node.restart();
     ASSERT_OK_AND_ASSIGN(const Buffer contents, node.run(read_file(disk, "/data/shard/state")));

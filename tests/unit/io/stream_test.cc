@@ -1,8 +1,8 @@
-#include "io/stream_reader.h"
-#include "io/stream_writer.h"
-#include "tests/simulator/assertions.h"
-#include "tests/simulator/simulation.h"
-#include "tests/simulator/test_data.h"
+#include "base/io/stream_reader.h"
+#include "base/io/stream_writer.h"
+#include "tests/support/simulator/assertions.h"
+#include "tests/support/simulator/simulation.h"
+#include "tests/support/simulator/test_data.h"
 
 namespace handoff {
 namespace {

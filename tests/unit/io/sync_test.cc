@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "tests/simulator/simulation.h"
+#include "tests/support/simulator/simulation.h"
 
 namespace handoff {
 namespace {

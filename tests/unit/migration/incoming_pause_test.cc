@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "migration/incoming_migration.h"
+#include "host/migration/incoming_migration.h"
 
 namespace handoff::migration {
 namespace {

@@ -36,7 +36,7 @@ TEST_F(NbdClientTest, BlockStatusMergesExtentsAndReflectsZeroing) {
     ASSERT_OK(simulation.run(client->write(offset, block, false)));
   }
   ASSERT_OK(simulation.run(client->write_zeroes({3 * kBlockSize, 7 * kGiB}, false)));
-  EXPECT_THAT(simulation.run(client->get_block_status({0, 5 * kBlockSize})).value(),
+  EXPECT_THAT(simulation.run(client->get_block_status({0, 5 * kBlockSize}, StatusScope::kAllExtents)).value(),
               testing::ElementsAre(Extent{{0, kBlockSize}, ExtentKind::kZero},
                                    Extent{{kBlockSize, 2 * kBlockSize}, ExtentKind::kData},
                                    Extent{{3 * kBlockSize, 2 * kBlockSize}, ExtentKind::kZero}));

@@ -1,13 +1,13 @@
 #pragma once
 
-#include "common/scope_exit.h"
-#include "nbd/client.h"
-#include "nbd/server.h"
-#include "nbd/uri.h"
-#include "tests/simulator/assertions.h"
-#include "tests/simulator/memory_block_device.h"
-#include "tests/simulator/simulation.h"
-#include "tests/simulator/test_data.h"
+#include "base/common/scope_exit.h"
+#include "host/nbd/client.h"
+#include "host/nbd/server.h"
+#include "host/nbd/uri.h"
+#include "tests/support/simulator/assertions.h"
+#include "tests/support/simulator/memory_block_device.h"
+#include "tests/support/simulator/simulation.h"
+#include "tests/support/simulator/test_data.h"
 
 namespace handoff::nbd {
 

@@ -1,5 +1,5 @@
-#include "io/combinators.h"
-#include "nbd/protocol.h"
+#include "base/io/combinators.h"
+#include "host/nbd/protocol.h"
 #include "tests/unit/nbd/server_fixture.h"
 
 namespace handoff::nbd {

@@ -1,6 +1,6 @@
-#include "nbd/uri.h"
+#include "host/nbd/uri.h"
 
-#include "tests/simulator/assertions.h"
+#include "tests/support/simulator/assertions.h"
 
 namespace handoff::nbd {
 namespace {

@@ -2,10 +2,10 @@
 
 #include <gmock/gmock.h>
 
-#include "hypervisor/qemu/qemu_vm.h"
-#include "tests/simulator/assertions.h"
-#include "tests/simulator/simulation.h"
-#include "tests/simulator/test_data.h"
+#include "host/hypervisor/qemu/qemu_vm.h"
+#include "tests/support/simulator/assertions.h"
+#include "tests/support/simulator/simulation.h"
+#include "tests/support/simulator/test_data.h"
 
 namespace handoff::qemu {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include "hypervisor/qemu/memory_transfer.h"
-#include "tests/simulator/simulation.h"
-#include "tests/simulator/test_data.h"
+#include "host/hypervisor/qemu/transfer/memory_transfer.h"
+#include "tests/support/simulator/simulation.h"
+#include "tests/support/simulator/test_data.h"
 
 namespace handoff::qemu {
 namespace {

@@ -1,10 +1,10 @@
-#include "hypervisor/qemu/boot_file.h"
+#include "host/hypervisor/qemu/boot_file.h"
 
 #include <gmock/gmock.h>
 
 #include <fstream>
 
-#include "tests/simulator/assertions.h"
+#include "tests/support/simulator/assertions.h"
 #include "tests/support/temporary_directory.h"
 
 namespace handoff::qemu {

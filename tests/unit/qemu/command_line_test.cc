@@ -1,12 +1,12 @@
-#include "hypervisor/qemu/command_line.h"
+#include "host/hypervisor/qemu/command_line.h"
 
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
 
-#include "hypervisor/qemu/libvirt_domain.h"
-#include "hypervisor/qemu/qmp_client.h"
-#include "hypervisor/qemu/vm_spec.h"
-#include "tests/simulator/assertions.h"
+#include "host/hypervisor/qemu/libvirt/generated_domain.h"
+#include "host/hypervisor/qemu/monitor/qmp_client.h"
+#include "host/hypervisor/qemu/vm_spec.h"
+#include "tests/support/simulator/assertions.h"
 
 namespace handoff::qemu {
 namespace {
@@ -66,6 +66,7 @@ TEST(QemuCommandLineTest, AGuestOfAnOlderBootKeepsItsMemorySizeAndDevices) {
   EXPECT_EQ(find_option(arguments, "-device"), "");
 }
 
+<<<<<<< released
 TEST(QemuCommandLineTest, OnlyDeviceSet2HasAnEmptyCpuSocket) {
   for (const auto& [version, expected_option, expected_element] :
        {std::tuple{1, "1", R"(<vcpu current="1">1</vcpu>)"},
@@ -79,6 +80,28 @@ TEST(QemuCommandLineTest, OnlyDeviceSet2HasAnEmptyCpuSocket) {
   }
 }
 
+||||||| 3101ec1
+=======
+TEST(QemuCommandLineTest, OnlyAGuestThatBootedWithIdentifiersHasThem) {
+  auto config = make_config("qemu { uuid: '01234567-89ab-cdef-0123-456789abcdef' }");
+  config.disks.push_back({.disk_name = "root"});
+  for (const uint32_t version : {0, 2, 3}) {
+    config.spec.mutable_qemu()->mutable_machine()->mutable_boot()->set_device_set_version(version);
+    ASSERT_OK_AND_ASSIGN(const auto arguments, make_command_line({}, config, {"/a"}, true));
+    EXPECT_THAT(find_option(arguments, "-uuid"), testing::StartsWith(version == 3 ? "01234567" : "00000000"));
+    EXPECT_THAT(arguments,
+                testing::Contains(HasSubstr(version == 3 ? R"("serial":"root")" : R"("serial":"")")));
+  }
+}
+
+// The expected values are those of Python's uuid.uuid5.
+TEST(QemuCommandLineTest, DerivedIdentifiersNeverChange) {
+  EXPECT_EQ(wire::make_disk_serial("exactly-twenty-bytes"), "exactly-twenty-bytes");
+  EXPECT_EQ(wire::make_disk_serial("exactly-twenty-bytes1"), "exactly+54f5c5933854");
+  EXPECT_EQ(wire::make_vm_uuid(1, "web"), "8618845f-c641-5526-b7f9-ea7a1cb74516");
+}
+
+>>>>>>> f59c5a9
 TEST(QemuCommandLineTest, EachNetworkDeviceHasItsOwnAddress) {
   wire::VmSpec spec = make_config(R"(qemu { network_devices: [{bridge: "a"}, {bridge: "a"},
       {bridge: "a" mac_address: "52:54:00:12:34:56"}] })")
@@ -96,8 +119,16 @@ TEST(QemuCommandLineTest, RefusesBadSpecs) {
   for (const char* text :
        {"name: 'a,process=b'", "vcpu_count: 0", "vcpu_count: 256", "memory_bytes: 100000001",
         "qemu { machine { cpu_model: 'qemu64,+avx' } }", "qemu { machine { type: 'q35,firmware=/a' } }",
+<<<<<<< released
         "qemu { machine { boot { device_set_version: 3 } } }", "qemu { kernel_path: 'relative' }",
         "qemu { kernel_path: '/' }", "qemu { initrd_path: '/a' }",
+||||||| 3101ec1
+        "qemu { machine { boot { device_set_version: 2 } } }", "qemu { kernel_path: 'relative' }",
+        "qemu { kernel_path: '/' }", "qemu { initrd_path: '/a' }",
+=======
+        "qemu { machine { boot { device_set_version: 1000 } } }", "qemu { kernel_path: 'relative' }",
+        "qemu { kernel_path: '/' }", "qemu { uuid: '1,2' }", "qemu { initrd_path: '/a' }",
+>>>>>>> f59c5a9
         R"(qemu { kernel_path: '/proc/self/exe' kernel_arguments: 'a\0b' })",
         "qemu { network_devices { bridge: 'a b' } }",
         "qemu { network_devices { bridge: 'abcdefghijklmnop' } }",

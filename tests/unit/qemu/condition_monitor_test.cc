@@ -1,10 +1,10 @@
-#include "hypervisor/qemu/condition_monitor.h"
+#include "host/hypervisor/qemu/monitor/condition_monitor.h"
 
 #include <gmock/gmock.h>
 
-#include "tests/simulator/assertions.h"
-#include "tests/simulator/simulation.h"
-#include "tests/simulator/test_data.h"
+#include "tests/support/simulator/assertions.h"
+#include "tests/support/simulator/simulation.h"
+#include "tests/support/simulator/test_data.h"
 
 namespace handoff::qemu {
 namespace {

@@ -1,9 +1,9 @@
-#include "hypervisor/qemu/firmware_check.h"
+#include "host/hypervisor/qemu/firmware_check.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "common/sizes.h"
+#include "base/common/sizes.h"
 
 namespace handoff::qemu {
 namespace {

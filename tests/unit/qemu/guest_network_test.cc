@@ -1,8 +1,8 @@
-#include "hypervisor/qemu/guest_network.h"
+#include "host/hypervisor/qemu/guest_network.h"
 
 #include <gmock/gmock.h>
 
-#include "tests/simulator/assertions.h"
+#include "tests/support/simulator/assertions.h"
 
 namespace handoff::qemu {
 namespace {

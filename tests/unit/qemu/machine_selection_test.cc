@@ -1,10 +1,10 @@
-#include "hypervisor/qemu/machine_selection.h"
+#include "host/hypervisor/qemu/machine_selection.h"
 
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
 
 #include "protocol/qemu_machine.h"
-#include "tests/simulator/assertions.h"
+#include "tests/support/simulator/assertions.h"
 
 namespace handoff::qemu {
 namespace {
@@ -18,14 +18,19 @@ Message parse_message(const std::string& text) {
   return message;
 }
 
-wire::QemuSupport make_support(bool needs_memory_padding = false, uint64_t host_cpu_digest = 7) {
+wire::QemuSupport make_support(uint64_t host_cpu_digest = 7) {
   auto support = parse_message<wire::QemuSupport>(R"(
       default_machine { type: "pc-q35-7.2" cpu_model: "qemu64" accelerator: "tcg" }
       machine_types: ["pc-q35-7.1", "pc-q35-7.2"]
       accelerators { name: "tcg" cpu_models: ["qemu64", "Nehalem", "max"] }
       accelerators { name: "kvm" error: "no /dev/kvm" })");
+<<<<<<< released
   support.set_needs_memory_padding(needs_memory_padding);
   support.set_can_copy_in_single_pass(true);
+||||||| 3101ec1
+  support.set_needs_memory_padding(needs_memory_padding);
+=======
+>>>>>>> f59c5a9
   support.mutable_accelerators(0)->set_host_cpu_digest(host_cpu_digest);
   return support;
 }
@@ -61,6 +66,7 @@ TEST(MachineSelectionTest, ARefusalNamesWhatTheHostLacks) {
   }
 }
 
+<<<<<<< released
 TEST(MachineSelectionTest, AHostThatReportsNoHardwareGetsNoVmWithRecordedHardware) {
   ASSERT_OK_AND_ASSIGN(auto machine, boot_machine(make_support(), ""));
   machine.clear_boot();
@@ -74,7 +80,22 @@ TEST(MachineSelectionTest, AGuestOfANewerQemuReachesAnOlderQemuOnlyByABoot) {
   const wire::QemuMachine padded = make_padded_machine();
   ASSERT_OK_AND_ASSIGN(const auto unpadded, boot_machine(new_host, padded.ShortDebugString()));
   EXPECT_FALSE(unpadded.boot().has_memory_padding());
+||||||| 3101ec1
+TEST(MachineSelectionTest, AGuestWithoutPaddingReachesAnOlderQemuOnlyByABoot) {
+  const auto old_host = make_support(/*needs_memory_padding=*/true);
+  const auto new_host = make_support();
+  ASSERT_OK_AND_ASSIGN(const auto padded, boot_machine(old_host, ""));
+  ASSERT_OK_AND_ASSIGN(const auto unpadded, boot_machine(new_host, padded.ShortDebugString()));
+  EXPECT_TRUE(padded.boot().has_memory_padding());
+  EXPECT_FALSE(unpadded.boot().has_memory_padding());
+=======
+TEST(MachineSelectionTest, AnEmulatedGuestNeedsASinglePassWithPaddingOrBeforeQemu9) {
+  ASSERT_OK_AND_ASSIGN(const auto padded, select_incoming_machine(make_support(), {}));
+  ASSERT_OK_AND_ASSIGN(auto rebooted, boot_machine(make_support(), padded.ShortDebugString()));
+  EXPECT_FALSE(rebooted.boot().has_memory_padding());
+>>>>>>> f59c5a9
 
+<<<<<<< released
   EXPECT_OK(wire::check_machine_support(new_host, padded));
   EXPECT_ERROR(wire::check_machine_support(old_host, unpadded), ErrorCode::kFailedPrecondition);
   ASSERT_OK_AND_ASSIGN(const auto rebooted, boot_machine(old_host, unpadded.ShortDebugString()));
@@ -128,12 +149,27 @@ TEST(MachineSelectionTest, AFreezeBeyondThePauseDeadlineIsRefused) {
   const Result<> refusal = check_freeze_fits(spec, 250ms);
   ASSERT_TRUE(sim::check_error(refusal, ErrorCode::kLimitExceeded));
   EXPECT_THAT(refusal.error().message, testing::AllOf(HasSubstr("QEMU 9"), HasSubstr("--pause-deadline")));
+||||||| 3101ec1
+  EXPECT_OK(wire::check_machine_support(new_host, padded));
+  EXPECT_ERROR(wire::check_machine_support(old_host, unpadded), ErrorCode::kFailedPrecondition);
+  ASSERT_OK_AND_ASSIGN(const auto rebooted, boot_machine(old_host, unpadded.ShortDebugString()));
+  EXPECT_TRUE(rebooted.boot().has_memory_padding());
+=======
+  EXPECT_TRUE(needs_single_pass(padded, 7));
+  EXPECT_TRUE(needs_single_pass(padded, 10));
+  EXPECT_TRUE(needs_single_pass(rebooted, 8));
+  EXPECT_FALSE(needs_single_pass(rebooted, 9));
+  rebooted.set_accelerator("kvm");
+  EXPECT_FALSE(needs_single_pass(rebooted, 7));
+  rebooted.mutable_boot()->set_has_memory_padding(true);
+  EXPECT_FALSE(needs_single_pass(rebooted, 7));
+>>>>>>> f59c5a9
 }
 
 TEST(MachineSelectionTest, AModelWithTheHostsFeaturesMovesOnlyBetweenEqualHosts) {
   ASSERT_OK_AND_ASSIGN(const auto machine, boot_machine(make_support(), "cpu_model: 'max'"));
   EXPECT_OK(wire::check_machine_support(make_support(), machine));
-  EXPECT_ERROR(wire::check_machine_support(make_support(false, /*host_cpu_digest=*/9), machine),
+  EXPECT_ERROR(wire::check_machine_support(make_support(/*host_cpu_digest=*/9), machine),
                ErrorCode::kFailedPrecondition);
 }
 
@@ -151,12 +187,38 @@ TEST(MachineSelectionTest, AGuestWithTheFirstDeviceSetArrivesOnlyByABoot) {
   *spec.mutable_machine() = make_padded_machine();
   EXPECT_OK(check_incoming_machine(support, spec));
 
+<<<<<<< released
   spec.mutable_machine()->mutable_boot()->clear_device_set_version();
   const Result<> refusal = check_incoming_machine(support, spec);
   ASSERT_TRUE(sim::check_error(refusal, ErrorCode::kFailedPrecondition));
   EXPECT_THAT(refusal.error().message, HasSubstr("stop and start the VM"));
   EXPECT_OK(wire::check_machine_support(make_support(), spec.machine()));
   EXPECT_OK(select_boot_machine(support, spec, /*vcpu_count=*/2));
+||||||| 3101ec1
+TEST(MachineSelectionTest, AnAdoptedGuestKeepsTheMachineOfItsCommandLine) {
+  const wire::QemuMachine machine =
+      parse_machine(make_support(), {"qemu", "-machine", "pc-q35-7.1,usb=off", "-accel", "tcg", "-cpu",
+                                     "Haswell", "-machine", "memory-backend=ram"});
+  EXPECT_EQ(machine.type(), "pc-q35-7.1");
+  EXPECT_EQ(machine.cpu_model(), "Haswell");
+  EXPECT_TRUE(machine.boot().has_memory_padding());
+  // QEMU had dropped the features that the host lacks, and does so again on an equal host.
+  EXPECT_OK(wire::check_machine_support(make_support(), machine));
+  EXPECT_ERROR(wire::check_machine_support(make_support(false, /*host_cpu_digest=*/9), machine),
+               ErrorCode::kFailedPrecondition);
+=======
+TEST(MachineSelectionTest, AnAdoptedGuestKeepsTheMachineOfItsCommandLine) {
+  const wire::QemuMachine machine =
+      parse_machine(make_support(), {"qemu", "-machine", "pc-q35-7.1,usb=off", "-accel", "tcg", "-cpu",
+                                     "Haswell", "-machine", "memory-backend=ram"});
+  EXPECT_EQ(machine.type(), "pc-q35-7.1");
+  EXPECT_EQ(machine.cpu_model(), "Haswell");
+  EXPECT_TRUE(machine.boot().has_memory_padding());
+  // QEMU had dropped the features that the host lacks, and does so again on an equal host.
+  EXPECT_OK(wire::check_machine_support(make_support(), machine));
+  EXPECT_ERROR(wire::check_machine_support(make_support(/*host_cpu_digest=*/9), machine),
+               ErrorCode::kFailedPrecondition);
+>>>>>>> f59c5a9
 }
 
 }  // namespace

@@ -1,37 +1,75 @@
-#include "hypervisor/qemu/memory_convergence.h"
+#include "host/hypervisor/memory/memory_convergence.h"
 
 #include <gmock/gmock.h>
 
-#include "common/sizes.h"
-#include "tests/simulator/assertions.h"
+#include "base/common/sizes.h"
+#include "tests/support/simulator/assertions.h"
 
-namespace handoff::qemu {
+namespace handoff::hypervisor {
 namespace {
+
+struct FakeLink final : MemoryLink {
+  uint32_t get_channel_count() const override { return 1; }
+  void add_channel(std::unique_ptr<Stream> /*input*/) override {}
+  bool report_external_copy(uint64_t /*sent_bytes*/) override { return false; }
+  void set_priority(MemoryPriority new_priority) override { priority = new_priority; }
+  void set_switchover_offset(uint64_t sent_bytes) override { switchover_offset = sent_bytes; }
+  void request_switchover() override {}
+  bool can_switch_over() override { return true; }
+  MemoryLinkStatistics get_statistics() const override { return statistics; }
+  std::optional<Error> get_error() const override { return std::nullopt; }
+  void close() override {}
+
+  MemoryPriority priority = MemoryPriority::kNormal;
+  MemoryLinkStatistics statistics;
+  uint64_t switchover_offset = UINT64_MAX;
+};
 
 class MemoryConvergenceTest : public testing::Test {
  protected:
   // QEMU sends for send_duration of the pass's `duration`, and then finds next_size bytes dirty.
   Result<> finish_pass(uint64_t size, Duration duration, std::optional<Duration> send_duration = {},
                        uint64_t next_size = 0) {
-    ++progress_.sync_count;
-    progress_.copied_bytes += size;
-    progress_.remaining_bytes = next_size;
-    progress_.send_duration += send_duration.value_or(duration);
-    return convergence_.record_progress(progress_, now_ += duration);
+    ++sample_.sync_count;
+    sample_.copied_bytes += size;
+    sample_.remaining_bytes = next_size;
+    link_->statistics.send_duration += send_duration.value_or(duration);
+    return convergence_.record_sample(sample_, now_ += duration);
+  }
+
+  MemoryConvergence create_convergence(uint64_t total_bytes, Duration pause_deadline = 300ms) {
+    wire::MemoryUsage usage;
+    usage.set_populated_bytes(total_bytes);
+    return {{.memory_link = link_, .pause_deadline = pause_deadline, .converge_timeout = 10s},
+            total_bytes,
+            usage,
+            now_};
   }
 
   TimePoint now_;
-  MemoryProgress progress_{.sync_count = 1};
-  MemoryConvergence convergence_{300ms, 10s, 0, now_};
+  MemorySample sample_{.sync_count = 1};
+  std::shared_ptr<FakeLink> link_ = std::make_shared<FakeLink>();
+  MemoryConvergence convergence_ = create_convergence(4 * kMiB);
 };
 
+TEST_F(MemoryConvergenceTest, OnlyTheEndOfEachPassNeedsTheReservation) {
+  convergence_ = create_convergence(8 * kGiB);
+  EXPECT_EQ(link_->switchover_offset, 7 * kGiB);
+  link_->statistics.sent_bytes = 8 * kGiB;
+  EXPECT_OK(finish_pass(8 * kGiB, 8s, {}, 800 * kMiB));
+  EXPECT_EQ(link_->switchover_offset, 8 * kGiB + 700 * kMiB);
+  link_->statistics.sent_bytes += 800 * kMiB;
+  EXPECT_OK(finish_pass(800 * kMiB, 1s, {}, kMiB));
+  EXPECT_EQ(link_->switchover_offset, link_->statistics.sent_bytes);
+}
+
 TEST_F(MemoryConvergenceTest, ShrinkingPassesMayTakeLongerThanTheTimeout) {
-  EXPECT_OK(convergence_.record_progress(progress_, now_ += 1min));
-  EXPECT_EQ(convergence_.get_downtime_limit(), 10ms);
+  convergence_ = create_convergence(512 * kGiB);
+  EXPECT_OK(convergence_.record_sample(sample_, now_ += 1min));
   for (uint64_t size = 512 * kGiB; size > kMiB; size /= 2) {
-    EXPECT_OK(finish_pass(size, 1min));
+    EXPECT_OK(finish_pass(size, 1min, {}, size / 2));
   }
-  EXPECT_EQ(convergence_.get_downtime_limit(), 100ms);
+  EXPECT_LE(convergence_.get_downtime_limit(), 10ms);
 }
 
 TEST_F(MemoryConvergenceTest, RefusesAPassThatStopsAdvancing) {
@@ -47,13 +85,37 @@ TEST_F(MemoryConvergenceTest, RefusesAPassThatStopsAdvancing) {
 
 TEST_F(MemoryConvergenceTest, RefusesOnlyOnceTheThrottleHasStoppedRising) {
   for (const uint64_t percentage : {0, 20, 60, 90}) {
-    progress_.throttle_percentage = percentage;
-    EXPECT_OK(finish_pass(kGiB, 8s));
+    sample_.throttle_percentage = percentage;
+    EXPECT_OK(finish_pass(kGiB, 8s, {}, kGiB));
   }
-  EXPECT_OK(finish_pass(kGiB, 8s));
-  const Result<> result = finish_pass(kGiB, 8s);
+  EXPECT_EQ(link_->priority, MemoryPriority::kBusyGuest);
+  const Result<> result = finish_pass(kGiB, 8s, {}, kGiB);
   ASSERT_TRUE(sim::check_error(result, ErrorCode::kLimitExceeded));
-  EXPECT_THAT(result.error().message, testing::ContainsRegex("pass_size=1GiB.*128MiB/s.*cpu_throttle=90%"));
+  EXPECT_THAT(result.error().message, testing::ContainsRegex("128MiB/s.*pass_size=1GiB.* cpu_throttle=90%"));
+}
+
+TEST_F(MemoryConvergenceTest, RefusesInTheFirstPassIfNoThrottleSuffices) {
+  convergence_ = create_convergence(64 * kGiB);
+  sample_.dirty_bytes_per_second = 2 * kGiB;
+  Result<> result;
+  for (int sample_count = 0; result && sample_count < 40; ++sample_count) {
+    sample_.copied_bytes += 10 * kMiB;
+    link_->statistics.send_duration += 100ms;
+    result = convergence_.record_sample(sample_, now_ += 100ms);
+  }
+  ASSERT_TRUE(sim::check_error(result, ErrorCode::kLimitExceeded));
+  EXPECT_THAT(result.error().message, testing::ContainsRegex("dirty_rate=2GiB/s.*a bandwidth of at least"));
+  EXPECT_EQ(convergence_.get_throttle_percentage(), 0);
+}
+
+TEST_F(MemoryConvergenceTest, FirstPassContinuesIfTheRewrittenPagesMayFitALongPauseDeadline) {
+  convergence_ = create_convergence(64 * kGiB, 30s);
+  sample_.dirty_bytes_per_second = 2 * kGiB;
+  for (int sample_count = 0; sample_count < 40; ++sample_count) {
+    sample_.copied_bytes += 10 * kMiB;
+    link_->statistics.send_duration += 100ms;
+    ASSERT_OK(convergence_.record_sample(sample_, now_ += 100ms));
+  }
 }
 
 TEST_F(MemoryConvergenceTest, PeriodicSynchronizationsWithinAPassAreNotPasses) {
@@ -86,21 +148,17 @@ TEST_F(MemoryConvergenceTest, APassThatTheLinkCarriesWithinTheLimitMayBeTheLast)
   EXPECT_EQ(convergence_.get_downtime_limit(), 100ms);
 }
 
-TEST_F(MemoryConvergenceTest, TheBandwidthLimitAlsoBoundsTheLastPass) {
-  convergence_ = MemoryConvergence(300ms, 10s, 20 * kMiB, now_);
-  for (int pass_count = 0; pass_count < 8; ++pass_count) {
-    ASSERT_OK(finish_pass(4 * kMiB, 200ms, 20ms));
-  }
-  EXPECT_EQ(convergence_.get_downtime_limit(), 100ms);
-}
-
-TEST(ThrottleTest, StopsAVcpuForAtMostAThirdOfThePauseDeadline) {
+TEST_F(MemoryConvergenceTest, StopsAVcpuForAtMostAThirdOfThePauseDeadline) {
   for (const Duration deadline : {30ms, 250ms, 30'000ms}) {
-    const uint64_t percentage = MemoryConvergence(deadline, 10s, 0, {}).get_max_throttle_percentage();
-    EXPECT_LE(get_throttle_duration(percentage), std::min<Duration>(deadline / 3, 100ms));
-    EXPECT_GE(percentage, 50);
+    sample_ = {.sync_count = 1, .dirty_bytes_per_second = 100 * kGiB};
+    convergence_ = create_convergence(kGiB, deadline);
+    for (int pass_count = 0; pass_count < 100 && finish_pass(kGiB, 1s, {}, kGiB); ++pass_count) {
+      sample_.throttle_percentage = convergence_.get_throttle_percentage();
+    }
+    EXPECT_LE(get_throttle_duration(sample_.throttle_percentage), std::min<Duration>(deadline / 3, 100ms));
+    EXPECT_GE(sample_.throttle_percentage, 50);
   }
 }
 
 }  // namespace
-}  // namespace handoff::qemu
+}  // namespace handoff::hypervisor

@@ -1,9 +1,9 @@
 // The relay of QEMU's memory stream while its output is blocked.
 
-#include "hypervisor/qemu/memory_transfer.h"
-#include "tests/simulator/assertions.h"
-#include "tests/simulator/simulation.h"
-#include "tests/simulator/test_data.h"
+#include "host/hypervisor/qemu/transfer/memory_transfer.h"
+#include "tests/support/simulator/assertions.h"
+#include "tests/support/simulator/simulation.h"
+#include "tests/support/simulator/test_data.h"
 
 namespace handoff::qemu {
 namespace {

@@ -1,10 +1,10 @@
-#include "hypervisor/qemu/qmp_client.h"
+#include "host/hypervisor/qemu/monitor/qmp_client.h"
 
 #include <gmock/gmock.h>
 
-#include "tests/simulator/assertions.h"
-#include "tests/simulator/simulation.h"
-#include "tests/simulator/test_data.h"
+#include "tests/support/simulator/assertions.h"
+#include "tests/support/simulator/simulation.h"
+#include "tests/support/simulator/test_data.h"
 
 namespace handoff::qemu {
 namespace {

@@ -1,10 +1,10 @@
-#include "hypervisor/qemu/response_probe.h"
+#include "host/hypervisor/qemu/transfer/response_probe.h"
 
 #include <gmock/gmock.h>
 
-#include "io/stream_writer.h"
-#include "tests/simulator/simulation.h"
-#include "tests/simulator/test_data.h"
+#include "base/io/stream_writer.h"
+#include "tests/support/simulator/simulation.h"
+#include "tests/support/simulator/test_data.h"
 
 namespace handoff::qemu {
 namespace {

@@ -1,4 +1,4 @@
-#include "rollout/quorum_check.h"
+#include "cli/rollout/quorum_check.h"
 
 #include <gmock/gmock.h>
 #include <sched.h>
@@ -23,7 +23,7 @@ std::vector<std::string> list_colocated_nodes(const std::string& host_address,
   const std::string output_directory;
   v1::Rollout rollout;
   Observations observations;
-  Step step{*client, output_directory, rollout, observations, 0s};
+  RolloutStep step{*client, output_directory, rollout, observations, 0s};
   step.storage_servers.emplace();
   step.cluster_status.emplace();
   for (const std::string name : {"near", "far", "localhost", "127.0.0.1"}) {

@@ -1,4 +1,4 @@
-#include "rollout/transitions.h"
+#include "cli/rollout/transitions.h"
 
 #include <gmock/gmock.h>
 #include <grpcpp/server_builder.h>
@@ -7,8 +7,8 @@
 
 #include "api/controller.grpc.pb.h"
 #include "api/status.h"
+#include "cli/rollout/record.h"
 #include "protocol/enum_names.h"
-#include "rollout/record.h"
 #include "tests/support/require_success.h"
 #include "tests/support/temporary_directory.h"
 
@@ -167,7 +167,7 @@ class TransitionsTest : public testing::Test {
 
   Result<> run_step(Duration elapsed_duration = 1s) {
     observations_.next_admission_time = {};
-    Step step{*client_, directory_.get_path(), rollout, observations_, elapsed_duration};
+    RolloutStep step{*client_, directory_.get_path(), rollout, observations_, elapsed_duration};
     return advance_hosts(step);
   }
 

@@ -1,7 +1,8 @@
 #include <random>
 #include <set>
 
-#include "rpc/client_pool.h"
+#include "base/rpc/client_pool.h"
+#include "tests/support/simulator/seeds.h"
 #include "tests/unit/rpc/rpc_fixture.h"
 
 namespace handoff::rpc {
@@ -155,7 +156,7 @@ TEST_F(RpcClientTest, ExecutesEachRequestAtMostOnceUnderResetsAndTimeouts) {
   start_server();
   uint64_t next_value = 0;
   std::set<uint64_t> acknowledged_values;
-  std::mt19937 random(1);
+  std::mt19937 random(sim::get_seed());
   const auto send_calls = [&](Client& client) -> Task<Result<>> {
     while (next_value < 1000) {
       const uint64_t value = next_value++;

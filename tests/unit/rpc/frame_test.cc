@@ -1,4 +1,4 @@
-#include "rpc/frame.h"
+#include "base/rpc/frame.h"
 
 #include <gmock/gmock.h>
 #include <google/protobuf/wrappers.pb.h>
@@ -6,8 +6,8 @@
 #include <boost/algorithm/hex.hpp>
 #include <boost/endian/conversion.hpp>
 
-#include "common/checksum.h"
-#include "tests/simulator/assertions.h"
+#include "base/memory/checksum.h"
+#include "tests/support/simulator/assertions.h"
 
 namespace handoff::rpc {
 namespace {

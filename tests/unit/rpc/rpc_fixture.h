@@ -3,12 +3,12 @@
 #include <gmock/gmock.h>
 #include <google/protobuf/wrappers.pb.h>
 
-#include "common/scope_exit.h"
-#include "io/combinators.h"
-#include "rpc/client.h"
-#include "rpc/server.h"
-#include "tests/simulator/assertions.h"
-#include "tests/simulator/simulation.h"
+#include "base/common/scope_exit.h"
+#include "base/io/combinators.h"
+#include "base/rpc/client.h"
+#include "base/rpc/server.h"
+#include "tests/support/simulator/assertions.h"
+#include "tests/support/simulator/simulation.h"
 
 namespace handoff::rpc {
 

@@ -1,1 +1,1 @@
-handoff_add_test(security_test handoff_security handoff_uring)
+handoff_add_test(security_test handoff_security handoff_runtime)

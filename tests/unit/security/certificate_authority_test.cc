@@ -1,8 +1,8 @@
 #include <openssl/x509v3.h>
 
-#include "security/openssl_support.h"
-#include "security/peer_identity.h"
-#include "security/tls_context.h"
+#include "base/security/openssl_support.h"
+#include "base/security/peer_identity.h"
+#include "base/security/tls_context.h"
 #include "tests/support/test_authority.h"
 #include "tests/unit/uring/shard_fixture.h"
 

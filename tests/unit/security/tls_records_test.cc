@@ -1,9 +1,9 @@
 // Checks the record layer against OpenSSL's.
 
-#include "security/tls_records.h"
+#include "base/security/tls_records.h"
 
-#include "security/tls_credentials.h"
-#include "security/tls_handshake.h"
+#include "base/security/tls_credentials.h"
+#include "base/security/tls_handshake.h"
 #include "tests/support/test_authority.h"
 #include "tests/unit/uring/shard_fixture.h"
 

@@ -1,9 +1,9 @@
-#include "security/tls_stream.h"
+#include "base/security/tls_stream.h"
 
 #include <openssl/ssl.h>
 
-#include "security/ticket_cache.h"
-#include "security/tls_credentials.h"
+#include "base/security/ticket_cache.h"
+#include "base/security/tls_credentials.h"
 #include "tests/support/test_authority.h"
 #include "tests/unit/uring/shard_fixture.h"
 

@@ -1,11 +1,11 @@
 #include <gmock/gmock.h>
 
-#include "io/combinators.h"
-#include "io/file_util.h"
-#include "tests/simulator/assertions.h"
-#include "tests/simulator/elided_bytes.h"
-#include "tests/simulator/simulation.h"
-#include "tests/simulator/test_data.h"
+#include "base/io/combinators.h"
+#include "base/io/file_util.h"
+#include "tests/support/simulator/assertions.h"
+#include "tests/support/simulator/elided_bytes.h"
+#include "tests/support/simulator/simulation.h"
+#include "tests/support/simulator/test_data.h"
 
 namespace handoff::sim {
 namespace {

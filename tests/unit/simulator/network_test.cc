@@ -1,9 +1,9 @@
-#include "io/combinators.h"
-#include "io/stream_reader.h"
-#include "tests/simulator/assertions.h"
-#include "tests/simulator/elided_bytes.h"
-#include "tests/simulator/simulation.h"
-#include "tests/simulator/test_data.h"
+#include "base/io/combinators.h"
+#include "base/io/stream_reader.h"
+#include "tests/support/simulator/assertions.h"
+#include "tests/support/simulator/elided_bytes.h"
+#include "tests/support/simulator/simulation.h"
+#include "tests/support/simulator/test_data.h"
 
 namespace handoff::sim {
 namespace {

@@ -1,6 +1,6 @@
-#include "common/scope_exit.h"
-#include "tests/simulator/assertions.h"
-#include "tests/simulator/simulation.h"
+#include "base/common/scope_exit.h"
+#include "tests/support/simulator/assertions.h"
+#include "tests/support/simulator/simulation.h"
 
 namespace handoff::sim {
 namespace {

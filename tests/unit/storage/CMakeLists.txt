@@ -1,1 +1,1 @@
-handoff_add_test(storage_test handoff_storage handoff_repair handoff_simulator handoff_uring)
+handoff_add_test(storage_test handoff_storage handoff_repair handoff_simulator handoff_runtime)

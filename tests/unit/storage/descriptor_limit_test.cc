@@ -2,14 +2,14 @@
 
 #include <sys/resource.h>
 
-#include "common/scope_exit.h"
-#include "io/combinators.h"
-#include "io/executor.h"
-#include "io/uring/shard_group.h"
+#include "base/common/scope_exit.h"
+#include "base/io/combinators.h"
+#include "base/io/executor.h"
+#include "base/runtime/shard_group.h"
 #include "storage/engine/engine.h"
-#include "storage/engine/rocksdb_store.h"
-#include "tests/simulator/assertions.h"
-#include "tests/simulator/test_data.h"
+#include "storage/engine/index/rocksdb_store.h"
+#include "tests/support/simulator/assertions.h"
+#include "tests/support/simulator/test_data.h"
 #include "tests/support/temporary_directory.h"
 
 namespace handoff::engine {
@@ -48,8 +48,8 @@ TEST_F(DescriptorLimitTest, DataLogWaitsForItsNextSegment) {
     TaskScope scope;
     scope.spawn(exhaust_descriptors());
     for (int batch_count = 0; batch_count < 20; ++batch_count) {
-      engine->set_attributes(1, "value");
-      CO_ASSERT_OK(co_await engine->wait_until_durable(1, wire::TRAFFIC_CLASS_GUEST));
+      engine->set_attributes(LogId(1), "value");
+      CO_ASSERT_OK(co_await engine->wait_until_durable(LogId(1), wire::TRAFFIC_CLASS_GUEST));
     }
   });
 }
@@ -69,17 +69,17 @@ TEST_F(DescriptorLimitTest, DataLogHasMoreSegmentsThanDescriptors) {
     CO_ASSIGN_OR_RETURN(auto index, co_await open_rocksdb_store(runtime, directory.get_child_path("index")));
     CO_ASSIGN_OR_RETURN(const auto engine,
                         co_await open_engine(runtime, runtime.get_file_system(), std::move(index), options));
-    engine->set_attributes(1, "value");
-    for (uint64_t sequence = engine->find_log(1)->get_last_position().sequence + 1; sequence <= kSegmentCount;
-         ++sequence) {
-      const Record record{{{1, sequence}, {{{sequence * size, size}}}},
+    engine->set_attributes(LogId(1), "value");
+    for (Sequence sequence = engine->find_log(LogId(1))->get_last_position().sequence + 1;
+         sequence <= kSegmentCount; ++sequence) {
+      const Record record{{{Epoch(1), sequence}, {{{sequence * size, size}}}},
                           sim::generate_test_data(size, sequence)};
-      CO_RETURN_IF_ERROR(engine->append_record(1, record, wire::TRAFFIC_CLASS_GUEST));
-      CO_RETURN_IF_ERROR(co_await engine->wait_until_durable(1, wire::TRAFFIC_CLASS_GUEST));
+      CO_RETURN_IF_ERROR(engine->append_record(LogId(1), record, wire::TRAFFIC_CLASS_GUEST));
+      CO_RETURN_IF_ERROR(co_await engine->wait_until_durable(LogId(1), wire::TRAFFIC_CLASS_GUEST));
     }
-    engine->advance_commit(1, kSegmentCount);
-    for (uint64_t sequence = 1; sequence <= kSegmentCount; ++sequence) {
-      CO_ASSIGN_OR_RETURN(const ExtentData data, co_await engine->read(1, {sequence * size, size}));
+    engine->advance_commit(LogId(1), Sequence(kSegmentCount));
+    for (Sequence sequence{1}; sequence <= kSegmentCount; ++sequence) {
+      CO_ASSIGN_OR_RETURN(const ExtentData data, co_await engine->read(LogId(1), {sequence * size, size}));
       EXPECT_TRUE(concatenate_buffers(data.payload).as_string_view() ==
                   sim::generate_test_data(size, sequence).as_string_view());
     }

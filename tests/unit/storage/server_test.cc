@@ -10,12 +10,12 @@
 #include <sstream>
 #include <thread>
 
-#include "io/uring/shard_group.h"
+#include "base/runtime/shard_group.h"
 #include "protocol/membership.h"
-#include "protocol/storage_methods.h"
-#include "repair/repair.h"
-#include "storage/engine/rocksdb_store.h"
-#include "tests/simulator/assertions.h"
+#include "protocol/methods/storage_methods.h"
+#include "replication/repair/repair.h"
+#include "storage/engine/index/rocksdb_store.h"
+#include "tests/support/simulator/assertions.h"
 #include "tests/support/temporary_directory.h"
 
 namespace handoff::storage {
@@ -47,7 +47,7 @@ class ServerTest : public testing::Test {
     wire::LogLayout log;
     log.mutable_membership()->set_number(1);
     *log.mutable_membership()->add_members() = server.get_identity();
-    for (const uint64_t log_id : {1, 2}) {
+    for (const LogId log_id : {LogId(1), LogId(2)}) {
       log.set_log_id(log_id);
       CO_ASSERT_OK(co_await repair::create_log(pool, log));
     }
@@ -66,8 +66,23 @@ TEST_F(ServerTest, KeepsItsLogsAndRefusesAnotherShardCount) {
 }
 
 TEST_F(ServerTest, RefusesNewerFormatVersion) {
-  std::ofstream(directory.get_child_path("identity")) << "format_version: 2\nnew_field: 1\n";
+  std::ofstream(directory.get_child_path("identity")) << "format_version: 3\nnew_field: 1\n";
   EXPECT_ERROR(run_server(2, create_logs), ErrorCode::kFailedPrecondition);
+}
+
+TEST_F(ServerTest, UpgradesTheFormatVersionOfAReleasedDirectory) {
+  ASSERT_OK(run_server(2, create_logs));
+  const std::string path = directory.get_child_path("identity");
+  // Overwrites the first line only.
+  std::fstream(path) << "format_version: 1";
+  EXPECT_OK(run_server(2, [](Server& server, rpc::ClientPool& pool) -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(const auto logs, co_await repair::list_logs(pool, server.get_identity()));
+    EXPECT_EQ(logs.size(), 2U);
+  }));
+  std::ifstream file(path);
+  std::string first_line;
+  std::getline(file, first_line);
+  EXPECT_EQ(first_line, "format_version: 2");
 }
 
 TEST_F(ServerTest, QuarantinesOnlyTheWitnessedShardAndKeepsItsAddress) {
@@ -77,8 +92,8 @@ TEST_F(ServerTest, QuarantinesOnlyTheWitnessedShardAndKeepsItsAddress) {
     wire::ListLogsRequest request;
     request.mutable_witness()->set_server_id(original.server_id());
     request.mutable_witness()->set_durable_counter(1000);
-    EXPECT_FALSE(
-        co_await pool.get_client(wire::get_log_endpoint(original, 1)).call(wire::kListLogs, request, 60s));
+    EXPECT_FALSE(co_await pool.get_client(wire::get_log_endpoint(original, LogId(1)))
+                     .call(wire::kListLogs, request, 60s));
 
     for (const TimePoint deadline = get_time() + 60s;; co_await sleep_for(10ms)) {
       CO_ASSERT_TRUE(get_time() < deadline);
@@ -93,7 +108,7 @@ TEST_F(ServerTest, QuarantinesOnlyTheWitnessedShardAndKeepsItsAddress) {
 }
 
 TEST(BootRecordTest, OutlivesItsMapping) {
-  const uint64_t server_id = std::random_device()();
+  const ServerId server_id{std::random_device()()};
   const std::string path = fmt::format("/dev/shm/handoff-storage-{:016x}-0", server_id);
   open_shared_boot_record(server_id, 0).value()->durable_counter = 7;
   EXPECT_EQ(open_shared_boot_record(server_id, 0).value()->durable_counter, 7U);

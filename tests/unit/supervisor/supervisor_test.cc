@@ -1,8 +1,8 @@
 #include <csignal>
 #include <fstream>
 
-#include "io/uring/process_handle.h"
-#include "supervisor/supervision.h"
+#include "base/process/process_handle.h"
+#include "host/supervisor/supervision.h"
 #include "tests/unit/uring/shard_fixture.h"
 
 namespace handoff::supervisor {
@@ -130,6 +130,18 @@ TEST_F(SupervisorTest, ExitsAfterItsLastGuest) {
     const ProcessHandle supervisor = find_supervisor().value();
     guest.reset();
     EXPECT_TRUE(co_await wait_until([&] { return supervisor.has_exited(); }));
+  });
+}
+
+TEST_F(SupervisorTest, ReleasedGuestContinuesWithoutIt) {
+  run_task([&]() -> Task<> {
+    Guest guest;
+    supervise_guest(guest, get_time());
+    EXPECT_TRUE(co_await wait_until([&] { return guest.process.is_stopped(); }));
+    const ProcessHandle supervisor = find_supervisor().value();
+    std::exchange(guest.supervision, nullptr)->release_process();
+    EXPECT_TRUE(co_await wait_until([&] { return supervisor.has_exited(); }));
+    EXPECT_FALSE(guest.process.has_exited(50ms) || guest.process.is_stopped());
   });
 }
 

@@ -1,1 +1,1 @@
-handoff_add_test(uring_test handoff_uring)
+handoff_add_test(uring_test handoff_runtime)

@@ -1,4 +1,4 @@
-#include "io/cross_shard.h"
+#include "base/io/cross_shard.h"
 
 #include <atomic>
 #include <thread>

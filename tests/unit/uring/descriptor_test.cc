@@ -1,4 +1,4 @@
-#include "io/uring/descriptor.h"
+#include "base/uring/descriptor.h"
 
 #include <gtest/gtest.h>
 #include <sys/resource.h>

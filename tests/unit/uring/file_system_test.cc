@@ -1,8 +1,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include "io/uring/event_loop.h"
-#include "io/uring/retry.h"
+#include "base/uring/event_loop.h"
+#include "base/uring/retry.h"
 #include "tests/unit/uring/shard_fixture.h"
 
 namespace handoff::test {

@@ -3,7 +3,7 @@
 
 #include <fstream>
 
-#include "io/uring/socket_address.h"
+#include "base/uring/socket_address.h"
 #include "tests/unit/uring/shard_fixture.h"
 
 namespace handoff::test {

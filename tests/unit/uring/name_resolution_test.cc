@@ -5,7 +5,7 @@
 #include <condition_variable>
 #include <mutex>
 
-#include "io/uring/descriptor.h"
+#include "base/uring/descriptor.h"
 #include "tests/unit/uring/shard_fixture.h"
 
 namespace handoff::test {

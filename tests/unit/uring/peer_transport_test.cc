@@ -1,8 +1,8 @@
-#include "io/uring/peer_transport.h"
+#include "base/runtime/peer_transport.h"
 
 #include <sys/resource.h>
 
-#include "io/uring/peer_preamble.h"
+#include "base/runtime/peer_preamble.h"
 #include "tests/support/test_authority.h"
 #include "tests/unit/uring/shard_fixture.h"
 

@@ -6,12 +6,12 @@
 #include <filesystem>
 #include <random>
 
-#include "common/sizes.h"
-#include "io/combinators.h"
-#include "io/stream_reader.h"
-#include "io/uring/shard_group.h"
-#include "tests/simulator/assertions.h"
+#include "base/common/sizes.h"
+#include "base/io/combinators.h"
+#include "base/io/stream_reader.h"
+#include "base/runtime/shard_group.h"
 #include "tests/support/require_success.h"
+#include "tests/support/simulator/assertions.h"
 #include "tests/support/temporary_directory.h"
 
 namespace handoff::test {

@@ -6,12 +6,19 @@
 #include <numeric>
 #include <thread>
 
+#include "base/uring/read_clock.h"
 #include "tests/unit/uring/shard_fixture.h"
 
 namespace handoff::test {
 namespace {
 
 using ShardGroupTest = ShardFixture;
+
+void consume_cpu_time(Duration duration) {
+  const Duration end_time = uring::read_clock(CLOCK_THREAD_CPUTIME_ID) + duration;
+  while (uring::read_clock(CLOCK_THREAD_CPUTIME_ID) < end_time) {
+  }
+}
 
 TEST_F(ShardGroupTest, RejectsZeroShards) {
   EXPECT_ERROR(ShardGroup::start({.shard_count = 0}), ErrorCode::kInvalidArgument);
@@ -23,7 +30,34 @@ TEST_F(ShardGroupTest, ReportsTheLongestTurnOfAnyShard) {
     // The turn is recorded when it has ended.
     co_await sleep_for(10ms);
   });
-  EXPECT_GE(group_->get_longest_turn(), 50ms);
+  const uring::TurnStatistics statistics = group_->get_turn_statistics();
+  EXPECT_GE(statistics.longest_duration, 50ms);
+  EXPECT_GE(statistics.long_turn_count, 1);
+  EXPECT_LT(statistics.longest_cpu_duration, 50ms);
+}
+
+TEST_F(ShardGroupTest, ReportsTheCpuTimeOfATurn) {
+  run_task([]() -> Task<> {
+    consume_cpu_time(20ms);
+    co_await sleep_for(10ms);
+  });
+  const uring::TurnStatistics statistics = group_->get_turn_statistics();
+  EXPECT_GE(statistics.longest_cpu_duration, 19ms);
+  EXPECT_GE(statistics.long_cpu_turn_count, 1);
+}
+
+TEST_F(ShardGroupTest, ReadyTasksDoNotExtendALongTurn) {
+  constexpr int kTaskCount = 20;
+  run_task([]() -> Task<> {
+    TaskScope scope;
+    for (int index = 0; index < kTaskCount; ++index) {
+      scope.spawn([]() -> Task<> { co_return consume_cpu_time(3ms); });
+    }
+    while (!scope.empty()) {
+      co_await sleep_for(1ms);
+    }
+  });
+  EXPECT_GE(group_->get_turn_statistics().long_turn_count, kTaskCount);
 }
 
 TEST_F(ShardGroupTest, TimersNeverExpireEarly) {

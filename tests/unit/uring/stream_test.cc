@@ -1,4 +1,4 @@
-#include "io/uring/event_loop.h"
+#include "base/uring/event_loop.h"
 #include "tests/support/test_authority.h"
 #include "tests/unit/uring/shard_fixture.h"
 

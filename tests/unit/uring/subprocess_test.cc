@@ -1,4 +1,4 @@
-#include "io/uring/subprocess.h"
+#include "base/process/subprocess.h"
 
 #include <fcntl.h>
 #include <sys/wait.h>
@@ -7,8 +7,8 @@
 #include <fstream>
 #include <thread>
 
-#include "io/uring/descriptor.h"
-#include "io/uring/spawn_process.h"
+#include "base/process/spawn_process.h"
+#include "base/uring/descriptor.h"
 #include "tests/unit/uring/shard_fixture.h"
 
 namespace handoff::test {

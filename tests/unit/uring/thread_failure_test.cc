@@ -3,9 +3,9 @@
 
 #include <atomic>
 
-#include "common/page_region.h"
-#include "common/sizes.h"
-#include "io/uring/worker_pool.h"
+#include "base/common/sizes.h"
+#include "base/memory/page_region.h"
+#include "base/uring/worker_pool.h"
 
 namespace handoff::uring {
 namespace {

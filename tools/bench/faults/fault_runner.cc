@@ -59,7 +59,6 @@ Result<> FaultRunner::run_during_move() {
 
 Result<> FaultRunner::run_during_own_migration() {
   Move move{.name = label_};
-  move.request.mutable_options()->set_needs_two_steps(context_.scenario.needs_two_steps);
   move.request.mutable_options()->set_hold_phase(fault_.trigger->phase);
   move.request.mutable_options()->set_hold_duration_ns(fault_.trigger->hold_duration.count());
   for (size_t attempt = 0; attempt < kMaxOwnMigrationCount; ++attempt) {

@@ -3,8 +3,8 @@
 #include <csignal>
 #include <filesystem>
 
-#include "io/uring/process_handle.h"
-#include "tools/bench/run/process_table.h"
+#include "base/process/process_handle.h"
+#include "tools/bench/run/testbed/process_table.h"
 
 namespace handoff::bench {
 namespace {

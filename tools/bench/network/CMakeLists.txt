@@ -1,1 +1,1 @@
-handoff_add_library(handoff_bench_network handoff_uring handoff_rpc)
+handoff_add_library(handoff_bench_network handoff_runtime handoff_rpc)

@@ -1,7 +1,7 @@
 #include "tools/bench/network/fault_network.h"
 
-#include "io/uring/event_loop.h"
-#include "io/uring/listening_socket.h"
+#include "base/uring/event_loop.h"
+#include "base/uring/listening_socket.h"
 
 namespace handoff::bench {
 
@@ -17,7 +17,7 @@ struct FaultNetwork::State {
       ucred credentials{};
       socklen_t size = sizeof(credentials);
       if (getsockopt(socket.descriptor->get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size) == 0) {
-        tasks.spawn(forward_connection(context, uring::make_socket_stream(ring, std::move(socket)),
+        tasks.spawn(forward_connection(context, uring::make_socket_stream(std::move(socket)),
                                        resolve_process(credentials.pid), target));
       }
     }

@@ -2,7 +2,7 @@
 
 #include <sys/types.h>
 
-#include "io/uring/shard_group.h"
+#include "base/runtime/shard_group.h"
 #include "tools/bench/network/proxied_connection.h"
 
 namespace handoff::bench {

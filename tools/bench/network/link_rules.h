@@ -4,7 +4,7 @@
 #include <set>
 #include <string>
 
-#include "io/sync.h"
+#include "base/io/sync.h"
 
 namespace handoff::bench {
 

@@ -2,10 +2,10 @@
 
 #include <deque>
 
-#include "common/sizes.h"
-#include "io/stream_reader.h"
-#include "io/uring/peer_preamble.h"
-#include "rpc/frame.h"
+#include "base/common/sizes.h"
+#include "base/io/stream_reader.h"
+#include "base/rpc/frame.h"
+#include "base/runtime/peer_preamble.h"
 
 namespace handoff::bench {
 namespace {

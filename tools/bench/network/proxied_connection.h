@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/network.h"
+#include "base/io/network.h"
 #include "tools/bench/network/link_rules.h"
 
 namespace handoff::bench {

@@ -1,6 +1,6 @@
 #include "tools/bench/report/page.h"
 
-#include "report/activity.h"
+#include "cli/report/activity.h"
 #include "tools/bench/report/sections.h"
 
 namespace handoff::bench {
@@ -8,12 +8,12 @@ namespace {
 
 using report::Unit;
 
-double get_number(const Json& figure, double null_value = 0) {
-  return figure.is_null() ? null_value : figure.get<double>();
+double get_number(const Json& metric, double null_value = 0) {
+  return metric.is_null() ? null_value : metric.get<double>();
 }
 
-std::string format_figure(const Json& figure, Unit unit) {
-  return figure.is_null() ? "n/a" : report::format_quantity(figure, unit);
+std::string format_metric(const Json& metric, Unit unit) {
+  return metric.is_null() ? "n/a" : report::format_quantity(metric, unit);
 }
 
 report::TimeRange read_range(const Json& event, report::TimeRange run_range) {
@@ -34,9 +34,11 @@ report::Activity read_activity(const Json& result) {
     activity.range = {activity.samples.front().seconds, activity.samples.back().seconds};
   }
   for (const Json& migration : result["migration_list"]) {
-    activity.migrations.push_back({migration["id"], migration["vm"], migration["source_host"],
-                                   migration["destination_host"], read_range(migration, activity.range),
-                                   migration["outcome"], migration["reason"]});
+    activity.migrations.push_back(
+        {migration["id"], migration["vm"], migration["source_host"], migration["destination_host"],
+         read_range(migration, activity.range), migration["outcome"], migration["reason"],
+         get_number(migration["host_pause_ms"]) / 1e3, migration["memory_sent_bytes"],
+         migration["memory_dirty_bytes_per_second"], migration["throttle_percentage"]});
   }
   for (const Json& pause : result["pause_list"]) {
     activity.pauses_seconds.push_back(get_number(pause["pause_ms"]) / 1e3);
@@ -64,9 +66,9 @@ report::Page make_page(const Json& result) {
                     fmt::format("{}, seed {}", result["scenario"].get<std::string>(), result["seed"].dump()),
                     result["verdict"], result["verdict"] == "passed");
   const report::Activity activity = read_activity(result);
-  page.add_figure("Violations", format_figure(result["violation_count"], Unit::kCount));
-  page.add_figure("Drain time", format_figure(result["drain_seconds"], Unit::kSeconds));
-  page.add_figure("Bandwidth floor", format_figure(result["drain_floor_seconds"], Unit::kSeconds));
+  page.add_metric("Violations", format_metric(result["violation_count"], Unit::kCount));
+  page.add_metric("Drain time", format_metric(result["drain_seconds"], Unit::kSeconds));
+  page.add_metric("Bandwidth floor", format_metric(result["drain_floor_seconds"], Unit::kSeconds));
   add_fault_timeline(result, activity.range, page);
   report::add_activity(activity, page);
   page.add_section("Summary", "", report::Markup().append("<pre>{}</pre>", format_summary(result)));

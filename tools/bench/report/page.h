@@ -1,7 +1,7 @@
 #pragma once
 
-#include "client/json_format.h"
-#include "report/page.h"
+#include "cli/client/json_format.h"
+#include "cli/report/page.h"
 
 namespace handoff::bench {
 

@@ -1,15 +1,15 @@
 #pragma once
 
-// The result document of a run. docs/scenarios.md defines its fields.
+// The result document of a run. docs/reference/scenarios.md defines its fields.
 
-#include "client/json_format.h"
+#include "cli/client/json_format.h"
 #include "tools/bench/run/audit.h"
 
 namespace handoff::bench {
 
 using client::Json;
 
-struct Evidence {
+struct RunData {
   const Scenario& scenario;
   const RunRecord& record;
   // Empty if the guests' histories are not available.
@@ -18,10 +18,10 @@ struct Evidence {
   std::optional<AuditReport> audit;
 };
 
-// Every field is present. A figure that was not measured is null.
-Json make_result(const Evidence& evidence);
-// A FigureLookup.
-bool has_figure(const Scenario& scenario, const std::string& path);
+// Every field is present. A metric that was not measured is null.
+Json make_result(const RunData& run_data);
+// A MetricLookup.
+bool has_metric(const Scenario& scenario, const std::string& path);
 
 // Returns the readable form of a result.
 std::string format_summary(const Json& result);

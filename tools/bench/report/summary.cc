@@ -8,11 +8,35 @@ constexpr std::pair<std::string_view, std::string_view> kRows[] = {
     {"Scenario", "{scenario}, seed {seed}"},
     {"Fleet", "{fleet.hosts} hosts, {fleet.storage_servers} storage servers, {fleet.vms} VMs"},
     {"Guest pause", "p50 {pause_ms.p50}, p99 {pause_ms.p99}, max {pause_ms.max} ({pause_ms.count} pauses)"},
+    {"  Stand-ins", "p50 {stand_in_pause_ms.p50}, p99 {stand_in_pause_ms.p99}, max {stand_in_pause_ms.max}"},
+    {"  Linux guests",
+     "p50 {linux_guests.pause_ms.p50}, p99 {linux_guests.pause_ms.p99}, max {linux_guests.pause_ms.max}"},
+    {"    Ping gap",
+     "p50 {linux_guests.ping_gap_ms.p50}, max {linux_guests.ping_gap_ms.max}; before the moves, p50 "
+     "{linux_guests.ping_gap_before_ms.p50}, max {linux_guests.ping_gap_before_ms.max}"},
+    {"    I/O gap",
+     "p50 {linux_guests.io_gap_ms.p50}, max {linux_guests.io_gap_ms.max}; before the moves, p50 "
+     "{linux_guests.io_gap_before_ms.p50}, max {linux_guests.io_gap_before_ms.max}"},
+    {"    Throughput",
+     "during/before: disk {linux_guests.disk_throughput.ratio}, RAM "
+     "{linux_guests.memory_throughput.ratio}"},
     {"  Host-side bound", "p50 {host_pause_ms.p50}, p99 {host_pause_ms.p99}, max {host_pause_ms.max}"},
-    {"  Phases, p50",
-     "release {phase_ms.release.p50}, acquire {phase_ms.acquire.p50}, commit {phase_ms.commit.p50}"},
-    {"  Phases, p99",
-     "release {phase_ms.release.p99}, acquire {phase_ms.acquire.p99}, commit {phase_ms.commit.p99}"},
+    {"  Parts, p50",
+     "stop {pause_breakdown_ms.stop.p50}, flush {pause_breakdown_ms.flush.p50}, transfer "
+     "{pause_breakdown_ms.transfer.p50}, peer {pause_breakdown_ms.peer_round_trip.p50}, load "
+     "{pause_breakdown_ms.load.p50}"},
+    {"",
+     "storage round trip {pause_breakdown_ms.storage_round_trip.p50}, queue "
+     "{pause_breakdown_ms.storage_queue.p50}, sync {pause_breakdown_ms.storage_sync.p50}, resume "
+     "{pause_breakdown_ms.resume.p50}"},
+    {"  Parts, p99",
+     "stop {pause_breakdown_ms.stop.p99}, flush {pause_breakdown_ms.flush.p99}, transfer "
+     "{pause_breakdown_ms.transfer.p99}, peer {pause_breakdown_ms.peer_round_trip.p99}, load "
+     "{pause_breakdown_ms.load.p99}"},
+    {"",
+     "storage round trip {pause_breakdown_ms.storage_round_trip.p99}, queue "
+     "{pause_breakdown_ms.storage_queue.p99}, sync {pause_breakdown_ms.storage_sync.p99}, resume "
+     "{pause_breakdown_ms.resume.p99}"},
     {"Migrations",
      "{migrations.completed} completed, {migrations.aborted} aborted, {migrations.refused} refused, "
      "{migrations.cancelled} cancelled, {migrations.failed} failed"},
@@ -26,8 +50,8 @@ constexpr std::pair<std::string_view, std::string_view> kRows[] = {
     {"  Read p99",
      "{migrating_guests.read_p99_ms.before} before, {migrating_guests.read_p99_ms.after_resume} after "
      "resume"},
-    {"Bystander read p99", "{bystanders.read_p99_ms.before} before, {bystanders.read_p99_ms.during} during"},
-    {"Bystander flush p99",
+    {"Other VMs' read p99", "{bystanders.read_p99_ms.before} before, {bystanders.read_p99_ms.during} during"},
+    {"Other VMs' flush p99",
      "{bystanders.flush_p99_ms.before} before, {bystanders.flush_p99_ms.during} during"},
     {"Cache hit ratio",
      "{cache.hit_ratio.before} before, {cache.hit_ratio.after_resume} on destinations after resume"},
@@ -43,7 +67,7 @@ constexpr std::pair<std::string_view, std::string_view> kRows[] = {
     {"Checked",
      "{checks.checked_read_count} reads, {checks.audited_bytes} on {checks.audited_disk_count} disks, the "
      "replicas of {checks.compared_log_count} logs"},
-    {"VMs", "{vms_stuck} stuck, {vms_running_twice} running twice, {vm_restart_count} restarts"},
+    {"VMs", "{vms_stuck} unresponsive, {vms_running_twice} running twice, {vm_restart_count} restarts"},
 };
 constexpr std::string_view kUsageTemplate =
     "peak {peak_process_memory_bytes} and {peak_process_descriptors} descriptors per process; CPU "

@@ -22,24 +22,24 @@ struct Violations {
   }
 };
 
-Violations collect_violations(const Evidence& evidence) {
+Violations collect_violations(const RunData& run_data) {
   Violations violations;
-  if (evidence.audit) {
-    for (const auto& [kind, count] : evidence.audit->violations.get_counts()) {
+  if (run_data.audit) {
+    for (const auto& [kind, count] : run_data.audit->violations.get_counts()) {
       violations.add_violations(std::string(get_violation_name(kind)), count);
     }
-    for (const checker::Violation& violation : evidence.audit->violations.get_examples()) {
+    for (const checker::Violation& violation : run_data.audit->violations.get_examples()) {
       violations.examples.push_back(format_violation(violation));
     }
   }
-  const RunRecord& record = evidence.record;
-  std::vector<std::string> stuck_vms;
-  for (const auto& [name, cause] : record.stuck_vms()) {
-    stuck_vms.push_back(fmt::format("vm={} {}", name, cause));
+  const RunRecord& record = run_data.record;
+  std::vector<std::string> unresponsive_vms;
+  for (const auto& [name, cause] : record.unresponsive_vms()) {
+    unresponsive_vms.push_back(fmt::format("vm={} {}", name, cause));
   }
   const auto& hosts = record.hosts_with_duplicate_vms();
   const auto& problems = record.replicas().problems();
-  violations.add_violations("stuck_vm", stuck_vms.size(), stuck_vms);
+  violations.add_violations("stuck_vm", unresponsive_vms.size(), unresponsive_vms);
   violations.add_violations("duplicate_vm", hosts.size(), {hosts.begin(), hosts.end()});
   violations.add_violations("replica_mismatch", record.replicas().mismatched_log_count(),
                             {problems.begin(), problems.end()});
@@ -52,26 +52,26 @@ Violations collect_violations(const Evidence& evidence) {
   return violations;
 }
 
-Json describe_checks(const Evidence& evidence) {
-  const bool is_audited = evidence.audit.has_value();
-  const AuditReport audit = evidence.audit.value_or(AuditReport());
-  const RunRecord& record = evidence.record;
-  return {{"request_count", make_figure(is_audited, audit.request_count)},
+Json describe_checks(const RunData& run_data) {
+  const bool is_audited = run_data.audit.has_value();
+  const AuditReport audit = run_data.audit.value_or(AuditReport());
+  const RunRecord& record = run_data.record;
+  return {{"request_count", make_metric(is_audited, audit.request_count)},
           {"checked_read_count",
-           make_figure(is_audited, audit.checked_read_count + record.qemu().checked_read_count())},
-          {"audited_disk_count", make_figure(is_audited, audit.audited_disk_count)},
-          {"audited_bytes", make_figure(is_audited, audit.audited_bytes)},
-          {"cold_read_count", make_figure(is_audited, audit.cold_read_count)},
-          {"cold_read_bytes", make_figure(is_audited, audit.cold_read_bytes)},
+           make_metric(is_audited, audit.checked_read_count + record.qemu().checked_read_count())},
+          {"audited_disk_count", make_metric(is_audited, audit.audited_disk_count)},
+          {"audited_bytes", make_metric(is_audited, audit.audited_bytes)},
+          {"cold_read_count", make_metric(is_audited, audit.cold_read_count)},
+          {"cold_read_bytes", make_metric(is_audited, audit.cold_read_bytes)},
           {"file_system_count", record.qemu().checked_file_system_count()},
-          {"compared_log_count", make_figure(record.has_replicas(), record.replicas().log_count())}};
+          {"compared_log_count", make_metric(record.has_replicas(), record.replicas().log_count())}};
 }
 
-// A figure that is null fails its expectation, unless `bench check` has yet to compute it.
-void check_expectations(const Evidence& evidence, const Json& result, std::vector<std::string>& errors) {
-  for (const Expectation& expectation : evidence.scenario.expectations) {
+// A metric that is null fails its expectation, unless `bench check` has yet to compute it.
+void check_expectations(const RunData& run_data, const Json& result, std::vector<std::string>& errors) {
+  for (const Expectation& expectation : run_data.scenario.expectations) {
     const Json& value = *report::find_field(result, expectation.path);
-    if (value.is_null() && evidence.audit) {
+    if (value.is_null() && run_data.audit) {
       errors.push_back(fmt::format("expectation failed: {} was not measured", expectation.path));
     } else if (value.is_number() && expectation.min && value < *expectation.min) {
       errors.push_back(fmt::format("expectation failed: {}={} is below min={}", expectation.path,
@@ -85,27 +85,27 @@ void check_expectations(const Evidence& evidence, const Json& result, std::vecto
 
 }  // namespace
 
-void add_verdict(const Evidence& evidence, Json& result) {
-  const RunRecord& record = evidence.record;
-  Violations violations = collect_violations(evidence);
-  const bool is_checked = evidence.audit && !evidence.audit->error && record.has_replicas();
-  result["violation_count"] = make_figure(is_checked || violations.total_count > 0, violations.total_count);
+void add_verdict(const RunData& run_data, Json& result) {
+  const RunRecord& record = run_data.record;
+  Violations violations = collect_violations(run_data);
+  const bool is_checked = run_data.audit && !run_data.audit->error && record.has_replicas();
+  result["violation_count"] = make_metric(is_checked || violations.total_count > 0, violations.total_count);
   result["violation_counts"] = violations.counts;
   result["violations"] = violations.examples;
-  result["vms_stuck"] =
-      make_figure(record.are_vms_stopped() || !record.stuck_vms().empty(), record.stuck_vms().size());
+  result["vms_stuck"] = make_metric(record.are_vms_stopped() || !record.unresponsive_vms().empty(),
+                                    record.unresponsive_vms().size());
   const std::string two_copies(get_violation_name(checker::ViolationKind::kTwoCopiesServed));
   result["vms_running_twice"] =
-      make_figure(is_checked, violations.counts[two_copies] + violations.counts["duplicate_vm"]);
-  result["vm_restart_count"] = make_figure(record.are_vms_stopped(), record.vm_restart_count());
-  result["checks"] = describe_checks(evidence);
+      make_metric(is_checked, violations.counts[two_copies] + violations.counts["duplicate_vm"]);
+  result["vm_restart_count"] = make_metric(record.are_vms_stopped(), record.vm_restart_count());
+  result["checks"] = describe_checks(run_data);
 
   std::vector<std::string> errors(record.errors().begin(), record.errors().end());
-  if (evidence.audit && evidence.audit->error) {
-    errors.push_back(evidence.audit->error->message);
+  if (run_data.audit && run_data.audit->error) {
+    errors.push_back(run_data.audit->error->message);
   }
   if (record.are_vms_stopped()) {
-    check_expectations(evidence, result, errors);
+    check_expectations(run_data, result, errors);
   }
   result["errors"] = errors;
   const bool has_failed = violations.total_count > 0 || !errors.empty();

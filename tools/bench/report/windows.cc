@@ -16,8 +16,7 @@ std::vector<DrainPeriod> list_drain_periods(const RunRecord& record) {
     }
     DrainPeriod& period = periods.back();
     period.window.end_time = std::max(period.window.end_time, wave->end_time_ns());
-    period.host_dirty_bytes.insert(period.host_dirty_bytes.end(), wave->host_dirty_bytes().begin(),
-                                   wave->host_dirty_bytes().end());
+    period.waves.push_back(wave);
   }
   return periods;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-// The periods of a run over which figures are computed.
+// The periods of a run over which metrics are computed.
 
 #include "bench/run/record.pb.h"
 #include "tools/checker/measurement/measurement.h"
@@ -14,7 +14,7 @@ inline constexpr Duration kPostResumeDuration = 10s;
 // Waves that overlap in time.
 struct DrainPeriod {
   TimeWindow window;
-  std::vector<uint64_t> host_dirty_bytes;
+  std::vector<const Wave*> waves;
 };
 
 // In ascending order.

@@ -1,6 +1,6 @@
 #include "tools/bench/run/audit.h"
 
-#include "client/volume_transfer.h"
+#include "cli/client/volume_transfer.h"
 #include "tools/bench/run/cold_audit.h"
 
 namespace handoff::bench {
@@ -111,10 +111,11 @@ checker::ViolationList find_unrecorded_vms(const RunContext& context, const chec
 
 }  // namespace
 
-// Every VM that is not stuck was running when it was stopped, so its host has flushed it.
+// Every VM that is responsive was running when it was stopped, so its host has flushed it.
 checker::AuditMode get_audit_mode(RunContext& context, const checker::DiskAudit& audit) {
-  return context.record.lock()->stuck_vms().contains(audit.get_vm_name()) ? checker::AuditMode::kCrash
-                                                                          : checker::AuditMode::kCleanStop;
+  return context.record.lock()->unresponsive_vms().contains(audit.get_vm_name())
+             ? checker::AuditMode::kCrash
+             : checker::AuditMode::kCleanStop;
 }
 
 AuditReport audit_run(RunContext& context, const checker::History& history) {

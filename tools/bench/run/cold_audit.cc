@@ -3,9 +3,9 @@
 #include <bit>
 #include <random>
 
-#include "io/combinators.h"
-#include "io/uring/shard_group.h"
-#include "nbd/client.h"
+#include "base/io/combinators.h"
+#include "base/runtime/shard_group.h"
+#include "host/nbd/client.h"
 #include "tools/bench/run/final_checks.h"
 
 namespace handoff::bench {

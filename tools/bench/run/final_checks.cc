@@ -70,15 +70,22 @@ std::vector<v1::VerifyStorageRequest> make_verification_requests(const RunContex
 Result<> verify_logs(RunContext& context, const v1::VerifyStorageRequest& request) {
   ASSIGN_OR_RETURN(const v1::StorageVerification result,
                    context.client.call(client::kVerifyStorage, request));
-  if (result.unverified_log_count() > 0 && result.mismatched_log_count() == 0) {
-    return make_error(ErrorCode::kUnavailable, "{} logs cannot be compared: {}",
-                      result.unverified_log_count(), fmt::join(result.problems(), "; "));
+  // The run's own cluster has restarted all of its servers.
+  const uint64_t partly_compared_count =
+      context.testbed.is_exclusive() ? 0 : result.partly_compared_log_count();
+  const uint64_t uncompared_count = result.unverified_log_count() - partly_compared_count;
+  if (uncompared_count > 0 && result.mismatched_log_count() == 0) {
+    return make_error(ErrorCode::kUnavailable, "{} logs cannot be compared: {}", uncompared_count,
+                      fmt::join(result.problems(), "; "));
   }
   const auto record = context.record.lock();
   v1::StorageVerification& total = *record->mutable_replicas();
-  total.set_log_count(total.log_count() + result.log_count() - result.unverified_log_count());
+  total.set_log_count(total.log_count() + result.log_count() - uncompared_count);
+  total.set_partly_compared_log_count(total.partly_compared_log_count() + partly_compared_count);
   total.set_mismatched_log_count(total.mismatched_log_count() + result.mismatched_log_count());
-  total.mutable_problems()->MergeFrom(result.problems());
+  if (result.mismatched_log_count() > 0) {
+    total.mutable_problems()->MergeFrom(result.problems());
+  }
   return {};
 }
 
@@ -98,7 +105,7 @@ Result<> restart_crashed_nodes(RunContext& context) {
   return {};
 }
 
-Result<> find_stuck_vms(RunContext& context) {
+Result<> find_unresponsive_vms(RunContext& context) {
   const TimePoint deadline = TimePoint::clock::now() + context.scenario.step_timeout;
   RETURN_IF_ERROR(run_concurrently(context.plan.vms.size(), kApiThreadCount, [&](size_t index) {
     const std::string& name = context.plan.vms[index].name;
@@ -107,7 +114,7 @@ Result<> find_stuck_vms(RunContext& context) {
     Result<> result =
         context.cancellation.wait_until(timeout, [&] { return check_vm_progress(context, name, previous); });
     if (!result && result.error().code == ErrorCode::kTimeout) {
-      (*context.record.lock()->mutable_stuck_vms())[name] = result.error().message;
+      (*context.record.lock()->mutable_unresponsive_vms())[name] = result.error().message;
       return Result<>();
     }
     return result;

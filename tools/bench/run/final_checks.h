@@ -9,11 +9,12 @@ namespace handoff::bench {
 
 // Records an error for each node of the run's own cluster that has exited by itself, and restarts it.
 Result<> restart_crashed_nodes(RunContext& context);
-// Waits until every VM runs and gets its requests answered, and records the others as stuck.
-Result<> find_stuck_vms(RunContext& context);
+// Waits until every VM runs and gets its requests answered, and records the others as unresponsive.
+Result<> find_unresponsive_vms(RunContext& context);
 // Stops every VM, which flushes its disks. Then records the hosts that still have a copy of one.
 Result<> stop_vms(RunContext& context);
-// Compares the replicas of the run's logs byte for byte.
+// Compares the replicas of the run's logs byte for byte. On a running cluster, it omits those on a server
+// that is down.
 Result<> verify_replicas(RunContext& context);
 
 // Fails while a replica is missing, lagging or being rebuilt.

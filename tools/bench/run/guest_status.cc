@@ -2,7 +2,7 @@
 
 #include <sstream>
 
-#include "common/names.h"
+#include "base/common/names.h"
 #include "tools/bench/run/qemu_guests.h"
 
 namespace handoff::bench {

@@ -2,10 +2,11 @@
 
 #include <numeric>
 
-#include "client/operation_watch.h"
-#include "common/scope_exit.h"
-#include "common/units.h"
+#include "base/common/scope_exit.h"
+#include "base/common/units.h"
+#include "cli/client/operation_watch.h"
 #include "protocol/enum_names.h"
+#include "tools/bench/run/rollout_move.h"
 
 namespace handoff::bench {
 namespace {
@@ -49,14 +50,13 @@ class MoveRunner {
 
   Result<> drain_waves() {
     const HostNames hosts = get_host_names(move_.drained_hosts);
+    if (is_rollout(move_)) {
+      ASSIGN_OR_RETURN(const auto drains, run_rollout(context_, move_, make_drain_request(hosts)));
+      return move_.should_return ? return_drained_vms(drains) : Result<>();
+    }
     for (size_t first = 0; first < hosts.size(); first += move_.wave_size) {
-      v1::DrainRequest request = move_.request;
-      const HostNames destinations = list_destinations();
-      request.mutable_hosts()->Add(hosts.begin() + first,
-                                   hosts.begin() + std::min(hosts.size(), first + move_.wave_size));
-      request.mutable_allowed_destinations()->Add(destinations.begin(), destinations.end());
-      request.mutable_preferred_destinations()->Add(hosts.begin(), hosts.begin() + first);
-      RETURN_IF_ERROR(run_wave(request));
+      RETURN_IF_ERROR(run_wave(make_drain_request(
+          {hosts.begin() + first, hosts.begin() + std::min(hosts.size(), first + move_.wave_size)})));
     }
     return {};
   }
@@ -73,6 +73,16 @@ class MoveRunner {
     return move_.destinations.empty() && !context_.testbed.is_exclusive()
                ? context_.host_names
                : get_host_names(move_.destinations);
+  }
+
+  v1::DrainRequest make_drain_request(const HostNames& hosts) const {
+    v1::DrainRequest request = move_.request;
+    const HostNames destinations = list_destinations();
+    request.mutable_hosts()->Add(hosts.begin(), hosts.end());
+    // As in Drain.hosts, which Wave.host_dirty_bytes follows.
+    std::sort(request.mutable_hosts()->begin(), request.mutable_hosts()->end());
+    request.mutable_allowed_destinations()->Add(destinations.begin(), destinations.end());
+    return request;
   }
 
   template <typename Operation>
@@ -146,16 +156,27 @@ class MoveRunner {
     return {};
   }
 
-  Result<> return_drained_vms(const v1::Drain& drain) {
+  // Returns each VM to the source of its first completed migration in `drains`.
+  Result<> return_drained_vms(const std::vector<v1::Drain>& drains) {
+    std::set<uint64_t> drain_ids;
+    size_t host_count = 0;
+    for (const v1::Drain& drain : drains) {
+      drain_ids.insert(drain.id());
+      host_count += drain.hosts_size();
+    }
     std::vector<v1::Migration> migrations;
     for (const auto record = context_.record.lock(); const auto& [id, migration] : record->migrations()) {
-      if (migration.drain_id() == drain.id()) {
+      if (drain_ids.contains(migration.drain_id()) &&
+          migration.status().outcome() == wire::MIGRATION_OUTCOME_COMPLETED) {
         migrations.push_back(migration);
       }
     }
     std::ranges::sort(migrations, {}, &v1::Migration::id);
-    context_.report_progress("returning the VMs of drain {}", drain.id());
-    const size_t thread_count = std::min(kMigrationsPerHost * drain.hosts_size(), kMaxMigrationThreadCount);
+    std::set<std::string> vm_names;
+    std::erase_if(migrations,
+                  [&](const v1::Migration& migration) { return !vm_names.insert(migration.vm()).second; });
+    context_.report_progress("returning {} VMs", migrations.size());
+    const size_t thread_count = std::min(kMigrationsPerHost * host_count, kMaxMigrationThreadCount);
     return run_concurrently(migrations.size(), thread_count,
                             [&](size_t index) { return return_vm(migrations[index]); });
   }
@@ -168,19 +189,26 @@ class MoveRunner {
     RETURN_IF_ERROR(run_concurrently(drain.hosts_size(), kApiThreadCount, [&](size_t index) -> Result<> {
       const v1::DrainHost& host = drain.hosts(static_cast<int>(index));
       if (move_.should_reboot && host.is_safe_to_reboot()) {
-        RETURN_IF_ERROR(add_error_context(reboot_host(host.name()), "reboot " + host.name()));
+        RETURN_IF_ERROR(add_error_context(reboot_host(context_, host.name(), move_.reboot_duration),
+                                          "reboot " + host.name()));
       }
       if (move_.should_uncordon) {
         RETURN_IF_ERROR(context_.call_api(client::kUncordonHost, client::make_name_request(host.name())));
       }
       return {};
     }));
-    return move_.should_return ? return_drained_vms(drain) : Result<>();
+    return move_.should_return ? return_drained_vms({drain}) : Result<>();
   }
 
   Result<v1::Drain> drain_hosts(const v1::DrainRequest& request) {
     Wave wave;
     wave.set_move_name(move_.name);
+    if (move_.has_dry_run) {
+      v1::DrainRequest dry_run = request;
+      dry_run.set_should_measure(true);
+      ASSIGN_OR_RETURN(const v1::DrainPlan plan, context_.call_api(client::kPlanDrain, dry_run));
+      wave.set_estimated_duration_ns(plan.estimated_duration_ns());
+    }
     auto& dirty_bytes = *wave.mutable_host_dirty_bytes();
     dirty_bytes.Resize(request.hosts_size(), 0);
     RETURN_IF_ERROR(run_concurrently(request.hosts_size(), kApiThreadCount, [&](int index) -> Result<> {
@@ -201,22 +229,6 @@ class MoveRunner {
     wave.set_end_time_ns(get_wall_time_ns());
     *context_.record.lock()->add_waves() = wave;
     return wave.drain();
-  }
-
-  Result<> reboot_host(const std::string& name) {
-    const v1::NameRequest request = client::make_name_request(name);
-    ASSIGN_OR_RETURN(const v1::Host previous, context_.call_api(client::kGetHost, request));
-    RETURN_IF_ERROR(context_.testbed.get_local_cluster()->stop_node(name));
-    // An interrupted run must not leave a host of a shared cluster down.
-    std::ignore = context_.cancellation.sleep_for(move_.reboot_duration);
-    RETURN_IF_ERROR(context_.testbed.start_nodes({name}));
-    return context_.wait_until([&]() -> Result<> {
-      ASSIGN_OR_RETURN(const v1::Host host, context_.client.call(client::kGetHost, request));
-      const bool is_registered =
-          host.state() == v1::NODE_STATE_UP && host.incarnation() != previous.incarnation();
-      return is_registered ? Result<>()
-                           : make_error(ErrorCode::kUnavailable, "the new process has not registered");
-    });
   }
 
   void report_drain_state(const v1::Drain& drain) {

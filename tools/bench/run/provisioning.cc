@@ -2,9 +2,9 @@
 
 #include <unistd.h>
 
-#include "client/volume_transfer.h"
-#include "common/scope_exit.h"
-#include "common/units.h"
+#include "base/common/scope_exit.h"
+#include "base/common/units.h"
+#include "cli/client/volume_transfer.h"
 #include "tools/bench/run/qemu_guests.h"
 #include "tools/guest/base_image.h"
 
@@ -38,6 +38,10 @@ Result<> create_vm(RunContext& context, const PlannedVm& vm) {
   if (vm.is_qemu) {
     spec.mutable_qemu()->set_kernel_path(context.qemu_guest_directory + "/vmlinuz");
     spec.mutable_qemu()->set_initrd_path(context.qemu_guest_directory + "/initrd");
+    if (context.guest_client) {
+      *spec.mutable_qemu()->mutable_kernel_arguments() +=
+          " " + context.guest_client->get_kernel_arguments(vm.name);
+    }
   } else {
     spec.mutable_workload()->set_seed(context.plan.seed);
     spec.mutable_workload()->set_base_hot_set_bytes(

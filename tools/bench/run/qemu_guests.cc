@@ -3,21 +3,25 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
+#include <sched.h>
+#include <sys/mount.h>
 
 #include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <regex>
 
-#include "client/volume_transfer.h"
-#include "common/names.h"
-#include "common/scope_exit.h"
-#include "io/uring/process_handle.h"
-#include "io/uring/spawn_process.h"
+#include "base/common/names.h"
+#include "base/common/scope_exit.h"
+#include "base/process/process_handle.h"
+#include "base/process/spawn_process.h"
+#include "base/uring/system_call.h"
+#include "cli/client/volume_transfer.h"
 
 namespace handoff::bench {
 namespace {
 
+constexpr const char* kPrivateBridgeAddress = "198.18.0.1/15";
 constexpr size_t kExportThreadCount = 4;
 constexpr Duration kProgramTimeout = 10min;
 constexpr Duration kPollInterval = 50ms;
@@ -51,11 +55,13 @@ Step make_interrupt_check(const RunContext& context) {
 
 // Runs a script beside this program, and returns the path in its last line of output.
 Result<std::string> run_setup_script(const Step& check_interrupt, const std::string& name,
-                                     const std::string& scratch_directory) {
+                                     const std::string& scratch_directory,
+                                     std::vector<std::string> arguments = {}) {
   ASSIGN_OR_RETURN(const std::string program, uring::get_sibling_program_path(name));
+  arguments.insert(arguments.begin(), program);
   ASSIGN_OR_RETURN(
       const ProgramResult result,
-      run_program(check_interrupt, {.arguments = {program},
+      run_program(check_interrupt, {.arguments = std::move(arguments),
                                     .output_path = fmt::format("{}/{}.log", scratch_directory, name)}));
   if (!result.has_succeeded) {
     return make_error(ErrorCode::kFailedPrecondition, "{} failed: {}", program, result.output);
@@ -110,10 +116,11 @@ Result<> wait_until_unmounted(const RunContext& context, const std::string& vm_n
 }
 
 Result<> finish_guest(RunContext& context, const PlannedVm& vm) {
-  const bool is_stuck = context.record.lock()->stuck_vms().contains(vm.name);
-  if (const Result<> unmounted = is_stuck ? Result<>() : wait_until_unmounted(context, vm.name); !unmounted) {
+  const bool is_unresponsive = context.record.lock()->unresponsive_vms().contains(vm.name);
+  if (const Result<> unmounted = is_unresponsive ? Result<>() : wait_until_unmounted(context, vm.name);
+      !unmounted) {
     RETURN_IF_ERROR(context.cancellation.check_cancelled());
-    (*context.record.lock()->mutable_stuck_vms())[vm.name] = unmounted.error().message;
+    (*context.record.lock()->mutable_unresponsive_vms())[vm.name] = unmounted.error().message;
   }
   ASSIGN_OR_RETURN(const ConsoleVerdict verdict, read_verdict(context, vm.name));
   const auto record = context.record.lock();
@@ -160,6 +167,48 @@ Result<> run_for_each_guest(const RunContext& context, size_t thread_count,
 
 Result<std::string> unpack_qemu10(const Step& check_interrupt, const std::string& scratch_directory) {
   return run_setup_script(check_interrupt, "handoff-unpack-qemu10", scratch_directory);
+}
+
+Result<> enter_bridge_namespaces(const Step& check_interrupt, const std::string& bridge,
+                                 const std::string& scratch_directory) {
+  RETURN_IF_ERROR(run_setup_script(check_interrupt, "handoff-build-guest", scratch_directory));
+  RETURN_IF_ERROR(uring::check_system_call(unshare(CLONE_NEWNET | CLONE_NEWNS),
+                                           "create namespaces, which needs root, for bridge", bridge));
+  RETURN_IF_ERROR(uring::check_system_call(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr),
+                                           "stop the propagation of mounts under", "/"));
+  RETURN_IF_ERROR(run_setup_script(check_interrupt, "handoff-run-with-bridge", scratch_directory,
+                                   {"--in-namespaces", bridge, kPrivateBridgeAddress, "true"}));
+  return {};
+}
+
+Result<> start_guest_client(RunContext& context) {
+  const Fleet& fleet = context.scenario.fleet;
+  if (fleet.bridge.empty()) {
+    return {};
+  }
+  std::vector<std::string> names;
+  for (const PlannedVm& vm : context.plan.vms) {
+    if (vm.is_qemu) {
+      names.push_back(vm.name);
+    }
+  }
+  ASSIGN_OR_RETURN(context.guest_client, GuestClient::create(fleet.bridge, names, fleet.probe_interval));
+  context.guest_client->start();
+  return {};
+}
+
+void stop_guest_client(RunContext& context) {
+  if (!context.guest_client) {
+    return;
+  }
+  const auto record = context.record.lock();
+  for (auto& [name, timeline] : context.guest_client->stop()) {
+    if (timeline.samples().empty()) {
+      record->add_errors(
+          fmt::format("vm {} never answered on bridge {}", name, context.scenario.fleet.bridge));
+    }
+    (*record->mutable_qemu()->mutable_timelines())[name] = std::move(timeline);
+  }
 }
 
 Result<> import_qemu_guest(RunContext& context, const std::string& image_name,

@@ -3,8 +3,9 @@
 #include <set>
 
 #include "bench/run/record.pb.h"
+#include "tools/bench/run/guest_client.h"
 #include "tools/bench/run/plan.h"
-#include "tools/bench/run/testbed.h"
+#include "tools/bench/run/testbed/testbed.h"
 
 namespace handoff::bench {
 
@@ -33,6 +34,8 @@ struct RunContext {
   const client::ApiClient& client = testbed.get_client();
   // Set before any VM is created.
   std::string qemu_guest_directory{};
+  // Likewise. Null unless the Linux guests have a network.
+  std::unique_ptr<GuestClient> guest_client{};
   Synchronized<RunRecord> record{};
   // By Move::name.
   Synchronized<std::map<std::string, MoveActivity>> activities{};

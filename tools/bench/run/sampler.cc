@@ -2,7 +2,7 @@
 
 #include <condition_variable>
 
-#include "tools/bench/run/process_table.h"
+#include "tools/bench/run/testbed/process_table.h"
 
 namespace handoff::bench {
 namespace {
@@ -18,16 +18,28 @@ constexpr std::array kStorageCounters{"read_bytes", "device_written_bytes", "sta
                                       "appended_bytes", "relocated_bytes"};
 constexpr std::array kStorageGauges{"capacity_bytes", "used_bytes", "live_bytes"};
 
-// Adds current - previous to `total`, for each of the uint64 fields.
-void add_increases(Message& total, const Message& current, const Message& previous,
-                   std::span<const char* const> field_names) {
+// Adds the uint64 fields field_names of `values` to those of `total`.
+void add_fields(Message& total, const Message& values, std::span<const char* const> field_names) {
   const google::protobuf::Reflection& reflection = *total.GetReflection();
   for (const char* name : field_names) {
     const auto* field = total.GetDescriptor()->FindFieldByName(name);
-    const uint64_t value = reflection.GetUInt64(current, field);
-    const uint64_t increase = value - std::min(value, reflection.GetUInt64(previous, field));
-    reflection.SetUInt64(&total, field, reflection.GetUInt64(total, field) + increase);
+    reflection.SetUInt64(&total, field,
+                         reflection.GetUInt64(total, field) + reflection.GetUInt64(values, field));
   }
+}
+
+// Returns a message whose fields field_names are their increases since the previous call with `counters`.
+template <typename Values>
+Values record_counters(const Values& values, std::span<const char* const> field_names, uint64_t incarnation,
+                       std::map<std::string, ReportedCounter>& counters) {
+  const google::protobuf::Reflection& reflection = *Values::GetReflection();
+  Values increases;
+  for (const char* name : field_names) {
+    const auto* field = Values::descriptor()->FindFieldByName(name);
+    reflection.SetUInt64(&increases, field,
+                         counters[name].record_value(reflection.GetUInt64(values, field), incarnation));
+  }
+  return increases;
 }
 
 struct RoleTotals {
@@ -81,15 +93,11 @@ Result<> Sampler::sample_hosts(Sample& sample) {
   for (const std::string& name : context_.host_names) {
     const auto host = std::ranges::lower_bound(list.hosts(), name, {}, &v1::Host::name);
     wire::CacheStats increases;
-    if (host != list.hosts().end() && host->name() == name && host->state() == v1::NODE_STATE_UP) {
-      v1::Host& previous = hosts_.try_emplace(name, *host).first->second;
-      if (previous.incarnation() != host->incarnation()) {
-        previous.clear_cache();
-      }
-      add_increases(increases, host->cache(), previous.cache(), kCacheCounters);
-      add_increases(*sample.mutable_cache(), increases, wire::CacheStats(), kCacheCounters);
-      add_increases(*sample.mutable_cache(), host->cache(), wire::CacheStats(), kCacheGauges);
-      previous = *host;
+    if (host != list.hosts().end() && host->name() == name &&
+        (host->state() == v1::NODE_STATE_UP || host->state() == v1::NODE_STATE_UNHEALTHY)) {
+      increases = record_counters(host->cache(), kCacheCounters, host->incarnation(), host_counters_[name]);
+      add_fields(*sample.mutable_cache(), increases, kCacheCounters);
+      add_fields(*sample.mutable_cache(), host->cache(), kCacheGauges);
     }
     sample.add_host_hit_counts(increases.read_hit_count());
     sample.add_host_miss_counts(increases.read_miss_count());
@@ -104,18 +112,14 @@ Result<> Sampler::sample_storage(Sample& sample) {
       continue;
     }
     const wire::StorageStatus& status = server.status();
-    wire::StorageStatus& previous = servers_.try_emplace(server.name(), status).first->second;
-    // A report does not identify its process, so only a decrease shows a restart.
-    if (status.device_written_bytes() < previous.device_written_bytes() ||
-        status.read_bytes() < previous.read_bytes()) {
-      previous.Clear();
-    }
     wire::StorageStatus& total = *sample.mutable_storage();
-    add_increases(total, status, previous, kStorageCounters);
-    add_increases(total, status, wire::StorageStatus(), kStorageGauges);
+    add_fields(
+        total,
+        record_counters(status, kStorageCounters, status.incarnation(), server_counters_[server.name()]),
+        kStorageCounters);
+    add_fields(total, status, kStorageGauges);
     total.set_max_shard_extent_count(
         std::max(total.max_shard_extent_count(), status.max_shard_extent_count()));
-    previous = status;
   }
   return {};
 }

@@ -2,12 +2,13 @@
 
 #include <thread>
 
+#include "base/metrics/reported_counter.h"
 #include "protocol/limits.h"
 #include "tools/bench/run/run_context.h"
 
 namespace handoff::bench {
 
-// After this time, the controller's figures include an event on a node.
+// After this time, the controller's metrics include an event on a node.
 inline constexpr Duration kReportDelay = wire::kReportInterval + 100ms;
 
 // Adds a Sample and the processes' resource usage to the record every second, for as long as it exists.
@@ -27,9 +28,10 @@ class Sampler {
 
   RunContext& context_;
   std::mutex mutex_;
+  // The keys are the node's name and the field's name.
+  std::map<std::string, std::map<std::string, ReportedCounter>> host_counters_;
+  std::map<std::string, std::map<std::string, ReportedCounter>> server_counters_;
   // As of the previous sample.
-  std::map<std::string, v1::Host> hosts_;
-  std::map<std::string, wire::StorageStatus> servers_;
   std::map<pid_t, double> cpu_seconds_;
   TimePoint process_sample_time_;
   uint64_t stale_epoch_rejection_count_ = 0;

@@ -3,8 +3,8 @@
 #include <mutex>
 #include <thread>
 
-#include "common/units.h"
-#include "io/backoff.h"
+#include "base/common/units.h"
+#include "base/io/backoff.h"
 #include "tools/checker/parallel.h"
 
 namespace handoff::bench {

@@ -3,9 +3,9 @@
 #include <atomic>
 #include <functional>
 
-#include "client/wall_time.h"
-#include "common/clock.h"
-#include "common/result.h"
+#include "base/common/clock.h"
+#include "base/common/result.h"
+#include "cli/client/wall_time.h"
 
 namespace handoff::bench {
 

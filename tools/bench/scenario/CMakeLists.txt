@@ -1,1 +1,1 @@
-handoff_add_library(handoff_bench_scenario handoff_config handoff_cluster handoff_workload_driver)
+handoff_add_library(handoff_bench_scenario handoff_config handoff_cluster handoff_qemu_driver handoff_workload_driver)

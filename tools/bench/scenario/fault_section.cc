@@ -1,5 +1,5 @@
-#include "common/names.h"
-#include "common/units.h"
+#include "base/common/names.h"
+#include "base/common/units.h"
 #include "tools/bench/scenario/sections.h"
 
 namespace handoff::bench {

@@ -1,6 +1,7 @@
 #include <set>
 
-#include "common/sizes.h"
+#include "base/common/names.h"
+#include "base/common/sizes.h"
 #include "tools/bench/scenario/sections.h"
 
 namespace handoff::bench {
@@ -61,6 +62,7 @@ void parse_daemon_options(const config::Table& table, Fleet& fleet) {
   host.read_duration("max_dirty_age", {1ms, 24h});
   host.read_size("forwarding_threshold", {0, 16 * kTiB});
   host.read_duration("max_replica_wait", {1ms, 30s});
+  host.read_size("vm_memory", {});
   host.read_integer("max_vms", {0, UINT32_MAX});
 
   OptionReader storage(table, NodeRole::kStorage, fleet);
@@ -91,6 +93,11 @@ Fleet parse_fleet(const config::Table& table) {
   }
   fleet.use_tls = table.get_bool("tls", true);
   fleet.uses_qemu10 = table.get_bool("qemu10", false);
+  fleet.bridge = table.get_string("bridge", "");
+  if (const Result<> valid = validate_name("bridge", fleet.bridge); table.contains("bridge") && !valid) {
+    table.reject_key("bridge", valid.error().message);
+  }
+  fleet.probe_interval = table.get_duration("probe_interval", 5ms, {1ms, 1s});
   fleet.precopy_duration = table.get_duration("precopy_duration", 0s, kDurationRange);
   fleet.host_names = table.get_strings("host_names");
   const size_t distinct_count = std::set(fleet.host_names.begin(), fleet.host_names.end()).size();

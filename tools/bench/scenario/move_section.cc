@@ -1,6 +1,6 @@
 #include <set>
 
-#include "common/names.h"
+#include "base/common/names.h"
 #include "tools/bench/scenario/sections.h"
 
 namespace handoff::bench {
@@ -34,11 +34,17 @@ void parse_drain(const config::Table& table, Move& move) {
   if (move.should_reboot) {
     move.reboot_duration = table.get_duration("reboot_duration", 0s, kDurationRange);
   }
+  if (!move.should_reboot || move.wave_size == move.drained_hosts.size()) {
+    move.has_dry_run = table.get_bool("dry_run", false);
+  }
   const bool reuses_hosts = move.should_reboot || move.should_return || move.timing.repetition_count > 1 ||
                             move.wave_size < move.drained_hosts.size();
   move.should_uncordon = table.get_bool("uncordon", reuses_hosts);
   if (move.should_return && !move.should_uncordon) {
     table.reject_key("uncordon", "VMs cannot return to a cordoned host");
+  }
+  if (move.should_reboot && move.wave_size < move.drained_hosts.size() && !move.should_uncordon) {
+    table.reject_key("uncordon", "a rollout uncordons each host after its reboot");
   }
   v1::DrainRequest& request = move.request;
   request.set_max_per_source(table.get_integer("max_per_source", 0, {0, 1024}));
@@ -66,7 +72,6 @@ Move parse_move(const config::Table& table, const Scenario& scenario) {
   wire::MigrationOptions& options = *move.request.mutable_options();
   options.set_pause_deadline_ns(table.get_duration("pause_deadline", 0s, kDurationRange).count());
   options.set_converge_timeout_ns(table.get_duration("converge_timeout", 0s, kDurationRange).count());
-  options.set_needs_two_steps(table.get_bool("two_steps", scenario.needs_two_steps));
   if (move.drained_hosts.empty()) {
     options.set_max_bytes_per_second(table.get_bandwidth("max_bandwidth", 0));
     return move;

@@ -1,6 +1,6 @@
 #include "tools/bench/scenario/parser.h"
 
-#include "config/document.h"
+#include "base/config/document.h"
 #include "tools/bench/scenario/sections.h"
 
 namespace handoff::bench {
@@ -24,7 +24,8 @@ void parse_run(const config::Table& table, Scenario& scenario) {
   scenario.step_timeout = table.get_duration("step_timeout", 2min, {1s, kDurationRange.max});
   scenario.allows_io_errors = table.get_bool("allow_io_errors", false);
   scenario.has_cold_audit = table.get_bool("cold_audit", false);
-  scenario.needs_two_steps = table.get_bool("two_steps", false);
+  // Has no effect. Recorded scenarios set it to select the path of a QEMU guest, which is now the only one.
+  std::ignore = table.get_bool("two_steps", false);
   scenario.external_fault_duration = table.get_duration("external_fault_duration", 0s, kDurationRange);
 }
 
@@ -44,14 +45,14 @@ void parse_vm_classes(const config::Table& root, Scenario& scenario) {
   }
 }
 
-void parse_expectations(const config::Table& table, const FigureLookup& has_figure, Scenario& scenario) {
+void parse_expectations(const config::Table& table, const MetricLookup& has_metric, Scenario& scenario) {
   for (const std::string& path : table.get_keys()) {
     const config::Table bounds = table.get_table(path);
     const auto get_bound = [&](std::string_view key) {
       return bounds.contains(key) ? std::optional(bounds.get_number(key)) : std::nullopt;
     };
     const Expectation expectation{path, get_bound("min"), get_bound("max")};
-    if (!has_figure(scenario, path)) {
+    if (!has_metric(scenario, path)) {
       table.reject_key(path, "the result has no such number; write a quoted path such as \"pause_ms.p99\"");
     } else if (!expectation.min && !expectation.max) {
       table.reject_key(path, "an expectation needs min, max or both");
@@ -62,7 +63,7 @@ void parse_expectations(const config::Table& table, const FigureLookup& has_figu
 
 }  // namespace
 
-Result<Scenario> parse_scenario(std::string text, const std::string& path, const FigureLookup& has_figure) {
+Result<Scenario> parse_scenario(std::string text, const std::string& path, const MetricLookup& has_metric) {
   ASSIGN_OR_RETURN(const auto document, config::Document::parse_text(text, path));
   const config::Table root = document.get_root();
   Scenario scenario{.path = path, .text = std::move(text), .fleet = parse_fleet(root.get_table("fleet"))};
@@ -77,14 +78,14 @@ Result<Scenario> parse_scenario(std::string text, const std::string& path, const
   for (const config::Table& table : get_entries(root, "fault")) {
     scenario.faults.push_back(parse_fault(table, scenario));
   }
-  parse_expectations(root.get_table("expect"), has_figure, scenario);
+  parse_expectations(root.get_table("expect"), has_metric, scenario);
   RETURN_IF_ERROR(document.finish());
   return scenario;
 }
 
-Result<Scenario> load_scenario(const std::string& path, const FigureLookup& has_figure) {
+Result<Scenario> load_scenario(const std::string& path, const MetricLookup& has_metric) {
   ASSIGN_OR_RETURN(std::string text, config::read_text_file(path));
-  return parse_scenario(std::move(text), path, has_figure);
+  return parse_scenario(std::move(text), path, has_metric);
 }
 
 }  // namespace handoff::bench

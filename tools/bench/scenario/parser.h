@@ -7,10 +7,10 @@
 namespace handoff::bench {
 
 // Returns whether `path` names a number in the result of `scenario`.
-using FigureLookup = std::function<bool(const Scenario& scenario, const std::string& path)>;
+using MetricLookup = std::function<bool(const Scenario& scenario, const std::string& path)>;
 
 // Errors have the form "FILE:LINE: KEY: cause".
-Result<Scenario> parse_scenario(std::string text, const std::string& path, const FigureLookup& has_figure);
-Result<Scenario> load_scenario(const std::string& path, const FigureLookup& has_figure);
+Result<Scenario> parse_scenario(std::string text, const std::string& path, const MetricLookup& has_metric);
+Result<Scenario> load_scenario(const std::string& path, const MetricLookup& has_metric);
 
 }  // namespace handoff::bench

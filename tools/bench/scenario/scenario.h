@@ -1,9 +1,9 @@
 #pragma once
 
-// A validated scenario file. docs/scenarios.md describes the keys.
+// A validated scenario file. docs/reference/scenarios.md describes the keys.
 
 #include "api/migration.pb.h"
-#include "cluster/local_cluster.h"
+#include "cli/local_cluster/local_cluster.h"
 #include "protocol/vm.pb.h"
 
 namespace handoff::bench {
@@ -15,6 +15,10 @@ struct Fleet {
   bool use_tls = true;
   // Instead of the QEMU in PATH.
   bool uses_qemu10 = false;
+  // Connects the Linux guests to their network client. Empty if they have no network.
+  std::string bridge;
+  // Of the client's pings and the guests' heartbeats.
+  Duration probe_interval{};
   // The hosts to use on an existing cluster, by index. If empty, they are selected.
   std::vector<std::string> host_names;
   // By role name.
@@ -47,6 +51,8 @@ struct VmClass {
   std::vector<size_t> image_indexes;
   // Without the name, the seed and the image's hot set.
   wire::VmSpec spec;
+  // The RAM of each VM that is not zero.
+  uint64_t populated_memory_bytes = 0;
   // If absent, the VMs boot before the warm-up.
   std::optional<Duration> boot_time;
 
@@ -72,6 +78,7 @@ struct Move {
   // Empty means any host of the fleet.
   HostIndexes destinations;
   size_t wave_size = 0;
+  bool has_dry_run = false;
   bool should_reboot = false;
   Duration reboot_duration{};
   bool should_uncordon = false;
@@ -154,8 +161,6 @@ struct Scenario {
   bool allows_io_errors = false;
   // The audit also reads through restarted storage servers and empty host caches.
   bool has_cold_audit = false;
-  // The default of the moves, and for the migrations that faults start.
-  bool needs_two_steps = false;
   // Another tool injects faults for this long after the warm-up.
   Duration external_fault_duration{};
   std::vector<Image> images;

@@ -3,7 +3,7 @@
 // The parsers of a scenario's tables. They record errors in the table's document. `scenario` has the
 // tables that precede theirs in this file.
 
-#include "config/table.h"
+#include "base/config/table.h"
 #include "tools/bench/scenario/scenario.h"
 
 namespace handoff::bench {
@@ -13,7 +13,7 @@ inline constexpr config::Range<Duration> kDurationRange{0s, 24h};
 Fleet parse_fleet(const config::Table& table);
 Image parse_image(const config::Table& table, const Scenario& scenario);
 VmClass parse_vm_class(const config::Table& table, const Scenario& scenario);
-void parse_qemu_class(const config::Table& table, VmClass& vm_class);
+void parse_qemu_class(const config::Table& table, const Fleet& fleet, VmClass& vm_class);
 Move parse_move(const config::Table& table, const Scenario& scenario);
 // Also sets the hold phase of the move that the fault names.
 Fault parse_fault(const config::Table& table, Scenario& scenario);

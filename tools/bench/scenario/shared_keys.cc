@@ -1,8 +1,8 @@
 #include <boost/algorithm/string.hpp>
 #include <set>
 
-#include "common/names.h"
-#include "common/units.h"
+#include "base/common/names.h"
+#include "base/common/units.h"
 #include "tools/bench/scenario/sections.h"
 
 namespace handoff::bench {

@@ -1,19 +1,19 @@
-#include <bit>
+#include <fmt/format.h>
+
 #include <numeric>
 
-#include "common/names.h"
-#include "common/units.h"
-#include "hypervisor/workload/workload_spec.h"
+#include "base/common/names.h"
+#include "base/common/units.h"
+#include "host/hypervisor/workload/workload_settings.h"
+#include "host/hypervisor/workload/workload_spec.h"
 #include "protocol/limits.h"
 #include "tools/bench/scenario/sections.h"
 
 namespace handoff::bench {
 namespace {
 
-constexpr config::Range<double> kShareRange{0, 1};
 constexpr config::Range<double> kWeightRange{1e-9, 1e9};
 constexpr config::Range<uint64_t> kDiskSizeRange{kBlockSize, kMaxDiskSize};
-constexpr config::Range<uint64_t> kRequestSizeRange{kSectorSize, 1 * kMiB};
 
 uint64_t parse_aligned_size(const config::Table& table, std::string_view key,
                             std::optional<uint64_t> default_size) {
@@ -24,70 +24,56 @@ uint64_t parse_aligned_size(const config::Table& table, std::string_view key,
   return size;
 }
 
-uint64_t parse_nanoseconds(const config::Table& table, std::string_view key, uint64_t default_ns) {
-  return table.get_duration(key, Duration(default_ns), kDurationRange).count();
+// Returns the text of the workload setting for `key`.
+std::string read_setting(const config::Table& table, const std::string& key) {
+  std::vector<std::string> entries;
+  if (key == "sizes") {
+    const config::Table sizes = table.get_table(key);
+    for (const std::string& size : sizes.get_keys()) {
+      entries.push_back(size + ":" + sizes.get_scalar_text(size));
+    }
+  } else if (key == "aging") {
+    for (const config::Table& pass : table.get_tables(key)) {
+      entries.push_back(pass.get_scalar_text("size") + ":" +
+                        pass.get_scalar_text(pass.contains("stride") ? "stride" : "size"));
+    }
+  } else {
+    return table.get_scalar_text(key);
+  }
+  return fmt::to_string(fmt::join(entries, ","));
 }
 
-void parse_request_sizes(const config::Table& table, wire::WorkloadSpec& spec) {
-  if (table.contains("alignment")) {
-    spec.set_alignment_bytes(table.get_size("alignment", config::kRequired, kRequestSizeRange));
-    if (!std::has_single_bit(spec.alignment_bytes())) {
-      table.reject_key("alignment", fmt::format("{} is not a power of two", spec.alignment_bytes()));
-    }
-  }
-  spec.clear_sizes();
-  const config::Table sizes = table.get_table("sizes");
-  for (const std::string& key : sizes.get_keys()) {
-    const double weight = sizes.get_number(key, config::kRequired, kWeightRange);
-    const Result<uint64_t> size = config::check_range(parse_size(key), kRequestSizeRange, format_size);
-    if (!size || *size % kSectorSize != 0) {
-      sizes.reject_key(key, size ? "a request size must be a multiple of 512" : size.error().message);
+// Validates the setting by itself, so that an error has the line of its key.
+Result<> merge_setting(wire::WorkloadSpec& spec, std::string_view name, const std::string& text) {
+  wire::WorkloadSpec setting;
+  RETURN_IF_ERROR(workload::apply_setting(setting, name, text));
+  RETURN_IF_ERROR(workload::resolve_spec(setting));
+  return workload::apply_setting(spec, name, text);
+}
+
+void parse_workload(const config::Table& table, const Fleet& fleet, wire::VmSpec& vm_spec) {
+  wire::WorkloadSpec& spec = *vm_spec.mutable_workload();
+  spec.set_base_share(table.contains("images") ? 0.3 : 0);
+  spec.set_precopy_duration_ns(fleet.precopy_duration.count());
+  for (const std::string& key : table.get_keys()) {
+    const std::string name = key == "rate" ? "requests_per_second" : key == "aging" ? "aging_passes" : key;
+    // The run sets the seed, and the image its hot set.
+    if (!workload::is_setting_key(name) || name == "seed" || name.starts_with("base_hot_set")) {
       continue;
     }
-    wire::RequestSize& entry = *spec.add_sizes();
-    entry.set_bytes(*size);
-    entry.set_weight(weight);
+    if (const Result<> merged = merge_setting(spec, name, read_setting(table, key)); !merged) {
+      table.reject_key(key, merged.error().message);
+    }
   }
-}
-
-void parse_request_timing(const config::Table& table, wire::WorkloadSpec& spec) {
-  spec.set_requests_per_second(table.get_number("rate", spec.requests_per_second(), {0, 1e7}));
-  spec.set_burst_factor(table.get_number("burst_factor", spec.burst_factor(), {1, 1000}));
-  spec.set_burst_duration_ns(parse_nanoseconds(table, "burst_duration", spec.burst_duration_ns()));
-  spec.set_burst_period_ns(parse_nanoseconds(table, "burst_period", spec.burst_period_ns()));
-  spec.set_arrival_tick_ns(table.get_duration("arrival_tick", 0s, {0s, 1s}).count());
-  spec.set_queue_depth(table.get_integer("queue_depth", spec.queue_depth(), {1, 256}));
-  const bool never_flushes = table.is_string("flush_interval") &&
-                             strcasecmp(table.get_string("flush_interval").c_str(), "never") == 0;
-  spec.set_flush_interval_ns(
-      never_flushes ? 0 : parse_nanoseconds(table, "flush_interval", spec.flush_interval_ns()));
-}
-
-wire::WorkloadSpec parse_workload(const config::Table& table, const Fleet& fleet) {
-  wire::WorkloadSpec spec = *workload::resolve_spec({});
-  spec.set_working_set_bytes(table.get_size("working_set", spec.working_set_bytes(), kDiskSizeRange));
-  spec.set_spread_working_set(table.get_bool("spread_working_set", false));
-  spec.set_zipf_exponent(table.get_number("zipf_exponent", spec.zipf_exponent(), {0, 10}));
-  spec.set_sequential_share(table.get_number("sequential_share", spec.sequential_share(), kShareRange));
-  spec.set_read_share(table.get_number("read_share", spec.read_share(), kShareRange));
-  spec.set_discard_share(table.get_number("discard_share", spec.discard_share(), kShareRange));
-  spec.set_fua_share(table.get_number("fua_share", spec.fua_share(), kShareRange));
-  spec.set_base_share(table.get_number("base_share", table.contains("images") ? 0.3 : 0, kShareRange));
-  spec.set_base_write_share(table.get_number("base_write_share", spec.base_write_share(), kShareRange));
-  spec.set_initial_dirty_bytes(table.get_size("initial_dirty", 0, {0, kMaxDiskSize}));
-  spec.set_scatter_initial_dirty(table.get_bool("scatter_initial_dirty", false));
-  spec.set_precopy_duration_ns(parse_nanoseconds(table, "precopy_duration", fleet.precopy_duration.count()));
-  for (const config::Table& entry : table.get_tables("aging")) {
-    wire::AgingPass& pass = *spec.add_aging_passes();
-    pass.set_bytes(entry.get_size("size", config::kRequired, kRequestSizeRange));
-    pass.set_stride_bytes(entry.get_size("stride", pass.bytes(), kRequestSizeRange));
+  vm_spec.set_memory_bytes(table.get_size("memory", 0, {0, 1 * kTiB}));
+  if (const Result<> populated = workload::populate_memory(vm_spec); !populated) {
+    table.reject_key("populated_memory", populated.error().message);
   }
-  parse_request_sizes(table, spec);
-  parse_request_timing(table, spec);
-  if (const auto resolved = workload::resolve_spec(spec); !resolved) {
+  if (const auto resolved = workload::resolve_spec(spec)) {
+    spec = *resolved;
+  } else {
     table.reject_key("name", resolved.error().message);
   }
-  return spec;
 }
 
 void parse_disks(const config::Table& table, const Scenario& scenario, VmClass& vm_class) {
@@ -139,10 +125,11 @@ VmClass parse_vm_class(const config::Table& table, const Scenario& scenario) {
   if (table.get_enum<wire::VmSpec::DriverCase>(
           "driver", {{"workload", wire::VmSpec::kWorkload}, {"qemu", wire::VmSpec::kQemu}},
           wire::VmSpec::kWorkload) == wire::VmSpec::kQemu) {
-    parse_qemu_class(table, vm_class);
+    parse_qemu_class(table, scenario.fleet, vm_class);
     return vm_class;
   }
-  *vm_class.spec.mutable_workload() = parse_workload(table, scenario.fleet);
+  parse_workload(table, scenario.fleet, vm_class.spec);
+  vm_class.populated_memory_bytes = vm_class.spec.workload().populated_memory_bytes();
   parse_disks(table, scenario, vm_class);
   return vm_class;
 }

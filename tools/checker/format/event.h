@@ -1,6 +1,6 @@
 #pragma once
 
-// The history format, which docs/guests-and-checker.md specifies. Enumerator values are part of it.
+// The history format, which docs/reference/guests-and-checker.md specifies. Enumerator values are part of it.
 
 #include <string>
 #include <string_view>

@@ -1,1 +1,1 @@
-handoff_add_library(handoff_measurement handoff_checker handoff_common)
+handoff_add_library(handoff_measurement handoff_checker handoff_metrics)

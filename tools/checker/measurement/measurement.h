@@ -5,7 +5,7 @@
 
 #include <optional>
 
-#include "common/histogram.h"
+#include "base/metrics/histogram.h"
 #include "tools/checker/history.h"
 
 namespace handoff::checker {

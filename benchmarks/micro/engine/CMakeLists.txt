@@ -1,0 +1,1 @@
+handoff_add_test_program(engine_benchmark handoff_engine handoff_runtime handoff_production_guards)

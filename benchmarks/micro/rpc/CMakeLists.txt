@@ -1,0 +1,1 @@
+handoff_add_test_program(rpc_benchmark handoff_daemon handoff_rpc)

@@ -1,0 +1,1 @@
+handoff_add_test_program(stream_benchmark handoff_runtime)

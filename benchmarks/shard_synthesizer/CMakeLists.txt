@@ -1,0 +1,1 @@
+handoff_add_test_program(shard_synthesizer handoff_engine RocksDB::rocksdb-shared handoff_production_guards)

@@ -1,1 +1,0 @@
-handoff_add_library(handoff_attachment handoff_cache handoff_nbd handoff_replication)

@@ -1,0 +1,1 @@
+handoff_add_library(handoff_io handoff_memory handoff_metrics)

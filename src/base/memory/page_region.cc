@@ -1,0 +1,121 @@
+#include "base/memory/page_region.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <deque>
+#include <thread>
+
+#include "base/common/clock.h"
+#include "base/common/log.h"
+#include "base/common/sizes.h"
+
+namespace handoff {
+namespace {
+
+constexpr size_t kHugePageSize = 2 * kMiB;
+constexpr size_t kMaxLookaheadSize = 16 * kMiB;
+
+std::byte* map_pages(size_t size) {
+  void* pages =
+      mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  HANDOFF_CHECK(pages != MAP_FAILED, "out of memory: size={}", size);
+  return static_cast<std::byte*>(pages);
+}
+
+// One thread for all regions. Creating a thread maps its stack, which waits for any running population.
+class PopulationThread {
+ public:
+  // The instance is never destroyed, because a thread-local region can outlive static objects.
+  static PopulationThread& get_instance() {
+    static auto* const kInstance = new PopulationThread;
+    return *kInstance;
+  }
+
+  std::future<void> enqueue(std::packaged_task<void()> task) {
+    const std::lock_guard lock(mutex_);
+    task_added_.notify_one();
+    return tasks_.emplace_back(std::move(task)).get_future();
+  }
+
+ private:
+  PopulationThread() { std::thread(&PopulationThread::run_tasks, this).detach(); }
+
+  [[noreturn]] void run_tasks() {
+    while (true) {
+      std::unique_lock lock(mutex_);
+      task_added_.wait(lock, [this] { return !tasks_.empty(); });
+      std::packaged_task<void()> task = std::move(tasks_.front());
+      tasks_.pop_front();
+      lock.unlock();
+      task();
+    }
+  }
+
+  std::mutex mutex_;
+  std::condition_variable task_added_;
+  std::deque<std::packaged_task<void()>> tasks_;
+};
+
+}  // namespace
+
+PageRegion::PageRegion(size_t size) : size_(align_up(size, kBlockSize)), data_(map_pages(size_)) {
+  if (size_ > kHugePageSize) {
+    // If the kernel has no transparent huge pages, this fails and the pages are ordinary ones.
+    madvise(data_, size_ - kBlockSize, MADV_HUGEPAGE);
+  }
+}
+
+PageRegion::~PageRegion() {
+  if (population_.valid()) {
+    population_.wait();
+  }
+  munmap(data_, size_);
+}
+
+void PageRegion::populate_after(size_t used_size) {
+  const size_t lookahead_size = std::clamp(used_size / 4, kHugePageSize / 2, kMaxLookaheadSize);
+  if (populated_size_ < std::min(used_size + lookahead_size / 2, size_)) {
+    populate_range(used_size, used_size + lookahead_size);
+  }
+}
+
+void PageRegion::populate_range(size_t begin, size_t end) {
+  if (population_.valid() && population_.wait_for(0s) != std::future_status::ready) {
+    return;
+  }
+<<<<<<< released
+  const size_t begin = std::max(populated_size_, align_down(used_size, kBlockSize));
+  populated_size_ = std::min(align_up(used_size + lookahead_size, kHugePageSize), size_);
+  const auto populate = [data = data_, begin, end = populated_size_] {
+||||||| 3101ec1
+  const size_t begin = std::max(populated_size_, align_down(used_size, kBlockSize));
+  populated_size_ = std::min(align_up(used_size + lookahead_size, kHugePageSize), size_);
+  population_ = std::async(std::launch::async, [data = data_, begin, end = populated_size_] {
+=======
+  begin = std::max(populated_size_, align_down(begin, kBlockSize));
+  populated_size_ = std::clamp<size_t>(align_up(end, kHugePageSize), populated_size_, size_);
+  std::packaged_task<void()> task([data = data_, begin, limit = populated_size_] {
+>>>>>>> f59c5a9
+    // In steps, because each call blocks the process's calls of mmap. A failure leaves the faults to the
+    // user.
+    for (size_t offset = begin; offset < limit; offset += kHugePageSize) {
+      madvise(data + offset, std::min(kHugePageSize, limit - offset), MADV_POPULATE_WRITE);
+    }
+<<<<<<< released
+  };
+  try {
+    population_ = std::async(std::launch::async, populate);
+  } catch (const std::system_error& error) {
+    log_debug("pages are left to fault at their first use: error={}", error.what());
+  }
+||||||| 3101ec1
+  });
+=======
+  });
+  population_ = PopulationThread::get_instance().enqueue(std::move(task));
+>>>>>>> f59c5a9
+}
+
+}  // namespace handoff

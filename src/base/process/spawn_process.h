@@ -1,0 +1,14 @@
+#pragma once
+
+#include "base/process/subprocess.h"
+
+namespace handoff::uring {
+
+// Returns the PID of a child that has executed the program. The caller must reap it.
+// With die_with_parent, the child is killed when the calling thread ends.
+Result<pid_t> spawn_process(const SubprocessOptions& options);
+
+// Returns the path of `name` in the directory of the running program.
+Result<std::string> get_sibling_program_path(const std::string& name);
+
+}  // namespace handoff::uring

@@ -1,0 +1,1 @@
+handoff_add_library(handoff_runtime handoff_process handoff_security)

@@ -1,0 +1,1 @@
+handoff_add_library(handoff_uring handoff_io PkgConfig::uring)

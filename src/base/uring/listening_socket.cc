@@ -1,0 +1,93 @@
+#include "base/uring/listening_socket.h"
+
+#include <sys/stat.h>
+
+#include <system_error>
+
+#include "base/common/log.h"
+#include "base/uring/system_call.h"
+
+namespace handoff::uring {
+namespace {
+
+constexpr int kUnixSendBufferSize = 1 << 20;
+constexpr Duration kAcceptRetryInterval = 50ms;
+
+std::optional<ino_t> get_socket_file_inode(const SocketAddress& address) {
+  struct stat status{};
+  if (!address.is_unix() || lstat(address.get_unix_path(), &status) != 0 || !S_ISSOCK(status.st_mode)) {
+    return std::nullopt;
+  }
+  return status.st_ino;
+}
+
+Result<> remove_stale_socket_file(const SocketAddress& address) {
+  if (!get_socket_file_inode(address)) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const SharedDescriptor probe, create_socket(address, SOCK_NONBLOCK));
+  if (connect(probe->get(), address.as_sockaddr(), address.length) == 0 || errno != ECONNREFUSED) {
+    return {};
+  }
+  return check_system_call(unlink(address.get_unix_path()), "remove stale socket", address.get_unix_path());
+}
+
+}  // namespace
+
+Result<std::shared_ptr<ListeningSocket>> ListeningSocket::create(const SocketAddress& address) {
+  const std::string text = address.to_string();
+  ASSIGN_OR_RETURN(SharedDescriptor descriptor, create_socket(address, SOCK_NONBLOCK));
+  const int number = descriptor->get();
+  if (address.is_unix()) {
+    RETURN_IF_ERROR(remove_stale_socket_file(address));
+    // bind creates the file with the mode of the socket, so it is never accessible to other users.
+    RETURN_IF_ERROR(check_system_call(fchmod(number, S_IRUSR | S_IWUSR), "fchmod", text));
+  }
+  RETURN_IF_ERROR(check_system_call(bind(number, address.as_sockaddr(), address.length), "bind", text));
+  RETURN_IF_ERROR(check_system_call(listen(number, SOMAXCONN), "listen on", text));
+  SocketAddress bound;
+  RETURN_IF_ERROR(
+      check_system_call(getsockname(number, bound.as_sockaddr(), &bound.length), "getsockname", text));
+  return std::shared_ptr<ListeningSocket>(new ListeningSocket(std::move(descriptor), bound));
+}
+
+ListeningSocket::ListeningSocket(SharedDescriptor descriptor, const SocketAddress& address)
+    : descriptor_(std::move(descriptor)),
+      address_(address),
+      socket_file_inode_(get_socket_file_inode(address)) {}
+
+ListeningSocket::~ListeningSocket() {
+  if (socket_file_inode_ && socket_file_inode_ == get_socket_file_inode(address_)) {
+    unlink(address_.get_unix_path());
+  }
+  // A cancelled poll keeps the descriptor open until its completion arrives.
+  shutdown(descriptor_->get(), SHUT_RDWR);
+}
+
+// Polls and then calls accept4, because a cancelled IORING_OP_ACCEPT may already have taken a connection.
+Task<ConnectedSocket> ListeningSocket::accept(Ring& ring) const {
+  bool has_logged_failure = false;
+  while (true) {
+    co_await ring.wait_until_readable(descriptor_);
+    SocketAddress peer;
+    const int number = accept4(descriptor_->get(), peer.as_sockaddr(), &peer.length, SOCK_CLOEXEC);
+    const int error_number = errno;
+    if (number >= 0) {
+      if (peer.is_unix()) {
+        // Unlike TCP's, this buffer does not grow by itself. The kernel reduces a size above its limit.
+        setsockopt(number, SOL_SOCKET, SO_SNDBUF, &kUnixSendBufferSize, sizeof(kUnixSendBufferSize));
+      }
+      co_return {std::make_shared<Descriptor>(number), peer.is_unix() ? get_address() : peer.to_string()};
+    }
+    if (error_number == EAGAIN || error_number == ECONNABORTED) {
+      continue;
+    }
+    if (!std::exchange(has_logged_failure, true)) {
+      log_warning("accept failed and is retried: address={} error={}", get_address(),
+                  std::generic_category().message(error_number));
+    }
+    co_await sleep_for(kAcceptRetryInterval);
+  }
+}
+
+}  // namespace handoff::uring

@@ -1,2 +1,0 @@
-find_package(absl REQUIRED)
-handoff_add_library(handoff_cache handoff_protocol absl::btree)

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <type_traits>
+
+#include "cli/client/client_config.h"
+#include "cli/client/methods.h"
+
+namespace grpc {
+class Channel;
+class ClientContext;
+class CompletionQueue;
+}  // namespace grpc
+
+namespace handoff::client {
+
+// A blocking, thread-safe client of the controllers' API.
+//
+// Each call first finds the leader with a request that has no effect, so a standby or an unreachable
+// controller never makes its outcome uncertain. If the leader or the connection then fails during a
+// change, it repeats the call with the same command ID. A change whose outcome stays unknown fails with
+// kPending.
+class ApiClient {
+ public:
+  // Its error ends a call. A change that was already sent is then pending.
+  using InterruptCheck = std::function<Result<>()>;
+
+  // Reads the TLS files, and does not connect yet.
+  static Result<std::unique_ptr<ApiClient>> create(const ClientConfig& config);
+
+  template <typename Request, typename Response>
+  Result<Response> call(
+      const Method<Request, Response>& method, const std::type_identity_t<Request>& request = {},
+      std::optional<Duration> timeout = std::nullopt,
+      const InterruptCheck& check_interrupt = [] { return Result<>(); }) const {
+    Response response;
+    RETURN_IF_ERROR(call_leader({method.name, method.retry, timeout.value_or(method.timeout)}, request,
+                                response, check_interrupt));
+    return response;
+  }
+
+  // Returns the concatenation of all pages.
+  template <typename Request, typename Response>
+  Result<Response> list_all(const Method<Request, Response>& method,
+                            std::type_identity_t<Request> request = {}) const {
+    Response list;
+    do {
+      ASSIGN_OR_RETURN(Response page, call(method, request));
+      request.set_page_token(std::exchange(*page.mutable_next_page_token(), ""));
+      list.MergeFrom(page);
+    } while (!request.page_token().empty());
+    return list;
+  }
+
+  // Returns the leader's channel, for streaming calls. kUnavailable after the failover timeout.
+  // *command_id, if given, becomes an unused ID, or 0 if the controller has version 0.2.
+  Result<std::shared_ptr<grpc::Channel>> find_leader(uint64_t* command_id = nullptr) const;
+  // Fails if `leader` does not answer as the leader, and another controller does.
+  Result<> check_is_not_replaced(const std::shared_ptr<grpc::Channel>& leader) const;
+
+ private:
+  explicit ApiClient(ClientConfig config) : config_(std::move(config)) {}
+
+  Result<> call_leader(const MethodProperties& method, const google::protobuf::Message& request,
+                       google::protobuf::Message& response, const InterruptCheck& check_interrupt) const;
+  // Sets command_id if it is 0 and the controller records the method's calls.
+  Result<> attempt_call(const MethodProperties& method, const google::protobuf::Message& request,
+                        google::protobuf::Message& response, const InterruptCheck& check_interrupt,
+                        uint64_t& command_id) const;
+  bool has_ended_without_success(uint64_t command_id) const;
+
+  const ClientConfig config_;
+  std::vector<std::shared_ptr<grpc::Channel>> channels_;
+  mutable std::atomic<size_t> leader_index_ = 0;
+};
+
+// Whether the failed call may have taken effect, or may succeed when it is repeated.
+inline bool is_undecided(const Error& error) {
+  return is_transient(error) || error.code == ErrorCode::kPending;
+}
+
+// Fails with kUnavailable if `host`, a result of GetHost, lacks a fresh status through no fault of the host.
+Result<> check_host_was_asked(const v1::Host& host);
+
+// Does nothing for the ID 0.
+void add_command_id(grpc::ClientContext& context, uint64_t command_id);
+// For a change whose answer was lost. Without a command ID, only its repetition shows the outcome.
+Failure make_unknown_outcome_error(std::string_view method_name, uint64_t command_id, const Error& cause);
+
+// Waits for the only operation on `queue`, and returns whether gRPC completed it successfully. Calls
+// check_progress once a second meanwhile. If that fails, it cancels the call and returns the error.
+Result<bool> wait_for_completion(grpc::ClientContext& context, grpc::CompletionQueue& queue,
+                                 const std::function<Result<>()>& check_progress);
+
+v1::NameRequest make_name_request(const std::string& name);
+v1::OperationRequest make_operation_request(uint64_t id, Duration wait_duration = 0s);
+
+}  // namespace handoff::client

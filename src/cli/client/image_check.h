@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/process/subprocess.h"
+#include "cli/client/image_source.h"
+
+namespace handoff::client {
+
+// QEMU gets the descriptor that was checked instead of a path, which it would parse and could race with.
+struct QemuImage {
+  std::string format;
+  int descriptor = -1;
+
+  // Starts `arguments` with the image as the last argument.
+  Result<std::unique_ptr<Subprocess>> start_program(std::vector<std::string> arguments,
+                                                    const std::string& output_path) const;
+};
+
+// Fails if the image is inconsistent or truncated. QEMU opens such an image for reading, and returns zeros or
+// metadata in place of its data. `file` reads the image's undecoded bytes.
+// Precondition: QEMU has accepted the header.
+Task<Result<>> check_image(QemuImage image, ImageSource& file, std::string scratch_directory);
+
+}  // namespace handoff::client

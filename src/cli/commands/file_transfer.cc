@@ -1,0 +1,147 @@
+#include "cli/commands/file_transfer.h"
+
+#include <charconv>
+
+#include "base/common/units.h"
+#include "cli/client/image_format.h"
+#include "cli/framework/interrupt.h"
+#include "cli/framework/progress_display.h"
+
+namespace handoff::cli {
+namespace {
+
+client::TransferCallback make_progress_callback(ProgressDisplay& display, const std::string& activity) {
+  catch_interrupts();
+  return [&display, activity](const client::TransferProgress& progress) {
+    display.update_status(
+        fmt::format("{}: {}% of {}, {} of data", activity, progress.offset * 100 / progress.size,
+                    format_size(progress.size), format_size(progress.data_bytes)),
+        {format_progress_bar(progress.offset, progress.size)});
+    return check_interrupt();
+  };
+}
+
+Result<Output> import_image(Invocation& invocation) {
+  ASSIGN_OR_RETURN(const client::ApiClient* const client, invocation.get_client());
+  const std::string name = invocation.get_string("NAME");
+  ProgressDisplay display;
+  const client::ImportOptions options{
+      .name = name,
+      .path = invocation.get_string("FILE"),
+      .format = invocation.get_string("--format"),
+      .report_progress = make_progress_callback(display, "importing " + name)};
+  ASSIGN_OR_RETURN(const v1::Image image, client::import_image(*client, options));
+  return Output(image);
+}
+
+<<<<<<< released
+Parameters make_export_parameters(Parameter source) {
+  return {std::move(source),
+          {"FILE", kPathType, "Output file; it appears only when complete", Arity::kRequired},
+          {"--force", kFlagType, "Replace FILE if it exists"}};
+}
+
+||||||| 3101ec1
+=======
+Result<Output> create_image(Invocation& invocation) {
+  ASSIGN_OR_RETURN(const client::ApiClient* const client, invocation.get_client());
+  v1::CreateImageRequest request;
+  request.set_name(invocation.get_string("NAME"));
+  request.set_disk(invocation.get_string("--disk"));
+  ProgressDisplay display;
+  ASSIGN_OR_RETURN(
+      const v1::Image image,
+      client::create_image(*client, request, make_progress_callback(display, "copying " + request.disk())));
+  return Output(image);
+}
+
+>>>>>>> f59c5a9
+Result<Output> export_volume(client::VolumeKind kind, Invocation& invocation) {
+  ASSIGN_OR_RETURN(const client::ApiClient* const client, invocation.get_client());
+  const bool has_volume_id = kind == client::VolumeKind::kVolumeId;
+  const std::string name = invocation.get_string(has_volume_id ? "--volume-id" : "NAME");
+  ProgressDisplay display;
+  const client::ExportOptions options{
+      .kind = kind,
+      .name = name,
+      .volume_id = has_volume_id ? *parse_volume_id(name) : 0,
+      .accepts_data_loss = has_volume_id && invocation.has_argument("--accept-data-loss"),
+      .path = invocation.get_string("FILE"),
+      .may_overwrite = invocation.has_argument("--force"),
+      .report_progress = make_progress_callback(display, "exporting " + name)};
+  const Result<client::TransferProgress> result = client::export_volume(*client, options);
+  if (!result && result.error().code == ErrorCode::kAlreadyExists) {
+    return make_error(ErrorCode::kAlreadyExists, "{}; --force replaces it", result.error().message);
+  }
+  RETURN_IF_ERROR(result);
+  return Output()
+      .set_field(has_volume_id ? "volume_id" : "name", name)
+      .set_field("file", options.path)
+      .set_field("size", result->size)
+      .set_field("data_bytes", result->data_bytes);
+}
+
+}  // namespace
+
+Result<uint64_t> parse_volume_id(const std::string& text) {
+  constexpr size_t kDigitCount = 16;
+  uint64_t volume_id = 0;
+  const char* const end = text.data() + text.size();
+  if (text.size() != kDigitCount || std::from_chars(text.data(), end, volume_id, 16).ptr != end) {
+    return make_error(ErrorCode::kInvalidArgument, "a volume ID has {} hexadecimal digits", kDigitCount);
+  }
+  return volume_id;
+}
+
+Command make_import_command() {
+  return {.verb = "import",
+          .help = "Copy a file into storage as an immutable base image",
+          .parameters = {make_name_parameter("image"),
+                         {"FILE", kPathType, "Regular file or block device", Arity::kRequired},
+                         {"--format", make_choice_type(client::list_image_formats()),
+                          "Format of FILE (default: by its extension, or else raw)"}},
+          .examples = {"debian-12 debian-12.qcow2", "backup /dev/vg0/root --format raw"},
+          .run = import_image,
+          .notes =
+              "Holes and zero blocks use no space. An image that is damaged, is in use or refers to other\n"
+              "files is refused. So is, without --format, one whose signature contradicts its name."};
+}
+
+Command make_image_create_command() {
+  return {
+      .verb = "create",
+      .help = "Copy a detached disk into an immutable base image",
+      .parameters = {make_name_parameter("image"),
+                     {"--disk", kNameType, "A detached disk, or a disk of a stopped VM", Arity::kRequired}},
+      .examples = {"web-template --disk web-root"},
+      .run = create_image,
+      .notes =
+          "The image depends on neither the disk nor its base. The copy fails if the disk is "
+          "attached\nmeanwhile."};
+}
+
+Command make_export_command(const ObjectKind& object_kind, client::VolumeKind volume_kind) {
+  return {.verb = "export",
+          .help = "Write the contents to a sparse raw file",
+          .parameters = make_export_parameters(make_name_parameter(object_kind.noun)),
+          .examples = {fmt::format("{0} {0}.raw", object_kind.example_key)},
+          .run = std::bind_front(export_volume, volume_kind),
+          .notes =
+              volume_kind == client::VolumeKind::kDisk
+                  ? "It has every flushed write of an attached disk, and fails if the disk changes meanwhile."
+                  : ""};
+}
+
+Command make_volume_export_command() {
+  return {.verb = "export",
+          .help = "Write a disk or an image to a sparse raw file, also if the catalog lacks its record",
+          .parameters = concatenate_parameters(
+              make_export_parameters({"--volume-id", make_value_type("ID", parse_volume_id),
+                                      "From 'storage list-unrecorded' or 'catalog show'", Arity::kRequired}),
+              {{"--accept-data-loss", kFlagType, "Export what remains of logs without a quorum"}}),
+          .examples = {"--volume-id 3f9c2a51d07be864 saved.raw"},
+          .run = std::bind_front(export_volume, client::VolumeKind::kVolumeId),
+          .notes = "It fails if the volume changes meanwhile."};
+}
+
+}  // namespace handoff::cli

@@ -1,0 +1,1 @@
+handoff_add_library(handoff_rollout handoff_client handoff_process)

@@ -1,0 +1,18 @@
+#pragma once
+
+// A host's way from the end of its drain to its return to service.
+
+#include "cli/rollout/step.h"
+
+namespace handoff::rollout {
+
+// Whether this process can see the processes of the host's command.
+bool is_command_local(const v1::RolloutHost& host);
+
+// Makes an empty host `executing`, if its command may start. A later step starts it, from the stored record.
+Result<> prepare_command(RolloutStep& step, v1::RolloutHost& host);
+// The host leaves `executing` only when no process of its command remains, or the command has succeeded.
+Result<> advance_command(RolloutStep& step, v1::RolloutHost& host);
+Result<> poll_health(RolloutStep& step, v1::RolloutHost& host);
+
+}  // namespace handoff::rollout

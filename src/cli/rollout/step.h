@@ -1,0 +1,112 @@
+#pragma once
+
+// What the files that advance a rollout's hosts have in common.
+
+#include <set>
+
+#include "api/rollout_state.h"
+#include "base/common/identifiers.h"
+#include "cli/client/api_client.h"
+#include "cli/rollout/host_command.h"
+
+namespace handoff::rollout {
+
+// The interval between the repetitions of a costly check.
+inline constexpr Duration kPollInterval = 1s;
+
+// What a runner has observed of a host since the host entered its stored state. A successor starts without
+// it, and so restarts the timeouts and the soak. The durations are sums of RolloutStep::elapsed_duration.
+struct HostObservation {
+  uint32_t attempt_count = 0;
+  v1::RolloutHostState state = v1::ROLLOUT_HOST_STATE_PENDING;
+  Duration state_duration = 0s;
+  // The value of state_duration from which a costly check is repeated.
+  Duration next_poll_duration = 0s;
+  // How long the host has been unhealthy, or has waited for a quorum.
+  Duration fault_duration = 0s;
+
+  // While draining: another host of the rollout has been out of service meanwhile.
+  bool has_shared_capacity = false;
+
+  // While executing or waiting for health.
+  std::optional<HostCommand> command;
+  std::optional<HostCommand> health_command;
+  // Host.incarnation when this runner started the health command, until it has read the result.
+  std::optional<Incarnation> health_incarnation;
+
+  // While soaking.
+  Duration soak_duration = 0s;
+  bool is_soak_advancing = false;
+  bool has_run_vm = false;
+  // As of the last poll.
+  bool is_running_vm = false;
+  bool has_received_vm = false;
+  // The part of soak_duration in which the host ran a VM.
+  Duration tested_duration = 0s;
+  // How long soak_duration has not advanced.
+  Duration stall_duration = 0s;
+  MigrationId migration_id;
+  // One for each attempt to move a VM to the host that is active or has failed.
+  std::vector<v1::Vm> offered_vms;
+
+  // Returns true at most once for each `interval`.
+  bool take_poll(Duration interval = kPollInterval) {
+    if (state_duration < next_poll_duration) {
+      return false;
+    }
+    next_poll_duration = state_duration + interval;
+    return true;
+  }
+};
+
+// What a runner keeps between its steps.
+struct Observations {
+  std::map<std::string, HostObservation> hosts;
+  // Until then, the reason for not admitting a host is assumed to hold.
+  std::chrono::steady_clock::time_point next_admission_time;
+};
+
+struct ResolvedMachine {
+  // The name in a node's address, and the IP addresses that it resolves to here.
+  std::set<std::string> names;
+  // That name, if it resolves to a loopback address such as Debian's 127.0.1.1, and so means this machine.
+  std::string own_name;
+  std::string lookup_error;
+};
+
+// One pass over the hosts. The results of its queries are shared by all hosts.
+struct RolloutStep {
+  const client::ApiClient& client;
+  const std::string& output_directory;
+  v1::Rollout& rollout;
+  Observations& observations;
+  // The time since the previous step, on a monotonic clock, without outages of the controller.
+  Duration elapsed_duration;
+
+  // A host that was deleted appears as down.
+  std::map<std::string, v1::Host> reported_hosts;
+  ProcessTable processes;
+  std::optional<v1::ClusterStatus> cluster_status;
+  std::optional<v1::VmList> vms;
+  std::optional<v1::StorageServerList> storage_servers;
+  // By HOST:PORT.
+  std::map<std::string, ResolvedMachine> resolved_machines;
+
+  HostObservation& get_observation(const v1::RolloutHost& host) { return observations.hosts[host.name()]; }
+  Result<const v1::ClusterStatus*> fetch_cluster_status();
+  Result<const v1::VmList*> fetch_vms();
+  Result<const v1::StorageServerList*> fetch_storage_servers();
+  // Asks the host itself.
+  Result<v1::Host> fetch_host(const v1::RolloutHost& host) const;
+};
+
+void end_attempt(v1::RolloutHost& host, v1::RolloutHostState state, const std::string& reason);
+void fail_host(v1::RolloutHost& host, const std::string& reason);
+void fail_retry(v1::RolloutHost& host, const std::string& reason);
+// Ends an attempt whose command has not run. A host that had failed before does not return to service.
+void abandon_attempt(v1::RolloutHost& host, v1::RolloutHostState state, const std::string& reason);
+
+// Returns why a host's report is not that of a healthy host, or an empty string.
+std::string describe_unhealthy_host(const v1::Host& host);
+
+}  // namespace handoff::rollout

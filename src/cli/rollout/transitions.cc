@@ -1,0 +1,189 @@
+#include "cli/rollout/transitions.h"
+
+#include "cli/client/drain_format.h"
+#include "cli/rollout/admission.h"
+#include "cli/rollout/execution.h"
+#include "cli/rollout/quorum_check.h"
+#include "cli/rollout/record.h"
+#include "cli/rollout/soak.h"
+
+namespace handoff::rollout {
+namespace {
+
+<<<<<<< released
+// Returns whether a drain may start. Otherwise it records the cause in `host`. The admission can be old, and
+// that of a retry does not check storage.
+Result<bool> check_drain_start(RolloutStep& step, v1::RolloutHost& host) {
+  if (const std::string reason = find_stop_reason(step.rollout); !reason.empty()) {
+    abandon_attempt(host, v1::ROLLOUT_HOST_STATE_PENDING, reason);
+    return false;
+  }
+  ASSIGN_OR_RETURN(*host.mutable_reason(),
+                   step.rollout.is_paused() ? "the rollout is paused" : find_storage_risk(step));
+  return host.reason().empty();
+}
+
+||||||| 3101ec1
+=======
+// A VM stays on a host that is done, or that the rollout does not cover. On a pending host it moves again,
+// and the later that is, the more likely a done host has capacity for it.
+void add_destination_preferences(const RolloutStep& step, v1::DrainRequest& request) {
+  std::map<std::string, v1::RolloutHostState> states;
+  for (const v1::RolloutHost& host : step.rollout.hosts()) {
+    states[host.name()] = host.state();
+  }
+  // The operator's own preferences take precedence over hosts that the rollout does not cover.
+  const bool prefers_uncovered_hosts = request.preferred_destinations().empty();
+  for (const auto& [name, host] : step.reported_hosts) {
+    // A host that was deleted has an entry without a name.
+    if (!host.name().empty() &&
+        (states.contains(name) ? states.at(name) == v1::ROLLOUT_HOST_STATE_DONE : prefers_uncovered_hosts)) {
+      request.add_preferred_destinations(name);
+    }
+  }
+  for (const int index : list_pending_indexes(step.rollout)) {
+    const auto host = step.reported_hosts.find(step.rollout.hosts(index).name());
+    if (host != step.reported_hosts.end() && !host->second.name().empty()) {
+      request.add_avoided_destinations(host->first);
+    }
+  }
+}
+
+>>>>>>> f59c5a9
+// Each host has its own drain, which ends, fails and is cancelled independently.
+Result<> start_drain(RolloutStep& step, v1::RolloutHost& host) {
+  ASSIGN_OR_RETURN(const bool may_start, check_drain_start(step, host));
+  if (!may_start) {
+    return {};
+  }
+  v1::DrainRequest request = step.rollout.drain_options();
+  request.add_hosts(host.name());
+  request.set_rollout(step.rollout.name());
+  add_destination_preferences(step, request);
+  const Result<v1::Drain> drain = step.client.call(client::kStartDrain, request);
+  if (!drain &&
+      (drain.error().code == ErrorCode::kFailedPrecondition || drain.error().code == ErrorCode::kNotFound)) {
+    // Another drain has the host, and the operator's cordon keeps it out of service. Or it was deleted.
+    abandon_attempt(host, v1::ROLLOUT_HOST_STATE_BLOCKED, drain.error().message);
+    return {};
+  }
+  RETURN_IF_ERROR(drain);
+  host.set_drain_id(drain->id());
+  return {};
+}
+
+Result<> poll_drain(RolloutStep& step, v1::RolloutHost& host) {
+  const v1::OperationRequest request = client::make_operation_request(host.drain_id());
+  const Result<v1::Drain> drain = step.client.call(client::kGetDrain, request);
+  // After a lossy recovery of the catalog, the ID may belong to another drain.
+  if (drain ? drain->hosts_size() != 1 || drain->hosts(0).name() != host.name()
+            : drain.error().code == ErrorCode::kNotFound) {
+    host.clear_drain_id();
+    return {};
+  }
+  RETURN_IF_ERROR(drain);
+  HostObservation& observation = step.get_observation(host);
+  observation.has_shared_capacity |= std::ranges::count_if(step.rollout.hosts(), is_out_of_service) > 1;
+  const std::string stop_reason = find_stop_reason(step.rollout);
+  const std::string blocker = client::format_first_blocker(drain->hosts(0));
+<<<<<<< released
+  // A drain that the operator has started or joined outlives the rollout.
+  const bool is_own_drain = drain->request().rollout() == step.rollout.name();
+  if (drain->end_time_ns() == 0 && (is_own_drain || stop_reason.empty())) {
+    host.set_reason(fmt::format("{} of {} VMs remain{}{}", drain->remaining_vm_count(),
+                                drain->vm_count_at_start(), blocker.empty() ? "" : "; ", blocker));
+||||||| 3101ec1
+  if (drain->end_time_ns() == 0) {
+    host.set_reason(fmt::format("{} of {} VMs remain{}{}", drain->remaining_vm_count(),
+                                drain->vm_count_at_start(), blocker.empty() ? "" : "; ", blocker));
+=======
+  if (drain->end_time_ns() == 0) {
+    host.set_reason(fmt::format("{} of {} VMs remain{}{}{}", drain->remaining_vm_count(),
+                                drain->vm_count_at_start(), client::format_time_left(*drain),
+                                blocker.empty() ? "" : "; ", blocker));
+>>>>>>> f59c5a9
+    if (!stop_reason.empty()) {
+      RETURN_IF_ERROR(step.client.call(client::kCancelDrain, request));
+    }
+    return {};
+  }
+  if (drain->hosts(0).is_safe_to_reboot() || !stop_reason.empty()) {
+    return prepare_command(step, host);
+  }
+  const bool should_defer = drain->state() == v1::DRAIN_STATE_INCOMPLETE &&
+                            has_only_vm_blockers(drain->hosts(0)) && observation.has_shared_capacity &&
+                            !host.is_deferred();
+  host.set_is_deferred(should_defer);
+  abandon_attempt(host, should_defer ? v1::ROLLOUT_HOST_STATE_PENDING : v1::ROLLOUT_HOST_STATE_BLOCKED,
+                  blocker);
+  return {};
+}
+
+Result<> advance_patched_host(RolloutStep& step, v1::RolloutHost& host) {
+  switch (host.state()) {
+    case v1::ROLLOUT_HOST_STATE_WAITING_FOR_HEALTH:
+      return poll_health(step, host);
+    case v1::ROLLOUT_HOST_STATE_SOAKING:
+      return poll_soak(step, host);
+    case v1::ROLLOUT_HOST_STATE_DONE:
+    case v1::ROLLOUT_HOST_STATE_UNHEALTHY:
+      return monitor_done_host(step, host);
+    default:
+      return {};
+  }
+}
+
+Result<> advance_unpatched_host(RolloutStep& step, v1::RolloutHost& host) {
+  switch (host.state()) {
+    case v1::ROLLOUT_HOST_STATE_DRAINING:
+      return host.drain_id() == 0 ? start_drain(step, host) : poll_drain(step, host);
+    case v1::ROLLOUT_HOST_STATE_EXECUTING:
+      return advance_command(step, host);
+    default:
+      return {};
+  }
+}
+
+// A permanent error fails only its host.
+Result<> apply_to_hosts(RolloutStep& step, Result<> (*apply)(RolloutStep&, v1::RolloutHost&)) {
+  for (v1::RolloutHost& host : *step.rollout.mutable_hosts()) {
+    if (Result<> result = apply(step, host); !result) {
+      if (client::is_undecided(result.error())) {
+        return result;
+      }
+      fail_host(host, result.error().message);
+    }
+  }
+  return {};
+}
+
+void update_observation(RolloutStep& step, const v1::RolloutHost& host) {
+  HostObservation& observation = step.get_observation(host);
+  if (observation.attempt_count == host.attempt_count() && observation.state == host.state()) {
+    observation.state_duration += step.elapsed_duration;
+  } else {
+    observation = {.attempt_count = host.attempt_count(), .state = host.state()};
+  }
+}
+
+}  // namespace
+
+Result<> advance_hosts(RolloutStep& step) {
+  ASSIGN_OR_RETURN(const v1::HostList list, step.client.list_all(client::kListHosts));
+  for (const v1::Host& host : list.hosts()) {
+    step.reported_hosts[host.name()] = host;
+  }
+  for (const v1::RolloutHost& host : step.rollout.hosts()) {
+    update_observation(step, host);
+  }
+  // A failure of a patched host must be known before another command starts.
+  RETURN_IF_ERROR(apply_to_hosts(step, advance_patched_host));
+  RETURN_IF_ERROR(apply_to_hosts(step, advance_unpatched_host));
+  RETURN_IF_ERROR(admit_pending_hosts(step));
+  if (!has_remaining_work(step.rollout) && !step.rollout.is_cancelled()) {
+    return confirm_done_hosts(step.client, step.rollout, v1::ROLLOUT_HOST_STATE_UNHEALTHY);
+  }
+  return {};
+}
+
+}  // namespace handoff::rollout

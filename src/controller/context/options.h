@@ -1,0 +1,26 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "base/common/clock.h"
+
+namespace handoff::controller {
+
+struct ControllerOptions {
+  std::string name;
+  std::function<int64_t()> get_certificate_expiry_time_ns = [] { return 0; };
+  // No storage server has belonged to the cluster yet, so its creation waits for none.
+  bool is_new_cluster = false;
+  // A node that has not reported for this long is down, and a host's VMs are restarted.
+  Duration node_timeout = 5s;
+  // The time that a down host gets to return after storage has, or after a host that vanished with it.
+  Duration takeover_grace_period = 10s;
+  // Replaces node_timeout for a host that has announced a graceful restart.
+  Duration host_restart_timeout = 60s;
+  // The replicas of a storage server that has not reported for this long are rebuilt on other servers.
+  Duration storage_down_timeout = 10min;
+  Duration replica_scan_interval = 30s;
+};
+
+}  // namespace handoff::controller

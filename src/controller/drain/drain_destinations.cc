@@ -1,0 +1,55 @@
+#include "controller/drain/drain_destinations.h"
+
+#include "controller/drain/drain_report.h"
+
+namespace handoff::controller {
+namespace {
+
+// A slot that is not free by then is taken by long migrations.
+constexpr Duration kSlotTimeout = 2s;
+
+}  // namespace
+
+DrainDestinations::DrainDestinations(Inventory& inventory, SharedReservations& reservations,
+                                     const v1::DrainRequest& request)
+    : reservations_(reservations),
+      policy_(make_placement_policy(request)),
+      is_part_of_rollout_(!request.rollout().empty()),
+      selector_(inventory.hosts, inventory.watch_hosts(), policy_) {}
+
+Result<std::shared_ptr<Host>> DrainDestinations::select_host(const Group& group, PlacementHints hints,
+                                                             TimePoint& wake_time) {
+  hints.is_allowed = [&](const Host& host) {
+    return reservations_.capacity.has_unreserved_capacity(host, group);
+  };
+  auto host = selector_.select_host(group.demand, hints);
+  if (host || host.error().code != ErrorCode::kLimitExceeded) {
+    reservations_.is_outdated |= !host;
+    wait_start_time_.reset();
+    return host;
+  }
+  wait_start_time_ = wait_start_time_.value_or(get_time());
+  if (get_time() < *wait_start_time_ + kSlotTimeout) {
+    wake_time = std::min(wake_time, *wait_start_time_ + kSlotTimeout);
+    return host;
+  }
+  // In a rollout, a VM that goes to another host may have to move twice.
+  hints.skips_busy_preferred_hosts = !is_part_of_rollout_;
+  // Other drains must not stop this one completely. An explicit limit is also max_total, so it still holds.
+  if (migration_count_ == 0) {
+    hints.incoming_limit = {policy_.incoming_limit.max_total, 2 * policy_.incoming_limit.max_busy};
+  }
+  return selector_.select_host(group.demand, hints);
+}
+
+void DrainDestinations::record_start(const Group& group) {
+  reservations_.capacity.release_reservation(group);
+  ++migration_count_;
+}
+
+void DrainDestinations::record_end(bool is_completed) {
+  reservations_.is_outdated |= !is_completed;
+  --migration_count_;
+}
+
+}  // namespace handoff::controller

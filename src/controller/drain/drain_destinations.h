@@ -1,0 +1,39 @@
+#pragma once
+
+#include "controller/placement/capacity_reservations.h"
+#include "controller/state/inventory.h"
+
+namespace handoff::controller {
+
+// The capacity reservations of all drains.
+struct SharedReservations {
+  CapacityReservations capacity;
+  // A VM lacks a reservation that it may need.
+  bool is_outdated = false;
+};
+
+// Chooses the destinations of one drain's migrations.
+class DrainDestinations {
+ public:
+  DrainDestinations(Inventory& inventory, SharedReservations& reservations, const v1::DrainRequest& request);
+
+  const PlacementPolicy& get_policy() const { return policy_; }
+  bool has_reservation(const Group& group) const { return reservations_.capacity.has_reservation(group); }
+
+  // Fails like HostSelector::select_host. With kLimitExceeded, it lowers wake_time to the time at which a
+  // retry may succeed although no host has changed.
+  Result<std::shared_ptr<Host>> select_host(const Group& group, PlacementHints hints, TimePoint& wake_time);
+  void record_start(const Group& group);
+  void record_end(bool is_completed);
+
+ private:
+  SharedReservations& reservations_;
+  PlacementPolicy policy_;
+  bool is_part_of_rollout_;
+  HostSelector selector_;
+  size_t migration_count_ = 0;
+  // Since when the best destination has had no free slot.
+  std::optional<TimePoint> wait_start_time_;
+};
+
+}  // namespace handoff::controller

@@ -1,0 +1,1 @@
+handoff_add_library(handoff_controller_history handoff_controller_context)

@@ -1,0 +1,368 @@
+#include "controller/host/host_registry.h"
+
+#include <google/protobuf/util/message_differencer.h>
+
+#include "base/common/log.h"
+#include "base/common/names.h"
+#include "controller/host/address_probe.h"
+#include "controller/placement/storage_sample.h"
+#include "controller/state/cordons.h"
+#include "controller/state/group_record.h"
+#include "controller/state/layouts.h"
+#include "controller/state/vm_crashes.h"
+#include "protocol/cluster_id.h"
+#include "protocol/enum_names.h"
+#include "protocol/run_lease.h"
+
+namespace handoff::controller {
+namespace {
+
+constexpr Duration kTimeoutCheckInterval = 250ms;
+// Less than the timeout of the report that waits for it.
+constexpr Duration kFirstProbeTimeout = 250ms;
+
+stored::Host make_host_record(const wire::HostStatus& status) {
+  stored::Host record;
+  record.set_name(status.name());
+  record.set_address(status.address());
+  record.set_incarnation(status.incarnation());
+  *record.mutable_labels() = status.labels();
+  record.set_vm_memory_capacity_bytes(status.vm_memory_capacity_bytes());
+  record.set_max_vm_count(status.max_vm_count());
+  record.set_is_restarting(status.is_restarting());
+  *record.mutable_qemu() = status.qemu();
+  return record;
+}
+
+// An open that was never answered may have taken the group over.
+bool is_only_owner(const stored::Group& record, const std::string& host_name) {
+  return record.opening_host() == host_name ||
+         (record.owner().host() == host_name && !record.has_unanswered_open());
+}
+
+// A rollback may have erased the newer membership from the replica for which the host would vouch.
+bool has_outdated_membership(const Inventory& inventory, const stored::Group& record,
+                             const wire::GroupStatus& reported) {
+  if (!reported.has_membership_number_sum()) {
+    return false;
+  }
+  const wire::GroupLayout layout = build_group_layout(inventory, record);
+  uint64_t sum = layout.ownership_log().membership().number();
+  for (const wire::DiskLayout& disk : layout.disks()) {
+    for (const wire::LogLayout& log : disk.overlay().logs()) {
+      sum += log.membership().number();
+    }
+  }
+  return reported.membership_number_sum() < sum;
+}
+
+// A controller whose etcd was lost learns the ID only from storage servers. A new one would lock out a host
+// that had adopted the former.
+bool is_cluster_id_stored(const Inventory& inventory) {
+  return !inventory.has_unsynced_cluster_id && std::ranges::any_of(inventory.servers, [&](const auto& entry) {
+    return entry.second.record.status().cluster_id() == inventory.cluster.cluster_id();
+  });
+}
+
+void adopt_lost_cluster_id(Inventory& inventory, uint64_t host_cluster_id) {
+  if (inventory.cluster.cluster_id() != 0 || host_cluster_id == 0) {
+    return;
+  }
+  inventory.host_cluster_id = host_cluster_id;
+  const auto may_report_id = [](const auto& entry) {
+    return entry.second.state == v1::NODE_STATE_DOWN && !entry.second.is_lost;
+  };
+  if (inventory.get_lost_cluster_id() != 0 && std::ranges::none_of(inventory.servers, may_report_id)) {
+    inventory.cluster.set_cluster_id(host_cluster_id);
+    inventory.save_record(inventory.cluster);
+  }
+}
+
+}  // namespace
+
+HostRegistry::HostRegistry(const TermContext& context, HostClient& host_client, RunLeases& run_leases,
+                           TakeoverGate& takeover_gate, Reconciler& reconciler)
+    : context_(context),
+      host_client_(host_client),
+      run_leases_(run_leases),
+      takeover_gate_(takeover_gate),
+      reconciler_(reconciler) {
+  tasks_.spawn(detect_timeouts());
+}
+
+Task<Result<wire::HostReportResponse>> HostRegistry::handle_report(wire::HostStatus status) {
+  CO_RETURN_IF_ERROR(validate_name("host", status.name()));
+  CO_RETURN_IF_ERROR(check_message_size(make_host_record(status)));
+  CO_RETURN_IF_ERROR(wire::check_cluster_id("the data directory of host " + status.name(),
+                                            status.cluster_id(), context_.inventory.cluster.cluster_id()));
+  adopt_lost_cluster_id(context_.inventory, status.cluster_id());
+  const Result<> first_probe = co_await probe_new_process(status);
+  CO_RETURN_IF_ERROR(co_await check_name_is_free(status));
+
+  std::shared_ptr<Host>& host = context_.inventory.hosts[status.name()];
+  ReportOrder& order = report_orders_[status.name()];
+  if (!host) {
+    host = std::make_shared<Host>();
+    host->record.set_name(status.name());
+    order = {};
+    if (context_.inventory.deleted_host_names.erase(status.name()) == 1) {
+      log_warning("a deleted host has rejoined, and is cordoned: host={}", status.name());
+<<<<<<< released
+||||||| 3101ec1
+      host->record.set_name(status.name());
+=======
+      context_.inventory.edit_without_saving(*host).set_name(status.name());
+>>>>>>> f59c5a9
+      add_cordon(context_.inventory, *host, kOperatorOwner);
+    }
+  }
+  const bool is_same_incarnation = status.incarnation() == host->record.incarnation();
+  const bool is_outdated = is_same_incarnation ? status.status_sequence() < order.last_sequence
+                                               : status.incarnation() == order.previous_incarnation;
+  if (is_outdated && host->state != v1::NODE_STATE_DOWN) {
+    co_return wire::HostReportResponse();
+  }
+  if (!is_same_incarnation) {
+    order.previous_incarnation = Incarnation(host->record.incarnation());
+    host->health = {};
+    if (!first_probe) {
+      host->health.get_address_check().require_probe(first_probe.error().message);
+    }
+    host->unconfirmed_group_ids = host->group_ids;
+    host->min_status_time_ns = 0;
+  } else if (get_time() >= host->reports.get_last_report_time() + context_.options.node_timeout) {
+    host->min_status_time_ns = std::max(host->min_status_time_ns, status.time_ns());
+  }
+  if (host->reports.record_report()) {
+    takeover_gate_.notify_host_returned();
+  }
+<<<<<<< released
+  run_leases_.record_report(host->record, status);
+  update_host(*host, status, !order.last_sequence);
+  // A host applies a lease only to the groups of its report.
+  run_leases_.record_grant(status.name(),
+                           status.groups().empty() ? context_.options.node_timeout : get_timeout(*host));
+||||||| 3101ec1
+  update_host(*host, status, !order.last_sequence);
+=======
+  update_host(*host, status);
+>>>>>>> f59c5a9
+  order.last_sequence = status.status_sequence();
+  if (!status.is_restarting() || !is_same_incarnation) {
+    order.restart_batch_count.reset();
+  }
+  if (status.is_restarting() && !order.restart_batch_count) {
+    order.restart_batch_count = context_.inventory.get_batch_count();
+  }
+  host_client_.record_report(status);
+  if (host->is_reporting()) {
+    if (host->health.get_address_check().begin_probe()) {
+      tasks_.spawn(probe_address(host));
+    }
+    reconciler_.compare_report(*host, status);
+  }
+  wire::HostReportResponse response = make_response(*host, status);
+  // The next leader must know the duration of the lease, and whether it is that of a restart.
+  if (!co_await context_.inventory.try_sync(
+          std::max(run_leases_.get_duration_batch_count(), order.restart_batch_count.value_or(0)))) {
+    response.set_run_lease_ns(
+        std::min<uint64_t>(response.run_lease_ns(), wire::kMaxUnrecordedRunLease.count()));
+  }
+  co_return std::move(response);
+}
+
+wire::HostReportResponse HostRegistry::make_response(const Host& host, const wire::HostStatus& status) const {
+  wire::HostReportResponse response;
+  if (status.cluster_id() != 0 || is_cluster_id_stored(context_.inventory)) {
+    response.set_cluster_id(context_.inventory.cluster.cluster_id());
+  }
+  response.set_run_lease_ns(get_timeout(host).count());
+  response.set_min_status_time_ns(host.min_status_time_ns);
+  for (const wire::GroupStatus& reported : status.groups()) {
+    const auto group = context_.inventory.find_group(GroupId(reported.group_id()));
+    if (group && reported.state() == wire::GROUP_STATE_OPENING &&
+        (*group)->record.opening_host() != host.get_name()) {
+      response.add_unrequested_group_ids(reported.group_id());
+    }
+    if (!group || (*group)->record.needs_confirmation()) {
+      continue;
+    }
+    const stored::Group& record = (*group)->record;
+    const bool has_rival = record.opening_host().empty() ? has_outstanding_open(record)
+                                                         : record.opening_host() != host.get_name();
+    if (record.epoch() > reported.epoch() || has_rival) {
+      response.add_excluded_group_ids(reported.group_id());
+    } else if (is_only_owner(record, host.get_name()) &&
+               !has_outdated_membership(context_.inventory, record, reported)) {
+      response.add_confirmed_group_ids(reported.group_id());
+    }
+    if (record.owner().host() == host.get_name() && record.has_unanswered_open() && !(*group)->is_busy()) {
+      reconciler_.request_reconciliation(reported.group_id());
+    }
+  }
+  for (const StorageServer* server : sample_servers(context_.inventory, host.get_name())) {
+    *response.add_check_servers() = server->get_descriptor();
+  }
+  return response;
+}
+
+// Two live processes with one name would each appear to have lost the other's VMs.
+Task<Result<>> HostRegistry::check_name_is_free(const wire::HostStatus& status) {
+  const auto host = context_.inventory.find_host(status.name()).value_or(nullptr);
+  if (!host || host->record.incarnation() == status.incarnation() ||
+      (host->record.address() == status.address() && is_successor(host->record, status))) {
+    co_return {};
+  }
+  const Result<wire::HostStatus> current = co_await host_client_.probe_status(*host);
+  if (current && current->name() == status.name()) {
+    if (current->incarnation() == status.incarnation()) {
+      co_return {};
+    }
+    co_return make_error(ErrorCode::kAlreadyExists, "host {} is already running at {}", status.name(),
+                         current->address());
+  }
+  if (host->record.address() != status.address() && !is_successor(host->record, status) &&
+      get_time() < run_leases_.get_end_time(status.name())) {
+    co_return make_error(
+        ErrorCode::kAlreadyExists,
+        "host {} may still be running at {}; a process with another data directory is accepted "
+        "when its run lease has ended",
+        status.name(), host->record.address());
+  }
+  co_return {};
+}
+
+<<<<<<< released
+// Succeeds at once for the recorded process.
+Task<Result<>> HostRegistry::probe_new_process(const wire::HostStatus& status) {
+  const auto host = context_.inventory.find_host(status.name());
+  if (host && (*host)->record.incarnation() == status.incarnation()) {
+    co_return {};
+  }
+  co_return co_await probe_host_address(context_, status.name(), status.address(), kFirstProbeTimeout);
+}
+
+Task<> HostRegistry::probe_address(std::shared_ptr<Host> host) {
+  const uint64_t incarnation = host->record.incarnation();
+  const Result<> result = co_await probe_host_address(context_, host->get_name(), host->record.address(),
+                                                      AddressCheck::kProbeTimeout);
+  if (host->record.incarnation() == incarnation) {
+    host->health.get_address_check().end_probe(result);
+  }
+}
+
+void HostRegistry::update_host(Host& host, const wire::HostStatus& status, bool is_first_report) {
+||||||| 3101ec1
+void HostRegistry::update_host(Host& host, const wire::HostStatus& status, bool is_first_report) {
+=======
+void HostRegistry::update_host(Host& host, const wire::HostStatus& status) {
+>>>>>>> f59c5a9
+  stored::Host record = make_host_record(status);
+  record.set_is_cordoned(host.record.is_cordoned());
+  *record.mutable_cordon_owners() = host.record.cordon_owners();
+  record.set_has_orphaned_run_lease(get_time() < run_leases_.get_orphan_end_time(status.name()));
+  const bool has_crashed = host.record.incarnation() != 0 && !host.record.is_restarting() &&
+                           host.record.incarnation() != status.incarnation() &&
+                           !contains_value(status.stopped_incarnations(), host.record.incarnation());
+  record.set_crash_count(host.record.crash_count() + (has_crashed ? 1 : 0));
+  *record.mutable_vm_crashes() = host.record.vm_crashes();
+  if (!google::protobuf::util::MessageDifferencer::Equals(record, host.record)) {
+    *context_.inventory.edit_record(host) = std::move(record);
+  }
+<<<<<<< released
+  count_guest_faults(context_.inventory, host, status);
+  host.platform = status.platform();
+||||||| 3101ec1
+  adopt_cordons(context_.inventory, host, status.cordons());
+=======
+  base_read_bytes_ +=
+      host.base_reads.record_value(status.cache().base_storage_read_bytes(), status.incarnation());
+  adopt_cordons(context_.inventory, host, status.cordons());
+>>>>>>> f59c5a9
+  host.certificate_expiry_time_ns = status.certificate_expiry_time_ns();
+  host.cache = status.cache();
+  context_.inventory.record_group_loads(status);
+  host.writeback.record_value(status.cache().storage_write_bytes(), status.incarnation());
+  host.storage_reads.record_value(status.cache().storage_read_bytes(), status.incarnation());
+  host.link_bytes_per_second =
+      status.has_link_bytes_per_second() ? std::optional(status.link_bytes_per_second()) : std::nullopt;
+  host.update_known_status(status);
+  host.is_timed_out = false;
+  update_state(host, status);
+}
+
+void HostRegistry::update_state(Host& host, const wire::HostStatus& status) {
+  host.stall_reasons.clear();
+  host.vm_conditions.clear();
+<<<<<<< released
+  host.ended_guest_epochs.clear();
+  host.released_group_ids.clear();
+  host.running_group_ids.clear();
+  const size_t unconfirmed_count = host.unconfirmed_group_ids.size();
+  std::erase_if(host.unconfirmed_group_ids, [&](uint64_t group_id) {
+    const wire::GroupStatus* group = find_group_status(status, group_id);
+    return !host.group_ids.contains(group_id) ||
+           (group != nullptr && group->state() == wire::GROUP_STATE_OWNED);
+  });
+  if (host.unconfirmed_group_ids.size() != unconfirmed_count) {
+    context_.inventory.notify_host_changed(host.get_name());
+  }
+||||||| 3101ec1
+=======
+  host.unmanaged_domains.assign(status.unmanaged_domains().begin(), status.unmanaged_domains().end());
+>>>>>>> f59c5a9
+  for (const wire::GroupStatus& group : status.groups()) {
+    // A stopping daemon closes its groups, and leaves their guests running.
+    if (!status.is_restarting() && (group.state() == wire::GROUP_STATE_CLOSING || has_guest_exited(group))) {
+      host.ended_guest_epochs[group.group_id()] = group.epoch();
+    }
+    if (group.state() == wire::GROUP_STATE_SWITCHING && group.is_vm_running()) {
+      host.released_group_ids.insert(group.group_id());
+    }
+    if (group.state() == wire::GROUP_STATE_OWNED && group.is_vm_running()) {
+      host.running_group_ids.insert(group.group_id());
+    }
+    if (group.vm_condition() != wire::VM_CONDITION_NORMAL) {
+      host.vm_conditions[GroupId(group.group_id())] = {group.vm_condition(),
+                                                       sanitize_reason(group.vm_reason())};
+    }
+    if (!group.io_stall_reason().empty()) {
+      host.stall_reasons[GroupId(group.group_id())] = sanitize_reason(group.io_stall_reason());
+    }
+  }
+  host.health.record_unreachable_servers(list_denying_servers(context_.inventory, status));
+  host.diagnosis = status.is_restarting() ? HostHealth::Diagnosis() : host.health.diagnose_host();
+  v1::NodeState state = status.is_restarting() ? v1::NODE_STATE_RESTARTING : v1::NODE_STATE_UP;
+  if (host.diagnosis.cause != HostHealth::Cause::kNone) {
+    state = v1::NODE_STATE_UNHEALTHY;
+  }
+  if (std::exchange(host.state, state) != state) {
+    log_info("host state changed: host={} state={} reason={:?}", host.get_name(), wire::get_enum_name(state),
+             host.describe_state());
+    context_.inventory.notify_host_changed(host.get_name());
+  }
+}
+
+Duration HostRegistry::get_timeout(const Host& host) const {
+  return host.record.is_restarting() ? context_.options.host_restart_timeout : context_.options.node_timeout;
+}
+
+Task<> HostRegistry::detect_timeouts() {
+  while (true) {
+    for (const auto& [name, host] : context_.inventory.hosts) {
+      if (!host->is_timed_out && get_time() > host->reports.get_last_report_time() + get_timeout(*host)) {
+        log_warning("host is down: host={} group_count={}", name, host->group_ids.size());
+        host->is_timed_out = true;
+        host->timed_out.notify_all();
+        host->state = v1::NODE_STATE_DOWN;
+        context_.inventory.notify_host_changed(name);
+        for (const GroupId group_id : host->group_ids) {
+          reconciler_.request_reconciliation(group_id);
+        }
+      }
+    }
+    co_await wait_for_timeout_check(kTimeoutCheckInterval);
+  }
+}
+
+}  // namespace handoff::controller

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "controller/host/reconciler.h"
+
+namespace handoff::controller {
+
+// Registers hosts from their reports, decides their health, and detects those that stop reporting.
+class HostRegistry {
+ public:
+  HostRegistry(const TermContext& context, HostClient& host_client, RunLeases& run_leases,
+               TakeoverGate& takeover_gate, Reconciler& reconciler);
+
+  Task<Result<wire::HostReportResponse>> handle_report(wire::HostStatus status);
+  // The base-image bytes that all hosts have read from storage during this term.
+  uint64_t get_base_read_bytes() const { return base_read_bytes_; }
+
+ private:
+  struct ReportOrder {
+    std::optional<uint64_t> last_sequence;
+    Incarnation previous_incarnation;
+    // While the host restarts: the writer's batch count after its announcement.
+    std::optional<uint64_t> restart_batch_count;
+  };
+
+  Task<Result<>> check_name_is_free(const wire::HostStatus& status);
+<<<<<<< released
+  Task<Result<>> probe_new_process(const wire::HostStatus& status);
+  Task<> probe_address(std::shared_ptr<Host> host);
+  void update_host(Host& host, const wire::HostStatus& status, bool is_first_report);
+||||||| 3101ec1
+  void update_host(Host& host, const wire::HostStatus& status, bool is_first_report);
+=======
+  void update_host(Host& host, const wire::HostStatus& status);
+>>>>>>> f59c5a9
+  void update_state(Host& host, const wire::HostStatus& status);
+  Duration get_timeout(const Host& host) const;
+  wire::HostReportResponse make_response(const Host& host, const wire::HostStatus& status) const;
+  Task<> detect_timeouts();
+
+  const TermContext& context_;
+  HostClient& host_client_;
+  RunLeases& run_leases_;
+  TakeoverGate& takeover_gate_;
+  Reconciler& reconciler_;
+  std::map<std::string, ReportOrder> report_orders_;
+  uint64_t base_read_bytes_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace handoff::controller

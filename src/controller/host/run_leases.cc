@@ -1,0 +1,92 @@
+#include "controller/host/run_leases.h"
+
+#include "protocol/cluster_id.h"
+#include "protocol/run_lease.h"
+
+namespace handoff::controller {
+namespace {
+
+// Hosts accept no longer lease.
+constexpr Duration kMaxReportedDuration = 24h;
+
+}  // namespace
+
+bool is_successor(const stored::Host& record, const wire::HostStatus& status) {
+  return record.incarnation() == 0 || record.incarnation() == status.incarnation() ||
+         !status.has_predecessors() ||
+         contains_value(status.predecessors().incarnations(), record.incarnation());
+}
+
+RunLeases::RunLeases(const TermContext& context) : inventory_(context.inventory) {
+  const ControllerOptions& options = context.options;
+  const Duration duration = std::max(options.node_timeout, Duration(inventory_.cluster.run_lease_ns()));
+  const Duration restart_duration =
+      std::max(options.host_restart_timeout, Duration(inventory_.cluster.restart_run_lease_ns()));
+  inherited_report_end_time_ = get_time() + std::max(duration, wire::kMaxUnrecordedRunLease);
+  inherited_end_time_ = std::max(inherited_report_end_time_, get_time() + restart_duration);
+  save_durations(duration, restart_duration);
+  duration_batch_count_ = inventory_.get_batch_count();
+  tasks_.spawn([this, &options]() -> Task<> {
+    co_await sleep_until(inherited_end_time_);
+    save_durations(options.node_timeout, options.host_restart_timeout);
+  });
+}
+
+void RunLeases::save_durations(Duration duration, Duration restart_duration) {
+  stored::Cluster& cluster = inventory_.cluster;
+  if (Duration(cluster.run_lease_ns()) != duration ||
+      Duration(cluster.restart_run_lease_ns()) != restart_duration) {
+    cluster.set_run_lease_ns(duration.count());
+    cluster.set_restart_run_lease_ns(restart_duration.count());
+    inventory_.save_record(cluster);
+  }
+}
+
+void RunLeases::record_report(const stored::Host& record, const wire::HostStatus& status) {
+  const auto [entry, is_first_report] = leases_.try_emplace(status.name(), get_lease(status.name()));
+  Lease& lease = entry->second;
+  if (!is_successor(record, status)) {
+    lease.orphan_end_time = std::max(lease.orphan_end_time, lease.end_time);
+  }
+  // A new process shortens the deadlines of the guests that it adopts: see RunLease::inherit_deadline.
+  const bool has_restart_ended =
+      record.incarnation() != status.incarnation() || (is_first_report && !record.is_restarting());
+  if (has_restart_ended && !status.is_restarting()) {
+    lease.end_time = inherited_report_end_time_;
+  }
+  // The inverse of wire::subtract_drift_margin.
+  const Duration remainder(std::min<uint64_t>(status.run_lease_remaining_ns(), kMaxReportedDuration.count()));
+  record_grant(status.name(), remainder + remainder / 9);
+}
+
+void RunLeases::record_storage_report(const wire::StorageStatus& status) {
+  if (wire::check_cluster_id("the server", status.cluster_id(), inventory_.cluster.cluster_id())) {
+    const Duration duration(std::min<uint64_t>(status.max_run_lease_ns(), kMaxReportedDuration.count()));
+    inherited_end_time_ = std::max(inherited_end_time_, term_start_time_ + duration);
+  }
+}
+
+void RunLeases::record_grant(const std::string& host_name, Duration duration) {
+  TimePoint& end_time = leases_.at(host_name).end_time;
+  end_time = std::max(end_time, get_time() + duration);
+}
+
+TimePoint RunLeases::get_end_time(const std::string& host_name) const {
+  const Lease lease = get_lease(host_name);
+  return std::max(lease.end_time, lease.orphan_end_time);
+}
+
+TimePoint RunLeases::get_orphan_end_time(const std::string& host_name) const {
+  return get_lease(host_name).orphan_end_time;
+}
+
+RunLeases::Lease RunLeases::get_lease(const std::string& host_name) const {
+  if (const auto entry = leases_.find(host_name); entry != leases_.end()) {
+    return entry->second;
+  }
+  const auto host = inventory_.find_host(host_name);
+  const bool has_orphans = host && (*host)->record.has_orphaned_run_lease();
+  return {inherited_end_time_, has_orphans ? inherited_end_time_ : TimePoint::min()};
+}
+
+}  // namespace handoff::controller

@@ -1,0 +1,1 @@
+handoff_add_library(handoff_controller_placement handoff_controller_state)

@@ -1,0 +1,1 @@
+handoff_add_library(handoff_controller_restore handoff_controller_vm)

@@ -1,0 +1,1 @@
+handoff_add_library(handoff_controller_storage handoff_controller_context handoff_ownership handoff_repair)

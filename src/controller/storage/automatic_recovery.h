@@ -1,0 +1,51 @@
+#pragma once
+
+#include "controller/storage/image_manager.h"
+#include "controller/storage/storage_repair.h"
+
+namespace handoff::controller {
+
+// Tracks the logs that have two voting members, but wait for the third because one of the two is unconfirmed.
+// Once an operator has declared the third lost, it recovers those for which no loss is detected.
+class AutomaticRecovery {
+ public:
+  AutomaticRecovery(const TermContext& context, LogManager& logs, StorageRepair& repair,
+                    ImageManager& images);
+
+  // Declares the replicas of `server` lost that do not vote although it reports, and the servers that it has
+  // replaced. Returns whether there was one.
+  bool declare_replicas_lost(const StorageServer& server);
+  // For `cluster status`: the command that ends each wait, and the recent recoveries.
+  std::vector<std::string> list_warnings() const;
+
+ private:
+  struct Wait {
+    uint64_t absent_server_id = 0;
+    // Of the members that vote, since start_time.
+    std::vector<uint64_t> start_ids;
+    TimePoint start_time;
+    // Why the log needs an operator's recovery, or empty.
+    std::string obstacle{};
+  };
+  struct Recoveries {
+    uint64_t log_count = 0;
+    TimePoint end_time;
+  };
+
+  // Probes the log, and returns whether it has an entry in waits_ afterwards.
+  Task<bool> update_wait(uint64_t log_id);
+  Task<Result<>> end_wait(uint64_t log_id);
+
+  const TermContext& context_;
+  Inventory& inventory_;
+  LogManager& logs_;
+  StorageRepair& repair_;
+  ImageManager& images_;
+  // The key is the log's ID.
+  std::map<uint64_t, Wait> waits_;
+  // The key is the lost server's ID.
+  std::map<uint64_t, Recoveries> recoveries_;
+  WorkQueue queue_;
+};
+
+}  // namespace handoff::controller

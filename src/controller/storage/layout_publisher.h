@@ -1,0 +1,41 @@
+#pragma once
+
+#include "controller/context/host_client.h"
+#include "controller/context/work_queue.h"
+
+namespace handoff::controller {
+
+// Sends changed memberships and server addresses to the hosts that use them.
+class LayoutPublisher {
+ public:
+  LayoutPublisher(const TermContext& context, HostClient& host_client);
+
+  void publish_log(const stored::Log& log);
+  void publish_group(GroupId group_id);
+  // Publishes the groups in the first report of a host process. That covers the changes which a previous
+  // leader did not deliver, and those after the host had saved its layouts for a restart.
+  // Each report also publishes the groups that the host has without a record, such as one that it was closing
+  // during a lossy recovery of the catalog.
+  void handle_report(const wire::HostStatus& status);
+
+ private:
+  Task<Result<>> send_layout(GroupId group_id);
+
+  Inventory& inventory_;
+  HostClient& host_client_;
+  // By host name.
+<<<<<<< released
+  std::map<std::string, uint64_t> incarnations_;
+  // By group ID: the hosts outside Group::hosts that have reported the group since its last update.
+  std::map<uint64_t, std::set<std::string>> unrecorded_hosts_;
+  WorkQueue updates_;
+||||||| 3101ec1
+  std::map<std::string, uint64_t> incarnations_;
+  WorkQueue updates_;
+=======
+  std::map<std::string, Incarnation> incarnations_;
+  WorkQueue<GroupId> updates_;
+>>>>>>> f59c5a9
+};
+
+}  // namespace handoff::controller

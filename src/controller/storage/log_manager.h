@@ -1,0 +1,73 @@
+#pragma once
+
+#include "controller/storage/known_ends.h"
+#include "controller/storage/layout_publisher.h"
+#include "replication/repair/replica_calls.h"
+
+namespace handoff::controller {
+
+// The life cycle of logs. A log's record is durable before any replica exists, and remains until no replica
+// does, so a crash leaks nothing and a replica without a record is never deleted.
+class LogManager {
+ public:
+  LogManager(const TermContext& context, LayoutPublisher& layout_publisher);
+
+  // Adds a log with the `parent` field of `prototype`. It uses the servers and shards of colocated_log_id
+  // if that is not 0 and they are all in service.
+  Result<LogId> allocate_log(stored::Log prototype, LogId colocated_log_id = LogId());
+  Result<stored::Volume> allocate_volume(const stored::Log& prototype, uint64_t size, uint64_t segment_size,
+                                         uint64_t max_log_count);
+  // Creates the replicas of those logs that have none yet.
+  Task<Result<>> create_logs(std::vector<LogId> log_ids);
+
+  // Marks the log as deleted, if it exists. Its replicas are deleted in the background.
+  void delete_log(LogId log_id);
+  void delete_volume(const stored::Volume& volume);
+  // Deletes those that the volume lacks, and clears the list.
+  void delete_reserved_logs(Disk& disk);
+  // Deletes an ownership log. On success no holder of one of its epochs can serve the group's disks, and
+  // their next owner gets a higher epoch. Only for OwnershipAuthority, under the group's lock.
+  Task<Result<>> delete_log_at_quorum(LogId log_id);
+  // If delete_log_at_quorum has begun, passes the ID of the log's group to the function of
+  // set_deletion_check.
+  void request_deletion_check(uint64_t log_id);
+  void set_deletion_check(std::function<void(uint64_t)> check) { deletion_check_ = std::move(check); }
+  // probe_log passes `adopter` a membership that is newer than the record.
+  using MembershipAdopter = std::function<void(Log&, const wire::Membership&)>;
+  void set_membership_adopter(MembershipAdopter adopter) { membership_adopter_ = std::move(adopter); }
+
+  // Returns the OK replies, at least a quorum of the newest membership. Fails with kNotFound if a server has
+  // deleted the log.
+  Task<Result<repair::ReplicaReplies>> probe_log(LogId log_id);
+  Task<Result<repair::ReplicaReplies>> probe_layout(wire::LogLayout layout) const;
+  KnownEnds& get_known_ends() { return known_ends_; }
+  // Fails with kNotFound unless the log exists and is not marked as deleted.
+  Result<Log*> find_live_log(LogId log_id);
+  // Records `membership` and sends it to the hosts. Fails if it lists a server that has never reported.
+  Result<> set_membership(Log& log, const wire::Membership& membership);
+
+ private:
+  Task<Result<>> create_log(LogId log_id);
+  Task<std::optional<uint64_t>> delete_remaining_replicas(uint64_t log_id);
+  Task<Result<>> fence_released_disks(LogId log_id, Epoch final_epoch);
+  Task<Result<>> delete_replicas(LogId log_id);
+
+  const TermContext& context_;
+  Inventory& inventory_;
+  LayoutPublisher& layout_publisher_;
+<<<<<<< released
+  // The logs that had neither replicas nor a known end at the start of the term. The catalog may have lost
+  // their creation.
+  std::set<uint64_t> inherited_log_ids_;
+  std::function<void(uint64_t)> deletion_check_;
+  MembershipAdopter membership_adopter_;
+  WorkQueue deletions_;
+  KnownEnds known_ends_{context_, *this};
+||||||| 3101ec1
+  WorkQueue deletions_;
+=======
+  WorkQueue<LogId> deletions_;
+>>>>>>> f59c5a9
+};
+
+}  // namespace handoff::controller

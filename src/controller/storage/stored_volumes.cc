@@ -1,0 +1,187 @@
+#include "controller/storage/stored_volumes.h"
+
+#include "controller/state/layouts.h"
+#include "controller/storage/unrecorded_logs.h"
+#include "replication/repair/replica_calls.h"
+
+namespace handoff::controller {
+namespace {
+
+v1::StoredVolume describe_volume(const std::string& kind, const auto& record) {
+  v1::StoredVolume description;
+  description.set_volume_id(record.volume().id());
+  description.set_kind(kind);
+  description.set_original_name(record.name());
+  description.set_size(record.volume().size());
+  description.set_create_time_ns(record.create_time_ns());
+  return description;
+}
+
+// Precondition: `label` is that of a disk or an image.
+v1::StoredVolume describe_label(const stored::LogLabel& label) {
+  if (label.has_image()) {
+    return describe_volume("image", label.image());
+  }
+  v1::StoredVolume description = describe_volume("disk", label.disk());
+  description.set_base_volume_id(label.volume_ids().empty() ? 0 : label.volume_ids(0));
+  return description;
+}
+
+const stored::Volume& get_labeled_volume(const stored::LogLabel& label) {
+  return label.has_image() ? label.image().volume() : label.disk().volume();
+}
+
+std::optional<StoredVolume> find_recorded_volume(const Inventory& inventory, uint64_t volume_id) {
+  for (const auto& [name, disk] : inventory.disks) {
+    if (disk.record.volume().id() == volume_id) {
+      StoredVolume volume{describe_volume("disk", disk.record), build_disk_layout(inventory, disk.record)};
+      volume.description.set_base_volume_id(volume.layout.base().volume_id());
+      return volume;
+    }
+  }
+  for (const auto& [name, image] : inventory.images) {
+    if (image.record.volume().id() == volume_id && image.is_complete()) {
+      StoredVolume volume{describe_volume("image", image.record)};
+      *volume.layout.mutable_overlay() = build_volume_layout(inventory, image.record.volume());
+      return volume;
+    }
+  }
+  return std::nullopt;
+}
+
+// The addresses that a replica has stored may be outdated.
+void update_addresses(const Inventory& inventory, wire::Membership& membership) {
+  for (auto* servers : {membership.mutable_members(), membership.mutable_next_members()}) {
+    for (wire::StorageServer& member : *servers) {
+      if (const auto server = inventory.servers.find(member.server_id()); server != inventory.servers.end()) {
+        member = server->second.get_descriptor();
+      }
+    }
+  }
+}
+
+Result<StoredVolume> find_labeled_volume(const Inventory& inventory, const LogSearch& search,
+                                         uint64_t volume_id) {
+  const auto first_log = std::ranges::find_if(search.logs, [&](const auto& entry) {
+    return volume_id != 0 && get_labeled_volume(entry.second.label).id() == volume_id;
+  });
+  if (first_log == search.logs.end()) {
+    RETURN_IF_ERROR(search.completeness);
+    return make_error(ErrorCode::kNotFound, "no record or replica describes volume {:016x}", volume_id);
+  }
+  const stored::LogLabel& label = first_log->second.label;
+  const stored::Volume& labeled = get_labeled_volume(label);
+  StoredVolume volume{describe_label(label)};
+  wire::VolumeLayout& overlay = *volume.layout.mutable_overlay();
+  overlay.set_volume_id(volume_id);
+  overlay.set_size(labeled.size());
+  overlay.set_segment_size(labeled.segment_size());
+  *overlay.mutable_sealed_positions() = labeled.sealed_positions();
+  for (const uint64_t log_id : labeled.log_ids()) {
+    const auto log = search.logs.find(log_id);
+    if (log == search.logs.end()) {
+      return make_error(ErrorCode::kFailedPrecondition, "no server that is up has log {} of volume {:016x}",
+                        log_id, volume_id);
+    }
+    update_addresses(inventory, *(*overlay.add_logs() = log->second.layout).mutable_membership());
+  }
+  if (const uint64_t base_id = volume.description.base_volume_id(); base_id != 0) {
+    const std::optional<StoredVolume> recorded = find_recorded_volume(inventory, base_id);
+    ASSIGN_OR_RETURN(const StoredVolume base,
+                     recorded ? *recorded : find_labeled_volume(inventory, search, base_id));
+    *volume.layout.mutable_base() = base.layout.overlay();
+    // The image's own label may predate its seal.
+    if (base.layout.overlay().sealed_positions().empty()) {
+      *volume.layout.mutable_base()->mutable_sealed_positions() = label.base_sealed_positions();
+    }
+  }
+  return volume;
+}
+
+Task<Result<wire::Position>> probe_log_end(const TermContext& context, wire::LogLayout log,
+                                           bool accepts_data_loss) {
+  const auto find_server = [&](const wire::StorageServer& member) {
+    const auto server = context.inventory.servers.find(member.server_id());
+    return server == context.inventory.servers.end() ? nullptr : &server->second;
+  };
+  const repair::ReplicaCaller caller(context.clients, log.log_id());
+  const auto probe_server = [&](wire::StorageServer member) -> Task<Result<wire::LogResponse>> {
+    if (const StorageServer* server = find_server(member); server == nullptr || !server->is_up()) {
+      co_return make_error(ErrorCode::kUnavailable, "the server is down");
+    }
+    co_return co_await caller.call(member, wire::kProbe);
+  };
+  const auto replies = co_await repair::call_servers(wire::list_servers(log.membership()), probe_server);
+  CO_RETURN_IF_ERROR(repair::check_layout_is_current(log, replies));
+  const wire::Position last = repair::get_most_advanced_position(replies);
+  const wire::Position committed = repair::infer_committed_position(log.membership(), replies);
+  if (repair::has_trusted_quorum(log, replies) && committed >= last) {
+    co_return committed;
+  }
+  if (!accepts_data_loss || std::ranges::none_of(replies, &repair::ReplicaReply::is_ok)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "log {} has no quorum, or has records in doubt; if its absent servers will not "
+                         "return, --accept-data-loss exports what the others have",
+                         log.log_id());
+  }
+  // A read makes a replica apply its tail, which an owner could still replace while a quorum can exist.
+  const bool can_have_quorum = wire::has_quorum(log.membership(), [&](const wire::StorageServer& member) {
+    const StorageServer* server = find_server(member);
+    return repair::find_reply(replies, member).response ||
+           (server != nullptr && !server->is_retired() && !server->record.is_declared_lost());
+  });
+  co_return can_have_quorum ? committed : last;
+}
+
+}  // namespace
+
+Task<v1::StoredVolumeList> list_unrecorded_volumes(const TermContext& context) {
+  const LogSearch search = co_await search_unrecorded_logs(context);
+  std::vector<v1::StoredVolume> volumes;
+  for (const auto& [log_id, log] : search.logs) {
+    if (log.label.has_disk() || log.label.has_image()) {
+      volumes.push_back(describe_label(log.label));
+    }
+  }
+  std::ranges::sort(volumes, std::greater(), &v1::StoredVolume::create_time_ns);
+  v1::StoredVolumeList list;
+  list.set_volume_count(volumes.size());
+  volumes.resize(std::min<size_t>(volumes.size(), kMaxListedRecordCount));
+  list.mutable_volumes()->Assign(volumes.begin(), volumes.end());
+  if (!search.completeness) {
+    list.set_warning(search.completeness.error().message);
+  }
+  co_return list;
+}
+
+Task<Result<StoredVolume>> find_stored_volume(const TermContext& context, uint64_t volume_id) {
+  if (std::optional<StoredVolume> recorded = find_recorded_volume(context.inventory, volume_id)) {
+    co_return std::move(*recorded);
+  }
+  const LogSearch search = co_await search_unrecorded_logs(context);
+  co_return find_labeled_volume(context.inventory, search, volume_id);
+}
+
+Task<Result<wire::PositionList>> probe_volume_ends(const TermContext& context, wire::VolumeLayout volume,
+                                                   bool accepts_data_loss) {
+  wire::PositionList ends;
+  for (const wire::LogLayout& log : volume.logs()) {
+    CO_ASSIGN_OR_RETURN(const wire::Position end, co_await probe_log_end(context, log, accepts_data_loss));
+    *ends.Add() = wire::encode_position(end);
+  }
+  co_return ends;
+}
+
+Task<Result<>> check_ends_are_unchanged(const TermContext& context, wire::VolumeLayout volume,
+                                        bool accepts_data_loss) {
+  CO_ASSIGN_OR_RETURN(const auto ends, co_await probe_volume_ends(context, volume, accepts_data_loss));
+  if (!std::ranges::equal(wire::decode_positions(ends), wire::decode_positions(volume.sealed_positions()),
+                          std::less_equal())) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "volume {:016x} was written during the export, which would mix old and new data",
+                         volume.volume_id());
+  }
+  co_return {};
+}
+
+}  // namespace handoff::controller

@@ -1,0 +1,32 @@
+#pragma once
+
+// Disks and images by volume ID, for an operator whose catalog lacks their records or cannot vouch for them.
+// Nothing here changes a record.
+
+#include "api/catalog.pb.h"
+#include "controller/context/context.h"
+
+namespace handoff::controller {
+
+// Bounds the lists in the responses about volumes and unconfirmed records.
+inline constexpr int kMaxListedRecordCount = 2000;
+
+struct StoredVolume {
+  v1::StoredVolume description;
+  // Only an image has sealed_positions.
+  wire::DiskLayout layout;
+};
+
+Task<v1::StoredVolumeList> list_unrecorded_volumes(const TermContext& context);
+// Uses the record if there is one, and otherwise searches the servers for a label.
+Task<Result<StoredVolume>> find_stored_volume(const TermContext& context, uint64_t volume_id);
+
+// Returns, for each log, a committed position that includes every acknowledged write. If the replicas cannot
+// show one, it fails, or with accepts_data_loss returns what they have.
+Task<Result<wire::PositionList>> probe_volume_ends(const TermContext& context, wire::VolumeLayout volume,
+                                                   bool accepts_data_loss);
+// Fails if a log now ends after volume.sealed_positions.
+Task<Result<>> check_ends_are_unchanged(const TermContext& context, wire::VolumeLayout volume,
+                                        bool accepts_data_loss);
+
+}  // namespace handoff::controller

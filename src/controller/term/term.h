@@ -1,0 +1,114 @@
+#pragma once
+
+#include "controller/catalog/effect_gate.h"
+#include "controller/context/name_locks.h"
+#include "controller/drain/drain_scheduler.h"
+#include "controller/drain/load_monitor.h"
+#include "controller/history/vm_history.h"
+#include "controller/storage/automatic_recovery.h"
+#include "controller/storage/catalog_creator.h"
+#include "controller/storage/catalog_repair.h"
+#include "controller/storage/deleted_log_cleaner.h"
+#include "controller/storage/image_manager.h"
+#include "controller/storage/placement_monitor.h"
+#include "controller/storage/storage_registry.h"
+#include "controller/vm/command_runner.h"
+#include "controller/vm/disk_resizer.h"
+
+namespace handoff::controller {
+
+// The components that run while this controller is the leader. Destroying the term cancels all of their
+// work, and the next term continues from the catalog. A leader starts another term if it finds that etcd's
+// records were outdated.
+struct LeadershipTerm {
+  // Precondition: loaded_inventory has been loaded.
+  LeadershipTerm(Runtime& runtime, const ControllerOptions& options, MetadataStore& metadata_store,
+                 LeaderElection& won_election, Catalog& leader_catalog, MetadataWriter& writer,
+                 Inventory& loaded_inventory)
+      : store(metadata_store),
+        election(won_election),
+        catalog(leader_catalog),
+        inventory(loaded_inventory),
+        clients(runtime, create_effect_gate(writer)),
+        storage_pool(runtime, options.name),
+        context{runtime, options, inventory, clients, storage_pool, catalog} {}
+
+  MetadataStore& store;
+  LeaderElection& election;
+  Catalog& catalog;
+  Inventory& inventory;
+  rpc::ClientPool clients;
+  replication::StoragePool storage_pool;
+  const TermContext context;
+
+<<<<<<< released
+  CatalogCreator catalog_creator{context, catalog};
+||||||| 3101ec1
+=======
+  VmHistory vm_history{context, store};
+>>>>>>> f59c5a9
+  HostClient host_client{context};
+  LayoutPublisher layout_publisher{context, host_client};
+  LogManager logs{context, layout_publisher};
+  ImageManager images{context, logs};
+  RunLeases run_leases{context};
+  TakeoverGate takeover_gate{context, host_client, run_leases};
+  OwnershipAuthority authority{context, host_client, logs, takeover_gate};
+  StorageRepair repair{context, logs};
+  AutomaticRecovery automatic_recovery{context, logs, repair, images};
+  ReplicaScanner scanner{context, logs, repair};
+  StorageRegistry storage_registry{context, layout_publisher, repair, scanner};
+  CatalogRepair catalog_repair{context, repair, storage_registry};
+  PlacementMonitor placement_monitor{context, repair};
+<<<<<<< released
+  GroupManager groups{context, host_client, authority};
+  DeletedLogCleaner deleted_log_cleaner{context, logs, authority, groups};
+  UnrecordedGroups unrecorded_groups{context, host_client};
+  Reconciler reconciler{context, groups, unrecorded_groups, layout_publisher};
+  HostRegistry host_registry{context, host_client, run_leases, takeover_gate, reconciler};
+  MigrationManager migrations{
+      context,    host_client,
+      authority,  groups,
+      reconciler, [this](const v1::Migration& migration) { drains.record_migration_end(migration); }};
+  DrainScheduler drains{context, host_client, host_registry, migrations};
+||||||| 3101ec1
+  OwnershipAuthority authority{context, host_client, logs};
+  TakeoverGate takeover_gate{context, host_client};
+  GroupManager groups{context, host_client, authority, takeover_gate};
+  RecordRebuilder rebuilder{context, logs, repair, groups};
+  GroupAdopter adopter{context, host_client, rebuilder};
+  LogAdopter log_adopter{context, rebuilder};
+  Reconciler reconciler{context, groups, adopter, layout_publisher};
+  HostRegistry host_registry{context, host_client, takeover_gate, reconciler};
+  MigrationManager migrations{
+      context, host_client, groups, reconciler,
+      [this](const v1::Migration& migration) { drains.record_migration_end(migration); }};
+  DrainScheduler drains{context, host_client, host_registry, migrations};
+=======
+  OwnershipAuthority authority{context, host_client, logs};
+  TakeoverGate takeover_gate{context, host_client};
+  GroupManager groups{context, host_client, authority, takeover_gate,
+                      [this](GroupId group_id) { reconciler.request_reconciliation(group_id); }};
+  DiskResizer resizer{context, host_client, logs, authority, groups};
+  RecordRebuilder rebuilder{context, logs, repair, groups};
+  GroupAdopter adopter{context, host_client, rebuilder};
+  LogAdopter log_adopter{context, logs, rebuilder};
+  Reconciler reconciler{context, groups, adopter, layout_publisher};
+  HostRegistry host_registry{context, host_client, takeover_gate, reconciler};
+  MigrationManager migrations{context, host_client, groups, reconciler,
+                              [this](const v1::Migration& migration) {
+                                vm_history.record_migration_end(migration);
+                                drains.record_migration_end(migration);
+                              }};
+  DrainScheduler drains{context, host_client, host_registry, migrations,
+                        [this] { load_monitor.record_sample(); }};
+  LoadMonitor load_monitor{context, migrations, drains};
+>>>>>>> f59c5a9
+  NameLocks disk_creations;
+  NameLocks vm_creations;
+  CommandRunner commands{context};
+  // Owns the handlers of API calls and reports.
+  std::shared_ptr<TaskScope> calls = std::make_shared<TaskScope>();
+};
+
+}  // namespace handoff::controller

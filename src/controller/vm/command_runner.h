@@ -1,0 +1,112 @@
+#pragma once
+
+#include <deque>
+
+#include "controller/context/context.h"
+
+namespace handoff::controller {
+
+inline constexpr size_t kMaxFinishedCommandCount = 10'000;
+
+// The parts of a group that a command can claim. A host's name stands for its incoming export.
+inline constexpr char kOwnershipScope[] = "the ownership";
+inline constexpr char kPowerButtonScope[] = "the power button";
+inline constexpr char kExistenceScope[] = "the existence";
+
+// The result of an attempt whose command may take effect. `cause` says what it waits for.
+inline Failure make_pending_error(const Error& cause) {
+  return Failure(Error{ErrorCode::kPending, cause.message});
+}
+
+class CommandRunner;
+
+// A handler's view of its command, for one attempt.
+class CommandAttempt {
+ public:
+  CommandAttempt(CommandRunner& runner, stored::Command& record)
+      : runner_(runner), record_(record), is_continuation_(record.has_claim()) {}
+
+  const stored::Command& get_record() const { return record_; }
+  // Whether an earlier attempt has claimed a group, and may thus have changed it.
+  bool is_continuation() const { return is_continuation_; }
+  const stored::CommandClaim& get_claim() const { return record_.claim(); }
+
+  // Must precede the command's first change, or be in its batch. The other pending commands whose scope
+  // satisfies is_overridden make no more attempts, and end when this one succeeds. So it must not succeed
+  // while one of their requests can take effect.
+  void claim_group(const Group& group, const std::string& scope,
+                   const std::function<bool(const std::string&)>& is_overridden = {});
+  void claim_migration(const Group& group, uint64_t migration_id);
+  // For the batch that undoes the command's changes before its rejection: a new leader starts it anew.
+  void record_rollback();
+  // Fails with kPending if a later command has overridden this one, as during its wait for a lock.
+  Result<> check_not_overridden() const;
+  // Fails, naming it, if another pending command has claimed `scope`, or without that any part of the group.
+  Result<> check_unclaimed(const Group& group, std::optional<std::string> scope = std::nullopt) const;
+
+  // For an error before this attempt's first change: it is a rejection only if no attempt has made one.
+  template <typename T>
+  Result<T> reject_unless_continuation(Result<T> result) const {
+    return result || !is_continuation_ ? std::move(result) : make_pending_error(result.error());
+  }
+
+ private:
+  CommandRunner& runner_;
+  stored::Command& record_;
+  const bool is_continuation_;
+};
+
+// Stores each command, and repeats its handler until it has an outcome, also after a failover.
+class CommandRunner {
+ public:
+  // Returns the serialized response. kPending asks for another attempt, and any other error is a rejection.
+  using Handler = std::function<Task<Result<std::string>>(CommandAttempt&)>;
+
+  explicit CommandRunner(const TermContext& context);
+
+  // Returns an ID that no command has used. It stores nothing.
+  uint64_t issue_id();
+  // Continues the commands that an earlier leader left pending, in their order.
+  void resume_commands(const std::function<Handler(const std::string& method)>& find_handler);
+
+  // Starts the command unless its ID is known. `request` provides the method, the name, the request and an
+  // ID, or 0. Returns the durable outcome, or kPending once the command is waiting for the end of a fault.
+  Task<Result<std::string>> run_command(stored::Command request, Handler handler);
+  // Likewise, for a command whose only attempt needs its client, and thus runs in the caller's task.
+  Task<Result<std::string>> run_stream(stored::Command request, Task<Result<std::string>> attempt);
+  // Returns the durable state at `deadline`, or earlier with an outcome. It rejects an ID that has no
+  // command.
+  Task<Result<v1::Command>> wait_for_command(uint64_t id, TimePoint deadline);
+
+ private:
+  friend class CommandAttempt;
+
+  struct ActiveCommand {
+    // Unlike the record, it has the whole response or message.
+    Future<Result<std::string>> outcome;
+    TaskScope task;
+  };
+
+  Result<bool> add_command(stored::Command& request);
+  Task<Result<std::string>> wait_for_answer(uint64_t id);
+  void start_task(stored::Command& record, Handler handler, bool is_first);
+  Task<> run_attempts(stored::Command& record, Handler handler, bool is_first);
+  void finish_command(stored::Command& record, v1::CommandState state, Result<std::string> outcome);
+  void end_overrides(const stored::Command& record, const Result<std::string>& outcome);
+  void keep_outcome(uint64_t id);
+  std::vector<stored::Command*> list_claimants(uint64_t group_id) const;
+  Result<> check_id_is_in_range(uint64_t id) const;
+  Task<Result<>> wait_until_durable();
+
+  const TermContext& context_;
+  Inventory& inventory_;
+  uint64_t last_id_ = 0;
+  bool has_issued_id_ = false;
+  // In the order of their ends.
+  std::deque<uint64_t> finished_ids_;
+  // The group ID and the command ID of each pending command that has a claim.
+  std::set<std::pair<uint64_t, uint64_t>> claims_;
+  std::map<uint64_t, ActiveCommand> active_commands_;
+};
+
+}  // namespace handoff::controller

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "controller/vm/group_manager.h"
+
+namespace handoff::controller {
+
+// Grows disks. A new size is first recorded in etcd, and then applied until that succeeds, also by a later
+// leader.
+class DiskResizer {
+ public:
+  DiskResizer(const TermContext& context, HostClient& host_client, LogManager& logs,
+              OwnershipAuthority& authority, GroupManager& groups);
+
+  // With the disk's current size, it only repeats the application. Precondition: the caller holds the lock
+  // of `group`, which has the disk.
+  Task<Result<>> resize_disk(Group& group, std::string disk_name, uint64_t size);
+
+ private:
+  Task<Result<>> check_owner(Group& group);
+  Task<Result<>> reserve_logs(Disk& disk, uint64_t size);
+  Task<Result<>> apply_size(Group& group, Disk& disk);
+  Task<Result<>> continue_resize(LogId first_log_id);
+
+  Inventory& inventory_;
+  HostClient& host_client_;
+  LogManager& logs_;
+  OwnershipAuthority& authority_;
+  GroupManager& groups_;
+  // By the ID of the disk's first log.
+  WorkQueue<LogId> pending_resizes_;
+};
+
+}  // namespace handoff::controller

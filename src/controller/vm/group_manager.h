@@ -1,0 +1,146 @@
+#pragma once
+
+#include "controller/vm/ownership_authority.h"
+
+namespace handoff::controller {
+
+// Exclusive access to a group that exists. No migration starts while it is held.
+class GroupLock {
+ public:
+  GroupLock(Inventory& inventory, KnownEnds& known_ends, std::shared_ptr<Group> group,
+            Semaphore::Permit permit)
+      : inventory_(inventory),
+        known_ends_(known_ends),
+        group_(std::move(group)),
+        permit_(std::move(permit)) {}
+  GroupLock(GroupLock&&) = default;
+  ~GroupLock();
+
+  Group& operator*() const { return *group_; }
+  Group* operator->() const { return group_.get(); }
+
+ private:
+  Inventory& inventory_;
+  KnownEnds& known_ends_;
+  std::shared_ptr<Group> group_;
+  Semaphore::Permit permit_;
+};
+
+// A command waits for a lease to expire, and not for the TakeoverGate's grace periods.
+enum class StartCause { kCommand, kReconciliation };
+
+// Opens and closes groups on hosts. Every method that takes a Group& requires its lock.
+class GroupManager {
+ public:
+<<<<<<< released
+  GroupManager(const TermContext& context, HostClient& host_client, OwnershipAuthority& authority);
+||||||| 3101ec1
+  GroupManager(const TermContext& context, HostClient& host_client, OwnershipAuthority& authority,
+               TakeoverGate& takeover_gate)
+      : context_(context),
+        inventory_(context.inventory),
+        host_client_(host_client),
+        authority_(authority),
+        takeover_gate_(takeover_gate) {}
+=======
+  // on_vm_lost is called if refresh_group finds that a VM's owner no longer has it. No report shows that
+  // later.
+  GroupManager(const TermContext& context, HostClient& host_client, OwnershipAuthority& authority,
+               TakeoverGate& takeover_gate, std::function<void(GroupId)> on_vm_lost)
+      : context_(context),
+        inventory_(context.inventory),
+        host_client_(host_client),
+        authority_(authority),
+        takeover_gate_(takeover_gate),
+        on_vm_lost_(std::move(on_vm_lost)) {}
+>>>>>>> f59c5a9
+
+  // Passes on the error of `group`. Fails with kNotFound if the group is erased during the wait, and with
+  // kFailedPrecondition if it is migrating, or still locked after `timeout`.
+  Task<Result<GroupLock>> lock_group(Result<std::shared_ptr<Group>> group,
+                                     std::optional<Duration> timeout = std::nullopt);
+  // Also locks a migrating group. The caller must end the migration before it commands a host.
+  Task<Result<GroupLock>> lock_migrating_group(Result<std::shared_ptr<Group>> group);
+
+  // Updates the record from fresh statuses of the hosts that may have the group: the highest epoch wins.
+  // Returns the owner's status, if it answered. The group's migration may call this without the lock.
+  Task<std::optional<wire::GroupStatus>> refresh_group(Group& group);
+
+  // Makes the recorded owner refuse every earlier close, and withdraws any open that could displace it.
+  // Returns its status, or fails unless it still has the group.
+  Task<Result<wire::GroupStatus>> confirm_owner(Group& group);
+
+  // Whether the recorded owner has begun no close, and never will for an earlier request.
+  Task<bool> withdraw_close(Group& group);
+  // Whether the unanswered opens that went to host_name have had no effect, and never will.
+  Task<bool> withdraw_open(Group& group, std::string host_name, bool is_incoming);
+
+  // Checks the host and reserves its capacity before the first suspension. kPending means that the request
+  // may still take effect, until the ownership log has a later record. It has none after any other error.
+  Task<Result<wire::GroupStatus>> open_group(Group& group, std::string host_name, wire::OpenMode mode);
+  // Starts the VM unless a live owner has it. If host_name is empty, it prefers the VM's last host, and tries
+  // others if that fails. kPending is that of open_group.
+  Task<Result<>> start_vm(Group& group, std::string host_name, StartCause cause);
+
+  // Gives the group's owner the disks of `record`, and records its new epoch.
+  Task<Result<>> send_disks(Group& group, stored::Group record);
+
+  Task<Result<>> close_on_host(Group& group, std::string host_name, bool discard_if_full = false);
+  // Ends the ownership, also that of a crashed host, and withdraws unanswered opens. Incoming exports remain.
+  Task<Result<>> detach_group(Group& group, bool discard_if_full = false,
+                              GracePeriods grace_periods = GracePeriods::kApply);
+  // Whether the recorded owner answers that it has ended the guest, and is flushing or detaching the disks.
+  Task<bool> is_closing(const Group& group);
+  // Withdraws an open of a restart that the returning owner has made unnecessary.
+  Task<> resolve_unanswered_open(Group& group);
+  Task<Result<>> adopt_unknown_detachment(Group& group) { return authority_.adopt_unknown_detachment(group); }
+
+  void add_standalone_group(const std::string& disk_name);
+  // Checks the disk list, and the name and size of the VM.
+  Result<> validate_new_group(const stored::Group& record) const;
+  // Replaces the standalone groups of record.disks by `record`. Fails unless their ownership logs are
+  // deleted.
+  Result<std::shared_ptr<Group>> merge_groups(stored::Group record);
+  // Both change only the records of an adopted domain. Precondition: the standalone group's ownership log is
+  // deleted.
+  void add_disk(Group& group, Group& standalone);
+  void remove_disk(Group& group, const std::string& disk_name);
+  // Replaces the group by one group for each disk. Precondition: its ownership log is deleted.
+  void split_group(Group& group);
+
+ private:
+<<<<<<< released
+  Task<Result<wire::CloseGroupResponse>> send_close(Group& group, std::string host_name, Duration timeout,
+                                                    bool discard_if_full = false);
+||||||| 3101ec1
+  Task<Result<>> send_close(const Group& group, std::string host_name, Duration timeout,
+                            bool discard_if_full = false);
+=======
+  Task<Result<>> fetch_domain(Group& group);
+  Task<Result<>> fetch_stopped_domain(Group& group);
+  Result<> record_domain(Group& group, const wire::VmSpec& reported);
+  Task<Result<>> send_close(const Group& group, std::string host_name, Duration timeout,
+                            bool discard_if_full = false);
+>>>>>>> f59c5a9
+  Task<Result<wire::GroupStatus>> send_open(Group& group, std::string host_name, wire::OpenMode mode);
+  Task<Result<wire::GroupStatus>> wait_for_open(Group& group, std::shared_ptr<Host> host,
+                                                wire::OpenGroupRequest request);
+  Task<std::optional<wire::GroupStatus>> wait_for_reported_open(const Group& group, const Host& host,
+                                                                TimePoint deadline);
+  Task<Result<wire::OpenMode>> select_start_mode(Group& group, StartCause cause);
+  Result<std::string> select_start_host(const Group& group) const;
+
+  const TermContext& context_;
+  Inventory& inventory_;
+  HostClient& host_client_;
+  OwnershipAuthority& authority_;
+<<<<<<< released
+||||||| 3101ec1
+  TakeoverGate& takeover_gate_;
+=======
+  TakeoverGate& takeover_gate_;
+  std::function<void(GroupId)> on_vm_lost_;
+>>>>>>> f59c5a9
+};
+
+}  // namespace handoff::controller

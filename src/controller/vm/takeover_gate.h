@@ -1,0 +1,50 @@
+#pragma once
+
+#include "controller/context/host_client.h"
+#include "controller/host/run_leases.h"
+
+namespace handoff::controller {
+
+enum class GracePeriods { kApply, kSkip };
+
+// Decides when a group may be taken from a host that has not detached it. Expired leases make a takeover
+// safe, but after a network outage they have also expired for every host that is about to return.
+class TakeoverGate {
+ public:
+  TakeoverGate(const TermContext& context, HostClient& host_client, const RunLeases& run_leases)
+      : context_(context),
+        inventory_(context.inventory),
+        host_client_(host_client),
+        run_leases_(run_leases) {}
+
+  // Succeeds if the host is unknown, confirms that it does not hold the group, or has been down long enough.
+  // For a VM, every run lease under which its guest may execute there must have ended as well.
+  // Precondition: the caller holds the group's lock, and the group has an ownership log.
+  Task<Result<>> check_takeover(Group& group, std::string host_name, GracePeriods grace_periods);
+  // Succeeds if `group` has no VM, or no guest can execute on a host that has not reported in this term.
+  Result<> check_inherited_run_leases(const Group& group) const;
+  void notify_host_returned() { outages_expiry_time_ = TimePoint::min(); }
+
+ private:
+  // The hosts in service whose reports stopped at about the same time.
+  struct Outage {
+    size_t down_host_count = 0;
+    TimePoint last_return_time = TimePoint::min();
+  };
+
+  Result<> check_grace_periods(const Group& group, const Host& host);
+  const Outage& find_outage(const Host& host);
+  Task<bool> is_group_confirmed(const Group& group, const Host& host);
+
+  const TermContext& context_;
+  Inventory& inventory_;
+  HostClient& host_client_;
+  const RunLeases& run_leases_;
+  // An outage may have caused the election, unless the cluster is new.
+  TimePoint term_start_time_ = inventory_.hosts.empty() ? TimePoint::min() : get_time();
+  // The key is the earliest start of an interruption in the outage.
+  std::map<TimePoint, Outage> outages_;
+  TimePoint outages_expiry_time_ = TimePoint::min();
+};
+
+}  // namespace handoff::controller

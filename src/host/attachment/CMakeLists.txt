@@ -1,0 +1,1 @@
+handoff_add_library(handoff_attachment handoff_cache handoff_hypervisor handoff_nbd handoff_ownership)

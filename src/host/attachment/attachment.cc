@@ -1,0 +1,283 @@
+#include "host/attachment/attachment.h"
+
+#include "base/common/log.h"
+#include "base/common/names.h"
+#include "host/nbd/uri.h"
+
+namespace handoff::attachment {
+
+using hypervisor::Hypervisor;
+using hypervisor::VmConfig;
+
+Attachment::Attachment(const Environment& environment, const wire::GroupLayout& layout,
+                       AttachmentId attachment_id)
+    : environment_(environment),
+      attachment_id_(attachment_id),
+      access_(std::make_shared<DiskSet>(environment, layout)) {
+  observe_storage_lease();
+  update_exports();
+}
+
+std::vector<hypervisor::DiskAttachment> Attachment::list_exports(const wire::GroupLayout& layout) const {
+  std::vector<hypervisor::DiskAttachment> exports;
+  for (const wire::DiskLayout& disk : layout.disks()) {
+<<<<<<< released
+    const size_t disk_index = exports_.size();
+    exports_.push_back({.disk_name = disk.name(),
+                        .volume_id = disk.overlay().volume_id(),
+                        .size = disk.overlay().size(),
+                        .base_size = disk.base().size(),
+                        .socket_path = environment.socket_path,
+                        .export_name = fmt::format("{}.{}.{:016x}", disk.name().substr(0, kMaxNameLength),
+                                                   disk_index, attachment_id)});
+    const Result<> added = environment.nbd_server.add_export(
+        exports_.back().export_name, std::make_shared<ExportedDisk>(access_, disk_index, ClientKind::kOther));
+    HANDOFF_CHECK(added, "{}", added.error().message);
+||||||| 3101ec1
+    const size_t disk_index = exports_.size();
+    exports_.push_back({.disk_name = disk.name(),
+                        .volume_id = disk.overlay().volume_id(),
+                        .size = disk.overlay().size(),
+                        .base_size = disk.base().size(),
+                        .socket_path = environment.socket_path,
+                        .export_name = fmt::format("{}.{}.{:016x}", disk.name().substr(0, kMaxNameLength),
+                                                   disk_index, attachment_id)});
+    const Result<> added = environment.nbd_server.add_export(
+        exports_.back().export_name, std::make_shared<ExportedDisk>(access_, disk_index));
+    HANDOFF_CHECK(added, "{}", added.error().message);
+=======
+    // A name must not change when another disk is removed.
+    const size_t disk_index = layout.has_hot_plug() ? 0 : exports.size();
+    exports.push_back({.disk_name = disk.name(),
+                       .volume_id = VolumeId(disk.overlay().volume_id()),
+                       .size = disk.overlay().size(),
+                       .base_size = disk.base().size(),
+                       .socket_path = environment_.socket_path,
+                       .export_name = fmt::format("{}.{}.{:016x}", disk.name().substr(0, kMaxNameLength),
+                                                  disk_index, attachment_id_)});
+>>>>>>> f59c5a9
+  }
+  return exports;
+}
+
+void Attachment::update_exports() {
+  const wire::GroupLayout layout = get_ownership().get_layout();
+  // libvirt shows the exports of an adopted domain, and would start a copy of its XML on them.
+  const bool is_exclusive = layout.has_hot_plug();
+  exports_ = list_exports(layout);
+  auto removed_devices = std::exchange(devices_, {});
+  for (size_t disk_index = 0; disk_index < exports_.size(); ++disk_index) {
+    const std::string& name = exports_[disk_index].export_name;
+    if (auto node = removed_devices.extract(name)) {
+      node.mapped()->set_disk_index(disk_index);
+      devices_.insert(std::move(node));
+    } else {
+      devices_[name] = std::make_shared<ExportedDisk>(access_, disk_index);
+      const Result<> added = environment_.nbd_server.add_export(name, devices_[name], is_exclusive);
+      HANDOFF_CHECK(added, "{}", added.error().message);
+    }
+  }
+  for (const auto& [name, device] : removed_devices) {
+    environment_.nbd_server.remove_export(name);
+  }
+}
+
+Result<> Attachment::check_removed_disks_are_unused(const wire::GroupLayout& layout) const {
+  const auto remaining = list_exports(layout);
+  for (const hypervisor::DiskAttachment& disk : exports_) {
+    if (std::ranges::count(remaining, disk.volume_id, &hypervisor::DiskAttachment::volume_id) == 0 &&
+        environment_.nbd_server.has_connections(disk.export_name)) {
+      return make_error(ErrorCode::kFailedPrecondition, "disk {} still has a connection", disk.disk_name);
+    }
+  }
+  return {};
+}
+
+Result<> Attachment::replace_disks(std::shared_ptr<DiskSet> disks) {
+  disks->get_ownership().set_pinned(get_ownership().is_pinned());
+  access_.replace_disks(std::move(disks));
+  observe_storage_lease();
+  update_exports();
+  return vm_ ? vm_->set_disks(exports_) : Result<>();
+}
+
+Attachment::~Attachment() {
+  destroy_vm();
+  remove_exports();
+}
+
+std::vector<std::string> Attachment::get_nbd_uris() const {
+  std::vector<std::string> uris;
+  uris.reserve(exports_.size());
+  for (const hypervisor::DiskAttachment& disk : exports_) {
+    uris.push_back(nbd::format_uri({disk.export_name, disk.socket_path}));
+  }
+  return uris;
+}
+
+size_t Attachment::count_unconnected_disks() const {
+  return std::ranges::count_if(exports_, [this](const auto& disk) {
+    return !environment_.nbd_server.has_connections(disk.export_name);
+  });
+}
+
+void Attachment::release_handed_off_vm() {
+  if (std::optional<Task<>> delay = vm_->delay_destruction()) {
+    environment_.cleanup_tasks.spawn(
+        [vm = std::move(vm_), task = std::move(*delay)]() mutable -> Task<> { co_await task; });
+  }
+  destroy_vm();
+}
+
+void Attachment::reset_to_incoming() {
+  access_.replace_disks(std::make_shared<DiskSet>(environment_, get_ownership().get_layout()));
+  access_.set_mode(AccessMode::kIncoming);
+  observe_storage_lease();
+}
+
+void Attachment::observe_storage_lease() {
+  get_ownership().set_lease_observer(std::bind_front(&RunLease::record_storage_lease, &run_lease_));
+}
+
+void Attachment::remove_exports() {
+  for (const hypervisor::DiskAttachment& disk : exports_) {
+    environment_.nbd_server.remove_export(disk.export_name);
+  }
+}
+
+<<<<<<< released
+// The guest's queue may have grown since the admission, so no estimate bounds its duration. The writes in
+// flight have entered the cache already, and the hypervisor's final flush must succeed.
+Task<> Attachment::reject_slow_requests(TimePoint max_end_time, Duration saved_request_duration) {
+  // Each served request extends the service by the time that it saved, so the service continues only while it
+  // is faster than the rejection.
+  constexpr Duration kMinServiceDuration = 20ms;
+  uint64_t max_write_size = kMaxServedWriteSize;
+  // A write enters the cache at once, and costs its time in the final flush.
+  if (const double rate = get_disks().get_writeback_status().flush_bytes_per_second; rate > 0) {
+    max_write_size =
+        std::clamp<double>(rate * to_seconds(saved_request_duration), kSectorSize, max_write_size);
+  }
+  access_.set_size_limits({.max_read_size = kSavedRequestSize, .max_write_size = max_write_size});
+  const TimePoint min_end_time = get_time() + kMinServiceDuration;
+  const uint64_t initial_request_count = access_.get_served_request_count();
+  for (TimePoint end_time = std::min(min_end_time, max_end_time); get_time() < end_time;) {
+    co_await sleep_until(end_time);
+    const auto served_count =
+        static_cast<int64_t>(access_.get_served_request_count() - initial_request_count);
+    end_time = std::min(min_end_time + served_count * saved_request_duration, max_end_time);
+  }
+  access_.set_size_limits({.max_read_size = 0, .max_write_size = 0});
+  fail_requests(RequestKind::kRead);
+}
+
+void Attachment::interrupt_requests() {
+  fail_requests(RequestKind::kWrite);
+  fail_requests(RequestKind::kRead);
+}
+
+void Attachment::fail_requests(RequestKind kind) {
+||||||| 3101ec1
+// A read gets ENOSPC, which storage never causes for a read, so that a hypervisor can repeat it and still
+// report EIO to the guest.
+void Attachment::interrupt_requests(bool should_include_reads) {
+  const std::string message = "the request was interrupted to resume the guest";
+=======
+// QEMU's default policy repeats a write after ENOSPC. Storage never causes that error for a read, so a
+// hypervisor can repeat an interrupted read and still report EIO to the guest.
+void Attachment::interrupt_requests(bool should_include_reads) {
+  const std::string message = "the request was interrupted to resume the guest";
+>>>>>>> f59c5a9
+  for (const hypervisor::DiskAttachment& disk : exports_) {
+<<<<<<< released
+    environment_.nbd_server.fail_hypervisor_requests(
+        disk.export_name, kind == RequestKind::kRead ? nbd::RequestKind::kRead : nbd::RequestKind::kWrite,
+        make_interruption_error(kind));
+||||||| 3101ec1
+    nbd::Server& server = environment_.nbd_server;
+    server.fail_requests(disk.export_name, nbd::RequestKind::kWrite, {ErrorCode::kIoError, message});
+    if (should_include_reads) {
+      server.fail_requests(disk.export_name, nbd::RequestKind::kRead, {ErrorCode::kNoSpace, message});
+    }
+=======
+    nbd::Server& server = environment_.nbd_server;
+    server.fail_requests(disk.export_name, nbd::RequestKind::kWrite, {ErrorCode::kNoSpace, message});
+    if (should_include_reads) {
+      server.fail_requests(disk.export_name, nbd::RequestKind::kRead, {ErrorCode::kNoSpace, message});
+    }
+>>>>>>> f59c5a9
+  }
+}
+
+template <typename Factory>
+Task<Result<>> Attachment::create_vm(wire::VmSpec spec, Factory create) {
+  CO_RETURN_IF_ERROR(validate_name("VM", spec.name()));
+  const auto driver = environment_.hypervisors.find(spec.driver_case());
+  if (driver == environment_.hypervisors.end()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "this host has no driver for the VM: vm={}",
+                         spec.name());
+  }
+  vm_spec_ = spec;
+<<<<<<< released
+  CO_ASSIGN_OR_RETURN(vm_,
+                      co_await create(*driver->second,
+                                      VmConfig{std::move(spec), exports_, get_ownership().get_epoch(),
+                                               [this] { interrupt_requests(); }, run_lease_.get_deadline()}));
+||||||| 3101ec1
+  CO_ASSIGN_OR_RETURN(
+      vm_, co_await create(*driver->second,
+                           VmConfig{std::move(spec), exports_, get_ownership().get_epoch(),
+                                    [this](bool can_retry_reads) { interrupt_requests(can_retry_reads); },
+                                    run_lease_.get_deadline()}));
+=======
+  get_ownership().set_pinned(!spec.qemu().domain().blockers().empty());
+  CO_ASSIGN_OR_RETURN(
+      vm_,
+      co_await create(
+          *driver->second,
+          VmConfig{std::move(spec), exports_, get_ownership().get_epoch(),
+                   [this](bool can_retry_reads) { interrupt_requests(can_retry_reads); },
+                   run_lease_.get_deadline(), [this](const wire::VmSpec& changed) { vm_spec_ = changed; },
+                   std::bind_front(&nbd::Server::has_used_connection, &environment_.nbd_server),
+                   std::bind_front(&AccessControl::set_write_through, &access_),
+                   std::bind_front(&nbd::Server::close_connections, &environment_.nbd_server),
+                   std::bind_front(&nbd::Server::refuse_connections, &environment_.nbd_server),
+                   [this](bool is_pinned) { get_ownership().set_pinned(is_pinned); }}));
+>>>>>>> f59c5a9
+  vm_->complete_spec(*vm_spec_);
+  for (size_t disk_index = 0; disk_index < exports_.size(); ++disk_index) {
+    environment_.nbd_server.set_hypervisor(
+        exports_[disk_index].export_name, vm_->get_process_id(),
+        std::make_shared<ExportedDisk>(access_, disk_index, ClientKind::kHypervisor));
+  }
+  co_return {};
+}
+
+Task<Result<>> Attachment::resize_guest_disk(std::string disk_name) {
+  const auto disk = std::ranges::find(exports_, disk_name, &hypervisor::DiskAttachment::disk_name);
+  if (disk == exports_.end()) {
+    co_return make_error(ErrorCode::kNotFound, "the group has no disk {}", quote_text(disk_name));
+  }
+  co_return co_await vm_->resize_disk(*disk);
+}
+
+Task<Result<>> Attachment::boot_vm(wire::VmSpec spec) {
+  return create_vm(std::move(spec), std::mem_fn(&Hypervisor::boot_vm));
+}
+
+Task<Result<>> Attachment::create_incoming_vm(wire::VmSpec spec,
+                                              std::optional<hypervisor::ExternalStart> external_start) {
+  run_lease_.begin_incoming();
+  return create_vm(std::move(spec), [start = std::move(external_start)](Hypervisor& driver, VmConfig config) {
+    config.external_start = start;
+    return driver.create_incoming_vm(std::move(config));
+  });
+}
+
+Task<Result<>> Attachment::adopt_vm(wire::VmSpec spec, std::string detached_state) {
+  return create_vm(std::move(spec), [detached_state](Hypervisor& driver, VmConfig config) {
+    return driver.adopt_vm(std::move(config), detached_state);
+  });
+}
+
+}  // namespace handoff::attachment

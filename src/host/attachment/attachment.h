@@ -1,0 +1,95 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "host/attachment/access_control.h"
+#include "host/attachment/exported_disk.h"
+#include "host/attachment/run_lease.h"
+
+namespace handoff::attachment {
+
+// The disks, NBD exports and optional VM of a group, from its opening on this host until its removal.
+// Requests are held until the access mode is set. Destruction kills the VM and discards dirty data.
+class Attachment {
+ public:
+  // Export names contain attachment_id, so that a client of an earlier attachment cannot reconnect.
+  // Precondition: `layout` passed wire::validate_layout.
+  Attachment(const Environment& environment, const wire::GroupLayout& layout, AttachmentId attachment_id);
+  ~Attachment();
+  Attachment(const Attachment&) = delete;
+  Attachment& operator=(const Attachment&) = delete;
+
+  AttachmentId get_id() const { return attachment_id_; }
+  const Environment& get_environment() const { return environment_; }
+  AccessControl& get_access() { return access_; }
+  DiskSet& get_disks() const { return access_.get_disks(); }
+  ownership::OwnershipGroup& get_ownership() const { return get_disks().get_ownership(); }
+  RunLease& get_run_lease() { return run_lease_; }
+  const RunLease& get_run_lease() const { return run_lease_; }
+  std::vector<std::string> get_nbd_uris() const;
+  size_t count_unconnected_disks() const;
+  std::string get_disk_name(size_t index) const {
+    return index < exports_.size() ? exports_[index].disk_name : "";
+  }
+
+  // After a failed incoming handoff: replaces the disks by unowned, empty ones, and keeps the connections.
+  void reset_to_incoming();
+  // Fails if a disk that `layout` lacks has a client.
+  Result<> check_removed_disks_are_unused(const wire::GroupLayout& layout) const;
+  // Keeps the connections to the disks that both sets have. Precondition: the requests are quiesced.
+  // An error means that the VM has not accepted the new set.
+  Result<> replace_disks(std::shared_ptr<DiskSet> disks);
+  // Closes the connections and cancels their requests.
+  void remove_exports();
+
+  // Null for a standalone disk.
+  hypervisor::VirtualMachine* get_vm() const { return vm_.get(); }
+  const std::optional<wire::VmSpec>& get_vm_spec() const { return vm_spec_; }
+  Task<Result<>> boot_vm(wire::VmSpec spec);
+  Task<Result<>> create_incoming_vm(wire::VmSpec spec,
+                                    std::optional<hypervisor::ExternalStart> external_start);
+  Task<Result<>> adopt_vm(wire::VmSpec spec, std::string detached_state);
+  // See VirtualMachine::resize_disk. Precondition: the group has a VM.
+  Task<Result<>> resize_guest_disk(std::string disk_name);
+  // Precondition: no call on the VM is in progress.
+  void destroy_vm() { vm_.reset(); }
+  // Likewise, but the driver may keep the stopped process for some seconds.
+  void release_handed_off_vm();
+
+  // For a guest that has stopped and can repeat requests: fails those of its hypervisor that would extend its
+  // pause, until the access mode changes. Those of other clients wait. Must be cancelled by then. From
+  // max_end_time on, it fails all. Each failed request adds saved_request_duration to the pause.
+  Task<> reject_slow_requests(TimePoint max_end_time, Duration saved_request_duration);
+
+  // Of the handoff that brought the group here, until it resumed. 0 if that is unknown.
+  Duration get_incoming_pause() const { return incoming_pause_; }
+  void set_incoming_pause(Duration pause) { incoming_pause_ = pause; }
+
+ private:
+  std::vector<hypervisor::DiskAttachment> list_exports(const wire::GroupLayout& layout) const;
+  void update_exports();
+  void observe_storage_lease();
+  void interrupt_requests();
+  void fail_requests(RequestKind kind);
+  template <typename Factory>
+  Task<Result<>> create_vm(wire::VmSpec spec, Factory create);
+
+  const Environment& environment_;
+  AttachmentId attachment_id_;
+  RunLease run_lease_;
+  AccessControl access_;
+  std::vector<hypervisor::DiskAttachment> exports_;
+<<<<<<< released
+  Duration incoming_pause_{};
+||||||| 3101ec1
+=======
+  // The key is the export's name.
+  std::map<std::string, std::shared_ptr<ExportedDisk>> devices_;
+>>>>>>> f59c5a9
+  std::optional<wire::VmSpec> vm_spec_;
+  std::unique_ptr<hypervisor::VirtualMachine> vm_;
+};
+
+}  // namespace handoff::attachment

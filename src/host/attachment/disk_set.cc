@@ -1,0 +1,84 @@
+#include "host/attachment/disk_set.h"
+
+#include "base/common/scope_exit.h"
+#include "base/flow/constants.h"
+#include "base/io/combinators.h"
+
+namespace handoff::attachment {
+
+DiskSet::DiskSet(const Environment& environment, const wire::GroupLayout& layout)
+    : ownership_(environment.storage_pool, layout) {
+  for (const wire::DiskLayout& disk : layout.disks()) {
+    auto base = disk.has_base() ? environment.storage_pool.open_image(disk.base()) : nullptr;
+    caches_.push_back(std::make_unique<cache::CachedDisk>(
+        environment.cache_shard, ownership_.get_disk(caches_.size()), std::move(base)));
+  }
+}
+
+cache::WritebackStatus DiskSet::get_writeback_status() const {
+  cache::WritebackStatus total;
+  Duration max_latency{};
+  for (const auto& cache : caches_) {
+    const cache::WritebackStatus status = cache->get_writeback_status();
+    total.dirty_bytes += status.dirty_bytes;
+    total.dirty_extent_count += status.dirty_extent_count;
+    total.dirty_bytes_per_second += status.dirty_bytes_per_second;
+    total.committed_bytes += status.committed_bytes;
+    total.writeback_bytes_per_second += status.writeback_bytes_per_second;
+<<<<<<< released
+    total.flush_bytes_per_second += status.flush_bytes_per_second;
+    total.queueing_duration += status.queueing_duration;
+    max_latency = std::max(max_latency, status.estimated_flush_duration - status.queueing_duration);
+||||||| 3101ec1
+    total.estimated_flush_duration += status.estimated_flush_duration;
+=======
+    total.estimated_flush_duration += status.estimated_flush_duration;
+    total.held_reply_duration = std::max(total.held_reply_duration, status.held_reply_duration);
+    if (!status.is_converged) {
+      // Applies only if every disk that has not converged is queued.
+      total.is_queued = (total.is_converged || total.is_queued) && status.is_queued;
+    }
+>>>>>>> f59c5a9
+    total.is_converged = total.is_converged && status.is_converged;
+    total.blocking_reason = status.blocking_reason.empty() ? total.blocking_reason : status.blocking_reason;
+  }
+  total.estimated_flush_duration = max_latency + total.queueing_duration;
+  return total;
+}
+
+Task<Result<>> DiskSet::flush() { return run_on_caches(&cache::CachedDisk::flush); }
+
+Task<Result<>> DiskSet::converge_writeback() {
+  for (const auto& cache : caches_) {
+    cache->start_convergence(nullptr);
+  }
+  const ScopeExit stop_convergence(
+      [this] { std::ranges::for_each(caches_, &cache::CachedDisk::stop_convergence); });
+  // Unlike the convergence, a flush fails if a server is full.
+  CO_RETURN_IF_ERROR(co_await flush());
+  while (get_writeback_status().dirty_bytes > 0 && !get_writeback_status().is_converged) {
+    co_await sleep_for(flow::kMaxReplyInterval);
+  }
+  co_return {};
+}
+
+Task<Result<>> DiskSet::check_free_space() { return run_on_caches(&cache::CachedDisk::check_free_space); }
+
+Task<Result<>> DiskSet::write_back_early(BandwidthLimiter& limiter) {
+  return run_on_caches([&](cache::CachedDisk& disk) { return disk.write_back_early(limiter); });
+}
+
+Task<Result<>> DiskSet::flush_for_switchover() {
+  return run_on_caches(&cache::CachedDisk::flush_for_switchover);
+}
+
+Task<Result<>> DiskSet::run_on_caches(const std::function<Task<Result<>>(cache::CachedDisk&)>& operation) {
+  std::vector<Task<Result<>>> tasks;
+  tasks.reserve(caches_.size());
+  for (const auto& cache : caches_) {
+    tasks.push_back(operation(*cache));
+  }
+  return run_all(std::move(tasks));
+}
+
+}  // namespace handoff::attachment

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "base/io/block_device.h"
+#include "host/attachment/access_control.h"
+
+namespace handoff::attachment {
+
+// The error for a request that the hypervisor will repeat. A read gets ENOSPC, which storage never causes for
+// a read, so that a hypervisor can repeat it and still report EIO to the guest.
+Error make_interruption_error(RequestKind kind);
+
+// Only the hypervisor repeats a request that an interruption has failed.
+enum class ClientKind { kHypervisor, kOther };
+
+// The device behind an NBD export: one cached disk, subject to its group's AccessControl.
+class ExportedDisk final : public BlockDevice {
+ public:
+  ExportedDisk(AccessControl& access, size_t disk_index, ClientKind client_kind)
+      : access_(access), disk_index_(disk_index), client_kind_(client_kind) {}
+
+  void set_disk_index(size_t disk_index) { disk_index_ = disk_index; }
+
+  uint64_t get_size() const override;
+  Task<Result<BufferList>> read(ByteRange range) override;
+  Task<Result<>> write(uint64_t offset, Buffer data, bool force_unit_access) override;
+  Task<Result<>> write_zeroes(ByteRange range, bool force_unit_access) override;
+  Task<Result<>> flush() override;
+  Task<Result<std::vector<Extent>>> get_block_status(ByteRange range, StatusScope scope) override;
+
+ private:
+  // Runs a request, unless `size` exceeds the limit of its kind. The hypervisor's request then fails, and
+  // another client's waits until the limit has ended.
+  template <typename Operation>
+  std::invoke_result_t<Operation&, cache::CachedDisk&> run_limited_request(RequestKind kind, uint64_t size,
+                                                                           Operation operation);
+
+  AccessControl& access_;
+  size_t disk_index_;
+  ClientKind client_kind_;
+};
+
+}  // namespace handoff::attachment

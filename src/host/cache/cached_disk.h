@@ -1,0 +1,86 @@
+#pragma once
+
+#include <memory>
+
+#include "base/common/bandwidth_limiter.h"
+#include "base/common/token_bucket.h"
+#include "base/io/block_device.h"
+#include "host/cache/cache_shard.h"
+#include "host/cache/handoff/handoff_types.h"
+#include "replication/volume_store.h"
+
+namespace handoff::cache {
+
+// The writeback cache of one disk. It knows nothing of leases: the caller checks ownership around each call.
+// Once an append has failed, which means that ownership is lost, every write and flush fails.
+class CachedDisk final : public BlockDevice {
+ public:
+  // `shard` and `overlay` must outlive the disk. `base` is null without a base image; a fill in flight
+  // keeps it alive, at most until `shard` is destroyed.
+  CachedDisk(CacheShard& shard, replication::VolumeStore& overlay,
+             std::shared_ptr<replication::VolumeStore> base);
+  // Discards the overlay state, dirty or not, in O(1). Precondition: no call is in progress.
+  ~CachedDisk() override;
+
+  uint64_t get_size() const override;
+  Task<Result<BufferList>> read(ByteRange range) override;
+  Task<Result<>> write(uint64_t offset, Buffer data, bool force_unit_access) override;
+  Task<Result<>> write_zeroes(ByteRange range, bool force_unit_access) override;
+  Task<Result<>> flush() override;
+  Task<Result<std::vector<Extent>>> get_block_status(ByteRange range, StatusScope scope) override;
+  // Fails with kNoSpace if a full server would refuse some of the dirty data. It does not wait for storage.
+  Task<Result<>> check_free_space();
+
+  // Source of a handoff.
+
+<<<<<<< released
+  // Writes back continuously, within rate_limit (bytes; null is unlimited), and slows a guest that outruns
+||||||| 3101ec1
+  // Writes back continuously, at most max_bytes_per_second (0 is unlimited), and slows a guest that outruns
+=======
+  // Writes back what is dirty now as background traffic, and does not slow the guest.
+  Task<Result<>> write_back_early(BandwidthLimiter& limiter);
+  // Writes back continuously within `limiter`, which may be null, and slows a guest that outruns
+>>>>>>> f59c5a9
+  // writeback until the remainder fits a short final flush.
+<<<<<<< released
+  void start_convergence(std::shared_ptr<TokenBucket> rate_limit);
+||||||| 3101ec1
+  void start_convergence(uint64_t max_bytes_per_second);
+=======
+  void start_convergence(std::shared_ptr<BandwidthLimiter> limiter);
+>>>>>>> f59c5a9
+  // Also releases the writes that convergence delays. Call it as soon as the guest is paused.
+  void stop_convergence();
+<<<<<<< released
+  // Convergence delays no write while this is set, for a guest that may be paused already.
+  void set_throttle_suspended(bool is_suspended);
+||||||| 3101ec1
+=======
+  // Acknowledges the writes that the throttle is holding, without ending the convergence.
+  void release_held_replies();
+>>>>>>> f59c5a9
+  WritebackStatus get_writeback_status() const;
+  const LimitedWriteTotals& get_limited_write_totals() const;
+  Task<Result<>> flush_for_switchover();
+  // Of the hot set, without base blocks, which the destination may have.
+  uint64_t estimate_warm_bytes() const;
+  // Takes the delta and up to max_warm_bytes of the unsent hot set. take_update(0) costs O(delta).
+  OutgoingUpdate take_update(uint64_t max_warm_bytes);
+  // Accepts the result of the destination's apply_update, which selects the base blocks to send.
+  Result<> acknowledge_update(const wire::CacheUpdateResult& result);
+  // Stops convergence and change tracking, and resets the record of sent blocks.
+  void end_handoff();
+
+  // Destination of a handoff.
+
+  // Drops what the delta changed and installs the warm blocks. Fails without any effect if the update is
+  // malformed or older than the previous one, or if this disk has accepted a write.
+  Result<wire::CacheUpdateResult> apply_update(const wire::CacheUpdate& update, const Buffer& payload);
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace handoff::cache

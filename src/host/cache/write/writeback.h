@@ -1,0 +1,144 @@
+#pragma once
+
+#include <functional>
+#include <list>
+
+#include "base/common/bandwidth_limiter.h"
+#include "host/cache/write/writeback_meter.h"
+
+namespace handoff::cache {
+
+// Appends one disk's dirty data to its logs, in the background and for flushes. Each flush appends its own
+// records, so it never waits behind a request of a lower traffic class. The store limits what is in flight.
+class Writeback {
+ public:
+  Writeback(CacheShard& shard, replication::VolumeStore& store, DirtyBlocks& dirty_blocks);
+  ~Writeback();
+
+  // Calls DirtyBlocks::write_range and schedules the writeback. Precondition: `range` is in one segment.
+  Backlog write_range(ByteRange range, const std::byte* data);
+  // Commits every write that preceded the call. The records wait for `limiter`, which may be null.
+  Task<Result<>> flush_all(wire::TrafficClass traffic_class, BandwidthLimiter* limiter = nullptr);
+  Task<Result<>> flush_range(ByteRange range);
+  // Fails with kNoSpace if a full server would refuse some of the dirty data.
+  Task<Result<>> check_free_space();
+  // Appends the zero extents before it returns, which orders them against earlier and later writes.
+  Task<Result<>> write_zeroes(ByteRange range, bool force_unit_access);
+
+<<<<<<< released
+  // Writes back regardless of age and limits, with a token of rate_limit for each byte unless it is null.
+  void start_draining(std::shared_ptr<TokenBucket> rate_limit);
+||||||| 3101ec1
+  // Writes back regardless of age and limits, at most max_bytes_per_second (0 is unlimited).
+  void start_draining(uint64_t max_bytes_per_second);
+=======
+  // Writes back regardless of age and dirty limits. The records wait for `limiter`, which may be null.
+  void start_draining(std::shared_ptr<BandwidthLimiter> limiter);
+>>>>>>> f59c5a9
+  void stop_draining();
+  // While it is set, background writeback does not yield to urgent transfers. stop_draining clears it.
+  void set_reply_awaits_commit(bool awaits_commit) { reply_awaits_commit_ = awaits_commit; }
+
+  const WritebackMeter& get_meter() const { return meter_; }
+<<<<<<< released
+  bool has_rate_limit() const { return rate_limit_ != nullptr; }
+  // In bytes per second, for a flush, which takes no tokens.
+  double estimate_flush_rate() const;
+  // The commit latency that a flush would see: 0 if nothing is uncommitted. It includes the age of the
+  // records in flight, so it rises while storage does not answer.
+||||||| 3101ec1
+  // The commit latency that a flush would see: 0 if nothing is uncommitted. It includes the age of the
+  // records in flight, so it rises while storage does not answer.
+=======
+  // The commit latency that a flush would see: 0 if nothing is uncommitted. It rises while storage does not
+  // answer.
+>>>>>>> f59c5a9
+  Duration estimate_latency() const;
+  // An error once an append has failed.
+  const Result<>& get_status() const { return status_; }
+  // Why storage refused the latest data record, while data is dirty. Otherwise an empty string.
+  std::string get_blocking_reason() const;
+  // Notified after each commit or failure.
+  Condition& get_progress_condition() { return progressed_; }
+  // `listener` is called before the record's blocks become clean.
+  void set_commit_listener(std::function<void(const WritebackRecord&)> listener) {
+    commit_listener_ = std::move(listener);
+  }
+  // Erases the ranges of the records in flight from `map`.
+  void erase_ranges_in_flight(ExtentMap& map) const;
+
+ private:
+  struct AppendedRecord {
+    WritebackRecord record;
+    Future<Result<>> result;
+    TimePoint append_time;
+    bool is_flush = false;
+  };
+
+  struct Log {
+    std::list<AppendedRecord> in_flight;
+    uint64_t in_flight_bytes = 0;
+    // Of the last record. Its predecessors are at least as urgent.
+    wire::TrafficClass last_traffic_class{};
+  };
+
+  Task<> run_background_writeback(size_t log_index);
+  bool is_urgent() const;
+  bool should_yield_link() const;
+  TimePoint get_background_start_time(size_t log_index) const;
+<<<<<<< released
+  Task<> wait_for_rate_limit(uint64_t byte_count);
+  void update_peak_rate();
+  Backlog plan_record(size_t log_index, wire::TrafficClass traffic_class) const;
+  bool has_window_capacity(size_t log_index, wire::TrafficClass traffic_class) const;
+||||||| 3101ec1
+  Task<> wait_for_rate_limit(uint64_t byte_count);
+  Backlog plan_record(size_t log_index, wire::TrafficClass traffic_class) const;
+  bool has_window_capacity(size_t log_index, wire::TrafficClass traffic_class) const;
+=======
+  Task<> wait_for_drain_limiter(uint64_t byte_count);
+  Backlog plan_record(size_t log_index, wire::TrafficClass traffic_class,
+                      const BandwidthLimiter* limiter) const;
+>>>>>>> f59c5a9
+  Task<Result<>> prepare_append(size_t log_index, Backlog amount, wire::TrafficClass traffic_class);
+  Task<Result<>> wait_for_progress(size_t log_index);
+  bool has_overdue_data(size_t log_index) const;
+  replication::PayloadRoute choose_route(size_t log_index, const BandwidthLimiter* limiter) const;
+  void update_flush_route();
+  void append_blocks(size_t log_index, std::vector<Block*> blocks, wire::TrafficClass traffic_class,
+                     const BandwidthLimiter* limiter = nullptr);
+  void append_record(size_t log_index, WritebackRecord record, wire::TrafficClass traffic_class,
+                     const BandwidthLimiter* limiter = nullptr);
+  Task<> process_commits(size_t log_index);
+  Task<Result<>> flush_log(size_t log_index, TimePoint max_dirty_time, wire::TrafficClass traffic_class,
+                           BandwidthLimiter* limiter);
+  Task<Result<>> wait_for_commits(size_t log_index);
+  Task<Result<>> wait_for_logs(std::set<size_t> log_indexes);
+
+  CacheShard& shard_;
+  replication::VolumeStore& store_;
+  DirtyBlocks& dirty_blocks_;
+  std::vector<Log> logs_;
+  WritebackMeter meter_;
+  Result<> status_;
+  Result<> last_space_check_;
+  bool is_draining_ = false;
+<<<<<<< released
+  std::shared_ptr<TokenBucket> rate_limit_;
+  // The highest burst rate of the latest draining if that had a rate limit, and the latency at that time.
+  double peak_bytes_per_second_ = 0;
+  Duration peak_latency_{};
+||||||| 3101ec1
+  std::optional<TokenBucket> rate_limit_;
+=======
+  bool reply_awaits_commit_ = false;
+  std::shared_ptr<BandwidthLimiter> drain_limiter_;
+>>>>>>> f59c5a9
+  std::function<void(const WritebackRecord&)> commit_listener_;
+  Condition progressed_;
+  // Notified when get_background_start_time may have decreased.
+  Condition schedule_changed_;
+  TaskScope scope_;
+};
+
+}  // namespace handoff::cache

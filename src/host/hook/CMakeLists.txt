@@ -1,0 +1,2 @@
+handoff_add_library(handoff_hook_client handoff_protocol)
+handoff_add_program(handoff-libvirt-hook handoff_hook_client handoff_runtime pugixml)

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "base/io/plain_socket_runtime.h"
+#include "base/rpc/client.h"
+
+namespace handoff::host {
+
+// The requests of libvirt's hook to the handoff-host of its machine.
+class HookClient {
+ public:
+  HookClient(Runtime& runtime, const std::string& socket_path)
+      : runtime_(runtime), client_(runtime_, {"unix:" + socket_path}) {}
+
+  // Starts an external migration to this host. Returns the definition to start once it is admitted.
+  Task<Result<std::string>> offer_vm(std::string vm_name, std::string definition);
+  // Reports that the VM's process exists. After a failure, the process must be killed.
+  Task<Result<>> attach_vm(std::string vm_name, bool will_resume);
+
+ private:
+  PlainSocketRuntime runtime_;
+  rpc::Client client_;
+};
+
+}  // namespace handoff::host

@@ -1,0 +1,67 @@
+#include <libvirt/libvirt.h>
+
+#include <iostream>
+#include <iterator>
+#include <pugixml.hpp>
+
+#include "base/runtime/shard_group.h"
+#include "host/hook/hook_client.h"
+
+namespace handoff::host {
+namespace {
+
+constexpr const char* kMarkerPath = "/domain/metadata/*[namespace-uri()='urn:handoff:domain:1']/@name";
+
+// libvirt gives the flags of its job to no hook and through no API, but has saved them in its status file.
+bool will_resume_domain(const std::string& domain_name) {
+  pugi::xml_document status;
+  status.load_file(fmt::format("/run/libvirt/qemu/{}.xml", domain_name).c_str());
+  const pugi::xml_attribute flags =
+      status.select_node("/domstatus/job[@async='migration in']/@flags").attribute();
+  return !flags.empty() && (flags.as_ullong() & VIR_MIGRATE_PAUSED) == 0;
+}
+
+// Prints nothing unless the domain's XML must change.
+Result<> run_hook(const std::string& socket_path, std::string_view operation) {
+  const std::string xml(std::istreambuf_iterator<char>(std::cin), {});
+  if (operation != "migrate" && operation != "started") {
+    return {};
+  }
+  pugi::xml_document document;
+  if (const pugi::xml_parse_result parsed = document.load_string(xml.c_str()); !parsed) {
+    return make_error(ErrorCode::kInvalidArgument, "the domain XML is malformed: {}", parsed.description());
+  }
+  const std::string vm_name = document.select_node(kMarkerPath).attribute().value();
+  if (vm_name.empty()) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const auto shards, ShardGroup::start({}));
+  return shards->run_and_wait(0, [&]() -> Task<Result<>> {
+    HookClient client(shards->get_runtime(0), socket_path);
+    if (operation == "started") {
+      co_return co_await client.attach_vm(vm_name,
+                                          will_resume_domain(document.child("domain").child_value("name")));
+    }
+    CO_ASSIGN_OR_RETURN(const std::string accepted_xml, co_await client.offer_vm(vm_name, xml));
+    std::cout << accepted_xml;
+    co_return {};
+  });
+}
+
+}  // namespace
+}  // namespace handoff::host
+
+int main(int argc, char** argv) {
+  constexpr int kUsageExitCode = 2;
+  if (argc < 5 || std::string_view(argv[1]) != "--socket") {
+    fmt::print(stderr,
+               "Usage: handoff-libvirt-hook --socket SOCKET_DIR/libvirt-hook.sock DOMAIN OPERATION ...\n"
+               "libvirt's QEMU hook, which hands the disks of a domain off when 'virsh migrate' moves it.\n");
+    return kUsageExitCode;
+  }
+  if (const auto result = handoff::host::run_hook(argv[2], argv[4]); !result) {
+    fmt::print(stderr, "handoff: {}\n", result.error().message);
+    return EXIT_FAILURE;
+  }
+  return EXIT_SUCCESS;
+}

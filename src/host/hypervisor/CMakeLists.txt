@@ -1,0 +1,2 @@
+handoff_add_subdirectories(.)
+handoff_add_library(handoff_hypervisor handoff_protocol)

@@ -1,0 +1,1 @@
+handoff_add_library(handoff_memory_convergence handoff_hypervisor)

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "host/hypervisor/hypervisor.h"
+#include "host/hypervisor/qemu/monitor/qmp_client.h"
+
+namespace handoff::qemu {
+
+// A block device of a running QEMU that uses one of this host's exports.
+struct GuestDevice {
+  std::string qom_path;
+  // Of its top node.
+  std::string node_name;
+  uint64_t size = 0;
+  // The size that the export has room for. A qcow2 image needs a part of it for its metadata.
+  uint64_t max_size = 0;
+};
+
+// Returns nullopt if no device uses the export of `disk`.
+Task<Result<std::optional<GuestDevice>>> find_guest_device(QmpClient& monitor,
+                                                           hypervisor::DiskAttachment disk);
+
+}  // namespace handoff::qemu

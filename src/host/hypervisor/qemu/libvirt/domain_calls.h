@@ -1,0 +1,46 @@
+#pragma once
+
+// What the driver asks of libvirt. Every function blocks, so it runs on the thread of a Client.
+
+#include "host/hypervisor/qemu/libvirt/client.h"
+#include "host/hypervisor/qemu/libvirt/domain_xml.h"
+
+namespace handoff::qemu {
+
+struct DomainState {
+  wire::VmSpec spec;
+  bool is_running = false;
+  // Of the running guest.
+  std::vector<DomainDisk> handoff_disks;
+};
+
+Result<std::string> find_domain_uuid(Session& session, const std::string& name);
+// `previous` has the UUID and the host's name. Its variable store is reused if the file has not changed.
+Result<DomainState> read_domain(Session& session, const wire::LibvirtDomain& previous);
+// Returns LibvirtDomain.live_xml.
+Result<std::string> read_migratable_xml(Session& session, const std::string& uuid);
+// Returns nullopt unless the domain exists and is active.
+Result<std::optional<pid_t>> find_qemu_pid(Session& session, const std::string& uuid);
+// Waits until libvirt has noticed the end of the domain's process. Returns whether a client of libvirt or the
+// guest had requested that end.
+Result<bool> wait_until_inactive(Session& session, const std::string& uuid);
+
+Result<> define_domain(Session& session, const std::string& xml);
+// Makes a persistent definition name `exports`. A pivot or a snapshot updates the definition only if that has
+// the running guest's source; the next boot would otherwise use the outdated disk.
+Result<> bind_definition(Session& session, const std::string& uuid,
+                         const std::vector<hypervisor::DiskAttachment>& exports);
+// Keeps the variable store, whose file other hosts may share.
+Result<> undefine_domain(Session& session, const std::string& uuid);
+// Starts a paused QEMU. An existing definition stays unchanged.
+Result<> create_domain(Session& session, const std::string& xml);
+Result<> resume_domain(Session& session, const std::string& uuid);
+// An empty vm_name removes the marker.
+Result<> set_marker(Session& session, const std::string& uuid, const std::string& vm_name);
+
+// Both change the running guest and the definition, as far as they are not yet in the requested state.
+Result<> plug_disk(Session& session, const std::string& uuid, const hypervisor::DiskAttachment& disk,
+                   const std::string& target);
+Result<> unplug_disk(Session& session, const std::string& uuid, const std::string& disk_name);
+
+}  // namespace handoff::qemu

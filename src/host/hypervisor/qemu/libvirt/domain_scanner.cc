@@ -1,0 +1,45 @@
+#include "host/hypervisor/qemu/libvirt/domain_scanner.h"
+
+#include <libvirt/virterror.h>
+
+#include "host/hypervisor/qemu/libvirt/domain_xml.h"
+
+namespace handoff::qemu {
+namespace {
+
+constexpr Duration kScanInterval = 1s;
+
+Result<std::vector<std::string>> list_unmanaged_domains(Session& session) {
+  ASSIGN_OR_RETURN(const auto connection, session.get_connection());
+  virDomainPtr* domains = nullptr;
+  const int count = virConnectListAllDomains(connection.get(), &domains, VIR_CONNECT_LIST_DOMAINS_ACTIVE);
+  RETURN_IF_ERROR(check_libvirt_call(count, "list the domains"));
+  const std::unique_ptr<virDomainPtr, decltype(&free)> array(domains, free);
+  std::vector<std::string> names;
+  for (virDomainPtr domain : std::span(domains, count)) {
+    if (!take_string(virDomainGetMetadata(domain, VIR_DOMAIN_METADATA_ELEMENT, kMarkerNamespace,
+                                          VIR_DOMAIN_AFFECT_LIVE),
+                     "read the marker") &&
+        virGetLastErrorCode() == VIR_ERR_NO_DOMAIN_METADATA) {
+      names.emplace_back(virDomainGetName(domain));
+    }
+    virDomainFree(domain);
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+}  // namespace
+
+DomainScanner::DomainScanner(Runtime& runtime, std::string uri)
+    : mailbox_(std::make_shared<Mailbox>(runtime)), client_(mailbox_, std::move(uri)) {
+  tasks_.spawn([this]() -> Task<> {
+    for (;; co_await sleep_for(kScanInterval)) {
+      if (auto names = co_await client_.call(list_unmanaged_domains)) {
+        unmanaged_names_ = std::move(*names);
+      }
+    }
+  });
+}
+
+}  // namespace handoff::qemu

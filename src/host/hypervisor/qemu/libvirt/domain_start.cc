@@ -1,0 +1,205 @@
+#include "host/hypervisor/qemu/libvirt/domain_start.h"
+
+#include <csignal>
+
+#include "base/common/scope_exit.h"
+#include "host/hypervisor/qemu/libvirt/monitor_tunnel.h"
+#include "host/hypervisor/qemu/libvirt/variable_store.h"
+#include "host/hypervisor/qemu/monitor/monitor_connection.h"
+
+namespace handoff::qemu {
+namespace {
+
+using hypervisor::VmConfig;
+
+// Returns the QEMU process of a domain that runs without handoff. One with a handoff disk is a stale copy.
+Result<std::optional<pid_t>> find_independent_process(Session& session, const wire::LibvirtDomain& domain) {
+  const Result<DomainState> state = read_domain(session, domain);
+  if (state ? !state->handoff_disks.empty() : state.error().code == ErrorCode::kNotFound) {
+    return std::nullopt;
+  }
+  RETURN_IF_ERROR(state);
+  ASSIGN_OR_RETURN(const auto pid, find_qemu_pid(session, domain.uuid()));
+  if (pid && kill(*pid, 0) != 0) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "handoff-host cannot signal the domain's QEMU, so it could not fence it; run it as root: pid={}",
+        *pid);
+  }
+  return pid;
+}
+
+// libvirt would pair a transient domain with a definition that an earlier stay on this host has left.
+Result<> replace_stale_definition(Session& session, const wire::LibvirtDomain& domain) {
+  RETURN_IF_ERROR(wait_until_inactive(session, domain.uuid()));
+  const auto existing = session.find_domain(domain.uuid());
+  if (!existing && existing.error().code == ErrorCode::kNotFound) {
+    return {};
+  }
+  RETURN_IF_ERROR(existing);
+  return define_domain(session, domain.xml());
+}
+
+// Gives libvirt the newest definition and variable store, and returns that definition.
+Result<std::string> restore_definition(Session& session, const wire::LibvirtDomain& domain, bool is_last_host,
+                                       bool has_handoff_disks) {
+  RETURN_IF_ERROR(wait_until_inactive(session, domain.uuid()));
+  if (is_last_host) {
+    const Result<DomainState> state = read_domain(session, domain);
+    if (state || state.error().code != ErrorCode::kNotFound) {
+      RETURN_IF_ERROR(state);
+      return state->spec.qemu().domain().xml();
+    }
+  }
+  // The record may name sources that the domain has stopped using: it can be from an etcd backup, or precede
+  // the pivot of a block copy. libvirt keeps nothing of a transient domain that could decide that.
+  const bool may_have_pivoted =
+      has_handoff_disks && std::any_of(domain.blockers().begin(), domain.blockers().end(), is_disk_blocker);
+  if (domain.xml().empty() || may_have_pivoted || (domain.is_persistent() && !domain.blockers().empty())) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the recorded definition is missing or may be outdated; define the domain on host {} "
+                      "and start it there",
+                      domain.host_name());
+  }
+  if (!is_last_host || access(domain.nvram_path().c_str(), F_OK) != 0) {
+    RETURN_IF_ERROR(write_variable_store(domain));
+  }
+  RETURN_IF_ERROR(domain.is_persistent() ? define_domain(session, domain.xml())
+                                         : replace_stale_definition(session, domain));
+  return domain.xml();
+}
+
+Task<Result<std::unique_ptr<DomainVm>>> start_process(const DriverContext& context, VmConfig config,
+                                                      InstanceDirectory directory,
+                                                      std::unique_ptr<Client> client, std::string xml,
+                                                      std::vector<std::string> extra_arguments) {
+  bool has_started = false;
+  const ScopeExit kill_unless_started([&] {
+    if (!has_started) {
+      directory.kill_process_and_remove_files();
+    }
+  });
+  CO_ASSIGN_OR_RETURN(xml, rewrite_domain_xml(xml, config, directory, extra_arguments));
+  if (config.external_start) {
+    co_await config.external_start->start_process(std::move(xml));
+  } else {
+    CO_RETURN_IF_ERROR(co_await call_libvirt(*client, create_domain, xml));
+  }
+  auto vm = co_await connect_to_domain(context, std::move(config), directory, std::move(client));
+  has_started = vm.has_value();
+  co_return vm;
+}
+
+}  // namespace
+
+Task<Result<wire::InspectDomainResponse>> inspect_domain(const DriverContext& context,
+                                                         wire::InspectDomainRequest request) {
+  const auto client = context.create_client();
+  wire::LibvirtDomain domain = request.recorded();
+  domain.set_host_name(context.options.host_name);
+  if (domain.uuid().empty()) {
+    CO_ASSIGN_OR_RETURN(*domain.mutable_uuid(),
+                        co_await call_libvirt(*client, find_domain_uuid, request.name()));
+  }
+  CO_ASSIGN_OR_RETURN(DomainState state, co_await call_libvirt(*client, read_domain, domain));
+  wire::InspectDomainResponse response;
+  *response.mutable_spec() = std::move(state.spec);
+  response.set_is_running(state.is_running);
+  co_return response;
+}
+
+Task<Result<std::unique_ptr<DomainVm>>> connect_to_domain(const DriverContext& context, VmConfig config,
+                                                          InstanceDirectory directory,
+                                                          std::unique_ptr<Client> client) {
+  const std::vector<hypervisor::DiskAttachment> disks = config.disks;
+  auto process = std::make_unique<Process>(directory);
+  CO_RETURN_IF_ERROR(process->adopt(/*is_owned=*/!disks.empty()));
+  CO_RETURN_IF_ERROR(directory.set_unsupervised(disks.empty()));
+  std::unique_ptr<Stream> stream;
+  if (directory.has_recorded_process()) {
+    stream =
+        open_monitor_tunnel(context.mailbox, context.options.libvirt_uri, config.spec.qemu().domain().uuid());
+  } else {
+    CO_ASSIGN_OR_RETURN(
+        stream, co_await connect_to_monitor(context.runtime.get_network(), directory.get_monitor_path(),
+                                            process->wait_for_exit()));
+  }
+  config.spec.mutable_qemu()->mutable_machine()->mutable_boot();
+  config.spec.mutable_qemu()->mutable_domain()->clear_live_xml();
+  auto vm = std::make_unique<DomainVm>(context, std::move(config), std::move(process), std::move(stream),
+                                       std::move(client));
+  CO_RETURN_IF_ERROR(vm->set_disks(disks));
+  co_return vm;
+}
+
+Task<Result<std::unique_ptr<DomainVm>>> boot_domain(const DriverContext& context, VmConfig config,
+                                                    InstanceDirectory directory) {
+  const wire::LibvirtDomain domain = config.spec.qemu().domain();
+  const bool is_last_host = domain.host_name() == context.options.host_name;
+  const auto client = context.create_client();
+  std::optional<pid_t> pid;
+  if (is_last_host) {
+    CO_ASSIGN_OR_RETURN(pid, co_await call_libvirt(*client, find_independent_process, domain));
+  }
+  std::unique_ptr<DomainVm> vm;
+  if (pid) {
+    CO_RETURN_IF_ERROR(directory.set_unsupervised(true));
+    CO_RETURN_IF_ERROR(directory.record_process(*pid));
+    CO_RETURN_IF_ERROR(co_await call_libvirt(*client, set_marker, domain.uuid(), config.spec.name()));
+    CO_ASSIGN_OR_RETURN(
+        vm, co_await connect_to_domain(context, std::move(config), directory, context.create_client()));
+    vm->initialize_adopted({}, /*is_unrecorded=*/false);
+  } else {
+    CO_ASSIGN_OR_RETURN(std::string xml, co_await call_libvirt(*client, restore_definition, domain,
+                                                               is_last_host, !config.disks.empty()));
+    CO_ASSIGN_OR_RETURN(vm, co_await start_process(context, std::move(config), directory,
+                                                   context.create_client(), std::move(xml), {}));
+    // Unlike QEMU's own command, this also activates the network interfaces and takes libvirt's locks.
+    if (const Result<> resumed = co_await call_libvirt(*client, resume_domain, domain.uuid()); !resumed) {
+      vm->set_end_cause(hypervisor::EndCause::kStopped);
+      co_return Failure(resumed.error());
+    }
+    CO_RETURN_IF_ERROR(co_await vm->initialize_new());
+  }
+  vm->start_tracking();
+  co_return vm;
+}
+
+Task<Result<std::unique_ptr<DomainVm>>> create_incoming_domain(const DriverContext& context, VmConfig config,
+                                                               InstanceDirectory directory) {
+  const wire::LibvirtDomain domain = config.spec.qemu().domain();
+  auto client = context.create_client();
+  if (config.external_start) {
+    std::string xml = co_await config.external_start->offered_definition.wait();
+    CO_RETURN_IF_ERROR(co_await call_libvirt(*client, replace_stale_definition, domain));
+    CO_ASSIGN_OR_RETURN(auto vm, co_await start_process(context, std::move(config), directory,
+                                                        std::move(client), std::move(xml), {}));
+    CO_RETURN_IF_ERROR(co_await vm->initialize_incoming(/*is_unrecorded=*/false));
+    co_return vm;
+  }
+  const auto prepare_host = [](Session& session, const wire::LibvirtDomain& incoming) -> Result<> {
+    RETURN_IF_ERROR(replace_stale_definition(session, incoming));
+    // QEMU migrates the contents. An existing file may be the one that the source uses.
+    return access(incoming.nvram_path().c_str(), F_OK) == 0 ? Result<>() : write_variable_store(incoming);
+  };
+  CO_RETURN_IF_ERROR(co_await call_libvirt(*client, prepare_host, domain));
+  std::vector<std::string> arguments{"-incoming", "defer"};
+  CO_ASSIGN_OR_RETURN(auto vm,
+                      co_await start_process(context, std::move(config), directory, std::move(client),
+                                             domain.live_xml(), std::move(arguments)));
+  CO_RETURN_IF_ERROR(co_await vm->initialize_incoming(/*is_unrecorded=*/false));
+  vm->request_definition();
+  co_return vm;
+}
+
+Task<Result<std::unique_ptr<DomainVm>>> reattach_domain(const DriverContext& context, VmConfig config,
+                                                        DetachedState state) {
+  const InstanceDirectory directory{state.instance_directory()};
+  CO_ASSIGN_OR_RETURN(
+      auto vm, co_await connect_to_domain(context, std::move(config), directory, context.create_client()));
+  vm->initialize_adopted(state, /*is_unrecorded=*/false);
+  vm->start_tracking(state.is_paused_for_restart());
+  co_return vm;
+}
+
+}  // namespace handoff::qemu

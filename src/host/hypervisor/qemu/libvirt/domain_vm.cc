@@ -1,0 +1,342 @@
+#include "host/hypervisor/qemu/libvirt/domain_vm.h"
+
+#include <fmt/ranges.h>
+
+#include "base/common/log.h"
+#include "base/common/names.h"
+
+namespace handoff::qemu {
+namespace {
+
+using hypervisor::DiskAttachment;
+
+// libvirt has no event for most changes, and none for the variable store.
+constexpr Duration kRefreshInterval = 1s;
+// From a block job's event until a refresh has seen its result.
+constexpr Duration kJobPinDuration = 2 * kRefreshInterval;
+constexpr Duration kReconnectInterval = 2ms;
+constexpr Duration kPauseTimeout = 10s;
+// A failed libvirtd delays the restart of a crashed guest by this much.
+constexpr Duration kExitReasonTimeout = 5s;
+
+}  // namespace
+
+DomainVm::DomainVm(const DriverContext& context, hypervisor::VmConfig config,
+                   std::unique_ptr<Process> process, std::unique_ptr<Stream> monitor_stream,
+                   std::unique_ptr<Client> client)
+    : QemuVm(context.runtime, std::move(config), std::move(process), std::move(monitor_stream)),
+      context_(context),
+      uuid_(get_config().spec.qemu().domain().uuid()),
+      client_(std::move(client)) {
+  exit_watch_.spawn(watch_exit());
+}
+
+DomainVm::~DomainVm() {
+  const InstanceDirectory& directory = get_process().get_directory();
+  if (is_detached_) {
+    return;
+  }
+  if (is_supervised_ || (end_cause_ && !is_released_)) {
+    directory.kill_process_and_remove_files();
+  } else {
+    directory.remove_files();
+  }
+  // In an external migration, libvirt's client decides about the definition.
+  if (end_cause_ == hypervisor::EndCause::kHandedOff && !is_migrating_externally()) {
+    client_->enqueue([uuid = uuid_](Session& session) { std::ignore = undefine_domain(session, uuid); });
+  }
+}
+
+void DomainVm::start_tracking(bool is_paused_for_restart) {
+  is_paused_for_reconnection_ = is_paused_for_restart;
+  if (is_paused_for_reconnection_) {
+    tracking_.spawn([this]() -> Task<> { std::ignore = co_await reconnect_and_continue(); });
+  } else {
+    tracking_.spawn([this]() -> Task<> {
+      const Result<Json> status =
+          co_await get_monitor().execute_command("query-status", Json::object(), kNoCommandTimeout);
+      // Another client has paused the guest, so prepare_detach did not.
+      if (status && get_string(*status, "/status") != "running") {
+        std::ignore = co_await reconnect_disks();
+      }
+    });
+  }
+  tracking_.spawn([this]() -> Task<> {
+    for (std::string logged_error; !exit_.is_ready(); co_await sleep_for(kRefreshInterval)) {
+      const Result<> result = co_await refresh_state();
+      if (!result && std::exchange(logged_error, result.error().message) != result.error().message) {
+        log_warning("cannot read a domain: vm={} error={:?}", get_config().spec.name(), logged_error);
+      }
+    }
+  });
+}
+
+Task<Result<>> DomainVm::refresh_state() {
+  wire::VmSpec& spec = get_config().spec;
+  wire::LibvirtDomain previous = spec.qemu().domain();
+  if (needs_definition_) {
+    CO_RETURN_IF_ERROR(co_await call_libvirt(*client_, define_domain, previous.xml()));
+    needs_definition_ = false;
+  }
+  CO_RETURN_IF_ERROR(
+      co_await call_libvirt(*client_, bind_definition, uuid_,
+                            has_guest_exited_ ? std::vector<DiskAttachment>() : get_config().disks));
+  previous.set_host_name(context_.options.host_name);
+  CO_ASSIGN_OR_RETURN(DomainState state, co_await call_libvirt(*client_, read_domain, previous));
+  spec.set_vcpu_count(state.spec.vcpu_count());
+  spec.set_memory_bytes(state.spec.memory_bytes());
+  *spec.mutable_qemu()->mutable_machine() = state.spec.qemu().machine();
+  *spec.mutable_qemu()->mutable_domain() = state.spec.qemu().domain();
+  get_config().publish_spec(spec);
+  get_config().set_pinned(!spec.qemu().domain().blockers().empty() || get_time() < pin_end_time_);
+  handoff_disks_ = std::move(state.handoff_disks);
+  set_can_retry_reads(can_retry_requests());
+  if (const auto sent = sent_definition_) {
+    CO_ASSIGN_OR_RETURN(const std::string live_xml,
+                        co_await call_libvirt(*client_, read_migratable_xml, uuid_));
+    CO_ASSIGN_OR_RETURN(const std::string hardware_xml, omit_guest_state(live_xml));
+    has_changed_during_handoff_ |=
+        sent == sent_definition_ && sent != spec.qemu().domain().xml() + hardware_xml;
+  }
+  co_return {};
+}
+
+// The destination's libvirt does not know that the guest comes from another host, and this one does not know
+// that it leaves, so their own checks for a migration do not apply.
+Task<Result<>> DomainVm::prepare_handoff(wire::VmSpec& spec) {
+  CO_ASSIGN_OR_RETURN(sent_nodes_, co_await list_active_nodes());
+  CO_RETURN_IF_ERROR(co_await refresh_state());
+  spec = get_config().spec;
+  wire::LibvirtDomain& domain = *spec.mutable_qemu()->mutable_domain();
+  if (!domain.blockers().empty()) {
+    co_return make_error(ErrorCode::kLimitExceeded, "the domain cannot leave its host: {}",
+                         fmt::to_string(fmt::join(domain.blockers(), "; ")));
+  }
+  CO_RETURN_IF_ERROR(co_await check_no_block_job());
+  CO_ASSIGN_OR_RETURN(*domain.mutable_live_xml(),
+                      co_await call_libvirt(*client_, read_migratable_xml, uuid_));
+  CO_ASSIGN_OR_RETURN(const std::string hardware_xml, omit_guest_state(domain.live_xml()));
+  sent_definition_ = domain.xml() + hardware_xml;
+  has_changed_during_handoff_ = false;
+  co_return {};
+}
+
+Task<Result<>> DomainVm::check_no_block_job() {
+  CO_ASSIGN_OR_RETURN(const Json jobs, co_await get_monitor().execute_command("query-jobs"));
+  if (!get_array(jobs).empty()) {
+    co_return make_error(ErrorCode::kLimitExceeded, "the domain has an active block job: id={}",
+                         get_string(jobs, "/0/id"));
+  }
+  co_return {};
+}
+
+// A snapshot or a block copy may move the guest's writes to a file before the next refresh.
+void DomainVm::handle_job_event() {
+  if (get_config().spec.qemu().domain().blockers().empty()) {
+    pin_end_time_ = get_time() + kJobPinDuration;
+    get_config().set_pinned(true);
+  }
+}
+
+// query-block would read the bitmap directory of a qcow2 image, and a release holds the disks' requests.
+Task<Result<std::map<std::string, std::string>>> DomainVm::list_active_nodes() {
+  CO_ASSIGN_OR_RETURN(const Json blocks, co_await get_monitor().execute_command("query-blockstats"));
+  std::map<std::string, std::string> nodes;
+  for (const Json& block : get_array(blocks)) {
+    nodes[get_string(block, "/qdev")] = get_string(block, "/node-name");
+  }
+  co_return nodes;
+}
+
+Task<Result<>> DomainVm::send_final_memory() {
+  if (!is_migrating_externally()) {
+    // The guest has stopped, so no later change can receive its writes.
+    CO_ASSIGN_OR_RETURN(const auto nodes, co_await list_active_nodes());
+    has_changed_during_handoff_ |= nodes != sent_nodes_;
+  }
+  if (has_changed_during_handoff_ && !is_migrating_externally()) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "the domain was changed during the migration");
+  }
+  co_return co_await QemuVm::send_final_memory();
+}
+
+Task<Result<>> DomainVm::resume() {
+  sent_definition_.reset();
+  CO_RETURN_IF_ERROR(co_await QemuVm::resume());
+  if (tracking_.empty()) {
+    start_tracking();
+  }
+  co_return {};
+}
+
+// `virsh destroy` stops the VM, whereas a crash restarts it.
+Task<> DomainVm::watch_exit() {
+  hypervisor::VmExit exit = co_await QemuVm::wait_for_exit();
+  // The definition still names the exports, and a QEMU that libvirt starts by itself would be unsupervised.
+  has_guest_exited_ = true;
+  for (const DiskAttachment& disk : get_config().disks) {
+    get_config().refuse_connections(disk.export_name);
+  }
+  if (!tracking_.empty()) {
+    const auto is_requested = co_await run_with_timeout(call_libvirt(*client_, wait_until_inactive, uuid_),
+                                                        kExitReasonTimeout, "reading the exit reason");
+    if (is_requested) {
+      std::ignore = co_await refresh_state();
+    }
+    if (is_requested.value_or(false) && !exit.is_guest_shutdown) {
+      exit = {.is_guest_shutdown = true, .reason = "libvirt stopped the domain"};
+    }
+  }
+  exit_.set_value(std::move(exit));
+}
+
+Task<Result<std::string>> DomainVm::read_console(uint64_t /*offset*/) {
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "libvirt has the console of an adopted domain; use 'virsh console {}'",
+                       get_config().spec.name());
+}
+
+Result<> DomainVm::set_disks(const std::vector<DiskAttachment>& disks) {
+  RETURN_IF_ERROR(share_disks(context_.user, disks));
+  if (!exit_.is_ready() && is_supervised_ == disks.empty()) {
+    RETURN_IF_ERROR(get_process().get_directory().set_unsupervised(disks.empty()));
+    RETURN_IF_ERROR(disks.empty() ? get_process().release()
+                                  : get_process().supervise(context_.options.supervisor_socket_path,
+                                                            get_config().run_deadline));
+    is_supervised_ = !disks.empty();
+  }
+  get_config().disks = disks;
+  return {};
+}
+
+Task<Result<wire::ChangeDomainResponse>> DomainVm::change_domain(wire::ChangeDomainRequest request) {
+  wire::ChangeDomainResponse response;
+  if (request.release()) {
+    CO_RETURN_IF_ERROR(co_await release_domain());
+    co_return response;
+  }
+  // A definition that is still missing would not get the change.
+  CO_RETURN_IF_ERROR(co_await refresh_state());
+  if (request.has_attach_disk()) {
+    const auto disk =
+        std::ranges::find(get_config().disks, request.attach_disk(), &DiskAttachment::disk_name);
+    if (disk == get_config().disks.end()) {
+      co_return make_error(ErrorCode::kNotFound, "the VM has no disk {}", quote_text(request.attach_disk()));
+    }
+    response.set_disk_xml(make_disk_xml(*disk, request.target()));
+    if (!request.target().empty()) {
+      CO_RETURN_IF_ERROR(co_await call_libvirt(*client_, plug_disk, uuid_, *disk, request.target()));
+    }
+  } else {
+    CO_RETURN_IF_ERROR(validate_name("disk", request.detach_disk()));
+    CO_RETURN_IF_ERROR(co_await call_libvirt(*client_, unplug_disk, uuid_, request.detach_disk()));
+  }
+  CO_RETURN_IF_ERROR(co_await refresh_state());
+  co_return response;
+}
+
+Task<Result<>> DomainVm::release_domain() {
+  if (is_supervised_) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "the domain still has a handoff disk");
+  }
+  if (!exit_.is_ready()) {
+    CO_RETURN_IF_ERROR(co_await call_libvirt(*client_, set_marker, uuid_, std::string()));
+  }
+  is_released_ = true;
+  exit_.set_value({.is_guest_shutdown = true, .reason = "the domain was released"});
+  co_return {};
+}
+
+bool DomainVm::can_retry_requests() const {
+  return std::ranges::all_of(handoff_disks_, &DomainDisk::stops_on_error);
+}
+
+// A disk that arrived by block copy has kept the error policy of its device.
+Task<> DomainVm::prepare_detach() {
+  const bool needs_libvirtd = get_process().get_directory().has_recorded_process();
+  while (!co_await run_with_timeout(refresh_state(), kPauseTimeout, "reading the domain") && needs_libvirtd &&
+         !can_retry_requests() && !has_guest_exited_) {
+    log_warning("the stop waits for libvirtd, which must pause a guest: vm={}", get_config().spec.name());
+    co_await sleep_for(kRefreshInterval);
+  }
+  if (!can_retry_requests()) {
+    std::ignore = co_await pause_for_reconnection(kPauseTimeout);
+  }
+}
+
+Task<Result<>> DomainVm::pause_for_reconnection(Duration timeout) {
+  CO_ASSIGN_OR_RETURN(const Json status,
+                      co_await get_monitor().execute_command("query-status", Json::object(), timeout));
+  if (is_paused_for_reconnection_) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "the guest is paused for an earlier reconnection");
+  }
+  if (get_string(status, "/status") == "running") {
+    is_paused_for_reconnection_ = true;
+    CO_RETURN_IF_ERROR(co_await get_monitor().execute_command("stop", Json::object(), timeout));
+  }
+  co_return {};
+}
+
+// Before libvirt 9.2, the guest's requests would fail until QEMU has connected again.
+Task<Result<>> DomainVm::renegotiate_export(std::string export_name, GuestDevice /*device*/) {
+  CO_RETURN_IF_ERROR(co_await check_no_block_job());
+  CO_RETURN_IF_ERROR(co_await pause_for_reconnection(kNoCommandTimeout));
+  get_config().close_connections(export_name);
+  co_return co_await reconnect_and_continue();
+}
+
+Task<Result<>> DomainVm::reconnect_and_continue() {
+  Result<> reconnection = co_await reconnect_disks();
+  if (is_paused_for_reconnection_) {
+    const Result<Json> continuation =
+        co_await get_monitor().execute_command("cont", Json::object(), kNoCommandTimeout);
+    is_paused_for_reconnection_ = false;
+    CO_RETURN_IF_ERROR(continuation);
+  }
+  co_return reconnection;
+}
+
+// QEMU closes a qcow2 image for good if a request fails while it reactivates that after an abort.
+bool DomainVm::can_interrupt_requests() const {
+  return std::ranges::none_of(handoff_disks_, &DomainDisk::is_qcow2);
+}
+
+// Without a reconnect delay, QEMU connects only because of a request, and fails that request.
+Task<Result<>> DomainVm::reconnect_disks() {
+  const Json flat{{"flat", true}};
+  CO_ASSIGN_OR_RETURN(const Json nodes, co_await get_monitor().execute_command("query-named-block-nodes",
+                                                                               flat, kNoCommandTimeout));
+  for (const DiskAttachment& disk : std::vector(get_config().disks)) {
+    for (const Json& node : get_array(nodes)) {
+      const bool is_match = get_string(node, "/drv") == "nbd" &&
+                            get_string(node, "/file").starts_with("nbd+unix:///" + disk.export_name);
+      const Json read{
+          {"command-line", fmt::format(R"(qemu-io {} "read -q 0 512")", get_string(node, "/node-name"))}};
+      // Only a request after the handshake makes QEMU adopt the connection and the export's size.
+      while (is_match && !get_config().has_used_connection(disk.export_name)) {
+        co_await sleep_for(kReconnectInterval);
+        CO_RETURN_IF_ERROR(
+            co_await get_monitor().execute_command("human-monitor-command", read, kNoCommandTimeout));
+      }
+    }
+  }
+  co_return {};
+}
+
+std::optional<Task<>> DomainVm::delay_destruction() {
+  tracking_.cancel_all();
+  exit_watch_.cancel_all();
+  return QemuVm::delay_destruction();
+}
+
+Result<std::string> DomainVm::detach() {
+  ASSIGN_OR_RETURN(const std::string serialized_state, QemuVm::detach());
+  is_detached_ = true;
+  tracking_.cancel_all();
+  DetachedState addition;
+  addition.set_is_paused_for_restart(is_paused_for_reconnection_);
+  // Concatenation merges two messages.
+  return serialized_state + addition.SerializeAsString();
+}
+
+}  // namespace handoff::qemu

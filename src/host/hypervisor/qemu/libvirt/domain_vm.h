@@ -1,0 +1,95 @@
+#pragma once
+
+#include "base/io/combinators.h"
+#include "host/hypervisor/qemu/libvirt/domain_calls.h"
+#include "host/hypervisor/qemu/options.h"
+#include "host/hypervisor/qemu/qemu_user.h"
+#include "host/hypervisor/qemu/qemu_vm.h"
+
+namespace handoff::qemu {
+
+// What the VMs of one shard share. It outlives them.
+struct DriverContext {
+  Runtime& runtime;
+  Options options;
+  std::optional<QemuUser> user;
+  std::shared_ptr<Mailbox> mailbox = std::make_shared<Mailbox>(runtime);
+
+  std::unique_ptr<Client> create_client() const {
+    return std::make_unique<Client>(mailbox, options.libvirt_uri);
+  }
+};
+
+// Returns function(session, arguments...), or kTimeout.
+template <typename Function, typename... Arguments>
+auto call_libvirt(Client& client, Function function, Arguments... arguments) {
+  constexpr Duration kTimeout = 1min;
+  return run_with_timeout(client.call([=](Session& session) { return function(session, arguments...); }),
+                          kTimeout, "a call of libvirt");
+}
+
+// An adopted domain. libvirt and its clients may change it at any time, and this class publishes the result.
+//
+// Without a handoff disk it boots on no other host, so it needs no fencing: its process is then neither
+// supervised nor killed by a failure of handoff-host.
+class DomainVm final : public QemuVm {
+ public:
+  // `process` is detached. `client` has run the earlier calls about the domain.
+  DomainVm(const DriverContext& context, hypervisor::VmConfig config, std::unique_ptr<Process> process,
+           std::unique_ptr<Stream> monitor_stream, std::unique_ptr<Client> client);
+  ~DomainVm() override;
+
+  // Follows initialize_new or initialize_adopted.
+  void start_tracking(bool is_paused_for_restart = false);
+  // Of an incoming copy: defines the domain on this host once it has resumed.
+  void request_definition() { needs_definition_ = get_config().spec.qemu().domain().is_persistent(); }
+
+  Task<Result<>> prepare_handoff(wire::VmSpec& spec) override;
+  Task<Result<>> send_final_memory() override;
+  Task<Result<>> resume() override;
+  Task<hypervisor::VmExit> wait_for_exit() override { return exit_.wait(); }
+  Task<Result<std::string>> read_console(uint64_t offset) override;
+  Result<> set_disks(const std::vector<hypervisor::DiskAttachment>& disks) override;
+  Task<Result<wire::ChangeDomainResponse>> change_domain(wire::ChangeDomainRequest request) override;
+  void set_end_cause(hypervisor::EndCause cause) override { end_cause_ = cause; }
+  std::optional<Task<>> delay_destruction() override;
+  Task<> prepare_detach() override;
+  Result<std::string> detach() override;
+
+ private:
+  Task<Result<>> refresh_state();
+  // Returns the top block node of each device.
+  Task<Result<std::map<std::string, std::string>>> list_active_nodes();
+  void handle_job_event() override;
+  Task<> watch_exit();
+  Task<Result<>> check_no_block_job();
+  Task<Result<>> pause_for_reconnection(Duration timeout);
+  Task<Result<>> reconnect_disks();
+  Task<Result<>> reconnect_and_continue();
+  Task<Result<>> release_domain();
+  bool can_retry_requests() const;
+  bool can_interrupt_requests() const override;
+  Task<Result<>> renegotiate_export(std::string export_name, GuestDevice device) override;
+
+  const DriverContext& context_;
+  const std::string uuid_;
+  std::unique_ptr<Client> client_;
+  std::vector<DomainDisk> handoff_disks_;
+  // LibvirtDomain.xml, and live_xml without the guest's state, at the start of the outgoing handoff.
+  std::optional<std::string> sent_definition_;
+  std::map<std::string, std::string> sent_nodes_;
+  TimePoint pin_end_time_ = TimePoint::min();
+  bool has_changed_during_handoff_ = false;
+  bool needs_definition_ = false;
+  bool is_supervised_ = false;
+  bool is_paused_for_reconnection_ = false;
+  bool is_detached_ = false;
+  bool is_released_ = false;
+  bool has_guest_exited_ = false;
+  std::optional<hypervisor::EndCause> end_cause_;
+  Future<hypervisor::VmExit> exit_;
+  TaskScope tracking_;
+  TaskScope exit_watch_;
+};
+
+}  // namespace handoff::qemu

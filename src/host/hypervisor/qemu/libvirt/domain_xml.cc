@@ -1,0 +1,264 @@
+#include "host/hypervisor/qemu/libvirt/domain_xml.h"
+
+#include <pugixml.hpp>
+#include <regex>
+#include <sstream>
+
+#include "base/common/names.h"
+#include "base/common/sizes.h"
+#include "host/hypervisor/qemu/command_line.h"
+#include "protocol/guest_identity.h"
+
+namespace handoff::qemu {
+namespace {
+
+using hypervisor::DiskAttachment;
+using pugi::xml_node;
+
+constexpr char kQemuNamespace[] = "http://libvirt.org/schemas/domain/qemu/1.0";
+
+// Devices with state outside QEMU and the disks, or that libvirt activates only in its own migrations.
+constexpr std::array<std::pair<const char*, const char*>, 8> kLocalDevices{{
+    {"devices/hostdev | devices/interface[@type='hostdev' or @type='vdpa']",
+     "a host device is passed through"},
+    {"devices/input[@type='passthrough' or @type='evdev']", "a host input device is passed through"},
+    {"devices/interface[@type='direct']", "a network interface uses macvtap"},
+    {"devices/filesystem", "a host directory is shared with the guest"},
+    {"devices/tpm", "the state of the TPM is on the host"},
+    {"devices/shmem | devices/memory[@model='nvdimm' or @model='virtio-pmem']",
+     "a memory device maps a host file"},
+    {"os/nvram[@type and @type!='file']", "the UEFI variable store is not a file"},
+    {"cpu[@migratable='off'] | cpu/feature[@name='invtsc' and @policy='require'][not(//timer/@frequency)]",
+     "the CPU has features that cannot migrate"},
+}};
+
+Result<pugi::xml_document> parse_xml(const std::string& xml) {
+  pugi::xml_document document;
+  if (const pugi::xml_parse_result result = document.load_buffer(xml.data(), xml.size()); !result) {
+    return make_error(ErrorCode::kInvalidArgument, "the domain's XML is malformed at offset {}: {}",
+                      result.offset, result.description());
+  }
+  return document;
+}
+
+std::string format_xml(xml_node node) {
+  std::ostringstream text;
+  node.print(text, "  ");
+  return text.str();
+}
+
+std::string get_text(xml_node node, const char* xpath) {
+  return pugi::xpath_query(xpath).evaluate_string(node);
+}
+
+void set_attributes(xml_node node, std::initializer_list<std::pair<const char*, std::string>> attributes) {
+  for (const auto& [name, value] : attributes) {
+    (node.attribute(name).empty() ? node.append_attribute(name) : node.attribute(name))
+        .set_value(value.c_str());
+  }
+}
+
+xml_node ensure_child(xml_node parent, const char* name) {
+  return parent.child(name).empty() ? parent.append_child(name) : parent.child(name);
+}
+
+void remove_nodes(xml_node root, const char* xpath) {
+  for (const pugi::xpath_node& match : root.select_nodes(xpath)) {
+    match.parent().remove_child(match.node());
+  }
+}
+
+// Returns an empty string unless the <source> element names a handoff disk.
+std::string get_disk_name(xml_node source) {
+  static const std::regex kAttachedSource(R"(.*/nbd-\d+\.sock (.+)\.\d+\.[0-9a-f]{16})");
+  const std::string socket_path = get_text(source, "self::*[@protocol='nbd']/host/@socket");
+  std::string export_name = source.attribute("name").value();
+  if (socket_path == kDefinitionSocket) {
+    return export_name;
+  }
+  const std::string text = (socket_path + " " + export_name).substr(0, PATH_MAX);
+  std::smatch match;
+  return std::regex_match(text, match, kAttachedSource) ? match.str(1) : "";
+}
+
+void set_source(xml_node source, const DiskAttachment& disk) {
+  set_attributes(source, {{"protocol", "nbd"}, {"name", disk.export_name}});
+  set_attributes(ensure_child(source, "host"), {{"transport", "unix"}, {"socket", disk.socket_path}});
+  // libvirt ignores it before version 9.2.
+  set_attributes(ensure_child(source, "reconnect"), {{"delay", std::to_string(kReconnectDelay.count())}});
+}
+
+void describe_disk(xml_node node, DomainDescription& description) {
+  const std::string write_policy = get_text(node, "driver/@error_policy");
+  const std::string read_policy = get_text(node, "driver/@rerror_policy");
+  const DomainDisk& disk = description.disks.emplace_back(
+      get_text(node, "target/@dev"), get_disk_name(node.child("source")),
+      get_text(node, "@device") == "cdrom",
+      write_policy == "stop" && (read_policy.empty() || read_policy == "stop"),
+      get_text(node, "driver/@type") == "qcow2", format_xml(node), get_text(node, "source/@name"));
+  if (!node.child("mirror").empty()) {
+    description.blockers.push_back(fmt::format("disk {} is being copied", disk.target));
+  } else if (disk.disk_name.empty() && node.child("readonly").empty() && !node.child("source").empty()) {
+    const std::string source = get_text(node, "source/@file | source/@dev | source/@name | source/@volume");
+    description.blockers.push_back(
+        fmt::format("disk {} is writable and not a handoff disk: {}", disk.target, source));
+  }
+}
+
+// The arguments of this driver follow the user's, and begin with -pidfile.
+void remove_process_settings(xml_node domain) {
+  remove_nodes(domain,
+               "qemu:commandline/qemu:arg[@value='-pidfile' or preceding-sibling::*/@value='-pidfile']");
+  remove_nodes(domain, "qemu:commandline/qemu:env[@name='HANDOFF_LOCAL_CLUSTER'] | metadata/handoff:vm");
+  remove_nodes(domain, "qemu:commandline[not(*)] | metadata[not(*)]");
+}
+
+void add_process_settings(xml_node domain, const std::string& vm_name,
+                          const std::vector<std::string>& arguments) {
+  set_attributes(domain, {{"xmlns:qemu", kQemuNamespace}});
+  set_attributes(ensure_child(domain, "metadata").append_child("handoff:vm"),
+                 {{"xmlns:handoff", kMarkerNamespace}, {"name", vm_name}});
+  xml_node command_line = ensure_child(domain, "qemu:commandline");
+  for (const std::string& argument : arguments) {
+    set_attributes(command_line.append_child("qemu:arg"), {{"value", argument}});
+  }
+  // QEMU does not inherit this process's environment, in which `cluster down` looks for the variable.
+  if (const char* cluster_id = secure_getenv("HANDOFF_LOCAL_CLUSTER")) {
+    set_attributes(command_line.append_child("qemu:env"),
+                   {{"name", "HANDOFF_LOCAL_CLUSTER"}, {"value", cluster_id}});
+  }
+}
+
+}  // namespace
+
+Result<DomainDescription> describe_domain(const std::string& xml) {
+  ASSIGN_OR_RETURN(const auto document, parse_xml(xml));
+  const xml_node domain = document.document_element();
+  DomainDescription description{
+      .name = domain.child_value("name"),
+      .uuid = domain.child_value("uuid"),
+      .vcpu_count = domain.child("vcpu").text().as_uint(),
+      .memory_bytes = domain.child("memory").text().as_ullong() * kKiB,
+      .has_uefi = !domain.select_nodes("os[@firmware='efi' or nvram][not(loader/@stateless='yes')]").empty(),
+      .nvram_path = get_text(domain, "os/nvram/text() | os/nvram/source/@file")};
+  description.machine.set_is_libvirt_domain(true);
+  description.machine.set_type(get_text(domain, "os/type/@machine"));
+  description.machine.set_cpu_model(get_text(domain, "cpu/model | cpu[not(model)]/@mode"));
+  description.machine.set_accelerator(get_text(domain, "@type") == "kvm" ? "kvm" : "tcg");
+  description.machine.mutable_boot();
+  for (const xml_node disk : domain.child("devices").children("disk")) {
+    describe_disk(disk, description);
+  }
+  for (const pugi::xpath_node& file :
+       domain.select_nodes("os/kernel | os/initrd | devices/disk[readonly]/source[@file or @dev]")) {
+    description.required_files.push_back(get_text(file.node(), "text() | @file | @dev"));
+  }
+  for (const auto& [xpath, blocker] : kLocalDevices) {
+    if (!domain.select_nodes(xpath).empty()) {
+      description.blockers.emplace_back(blocker);
+    }
+  }
+  // Such a domain is not supervised, so a second copy could start.
+  if (description.blockers.empty() &&
+      std::ranges::all_of(description.disks, &std::string::empty, &DomainDisk::disk_name)) {
+    description.blockers.emplace_back("the domain has no handoff disk");
+  }
+  return description;
+}
+
+bool is_disk_blocker(const std::string& blocker) { return blocker.starts_with("disk "); }
+
+Result<std::string> make_definition_xml(const std::string& xml, const std::vector<DiskAttachment>& exports) {
+  ASSIGN_OR_RETURN(const auto document, parse_xml(xml));
+  remove_process_settings(document.document_element());
+  for (const pugi::xpath_node& source : document.select_nodes("/domain/devices/disk//source")) {
+    if (const std::string disk_name = get_disk_name(source.node()); !disk_name.empty()) {
+      set_source(source.node(), make_definition_disk(disk_name, exports));
+    }
+  }
+  return format_xml(document);
+}
+
+Result<std::string> rewrite_domain_xml(const std::string& xml, const hypervisor::VmConfig& config,
+                                       const InstanceDirectory& directory,
+                                       const std::vector<std::string>& extra_arguments) {
+  ASSIGN_OR_RETURN(const auto document, parse_xml(xml));
+  for (const pugi::xpath_node& source : document.select_nodes("/domain/devices/disk//source")) {
+    const std::string disk_name = get_disk_name(source.node());
+    if (disk_name.empty()) {
+      continue;
+    }
+    const auto disk = std::ranges::find(config.disks, disk_name, &DiskAttachment::disk_name);
+    if (disk == config.disks.end()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the domain uses disk {}, which vm {} does not have; add it with 'vm attach-disk'",
+                        quote_text(disk_name), config.spec.name());
+    }
+    set_source(source.node(), *disk);
+    if (const xml_node driver = source.parent().child("driver"); driver.attribute("error_policy").empty()) {
+      set_attributes(driver, {{"error_policy", "stop"}});
+    }
+  }
+  std::vector<std::string> arguments = make_control_arguments(directory);
+  arguments.insert(arguments.end(), extra_arguments.begin(), extra_arguments.end());
+  remove_process_settings(document.document_element());
+  add_process_settings(document.document_element(), config.spec.name(), arguments);
+  return format_xml(document);
+}
+
+Result<std::string> copy_element(const char* name, const std::string& source_xml,
+                                 const std::string& target_xml) {
+  ASSIGN_OR_RETURN(const auto source, parse_xml(source_xml));
+  ASSIGN_OR_RETURN(const auto document, parse_xml(target_xml));
+  document.document_element().remove_child(name);
+  document.document_element().append_copy(source.document_element().child(name));
+  return format_xml(document);
+}
+
+Result<std::string> omit_guest_state(const std::string& xml) {
+  ASSIGN_OR_RETURN(const auto document, parse_xml(xml));
+  remove_nodes(document.document_element(), "currentMemory | clock");
+  for (const pugi::xpath_node& match :
+       document.select_nodes("//target/@state | //target/@tray | //mac/@currentAddress")) {
+    match.parent().remove_attribute(match.attribute());
+  }
+  return format_xml(document);
+}
+
+std::string make_disk_xml(const DiskAttachment& disk, const std::string& target) {
+  pugi::xml_document document;
+  xml_node node = document.append_child("disk");
+  set_attributes(node, {{"type", "network"}, {"device", "disk"}});
+  set_attributes(
+      node.append_child("driver"),
+      {{"name", "qemu"}, {"type", "raw"}, {"cache", "none"}, {"error_policy", "stop"}, {"discard", "unmap"}});
+  set_source(node.append_child("source"), disk);
+  if (!target.empty()) {
+    set_attributes(node.append_child("target"), {{"dev", target}});
+    node.append_child("serial").text().set(wire::make_disk_serial(disk.disk_name).c_str());
+  }
+  return format_xml(document);
+}
+
+Result<std::string> replace_medium(const std::string& drive_xml, const DiskAttachment* disk) {
+  ASSIGN_OR_RETURN(const auto document, parse_xml(drive_xml));
+  xml_node drive = document.document_element();
+  remove_nodes(drive, "source | backingStore | alias");
+  set_attributes(drive, {{"type", disk == nullptr ? "file" : "network"}});
+  if (disk != nullptr) {
+    set_attributes(ensure_child(drive, "driver"), {{"type", "raw"}});
+    set_source(drive.append_child("source"), *disk);
+  }
+  return format_xml(document);
+}
+
+DiskAttachment make_definition_disk(const std::string& disk_name,
+                                    const std::vector<DiskAttachment>& exports) {
+  if (const auto disk = std::ranges::find(exports, disk_name, &DiskAttachment::disk_name);
+      disk != exports.end()) {
+    return *disk;
+  }
+  return {.disk_name = disk_name, .socket_path = kDefinitionSocket, .export_name = disk_name};
+}
+
+}  // namespace handoff::qemu

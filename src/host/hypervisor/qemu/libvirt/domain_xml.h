@@ -1,0 +1,77 @@
+#pragma once
+
+// Reads and rewrites libvirt's domain XML, without I/O.
+//
+// A handoff disk is an NBD source on a Unix socket. In a definition, the socket is kDefinitionSocket and the
+// export is the disk's name. In a running domain and its definition, they are those of the current
+// attachment.
+
+#include "host/hypervisor/hypervisor.h"
+#include "host/hypervisor/qemu/instance_directory.h"
+
+namespace handoff::qemu {
+
+// Nothing listens there, so libvirt cannot start a definition by itself.
+inline constexpr char kDefinitionSocket[] = "/run/handoff/handoff.sock";
+// Of the metadata element that marks a running domain as a handoff VM.
+inline constexpr char kMarkerNamespace[] = "urn:handoff:domain:1";
+
+struct DomainDisk {
+  std::string target;
+  // Empty unless the source is a handoff disk.
+  std::string disk_name;
+  bool is_removable = false;
+  // QEMU pauses the guest after any failed request, and can repeat it.
+  bool stops_on_error = false;
+  bool is_qcow2 = false;
+  // The <disk> element.
+  std::string xml;
+  std::string export_name;
+};
+
+struct DomainDescription {
+  std::string name;
+  std::string uuid;
+  uint32_t vcpu_count = 0;
+  uint64_t memory_bytes = 0;
+  wire::QemuMachine machine;
+  bool has_uefi = false;
+  std::string nvram_path;
+  std::vector<DomainDisk> disks;
+  // As in wire::LibvirtDomain.
+  std::vector<std::string> blockers;
+  std::vector<std::string> required_files;
+};
+
+// `xml` is an output of libvirt.
+Result<DomainDescription> describe_domain(const std::string& xml);
+
+// Whether an element of DomainDescription::blockers is a block copy or a writable disk outside handoff.
+bool is_disk_blocker(const std::string& blocker);
+
+// Removes everything that belongs to one QEMU process or one attachment, except for `exports`.
+Result<std::string> make_definition_xml(const std::string& xml,
+                                        const std::vector<hypervisor::DiskAttachment>& exports = {});
+
+// Returns the XML for a new QEMU process, from a definition or from the XML of a running domain. It has the
+// marker, the exports of `config`, a PID file and a monitor in `directory`, and extra_arguments.
+Result<std::string> rewrite_domain_xml(const std::string& xml, const hypervisor::VmConfig& config,
+                                       const InstanceDirectory& directory,
+                                       const std::vector<std::string>& extra_arguments);
+
+// Returns target_xml with the top-level element `name` of source_xml instead of its own.
+Result<std::string> copy_element(const char* name, const std::string& source_xml,
+                                 const std::string& target_xml);
+
+// Removes what a running guest changes by itself, and QEMU migrates.
+Result<std::string> omit_guest_state(const std::string& xml);
+
+// Returns a <disk> element. Without a target, it is the destination of a block copy.
+std::string make_disk_xml(const hypervisor::DiskAttachment& disk, const std::string& target);
+// Returns the element of a removable drive with `disk` as its medium, or with none if that is null.
+Result<std::string> replace_medium(const std::string& drive_xml, const hypervisor::DiskAttachment* disk);
+// Returns the disk as a definition names it: its element of `exports`, or else one on kDefinitionSocket.
+hypervisor::DiskAttachment make_definition_disk(const std::string& disk_name,
+                                                const std::vector<hypervisor::DiskAttachment>& exports = {});
+
+}  // namespace handoff::qemu

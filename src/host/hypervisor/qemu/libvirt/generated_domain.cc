@@ -1,0 +1,150 @@
+#include "host/hypervisor/qemu/libvirt/generated_domain.h"
+
+#include <absl/strings/str_replace.h>
+
+#include <filesystem>
+
+#include "base/process/blocking_call.h"
+#include "host/hypervisor/qemu/command_line.h"
+#include "host/hypervisor/qemu/vm_spec.h"
+
+namespace handoff::qemu {
+namespace {
+
+// The name is unique, because libvirt may still be removing the domain of the VM's previous attachment.
+constexpr std::string_view kDomainTemplate =
+    R"(<domain type="{type}" xmlns:qemu="http://libvirt.org/schemas/domain/qemu/1.0">
+<name>{name}-{instance}</name>
+<title>{name}</title>
+<metadata><handoff:vm xmlns:handoff="urn:handoff:domain:1" name="{name}"/></metadata>
+<memory unit="b">{memory_bytes}</memory>
+<vcpu current="{vcpu_count}">{max_vcpu_count}</vcpu>
+{cpu}
+<os><type arch="x86_64" machine="{machine}">hvm</type></os>
+<features><acpi/></features>
+<on_crash>preserve</on_crash>
+<devices><controller type="usb" model="none"/><memballoon model="none"/>{interfaces}</devices>
+<qemu:commandline>{arguments}</qemu:commandline>
+</domain>)";
+constexpr std::string_view kInterfaceTemplate = R"(
+<interface type="bridge">
+<source bridge="{}"/><mac address="{}"/><model type="virtio"/><rom enabled="no"/>
+</interface>)";
+
+std::string escape_xml(const std::string& text) {
+  return absl::StrReplaceAll(text, {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"\"", "&quot;"}});
+}
+
+// libvirt has modes instead of QEMU's models max and host.
+std::string make_cpu_element(const std::string& model) {
+  if (model == "max" || model == "host") {
+    return fmt::format(R"(<cpu mode="{}" check="none"/>)", model == "max" ? "maximum" : "host-passthrough");
+  }
+  return fmt::format(R"(<cpu mode="custom" check="none"><model fallback="forbid">{}</model></cpu>)", model);
+}
+
+// libvirt rounds the RAM size to 1 MiB. QEMU uses the last of repeated options.
+std::vector<std::string> make_memory_override(const wire::VmSpec& spec) {
+  const uint64_t kibibytes = get_memory_kibibytes(spec);
+  if (kibibytes * kKiB == spec.memory_bytes()) {
+    return {};
+  }
+  return {"-m",       fmt::format("{}K", kibibytes),
+          "-object",  fmt::format("memory-backend-ram,id=ram,size={}K", kibibytes),
+          "-machine", "memory-backend=ram"};
+}
+
+}  // namespace
+
+Result<std::string> make_domain_xml(const hypervisor::VmConfig& config, const InstanceDirectory& directory,
+                                    bool is_incoming) {
+  const wire::VmSpec& spec = config.spec;
+  ASSIGN_OR_RETURN(auto arguments, make_common_arguments(config, directory, is_incoming));
+  std::ranges::move(make_memory_override(spec), std::back_inserter(arguments));
+<<<<<<< released
+  // Hides the domain's UUID, which differs on each host, from the guest.
+  arguments.insert(arguments.end(), {"-uuid", "00000000-0000-0000-0000-000000000000"});
+  // Preserves a power-off that happens while handoff-host restarts. QEMU rejects a log path with '%'.
+  if (directory.path.find('%') == std::string::npos) {
+    arguments.insert(arguments.end(),
+                     {"-trace", "qemu_system_shutdown_request", "-D", directory.get_shutdown_trace_path()});
+  }
+||||||| 3101ec1
+  // Hides the domain's UUID, which differs on each host, from the guest.
+  arguments.insert(arguments.end(), {"-uuid", "00000000-0000-0000-0000-000000000000"});
+=======
+>>>>>>> f59c5a9
+  std::string argument_elements;
+  for (const std::string& argument : arguments) {
+    argument_elements += fmt::format("\n<qemu:arg value=\"{}\"/>", escape_xml(argument));
+  }
+  // QEMU does not inherit this process's environment, in which `cluster down` looks for the variable.
+  if (const char* cluster_id = secure_getenv("HANDOFF_LOCAL_CLUSTER")) {
+    argument_elements +=
+        fmt::format(R"(<qemu:env name="HANDOFF_LOCAL_CLUSTER" value="{}"/>)", escape_xml(cluster_id));
+  }
+  std::string interfaces;
+  for (int index = 0; index < spec.qemu().network_devices_size(); ++index) {
+    interfaces += fmt::format(kInterfaceTemplate, spec.qemu().network_devices(index).bridge(),
+                              get_mac_address(spec, index));
+  }
+  const wire::QemuMachine& machine = spec.qemu().machine();
+  return fmt::format(kDomainTemplate, fmt::arg("type", machine.accelerator() == "kvm" ? "kvm" : "qemu"),
+                     fmt::arg("name", spec.name()),
+                     fmt::arg("instance", std::filesystem::path(directory.path).filename().string()),
+                     fmt::arg("memory_bytes", spec.memory_bytes()), fmt::arg("vcpu_count", spec.vcpu_count()),
+                     fmt::arg("max_vcpu_count", get_max_vcpu_count(spec)),
+                     fmt::arg("cpu", make_cpu_element(machine.cpu_model())),
+                     fmt::arg("machine", machine.type()), fmt::arg("interfaces", interfaces),
+                     fmt::arg("arguments", argument_elements));
+}
+
+<<<<<<< released
+Task<Result<>> create_domain(FileSystem& file_system, std::string libvirt_uri, std::string xml,
+                             InstanceDirectory directory) {
+  if (libvirt_uri.empty()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the libvirt driver needs the host option libvirt-uri");
+  }
+  const std::string xml_path = directory.path + "/domain.xml";
+  CO_ASSIGN_OR_RETURN(const auto file, co_await file_system.open_file(xml_path, {.create = true}));
+  CO_RETURN_IF_ERROR(co_await file->write_at(0, BufferList(1, Buffer::copy_from(xml))));
+  const SubprocessOptions options{
+      .arguments = {"virsh", "--quiet", "--connect", libvirt_uri, "create", "--paused", xml_path},
+      .output_path = directory.get_log_path()};
+  CO_ASSIGN_OR_RETURN(const auto virsh, co_await uring::start_subprocess(options));
+  CO_ASSIGN_OR_RETURN(const ExitStatus status,
+                      co_await run_with_timeout(virsh->wait_for_exit(), kCreateTimeout, "virsh create"));
+  if (status.exit_code != 0) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "virsh create failed: {}",
+                         directory.read_log_tail());
+  }
+  co_return {};
+}
+
+||||||| 3101ec1
+Task<Result<>> create_domain(FileSystem& file_system, std::string libvirt_uri, std::string xml,
+                             InstanceDirectory directory) {
+  if (libvirt_uri.empty()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the libvirt driver needs the host option libvirt-uri");
+  }
+  const std::string xml_path = directory.path + "/domain.xml";
+  CO_ASSIGN_OR_RETURN(const auto file, co_await file_system.open_file(xml_path, {.create = true}));
+  CO_RETURN_IF_ERROR(co_await file->write_at(0, BufferList(1, Buffer::copy_from(xml))));
+  CO_ASSIGN_OR_RETURN(const auto virsh,
+                      Subprocess::start({.arguments = {"virsh", "--quiet", "--connect", libvirt_uri, "create",
+                                                       "--paused", xml_path},
+                                         .output_path = directory.get_log_path()}));
+  CO_ASSIGN_OR_RETURN(const ExitStatus status,
+                      co_await run_with_timeout(virsh->wait_for_exit(), kCreateTimeout, "virsh create"));
+  if (status.exit_code != 0) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "virsh create failed: {}",
+                         directory.read_log_tail());
+  }
+  co_return {};
+}
+
+=======
+>>>>>>> f59c5a9
+}  // namespace handoff::qemu

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "host/hypervisor/qemu/instance_directory.h"
+#include "host/hypervisor/qemu/transfer/priority_boost.h"
+#include "host/supervisor/kill_pipe.h"
+#include "host/supervisor/supervision.h"
+
+namespace handoff::qemu {
+
+// A QEMU process and its directory. Unless it is detached, the process gets SIGKILL when this object is
+// destroyed and when handoff-host crashes.
+class Process {
+ public:
+  explicit Process(InstanceDirectory directory) : directory_(std::move(directory)) {}
+  ~Process();
+  Process(const Process&) = delete;
+  Process& operator=(const Process&) = delete;
+
+<<<<<<< released
+  Task<Result<>> start(std::vector<std::string> arguments,
+                       std::vector<uring::SharedDescriptor> inherited_descriptors);
+  // Takes over the running process of the directory.
+  Result<> adopt();
+  // After start or adopt. `deadline` stays in force after detach.
+  Task<Result<>> supervise(std::string supervisor_socket_path,
+                           std::shared_ptr<hypervisor::RunDeadline> deadline);
+  // The same for a guest whose earlier deadline must be replaced before the host's first report. It may
+  // block.
+  Result<> supervise_now(std::string supervisor_socket_path,
+                         std::shared_ptr<hypervisor::RunDeadline> deadline);
+||||||| 3101ec1
+  Result<> start(std::vector<std::string> arguments, std::vector<int> inherited_descriptors = {});
+  // Takes over the running process of the directory.
+  Result<> adopt();
+  // After start or adopt. `deadline` stays in force after detach.
+  Result<> supervise(std::string supervisor_socket_path, std::shared_ptr<hypervisor::RunDeadline> deadline);
+=======
+  Result<> start(std::vector<std::string> arguments, std::vector<int> inherited_descriptors = {});
+  // Takes over the running process of the directory. Unless is_owned, it starts out detached.
+  Result<> adopt(bool is_owned = true);
+  // After start or adopt. It ends a detachment. `deadline` stays in force after detach.
+  Result<> supervise(std::string supervisor_socket_path, std::shared_ptr<hypervisor::RunDeadline> deadline);
+>>>>>>> f59c5a9
+  Result<> detach();
+  // Detaches the process, and ends its supervision.
+  Result<> release();
+
+  // For the switchover, and for an emulated guest's translation of its code after it.
+  void raise_priority();
+  void restore_priority() { priority_boost_.stop(); }
+
+  // Returns 0 without a process.
+  pid_t get_pid() const { return subprocess_ ? subprocess_->get_identity().pid : 0; }
+  const InstanceDirectory& get_directory() const { return directory_; }
+  // Returns the exit status and the last output as text. Without a process, it returns at once.
+  Task<std::string> wait_for_exit();
+
+ private:
+  InstanceDirectory directory_;
+  std::unique_ptr<Subprocess> subprocess_;
+  supervisor::KillPipe kill_pipe_;
+  std::unique_ptr<supervisor::Supervision> supervision_;
+  PriorityBoost priority_boost_;
+  bool is_detached_ = false;
+};
+
+}  // namespace handoff::qemu

@@ -1,0 +1,396 @@
+#include "host/hypervisor/qemu/qemu_driver.h"
+
+#include <csignal>
+#include <filesystem>
+#include <set>
+
+#include "base/common/log.h"
+#include "base/common/scope_exit.h"
+#include "base/process/blocking_call.h"
+#include "base/process/proc_files.h"
+#include "base/process/process_list.h"
+#include "host/hypervisor/qemu/command_line.h"
+#include "host/hypervisor/qemu/event_recording.h"
+#include "host/hypervisor/qemu/libvirt/domain_start.h"
+#include "host/hypervisor/qemu/libvirt/generated_domain.h"
+#include "host/hypervisor/qemu/machine_selection.h"
+#include "host/hypervisor/qemu/monitor/monitor_connection.h"
+#include "host/hypervisor/qemu/qemu_vm.h"
+#include "host/hypervisor/qemu/tap_device.h"
+#include "host/hypervisor/qemu/vm_spec.h"
+
+namespace handoff::qemu {
+namespace {
+
+using hypervisor::VirtualMachine;
+using hypervisor::VmConfig;
+
+Result<std::vector<std::string>> read_arguments(const InstanceDirectory& directory) {
+  ASSIGN_OR_RETURN(const uring::ProcessHandle process, directory.find_process());
+<<<<<<< released
+  return uring::read_process_arguments(process.get_identity().pid);
+||||||| 3101ec1
+  std::ifstream file(fmt::format("/proc/{}/cmdline", process.get_identity().pid));
+  std::vector<std::string> arguments;
+  for (std::string argument; std::getline(file, argument, '\0');) {
+    arguments.push_back(argument);
+  }
+  return arguments;
+=======
+  return uring::read_process_strings(process.get_identity().pid, "cmdline");
+>>>>>>> f59c5a9
+}
+
+class QemuDriver final : public hypervisor::Hypervisor {
+ public:
+<<<<<<< released
+  QemuDriver(Runtime& runtime, Options options, const SupportProbe& probe, BridgeProbe& bridge_probe,
+             DetachedProcesses& detached_processes, std::string directory)
+      : runtime_(runtime),
+        options_(std::move(options)),
+        probe_(probe),
+        bridge_probe_(bridge_probe),
+        detached_processes_(detached_processes),
+        directory_(std::move(directory)) {}
+||||||| 3101ec1
+  QemuDriver(Runtime& runtime, Options options, const SupportProbe& probe, std::string directory)
+      : runtime_(runtime), options_(std::move(options)), probe_(probe), directory_(std::move(directory)) {}
+=======
+  QemuDriver(Runtime& runtime, Options options, const SupportProbe& probe, std::string directory)
+      : context_{runtime, std::move(options)}, probe_(probe), directory_(std::move(directory)) {
+    context_.user = find_user(context_.options.user_name).value_or(std::nullopt);
+  }
+  ~QemuDriver() override { context_.mailbox->close(); }
+
+  Task<Result<wire::InspectDomainResponse>> inspect_domain(wire::InspectDomainRequest request) override {
+    return qemu::inspect_domain(context_, std::move(request));
+  }
+>>>>>>> f59c5a9
+
+  Task<Result<std::unique_ptr<VirtualMachine>>> boot_vm(VmConfig config) override {
+    if (config.spec.qemu().has_domain()) {
+      co_return co_await start_domain(boot_domain, std::move(config));
+    }
+    wire::QemuSpec& spec = *config.spec.mutable_qemu();
+    const wire::QemuSupport support = co_await probe_.wait_for_support();
+    const wire::QemuBoot previous_boot = spec.machine().boot();
+    CO_ASSIGN_OR_RETURN(*spec.mutable_machine(),
+                        select_boot_machine(support, spec, config.spec.vcpu_count()));
+    CO_ASSIGN_OR_RETURN(auto vm, co_await start_vm(std::move(config), /*is_incoming=*/false, previous_boot));
+    CO_RETURN_IF_ERROR(co_await vm->initialize_new());
+    co_return std::move(vm);
+  }
+
+  Task<Result<std::unique_ptr<VirtualMachine>>> create_incoming_vm(VmConfig config) override {
+<<<<<<< released
+||||||| 3101ec1
+    wire::QemuSpec& spec = *config.spec.mutable_qemu();
+    const bool is_unrecorded = !spec.machine().has_boot();
+=======
+    if (config.spec.qemu().has_domain()) {
+      co_return co_await start_domain(create_incoming_domain, std::move(config));
+    }
+    wire::QemuSpec& spec = *config.spec.mutable_qemu();
+    const bool is_unrecorded = !spec.machine().has_boot();
+>>>>>>> f59c5a9
+    const wire::QemuSupport support = co_await probe_.wait_for_support();
+    CO_RETURN_IF_ERROR(check_incoming_machine(support, config.spec.qemu()));
+    CO_ASSIGN_OR_RETURN(auto vm, co_await start_vm(std::move(config), /*is_incoming=*/true));
+    CO_RETURN_IF_ERROR(co_await vm->initialize_incoming());
+    co_return std::move(vm);
+  }
+
+  Task<Result<std::unique_ptr<VirtualMachine>>> adopt_vm(VmConfig config,
+                                                         std::string detached_state) override {
+    DetachedState state;
+    const bool is_valid = state.ParseFromString(detached_state);
+    // A guest that is not adopted would execute for the rest of its run lease.
+    const auto kill_process = [handle = detached_processes_.take_process(state.instance_directory())] {
+      if (handle) {
+        std::ignore = handle->send_signal(SIGKILL);
+      }
+    };
+    if (!is_valid || !state.instance_directory().starts_with(directory_ + "/")) {
+      kill_process();
+      co_return make_error(ErrorCode::kFailedPrecondition, "vm {} has no detached QEMU process in {}",
+                           config.spec.name(), directory_);
+    }
+    if (config.spec.qemu().has_domain()) {
+      co_return co_await reattach_domain(context_, std::move(config), state);
+    }
+    CO_RETURN_IF_ERROR(share_disks(context_.user, config.disks));
+    auto process = std::make_unique<Process>(InstanceDirectory{state.instance_directory()});
+    Result<> adopted = process->adopt();
+    if (adopted) {
+      adopted = process->supervise_now(options_.supervisor_socket_path, config.run_deadline);
+    }
+    if (!adopted) {
+      kill_process();
+      co_return adopt_if_powered_off(std::move(config), std::move(process), state, adopted.error());
+    }
+    bool is_waiting = true;
+    const ScopeExit detach_if_cancelled([&] {
+      if (is_waiting) {
+        std::ignore = process->detach();
+      }
+    });
+    const std::vector bridge_names(state.bridge_names().begin(), state.bridge_names().end());
+    Result<GuestNetwork> network = co_await find_guest_network(*process, config, bridge_names);
+    if (!network) {
+      log_warning("cannot check the guest's network: vm={} error={}", config.spec.name(),
+                  network.error().message);
+    }
+    Result<uring::ConnectedSocket> socket = co_await connect_to_process(*process);
+    is_waiting = false;
+    if (!socket) {
+      co_return adopt_if_powered_off(std::move(config), std::move(process), state, socket.error());
+    }
+    auto vm = std::make_unique<QemuVm>(runtime_.get_network(), std::move(config), std::move(process),
+                                       std::move(*socket), network.value_or(GuestNetwork()));
+    vm->initialize_adopted(state);
+    co_return std::move(vm);
+  }
+
+ private:
+<<<<<<< released
+  // Returns a VM that has exited, or else adoption_error.
+  Result<std::unique_ptr<VirtualMachine>> adopt_if_powered_off(VmConfig config,
+                                                               std::unique_ptr<Process> process,
+                                                               const DetachedState& state,
+                                                               const Error& adoption_error) {
+    if (!process->get_directory().has_guest_powered_off()) {
+      return Failure(adoption_error);
+    }
+    // Every command fails on a socket without a descriptor.
+    auto vm =
+        std::make_unique<QemuVm>(runtime_.get_network(), std::move(config), std::move(process),
+                                 uring::ConnectedSocket{std::make_shared<uring::Descriptor>(-1), "QEMU"});
+    vm->initialize_powered_off(state);
+    return vm;
+  }
+
+  // A guest keeps the bridges of previous_boot, which only an automatic restart has. It boots on a bridge
+  // with a smaller MTU or without an uplink, and is then reported as disconnected.
+  Task<Result<std::unique_ptr<QemuVm>>> start_vm(VmConfig config, bool is_incoming,
+                                                 wire::QemuBoot previous_boot = {}) {
+    const InstanceDirectory directory{fmt::format("{}/{:016x}", directory_, runtime_.generate_random())};
+||||||| 3101ec1
+  Task<Result<std::unique_ptr<QemuVm>>> start_vm(VmConfig config, bool is_incoming) {
+    const InstanceDirectory directory{fmt::format("{}/{:016x}", directory_, runtime_.generate_random())};
+=======
+  Task<Result<InstanceDirectory>> create_directory(const VmConfig& config) {
+    const InstanceDirectory directory{
+        fmt::format("{}/{:016x}", directory_, context_.runtime.generate_random())};
+    CO_RETURN_IF_ERROR(co_await context_.runtime.get_file_system().create_directories(directory.path));
+    CO_RETURN_IF_ERROR(share_directory(context_.user, directory));
+    CO_RETURN_IF_ERROR(share_disks(context_.user, config.disks));
+    co_return directory;
+  }
+
+  Task<Result<std::unique_ptr<VirtualMachine>>> start_domain(decltype(&boot_domain) start, VmConfig config) {
+    CO_ASSIGN_OR_RETURN(const InstanceDirectory directory, co_await create_directory(config));
+    bool has_started = false;
+    const ScopeExit remove_unless_started([&] {
+      if (!has_started) {
+        directory.remove_files();
+      }
+    });
+    auto vm = co_await start(context_, std::move(config), directory);
+    has_started = vm.has_value();
+    co_return vm;
+  }
+
+  Task<Result<std::unique_ptr<QemuVm>>> start_vm(VmConfig config, bool is_incoming) {
+    CO_ASSIGN_OR_RETURN(const InstanceDirectory directory, co_await create_directory(config));
+>>>>>>> f59c5a9
+    auto process = std::make_unique<Process>(directory);
+<<<<<<< released
+    CO_RETURN_IF_ERROR(co_await runtime_.get_file_system().create_directories(directory.path));
+    if (config.spec.qemu().uses_libvirt()) {
+      // Like make_command_line, this reads the boot files.
+      const auto make_xml = [=] { return make_domain_xml(config, directory, is_incoming); };
+      CO_ASSIGN_OR_RETURN(std::string xml, co_await uring::call_on_worker(make_xml));
+      CO_RETURN_IF_ERROR(co_await create_domain(runtime_.get_file_system(), options_.libvirt_uri,
+                                                std::move(xml), directory));
+||||||| 3101ec1
+    CO_RETURN_IF_ERROR(co_await runtime_.get_file_system().create_directories(directory.path));
+    if (config.spec.qemu().uses_libvirt()) {
+      CO_ASSIGN_OR_RETURN(std::string xml, make_domain_xml(config, directory, is_incoming));
+      CO_RETURN_IF_ERROR(co_await create_domain(runtime_.get_file_system(), options_.libvirt_uri,
+                                                std::move(xml), directory));
+=======
+    if (const auto& start = config.external_start) {
+      CO_ASSIGN_OR_RETURN(std::string xml, make_domain_xml(config, directory, /*is_incoming=*/false));
+      CO_ASSIGN_OR_RETURN(xml,
+                          copy_element("qemu:commandline", xml, co_await start->offered_definition.wait()));
+      co_await start->start_process(std::move(xml));
+      CO_RETURN_IF_ERROR(process->adopt());
+    } else if (config.spec.qemu().uses_libvirt()) {
+      CO_ASSIGN_OR_RETURN(const std::string xml, make_domain_xml(config, directory, is_incoming));
+      const auto client = context_.create_client();
+      CO_RETURN_IF_ERROR(co_await call_libvirt(*client, create_domain, xml));
+>>>>>>> f59c5a9
+      CO_RETURN_IF_ERROR(process->adopt());
+    } else {
+      CO_RETURN_IF_ERROR(co_await start_process(*process, config, is_incoming));
+    }
+    CO_RETURN_IF_ERROR(co_await process->supervise(options_.supervisor_socket_path, config.run_deadline));
+    CO_ASSIGN_OR_RETURN(uring::ConnectedSocket socket, co_await connect_to_process(*process));
+    std::ignore = co_await stop_initial_recording(directory, process->wait_for_exit());
+    CO_ASSIGN_OR_RETURN(GuestNetwork network, co_await find_guest_network(*process, config));
+    // A boot need not wait for a port, and a migration does so after its preparation.
+    if (const Result<> connected = network.check_ports();
+        !connected && connected.error().code != ErrorCode::kUnavailable) {
+      co_return Failure(connected.error());
+    }
+    if (!previous_boot.bridges().empty()) {
+      *config.spec.mutable_qemu()->mutable_machine()->mutable_boot()->mutable_bridges() =
+          previous_boot.bridges();
+      CO_ASSIGN_OR_RETURN(network, co_await find_guest_network(*process, config));
+    }
+    co_return std::make_unique<QemuVm>(runtime_.get_network(), std::move(config), std::move(process),
+                                       std::move(socket), std::move(network));
+  }
+
+  Task<Result<GuestNetwork>> find_guest_network(const Process& process, VmConfig& config,
+                                                std::vector<std::string> bridge_names = {}) const {
+    return GuestNetwork::find_devices(bridge_probe_.get_link_monitor(), process.get_pid(),
+                                      *config.spec.mutable_qemu(), std::move(bridge_names));
+  }
+
+  Task<Result<>> start_process(Process& process, const VmConfig& config, bool is_incoming) const {
+    CO_RETURN_IF_ERROR(validate_spec(config.spec));
+    std::vector<uring::SharedDescriptor> taps;
+    std::vector<int> tap_descriptors;
+    for (const wire::NetworkDevice& device : config.spec.qemu().network_devices()) {
+<<<<<<< released
+      auto tap = co_await open_tap_device(options_.bridge_helper, device.bridge(), process.get_directory());
+      bridge_probe_.record_join(device.bridge(), tap.has_value());
+      CO_RETURN_IF_ERROR(tap);
+      tap_descriptors.push_back(taps.emplace_back(std::move(*tap))->get());
+||||||| 3101ec1
+      CO_ASSIGN_OR_RETURN(auto tap, co_await open_tap_device(options_.bridge_helper, device.bridge(),
+                                                             process.get_directory()));
+      tap_descriptors.push_back(taps.emplace_back(std::move(tap))->get());
+=======
+      CO_ASSIGN_OR_RETURN(auto tap, co_await open_tap_device(context_.options.bridge_helper, device.bridge(),
+                                                             process.get_directory()));
+      tap_descriptors.push_back(taps.emplace_back(std::move(tap))->get());
+>>>>>>> f59c5a9
+    }
+<<<<<<< released
+    const auto make_arguments = [=, options = options_, directory = process.get_directory()] {
+      return make_command_line(options, config, directory, is_incoming, tap_descriptors);
+    };
+    CO_ASSIGN_OR_RETURN(auto arguments, co_await uring::call_on_worker(make_arguments));
+    co_return co_await process.start(std::move(arguments), std::move(taps));
+||||||| 3101ec1
+    CO_ASSIGN_OR_RETURN(auto arguments, make_command_line(options_, config, process.get_directory(),
+                                                          is_incoming, tap_descriptors));
+    co_return process.start(std::move(arguments), tap_descriptors);
+=======
+    CO_ASSIGN_OR_RETURN(auto arguments, make_command_line(context_.options, config, process.get_directory(),
+                                                          is_incoming, tap_descriptors));
+    add_user_switch(context_.user, arguments);
+    co_return process.start(std::move(arguments), tap_descriptors);
+>>>>>>> f59c5a9
+  }
+
+<<<<<<< released
+  static Task<Result<uring::ConnectedSocket>> connect_to_process(Process& process) {
+    return connect_to_monitor(process.get_directory().get_monitor_path(), process.wait_for_exit());
+||||||| 3101ec1
+  Task<Result<std::unique_ptr<QemuVm>>> connect_to_vm(VmConfig config, std::unique_ptr<Process> process) {
+    CO_RETURN_IF_ERROR(process->supervise(options_.supervisor_socket_path, config.run_deadline));
+    Network& network = runtime_.get_network();
+    CO_ASSIGN_OR_RETURN(auto stream,
+                        co_await connect_to_monitor(network, process->get_directory().get_monitor_path(),
+                                                    process->wait_for_exit()));
+    co_return std::make_unique<QemuVm>(network, std::move(config), std::move(process), std::move(stream));
+=======
+  Task<Result<std::unique_ptr<QemuVm>>> connect_to_vm(VmConfig config, std::unique_ptr<Process> process) {
+    CO_RETURN_IF_ERROR(process->supervise(context_.options.supervisor_socket_path, config.run_deadline));
+    Network& network = context_.runtime.get_network();
+    CO_ASSIGN_OR_RETURN(auto stream,
+                        co_await connect_to_monitor(network, process->get_directory().get_monitor_path(),
+                                                    process->wait_for_exit()));
+    co_return std::make_unique<QemuVm>(context_.runtime, std::move(config), std::move(process),
+                                       std::move(stream));
+>>>>>>> f59c5a9
+  }
+
+  DriverContext context_;
+  const SupportProbe& probe_;
+  BridgeProbe& bridge_probe_;
+  DetachedProcesses& detached_processes_;
+  std::string directory_;
+};
+
+}  // namespace
+
+std::unique_ptr<hypervisor::Hypervisor> create_driver(Runtime& runtime, Options options,
+                                                      const SupportProbe& probe, BridgeProbe& bridge_probe,
+                                                      DetachedProcesses& detached_processes,
+                                                      std::string directory) {
+  return std::make_unique<QemuDriver>(runtime, std::move(options), probe, bridge_probe, detached_processes,
+                                      std::move(directory));
+}
+
+bool is_detached_vm_reachable(const std::string& directory, const std::string& detached_state,
+                              const std::string& socket_name) {
+  DetachedState state;
+  const auto arguments =
+      read_arguments({state.ParseFromString(detached_state) ? state.instance_directory() : ""});
+  return !arguments || (state.instance_directory().starts_with(directory + "/") &&
+                        std::ranges::any_of(*arguments, [&](const std::string& argument) {
+                          return argument.find("/" + socket_name) != std::string::npos;
+                        }));
+}
+
+Result<> check_detached_vm_version(const wire::VmSpec& spec, const std::string& detached_state) {
+  DetachedState state;
+  if (spec.qemu().machine().boot().device_set_version() >= kMinDeviceSetVersion ||
+      !state.ParseFromString(detached_state) ||
+      !InstanceDirectory{state.instance_directory()}.find_process()) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "vm {} still runs, and the first build of version 0.1 booted it; start handoff-host 0.2.0 "
+      "again, stop and start each VM that 'handoff cluster status' lists, and then upgrade",
+      spec.name());
+}
+
+bool has_running_instance(const std::string& directory) {
+  std::error_code ignored;
+  return std::ranges::any_of(std::filesystem::directory_iterator(directory, ignored), [](const auto& entry) {
+    return InstanceDirectory{entry.path()}.find_process().has_value();
+  });
+}
+
+Result<> remove_orphaned_instances(const std::string& directory,
+                                   const std::vector<std::string>& detached_states,
+                                   DetachedProcesses& detached_processes) {
+  std::set<std::string> detached_paths;
+  for (const std::string& serialized_state : detached_states) {
+    if (DetachedState state; state.ParseFromString(serialized_state)) {
+      detached_paths.insert(state.instance_directory());
+    }
+  }
+  RETURN_IF_ERROR(detached_processes.open_or_kill_processes(directory, detached_paths));
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, ignored)) {
+    const InstanceDirectory instance{entry.path()};
+    if (!detached_paths.contains(instance.path)) {
+      log_info("removing an orphaned QEMU instance: path={}", instance.path);
+      if (instance.is_unsupervised()) {
+        instance.remove_files();
+      } else {
+        instance.kill_process_and_remove_files();
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace handoff::qemu

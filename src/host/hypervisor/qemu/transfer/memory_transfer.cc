@@ -1,0 +1,457 @@
+#include "host/hypervisor/qemu/transfer/memory_transfer.h"
+
+#include "base/common/units.h"
+
+namespace handoff::qemu {
+namespace {
+
+constexpr Duration kProgressInterval = 100ms;
+constexpr Duration kMeasurementInterval = 1s;
+// QEMU's lowest value. It stops a vCPU for 0.1 ms at a time.
+constexpr uint64_t kIdleThrottlePercentage = 1;
+constexpr Duration kMaxEventAge = 1min;
+// A freeze is reported at most this much too short.
+constexpr Duration kFreezeProbeInterval = 10ms;
+<<<<<<< released
+// If QEMU sends nothing for longer, it is synchronizing its dirty bitmap or waiting for its bandwidth limit.
+constexpr Duration kMaxSendGap = 1ms;
+constexpr size_t kRelayBufferSize = 256 * kKiB;
+constexpr Duration kReadAheadInterval = 5ms;
+constexpr size_t kMaxReadAheadSize = 16 * kMiB;
+// QEMU's timer needs 5 s without a synchronization.
+constexpr Duration kMinTimerSynchronizationAge = 4s;
+constexpr Duration kMinBlockedFreezeDuration = 30ms;
+||||||| 3101ec1
+// If QEMU sends nothing for longer, it is synchronizing its dirty bitmap or waiting for its bandwidth limit.
+constexpr Duration kMaxSendGap = 1ms;
+constexpr size_t kRelayBufferSize = 256 * kKiB;
+=======
+// QEMU cannot pause a copy, and 0 is unlimited.
+constexpr uint64_t kHeldBytesPerSecond = 64 * kKiB;
+>>>>>>> f59c5a9
+
+hypervisor::MemorySample parse_sample(const Json& status, const wire::MemoryUsage& usage) {
+  const uint64_t page_size = get_integer(status, "/ram/page-size");
+  const uint64_t copied_bytes =
+      (get_integer(status, "/ram/normal") + get_integer(status, "/ram/duplicate")) * page_size;
+  const uint64_t dirty_rate = get_integer(status, "/ram/dirty-pages-rate") * page_size;
+  const bool is_first_pass = copied_bytes < get_integer(status, "/ram/total");
+  const uint64_t throttle_percentage = get_integer(status, "/cpu-throttle-percentage");
+  return {.sync_count = get_integer(status, "/ram/dirty-sync-count"),
+          .copied_bytes = copied_bytes,
+          .remaining_bytes = get_integer(status, "/ram/remaining"),
+          .dirty_bytes_per_second =
+              is_first_pass || dirty_rate == 0 ? usage.dirty_bytes_per_second() : dirty_rate,
+          .throttle_percentage = throttle_percentage > kIdleThrottlePercentage ? throttle_percentage : 0};
+}
+
+// QEMU decides when to throttle: after two periods of at least 1 s in which the guest dirtied more than half
+// of what was sent. These parameters make each such decision apply the policy's value. With a downtime limit
+// of 0, QEMU stops the guest when the first pass ends.
+Json make_limits(const hypervisor::MemoryConvergence& convergence, bool is_single_pass) {
+  const uint64_t percentage = std::max(convergence.get_throttle_percentage(), kIdleThrottlePercentage);
+  return {{"downtime-limit", is_single_pass ? 0 : convergence.get_downtime_limit() / 1ms},
+          {"cpu-throttle-initial", percentage},
+          {"max-cpu-throttle", percentage},
+          {"cpu-throttle-increment", 99}};
+}
+
+// QEMU stamps events with the wall clock, which may step.
+TimePoint get_event_time(const Json& event) {
+  const Duration wall_time =
+      get_integer(event, "/timestamp/seconds") * 1s + get_integer(event, "/timestamp/microseconds") * 1us;
+  const Duration age = std::chrono::system_clock::now().time_since_epoch() - wall_time;
+  return get_time() - std::clamp<Duration>(age, 0s, kMaxEventAge);
+}
+
+<<<<<<< released
+}  // namespace
+
+Task<Result<>> copy_stream(Stream& input, Stream& output, Duration& busy_duration,
+                           std::function<bool()> should_read_ahead) {
+  Buffer buffer;
+  BufferList unwritten;
+  const auto read_chunk = [&]() -> Task<Result<>> {
+    if (buffer.size() < kRelayBufferSize / 2) {
+      buffer = Buffer::allocate(kRelayBufferSize);
+    }
+    CO_ASSIGN_OR_RETURN(const size_t size, co_await input.read_some(buffer));
+    unwritten.push_back(buffer.slice(0, size));
+    buffer = buffer.slice(size, buffer.size() - size);
+    co_return {};
+  };
+  while (true) {
+    const TimePoint read_time = get_time();
+    if (unwritten.empty()) {
+      CO_RETURN_IF_ERROR(co_await read_chunk());
+    }
+    const TimePoint start_time = std::max(read_time, get_time() - kMaxSendGap);
+    const Future<Result<>> written;
+    TaskScope scope;
+    scope.spawn([&output, written, chunks = std::exchange(unwritten, {})]() mutable -> Task<> {
+      written.set_value(co_await output.write_all(std::move(chunks)));
+    });
+    while (!co_await written.wait_until(get_time() + kReadAheadInterval)) {
+      if (!should_read_ahead()) {
+        continue;
+      }
+      if (get_total_size(unwritten) >= kMaxReadAheadSize) {
+        co_return make_error(ErrorCode::kTimeout, "QEMU does not answer while its memory stream is blocked");
+      }
+      CO_RETURN_IF_ERROR(co_await read_chunk());
+    }
+    CO_RETURN_IF_ERROR(co_await written.wait());
+    busy_duration += get_time() - start_time;
+  }
+}
+
+Task<Result<>> enable_capabilities(QmpClient& monitor, std::vector<std::string> names) {
+  // Without return-path, the source reports success even if the destination rejects the device state.
+  names.insert(names.end(), {"events", "return-path"});
+||||||| 3101ec1
+// Returns only with an error, which may be the end of `input`. Adds the time in which bytes flowed to
+// busy_duration.
+Task<Result<>> copy_stream(Stream& input, Stream& output, Duration& busy_duration) {
+  Buffer buffer;
+  while (true) {
+    if (buffer.size() < kRelayBufferSize / 2) {
+      buffer = Buffer::allocate(kRelayBufferSize);
+    }
+    const TimePoint read_time = get_time();
+    CO_ASSIGN_OR_RETURN(const size_t size, co_await input.read_some(buffer));
+    const TimePoint start_time = std::max(read_time, get_time() - kMaxSendGap);
+    CO_RETURN_IF_ERROR(co_await output.write_all(BufferList(1, buffer.slice(0, size))));
+    busy_duration += get_time() - start_time;
+    buffer = buffer.slice(size, buffer.size() - size);
+  }
+}
+
+}  // namespace
+
+Task<Result<>> enable_capabilities(QmpClient& monitor, std::vector<std::string> names) {
+  // Without return-path, the source reports success even if the destination rejects the device state.
+  names.insert(names.end(), {"events", "return-path"});
+=======
+}  // namespace
+
+Task<Result<>> configure_channels(QmpClient& monitor, uint32_t channel_count) {
+  // A destination must read a qcow2 image's metadata only after the commit, when its cache is current.
+  // Version 0.1 of handoff-host enabled the last two. The commit confirms the load instead of the return
+  // path.
+  const std::map<std::string, bool> capabilities{{"events", true},
+                                                 {"auto-converge", true},
+                                                 {"late-block-activate", true},
+                                                 {"multifd", channel_count > 1},
+                                                 {"pause-before-switchover", false},
+                                                 {"return-path", false}};
+>>>>>>> f59c5a9
+  Json arguments;
+  for (const auto& [name, is_enabled] : capabilities) {
+    arguments["capabilities"].push_back({{"capability", name}, {"state", is_enabled}});
+  }
+  CO_RETURN_IF_ERROR(co_await monitor.execute_command("migrate-set-capabilities", std::move(arguments)));
+  if (channel_count > 1) {
+    // Older machine types default to detection by the main thread.
+    const Json parameters{{"multifd-channels", channel_count - 1}, {"zero-page-detection", "multifd"}};
+    CO_RETURN_IF_ERROR(co_await monitor.execute_command("migrate-set-parameters", parameters));
+  }
+  co_return {};
+}
+
+Task<Result<bool>> query_capability(QmpClient& monitor, std::string name) {
+  CO_ASSIGN_OR_RETURN(
+      const Json capabilities,
+      co_await monitor.execute_command("query-migrate-capabilities", Json::object(), kNoCommandTimeout));
+  co_return std::ranges::count(get_array(capabilities), Json({{"capability", name}, {"state", true}})) != 0;
+}
+
+MemoryTransfer::MemoryTransfer(QmpClient& monitor, MemoryMeter& meter, std::unique_ptr<Listener> listener,
+                               hypervisor::PrecopyOptions options, bool is_single_pass)
+    : monitor_(monitor),
+      meter_(meter),
+      listener_(std::move(listener)),
+      options_(std::move(options)),
+      is_single_pass_(is_single_pass) {
+  measurements_.spawn(meter_.measure_periodically(kMeasurementInterval));
+}
+
+Task<Result<>> MemoryTransfer::copy_memory(Future<TimePoint> stop_time, Duration freeze_timeout) {
+  stop_time_ = std::move(stop_time);
+  has_started_ = true;
+  convergence_.emplace(options_, meter_.get_total_bytes(), meter_.get_usage(), get_time());
+  Json limits = make_limits(*convergence_, is_single_pass_);
+  if (is_external()) {
+    CO_RETURN_IF_ERROR(co_await wait_for_external_start(limits));
+    convergence_.emplace(options_, meter_.get_total_bytes(), meter_.get_usage(), get_time());
+  } else {
+    CO_RETURN_IF_ERROR(co_await start_migration(limits));
+  }
+  freeze_probe_.spawn(measure_freezes());
+  while (!co_await completed_.wait_until(get_time() + kProgressInterval) && !stop_time_.is_ready()) {
+    CO_ASSIGN_OR_RETURN(const Json status,
+                        co_await monitor_.execute_command("query-migrate", Json::object(), freeze_timeout));
+    if (stop_time_.is_ready()) {
+      break;
+    }
+    if (const std::optional<Error> error = options_.memory_link->get_error()) {
+      co_return make_error(ErrorCode::kUnavailable, "QEMU's memory transfer failed: {}", error->message);
+    }
+    if (is_external()) {
+      CO_RETURN_IF_ERROR(co_await set_external_hold(
+          options_.memory_link->report_external_copy(get_integer(status, "/ram/transferred"))));
+    }
+    const hypervisor::MemorySample sample = parse_sample(status, meter_.get_usage());
+    throttle_duration_ = hypervisor::get_throttle_duration(sample.throttle_percentage);
+    record_interruption(throttle_duration_);
+    CO_RETURN_IF_ERROR(convergence_->record_sample(sample, get_time()));
+    if (convergence_->get_progress().pass_count() > 1) {
+      measurements_.cancel_all();
+    }
+    // A client of libvirt, such as Nova, may have raised the downtime limit above the pause deadline.
+    if (Json new_limits = make_limits(*convergence_, is_single_pass_);
+        new_limits != limits || is_external()) {
+      limits = std::move(new_limits);
+      CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate-set-parameters", limits, freeze_timeout));
+    }
+  }
+  co_return co_await completed_.wait();
+}
+
+Result<> MemoryTransfer::check_guest_stopped() const {
+  if (has_guest_resumed_) {
+    return make_error(ErrorCode::kUnavailable, "QEMU resumed the guest during the switchover");
+  }
+  return {};
+}
+
+wire::MemoryProgress MemoryTransfer::get_progress() const {
+  wire::MemoryProgress progress = convergence_ ? convergence_->get_progress() : wire::MemoryProgress();
+  progress.set_total_bytes(meter_.get_total_bytes());
+  progress.set_sent_bytes(options_.memory_link->get_statistics().sent_bytes);
+  if (!convergence_) {
+    progress.set_remaining_bytes(meter_.get_usage().populated_bytes());
+    progress.set_dirty_bytes_per_second(meter_.get_usage().dirty_bytes_per_second());
+  } else if (completed_.is_ready()) {
+    progress.set_remaining_bytes(0);
+  }
+  return progress;
+}
+
+void MemoryTransfer::handle_event(const Json& event) {
+  if (!has_started_) {
+    return;
+  }
+  const std::string name = get_string(event, "/event");
+  const std::string status = name == "MIGRATION" ? get_string(event, "/data/status") : "";
+  // A guest that a disk error had already stopped gets no STOP event.
+  if ((name == "STOP" || status == "device" || status == "completed") && !stop_time_.is_ready()) {
+    record_stop(get_event_time(event));
+  }
+<<<<<<< released
+  const bool is_later_pass = name == "MIGRATION_PASS" && get_integer(event, "/data/pass") > 1;
+  if (is_later_pass) {
+    synchronization_time_ = get_event_time(event);
+  }
+  if (is_single_pass_ && is_later_pass && !has_started_final_pass_) {
+    report_failure(
+        {ErrorCode::kFailedPrecondition,
+         "QEMU did not stop the guest after one pass, so its copy of the RAM may lack writes; boot "
+         "the guest under QEMU 9.0 or later, or with accelerator kvm"});
+  } else if (name == "SUSPEND") {
+    // After a final pass, QEMU 10 crashes if it resumes such a guest, and QEMU 7.2 never starts it.
+    report_failure({ErrorCode::kFailedPrecondition, "the guest suspended itself during the memory copy"});
+  } else if (status == "active") {
+||||||| 3101ec1
+  if (status == "active") {
+=======
+  // Unless the guest is busy, the remaining passes take milliseconds.
+  if (name == "MIGRATION_PASS" && get_integer(event, "/data/pass") > 1) {
+    options_.memory_link->request_switchover();
+  }
+  has_final_pass_started_ |= status == "device";
+  has_guest_resumed_ |= name == "RESUME" && stop_time_.is_ready();
+  // A single pass synchronizes at its start and after the stop. QEMU 8 and 11.1 start another pass instead.
+  if (is_single_pass_ && name == "MIGRATION_PASS" && get_integer(event, "/data/pass") > 2) {
+    completed_.set_value(
+        make_error(ErrorCode::kFailedPrecondition,
+                   "QEMU did not stop the guest after one pass, and may have lost writes to its "
+                   "RAM; boot the guest under QEMU 9.0 or later, or with accelerator kvm"));
+  } else if (status == "setup") {
+    set_up_.set_value(true);
+  } else if (status == "active") {
+>>>>>>> f59c5a9
+    activated_.set_value(true);
+  } else if (status == "completed") {
+    completed_.set_value({});
+  } else if (status == "failed" || status == "cancelled") {
+    const std::optional<Error> error = options_.memory_link->get_error();
+    completed_.set_value(make_error(ErrorCode::kUnavailable, "QEMU's memory transfer ended as {}{}", status,
+                                    error ? ": " + error->message : ""));
+  }
+}
+
+// QEMU's global lock, which its monitor needs, also blocks the guest's timers, interrupts and devices.
+Task<> MemoryTransfer::measure_freezes() {
+  while (!stop_time_.is_ready()) {
+    const TimePoint start_time = options_.interruptions->start_time.emplace(get_time());
+    std::ignore = co_await monitor_.execute_command("query-status", Json::object(), kNoCommandTimeout);
+    options_.interruptions->start_time.reset();
+    if (get_time() - start_time > kFreezeProbeInterval) {
+      record_interruption(get_time() - start_time + throttle_duration_);
+    }
+    co_await sleep_for(kFreezeProbeInterval);
+  }
+}
+
+// After the first pass, a timer of QEMU 10 synchronizes the dirty bitmap with the global lock held. It waits
+// for the migration thread, which may be blocked in a write to the stream.
+bool MemoryTransfer::may_stream_freeze_guest() const {
+  return !stop_time_.is_ready() && synchronization_time_ <= get_time() - kMinTimerSynchronizationAge &&
+         monitor_.get_response_delay() >= kMinBlockedFreezeDuration;
+}
+
+void MemoryTransfer::record_interruption(Duration duration) const {
+  options_.interruptions->longest_duration = std::max(options_.interruptions->longest_duration, duration);
+}
+
+// The pause and its deadline start when QEMU ceased to answer: it reports the stop only after it has stopped
+// its devices, and its last synchronization also waits for a throttled vCPU.
+void MemoryTransfer::record_stop(TimePoint event_time) {
+  options_.memory_link->set_priority(hypervisor::MemoryPriority::kFinalPass);
+  freeze_probe_.cancel_all();
+  measurements_.cancel_all();
+  std::optional<TimePoint>& start_time = options_.interruptions->start_time;
+  const TimePoint freeze_time = std::min(start_time.value_or(event_time), event_time);
+  start_time = freeze_time - throttle_duration_;
+  stop_time_.set_value(freeze_time);
+}
+
+<<<<<<< released
+Task<Result<>> MemoryTransfer::start_migration(const MemoryConvergence& convergence) {
+  CO_RETURN_IF_ERROR(co_await enable_capabilities(
+      monitor_, std::vector<std::string>{"pause-before-switchover", "auto-converge"}));
+  const uint64_t limit = options_.max_bytes_per_second;
+  const Json parameters{
+      {"max-bandwidth", limit == 0 ? kUnlimitedBytesPerSecond : std::min(limit, kUnlimitedBytesPerSecond)},
+      {"cpu-throttle-increment", 20},
+      {"max-cpu-throttle", convergence.get_max_throttle_percentage()}};
+  CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate-set-parameters", parameters));
+  CO_RETURN_IF_ERROR(co_await set_downtime_limit(convergence.get_downtime_limit()));
+  CO_ASSIGN_OR_RETURN(local_stream_, co_await monitor_.open_stream("memory"));
+  relays_.spawn(relay_bytes(*local_stream_, *options_.memory_stream, send_duration_));
+  relays_.spawn(relay_bytes(*options_.memory_stream, *local_stream_, receive_duration_));
+  CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate", {{"uri", "fd:memory"}}));
+  co_return {};
+}
+
+// With a limit of 0, QEMU stops the guest when the first pass ends.
+Task<Result<>> MemoryTransfer::set_downtime_limit(Duration downtime_limit) {
+  const Json parameters{{"downtime-limit", is_single_pass_ ? 0 : downtime_limit / 1ms}};
+  CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate-set-parameters", parameters));
+  co_return {};
+}
+
+// QEMU decides whether the end of the stream is a failure.
+Task<> MemoryTransfer::relay_bytes(Stream& input, Stream& output, Duration& busy_duration) {
+  const Result<> result = co_await copy_stream(input, output, busy_duration, [&] {
+    return &input == local_stream_.get() && may_stream_freeze_guest();
+  });
+  relay_error_ = relay_error_.value_or(result.error());
+  local_stream_->close();
+}
+
+void MemoryTransfer::report_failure(const Error& error) {
+  switchover_reached_.set_value(Failure(error));
+  completed_.set_value(Failure(error));
+||||||| 3101ec1
+Task<Result<>> MemoryTransfer::start_migration(const MemoryConvergence& convergence) {
+  CO_RETURN_IF_ERROR(co_await enable_capabilities(
+      monitor_, std::vector<std::string>{"pause-before-switchover", "auto-converge"}));
+  const uint64_t limit = options_.max_bytes_per_second;
+  const Json parameters{
+      {"max-bandwidth", limit == 0 ? kUnlimitedBytesPerSecond : std::min(limit, kUnlimitedBytesPerSecond)},
+      {"cpu-throttle-increment", 20},
+      {"max-cpu-throttle", convergence.get_max_throttle_percentage()}};
+  CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate-set-parameters", parameters));
+  CO_RETURN_IF_ERROR(co_await set_downtime_limit(convergence.get_downtime_limit()));
+  relays_.spawn(relay_connection());
+  CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate", {{"uri", listener_->get_address()}}));
+  co_return {};
+}
+
+Task<Result<>> MemoryTransfer::set_downtime_limit(Duration downtime_limit) {
+  CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate-set-parameters",
+                                                       {{"downtime-limit", downtime_limit / 1ms}}));
+  co_return {};
+}
+
+Task<> MemoryTransfer::relay_connection() {
+  Result<std::unique_ptr<Stream>> stream = co_await listener_->accept();
+  if (!stream) {
+    co_return report_failure(stream.error());
+  }
+  local_stream_ = std::move(*stream);
+  relays_.spawn(relay_bytes(*local_stream_, *options_.memory_stream, send_duration_));
+  relays_.spawn(relay_bytes(*options_.memory_stream, *local_stream_, receive_duration_));
+}
+
+// QEMU decides whether the end of the stream is a failure.
+Task<> MemoryTransfer::relay_bytes(Stream& input, Stream& output, Duration& busy_duration) {
+  const Result<> result = co_await copy_stream(input, output, busy_duration);
+  relay_error_ = relay_error_.value_or(result.error());
+  local_stream_->close();
+}
+
+void MemoryTransfer::report_failure(const Error& error) {
+  switchover_reached_.set_value(Failure(error));
+  completed_.set_value(Failure(error));
+=======
+Task<Result<>> MemoryTransfer::start_migration(Json parameters) {
+  if (options_.memory_link->get_channel_count() == 0) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the destination's handoff-host is too old to accept memory channels");
+  }
+  CO_RETURN_IF_ERROR(co_await configure_channels(monitor_, options_.memory_link->get_channel_count()));
+  CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate-set-parameters", std::move(parameters)));
+  connections_.spawn(accept_channels());
+  CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate", {{"uri", listener_->get_address()}}));
+  co_return {};
+}
+
+Task<Result<>> MemoryTransfer::wait_for_external_start(Json parameters) {
+  CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate-set-parameters", std::move(parameters)));
+  options_.external_copy_allowed.value_or(Future<bool>()).set_value(true);
+  if (!co_await set_up_.wait_until(get_time() + options_.converge_timeout)) {
+    co_return make_error(ErrorCode::kTimeout, "libvirt did not start to copy the memory within {}",
+                         format_duration(options_.converge_timeout));
+  }
+  co_return co_await set_external_hold(options_.memory_link->report_external_copy(0));
+}
+
+// The final pass has no bandwidth limit.
+Task<Result<>> MemoryTransfer::set_external_hold(bool should_hold) {
+  if (should_hold == saved_bandwidth_.has_value()) {
+    co_return {};
+  }
+  const Json limit{
+      {"max-bandwidth", std::exchange(saved_bandwidth_, std::nullopt).value_or(kHeldBytesPerSecond)}};
+  if (should_hold) {
+    CO_ASSIGN_OR_RETURN(const Json parameters, co_await monitor_.execute_command("query-migrate-parameters"));
+    saved_bandwidth_ = get_integer(parameters, "/max-bandwidth");
+  }
+  CO_RETURN_IF_ERROR(co_await monitor_.execute_command("migrate-set-parameters", limit));
+  co_return {};
+}
+
+Task<> MemoryTransfer::accept_channels() {
+  for (uint32_t index = 0; index < options_.memory_link->get_channel_count(); ++index) {
+    Result<std::unique_ptr<Stream>> stream = co_await listener_->accept();
+    if (!stream) {
+      co_return completed_.set_value(Failure(stream.error()));
+    }
+    options_.memory_link->add_channel(std::move(*stream));
+  }
+>>>>>>> f59c5a9
+}
+
+}  // namespace handoff::qemu

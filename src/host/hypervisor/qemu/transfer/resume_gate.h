@@ -1,0 +1,42 @@
+#pragma once
+
+#include "host/hypervisor/qemu/monitor/qmp_client.h"
+#include "host/nbd/server.h"
+
+namespace handoff::qemu {
+
+// Keeps a QEMU that has sent or received a guest from running it, whichever monitor client asks for that.
+//
+// QEMU deactivates its block nodes before the last byte of a migration, and starts an incoming one with
+// inactive nodes. It activates them before it runs the guest, which rereads the header of each qcow2 image.
+// The gate is an NBD export of an empty qcow2 image, whose reads wait while it is closed. They never fail,
+// not even if this object is destroyed, because QEMU would skip the node in its next attempt.
+// QEMU answers no command while it waits.
+class ResumeGate {
+ public:
+  // The gate starts open.
+  static Result<std::unique_ptr<ResumeGate>> listen(Network& network, std::string socket_path);
+
+  // The first call gives QEMU its block node.
+  Task<Result<>> close(QmpClient& monitor);
+  void open();
+
+  // Whether QEMU has tried to run the guest since the gate was closed.
+  bool has_request() const;
+  Task<> wait_for_request() const;
+  // Returns once QEMU has shown that it is not frozen, and still waits. Call it at most once after close.
+  Task<> wait_for_second_request();
+
+ private:
+  class Image;
+
+  ResumeGate(std::unique_ptr<Listener> listener, std::string socket_path);
+  Task<Result<>> add_block_node(QmpClient& monitor);
+
+  bool has_block_node_ = false;
+  std::string socket_path_;
+  std::shared_ptr<Image> image_;
+  nbd::Server server_;
+};
+
+}  // namespace handoff::qemu

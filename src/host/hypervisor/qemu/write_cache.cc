@@ -1,0 +1,117 @@
+#include "host/hypervisor/qemu/write_cache.h"
+
+#include <algorithm>
+
+namespace handoff::qemu {
+namespace {
+
+// Where the legacy I/O region has the device's configuration, without and with MSI-X.
+constexpr std::array<uint64_t, 2> kConfigOffsets{20, 24};
+// In struct virtio_blk_config. QEMU ignores writes to the other fields, but applies this one after each
+// write.
+constexpr uint64_t kWritebackOffset = 32;
+constexpr uint64_t kMaxPort = 0xffff;
+
+struct Disk {
+  // As in GuestState.write_through_disks.
+  std::string node_name;
+  // The QOM path of the PCI device, or empty unless the disk is a virtio-blk device.
+  std::string device_path;
+  bool is_write_through = false;
+};
+
+Task<Result<std::vector<Disk>>> list_disks(QmpClient& monitor) {
+  CO_ASSIGN_OR_RETURN(const Json blocks, co_await monitor.execute_command("query-block"));
+  std::vector<Disk> disks;
+  for (const Json& block : get_array(blocks)) {
+    std::string path = get_string(block, "/qdev");
+    const bool is_virtio = path.ends_with("/virtio-backend");
+    if (is_virtio) {
+      path.erase(path.rfind('/'));
+    }
+    // libvirt numbers the nodes anew for each process, but keeps the IDs of the devices.
+    const bool has_id = !path.starts_with('/') || path.starts_with("/machine/peripheral/");
+    if (!path.empty() && (is_virtio || has_id) && !block.value("/inserted/ro"_json_pointer, true)) {
+      disks.push_back({has_id ? path : get_string(block, "/inserted/node-name"), is_virtio ? path : "",
+                       !block.value("/inserted/cache/writeback"_json_pointer, true)});
+    }
+  }
+  co_return disks;
+}
+
+// Returns the first port of the device's I/O region, or 0 if the guest has not mapped it.
+uint64_t find_io_region(const Json& buses, uint64_t device_function) {
+  for (const Json& device : get_array(buses, "/0/devices")) {
+    if (get_integer(device, "/slot") * 8 + get_integer(device, "/function") == device_function &&
+        get_string(device, "/regions/0/type") == "io") {
+      const uint64_t address = get_integer(device, "/regions/0/address");
+      return address <= kMaxPort ? address : 0;
+    }
+  }
+  return 0;
+}
+
+// Clears the writeback byte of each disk of node_names whose write cache is on, in both layouts.
+Task<Result<>> write_io_regions(QmpClient& monitor, std::vector<std::string> node_names) {
+  CO_ASSIGN_OR_RETURN(const std::vector<Disk> disks, co_await list_disks(monitor));
+  CO_ASSIGN_OR_RETURN(const Json buses, co_await monitor.execute_command("query-pci"));
+  for (const Disk& disk : disks) {
+<<<<<<< released
+    if (disk.is_write_through || std::ranges::count(node_names, disk.node_name) == 0) {
+||||||| 3101ec1
+    if (disk.is_write_through || !is_selected(disk)) {
+=======
+    if (disk.is_write_through || disk.device_path.empty() || !is_selected(disk)) {
+      continue;
+    }
+    // find_io_region searches only the root bus.
+    const Json bus_property{{"path", disk.device_path}, {"property", "parent_bus"}};
+    CO_ASSIGN_OR_RETURN(const Json bus, co_await monitor.execute_command("qom-get", bus_property));
+    if (get_string(bus, "").starts_with("/machine/peripheral")) {
+>>>>>>> f59c5a9
+      continue;
+    }
+    const Json property{{"path", disk.device_path}, {"property", "addr"}};
+    CO_ASSIGN_OR_RETURN(const Json address, co_await monitor.execute_command("qom-get", property));
+    const uint64_t port = find_io_region(buses, get_integer(address, ""));
+    for (size_t index = 0; port != 0 && index < kConfigOffsets.size(); ++index) {
+      const uint64_t byte_port = port + kConfigOffsets[index] + kWritebackOffset;
+      const Json command{{"command-line", fmt::format("o /b {:#x} 0", byte_port)}};
+      CO_RETURN_IF_ERROR(co_await monitor.execute_command("human-monitor-command", command));
+    }
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<std::vector<std::string>>> list_write_through_disks(QmpClient& monitor) {
+  CO_ASSIGN_OR_RETURN(const std::vector<Disk> disks, co_await list_disks(monitor));
+  std::vector<std::string> node_names;
+  for (const Disk& disk : disks) {
+    if (disk.is_write_through) {
+      node_names.push_back(disk.node_name);
+    }
+  }
+  co_return node_names;
+}
+
+Task<Result<>> disable_write_caches(QmpClient& monitor, std::vector<std::string> node_names) {
+  if (node_names.empty()) {
+    co_return {};
+  }
+  CO_RETURN_IF_ERROR(co_await write_io_regions(monitor, node_names));
+  CO_ASSIGN_OR_RETURN(const auto disabled_names, co_await list_write_through_disks(monitor));
+  for (const std::string& node_name : node_names) {
+    if (std::ranges::count(disabled_names, node_name) == 0) {
+      co_return make_error(
+          ErrorCode::kFailedPrecondition,
+          "the guest has turned off the write cache of {}, and this host cannot restore that "
+          "mode through the device's I/O region",
+          node_name);
+    }
+  }
+  co_return {};
+}
+
+}  // namespace handoff::qemu

@@ -1,0 +1,17 @@
+#pragma once
+
+// A guest can turn off the write cache of a virtio-blk disk, and then sends no flushes. QEMU does not migrate
+// that mode, and has no command that sets it, so these functions write the device's configuration as the
+// guest would. They need only a monitor, and a device with a legacy I/O region on the root bus.
+
+#include "host/hypervisor/qemu/monitor/qmp_client.h"
+
+namespace handoff::qemu {
+
+// Returns the node names of the disks whose write cache is off.
+Task<Result<std::vector<std::string>>> list_write_through_disks(QmpClient& monitor);
+
+// Turns off the write caches of node_names, and fails unless QEMU then reports them as off.
+Task<Result<>> disable_write_caches(QmpClient& monitor, std::vector<std::string> node_names);
+
+}  // namespace handoff::qemu

@@ -1,0 +1,2 @@
+handoff_add_library(handoff_workload_driver handoff_config handoff_memory_convergence)
+handoff_add_protobuf_sources(handoff_workload_driver)

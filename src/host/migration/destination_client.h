@@ -1,0 +1,75 @@
+#pragma once
+
+#include "base/rpc/client.h"
+#include "host/cache/handoff/handoff_types.h"
+#include "host/migration/memory_sender.h"
+#include "protocol/methods/migration_methods.h"
+
+namespace handoff::migration {
+
+struct CommitResponse {
+  wire::GroupStatus group;
+  wire::CommitDetails details;
+};
+
+// The source's connection to the destination of one handoff.
+class DestinationClient {
+ public:
+  DestinationClient(Runtime& runtime, const wire::StartMigrationRequest& request);
+
+  // It must succeed before any other call.
+  Task<Result<>> prepare_handoff(wire::PrepareRequest request);
+<<<<<<< released
+  // Waits until the destination passes the guest's packets, and meanwhile keeps the cause in wait_reason.
+  Task<Result<>> wait_for_network(std::string& wait_reason);
+  std::shared_ptr<PausableStream> open_memory_stream() const;
+||||||| 3101ec1
+  std::shared_ptr<PausableStream> open_memory_stream() const;
+=======
+  MemoryDestination get_memory_destination() const {
+    return {client_.get_endpoint(), id_, memory_channel_count_};
+  }
+>>>>>>> f59c5a9
+  Task<Result<wire::CacheUpdateResult>> update_cache(size_t disk_index, cache::OutgoingUpdate update);
+  // Succeeds if the destination exchanges full-size packets with a quorum of every log, and passes those of
+  // the guest.
+  Task<Result<>> check_handoff();
+<<<<<<< released
+  // Returns the time until the destination has acknowledged a payload of `size` bytes. An earlier release
+  // fails.
+  Task<Result<Duration>> measure_link(size_t size);
+  Task<Result<>> acquire_ownership(wire::AcquireRequest request, Duration timeout);
+  Task<Result<wire::GroupStatus>> commit_handoff(wire::CommitRequest request);
+||||||| 3101ec1
+  Task<Result<>> acquire_ownership(wire::AcquireRequest request, Duration timeout);
+  Task<Result<wire::GroupStatus>> commit_handoff(wire::CommitRequest request);
+=======
+  // Lets libvirt proceed with an external migration.
+  Task<Result<>> admit_handoff();
+  // Returns whether the destination has granted the reservation.
+  Task<Result<bool>> reserve_switchover(bool is_needed);
+  Task<Result<CommitResponse>> commit_handoff(wire::CommitRequest request);
+>>>>>>> f59c5a9
+  // Returns whether the destination has promised never to resume.
+  Task<Result<bool>> revoke_commit();
+  // Best effort: a destination that misses it aborts after its idle timeout.
+  // Returns the destination's own error, or an empty string.
+  Task<std::string> abort_handoff();
+
+ private:
+  Failure describe_failure(const Error& error) const;
+  template <typename Request, typename Response>
+  Task<Result<Response>> call_destination(const rpc::Method<Request, Response>& method, Request request,
+                                          Duration timeout, BufferList payload = {});
+
+  rpc::Client client_;
+  wire::HandoffId id_;
+<<<<<<< released
+  bool is_network_pending_ = false;
+||||||| 3101ec1
+=======
+  uint32_t memory_channel_count_ = 0;
+>>>>>>> f59c5a9
+};
+
+}  // namespace handoff::migration

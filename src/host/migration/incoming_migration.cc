@@ -1,0 +1,361 @@
+#include "host/migration/incoming_migration.h"
+
+#include "base/common/guards.h"
+#include "base/io/combinators.h"
+#include "base/memory/checksum.h"
+#include "protocol/methods/migration_methods.h"
+
+namespace handoff::migration {
+namespace {
+
+// Without the surrender record, the source waits for the lease to expire instead.
+constexpr Duration kAcquisitionAbortTimeout = 300ms;
+constexpr Duration kMaxIdleTimeout = 72h;
+// The RESUMED record proves nothing about the data logs, so it follows a check of all logs that is at most
+// this old. The source requests one twice as often, so only a long pause includes a check.
+constexpr Duration kMaxCheckAge = 200ms;
+
+}  // namespace
+
+Duration measure_pause(TimePoint pause_start_time) {
+  const TimePoint now = get_time();
+  return now - std::min(pause_start_time, now);
+}
+
+IncomingMigration::IncomingMigration(Runtime& runtime, attachment::Attachment& attachment,
+                                     wire::PrepareRequest request)
+    : attachment_(attachment), request_(std::move(request)) {
+  id_.set_migration_id(request_.migration_id());
+  id_.set_group_id(request_.layout().group_id());
+  id_.set_destination_token(runtime.generate_random());
+  if (request_.is_external()) {
+    external_start_ = {.disk_request_held = attachment.get_access().get_first_held_request()};
+  }
+}
+
+IncomingMigration::~IncomingMigration() {
+  fail_pending_requests({ErrorCode::kCancelled, "the incoming handoff has ended"});
+}
+
+Task<Result<>> IncomingMigration::run() {
+  steps_.spawn([this]() -> Task<> { decision_.set_value(co_await run_until_commit()); });
+  Result<> result = co_await decision_.wait();
+  steps_.cancel_all();
+  switchover_ticket_.reset();
+  const TimePoint load_end_time = get_time();
+  if (result && !recorded_.is_ready()) {
+    steps_.spawn([this]() -> Task<> {
+      recorded_.set_value(co_await attachment_.get_ownership().get_destination().resume_released(release_));
+    });
+  }
+  if (result) {
+    result = co_await recorded_.wait();
+  }
+  wire::CommitDetails details;
+  if (result) {
+    const TimePoint record_time = get_time();
+    result = co_await resume_as_owner();
+    wire::PauseBreakdown& breakdown = *details.mutable_pause_breakdown();
+    breakdown.set_load_ns((load_end_time - commit_time_).count());
+    const wire::FlowFeedback feedback = attachment_.get_ownership().get_destination().get_resume_feedback();
+    const Duration queue_duration = feedback.queue_us() * 1us;
+    const Duration sync_duration = feedback.service_us() * 1us;
+    breakdown.set_storage_queue_ns(queue_duration.count());
+    breakdown.set_storage_sync_ns(sync_duration.count());
+    breakdown.set_storage_round_trip_ns(
+        std::max<Duration>(record_time - load_end_time - queue_duration - sync_duration, 0s).count());
+    breakdown.set_resume_ns((get_time() - record_time).count());
+    commit_details_.set_value(std::move(details));
+    resumed_.set_value(result);
+    co_return result;
+  }
+  result.error().message = describe_failure(result.error());
+  failure_ = result.error().message;
+  if (attachment_.get_ownership().get_destination().check_can_abort()) {
+    details.set_surrender_cause(*failure_);
+    commit_details_.set_value(std::move(details));
+  }
+  fail_pending_requests(result.error());
+  attachment_.destroy_vm();
+<<<<<<< released
+  // The surrender fails the requests in flight, which an incoming export must repeat.
+  attachment_.get_access().set_mode(attachment::AccessMode::kHeld);
+  std::ignore =
+      co_await run_with_timeout(attachment_.get_ownership().surrender(), kSurrenderTimeout, "surrender");
+||||||| 3101ec1
+  std::ignore =
+      co_await run_with_timeout(attachment_.get_ownership().surrender(), kSurrenderTimeout, "surrender");
+=======
+  std::ignore = co_await run_with_timeout(attachment_.get_ownership().get_destination().abort_acquisition(),
+                                          kAcquisitionAbortTimeout, "surrender");
+>>>>>>> f59c5a9
+  co_return result;
+}
+
+Result<wire::CacheUpdateResult> IncomingMigration::update_cache(const wire::UpdateCacheRequest& request,
+                                                                const Buffer& payload) {
+  last_request_time_ = get_time();
+  const auto& caches = attachment_.get_disks().get_caches();
+  if (has_started_acquiring() || decision_.is_ready()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the handoff accepts no more cache updates: migration_id={}", id_.migration_id());
+  }
+  if (request.disk_index() >= caches.size() ||
+      compute_crc32c(payload.as_span()) != request.payload_crc32c()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cache update has a bad disk_index or checksum: disk_index={} disk_count={}",
+                      request.disk_index(), caches.size());
+  }
+  return caches[request.disk_index()]->apply_update(request.update(), payload);
+}
+
+<<<<<<< released
+Result<std::shared_ptr<MemoryReceiver>> IncomingMigration::get_memory_receiver() const {
+  if (!memory_receiver_) {
+    return make_error(ErrorCode::kFailedPrecondition, "the handoff accepts no guest memory: migration_id={}",
+                      id_.migration_id());
+  }
+  return memory_receiver_;
+}
+
+Result<wire::CheckNetworkResponse> IncomingMigration::poll_network() {
+  last_request_time_ = get_time();
+  wire::CheckNetworkResponse response;
+  if (const Result<> connected = check_network(); !connected) {
+    if (connected.error().code != ErrorCode::kUnavailable) {
+      return Failure(connected.error());
+    }
+    response.set_wait_reason(connected.error().message);
+  }
+  return response;
+}
+
+Result<> IncomingMigration::check_network() const {
+  return attachment_.get_vm() == nullptr ? Result<>() : attachment_.get_vm()->check_network();
+}
+
+||||||| 3101ec1
+Result<std::shared_ptr<MemoryReceiver>> IncomingMigration::get_memory_receiver() const {
+  if (!memory_receiver_) {
+    return make_error(ErrorCode::kFailedPrecondition, "the handoff accepts no guest memory: migration_id={}",
+                      id_.migration_id());
+  }
+  return memory_receiver_;
+}
+
+=======
+>>>>>>> f59c5a9
+Future<Result<>> IncomingMigration::request_check() {
+  last_request_time_ = get_time();
+  check_.cancel_all();
+  std::exchange(checked_, {}).set_value(make_error(ErrorCode::kCancelled, "a later check has started"));
+<<<<<<< released
+  check_.spawn([this]() -> Task<> {
+    const Result<> fitness = co_await attachment_.get_ownership().check_fitness();
+    checked_.set_value(fitness ? check_network() : fitness);
+  });
+||||||| 3101ec1
+  check_.spawn(
+      [this]() -> Task<> { checked_.set_value(co_await attachment_.get_ownership().check_fitness()); });
+=======
+  check_.spawn([this]() -> Task<> { checked_.set_value(co_await check_storage()); });
+>>>>>>> f59c5a9
+  return checked_;
+}
+
+bool IncomingMigration::reserve_switchover(bool is_needed) {
+  if (!is_needed || decision_.is_ready()) {
+    switchover_ticket_.reset();
+    return false;
+  }
+  TicketQueue& queue =
+      attachment_.get_environment().cache_shard.get_link_priority().get_incoming_switchovers();
+  if (!switchover_ticket_) {
+    switchover_ticket_ = queue.take_ticket();
+  }
+  return queue.count_predecessors(switchover_ticket_) == 0;
+}
+
+Future<Result<>> IncomingMigration::request_acquire(wire::AcquireRequest request) {
+  last_request_time_ = get_time();
+  acquire_requested_.set_value(std::move(request));
+  return acquired_;
+}
+
+Future<Result<>> IncomingMigration::request_commit(const wire::CommitRequest& request) {
+<<<<<<< released
+  if (request.elapsed_pause_ns() > 0) {
+    const Duration elapsed(std::min<uint64_t>(request.elapsed_pause_ns(), kMaxIdleTimeout.count()));
+    pause_start_time_ = std::min(pause_start_time_, get_time() - elapsed);
+  }
+  commit_requested_.set_value(true);
+||||||| 3101ec1
+  commit_requested_.set_value(true);
+=======
+  if (!commit_requested_.is_ready()) {
+    commit_time_ = get_time();
+    commit_requested_.set_value(true);
+  }
+>>>>>>> f59c5a9
+  if (request.has_acquire()) {
+    request_acquire(request.acquire());
+  }
+  return resumed_;
+}
+
+// A hypervisor that rejects the memory stream closes it before it exits, so the source may react first.
+std::string IncomingMigration::describe_failure(const Error& cause) const {
+  if (failure_) {
+    return *failure_;
+  }
+  const std::string output = attachment_.get_vm() == nullptr ? "" : attachment_.get_vm()->read_error_output();
+  return cause.message.find(output) == std::string::npos
+             ? cause.message + "; the incoming VM reported: " + output
+             : cause.message;
+}
+
+void IncomingMigration::request_abort(Error cause) { decision_.set_value(Failure(std::move(cause))); }
+
+bool IncomingMigration::try_revoke_commit() {
+  if (recorded_.is_ready() || !attachment_.get_ownership().get_destination().check_can_abort()) {
+    return false;
+  }
+  const Error cause{ErrorCode::kCancelled, "the source revoked the commit"};
+  steps_.cancel_all();
+  request_abort(cause);
+  recorded_.set_value(Failure(cause));
+  return true;
+}
+
+Task<Result<>> IncomingMigration::run_until_commit() {
+  CO_ASSIGN_OR_RETURN(
+      auto response,
+      co_await run_with_timeout(prepare_attachment(), wire::get_prepare_timeout(request_), "prepare"));
+  prepared_.set_value(std::move(response));
+  steps_.spawn(enforce_idle_timeout());
+  if (external_start_) {
+    // libvirt sends the memory as soon as the VM exists.
+    co_await admitted_.wait();
+    CO_RETURN_IF_ERROR(co_await create_vm());
+    attachment_.get_access().set_mode(attachment::AccessMode::kHeld);
+  }
+
+<<<<<<< released
+  CO_RETURN_IF_ERROR(co_await acquire_ownership(co_await acquire_requested_.wait()));
+  // An abort is quicker before the source has sent the commit.
+  CO_RETURN_IF_ERROR(check_network());
+||||||| 3101ec1
+  CO_RETURN_IF_ERROR(co_await acquire_ownership(co_await acquire_requested_.wait()));
+=======
+  CO_RETURN_IF_ERROR(co_await load_guest(co_await acquire_requested_.wait()));
+>>>>>>> f59c5a9
+  acquired_.set_value({});
+
+  co_await commit_requested_.wait();
+  if (get_time() - check_time_ > kMaxCheckAge) {
+    CO_RETURN_IF_ERROR(co_await check_storage());
+  }
+  if (attachment_.get_vm() != nullptr) {
+    CO_RETURN_IF_ERROR(co_await attachment_.get_vm()->check_responsive());
+  }
+  co_return check_network();
+}
+
+Task<Result<wire::PrepareResponse>> IncomingMigration::prepare_attachment() {
+  wire::PrepareResponse response;
+  *response.mutable_id() = id_;
+  CO_RETURN_IF_ERROR(co_await check_storage());
+  if (request_.has_vm() && !external_start_) {
+    CO_RETURN_IF_ERROR(co_await create_vm());
+    if (request_.vm().has_qemu()) {
+      *response.mutable_machine() = attachment_.get_vm_spec()->qemu().machine();
+    }
+<<<<<<< released
+    response.set_is_network_pending(!check_network());
+    if (auto stream = attachment_.get_vm()->get_memory_stream()) {
+      memory_receiver_ = std::make_shared<MemoryReceiver>(std::move(stream));
+    }
+    steps_.spawn(abort_on_vm_exit());
+||||||| 3101ec1
+    if (auto stream = attachment_.get_vm()->get_memory_stream()) {
+      memory_receiver_ = std::make_shared<MemoryReceiver>(std::move(stream));
+    }
+    steps_.spawn(abort_on_vm_exit());
+=======
+    CO_ASSIGN_OR_RETURN(const auto listener,
+                        co_await attachment_.get_vm()->listen_for_memory(request_.memory_channel_count()));
+    CO_RETURN_IF_ERROR(co_await memory_receiver_.set_listener(listener, request_.memory_channel_count()));
+    response.set_memory_channel_count(listener.channel_count);
+>>>>>>> f59c5a9
+  }
+  co_return response;
+}
+
+Task<Result<>> IncomingMigration::create_vm() {
+  CO_RETURN_IF_ERROR(co_await attachment_.create_incoming_vm(request_.vm(), external_start_));
+  vm_created_.set_value({});
+  steps_.spawn(abort_on_vm_exit());
+  co_return {};
+}
+
+Task<Result<>> IncomingMigration::check_storage() {
+  CO_RETURN_IF_ERROR(co_await attachment_.get_ownership().get_destination().check_fitness());
+  check_time_ = get_time();
+  co_return {};
+}
+
+Task<Result<>> IncomingMigration::load_guest(wire::AcquireRequest request) {
+  const auto& caches = attachment_.get_disks().get_caches();
+  if (std::cmp_not_equal(request.updates_size(), caches.size()) ||
+      request.release().migration_id() != id_.migration_id()) {
+    co_return make_error(
+        ErrorCode::kInvalidArgument,
+        "acquire request does not match the handoff: update_count={} disk_count={} migration_id={}",
+        request.updates_size(), caches.size(), request.release().migration_id());
+  }
+  attachment_.get_access().set_mode(attachment::AccessMode::kHeld);
+  for (int index = 0; index < request.updates_size(); ++index) {
+    const wire::FinalUpdate& last = request.updates(index);
+    CO_RETURN_IF_ERROR(caches[index]->apply_update(last.update(), Buffer::copy_from(last.payload())));
+  }
+  release_ = std::move(*request.mutable_release());
+  if (attachment_.get_vm() != nullptr) {
+    CO_RETURN_IF_ERROR(co_await attachment_.get_vm()->load_state(std::move(*request.mutable_vm_state())));
+  }
+  co_return {};
+}
+
+Task<Result<>> IncomingMigration::resume_as_owner() {
+  attachment_.get_access().set_mode(attachment::AccessMode::kOwner);
+  if (attachment_.get_vm() != nullptr) {
+    attachment_.get_run_lease().end_incoming();
+    CO_RETURN_IF_ERROR(co_await attachment_.get_vm()->resume());
+  }
+  attachment_.set_incoming_pause(measure_pause(pause_start_time_));
+  co_return {};
+}
+
+Task<> IncomingMigration::enforce_idle_timeout() {
+  const Duration timeout(std::min<uint64_t>(request_.idle_timeout_ns(), kMaxIdleTimeout.count()));
+  last_request_time_ = get_time();
+  while (get_time() < last_request_time_ + timeout) {
+    co_await sleep_until(last_request_time_ + timeout);
+  }
+  request_abort({ErrorCode::kTimeout, "the handoff made no progress within its idle timeout"});
+}
+
+Task<> IncomingMigration::abort_on_vm_exit() {
+  const hypervisor::VmExit exit = co_await attachment_.get_vm()->wait_for_exit();
+  request_abort({ErrorCode::kFailedPrecondition, "the incoming VM exited: " + exit.reason});
+}
+
+void IncomingMigration::fail_pending_requests(const Error& cause) {
+  prepared_.set_value(Failure(cause));
+  vm_created_.set_value(Failure(cause));
+  checked_.set_value(Failure(cause));
+  acquired_.set_value(Failure(cause));
+  commit_details_.set_value({});
+  resumed_.set_value(Failure(cause));
+}
+
+}  // namespace handoff::migration

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <mutex>
+
+#include "base/common/bandwidth_limiter.h"
+#include "base/common/link_priority.h"
+#include "host/hypervisor/memory_link.h"
+
+namespace handoff::migration {
+
+// What the channels of one MemorySender share with each other and with its shard. Thread-safe.
+class MemoryLinkState {
+ public:
+  MemoryLinkState(std::shared_ptr<LinkPriority> link_priority, TimePoint now)
+      : link_priority_(std::move(link_priority)), update_time_(now), progress_time_(now) {}
+
+  // kFinalPass is permanent.
+  void set_priority(hypervisor::MemoryPriority priority, TimePoint now);
+  void set_switchover_offset(uint64_t sent_bytes);
+  bool needs_reservation(TimePoint now) const;
+  void set_reserved(bool is_reserved);
+  void request_switchover(TimePoint now);
+  bool can_switch_over(TimePoint now);
+  bool is_final_pass() const { return priority_ == hypervisor::MemoryPriority::kFinalPass; }
+  void set_paused(bool is_paused);
+  void set_byte_limit(uint64_t byte_count);
+  // Called by a channel that has a chunk. Returns true if the chunk must wait for admission or other traffic.
+  bool should_hold_chunk(TimePoint now);
+  // See MemoryLink.
+  bool report_external_copy(uint64_t sent_bytes, TimePoint now);
+
+  void add_channel();
+  // For a channel's flow::Window.
+  double get_channel_share() const;
+  // The end of the last channel ends the claims.
+  void remove_channel();
+  // Bytes are pending from the end of their hold until their acknowledgement.
+  void add_pending_bytes(uint64_t size, TimePoint now);
+  void acknowledge_bytes(uint64_t size, TimePoint now);
+  // The destination may block one channel until another delivers, so only all of them together can stall.
+  void record_progress(TimePoint now);
+  Duration get_stall_duration(TimePoint now);
+  hypervisor::MemoryLinkStatistics get_statistics(TimePoint now);
+
+  // Only the first error is kept. It ends the claims.
+  void set_error(const Error& error);
+  std::optional<Error> get_error() const;
+
+ private:
+  // Precondition of these three: mutex_ is locked.
+  bool is_suspended() const { return is_paused_ || statistics_.sent_bytes >= byte_limit_; }
+  bool has_reached_offset() const { return statistics_.sent_bytes + pending_bytes_ >= switchover_offset_; }
+  bool is_blocked() const { return is_suspended() || (has_reached_offset() && !is_reserved_); }
+  // Returns whether the claim for the switchover is in force. Precondition: mutex_ is locked.
+  bool update_switchover_claim(TimePoint now);
+  // Adds the time since the previous call to the statistics. Precondition: mutex_ is locked.
+  void advance_time(TimePoint now);
+
+  const std::shared_ptr<LinkPriority> link_priority_;
+  std::atomic<hypervisor::MemoryPriority> priority_ = hypervisor::MemoryPriority::kNormal;
+  mutable std::mutex mutex_;
+  // For the final pass or for a busy guest, according to priority_.
+  LinkPriority::Claim claim_;
+  LinkPriority::Claim registration_;
+  uint64_t switchover_offset_ = UINT64_MAX;
+  bool is_reserved_ = true;
+  TimePoint stop_time_;
+  bool is_switchover_requested_ = false;
+  // Taken once.
+  LinkPriority::Claim switchover_claim_;
+  std::optional<TimePoint> switchover_claim_time_;
+  bool is_paused_ = false;
+  uint64_t byte_limit_ = UINT64_MAX;
+  bool is_held_ = false;
+  size_t channel_count_ = 0;
+  bool have_channels_ended_ = false;
+  uint64_t pending_bytes_ = 0;
+  TimePoint update_time_;
+  TimePoint progress_time_;
+  hypervisor::MemoryLinkStatistics statistics_;
+  std::optional<Error> error_;
+};
+
+}  // namespace handoff::migration

@@ -1,0 +1,113 @@
+#pragma once
+
+#include "host/attachment/attachment.h"
+#include "host/migration/admission.h"
+#include "host/migration/cache_sender.h"
+
+namespace handoff::migration {
+
+// Checks the options' ranges and replaces zero values by the defaults.
+Result<> resolve_options(wire::MigrationOptions& options);
+
+// The source's side of one handoff attempt, which coordinates the six phases of docs/concepts/handoff.md.
+class OutgoingMigration {
+ public:
+  // Preconditions: `attachment` is the owner, and request.options passed resolve_options.
+  // The disks start to converge when the task of wait_for_writeback_slot ends.
+  OutgoingMigration(Runtime& runtime, attachment::Attachment& attachment, wire::StartMigrationRequest request,
+                    std::function<Task<>()> wait_for_writeback_slot);
+
+  // After COMPLETED the caller must destroy the attachment. After FAILED it has lost its ownership or its VM.
+  // After any other outcome, the attachment is the owner and its VM runs.
+  Task<wire::MigrationOutcome> run();
+  // Has no effect once commit has been sent.
+  void cancel(std::string reason);
+  // The destination's RESUMED record has committed. This has no effect once the commit is revoked.
+  void record_resumption() { resumption_reported_.set_value(true); }
+
+  MigrationId get_id() const { return MigrationId(request_.migration_id()); }
+  bool has_started_releasing() const { return status_.phase() >= wire::MIGRATION_PHASE_RELEASE; }
+  wire::MigrationStatus get_status() const;
+
+ private:
+  struct Decision {
+    wire::MigrationOutcome outcome;
+    std::string reason;
+  };
+
+  void add_memory_progress(wire::MigrationStatus& status) const;
+  void spawn_step(Task<Result<>> step, Future<bool> succeeded = {});
+  Task<Result<>> run_until_commit();
+  Task<Result<>> prepare_destination();
+  Task<Result<>> converge_disks_and_memory();
+  Task<> warm_cache_during_copy(uint64_t max_memory_bytes);
+  Task<Result<>> maintain_admission_until_stop();
+<<<<<<< released
+  Task<> suspend_throttle_during_freezes();
+||||||| 3101ec1
+=======
+  Task<Result<>> admit_external_copy();
+  Task<> release_replies_while_frozen();
+>>>>>>> f59c5a9
+  Task<Result<std::string>> pause_guest();
+  Task<Result<>> release_guest(std::string vm_state);
+  Task<Result<>> enforce_pause_deadline();
+  Task<Decision> commit_handoff();
+<<<<<<< released
+  Task<Decision> commit_or_revoke();
+  Task<Decision> wait_for_commit_outcome();
+||||||| 3101ec1
+  Task<Decision> wait_for_commit_outcome();
+=======
+  Task<Decision> wait_for_commit_outcome(TimePoint storage_time);
+>>>>>>> f59c5a9
+  Task<bool> revoke_commit();
+  Task<Decision> repeat_commit(Future<std::string> first_failure);
+  Task<Decision> consult_storage(Future<std::string> first_failure, TimePoint start_time);
+  Task<Result<>> resume_on_source();
+  Task<Result<>> resume_vm();
+  Task<> enter_phase(wire::MigrationPhase phase);
+  void record_phase_duration();
+  TimePoint get_pause_start_time() const;
+  void record_pause();
+  void record_pause_breakdown(wire::PauseBreakdown destination_parts);
+  Duration get_pause_timeout() const;
+
+  attachment::Attachment& attachment_;
+  wire::StartMigrationRequest request_;
+  std::function<Task<>()> wait_for_writeback_slot_;
+  wire::MigrationStatus status_;
+  TimePoint phase_start_time_ = get_time();
+  std::optional<TimePoint> pause_start_time_;
+  std::shared_ptr<hypervisor::Interruptions> interruptions_ = std::make_shared<hypervisor::Interruptions>();
+  // Appended to the reason if the guest had not resumed when the abort ended.
+  std::string resume_delay_note_;
+  // Present in an external migration.
+  std::optional<Future<bool>> external_copy_allowed_;
+  Future<TimePoint> guest_stopped_;
+  wire::CommitRequest commit_request_;
+  Future<bool> resumption_reported_;
+  bool is_commit_revocable_ = true;
+  // Set once: COMPLETED means commit, and every other outcome means abort.
+  Future<Decision> decision_;
+  // Of this migration, within the limit of the host.
+  std::shared_ptr<BandwidthLimiter> limiter_;
+  DestinationClient destination_;
+<<<<<<< released
+  std::shared_ptr<PausableStream> memory_stream_;
+  // Shared by the writeback of all disks and the hot set. Null if there is no limit.
+  std::shared_ptr<TokenBucket> rate_limit_;
+||||||| 3101ec1
+  std::shared_ptr<PausableStream> memory_stream_;
+=======
+  std::shared_ptr<MemorySender> memory_sender_;
+>>>>>>> f59c5a9
+  CacheSender cache_sender_;
+  Admission admission_;
+  // Everything that runs before the decision.
+  TaskScope steps_;
+  // Outlasts the steps, because the final pass may still be in flight at the commit.
+  TaskScope reservation_task_;
+};
+
+}  // namespace handoff::migration

@@ -1,0 +1,341 @@
+#include "host/requests/control_requests.h"
+
+#include "base/common/names.h"
+#include "base/io/combinators.h"
+#include "protocol/enum_names.h"
+#include "protocol/membership.h"
+
+namespace handoff::host {
+namespace {
+
+using hypervisor::VirtualMachine;
+
+// The close continues after this timeout.
+constexpr Duration kCloseResponseTimeout = 20s;
+// The preparation ends soon after the controller has stopped repeating its request.
+constexpr Duration kPreparationResponseTimeout = 2s;
+constexpr Duration kMaxMigrationWait = 60s;
+constexpr Duration kVmCallTimeout = 5s;
+constexpr Duration kDomainChangeTimeout = 1min;
+constexpr Duration kGuestResizeTimeout = 30s;
+
+// A controller of version 0.2 sends no generation.
+Result<> admit_request(GroupTable& table, uint64_t group_id, const auto& request) {
+  return request.has_generation() ? table.admit_request(group_id, request.generation().number()) : Result<>();
+}
+
+migration::OutgoingMigration* find_outgoing(GroupTable& table, GroupId group_id, MigrationId migration_id) {
+  const Result<HostedGroup*> group = table.find_group(group_id);
+  migration::OutgoingMigration* outgoing = group ? (*group)->get_outgoing() : nullptr;
+  return outgoing != nullptr && outgoing->get_id() == migration_id ? outgoing : nullptr;
+}
+
+Result<wire::MigrationStatus> find_migration(GroupTable& table, GroupId group_id, MigrationId migration_id) {
+  if (const auto* outgoing = find_outgoing(table, group_id, migration_id)) {
+    return outgoing->get_status();
+  }
+  if (const auto* outcome = table.get_history().find_outcome(migration_id)) {
+    return *outcome;
+  }
+  return make_error(ErrorCode::kNotFound, "the host does not know the migration: migration_id={}",
+                    migration_id);
+}
+
+// Decides whether an open request is a repetition of the one that created `group`.
+Result<> check_repeated_open(HostedGroup& group, wire::OpenMode mode) {
+  const wire::GroupStatus status = group.get_status();
+  const bool is_incoming = status.state() == wire::GROUP_STATE_INCOMING && group.get_open_result().is_ready();
+  const bool is_owner =
+      status.state() == wire::GROUP_STATE_OPENING ||
+      (status.state() == wire::GROUP_STATE_OWNED && group.get_attachment().get_ownership().can_serve());
+  if (mode == wire::OPEN_MODE_INCOMING ? is_incoming : is_owner) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "the host already has the group in another state: group_id={} state={}",
+                    status.group_id(), wire::get_enum_name(status.state()));
+}
+
+Task<Result<wire::CloseGroupResponse>> close_if_present(GroupTable& table, uint64_t group_id) {
+  Result<HostedGroup*> group = table.find_group(group_id);
+  if (!group) {
+    co_return {};
+  }
+  if (auto result = co_await (*group)->request_close().wait_until(get_time() + kCloseResponseTimeout)) {
+    co_return *result;
+  }
+  CO_ASSIGN_OR_RETURN(const HostedGroup* closing, table.find_group(group_id));
+  const Error& close_error = closing->get_close_error();
+  if (close_error.code == ErrorCode::kNoSpace) {
+    co_return make_error(
+        close_error.code,
+        "{}; the host keeps the unflushed writes, and releases the disks once it has written "
+        "them. Free space, or drop them with --discard-unflushed",
+        close_error.message);
+  }
+<<<<<<< released
+  co_return make_error(ErrorCode::kTimeout,
+                       "the disks are still being detached, which the host completes by itself: {}",
+                       obstacle.message);
+||||||| 3101ec1
+  co_return make_error(ErrorCode::kTimeout, "the disks are still being detached: {}", obstacle.message);
+=======
+  co_return make_error(ErrorCode::kTimeout, "the disks are still being detached: {}", close_error.message);
+>>>>>>> f59c5a9
+}
+
+// A close cannot be revoked. It also removes the exports, through which a discard can free space. The caller
+// may be gone after any wait, so only a later request begins the close. kTimeout asks for that request.
+Task<Result<wire::CloseGroupResponse>> advance_close_preparation(GroupTable& table, HostedGroup& group,
+                                                                 uint64_t group_id) {
+  const TimePoint deadline = get_time() + kPreparationResponseTimeout;
+  const auto result = co_await group.prepare_close(deadline).wait_until(deadline);
+  if (!result) {
+    const Result<HostedGroup*> current = table.find_group(group_id);
+    co_return make_error(ErrorCode::kTimeout, "{}; the disk stays attached",
+                         (current ? (*current)->get_close_obstacle() : current.error()).message);
+  }
+  if (*result) {
+    co_return make_error(ErrorCode::kTimeout, "the flush has only just ended; the disk stays attached");
+  }
+  if (result->error().code == ErrorCode::kNoSpace) {
+    co_return make_error(ErrorCode::kNoSpace,
+                         "{}; the disk stays attached. Free space, or drop its unflushed writes with "
+                         "--discard-unflushed",
+                         result->error().message);
+  }
+  co_return Failure(result->error());
+}
+
+}  // namespace
+
+Task<Result<wire::GroupStatus>> open_group(GroupTable& table, wire::OpenGroupRequest request) {
+  const GroupId group_id{request.layout().group_id()};
+  const wire::OpenMode mode = request.mode();
+  if (!wire::OpenMode_IsValid(mode)) {
+    co_return make_error(ErrorCode::kInvalidArgument, "unknown open mode: mode={}", static_cast<int>(mode));
+  }
+  CO_RETURN_IF_ERROR(admit_request(table, group_id, request));
+  Result<HostedGroup*> group = table.find_group(group_id);
+  // No source revalidates an incoming cache in this case, so it is discarded with its exports.
+  if (group && mode != wire::OPEN_MODE_INCOMING &&
+      (*group)->get_status().state() == wire::GROUP_STATE_INCOMING) {
+    CO_RETURN_IF_ERROR(co_await close_if_present(table, group_id));
+    CO_RETURN_IF_ERROR(admit_request(table, group_id, request));
+    group = table.find_group(group_id);
+  }
+  if (group) {
+    CO_RETURN_IF_ERROR(check_repeated_open(**group, mode));
+  } else {
+    CO_ASSIGN_OR_RETURN(group, table.add_group(request.layout(), request.known_status()));
+    if (mode == wire::OPEN_MODE_INCOMING) {
+      (*group)->open_as_incoming();
+    } else {
+      (*group)->open_as_owner(std::move(request));
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await (*group)->get_open_result().wait());
+  CO_ASSIGN_OR_RETURN(const HostedGroup* opened, table.find_group(group_id));
+  co_return opened->get_status();
+}
+
+Task<Result<wire::CloseGroupResponse>> close_group(GroupTable& table, wire::CloseGroupRequest request) {
+  CO_RETURN_IF_ERROR(admit_request(table, request.group_id(), request));
+  // The next start reopens a suspended group, although it has left the table.
+  if (table.is_stopping()) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the host is stopping; repeat the command after its restart: group_id={}",
+                         request.group_id());
+  }
+  if (const auto group = table.find_group(GroupId(request.group_id())); group && request.discard_if_full()) {
+    (*group)->allow_discard_if_full();
+  } else if (group && (*group)->needs_close_preparation()) {
+    co_return co_await advance_close_preparation(table, **group, request.group_id());
+  }
+  co_return co_await close_if_present(table, request.group_id());
+}
+
+Task<Result<wire::OpenGroupRequest>> describe_group(GroupTable& table, wire::DescribeGroupRequest request) {
+  CO_ASSIGN_OR_RETURN(const HostedGroup* group, table.find_group(GroupId(request.group_id())));
+  co_return group->get_definition();
+}
+
+Task<Result<wire::Empty>> fence_group(GroupTable& table, wire::FenceGroupRequest request) {
+  CO_RETURN_IF_ERROR(admit_request(table, request.group_id(), request));
+  if (const auto group = table.find_group(request.group_id())) {
+    (*group)->get_attachment().get_ownership().raise_epoch(request.min_epoch());
+  }
+  co_return wire::Empty();
+}
+
+Task<Result<wire::Empty>> update_layout(GroupTable& table, wire::UpdateLayoutRequest request) {
+  CO_RETURN_IF_ERROR(wire::validate_layout(request.layout()));
+  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(GroupId(request.layout().group_id())));
+  group->get_attachment().get_ownership().update_layout(request.layout());
+  co_return wire::Empty();
+}
+
+<<<<<<< released
+Task<Result<wire::LogEnd>> read_log_end(GroupTable& table, wire::ReadLogEndRequest request) {
+  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(request.group_id()));
+  co_return group->get_attachment().get_ownership().read_log_end(request.log());
+}
+
+||||||| 3101ec1
+=======
+Task<Result<wire::GroupStatus>> replace_disks(GroupTable& table, wire::ReplaceDisksRequest request) {
+  CO_RETURN_IF_ERROR(CommandDeadline(request).check_not_expired());
+  CO_RETURN_IF_ERROR(wire::validate_layout(request.layout()));
+  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(GroupId(request.layout().group_id())));
+  CO_RETURN_IF_ERROR(co_await group->request_disk_change(request.layout()).wait());
+  CO_ASSIGN_OR_RETURN(group, table.find_group(GroupId(request.layout().group_id())));
+  co_return group->get_status();
+}
+
+Task<Result<wire::InspectDomainResponse>> inspect_domain(GroupTable& table,
+                                                         wire::InspectDomainRequest request) {
+  CO_RETURN_IF_ERROR(validate_name("domain", request.name()));
+  const attachment::Hypervisors& hypervisors = table.get_environment().hypervisors;
+  if (!hypervisors.contains(wire::VmSpec::kQemu)) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "this host has no QEMU driver");
+  }
+  co_return co_await hypervisors.at(wire::VmSpec::kQemu)->inspect_domain(std::move(request));
+}
+
+Task<Result<wire::ChangeDomainResponse>> change_domain(GroupTable& table, wire::ChangeDomainRequest request) {
+  CO_RETURN_IF_ERROR(CommandDeadline(request).check_not_expired());
+  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(GroupId(request.group_id())));
+  const auto apply_change = [request](VirtualMachine& vm) { return vm.change_domain(request); };
+  co_return co_await run_with_timeout(group->call_vm<wire::ChangeDomainResponse>(apply_change).wait(),
+                                      kDomainChangeTimeout, "changing the domain");
+}
+
+Task<Result<wire::Empty>> resize_disk(GroupTable& table, wire::ResizeDiskRequest request) {
+  CO_RETURN_IF_ERROR(CommandDeadline(request).check_not_expired());
+  CO_RETURN_IF_ERROR(wire::validate_layout(request.layout()));
+  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(GroupId(request.layout().group_id())));
+  if (!group->has_disk_sizes(request.layout())) {
+    CO_RETURN_IF_ERROR(co_await group->request_disk_change(request.layout()).wait());
+    CO_ASSIGN_OR_RETURN(group, table.find_group(GroupId(request.layout().group_id())));
+  }
+  // The change of an earlier request may not have committed yet.
+  if (!group->is_idle_owner()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the group is migrating, closing or changing its disks: group_id={}",
+                         request.layout().group_id());
+  }
+  attachment::Attachment& attachment = group->get_attachment();
+  if (group->get_status().is_vm_running()) {
+    const auto resize_device = [&attachment, name = request.disk_name()](VirtualMachine&) {
+      return attachment.resize_guest_disk(name);
+    };
+    CO_RETURN_IF_ERROR(co_await run_with_timeout(group->call_vm<void>(resize_device).wait(),
+                                                 kGuestResizeTimeout, "resizing the guest's device"));
+  }
+  co_return wire::Empty();
+}
+
+>>>>>>> f59c5a9
+Task<Result<wire::MigrationStatus>> start_migration(GroupTable& table, wire::StartMigrationRequest request) {
+  const GroupId group_id{request.layout().group_id()};
+  if (auto known = find_migration(table, group_id, MigrationId(request.migration_id()))) {
+    co_return known;
+  }
+  CO_RETURN_IF_ERROR(admit_request(table, group_id, request));
+  CO_RETURN_IF_ERROR(wire::validate_layout(request.layout()));
+  if (table.is_stopping()) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "the host is stopping");
+  }
+  CO_RETURN_IF_ERROR(validate_name("host", request.destination_host()));
+  CO_RETURN_IF_ERROR(migration::resolve_options(*request.mutable_options()));
+  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(group_id));
+  table.get_environment().migration_limiter->set_bytes_per_second(request.source_max_bytes_per_second());
+  CO_RETURN_IF_ERROR(group->start_handoff(std::move(request)));
+  co_return group->get_outgoing()->get_status();
+}
+
+Task<Result<wire::MigrationStatus>> get_migration(GroupTable& table, wire::GetMigrationRequest request) {
+  const TimePoint deadline =
+      get_time() + Duration(std::min<uint64_t>(request.wait_ns(), kMaxMigrationWait.count()));
+  while (find_outgoing(table, GroupId(request.group_id()), MigrationId(request.migration_id())) != nullptr &&
+         get_time() < deadline) {
+    co_await table.get_history().wait_for_outcome(deadline);
+  }
+  co_return find_migration(table, GroupId(request.group_id()), MigrationId(request.migration_id()));
+}
+
+Task<Result<wire::Empty>> cancel_migration(GroupTable& table, wire::CancelMigrationRequest request) {
+  const std::string reason = request.reason().empty() ? "cancelled on request" : request.reason();
+  if (auto* outgoing =
+          find_outgoing(table, GroupId(request.group_id()), MigrationId(request.migration_id()))) {
+    outgoing->cancel(reason);
+  } else {
+    wire::MigrationStatus status;
+    status.set_migration_id(request.migration_id());
+    status.set_group_id(request.group_id());
+    status.set_outcome(wire::MIGRATION_OUTCOME_CANCELLED);
+    status.set_reason(reason);
+    table.get_history().add_outcome(status);
+  }
+  co_return wire::Empty();
+}
+
+Task<Result<wire::Empty>> report_resumption(GroupTable& table, wire::GetMigrationRequest request) {
+  if (auto* outgoing = find_outgoing(table, request.group_id(), request.migration_id())) {
+    outgoing->record_resumption();
+  }
+  co_return wire::Empty();
+}
+
+Task<Result<wire::ReadConsoleResponse>> read_console(GroupTable& table, wire::ReadConsoleRequest request) {
+  const Result<HostedGroup*> found = table.find_group(GroupId(request.group_id()));
+  if (!found || (*found)->get_attachment().get_vm() == nullptr) {
+    if (auto console = table.get_consoles().read_console(GroupId(request.group_id()), request.offset())) {
+      co_return std::move(*console);
+    }
+  }
+  CO_ASSIGN_OR_RETURN(HostedGroup * group, found);
+  const auto read_output = [offset = request.offset()](VirtualMachine& vm) {
+    return read_vm_console(vm, offset);
+  };
+  co_return co_await run_with_timeout(group->call_vm<wire::ReadConsoleResponse>(read_output).wait(),
+                                      kVmCallTimeout, "reading the console");
+}
+
+Task<Result<wire::GetResponseDelayResponse>> get_response_delay(GroupTable& table,
+                                                                wire::GetResponseDelayRequest request) {
+  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(GroupId(request.group_id())));
+  if (group->get_incoming() != nullptr) {
+    co_return make_error(ErrorCode::kUnavailable, "the group has not resumed: group_id={}",
+                         request.group_id());
+  }
+  wire::GetResponseDelayResponse response;
+  response.set_pause_ns(group->get_attachment().get_incoming_pause().count());
+  if (group->get_attachment().get_vm() == nullptr) {
+    co_return response;
+  }
+  const auto wait_for_delay =
+      [response](VirtualMachine& vm) mutable -> Task<Result<wire::GetResponseDelayResponse>> {
+    response.set_delay_ns((co_await vm.wait_for_response_delay()).count());
+    co_return response;
+  };
+  co_return co_await run_with_timeout(group->call_vm<wire::GetResponseDelayResponse>(wait_for_delay).wait(),
+                                      kVmCallTimeout, "waiting for the guest's response");
+}
+
+Task<Result<wire::Empty>> press_power_button(GroupTable& table, wire::PressPowerButtonRequest request) {
+  const auto admit_press = [&table, request] { return admit_request(table, request.group_id(), request); };
+  CO_RETURN_IF_ERROR(admit_press());
+  CO_ASSIGN_OR_RETURN(HostedGroup * group, table.find_group(GroupId(request.group_id())));
+  // Only the check has a timeout: after one of the press, the answer would be an error and the press could
+  // follow.
+  const auto press_button = [admit_press](VirtualMachine& vm) -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(
+        co_await run_with_timeout(vm.check_responsive(), kVmCallTimeout, "querying the hypervisor"));
+    co_return co_await vm.press_power_button(admit_press);
+  };
+  CO_RETURN_IF_ERROR(co_await group->call_vm<void>(press_button).wait());
+  co_return wire::Empty();
+}
+
+}  // namespace handoff::host

@@ -1,0 +1,116 @@
+#include "host/requests/hook_server.h"
+
+#include "protocol/enum_names.h"
+#include "protocol/methods/external_migration_methods.h"
+
+namespace handoff::host {
+namespace {
+
+constexpr Duration kControllerTimeout = 5s;
+constexpr Duration kAcceptanceTimeout = 200ms;
+constexpr Duration kPreparePollInterval = 5ms;
+
+// Returns an empty string if the migration has not accepted the definition within kAcceptanceTimeout, and
+// kNotFound if it has not reached this host by then, or has ended.
+Task<Result<std::string>> wait_for_acceptance(wire::OfferVmRequest request, HostShard& shard) {
+  for (const TimePoint deadline = get_time() + kAcceptanceTimeout; get_time() < deadline;) {
+    const Result<HostedGroup*> group = shard.groups.find_group(GroupId(request.group_id()));
+    const migration::IncomingMigration* incoming = group ? (*group)->get_incoming() : nullptr;
+    if (incoming != nullptr && incoming->get_id().migration_id() == request.migration_id()) {
+      if (const std::optional<hypervisor::ExternalStart> start = incoming->get_external_start()) {
+        start->offered_definition.set_value(request.definition());
+        co_return (co_await start->accepted_definition.wait_until(deadline)).value_or("");
+      }
+    }
+    co_await sleep_for(kPreparePollInterval);
+  }
+  co_return make_error(ErrorCode::kNotFound, "no incoming handoff has migration_id={}",
+                       request.migration_id());
+}
+
+// Returns whether this shard expects a process of the VM.
+Task<Result<bool>> attach_process(wire::AttachVmRequest request, HostShard& shard) {
+  for (const auto& [group_id, group] : shard.groups.get_groups()) {
+    const std::optional<wire::VmSpec>& spec = group->get_attachment().get_vm_spec();
+    if (!spec || spec->name() != request.vm_name() || group->get_attachment().get_vm() != nullptr) {
+      continue;
+    }
+    // Without an external migration, the driver itself is starting the domain.
+    if (migration::IncomingMigration* incoming = group->get_incoming()) {
+      if (const std::optional<hypervisor::ExternalStart>& start = incoming->get_external_start()) {
+        if (request.will_resume()) {
+          start->process_started.set_value(true);
+        } else {
+          incoming->request_abort(
+              {ErrorCode::kInvalidArgument,
+               "a paused domain and --suspend are refused, because libvirt would end the source's QEMU "
+               "before the commit; resume the domain, or use 'handoff vm migrate'"});
+        }
+        CO_RETURN_IF_ERROR(co_await incoming->get_vm_creation_result().wait());
+      }
+    }
+    co_return true;
+  }
+  co_return false;
+}
+
+}  // namespace
+
+HookServer::HookServer(Runtime& runtime, const HostOptions& options, Sharded<HostShard>& shards,
+                       std::unique_ptr<Listener> listener)
+    : runtime_(runtime),
+      host_name_(options.name),
+      shards_(shards),
+      controller_(runtime, options.controller_addresses),
+      server_(runtime) {
+  server_.register_handler(wire::kOfferVm, std::bind_front(&HookServer::offer_vm, this));
+  server_.register_handler(wire::kAttachVm, std::bind_front(&HookServer::attach_vm, this));
+  server_.accept_from(std::move(listener));
+}
+
+Task<Result<rpc::Reply<wire::OfferVmResponse>>> HookServer::offer_vm(rpc::Call<wire::OfferVmRequest> call) {
+  rpc::Reply<wire::OfferVmResponse> reply;
+  // A handoff that has reached this host needs no controller.
+  if (call.message.migration_id() != 0) {
+    const size_t shard_index = wire::get_group_shard_key(GroupId(call.message.group_id())) % shards_.size();
+    if (auto definition = co_await shards_.call(runtime_, shard_index,
+                                                std::bind_front(wait_for_acceptance, call.message))) {
+      reply.message.set_migration_id(call.message.migration_id());
+      reply.message.set_group_id(call.message.group_id());
+      reply.message.set_definition(std::move(*definition));
+      co_return reply;
+    }
+  }
+  wire::ExternalMigrationRequest request;
+  request.set_vm_name(call.message.vm_name());
+  request.set_destination_host(host_name_);
+  request.set_migration_id(call.message.migration_id());
+  const Result<wire::MigrationStatus> status =
+      co_await controller_.call(wire::kRequestExternalMigration, request, kControllerTimeout);
+  if (!status) {
+    co_return make_error(status.error().code, "controller: {}", status.error().message);
+  }
+  if (status->outcome() != wire::MIGRATION_OUTCOME_PENDING) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "migration {} ended as {}: {}",
+                         status->migration_id(), wire::get_enum_name(status->outcome()), status->reason());
+  }
+  reply.message.set_migration_id(status->migration_id());
+  reply.message.set_group_id(status->group_id());
+  co_return reply;
+}
+
+Task<Result<rpc::Reply<wire::Empty>>> HookServer::attach_vm(rpc::Call<wire::AttachVmRequest> call) {
+  const std::string& vm_name = call.message.vm_name();
+  for (const Result<bool>& is_expected :
+       co_await collect_results(shards_.call_all(runtime_, std::bind_front(attach_process, call.message)))) {
+    CO_RETURN_IF_ERROR(is_expected);
+    if (*is_expected) {
+      co_return rpc::Reply<wire::Empty>{};
+    }
+  }
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "host {} is neither starting nor receiving vm {}; use 'handoff vm start'", host_name_,
+                       vm_name);
+}
+
+}  // namespace handoff::host

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "base/io/sharded.h"
+#include "host/host_shard.h"
+#include "protocol/external_migration.pb.h"
+#include "protocol/methods/controller_client.h"
+
+namespace handoff::host {
+
+// Answers libvirt's hook on the destination of an external migration. It runs on the shard of `runtime`.
+class HookServer {
+ public:
+  HookServer(Runtime& runtime, const HostOptions& options, Sharded<HostShard>& shards,
+             std::unique_ptr<Listener> listener);
+
+ private:
+  Task<Result<rpc::Reply<wire::OfferVmResponse>>> offer_vm(rpc::Call<wire::OfferVmRequest> call);
+  Task<Result<rpc::Reply<wire::Empty>>> attach_vm(rpc::Call<wire::AttachVmRequest> call);
+
+  Runtime& runtime_;
+  std::string host_name_;
+  Sharded<HostShard>& shards_;
+  wire::ControllerClient controller_;
+  rpc::Server server_;
+};
+
+}  // namespace handoff::host

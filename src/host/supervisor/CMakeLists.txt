@@ -1,0 +1,2 @@
+handoff_add_library(handoff_supervisor handoff_hypervisor handoff_runtime)
+handoff_add_program(handoff-supervisor handoff_supervisor)

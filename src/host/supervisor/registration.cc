@@ -1,0 +1,83 @@
+#include "host/supervisor/registration.h"
+
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/timerfd.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "base/common/log.h"
+#include "base/uring/descriptor_passing.h"
+#include "base/uring/system_call.h"
+
+namespace handoff::supervisor {
+namespace {
+
+using uring::check_system_call;
+
+constexpr uint32_t kFormatVersion = 1;
+
+// In the machine's byte order. The timer is attached with SCM_RIGHTS.
+struct Message {
+  uint32_t format_version = kFormatVersion;
+  int32_t pid = 0;
+  uint64_t start_time = 0;
+};
+
+struct MessageBuffers {
+  Message message;
+  iovec vector{&message, sizeof(message)};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  msghdr header{
+      .msg_iov = &vector, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+};
+
+}  // namespace
+
+Result<DeadlineTimer> DeadlineTimer::create() {
+  const int number = timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC);
+  RETURN_IF_ERROR(check_system_call(number, "create", "a timerfd"));
+  return DeadlineTimer(std::make_shared<uring::Descriptor>(number));
+}
+
+// These two bypass the C library, whose wrappers libfaketime shifts by the wall clock's offset.
+void DeadlineTimer::set_deadline(TimePoint deadline) const {
+  // A zero value would disarm the timer.
+  const Duration time = std::max<Duration>(deadline.time_since_epoch(), 1ns);
+  const itimerspec value{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};
+  HANDOFF_CHECK(syscall(SYS_timerfd_settime, get_descriptor(), TFD_TIMER_ABSTIME, &value, nullptr) == 0,
+                "timerfd_settime failed: errno={}", errno);
+}
+
+bool DeadlineTimer::has_expired() const {
+  itimerspec value{};
+  syscall(SYS_timerfd_gettime, get_descriptor(), &value);
+  return value.it_value.tv_sec == 0 && value.it_value.tv_nsec == 0;
+}
+
+Result<> send_registration(const uring::Descriptor& connection, const Registration& registration) {
+  const Message message{.pid = registration.process.pid, .start_time = registration.process.start_time};
+  return uring::send_descriptor(connection, std::as_bytes(std::span(&message, 1)),
+                                registration.timer.get_descriptor(), kProgramName);
+}
+
+Result<Registration> receive_registration(const uring::Descriptor& connection) {
+  MessageBuffers buffers;
+  const ssize_t size = recvmsg(connection.get(), &buffers.header, MSG_CMSG_CLOEXEC | MSG_DONTWAIT);
+  RETURN_IF_ERROR(check_system_call(size, "receive", "a registration"));
+  int number = -1;
+  if (const cmsghdr* rights = CMSG_FIRSTHDR(&buffers.header)) {
+    std::memcpy(&number, CMSG_DATA(rights), sizeof(number));
+  }
+  auto timer = std::make_shared<uring::Descriptor>(number);
+  const Message& message = buffers.message;
+  if (size != sizeof(message) || message.format_version != kFormatVersion || !timer->is_valid()) {
+    return make_error(ErrorCode::kProtocolError, "invalid registration: size={} format_version={}", size,
+                      message.format_version);
+  }
+  return Registration{{message.pid, message.start_time}, DeadlineTimer(std::move(timer))};
+}
+
+}  // namespace handoff::supervisor

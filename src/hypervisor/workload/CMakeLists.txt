@@ -1,2 +1,0 @@
-handoff_add_library(handoff_workload_driver handoff_protocol)
-handoff_add_protobuf_sources(handoff_workload_driver)

@@ -1,1 +1,0 @@
-handoff_add_library(handoff_uring handoff_io handoff_security PkgConfig::uring)

@@ -1,1 +1,0 @@
-handoff_add_library(handoff_migration handoff_attachment)

@@ -1,0 +1,77 @@
+#pragma once
+
+// How a holder obtains an epoch without a release from the previous owner. docs/internals/protocol.md has the
+// rules.
+
+#include <span>
+
+#include "ownership/state_machine.h"
+#include "protocol/host.pb.h"
+#include "replication/poll.h"
+#include "replication/replicated_log.h"
+
+namespace handoff::ownership {
+
+using replication::Fence;
+using replication::QuorumResponse;
+using replication::ReplicatedLog;
+using replication::Vote;
+using replication::VotePredicate;
+
+// No guest is paused during an attach or a takeover, so they also wait this long for the replicas beyond a
+// quorum. One of those has the only copy of a committed record if a voter's rollback was not detected.
+inline constexpr Duration kElectionStragglerTimeout = 200ms;
+
+<<<<<<< released
+// Offsets from the epoch of a release, and from the highest promised epoch.
+inline constexpr uint64_t kHandoffEpochOffset = 1;
+inline constexpr uint64_t kAbortEpochOffset = 2;
+inline constexpr uint64_t kElectionEpochOffset = 3;
+
+inline Fence make_election_fence(uint64_t promised_epoch, uint64_t min_epoch = 0) {
+  return {.epoch = std::max(promised_epoch, min_epoch) + kElectionEpochOffset,
+          .max_promised_epoch = promised_epoch};
+||||||| 3101ec1
+// Offsets from the epoch of a release, and from the highest promised epoch.
+inline constexpr uint64_t kHandoffEpochOffset = 1;
+inline constexpr uint64_t kAbortEpochOffset = 2;
+inline constexpr uint64_t kElectionEpochOffset = 3;
+
+inline Fence make_election_fence(uint64_t promised_epoch) {
+  return {.epoch = promised_epoch + kElectionEpochOffset, .max_promised_epoch = promised_epoch};
+=======
+inline Fence make_election_fence(Epoch promised_epoch) {
+  return {.epoch = promised_epoch + kElectionEpochOffset, .max_promised_epoch = promised_epoch};
+>>>>>>> f59c5a9
+}
+
+<<<<<<< released
+// Returns the lowest epoch that the known memberships of all `logs` allow.
+uint64_t get_min_epoch(std::span<ReplicatedLog* const> logs);
+
+// An empty log is detached. A value that cannot be parsed counts as owned, which is the safe assumption.
+wire::OwnershipRecord decode_ownership_record(const Vote& vote);
+
+||||||| 3101ec1
+// An empty log is detached. A value that cannot be parsed counts as owned, which is the safe assumption.
+wire::OwnershipRecord decode_ownership_record(const Vote& vote);
+
+=======
+>>>>>>> f59c5a9
+// Returns one poll with a quorum for each log, in the same order.
+Task<Result<std::vector<QuorumResponse>>> probe_logs(std::span<ReplicatedLog* const> logs,
+                                                     Duration straggler_timeout = {});
+
+struct Election {
+  Epoch epoch;
+  replication::LogTail ownership_tail;
+};
+
+// Returns once a quorum of the ownership log, logs[0], has promised a new epoch and all earlier leases have
+// expired. It appends nothing and does not fence the data logs. check_request, unless it is null, is called
+// before each fence and after the lease wait, and its error ends the election. It fails if a
+// quorum has a record of an epoch above max_owner_epoch.
+Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::OpenMode mode,
+                                    Epoch max_owner_epoch, std::function<Result<>()> check_request);
+
+}  // namespace handoff::ownership

@@ -1,0 +1,130 @@
+#include "ownership/group_logs.h"
+
+#include <fmt/ranges.h>
+
+#include "ownership/ownership_group.h"
+
+namespace handoff::ownership {
+
+GroupLogs::GroupLogs(replication::StoragePool& pool, wire::GroupLayout layout,
+                     const replication::LogObserver& observer)
+    : layout_(std::move(layout)), ownership_log_(pool.get_context(), layout_.ownership_log(), observer) {
+  for (const wire::DiskLayout& disk : layout_.disks()) {
+    disks_.push_back(std::make_unique<replication::ReplicatedVolume>(pool.get_context(), disk.overlay(),
+                                                                     observer.on_rejection));
+    images_.push_back(disk.has_base() ? pool.share_image(disk.base()) : nullptr);
+    for (const auto& log : disks_.back()->get_logs()) {
+      owned_logs_.push_back(log.get());
+    }
+  }
+}
+
+wire::GroupLayout GroupLogs::get_layout() const {
+  wire::GroupLayout layout = layout_;
+  *layout.mutable_ownership_log()->mutable_membership() =
+      get_ownership_log().get_replicas().describe_membership();
+  for (int index = 0; index < layout.disks_size(); ++index) {
+    disks_[index]->copy_memberships_to(*layout.mutable_disks(index)->mutable_overlay());
+    if (images_[index]) {
+      images_[index]->copy_memberships_to(*layout.mutable_disks(index)->mutable_base());
+    }
+  }
+  return layout;
+}
+
+void GroupLogs::update_layout(const wire::GroupLayout& layout) {
+  ownership_log_.get_replicas().update_layout(layout.ownership_log());
+  for (int index = 0; index < layout_.disks_size(); ++index) {
+    const auto disk = std::find_if(layout.disks().begin(), layout.disks().end(), [&](const auto& candidate) {
+      return candidate.overlay().volume_id() == layout_.disks(index).overlay().volume_id();
+    });
+    if (disk == layout.disks().end()) {
+      continue;
+    }
+    disks_[index]->update_layout(disk->overlay());
+    if (images_[index]) {
+      images_[index]->update_layout(disk->base());
+    }
+  }
+}
+
+const wire::VolumeLayout* GroupLogs::find_disk_of_first_log(const ReplicatedLog& log) const {
+  for (int index = 0; index < layout_.disks_size(); ++index) {
+    if (disks_[index]->get_logs().front().get() == &log) {
+      return &layout_.disks(index).overlay();
+    }
+  }
+  return nullptr;
+}
+
+std::vector<ReplicatedLog*> GroupLogs::list_used_logs() const {
+  std::vector<ReplicatedLog*> logs = owned_logs_;
+  for (const auto& image : images_) {
+    if (image) {
+      std::ranges::transform(image->get_logs(), std::back_inserter(logs),
+                             [](const auto& log) { return log.get(); });
+    }
+  }
+  return logs;
+}
+
+void GroupLogs::open_connections() const {
+  for (ReplicatedLog* log : list_used_logs()) {
+    for (const auto& replica : log->get_replicas().get_replicas()) {
+      replica->shard->open_connections();
+    }
+  }
+}
+
+void GroupLogs::enable_appends() const {
+  for (const auto& disk : disks_) {
+    disk->enable_appends();
+  }
+}
+
+const replication::WindowRecord* GroupLogs::find_uncommitted_record() const {
+  for (ReplicatedLog* log : owned_logs_) {
+    if (const replication::WindowRecord* record = log->find_leader()->find_last_uncommitted_record()) {
+      return record;
+    }
+  }
+  return nullptr;
+}
+
+Epoch GroupLogs::get_rejecting_epoch() const {
+  Epoch epoch;
+  for (ReplicatedLog* log : owned_logs_) {
+    if (const replication::LogLeader* leader = log->find_leader()) {
+      for (const wire::LogResponse& rejection : leader->list_rejections()) {
+        epoch = std::max(epoch, Epoch(rejection.state().promised_epoch()));
+      }
+    }
+  }
+  return epoch;
+}
+
+IoStall GroupLogs::describe_missing_quorum() const {
+  const auto is_reachable = [](const replication::RemoteReplica& replica) {
+    return replica.shard->is_reachable();
+  };
+  for (ReplicatedLog* log : list_used_logs()) {
+    const replication::ReplicaSet& replicas = log->get_replicas();
+    if (replicas.has_quorum(is_reachable)) {
+      continue;
+    }
+    IoStall stall;
+    std::vector<std::string> names;
+    for (const auto& replica : replicas.get_replicas()) {
+      if (!is_reachable(*replica)) {
+        stall.server_ids.push_back(ServerId(replica->server.server_id()));
+        names.push_back(replica->server.name());
+      }
+    }
+    stall.reason = fmt::format("its host cannot reach a quorum of storage servers: unreachable={} log_id={}",
+                               fmt::join(names, ","), replicas.get_log_id());
+    return stall;
+  }
+  return {};
+}
+
+}  // namespace handoff::ownership

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <span>
+
+#include "replication/replicated_volume.h"
+#include "replication/storage_pool.h"
+
+namespace handoff::ownership {
+
+using replication::ReplicatedLog;
+
+struct IoStall;
+
+// The logs of one group: its ownership log, and those of its disks and their base images.
+class GroupLogs {
+ public:
+  // `observer` is that of the ownership log. The data logs report only rejections.
+  GroupLogs(replication::StoragePool& pool, wire::GroupLayout layout,
+            const replication::LogObserver& observer);
+
+  GroupId get_group_id() const { return GroupId(layout_.group_id()); }
+  wire::GroupLayout get_layout() const;
+  void update_layout(const wire::GroupLayout& layout);
+
+  replication::ReplicatedVolume& get_disk(size_t disk_index) const { return *disks_[disk_index]; }
+  ReplicatedLog& get_ownership_log() const { return *owned_logs_.front(); }
+  // The ownership log, then the data logs.
+  std::span<ReplicatedLog* const> get_owned_logs() const { return owned_logs_; }
+  std::span<ReplicatedLog* const> get_data_logs() const { return get_owned_logs().subspan(1); }
+  // Returns nullptr unless `log` is the first log of a disk.
+  const wire::VolumeLayout* find_disk_of_first_log(const ReplicatedLog& log) const;
+  // Also those of the base images.
+  std::vector<ReplicatedLog*> list_used_logs() const;
+
+  void open_connections() const;
+  void enable_appends() const;
+  // Returns nullptr if all records have committed. Precondition: this holder leads every owned log.
+  const replication::WindowRecord* find_uncommitted_record() const;
+  // Returns the highest epoch in favor of which a replica rejects this holder's epoch, or 0.
+  Epoch get_rejecting_epoch() const;
+  // The reason is empty if a quorum of every used log is reachable.
+  IoStall describe_missing_quorum() const;
+
+ private:
+  const wire::GroupLayout layout_;
+  ReplicatedLog ownership_log_;
+  std::vector<std::unique_ptr<replication::ReplicatedVolume>> disks_;
+  // One for each disk; null without a base image.
+  std::vector<std::shared_ptr<replication::ReplicatedVolume>> images_;
+  std::vector<ReplicatedLog*> owned_logs_{&ownership_log_};
+};
+
+}  // namespace handoff::ownership

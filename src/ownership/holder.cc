@@ -1,0 +1,105 @@
+#include "ownership/holder.h"
+
+#include "base/io/combinators.h"
+#include "ownership/election.h"
+
+namespace handoff::ownership {
+
+Holder::Holder(replication::StoragePool& pool, wire::GroupLayout layout)
+    : context_(pool.get_context()),
+      logs_(pool, std::move(layout),
+            {.on_rejection = [this] { reacquisition_.schedule_rejection_check(); },
+             .on_lease_renewal = [this] { handle_lease_renewal(); }}),
+      machine_(context_.holder.host_name(), logs_.get_group_id(), [this] { handle_transition(); }) {}
+
+Result<> Holder::check_unclaimed() const {
+  if (context_.claimed_group_ids.contains(logs_.get_group_id())) {
+    return make_error(ErrorCode::kFailedPrecondition, "the disk is already open on host {}: group_id={}",
+                      context_.holder.host_name(), logs_.get_group_id());
+  }
+  return {};
+}
+
+void Holder::handle_transition() {
+  auto& claimed_ids = context_.claimed_group_ids;
+  if (std::exchange(has_claim_, !machine_.is_in<Unowned, Ended>())) {
+    claimed_ids.erase(claimed_ids.find(logs_.get_group_id()));
+  }
+  if (has_claim_) {
+    claimed_ids.insert(logs_.get_group_id());
+  }
+  if (machine_.is_in<Owned>()) {
+    logs_.enable_appends();
+  }
+  changed_.notify_all();
+  if (const auto* end = machine_.find_state<Ended>()) {
+    const Error error = machine_.make_end_error();
+    reacquisition_.cancel_tasks();
+    for (ReplicatedLog* log : logs_.get_owned_logs()) {
+      log->close(error);
+    }
+    if (end->cause == Ended::kLost) {
+      loss_.set_value(error);
+    }
+  }
+}
+
+void Holder::handle_lease_renewal() {
+  if (lease_observer_) {
+    lease_observer_(logs_.get_ownership_log().find_leader()->get_lease_end_time());
+  }
+  changed_.notify_all();
+}
+
+Task<Result<>> Holder::connect_logs() {
+  logs_.open_connections();
+  const auto logs = logs_.get_owned_logs();
+  CO_ASSIGN_OR_RETURN(const auto polls, co_await probe_logs(logs));
+  if (machine_.is_in<Unowned>()) {
+    for (size_t index = 0; index < logs.size(); ++index) {
+      logs[index]->get_replicas().raise_read_floor(polls[index].get_committed_position());
+    }
+    machine_.record_probed_epoch(Epoch(polls.front().find_most_advanced()->state.last().epoch()));
+  }
+  co_return {};
+}
+
+// The ownership record commits before any data log is touched. An owner that recovers its own last ownership
+// record therefore knows that it is still the leader of the data logs, and needs no recovery there.
+Task<Result<>> Holder::start_recovered_epoch(Epoch epoch, replication::LogTail ownership_tail,
+                                             Duration straggler_timeout) {
+  const auto owned = logs_.get_ownership_log().start_epoch(
+      epoch, std::move(ownership_tail), machine_.start_recovered_epoch(epoch).SerializeAsString());
+  CO_RETURN_IF_ERROR(co_await owned.wait());
+  std::vector<Task<Result<>>> starts;
+  for (ReplicatedLog* log : logs_.get_data_logs()) {
+    starts.push_back(log->find_leader() ? log->start_epoch(epoch, std::nullopt).wait()
+                                        : log->recover_and_start_epoch(epoch, straggler_timeout,
+                                                                       logs_.find_disk_of_first_log(*log)));
+  }
+  CO_RETURN_IF_ERROR(co_await run_all(std::move(starts)));
+  co_return machine_.check_state<Acquiring>("acquire");
+}
+
+Task<Result<>> Holder::drain_logs(std::string_view operation) {
+  // A quorum that an aborting source has fenced needs a reacquisition, which the later states do not start.
+  while (machine_.is_in<Owned>() && !logs_.get_ownership_log().find_leader()->has_accepting_quorum()) {
+    co_await changed_.wait();
+  }
+  co_await reacquisition_.wait_until_finished();
+  if (machine_.is_in<Owned>()) {
+    machine_.start_drain();
+  }
+  const auto check_draining = [&] { return machine_.check_state<Draining, Detaching>(operation); };
+  CO_RETURN_IF_ERROR(check_draining());
+  while (const replication::WindowRecord* record = logs_.find_uncommitted_record()) {
+    CO_RETURN_IF_ERROR(co_await record->completion.wait());
+    CO_RETURN_IF_ERROR(check_draining());
+  }
+  for (ReplicatedLog* log : logs_.get_data_logs()) {
+    log->defer_appends();
+  }
+  co_return {};
+}
+
+}  // namespace handoff::ownership

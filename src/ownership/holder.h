@@ -1,0 +1,49 @@
+#pragma once
+
+#include "ownership/group_logs.h"
+#include "ownership/reacquisition.h"
+#include "ownership/state_machine.h"
+
+namespace handoff::ownership {
+
+// What the drivers of one group share. It applies the effects that follow from a state, whichever driver has
+// entered it.
+class Holder {
+ public:
+  Holder(replication::StoragePool& pool, wire::GroupLayout layout);
+  ~Holder() { machine_.end_ownership({Ended::kClosed, "the group was closed"}); }
+
+  GroupLogs& get_logs() { return logs_; }
+  StateMachine& get_machine() { return machine_; }
+  Reacquisition& get_reacquisition() { return reacquisition_; }
+
+  // Fails if another group of this pool has claimed the same logs, because storage cannot distinguish them.
+  Result<> check_unclaimed() const;
+  void set_lease_observer(std::function<void(TimePoint)> observer) { lease_observer_ = std::move(observer); }
+  // Returns after the next transition or lease renewal.
+  Task<> wait_for_change() { co_await changed_.wait(); }
+  Task<Error> wait_until_lost() { return loss_.wait(); }
+
+  // Opens all connections and learns the memberships. Fails unless a quorum of every owned log answers.
+  Task<Result<>> connect_logs();
+  // Commits the OWNED record, and then starts `epoch` on the data logs.
+  Task<Result<>> start_recovered_epoch(Epoch epoch, replication::LogTail ownership_tail,
+                                       Duration straggler_timeout = {});
+  // Stops serving. On success every record has committed, and later data records are deferred.
+  Task<Result<>> drain_logs(std::string_view operation);
+
+ private:
+  void handle_transition();
+  void handle_lease_renewal();
+
+  replication::PoolContext& context_;
+  GroupLogs logs_;
+  StateMachine machine_;
+  bool has_claim_ = false;
+  std::function<void(TimePoint)> lease_observer_;
+  Condition changed_;
+  Future<Error> loss_;
+  Reacquisition reacquisition_{*this};
+};
+
+}  // namespace handoff::ownership

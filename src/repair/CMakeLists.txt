@@ -1,1 +1,0 @@
-handoff_add_library(handoff_repair handoff_protocol handoff_rpc)

@@ -1,0 +1,1 @@
+handoff_add_library(handoff_repair handoff_protocol handoff_rpc handoff_storage_client)

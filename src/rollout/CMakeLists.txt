@@ -1,1 +1,0 @@
-handoff_add_library(handoff_rollout handoff_cluster)

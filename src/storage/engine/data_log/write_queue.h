@@ -1,0 +1,97 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <list>
+#include <map>
+
+#include "base/common/clock.h"
+#include "protocol/storage.pb.h"
+#include "storage/engine/format/format.pb.h"
+#include "storage/engine/index/extent_map.h"
+
+namespace handoff::engine {
+
+// A class that this version does not know has the lowest priority.
+inline wire::TrafficClass normalize_class(wire::TrafficClass traffic_class) {
+  return wire::TrafficClass_IsValid(traffic_class) ? traffic_class : wire::TrafficClass_MAX;
+}
+
+inline bool is_bulk(wire::TrafficClass traffic_class) {
+  return normalize_class(traffic_class) > wire::TRAFFIC_CLASS_GUEST;
+}
+
+// Called in log order, as soon as an operation is durable.
+using DurableCallback = std::function<void(const format::Operation& operation, Address payload_address)>;
+
+struct QueuedWrite {
+  uint64_t stream_id = 0;
+  // Increases in submission order.
+  uint64_t sequence = 0;
+  wire::TrafficClass traffic_class{};
+  format::Operation operation;
+  // An upper bound of the bytes that `operation` adds to an OperationList.
+  uint64_t encoded_size = 0;
+  Buffer payload;
+  DurableCallback on_durable;
+<<<<<<< released
+  // It was submitted in a bulk class, and has inherited an urgent one.
+  bool is_raised = false;
+||||||| 3101ec1
+=======
+  TimePoint submit_time;
+>>>>>>> f59c5a9
+
+  uint64_t get_size() const { return encoded_size + payload.size(); }
+};
+
+<<<<<<< released
+inline bool is_bulk(const QueuedWrite& write) { return write.traffic_class > wire::TRAFFIC_CLASS_GUEST; }
+
+// Orders writes by traffic class and then by ticket, except that one stream's writes stay in order. A
+// raised backlog can last long on a slow device, so it shares the bytes equally with the other urgent writes.
+||||||| 3101ec1
+// Orders writes by traffic class and then by ticket, except that one stream's writes stay in order.
+=======
+// Orders writes by traffic class and then by sequence, except that one stream's writes stay in order.
+>>>>>>> f59c5a9
+class WriteQueue {
+ public:
+  // The write's predecessors in its stream inherit its class.
+  void push(QueuedWrite write);
+  // Raises the stream's queued writes to at least traffic_class.
+  void raise_priority(uint64_t stream_id, wire::TrafficClass traffic_class);
+
+  bool empty() const { return streams_.empty(); }
+  // Returns the oldest write of the class that is the first of its stream, or null.
+  const QueuedWrite* find_first(wire::TrafficClass traffic_class) const;
+  // Removes the stream's first write.
+  QueuedWrite pop(uint64_t stream_id);
+
+ private:
+<<<<<<< released
+  // For each class, the first writes of the streams by ticket.
+  using Heads = std::array<std::map<uint64_t, const QueuedWrite*>, wire::TrafficClass_ARRAYSIZE>;
+
+  // Returns null if `heads` has no write.
+  static const QueuedWrite* find_most_urgent(const Heads& heads);
+  void add_head(const QueuedWrite& write);
+  void remove_head(const QueuedWrite& write);
+
+  std::map<uint64_t, std::list<QueuedWrite>> streams_;
+  Heads heads_;
+  Heads raised_heads_;
+  // The bytes of other urgent writes that may precede the next raised write.
+  uint64_t overtaking_allowance_ = 0;
+||||||| 3101ec1
+  std::map<uint64_t, std::list<QueuedWrite>> streams_;
+  // For each class, the first writes of the streams by ticket.
+  std::array<std::map<uint64_t, const QueuedWrite*>, wire::TrafficClass_ARRAYSIZE> heads_;
+=======
+  std::map<uint64_t, std::list<QueuedWrite>> streams_;
+  // For each class, the first writes of the streams by sequence.
+  std::array<std::map<uint64_t, const QueuedWrite*>, wire::TrafficClass_ARRAYSIZE> heads_;
+>>>>>>> f59c5a9
+};
+
+}  // namespace handoff::engine

@@ -1,0 +1,1 @@
+handoff_add_library(handoff_storage_client handoff_flow handoff_protocol handoff_rpc)

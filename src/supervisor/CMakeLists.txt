@@ -1,2 +1,0 @@
-handoff_add_library(handoff_supervisor handoff_uring)
-handoff_add_program(handoff-supervisor handoff_supervisor)

@@ -1,3 +1,0 @@
-add_executable(cache_benchmark cache_benchmark.cc)
-target_link_libraries(cache_benchmark PRIVATE handoff_cache_test_support handoff_production_guards)
-set_target_properties(cache_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)

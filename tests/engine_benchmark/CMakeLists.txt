@@ -1,3 +1,0 @@
-add_executable(engine_benchmark main.cc)
-target_link_libraries(engine_benchmark PRIVATE handoff_engine handoff_uring handoff_production_guards)
-set_target_properties(engine_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)

@@ -1,4 +1,0 @@
-handoff_add_library(handoff_fault_simulation handoff_test_fleet)
-add_executable(fault_simulation main.cc)
-target_link_libraries(fault_simulation PRIVATE handoff_fault_simulation handoff_removable_guards CLI11::CLI11)
-set_target_properties(fault_simulation PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)

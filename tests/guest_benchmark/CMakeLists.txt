@@ -1,4 +1,0 @@
-add_executable(guest_benchmark main.cc)
-target_link_libraries(guest_benchmark PRIVATE handoff_host_drivers handoff_measurement handoff_simulator)
-set_target_properties(guest_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
-add_dependencies(guest_benchmark handoff-guest-test-build)

@@ -1,3 +1,0 @@
-add_executable(index_benchmark main.cc)
-target_link_libraries(index_benchmark PRIVATE handoff_engine handoff_uring handoff_production_guards)
-set_target_properties(index_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)

@@ -1,0 +1,1 @@
+handoff_add_subdirectories(.)

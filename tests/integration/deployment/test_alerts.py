@@ -1,0 +1,109 @@
+"""The packaged alert rules fire for the faults that they describe."""
+
+import signal
+
+from harness.alerts import list_alerts
+from harness.polling import wait_until
+from harness.rollouts import GatedCommand, start_runner
+
+<<<<<<< released
+||||||| 3101ec1
+RULES_PATH = Path(__file__).parents[2] / "packaging/prometheus/handoff-alerts.yml"
+
+
+def list_alerts(cluster):
+    """Returns the firing alerts as sorted strings, each with the host, rollout and VM that it names."""
+    address = cluster.get_nodes()["controller-0"]["metrics_address"]
+    connection = http.client.HTTPConnection(address, timeout=60)
+    connection.request("GET", "/metrics")
+    samples = re.findall(r"^(\w+(?:\{.*\})?) (\S+)$", connection.getresponse().read().decode(), re.MULTILINE)
+    connection.close()
+    test_path = cluster.directory / "rules-test.json"
+    test_path.write_text(json.dumps({"rule_files": [str(RULES_PATH)], "tests": [{
+        "interval": "1m",
+        "input_series": [{"series": series, "values": f"{value}+0x60"} for series, value in samples],
+        "promql_expr_test": [{"expr": 'ALERTS{alertstate="firing"}', "eval_time": "1h"}]}]}))
+    # promtool prints the samples because the test expects none.
+    result = run_program("promtool", "test", "rules", test_path, exit_code=None)
+    alerts = [" ".join(re.findall(r'\b(?:alertname|host|rollout|vm)="(.*?)"', labels))
+              for labels in re.findall(r"\{(__name__.*?)\}", result.stdout + result.stderr)]
+    # Every local cluster has this one.
+    alerts.remove("HandoffTooFewStorageMachines")
+    return sorted(alerts)
+
+=======
+RULES_PATH = Path(__file__).parents[3] / "packaging/prometheus/handoff-alerts.yml"
+
+
+def list_alerts(cluster):
+    """Returns the firing alerts as sorted strings, each with the host, rollout and VM that it names."""
+    address = cluster.get_nodes()["controller-0"]["metrics_address"]
+    connection = http.client.HTTPConnection(address, timeout=60)
+    connection.request("GET", "/metrics")
+    samples = re.findall(r"^(\w+(?:\{.*\})?) (\S+)$", connection.getresponse().read().decode(), re.MULTILINE)
+    connection.close()
+    test_path = cluster.directory / "rules-test.json"
+    test_path.write_text(json.dumps({"rule_files": [str(RULES_PATH)], "tests": [{
+        "interval": "1m",
+        "input_series": [{"series": series, "values": f"{value}+0x60"} for series, value in samples],
+        "promql_expr_test": [{"expr": 'ALERTS{alertstate="firing"}', "eval_time": "1h"}]}]}))
+    # promtool prints the samples because the test expects none.
+    result = run_program("promtool", "test", "rules", test_path, exit_code=None)
+    alerts = [" ".join(re.findall(r'\b(?:alertname|host|rollout|vm)="(.*?)"', labels))
+              for labels in re.findall(r"\{(__name__.*?)\}", result.stdout + result.stderr)]
+    # Every local cluster has this one.
+    alerts.remove("HandoffTooFewStorageMachines")
+    return sorted(alerts)
+
+>>>>>>> f59c5a9
+
+def wait_for_alerts(cluster, *expected):
+    wait_until(lambda: list_alerts(cluster) == list(expected), f"the alerts are {expected}")
+
+
+def test_a_drain_suppresses_the_alert_for_its_own_host_only_and_a_vm_without_a_host_is_named(make_cluster):
+    cluster = make_cluster().start("--hosts", 3, "--host-option", "max-vms=1",
+                                   "--controller-option", "node-timeout=3s")
+    cluster.create_workload_vm("web", host="host-1")
+    cluster.create_workload_vm("mail", host="host-2")
+    cluster.run_json("host", "drain", "host-0")
+    wait_for_alerts(cluster)
+    cluster.run_json("host", "cordon", "host-1")
+    cluster.kill_nodes("host-0", "host-1")
+    wait_until(lambda: sum(host["state"] == "down" for host in cluster.run_json("host", "list")["hosts"]) > 1,
+               "both hosts are down")
+    alerts = set(list_alerts(cluster)) - {"HandoffVmStateUnknown"}
+    assert alerts == {"HandoffHostDown host-1", "HandoffVmDown web"}
+    cluster.start()
+    wait_for_alerts(cluster, "HandoffVmDown web")
+    assert cluster.run_json("vm", "show", "web")["state"] == "starting"
+    cluster.run_json("host", "uncordon", "host-1")
+    wait_for_alerts(cluster)
+
+
+def test_a_failed_migration_in_the_first_sample_of_a_term_raises_an_alert(cluster):
+    failure = {'handoff_controller_migrations_total{outcome="failed"}': 1}
+    assert list_alerts(cluster, failure) == ["HandoffMigrationFailed"]
+    assert list_alerts(cluster, {**failure, "handoff_controller_term_duration_seconds": 3600}) == []
+
+
+def test_a_failed_migration_of_an_earlier_term_raises_one_alert(cluster):
+    failure = {"handoff_controller_recent_failed_migrations": 1}
+    assert list_alerts(cluster, failure) == ["HandoffMigrationFailed"]
+    counted_failure = {**failure, 'handoff_controller_migrations_total{outcome="failed"}': 1}
+    assert list_alerts(cluster, counted_failure) == ["HandoffMigrationFailed"]
+
+
+def test_an_interrupted_or_failed_rollout_is_named_until_an_operator_acts(cluster):
+    gate = GatedCommand(cluster)
+    with start_runner(cluster, *gate.arguments) as runner:
+        gate.wait_for_run("host-0")
+        wait_for_alerts(cluster)
+        runner.send_signal(signal.SIGHUP)
+        wait_for_alerts(cluster, "HandoffRolloutStopped rollout-1")
+    gate.end_run("host-0", exit_code=1)
+    cluster.run_json("rollout", "resume", *gate.log_arguments, exit_code=1)
+    assert list_alerts(cluster) == ["HandoffRolloutHostFailed host-0 rollout-1",
+                                    "HandoffRolloutStopped rollout-1"]
+    cluster.run_json("rollout", "cancel", *gate.log_arguments)
+    assert list_alerts(cluster) == []

@@ -1,0 +1,157 @@
+"""A cluster directory that an earlier release wrote must open whole.
+
+To write the archive of another release, run this in tests/:
+  HANDOFF_BUILD_DIR=RELEASE_BUILD PYTHONPATH=support \\
+    python3 integration/storage/test_stored_formats.py ARCHIVE.tar.xz
+"""
+
+import contextlib
+import re
+import secrets
+import subprocess
+import sys
+import tarfile
+import tempfile
+from pathlib import Path
+from urllib.parse import unquote
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.nbd_client import connect_to_export, write_flushed_data
+from harness.polling import wait_until
+
+SECTOR_SIZE = 512
+SECTOR_COUNT = 2048
+# (first sector, sector count, version). Version 0 is a discard.
+CHECKPOINTED_WRITES = [(sector, 1 + sector % 5, 2) for sector in range(0, 1500, 9)] + [(100, 300, 0)]
+REPLAYED_WRITES = [(200, 17, 3), (900, 64, 0)]
+UNFLUSHED_WRITES = [(905, 3, 4)]
+ALL_WRITES = CHECKPOINTED_WRITES + REPLAYED_WRITES + UNFLUSHED_WRITES
+
+
+def generate_sectors(first_sector, sector_count, version):
+    return b"".join(f"{sector:8}{version:8}".encode() * (SECTOR_SIZE // 16) if version else bytes(SECTOR_SIZE)
+                    for sector in range(first_sector, first_sector + sector_count))
+
+
+def compute_clone_contents(writes):
+    contents = bytearray(generate_sectors(0, SECTOR_COUNT, 1))
+    for first_sector, sector_count, version in writes:
+        offset = first_sector * SECTOR_SIZE
+        contents[offset:offset + sector_count * SECTOR_SIZE] = generate_sectors(first_sector, sector_count,
+                                                                                version)
+    return contents
+
+
+def send_writes(export, writes):
+    for first_sector, sector_count, version in writes:
+        if version:
+            export.pwrite(generate_sectors(first_sector, sector_count, version), first_sector * SECTOR_SIZE)
+        else:
+            export.trim(sector_count * SECTOR_SIZE, first_sector * SECTOR_SIZE)
+
+
+@contextlib.contextmanager
+def isolate_cluster(cluster):
+    """Gives the cluster its own loopback and /dev/shm, because the archive fixes its ports and server IDs.
+
+    It also gets a new boot ID. In the same boot, a host refuses to resume in another socket directory.
+    """
+    script = """cd /proc/sys/kernel/random && ip link set lo up && mount -t tmpfs tmpfs /dev/shm &&
+                cat uuid >/dev/shm/boot_id && mount --bind /dev/shm/boot_id boot_id && echo && cat"""
+    arguments = ["unshare", "--map-root-user", "--net", "--mount", "sh", "-c", script]
+    with (tempfile.TemporaryDirectory(dir="/tmp") as runtime_directory,
+          subprocess.Popen(arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder):
+        assert holder.stdout.readline(), "cannot create the namespaces"
+        cluster.command[:0] = ["nsenter", "--target", holder.pid, "--user", "--net", "--mount",
+                               "--preserve-credentials", "env", f"HANDOFF_RUNTIME_DIR={runtime_directory}"]
+        try:
+            yield
+        finally:
+            cluster.destroy()
+
+
+def connect_to_owner(cluster, name):
+    """Until the host reports, the disk's record names a socket of the cluster that wrote the archive."""
+    def get_current_owner():
+        owner = cluster.wait_for_success("disk", "show", name)["owner"]
+        return owner and Path(unquote(owner["nbd_uri"].partition("socket=")[2])).is_socket() and owner
+
+    return connect_to_export(wait_until(get_current_owner, f"disk {name} has an export in this cluster"))
+
+
+def write_archive(cluster, archive_path):
+    cluster.start("--no-tls").import_image("base", compute_clone_contents([]))
+    cluster.run_json("rollout", "--exec", "true", "--wait-for", "exit", "--log-dir", cluster.directory)
+    cluster.run_json("disk", "create", "root", "--size", "1M", "--base", "base")
+    cluster.run_json("vm", "create", "web", "--disk", "root", "--driver", "workload",
+                     "--workload=read_share=1", "--workload=working_set=64K")
+    cluster.run_json("vm", "stop", "web")
+    export = connect_to_export(cluster.attach_new_disk("data", "host-0", "1M", "base"))
+    send_writes(export, CHECKPOINTED_WRITES)
+    export.flush()
+    cluster.wait_until_replicas_match()
+    cluster.run_json("host", "cordon", "host-1")
+    # A restart moves each index into table files. storage-2 then misses the remaining writes.
+    cluster.stop()
+    export = connect_to_owner(cluster.start(), "data")
+    cluster.kill_nodes("storage-2")
+    send_writes(export, REPLAYED_WRITES)
+    export.flush()
+    send_writes(export, UNFLUSHED_WRITES)
+    cluster.stop()
+    with tarfile.open(archive_path, "w:xz") as archive:
+        for name in ("cluster.state", "data"):
+            archive.add(cluster.directory / name, name)
+
+
+def extract_archive(cluster, release):
+    archive_path = Path(__file__).parent / f"data/cluster-{release}.tar.xz"
+    cluster.directory.mkdir(mode=0o700)
+    subprocess.run(["tar", "--no-same-owner", "-xf", archive_path, "-C", cluster.directory], check=True)
+    # The ID selects the processes that `cluster down` kills, so concurrent tests must not share it.
+    cluster.state_path.write_text(
+        re.sub(r'cluster_id: "\w+"', f'cluster_id: "{secrets.token_hex(8)}"', cluster.state_path.read_text()))
+
+
+def read_disk(cluster, name):
+    path = cluster.directory / f"{name}.raw"
+    cluster.wait_for_success("disk", "export", name, path)
+    return path.read_bytes()
+
+
+@pytest.mark.parametrize("release", ["0.1.0", "3101ec1", "0.2.0"])
+def test_the_records_and_data_of_a_release_open_whole(make_cluster, release):
+    cluster = make_cluster()
+    extract_archive(cluster, release)
+    with isolate_cluster(cluster):
+        cluster.start()
+        assert cluster.list_cordoned_hosts() == ["host-1"]
+        assert cluster.run_json("rollout", "list")["rollouts"][0]["progress"] == "2/2 done"
+        assert cluster.run_json("vm", "show", "web")["state"] == "stopped"
+        assert read_disk(cluster, "root") == compute_clone_contents([])
+
+        export = connect_to_owner(cluster, "data")
+        assert export.pread(SECTOR_COUNT * SECTOR_SIZE, 0) == compute_clone_contents(ALL_WRITES)
+        new_writes = [(898, 9, 5)]
+        send_writes(export, new_writes)
+        cluster.run_json("disk", "detach", "data")
+        cluster.wait_until_replicas_match()
+        cluster.kill_nodes("storage-0")
+        assert read_disk(cluster, "data") == compute_clone_contents(ALL_WRITES + new_writes)
+
+        cluster.start().run_json("vm", "start", "web")
+        cluster.wait_for_requests("web")
+
+        cluster.run_json("disk", "resize", "data", "--size", "64G")
+        export = connect_to_export(cluster.run_json("disk", "attach", "data", "--host", "host-0"))
+        assert write_flushed_data(export, SECTOR_SIZE, 63 << 30) == export.pread(SECTOR_SIZE, 63 << 30)
+        assert export.pread(SECTOR_COUNT * SECTOR_SIZE, 0) == compute_clone_contents(ALL_WRITES + new_writes)
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as directory:
+        new_cluster = Cluster(Path(directory) / "cluster")
+        with isolate_cluster(new_cluster):
+            write_archive(new_cluster, sys.argv[1])

@@ -1,0 +1,2 @@
+handoff_add_library(handoff_fault_simulation handoff_test_fleet)
+handoff_add_test_program(fault_simulation handoff_fault_simulation handoff_removable_guards CLI11::CLI11)

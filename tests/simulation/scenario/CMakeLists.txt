@@ -1,0 +1,2 @@
+handoff_add_library(handoff_scenario_simulation handoff_scale_simulation handoff_bench_report handoff_daemon)
+handoff_add_test_program(scenario_simulation handoff_scenario_simulation handoff_removable_guards CLI11::CLI11)

@@ -1,3 +1,0 @@
-add_executable(stream_benchmark main.cc)
-target_link_libraries(stream_benchmark PRIVATE handoff_uring)
-set_target_properties(stream_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)

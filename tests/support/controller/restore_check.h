@@ -1,0 +1,14 @@
+#pragma once
+
+#include "tests/support/controller/simulated_controllers.h"
+
+namespace handoff::sim {
+
+// Restores `backup`, restarts every controller, and runs until the catalog is writable and for
+// observation_duration more. Fails if the result of any command differs from before the restore: the names
+// and IDs of VMs, disks and images, which VMs should run, the cordons, the rollouts and the decommissions.
+// Precondition: no command is in progress.
+Result<> restore_and_compare(Simulation& simulation, SimulatedControllers& controllers,
+                             const MemoryMetadataStore::Backup& backup, Duration observation_duration = 10s);
+
+}  // namespace handoff::sim

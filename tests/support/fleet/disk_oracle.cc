@@ -1,0 +1,160 @@
+#include "tests/support/fleet/disk_oracle.h"
+
+#include <array>
+#include <cstring>
+
+namespace handoff::sim {
+namespace {
+
+using SectorWords = std::array<uint64_t, kSectorSize / sizeof(uint64_t)>;
+
+constexpr size_t kVersionWordIndex = 2;
+constexpr size_t kHeaderWordCount = 3;
+
+// Version 0 is the base image, which is the same for every disk.
+SectorWords encode_sector(uint64_t disk_id, uint64_t offset, uint64_t version) {
+  SectorWords words{version == 0 ? 0 : disk_id, offset, version};
+  const uint64_t step = (((words[0] << 56) ^ (version << 40) ^ offset) | 1) * 0x9e3779b97f4a7c15;
+  for (size_t index = kHeaderWordCount; index < words.size(); ++index) {
+    words[index] = step * index;
+  }
+  return words;
+}
+
+Buffer encode_sectors(uint64_t disk_id, uint64_t offset, const std::vector<uint32_t>& versions) {
+  Buffer data = Buffer::allocate(versions.size() * kSectorSize);
+  for (size_t index = 0; index < versions.size(); ++index) {
+    const SectorWords words = encode_sector(disk_id, offset + index * kSectorSize, versions[index]);
+    std::memcpy(data.data() + index * kSectorSize, words.data(), kSectorSize);
+  }
+  return data;
+}
+
+}  // namespace
+
+Buffer generate_image_data(ByteRange range) {
+  return encode_sectors(0, range.offset, std::vector<uint32_t>(range.length / kSectorSize));
+}
+
+void DiskOracle::record_boot() {
+  ++boot_index_;
+  acknowledgements_.clear();
+  flushed_acknowledgement_count_ = 0;
+  for (auto& [offset, sector] : sectors_) {
+    sector.acknowledged_version = sector.durable_version;
+  }
+}
+
+DiskOracle::Request DiskOracle::begin_write(ByteRange range, bool is_discard) {
+  Request write{range};
+  for (uint64_t offset = range.offset; offset < range.end(); offset += kSectorSize) {
+    Sector& sector = get_sector(offset);
+    write.versions.push_back(sector.versions.size());
+    sector.versions.push_back({.boot_index = boot_index_, .is_zero = is_discard});
+  }
+  return write;
+}
+
+Buffer DiskOracle::generate_data(const Request& write) const {
+  return encode_sectors(disk_id_, write.range.offset, write.versions);
+}
+
+void DiskOracle::complete_write(const Request& write, bool force_unit_access) {
+  for (size_t index = 0; index < write.versions.size(); ++index) {
+    Sector& sector = get_sector(write.range.offset + index * kSectorSize);
+    sector.acknowledged_version = write.versions[index];
+    if (force_unit_access) {
+      sector.durable_version = write.versions[index];
+    } else {
+      acknowledgements_.emplace_back(&sector, write.versions[index]);
+    }
+  }
+}
+
+void DiskOracle::complete_flush(size_t acknowledgement_count) {
+  for (; flushed_acknowledgement_count_ < acknowledgement_count; ++flushed_acknowledgement_count_) {
+    const auto& [sector, version] = acknowledgements_[flushed_acknowledgement_count_];
+    sector->durable_version = std::max(sector->durable_version, version);
+  }
+}
+
+DiskOracle::Request DiskOracle::begin_read(ByteRange range) {
+  Request read{range};
+  for (uint64_t offset = range.offset; offset < range.end(); offset += kSectorSize) {
+    read.versions.push_back(get_sector(offset).acknowledged_version);
+  }
+  return read;
+}
+
+Result<> DiskOracle::complete_read(const Request& read, const Buffer& data) {
+  for (size_t index = 0; index < read.versions.size(); ++index) {
+    const uint64_t offset = read.range.offset + index * kSectorSize;
+    SectorWords words{};
+    std::memcpy(words.data(), data.data() + index * kSectorSize, kSectorSize);
+    const auto version = words == SectorWords{} ? std::nullopt : std::optional(words[kVersionWordIndex]);
+    if (version && words != encode_sector(disk_id_, offset, *version)) {
+      return make_error(ErrorCode::kCorruption,
+                        "read returned bytes that no owner wrote: disk_id={} offset={} header={:x},{:x},{:x}",
+                        disk_id_, offset, words[0], words[1], words[2]);
+    }
+    RETURN_IF_ERROR(check_sector(offset, read.versions[index], version));
+  }
+  return {};
+}
+
+Result<> DiskOracle::complete_block_status(const Request& read, const std::vector<Extent>& extents) {
+  for (const Extent& extent : extents) {
+    const uint64_t end = std::min(extent.range.end(), read.range.end());
+    for (uint64_t offset = extent.range.offset; extent.kind != ExtentKind::kData && offset < end;
+         offset += kSectorSize) {
+      RETURN_IF_ERROR(
+          check_sector(offset, read.versions.at((offset - read.range.offset) / kSectorSize), std::nullopt));
+    }
+  }
+  return {};
+}
+
+std::string DiskOracle::get_sector_pattern(uint64_t offset) {
+  const SectorWords words = encode_sector(disk_id_, offset, get_sector(offset).versions.size() - 1);
+  return {reinterpret_cast<const char*>(words.data()), (kHeaderWordCount + 1) * sizeof(uint64_t)};
+}
+
+DiskOracle::Sector& DiskOracle::get_sector(uint64_t offset) {
+  Sector& sector = sectors_[offset];
+  if (sector.versions.empty()) {
+    const bool is_in_hole = offset >= kImageHole.offset && offset < kImageHole.end();
+    sector.versions.push_back({.is_zero = !has_base_image_ || offset >= kImageSize || is_in_hole});
+  }
+  return sector;
+}
+
+Result<> DiskOracle::check_sector(uint64_t offset, uint32_t oldest_version,
+                                  std::optional<uint64_t> observed_version) {
+  Sector& sector = get_sector(offset);
+  const auto is_match = [&](size_t number) {
+    return sector.versions[number].is_zero ? !observed_version : observed_version == number;
+  };
+  const Version* newest_match = nullptr;
+  for (size_t number = oldest_version; number < sector.versions.size(); ++number) {
+    if (is_match(number) && !sector.versions[number].is_excluded) {
+      newest_match = &sector.versions[number];
+    }
+  }
+  if (newest_match == nullptr) {
+    return make_error(
+        ErrorCode::kCorruption,
+        "read returned a wrong version: disk_id={} offset={} version={} oldest_allowed_version={} "
+        "durable_version={} latest_version={}",
+        disk_id_, offset, observed_version ? std::to_string(*observed_version) : "zeros", oldest_version,
+        sector.durable_version, sector.versions.size() - 1);
+  }
+  if (newest_match->boot_index < boot_index_) {
+    for (size_t number = oldest_version; number < sector.versions.size(); ++number) {
+      Version& version = sector.versions[number];
+      version.is_excluded |= version.boot_index < boot_index_ && !is_match(number);
+    }
+  }
+  return {};
+}
+
+}  // namespace handoff::sim

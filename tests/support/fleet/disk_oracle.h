@@ -1,0 +1,82 @@
+#pragma once
+
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "base/common/extent.h"
+#include "base/common/result.h"
+#include "base/memory/buffer.h"
+
+namespace handoff::sim {
+
+// The fleet's base image. Neither its end nor its hole is block-aligned.
+inline constexpr uint64_t kImageSize = 96 * kKiB + kSectorSize;
+inline constexpr ByteRange kImageHole{33 * kKiB, 16 * kKiB};
+// Precondition: `range` is inside the image and outside its hole.
+Buffer generate_image_data(ByteRange range);
+
+// The versions that each sector of one disk may have. It checks P1 to P3 as a guest observes them:
+// - A read returns the latest acknowledged write of the current boot, or a write in flight.
+// - After a boot, a read returns the latest flushed write or a later one.
+// - Once a read has shown which write of an earlier boot survived, no other one ever appears.
+// Precondition: the writes in flight do not overlap each other.
+class DiskOracle {
+ public:
+  // A request in flight.
+  struct Request {
+    ByteRange range;
+    // For each sector: the version that a write stores, or the oldest version that a read may return.
+    std::vector<uint32_t> versions;
+  };
+
+  // disk_id is nonzero and unique in the simulation.
+  DiskOracle(uint64_t disk_id, bool has_base_image) : disk_id_(disk_id), has_base_image_(has_base_image) {}
+
+  // Permits the loss of unflushed writes. Requests that began earlier must not be completed.
+  void record_boot();
+
+  Request begin_write(ByteRange range, bool is_discard);
+  Buffer generate_data(const Request& write) const;
+  void complete_write(const Request& write, bool force_unit_access);
+
+  // Returns the argument of complete_flush.
+  size_t begin_flush() const { return acknowledgements_.size(); }
+  void complete_flush(size_t acknowledgement_count);
+
+  Request begin_read(ByteRange range);
+  Result<> complete_read(const Request& read, const Buffer& data);
+  Result<> complete_block_status(const Request& read, const std::vector<Extent>& extents);
+
+  // Returns bytes that occur only in the latest write of the sector at `offset`.
+  std::string get_sector_pattern(uint64_t offset);
+
+ private:
+  struct Version {
+    uint32_t boot_index = 0;
+    bool is_zero = false;
+    // A read after a later boot returned other contents.
+    bool is_excluded = false;
+  };
+
+  struct Sector {
+    // Version 0 is the initial contents.
+    std::vector<Version> versions;
+    uint32_t acknowledged_version = 0;
+    uint32_t durable_version = 0;
+  };
+
+  Sector& get_sector(uint64_t offset);
+  // observed_version is nullopt for zeros.
+  Result<> check_sector(uint64_t offset, uint32_t oldest_version, std::optional<uint64_t> observed_version);
+
+  uint64_t disk_id_;
+  bool has_base_image_;
+  uint32_t boot_index_ = 0;
+  // The iteration order has no effect.
+  std::unordered_map<uint64_t, Sector> sectors_;
+  std::vector<std::pair<Sector*, uint32_t>> acknowledgements_;
+  size_t flushed_acknowledgement_count_ = 0;
+};
+
+}  // namespace handoff::sim

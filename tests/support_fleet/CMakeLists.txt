@@ -1,1 +1,0 @@
-handoff_add_library(handoff_test_fleet handoff_host handoff_test_cluster handoff_test_controller)

@@ -1,0 +1,1 @@
+handoff_add_test(flow_test handoff_flow handoff_simulator)

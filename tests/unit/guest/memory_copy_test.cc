@@ -1,0 +1,48 @@
+#include <gtest/gtest.h>
+
+#include "tests/support/require_success.h"
+#include "tests/support/simulator/assertions.h"
+#include "tests/support/simulator/simulation.h"
+#include "tools/guest/memory_receiver.h"
+#include "tools/guest/memory_sender.h"
+
+namespace handoff::guest {
+namespace {
+
+using test::require_success;
+
+TEST(MemoryCopyTest, ReceiverAcceptsOnlyTheRamOfTheFinalPass) {
+  constexpr uint64_t kBootId = 7;
+  wire::WorkloadSpec spec;
+  spec.set_populated_memory_bytes(30 * GuestMemory::kPageSize);
+  spec.set_rewrite_memory_bytes(11 * GuestMemory::kPageSize);
+  const GuestMemory memory(spec);
+  for (uint64_t final_write_count = 9; final_write_count < 40; ++final_write_count) {
+    sim::Simulation simulation;
+    Network& network = simulation.get_default_node().get_runtime().get_network();
+    uint64_t write_count = 9;
+    MemorySender sender(
+        memory, kBootId, [&] { return write_count; }, require_success(network.listen("unix:/source")), 1);
+    MemoryReceiver receiver(memory, require_success(network.listen("unix:/destination")), 1);
+    const auto input = require_success(simulation.run(network.connect("unix:/source")));
+    const auto output = require_success(simulation.run(network.connect("unix:/destination")));
+    TaskScope relay;
+    relay.spawn([&]() -> Task<> {
+      while (true) {
+        const Buffer buffer = Buffer::allocate(10'000);
+        const size_t size = require_success(co_await input->read_some(buffer));
+        require_success(co_await output->write_all(BufferList(1, buffer.slice(0, size))));
+      }
+    });
+    const auto status = require_success(simulation.run(sender.wait_until_converged(1ms, kNoDeadline)));
+    EXPECT_EQ(status.sent_bytes(), spec.populated_memory_bytes());
+    write_count = final_write_count;
+    sender.start_final_pass();
+    ASSERT_OK(simulation.run(receiver.wait_until_loaded(kBootId, write_count)));
+    EXPECT_FALSE(simulation.run(receiver.wait_until_loaded(kBootId, write_count + 1)));
+    EXPECT_FALSE(simulation.run(receiver.wait_until_loaded(kBootId + 1, write_count)));
+  }
+}
+
+}  // namespace
+}  // namespace handoff::guest

@@ -1,0 +1,1 @@
+handoff_add_test(ownership_test handoff_ownership)

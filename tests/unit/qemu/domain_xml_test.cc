@@ -1,0 +1,92 @@
+#include "host/hypervisor/qemu/libvirt/domain_xml.h"
+
+#include <gmock/gmock.h>
+
+namespace handoff::qemu {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+constexpr char kRootDisk[] = R"(<disk type='network' device='disk'><driver name='qemu' type='qcow2'/>
+  <source protocol='nbd' name='root.0.x'><host transport='unix' socket='/run/handoff/handoff.sock'/></source>
+  <target dev='vda'/></disk>)";
+
+std::string make_xml(const std::string& devices) {
+  return fmt::format(R"(<domain type='kvm' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>
+    <name>web</name><description>a &lt; b &amp; "c"</description><metadata><x:y xmlns:x='urn:x'/></metadata>
+    <devices>{}</devices><qemu:commandline><qemu:arg value='-own'/></qemu:commandline></domain>)",
+                     devices);
+}
+
+hypervisor::VmConfig make_config(const std::string& directory) {
+  hypervisor::VmConfig config{.disks = {{.disk_name = "root.0.x",
+                                         .socket_path = directory + "/nbd-1.sock",
+                                         .export_name = "root.0.x.0.0123456789abcdef"}}};
+  config.spec.set_name("web");
+  return config;
+}
+
+TEST(DomainXmlTest, RewritingLeavesNoTraceOfAnEarlierHost) {
+  const std::string definition = make_definition_xml(make_xml(kRootDisk)).value();
+  const std::string first =
+      rewrite_domain_xml(definition, make_config("/first"), {"/first/1"}, {"-incoming", "defer"}).value();
+  const std::string second = rewrite_domain_xml(first, make_config("/a&b"), {"/a&b/2"}, {}).value();
+  for (const char* text : {"/first", "-incoming", "handoff.sock"}) {
+    EXPECT_THAT(second, Not(HasSubstr(text)));
+  }
+  for (const char* text : {"/a&amp;b/nbd-1.sock", "/a&amp;b/2/pid", "-own", "urn:x", "qcow2",
+                           "a &lt; b &amp;", kMarkerNamespace}) {
+    EXPECT_THAT(second, HasSubstr(text));
+  }
+  EXPECT_TRUE(describe_domain(second).value().disks.at(0).stops_on_error);
+
+  std::string restored = make_definition_xml(second).value();
+  const std::string policy = R"( error_policy="stop")";
+  EXPECT_EQ(restored.erase(restored.find(policy), policy.size()), definition);
+}
+
+TEST(DomainXmlTest, RefusesADiskOfAnotherVmAndMalformedXml) {
+  EXPECT_THAT(rewrite_domain_xml(make_xml(kRootDisk), {}, {"/run"}, {}).error().message,
+              HasSubstr("root.0.x"));
+  EXPECT_THAT(describe_domain("<domain><name>").error().message, HasSubstr("malformed"));
+}
+
+TEST(DomainXmlTest, TheGuestsOwnChangesDoNotCountAsChangesOfTheDomain) {
+  const auto make_hardware_xml = [](int balloon_size, const char* state, const char* name) {
+    return omit_guest_state(fmt::format("<domain><currentMemory>{}</currentMemory><devices><channel>"
+                                        "<target state='{}' name='{}'/></channel></devices></domain>",
+                                        balloon_size, state, name))
+        .value();
+  };
+  EXPECT_EQ(make_hardware_xml(1, "connected", "agent"), make_hardware_xml(2, "disconnected", "agent"));
+  EXPECT_NE(make_hardware_xml(1, "connected", "agent"), make_hardware_xml(1, "connected", "other"));
+}
+
+TEST(DomainXmlTest, NamesWhatCannotMove) {
+  const std::map<std::string, std::string> blockers{
+      {"<disk><source protocol='rbd' name='pool/a'/><target dev='vdb'/></disk>",
+       "vdb is writable and not a handoff disk: pool/a"},
+      {"<disk><source protocol='nbd' name='a'><host socket='/run/nbd-0.sock'/></source></disk>",
+       "not a handoff disk"},
+      {"<disk><readonly/><mirror/><target dev='vdb'/></disk>", "vdb is being copied"},
+      {"<hostdev/>", "passed through"},
+      {"<interface type='direct'/>", "macvtap"},
+      {"<filesystem/>", "host directory"},
+      {"<tpm/>", "TPM"}};
+  for (const auto& [device, blocker] : blockers) {
+    EXPECT_THAT(describe_domain(make_xml(kRootDisk + device)).value().blockers,
+                ElementsAre(HasSubstr(blocker)));
+  }
+  EXPECT_THAT(describe_domain(make_xml("")).value().blockers, ElementsAre(HasSubstr("no handoff disk")));
+
+  const std::string media = "<disk device='cdrom'/><disk><source file='/seed.iso'/><readonly/></disk>";
+  const DomainDescription portable = describe_domain(make_xml(kRootDisk + media)).value();
+  EXPECT_THAT(portable.blockers, IsEmpty());
+  EXPECT_THAT(portable.required_files, ElementsAre("/seed.iso"));
+}
+
+}  // namespace
+}  // namespace handoff::qemu
