@@ -1,1 +1,0 @@
-handoff_add_library(handoff_controller_operations handoff_controller_catalog handoff_controller_state handoff_repair handoff_replication handoff_rpc)

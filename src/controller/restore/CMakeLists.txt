@@ -1,1 +1,0 @@
-handoff_add_library(handoff_controller_restore handoff_controller_vm)
