@@ -17,12 +17,8 @@ find_package(tomlplusplus REQUIRED)
 find_library(IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
-<<<<<<< released
-pkg_check_modules(mnl REQUIRED IMPORTED_TARGET libmnl)
-||||||| 3101ec1
-=======
 pkg_check_modules(libvirt REQUIRED IMPORTED_TARGET libvirt libvirt-qemu)
->>>>>>> f59c5a9
+pkg_check_modules(mnl REQUIRED IMPORTED_TARGET libmnl)
 pkg_check_modules(tcmalloc REQUIRED IMPORTED_TARGET libtcmalloc_minimal)
 pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing)
 pkg_check_modules(libzstd REQUIRED IMPORTED_TARGET libzstd)

@@ -67,13 +67,7 @@ run_stage() {
   esac
 }
 
-<<<<<<< released
-(($# > 0)) || set -- unit integration+lint model asan tsan fuzz
-||||||| 3101ec1
-(($# > 0)) || set -- unit integration model lint asan tsan fuzz
-=======
-(($# > 0)) || set -- unit seeds integration model lint asan tsan fuzz
->>>>>>> f59c5a9
+(($# > 0)) || set -- unit seeds integration+lint model asan tsan fuzz
 install_packages scripts/packages.txt scripts/test-packages.txt
 configure_build build
 cmake --build build

@@ -68,7 +68,6 @@ Result<> check_machine_support(const QemuSupport& support, const QemuMachine& ma
     return make_error(ErrorCode::kFailedPrecondition, "QEMU {} has no versioned q35 machine type {}",
                       support.version(), quote_text(required.type()));
   }
-<<<<<<< released
   if (required.boot().device_set_version() > std::max(support.max_device_set_version(), 1U)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "its handoff-host is older than the one that booted the VM: device_set_version={}",
@@ -94,16 +93,6 @@ Result<> check_machine_support(const QemuSupport& support, const QemuMachine& ma
                         support.version());
     }
   }
-||||||| 3101ec1
-  if (required.has_boot() && !required.boot().has_memory_padding() && required.accelerator() == "tcg" &&
-      support.needs_memory_padding()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the VM was booted by a newer QEMU, and QEMU {} would corrupt its memory in the next "
-                      "migration",
-                      support.version());
-  }
-=======
->>>>>>> f59c5a9
   return check_cpu_support(*accelerator, required);
 }
 

@@ -1,10 +1,4 @@
-<<<<<<< released
-handoff_add_library(handoff_daemon handoff_config handoff_protocol handoff_uring)
-||||||| 3101ec1
-handoff_add_library(handoff_daemon handoff_config handoff_uring)
-=======
-handoff_add_library(handoff_daemon handoff_config handoff_emulation handoff_runtime)
->>>>>>> f59c5a9
+handoff_add_library(handoff_daemon handoff_config handoff_emulation handoff_protocol handoff_runtime)
 target_link_libraries(handoff_daemon PRIVATE CLI11::CLI11 protobuf::libprotobuf prometheus-cpp::core PkgConfig::httplib)
 set_source_files_properties(command_line.cc PROPERTIES COMPILE_DEFINITIONS HANDOFF_VERSION="${PROJECT_VERSION}")
 # journal/data-path-tuning.md compares the allocators. A sanitizer has its own.

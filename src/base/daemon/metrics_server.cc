@@ -15,14 +15,7 @@ namespace handoff::daemon {
 namespace {
 
 constexpr size_t kWorkerThreadCount = 2;
-<<<<<<< released
 constexpr Duration kBindRetryInterval = 100ms;
-||||||| 3101ec1
-constexpr time_t kSocketTimeoutSeconds = 2;
-=======
-constexpr time_t kSocketTimeoutSeconds = 2;
-constexpr Duration kBindRetryInterval = 50ms;
->>>>>>> f59c5a9
 
 // Serves one request for each connection, because a persistent one would occupy a worker thread.
 class BoundedServer final : public httplib::Server {

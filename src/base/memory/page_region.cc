@@ -33,15 +33,22 @@ class PopulationThread {
     return *kInstance;
   }
 
+  // Drops the task and returns an invalid future while the process cannot create the thread.
   std::future<void> enqueue(std::packaged_task<void()> task) {
     const std::lock_guard lock(mutex_);
+    if (!thread_.joinable()) {
+      try {
+        thread_ = std::thread(&PopulationThread::run_tasks, this);
+      } catch (const std::system_error& error) {
+        log_debug("pages are left to fault at their first use: error={}", error.what());
+        return {};
+      }
+    }
     task_added_.notify_one();
     return tasks_.emplace_back(std::move(task)).get_future();
   }
 
  private:
-  PopulationThread() { std::thread(&PopulationThread::run_tasks, this).detach(); }
-
   [[noreturn]] void run_tasks() {
     while (true) {
       std::unique_lock lock(mutex_);
@@ -56,6 +63,7 @@ class PopulationThread {
   std::mutex mutex_;
   std::condition_variable task_added_;
   std::deque<std::packaged_task<void()>> tasks_;
+  std::thread thread_;
 };
 
 }  // namespace
@@ -85,37 +93,16 @@ void PageRegion::populate_range(size_t begin, size_t end) {
   if (population_.valid() && population_.wait_for(0s) != std::future_status::ready) {
     return;
   }
-<<<<<<< released
-  const size_t begin = std::max(populated_size_, align_down(used_size, kBlockSize));
-  populated_size_ = std::min(align_up(used_size + lookahead_size, kHugePageSize), size_);
-  const auto populate = [data = data_, begin, end = populated_size_] {
-||||||| 3101ec1
-  const size_t begin = std::max(populated_size_, align_down(used_size, kBlockSize));
-  populated_size_ = std::min(align_up(used_size + lookahead_size, kHugePageSize), size_);
-  population_ = std::async(std::launch::async, [data = data_, begin, end = populated_size_] {
-=======
   begin = std::max(populated_size_, align_down(begin, kBlockSize));
   populated_size_ = std::clamp<size_t>(align_up(end, kHugePageSize), populated_size_, size_);
   std::packaged_task<void()> task([data = data_, begin, limit = populated_size_] {
->>>>>>> f59c5a9
     // In steps, because each call blocks the process's calls of mmap. A failure leaves the faults to the
     // user.
     for (size_t offset = begin; offset < limit; offset += kHugePageSize) {
       madvise(data + offset, std::min(kHugePageSize, limit - offset), MADV_POPULATE_WRITE);
     }
-<<<<<<< released
-  };
-  try {
-    population_ = std::async(std::launch::async, populate);
-  } catch (const std::system_error& error) {
-    log_debug("pages are left to fault at their first use: error={}", error.what());
-  }
-||||||| 3101ec1
-  });
-=======
   });
   population_ = PopulationThread::get_instance().enqueue(std::move(task));
->>>>>>> f59c5a9
 }
 
 }  // namespace handoff

@@ -99,35 +99,9 @@ Result<std::unique_ptr<Listener>> UringNetwork::listen(const std::string& addres
 }
 
 Task<Result<std::unique_ptr<Stream>>> UringNetwork::open_stream(std::string address, bool has_tls) {
-<<<<<<< released
   CO_ASSIGN_OR_RETURN(const auto candidates, co_await resolver_.resolve(std::move(address)));
   CO_ASSIGN_OR_RETURN(ConnectedSocket socket, co_await connect_to_any(loop_.get_ring(), candidates, has_tls));
-  co_return make_socket_stream(loop_.get_ring(), std::move(socket));
-||||||| 3101ec1
-  CO_ASSIGN_OR_RETURN(const auto candidates, co_await resolve_without_blocking(std::move(address)));
-  Error last_error{};
-  for (const SocketAddress& candidate : candidates) {
-    CO_RETURN_IF_ERROR(check_address_allowed(candidate, has_tls));
-    Result<ConnectedSocket> socket = co_await connect_socket(loop_.get_ring(), candidate);
-    if (socket) {
-      co_return make_socket_stream(loop_.get_ring(), std::move(*socket));
-    }
-    last_error = std::move(socket.error());
-  }
-  co_return Failure(std::move(last_error));
-=======
-  CO_ASSIGN_OR_RETURN(const auto candidates, co_await resolve_without_blocking(std::move(address)));
-  Error last_error{};
-  for (const SocketAddress& candidate : candidates) {
-    CO_RETURN_IF_ERROR(check_address_allowed(candidate, has_tls));
-    Result<ConnectedSocket> socket = co_await connect_socket(loop_.get_ring(), candidate);
-    if (socket) {
-      co_return make_socket_stream(std::move(*socket));
-    }
-    last_error = std::move(socket.error());
-  }
-  co_return Failure(std::move(last_error));
->>>>>>> f59c5a9
+  co_return make_socket_stream(std::move(socket));
 }
 
 }  // namespace handoff::uring

@@ -80,24 +80,14 @@ Task<Result<>> send_all(std::shared_ptr<Connection> connection, BufferList buffe
 
 class SocketStream final : public Stream {
  public:
-<<<<<<< released
-  SocketStream(Ring& ring, ConnectedSocket socket)
-      : connection_(std::make_shared<Connection>(ring, std::move(socket))) {}
+  explicit SocketStream(ConnectedSocket socket)
+      : connection_(std::make_shared<Connection>(std::move(socket))) {}
   ~SocketStream() override {
     if (close_tracker_) {
       close_tracker_->remove_socket(*connection_->socket.descriptor);
     }
     close();
   }
-||||||| 3101ec1
-  SocketStream(Ring& ring, ConnectedSocket socket)
-      : connection_(std::make_shared<Connection>(ring, std::move(socket))) {}
-  ~SocketStream() override { close(); }
-=======
-  explicit SocketStream(ConnectedSocket socket)
-      : connection_(std::make_shared<Connection>(std::move(socket))) {}
-  ~SocketStream() override { close(); }
->>>>>>> f59c5a9
 
   Task<Result<size_t>> read_some(Buffer destination) override {
     return receive_some(connection_, std::move(destination));

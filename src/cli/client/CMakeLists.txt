@@ -1,10 +1,2 @@
-<<<<<<< released
-handoff_add_library(handoff_client handoff_api handoff_config handoff_nbd handoff_uring nlohmann_json::nlohmann_json)
-target_link_libraries(handoff_client PRIVATE tomlplusplus::tomlplusplus PkgConfig::libzstd ZLIB::ZLIB)
-||||||| 3101ec1
-handoff_add_library(handoff_client handoff_api handoff_config handoff_nbd handoff_uring nlohmann_json::nlohmann_json)
-target_link_libraries(handoff_client PRIVATE tomlplusplus::tomlplusplus)
-=======
 handoff_add_library(handoff_client handoff_api handoff_config handoff_nbd handoff_runtime nlohmann_json::nlohmann_json)
-target_link_libraries(handoff_client PRIVATE tomlplusplus::tomlplusplus)
->>>>>>> f59c5a9
+target_link_libraries(handoff_client PRIVATE tomlplusplus::tomlplusplus PkgConfig::libzstd ZLIB::ZLIB)

@@ -1,1 +1,1 @@
-handoff_add_library(handoff_controller_context handoff_controller_placement handoff_replication)
+handoff_add_library(handoff_controller_context handoff_controller_catalog handoff_controller_placement handoff_replication)

@@ -1,1 +1,1 @@
-handoff_add_library(handoff_controller_host handoff_controller_restore)
+handoff_add_library(handoff_controller_host handoff_controller_vm)

@@ -31,17 +31,8 @@ inline constexpr rpc::Method<PressPowerButtonRequest, Empty> kPressPowerButton{
 inline constexpr rpc::Method<GetResponseDelayRequest, GetResponseDelayResponse> kGetResponseDelay{
     220, "GetResponseDelay", {Role::kController}};
 // Like kGetHostStatus. From then on, the host refuses a new group whose request knew only an earlier status,
-<<<<<<< released
 // so a delayed command cannot reach a host that was reported safe to reboot.
 inline constexpr rpc::Method<Empty, HostStatus> kFenceCommands{210, "FenceCommands", {Role::kController}};
-||||||| 3101ec1
-// so a delayed command cannot reach a host that was reported safe to reboot. It first stores the cordons.
-inline constexpr rpc::Method<CordonState, HostStatus> kFenceCommands{
-    210, "FenceCommands", {Role::kController}};
-=======
-// so a delayed command cannot reach a host that was reported safe to reboot. It first stores the cordons.
-inline constexpr rpc::Method<CordonState, HostStatus> kFenceCommands{
-    210, "FenceCommands", {Role::kController}};
 inline constexpr rpc::Method<ReplaceDisksRequest, GroupStatus> kReplaceDisks{
     260, "ReplaceDisks", {Role::kController}};
 inline constexpr rpc::Method<InspectDomainRequest, InspectDomainResponse> kInspectDomain{
@@ -49,7 +40,6 @@ inline constexpr rpc::Method<InspectDomainRequest, InspectDomainResponse> kInspe
 inline constexpr rpc::Method<ChangeDomainRequest, ChangeDomainResponse> kChangeDomain{
     262, "ChangeDomain", {Role::kController}};
 inline constexpr rpc::Method<ResizeDiskRequest, Empty> kResizeDisk{275, "ResizeDisk", {Role::kController}};
->>>>>>> f59c5a9
 inline constexpr rpc::Method<PingServersRequest, PingServersResponse> kPingServers{
     230, "PingServers", {Role::kController}};
 inline constexpr rpc::Method<ReadLogEndRequest, LogEnd> kReadLogEnd{540, "ReadLogEnd", {Role::kController}};

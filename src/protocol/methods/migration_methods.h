@@ -23,17 +23,13 @@ inline constexpr rpc::Method<HandoffId, ReadMemoryStreamResponse> kReadMemoryStr
     307, "ReadMemoryStream", {Role::kHost}};
 inline constexpr rpc::Method<HandoffId, RevokeCommitResponse> kRevokeCommit{
     308, "RevokeCommit", {Role::kHost}};
-<<<<<<< released
 // The destination discards the request's payload.
 inline constexpr rpc::Method<Empty, Empty> kMeasureLink{309, "MeasureLink", {Role::kHost}};
 inline constexpr rpc::Method<HandoffId, CheckNetworkResponse> kCheckNetwork{
     570, "CheckNetwork", {Role::kHost}};
-||||||| 3101ec1
-=======
-inline constexpr rpc::Method<HandoffId, Empty> kAdmitHandoff{309, "AdmitHandoff", {Role::kHost}};
+inline constexpr rpc::Method<HandoffId, Empty> kAdmitHandoff{311, "AdmitHandoff", {Role::kHost}};
 inline constexpr rpc::Method<ReserveSwitchoverRequest, ReserveSwitchoverResponse> kReserveSwitchover{
     310, "ReserveSwitchover", {Role::kHost}};
->>>>>>> f59c5a9
 
 // Selects the shard that serves a group on every host. The multiplication spreads IDs of any stride.
 constexpr uint64_t get_group_shard_key(GroupId group_id) { return group_id * 0x9e3779b97f4a7c15 >> 32; }

@@ -12,7 +12,6 @@ namespace handoff::wire {
 
 inline constexpr rpc::Method<CompareReplicasRequest, CompareReplicasResponse> kCompareReplicas{
     114, "CompareReplicas", {Role::kController, Role::kStorage}};
-<<<<<<< released
 inline constexpr rpc::Method<ResolvePartialCopyRequest, ResolvePartialCopyResponse> kResolvePartialCopy{
     120, "ResolvePartialCopy", {Role::kController}};
 inline constexpr rpc::Method<TestWriteRequest, TestWriteResponse> kTestWrite{
@@ -20,10 +19,6 @@ inline constexpr rpc::Method<TestWriteRequest, TestWriteResponse> kTestWrite{
 inline constexpr rpc::Method<SetLabelRequest, LogResponse> kSetLabel{122, "SetLabel", {Role::kController}};
 inline constexpr rpc::Method<SalvageRequest, SalvageResponse> kSalvage{
     123, "Salvage", {Role::kController, Role::kStorage}};
-||||||| 3101ec1
-=======
-inline constexpr rpc::Method<SalvageRequest, SalvageResponse> kSalvage{140, "Salvage", {Role::kController}};
->>>>>>> f59c5a9
 
 // Adds `finding` to the one of the same kind and server, if there is one.
 inline void add_finding(std::vector<ComparisonFinding>& findings, const ComparisonFinding& finding) {

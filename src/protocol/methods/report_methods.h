@@ -5,15 +5,12 @@
 #include "base/rpc/method.h"
 #include "protocol/host.pb.h"
 #include "protocol/report.pb.h"
-#include "protocol/witness.pb.h"
 
 namespace handoff::wire {
 
 inline constexpr rpc::Method<HostStatus, HostReportResponse> kReportHost{400, "ReportHost", {Role::kHost}};
 inline constexpr rpc::Method<StorageStatus, StorageReportResponse> kReportStorage{
     401, "ReportStorage", {Role::kStorage}};
-// The controller passes them on to the storage servers, with its own.
-inline constexpr rpc::Method<WitnessList, Empty> kReportWitnesses{402, "ReportWitnesses", {Role::kHost}};
 inline constexpr rpc::Method<Empty, GetClusterIdResponse> kGetClusterId{410, "GetClusterId", {Role::kHost}};
 
 }  // namespace handoff::wire
