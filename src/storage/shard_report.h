@@ -14,13 +14,7 @@ namespace handoff::storage {
 struct ShardReport {
   static constexpr size_t kMaxDamagedLogCount = 64;
 
-<<<<<<< released
-  // If it is set, the shard is offline. It has other figures only if its device is stalled.
-||||||| 3101ec1
-  // If it is set, the shard is offline and has no other figure.
-=======
-  // If it is set, the shard is offline and has no other metric.
->>>>>>> f59c5a9
+  // If it is set, the shard is offline. It has other metrics only if its device is stalled.
   std::optional<Error> fault;
   wire::ServerWitness witness;
   // The durable counter when the shard started.

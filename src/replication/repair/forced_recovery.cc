@@ -172,7 +172,7 @@ const ReplicaReply* Survey::find_source() const {
 }
 
 Task<Result<Survey>> survey_replicas(rpc::ClientPool& pool, wire::LogLayout log,
-                                     std::set<uint64_t> down_ids) {
+                                     std::set<ServerId> down_ids) {
   ReplicaCaller caller(pool, log);
   caller.skip_servers(std::move(down_ids));
   Survey survey{co_await caller.probe_servers(log.membership())};
@@ -186,7 +186,7 @@ Task<Result<Survey>> survey_replicas(rpc::ClientPool& pool, wire::LogLayout log,
   co_return std::move(survey);
 }
 
-Task<Result<>> find_mixed_replicas(rpc::ClientPool& pool, uint64_t log_id, Survey& survey) {
+Task<Result<>> find_mixed_replicas(rpc::ClientPool& pool, LogId log_id, Survey& survey) {
   const ReplicaCaller caller(pool, log_id);
   for (const ReplicaReply& reply : survey.replies) {
     if (!reply.has_replica()) {
@@ -202,7 +202,7 @@ Task<Result<>> find_mixed_replicas(rpc::ClientPool& pool, uint64_t log_id, Surve
   co_return {};
 }
 
-Task<bool> has_copied_data(rpc::ClientPool& pool, uint64_t log_id, const ReplicaReply& learner) {
+Task<bool> has_copied_data(rpc::ClientPool& pool, LogId log_id, const ReplicaReply& learner) {
   if (!learner.has_replica()) {
     co_return false;
   }
@@ -210,7 +210,7 @@ Task<bool> has_copied_data(rpc::ClientPool& pool, uint64_t log_id, const Replica
       co_await fetch_live_bytes(pool, learner.server, log_id) > 0;
 }
 
-Task<Result<LostSectors>> find_lost_sectors(rpc::ClientPool& pool, uint64_t log_id, const Survey& survey) {
+Task<Result<LostSectors>> find_lost_sectors(rpc::ClientPool& pool, LogId log_id, const Survey& survey) {
   const ReplicaCaller caller(pool, log_id);
   const ReplicaReply& source = *survey.find_source();
   CO_ASSIGN_OR_RETURN(OffsetSet offsets, co_await fetch_lost_offsets(caller, source.server));

@@ -14,7 +14,7 @@ namespace handoff::repair {
 struct Survey {
   ReplicaReplies replies;
   // The servers whose replicas mix sectors as of their position with newer ones, from an unfinished catch-up.
-  std::set<uint64_t> mixed_server_ids{};
+  std::set<ServerId> mixed_server_ids{};
   // LogLayout.known_end, or the start of the log.
   wire::Position known_end{};
 
@@ -32,13 +32,13 @@ struct Survey {
 // Changes nothing. Fails if a member shows that `log` was reconfigured, or with kNotFound that it was
 // deleted. The servers in down_ids are not called.
 Task<Result<Survey>> survey_replicas(rpc::ClientPool& pool, wire::LogLayout log,
-                                     std::set<uint64_t> down_ids = {});
+                                     std::set<ServerId> down_ids = {});
 
 // Sets survey.mixed_server_ids. Changes no replica.
-Task<Result<>> find_mixed_replicas(rpc::ClientPool& pool, uint64_t log_id, Survey& survey);
+Task<Result<>> find_mixed_replicas(rpc::ClientPool& pool, LogId log_id, Survey& survey);
 
 // A replacement that fails for lack of a quorum removes its learner unless this is true.
-Task<bool> has_copied_data(rpc::ClientPool& pool, uint64_t log_id, const ReplicaReply& learner);
+Task<bool> has_copied_data(rpc::ClientPool& pool, LogId log_id, const ReplicaReply& learner);
 
 struct LostSectors {
   uint64_t byte_count = 0;
@@ -49,7 +49,7 @@ struct LostSectors {
 
 // Returns the sectors that no replica at the source's position has intact. It reads all data of the source,
 // and of the others only if that has lost some. Precondition: `survey` has a source.
-Task<Result<LostSectors>> find_lost_sectors(rpc::ClientPool& pool, uint64_t log_id, const Survey& survey);
+Task<Result<LostSectors>> find_lost_sectors(rpc::ClientPool& pool, LogId log_id, const Survey& survey);
 
 struct ForcedRecovery {
   // The new members. Those that answer must be a majority, and must include the source.
@@ -67,7 +67,7 @@ struct ForcedRecovery {
   // wire::get_min_epoch. After an etcd restore, the recorded ones are no bound.
   uint64_t min_membership_number = 0;
   // These members are not called.
-  std::set<uint64_t> down_ids{};
+  std::set<ServerId> down_ids{};
 };
 
 // Copies the most advanced replica to the new members, and makes them the membership without a quorum of the

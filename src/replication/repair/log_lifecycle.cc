@@ -10,11 +10,13 @@ namespace {
 constexpr Duration kGracePeriod = 100ms;
 
 Task<Result<rpc::Reply<wire::ListLogsResponse>>> list_page(rpc::ClientPool& pool,
-                                                           const wire::StorageServer& server,
-                                                           uint64_t shard_key, uint64_t after_log_id) {
+                                                           const wire::StorageServer& server, LogId shard_key,
+                                                           LogId after_log_id,
+                                                           uint32_t max_metadata_size = 0) {
   wire::ListLogsRequest request;
   request.mutable_witness()->set_server_id(server.server_id());
   request.set_after_log_id(after_log_id);
+  request.set_max_metadata_size(max_metadata_size);
   return pool.get_client(wire::get_log_endpoint(server, shard_key))
       .call(wire::kListLogs, std::move(request), kCallTimeout);
 }
@@ -22,9 +24,9 @@ Task<Result<rpc::Reply<wire::ListLogsResponse>>> list_page(rpc::ClientPool& pool
 Task<Result<>> test_shard_write(rpc::ClientPool& pool, wire::StorageServer server, uint32_t shard_index) {
   wire::TestWriteRequest request;
   request.mutable_witness()->set_server_id(server.server_id());
-  const auto reply = co_await pool.get_client(wire::get_log_endpoint(server, shard_index))
-                         .call(wire::kTestWrite, request, kCallTimeout);
-  co_return reply || reply.error().code == ErrorCode::kProtocolError ? Result<>() : Failure(reply.error());
+  CO_RETURN_IF_ERROR(co_await pool.get_client(wire::get_log_endpoint(server, LogId(shard_index)))
+                         .call(wire::kTestWrite, request, kCallTimeout));
+  co_return {};
 }
 
 }  // namespace
@@ -54,7 +56,7 @@ Task<Result<>> resume_log_creation(rpc::ClientPool& pool, wire::LogLayout log) {
   if (!check_layout_is_current(log, probes) || std::ranges::any_of(probes, shows_use)) {
     co_return {};
   }
-  // An absent member may have records that another has forgotten, so the others must not vouch for an empty
+  // An absent member may have records that another has forgotten, so the others must not confirm an empty
   // log.
   const bool is_new_log =
       std::ranges::all_of(probes, [](const ReplicaReply& reply) { return reply.response.has_value(); });
@@ -108,20 +110,24 @@ Task<Result<>> remove_replica(rpc::ClientPool& pool, wire::StorageServer server,
   co_return check_response(server, co_await caller.call(server, wire::kDeleteLog, request));
 }
 
-<<<<<<< released
 Task<Result<std::vector<ReplicaSummary>>> list_shard_logs(rpc::ClientPool& pool, wire::StorageServer server,
-                                                          uint32_t shard_index) {
+                                                          uint32_t shard_index, bool should_read_disk_sizes) {
+  const uint32_t max_metadata_size = should_read_disk_sizes ? wire::kMaxSizeRecordSize : 0;
   std::vector<ReplicaSummary> logs;
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto reply,
-                        co_await list_page(pool, server, shard_index, logs.empty() ? 0 : logs.back().log_id));
+                        co_await list_page(pool, server, LogId(shard_index),
+                                           logs.empty() ? LogId() : logs.back().log_id, max_metadata_size));
     if (reply.message.logs().empty()) {
       co_return std::move(logs);
     }
     for (const wire::LogSummary& log : reply.message.logs()) {
-      logs.push_back({log.log_id(), log.membership_number(), wire::decode_position(log.committed()),
+      logs.push_back({LogId(log.log_id()), log.membership_number(), wire::decode_position(log.committed()),
                       wire::decode_position(log.last()), log.trust()});
       logs.back().live_bytes = log.has_live_bytes() ? std::optional(log.live_bytes()) : std::nullopt;
+      if (!log.metadata().empty()) {
+        logs.back().disk_size = wire::decode_size_record(log.metadata()).size();
+      }
       if (log.has_address_version_sum()) {
         logs.back().address_version_sum = log.address_version_sum();
       }
@@ -129,71 +135,21 @@ Task<Result<std::vector<ReplicaSummary>>> list_shard_logs(rpc::ClientPool& pool,
   }
 }
 
-Task<Result<std::vector<ReplicaSummary>>> list_logs(rpc::ClientPool& pool, wire::StorageServer server) {
-||||||| 3101ec1
-Task<Result<std::vector<ReplicaSummary>>> list_logs(rpc::ClientPool& pool, wire::StorageServer server) {
-=======
 Task<Result<std::vector<ReplicaSummary>>> list_logs(rpc::ClientPool& pool, wire::StorageServer server,
                                                     bool should_read_disk_sizes) {
->>>>>>> f59c5a9
   CO_RETURN_IF_ERROR(wire::validate_server(server));
   std::vector<ReplicaSummary> logs;
   for (uint32_t shard_index = 0; shard_index < server.shard_count(); ++shard_index) {
-<<<<<<< released
-    CO_ASSIGN_OR_RETURN(const auto shard_logs, co_await list_shard_logs(pool, server, shard_index));
+    CO_ASSIGN_OR_RETURN(const auto shard_logs,
+                        co_await list_shard_logs(pool, server, shard_index, should_read_disk_sizes));
     logs.insert(logs.end(), shard_logs.begin(), shard_logs.end());
-||||||| 3101ec1
-    rpc::Client& client = pool.get_client(wire::get_log_endpoint(server, shard_index));
-    wire::ListLogsRequest request;
-    request.mutable_witness()->set_server_id(server.server_id());
-    while (true) {
-      CO_ASSIGN_OR_RETURN(const auto reply, co_await client.call(wire::kListLogs, request, kCallTimeout));
-      const auto& page = reply.message.logs();
-      if (page.empty()) {
-        break;
-      }
-      for (const wire::LogSummary& log : page) {
-        logs.push_back({log.log_id(), log.membership_number(), wire::decode_position(log.committed()),
-                        wire::decode_position(log.last()), log.trust()});
-        logs.back().live_bytes = log.has_live_bytes() ? std::optional(log.live_bytes()) : std::nullopt;
-        if (log.has_address_version_sum()) {
-          logs.back().address_version_sum = log.address_version_sum();
-        }
-      }
-      request.set_after_log_id(logs.back().log_id);
-    }
-=======
-    rpc::Client& client = pool.get_client(wire::get_log_endpoint(server, LogId(shard_index)));
-    wire::ListLogsRequest request;
-    request.set_max_metadata_size(should_read_disk_sizes ? wire::kMaxSizeRecordSize : 0);
-    request.mutable_witness()->set_server_id(server.server_id());
-    while (true) {
-      CO_ASSIGN_OR_RETURN(const auto reply, co_await client.call(wire::kListLogs, request, kCallTimeout));
-      const auto& page = reply.message.logs();
-      if (page.empty()) {
-        break;
-      }
-      for (const wire::LogSummary& log : page) {
-        logs.push_back({LogId(log.log_id()), log.membership_number(), wire::decode_position(log.committed()),
-                        wire::decode_position(log.last()), log.trust()});
-        logs.back().live_bytes = log.has_live_bytes() ? std::optional(log.live_bytes()) : std::nullopt;
-        if (!log.metadata().empty()) {
-          logs.back().disk_size = wire::decode_size_record(log.metadata()).size();
-        }
-        if (log.has_address_version_sum()) {
-          logs.back().address_version_sum = log.address_version_sum();
-        }
-      }
-      request.set_after_log_id(logs.back().log_id);
-    }
->>>>>>> f59c5a9
   }
   std::ranges::sort(logs, {}, &ReplicaSummary::log_id);
   co_return std::move(logs);
 }
 
-Task<uint64_t> fetch_live_bytes(rpc::ClientPool& pool, wire::StorageServer server, uint64_t log_id) {
-  const auto reply = co_await list_page(pool, server, log_id, log_id - 1);
+Task<uint64_t> fetch_live_bytes(rpc::ClientPool& pool, wire::StorageServer server, LogId log_id) {
+  const auto reply = co_await list_page(pool, server, log_id, LogId(log_id - 1));
   const bool is_listed = reply && !reply->message.logs().empty() && reply->message.logs(0).log_id() == log_id;
   co_return is_listed ? reply->message.logs(0).live_bytes() : 0;
 }

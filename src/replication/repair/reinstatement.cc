@@ -21,13 +21,12 @@ bool is_untrusted(const ReplicaReply& reply) {
 
 class Reinstatement {
  public:
-  Reinstatement(rpc::ClientPool& pool, wire::LogLayout log, std::set<uint64_t> down_ids,
-                ReadEvidence read_evidence)
-      : caller_(pool, log), log_(std::move(log)), read_evidence_(std::move(read_evidence)) {
-    caller_.skip_servers(std::move(down_ids));
+  Reinstatement(rpc::ClientPool& pool, wire::LogLayout log, ReinstatementOptions options)
+      : caller_(pool, log), log_(std::move(log)), options_(std::move(options)) {
+    caller_.skip_servers(options_.down_ids);
   }
 
-  Task<Result<>> run(StoreMembership store_membership, bool should_copy) {
+  Task<Result<>> run(StoreMembership store_membership) {
     wire::Membership& membership = *log_.mutable_membership();
     const ReplicaCall probe_member = [this](const auto& server) {
       return caller_.call(server, wire::kProbe);
@@ -49,7 +48,7 @@ class Reinstatement {
       // A catch-up would drop the tail of a replica that has yet to learn of a forced recovery.
       if (!is_untrusted(reply) ||
           (has_missed_membership(reply) && caller_.find_recovered_position(reply.server)) ||
-          (!should_copy && reply.get_last_position() < get_most_advanced_position(replies))) {
+          (!options_.should_copy && reply.get_last_position() < get_most_advanced_position(replies))) {
         continue;
       }
       copied = co_await catch_up_replica(reply, replies);
@@ -129,9 +128,9 @@ class Reinstatement {
     wire::Membership old_membership = log_.membership();
     old_membership.clear_next_members();
     wire::QuorumEvidence evidence = wire::get_quorum_evidence(log_);
-    if (read_evidence_ && !has_trusted_quorum(old_membership, replies, evidence) &&
+    if (options_.read_evidence && !has_trusted_quorum(old_membership, replies, evidence) &&
         has_trusted_quorum(old_membership, replies, wire::assume_no_revert())) {
-      evidence = co_await read_evidence_(log_);
+      evidence = co_await options_.read_evidence(log_);
       replies = co_await call_members(std::move(call));
     }
     if (has_trusted_quorum(old_membership, replies, evidence)) {
@@ -154,12 +153,7 @@ class Reinstatement {
     CO_RETURN_IF_ERROR(co_await catch_up_replica(find_reply(replies, reply.server), replies));
     wire::SetMembershipRequest request;
     *request.mutable_membership() = log_.membership();
-    for (const ReplicaReply& other : replies) {
-      if (other.is_ok()) {
-        request.set_promised_epoch(
-            std::max(Epoch(request.promised_epoch()), Epoch(other.response->state().promised_epoch())));
-      }
-    }
+    request.set_promised_epoch(get_max_promised_epoch(replies));
     request.mutable_reinstatement()->set_start_id(reply.response->stamp().start_id());
     request.mutable_reinstatement()->set_ends_quarantine(is_quarantined(reply));
     *request.mutable_reinstatement()->mutable_minimum() =
@@ -174,16 +168,15 @@ class Reinstatement {
 
   ReplicaCaller caller_;
   wire::LogLayout log_;
-  const ReadEvidence read_evidence_;
+  const ReinstatementOptions options_;
 };
 
 }  // namespace
 
-Task<Result<>> reinstate_replicas(rpc::ClientPool& pool, wire::LogLayout log, std::set<uint64_t> down_ids,
-                                  StoreMembership store_membership, bool should_copy,
-                                  ReadEvidence read_evidence) {
-  Reinstatement reinstatement(pool, std::move(log), std::move(down_ids), std::move(read_evidence));
-  co_return co_await reinstatement.run(std::move(store_membership), should_copy);
+Task<Result<>> reinstate_replicas(rpc::ClientPool& pool, wire::LogLayout log,
+                                  StoreMembership store_membership, ReinstatementOptions options) {
+  Reinstatement reinstatement(pool, std::move(log), std::move(options));
+  co_return co_await reinstatement.run(std::move(store_membership));
 }
 
 }  // namespace handoff::repair

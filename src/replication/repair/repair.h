@@ -1,8 +1,8 @@
 #pragma once
 
 // The controller's procedures on the replicas of one log. They keep no state: each may be cancelled,
-// repeated, or run concurrently by a deposed controller. A LogLayout must be one that was stored in etcd.
-// `pool` must outlive the tasks.
+// repeated, or run concurrently by a deposed controller. A LogLayout must be one that was stored in the
+// catalog. `pool` must outlive the tasks.
 
 #include <functional>
 #include <vector>
@@ -44,15 +44,10 @@ Task<Result<>> remove_replica(rpc::ClientPool& pool, wire::StorageServer server,
 // lost_member_id is the absent member that `server` is to replace, or 0. A quarantined replica would prevent
 // that, so the other members then copy in its place.
 Task<Result<>> retire_replica(rpc::ClientPool& pool, wire::LogLayout log, wire::StorageServer server,
-                              uint64_t lost_member_id = 0);
+                              ServerId lost_member_id = ServerId());
 
 // Returns a membership that the members have in place of that of `log`, as after a catalog recovery.
 Task<std::optional<wire::Membership>> find_newer_membership(rpc::ClientPool& pool, wire::LogLayout log);
-
-// Removes the replica of a server that the membership of `log` does not list. The members first copy from it
-// the sectors of which they have no intact copy. Fails if the server does not answer within probe_timeout.
-Task<Result<>> retire_replica(rpc::ClientPool& pool, wire::LogLayout log, wire::StorageServer server,
-                              Duration probe_timeout);
 
 // Stores `next` only if the stored membership's number is next.number() - 1.
 using StoreMembership = std::function<Task<Result<>>(wire::Membership next)>;
@@ -83,9 +78,9 @@ struct SynchronizationReport {
   // The other members.
   std::vector<ServerId> failed_server_ids;
   // Those of failed_server_ids that vote, and lack only records that are not known to be committed.
-  std::vector<uint64_t> available_server_ids;
+  std::vector<ServerId> available_server_ids;
   // Those of failed_server_ids that did not answer in time.
-  std::vector<uint64_t> unresponsive_server_ids;
+  std::vector<ServerId> unresponsive_server_ids;
   // The replicas that had to copy from a peer.
   size_t catch_up_count = 0;
 };
@@ -115,11 +110,12 @@ Task<Result<std::vector<ReplicaSummary>>> list_logs(rpc::ClientPool& pool, wire:
 
 // The same for one shard. Precondition: `server` is valid.
 Task<Result<std::vector<ReplicaSummary>>> list_shard_logs(rpc::ClientPool& pool, wire::StorageServer server,
-                                                          uint32_t shard_index);
+                                                          uint32_t shard_index,
+                                                          bool should_read_disk_sizes = false);
 // Returns the live bytes of one replica, or 0 if they are unknown. Precondition: `server` is valid.
-Task<uint64_t> fetch_live_bytes(rpc::ClientPool& pool, wire::StorageServer server, uint64_t log_id);
+Task<uint64_t> fetch_live_bytes(rpc::ClientPool& pool, wire::StorageServer server, LogId log_id);
 
-// Fails unless each shard of `server` completes a write. A release that lacks the request passes.
+// Fails unless each shard of `server` completes a write.
 Task<Result<>> test_writes(rpc::ClientPool& pool, wire::StorageServer server);
 
 struct ComparisonReport {

@@ -43,7 +43,7 @@ Result<wire::Membership> make_joint_membership(const wire::LogLayout& log, Serve
 // Sets `membership` on a majority of `servers`.
 Task<Result<ReplicaReplies>> distribute_membership(const ReplicaCaller& caller, const ServerList& servers,
                                                    const wire::Membership& membership,
-                                                   uint64_t promised_epoch = 0) {
+                                                   Epoch promised_epoch = Epoch()) {
   return call_quorum(
       make_membership(membership.number(), servers),
       [&caller, membership, promised_epoch](const auto& server) {
@@ -90,12 +90,12 @@ Task<Result<>> prepare_learner(rpc::ClientPool& pool, wire::LogLayout log, wire:
     if (result) {
       co_return {};
     }
-    if (co_await wait_for_restart(caller, learner, created->stamp().start_id())) {
+    if (co_await wait_for_restart(caller, learner, StartId(created->stamp().start_id()))) {
       created = co_await caller.create_replica(learner, membership);
       CO_RETURN_IF_ERROR(check_response(learner, created));
       continue;
     }
-    if (const uint64_t live_bytes = co_await fetch_live_bytes(pool, learner, log.log_id());
+    if (const uint64_t live_bytes = co_await fetch_live_bytes(pool, learner, LogId(log.log_id()));
         live_bytes > copied_bytes) {
       copied_bytes = live_bytes;
       deadline = get_time() + kRestartTimeout;
@@ -111,7 +111,7 @@ Task<Result<>> prepare_learner(rpc::ClientPool& pool, wire::LogLayout log, wire:
 Task<bool> may_have_last_copy(rpc::ClientPool& pool, wire::LogLayout log, wire::StorageServer learner) {
   const ReplicaCaller caller(pool, log);
   const ReplicaReply reply{learner, co_await caller.call(learner, wire::kProbe)};
-  if (!co_await has_copied_data(pool, log.log_id(), reply)) {
+  if (!co_await has_copied_data(pool, LogId(log.log_id()), reply)) {
     co_return false;
   }
   co_return !co_await caller.probe_members(log.membership(), kGracePeriod);
@@ -139,13 +139,8 @@ Task<Result<>> salvage_from_learner(const ReplicaCaller& caller, const wire::Mem
 Task<Result<wire::LogResponse>> update_next_member(const ReplicaCaller& caller, const wire::Membership& joint,
                                                    const ReplicaReplies& old_replies,
                                                    wire::StorageServer server) {
-  Epoch promised_epoch;
-  for (const ReplicaReply& reply : old_replies) {
-    if (reply.is_ok()) {
-      promised_epoch = std::max(promised_epoch, Epoch(reply.response->state().promised_epoch()));
-    }
-  }
-  ReplicaReply reply{server, co_await caller.set_membership(server, joint, promised_epoch)};
+  ReplicaReply reply{server,
+                     co_await caller.set_membership(server, joint, get_max_promised_epoch(old_replies))};
   while (reply.is_ok() && reply.get_last_position() < get_most_advanced_position(old_replies)) {
     const Result<> result = co_await caller.catch_up_replica(server, old_replies);
     if (result) {
@@ -180,25 +175,27 @@ Task<Result<>> update_next_members(const ReplicaCaller& caller, wire::Membership
 }  // namespace
 
 Task<Result<>> retire_replica(rpc::ClientPool& pool, wire::LogLayout log, wire::StorageServer server,
-                              uint64_t lost_member_id) {
+                              ServerId lost_member_id) {
   const ReplicaCaller caller(pool, log);
   CO_ASSIGN_OR_RETURN(const wire::LogResponse probe, co_await caller.call(server, wire::kProbe));
   const wire::Membership& former = probe.state().membership();
-  const bool was_member = contains_server(former.members(), server.server_id()) ||
-                          contains_server(former.next_members(), server.server_id());
+  const bool was_member = wire::contains_server(former.members(), ServerId(server.server_id())) ||
+                          wire::contains_server(former.next_members(), ServerId(server.server_id()));
   const bool blocks_rebuild = lost_member_id != 0 && probe.status() == wire::LOG_STATUS_QUARANTINED;
   // A sector that had no intact copy when a member joined is a lost extent there.
   for (const wire::StorageServer& member : log.membership().members()) {
-    const bool should_salvage = blocks_rebuild ? member.server_id() != lost_member_id
-                                               : !contains_server(former.members(), member.server_id());
+    const bool should_salvage = blocks_rebuild
+                                    ? member.server_id() != lost_member_id
+                                    : !wire::contains_server(former.members(), ServerId(member.server_id()));
     if (was_member && should_salvage) {
       CO_RETURN_IF_ERROR(co_await caller.salvage_lost_extents(member, server, /*should_read_data=*/false));
     }
   }
-  if (!contains_server(former.members(), server.server_id()) && probe.state().last().sequence() > 0) {
+  if (!wire::contains_server(former.members(), ServerId(server.server_id())) &&
+      probe.state().last().sequence() > 0) {
     CO_RETURN_IF_ERROR(co_await salvage_from_learner(caller, log.membership(), server));
   }
-  co_return co_await remove_replica(pool, server, log.log_id(), log.membership().number(),
+  co_return co_await remove_replica(pool, server, LogId(log.log_id()), log.membership().number(),
                                     caller.find_recovered_position(server));
 }
 
@@ -250,17 +247,9 @@ Task<Result<wire::Membership>> replace_member(rpc::ClientPool& pool, wire::LogLa
       co_await call_trusted_quorum(log, log.membership(), probe_member, kGracePeriod, read_evidence));
   CO_RETURN_IF_ERROR(co_await store_membership(joint));
   *log.mutable_membership() = joint;
-<<<<<<< released
   CO_ASSIGN_OR_RETURN(wire::Membership successor,
                       co_await finish_replacement(pool, log, store_membership, read_evidence));
-  if (!contains_server(successor.members(), new_server.server_id())) {
-||||||| 3101ec1
-  CO_ASSIGN_OR_RETURN(wire::Membership successor, co_await finish_replacement(pool, log, store_membership));
-  if (!contains_server(successor.members(), new_server.server_id())) {
-=======
-  CO_ASSIGN_OR_RETURN(wire::Membership successor, co_await finish_replacement(pool, log, store_membership));
   if (!wire::contains_server(successor.members(), ServerId(new_server.server_id()))) {
->>>>>>> f59c5a9
     co_return make_error(ErrorCode::kUnavailable,
                          "replacement was rolled back: log_id={} new_server={} membership_number={}",
                          log.log_id(), new_server.name(), successor.number());
@@ -288,7 +277,7 @@ Task<Result<wire::Membership>> finish_replacement(rpc::ClientPool& pool, wire::L
   }
   CO_RETURN_IF_ERROR(distributed);
   // Only a second round decides. A rollback can erase the first adoption of a round before the second is
-  // made, so that the owner finds neither, vouches for that replica, and commits under the old membership.
+  // made, so that the owner finds neither, confirms that replica, and commits under the old membership.
   const auto set_joint = [&](const auto& server) { return caller.set_membership(server, joint); };
   CO_ASSIGN_OR_RETURN(const auto old_replies,
                       co_await call_trusted_quorum(log, make_membership(joint.number(), joint.members()),
@@ -303,34 +292,15 @@ Task<Result<wire::Membership>> finish_replacement(rpc::ClientPool& pool, wire::L
       make_membership(joint.number() + 1, updated ? joint.next_members() : joint.members());
   CO_RETURN_IF_ERROR(co_await store_membership(successor));
 
-<<<<<<< released
   // If this fails, synchronize_log sets the membership later. A revert may have made the new member a
   // learner again, so the promise is repeated.
   if (co_await distribute_membership(caller, successor.members(), successor,
-                                     updated ? get_max_promised_epoch(old_replies) : 0)) {
+                                     updated ? get_max_promised_epoch(old_replies) : Epoch())) {
     wire::LogLayout successor_log = log;
     *successor_log.mutable_membership() = successor;
-||||||| 3101ec1
-  // If this fails, synchronize_log sets the membership later.
-  if (co_await distribute_membership(caller, successor.members(), successor)) {
-=======
-  // If this fails, synchronize_log sets the membership later.
-  if (co_await distribute_membership(caller, successor.members(), successor)) {
-    wire::LogLayout successor_log = log;
-    *successor_log.mutable_membership() = successor;
->>>>>>> f59c5a9
     for (const wire::StorageServer& server : wire::list_servers(joint)) {
-<<<<<<< released
-      if (!contains_server(successor.members(), server.server_id())) {
-        co_await try_remove_replica(pool, server, successor_log);
-||||||| 3101ec1
-      if (!contains_server(successor.members(), server.server_id())) {
-        co_await try_remove_replica(pool, server, log.log_id(), successor.number());
-=======
       if (!wire::contains_server(successor.members(), ServerId(server.server_id()))) {
-        // A replica that remains is an orphan, which the controller retires later.
-        std::ignore = co_await retire_replica(pool, successor_log, server, kGracePeriod);
->>>>>>> f59c5a9
+        co_await try_remove_replica(pool, server, successor_log);
       }
     }
   }

@@ -47,24 +47,7 @@ bool has_trusted_quorum(const wire::LogLayout& log, const ReplicaReplies& replie
 Failure make_quorum_error(const wire::Membership& membership, const ReplicaReplies& replies) {
   std::string causes;
   for (const ReplicaReply& reply : replies) {
-<<<<<<< released
-    if (const Result<> result = check_response(reply.server, reply.response); !result) {
-      causes += "; " + result.error().message;
-    } else if (const auto distrust = wire::describe_distrust(reply.get_contribution())) {
-      causes += fmt::format("; {}: {}", reply.server.name(), *distrust);
-    }
-||||||| 3101ec1
-    if (const Result<> result = check_response(reply.server, reply.response); !result) {
-      causes += "; " + result.error().message;
-    } else if (reply.get_contribution() == wire::Contribution::kUnconfirmedVote) {
-      causes += fmt::format(
-          "; {}: unconfirmed since its restart, and waits for the other replicas or for 'handoff storage "
-          "declare-lost'",
-          reply.server.name());
-    }
-=======
     causes += storage_client::describe_missing_vote(reply.server, reply.response);
->>>>>>> f59c5a9
   }
   return make_error(ErrorCode::kUnavailable, "no quorum of replicas: membership_number={}{}",
                     membership.number(), causes);
@@ -78,55 +61,16 @@ Task<Result<ReplicaReplies>> call_quorum(wire::Membership membership, ReplicaCal
   for (wire::StorageServer& server : wire::list_servers(membership)) {
     replies.push_back({std::move(server), make_error(ErrorCode::kTimeout, "no response")});
   }
-<<<<<<< released
-  size_t pending_count = replies.size();
-  Condition replied;
-  TaskScope scope;
-  for (ReplicaReply& reply : replies) {
-    scope.spawn([&]() -> Task<> {
-      reply.response = co_await call(reply.server);
-      --pending_count;
-      replied.notify_all();
-    });
-  }
-  TimePoint deadline = kNoDeadline;
-  while (pending_count > 0 && co_await replied.wait_until(deadline)) {
-    if (has_reply_quorum(membership, replies, is_counted, evidence)) {
-      deadline = std::min(deadline, get_time() + grace_period);
-    }
-  }
-  scope.cancel_all();
-  if (!has_reply_quorum(membership, replies, is_counted, evidence)) {
-||||||| 3101ec1
-  size_t pending_count = replies.size();
-  Condition replied;
-  TaskScope scope;
-  for (ReplicaReply& reply : replies) {
-    scope.spawn([&]() -> Task<> {
-      reply.response = co_await call(reply.server);
-      --pending_count;
-      replied.notify_all();
-    });
-  }
-  TimePoint deadline = kNoDeadline;
-  while (pending_count > 0 && co_await replied.wait_until(deadline)) {
-    if (has_reply_quorum(membership, replies, is_counted)) {
-      deadline = std::min(deadline, get_time() + grace_period);
-    }
-  }
-  scope.cancel_all();
-  if (!has_reply_quorum(membership, replies, is_counted)) {
-=======
   const auto call_server = [&](const wire::StorageServer& server) -> Task<> {
     const size_t index = &find_reply(replies, server) - replies.data();
     replies[index].response = co_await call(server);
   };
   co_await storage_client::call_until_decided(
       membership, call_server, [&](const auto& /*pending_server_ids*/) {
-        return has_reply_quorum(membership, replies, is_counted) ? std::optional(grace_period) : std::nullopt;
+        return has_reply_quorum(membership, replies, is_counted, evidence) ? std::optional(grace_period)
+                                                                           : std::nullopt;
       });
-  if (!has_reply_quorum(membership, replies, is_counted)) {
->>>>>>> f59c5a9
+  if (!has_reply_quorum(membership, replies, is_counted, evidence)) {
     co_return make_quorum_error(membership, replies);
   }
   co_return std::move(replies);
@@ -300,11 +244,6 @@ Task<Result<>> ReplicaCaller::catch_up_replica(wire::StorageServer server, Repli
     if (sources[index].get_last_position() < target) {
       continue;
     }
-<<<<<<< released
-    const auto response = co_await copy_from_source(server, source.server, target);
-||||||| 3101ec1
-    const auto response = co_await copy_from_source(server, source.server);
-=======
     wire::CatchUpRequest request;
     *request.mutable_source() = sources[index].server;
     request.set_urgency(urgency);
@@ -312,25 +251,17 @@ Task<Result<>> ReplicaCaller::catch_up_replica(wire::StorageServer server, Repli
         sources.size() > 1 && next.server_id() != server.server_id()) {
       *request.mutable_second_source() = next;
     }
-    const auto response = co_await wait_for_transfer(server, std::move(request));
->>>>>>> f59c5a9
+    const auto response = co_await wait_for_transfer(server, std::move(request), target);
     if (const Result<> result = check_response(server, response); !result) {
       cause = result.error().message;
     } else if (wire::decode_position(response->state().last()) >= target) {
       co_return {};
     }
   }
-  // Version 0.1 reports a lost extent with this text, and with no error code of its own.
-  if (cause.find("unknown extent kind") != std::string::npos) {
-    cause +=
-        fmt::format("; the source has lost sectors, which version 0.1 cannot copy: upgrade {} and try again",
-                    server.name());
-  }
   co_return make_error(ErrorCode::kUnavailable, "catch-up failed: log_id={} server={} position=({}, {}): {}",
                        log_id_, server.name(), target.epoch, target.sequence, cause);
 }
 
-<<<<<<< released
 Task<Result<std::vector<wire::VersionedRange>>> ReplicaCaller::salvage_lost_extents(
     wire::StorageServer member, wire::StorageServer source, bool should_read_data) const {
   std::vector<wire::VersionedRange> skipped_ranges;
@@ -338,31 +269,16 @@ Task<Result<std::vector<wire::VersionedRange>>> ReplicaCaller::salvage_lost_exte
   *request.mutable_source() = std::move(source);
   while (request.offset() < kMaxDiskSize) {
     request.set_length(should_read_data ? kMaxDiskSize - request.offset() : 0);
-    const auto response = co_await call(member, wire::kSalvage, request, kSalvageTimeout);
-    if (!response && response.error().code == ErrorCode::kProtocolError) {
-      break;
-    }
-    CO_RETURN_IF_ERROR(response);
-    CO_RETURN_IF_ERROR(advance_offset(request, *response));
-    std::ranges::copy(response->skipped_ranges(), std::back_inserter(skipped_ranges));
+    CO_ASSIGN_OR_RETURN(const auto response, co_await call(member, wire::kSalvage, request, kSalvageTimeout));
+    CO_RETURN_IF_ERROR(advance_offset(request, response));
+    std::ranges::copy(response.skipped_ranges(), std::back_inserter(skipped_ranges));
   }
   co_return std::move(skipped_ranges);
 }
 
-Task<Result<wire::LogResponse>> ReplicaCaller::copy_from_source(wire::StorageServer server,
-                                                                wire::StorageServer source,
-                                                                wire::Position target) const {
-  wire::CatchUpRequest request;
-  *request.mutable_source() = std::move(source);
-||||||| 3101ec1
-Task<Result<wire::LogResponse>> ReplicaCaller::copy_from_source(wire::StorageServer server,
-                                                                wire::StorageServer source) const {
-  wire::CatchUpRequest request;
-  *request.mutable_source() = std::move(source);
-=======
 Task<Result<wire::LogResponse>> ReplicaCaller::wait_for_transfer(wire::StorageServer server,
-                                                                 wire::CatchUpRequest request) const {
->>>>>>> f59c5a9
+                                                                 wire::CatchUpRequest request,
+                                                                 wire::Position target) const {
   while (true) {
     auto response = co_await call(server, wire::kCatchUp, request);
     if (response) {

@@ -105,7 +105,7 @@ class ReplicaCaller {
         recovered_positions_(log.recovered_positions()) {}
 
   // Calls to these servers fail at once, instead of after a timeout.
-  void skip_servers(std::set<uint64_t> server_ids) { skipped_ids_ = std::move(server_ids); }
+  void skip_servers(std::set<ServerId> server_ids) { skipped_ids_ = std::move(server_ids); }
   // See LogLayout.recovered_positions.
   std::optional<wire::Position> find_recovered_position(const wire::StorageServer& server) const;
 
@@ -113,7 +113,7 @@ class ReplicaCaller {
   Task<Result<Response>> call(wire::StorageServer server, const rpc::Method<Request, Response>& method,
                               Request request = {}, Duration timeout = kCallTimeout) const {
     CO_RETURN_IF_ERROR(wire::validate_server(server));
-    if (skipped_ids_.contains(server.server_id())) {
+    if (skipped_ids_.contains(ServerId(server.server_id()))) {
       co_return make_error(ErrorCode::kUnavailable, "the server is down");
     }
     request.mutable_witness()->set_server_id(server.server_id());
@@ -131,46 +131,28 @@ class ReplicaCaller {
                                                  bool is_new_log = false) const;
   Task<Result<wire::LogResponse>> set_membership(const wire::StorageServer& server,
                                                  const wire::Membership& membership,
-<<<<<<< released
-                                                 uint64_t promised_epoch = 0) const;
+                                                 Epoch promised_epoch = Epoch()) const;
   // Makes `server` reach the most advanced position in `sources`. A learner's transfer must also end, because
   // it includes the verification.
-  Task<Result<>> catch_up_replica(wire::StorageServer server, ReplicaReplies sources) const;
+  Task<Result<>> catch_up_replica(wire::StorageServer server, ReplicaReplies sources,
+                                  wire::CatchUpUrgency urgency = wire::CATCH_UP_URGENCY_NONE) const;
   // Makes `member` copy the sectors that it has lost from `source`. Without should_read_data, it finds only
-  // the lost extents of its index. It succeeds for a release that lacks the request. Returns the versions
+  // the lost extents of its index. Returns the versions
   // that `source` has, but that may be other writes.
   Task<Result<std::vector<wire::VersionedRange>>> salvage_lost_extents(wire::StorageServer member,
                                                                        wire::StorageServer source,
                                                                        bool should_read_data) const;
-||||||| 3101ec1
-                                                 uint64_t promised_epoch = 0) const;
-  // Makes `server` reach the most advanced position in `sources`. Waits as long as the transfer runs.
-  Task<Result<>> catch_up_replica(wire::StorageServer server, ReplicaReplies sources) const;
-=======
-                                                 Epoch promised_epoch = Epoch()) const;
-  // Makes `server` reach the most advanced position in `sources`. Waits as long as the transfer runs.
-  Task<Result<>> catch_up_replica(wire::StorageServer server, ReplicaReplies sources,
-                                  wire::CatchUpUrgency urgency = wire::CATCH_UP_URGENCY_NONE) const;
->>>>>>> f59c5a9
 
  private:
-<<<<<<< released
-  Task<Result<wire::LogResponse>> copy_from_source(wire::StorageServer server, wire::StorageServer source,
-                                                   wire::Position target) const;
-||||||| 3101ec1
-  Task<Result<wire::LogResponse>> copy_from_source(wire::StorageServer server,
-                                                   wire::StorageServer source) const;
-=======
-  Task<Result<wire::LogResponse>> wait_for_transfer(wire::StorageServer server,
-                                                    wire::CatchUpRequest request) const;
->>>>>>> f59c5a9
+  Task<Result<wire::LogResponse>> wait_for_transfer(wire::StorageServer server, wire::CatchUpRequest request,
+                                                    wire::Position target) const;
 
   rpc::ClientPool& pool_;
   LogId log_id_;
   std::string label_;
   google::protobuf::Map<uint64_t, uint64_t> generations_;
   google::protobuf::Map<uint64_t, wire::LogPosition> recovered_positions_;
-  std::set<uint64_t> skipped_ids_;
+  std::set<ServerId> skipped_ids_;
 };
 
 }  // namespace handoff::repair

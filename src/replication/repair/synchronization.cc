@@ -22,8 +22,8 @@ Task<Result<bool>> synchronize_replica(const ReplicaCaller& caller, const wire::
   if ((reply.is_ok() || reply.has_status(wire::LOG_STATUS_UNKNOWN_LOG)) &&
       (needs_promise ||
        reply.response->state().membership().SerializeAsString() != membership.SerializeAsString())) {
-    reply.response = co_await caller.set_membership(reply.server, membership,
-                                                    needs_promise ? get_max_promised_epoch(replies) : 0);
+    reply.response = co_await caller.set_membership(
+        reply.server, membership, needs_promise ? get_max_promised_epoch(replies) : Epoch());
   }
   const wire::Position target = get_most_advanced_position(replies);
   if (reply.is_ok() && reply.get_last_position() < target) {
@@ -83,10 +83,10 @@ Task<Result<SynchronizationReport>> synchronize_log(rpc::ClientPool& pool, wire:
       log_debug("replica was not synchronized: log_id={} error={}", log.log_id(), has_copied.error().message);
       report.failed_server_ids.push_back(ServerId(reply.server.server_id()));
       if (!reply.response && reply.response.error().code == ErrorCode::kTimeout) {
-        report.unresponsive_server_ids.push_back(reply.server.server_id());
+        report.unresponsive_server_ids.emplace_back(reply.server.server_id());
       } else if (reply.get_contribution() >= wire::Contribution::kVirtualVote &&
                  reply.get_last_position() >= committed) {
-        report.available_server_ids.push_back(reply.server.server_id());
+        report.available_server_ids.emplace_back(reply.server.server_id());
       }
     }
   }
