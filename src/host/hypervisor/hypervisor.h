@@ -147,23 +147,16 @@ class VirtualMachine {
   // On a source, kTimeout means that the hypervisor does not answer. The VM then resumes once it does.
   virtual Task<Result<>> resume() = 0;
 
-<<<<<<< released
   // Fails unless this host passes the packets of each of the guest's network devices. kUnavailable means that
   // the cause is expected to end by itself. It does not wait.
   virtual Result<> check_network() const { return {}; }
   // Of the process that sends the guest's disk requests. See Stream::get_peer_process_id.
   virtual int get_process_id() const { return 0; }
 
-  // Of an incoming VM: the stream that receives guest memory, or null if the driver sends none.
-  virtual std::shared_ptr<Stream> get_memory_stream() const { return nullptr; }
-||||||| 3101ec1
-  // Of an incoming VM: the stream that receives guest memory, or null if the driver sends none.
-  virtual std::shared_ptr<Stream> get_memory_stream() const { return nullptr; }
-=======
   // Of a source: the most memory channels that it can use, or 0 if it sends no memory.
   virtual uint32_t get_memory_channel_count() const { return 0; }
   // Of an incoming VM: prepares it for at most max_channel_count channels. 0 comes from a source that sends
-  // no memory, and from version 0.1, which uses one channel.
+  // no memory, and from version 0.2.0, which uses one channel.
   virtual Task<Result<MemoryListener>> listen_for_memory(uint32_t /*max_channel_count*/) {
     co_return MemoryListener();
   }
@@ -171,7 +164,6 @@ class VirtualMachine {
   virtual wire::MemoryUsage get_memory_usage() const { return {}; }
   // Of a source, from precopy_memory until resume.
   virtual wire::MemoryProgress get_memory_progress() const { return {}; }
->>>>>>> f59c5a9
   // Of a copy that has resumed as a destination: returns how much later its guest served the network again,
   // or 0 if that is unknown. It returns within 2 s of the resume.
   virtual Task<Duration> wait_for_response_delay() { co_return Duration(); }
@@ -194,11 +186,8 @@ class VirtualMachine {
   // get_console_start_offset(), whichever is higher.
   virtual Task<Result<std::string>> read_console(uint64_t offset) = 0;
   virtual uint64_t get_console_start_offset() const { return 0; }
-<<<<<<< released
   // See ReadConsoleResponse.
   virtual uint64_t get_console_id() const { return 0; }
-||||||| 3101ec1
-=======
   // Replaces VmConfig::disks.
   virtual Result<> set_disks(const std::vector<DiskAttachment>& /*disks*/) { return {}; }
   virtual Task<Result<wire::ChangeDomainResponse>> change_domain(wire::ChangeDomainRequest /*request*/) {
@@ -208,19 +197,14 @@ class VirtualMachine {
   virtual void set_end_cause(EndCause /*cause*/) {}
   // Precedes detach, while the disks are still served.
   virtual Task<> prepare_detach() { co_return; }
->>>>>>> f59c5a9
   // Lets the guest outlive this process, and returns the argument for Hypervisor::adopt_vm.
   // Fails if the driver's guests cannot do that.
   virtual Result<std::string> detach() = 0;
-<<<<<<< released
   // An upper bound of the size of detach()'s result, or nullopt if detach() fails for this driver.
   virtual std::optional<uint64_t> get_max_detached_state_size() const { return std::nullopt; }
-||||||| 3101ec1
-=======
   // Of the source of a completed handoff. If it returns a task, this object must exist until that has ended,
   // and calls no function of its VmConfig any more.
   virtual std::optional<Task<>> delay_destruction() { return std::nullopt; }
->>>>>>> f59c5a9
 };
 
 // A driver. Each shard of a host has its own instance, which outlives its VMs.

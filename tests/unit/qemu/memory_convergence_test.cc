@@ -73,14 +73,21 @@ TEST_F(MemoryConvergenceTest, ShrinkingPassesMayTakeLongerThanTheTimeout) {
 }
 
 TEST_F(MemoryConvergenceTest, RefusesAPassThatStopsAdvancing) {
-  progress_.remaining_bytes = kGiB;
+  sample_.remaining_bytes = kGiB;
   for (int sample_index = 0; sample_index < 600; ++sample_index) {
-    progress_.copied_bytes += sample_index % 100 == 0 ? kBlockSize : 0;
-    ASSERT_OK(convergence_.record_progress(progress_, now_ += 100ms));
+    sample_.copied_bytes += sample_index % 100 == 0 ? kBlockSize : 0;
+    ASSERT_OK(convergence_.record_sample(sample_, now_ += 100ms));
   }
-  const Result<> result = convergence_.record_progress(progress_, now_ += 100ms);
+  const Result<> result = convergence_.record_sample(sample_, now_ += 100ms);
   ASSERT_TRUE(sim::check_error(result, ErrorCode::kLimitExceeded));
   EXPECT_THAT(result.error().message, testing::HasSubstr("no progress for 10s: copied=24KiB"));
+}
+
+TEST_F(MemoryConvergenceTest, AHeldLinkIsNotAStalledCopy) {
+  for (int sample_index = 0; sample_index < 600; ++sample_index) {
+    link_->statistics.held_duration += 100ms;
+    ASSERT_OK(convergence_.record_sample(sample_, now_ += 100ms));
+  }
 }
 
 TEST_F(MemoryConvergenceTest, RefusesOnlyOnceTheThrottleHasStoppedRising) {

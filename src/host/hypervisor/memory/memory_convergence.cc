@@ -21,11 +21,8 @@ constexpr Duration kThrottleTimeSlice = 10ms;
 // The upper one stops a vCPU for 90 ms.
 constexpr uint64_t kLowestThrottlePercentage = 20;
 constexpr uint64_t kHighestThrottlePercentage = 90;
-<<<<<<< released
 // A longer interval is a freeze of QEMU, which has its own timeout.
 constexpr Duration kMaxSampleInterval = 200ms;
-||||||| 3101ec1
-=======
 // A shorter overload may be a burst of the guest, or of other traffic.
 constexpr Duration kOverloadTimeout = 3s;
 // A limited link sends nothing in most sampling intervals.
@@ -39,7 +36,6 @@ Duration to_duration(double seconds) {
   return std::chrono::duration_cast<Duration>(
       std::chrono::duration<double>(std::min(seconds, to_seconds(kHighestDowntimeLimit))));
 }
->>>>>>> f59c5a9
 
 }  // namespace
 
@@ -59,18 +55,6 @@ MemoryConvergence::MemoryConvergence(const PrecopyOptions& options, uint64_t tot
                                kLowestThrottlePercentage, kHighestThrottlePercentage)),
       converge_timeout_(options.converge_timeout),
       downtime_limit_(std::min(kInitialDowntimeLimit, max_downtime_limit_)),
-<<<<<<< released
-      converge_timeout_(converge_timeout),
-      max_bytes_per_second_(max_bytes_per_second),
-      pass_start_time_(start_time),
-      last_improvement_time_(start_time),
-      last_sample_time_(start_time) {}
-||||||| 3101ec1
-      converge_timeout_(converge_timeout),
-      max_bytes_per_second_(max_bytes_per_second),
-      pass_start_time_(start_time),
-      last_improvement_time_(start_time) {}
-=======
       latest_{{.sync_count = 1}, link_->get_statistics(), start_time},
       pass_start_(latest_),
       last_improvement_(latest_),
@@ -87,7 +71,6 @@ void MemoryConvergence::update_switchover_offset(uint64_t remaining_bytes, uint6
   const uint64_t margin = std::max(remaining_bytes / kSwitchoverMarginDivisor, min_margin);
   link_->set_switchover_offset(latest_.link.sent_bytes + remaining_bytes - std::min(remaining_bytes, margin));
 }
->>>>>>> f59c5a9
 
 Duration MemoryConvergence::get_downtime_limit() const {
   return to_duration(to_seconds(downtime_limit_) * rate_correction_);
@@ -106,38 +89,30 @@ Result<> MemoryConvergence::record_sample(const MemorySample& sample, TimePoint 
                              std::max<uint64_t>(sample.sync_count - previous.sample.sync_count, 1));
   }
   update_progress(previous);
+  RETURN_IF_ERROR(check_copy_advances(previous));
   if (has_pass_ended) {
     update_switchover_offset(sample.remaining_bytes, kMinSwitchoverMargin);
     return finish_pass();
   }
-  // A link without progress fails by its own timeout, which is not a refusal.
+  // Without progress, the sample gives no rate of the link.
   const bool has_progress = sample.copied_bytes > previous.sample.copied_bytes;
   return is_first_pass && has_progress ? check_first_pass() : Result<>();
 }
 
-<<<<<<< released
-Result<> MemoryConvergence::check_copy_advances(const MemoryProgress& progress, TimePoint now) {
-  const Duration interval = std::min(now - std::exchange(last_sample_time_, now), kMaxSampleInterval);
-  const bool has_advanced = std::exchange(last_copied_bytes_, progress.copied_bytes) != progress.copied_bytes;
+Result<> MemoryConvergence::check_copy_advances(const Observation& previous) {
+  const bool has_advanced = latest_.sample.copied_bytes != previous.sample.copied_bytes ||
+                            latest_.link.sent_bytes != previous.link.sent_bytes;
+  const Duration interval = std::clamp<Duration>(get_active_duration(previous), 0s, kMaxSampleInterval);
   stall_duration_ = has_advanced ? 0s : stall_duration_ + interval;
   if (stall_duration_ < converge_timeout_) {
     return {};
   }
   return make_error(ErrorCode::kLimitExceeded,
                     "the memory copy made no progress for {}: copied={} remaining={}",
-                    format_duration(converge_timeout_), format_size(progress.copied_bytes),
-                    format_size(progress.remaining_bytes));
+                    format_duration(converge_timeout_), format_size(latest_.sample.copied_bytes),
+                    format_size(latest_.sample.remaining_bytes));
 }
 
-Result<> MemoryConvergence::record_progress(const MemoryProgress& progress, TimePoint now) {
-  RETURN_IF_ERROR(check_copy_advances(progress, now));
-  if (progress.sync_count <= pass_start_.sync_count ||
-      progress.copied_bytes < pass_start_.copied_bytes + pass_start_.remaining_bytes) {
-||||||| 3101ec1
-Result<> MemoryConvergence::record_progress(const MemoryProgress& progress, TimePoint now) {
-  if (progress.sync_count <= pass_start_.sync_count ||
-      progress.copied_bytes < pass_start_.copied_bytes + pass_start_.remaining_bytes) {
-=======
 double MemoryConvergence::get_link_rate(const Observation& start) const {
   return static_cast<double>(latest_.sample.copied_bytes - start.sample.copied_bytes + 1) /
          to_seconds(std::max<Duration>(latest_.link.send_duration - start.link.send_duration, 1us));
@@ -180,7 +155,6 @@ Result<> MemoryConvergence::check_first_pass() {
   if (lowest_dirty_rate <= link_rate || may_fit_final_pass) {
     overload_start_.reset();
     link_->set_priority(MemoryPriority::kNormal);
->>>>>>> f59c5a9
     return {};
   }
   link_->set_priority(MemoryPriority::kBusyGuest);

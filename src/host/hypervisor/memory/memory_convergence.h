@@ -37,45 +37,28 @@ class MemoryConvergence {
                     TimePoint start_time);
 
   // Expects a sample about every 100 ms, and sets the link's priority. Returns kLimitExceeded, with the
-  // metrics and the remedies, if the copy cannot end.
+  // metrics and the remedies, if the copy cannot end, or if it has made no progress for converge_timeout.
   Result<> record_sample(const MemorySample& sample, TimePoint now);
 
   // The hypervisor may stop the guest once the remainder takes this long at its average rate of the last 100
   // ms.
   Duration get_downtime_limit() const;
-<<<<<<< released
-  uint64_t get_max_throttle_percentage() const;
-  // Returns kLimitExceeded if, for converge_timeout, no pass was smaller and the throttle did not rise, or
-  // nothing was copied.
-  Result<> record_progress(const MemoryProgress& progress, TimePoint now);
-||||||| 3101ec1
-  uint64_t get_max_throttle_percentage() const;
-  // Returns kLimitExceeded if, for converge_timeout, no pass was smaller and the throttle did not rise.
-  Result<> record_progress(const MemoryProgress& progress, TimePoint now);
-=======
   uint64_t get_throttle_percentage() const { return throttle_percentage_; }
   const wire::MemoryProgress& get_progress() const { return progress_; }
->>>>>>> f59c5a9
 
  private:
-<<<<<<< released
-  Result<> check_copy_advances(const MemoryProgress& progress, TimePoint now);
-  void update_downtime_limit(const MemoryProgress& previous, double pass_bytes, Duration elapsed);
-||||||| 3101ec1
-  void update_downtime_limit(const MemoryProgress& previous, double pass_bytes, Duration elapsed);
-=======
   struct Observation {
     MemorySample sample;
     MemoryLinkStatistics link;
     TimePoint time;
   };
->>>>>>> f59c5a9
 
   // Returns the rate at which the link has carried the copy since `start`, while it had bytes to carry.
   double get_link_rate(const Observation& start) const;
   // Excludes the time for which the link was held.
   Duration get_active_duration(const Observation& start) const;
   void update_progress(const Observation& previous);
+  Result<> check_copy_advances(const Observation& previous);
   Result<> check_first_pass();
   Result<> finish_pass();
   void update_switchover_offset(uint64_t remaining_bytes, uint64_t min_margin);
@@ -100,16 +83,8 @@ class MemoryConvergence {
   std::optional<Observation> overload_start_;
   double pass_bytes_;
   double smallest_pass_bytes_ = std::numeric_limits<double>::infinity();
-<<<<<<< released
-  TimePoint last_improvement_time_;
-  TimePoint last_sample_time_;
-  uint64_t last_copied_bytes_ = 0;
-  // For how long the samples have shown last_copied_bytes_.
+  // For how long the samples have shown no progress while the link was not held.
   Duration stall_duration_{};
-||||||| 3101ec1
-  TimePoint last_improvement_time_;
-=======
->>>>>>> f59c5a9
 };
 
 }  // namespace handoff::hypervisor
