@@ -59,6 +59,7 @@ Task<Result<wire::HostReportResponse>> handle_host_report(LeadershipTerm& term, 
   take_catalog_witness(term, status);
   term.storage_registry.record_witnesses(status.witnesses());
   term.migrations.cancel_ended_migrations(status);
+  term.vm_history.record_io_waits(status);
   CO_ASSIGN_OR_RETURN(auto response, co_await term.host_registry.handle_report(std::move(status)));
   if (term.catalog.is_outdated()) {
     response.clear_confirmed_group_ids();
@@ -152,14 +153,7 @@ Controller::Controller(Runtime& runtime, MetadataStore& store, ControllerOptions
         CO_ASSIGN_OR_RETURN(
             auto response,
             co_await run_in_term([status = std::move(call.message)](LeadershipTerm& term) mutable {
-<<<<<<< released
               return handle_host_report(term, std::move(status));
-||||||| 3101ec1
-              return term.host_registry.handle_report(std::move(status));
-=======
-              term.vm_history.record_io_waits(status);
-              return term.host_registry.handle_report(std::move(status));
->>>>>>> f59c5a9
             }));
         if (!election_->is_lease_valid()) {
           response.clear_run_lease_ns();
@@ -199,13 +193,6 @@ Controller::Controller(Runtime& runtime, MetadataStore& store, ControllerOptions
         response.set_max_run_lease_ns(std::max(options_.node_timeout, options_.host_restart_timeout).count());
         co_return StorageReply{std::move(response)};
       });
-  server_.register_handler(wire::kReportWitnesses, [this](rpc::Call<wire::WitnessList> call) {
-    return run_in_term(
-        [list = std::move(call.message)](LeadershipTerm& term) -> Task<Result<rpc::Reply<wire::Empty>>> {
-          term.storage_registry.add_host_witnesses(list);
-          co_return rpc::Reply<wire::Empty>{};
-        });
-  });
 }
 
 void Controller::start(std::string advertised_address) {

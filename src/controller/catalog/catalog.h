@@ -90,7 +90,7 @@ class Catalog {
     });
   }
   // The servers that an operator has declared lost while no record could store that. It outlasts a term.
-  std::set<uint64_t>& get_declared_server_ids() { return declared_server_ids_; }
+  std::set<ServerId>& get_declared_server_ids() { return declared_server_ids_; }
 
  private:
   enum class OpenOutcome { kRecordsAreCurrent, kRecordsWereReplaced };
@@ -106,7 +106,7 @@ class Catalog {
   Task<Error> commit_transactions();
   Task<Result<>> commit_transaction();
   Task<Result<>> commit_to_cache(std::vector<Mutation> mutations);
-  Task<Result<>> reserve_epoch(uint64_t epoch);
+  Task<Result<>> reserve_epoch(Epoch epoch);
   void set_status(Result<> status);
 
   Runtime& runtime_;
@@ -138,7 +138,7 @@ class Catalog {
   bool is_damaged_ = false;
   bool prefers_cache_ = false;
   int recovery_count_ = 0;
-  std::set<uint64_t> declared_server_ids_;
+  std::set<ServerId> declared_server_ids_;
   // Notified when an attempt to open the log may newly succeed.
   Condition location_changed_;
 };

@@ -12,7 +12,7 @@ class LogHolder {
  public:
   struct Callbacks {
     // Stores in etcd that `epoch` is used. It fails for a deposed leader, which must not fence its successor.
-    std::function<Task<Result<>>(uint64_t epoch)> reserve_epoch;
+    std::function<Task<Result<>>(Epoch epoch)> reserve_epoch;
     // Receives the cause while appends cannot commit.
     std::function<void(const Error&)> on_outage;
     // Receives the metadata value of each replica that answers an acquisition, even without a quorum.
@@ -22,7 +22,7 @@ class LogHolder {
   // What an acquisition knows from outside the log.
   struct Evidence {
     // No leader has used a higher epoch.
-    uint64_t max_epoch = 0;
+    Epoch max_epoch;
     // The log has had this record.
     wire::Position known_end;
     // No later record has had an effect, so the votes of rebooted members count if one of them has known_end.
@@ -35,7 +35,7 @@ class LogHolder {
   // With the newest known membership and addresses.
   wire::LogLayout get_layout();
   void update_layout(const wire::LogLayout& layout) { replicas_.update_layout(layout); }
-  uint64_t get_epoch() const { return replicas_.get_epoch(); }
+  Epoch get_epoch() const { return replicas_.get_epoch(); }
   // Of the last record that this holder has committed.
   wire::Position get_position() const { return replicas_.get_read_floor(); }
 
@@ -53,7 +53,7 @@ class LogHolder {
   Task<Result<>> check_quorum();
 
  private:
-  using Starts = std::vector<std::pair<std::shared_ptr<replication::Replica>, uint64_t>>;
+  using Starts = std::vector<std::pair<std::shared_ptr<replication::Replica>, StartId>>;
 
   Starts list_starts() const;
   static void vouch_for_starts(const Starts& starts);

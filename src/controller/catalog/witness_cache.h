@@ -16,16 +16,16 @@ class WitnessCache {
 
   Task<Result<>> load_witnesses(MetadataStore& store);
   // Merges the stored witnesses of the server into `witnesses`.
-  void copy_witnesses(uint64_t server_id, wire::Witnesses& witnesses) const;
+  void copy_witnesses(ServerId server_id, wire::Witnesses& witnesses) const;
   // Merges `witnesses` into the stored ones, and writes those in the background if they have changed.
-  void store_witnesses(uint64_t server_id, const wire::Witnesses& witnesses);
+  void store_witnesses(ServerId server_id, const wire::Witnesses& witnesses);
 
  private:
   Task<> write_changed_witnesses();
 
   LeaderElection& election_;
-  std::map<uint64_t, wire::WitnessList> witnesses_;
-  std::set<uint64_t> changed_server_ids_;
+  std::map<ServerId, wire::WitnessList> witnesses_;
+  std::set<ServerId> changed_server_ids_;
   TaskScope writer_;
 };
 

@@ -79,7 +79,7 @@ class HostClient {
     }
   }
   // Succeeds once the host will begin no earlier request for `group`. See FenceGroupRequest.
-  Task<Result<>> fence_group(Group& group, std::string host_name, uint64_t min_epoch);
+  Task<Result<>> fence_group(Group& group, std::string host_name, Epoch min_epoch);
 
   // Returns a status that the host started after this call, so it reflects every command answered earlier.
   // If the host is cordoned, no earlier command can add a group to it afterwards.

@@ -69,17 +69,11 @@ Task<> WorkQueue<Id>::process_item(Id id, Item& item) {
     co_await wait_for_admission(id, item);
     item.is_requested = false;
     const Result<> result = co_await handler_(id);
-<<<<<<< released
-    slot.reset();
-    if (std::exchange(item.is_deferred, false) && !item.is_requested) {
-      co_await item.requested.wait();
-    }
-||||||| 3101ec1
-    slot.reset();
-=======
     --running_count_;
     admit_items();
->>>>>>> f59c5a9
+    if (std::exchange(item.is_deferred, false) && !item.is_requested) {
+      co_await item.changed.wait();
+    }
     if (result) {
       continue;
     }

@@ -35,23 +35,13 @@ class WorkQueue {
   // Also ends the backoff of `id`.
   void enqueue(Id id);
   void retry_all();
-<<<<<<< released
   // For the handler of `id`: after its successful return, the ID keeps its backoff and waits for enqueue.
-  void defer_item(uint64_t id) { items_.at(id).is_deferred = true; }
-||||||| 3101ec1
-=======
+  void defer_item(Id id) { items_.at(id).is_deferred = true; }
   // Evaluates the rank of `id` again, if it is waiting to run.
   void update_rank(Id id);
->>>>>>> f59c5a9
 
-<<<<<<< released
-  bool contains(uint64_t id) const { return items_.contains(id); }
-  auto list_ids() const { return std::views::keys(items_); }
-||||||| 3101ec1
-  bool contains(uint64_t id) const { return items_.contains(id); }
-=======
   bool contains(Id id) const { return items_.contains(id); }
->>>>>>> f59c5a9
+  auto list_ids() const { return std::views::keys(items_); }
   size_t size() const { return items_.size(); }
 
  private:
@@ -60,16 +50,10 @@ class WorkQueue {
 
   struct Item {
     bool is_requested = true;
-<<<<<<< released
     bool is_deferred = false;
-    Condition requested;
-||||||| 3101ec1
-    Condition requested;
-=======
     // Present while the item waits to run.
     std::optional<typename WaitList::iterator> position;
     Condition changed;
->>>>>>> f59c5a9
   };
 
   Task<> process_item(Id id, Item& item);

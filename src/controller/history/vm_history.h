@@ -8,7 +8,7 @@ namespace handoff::controller {
 // Records what each VM has experienced: its states, its migrations and its I/O waits.
 class VmHistory {
  public:
-  VmHistory(const TermContext& context, MetadataStore& store);
+  explicit VmHistory(const TermContext& context);
   ~VmHistory();
   VmHistory(const VmHistory&) = delete;
   VmHistory& operator=(const VmHistory&) = delete;

@@ -55,27 +55,13 @@ bool CapacityReservations::pack_claims(const HostMap& hosts, std::vector<Claims>
   for (Claims& claims : claims_by_priority) {
     std::ranges::sort(claims, std::greater(), get_packing_rank);
     for (const Claim& claim : claims) {
-<<<<<<< released
-      const auto best_fit = std::find_if(open_hosts.lower_bound(get_memory_bytes(claim)), open_hosts.end(),
-                                         [&](const auto& entry) {
-                                           return claim.policy->accepts_host(*entry.second) &&
-                                                  check_destination(*entry.second, claim.group->demand) &&
-                                                  check_compatibility(*entry.second, claim.group->demand);
-                                         });
-||||||| 3101ec1
-      const auto best_fit = std::find_if(open_hosts.lower_bound(get_memory_bytes(claim)), open_hosts.end(),
-                                         [&](const auto& entry) {
-                                           return claim.policy->accepts_host(*entry.second) &&
-                                                  check_destination(*entry.second, claim.group->demand);
-                                         });
-=======
       const auto best_fit = std::find_if(
           open_hosts.lower_bound(get_memory_bytes(claim)), open_hosts.end(), [&](const auto& entry) {
             return claim.policy->accepts_host(*entry.second) &&
                    check_destination(*entry.second, claim.group->demand) &&
+                   check_compatibility(*entry.second, claim.group->demand) &&
                    !has_conflicting_reservation(*entry.second, claim.group->demand);
           });
->>>>>>> f59c5a9
       if (best_fit == open_hosts.end()) {
         is_complete = false;
         continue;

@@ -262,12 +262,6 @@ void add_balancing_moves(const Inventory& inventory, ServerSelector& selector, P
 
 }  // namespace
 
-bool is_shard_online(const StorageServer& server, uint64_t log_id) {
-  return server.is_up() &&
-         std::ranges::count(server.record.status().offline_shards(), server.get_shard_index(log_id),
-                            &wire::OfflineShard::shard_index) == 0;
-}
-
 Result<std::vector<ServerId>> select_replica_set(const Inventory& inventory, Runtime& runtime) {
   const ServerSelector selector(inventory, runtime, Purpose::kNewLog);
   const FailureDomains& domains = selector.get_domains();

@@ -19,30 +19,19 @@ struct ReplicaMove {
   ServerId destination_server_id;
 };
 
-<<<<<<< released
 // What the unfinished attempts to move a replica of one log have left.
 struct MoveHistory {
   // They are the last choice.
-  std::set<uint64_t> failed_server_ids;
+  std::set<ServerId> failed_server_ids;
   // The part of the log that a learner already has, by server ID.
-  std::map<uint64_t, uint64_t> copied_bytes;
+  std::map<ServerId, uint64_t> copied_bytes;
   // The part of the destination's learner_bytes that a running move of this log has reserved.
   uint64_t reserved_bytes = 0;
 };
 
-// Whether the server is up, and its shard for log_id is not offline.
-bool is_shard_online(const StorageServer& server, uint64_t log_id);
-
-// Returns kReplicaCount server IDs. It includes one server that is down only if there is no alternative.
-Result<std::vector<uint64_t>> select_replica_set(const Inventory& inventory, Runtime& runtime);
-||||||| 3101ec1
-// Returns kReplicaCount server IDs. It includes one server that is down only if there is no alternative.
-Result<std::vector<uint64_t>> select_replica_set(const Inventory& inventory, Runtime& runtime);
-=======
 // Returns wire::kReplicaCount server IDs. It includes one server that is down only if there is no
 // alternative.
 Result<std::vector<ServerId>> select_replica_set(const Inventory& inventory, Runtime& runtime);
->>>>>>> f59c5a9
 
 // A log's ID determines its shard on each server. Returns the ID, from random_id on, whose shards on these
 // servers have the fewest data logs.
@@ -54,7 +43,7 @@ uint64_t estimate_log_bytes(const Inventory& inventory, const Log& log);
 
 // Returns a server that is up and can replace the member old_server_id.
 Result<ServerId> select_replacement(const Inventory& inventory, Runtime& runtime, const Log& log,
-                                    uint64_t old_server_id, const MoveHistory& history = {});
+                                    ServerId old_server_id, const MoveHistory& history = {});
 
 // Returns a move that leaves fewer replicas of `log` in one failure domain, if there is one.
 std::optional<ReplicaMove> select_domain_repair(const Inventory& inventory, Runtime& runtime, const Log& log,

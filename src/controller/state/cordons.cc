@@ -25,23 +25,11 @@ RolloutHostMap list_held_hosts(const v1::Rollout& record) {
   return hosts;
 }
 
-<<<<<<< released
-void save_cordons(Inventory& inventory, Host& host) {
-  host.record.set_is_cordoned(!host.record.cordon_owners().empty());
-  inventory.save_host(host);
-||||||| 3101ec1
-void save_cordons(Inventory& inventory, Host& host) {
-  host.record.set_is_cordoned(!host.record.cordon_owners().empty());
-  host.record.set_cordon_version(host.record.cordon_version() + 1);
-  inventory.save_host(host);
-=======
 void change_cordons(Inventory& inventory, Host& host,
                     const std::function<void(stored::Host&)>& change_record) {
   const auto record = inventory.edit_record(host);
   change_record(*record);
   record->set_is_cordoned(!record->cordon_owners().empty());
-  record->set_cordon_version(record->cordon_version() + 1);
->>>>>>> f59c5a9
 }
 
 void remove_cordon(Inventory& inventory, Host& host, const std::string& owner) {
@@ -66,50 +54,6 @@ void clear_cordons(Inventory& inventory, Host& host) {
   }
 }
 
-<<<<<<< released
-||||||| 3101ec1
-wire::CordonState describe_cordons(const Host& host) {
-  wire::CordonState state;
-  state.set_version(host.record.cordon_version());
-  *state.mutable_owners() = host.record.cordon_owners();
-  return state;
-}
-
-void adopt_cordons(Inventory& inventory, Host& host, const wire::CordonState& reported) {
-  if (reported.version() > host.record.cordon_version()) {
-    host.record.set_cordon_version(reported.version());
-    for (const std::string& owner : reported.owners()) {
-      if (!contains_value(host.record.cordon_owners(), owner)) {
-        // Only an operator can remove the cordon of a rollout whose record was lost too.
-        add_cordon(inventory, host, inventory.rollouts.contains(owner) ? owner : kOperatorOwner);
-      }
-    }
-    save_cordons(inventory, host);
-  }
-}
-
-=======
-wire::CordonState describe_cordons(const Host& host) {
-  wire::CordonState state;
-  state.set_version(host.record.cordon_version());
-  *state.mutable_owners() = host.record.cordon_owners();
-  return state;
-}
-
-void adopt_cordons(Inventory& inventory, Host& host, const wire::CordonState& reported) {
-  if (reported.version() > host.record.cordon_version()) {
-    inventory.edit_without_saving(host).set_cordon_version(reported.version());
-    for (const std::string& owner : reported.owners()) {
-      if (!contains_value(host.record.cordon_owners(), owner)) {
-        // Only an operator can remove the cordon of a rollout whose record was lost too.
-        add_cordon(inventory, host, inventory.rollouts.contains(owner) ? owner : kOperatorOwner);
-      }
-    }
-    change_cordons(inventory, host, [](stored::Host& /*record*/) {});
-  }
-}
-
->>>>>>> f59c5a9
 Result<> check_no_rollout_holds(const Inventory& inventory, const std::string& host_name) {
   for (const auto& [name, rollout] : inventory.rollouts) {
     const RolloutHostMap hosts = list_held_hosts(rollout.record);

@@ -55,15 +55,17 @@ std::vector<ServerId> list_member_ids(const stored::Log& log) {
   return server_ids;
 }
 
-<<<<<<< released
+bool Rollout::has_runner() const { return lease_expiry_time > get_time(); }
+
+bool is_shard_online(const StorageServer& server, LogId log_id) {
+  return server.is_up() &&
+         std::ranges::count(server.record.status().offline_shards(), server.get_shard_index(log_id),
+                            &wire::OfflineShard::shard_index) == 0;
+}
+
 bool has_guest_ended(const Host& host, const Group& group) {
   const auto found = host.ended_guest_epochs.find(group.get_id());
   return found != host.ended_guest_epochs.end() && found->second == group.record.epoch();
 }
 
-||||||| 3101ec1
-=======
-bool Rollout::has_runner() const { return lease_expiry_time > get_time(); }
-
->>>>>>> f59c5a9
 }  // namespace handoff::controller

@@ -9,6 +9,7 @@
 #include "api/node.pb.h"
 #include "api/rollout.pb.h"
 #include "base/io/sync.h"
+#include "controller/state/address_check.h"
 #include "controller/state/counter_rate.h"
 #include "controller/state/host_health.h"
 #include "controller/state/migration_limit.h"
@@ -28,15 +29,11 @@ struct ResourceRequest {
   std::vector<VolumeId> image_ids;
   // Of a QEMU VM.
   std::optional<wire::QemuMachine> machine;
-<<<<<<< released
   std::vector<wire::BridgeRequirement> bridges;
   // The VM does not run yet, so an attempt on a host whose last report lacks its bridges interrupts nothing.
   bool is_boot = false;
-||||||| 3101ec1
-=======
   std::string vm_name;
   std::vector<std::string> anti_affinity_groups;
->>>>>>> f59c5a9
 };
 
 struct VmCondition {
@@ -69,23 +66,17 @@ struct Host : StoredEntity<stored::Host> {
   // GroupStatus.io_stall_reason of the stalled groups in the last report, by group ID.
   std::map<GroupId, std::string> stall_reasons;
   // Likewise, of the VMs whose condition is not normal.
-<<<<<<< released
-  std::map<uint64_t, VmCondition> vm_conditions;
-  // Likewise, the epochs of the VMs whose guest has ended while the host still has the disks.
-  std::map<uint64_t, uint64_t> ended_guest_epochs;
-  // Likewise, the VMs that the host has released as a migration's source, and whose guest it may resume.
-  std::set<uint64_t> released_group_ids;
-  // Likewise, the VMs that the host owns and whose guest has not ended.
-  std::set<uint64_t> running_group_ids;
-  // The groups that were on the host when its process last changed, and that the new one has not served yet.
-  std::set<uint64_t> unconfirmed_group_ids;
-||||||| 3101ec1
-  std::map<uint64_t, VmCondition> vm_conditions;
-=======
   std::map<GroupId, VmCondition> vm_conditions;
+  // Likewise, the epochs of the VMs whose guest has ended while the host still has the disks.
+  std::map<GroupId, Epoch> ended_guest_epochs;
+  // Likewise, the VMs that the host has released as a migration's source, and whose guest it may resume.
+  std::set<GroupId> released_group_ids;
+  // Likewise, the VMs that the host owns and whose guest has not ended.
+  std::set<GroupId> running_group_ids;
+  // The groups that were on the host when its process last changed, and that the new one has not served yet.
+  std::set<GroupId> unconfirmed_group_ids;
   // As in the last report.
   std::vector<std::string> unmanaged_domains;
->>>>>>> f59c5a9
   wire::HostStatusId known_status;
   // Its time_ns, and when the commands that name that time have certainly expired.
   std::optional<int64_t> known_status_time_ns;
@@ -129,12 +120,8 @@ struct StorageServer : StoredEntity<stored::StorageServer> {
   v1::NodeState state = v1::NODE_STATE_DOWN;
   // Only those that arrive while its address is reachable, so an unreachable server is down.
   ReportHistory reports;
-<<<<<<< released
   AddressCheck address_check;
-||||||| 3101ec1
-=======
   CounterRate device_writes;
->>>>>>> f59c5a9
   // Its replicas must move to other servers.
   bool needs_replacement = false;
   // No unconfirmed replica waits for it.
@@ -164,7 +151,7 @@ struct Log : StoredEntity<stored::Log> {
   // The members whose replica is missing or behind.
   std::vector<ServerId> lagging_server_ids;
   // Those of lagging_server_ids that are not known to lack their vote or a committed record.
-  std::vector<uint64_t> available_server_ids;
+  std::vector<ServerId> available_server_ids;
   // The servers whose log_ids contain this log.
   std::vector<ServerId> indexed_server_ids;
   // As a member last listed it.
@@ -238,6 +225,8 @@ struct Rollout : StoredEntity<v1::Rollout> {
   bool has_runner() const;
 };
 
+using Command = StoredEntity<stored::Command>;
+
 // Returns member_ids and next_member_ids without duplicates.
 std::vector<ServerId> list_member_ids(const stored::Log& log);
 
@@ -249,6 +238,9 @@ template <typename Range, typename Value>
 bool contains_value(const Range& range, const Value& value) {
   return std::find(range.begin(), range.end(), value) != range.end();
 }
+
+// Whether the server is up, and its shard for log_id is not offline.
+bool is_shard_online(const StorageServer& server, LogId log_id);
 
 // As of the last report of `host`.
 bool has_guest_ended(const Host& host, const Group& group);

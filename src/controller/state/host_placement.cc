@@ -37,7 +37,7 @@ bool has_uplink_on_any_host(const HostMap& hosts, const std::string& bridge_name
   });
 }
 
-Result<> check_compatibility(const Host& host, const ResourceRequest& demand) {
+Result<> check_affinity_and_machine(const Host& host, const ResourceRequest& demand) {
   RETURN_IF_ERROR(check_anti_affinity(host, demand));
   return check_machine(host, demand);
 }
@@ -111,11 +111,11 @@ Result<> check_destination(const Host& host, const ResourceRequest& demand) {
                       host.record.max_vm_count(), format_size(host.load.memory_bytes),
                       format_size(host.record.vm_memory_capacity_bytes()));
   }
-  return check_compatibility(host, demand);
+  return check_affinity_and_machine(host, demand);
 }
 
 Result<> check_compatibility(const Host& host, const ResourceRequest& demand) {
-  RETURN_IF_ERROR(check_machine(host, demand));
+  RETURN_IF_ERROR(check_affinity_and_machine(host, demand));
   return add_host_name(host, wire::check_bridges(host.record.qemu(), demand.bridges));
 }
 
@@ -168,13 +168,7 @@ Result<std::shared_ptr<Host>> HostSelector::select_compatible_host(const Resourc
   apply_changes();
   const Entry* best_entry = nullptr;
   Rank best_rank;
-<<<<<<< released
   Result<> last_compatibility;
-||||||| 3101ec1
-  Result<> last_machine_check;
-=======
-  Result<> last_check;
->>>>>>> f59c5a9
   const auto consider_host = [&](const Entry& entry) {
     const std::string& name = entry.host->get_name();
     const auto failures = hints.failure_counts.find(name);
@@ -185,16 +179,8 @@ Result<std::shared_ptr<Host>> HostSelector::select_compatible_host(const Resourc
     rank.score -= compute_affinity_bonus(*entry.host, demand);
     if (name != hints.excluded_host && has_capacity(*entry.host, demand) &&
         (best_entry == nullptr || rank < best_rank) && (!hints.is_allowed || hints.is_allowed(*entry.host))) {
-<<<<<<< released
       last_compatibility = check_compatibility(*entry.host, demand);
       if (last_compatibility) {
-||||||| 3101ec1
-      last_machine_check = check_machine(*entry.host, demand);
-      if (last_machine_check) {
-=======
-      last_check = check_compatibility(*entry.host, demand);
-      if (last_check) {
->>>>>>> f59c5a9
         best_entry = &entry;
         best_rank = rank;
       }
@@ -222,21 +208,9 @@ Result<std::shared_ptr<Host>> HostSelector::select_compatible_host(const Resourc
   }
   search_ranking(kAnyImage, 0);
 
-<<<<<<< released
   if (best_entry == nullptr && !last_compatibility) {
-||||||| 3101ec1
-  if (best_entry == nullptr && !last_machine_check) {
-=======
-  if (best_entry == nullptr && !last_check) {
->>>>>>> f59c5a9
     return make_error(ErrorCode::kFailedPrecondition, "no destination host with capacity is compatible; {}",
-<<<<<<< released
                       last_compatibility.error().message);
-||||||| 3101ec1
-                      last_machine_check.error().message);
-=======
-                      last_check.error().message);
->>>>>>> f59c5a9
   }
   if (best_entry == nullptr) {
     return make_error(

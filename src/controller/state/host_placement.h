@@ -44,21 +44,13 @@ Result<> check_anti_affinity(const Host& host, const ResourceRequest& demand);
 // Returns the demand of a VM that is about to boot, and so does not depend on its previous boot.
 ResourceRequest get_boot_demand(const Group& group);
 
-<<<<<<< released
-// Fails, naming the cause, unless the host reports, reaches storage, is not cordoned and has capacity for
-// `demand`. Unlike a selector, it accepts a host that is unhealthy because VMs have failed on it, and
-// leaves the check of the bridges to the host, whose answer is current.
-||||||| 3101ec1
-// Fails, naming the cause, unless the host reports, reaches storage, is not cordoned and has capacity for
-// `demand`. Unlike a selector, it accepts a host that is unhealthy because VMs have failed on it.
-=======
 // Fails, naming the cause, unless the host reports, reaches storage, is not cordoned, has capacity for
 // `demand` and satisfies its anti-affinity groups. Unlike a selector, it accepts a host that is unhealthy
-// because VMs have failed on it.
->>>>>>> f59c5a9
+// because VMs have failed on it, and leaves the check of the bridges to the host, whose answer is current.
 Result<> check_destination(const Host& host, const ResourceRequest& demand);
 
-// Fails, naming the cause, unless the host's last report has the hardware and the bridges of `demand`.
+// Fails, naming the cause, unless the host satisfies the anti-affinity groups of `demand`, and its last
+// report has the hardware and the bridges.
 Result<> check_compatibility(const Host& host, const ResourceRequest& demand);
 
 // Keeps the hosts that a policy accepts sorted by their rank as a destination.

@@ -130,22 +130,26 @@ void Inventory::add_absent_servers(const wire::Membership& membership) {
   }
 }
 
-<<<<<<< released
-uint64_t Inventory::get_lost_cluster_id() const {
+ClusterId Inventory::get_lost_cluster_id() const {
   // A server of version 0.1, which reports no incarnation, has never had an ID.
   const auto has_lost_id = [](const auto& entry) {
     return entry.second.record.status().log_count() > 0 && entry.second.record.status().incarnation() != 0;
   };
-  return std::ranges::any_of(servers, has_lost_id) ? host_cluster_id : 0;
+  return std::ranges::any_of(servers, has_lost_id) ? host_cluster_id : ClusterId();
 }
 
-void Inventory::save_host(const Host& host) {
-||||||| 3101ec1
-void Inventory::save_host(const Host& host) {
-=======
-Task<> Inventory::sync() {
+void Inventory::check_no_editor_exists() const {
   HANDOFF_CHECK(editor_count_ == 0, "an edit has not been queued: editor_count={}", editor_count_);
+}
+
+Task<> Inventory::sync() {
+  check_no_editor_exists();
   return writer_.sync();
+}
+
+Task<bool> Inventory::try_sync(uint64_t batch_count) {
+  check_no_editor_exists();
+  return writer_.try_sync(batch_count);
 }
 
 RecordEditor<stored::Cluster> Inventory::edit_cluster() { return edit_record(cluster_); }
@@ -185,6 +189,10 @@ void Inventory::erase_rollout(const std::string& name) {
   erase_record(rollouts.extract(name).mapped().record);
 }
 
+void Inventory::erase_command(uint64_t command_id) {
+  erase_record(commands.extract(command_id).mapped().record);
+}
+
 void Inventory::add_migration(Group& group, v1::Migration record) {
   const MigrationId migration_id{record.id()};
   save_record(record);
@@ -210,7 +218,6 @@ void Inventory::erase_drain(DrainId drain_id) {
 }
 
 void Inventory::save_entity(Host& host) {
->>>>>>> f59c5a9
   save_record(host.record);
   notify_host_changed(host.get_name());
 }

@@ -11,20 +11,10 @@ inline constexpr uint32_t kFormatVersion = 2;
 // The records of version 1 are the same, but only etcd has them.
 inline constexpr uint32_t kMinFormatVersion = 1;
 
-<<<<<<< released
-// The leader's copy of the catalog's records, with indexes. Code changes a record in place and then calls its
-// save method, which updates the indexes and queues the write. It awaits sync() before it tells another
-// process about the change. An object may be erased during any suspension, unless a group's lock protects it.
-||||||| 3101ec1
-// The leader's copy of everything in etcd, with indexes. Code changes a record in place and then calls its
-// save method, which updates the indexes and queues the write. It awaits sync() before it tells another
-// process about the change. An object may be erased during any suspension, unless a group's lock protects it.
-=======
-// The leader's copy of everything in etcd, with indexes. Records are read-only outside this class: each
+// The leader's copy of the catalog's records, with indexes. Records are read-only outside this class: each
 // method that adds, edits or erases one also updates the indexes and queues the write. Code awaits sync()
 // before it tells another process about a change. An object may be erased during any suspension, unless a
 // group's lock protects it.
->>>>>>> f59c5a9
 class Inventory {
   StoredEntity<stored::Cluster> cluster_;
   // Precedes host_selector, whose constructor adds to it.
@@ -33,25 +23,16 @@ class Inventory {
  public:
   explicit Inventory(MetadataWriter& writer) : host_selector(hosts, watch_hosts()), writer_(writer) {}
 
-<<<<<<< released
   // One for each kind of record.
   static std::vector<std::string> list_key_prefixes();
   // `records` must not change until it returns.
   Task<Result<>> load_records(const RecordMap& records);
 
-  // MetadataWriter describes these.
-  Task<> sync() { return writer_.sync(); }
-  Task<bool> try_sync(uint64_t batch_count) { return writer_.try_sync(batch_count); }
+  // MetadataWriter describes these. Precondition of the first two: no RecordEditor exists.
+  Task<> sync();
+  Task<bool> try_sync(uint64_t batch_count);
   uint64_t get_batch_count() const { return writer_.get_batch_count(); }
   const Result<>& check_writable() const { return writer_.check_writable(); }
-||||||| 3101ec1
-  Task<Result<>> load_records(MetadataStore& store);
-  Task<> sync() { return writer_.sync(); }
-=======
-  Task<Result<>> load_records(MetadataStore& store);
-  // Precondition: no RecordEditor exists.
-  Task<> sync();
->>>>>>> f59c5a9
   // Commits a transaction, which proves that no other controller had taken over before this call.
   Task<> confirm_leadership() {
     save_record(cluster);
@@ -104,21 +85,13 @@ class Inventory {
   // Records the members that have never reported, as servers that are down. The catalog lacks them only
   // after a lossy recovery. Precondition: `membership` is valid, and the caller is not inside a batch.
   void add_absent_servers(const wire::Membership& membership);
-<<<<<<< released
   // Returns host_cluster_id if servers have lost their identity files, and otherwise 0. A new ID would lock
   // out the hosts. Precondition: no server has reported an ID.
-  uint64_t get_lost_cluster_id() const;
-  void save_host(const Host& host);
-  void save_log(Log& log);
-||||||| 3101ec1
-  void save_host(const Host& host);
-  void save_log(Log& log);
-=======
+  ClusterId get_lost_cluster_id() const;
   // Replaces the host's record with a tombstone.
   void delete_host(const std::string& name);
   void erase_log(LogId log_id);
   void erase_image(const std::string& name);
->>>>>>> f59c5a9
   // Precondition: the base image exists.
   void add_disk(stored::Disk record);
   void erase_disk(const std::string& name);
@@ -137,48 +110,21 @@ class Inventory {
   void erase_migration(MigrationId migration_id);
   void erase_drain(DrainId drain_id);
   void erase_rollout(const std::string& name);
+  void erase_command(uint64_t command_id);
   // For audit_events and load_chunks.
   template <typename Record>
   void erase_oldest_record(EntityMap<uint64_t, StoredEntity<Record>>& entities) {
     erase_record(entities.extract(entities.begin()).mapped().record);
   }
 
-<<<<<<< released
-  stored::Cluster cluster;
+  const stored::Cluster& cluster = cluster_.record;
   // The last cluster ID that a host has reported in this term, or 0.
-  uint64_t host_cluster_id = 0;
+  ClusterId host_cluster_id;
   // Until then, a host's last report shows that it belongs to a cluster with a catalog. No ID is generated.
   TimePoint host_catalog_expiry_time = TimePoint::min();
-||||||| 3101ec1
-  stored::Cluster cluster;
-=======
-  const stored::Cluster& cluster = cluster_.record;
->>>>>>> f59c5a9
   HostMap hosts;
   // Such a host rejoins cordoned.
   HostNameSet deleted_host_names;
-<<<<<<< released
-  std::map<uint64_t, StorageServer> servers;
-  std::map<uint64_t, Log> logs;
-  std::map<std::string, Image> images;
-  std::map<std::string, Disk> disks;
-  std::map<uint64_t, std::shared_ptr<Group>> groups;
-  std::map<std::string, std::shared_ptr<Group>> vms;
-  std::map<uint64_t, std::shared_ptr<v1::Migration>> migrations;
-  std::map<uint64_t, std::shared_ptr<Drain>> drains;
-  std::map<std::string, Rollout> rollouts;
-  std::map<uint64_t, stored::Command> commands;
-||||||| 3101ec1
-  std::map<uint64_t, StorageServer> servers;
-  std::map<uint64_t, Log> logs;
-  std::map<std::string, Image> images;
-  std::map<std::string, Disk> disks;
-  std::map<uint64_t, std::shared_ptr<Group>> groups;
-  std::map<std::string, std::shared_ptr<Group>> vms;
-  std::map<uint64_t, std::shared_ptr<v1::Migration>> migrations;
-  std::map<uint64_t, std::shared_ptr<Drain>> drains;
-  std::map<std::string, Rollout> rollouts;
-=======
   EntityMap<ServerId, StorageServer> servers;
   EntityMap<LogId, Log> logs;
   EntityMap<std::string, Image> images;
@@ -188,9 +134,9 @@ class Inventory {
   EntityMap<MigrationId, std::shared_ptr<const v1::Migration>> migrations;
   EntityMap<DrainId, std::shared_ptr<Drain>> drains;
   EntityMap<std::string, Rollout> rollouts;
+  EntityMap<uint64_t, Command> commands;
   EntityMap<uint64_t, StoredEntity<v1::AuditEvent>> audit_events;
   EntityMap<uint64_t, StoredEntity<stored::LoadChunk>> load_chunks;
->>>>>>> f59c5a9
 
   // cluster.cluster_id is not yet durable, so no node may adopt it.
   bool has_unsynced_cluster_id = false;
@@ -203,14 +149,6 @@ class Inventory {
 
  private:
   template <typename Record>
-<<<<<<< released
-  Task<Result<>> load_kind(const RecordMap& records);
-  // Each kind refers only to the kinds before it.
-  struct Kind;
-  static std::vector<Kind> list_kinds();
-||||||| 3101ec1
-  Task<Result<>> load_kind(MetadataStore& store);
-=======
   RecordEditor<Record> create_editor(Record& record, std::function<void()> save) {
     ++editor_count_;
     return {record, [this, save = std::move(save)] {
@@ -218,6 +156,7 @@ class Inventory {
               save();
             }};
   }
+  void check_no_editor_exists() const;
   void save_record(const auto& record) { writer_.write({format_key(record), record.SerializeAsString()}); }
   void erase_record(const auto& record) { writer_.write({format_key(record), std::nullopt}); }
   // For the entities that no index covers.
@@ -227,8 +166,10 @@ class Inventory {
   void save_entity(Group& group);
 
   template <typename Record>
-  Task<Result<>> load_kind(MetadataStore& store);
->>>>>>> f59c5a9
+  Task<Result<>> load_kind(const RecordMap& records);
+  // Each kind refers only to the kinds before it.
+  struct Kind;
+  static std::vector<Kind> list_kinds();
   Result<> insert_record(stored::Cluster record);
   Result<> insert_record(stored::Host record);
   Result<> insert_record(stored::StorageServer record);
@@ -240,13 +181,9 @@ class Inventory {
   Result<> insert_record(v1::Drain record);
   Result<> insert_record(stored::DrainHost record);
   Result<> insert_record(v1::Rollout record);
-<<<<<<< released
   Result<> insert_record(stored::Command record);
-||||||| 3101ec1
-=======
   Result<> insert_record(v1::AuditEvent record);
   Result<> insert_record(stored::LoadChunk record);
->>>>>>> f59c5a9
   Result<> check_logs_exist(const stored::Volume& volume) const;
 
   // Sets Group::demand, and the group of each disk.

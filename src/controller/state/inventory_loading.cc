@@ -25,7 +25,6 @@ Task<Result<>> Inventory::load_kind(const RecordMap& records) {
   co_return {};
 }
 
-<<<<<<< released
 struct Inventory::Kind {
   template <typename Record>
   static Kind create() {
@@ -37,11 +36,20 @@ struct Inventory::Kind {
 };
 
 std::vector<Inventory::Kind> Inventory::list_kinds() {
-  return {
-      Kind::create<stored::Cluster>(),   Kind::create<stored::Host>(),  Kind::create<stored::StorageServer>(),
-      Kind::create<stored::Log>(),       Kind::create<stored::Image>(), Kind::create<stored::Disk>(),
-      Kind::create<stored::Group>(),     Kind::create<v1::Migration>(), Kind::create<v1::Drain>(),
-      Kind::create<stored::DrainHost>(), Kind::create<v1::Rollout>(),   Kind::create<stored::Command>()};
+  return {Kind::create<stored::Cluster>(),
+          Kind::create<stored::Host>(),
+          Kind::create<stored::StorageServer>(),
+          Kind::create<stored::Log>(),
+          Kind::create<stored::Image>(),
+          Kind::create<stored::Disk>(),
+          Kind::create<stored::Group>(),
+          Kind::create<v1::Migration>(),
+          Kind::create<v1::Drain>(),
+          Kind::create<stored::DrainHost>(),
+          Kind::create<v1::Rollout>(),
+          Kind::create<stored::Command>(),
+          Kind::create<v1::AuditEvent>(),
+          Kind::create<stored::LoadChunk>()};
 }
 
 std::vector<std::string> Inventory::list_key_prefixes() {
@@ -53,28 +61,6 @@ std::vector<std::string> Inventory::list_key_prefixes() {
 Task<Result<>> Inventory::load_records(const RecordMap& records) {
   for (const Kind& kind : list_kinds()) {
     CO_RETURN_IF_ERROR(co_await (this->*kind.load)(records));
-||||||| 3101ec1
-// Each kind refers only to the kinds before it.
-Task<Result<>> Inventory::load_records(MetadataStore& store) {
-  for (const auto load : {&Inventory::load_kind<stored::Cluster>, &Inventory::load_kind<stored::Host>,
-                          &Inventory::load_kind<stored::StorageServer>, &Inventory::load_kind<stored::Log>,
-                          &Inventory::load_kind<stored::Image>, &Inventory::load_kind<stored::Disk>,
-                          &Inventory::load_kind<stored::Group>, &Inventory::load_kind<v1::Migration>,
-                          &Inventory::load_kind<v1::Drain>, &Inventory::load_kind<stored::DrainHost>,
-                          &Inventory::load_kind<v1::Rollout>}) {
-    CO_RETURN_IF_ERROR(co_await (this->*load)(store));
-=======
-// Each kind refers only to the kinds before it.
-Task<Result<>> Inventory::load_records(MetadataStore& store) {
-  for (const auto load : {&Inventory::load_kind<stored::Cluster>, &Inventory::load_kind<stored::Host>,
-                          &Inventory::load_kind<stored::StorageServer>, &Inventory::load_kind<stored::Log>,
-                          &Inventory::load_kind<stored::Image>, &Inventory::load_kind<stored::Disk>,
-                          &Inventory::load_kind<stored::Group>, &Inventory::load_kind<v1::Migration>,
-                          &Inventory::load_kind<v1::Drain>, &Inventory::load_kind<stored::DrainHost>,
-                          &Inventory::load_kind<v1::Rollout>, &Inventory::load_kind<v1::AuditEvent>,
-                          &Inventory::load_kind<stored::LoadChunk>}) {
-    CO_RETURN_IF_ERROR(co_await (this->*load)(store));
->>>>>>> f59c5a9
   }
   for (const auto& [name, disk] : disks) {
     if (disk.group_id == 0) {
@@ -82,7 +68,6 @@ Task<Result<>> Inventory::load_records(MetadataStore& store) {
     }
   }
   restore_cordon_owners(*this);
-<<<<<<< released
   // No report or lease renewal is accepted during the load, so their timeouts start at its end.
   for (const auto& [name, host] : hosts) {
     host->reports = {};
@@ -94,16 +79,7 @@ Task<Result<>> Inventory::load_records(MetadataStore& store) {
     rollout.lease_expiry_time = get_time() + Duration(rollout.record.lease_remaining_ns());
   }
   if (cluster.format_version() != kFormatVersion) {
-    cluster.set_format_version(kFormatVersion);
-    save_record(cluster);
-||||||| 3101ec1
-  if (cluster.format_version() == 0) {
-    cluster.set_format_version(kFormatVersion);
-    save_record(cluster);
-=======
-  if (cluster.format_version() == 0) {
     edit_cluster()->set_format_version(kFormatVersion);
->>>>>>> f59c5a9
   }
   co_return {};
 }
@@ -238,21 +214,12 @@ Result<> Inventory::insert_record(stored::DrainHost record) {
 }
 
 Result<> Inventory::insert_record(v1::Rollout record) {
-<<<<<<< released
-  rollouts[record.name()].record.Swap(&record);
+  rollouts[record.name()].record_.Swap(&record);
   return {};
 }
 
 Result<> Inventory::insert_record(stored::Command record) {
-  commands[record.status().id()].Swap(&record);
-||||||| 3101ec1
-  Rollout& rollout = rollouts[record.name()];
-  rollout.lease_expiry_time = get_time() + Duration(record.lease_remaining_ns());
-  rollout.record = std::move(record);
-=======
-  Rollout& rollout = rollouts[record.name()];
-  rollout.lease_expiry_time = get_time() + Duration(record.lease_remaining_ns());
-  rollout.record_ = std::move(record);
+  commands[record.status().id()].record_.Swap(&record);
   return {};
 }
 
@@ -263,7 +230,6 @@ Result<> Inventory::insert_record(v1::AuditEvent record) {
 
 Result<> Inventory::insert_record(stored::LoadChunk record) {
   load_chunks[record.id()].record_.Swap(&record);
->>>>>>> f59c5a9
   return {};
 }
 

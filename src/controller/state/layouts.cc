@@ -1,6 +1,5 @@
 #include "controller/state/layouts.h"
 
-#include "controller/placement/replica_placement.h"
 #include "controller/state/group_record.h"
 #include "protocol/membership.h"
 
@@ -32,14 +31,7 @@ stored::LogLabel build_log_label(const Inventory& inventory, const stored::Log& 
     label.mutable_image()->clear_data_bytes();
   } else if (const auto disk = inventory.disks.find(log.disk());
              disk != inventory.disks.end() && is_first_log(disk)) {
-<<<<<<< released
-    *label.mutable_disk() = disk->second.record;
-||||||| 3101ec1
-    *label.mutable_disk() = disk->second.record;
-    label.mutable_disk()->clear_released_epoch();
-=======
     *label.mutable_disk() = describe_initial_disk(disk->second.record);
->>>>>>> f59c5a9
     if (!label.disk().base_image().empty()) {
       const stored::Volume& base = inventory.images.at(label.disk().base_image()).record.volume();
       label.add_volume_ids(base.id());
@@ -95,7 +87,7 @@ wire::LogLayout build_log_layout(const Inventory& inventory, LogId log_id) {
     *layout.mutable_known_end() = wire::encode_position(*end);
   }
   for (const wire::StorageServer& member : wire::list_servers(membership)) {
-    if (is_declared_lost(inventory.servers.at(member.server_id()), log)) {
+    if (is_declared_lost(inventory.servers.at(ServerId(member.server_id())), log)) {
       layout.add_declared_lost_server_ids(member.server_id());
     }
   }
@@ -135,10 +127,10 @@ wire::DiskLayout build_disk_layout(const Inventory& inventory, const stored::Dis
   return layout;
 }
 
-std::vector<uint64_t> list_data_log_ids(const Inventory& inventory, const stored::Group& group) {
-  std::vector<uint64_t> log_ids;
+std::vector<LogId> list_data_log_ids(const Inventory& inventory, const stored::Group& group) {
+  std::vector<LogId> log_ids;
   for (const std::string& disk_name : group.disks()) {
-    const auto& disk_log_ids = inventory.disks.at(disk_name).record.volume().log_ids();
+    const auto disk_log_ids = decode_ids<LogId>(inventory.disks.at(disk_name).record.volume().log_ids());
     log_ids.insert(log_ids.end(), disk_log_ids.begin(), disk_log_ids.end());
   }
   return log_ids;
@@ -147,7 +139,7 @@ std::vector<uint64_t> list_data_log_ids(const Inventory& inventory, const stored
 std::optional<wire::Position> find_known_end(const Inventory& inventory, const stored::Log& log) {
   if (const auto image = inventory.images.find(log.image()); image != inventory.images.end()) {
     const stored::Volume& volume = image->second.record.volume();
-    const int index = find_log_index(volume, log.id());
+    const int index = find_log_index(volume, LogId(log.id()));
     return index < volume.sealed_positions_size()
                ? std::optional(wire::decode_position(volume.sealed_positions(index)))
                : std::nullopt;
@@ -159,11 +151,11 @@ bool is_declared_lost(const StorageServer& member, const stored::Log& log) {
   return member.record.is_declared_lost() || log.lost_member_id() == member.get_id();
 }
 
-std::set<uint64_t> list_offline_ids(const Inventory& inventory, const wire::LogLayout& log) {
-  std::set<uint64_t> server_ids;
+std::set<ServerId> list_offline_ids(const Inventory& inventory, const wire::LogLayout& log) {
+  std::set<ServerId> server_ids;
   for (const wire::StorageServer& member : wire::list_servers(log.membership())) {
-    if (!is_shard_online(inventory.servers.at(member.server_id()), log.log_id())) {
-      server_ids.insert(member.server_id());
+    if (!is_shard_online(inventory.servers.at(ServerId(member.server_id())), LogId(log.log_id()))) {
+      server_ids.emplace(member.server_id());
     }
   }
   return server_ids;
@@ -176,7 +168,7 @@ void forget_known_end(stored::Log& log) {
   }
 }
 
-int find_log_index(const stored::Volume& volume, uint64_t log_id) {
+int find_log_index(const stored::Volume& volume, LogId log_id) {
   return static_cast<int>(std::ranges::find(volume.log_ids(), log_id) - volume.log_ids().begin());
 }
 

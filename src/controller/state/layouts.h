@@ -22,16 +22,16 @@ wire::LogLayout build_labeled_log_layout(const Inventory& inventory, LogId log_i
 // The result has no ownership log unless has_ownership_log is true.
 wire::GroupLayout build_group_layout(const Inventory& inventory, const stored::Group& group);
 bool has_ownership_log(const Inventory& inventory, const stored::Group& group);
-std::vector<uint64_t> list_data_log_ids(const Inventory& inventory, const stored::Group& group);
+std::vector<LogId> list_data_log_ids(const Inventory& inventory, const stored::Group& group);
 // Returns the last record of a log to which no owner may append.
 std::optional<wire::Position> find_known_end(const Inventory& inventory, const stored::Log& log);
 // Whether an operator has declared the server lost, or its replica of `log`.
 bool is_declared_lost(const StorageServer& member, const stored::Log& log);
 // Returns the servers of `log` that do not report its shard as online.
-std::set<uint64_t> list_offline_ids(const Inventory& inventory, const wire::LogLayout& log);
-// Keeps known_end only as a lower bound. The caller saves the record.
+std::set<ServerId> list_offline_ids(const Inventory& inventory, const wire::LogLayout& log);
+// Keeps known_end only as a lower bound.
 void forget_known_end(stored::Log& log);
 // Returns the index of the log in its volume.
-int find_log_index(const stored::Volume& volume, uint64_t log_id);
+int find_log_index(const stored::Volume& volume, LogId log_id);
 
 }  // namespace handoff::controller

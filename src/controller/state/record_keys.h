@@ -1,6 +1,6 @@
 #pragma once
 
-// The etcd key of each record is /handoff/<kind>/<ID>. Every name has passed validate_name.
+// The key of each record is /handoff/<kind>/<ID>. Every name has passed validate_name.
 
 #include <fmt/core.h>
 
@@ -33,11 +33,8 @@ template <>
 inline constexpr std::string_view kRecordKind<stored::DrainHost> = "drain-hosts";
 template <>
 inline constexpr std::string_view kRecordKind<v1::Rollout> = "rollouts";
-<<<<<<< released
 template <>
 inline constexpr std::string_view kRecordKind<stored::Command> = "commands";
-||||||| 3101ec1
-=======
 template <>
 inline constexpr std::string_view kRecordKind<v1::AuditEvent> = "audit";
 template <>
@@ -48,7 +45,6 @@ template <>
 inline constexpr std::string_view kRecordKind<stored::VmEventChunk> = "vm-event-chunks";
 
 inline constexpr uint64_t kVmEventChunkCount = 32;
->>>>>>> f59c5a9
 
 inline std::string format_record_id(const stored::Cluster& /*record*/) { return "state"; }
 inline std::string format_record_id(const stored::StorageServer& record) {
@@ -57,16 +53,12 @@ inline std::string format_record_id(const stored::StorageServer& record) {
 inline std::string format_record_id(const stored::DrainHost& record) {
   return fmt::format("{}/{}", record.drain_id(), record.status().name());
 }
-<<<<<<< released
 inline std::string format_record_id(const stored::Command& record) {
   return std::to_string(record.status().id());
 }
-||||||| 3101ec1
-=======
 inline std::string format_record_id(const stored::VmEventChunk& record) {
   return fmt::format("{}/{}", record.group_id(), record.sequence() % kVmEventChunkCount);
 }
->>>>>>> f59c5a9
 template <typename Record>
 std::string format_record_id(const Record& record) {
   if constexpr (requires { record.id(); }) {

@@ -26,8 +26,8 @@ class StoredEntity {
   const Record& record = record_;
 };
 
-// Write access to a record. The destructor updates the inventory's indexes and queues the write to etcd, so
-// an editor must not live across a suspension.
+// Write access to a record. The destructor updates the inventory's indexes and queues the write, so an
+// editor must not live across a suspension.
 template <typename Record>
 class [[nodiscard]] RecordEditor {
  public:

@@ -3,8 +3,8 @@
 namespace handoff::controller {
 namespace {
 
-void add_crashes(Host& host, const Group& group, uint64_t crash_count) {
-  stored::VmCrashes& crashes = *host.record.mutable_vm_crashes();
+void add_crashes(stored::Host& host, const Group& group, uint64_t crash_count) {
+  stored::VmCrashes& crashes = *host.mutable_vm_crashes();
   crashes.set_count(crashes.count() + crash_count);
   crashes.set_last_vm(group.get_name());
 }
@@ -12,16 +12,14 @@ void add_crashes(Host& host, const Group& group, uint64_t crash_count) {
 }  // namespace
 
 void count_vm_crash(Inventory& inventory, Group& group) {
-  stored::Group& record = group.record;
+  const stored::Group& record = group.record;
   const auto host = inventory.find_host(record.last_host());
   if (!host || record.counted_crash_epoch() == record.epoch()) {
     return;
   }
-  record.set_counted_crash_epoch(record.epoch());
-  add_crashes(**host, group, 1);
   const auto batch = inventory.begin_batch();
-  inventory.save_host(**host);
-  inventory.save_record(record);
+  add_crashes(*inventory.edit_record(**host), group, 1);
+  inventory.edit_record(group)->set_counted_crash_epoch(record.epoch());
 }
 
 void count_guest_faults(Inventory& inventory, Host& host, const wire::HostStatus& status) {
@@ -29,20 +27,21 @@ void count_guest_faults(Inventory& inventory, Host& host, const wire::HostStatus
   std::map<uint64_t, uint64_t> previous_counts(counted_faults.begin(), counted_faults.end());
   std::map<uint64_t, uint64_t> counts;
   for (const wire::GroupStatus& reported : status.groups()) {
-    if (const auto group = inventory.find_group(reported.group_id());
+    if (const auto group = inventory.find_group(GroupId(reported.group_id()));
         group && reported.vm_fault_count() > 0) {
       const uint64_t count = counts[reported.group_id()] = reported.vm_fault_count();
       if (const uint64_t previous_count = previous_counts[reported.group_id()]; count != previous_count) {
         // A lower count is that of a new copy of the VM.
-        add_crashes(host, **group, count > previous_count ? count - previous_count : count);
+        add_crashes(inventory.edit_without_saving(host), **group,
+                    count > previous_count ? count - previous_count : count);
       }
     }
   }
   if (counts != previous_counts) {
-    auto& stored_counts = *host.record.mutable_vm_crashes()->mutable_counted_faults();
+    const auto record = inventory.edit_record(host);
+    auto& stored_counts = *record->mutable_vm_crashes()->mutable_counted_faults();
     stored_counts.clear();
     stored_counts.insert(counts.begin(), counts.end());
-    inventory.save_host(host);
   }
 }
 

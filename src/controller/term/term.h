@@ -8,11 +8,11 @@
 #include "controller/storage/automatic_recovery.h"
 #include "controller/storage/catalog_creator.h"
 #include "controller/storage/catalog_repair.h"
-#include "controller/storage/deleted_log_cleaner.h"
 #include "controller/storage/image_manager.h"
 #include "controller/storage/placement_monitor.h"
 #include "controller/storage/storage_registry.h"
 #include "controller/vm/command_runner.h"
+#include "controller/vm/deleted_log_cleaner.h"
 #include "controller/vm/disk_resizer.h"
 
 namespace handoff::controller {
@@ -41,12 +41,8 @@ struct LeadershipTerm {
   replication::StoragePool storage_pool;
   const TermContext context;
 
-<<<<<<< released
   CatalogCreator catalog_creator{context, catalog};
-||||||| 3101ec1
-=======
-  VmHistory vm_history{context, store};
->>>>>>> f59c5a9
+  VmHistory vm_history{context};
   HostClient host_client{context};
   LayoutPublisher layout_publisher{context, host_client};
   LogManager logs{context, layout_publisher};
@@ -60,50 +56,21 @@ struct LeadershipTerm {
   StorageRegistry storage_registry{context, layout_publisher, repair, scanner};
   CatalogRepair catalog_repair{context, repair, storage_registry};
   PlacementMonitor placement_monitor{context, repair};
-<<<<<<< released
-  GroupManager groups{context, host_client, authority};
+  GroupManager groups{context, host_client, authority,
+                      [this](GroupId group_id) { reconciler.request_reconciliation(group_id); }};
+  DiskResizer resizer{context, host_client, logs, authority, groups};
   DeletedLogCleaner deleted_log_cleaner{context, logs, authority, groups};
   UnrecordedGroups unrecorded_groups{context, host_client};
   Reconciler reconciler{context, groups, unrecorded_groups, layout_publisher};
   HostRegistry host_registry{context, host_client, run_leases, takeover_gate, reconciler};
   MigrationManager migrations{
-      context,    host_client,
-      authority,  groups,
-      reconciler, [this](const v1::Migration& migration) { drains.record_migration_end(migration); }};
-  DrainScheduler drains{context, host_client, host_registry, migrations};
-||||||| 3101ec1
-  OwnershipAuthority authority{context, host_client, logs};
-  TakeoverGate takeover_gate{context, host_client};
-  GroupManager groups{context, host_client, authority, takeover_gate};
-  RecordRebuilder rebuilder{context, logs, repair, groups};
-  GroupAdopter adopter{context, host_client, rebuilder};
-  LogAdopter log_adopter{context, rebuilder};
-  Reconciler reconciler{context, groups, adopter, layout_publisher};
-  HostRegistry host_registry{context, host_client, takeover_gate, reconciler};
-  MigrationManager migrations{
-      context, host_client, groups, reconciler,
-      [this](const v1::Migration& migration) { drains.record_migration_end(migration); }};
-  DrainScheduler drains{context, host_client, host_registry, migrations};
-=======
-  OwnershipAuthority authority{context, host_client, logs};
-  TakeoverGate takeover_gate{context, host_client};
-  GroupManager groups{context, host_client, authority, takeover_gate,
-                      [this](GroupId group_id) { reconciler.request_reconciliation(group_id); }};
-  DiskResizer resizer{context, host_client, logs, authority, groups};
-  RecordRebuilder rebuilder{context, logs, repair, groups};
-  GroupAdopter adopter{context, host_client, rebuilder};
-  LogAdopter log_adopter{context, logs, rebuilder};
-  Reconciler reconciler{context, groups, adopter, layout_publisher};
-  HostRegistry host_registry{context, host_client, takeover_gate, reconciler};
-  MigrationManager migrations{context, host_client, groups, reconciler,
-                              [this](const v1::Migration& migration) {
-                                vm_history.record_migration_end(migration);
-                                drains.record_migration_end(migration);
-                              }};
+      context, host_client, authority, groups, reconciler, [this](const v1::Migration& migration) {
+        vm_history.record_migration_end(migration);
+        drains.record_migration_end(migration);
+      }};
   DrainScheduler drains{context, host_client, host_registry, migrations,
                         [this] { load_monitor.record_sample(); }};
   LoadMonitor load_monitor{context, migrations, drains};
->>>>>>> f59c5a9
   NameLocks disk_creations;
   NameLocks vm_creations;
   CommandRunner commands{context};

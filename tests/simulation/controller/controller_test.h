@@ -17,16 +17,12 @@ struct FleetOptions {
   uint64_t seed = get_seed();
   // By host index. The other hosts have no limit.
   std::vector<uint64_t> vm_memory_capacities;
-<<<<<<< released
   // Of each storage server.
   size_t shard_count = 1;
   // Of the storage servers and the hosts.
   wire::Platform platform = wire::PLATFORM_PHYSICAL;
-||||||| 3101ec1
-=======
   // Of each host's link. 0 is unlimited.
   uint64_t host_bytes_per_second = 0;
->>>>>>> f59c5a9
 };
 
 // Production controllers, hosts and storage servers. Host i is "host-i" and has the label rack=<i / 2>.

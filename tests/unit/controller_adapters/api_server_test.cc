@@ -36,15 +36,10 @@ class ApiServerTest : public testing::Test {
     });
   }
 
-<<<<<<< released
   std::string get_address(std::string_view host = "127.0.0.1") const {
-    return fmt::format("{}:{}", host, server_->get_port());
+    const std::string& bound_address = server_->get_address();
+    return fmt::format("{}{}", host, bound_address.substr(bound_address.rfind(':')));
   }
-||||||| 3101ec1
-  std::string get_address() const { return fmt::format("127.0.0.1:{}", server_->get_port()); }
-=======
-  std::string get_address() const { return server_->get_address(); }
->>>>>>> f59c5a9
 
   static Result<v1::Host> get_host(const std::string& address, const Tls& tls, const std::string& name) {
     grpc::ClientContext context;

@@ -1,4 +1,4 @@
-#include "controller/host/run_leases.h"
+#include "controller/vm/run_leases.h"
 
 #include "protocol/cluster_id.h"
 #include "protocol/run_lease.h"

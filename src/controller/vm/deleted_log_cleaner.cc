@@ -1,4 +1,4 @@
-#include "controller/storage/deleted_log_cleaner.h"
+#include "controller/vm/deleted_log_cleaner.h"
 
 #include "controller/state/layouts.h"
 

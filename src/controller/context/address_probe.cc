@@ -1,4 +1,4 @@
-#include "controller/host/address_probe.h"
+#include "controller/context/address_probe.h"
 
 #include "protocol/membership.h"
 #include "protocol/methods/host_methods.h"
