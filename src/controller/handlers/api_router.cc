@@ -5,6 +5,7 @@
 
 #include "base/common/log.h"
 #include "base/common/names.h"
+#include "controller/history/audit_log.h"
 #include "controller/term/term.h"
 
 namespace handoff::controller {
@@ -45,7 +46,7 @@ Access get_method_access(std::string_view method_name) {
   return is_query ? Access::kQuery : Access::kCommand;
 }
 
-Result<stored::Command> make_command_record(const ApiStream& stream, const std::string& method_name,
+Result<CommandRequest> make_command_request(const ApiStream& stream, const std::string& method_name,
                                             const google::protobuf::Message& request) {
   RETURN_IF_ERROR(check_message_size(request, kMiB));
   stored::Command record;
@@ -54,24 +55,16 @@ Result<stored::Command> make_command_record(const ApiStream& stream, const std::
   record.mutable_status()->set_method(method_name);
   record.mutable_status()->set_name(sanitize_reason(find_object_name(request).substr(0, kMaxNameLength)));
   record.set_request(serialize_deterministically(request));
-  return record;
+  return CommandRequest{std::move(record), stream.get_caller(),
+                        is_audited(method_name) ? request.ShortDebugString() : ""};
 }
 
 ApiRouter::ApiRouter() {
   for (const auto add_methods :
-<<<<<<< released
        {add_cluster_methods, add_command_methods, add_catalog_methods, add_confirmation_methods,
         add_unrecorded_methods, add_host_methods, add_storage_methods, add_recovery_methods,
         add_image_methods, add_disk_methods, add_vm_methods, add_migration_methods, add_drain_methods,
-        add_rollout_methods}) {
-||||||| 3101ec1
-       {add_cluster_methods, add_host_methods, add_storage_methods, add_recovery_methods, add_image_methods,
-        add_disk_methods, add_vm_methods, add_migration_methods, add_drain_methods, add_rollout_methods}) {
-=======
-       {add_cluster_methods, add_host_methods, add_storage_methods, add_recovery_methods, add_image_methods,
-        add_disk_methods, add_vm_methods, add_migration_methods, add_drain_methods, add_rollout_methods,
-        add_history_methods}) {
->>>>>>> f59c5a9
+        add_rollout_methods, add_history_methods}) {
     add_methods(*this);
   }
 }
@@ -92,10 +85,10 @@ Task<Result<>> ApiRouter::dispatch_call(LeadershipTerm& term, std::string method
 
 Task<Result<>> ApiRouter::serve_command(LeadershipTerm& term, ApiStream& stream, std::string method_name,
                                         const google::protobuf::Message& request, CommandHandler handler) {
-  CO_ASSIGN_OR_RETURN(stored::Command record, make_command_record(stream, method_name, request));
+  CO_ASSIGN_OR_RETURN(CommandRequest command, make_command_request(stream, method_name, request));
   CO_ASSIGN_OR_RETURN(
       const std::string response,
-      co_await term.commands.run_command(std::move(record), std::bind_front(handler, std::ref(term))));
+      co_await term.commands.run_command(std::move(command), std::bind_front(handler, std::ref(term))));
   // Its unknown fields are serialized as they are.
   wire::Empty message;
   message.ParseFromString(response);
@@ -119,7 +112,15 @@ void ApiRouter::add_streaming_method(std::string name, StreamHandler handler) {
   handlers_.emplace(std::move(name), std::move(handler));
 }
 
-Task<> ApiRouter::sync_inventory(LeadershipTerm& term, Access access) {
+uint64_t ApiRouter::begin_call(LeadershipTerm& term, const Caller& caller, const std::string& method_name,
+                               const google::protobuf::Message& request) {
+  return is_audited(method_name)
+             ? record_call_start(term.context, caller, method_name, request.ShortDebugString())
+             : 0;
+}
+
+Task<> ApiRouter::end_call(LeadershipTerm& term, uint64_t event_id, Access access, const Error* error) {
+  record_call_end(term.context, event_id, error);
   if (access == Access::kCommand) {
     co_return co_await term.inventory.sync();
   }

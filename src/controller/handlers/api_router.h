@@ -5,7 +5,7 @@
 #include <string>
 
 #include "api/commands.h"
-#include "controller/handlers/audit_log.h"
+#include "controller/handlers/api_stream.h"
 #include "controller/vm/command_runner.h"
 
 namespace handoff::controller {
@@ -23,7 +23,7 @@ enum class Access {
 
 Access get_method_access(std::string_view method_name);
 
-Result<stored::Command> make_command_record(const ApiStream& stream, const std::string& method_name,
+Result<CommandRequest> make_command_request(const ApiStream& stream, const std::string& method_name,
                                             const google::protobuf::Message& request);
 
 // The methods of the service handoff.v1.Controller, independent of the transport.
@@ -39,7 +39,6 @@ class ApiRouter {
 
   void add_streaming_method(std::string name, StreamHandler handler);
 
-<<<<<<< released
   // `handler` returns Result<Response> or Task<Result<Response>>. Its result is sent once everything that
   // it may have read or written is durable. Only a command waits for that while the catalog is read-only.
   template <typename Request, typename Return>
@@ -49,54 +48,19 @@ class ApiRouter {
                                   [handler](LeadershipTerm& term, const Request& request,
                                             CommandAttempt& /*attempt*/) { return handler(term, request); });
     }
-    const Access access = get_method_access(name);
-    add_streaming_method(std::move(name),
-                         [handler, access](LeadershipTerm& term, ApiStream& stream) -> Task<Result<>> {
-                           Request request;
-                           CO_RETURN_IF_ERROR(co_await stream.read_message(request));
-                           auto response = co_await make_task(handler(term, request));
-                           co_await sync_inventory(term, access);
-                           CO_ASSIGN_OR_RETURN(const auto message, std::move(response));
-                           co_return co_await stream.write_message(message);
-                         });
-||||||| 3101ec1
-  // `handler` returns Result<Response> or Task<Result<Response>>. Its result is sent once everything that
-  // it may have read or written is durable.
-  template <typename Request, typename Return>
-  void add_method(std::string name, Return (*handler)(LeadershipTerm&, const Request&)) {
-    add_streaming_method(std::move(name),
-                         [handler](LeadershipTerm& term, ApiStream& stream) -> Task<Result<>> {
-                           Request request;
-                           CO_RETURN_IF_ERROR(co_await stream.read_message(request));
-                           auto response = co_await make_task(handler(term, request));
-                           co_await sync_inventory(term);
-                           CO_ASSIGN_OR_RETURN(const auto message, std::move(response));
-                           co_return co_await stream.write_message(message);
-                         });
-=======
-  // `handler` returns Result<Response> or Task<Result<Response>>, and may take the Caller as its third
-  // parameter. Its result is sent once everything that it may have read or written is durable.
-  template <typename Request, typename Return, typename... OptionalCaller>
-  void add_method(const std::string& name,
-                  Return (*handler)(LeadershipTerm&, const Request&, const OptionalCaller&...)) {
-    add_streaming_method(name, [name, handler](LeadershipTerm& term, ApiStream& stream) -> Task<Result<>> {
-      Request request;
-      CO_RETURN_IF_ERROR(co_await stream.read_message(request));
-      const Caller caller = stream.get_caller();
-      const uint64_t event_id =
-          is_audited(name) ? record_call_start(term, caller, name, request.ShortDebugString()) : 0;
-      auto response =
-          co_await make_task(handler(term, request, static_cast<const OptionalCaller&>(caller)...));
-      record_call_end(term, event_id, response ? nullptr : &response.error());
-      co_await sync_inventory(term);
-      CO_ASSIGN_OR_RETURN(const auto message, std::move(response));
-      co_return co_await stream.write_message(message);
-    });
->>>>>>> f59c5a9
+    add_call<Request>(name, [handler](LeadershipTerm& term, const Request& request,
+                                      const Caller& /*caller*/) { return handler(term, request); });
   }
 
-  // For a command that needs to know of its earlier attempts. Any other one is repeated as it is after a
-  // failover.
+  // For a method that is no recorded command, and needs its caller.
+  template <typename Request, typename Return>
+  void add_method(const std::string& name,
+                  Return (*handler)(LeadershipTerm&, const Request&, const Caller&)) {
+    add_call<Request>(name, handler);
+  }
+
+  // For a command that needs to know of its earlier attempts, or its caller. Any other one is repeated as it
+  // is after a failover.
   template <typename Request, typename Return>
   void add_method(std::string name, Return (*handler)(LeadershipTerm&, const Request&, CommandAttempt&)) {
     add_command<Request>(std::move(name), handler);
@@ -111,7 +75,27 @@ class ApiRouter {
 
  private:
   template <typename Request>
+  void add_call(const std::string& name, auto handler) {
+    HANDOFF_CHECK(!api::is_recorded_command(name), "a command is registered as a call: name={}", name);
+    add_streaming_method(name, [name, handler](LeadershipTerm& term, ApiStream& stream) -> Task<Result<>> {
+      Request request;
+      CO_RETURN_IF_ERROR(co_await stream.read_message(request));
+      const Caller caller = stream.get_caller();
+      const uint64_t event_id = begin_call(term, caller, name, request);
+      auto response = co_await make_task(handler(term, request, caller));
+      co_await end_call(term, event_id, get_method_access(name), response ? nullptr : &response.error());
+      CO_ASSIGN_OR_RETURN(const auto message, std::move(response));
+      co_return co_await stream.write_message(message);
+    });
+  }
+  // Returns the ID of the call's audit event, or 0.
+  static uint64_t begin_call(LeadershipTerm& term, const Caller& caller, const std::string& method_name,
+                             const google::protobuf::Message& request);
+  static Task<> end_call(LeadershipTerm& term, uint64_t event_id, Access access, const Error* error);
+
+  template <typename Request>
   void add_command(std::string name, auto handler) {
+    HANDOFF_CHECK(api::is_recorded_command(name), "a call is registered as a command: name={}", name);
     const CommandHandler run_attempt = [handler](LeadershipTerm& term,
                                                  CommandAttempt& attempt) -> Task<Result<std::string>> {
       Request request;
@@ -138,7 +122,6 @@ class ApiRouter {
   static Task<Result<T>> make_task(Result<T> result) {
     co_return std::move(result);
   }
-  static Task<> sync_inventory(LeadershipTerm& term, Access access);
 
   std::map<std::string, StreamHandler> handlers_;
   std::map<std::string, CommandHandler> command_handlers_;

@@ -4,31 +4,18 @@
 
 #include "base/common/result.h"
 #include "base/io/task.h"
+#include "controller/history/caller.h"
 
 namespace handoff::controller {
-
-// Who makes an API call. v1.AuditEvent describes the fields.
-struct Caller {
-  std::string operator_name = "unauthenticated";
-  std::string client;
-
-  std::string format_name() const {
-    return client.empty() ? operator_name : operator_name + " (" + client + ")";
-  }
-};
 
 // The server's side of one API call. Both operations have a timeout, and fail if the client has gone.
 class ApiStream {
  public:
   virtual ~ApiStream() = default;
 
-<<<<<<< released
   // Returns 0 if the client has sent none.
   virtual Result<uint64_t> get_command_id() const { return 0; }
-||||||| 3101ec1
-=======
   virtual Caller get_caller() const { return {}; }
->>>>>>> f59c5a9
   // The end of the client's messages is an error.
   virtual Task<Result<>> read_message(google::protobuf::Message& message) = 0;
   virtual Task<Result<>> write_message(const google::protobuf::Message& message) = 0;

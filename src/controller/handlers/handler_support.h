@@ -8,19 +8,13 @@
 
 namespace handoff::controller {
 
-<<<<<<< released
 // A close can hold a group's lock for 55 min. A command that waits for it is rejected before its client's
 // default deadline. These are for 5 min and 1 min.
 inline constexpr Duration kLockTimeout = 3min;
 inline constexpr Duration kShortLockTimeout = 40s;
 
-inline constexpr size_t kMaxPageSize = kMiB;
-||||||| 3101ec1
-inline constexpr size_t kMaxPageSize = kMiB;
-=======
 // The event loop copies, serializes and encrypts a page at once.
 inline constexpr size_t kMaxPageSize = 128 * kKiB;
->>>>>>> f59c5a9
 inline constexpr Duration kMaxWaitDuration = 60s;
 
 // Fills one page of `list` from the entries of a map that follow last_key. add_entry(value) appends zero or
@@ -38,16 +32,9 @@ void fill_page(const Map& entries, const typename Map::key_type& last_key, List&
   }
 }
 
-<<<<<<< released
-// For a list in the order of IDs.
-Result<uint64_t> parse_page_token(const std::string& token);
-
-||||||| 3101ec1
-=======
 // For a list that is sorted by ID: returns the last ID of the previous page, or 0.
 Result<uint64_t> parse_page_token(const std::string& token);
 
->>>>>>> f59c5a9
 inline TimePoint get_wait_deadline(const v1::OperationRequest& request) {
   return get_time() + Duration(std::min<uint64_t>(request.wait_ns(), kMaxWaitDuration.count()));
 }

@@ -1,1 +1,1 @@
-handoff_add_library(handoff_controller_vm handoff_controller_storage)
+handoff_add_library(handoff_controller_vm handoff_controller_history handoff_controller_storage)

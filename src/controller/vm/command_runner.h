@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "controller/context/context.h"
+#include "controller/history/caller.h"
 
 namespace handoff::controller {
 
@@ -17,6 +18,14 @@ inline constexpr char kExistenceScope[] = "the existence";
 inline Failure make_pending_error(const Error& cause) {
   return Failure(Error{ErrorCode::kPending, cause.message});
 }
+
+struct CommandRequest {
+  // Has the method, the name, the request, and an ID or 0.
+  stored::Command record;
+  Caller caller;
+  // For the audit event, if the method has one.
+  std::string request_text;
+};
 
 class CommandRunner;
 
@@ -36,7 +45,7 @@ class CommandAttempt {
   // while one of their requests can take effect.
   void claim_group(const Group& group, const std::string& scope,
                    const std::function<bool(const std::string&)>& is_overridden = {});
-  void claim_migration(const Group& group, uint64_t migration_id);
+  void claim_migration(const Group& group, MigrationId migration_id);
   // For the batch that undoes the command's changes before its rejection: a new leader starts it anew.
   void record_rollback();
   // Fails with kPending if a later command has overridden this one, as during its wait for a lock.
@@ -69,11 +78,11 @@ class CommandRunner {
   // Continues the commands that an earlier leader left pending, in their order.
   void resume_commands(const std::function<Handler(const std::string& method)>& find_handler);
 
-  // Starts the command unless its ID is known. `request` provides the method, the name, the request and an
-  // ID, or 0. Returns the durable outcome, or kPending once the command is waiting for the end of a fault.
-  Task<Result<std::string>> run_command(stored::Command request, Handler handler);
+  // Starts the command unless its ID is known. Returns the durable outcome, or kPending once the command is
+  // waiting for the end of a fault.
+  Task<Result<std::string>> run_command(CommandRequest request, Handler handler);
   // Likewise, for a command whose only attempt needs its client, and thus runs in the caller's task.
-  Task<Result<std::string>> run_stream(stored::Command request, Task<Result<std::string>> attempt);
+  Task<Result<std::string>> run_stream(CommandRequest request, Task<Result<std::string>> attempt);
   // Returns the durable state at `deadline`, or earlier with an outcome. It rejects an ID that has no
   // command.
   Task<Result<v1::Command>> wait_for_command(uint64_t id, TimePoint deadline);
@@ -87,14 +96,14 @@ class CommandRunner {
     TaskScope task;
   };
 
-  Result<bool> add_command(stored::Command& request);
+  Result<bool> add_command(CommandRequest& request);
   Task<Result<std::string>> wait_for_answer(uint64_t id);
   void start_task(stored::Command& record, Handler handler, bool is_first);
   Task<> run_attempts(stored::Command& record, Handler handler, bool is_first);
   void finish_command(stored::Command& record, v1::CommandState state, Result<std::string> outcome);
   void end_overrides(const stored::Command& record, const Result<std::string>& outcome);
   void keep_outcome(uint64_t id);
-  std::vector<stored::Command*> list_claimants(uint64_t group_id) const;
+  std::vector<stored::Command*> list_claimants(GroupId group_id) const;
   Result<> check_id_is_in_range(uint64_t id) const;
   Task<Result<>> wait_until_durable();
 
@@ -105,7 +114,7 @@ class CommandRunner {
   // In the order of their ends.
   std::deque<uint64_t> finished_ids_;
   // The group ID and the command ID of each pending command that has a claim.
-  std::set<std::pair<uint64_t, uint64_t>> claims_;
+  std::set<std::pair<GroupId, uint64_t>> claims_;
   std::map<uint64_t, ActiveCommand> active_commands_;
 };
 

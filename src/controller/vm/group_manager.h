@@ -32,28 +32,10 @@ enum class StartCause { kCommand, kReconciliation };
 // Opens and closes groups on hosts. Every method that takes a Group& requires its lock.
 class GroupManager {
  public:
-<<<<<<< released
-  GroupManager(const TermContext& context, HostClient& host_client, OwnershipAuthority& authority);
-||||||| 3101ec1
-  GroupManager(const TermContext& context, HostClient& host_client, OwnershipAuthority& authority,
-               TakeoverGate& takeover_gate)
-      : context_(context),
-        inventory_(context.inventory),
-        host_client_(host_client),
-        authority_(authority),
-        takeover_gate_(takeover_gate) {}
-=======
   // on_vm_lost is called if refresh_group finds that a VM's owner no longer has it. No report shows that
   // later.
   GroupManager(const TermContext& context, HostClient& host_client, OwnershipAuthority& authority,
-               TakeoverGate& takeover_gate, std::function<void(GroupId)> on_vm_lost)
-      : context_(context),
-        inventory_(context.inventory),
-        host_client_(host_client),
-        authority_(authority),
-        takeover_gate_(takeover_gate),
-        on_vm_lost_(std::move(on_vm_lost)) {}
->>>>>>> f59c5a9
+               std::function<void(GroupId)> on_vm_lost);
 
   // Passes on the error of `group`. Fails with kNotFound if the group is erased during the wait, and with
   // kFailedPrecondition if it is migrating, or still locked after `timeout`.
@@ -109,19 +91,11 @@ class GroupManager {
   void split_group(Group& group);
 
  private:
-<<<<<<< released
-  Task<Result<wire::CloseGroupResponse>> send_close(Group& group, std::string host_name, Duration timeout,
-                                                    bool discard_if_full = false);
-||||||| 3101ec1
-  Task<Result<>> send_close(const Group& group, std::string host_name, Duration timeout,
-                            bool discard_if_full = false);
-=======
   Task<Result<>> fetch_domain(Group& group);
   Task<Result<>> fetch_stopped_domain(Group& group);
   Result<> record_domain(Group& group, const wire::VmSpec& reported);
-  Task<Result<>> send_close(const Group& group, std::string host_name, Duration timeout,
-                            bool discard_if_full = false);
->>>>>>> f59c5a9
+  Task<Result<wire::CloseGroupResponse>> send_close(Group& group, std::string host_name, Duration timeout,
+                                                    bool discard_if_full = false);
   Task<Result<wire::GroupStatus>> send_open(Group& group, std::string host_name, wire::OpenMode mode);
   Task<Result<wire::GroupStatus>> wait_for_open(Group& group, std::shared_ptr<Host> host,
                                                 wire::OpenGroupRequest request);
@@ -134,13 +108,7 @@ class GroupManager {
   Inventory& inventory_;
   HostClient& host_client_;
   OwnershipAuthority& authority_;
-<<<<<<< released
-||||||| 3101ec1
-  TakeoverGate& takeover_gate_;
-=======
-  TakeoverGate& takeover_gate_;
   std::function<void(GroupId)> on_vm_lost_;
->>>>>>> f59c5a9
 };
 
 }  // namespace handoff::controller

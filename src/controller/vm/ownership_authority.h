@@ -58,7 +58,7 @@ class OwnershipAuthority {
 
   // Raises the entries of `positions`, whose key is the log ID, to the ends of the group's data logs that
   // have a quorum. Returns whether an existing entry has risen.
-  Task<bool> update_positions(const Group& group, std::map<uint64_t, wire::Position>& positions);
+  Task<bool> update_positions(const Group& group, std::map<LogId, wire::Position>& positions);
 
   // For an open that a controller of version 0.2 has sent: clears has_unanswered_open once it has expired
   // without fencing the recorded owner.
@@ -70,9 +70,9 @@ class OwnershipAuthority {
   Task<Result<std::set<std::string>>> list_lease_holders(const Group& group);
 
   // Whether a quorum of the ownership log has a record above `epoch`. It needs no lock.
-  Task<bool> has_later_record(const Group& group, uint64_t epoch);
+  Task<bool> has_later_record(const Group& group, Epoch epoch);
   // Whether storage shows that the destination of that migration has become the owner. It needs no lock.
-  Task<bool> has_committed_resumption(const Group& group, uint64_t migration_id);
+  Task<bool> has_committed_resumption(const Group& group, MigrationId migration_id);
 
   // Returns the mode with which force_detachment would acquire the group, or why it may not do so yet.
   Task<Result<wire::OpenMode>> select_detachment_mode(Group& group, GracePeriods grace_periods);
@@ -91,25 +91,19 @@ class OwnershipAuthority {
  private:
   struct LeaseState {
     bool is_detached = false;
-<<<<<<< released
-||||||| 3101ec1
-    bool is_vm_stopped = false;
-=======
-    bool is_vm_stopped = false;
     bool is_pinned = false;
->>>>>>> f59c5a9
     bool is_expired_at_quorum = false;
     Epoch promised_epoch;
     Epoch owner_epoch;
     std::string owner_name;
     // The holder incarnations of the live leases, by host name. An empty name stands for an unknown holder.
-    std::map<std::string, std::set<uint64_t>> holders;
+    std::map<std::string, std::set<Incarnation>> holders;
   };
 
   Task<Result<>> check_disks_are_lost(const Group& group, Error probe_error);
   bool is_deletion_started(const Group& group) const;
   Task<Result<LeaseState>> probe_leases(Group& group);
-  LeaseState parse_leases(uint64_t log_id, const repair::ReplicaReplies& replies) const;
+  LeaseState parse_leases(LogId log_id, const repair::ReplicaReplies& replies) const;
   Task<Result<wire::OpenMode>> wait_for_open_mode(Group& group, Duration timeout);
   Task<bool> have_holders_dropped(Group& group, const LeaseState& leases);
   Task<Result<std::unique_ptr<ownership::OwnershipGroup>>> acquire_group(Group& group, wire::OpenMode mode);

@@ -10,7 +10,7 @@ class UnrecordedGroups {
  public:
   struct Entry {
     std::string host_name;
-    uint64_t group_id = 0;
+    GroupId group_id;
   };
 
   UnrecordedGroups(const TermContext& context, HostClient& host_client)
@@ -27,8 +27,8 @@ class UnrecordedGroups {
   Inventory& inventory_;
   HostClient& host_client_;
   // When each group was first reported, by host name and group ID.
-  std::map<std::string, std::map<uint64_t, TimePoint>> first_report_times_;
-  std::set<uint64_t> closing_group_ids_;
+  std::map<std::string, std::map<GroupId, TimePoint>> first_report_times_;
+  std::set<GroupId> closing_group_ids_;
   TaskScope tasks_;
 };
 
