@@ -39,15 +39,9 @@ class MigrationManager {
   // Cancels the group's migration, if it has one, and waits for its outcome. Fails with kTimeout.
   Task<Result<>> end_migration(Group& group, std::string reason);
   // Returns when the migration has an outcome, or at `deadline` with the source's current progress.
-<<<<<<< released
-  Task<> wait_for_outcome(std::shared_ptr<v1::Migration> migration, TimePoint deadline);
+  Task<> wait_for_outcome(std::shared_ptr<const v1::Migration> migration, TimePoint deadline);
   // Cancels the failed migrations that the host reports, or whose start may still reach it.
   void cancel_ended_migrations(const wire::HostStatus& status);
-||||||| 3101ec1
-  Task<> wait_for_outcome(std::shared_ptr<v1::Migration> migration, TimePoint deadline);
-=======
-  Task<> wait_for_outcome(std::shared_ptr<const v1::Migration> migration, TimePoint deadline);
->>>>>>> f59c5a9
   // Precondition: the migration has an outcome.
   void erase_migration(MigrationId migration_id);
 
@@ -78,17 +72,11 @@ class MigrationManager {
   Task<wire::MigrationStatus> poll_source(const Group& group, Result<wire::MigrationStatus> status);
   Task<> relay_resumption(const Group& group);
   void set_idle(const v1::Migration& migration, bool is_idle);
-<<<<<<< released
+  void release_slots(const v1::Migration& migration);
+  void record_progress(const Group& group, const v1::Migration& migration, wire::MigrationStatus status);
   Task<OwnerSearch> find_owner(Group& group);
   Task<bool> is_handoff_reported(const Group& group);
   Task<bool> has_silent_lease_holder(const Group& group);
-||||||| 3101ec1
-  Task<std::optional<wire::GroupStatus>> find_owner(Group& group);
-=======
-  void release_slots(const v1::Migration& migration);
-  void record_progress(const Group& group, const v1::Migration& migration, wire::MigrationStatus status);
-  Task<std::optional<wire::GroupStatus>> find_owner(Group& group);
->>>>>>> f59c5a9
   Task<> add_response_delay(const Group& group, wire::MigrationStatus& status);
   Task<> record_destination(Group& group, const wire::MigrationStatus& status);
   Task<> record_ownership(Group& group, wire::MigrationStatus& status);
@@ -107,7 +95,7 @@ class MigrationManager {
   std::map<MigrationId, ActiveMigration> active_migrations_;
   std::set<MigrationId> finished_ids_;
   // The failed migrations whose source has never answered, by its name.
-  std::map<std::string, std::set<uint64_t>> unanswered_ids_;
+  std::map<std::string, std::set<MigrationId>> unanswered_ids_;
   TaskScope tasks_;
 };
 

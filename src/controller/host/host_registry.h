@@ -23,15 +23,9 @@ class HostRegistry {
   };
 
   Task<Result<>> check_name_is_free(const wire::HostStatus& status);
-<<<<<<< released
   Task<Result<>> probe_new_process(const wire::HostStatus& status);
   Task<> probe_address(std::shared_ptr<Host> host);
-  void update_host(Host& host, const wire::HostStatus& status, bool is_first_report);
-||||||| 3101ec1
-  void update_host(Host& host, const wire::HostStatus& status, bool is_first_report);
-=======
   void update_host(Host& host, const wire::HostStatus& status);
->>>>>>> f59c5a9
   void update_state(Host& host, const wire::HostStatus& status);
   Duration get_timeout(const Host& host) const;
   wire::HostReportResponse make_response(const Host& host, const wire::HostStatus& status) const;

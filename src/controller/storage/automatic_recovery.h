@@ -15,14 +15,16 @@ class AutomaticRecovery {
   // Declares the replicas of `server` lost that do not vote although it reports, and the servers that it has
   // replaced. Returns whether there was one.
   bool declare_replicas_lost(const StorageServer& server);
+  // Probes the log, and returns whether it waits for an absent member. It then tracks that wait to its end.
+  Task<bool> check_wait(LogId log_id);
   // For `cluster status`: the command that ends each wait, and the recent recoveries.
   std::vector<std::string> list_warnings() const;
 
  private:
   struct Wait {
-    uint64_t absent_server_id = 0;
+    ServerId absent_server_id{};
     // Of the members that vote, since start_time.
-    std::vector<uint64_t> start_ids;
+    std::vector<StartId> start_ids;
     TimePoint start_time;
     // Why the log needs an operator's recovery, or empty.
     std::string obstacle{};
@@ -33,19 +35,18 @@ class AutomaticRecovery {
   };
 
   // Probes the log, and returns whether it has an entry in waits_ afterwards.
-  Task<bool> update_wait(uint64_t log_id);
-  Task<Result<>> end_wait(uint64_t log_id);
+  Task<bool> update_wait(LogId log_id);
+  Task<Result<>> end_wait(LogId log_id);
 
   const TermContext& context_;
   Inventory& inventory_;
   LogManager& logs_;
   StorageRepair& repair_;
   ImageManager& images_;
-  // The key is the log's ID.
-  std::map<uint64_t, Wait> waits_;
+  std::map<LogId, Wait> waits_;
   // The key is the lost server's ID.
-  std::map<uint64_t, Recoveries> recoveries_;
-  WorkQueue queue_;
+  std::map<ServerId, Recoveries> recoveries_;
+  WorkQueue<LogId> queue_;
 };
 
 }  // namespace handoff::controller

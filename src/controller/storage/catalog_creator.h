@@ -28,7 +28,7 @@ class CatalogCreator {
   Task<> request_creation_when_possible();
   Task<Result<>> request_creation();
   Task<bool> find_unannounced_catalog();
-  Task<Search> search_servers(uint64_t log_id) const;
+  Task<Search> search_servers(LogId log_id) const;
   // Both fail unless the inventory can be the first contents of a catalog.
   Result<> check_cluster_is_recorded() const;
   Task<Result<>> check_logs_are_recorded(UnrecordedLogs logs) const;
@@ -39,14 +39,14 @@ class CatalogCreator {
   const bool has_stored_cluster_id_ = inventory_.cluster.cluster_id() != 0;
   const bool has_stored_logs_ = !inventory_.logs.empty();
   const TimePoint start_time_ = get_time();
-  // By server ID: the replicas that interrupted creations of a catalog have left.
-  std::map<uint64_t, uint64_t> empty_replica_counts_;
+  // The replicas that interrupted creations of a catalog have left.
+  std::map<ServerId, uint64_t> empty_replica_counts_;
   Result<> refusal_;
   bool accepts_missing_records_ = false;
   TaskScope tasks_;
 };
 
 // Precondition: `membership` is valid, and the inventory lacks the log.
-void add_catalog_log(Inventory& inventory, uint64_t log_id, const wire::Membership& membership);
+void add_catalog_log(Inventory& inventory, LogId log_id, const wire::Membership& membership);
 
 }  // namespace handoff::controller

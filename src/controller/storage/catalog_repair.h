@@ -17,7 +17,7 @@ class CatalogRepair {
 
  private:
   Task<> check_periodically();
-  void request_replacement(uint64_t log_id);
+  void request_replacement(LogId log_id);
   Task<Result<>> restore_quorum();
 
   const TermContext& context_;

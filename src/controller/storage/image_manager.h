@@ -20,34 +20,20 @@ class ImageManager {
   Semaphore& get_export_read_slots() { return export_read_slots_; }
 
  private:
-<<<<<<< released
-  Result<stored::Image*> allocate_image(const v1::ImageHeader& header);
-  Task<Result<>> write_image(stored::Image& image, ChunkSource read_chunk);
-  void seal_image(stored::Image& image, const std::vector<wire::Position>& positions);
-  Task<> store_label(wire::LogLayout layout);
-  Task<> resolve_interrupted_import(stored::Image& image);
-  Task<Result<>> seal_from_storage(stored::Image& image);
-||||||| 3101ec1
-  Result<stored::Image*> allocate_image(const v1::ImageHeader& header);
-  Task<Result<>> write_image(stored::Image& image, ChunkSource read_chunk);
-  void seal_image(stored::Image& image, const std::vector<wire::Position>& positions);
-  Task<> resolve_interrupted_import(stored::Image& image);
-  Task<Result<>> seal_from_storage(stored::Image& image);
-=======
   Result<Image*> allocate_image(const v1::ImageHeader& header);
   Task<Result<>> write_image(Image& image, ChunkSource read_chunk);
   void seal_image(Image& image, const std::vector<wire::Position>& positions);
+  Task<> store_label(wire::LogLayout layout);
   Task<> resolve_interrupted_import(Image& image);
   Task<Result<>> seal_from_storage(Image& image);
->>>>>>> f59c5a9
 
   const TermContext& context_;
   Inventory& inventory_;
   LogManager& logs_;
   Semaphore export_read_slots_{kMaxExportReadCount};
   TaskScope tasks_;
-  // Each runs resolve_interrupted_import. The key is the volume's ID.
-  std::map<uint64_t, TaskScope> resolutions_;
+  // Each runs resolve_interrupted_import.
+  std::map<VolumeId, TaskScope> resolutions_;
 };
 
 }  // namespace handoff::controller

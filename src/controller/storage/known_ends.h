@@ -13,7 +13,8 @@ class LogManager;
 // append. specs/known_end.pml models it.
 class KnownEnds {
  public:
-  KnownEnds(const TermContext& context, LogManager& logs);
+  // request_repair gets each log with a lagging member whose end has become known.
+  KnownEnds(const TermContext& context, LogManager& logs, std::function<void(LogId)> request_repair);
 
   // Must precede every acquisition, and a sync must follow it. Clears the ends of the group's logs, and
   // returns the layout for that one acquisition, which still has them. Fails, with nothing changed, while a
@@ -24,22 +25,20 @@ class KnownEnds {
   void end_ownership(const Group& group, const replication::FinalPositions& positions);
   // If the group has no owner, reads the ends that it lacks from storage, in the background.
   void request_probe(const Group& group);
-  // `observer` gets each log whose end has become known.
-  void set_observer(std::function<void(const Log&)> observer) { observer_ = std::move(observer); }
 
  private:
-  std::vector<uint64_t> list_log_ids(const Group& group, bool has_known_end) const;
+  std::vector<LogId> list_log_ids(const Group& group, bool has_known_end) const;
   bool needs_probe(const Group& group) const;
-  void record_end(uint64_t log_id, const wire::LogPosition& position);
-  Task<Result<repair::ReplicaReplies>> probe_trusted_quorum(uint64_t log_id, uint64_t owner_epoch);
-  Task<Result<>> probe_ends(uint64_t group_id);
+  void record_end(LogId log_id, const wire::LogPosition& position);
+  Task<Result<repair::ReplicaReplies>> probe_trusted_quorum(LogId log_id, Epoch owner_epoch);
+  Task<Result<>> probe_ends(GroupId group_id);
 
   Inventory& inventory_;
   LogManager& logs_;
-  std::function<void(const Log&)> observer_ = [](const Log&) {};
+  std::function<void(LogId)> request_repair_;
   // The groups whose running probe no acquisition has outdated.
-  std::set<uint64_t> probed_group_ids_;
-  WorkQueue probes_;
+  std::set<GroupId> probed_group_ids_;
+  WorkQueue<GroupId> probes_;
 };
 
 }  // namespace handoff::controller

@@ -24,18 +24,10 @@ class LayoutPublisher {
   Inventory& inventory_;
   HostClient& host_client_;
   // By host name.
-<<<<<<< released
-  std::map<std::string, uint64_t> incarnations_;
-  // By group ID: the hosts outside Group::hosts that have reported the group since its last update.
-  std::map<uint64_t, std::set<std::string>> unrecorded_hosts_;
-  WorkQueue updates_;
-||||||| 3101ec1
-  std::map<std::string, uint64_t> incarnations_;
-  WorkQueue updates_;
-=======
   std::map<std::string, Incarnation> incarnations_;
+  // The hosts outside Group::hosts that have reported the group since its last update.
+  std::map<GroupId, std::set<std::string>> unrecorded_hosts_;
   WorkQueue<GroupId> updates_;
->>>>>>> f59c5a9
 };
 
 }  // namespace handoff::controller

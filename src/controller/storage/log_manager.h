@@ -10,7 +10,9 @@ namespace handoff::controller {
 // does, so a crash leaks nothing and a replica without a record is never deleted.
 class LogManager {
  public:
-  LogManager(const TermContext& context, LayoutPublisher& layout_publisher);
+  // request_repair gets each log that has an adopted membership, or a lagging member and a new known end.
+  LogManager(const TermContext& context, LayoutPublisher& layout_publisher,
+             std::function<void(LogId)> request_repair);
 
   // Adds a log with the `parent` field of `prototype`. It uses the servers and shards of colocated_log_id
   // if that is not 0 and they are all in service.
@@ -28,13 +30,6 @@ class LogManager {
   // Deletes an ownership log. On success no holder of one of its epochs can serve the group's disks, and
   // their next owner gets a higher epoch. Only for OwnershipAuthority, under the group's lock.
   Task<Result<>> delete_log_at_quorum(LogId log_id);
-  // If delete_log_at_quorum has begun, passes the ID of the log's group to the function of
-  // set_deletion_check.
-  void request_deletion_check(uint64_t log_id);
-  void set_deletion_check(std::function<void(uint64_t)> check) { deletion_check_ = std::move(check); }
-  // probe_log passes `adopter` a membership that is newer than the record.
-  using MembershipAdopter = std::function<void(Log&, const wire::Membership&)>;
-  void set_membership_adopter(MembershipAdopter adopter) { membership_adopter_ = std::move(adopter); }
 
   // Returns the OK replies, at least a quorum of the newest membership. Fails with kNotFound if a server has
   // deleted the log.
@@ -45,29 +40,26 @@ class LogManager {
   Result<Log*> find_live_log(LogId log_id);
   // Records `membership` and sends it to the hosts. Fails if it lists a server that has never reported.
   Result<> set_membership(Log& log, const wire::Membership& membership);
+  // Records a membership that storage has and a lossy recovery of the catalog has lost.
+  void adopt_membership(Log& log, const wire::Membership& membership);
+  // Asks the members of `layout` for such a membership.
+  Task<> adopt_newer_membership(wire::LogLayout layout);
 
  private:
   Task<Result<>> create_log(LogId log_id);
-  Task<std::optional<uint64_t>> delete_remaining_replicas(uint64_t log_id);
+  Task<std::optional<Epoch>> delete_remaining_replicas(LogId log_id);
   Task<Result<>> fence_released_disks(LogId log_id, Epoch final_epoch);
   Task<Result<>> delete_replicas(LogId log_id);
 
   const TermContext& context_;
   Inventory& inventory_;
   LayoutPublisher& layout_publisher_;
-<<<<<<< released
+  std::function<void(LogId)> request_repair_;
   // The logs that had neither replicas nor a known end at the start of the term. The catalog may have lost
   // their creation.
-  std::set<uint64_t> inherited_log_ids_;
-  std::function<void(uint64_t)> deletion_check_;
-  MembershipAdopter membership_adopter_;
-  WorkQueue deletions_;
-  KnownEnds known_ends_{context_, *this};
-||||||| 3101ec1
-  WorkQueue deletions_;
-=======
+  std::set<LogId> inherited_log_ids_;
   WorkQueue<LogId> deletions_;
->>>>>>> f59c5a9
+  KnownEnds known_ends_{context_, *this, request_repair_};
 };
 
 }  // namespace handoff::controller

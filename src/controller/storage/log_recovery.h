@@ -18,7 +18,7 @@ enum class RecoveryTrigger {
 class LogRecovery {
  public:
   LogRecovery(const TermContext& context, LogManager& logs, StorageRepair& repair, ImageManager& images,
-              uint64_t log_id, RecoveryTrigger trigger = RecoveryTrigger::kCommand)
+              LogId log_id, RecoveryTrigger trigger = RecoveryTrigger::kCommand)
       : context_(context),
         logs_(logs),
         repair_(repair),
@@ -46,7 +46,7 @@ class LogRecovery {
   Result<> assess_loss(const Log& log, const repair::ReplicaReply* source);
   Task<Result<>> assess_image_damage(const repair::Survey& survey);
   // Returns the highest epoch of a record on the data logs of the group whose ownership log this is, or 0.
-  Task<uint64_t> find_last_data_epoch(uint64_t group_id);
+  Task<Epoch> find_last_data_epoch(GroupId group_id);
   Task<> sync_records() const;
   Task<Result<>> force_recovery();
   Task<Result<>> store_membership(wire::Membership membership);
@@ -62,7 +62,7 @@ class LogRecovery {
   wire::LogLayout layout_;
   repair::ForcedRecovery recovery_;
   // For kDeclaredLoss: the members that may return with more.
-  std::vector<uint64_t> absent_ids_;
+  std::vector<ServerId> absent_ids_;
   v1::LogRecovery report_;
 };
 

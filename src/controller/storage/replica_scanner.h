@@ -22,7 +22,7 @@ class ReplicaScanner {
   // The future has the servers that a scan, started after this call, could not list.
   Future<ServerIds> request_scan();
   // For a server that may have missed writes. Its replicas count as current again only after the next scan.
-  void invalidate_listing(uint64_t server_id);
+  void invalidate_listing(ServerId server_id);
   // Waits until that scan has ended, or until `deadline`.
   Task<> wait_for_invalidated_listings(TimePoint deadline);
   // Scans, and so adopts the memberships that the catalog has lost. Fails, naming them, if servers
@@ -55,7 +55,7 @@ class ReplicaScanner {
   Expectation* find_expectation(LogId log_id);
   Task<Listing> list_replicas(const StorageServer& server) const;
   // Returns the shards that have answered.
-  Task<std::set<uint64_t>> collect_expectations(uint64_t server_id);
+  Task<std::set<uint64_t>> collect_expectations(ServerId server_id);
   // Returns whether the replica is that of a member.
   Task<bool> handle_unexpected_replica(const StorageServer& server, repair::ReplicaSummary replica);
   Task<> remove_if_deleted(const StorageServer& server, LogId log_id);

@@ -12,20 +12,10 @@ class StorageRegistry {
                   ReplicaScanner& scanner);
 
   Task<Result<wire::StorageReportResponse>> handle_report(wire::StorageStatus status);
-<<<<<<< released
   // Adds a host's witnesses to the servers' records. It ignores those of unknown servers and shards.
   void record_witnesses(const google::protobuf::RepeatedPtrField<wire::ServerWitness>& witnesses);
-  // Stores the record, and acts on the state that follows from it.
-  void save_server(StorageServer& server);
-||||||| 3101ec1
-  // Stores the record, and acts on the state that follows from it.
-  void save_server(StorageServer& server);
-=======
-  // Each server receives them in the response to its next report. Those of unknown shards are ignored.
-  void add_host_witnesses(const wire::WitnessList& list);
   // Derives the state of `server` again, after an edit of its record.
   void update_state(StorageServer& server);
->>>>>>> f59c5a9
 
  private:
   struct ReportHistory {
@@ -38,20 +28,14 @@ class StorageRegistry {
 
   // Whether a node that has a cluster ID can no longer be expected to report.
   bool can_generate_cluster_id();
-  void set_cluster_id(uint64_t known_id);
+  void set_cluster_id(ClusterId known_id);
   static void update_witnesses(StorageServer& server, wire::StorageStatus& status);
-  void save_witnesses_if_due(const StorageServer& server);
+  void save_witnesses_if_due(StorageServer& server);
   void update_record(StorageServer& server, wire::StorageStatus status);
   void record_report(StorageServer& server);
   Task<> probe_address(StorageServer& server);
   void retire_predecessors(const StorageServer& server, wire::StorageReportResponse& response);
-<<<<<<< released
   bool can_release_retained_data(const StorageServer& server);
-  void update_state(StorageServer& server);
-||||||| 3101ec1
-  void update_state(StorageServer& server);
-=======
->>>>>>> f59c5a9
   Task<> detect_timeouts();
 
   const TermContext& context_;

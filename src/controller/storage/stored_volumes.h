@@ -1,6 +1,6 @@
 #pragma once
 
-// Disks and images by volume ID, for an operator whose catalog lacks their records or cannot vouch for them.
+// Disks and images by volume ID, for an operator whose catalog lacks their records or has not confirmed them.
 // Nothing here changes a record.
 
 #include "api/catalog.pb.h"
@@ -19,7 +19,7 @@ struct StoredVolume {
 
 Task<v1::StoredVolumeList> list_unrecorded_volumes(const TermContext& context);
 // Uses the record if there is one, and otherwise searches the servers for a label.
-Task<Result<StoredVolume>> find_stored_volume(const TermContext& context, uint64_t volume_id);
+Task<Result<StoredVolume>> find_stored_volume(const TermContext& context, VolumeId volume_id);
 
 // Returns, for each log, a committed position that includes every acknowledged write. If the replicas cannot
 // show one, it fails, or with accepts_data_loss returns what they have.

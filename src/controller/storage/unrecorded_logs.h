@@ -11,11 +11,10 @@ struct UnrecordedLog {
   // With the highest-numbered membership of any replica.
   wire::LogLayout layout;
   stored::LogLabel label;
-  std::set<uint64_t> holder_ids;
+  std::set<ServerId> holder_ids;
 };
 
-// The key is the log's ID.
-using UnrecordedLogs = std::map<uint64_t, UnrecordedLog>;
+using UnrecordedLogs = std::map<LogId, UnrecordedLog>;
 
 struct LogSearch {
   UnrecordedLogs logs;
@@ -23,16 +22,16 @@ struct LogSearch {
   Result<> completeness;
 };
 
-bool is_recorded_log(const Inventory& inventory, uint64_t log_id);
+bool is_recorded_log(const Inventory& inventory, LogId log_id);
 
 // Adds the server's replica of the log to `logs`, if it exists and has no record. Fails without an answer.
-Task<Result<>> add_unrecorded_replica(const TermContext& context, const StorageServer& server,
-                                      uint64_t log_id, UnrecordedLogs& logs);
+Task<Result<>> add_unrecorded_replica(const TermContext& context, const StorageServer& server, LogId log_id,
+                                      UnrecordedLogs& logs);
 // Lists the replicas of all servers that are up.
 Task<LogSearch> search_unrecorded_logs(const TermContext& context);
 std::string describe_unrecorded_log(const Inventory& inventory, const UnrecordedLog& log);
 
 // Whether a server that is up has deleted the log. A stale replica need not list that server as a member.
-Task<bool> has_tombstone(const TermContext& context, uint64_t log_id);
+Task<bool> has_tombstone(const TermContext& context, LogId log_id);
 
 }  // namespace handoff::controller

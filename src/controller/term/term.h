@@ -45,12 +45,16 @@ struct LeadershipTerm {
   VmHistory vm_history{context};
   HostClient host_client{context};
   LayoutPublisher layout_publisher{context, host_client};
-  LogManager logs{context, layout_publisher};
+  LogManager logs{context, layout_publisher, [this](LogId log_id) { repair.request_repair(log_id); }};
   ImageManager images{context, logs};
   RunLeases run_leases{context};
   TakeoverGate takeover_gate{context, host_client, run_leases};
   OwnershipAuthority authority{context, host_client, logs, takeover_gate};
-  StorageRepair repair{context, logs};
+  StorageRepair repair{
+      context,
+      logs,
+      {.request_deletion_check = [this](GroupId group_id) { deleted_log_cleaner.request_check(group_id); },
+       .check_wait = [this](LogId log_id) { return automatic_recovery.check_wait(log_id); }}};
   AutomaticRecovery automatic_recovery{context, logs, repair, images};
   ReplicaScanner scanner{context, logs, repair};
   StorageRegistry storage_registry{context, layout_publisher, repair, scanner};

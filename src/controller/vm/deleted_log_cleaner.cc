@@ -16,17 +16,15 @@ DeletedLogCleaner::DeletedLogCleaner(const TermContext& context, LogManager& log
       authority_(authority),
       groups_(groups),
       checks_("removal of a deleted ownership log", kMaxConcurrentCheckCount, 5s,
-              std::bind_front(&DeletedLogCleaner::check_group, this)) {
-  logs_.set_deletion_check([this](uint64_t group_id) { checks_.enqueue(group_id); });
-}
+              std::bind_front(&DeletedLogCleaner::check_group, this)) {}
 
-Task<Result<>> DeletedLogCleaner::check_group(uint64_t group_id) {
+Task<Result<>> DeletedLogCleaner::check_group(GroupId group_id) {
   const auto group = inventory_.find_group(group_id);
   if (!group || !has_ownership_log(inventory_, (*group)->record)) {
     co_return {};
   }
   // Without the lock, so that the probe of a log without a quorum delays no command.
-  const auto replies = co_await logs_.probe_log((*group)->record.ownership_log_id());
+  const auto replies = co_await logs_.probe_log(LogId((*group)->record.ownership_log_id()));
   if (replies || replies.error().code != ErrorCode::kNotFound) {
     co_return {};
   }

@@ -11,14 +11,16 @@ class DeletedLogCleaner {
   DeletedLogCleaner(const TermContext& context, LogManager& logs, OwnershipAuthority& authority,
                     GroupManager& groups);
 
+  void request_check(GroupId group_id) { checks_.enqueue(group_id); }
+
  private:
-  Task<Result<>> check_group(uint64_t group_id);
+  Task<Result<>> check_group(GroupId group_id);
 
   Inventory& inventory_;
   LogManager& logs_;
   OwnershipAuthority& authority_;
   GroupManager& groups_;
-  WorkQueue checks_;
+  WorkQueue<GroupId> checks_;
 };
 
 }  // namespace handoff::controller
