@@ -10,17 +10,9 @@ namespace handoff::host {
 // Everything that one event loop of a host owns, in dependency order.
 struct HostShard {
   HostShard(Runtime& runtime, size_t shard_index, const HostOptions& options, cache::CachePool& cache_pool,
-<<<<<<< released
-            const std::string& socket_path, std::unique_ptr<Listener> nbd_listener)
-      : storage_pool(runtime, options.name, options.max_replica_wait, options.platform),
-||||||| 3101ec1
-            const std::string& socket_path, std::unique_ptr<Listener> nbd_listener)
-      : storage_pool(runtime, options.name, options.max_replica_wait),
-=======
             std::shared_ptr<BandwidthLimiter> migration_limiter, const std::string& socket_path,
             std::unique_ptr<Listener> nbd_listener)
-      : storage_pool(runtime, options.name, options.max_replica_wait),
->>>>>>> f59c5a9
+      : storage_pool(runtime, options.name, options.max_replica_wait, options.platform),
         cache_shard(cache_pool, shard_index),
         nbd_server(std::move(nbd_listener)),
         hypervisors(options.create_hypervisors(runtime, shard_index)),

@@ -21,31 +21,6 @@ Attachment::Attachment(const Environment& environment, const wire::GroupLayout& 
 std::vector<hypervisor::DiskAttachment> Attachment::list_exports(const wire::GroupLayout& layout) const {
   std::vector<hypervisor::DiskAttachment> exports;
   for (const wire::DiskLayout& disk : layout.disks()) {
-<<<<<<< released
-    const size_t disk_index = exports_.size();
-    exports_.push_back({.disk_name = disk.name(),
-                        .volume_id = disk.overlay().volume_id(),
-                        .size = disk.overlay().size(),
-                        .base_size = disk.base().size(),
-                        .socket_path = environment.socket_path,
-                        .export_name = fmt::format("{}.{}.{:016x}", disk.name().substr(0, kMaxNameLength),
-                                                   disk_index, attachment_id)});
-    const Result<> added = environment.nbd_server.add_export(
-        exports_.back().export_name, std::make_shared<ExportedDisk>(access_, disk_index, ClientKind::kOther));
-    HANDOFF_CHECK(added, "{}", added.error().message);
-||||||| 3101ec1
-    const size_t disk_index = exports_.size();
-    exports_.push_back({.disk_name = disk.name(),
-                        .volume_id = disk.overlay().volume_id(),
-                        .size = disk.overlay().size(),
-                        .base_size = disk.base().size(),
-                        .socket_path = environment.socket_path,
-                        .export_name = fmt::format("{}.{}.{:016x}", disk.name().substr(0, kMaxNameLength),
-                                                   disk_index, attachment_id)});
-    const Result<> added = environment.nbd_server.add_export(
-        exports_.back().export_name, std::make_shared<ExportedDisk>(access_, disk_index));
-    HANDOFF_CHECK(added, "{}", added.error().message);
-=======
     // A name must not change when another disk is removed.
     const size_t disk_index = layout.has_hot_plug() ? 0 : exports.size();
     exports.push_back({.disk_name = disk.name(),
@@ -55,7 +30,6 @@ std::vector<hypervisor::DiskAttachment> Attachment::list_exports(const wire::Gro
                        .socket_path = environment_.socket_path,
                        .export_name = fmt::format("{}.{}.{:016x}", disk.name().substr(0, kMaxNameLength),
                                                   disk_index, attachment_id_)});
->>>>>>> f59c5a9
   }
   return exports;
 }
@@ -69,16 +43,26 @@ void Attachment::update_exports() {
   for (size_t disk_index = 0; disk_index < exports_.size(); ++disk_index) {
     const std::string& name = exports_[disk_index].export_name;
     if (auto node = removed_devices.extract(name)) {
-      node.mapped()->set_disk_index(disk_index);
+      node.mapped().for_hypervisor->set_disk_index(disk_index);
+      node.mapped().for_other_clients->set_disk_index(disk_index);
       devices_.insert(std::move(node));
     } else {
-      devices_[name] = std::make_shared<ExportedDisk>(access_, disk_index);
-      const Result<> added = environment_.nbd_server.add_export(name, devices_[name], is_exclusive);
+      devices_[name] = {
+          .for_hypervisor = std::make_shared<ExportedDisk>(access_, disk_index, ClientKind::kHypervisor),
+          .for_other_clients = std::make_shared<ExportedDisk>(access_, disk_index, ClientKind::kOther)};
+      const Result<> added =
+          environment_.nbd_server.add_export(name, devices_[name].for_other_clients, is_exclusive);
       HANDOFF_CHECK(added, "{}", added.error().message);
     }
   }
   for (const auto& [name, device] : removed_devices) {
     environment_.nbd_server.remove_export(name);
+  }
+}
+
+void Attachment::register_hypervisor() {
+  for (const auto& [name, devices] : devices_) {
+    environment_.nbd_server.set_hypervisor(name, vm_->get_process_id(), devices.for_hypervisor);
   }
 }
 
@@ -98,7 +82,11 @@ Result<> Attachment::replace_disks(std::shared_ptr<DiskSet> disks) {
   access_.replace_disks(std::move(disks));
   observe_storage_lease();
   update_exports();
-  return vm_ ? vm_->set_disks(exports_) : Result<>();
+  if (!vm_) {
+    return {};
+  }
+  register_hypervisor();
+  return vm_->set_disks(exports_);
 }
 
 Attachment::~Attachment() {
@@ -145,7 +133,6 @@ void Attachment::remove_exports() {
   }
 }
 
-<<<<<<< released
 // The guest's queue may have grown since the admission, so no estimate bounds its duration. The writes in
 // flight have entered the cache already, and the hypervisor's final flush must succeed.
 Task<> Attachment::reject_slow_requests(TimePoint max_end_time, Duration saved_request_duration) {
@@ -177,35 +164,10 @@ void Attachment::interrupt_requests() {
 }
 
 void Attachment::fail_requests(RequestKind kind) {
-||||||| 3101ec1
-// A read gets ENOSPC, which storage never causes for a read, so that a hypervisor can repeat it and still
-// report EIO to the guest.
-void Attachment::interrupt_requests(bool should_include_reads) {
-  const std::string message = "the request was interrupted to resume the guest";
-=======
-// QEMU's default policy repeats a write after ENOSPC. Storage never causes that error for a read, so a
-// hypervisor can repeat an interrupted read and still report EIO to the guest.
-void Attachment::interrupt_requests(bool should_include_reads) {
-  const std::string message = "the request was interrupted to resume the guest";
->>>>>>> f59c5a9
   for (const hypervisor::DiskAttachment& disk : exports_) {
-<<<<<<< released
     environment_.nbd_server.fail_hypervisor_requests(
         disk.export_name, kind == RequestKind::kRead ? nbd::RequestKind::kRead : nbd::RequestKind::kWrite,
-        make_interruption_error(kind));
-||||||| 3101ec1
-    nbd::Server& server = environment_.nbd_server;
-    server.fail_requests(disk.export_name, nbd::RequestKind::kWrite, {ErrorCode::kIoError, message});
-    if (should_include_reads) {
-      server.fail_requests(disk.export_name, nbd::RequestKind::kRead, {ErrorCode::kNoSpace, message});
-    }
-=======
-    nbd::Server& server = environment_.nbd_server;
-    server.fail_requests(disk.export_name, nbd::RequestKind::kWrite, {ErrorCode::kNoSpace, message});
-    if (should_include_reads) {
-      server.fail_requests(disk.export_name, nbd::RequestKind::kRead, {ErrorCode::kNoSpace, message});
-    }
->>>>>>> f59c5a9
+        make_interruption_error());
   }
 }
 
@@ -218,38 +180,20 @@ Task<Result<>> Attachment::create_vm(wire::VmSpec spec, Factory create) {
                          spec.name());
   }
   vm_spec_ = spec;
-<<<<<<< released
-  CO_ASSIGN_OR_RETURN(vm_,
-                      co_await create(*driver->second,
-                                      VmConfig{std::move(spec), exports_, get_ownership().get_epoch(),
-                                               [this] { interrupt_requests(); }, run_lease_.get_deadline()}));
-||||||| 3101ec1
-  CO_ASSIGN_OR_RETURN(
-      vm_, co_await create(*driver->second,
-                           VmConfig{std::move(spec), exports_, get_ownership().get_epoch(),
-                                    [this](bool can_retry_reads) { interrupt_requests(can_retry_reads); },
-                                    run_lease_.get_deadline()}));
-=======
   get_ownership().set_pinned(!spec.qemu().domain().blockers().empty());
   CO_ASSIGN_OR_RETURN(
       vm_,
       co_await create(
           *driver->second,
-          VmConfig{std::move(spec), exports_, get_ownership().get_epoch(),
-                   [this](bool can_retry_reads) { interrupt_requests(can_retry_reads); },
+          VmConfig{std::move(spec), exports_, get_ownership().get_epoch(), [this] { interrupt_requests(); },
                    run_lease_.get_deadline(), [this](const wire::VmSpec& changed) { vm_spec_ = changed; },
                    std::bind_front(&nbd::Server::has_used_connection, &environment_.nbd_server),
                    std::bind_front(&AccessControl::set_write_through, &access_),
                    std::bind_front(&nbd::Server::close_connections, &environment_.nbd_server),
                    std::bind_front(&nbd::Server::refuse_connections, &environment_.nbd_server),
                    [this](bool is_pinned) { get_ownership().set_pinned(is_pinned); }}));
->>>>>>> f59c5a9
   vm_->complete_spec(*vm_spec_);
-  for (size_t disk_index = 0; disk_index < exports_.size(); ++disk_index) {
-    environment_.nbd_server.set_hypervisor(
-        exports_[disk_index].export_name, vm_->get_process_id(),
-        std::make_shared<ExportedDisk>(access_, disk_index, ClientKind::kHypervisor));
-  }
+  register_hypervisor();
   co_return {};
 }
 

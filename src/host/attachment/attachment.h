@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -68,8 +69,14 @@ class Attachment {
   void set_incoming_pause(Duration pause) { incoming_pause_ = pause; }
 
  private:
+  struct ExportDevices {
+    std::shared_ptr<ExportedDisk> for_hypervisor;
+    std::shared_ptr<ExportedDisk> for_other_clients;
+  };
+
   std::vector<hypervisor::DiskAttachment> list_exports(const wire::GroupLayout& layout) const;
   void update_exports();
+  void register_hypervisor();
   void observe_storage_lease();
   void interrupt_requests();
   void fail_requests(RequestKind kind);
@@ -81,13 +88,9 @@ class Attachment {
   RunLease run_lease_;
   AccessControl access_;
   std::vector<hypervisor::DiskAttachment> exports_;
-<<<<<<< released
-  Duration incoming_pause_{};
-||||||| 3101ec1
-=======
   // The key is the export's name.
-  std::map<std::string, std::shared_ptr<ExportedDisk>> devices_;
->>>>>>> f59c5a9
+  std::map<std::string, ExportDevices> devices_;
+  Duration incoming_pause_{};
   std::optional<wire::VmSpec> vm_spec_;
   std::unique_ptr<hypervisor::VirtualMachine> vm_;
 };

@@ -25,20 +25,14 @@ cache::WritebackStatus DiskSet::get_writeback_status() const {
     total.dirty_bytes_per_second += status.dirty_bytes_per_second;
     total.committed_bytes += status.committed_bytes;
     total.writeback_bytes_per_second += status.writeback_bytes_per_second;
-<<<<<<< released
     total.flush_bytes_per_second += status.flush_bytes_per_second;
     total.queueing_duration += status.queueing_duration;
     max_latency = std::max(max_latency, status.estimated_flush_duration - status.queueing_duration);
-||||||| 3101ec1
-    total.estimated_flush_duration += status.estimated_flush_duration;
-=======
-    total.estimated_flush_duration += status.estimated_flush_duration;
     total.held_reply_duration = std::max(total.held_reply_duration, status.held_reply_duration);
     if (!status.is_converged) {
       // Applies only if every disk that has not converged is queued.
       total.is_queued = (total.is_converged || total.is_queued) && status.is_queued;
     }
->>>>>>> f59c5a9
     total.is_converged = total.is_converged && status.is_converged;
     total.blocking_reason = status.blocking_reason.empty() ? total.blocking_reason : status.blocking_reason;
   }

@@ -7,8 +7,8 @@ using cache::CachedDisk;
 namespace {
 
 template <typename RequestTask>
-RequestTask reject_request(RequestKind kind) {
-  co_return Failure(make_interruption_error(kind));
+RequestTask reject_request() {
+  co_return Failure(make_interruption_error());
 }
 
 template <typename RequestTask>
@@ -19,88 +19,63 @@ RequestTask defer_request(AccessControl& access, RequestTask request) {
 
 }  // namespace
 
-Error make_interruption_error(RequestKind kind) {
-  return {kind == RequestKind::kRead ? ErrorCode::kNoSpace : ErrorCode::kIoError,
-          "the request was interrupted to resume the guest"};
+Error make_interruption_error() {
+  return {ErrorCode::kNoSpace, "the request was interrupted to resume the guest"};
 }
 
 uint64_t ExportedDisk::get_size() const { return access_.get_disks().get_caches()[disk_index_]->get_size(); }
 
 template <typename Operation>
-std::invoke_result_t<Operation&, CachedDisk&> ExportedDisk::run_limited_request(RequestKind kind,
+std::invoke_result_t<Operation&, CachedDisk&> ExportedDisk::run_limited_request(RequestType type,
                                                                                 uint64_t size,
                                                                                 Operation operation) {
-  const bool is_read = kind == RequestKind::kRead;
+  const bool is_read = type.kind == RequestKind::kRead;
   const RequestSizeLimits& limits = access_.get_size_limits();
   const bool is_within_limit = size <= (is_read ? limits.max_read_size : limits.max_write_size);
   if (client_kind_ == ClientKind::kHypervisor) {
     if (!is_within_limit) {
-      return reject_request<std::invoke_result_t<Operation&, CachedDisk&>>(kind);
+      return reject_request<std::invoke_result_t<Operation&, CachedDisk&>>();
     }
     if (size > (is_read ? kSavedRequestSize : kMaxServedWriteSize)) {
       access_.record_large_request(disk_index_);
     }
   }
-  auto request = access_.run_request(disk_index_, kind, std::move(operation), is_read ? size : 0);
+  auto request = access_.run_request(disk_index_, type, std::move(operation), is_read ? size : 0);
   return is_within_limit ? std::move(request) : defer_request(access_, std::move(request));
 }
 
 Task<Result<BufferList>> ExportedDisk::read(ByteRange range) {
-<<<<<<< released
-  return run_limited_request(RequestKind::kRead, range.length,
+  return run_limited_request({.name = "read"}, range.length,
                              [range](CachedDisk& disk) { return disk.read(range); });
-||||||| 3101ec1
-  return access_.run_request(disk_index_, RequestKind::kRead,
-                             [range](CachedDisk& disk) { return disk.read(range); });
-=======
-  return access_.run_request(disk_index_, {"read"}, [range](CachedDisk& disk) { return disk.read(range); });
->>>>>>> f59c5a9
 }
 
 Task<Result<>> ExportedDisk::write(uint64_t offset, Buffer data, bool force_unit_access) {
-<<<<<<< released
-  const uint64_t size = data.size();
-  return run_limited_request(RequestKind::kWrite, size, [=, data = std::move(data)](CachedDisk& disk) {
-||||||| 3101ec1
-  return access_.run_request(disk_index_, RequestKind::kWrite, [=, data = std::move(data)](CachedDisk& disk) {
-=======
   force_unit_access |= access_.is_write_through();
-  const RequestKind kind{
+  const RequestType type{
       .name = "write",
-      .is_write = true,
+      .kind = RequestKind::kWrite,
       .cause = force_unit_access ? wire::IO_WAIT_CAUSE_STORAGE : wire::IO_WAIT_CAUSE_DIRTY_LIMIT};
-  return access_.run_request(disk_index_, kind, [=, data = std::move(data)](CachedDisk& disk) {
->>>>>>> f59c5a9
+  const uint64_t size = data.size();
+  return run_limited_request(type, size, [=, data = std::move(data)](CachedDisk& disk) {
     return disk.write(offset, data, force_unit_access);
   });
 }
 
 Task<Result<>> ExportedDisk::write_zeroes(ByteRange range, bool force_unit_access) {
-<<<<<<< released
-  // Any range costs one small record.
-  return run_limited_request(RequestKind::kWrite, kSectorSize,
-||||||| 3101ec1
-  return access_.run_request(disk_index_, RequestKind::kWrite,
-=======
   force_unit_access |= access_.is_write_through();
-  return access_.run_request(disk_index_, {.name = "write_zeroes", .is_write = true},
->>>>>>> f59c5a9
+  // Any range costs one small record.
+  return run_limited_request({.name = "write_zeroes", .kind = RequestKind::kWrite}, kSectorSize,
                              [=](CachedDisk& disk) { return disk.write_zeroes(range, force_unit_access); });
 }
 
 // An incoming disk has no dirty data, so its flush succeeds like a read.
 Task<Result<>> ExportedDisk::flush() {
-<<<<<<< released
-  return access_.run_request(disk_index_, RequestKind::kFlush, [](CachedDisk& disk) { return disk.flush(); });
-||||||| 3101ec1
-  return access_.run_request(disk_index_, RequestKind::kRead, [](CachedDisk& disk) { return disk.flush(); });
-=======
-  return access_.run_request(disk_index_, {"flush"}, [](CachedDisk& disk) { return disk.flush(); });
->>>>>>> f59c5a9
+  return access_.run_request(disk_index_, {.name = "flush", .kind = RequestKind::kFlush},
+                             [](CachedDisk& disk) { return disk.flush(); });
 }
 
 Task<Result<std::vector<Extent>>> ExportedDisk::get_block_status(ByteRange range, StatusScope scope) {
-  return access_.run_request(disk_index_, {"block_status"},
+  return access_.run_request(disk_index_, {.name = "block_status"},
                              [=](CachedDisk& disk) { return disk.get_block_status(range, scope); });
 }
 

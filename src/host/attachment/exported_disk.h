@@ -5,9 +5,10 @@
 
 namespace handoff::attachment {
 
-// The error for a request that the hypervisor will repeat. A read gets ENOSPC, which storage never causes for
-// a read, so that a hypervisor can repeat it and still report EIO to the guest.
-Error make_interruption_error(RequestKind kind);
+// The error for a request that the hypervisor will repeat: ENOSPC. QEMU's default policy repeats a write
+// after it. Storage never causes it for a read, so a hypervisor can repeat a read and still report EIO to the
+// guest.
+Error make_interruption_error();
 
 // Only the hypervisor repeats a request that an interruption has failed.
 enum class ClientKind { kHypervisor, kOther };
@@ -31,7 +32,7 @@ class ExportedDisk final : public BlockDevice {
   // Runs a request, unless `size` exceeds the limit of its kind. The hypervisor's request then fails, and
   // another client's waits until the limit has ended.
   template <typename Operation>
-  std::invoke_result_t<Operation&, cache::CachedDisk&> run_limited_request(RequestKind kind, uint64_t size,
+  std::invoke_result_t<Operation&, cache::CachedDisk&> run_limited_request(RequestType type, uint64_t size,
                                                                            Operation operation);
 
   AccessControl& access_;

@@ -8,9 +8,11 @@
 
 namespace handoff::attachment {
 
-struct RequestKind {
+enum class RequestKind { kRead, kWrite, kFlush };
+
+struct RequestType {
   const char* name = "";
-  bool is_write = false;
+  RequestKind kind = RequestKind::kRead;
   // What the request waits for once the cache has it.
   wire::IoWaitCause cause = wire::IO_WAIT_CAUSE_STORAGE;
 };
@@ -22,8 +24,8 @@ class RequestTimer {
   class Request
       : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
    public:
-    Request(RequestTimer& timer, size_t index, const RequestKind& kind)
-        : disk_index(index), operation(kind.name), cause_(kind.cause) {
+    Request(RequestTimer& timer, size_t index, const RequestType& type)
+        : disk_index(index), operation(type.name), cause_(type.cause) {
       timer.requests_.push_back(*this);
     }
 
