@@ -22,42 +22,14 @@ using replication::VotePredicate;
 // quorum. One of those has the only copy of a committed record if a voter's rollback was not detected.
 inline constexpr Duration kElectionStragglerTimeout = 200ms;
 
-<<<<<<< released
-// Offsets from the epoch of a release, and from the highest promised epoch.
-inline constexpr uint64_t kHandoffEpochOffset = 1;
-inline constexpr uint64_t kAbortEpochOffset = 2;
-inline constexpr uint64_t kElectionEpochOffset = 3;
-
-inline Fence make_election_fence(uint64_t promised_epoch, uint64_t min_epoch = 0) {
+inline Fence make_election_fence(Epoch promised_epoch, Epoch min_epoch = Epoch()) {
   return {.epoch = std::max(promised_epoch, min_epoch) + kElectionEpochOffset,
           .max_promised_epoch = promised_epoch};
-||||||| 3101ec1
-// Offsets from the epoch of a release, and from the highest promised epoch.
-inline constexpr uint64_t kHandoffEpochOffset = 1;
-inline constexpr uint64_t kAbortEpochOffset = 2;
-inline constexpr uint64_t kElectionEpochOffset = 3;
-
-inline Fence make_election_fence(uint64_t promised_epoch) {
-  return {.epoch = promised_epoch + kElectionEpochOffset, .max_promised_epoch = promised_epoch};
-=======
-inline Fence make_election_fence(Epoch promised_epoch) {
-  return {.epoch = promised_epoch + kElectionEpochOffset, .max_promised_epoch = promised_epoch};
->>>>>>> f59c5a9
 }
 
-<<<<<<< released
 // Returns the lowest epoch that the known memberships of all `logs` allow.
-uint64_t get_min_epoch(std::span<ReplicatedLog* const> logs);
+Epoch get_min_epoch(std::span<ReplicatedLog* const> logs);
 
-// An empty log is detached. A value that cannot be parsed counts as owned, which is the safe assumption.
-wire::OwnershipRecord decode_ownership_record(const Vote& vote);
-
-||||||| 3101ec1
-// An empty log is detached. A value that cannot be parsed counts as owned, which is the safe assumption.
-wire::OwnershipRecord decode_ownership_record(const Vote& vote);
-
-=======
->>>>>>> f59c5a9
 // Returns one poll with a quorum for each log, in the same order.
 Task<Result<std::vector<QuorumResponse>>> probe_logs(std::span<ReplicatedLog* const> logs,
                                                      Duration straggler_timeout = {});
@@ -69,8 +41,8 @@ struct Election {
 
 // Returns once a quorum of the ownership log, logs[0], has promised a new epoch and all earlier leases have
 // expired. It appends nothing and does not fence the data logs. check_request, unless it is null, is called
-// before each fence and after the lease wait, and its error ends the election. It fails if a
-// quorum has a record of an epoch above max_owner_epoch.
+// before each fence and after the lease wait, and its error ends the election. It fails if a quorum has a
+// record of an epoch above max_owner_epoch.
 Task<Result<Election>> win_election(std::span<ReplicatedLog* const> logs, wire::OpenMode mode,
                                     Epoch max_owner_epoch, std::function<Result<>()> check_request);
 

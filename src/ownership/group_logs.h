@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "ownership/state_machine.h"
 #include "replication/replicated_volume.h"
 #include "replication/storage_pool.h"
 
@@ -34,6 +35,13 @@ class GroupLogs {
 
   void open_connections() const;
   void enable_appends() const;
+  // ReplicaSet::set_read_floor_as_end for every owned log.
+  void set_read_floors_as_ends(bool are_ends) const;
+  // In the order of get_owned_logs.
+  FinalPositions list_committed_positions() const;
+  // Pings the servers that have not just replied. Returns whether a quorum of every owned log answered its
+  // most recent requests.
+  bool check_quorum_health() const;
   // Returns nullptr if all records have committed. Precondition: this holder leads every owned log.
   const replication::WindowRecord* find_uncommitted_record() const;
   // Returns the highest epoch in favor of which a replica rejects this holder's epoch, or 0.
@@ -42,7 +50,8 @@ class GroupLogs {
   IoStall describe_missing_quorum() const;
 
  private:
-  const wire::GroupLayout layout_;
+  // Without the quorum evidence, which holds for one acquisition only.
+  wire::GroupLayout layout_;
   ReplicatedLog ownership_log_;
   std::vector<std::unique_ptr<replication::ReplicatedVolume>> disks_;
   // One for each disk; null without a base image.

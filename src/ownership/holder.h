@@ -1,7 +1,9 @@
 #pragma once
 
+#include "ownership/data_log_monitor.h"
 #include "ownership/group_logs.h"
 #include "ownership/reacquisition.h"
+#include "ownership/replica_confirmation.h"
 #include "ownership/state_machine.h"
 
 namespace handoff::ownership {
@@ -13,15 +15,18 @@ class Holder {
   Holder(replication::StoragePool& pool, wire::GroupLayout layout);
   ~Holder() { machine_.end_ownership({Ended::kClosed, "the group was closed"}); }
 
+  replication::PoolContext& get_context() { return context_; }
   GroupLogs& get_logs() { return logs_; }
   StateMachine& get_machine() { return machine_; }
   Reacquisition& get_reacquisition() { return reacquisition_; }
+  ReplicaConfirmation& get_replica_confirmation() { return replica_confirmation_; }
 
   // Fails if another group of this pool has claimed the same logs, because storage cannot distinguish them.
   Result<> check_unclaimed() const;
   void set_lease_observer(std::function<void(TimePoint)> observer) { lease_observer_ = std::move(observer); }
   // Returns after the next transition or lease renewal.
   Task<> wait_for_change() { co_await changed_.wait(); }
+  Condition& get_change_condition() { return changed_; }
   Task<Error> wait_until_lost() { return loss_.wait(); }
 
   // Opens all connections and learns the memberships. Fails unless a quorum of every owned log answers.
@@ -29,6 +34,10 @@ class Holder {
   // Commits the OWNED record, and then starts `epoch` on the data logs.
   Task<Result<>> start_recovered_epoch(Epoch epoch, replication::LogTail ownership_tail,
                                        Duration straggler_timeout = {});
+  // Enters Owned, and appends the pin if it has changed since the last record.
+  void start_serving();
+  // See OwnershipGroup.
+  void set_pinned(bool is_pinned);
   // Stops serving. On success every record has committed, and later data records are deferred.
   Task<Result<>> drain_logs(std::string_view operation);
 
@@ -44,6 +53,8 @@ class Holder {
   Condition changed_;
   Future<Error> loss_;
   Reacquisition reacquisition_{*this};
+  DataLogMonitor data_log_monitor_{logs_, machine_, reacquisition_};
+  ReplicaConfirmation replica_confirmation_{logs_, machine_};
 };
 
 }  // namespace handoff::ownership

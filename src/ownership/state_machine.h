@@ -6,9 +6,11 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 
+#include "base/common/clock.h"
 #include "base/common/identifiers.h"
 #include "base/common/result.h"
 #include "protocol/ownership.pb.h"
@@ -21,13 +23,35 @@ inline constexpr uint64_t kHandoffEpochOffset = 1;
 inline constexpr uint64_t kAbortEpochOffset = 2;
 inline constexpr uint64_t kElectionEpochOffset = 3;
 
+using FinalPositions = google::protobuf::RepeatedPtrField<wire::FinalPosition>;
+
 // An empty log is detached. A value that cannot be parsed counts as owned, which is the safe assumption.
 wire::OwnershipRecord decode_ownership_record(const wire::ReplicaState& replica);
 
 struct OutgoingHandoff {
+  enum Status {
+    kUndecided,
+    // The commit was not sent, or a fenced quorum lacks the RESUMED record.
+    kAborted,
+    // The destination has promised never to serve, so its RESUMED record has no effect.
+    kRevoked,
+  };
+
   MigrationId migration_id;
-  // The destination has promised never to serve.
-  bool is_commit_revoked = false;
+  Status status = kUndecided;
+  // Set by an abort. Any other host waits for the released epoch's lease, so the source may serve until then.
+  TimePoint retained_lease_end_time = TimePoint::min();
+  // The membership numbers and servers of the replicas that were fenced before they had the RESUMED record.
+  std::set<std::pair<uint64_t, ServerId>> fenced_replicas;
+};
+
+// Lasts from the first fence of a reacquisition until the holder serves again.
+struct Interruption {
+  TimePoint start_time;
+  // See OutgoingHandoff.
+  TimePoint retained_lease_end_time = TimePoint::min();
+  // The holder is a destination that has not served yet.
+  bool is_resuming = false;
 };
 
 // Only reads are possible.
@@ -39,11 +63,11 @@ struct Unowned {
 struct Electing {};
 // A new process probes whether another holder has followed the previous process.
 struct Restarting {};
-// The OWNED record was sent.
+// The OWNED record of an attach or takeover was sent.
 struct Acquiring {};
 // The RESUMED record was sent.
 struct Resuming {};
-// The only state that serves requests.
+// The only state that appends data records.
 struct Owned {};
 // A release or detach waits for the appended records.
 struct Draining {};
@@ -53,7 +77,12 @@ struct Released {
 };
 // A former owner fences the ownership log, to continue unless another holder may have served.
 struct Reacquiring {
-  std::optional<OutgoingHandoff> aborted_handoff;
+  Interruption interruption;
+  std::optional<OutgoingHandoff> handoff;
+};
+// The OWNED record of a reacquisition was sent.
+struct Recommitting {
+  Interruption interruption;
 };
 // The DETACHED record was sent.
 struct Detaching {};
@@ -69,9 +98,21 @@ struct Ended {
 };
 
 using State = std::variant<Unowned, Electing, Restarting, Acquiring, Resuming, Owned, Draining, Released,
-                           Reacquiring, Detaching, Detached, Surrendering, Ended>;
+                           Reacquiring, Recommitting, Detaching, Detached, Surrendering, Ended>;
 
-Ended make_takeover_loss(const std::string& host_name, Epoch epoch);
+// What the last record of a replica of the ownership log shows about this holder's ownership.
+enum class Displacement {
+  kNone,
+  // Another holder may serve if the record has committed, which the replica does not know.
+  kUnconfirmed,
+  kConfirmed,
+};
+
+// The log of a replica that has rejected this holder's epoch.
+struct RejectingLog {
+  bool is_ownership_log = false;
+  bool has_accepting_quorum = false;
+};
 
 class StateMachine {
  public:
@@ -98,6 +139,18 @@ class StateMachine {
   // The epoch of the last ownership record that was sent; 0 before the first.
   Epoch get_epoch() const { return epoch_; }
 
+  // Whether the end of the ownership would cost a guest or its unflushed writes.
+  bool may_have_guest() const { return can_reacquire() || is_in<Reacquiring>(); }
+  // Whether a rejection may start a reacquisition. One that has not sent its record raises its own fence.
+  bool can_reacquire() const { return is_in<Resuming, Owned, Draining, Recommitting, Detaching>(); }
+  // Returns nullptr unless a reacquisition is in progress.
+  const Interruption* find_interruption() const;
+  // Returns nullptr except between a release and the next ownership record.
+  const OutgoingHandoff* find_outgoing_handoff() const;
+  // Whether the other host of a handoff may have become the owner, which no controller need know.
+  bool is_outgoing_handoff_undecided() const;
+  bool is_incoming_handoff_undecided() const;
+
   bool is_pinned() const { return is_pinned_; }
   // Returns a record to append, if this is the owner and its last record has another value.
   std::optional<wire::OwnershipRecord> set_pinned(bool is_pinned);
@@ -106,6 +159,8 @@ class StateMachine {
   // a returned record to the ownership log.
   void record_probed_epoch(Epoch epoch);
   void start_election();
+  // The epoch of the last election is below the minimum epoch of a log.
+  void repeat_election();
   void start_restart(Epoch last_epoch);
   wire::OwnershipRecord start_recovered_epoch(Epoch epoch);
   // Fails, and changes nothing, if the release is for another host or is outdated.
@@ -115,30 +170,32 @@ class StateMachine {
   void start_drain();
   void record_release(MigrationId migration_id);
   void record_commit_revocation();
-  void start_reacquisition();
-  wire::OwnershipRecord start_detach(bool is_vm_stopped);
+  // The destination will never serve. In Released, the source retains its lease until lease_end_time.
+  void record_handoff_abort(TimePoint lease_end_time = TimePoint::min());
+  // `replica` has accepted the fence of the reacquisition.
+  void record_fenced_replica(const wire::ReplicaState& replica, ServerId server_id);
+  void start_reacquisition(TimePoint now);
+  wire::OwnershipRecord start_detach(FinalPositions data_positions);
   void finish_detach();
   wire::OwnershipRecord start_acquisition_abort();
   // Has no effect in Ended.
   void end_ownership(Ended end);
 
-  // Returns the end of this ownership if another holder may have served after `record`.
-  std::optional<Ended> find_displacement(const wire::OwnershipRecord& record) const;
-  // The same for a replica's rejection of this holder's epoch. has_accepting_quorum describes that replica's
-  // log, and rejecting_epoch is the highest epoch in favor of which any log's replica rejects.
-  std::optional<Ended> find_displacement(const wire::LogResponse& rejection, bool has_accepting_quorum,
-                                         Epoch rejecting_epoch) const;
-  // Source: whether `replica` ends with the destination's RESUMED record, and does not show its commit.
-  bool is_unconfirmed_resume(const wire::ReplicaState& replica) const;
+  // `replica` is one of the ownership log. server_id is 0 if it is unknown.
+  Displacement get_displacement(const wire::ReplicaState& replica, ServerId server_id = ServerId()) const;
+  // Precondition: get_displacement is not kNone.
+  Ended make_displacement_end(const wire::ReplicaState& replica) const;
+  // Returns the end of this ownership if a replica's rejection of its epoch is final.
+  std::optional<Ended> find_rejection_end(const wire::LogResponse& rejection, RejectingLog log) const;
   // Source: whether `replica` grants no lease to a destination that could still serve.
-  bool is_destination_gone(const wire::ReplicaState& replica) const;
+  bool is_destination_lease_expired(const wire::ReplicaState& replica) const;
 
  private:
   template <typename... PreviousStates>
   void transition_from(State next_state);
   Error make_state_error(std::string_view operation) const;
   wire::OwnershipRecord create_record(wire::OwnershipState record_state);
-  std::optional<OutgoingHandoff> find_outgoing_handoff() const;
+  OutgoingHandoff* find_mutable_handoff();
 
   const std::string host_name_;
   const GroupId group_id_;
